@@ -1,0 +1,45 @@
+// Package payload treats a block's body as a list of content-addressed pieces,
+// so that bids which share transactions or blobs share their cost.
+package payload
+
+import (
+	"crypto/sha256"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// Limits on one payload, set above what a valid block can reach.
+const (
+	MaxBytes  = 15 << 20
+	MaxPieces = 1 << 16
+)
+
+// Piece is a run of bytes named by its hash. Data is never modified.
+type Piece struct {
+	Name auction.Hash
+	Data []byte
+}
+
+// NewPiece names data.
+func NewPiece(data []byte) Piece { return Piece{Name: sha256.Sum256(data), Data: data} }
+
+// Payload is a whole submission. Package eth decides where it is cut.
+type Payload []Piece
+
+// Root commits to the pieces and their order.
+func (p Payload) Root() (root auction.Hash) {
+	h := sha256.New()
+	for i := range p {
+		h.Write(p[i].Name[:])
+	}
+	h.Sum(root[:0])
+	return root
+}
+
+// Size returns the number of bytes in all pieces.
+func (p Payload) Size() (bytes int) {
+	for i := range p {
+		bytes += len(p[i].Data)
+	}
+	return bytes
+}

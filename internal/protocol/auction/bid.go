@@ -1,0 +1,100 @@
+// Package auction is the vocabulary that every layer shares: slots, bids and
+// the reasons for refusing a request. It knows nothing of Ethereum's forks.
+package auction
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"math/big"
+)
+
+// Slot numbers the chain's proposal opportunities.
+type Slot uint64
+
+// Hash is a 32-byte digest.
+type Hash [32]byte
+
+func (h Hash) String() string { return "0x" + hex.EncodeToString(h[:]) }
+
+// Compare orders hashes as byte strings.
+func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
+
+// PublicKey is a compressed BLS key of a builder, proposer or relay.
+type PublicKey [48]byte
+
+func (k PublicKey) String() string { return "0x" + hex.EncodeToString(k[:]) }
+
+// Value is an amount of wei, big-endian so that byte order is numeric order.
+type Value [32]byte
+
+// Wei converts a small amount to a Value.
+func Wei(amount uint64) (v Value) {
+	new(big.Int).SetUint64(amount).FillBytes(v[:])
+	return v
+}
+
+// Big returns the amount as an integer.
+func (v Value) Big() *big.Int { return new(big.Int).SetBytes(v[:]) }
+
+func (v Value) String() string { return v.Big().String() }
+
+// Key names one auction: a slot on one fork of the chain.
+type Key struct {
+	_      struct{} `cbor:",toarray"`
+	Slot   Slot
+	Parent Hash
+}
+
+// Compare orders keys by slot, then parent.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Slot, other.Slot), k.Parent.Compare(other.Parent))
+}
+
+// Rank is a bid's place in its auction. It holds signed fields only, so every
+// relay orders two bids alike whichever it saw first.
+type Rank struct {
+	_         struct{} `cbor:",toarray"`
+	Value     Value
+	BlockHash Hash
+	Builder   PublicKey
+}
+
+// Compare is positive if r wins. Equal values go to the lower block hash, as
+// in mev-boost, and then to the lower builder key.
+func (r *Rank) Compare(other *Rank) int {
+	if byValue := bytes.Compare(r.Value[:], other.Value[:]); byValue != 0 {
+		return byValue
+	}
+	return cmp.Or(other.BlockHash.Compare(r.BlockHash), bytes.Compare(other.Builder[:], r.Builder[:]))
+}
+
+// Beats reports whether r wins against other.
+func (r *Rank) Beats(other *Rank) bool { return r.Compare(other) > 0 }
+
+// Bid is a validated bid without its payload. It is never modified once made.
+type Bid struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is the hash of the builder's signed trace.
+	ID   Hash
+	Key  Key
+	Rank Rank
+	// Root commits to the pieces of the payload.
+	Root Hash
+	// Seal commits to the parts of a block that the proposer takes from the
+	// bid. A signed block unlocks the payload only if it has the same seal.
+	Seal Hash
+	// Header is all that a relay needs to serve the bid. Only package eth reads it.
+	Header []byte
+}
+
+// Ref returns the name under which the bid is kept.
+func (b *Bid) Ref() Ref { return Ref{Slot: b.Key.Slot, BlockHash: b.Rank.BlockHash, ID: b.ID} }
+
+// Ref locates a bid on a disk.
+type Ref struct {
+	_         struct{} `cbor:",toarray"`
+	Slot      Slot
+	BlockHash Hash
+	ID        Hash
+}

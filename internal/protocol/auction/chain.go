@@ -1,0 +1,34 @@
+package auction
+
+// Opening is a beacon node's announcement that a block can be built for a key.
+// Only openings start auctions; a builder cannot.
+type Opening struct {
+	_        struct{} `cbor:",toarray"`
+	Key      Key
+	Proposer PublicKey
+	// Attributes are what a valid block must match. Only package eth reads them.
+	Attributes []byte
+}
+
+// FeedView is what a relay's own beacon nodes say about the latest slots.
+// Each view replaces the one before.
+type FeedView struct {
+	// Connected is false while no beacon node is reachable and in sync.
+	Connected bool
+	Openings  []Opening
+	// Abandoned lists the auctions whose parent a reorg has taken off the
+	// chain. A reorg back removes them from the list.
+	Abandoned []Key
+}
+
+// Verdict is a beacon node's answer to a published block.
+type Verdict uint8
+
+const (
+	// Unreachable means that no beacon node gave an answer.
+	Unreachable Verdict = iota
+	// Rejected means that the block was not broadcast.
+	Rejected
+	// Broadcast means that the block passed validation and is public.
+	Broadcast
+)

@@ -1,0 +1,58 @@
+package auction
+
+import "fmt"
+
+// Code is the stable, machine-readable cause of a refusal.
+type Code string
+
+// Refusals of a request that is wrong in itself.
+const (
+	Malformed         Code = "malformed"
+	TooLarge          Code = "too_large"
+	UnknownFork       Code = "unknown_fork"
+	BadSignature      Code = "bad_signature"
+	BadPayload        Code = "bad_payload"
+	WrongAttributes   Code = "wrong_attributes"
+	WrongFeeRecipient Code = "wrong_fee_recipient"
+	WrongProposer     Code = "wrong_proposer"
+	Unregistered      Code = "proposer_unregistered"
+	BuilderNotAllowed Code = "builder_not_allowed"
+	SimulationFailed  Code = "simulation_failed"
+	UploadTimedOut    Code = "upload_timed_out"
+)
+
+// Refusals that follow from the state of the auction.
+const (
+	// Outbid means that a better bid for the same slot and parent is stored.
+	Outbid          Code = "outbid"
+	UnknownParent   Code = "unknown_parent"
+	AbandonedParent Code = "abandoned_parent"
+	PastSlot        Code = "past_slot"
+	AuctionClosed   Code = "auction_closed"
+	UnknownBid      Code = "unknown_bid"
+	BlockMismatch   Code = "block_mismatch"
+	Equivocation    Code = "equivocation"
+	TooLate         Code = "too_late"
+	BlockRejected   Code = "block_rejected"
+)
+
+// Passing refusals: the same request may succeed later or at another relay.
+const (
+	// Unavailable means that the relay cannot give an answer it is sure of. A
+	// bid refused in this way may have been stored all the same.
+	Unavailable Code = "unavailable"
+	Overloaded  Code = "overloaded"
+)
+
+// Refusal is an error whose cause a client may be told.
+type Refusal struct {
+	Code   Code
+	Detail string
+}
+
+// Refuse builds a Refusal with a formatted detail.
+func Refuse(code Code, format string, args ...any) *Refusal {
+	return &Refusal{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (r *Refusal) Error() string { return r.Detail }
