@@ -1,0 +1,88 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	maxLineBytes = 4 << 20
+	batchLines   = 1 << 14
+)
+
+// ReadFiles merges history files.
+func ReadFiles(paths ...string) (*History, error) {
+	h := new(History)
+	for _, path := range paths {
+		file, err := os.Open(path) //nolint:gosec // the user names the file
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(h.Read(file), file.Close()); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return h, nil
+}
+
+// Read adds the records of a history file. A line that it cannot understand is
+// an error, since skipping it could change the verdict.
+func (h *History) Read(file io.Reader) error {
+	scanner := bufio.NewScanner(file)
+	scanner.Buffer(make([]byte, 1<<16), maxLineBytes)
+	for first := 1; ; first += batchLines {
+		var batch [][]byte
+		for len(batch) < batchLines && scanner.Scan() {
+			batch = append(batch, bytes.Clone(scanner.Bytes()))
+		}
+		lines, err := decodeBatch(batch, first)
+		if err != nil {
+			return err
+		}
+		for _, line := range lines {
+			h.add(line)
+		}
+		if len(batch) < batchLines {
+			return scanner.Err()
+		}
+	}
+}
+
+// decodeBatch decodes on every core. The batch starts at line number first.
+func decodeBatch(batch [][]byte, first int) ([]Line, error) {
+	lines := make([]Line, len(batch))
+	workers := runtime.GOMAXPROCS(0)
+	var group errgroup.Group
+	for worker := range workers {
+		group.Go(func() error {
+			for i := worker; i < len(batch); i += workers {
+				if err := decodeLine(batch[i], &lines[i]); err != nil {
+					return fmt.Errorf("line %d: %w", first+i, err)
+				}
+			}
+			return nil
+		})
+	}
+	return lines, group.Wait()
+}
+
+func decodeLine(text []byte, line *Line) error {
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil
+	}
+	if err := json.Unmarshal(text, line); err != nil {
+		return err
+	}
+	if *line == (Line{}) {
+		return errors.New("no known kind of record")
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package history
+
+import "time"
+
+// Run describes the network. Whoever starts the run records it. Every process
+// may record one: the first with relays counts, with the largest ClockUncertainty.
+type Run struct {
+	Scenario     string        `json:"scenario,omitempty"`
+	Seed         uint64        `json:"seed,omitempty"`
+	Relays       []Relay       `json:"relays"`
+	Genesis      Time          `json:"genesis"`
+	SlotDuration time.Duration `json:"slot_ns"`
+	// BurstStart and BurstEnd place the burst relative to the start of the slot
+	// that is bid for: -500 ms and 0 for a burst that ends as the slot begins.
+	BurstStart time.Duration `json:"burst_start_ns"`
+	BurstEnd   time.Duration `json:"burst_end_ns"`
+	// ClockUncertainty bounds the difference between any two recorders' clocks.
+	// It is zero when all run on one machine.
+	ClockUncertainty time.Duration `json:"clock_uncertainty_ns,omitempty"`
+	// FeedDelay bounds the time from a feed emitting an event until its region's
+	// relays have read it. Zero means 100 ms.
+	FeedDelay time.Duration `json:"feed_delay_ns,omitempty"`
+	// OutsideChain is true when the beacon nodes are not recorded, so that the
+	// lack of a Publication or a ChainEvent proves nothing.
+	OutsideChain bool `json:"outside_chain,omitempty"`
+}
+
+// SlotStart returns when a slot begins.
+func (r *Run) SlotStart(slot uint64) Time {
+	return r.Genesis.Add(time.Duration(slot) * r.SlotDuration) //nolint:gosec // slots are small
+}
+
+// Relay is one member of the network.
+type Relay struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Voter  bool   `json:"voter,omitempty"`
+}
+
+// Publication is a block arriving at a beacon node. Record every one, repeats included.
+type Publication struct {
+	// At is read when the block has arrived, before the node answers.
+	At     Time   `json:"at"`
+	Region string `json:"region"`
+	Block
+	// Rejected is the node's reason for not broadcasting the block, if it did not.
+	Rejected string `json:"rejected,omitempty"`
+	// Content is as in Bid, computed from the block. Optional.
+	Content Hash `json:"content,omitzero"`
+}
+
+// ChainEventKind says what a feed announced.
+type ChainEventKind string
+
+const (
+	// Opened is a payload_attributes event for Key. It also revives the parent.
+	Opened ChainEventKind = "opened"
+	// Abandoned is a reorg taking Key.Parent off the chain. Record one for each
+	// block taken off, with the slot being bid for. A parent that merely gains a
+	// child is not abandoned.
+	Abandoned ChainEventKind = "abandoned"
+	// Revived is a reorg putting Key.Parent back on the chain.
+	Revived ChainEventKind = "revived"
+)
+
+// ChainEvent is something that one region's feed told its relays.
+type ChainEvent struct {
+	// At is when this region's feed emitted the event, after any lag or stall.
+	At     Time           `json:"at"`
+	Region string         `json:"region"`
+	Kind   ChainEventKind `json:"kind"`
+	Key
+}
+
+// FaultKind says what was broken.
+type FaultKind string
+
+const (
+	// Kill ends Relays' processes. The fault ends when they are started again.
+	// Record a network that starts after genesis as a Kill of every relay.
+	Kill FaultKind = "kill"
+	// Wipe is a Kill that also empties the disks.
+	Wipe FaultKind = "wipe"
+	// Rollback is a Kill that also puts back older disks.
+	Rollback FaultKind = "rollback"
+	// Freeze suspends Relays' processes.
+	Freeze FaultKind = "freeze"
+	// SlowDisk delays Relays' syncs.
+	SlowDisk FaultKind = "slow_disk"
+	// FailingDisk makes Relays' writes fail.
+	FailingDisk FaultKind = "failing_disk"
+	// ClockOffset sets Relays' wall clocks wrong.
+	ClockOffset FaultKind = "clock_offset"
+	// FeedStall stalls or disconnects the feed that Relays follow.
+	FeedStall FaultKind = "feed_stall"
+	// Partition drops all packets between Relays and Others.
+	Partition FaultKind = "partition"
+	// Degrade makes the links between Relays and Others slower or lossier.
+	Degrade FaultKind = "degrade"
+)
+
+// Fault is one injected failure. Record it when it starts, and again with the
+// same ID and Start when it ends: the record with an End replaces the other.
+type Fault struct {
+	ID   int       `json:"id"`
+	Kind FaultKind `json:"kind"`
+	// Relays lists the relays affected. A region's name stands for all of its relays.
+	Relays []string `json:"relays"`
+	// Others is the far side of a link fault. Empty means every other relay.
+	Others []string `json:"others,omitempty"`
+	// OneWay limits a link fault to what Relays send to Others.
+	OneWay bool `json:"one_way,omitempty"`
+	// Start is read before the fault is applied, and End after it is undone.
+	// End is zero if it never was.
+	Start Time `json:"start"`
+	End   Time `json:"end,omitzero"`
+	// Applied is read once the fault is in force, and Lifting before it is
+	// undone. They default to Start and End, which suits instant faults.
+	Applied Time   `json:"applied,omitzero"`
+	Lifting Time   `json:"lifting,omitzero"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+// Sample is a reading of a relay's counters, which count from its last start.
+// Sample every relay at the start and the end of each burst, and when the run ends.
+type Sample struct {
+	Relay            string  `json:"relay"`
+	At               Time    `json:"at"`
+	GossipPackets    uint64  `json:"gossip_packets_sent"`
+	CrossRegionBytes uint64  `json:"cross_region_bytes_sent"`
+	Launches         uint64  `json:"launches"`
+	PeakMemoryBytes  uint64  `json:"peak_memory_bytes"`
+	CPUSeconds       float64 `json:"cpu_seconds"`
+	Goroutines       int     `json:"goroutines,omitempty"`
+	OpenFiles        int     `json:"open_files,omitempty"`
+}
