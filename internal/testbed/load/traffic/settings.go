@@ -1,0 +1,246 @@
+// Package traffic decides who bids what, where and when. A schedule is a pure
+// function of the settings and a seed, so every load process computes the same
+// one and sends its own part.
+package traffic
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Millis is a duration that a scenario file gives in milliseconds.
+type Millis int64
+
+// Duration converts to the standard type.
+func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+// Values is the way in which bids follow the rising price.
+type Values string
+
+// The kinds of values.
+const (
+	Noisy  Values = "noisy"  // about 5% short of the price
+	Tight  Values = "tight"  // about 0.5% short
+	Rising Values = "rising" // every bid beats all before it
+)
+
+// Payloads says how much two bids have in common.
+type Payloads string
+
+// The kinds of payloads.
+const (
+	Shared Payloads = "shared"
+	Unique Payloads = "unique"
+)
+
+// Encoding is the wire form of a whole-body bid.
+type Encoding string
+
+// The encodings of the standard endpoint.
+const (
+	SSZ      Encoding = "ssz"
+	JSON     Encoding = "json"
+	SSZGzip  Encoding = "ssz+gzip"
+	JSONGzip Encoding = "json+gzip"
+)
+
+// Settings is the [traffic] table of a scenario. Decode a file over Kestrel,
+// so that it need only name what differs.
+type Settings struct {
+	// Builders counts the honest builders. The first BigBuilders send BigShare
+	// of the bids, each from BigRegions regions; the rest follow a Zipf tail.
+	Builders    int     `toml:"builders"`
+	BigBuilders int     `toml:"big_builders"`
+	BigShare    float64 `toml:"big_share"`
+	BigRegions  int     `toml:"big_regions"`
+	// SameBidShare of a big builder's bids go to all its regions at once.
+	SameBidShare float64 `toml:"same_bid_share"`
+
+	// Rates are in bids per second. The steady phase runs up to the burst, and
+	// the burst ends BurstEnd after the start of the slot that is bid for.
+	SteadyRate float64 `toml:"steady_rate"`
+	Steady     Millis  `toml:"steady_ms"`
+	BurstRate  float64 `toml:"burst_rate"`
+	Burst      Millis  `toml:"burst_ms"`
+	BurstEnd   Millis  `toml:"burst_end_ms"`
+
+	Values Values `toml:"values"`
+	// Drift is the rise in price over the burst.
+	Drift float64 `toml:"drift"`
+	// TieShare of the bids equal the best so far. Rising values never tie.
+	TieShare float64 `toml:"tie_share"`
+
+	Payloads Payloads `toml:"payloads"`
+	// A shared payload has Blobs of the slot's BlobPool and SharedBytes of
+	// transactions, of which ChurnMin to ChurnMax change from bid to bid.
+	Blobs       int     `toml:"blobs"`
+	BlobPool    int     `toml:"blob_pool"`
+	SharedBytes int     `toml:"shared_bytes"`
+	ChurnMin    float64 `toml:"churn_min"`
+	ChurnMax    float64 `toml:"churn_max"`
+	// A unique payload has UniqueBytes of transactions and no blobs.
+	UniqueBytes int `toml:"unique_bytes"`
+	// Transactions vary around these mean sizes.
+	SharedTxBytes int `toml:"shared_tx_bytes"`
+	UniqueTxBytes int `toml:"unique_tx_bytes"`
+
+	// WholeBodyShare of the bids use the standard endpoint, each in one of the
+	// Encodings. The rest use the streaming API.
+	WholeBodyShare float64    `toml:"whole_body_share"`
+	Encodings      []Encoding `toml:"encodings"`
+
+	// Trace names a file of bids to replay in place of the generated ones.
+	Trace string `toml:"trace"`
+
+	Hostile  Hostile  `toml:"hostile"`
+	Proposer Proposer `toml:"proposer"`
+	Probes   Probes   `toml:"probes"`
+}
+
+// Hostile counts extra builders that offer a huge value and then misbehave.
+type Hostile struct {
+	Stall   int `toml:"stall"`
+	Drip    int `toml:"drip"`
+	Corrupt int `toml:"corrupt"`
+	// Bids is how many each of them sends in a burst.
+	Bids int `toml:"bids"`
+}
+
+// Proposer scripts the slot's proposer.
+type Proposer struct {
+	// It asks for a header at a random moment from AskFrom to AskTo, counted
+	// from the end of the burst, but never before the slot starts.
+	AskFrom Millis `toml:"ask_from_ms"`
+	AskTo   Millis `toml:"ask_to_ms"`
+	// Sign is the pause between getting the header and sending the signed block.
+	Sign Millis `toml:"sign_ms"`
+	// The shares of slots in which it sends the signed block to several relays
+	// at once, uses the v2 endpoint, and speaks JSON.
+	SeveralShare float64 `toml:"several_share"`
+	V2Share      float64 `toml:"v2_share"`
+	JSONShare    float64 `toml:"json_share"`
+	// The shares of slots in which it misbehaves.
+	SignTwiceShare float64 `toml:"sign_twice_share"`
+	InvalidShare   float64 `toml:"invalid_share"`
+	LateShare      float64 `toml:"late_share"`
+}
+
+// Probes sets how closely the relays are observed.
+type Probes struct {
+	// BurstRounds is the number of rounds of getHeader in each burst.
+	BurstRounds int `toml:"burst_rounds"`
+	// QuietRounds is the number in the steady phase.
+	QuietRounds int `toml:"quiet_rounds"`
+	// RelaysPerRegion caps how many relays of a region are asked and watched.
+	RelaysPerRegion int `toml:"relays_per_region"`
+	// ReadBack caps how many acknowledged bids a process reads back at the end.
+	ReadBack int `toml:"read_back"`
+}
+
+// Kestrel returns the headline workload.
+func Kestrel() Settings {
+	return Settings{
+		Builders: 300, BigBuilders: 3, BigShare: 0.7, BigRegions: 3, SameBidShare: 0.02,
+		SteadyRate: 50, Steady: 8000, BurstRate: 10_000, Burst: 500, BurstEnd: 500,
+		Values: Tight, Drift: 0.04, TieShare: 0.002,
+		Payloads: Shared, Blobs: 9, BlobPool: 24, SharedBytes: 250_000, ChurnMin: 0.02, ChurnMax: 0.10,
+		UniqueBytes: 1_500_000, SharedTxBytes: 1000, UniqueTxBytes: 6000,
+		WholeBodyShare: 0.02, Encodings: []Encoding{SSZ},
+		Hostile:  Hostile{Bids: 5},
+		Proposer: Proposer{AskFrom: -250, AskTo: 100, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25},
+		Probes:   Probes{BurstRounds: 8, QuietRounds: 2, RelaysPerRegion: 16, ReadBack: 5000},
+	}
+}
+
+// AllBuilders counts the builders, hostile ones included. Builder i signs with
+// the test key of that number.
+func (s *Settings) AllBuilders() int {
+	return s.Builders + s.Hostile.Stall + s.Hostile.Drip + s.Hostile.Corrupt
+}
+
+// BurstSpan returns when the burst starts and ends, from the start of the slot.
+func (s *Settings) BurstSpan() (start, end time.Duration) {
+	return (s.BurstEnd - s.Burst).Duration(), s.BurstEnd.Duration()
+}
+
+// Limits that keep a payload valid and a slot's schedule in memory.
+const (
+	maxBuilders    = 100_000
+	maxBidsPerSlot = 1_000_000
+	maxBlobs       = 21
+	maxTxBytes     = 12 << 20
+	// MinTxBytes is the size of the smallest transaction.
+	MinTxBytes = 128
+)
+
+// Validate names every setting that is out of range.
+func (s *Settings) Validate() error {
+	problems := []error{
+		within("builders", s.Builders, 1, maxBuilders),
+		within("big_builders", s.BigBuilders, 0, maxBuilders),
+		within("big_regions", s.BigRegions, 1, 100),
+		within("steady_rate", s.SteadyRate, 0, maxBidsPerSlot),
+		within("burst_rate", s.BurstRate, 0, maxBidsPerSlot),
+		within("steady_ms", s.Steady, 0, 60_000),
+		within("burst_ms", s.Burst, 1, 60_000),
+		within("burst_end_ms", s.BurstEnd, -60_000, 4000),
+		within("the number of bids in a slot", s.steadyBids()+s.burstBids(), 0, maxBidsPerSlot),
+		oneOf("values", s.Values, Noisy, Tight, Rising),
+		oneOf("payloads", s.Payloads, Shared, Unique),
+		within("blobs", s.Blobs, 0, maxBlobs),
+		within("blob_pool", s.BlobPool, s.Blobs, 256),
+		within("shared_bytes", s.SharedBytes, MinTxBytes, maxTxBytes),
+		within("unique_bytes", s.UniqueBytes, MinTxBytes, maxTxBytes),
+		within("shared_tx_bytes", s.SharedTxBytes, 2*MinTxBytes, maxTxBytes),
+		within("unique_tx_bytes", s.UniqueTxBytes, 2*MinTxBytes, maxTxBytes),
+		within("churn_max", s.ChurnMax, s.ChurnMin, 1),
+		within("the number of encodings", len(s.Encodings), 1, 100),
+		within("hostile.stall", s.Hostile.Stall, 0, 1000),
+		within("hostile.drip", s.Hostile.Drip, 0, 1000),
+		within("hostile.corrupt", s.Hostile.Corrupt, 0, 1000),
+		within("hostile.bids", s.Hostile.Bids, 0, 1000),
+		within("proposer.ask_to_ms", s.Proposer.AskTo, s.Proposer.AskFrom, 4000),
+		within("proposer.sign_ms", s.Proposer.Sign, 0, 4000),
+		within("probes.burst_rounds", s.Probes.BurstRounds, 0, 1000),
+		within("probes.quiet_rounds", s.Probes.QuietRounds, 0, 1000),
+		within("probes.relays_per_region", s.Probes.RelaysPerRegion, 0, 10_000),
+		within("probes.read_back", s.Probes.ReadBack, 0, 10_000_000),
+		share("big_share", s.BigShare),
+		share("same_bid_share", s.SameBidShare),
+		share("drift", s.Drift),
+		share("tie_share", s.TieShare),
+		share("churn_min", s.ChurnMin),
+		share("whole_body_share", s.WholeBodyShare),
+		share("proposer.several_share", s.Proposer.SeveralShare),
+		share("proposer.v2_share", s.Proposer.V2Share),
+		share("proposer.json_share", s.Proposer.JSONShare),
+		share("proposer.sign_twice_share", s.Proposer.SignTwiceShare),
+		share("proposer.invalid_share", s.Proposer.InvalidShare),
+		share("proposer.late_share", s.Proposer.LateShare),
+	}
+	for _, encoding := range s.Encodings {
+		problems = append(problems, oneOf("encodings", encoding, SSZ, JSON, SSZGzip, JSONGzip))
+	}
+	return errors.Join(problems...)
+}
+
+func (s *Settings) steadyBids() int { return int(s.SteadyRate * s.Steady.Duration().Seconds()) }
+func (s *Settings) burstBids() int  { return int(s.BurstRate * s.Burst.Duration().Seconds()) }
+
+func within[N ~int | ~int64 | ~float64](name string, value, low, high N) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("traffic: %s is %v, but must be from %v to %v", name, value, low, high)
+}
+
+func share(name string, value float64) error { return within(name, value, 0, 1) }
+
+func oneOf[S ~string](name string, value S, allowed ...S) error {
+	if slices.Contains(allowed, value) {
+		return nil
+	}
+	return fmt.Errorf("traffic: %s is %q, but must be one of %q", name, value, allowed)
+}
