@@ -1,0 +1,218 @@
+package eth
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"regexp"
+	"slices"
+
+	builderv1 "github.com/attestantio/go-builder-client/api/v1"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// submissionJSON reads and writes the bulk of a submission in one pass. The
+// library's own types would scan it again at each level of nesting, so they get
+// only the small fields.
+type submissionJSON struct {
+	Message   *builderv1.BidTrace        `json:"message,omitzero"`
+	Execution *executionJSON             `json:"execution_payload"`
+	Bundle    *bundleJSON                `json:"blobs_bundle"`
+	Requests  *electra.ExecutionRequests `json:"execution_requests,omitzero"`
+	Signature *phase0.BLSSignature       `json:"signature,omitzero"`
+}
+
+type executionJSON struct {
+	Transactions []hexBytes                `json:"transactions"`
+	SmallFields  map[string]jsontext.Value `json:",embed"`
+}
+
+type bundleJSON struct {
+	Commitments []hexBytes `json:"commitments"`
+	Proofs      []hexBytes `json:"proofs"`
+	Blobs       []hexBytes `json:"blobs"`
+}
+
+// hexBytes is a byte string written as 0x and hex digits.
+type hexBytes []byte
+
+func (h hexBytes) AppendText(dst []byte) ([]byte, error) {
+	return hex.AppendEncode(append(dst, "0x"...), h), nil
+}
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	digits, prefixed := bytes.CutPrefix(text, []byte("0x"))
+	if !prefixed {
+		return hexutil.ErrMissingPrefix
+	}
+	*h, err = hex.AppendDecode(nil, digits)
+	return err
+}
+
+func recast[To, From ~[]byte](list []From) []To {
+	converted := make([]To, len(list))
+	for i := range list {
+		converted[i] = To(list[i])
+	}
+	return converted
+}
+
+// SplitJSON cuts a JSON submission into the pieces that SplitSSZ gives for the same submission.
+func SplitJSON(fork Fork, body []byte) (payload.Payload, error) {
+	var s submissionJSON
+	var frame []byte
+	err := guarded(func() (err error) {
+		if err = json.Unmarshal(body, &s); err == nil {
+			frame, err = s.frame()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, malformed("submission", err)
+	}
+	commitments, proofs := rope(recast[[]byte](s.Bundle.Commitments)), rope(recast[[]byte](s.Bundle.Proofs))
+	if slices.ContainsFunc(slices.Concat(commitments, proofs), func(point []byte) bool { return len(point) != pointSize }) {
+		return nil, auction.Refuse(auction.Malformed, "a blob's commitment or proof must have %d bytes", pointSize)
+	}
+	blobs, err := blobRows(fork, commitments.bytes(), proofs.bytes(), recast[[]byte](s.Bundle.Blobs))
+	if err != nil {
+		return nil, err
+	}
+	return assemble(frame, recast[[]byte](s.Execution.Transactions), blobs)
+}
+
+func (s *submissionJSON) frame() ([]byte, error) {
+	if s.Message == nil || s.Execution == nil || s.Bundle == nil || s.Requests == nil || s.Signature == nil {
+		return nil, errIncomplete
+	}
+	var execution deneb.ExecutionPayload
+	if err := reencode(&executionJSON{SmallFields: s.Execution.SmallFields}, &execution); err != nil {
+		return nil, err
+	}
+	return (&Frame{traceOf(s.Message, *s.Signature), &execution, s.Requests}).SSZ()
+}
+
+// JoinJSON writes the submission that was split into p as JSON.
+func JoinJSON(fork Fork, p payload.Payload) ([]byte, error) {
+	b, err := sortPieces(fork, p)
+	if err != nil {
+		return nil, err
+	}
+	submission, err := newSubmissionJSON(b)
+	if err != nil {
+		return nil, err
+	}
+	text := bytes.NewBuffer(make([]byte, 0, 2*p.Size()+8*len(p)+1<<16))
+	err = json.MarshalWrite(text, submission, json.Deterministic(true))
+	return text.Bytes(), err
+}
+
+func newSubmissionJSON(b *body) (*submissionJSON, error) {
+	frame, err := ParseFrame(b.frame.whole)
+	if err != nil {
+		return nil, err
+	}
+	execution := new(executionJSON)
+	if err := reencode(frame.Execution, execution); err != nil {
+		return nil, err
+	}
+	for _, transaction := range b.transactions {
+		execution.Transactions = append(execution.Transactions, transaction.Data)
+	}
+	commitments, proofs, blobs := blobColumns(b.blobs)
+	return &submissionJSON{
+		Message:   frame.Trace.message(),
+		Execution: execution,
+		Bundle: &bundleJSON{
+			Commitments: recast[hexBytes](commitments),
+			Proofs:      slices.Collect(slices.Chunk(hexBytes(proofs.bytes()), pointSize)),
+			Blobs:       recast[hexBytes](blobs),
+		},
+		Requests:  frame.Requests,
+		Signature: new(phase0.BLSSignature(frame.Trace.Signature)),
+	}, nil
+}
+
+func reencode(from, into any) error {
+	text, err := json.Marshal(from)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
+}
+
+func jsonToSSZ(text []byte, container sszContainer) (ssz []byte, err error) {
+	err = guarded(func() error {
+		if err = json.Unmarshal(text, container); err == nil {
+			ssz, err = container.MarshalSSZ()
+		}
+		return err
+	})
+	return ssz, err
+}
+
+func marshalVersioned(fork Fork, data any) ([]byte, error) {
+	return json.Marshal(struct {
+		Version Fork `json:"version"`
+		Data    any  `json:"data"`
+	}{fork, data}, json.Deterministic(true))
+}
+
+// MessageFromJSON reads the trace, with no signature, from the start of a JSON
+// submission. It fails if prefix ends before the "message" member does.
+func MessageFromJSON(prefix []byte) (SignedTrace, error) {
+	var message builderv1.BidTrace
+	if err := readMember(prefix, "message", &message); err != nil {
+		return SignedTrace{}, err
+	}
+	return traceOf(&message, phase0.BLSSignature{}), nil
+}
+
+var closingSignature = regexp.MustCompile(`,\s*("signature"\s*:\s*"0x[0-9a-fA-F]{192}"\s*}\s*)$`)
+
+// TraceFromJSON reads the signed trace of a JSON submission. In the usual order,
+// message first and signature last, it looks at nothing in between.
+func TraceFromJSON(body []byte) (SignedTrace, error) {
+	trace, err := MessageFromJSON(body)
+	if err != nil {
+		return SignedTrace{}, err
+	}
+	if tail := closingSignature.FindSubmatch(body[max(0, len(body)-256):]); tail != nil {
+		body = append([]byte("{"), tail[1]...)
+	}
+	err = readMember(body, "signature", (*phase0.BLSSignature)(&trace.Signature))
+	return trace, err
+}
+
+// readMember decodes one member of a JSON object, and reads no further.
+func readMember(object []byte, name string, into interface{ UnmarshalJSON([]byte) error }) error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(object))
+	token, err := decoder.ReadToken()
+	if err == nil && token.Kind() != '{' {
+		err = errors.New("not a JSON object")
+	}
+	for err == nil && decoder.PeekKind() != '}' {
+		if token, err = decoder.ReadToken(); err != nil {
+			break
+		}
+		found := token.String() == name
+		var value jsontext.Value
+		if value, err = decoder.ReadValue(); err == nil && found {
+			if err = guarded(func() error { return into.UnmarshalJSON(value) }); err == nil {
+				return nil
+			}
+		}
+	}
+	if err == nil {
+		err = errIncomplete
+	}
+	return malformed("submission "+name, err)
+}
