@@ -1,0 +1,36 @@
+// Command tollgate runs a relay, and the tools to set up and test a network of them.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type commands struct {
+	Keys    keysCmd    `cmd:"" help:"Make a relay's keys, and print their public half."`
+	Roster  rosterCmd  `cmd:"" help:"Assemble or validate a roster."`
+	Version versionCmd `cmd:"" help:"Print the version."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean exit; a second one ends the process.
+	context.AfterFunc(ctx, stop)
+
+	cli := kong.Parse(&commands{},
+		kong.Name("tollgate"),
+		kong.Description("An MEV-Boost relay that runs as one network across several regions."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.ShortUsageOnError(),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	if err := cli.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "tollgate:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+)
+
+type rosterCmd struct {
+	Assemble rosterAssembleCmd `cmd:"" help:"Print a roster made from members' public halves."`
+	Validate rosterValidateCmd `cmd:"" help:"Check a roster and sum it up."`
+}
+
+type rosterAssembleCmd struct {
+	Name    string                      `help:"The name of a new network."`
+	From    string                      `placeholder:"FILE" help:"A roster to add to. A relay of the same name is replaced."`
+	Builder map[string]config.PublicKey `placeholder:"NAME=KEY" help:"List a builder. May be repeated."`
+	Halves  []string                    `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed."`
+}
+
+func (c *rosterAssembleCmd) Run() (err error) {
+	r := &config.Roster{}
+	if c.From != "" {
+		if r, err = config.LoadRoster(c.From); err != nil {
+			return err
+		}
+	}
+	if r.Name = cmp.Or(c.Name, r.Name); r.Name == "" {
+		return errors.New("name a new network with --name, or an existing roster with --from")
+	}
+	for _, path := range c.Halves {
+		if err := r.Add(path); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Builder)) {
+		r.Builders = append(r.Builders, config.Builder{Name: name, Key: c.Builder[name]})
+	}
+	text, err := r.Marshal()
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(text)
+	return err
+}
+
+type rosterValidateCmd struct {
+	Roster string `arg:"" default:"roster.toml" help:"The roster file."`
+}
+
+func (c *rosterValidateCmd) Run() error {
+	r, err := config.LoadRoster(c.Roster)
+	if err != nil {
+		return err
+	}
+	members := r.Members()
+	fmt.Printf("%s is valid. Network %q needs %d of its %d regions, and lists %d builders.\n",
+		c.Roster, r.Name, members.Majority(), len(r.Regions), len(r.Builders))
+	for i, name := range r.Regions {
+		region := roster.Region(i)
+		fmt.Printf("  %-16s %d voting, %d following\n", name, len(members.Voters(region)), len(members.Followers(region)))
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+// Package tomlfile reads TOML strictly, with errors that name the file and line.
+package tomlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// File is a decoded document. It collects the problems that a caller finds in
+// the values, so that one attempt reports them all.
+type File struct {
+	name     string
+	text     []byte
+	problems []error
+}
+
+// Read decodes a file over the defaults already in the value pointed to.
+func Read(path string, into any) (*File, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text, into)
+}
+
+// Parse is Read for a document in memory.
+func Parse(name string, text []byte, into any) (*File, error) {
+	// Windows editors begin files with a byte order mark, and some write UTF-16.
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	f := &File{name: name, text: text}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into); err != nil {
+		return nil, f.explain(err, into)
+	}
+	return f, nil
+}
+
+// Unwritten collects the problems of a value that has not come from a file.
+func Unwritten(name string) *File { return &File{name: name} }
+
+func (f *File) explain(err error, into any) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		for i := range unknown.Errors {
+			line, _ := unknown.Errors[i].Position()
+			key := unknown.Errors[i].Key()
+			f.add(line, fmt.Sprintf("unknown key %q: %s", strings.Join(key, "."), suggestKey(into, key)))
+		}
+		return f.Err()
+	}
+	line, message := 0, strings.TrimPrefix(err.Error(), "toml: ")
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ = bad.Position()
+		message = describeBadValue(into, bad.Key(), message)
+	} else {
+		line = lineOfError(f.text, into, err)
+	}
+	f.add(line, message)
+	return f.Err()
+}
+
+// Problem records what is wrong with the value at a dotted key. An entry of an
+// array of tables is named by its index, as in "relays.2.address".
+func (f *File) Problem(key, format string, args ...any) {
+	f.add(lineOf(f.text, key), withoutIndexes(key)+": "+fmt.Sprintf(format, args...))
+}
+
+// Require records a problem unless ok.
+func (f *File) Require(ok bool, key, format string, args ...any) {
+	if !ok {
+		f.Problem(key, format, args...)
+	}
+}
+
+func (f *File) add(line int, message string) {
+	place := f.name
+	if line > 0 {
+		place = fmt.Sprintf("%s:%d", f.name, line)
+	}
+	f.problems = append(f.problems, fmt.Errorf("%s: %s", place, message))
+}
+
+// Err returns every problem recorded, or nil.
+func (f *File) Err() error { return errors.Join(f.problems...) }
+
+// Resolve makes each relative path relative to the file's own folder.
+func (f *File) Resolve(paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(filepath.Dir(f.name), *path)
+		}
+	}
+}
+
+// Create writes a value to a file that must not exist yet.
+func Create(path string, value any, mode os.FileMode) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	return errors.Join(err, file.Close())
+}
