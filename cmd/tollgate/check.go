@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/testbed/report"
+)
+
+type checkCmd struct {
+	Files  []string `arg:"" name:"file" type:"existingfile" help:"History files of one run."`
+	Report string   `placeholder:"FILE" help:"Also write the figures and the verdict there, as JSON."`
+}
+
+func (c *checkCmd) Run(context.Context) error {
+	h, err := history.ReadFiles(c.Files...)
+	if err != nil {
+		return err
+	}
+	if len(h.Run.Relays) == 0 || h.Run.SlotDuration <= 0 {
+		return errors.New(`the history has no "run" record with the relays and the slot length: add the file that holds it`)
+	}
+	result := report.Build(h)
+	fmt.Print(result)
+	if c.Report != "" {
+		err = result.WriteFile(c.Report)
+	}
+	return errors.Join(err, result.Err())
+}
