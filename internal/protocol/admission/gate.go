@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+)
+
+const (
+	// TurnInterval is the least time between two turns in one region. It bounds
+	// the payloads copied when every bid beats the last, and is the longest that
+	// the best bid waits.
+	TurnInterval = 20 * time.Millisecond
+	// WantRefresh is how often a relay repeats itself to the gate, which forgets
+	// a relay that falls silent.
+	WantRefresh = 30 * time.Millisecond
+	wantLife    = 3 * WantRefresh
+)
+
+type want struct {
+	relay roster.RelayID
+	rank  auction.Rank
+	at    time.Duration
+}
+
+// Gate paces one auction in one region. Any voter can be the gate, and two at
+// once cost only bandwidth, so relays need not agree on which it is.
+type Gate struct {
+	wants    []want
+	lastTurn time.Duration
+	opensAt  time.Duration
+}
+
+// Want records the best bid waiting at a relay.
+func (g *Gate) Want(relay roster.RelayID, rank auction.Rank, now time.Duration) {
+	g.wants = slices.DeleteFunc(g.wants, func(w want) bool { return w.relay == relay })
+	g.wants = append(g.wants, want{relay: relay, rank: rank, at: now})
+}
+
+// Grant gives a turn to the relay with the best bid, unless bar beats that bid
+// or the gate is still shut.
+func (g *Gate) Grant(bar *auction.Rank, now time.Duration) (relay roster.RelayID, granted bool) {
+	g.wants = slices.DeleteFunc(g.wants, func(w want) bool { return now-w.at > wantLife || bar.Beats(&w.rank) })
+	if len(g.wants) == 0 || now < g.opensAt {
+		return 0, false
+	}
+	relay = slices.MaxFunc(g.wants, func(a, b want) int { return a.rank.Compare(&b.rank) }).relay
+	g.wants = slices.DeleteFunc(g.wants, func(w want) bool { return w.relay == relay })
+	g.lastTurn, g.opensAt = now, now+TurnInterval
+	return relay, true
+}
+
+// Charge keeps the gate shut for as long as the last turn's payload occupies the links.
+func (g *Gate) Charge(busy time.Duration) { g.opensAt = max(g.opensAt, g.lastTurn+busy) }
+
+// OpensAt returns when the next turn is due, if anybody wants one.
+func (g *Gate) OpensAt() (at time.Duration, wanted bool) { return g.opensAt, len(g.wants) > 0 }

@@ -1,0 +1,227 @@
+// Package message defines what relays say to each other. Any message may be
+// lost, repeated, delayed or reordered. None is modified once sent.
+package message
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
+	"github.com/tollgate-relay/tollgate/internal/protocol/register"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/protocol/tips"
+)
+
+// Message is a pointer to one of the types listed in codec.go.
+type Message any
+
+// Stamp is the moment at which a question was asked, on the asker's monotonic
+// clock. The answer echoes it, so that the asker knows how old the answer can be.
+type Stamp struct {
+	_ struct{} `cbor:",toarray"`
+	// Boot tells the asker's runs apart, since each has a clock of its own.
+	Boot uint64
+	At   time.Duration
+}
+
+// Via carries a message through a third relay when the direct link may be down.
+type Via struct {
+	From, To roster.RelayID
+	Inner    Message
+}
+
+// Anti-entropy.
+
+// Pull asks a peer for whatever the sender lacks.
+type Pull struct {
+	_           struct{} `cbor:",toarray"`
+	Asked       Stamp
+	Auctions    []Known
+	TipVersions []int64
+}
+
+// Known is what the sender of a Pull has of one auction.
+type Known struct {
+	_        struct{} `cbor:",toarray"`
+	Key      auction.Key
+	Opened   bool
+	Register register.Summary
+}
+
+// State answers a Pull. Merged whole, it makes the asker as fresh as the sender.
+type State struct {
+	_     struct{} `cbor:",toarray"`
+	Asked Stamp
+	// VouchesFrom is the first slot for which the sender remembers all that it
+	// has ever voted for.
+	VouchesFrom auction.Slot
+	// Newest is the highest slot that the sender has heard of, in this run or before.
+	Newest    auction.Slot
+	Openings  []auction.Opening
+	Steps     []Stored
+	Claims    []Claimed
+	Tips      []tips.Tip
+	Freshness []freshness.Report
+
+	// The rest are hints, which affect speed but never an answer.
+	Abilities  Abilities
+	Presence   []Presence
+	RoundTrips []time.Duration
+	Wall       time.Duration
+	Network    time.Duration
+}
+
+// Abilities says which jobs a voter can do just now.
+type Abilities uint8
+
+// The jobs of a voter.
+const (
+	Answers Abilities = 1 << iota
+	Holds
+	Publishes
+)
+
+// Presence lists the abilities of one region's voters, in roster order.
+type Presence struct {
+	_      struct{} `cbor:",toarray"`
+	Voters [roster.MaxVotersPerRegion]Abilities
+	Age    time.Duration
+}
+
+// Stored is a register's step: a bid that most regions hold.
+type Stored struct {
+	_       struct{} `cbor:",toarray"`
+	Bid     auction.Bid
+	Reveal  time.Duration
+	Holders []roster.RelayID
+}
+
+// A bid's path.
+
+// Want tells the region's gate of the best bid waiting at the sender.
+type Want struct {
+	_    struct{} `cbor:",toarray"`
+	Key  auction.Key
+	Rank auction.Rank
+}
+
+// Turn lets the receiver fetch the payload of its best waiting bid.
+type Turn struct {
+	_   struct{} `cbor:",toarray"`
+	Key auction.Key
+}
+
+// Launch announces a validated bid, and asks for a Vote.
+type Launch struct {
+	_        struct{} `cbor:",toarray"`
+	Asked    Stamp
+	Bid      auction.Bid
+	Receipts register.Receipts
+}
+
+// Copy travels with a payload. The receiver passes it on to each of Leads, and
+// each lead gets its region to hold it. With no leads, the receiver holds it
+// for the sender.
+type Copy struct {
+	_     struct{} `cbor:",toarray"`
+	Entry roster.RelayID
+	Leads []roster.RelayID
+	Bytes int
+}
+
+// Held tells a lead whether the sender synced its copy.
+type Held struct {
+	_      struct{} `cbor:",toarray"`
+	ID     auction.Hash
+	Synced bool
+}
+
+// Receipt says that a region holds a bid.
+type Receipt struct {
+	_       struct{} `cbor:",toarray"`
+	Slot    auction.Slot
+	ID      auction.Hash
+	Receipt register.Receipt
+}
+
+// Vote says that the sender's register is at least as high as a launched bid.
+type Vote struct {
+	_     struct{} `cbor:",toarray"`
+	Asked Stamp
+	ID    auction.Hash
+	// Stored is set if the sender knows that most regions hold that very bid.
+	Stored bool
+}
+
+// Delivery.
+
+// Seek asks a voter what it knows of a block.
+type Seek struct {
+	_         struct{} `cbor:",toarray"`
+	Asked     Stamp
+	Slot      auction.Slot
+	BlockHash auction.Hash
+}
+
+// Found answers a Seek.
+type Found struct {
+	_    struct{} `cbor:",toarray"`
+	Seek Seek
+	// OnDisk are the bids that the sender holds, and HeardOf those it may not.
+	OnDisk, HeardOf []auction.Bid
+	// Sure is set if the sender has run since before the slot opened, and so
+	// cannot have lost a copy with its disk.
+	Sure bool
+}
+
+// Fetch asks a holder for a Parcel.
+type Fetch struct {
+	_   struct{} `cbor:",toarray"`
+	Ref auction.Ref
+}
+
+// Parcel travels with a payload that was asked for.
+type Parcel struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Claim asks a voter to reserve a slot for one signed block.
+type Claim struct {
+	_     struct{} `cbor:",toarray"`
+	Asked Stamp
+	Slot  auction.Slot
+	Root  auction.Hash
+	// Probe asks only what the voter has, and reserves nothing.
+	Probe bool
+}
+
+// Claimed lists the signed blocks for which a slot has been reserved. More than
+// one means that voters accepted different blocks, and none will get more votes.
+type Claimed struct {
+	_     struct{} `cbor:",toarray"`
+	Slot  auction.Slot
+	Roots []auction.Hash
+}
+
+// ClaimVote answers a Claim.
+type ClaimVote struct {
+	_       struct{} `cbor:",toarray"`
+	Asked   Stamp
+	Claimed Claimed
+}
+
+// PublishFor travels with a payload, and asks a peer to publish the claimed
+// block through its own beacon nodes.
+type PublishFor struct {
+	_     struct{} `cbor:",toarray"`
+	Root  auction.Hash
+	Block []byte
+}
+
+// Published answers a PublishFor.
+type Published struct {
+	_       struct{} `cbor:",toarray"`
+	Root    auction.Hash
+	Verdict auction.Verdict
+	Detail  string
+}

@@ -1,0 +1,101 @@
+// Package netclock estimates network time, the median of the voters' wall
+// clocks, so that one relay's wrong clock does not make it disagree with the rest.
+// No promise of safety rests on it.
+package netclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+)
+
+const (
+	// A wall clock this close to the median is trusted over it, since NTP is
+	// more exact than an estimate taken across lopsided routes.
+	trustWithin = 3 * time.Millisecond
+	sampleLife  = 5 * time.Second
+	reviseEvery = 50 * time.Millisecond
+)
+
+// sample is a peer's wall clock, held as an offset from the local monotonic
+// clock so that a step of the local wall clock does not spoil it.
+type sample struct {
+	peer      roster.RelayID
+	offset    time.Duration
+	roundTrip time.Duration
+	takenAt   time.Duration
+}
+
+// Skew is how far a peer's wall clock is ahead of network time.
+type Skew struct {
+	Peer  roster.RelayID
+	Ahead time.Duration
+}
+
+// Clock combines samples of peers' clocks.
+type Clock struct {
+	// countsOwn is false for followers, which go by the voters alone.
+	countsOwn bool
+	samples   []sample
+	median    time.Duration
+	revisedAt time.Duration
+	known     bool
+}
+
+// New returns a clock that follows the local wall clock until it has samples.
+func New(voter bool) *Clock { return &Clock{countsOwn: voter} }
+
+// Sample records that a peer's clock read wall between askedAt and now.
+func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
+	roundTrip := now - askedAt
+	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now}
+	i := slices.IndexFunc(c.samples, func(held sample) bool { return held.peer == peer })
+	if i < 0 {
+		c.samples = append(c.samples, s)
+		c.known = false
+		return
+	}
+	// The quickest exchange is the most exact. A slower one replaces it only if
+	// the two cannot both be right, or the old one has had time to drift.
+	held := c.samples[i]
+	contradicts := (s.offset - held.offset).Abs() > (s.roundTrip+held.roundTrip)/2
+	if contradicts || s.roundTrip <= held.roundTrip+(now-held.takenAt)/1000 {
+		c.samples[i] = s
+	}
+}
+
+// Now returns network time, given the local monotonic and wall clocks.
+func (c *Clock) Now(now, wall time.Duration) time.Duration {
+	own := wall - now
+	if !c.known || now-c.revisedAt >= reviseEvery {
+		c.revise(now, own)
+	}
+	if (own - c.median).Abs() <= trustWithin {
+		return wall
+	}
+	return now + c.median
+}
+
+func (c *Clock) revise(now, own time.Duration) {
+	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.takenAt > sampleLife })
+	offsets := make([]time.Duration, 0, len(c.samples)+1)
+	for _, s := range c.samples {
+		offsets = append(offsets, s.offset)
+	}
+	if c.countsOwn || len(offsets) == 0 {
+		offsets = append(offsets, own)
+	}
+	slices.Sort(offsets)
+	c.median, c.revisedAt, c.known = offsets[len(offsets)/2], now, true
+}
+
+// Skewed returns the peers whose clocks are surely out by more than limit.
+func (c *Clock) Skewed(limit time.Duration) (skews []Skew) {
+	for _, s := range c.samples {
+		if ahead := s.offset - c.median; ahead.Abs() > limit+s.roundTrip/4 {
+			skews = append(skews, Skew{Peer: s.peer, Ahead: ahead})
+		}
+	}
+	return skews
+}

@@ -1,0 +1,259 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
+	"github.com/tollgate-relay/tollgate/internal/protocol/message"
+	"github.com/tollgate-relay/tollgate/internal/protocol/peers"
+	"github.com/tollgate-relay/tollgate/internal/protocol/register"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+)
+
+const (
+	// pollInterval is how often a voter asks each voter of its region, and a
+	// follower its upstream. A voter spaces its polls evenly, so a lost receipt
+	// is made good by a neighbour within a few milliseconds.
+	pollInterval = 30 * time.Millisecond
+	// Voters share what they pull from other regions, so the more of them
+	// there are, the less often each needs to.
+	pullIntervalPerVoter = 10 * time.Millisecond
+	// upstreamSilence is when a follower looks for another upstream, and an
+	// upstream stops pushing to a follower.
+	upstreamSilence = 100 * time.Millisecond
+	// goingStale is when a relay starts to try other ways of staying fresh.
+	goingStale = 320 * time.Millisecond
+)
+
+// gossip is the state of anti-entropy.
+type gossip struct {
+	nextPoll, nextPull time.Duration
+	polls              int
+	// neighbours are the other voters of a voter's region.
+	neighbours []roster.RelayID
+	// replies holds each neighbour's latest reply, and last of all this voter's own.
+	replies []freshness.Mark
+
+	upstream      roster.RelayID
+	upstreamHeard time.Duration
+	downstream    []subscriber
+}
+
+// subscriber is a follower that pulls from this relay, and gets its news pushed.
+type subscriber struct {
+	id       roster.RelayID
+	pulledAt time.Duration
+}
+
+func (n *Node) newGossip(now time.Duration) gossip {
+	g := gossip{nextPoll: now, nextPull: now, upstreamHeard: now}
+	if !n.self.Voter {
+		g.upstream = peers.Upstream(n.roster, n.self)
+		return g
+	}
+	for _, voter := range n.roster.Voters(n.self.Region) {
+		if voter != n.self.ID {
+			g.neighbours = append(g.neighbours, voter)
+		}
+		g.replies = append(g.replies, freshness.Mark{From: noSlot, At: freshness.Never})
+	}
+	return g
+}
+
+func (n *Node) tickGossip() {
+	g := &n.gossip
+	if !n.self.Voter {
+		if n.due(g.nextPoll) {
+			g.nextPoll = n.after(pollInterval)
+			n.pullUpstream()
+		}
+		return
+	}
+	if len(g.neighbours) > 0 && n.due(g.nextPoll) {
+		g.nextPoll = n.after(pollInterval / time.Duration(len(g.neighbours)))
+		n.pollNeighbour()
+	}
+	if n.due(g.nextPull) {
+		// The jitter keeps a region's voters from falling into step.
+		interval := pollInterval + pullIntervalPerVoter*time.Duration(len(g.replies))
+		g.nextPull = n.after(interval*3/4 + time.Duration(n.random.Int64N(int64(interval/2))))
+		for region := range n.roster.Regions() {
+			if region != n.self.Region {
+				n.pull(direct(n.anyVoter(region)))
+			}
+		}
+	}
+}
+
+func (n *Node) pollNeighbour() {
+	g := &n.gossip
+	g.polls++
+	neighbour := g.neighbours[g.polls%len(g.neighbours)]
+	n.pull(direct(neighbour))
+	if n.now-n.freshness.Region(n.self.Region, n.slotToServe()) > goingStale && n.random.IntN(4) == 0 {
+		n.pull(n.detour(neighbour))
+	}
+}
+
+func (n *Node) pullUpstream() {
+	n.pull(direct(n.gossip.upstream))
+	stale := n.now-n.freshness.Majority(n.slotToServe()) > goingStale
+	if stale || n.now-n.gossip.upstreamHeard > upstreamSilence {
+		n.pull(direct(n.anyVoter(n.self.Region)))
+	}
+	if stale {
+		n.pull(direct(n.anyVoter(roster.Region(n.random.IntN(int(n.roster.Regions()))))))
+	}
+}
+
+// anyVoter picks one of a region's voters, preferring one that is up.
+func (n *Node) anyVoter(region roster.Region) roster.RelayID {
+	voters := n.peers.Lineup(region, peers.Lane{}, message.Answers, n.now)
+	if len(voters) == 0 {
+		voters = n.roster.Voters(region)
+	}
+	return voters[n.random.IntN(len(voters))]
+}
+
+func (n *Node) depthFor(peer roster.RelayID) register.Depth {
+	return n.roster.RegionOf(peer) == n.self.Region
+}
+
+func (n *Node) pull(from route) { n.send(from, n.newPull(n.depthFor(from.peer))) }
+
+func (n *Node) newPull(depth register.Depth) *message.Pull {
+	pull := &message.Pull{Asked: n.stamp(), TipVersions: n.tips.Versions(), Auctions: make([]message.Known, len(n.window.lots))}
+	for i, l := range n.window.lots {
+		pull.Auctions[i] = message.Known{Key: l.key, Opened: l.opening != nil, Register: l.register.Summarize(depth, n.now)}
+	}
+	return pull
+}
+
+// onPull replies with every register's top step that the asker lacks, whatever
+// this relay thinks of its parent: the asker may know of a reorg back.
+func (n *Node) onPull(from route, pull *message.Pull) {
+	n.subscribe(from)
+	n.refreshOwnRegion()
+	n.peers.Refresh(n.abilities(), n.now)
+	state := &message.State{
+		Asked:       pull.Asked,
+		VouchesFrom: n.vouchesFrom(),
+		Newest:      max(n.window.newest, n.config.DiskSlot),
+		Claims:      n.claims(),
+		Tips:        n.tips.NewerThan(pull.TipVersions),
+		Freshness:   n.freshness.Reports(n.now),
+		Abilities:   n.abilities(),
+		Wall:        n.wall,
+		Network:     n.networkTime,
+	}
+	n.peers.Describe(state, n.now)
+	for _, l := range n.window.lots {
+		var known message.Known
+		if at := slices.IndexFunc(pull.Auctions, func(k message.Known) bool { return k.Key == l.key }); at >= 0 {
+			known = pull.Auctions[at]
+		}
+		if l.opening != nil && !known.Opened {
+			state.Openings = append(state.Openings, *l.opening)
+		}
+		for _, step := range l.register.MissingFrom(known.Register, n.depthFor(from.peer)) {
+			state.Steps = append(state.Steps, n.describeStep(step))
+		}
+	}
+	n.send(from, state)
+}
+
+func (n *Node) onState(from route, state *message.State) {
+	if state.Asked.Boot != n.boot {
+		return
+	}
+	for _, opening := range state.Openings {
+		n.open(opening, false)
+	}
+	for i := range state.Steps {
+		n.onStored(&state.Steps[i])
+	}
+	for _, claimed := range state.Claims {
+		n.mergeClaim(claimed)
+	}
+	for _, tip := range state.Tips {
+		n.tips.Merge(tip, n.wall)
+	}
+
+	// Only now, with the whole reply merged, is this relay as fresh as the sender.
+	n.freshness.Adopt(state.Freshness, state.Asked.At)
+	if at := slices.Index(n.gossip.neighbours, from.peer); at >= 0 && state.Asked.At > n.gossip.replies[at].At {
+		n.gossip.replies[at] = freshness.Mark{From: state.VouchesFrom, At: state.Asked.At}
+	}
+	n.recoverFrom(from.peer, state)
+	n.refreshOwnRegion()
+
+	n.takeHints(from, state)
+	n.tickServing()
+}
+
+// refreshOwnRegion counts this voter's own, always current, reply to its poll.
+func (n *Node) refreshOwnRegion() {
+	if replies := n.gossip.replies; n.self.Voter {
+		replies[len(replies)-1] = freshness.Mark{From: n.vouchesFrom(), At: n.now}
+		n.freshness.Poll(n.self.Region, replies)
+	}
+}
+
+func (n *Node) takeHints(from route, state *message.State) {
+	n.peers.Heard(from.peer, state, from.hop == from.peer, n.now)
+	if from.hop != from.peer {
+		return
+	}
+	if n.self.Voter {
+		n.clock.Sample(from.peer, state.Wall, state.Asked.At, n.now)
+		return
+	}
+	n.clock.Sample(from.peer, state.Network, state.Asked.At, n.now)
+	if from.peer == n.gossip.upstream {
+		n.gossip.upstreamHeard = n.now
+	}
+}
+
+func (n *Node) abilities() message.Abilities {
+	abilities := message.Answers
+	if n.writable {
+		abilities |= message.Holds
+	}
+	if n.feedConnected {
+		abilities |= message.Publishes
+	}
+	return abilities
+}
+
+func (n *Node) subscribe(from route) {
+	member, _ := n.roster.Member(from.peer)
+	if member.Voter || member.Region != n.self.Region {
+		return
+	}
+	g := &n.gossip
+	if at := slices.IndexFunc(g.downstream, func(s subscriber) bool { return s.id == from.peer }); at >= 0 {
+		g.downstream[at].pulledAt = n.now
+	} else {
+		g.downstream = append(g.downstream, subscriber{id: from.peer, pulledAt: n.now})
+	}
+}
+
+// pushDownstream passes a step that improved the register on to this relay's followers.
+func (n *Node) pushDownstream(step register.Step) {
+	g := &n.gossip
+	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return n.now-s.pulledAt > upstreamSilence })
+	if len(g.downstream) == 0 {
+		return
+	}
+	followers := make([]roster.RelayID, len(g.downstream))
+	for i, s := range g.downstream {
+		followers[i] = s.id
+	}
+	stored := n.describeStep(step)
+	n.broadcast(followers, &stored)
+}
+
+func (n *Node) describeStep(step register.Step) message.Stored {
+	return message.Stored{Bid: *step.Bid, Reveal: step.Reveal, Holders: slices.Clip(n.window.records[step.Bid.ID].holders)}
+}

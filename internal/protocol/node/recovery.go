@@ -1,0 +1,150 @@
+package node
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/message"
+	"github.com/tollgate-relay/tollgate/internal/protocol/register"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+)
+
+const (
+	// noSlot is above every slot.
+	noSlot = auction.Slot(math.MaxUint64)
+	// amnesty is how long a voter's votes from before a restart may still be
+	// counted, with a margin for the rates of two clocks.
+	amnesty         = voteLifetime + voteLifetime/20
+	catchUpInterval = 250 * time.Millisecond
+	saveSlotRetry   = 250 * time.Millisecond
+)
+
+// recovery is how a voter earns back the right to vote. It cannot tell an intact
+// disk from an old or empty one, so it starts out vouching for nothing, and lowers
+// its floor in two ways:
+//
+//   - to the first slot that was not yet on sale when it started, once a quorum
+//     has helped to establish which that is. It cannot have voted there.
+//   - to what a quorum without it vouches for, once its old votes have expired.
+//     Whatever they helped to decide is known to a member of that quorum.
+type recovery struct {
+	startedAt time.Duration
+	// floor is the first slot for which this voter votes and counts in polls.
+	floor auction.Slot
+	// firstUntouched is the first slot that opened after this run began.
+	firstUntouched auction.Slot
+	// newestHeard and vouched are the voters' replies since the start, and since the amnesty.
+	newestHeard, vouched map[roster.RelayID]auction.Slot
+	nextCatchUp          time.Duration
+
+	// saved is the highest slot synced to disk, and so the highest voted for.
+	// It is what bounds firstUntouched when every clock is wrong.
+	saved     auction.Slot
+	saving    bool
+	retrySave time.Duration
+}
+
+func newRecovery(diskSlot auction.Slot, now time.Duration) recovery {
+	return recovery{
+		startedAt: now, floor: noSlot, firstUntouched: noSlot, nextCatchUp: now, saved: diskSlot, retrySave: now,
+		newestHeard: map[roster.RelayID]auction.Slot{}, vouched: map[roster.RelayID]auction.Slot{},
+	}
+}
+
+func (n *Node) vouchesFrom() auction.Slot { return max(n.recovery.floor, n.window.oldest) }
+
+func (n *Node) mayVote(slot auction.Slot) bool {
+	return n.vouchesFrom() <= slot && slot <= n.recovery.saved
+}
+
+func (n *Node) catchingUp() bool {
+	return n.self.Voter && n.recovery.floor > max(n.window.oldest, 1)
+}
+
+func (n *Node) tickRecovery() {
+	r := &n.recovery
+	if r.saved < n.window.newest && !r.saving && n.due(r.retrySave) {
+		n.saveNewestSlot()
+	}
+	if !n.catchingUp() || !n.due(r.nextCatchUp) {
+		return
+	}
+	wait := catchUpInterval
+	if left := r.startedAt + amnesty - n.now; left > 0 {
+		wait = min(wait, left)
+	}
+	r.nextCatchUp = n.after(wait)
+	n.canvass(n.newPull(register.TopStep), func(voter roster.RelayID) bool {
+		from, heard := r.vouched[voter]
+		return voter == n.self.ID || heard && from <= n.window.oldest
+	}, n.now > r.startedAt+amnesty+catchUpInterval/2)
+}
+
+// recoverFrom counts a voter's State, which has been merged, toward lowering the floor.
+func (n *Node) recoverFrom(peer roster.RelayID, state *message.State) {
+	if !n.catchingUp() {
+		return
+	}
+	r := &n.recovery
+	if r.firstUntouched == noSlot {
+		r.newestHeard[peer] = state.Newest
+		n.findFirstUntouched()
+	}
+	if state.Asked.At >= r.startedAt+amnesty {
+		r.vouched[peer] = state.VouchesFrom
+		if from := state.VouchesFrom; from < r.floor {
+			n.lowerFloorToVouched()
+		}
+	}
+}
+
+func (n *Node) findFirstUntouched() {
+	r := &n.recovery
+	heard := func(voter roster.RelayID) bool { _, ok := r.newestHeard[voter]; return ok || voter == n.self.ID }
+	if !n.roster.IsQuorum(heard) {
+		return
+	}
+	touched := max(
+		n.config.DiskSlot, n.window.newest, slices.Max(slices.Collect(maps.Values(r.newestHeard))),
+		n.slotOnSale(n.wall), n.slotOnSale(n.networkTime),
+	)
+	r.firstUntouched = touched + 1
+	r.floor = min(r.floor, r.firstUntouched)
+}
+
+func (n *Node) lowerFloorToVouched() {
+	r := &n.recovery
+	for _, slot := range slices.Compact(slices.Sorted(maps.Values(r.vouched))) {
+		vouches := func(voter roster.RelayID) bool { from, ok := r.vouched[voter]; return ok && from <= slot }
+		if slot < r.floor && n.roster.IsQuorum(vouches) {
+			r.floor = slot
+			n.payOwedVotes()
+			return
+		}
+	}
+}
+
+func (n *Node) saveNewestSlot() {
+	if r := &n.recovery; n.self.Voter && !r.saving && r.saved < n.window.newest {
+		r.saving = true
+		n.emit(SaveSlot{Slot: n.window.newest})
+	}
+}
+
+// SlotSaved reports how a SaveSlot went.
+func (n *Node) SlotSaved(now Time, slot auction.Slot, synced bool) []Effect {
+	n.begin(now)
+	r := &n.recovery
+	r.saving = false
+	if synced {
+		r.saved = max(r.saved, slot)
+		n.payOwedVotes()
+		n.saveNewestSlot()
+	} else {
+		r.retrySave = n.after(saveSlotRetry)
+	}
+	return n.finish()
+}

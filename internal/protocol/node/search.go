@@ -1,0 +1,209 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/message"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+)
+
+const (
+	// fetchSlack is how much longer than its round trip a holder may take before
+	// the next is asked as well.
+	fetchSlack  = 70 * time.Millisecond
+	seekRetry   = 200 * time.Millisecond
+	searchLimit = 3 * time.Second
+	maxReadBack = 64
+)
+
+var (
+	unknownBid  = auction.Refuse(auction.UnknownBid, "no relay holds a bid for this block")
+	notLocated  = auction.Refuse(auction.Unavailable, "no relay that holds this block's payload could be reached")
+	manyQueries = auction.Refuse(auction.Overloaded, "too many payloads are being fetched")
+)
+
+// search brings one block's payload into this relay's memory.
+type search struct {
+	seek message.Seek
+	// builder, if set, limits the search to that builder's bids.
+	builder *auction.PublicKey
+	// report is called when the bid is found, when its payload comes, and on failure.
+	report func()
+
+	bid     *auction.Bid
+	loaded  bool
+	failure *auction.Refusal
+
+	holders []holder
+	// denials lists the voters that have no such bid, and whether each is sure.
+	denials            map[roster.RelayID]bool
+	seeks              int
+	nextSeek, nextHunt time.Duration
+}
+
+type holder struct {
+	route route
+	ref   auction.Ref
+	tries int
+}
+
+// ReadBack fetches a builder's own bid, from any slot.
+func (n *Node) ReadBack(now Time, ticket Ticket, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []Effect {
+	n.begin(now)
+	if len(n.searches) >= maxReadBack {
+		n.refuse(ticket, manyQueries)
+		return n.finish()
+	}
+	s := &search{builder: &builder}
+	s.report = func() {
+		if s.loaded {
+			n.emit(Answer{Ticket: ticket, Bid: s.bid})
+		} else if s.failure != nil {
+			n.refuse(ticket, s.failure)
+		}
+	}
+	n.startSearch(s, slot, blockHash)
+	return n.finish()
+}
+
+// startSearch goes straight to the holders if gossip has named them, and
+// otherwise asks every voter, since a served bid need never have come here.
+func (n *Node) startSearch(s *search, slot auction.Slot, blockHash auction.Hash) {
+	s.seek = message.Seek{Asked: n.stamp(), Slot: slot, BlockHash: blockHash}
+	s.denials, s.nextSeek, s.nextHunt = map[roster.RelayID]bool{}, n.now, n.now
+	n.searches = append(n.searches, s)
+	for _, r := range n.recordsOf(slot, blockHash) {
+		if s.accept(r.bid) {
+			for _, id := range r.holders {
+				s.addHolder(direct(id), r.bid)
+			}
+			s.nextSeek = n.now + min(time.Duration(len(s.holders)), 1)*fetchSlack
+		}
+	}
+	n.hunt(s)
+	s.report()
+}
+
+func (s *search) over() bool { return s.loaded || s.failure != nil }
+
+// accept notes a bid if it is one that the search is for.
+func (s *search) accept(bid *auction.Bid) bool {
+	if bid.Key.Slot != s.seek.Slot || bid.Rank.BlockHash != s.seek.BlockHash || s.builder != nil && bid.Rank.Builder != *s.builder {
+		return false
+	}
+	s.bid = bid
+	return true
+}
+
+func (s *search) addHolder(way route, bid *auction.Bid) {
+	if !slices.ContainsFunc(s.holders, func(h holder) bool { return h.route == way }) {
+		s.holders = append(s.holders, holder{route: way, ref: bid.Ref()})
+	}
+}
+
+// hunt asks the next holder for the payload, and all voters for more holders, as each falls due.
+func (n *Node) hunt(s *search) {
+	if n.due(s.nextSeek) {
+		s.nextSeek = n.after(seekRetry)
+		n.canvass(&s.seek, func(voter roster.RelayID) bool { return s.denials[voter] }, s.seeks > 0)
+		s.seeks++
+	}
+	if len(s.holders) == 0 || !n.due(s.nextHunt) {
+		return
+	}
+	// A holder that is silent or has been tried counts as that much farther away.
+	distance := func(h holder) time.Duration {
+		d := n.peers.RoundTrip(n.roster.RegionOf(h.route.peer)) + time.Duration(h.tries)*time.Second
+		if h.route.peer == n.self.ID {
+			return d - 1
+		}
+		if !n.peers.Able(h.route.peer, message.Answers, n.now) {
+			return d + 2*time.Second
+		}
+		return d
+	}
+	slices.SortStableFunc(s.holders, func(a, b holder) int { return cmp.Compare(distance(a), distance(b)) })
+	next := &s.holders[0]
+	next.tries++
+	n.send(next.route, &message.Fetch{Ref: next.ref})
+	s.nextHunt = n.after(n.peers.RoundTrip(n.roster.RegionOf(next.route.peer)) + fetchSlack)
+}
+
+// LookedUp reports the bids that a Lookup found on disk.
+func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []Effect {
+	n.begin(now)
+	found := &message.Found{Seek: lookup.Seek, Sure: lookup.Seek.Slot >= n.recovery.firstUntouched}
+	for _, bid := range onDisk {
+		found.OnDisk = append(found.OnDisk, *bid)
+	}
+	if len(onDisk) == 0 {
+		for _, r := range n.recordsOf(lookup.Seek.Slot, lookup.Seek.BlockHash) {
+			found.HeardOf = append(found.HeardOf, *r.bid)
+		}
+	}
+	n.send(lookup.asker, found)
+	return n.finish()
+}
+
+func (n *Node) onFound(from route, found *message.Found) {
+	for _, s := range n.searches {
+		if s.seek != found.Seek || s.over() {
+			continue
+		}
+		for i := range found.HeardOf {
+			s.accept(&found.HeardOf[i])
+		}
+		for i := range found.OnDisk {
+			if s.accept(&found.OnDisk[i]) {
+				s.addHolder(from, s.bid)
+			}
+		}
+		if s.bid == nil {
+			s.denials[from.peer] = found.Sure
+			if n.provenAbsent(s) {
+				s.failure = unknownBid
+			}
+		}
+		n.hunt(s)
+		s.report()
+	}
+}
+
+// provenAbsent reports whether the denials rule out a stored bid. Such a bid has
+// all its copies in one region of any majority, so one of them would have shown.
+func (n *Node) provenAbsent(s *search) bool {
+	if len(s.denials) == len(n.roster.AllVoters()) {
+		return true
+	}
+	return n.roster.MostRegions(func(region roster.Region) bool {
+		sure := n.roster.Count(region, func(voter roster.RelayID) bool { return s.denials[voter] })
+		return len(n.roster.Voters(region))-sure < n.roster.Copies(region)
+	})
+}
+
+func (n *Node) onParcel(bid *auction.Bid) {
+	for _, s := range n.searches {
+		if !s.over() && s.accept(bid) {
+			s.loaded = true
+			s.report()
+		}
+	}
+}
+
+func (n *Node) tickSearches() {
+	n.searches = slices.DeleteFunc(n.searches, func(s *search) bool {
+		if s.over() {
+			return true
+		}
+		if n.due(s.seek.Asked.At + searchLimit) {
+			s.failure = notLocated
+			s.report()
+			return true
+		}
+		n.hunt(s)
+		return false
+	})
+}
