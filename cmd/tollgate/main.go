@@ -14,6 +14,8 @@ import (
 type commands struct {
 	Keys    keysCmd    `cmd:"" help:"Make a relay's keys, and print their public half."`
 	Roster  rosterCmd  `cmd:"" help:"Assemble or validate a roster."`
+	Check   checkCmd   `cmd:"" help:"Judge a recorded history against the promises, and print its figures."`
+	Chain   chainCmd   `cmd:"" help:"Play a scripted chain as one region's beacon node."`
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 

@@ -1,0 +1,140 @@
+// Package beacon follows the chain through the standard Beacon API, and
+// publishes blocks to it. It uses several nodes at once, so any may fail.
+package beacon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// retryDelay is the pause before a node that failed is tried again.
+const retryDelay = 250 * time.Millisecond
+
+// Client is a relay's beacon nodes. It is safe for concurrent use.
+type Client struct {
+	network *eth.Network
+	logger  *slog.Logger
+
+	mu    sync.Mutex // guards the feeds' state
+	feeds []*feed    // in order of preference
+}
+
+// Duty says who proposes in a slot.
+type Duty struct {
+	Slot     auction.Slot
+	Index    uint64
+	Proposer auction.PublicKey
+}
+
+// NodeStatus is the state of one beacon node.
+type NodeStatus struct {
+	// URL is the node's scheme and host, without the parts that may be secret.
+	URL       string `json:"url"`
+	Connected bool   `json:"connected"`
+	// Slot is the latest for which the node has opened an auction.
+	Slot auction.Slot `json:"slot"`
+	// Problem says why the node is not connected.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Connect reads the chain's constants from the first node to answer. It keeps
+// trying until ctx ends, unless a node answers with a chain that is of no use.
+func Connect(ctx context.Context, urls []string, logger *slog.Logger) (*Client, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("no beacon node is configured")
+	}
+	c := &Client{logger: logger}
+	for _, url := range urls {
+		node, err := newNode(url)
+		if err != nil {
+			return nil, err
+		}
+		c.feeds = append(c.feeds, newFeed(node))
+	}
+	for attempt := 0; ; attempt++ {
+		config, err := c.readChainConfig(ctx)
+		if err == nil {
+			if c.network, err = config.network(); err != nil {
+				return nil, fmt.Errorf("cannot use the beacon node's chain: %w", err)
+			}
+			if epoch := c.network.UnsupportedEpoch; epoch != 0 {
+				logger.Warn("the chain has scheduled a fork that this version cannot serve: upgrade Tollgate before it", "epoch", epoch)
+			}
+			return c, nil
+		}
+		if attempt%40 == 0 {
+			logger.Warn("waiting for a beacon node", "error", err)
+		}
+		if !sleep(ctx, retryDelay) {
+			return nil, fmt.Errorf("no beacon node answered: %w", errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+func (c *Client) readChainConfig(ctx context.Context) (config *chainConfig, err error) {
+	err = c.tryEach(func(n *node) (err error) {
+		config, err = n.chainConfig(ctx)
+		return err
+	})
+	return config, err
+}
+
+// tryEach asks the nodes, best first, until one answers.
+func (c *Client) tryEach(ask func(*node) error) error {
+	c.mu.Lock()
+	feeds := ranked(c.feeds)
+	c.mu.Unlock()
+	var problems []error
+	for _, f := range feeds {
+		err := ask(f.node)
+		if err == nil {
+			return nil
+		}
+		problems = append(problems, fmt.Errorf("%s: %w", f.node.name, err))
+	}
+	return errors.Join(problems...)
+}
+
+// Network returns the chain's constants.
+func (c *Client) Network() *eth.Network { return c.network }
+
+// Duties returns the proposers of this epoch and the next, as Follow last heard
+// them. The caller must not modify the result.
+func (c *Client) Duties() []Duty {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range ranked(c.feeds) {
+		if len(f.duties) > 0 {
+			return f.duties
+		}
+	}
+	return nil
+}
+
+// Status describes each node, in the configured order.
+func (c *Client) Status() []NodeStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	statuses := make([]NodeStatus, len(c.feeds))
+	for i, f := range c.feeds {
+		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.connected, Slot: f.latest, Problem: f.problem}
+	}
+	return statuses
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

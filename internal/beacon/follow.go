@@ -1,0 +1,226 @@
+package beacon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// silentSlots without payload attributes mean that a node is of no use.
+const silentSlots = 2
+
+var errSilent = errors.New("it sends no payload attributes: a relay's node needs " +
+	"--always-prepare-payload (Lighthouse) or --prepare-all-payloads (Prysm)")
+
+// Follow reports each change in what the nodes say, until ctx ends. Calls to
+// report come one at a time and in order, and may use the Client.
+func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
+	changed := make(chan struct{}, 1)
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	for _, f := range c.feeds {
+		follower := &follower{Client: c, feed: f, changed: changed, curious: make(chan struct{}, 1)}
+		followers.Go(func() { follower.keepListening(ctx) })
+		followers.Go(func() { follower.keepFillingIn(ctx) })
+		followers.Go(func() { follower.keepDuties(ctx) })
+	}
+	var last auction.FeedView
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		c.mu.Lock()
+		view := viewOf(c.feeds)
+		c.mu.Unlock()
+		if !reflect.DeepEqual(view, last) {
+			last = view
+			report(view)
+		}
+	}
+}
+
+// follower keeps one feed up to date.
+type follower struct {
+	*Client
+	feed *feed
+	// changed wakes the reporter, and curious the lookups.
+	changed, curious chan struct{}
+}
+
+func (f *follower) update(change func()) {
+	f.mu.Lock()
+	change()
+	f.mu.Unlock()
+	wake(f.changed)
+	wake(f.curious)
+}
+
+func wake(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (f *follower) keepListening(ctx context.Context) {
+	defer f.feed.node.http.CloseIdleConnections()
+	// A node that took the connection and then let us down must prove itself
+	// with an auction before it counts as connected again.
+	trusted := true
+	for {
+		err := f.listen(ctx, trusted)
+		if ctx.Err() != nil {
+			return
+		}
+		_, wrongFork := errors.AsType[*auction.Refusal](err)
+		trusted = !errors.Is(err, errSilent) && !wrongFork
+		f.update(func() {
+			if f.feed.problem != err.Error() {
+				f.logger.Error("cannot follow a beacon node", "node", f.feed.node.name, "error", err)
+			}
+			f.feed.connected, f.feed.problem = false, err.Error()
+		})
+		sleep(ctx, retryDelay)
+	}
+}
+
+// listen reads one event stream to its end.
+func (f *follower) listen(ctx context.Context, trusted bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := silentSlots * f.network.SlotDuration
+	watchdog := time.AfterFunc(silence+max(0, time.Until(f.network.GenesisTime)), func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	stream, err := f.subscribe(ctx)
+	if err == nil {
+		defer stream.Close()
+		if trusted {
+			f.update(f.markConnected)
+		}
+		err = readEvents(stream, func(topic string, data []byte) (err error) {
+			f.update(func() {
+				if err = f.feed.apply(f.network, topic, data); err != nil {
+					err = fmt.Errorf("%s event: %w", topic, err)
+				} else if topic == "payload_attributes" {
+					watchdog.Reset(silence)
+					f.markConnected()
+				}
+			})
+			return err
+		})
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (f *follower) markConnected() {
+	if !f.feed.connected {
+		f.logger.Info("following a beacon node", "node", f.feed.node.name)
+	}
+	f.feed.connected, f.feed.problem = true, ""
+}
+
+// subscribe reads the head after opening the stream, so that no change falls between.
+func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, error) {
+	node := f.feed.node
+	if err := node.checkChain(ctx, f.network); err != nil {
+		return nil, err
+	}
+	if err := node.checkSynced(ctx); err != nil {
+		return nil, err
+	}
+	stream, err := node.open(ctx, http.MethodGet, eventsPath, http.Header{"Accept": {"text/event-stream"}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	head, err := node.header(ctx, "head")
+	if err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	f.update(func() { f.feed.forks.onReconnect(head.root, head.slot, head.parent) })
+	return stream, nil
+}
+
+// keepFillingIn looks up what the events leave out, without holding them up.
+func (f *follower) keepFillingIn(ctx context.Context) {
+	retry := time.AfterFunc(retryDelay, func() { wake(f.curious) })
+	defer retry.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.curious:
+		}
+		// Each success wakes this loop again, until nothing is missing.
+		if err := errors.Join(f.fillInKey(ctx), f.fillInHeader(ctx)); err != nil {
+			f.logger.Debug("a beacon node lookup failed", "node", f.feed.node.name, "error", err)
+			retry.Reset(retryDelay)
+		}
+	}
+}
+
+func (f *follower) fillInKey(ctx context.Context) error {
+	f.mu.Lock()
+	index, missing := f.feed.missingKey()
+	f.mu.Unlock()
+	if !missing {
+		return nil
+	}
+	key, err := f.feed.node.validatorKey(ctx, index)
+	if err != nil || key == (auction.PublicKey{}) {
+		return cmp.Or(err, fmt.Errorf("validator %d has no key", index))
+	}
+	f.update(func() { f.feed.learnKey(index, key) })
+	return nil
+}
+
+func (f *follower) fillInHeader(ctx context.Context) error {
+	f.mu.Lock()
+	root, missing := f.feed.forks.missingHeader()
+	f.mu.Unlock()
+	if !missing {
+		return nil
+	}
+	h, err := f.feed.node.header(ctx, root.String())
+	if err == nil {
+		f.update(func() { f.feed.forks.onHeader(root, h.slot, h.parent) })
+	}
+	return err
+}
+
+// keepDuties polls, as duties can change with any new head. An auction does not
+// wait for it: the attributes name the proposer.
+func (f *follower) keepDuties(ctx context.Context) {
+	for {
+		pause := f.network.SlotDuration / 4
+		if err := f.refreshDuties(ctx); err != nil {
+			f.logger.Debug("cannot read the proposer duties", "node", f.feed.node.name, "error", err)
+			pause = retryDelay
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (f *follower) refreshDuties(ctx context.Context) error {
+	epoch := f.network.Epoch(f.network.SlotAt(time.Now()))
+	duties, err := f.feed.node.duties(ctx, epoch)
+	if err != nil {
+		return err
+	}
+	// Not every client will say who proposes in the next epoch.
+	next, _ := f.feed.node.duties(ctx, epoch+1)
+	f.update(func() { f.feed.duties = append(duties, next...) })
+	return nil
+}

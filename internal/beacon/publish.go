@@ -1,0 +1,73 @@
+package beacon
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// Anything laxer would let a proposer get an invalid or rival block's payload revealed.
+const publishPath = "/eth/v2/beacon/blocks?broadcast_validation=consensus_and_equivocation"
+
+// Publish sends a block's SSZ contents to every node, and returns as soon as one
+// has broadcast it. The sending outlives ctx. The detail explains any other verdict.
+func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
+	type answer struct {
+		verdict auction.Verdict
+		detail  string
+	}
+	answers := make(chan answer, len(c.feeds))
+	for _, f := range c.feeds {
+		go func() {
+			verdict, detail := f.node.publish(context.WithoutCancel(ctx), fork, root, contents)
+			answers <- answer{verdict, f.node.name + ": " + detail}
+		}()
+	}
+	var details []string
+	for range c.feeds {
+		select {
+		case a := <-answers:
+			if a.verdict == auction.Broadcast {
+				return auction.Broadcast, ""
+			}
+			verdict, details = max(verdict, a.verdict), append(details, a.detail)
+		case <-ctx.Done():
+			return verdict, strings.Join(append(details, ctx.Err().Error()), "; ")
+		}
+	}
+	return verdict, strings.Join(details, "; ")
+}
+
+func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (auction.Verdict, string) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	header := http.Header{"Content-Type": {"application/octet-stream"}, "Eth-Consensus-Version": {fork.String()}}
+	response, err := n.open(ctx, http.MethodPost, publishPath, header, bytes.NewReader(contents))
+	if err == nil {
+		_ = response.Close()
+		return auction.Broadcast, ""
+	}
+	if !hasStatus(err, http.StatusBadRequest) {
+		return auction.Unreachable, err.Error()
+	}
+	// Some clients answer 400 to a block that another relay gave them first.
+	held, lookupErr := n.header(ctx, root.String())
+	switch {
+	case lookupErr == nil && held.root == root && !held.optimistic:
+		return auction.Broadcast, ""
+	case hasStatus(lookupErr, http.StatusNotFound):
+		return auction.Rejected, err.Error()
+	default:
+		return auction.Unreachable, err.Error() + ", and it could not say whether it has the block"
+	}
+}
+
+func hasStatus(err error, status int) bool {
+	answer, ok := errors.AsType[*statusError](err)
+	return ok && answer.status == status
+}

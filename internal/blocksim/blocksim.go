@@ -1,0 +1,148 @@
+// Package blocksim has an execution node run a builder's block, which is the
+// only proof that the block is valid and pays what the bid claims.
+package blocksim
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+const (
+	// timeout holds if the caller's deadline is later.
+	timeout      = 3 * time.Second
+	maxCalls     = 16
+	maxReplySize = 64 << 10
+)
+
+var methods = map[eth.Fork]string{
+	eth.Electra: "flashbots_validateBuilderSubmissionV4",
+	eth.Fulu:    "flashbots_validateBuilderSubmissionV5",
+}
+
+// Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
+type Simulator struct {
+	urls []string
+	// current is the node in use, modulo their number. A failure moves it on.
+	current atomic.Uint32
+	calls   chan struct{}
+	http    *http.Client
+}
+
+// New returns a simulator that uses the first node until it fails, then the next.
+func New(urls ...string) *Simulator {
+	transport := &http.Transport{MaxIdleConnsPerHost: maxCalls, IdleConnTimeout: time.Minute}
+	return &Simulator{urls: urls, calls: make(chan struct{}, maxCalls), http: &http.Client{Transport: transport}}
+}
+
+// Validate returns nil only if a node ran the block and found it good. A block
+// found bad is refused as SimulationFailed. No answer in time is Unavailable,
+// since builders give up the slot when they read "simulation failed".
+func (s *Simulator) Validate(ctx context.Context, fork eth.Fork, p payload.Payload, attributes *eth.Attributes, registeredGasLimit uint64) error {
+	select {
+	case s.calls <- struct{}{}:
+		defer func() { <-s.calls }()
+	default:
+		return auction.Refuse(auction.Overloaded, "the block simulator is busy")
+	}
+	request, err := encodeRequest(fork, p, attributes, registeredGasLimit)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+
+	err = errors.New("none is configured")
+	for range s.urls {
+		current := s.current.Load()
+		err = s.call(ctx, s.urls[int(current)%len(s.urls)], request)
+		if _, isVerdict := errors.AsType[*auction.Refusal](err); err == nil || isVerdict {
+			return err
+		}
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			s.current.CompareAndSwap(current, current+1)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)
+}
+
+// encodeRequest splices two members into the submission's JSON, which is
+// megabytes of hex and too costly to decode and encode again.
+func encodeRequest(fork eth.Fork, p payload.Payload, attributes *eth.Attributes, gasLimit uint64) ([]byte, error) {
+	submission, err := eth.JoinJSON(fork, p)
+	if err != nil {
+		return nil, err
+	}
+	opening := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
+		methods[fork], gasLimit, attributes.ParentRoot)
+	return slices.Concat(opening, bytes.TrimPrefix(submission, []byte("{")), []byte("]}")), nil
+}
+
+// call returns a Refusal if the node judged the block bad, and another error
+// if it did not judge it.
+func (s *Simulator) call(ctx context.Context, address string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	if err != nil {
+		return errors.New("its URL is malformed")
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := s.http.Do(request)
+	if withURL, ok := errors.AsType[*url.Error](err); ok && withURL.Timeout() {
+		return errors.New("it timed out")
+	} else if err != nil {
+		// Builders read this error, and the details would show them the node's address.
+		return errors.New("it cannot be reached")
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answered with status %d", response.StatusCode)
+	}
+	return readVerdict(io.LimitReader(response.Body, maxReplySize))
+}
+
+func readVerdict(body io.Reader) error {
+	var reply struct {
+		Version string    `json:"jsonrpc"`
+		Error   *rpcError `json:"error"`
+	}
+	switch err := json.NewDecoder(body).Decode(&reply); {
+	case err != nil || reply.Version != "2.0":
+		return errors.New("its answer is not JSON-RPC")
+	case reply.Error == nil:
+		return nil
+	case reply.Error.isNodesFault():
+		return errors.New(reply.Error.Message)
+	default:
+		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", reply.Error.Message)
+	}
+}
+
+type rpcError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+// isNodesFault tells the errors of a node that is behind, busy or wrongly set up.
+func (e *rpcError) isNodesFault() bool {
+	const methodNotFound = -32601
+	symptoms := []string{"unknown ancestor", "missing trie node", "parent block not found", "timeout", "timed out"}
+	return e.Code == methodNotFound || slices.ContainsFunc(symptoms, func(symptom string) bool {
+		return strings.Contains(strings.ToLower(e.Message), symptom)
+	})
+}

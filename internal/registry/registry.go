@@ -1,0 +1,127 @@
+// Package registry keeps the validators' registrations: on this relay's disk,
+// and in step with every other relay's.
+//
+// Each validator's entry is a register that keeps the newest signed message, so
+// copies merge in any order. New entries are pushed to all relays, and each
+// relay keeps comparing digests with a voter to fetch whatever it has missed.
+package registry
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+)
+
+// Config is what a Registry needs.
+type Config struct {
+	// Dir is a directory of the registry's own.
+	Dir     string
+	Self    roster.RelayID
+	Roster  *roster.Roster
+	Network *eth.Network
+	// Peers is an *rpc.Endpoint.
+	Peers Peers
+	// Validators reports which keys are active or pending validators, as
+	// (*beacon.Client).Validators does.
+	Validators func(ctx context.Context, keys []auction.PublicKey) ([]bool, error)
+	// Writable, if set, stops all writes while it returns false.
+	Writable func() bool
+	Logger   *slog.Logger
+}
+
+// Peers makes and answers calls between relays.
+type Peers interface {
+	Handle(method rpc.Method, handler rpc.Handler)
+	Call(ctx context.Context, to roster.RelayID, method rpc.Method, request []byte) ([]byte, error)
+}
+
+// Registry is one relay's copy of the registrations. It is safe for concurrent use.
+type Registry struct {
+	config  Config
+	members atomic.Pointer[roster.Roster]
+	table   *table
+	durable *durableSet
+
+	admitted  *semaphore.Weighted // entries being checked or replicated
+	verifiers *semaphore.Weighted
+	calls     *semaphore.Weighted
+	// answering is, for each region, the place among its voters of the last to answer.
+	answering [roster.MaxRegions]atomic.Uint32
+
+	// life ends with Close, and with it the calls that outlive their request.
+	life  context.Context
+	close context.CancelFunc
+}
+
+// New opens the registry and sets its handlers on config.Peers.
+func New(config Config) (*Registry, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	table, err := openTable(config.Dir, config.Writable, config.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("open the registrations in %s: %w", config.Dir, err)
+	}
+	r := &Registry{
+		config:   config,
+		table:    table,
+		durable:  newDurableSet(),
+		admitted: semaphore.NewWeighted(maxAdmitted),
+		// A quarter of the cores, and at least one of two, stay free for bids.
+		verifiers: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
+		calls:     semaphore.NewWeighted(maxCalls),
+	}
+	r.life, r.close = context.WithCancel(context.Background())
+	r.SetRoster(config.Roster)
+	for region := range r.answering {
+		r.answering[region].Store(uint32(config.Self))
+	}
+	for method, handler := range r.handlers() {
+		config.Peers.Handle(method, handler)
+	}
+	return r, nil
+}
+
+// SetRoster changes the relays with which registrations are shared.
+func (r *Registry) SetRoster(members *roster.Roster) { r.members.Store(members) }
+
+// Get returns a validator's newest registration that this relay holds.
+func (r *Registry) Get(validator auction.PublicKey) (eth.Registration, bool) {
+	held, found, err := r.table.get(validator)
+	if err != nil {
+		r.config.Logger.Error("cannot read a registration", "validator", validator, "error", err)
+	}
+	if !found {
+		return eth.Registration{}, false
+	}
+	return held.registration(), true
+}
+
+// Count returns how many validators are registered.
+func (r *Registry) Count() int { return r.table.count() }
+
+// Run fetches the registrations that this relay has missed, until ctx ends.
+func (r *Registry) Run(ctx context.Context) error {
+	var reconcilers sync.WaitGroup
+	reconcilers.Go(func() { r.keepReconciling(ctx, time.Second, r.nearbyVoters) })
+	reconcilers.Go(func() { r.keepReconciling(ctx, 3*time.Second, r.distantVoters) })
+	reconcilers.Wait()
+	return nil
+}
+
+// Close ends the calls under way and closes the database.
+func (r *Registry) Close() error {
+	r.close()
+	return r.table.close()
+}

@@ -1,0 +1,62 @@
+package chain
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+// InvalidExtraData at the start of a payload's extra data stands for a flaw that
+// only execution can find, such as a missing payment.
+const InvalidExtraData = "invalid"
+
+// Simulator stands in for an execution node that simulates blocks. It passes
+// each one after a delay, unless it is marked with InvalidExtraData.
+type Simulator struct{ Delay time.Duration }
+
+// Serve answers on a listener until ctx ends.
+func (s Simulator) Serve(ctx context.Context, listener net.Listener) error {
+	return serve(ctx, listener, s)
+}
+
+func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// The delay includes decoding, as a real node's time does.
+	done := time.After(s.Delay)
+	var call struct {
+		ID     json.RawMessage
+		Method string
+		Params []struct {
+			GasLimit   uint64        `json:"registered_gas_limit,string"`
+			ParentRoot hexutil.Bytes `json:"parent_beacon_block_root"`
+			Execution  struct {
+				ExtraData hexutil.Bytes `json:"extra_data"`
+			} `json:"execution_payload"`
+		}
+	}
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 2*maxRequestSize)).Decode(&call)
+	select {
+	case <-done:
+	case <-r.Context().Done():
+		return
+	}
+	reply := object{"jsonrpc": "2.0", "id": call.ID}
+	switch {
+	case err != nil:
+		reply["error"] = object{"code": -32700, "message": err.Error()}
+	case !strings.HasPrefix(call.Method, "flashbots_validateBuilderSubmissionV"):
+		reply["error"] = object{"code": -32601, "message": "method not found"}
+	case len(call.Params) != 1 || call.Params[0].GasLimit == 0 || len(call.Params[0].ParentRoot) == 0:
+		reply["error"] = object{"code": -32602, "message": "invalid params"}
+	case bytes.HasPrefix(call.Params[0].Execution.ExtraData, []byte(InvalidExtraData)):
+		reply["error"] = object{"code": -32000, "message": "could not verify proposer payment"}
+	default:
+		reply["result"] = nil
+	}
+	writeJSON(w, http.StatusOK, reply)
+}
