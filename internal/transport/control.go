@@ -1,0 +1,192 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/transport/erasure"
+	"github.com/tollgate-relay/tollgate/internal/transport/udp"
+)
+
+const (
+	// MaxControlSize is the size of the largest message that Send does not hand to SendBulk.
+	MaxControlSize = 16 * maxShardSize
+
+	maxControlMessages = 1024 // queued for one peer
+	maxControlBytes    = 1 << 20
+	maxHeldMessages    = 64 // queued for a peer with no session
+	maxHeldAge         = 2 * time.Second
+	controlRisk        = 0.003 // accepted chance of losing a message of several packets
+	controlBatch       = 64    // packets per system call
+)
+
+type controlMessage struct {
+	channel Channel
+	data    []byte
+	queued  time.Time
+}
+
+// controlQueue is the control messages waiting for one peer.
+type controlQueue struct {
+	messages []controlMessage
+	bytes    int
+	listed   bool // in controlSender.ready
+}
+
+// trim drops the oldest messages until the queue is within its limits, and returns how many.
+func (q *controlQueue) trim(limit int, now time.Time) (dropped uint64) {
+	for len(q.messages) > 0 && (len(q.messages) > limit || q.bytes > maxControlBytes || now.Sub(q.messages[0].queued) > maxHeldAge) {
+		q.bytes -= len(q.messages[0].data)
+		q.messages[0] = controlMessage{}
+		q.messages = q.messages[1:]
+		dropped++
+	}
+	return dropped
+}
+
+// controlSender sends control messages as soon as its goroutine wakes. Those that were queued for
+// one peer by then share packets.
+type controlSender struct {
+	t    *Transport
+	wake signal
+
+	mu    sync.Mutex
+	ready []*peer
+
+	// Used only by run.
+	writer  *udp.Writer
+	buffer  []byte
+	packets []udp.Run
+	sharder sharder
+}
+
+func newControlSender(t *Transport) *controlSender {
+	return &controlSender{
+		t: t, wake: newSignal(), writer: udp.NewWriter(t.sockets[controlLane]),
+		buffer: make([]byte, 0, controlBatch*MaxPacketSize),
+	}
+}
+
+func (c *controlSender) enqueue(p *peer, m controlMessage) {
+	c.mu.Lock()
+	p.control.messages = append(p.control.messages, m)
+	p.control.bytes += len(m.data)
+	c.t.counters.controlDropped.Add(p.control.trim(maxControlMessages, m.queued))
+	c.mu.Unlock()
+	c.resume(p)
+}
+
+// resume has the peer's queue looked at.
+func (c *controlSender) resume(p *peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !p.control.listed && len(p.control.messages) > 0 {
+		p.control.listed = true
+		c.ready = append(c.ready, p)
+		c.wake.raise()
+	}
+}
+
+func (c *controlSender) run(ctx context.Context) {
+	var peers []*peer
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wake:
+		}
+		c.mu.Lock()
+		peers, c.ready = c.ready, peers[:0]
+		c.mu.Unlock()
+		now := time.Now()
+		for _, p := range peers {
+			if s, messages := c.take(p, now); s != nil {
+				c.send(p, s, messages)
+			}
+		}
+		c.flush()
+	}
+}
+
+// take empties the peer's queue, if there is a session to send it on.
+func (c *controlSender) take(p *peer, now time.Time) (*session, []controlMessage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	q := &p.control
+	q.listed = false
+	s := c.t.sessionFor(p, now)
+	if s == nil {
+		c.t.counters.controlDropped.Add(q.trim(maxHeldMessages, now))
+		return nil, nil
+	}
+	c.t.counters.controlDropped.Add(q.trim(maxControlMessages, now))
+	messages := q.messages
+	q.messages, q.bytes = nil, 0
+	return s, messages
+}
+
+func (c *controlSender) send(p *peer, s *session, messages []controlMessage) {
+	for len(messages) > 0 {
+		if m := messages[0]; len(m.data) > maxWholeMessage {
+			c.sendShards(p, s, m)
+			messages = messages[1:]
+			continue
+		}
+		c.addPacket(p, s, func(dst []byte) []byte {
+			limit := len(dst) + maxFrameSize
+			dst = append(dst, frameMessages)
+			for len(messages) > 0 && len(dst)+messageHeaderSize+len(messages[0].data) <= limit {
+				dst = appendMessage(dst, messages[0].channel, messages[0].data)
+				messages = messages[1:]
+			}
+			return dst
+		})
+	}
+}
+
+// sendShards sends a message of several packets, with parity in place of any repair.
+func (c *controlSender) sendShards(p *peer, s *session, m controlMessage) {
+	src := newSource(m.channel, [][]byte{m.data})
+	src.id = p.messageIDs[controlLane].Add(1)
+	parity := erasure.ParityFor(src.shards, c.t.bulk.expectedLoss(p), controlRisk)
+	if p.far {
+		parity = max(parity, 1)
+	}
+	for i := range src.shards + parity {
+		id := shardID{index: uint8(i)}
+		if i >= src.shards {
+			id = parityShard(0, i-src.shards)
+		}
+		c.addPacket(p, s, func(dst []byte) []byte { return c.sharder.appendFrame(dst, src, id, 0) })
+	}
+}
+
+func (c *controlSender) addPacket(p *peer, s *session, appendFrame func([]byte) []byte) {
+	if len(c.packets) == controlBatch {
+		c.flush()
+	}
+	start := len(c.buffer)
+	c.buffer = s.seal(appendFrame(c.t.beginPacket(c.buffer, p, s, controlLane)), start)
+	packet := c.buffer[start:]
+	c.packets = append(c.packets, udp.Run{Data: packet, PacketSize: len(packet), Addr: p.addr.Load()})
+	c.t.counters.sent(p, len(packet))
+}
+
+func (c *controlSender) flush() {
+	c.t.counters.controlPacketsSent.Add(uint64(len(c.packets)))
+	c.t.counters.sendErrors.Add(uint64(c.writer.Write(c.packets...)))
+	c.buffer, c.packets = c.buffer[:0], c.packets[:0]
+}
+
+// signal wakes one goroutine, without ever blocking.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	minRate = 500_000 // bytes a second
+
+	// A link to another region is taken to lose this much until it is measured, and never less than the floor.
+	farLossPrior, farLossFloor = 0.03, 0.005
+	lossPriorWeight            = 200  // packets
+	lossMemory                 = 4000 // packets
+	minSample                  = 32   // packets
+
+	// Loss is congestion when it comes with a queue, or is too heavy to be anything else.
+	shortQueue = 20 * time.Millisecond
+	longQueue  = 80 * time.Millisecond
+	heavyLoss  = 0.4
+	backOff    = 0.85
+	// After a cut the rate doubles in this time, and ever faster after that.
+	recoveryTime = 1500 * time.Millisecond
+
+	farRoundTrip, nearRoundTrip = 200 * time.Millisecond, 5 * time.Millisecond // until measured
+)
+
+// path is a sender's knowledge of the link to one peer: its round trip, its random loss, which
+// parity makes up for, and its congestion, which only a lower rate does. It reads no clock.
+type path struct {
+	far         bool
+	roundTrip   time.Duration
+	baseTrip    time.Duration // the shortest since the last cut; zero when there is none yet
+	lost, total float64       // recent packets, congestion aside
+	last        tally         // where the next sample starts
+	tallied     bool
+	delivery    float64 // bytes a second, when packets last kept coming
+	cutRate     float64
+	cutAt       time.Time
+}
+
+func newPath(far bool) path {
+	if far {
+		return path{far: true, roundTrip: farRoundTrip, lost: farLossPrior * lossPriorWeight, total: lossPriorWeight}
+	}
+	return path{roundTrip: nearRoundTrip, total: lossPriorWeight}
+}
+
+// rate returns the bytes a second to send at. A path that was never congested gets the ceiling.
+func (p *path) rate(now time.Time, ceiling float64) float64 {
+	if p.cutAt.IsZero() {
+		return ceiling
+	}
+	age := float64(now.Sub(p.cutAt)) / float64(recoveryTime)
+	return min(p.cutRate*math.Exp2(age*age), ceiling)
+}
+
+// loss returns the share of packets to expect to lose, erring high when few were counted.
+func (p *path) loss() float64 {
+	share := min((p.lost+math.Sqrt(p.lost))/p.total, heavyLoss)
+	switch {
+	case p.far:
+		return max(share, farLossFloor)
+	case p.lost < 1:
+		return 0
+	}
+	return share
+}
+
+// observe takes a report's tally, and the round trip of the packet that prompted it.
+func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling float64) {
+	if !p.tallied {
+		p.last, p.tallied, p.roundTrip = t, true, roundTrip
+	}
+	p.roundTrip += (roundTrip - p.roundTrip) / 4
+	if now.Add(-roundTrip).Before(p.cutAt) {
+		p.last = t // sent at the old rate, so already acted on
+		return
+	}
+	if p.baseTrip == 0 || roundTrip < p.baseTrip {
+		p.baseTrip = roundTrip
+	}
+	if int32(t.sent-p.last.sent) < minSample {
+		return
+	}
+	sent, received := float64(t.sent-p.last.sent), float64(t.received-p.last.received)
+	if busy := t.busy - p.last.busy; busy > 0 && received >= minSample/4 {
+		p.delivery = float64(t.bytes-p.last.bytes) / float64(busy) * 1e6
+	}
+	p.last = t
+	lost := max(sent-received, 0)
+	if p.congested(lost, sent, roundTrip-p.baseTrip) {
+		p.cut(now, ceiling)
+	} else {
+		p.countLoss(lost, sent)
+	}
+}
+
+func (p *path) congested(lost, sent float64, queue time.Duration) bool {
+	return queue > longQueue || p.surprising(lost, sent) && (queue > shortQueue || lost > heavyLoss*sent)
+}
+
+// surprising reports whether chance alone would hardly ever lose so many.
+func (p *path) surprising(lost, sent float64) bool {
+	expected := p.loss() * sent
+	return lost > expected+3*math.Sqrt(expected)+1
+}
+
+// cut slows to a little under what the link delivered, so that its queue drains. The base round
+// trip is measured afresh, so that a route that grew longer costs only one cut.
+func (p *path) cut(now time.Time, ceiling float64) {
+	rate := p.rate(now, ceiling)
+	if p.delivery > 0 {
+		rate = min(rate, p.delivery)
+	}
+	p.cutRate, p.cutAt, p.baseTrip = max(backOff*rate, minRate), now, 0
+}
+
+func (p *path) countLoss(lost, sent float64) {
+	memory := float64(lossMemory)
+	if p.surprising(lost, sent) {
+		memory = lossPriorWeight // the link has changed
+	}
+	keep := min(memory/p.total, 1)
+	p.lost, p.total = p.lost*keep+lost, p.total*keep+sent
+}
+
+// pacerBurst is how much unused time a pacer may catch up on. It covers a late timer.
+const pacerBurst = 2 * time.Millisecond
+
+// pacer spreads bytes over time.
+type pacer struct{ next time.Time }
+
+func (p *pacer) spend(bytes int, rate float64, now time.Time) {
+	p.next = later(p.next, now.Add(-pacerBurst)).Add(time.Duration(float64(bytes) / rate * float64(time.Second)))
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+const (
+	reportInterval = 10 * time.Millisecond
+	reportPackets  = 256
+	idleGap        = 10 * time.Millisecond
+)
+
+// meter is the receiver's half of a path: it keeps the tally.
+type meter struct {
+	tally      tally
+	arrived    time.Time
+	reported   time.Time
+	unreported int
+}
+
+// count adds a packet, and reports whether the sender is due a report.
+func (m *meter) count(counter uint64, size int, now time.Time) bool {
+	if m.arrived.IsZero() || int32(uint32(counter)-m.tally.sent) > 0 {
+		m.tally.sent = uint32(counter)
+	}
+	if gap := now.Sub(m.arrived); gap > 0 && gap < idleGap {
+		m.tally.busy += uint32(gap.Microseconds())
+	}
+	m.arrived = now
+	m.tally.received++
+	m.tally.bytes += uint32(size)
+	if m.unreported++; m.unreported < reportPackets && now.Sub(m.reported) < reportInterval {
+		return false
+	}
+	m.unreported, m.reported = 0, now
+	return true
+}

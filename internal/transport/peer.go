@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"crypto/cipher"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxSessions = 3 // the current one, and those that the peer may still be sending on
+	rekeyAfter  = time.Hour
+)
+
+// peer is all that is kept about another relay. An idle one has no goroutine and no timer.
+type peer struct {
+	Peer
+	far bool // in another region
+	// epoch tells the peer that our counters have started again, when it differs from the last one.
+	epoch      uint64
+	counters   [laneCount]atomic.Uint64 // run on across sessions
+	messageIDs [laneCount]atomic.Uint32
+	addr       atomic.Pointer[net.UDPAddr]
+	resolving  atomic.Bool
+
+	mu         sync.Mutex
+	sessions   []*session   // newest first, all of one epoch of the peer
+	inbox      *inbox       // for that epoch
+	candidates []*candidate // welcomed, and not yet heard on
+	attempt    *attempt     // our handshake in progress
+	heard      time.Time
+	nudged     time.Time
+	complained time.Time
+
+	control controlQueue // guarded by controlSender.mu
+	bulk    bulkQueue    // guarded by bulkSender.mu
+}
+
+func newPeer(config Peer, far bool) *peer {
+	p := &peer{Peer: config, far: far, epoch: rand.Uint64()} //nolint:gosec // only needs to differ
+	p.bulk.path = newPath(far)
+	return p
+}
+
+// session is the pair of keys that one handshake agreed.
+type session struct {
+	id            uint16
+	send, receive cipher.AEAD
+	epoch         uint64 // the peer's
+	started       time.Time
+}
+
+// inbox is what has been received from one epoch of a peer, on any session.
+type inbox struct {
+	packets  [laneCount]window // guarded by peer.mu
+	meter    meter             // guarded by peer.mu
+	messages [laneCount]window // each guarded by its lane's assembler
+}
+
+// current returns the session to send on, or nil.
+func (p *peer) current() *session {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.sessions) == 0 {
+		return nil
+	}
+	return p.sessions[0]
+}
+
+// find returns the session or candidate with an id, or nil. The caller holds p.mu.
+func (p *peer) find(id uint16) (s *session, established bool) {
+	for _, s := range p.sessions {
+		if s.id == id {
+			return s, true
+		}
+	}
+	for _, c := range p.candidates {
+		if c.id == id {
+			return c.session, false
+		}
+	}
+	return nil, false
+}
+
+// adopt makes s the current session, and reports whether the peer has restarted. The caller holds p.mu.
+func (p *peer) adopt(s *session) (restarted bool) {
+	restarted = len(p.sessions) > 0 && p.sessions[0].epoch != s.epoch
+	if restarted || p.inbox == nil {
+		p.sessions, p.inbox = nil, new(inbox)
+	}
+	p.sessions = slices.Insert(p.sessions[:min(len(p.sessions), maxSessions-1)], 0, s)
+	p.candidates = slices.DeleteFunc(p.candidates, func(c *candidate) bool { return c.session == s || c.epoch != s.epoch })
+	p.endAttempt()
+	return restarted
+}
+
+// endAttempt stops our handshake, if there is one. The caller holds p.mu.
+func (p *peer) endAttempt() {
+	if p.attempt != nil {
+		p.attempt.timer.Stop()
+		p.attempt = nil
+	}
+}
+
+// due reports whether interval has passed since *last, and if so moves *last to now.
+func due(last *time.Time, now time.Time, interval time.Duration) bool {
+	if now.Sub(*last) < interval {
+		return false
+	}
+	*last = now
+	return true
+}

@@ -1,0 +1,27 @@
+//go:build !linux
+
+package udp
+
+import (
+	"errors"
+	"net"
+)
+
+// Coalesce does nothing on this system.
+func Coalesce(*net.UDPConn) {}
+
+// Observe does nothing on this system.
+func Observe(*net.UDPConn) {}
+
+// Prioritize does nothing on this system.
+func Prioritize(*net.UDPConn) {}
+
+// ReceiveBuffer returns zero: the size is unknown on this system.
+func ReceiveBuffer(*net.UDPConn) int { return 0 }
+
+// Split is not supported on this system.
+func Split(*net.UDPConn, byte) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
+
+func canSegment(*net.UDPConn) bool               { return false }
+func appendSegmentSize(oob []byte, _ int) []byte { return oob }
+func readAncillary(*Run, []byte)                 {}
