@@ -1,0 +1,115 @@
+// Package builder is the Go client for Tollgate's streaming API.
+//
+// A Client holds one authenticated connection to one relay. It offers each bid
+// as a signed trace, uploads the payload only if the relay asks, and leaves out
+// the transactions and blobs that it has already sent in the same slot.
+//
+//	client, err := builder.Dial(ctx, "https://0xRELAYKEY@relay.example", key)
+//	...
+//	answer, err := client.Submit(ctx, sszSubmission)
+//	if err == nil && answer.Code == builder.Saved {
+//		// The bid is on disk in a majority of regions.
+//	}
+//
+// A Client does not reconnect. When Done is closed, dial again.
+package builder
+
+import (
+	"encoding/binary"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/stream"
+)
+
+type (
+	// Slot is a slot's number, a uint64.
+	Slot = auction.Slot
+	// Hash is a [32]byte digest.
+	Hash = auction.Hash
+	// PublicKey is a compressed BLS key, a [48]byte.
+	PublicKey = auction.PublicKey
+	// Value is an amount of wei, a big-endian [32]byte. Its method Big converts it.
+	Value = auction.Value
+	// SecretKey is the BLS key that signs a builder's bids. See ParseSecretKey.
+	SecretKey = eth.SecretKey
+	// Piece is a run of a submission's bytes, Data, with its SHA-256 hash, Name.
+	Piece = payload.Piece
+	// Code is a string that gives the stable cause of an answer.
+	Code = auction.Code
+)
+
+// The codes that a healthy builder meets. docs/builders.md lists the rest,
+// each of which names a fault in the bid.
+const (
+	// Saved is the only acknowledgement.
+	Saved = stream.Saved
+	// Outbid means that a better bid for the same slot and parent is stored.
+	Outbid = auction.Outbid
+	// UnknownParent means that the relay has not yet heard of the bid's parent.
+	UnknownParent = auction.UnknownParent
+	// AbandonedParent means that a reorg has taken the parent off the chain.
+	AbandonedParent = auction.AbandonedParent
+	// PastSlot means that the slot is over.
+	PastSlot = auction.PastSlot
+	// AuctionClosed means that this relay takes no more bids for the slot.
+	AuctionClosed = auction.AuctionClosed
+	// Unavailable means that the relay cannot tell whether the bid is saved.
+	Unavailable = auction.Unavailable
+	// Overloaded means that a limit was reached and the bid was not taken.
+	Overloaded = auction.Overloaded
+)
+
+// ParseSecretKey reads a BLS secret key in hex.
+func ParseSecretKey(hex string) (*SecretKey, error) { return eth.ParseSecretKey(hex) }
+
+// SignedTrace is a BidTrace in SSZ, followed by the builder's signature of it.
+type SignedTrace [eth.SignedTraceSize]byte
+
+// Slot returns the slot that the bid is for.
+func (t *SignedTrace) Slot() Slot { return Slot(binary.LittleEndian.Uint64(t[:8])) }
+
+// BlockHash returns the hash of the bid's execution block.
+func (t *SignedTrace) BlockHash() Hash { return Hash(t[40:72]) }
+
+// Bid is a bid whose payload need not exist until the relay asks for it.
+type Bid struct {
+	// Trace must name the key that the client dialled with.
+	Trace SignedTrace
+	// Pieces returns the submission as Cut divides it. It is called at most
+	// once, and holds up the connection's other uploads while it runs. The
+	// pieces must not change afterwards.
+	Pieces func() ([]Piece, error)
+}
+
+// Cut divides a SubmitBlockRequest in SSZ into pieces, which may point into
+// it. fork is "electra" or "fulu".
+func Cut(fork string, submission []byte) ([]Piece, error) {
+	parsed, err := eth.ParseFork(fork)
+	if err != nil {
+		return nil, err
+	}
+	return eth.SplitSSZ(parsed, submission)
+}
+
+// TraceOf reads the signed trace at the start of a SubmitBlockRequest in SSZ.
+func TraceOf(submission []byte) (SignedTrace, error) {
+	trace, err := eth.TraceFromPrefix(submission)
+	if err != nil {
+		return SignedTrace{}, err
+	}
+	return SignedTrace(trace.Append(nil)), nil
+}
+
+// Answer is the relay's last word on a bid.
+type Answer struct {
+	Code Code
+	// Detail is for people. It may be empty, and its wording may change.
+	Detail string
+}
+
+// TopBid is the bid that a relay would serve for one slot and parent. Its
+// fields are Time (a time.Time), Slot, BlockNumber (a uint64), BlockHash,
+// Parent, Builder, FeeRecipient (a [20]byte) and Value.
+type TopBid = stream.TopBid

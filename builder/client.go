@@ -1,0 +1,193 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tollgate-relay/tollgate/internal/stream"
+)
+
+// These bound a client's memory. A relay refuses bids long before either.
+const (
+	maxUnanswered  = 1 << 16
+	maxQueuedBytes = 8 << 20
+)
+
+var (
+	// ErrClosed is the cause that Err reports after Close.
+	ErrClosed = errors.New("the client is closed")
+	// ErrBacklog means that a bid was not sent because the relay has stopped
+	// reading or answering those before it.
+	ErrBacklog = stream.ErrBacklog
+)
+
+// Client is one connection to one relay. It is safe for concurrent use.
+type Client struct {
+	conn     *stream.Conn
+	dialer   Dialer
+	relayURL string
+	key      *SecretKey
+	uploads  *uploader
+	stop     context.CancelCauseFunc
+	done     chan struct{}
+
+	mu         sync.Mutex
+	lastID     uint64
+	unanswered map[uint64]*offer
+	err        error
+}
+
+func start(conn *stream.Conn, dialer Dialer, relayURL string, key *SecretKey) *Client {
+	ctx, stop := context.WithCancelCause(context.Background())
+	c := &Client{
+		conn: conn, dialer: dialer, relayURL: relayURL, key: key,
+		uploads: newUploader(conn), stop: stop, done: make(chan struct{}),
+		unanswered: make(map[uint64]*offer),
+	}
+	go c.uploads.run(ctx)
+	go func() { c.fail(conn.Serve(ctx, c.handle)) }()
+	return c
+}
+
+// Submit offers a SubmitBlockRequest in SSZ and waits for the answer. The
+// bytes are cut and hashed only if the relay asks for them, and must not change
+// once submitted.
+//
+// An error means that there was no answer, and the bid may be saved all the
+// same. Ending ctx stops the wait but does not withdraw the bid.
+func (c *Client) Submit(ctx context.Context, submission []byte) (Answer, error) {
+	trace, err := TraceOf(submission)
+	if err != nil {
+		return Answer{}, err
+	}
+	return c.await(ctx, &trace, func(fork string) ([]Piece, error) { return Cut(fork, submission) })
+}
+
+// SubmitBid is Submit for a bid whose payload is produced on demand.
+func (c *Client) SubmitBid(ctx context.Context, bid Bid) (Answer, error) {
+	return c.await(ctx, &bid.Trace, func(string) ([]Piece, error) { return bid.Pieces() })
+}
+
+// Send offers a bid and returns at once. Unless it returns an error, answered
+// is called exactly once, with what Submit would return. It runs on the
+// goroutine that reads the connection, so it must not block.
+func (c *Client) Send(bid Bid, answered func(Answer, error)) error {
+	pieces := bid.Pieces
+	return c.send(&bid.Trace, func(string) ([]Piece, error) { return pieces() }, answered)
+}
+
+// Done is closed once the connection has ended and every bid has had its
+// answer or an error.
+func (c *Client) Done() <-chan struct{} { return c.done }
+
+// Err says why the connection ended. It is nil until then.
+func (c *Client) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err
+}
+
+// Close ends the connection without waiting. Unanswered bids get ErrClosed.
+func (c *Client) Close() error {
+	c.stop(ErrClosed)
+	return nil
+}
+
+func (c *Client) await(ctx context.Context, trace *SignedTrace, produce producer) (Answer, error) {
+	type outcome struct {
+		answer Answer
+		err    error
+	}
+	ended := make(chan outcome, 1)
+	if err := c.send(trace, produce, func(answer Answer, err error) { ended <- outcome{answer, err} }); err != nil {
+		return Answer{}, err
+	}
+	select {
+	case got := <-ended:
+		return got.answer, got.err
+	case <-ctx.Done():
+		return Answer{}, ctx.Err()
+	}
+}
+
+func (c *Client) send(trace *SignedTrace, produce producer, answered func(Answer, error)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return c.err
+	}
+	if len(c.unanswered) >= maxUnanswered {
+		return ErrBacklog
+	}
+	c.lastID++
+	if err := c.conn.Queue(stream.Record{Kind: stream.KindBid, ID: c.lastID, Body: trace[:]}); err != nil {
+		return err
+	}
+	c.unanswered[c.lastID] = &offer{id: c.lastID, slot: trace.Slot(), produce: produce, answered: answered}
+	return nil
+}
+
+func (c *Client) handle(record stream.Record) error {
+	switch record.Kind {
+	case stream.KindAnswer:
+		return c.handleAnswer(record)
+	case stream.KindAsk:
+		return c.requestUpload(record.ID, request{fork: string(record.Body)})
+	case stream.KindMissing:
+		positions, err := stream.ParseMissing(record.Body)
+		if err != nil {
+			return err
+		}
+		return c.requestUpload(record.ID, request{missing: positions})
+	case stream.KindTop:
+		top, err := stream.ParseTopBid(record.Body)
+		if err == nil && c.dialer.OnTopBid != nil {
+			c.dialer.OnTopBid(top)
+		}
+		return err
+	default:
+		return nil // A newer relay may say more than this client understands.
+	}
+}
+
+func (c *Client) handleAnswer(record stream.Record) error {
+	answer, err := stream.ParseAnswer(record.Body)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	bid := c.unanswered[record.ID]
+	delete(c.unanswered, record.ID)
+	c.mu.Unlock()
+	if bid == nil {
+		return fmt.Errorf("the relay answered bid %d, which is not waiting", record.ID)
+	}
+	bid.finish(Answer(answer), nil)
+	return nil
+}
+
+func (c *Client) requestUpload(id uint64, wanted request) error {
+	c.mu.Lock()
+	wanted.bid = c.unanswered[id]
+	c.mu.Unlock()
+	if wanted.bid == nil {
+		return fmt.Errorf("the relay asked for bid %d, which is not waiting", id)
+	}
+	c.uploads.enqueue(wanted)
+	return nil
+}
+
+func (c *Client) fail(err error) {
+	c.stop(err)
+	c.mu.Lock()
+	c.err = err
+	orphans := c.unanswered
+	c.unanswered = nil
+	c.mu.Unlock()
+	for _, bid := range orphans {
+		bid.finish(Answer{}, err)
+	}
+	close(c.done)
+}

@@ -1,0 +1,119 @@
+package builder
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/coder/websocket"
+
+	"github.com/tollgate-relay/tollgate/internal/stream"
+)
+
+// Dialer holds the options for reaching a relay. The zero value is ready to use.
+type Dialer struct {
+	// DialContext opens the TCP connection. If nil, the net package does.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// TLSConfig applies to https URLs.
+	TLSConfig *tls.Config
+	// OnTopBid, if set, is called as the best bid of each auction changes.
+	// States that the connection is too slow for are skipped. It runs on the
+	// goroutine that reads the connection, so it must not block.
+	OnTopBid func(TopBid)
+}
+
+// Dial connects to a relay with the default options. See Dialer.Dial.
+func Dial(ctx context.Context, relayURL string, key *SecretKey) (*Client, error) {
+	return Dialer{}.Dial(ctx, relayURL, key)
+}
+
+// Dial connects to a relay and proves that it holds key. ctx bounds the
+// handshake only.
+//
+// Give relayURL as https://0xRELAYKEY@host. Without the relay's key the client
+// believes the key that the host announces, so a dishonest host could pass on
+// another relay's challenge and connect there in the builder's name.
+func (d Dialer) Dial(ctx context.Context, relayURL string, key *SecretKey) (*Client, error) {
+	relay, err := parseEndpoint(relayURL)
+	if err != nil {
+		return nil, err
+	}
+	socket, response, err := websocket.Dial(ctx, relay.base+stream.Path, &websocket.DialOptions{ //nolint:bodyclose // The library closes it.
+		HTTPClient:   d.httpClient(),
+		Subprotocols: []string{stream.Subprotocol},
+	})
+	if err != nil {
+		if response != nil && response.StatusCode >= http.StatusBadRequest {
+			err = refusalIn(response)
+		}
+		return nil, fmt.Errorf("dial %s: %w", relay.base, err)
+	}
+	conn := stream.NewConn(socket, maxQueuedBytes)
+	if err := d.authenticate(ctx, conn, relay, key); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("dial %s: %w", relay.base, err)
+	}
+	return start(conn, d, relayURL, key), nil
+}
+
+func (d Dialer) authenticate(ctx context.Context, conn *stream.Conn, relay endpoint, key *SecretKey) error {
+	body, err := conn.Expect(ctx, stream.KindChallenge)
+	if err != nil {
+		return err
+	}
+	challenge, err := stream.ParseChallenge(body)
+	if err != nil {
+		return err
+	}
+	if relay.key != "" && !strings.EqualFold(relay.key, challenge.Relay.String()) {
+		return fmt.Errorf("the relay's key is %s, not the %s in the URL", challenge.Relay, relay.key)
+	}
+	hello := challenge.Sign(key)
+	hello.WatchTop = d.OnTopBid != nil
+	if err := conn.Write(ctx, hello.Record()); err != nil {
+		return err
+	}
+	if body, err = conn.Expect(ctx, stream.KindAnswer); err != nil {
+		return err
+	}
+	answer, err := stream.ParseAnswer(body)
+	if err != nil {
+		return err
+	}
+	if answer.Code != stream.Welcome {
+		return &RefusedError{Code: answer.Code, Detail: answer.Detail}
+	}
+	return nil
+}
+
+// httpClient returns a client that leaves no idle connection behind and sends
+// a signed request nowhere but to the relay that was named.
+func (d Dialer) httpClient() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{DialContext: d.DialContext, TLSClientConfig: d.TLSConfig, DisableKeepAlives: true},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// endpoint is a relay's URL, taken apart.
+type endpoint struct {
+	base string
+	key  string // in hex; empty if the URL has none
+}
+
+func parseEndpoint(relayURL string) (endpoint, error) {
+	parsed, err := url.Parse(relayURL)
+	if err != nil {
+		return endpoint{}, err
+	}
+	if parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return endpoint{}, errors.New("a relay's URL starts with https:// or http://")
+	}
+	base := url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: strings.TrimSuffix(parsed.Path, "/")}
+	return endpoint{base: base.String(), key: parsed.User.Username()}, nil
+}

@@ -1,0 +1,67 @@
+package builder
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/stream"
+)
+
+// UnknownBid is the code of the error from SavedBid when the builder has no
+// such bid saved.
+const UnknownBid = auction.UnknownBid
+
+// RefusedError is a relay's refusal of a connection or of a request for a
+// saved bid.
+type RefusedError struct {
+	Code   Code   `json:"reason"`
+	Detail string `json:"message"`
+}
+
+func (e *RefusedError) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Detail) }
+
+// SavedBid reads back one of the builder's own saved bids, as the SSZ bytes of
+// its submission, from the client's relay.
+func (c *Client) SavedBid(ctx context.Context, slot Slot, blockHash Hash) ([]byte, error) {
+	return c.dialer.SavedBid(ctx, c.relayURL, c.key, slot, blockHash)
+}
+
+// SavedBid reads back one of key's saved bids from any relay of the network,
+// as the SSZ bytes of its submission. It needs no stream.
+func (d Dialer) SavedBid(ctx context.Context, relayURL string, key *SecretKey, slot Slot, blockHash Hash) ([]byte, error) {
+	relay, err := parseEndpoint(relayURL)
+	if err != nil {
+		return nil, err
+	}
+	target := fmt.Sprintf("%s%s/%d/%s", relay.base, stream.SavedBidPath, slot, blockHash)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return nil, err
+	}
+	// Halfway to the limit leaves the same room for a fast clock as for a slow one.
+	expires := time.Now().Add(stream.MaxPermitLife / 2)
+	request.Header.Set("Authorization", stream.SignPermit(key, slot, blockHash, expires))
+	response, err := d.httpClient().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, refusalIn(response)
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, stream.MaxSubmissionBytes))
+}
+
+func refusalIn(response *http.Response) error {
+	const maxErrorBytes = 4 << 10
+	var refused RefusedError
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&refused) != nil || refused.Code == "" {
+		return fmt.Errorf("the server answered %s", response.Status)
+	}
+	return &refused
+}

@@ -1,0 +1,150 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tollgate-relay/tollgate/internal/stream"
+)
+
+const (
+	// maxRequests is far above the one upload at a time that a relay asks for.
+	maxRequests = 256
+	// maxRemembered bounds the names of sent pieces. Forgetting costs a resend.
+	maxRemembered = 1 << 18
+)
+
+var errAnswered = errors.New("the bid has been answered")
+
+// producer returns a bid's pieces, given the name of its slot's fork.
+type producer func(fork string) ([]Piece, error)
+
+// offer is a bid that awaits its answer.
+type offer struct {
+	id       uint64
+	slot     Slot
+	produce  producer
+	answered func(Answer, error)
+	pieces   []Piece // set and read by the uploader alone
+
+	mu       sync.Mutex
+	finished bool
+	failure  error // why the payload could not be produced
+}
+
+// finish reports the outcome. If the payload could not be produced, that error
+// says more than the relay's complaint about the aborted upload.
+func (o *offer) finish(answer Answer, err error) {
+	o.mu.Lock()
+	o.finished = true
+	if o.failure != nil {
+		answer, err = Answer{}, fmt.Errorf("produce the payload: %w", o.failure)
+	}
+	o.mu.Unlock()
+	o.answered(answer, err)
+}
+
+// request is the relay's call for a whole upload or, with missing, for the
+// pieces at those positions.
+type request struct {
+	bid     *offer
+	fork    string
+	missing []int
+}
+
+// uploader sends payloads one at a time, and remembers what the relay has had.
+type uploader struct {
+	conn     *stream.Conn
+	requests chan request
+	slot     Slot
+	sent     map[Hash]struct{} // in that slot
+}
+
+func newUploader(conn *stream.Conn) *uploader {
+	return &uploader{conn: conn, requests: make(chan request, maxRequests), sent: make(map[Hash]struct{})}
+}
+
+func (u *uploader) enqueue(wanted request) {
+	select {
+	case u.requests <- wanted:
+	default:
+		u.abort(wanted.bid, ErrBacklog)
+	}
+}
+
+func (u *uploader) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case wanted := <-u.requests:
+			pieces, err := wanted.pieces()
+			if err != nil {
+				u.abort(wanted.bid, err)
+				continue
+			}
+			u.upload(ctx, wanted, pieces)
+		}
+	}
+}
+
+func (r request) pieces() (pieces []Piece, err error) {
+	if r.missing == nil {
+		r.bid.pieces, err = r.bid.produce(r.fork)
+		return r.bid.pieces, err
+	}
+	for _, position := range r.missing {
+		if position >= len(r.bid.pieces) {
+			return nil, fmt.Errorf("the relay asked for piece %d of %d", position, len(r.bid.pieces))
+		}
+		pieces = append(pieces, r.bid.pieces[position])
+	}
+	return pieces, nil
+}
+
+func (u *uploader) upload(ctx context.Context, wanted request, pieces []Piece) {
+	if wanted.bid.slot != u.slot || len(u.sent) > maxRemembered {
+		u.slot, u.sent = wanted.bid.slot, make(map[Hash]struct{})
+	}
+	skip := func(name Hash) bool {
+		_, sent := u.sent[name]
+		return sent && wanted.missing == nil
+	}
+	// An upload fails only if its bid was answered or the connection ended,
+	// and the reading goroutine reports both.
+	if stream.WriteUpload(chunkWriter{ctx, u.conn, wanted.bid}, pieces, skip) == nil {
+		for i := range pieces {
+			u.sent[pieces[i].Name] = struct{}{}
+		}
+	}
+}
+
+func (u *uploader) abort(bid *offer, cause error) {
+	bid.mu.Lock()
+	bid.failure = cause
+	bid.mu.Unlock()
+	// Should this not get through, the relay's deadline ends the upload.
+	_ = u.conn.Queue(stream.Record{Kind: stream.KindAbort, ID: bid.id})
+}
+
+// chunkWriter sends each write as a chunk, until the bid is answered.
+type chunkWriter struct {
+	ctx  context.Context
+	conn *stream.Conn
+	bid  *offer
+}
+
+func (w chunkWriter) Write(chunk []byte) (int, error) {
+	w.bid.mu.Lock()
+	finished := w.bid.finished
+	w.bid.mu.Unlock()
+	if finished {
+		return 0, errAnswered
+	}
+	if err := w.conn.Write(w.ctx, stream.Record{Kind: stream.KindChunk, ID: w.bid.id, Body: chunk}); err != nil {
+		return 0, err
+	}
+	return len(chunk), nil
+}

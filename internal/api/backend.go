@@ -1,0 +1,74 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// Backend is the relay behind the API. Its methods are called concurrently.
+// A client sees the code and text of an *auction.Refusal; any other error is
+// logged and answered as auction.Unavailable.
+type Backend interface {
+	// Network describes the chain.
+	Network() *eth.Network
+	// PublicKey is the key with which this relay signs headers.
+	PublicKey() auction.PublicKey
+	// Ready says why the relay cannot serve, or returns nil.
+	Ready() error
+	// AllowsBuilder reports whether the builder may open a stream.
+	AllowsBuilder(auction.PublicKey) bool
+
+	// Bid blocks until the offer is saved, which is nil, or refused.
+	Bid(context.Context, Offer) error
+	// SavedBid returns a bid of the given builder, whom the API has
+	// authenticated. Another builder's bid must be refused exactly as a missing
+	// one is, with auction.UnknownBid.
+	SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error)
+	// WatchTop calls changed each time the bid that Header would serve for some
+	// auction changes. changed does not block, so it may be called under a lock.
+	WatchTop(changed func(*auction.Bid)) (stop func())
+
+	// Header returns the best bid as of the given time, or as of now if that is
+	// zero. It returns nil and no error if there is no bid.
+	Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
+	// Unblind publishes a signed block. With reveal it also returns the payload.
+	Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool) (payload.Payload, error)
+
+	// Register stores a batch whose signatures have not been checked.
+	Register(context.Context, []eth.Registration) error
+	// Registration returns a validator's newest registration.
+	Registration(auction.PublicKey) (eth.Registration, bool)
+	// Duties lists the proposers of this epoch and the next, registered or not.
+	Duties() []Duty
+}
+
+// Offer is a bid whose payload has not been read and whose signature has not
+// been checked.
+//
+// Its functions are called at most once each, only when the bid gets a turn,
+// one at a time, and have returned before Backend.Bid does. They return
+// promptly when their context ends, and their errors are *auction.Refusal.
+type Offer struct {
+	Trace eth.SignedTrace
+	// Source names the sender: the builder's key on an authenticated stream,
+	// otherwise the remote address joined with the key that the bid claims.
+	Source string
+	// LateSignature is nil unless the signature lies behind the payload, as it
+	// usually does in JSON. Trace.Signature is then zero, so Trace.ID means
+	// nothing yet. LateSignature reads the whole body to find the signature,
+	// and Fetch then only decodes it.
+	LateSignature func(context.Context) (eth.Signature, error)
+	// Fetch reads the payload from the sender. Every piece's name is its hash.
+	Fetch func(context.Context) (payload.Payload, error)
+}
+
+// Duty names the proposer of a slot.
+type Duty struct {
+	Slot     auction.Slot
+	Index    uint64
+	Proposer auction.PublicKey
+}

@@ -1,0 +1,84 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/stream"
+)
+
+// duties lists the coming slots whose proposers are registered.
+func (a *API) duties(w http.ResponseWriter, _ *http.Request) error {
+	type row struct {
+		Slot  auction.Slot     `json:"slot,string"`
+		Index uint64           `json:"validator_index,string"`
+		Entry eth.Registration `json:"entry"`
+	}
+	rows := []row{}
+	for _, duty := range a.backend.Duties() {
+		if entry, registered := a.backend.Registration(duty.Proposer); registered {
+			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry})
+		}
+	}
+	return writeJSON(w, rows)
+}
+
+func (a *API) registration(w http.ResponseWriter, r *http.Request) error {
+	validator, err := eth.ParsePublicKey(r.URL.Query().Get("pubkey"))
+	if err != nil {
+		return invalid("pubkey", err)
+	}
+	entry, registered := a.backend.Registration(validator)
+	if !registered {
+		return auction.Refuse(auction.Unregistered, "no registration found for validator %s", validator)
+	}
+	return writeJSON(w, entry)
+}
+
+// savedBid gives a builder back its own submission.
+func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
+	slot, blockHash, err := slotAndHashIn(r, "block_hash")
+	if err != nil {
+		return err
+	}
+	builder, err := a.permitHolder(r, slot, blockHash)
+	if err != nil {
+		return err
+	}
+	fork, err := a.backend.Network().ForkAt(slot)
+	if err != nil {
+		return err
+	}
+	pieces, err := a.backend.SavedBid(r.Context(), slot, blockHash, builder)
+	if err != nil {
+		if a.refusalOf(err).Code != auction.UnknownBid {
+			return err
+		}
+		// One wording for every cause, so that it tells nothing of others' bids.
+		errorReply{http.StatusNotFound, "this builder has no such bid saved", auction.UnknownBid}.write(w)
+		return nil
+	}
+	holder, size := builder.String(), pieces.Size()
+	if err := a.savedBidMemory.take(holder, size); err != nil {
+		return err
+	}
+	defer a.savedBidMemory.giveBack(holder, size)
+	w.Header().Set("Cache-Control", "no-store")
+	writeVersioned(w, fork, true, eth.JoinSSZ(fork, pieces))
+	return nil
+}
+
+func (a *API) permitHolder(r *http.Request, slot auction.Slot, blockHash auction.Hash) (builder auction.PublicKey, err error) {
+	ctx, cancel := context.WithTimeout(r.Context(), handshakeTimeout)
+	defer cancel()
+	err = a.verify(ctx, func() (err error) {
+		if builder, err = stream.CheckPermit(r.Header.Get("Authorization"), slot, blockHash, time.Now()); err != nil {
+			return auction.Refuse(unauthorized, "%v", err)
+		}
+		return nil
+	})
+	return builder, err
+}

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// jsonPrefixBytes covers a JSON submission's message, even when indented.
+const jsonPrefixBytes = 2 << 10
+
+// submitBlock serves whole-body bids. Most are beaten, and are answered from
+// their first bytes.
+func (a *API) submitBlock(w http.ResponseWriter, r *http.Request) error {
+	if err := a.submit(w, r); err != nil {
+		replyEarly(w, r, a.replyTo(err).forBuilder())
+	}
+	return nil
+}
+
+func (a *API) submit(w http.ResponseWriter, r *http.Request) error {
+	if wish := r.URL.Query().Get("cancellations"); wish != "" && wish != "0" && wish != "false" {
+		return auction.Refuse(noCancellations, "cancellations are disabled")
+	}
+	isSSZ, err := sendsSSZ(r)
+	if err != nil {
+		return err
+	}
+	sender := senderOf(r.RemoteAddr)
+	if err := a.bidsInFlight.take(sender, 1); err != nil {
+		return err
+	}
+	defer a.bidsInFlight.giveBack(sender, 1)
+
+	limit := maxJSONBidBytes
+	if isSSZ {
+		limit = maxBidBytes
+	}
+	body, err := openBody(w, r, limit, a.bidMemory)
+	if err != nil {
+		return err
+	}
+	defer body.release()
+	s := &submission{allowance: a.allowance, body: body, sender: sender, isSSZ: isSSZ}
+	if err := s.screen(r.Context()); err != nil {
+		return err
+	}
+	if s.fork, err = a.backend.Network().ForkAt(s.Trace.Slot); err != nil {
+		return err
+	}
+	if err := checkVersion(r, s.fork); err != nil {
+		return err
+	}
+	return a.backend.Bid(r.Context(), s.Offer)
+}
+
+// submission is a whole-body bid on its way to becoming an Offer.
+type submission struct {
+	Offer
+	allowance *allowance
+	body      *body
+	sender    string
+	isSSZ     bool
+	fork      eth.Fork
+	counted   bool
+}
+
+// screen fills in the Offer, reading as little as it can.
+func (s *submission) screen(ctx context.Context) (err error) {
+	if s.isSSZ {
+		err = s.screenSSZ()
+	} else {
+		err = s.screenJSON(ctx)
+	}
+	// Anyone can replay a signed trace, so the address is part of the name.
+	s.Source = s.sender + " " + s.Trace.Builder.String()
+	s.Fetch = s.fetch
+	return err
+}
+
+func (s *submission) screenSSZ() error {
+	prefix, err := s.body.prefix(eth.PrefixSize)
+	if err != nil {
+		return err
+	}
+	s.Trace, err = eth.TraceFromPrefix(prefix)
+	return err
+}
+
+func (s *submission) screenJSON(ctx context.Context) error {
+	prefix, err := s.body.prefix(jsonPrefixBytes)
+	if err != nil {
+		return err
+	}
+	if s.Trace, err = eth.MessageFromJSON(prefix); err == nil {
+		s.LateSignature = s.lateSignature
+		return nil
+	}
+	// JSON promises no order, so the message may be anywhere.
+	whole, err := s.body.all(ctx)
+	if err != nil {
+		return err
+	}
+	s.Trace, err = eth.TraceFromJSON(whole)
+	return err
+}
+
+func (s *submission) lateSignature(ctx context.Context) (eth.Signature, error) {
+	whole, err := s.read(ctx)
+	if err != nil {
+		return eth.Signature{}, err
+	}
+	trace, err := eth.TraceFromJSON(whole)
+	return trace.Signature, err
+}
+
+func (s *submission) fetch(ctx context.Context) (payload.Payload, error) {
+	// Once fetched, the payload is the backend's to bound.
+	defer s.body.release()
+	whole, err := s.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if s.isSSZ {
+		return eth.SplitSSZ(s.fork, whole)
+	}
+	return eth.SplitJSON(s.fork, whole)
+}
+
+// read returns the whole body, and counts it against the source the first time.
+func (s *submission) read(ctx context.Context) ([]byte, error) {
+	if s.counted {
+		return s.body.all(ctx)
+	}
+	s.counted = true
+	if err := s.allowance.check(s.Source, s.Trace.Slot); err != nil {
+		return nil, err
+	}
+	whole, err := s.body.all(ctx)
+	s.allowance.spend(s.Source, s.Trace.Slot, int64(len(whole)))
+	return whole, err
+}
