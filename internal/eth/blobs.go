@@ -15,20 +15,26 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-// rememberedBlobs is far above the few dozen that a slot brings.
-const rememberedBlobs = 4096
+const (
+	// rememberedBlobs is far above the few dozen that a slot brings.
+	rememberedBlobs = 4096
+	// maxCoresPerBlob is low because each share repeats the pairing and other fixed work.
+	maxCoresPerBlob = 2
+)
 
 // kzgContext takes seconds to load, so a process does it once.
 var kzgContext = sync.OnceValues(goethkzg.NewContext4096Secure)
 
+type blobVerifier func(fork Fork, piece blobPiece, cores int) error
+
 // blobChecker verifies each distinct blob once, however many bids wait for it.
 type blobChecker struct {
-	verify   func(Fork, blobPiece) error
+	verify   blobVerifier
 	valid    *memo[struct{}]
 	inFlight singleflight.Group
 }
 
-func newBlobChecker(verify func(Fork, blobPiece) error) *blobChecker {
+func newBlobChecker(verify blobVerifier) *blobChecker {
 	return &blobChecker{verify: verify, valid: newMemo[struct{}](rememberedBlobs)}
 }
 
@@ -37,19 +43,21 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	if len(blobs) != len(versionedHashes) {
 		return auction.Refuse(auction.BadPayload, "transactions name %d blobs, but the bundle has %d", len(versionedHashes), len(blobs))
 	}
+	var unknown []int
 	for i, blob := range blobs {
 		if VersionedHash(blobPiece(blob.Data).commitment()) != auction.Hash(versionedHashes[i]) {
 			return auction.Refuse(auction.BadPayload, "commitment %d does not match its transaction's versioned hash", i)
 		}
+		if _, known := c.valid.get(blob.Name); !known {
+			unknown = append(unknown, i)
+		}
 	}
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, blob := range blobs {
-		if _, known := c.valid.get(blob.Name); known {
-			continue
-		}
+	cores := runtime.GOMAXPROCS(0)
+	group.SetLimit(cores)
+	for _, i := range unknown {
 		group.Go(func() error {
-			if err := c.verifyOnce(fork, slot, blob); err != nil {
+			if err := c.verifyOnce(fork, slot, blobs[i], min(max(cores/len(unknown), 1), maxCoresPerBlob)); err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", i, err)
 			}
 			return nil
@@ -58,11 +66,11 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	return group.Wait()
 }
 
-func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piece) error {
+func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piece, cores int) error {
 	_, err, _ := c.inFlight.Do(string(blob.Name[:]), func() (any, error) {
 		// Another bid, or a peer, may have got there while this one queued.
 		if _, known := c.valid.get(blob.Name); !known {
-			if err := c.verify(fork, blob.Data); err != nil {
+			if err := c.verify(fork, blob.Data, cores); err != nil {
 				return nil, err
 			}
 			c.valid.put(blob.Name, struct{}{}, slot)
@@ -80,7 +88,8 @@ func VersionedHash(commitment []byte) auction.Hash {
 	return hash
 }
 
-func verifyBlob(fork Fork, piece blobPiece) error {
+// verifyBlob checks a blob's proofs, and in Fulu divides its cells among cores.
+func verifyBlob(fork Fork, piece blobPiece, cores int) error {
 	kzg, err := kzgContext()
 	if err != nil {
 		return err
@@ -97,5 +106,13 @@ func verifyBlob(fork Fork, piece blobPiece) error {
 	for i := range cells {
 		indices[i], proofs[i] = uint64(i), goethkzg.KZGProof(piece.proofs()[i*pointSize:])
 	}
-	return kzg.VerifyCellKZGProofBatch(slices.Repeat([]goethkzg.KZGCommitment{commitment}, len(cells)), indices, cells[:], proofs)
+	var group errgroup.Group
+	for share := range cores {
+		from, to := share*len(cells)/cores, (share+1)*len(cells)/cores
+		commitments := slices.Repeat([]goethkzg.KZGCommitment{commitment}, to-from)
+		group.Go(func() error {
+			return kzg.VerifyCellKZGProofBatch(commitments, indices[from:to], cells[from:to], proofs[from:to])
+		})
+	}
+	return group.Wait()
 }

@@ -14,8 +14,10 @@ import (
 
 var signatureScheme = []byte("BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
 
+const signatureSize = 96
+
 // Signature is a compressed BLS signature.
-type Signature [96]byte
+type Signature [signatureSize]byte
 
 func (s Signature) String() string { return "0x" + hex.EncodeToString(s[:]) }
 

@@ -45,23 +45,14 @@ func (m *merkleizer) root(data []byte, depth int) auction.Hash {
 	}
 	m.layer = append(m.layer[:0], data...)
 	m.layer = append(m.layer, emptyRoots[0][:-len(data)&(chunkSize-1)]...)
-	level := 0
-	for ; len(m.layer) > 2*chunkSize; level++ {
+	for level := range depth {
 		if len(m.layer)%(2*chunkSize) != 0 {
 			m.layer = append(m.layer, emptyRoots[level][:]...)
 		}
 		_ = hashtree.HashByteSlice(m.layer, m.layer) // fails only on an odd number of chunks
 		m.layer = m.layer[:len(m.layer)/2]
 	}
-	root := auction.Hash(m.layer)
-	if len(m.layer) > chunkSize {
-		root = hashPair(root, auction.Hash(m.layer[chunkSize:]))
-		level++
-	}
-	for ; level < depth; level++ {
-		root = hashPair(root, emptyRoots[level])
-	}
-	return root
+	return auction.Hash(m.layer)
 }
 
 // listRoot is root with the list's length mixed in.

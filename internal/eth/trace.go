@@ -17,7 +17,7 @@ import (
 const (
 	traceSize = 236
 	// SignedTraceSize is the length of an encoded SignedTrace.
-	SignedTraceSize = traceSize + len(Signature{})
+	SignedTraceSize = traceSize + signatureSize
 	// PrefixSize is how much of an SSZ submission TraceFromPrefix needs.
 	PrefixSize = SignedTraceSize + 3*offsetSize
 )
@@ -58,7 +58,7 @@ func TraceFromPrefix(b []byte) (SignedTrace, error) {
 	if readOffset(b[traceSize:]) != PrefixSize {
 		return SignedTrace{}, auction.Refuse(auction.Malformed, "not an Electra or Fulu submission in SSZ")
 	}
-	return decodeTrace(b[:traceSize], b[PrefixSize-len(Signature{}):PrefixSize]), nil
+	return decodeTrace(b[:traceSize], b[PrefixSize-signatureSize:PrefixSize]), nil
 }
 
 func decodeTrace(message, signature []byte) SignedTrace {

@@ -1,32 +1,38 @@
 package eth
 
 import (
-	"bytes"
 	"errors"
 	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/trie"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-const rememberedTransactions = 50_000
+const (
+	// rememberedTransactions keeps the memo near 10 MB.
+	rememberedTransactions = 50_000
+	// transactionsPerTask is enough work to be worth a goroutine.
+	transactionsPerTask = 32
+)
 
+// transactionFacts is all that validation needs to know of one transaction.
 type transactionFacts struct {
-	sszRoot         auction.Hash
-	versionedHashes []common.Hash
-}
-
-type transactionsDigest struct {
-	trieRoot, sszRoot auction.Hash
+	sszRoot, trieLeaf auction.Hash
 	versionedHashes   []common.Hash
 }
 
+// transactionsDigest is the same for a block's whole list.
+type transactionsDigest struct {
+	sszRoot, trieRoot auction.Hash
+	versionedHashes   []common.Hash
+}
+
+// transactionChecker decodes and hashes each distinct transaction once.
 type transactionChecker struct{ known *memo[transactionFacts] }
 
 func newTransactionChecker() *transactionChecker {
@@ -34,39 +40,67 @@ func newTransactionChecker() *transactionChecker {
 }
 
 func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Piece) (*transactionsDigest, error) {
-	var d transactionsDigest
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	group.Go(func() error { d.trieRoot = TransactionsTrie(transactions); return nil })
-	var m merkleizer
-	var roots []byte
-	for i, tx := range transactions {
-		facts, found := c.known.get(tx.Name)
-		if !found {
-			var decoded types.Transaction
-			err := decoded.UnmarshalBinary(tx.Data)
-			if err == nil && decoded.BlobTxSidecar() != nil {
-				err = errors.New("it carries its blobs inside")
-			}
-			if err != nil {
-				return nil, auction.Refuse(auction.BadPayload, "transaction %d is invalid: %v", i, err)
-			}
-			facts = transactionFacts{m.listRoot(tx.Data, transactionDepth, len(tx.Data)), slices.Clone(decoded.BlobHashes())}
-			c.known.put(tx.Name, facts, slot)
-		}
-		roots = append(roots, facts.sszRoot[:]...)
-		d.versionedHashes = append(d.versionedHashes, facts.versionedHashes...)
+	all, err := c.facts(slot, transactions)
+	if err != nil {
+		return nil, err
 	}
-	d.sszRoot = m.listRoot(roots, transactionsDepth, len(transactions))
-	return &d, group.Wait()
+	var digest transactionsDigest
+	sszRoots, trieLeaves := make([]byte, 0, len(all)*chunkSize), make([]auction.Hash, len(all))
+	for i, facts := range all {
+		sszRoots, trieLeaves[i] = append(sszRoots, facts.sszRoot[:]...), facts.trieLeaf
+		digest.versionedHashes = append(digest.versionedHashes, facts.versionedHashes...)
+	}
+	digest.sszRoot = new(merkleizer).listRoot(sszRoots, transactionsDepth, len(all))
+	digest.trieRoot = TransactionsTrie(transactions, trieLeaves)
+	return &digest, nil
 }
 
-type encodedList []payload.Piece
+// facts recalls what it can, and spreads the rest over the cores.
+func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Piece) ([]transactionFacts, error) {
+	all := make([]transactionFacts, len(transactions))
+	var unknown []int
+	for i, transaction := range transactions {
+		var known bool
+		if all[i], known = c.known.get(transaction.Name); !known {
+			unknown = append(unknown, i)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for task := range slices.Chunk(unknown, max(transactionsPerTask, len(unknown)/(4*runtime.GOMAXPROCS(0)))) {
+		group.Go(func() (err error) {
+			var m merkleizer
+			for _, i := range task {
+				if all[i], err = examine(transactions[i].Data, &m); err != nil {
+					return auction.Refuse(auction.BadPayload, "transaction %d is invalid: %v", i, err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, i := range unknown {
+		// Few transactions name blobs, and leaving them out keeps every entry small.
+		if len(all[i].versionedHashes) == 0 {
+			c.known.put(transactions[i].Name, all[i], slot)
+		}
+	}
+	return all, nil
+}
 
-func (l encodedList) Len() int                           { return len(l) }
-func (l encodedList) EncodeIndex(i int, w *bytes.Buffer) { w.Write(l[i].Data) }
-
-// TransactionsTrie returns the root that an execution block header gives its transactions.
-func TransactionsTrie(transactions []payload.Piece) auction.Hash {
-	return auction.Hash(types.DeriveSha(encodedList(transactions), trie.NewStackTrie(nil)))
+func examine(transaction []byte, m *merkleizer) (transactionFacts, error) {
+	var decoded types.Transaction
+	if err := decoded.UnmarshalBinary(transaction); err != nil {
+		return transactionFacts{}, err
+	}
+	if decoded.BlobTxSidecar() != nil {
+		return transactionFacts{}, errors.New("it carries its blobs, as it would in a mempool")
+	}
+	return transactionFacts{
+		sszRoot:         m.listRoot(transaction, transactionDepth, len(transaction)),
+		trieLeaf:        TrieLeafHash(transaction),
+		versionedHashes: decoded.BlobHashes(),
+	}, nil
 }

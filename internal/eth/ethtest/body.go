@@ -81,6 +81,21 @@ type Digest struct {
 }
 
 // Digest hashes every transaction.
-func (b Body) Digest() Digest {
-	return Digest{TransactionsTrie: eth.TransactionsTrie(b.allTransactions()), Blobs: len(b.Blobs)}
+func (b Body) Digest() Digest { return Digester{}.Digest(b) }
+
+// Digester remembers every transaction that it has hashed, so a body costs only
+// its new ones. Use one per goroutine, for a slot.
+type Digester map[auction.Hash]auction.Hash
+
+// Digest returns what body.Digest would.
+func (d Digester) Digest(body Body) Digest {
+	transactions := body.allTransactions()
+	leaves := make([]auction.Hash, len(transactions))
+	for i, transaction := range transactions {
+		if _, known := d[transaction.Name]; !known {
+			d[transaction.Name] = eth.TrieLeafHash(transaction.Data)
+		}
+		leaves[i] = d[transaction.Name]
+	}
+	return Digest{TransactionsTrie: eth.TransactionsTrie(transactions, leaves), Blobs: len(body.Blobs)}
 }
