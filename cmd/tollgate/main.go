@@ -12,11 +12,13 @@ import (
 )
 
 type commands struct {
-	Keys    keysCmd    `cmd:"" help:"Make a relay's keys, and print their public half."`
-	Roster  rosterCmd  `cmd:"" help:"Assemble or validate a roster."`
-	Check   checkCmd   `cmd:"" help:"Judge a recorded history against the promises, and print its figures."`
-	Chain   chainCmd   `cmd:"" help:"Play a scripted chain as one region's beacon node."`
-	Version versionCmd `cmd:"" help:"Print the version."`
+	Keys     keysCmd     `cmd:"" help:"Make a relay's keys, and print their public half."`
+	Roster   rosterCmd   `cmd:"" help:"Assemble or validate a roster."`
+	Load     loadCmd     `cmd:"" help:"Play the builders and probes of a scenario against running relays."`
+	Proposer proposerCmd `cmd:"" help:"Play the proposer of a scenario against running relays."`
+	Check    checkCmd    `cmd:"" help:"Judge a recorded history against the promises, and print its figures."`
+	Chain    chainCmd    `cmd:"" help:"Play a scripted chain as one region's beacon node."`
+	Version  versionCmd  `cmd:"" help:"Print the version."`
 }
 
 func main() {

@@ -11,6 +11,8 @@ type Relay struct {
 	Name   string
 	Region string
 	URL    string
+	// Key signs its headers. If it is zero, clients accept any.
+	Key auction.PublicKey
 }
 
 // Bid is one scheduled bid, not yet tied to a chain.

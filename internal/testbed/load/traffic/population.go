@@ -19,10 +19,10 @@ type population struct {
 func newPopulation(s Settings, relays []Relay, seed uint64) *population {
 	rng := Rand(seed, "population", 0)
 	regions := ByRegion(relays)
-	shuffle(rng, regions)
+	Shuffle(rng, regions)
 	popularity := make([]lottery, len(regions))
 	for i, members := range regions {
-		shuffle(rng, members)
+		Shuffle(rng, members)
 		popularity[i] = zipf(len(members))
 	}
 	relayIn := func(region int) int { return regions[region][popularity[region].draw(rng)] }
@@ -74,6 +74,7 @@ func ByRegion(relays []Relay) (regions [][]int) {
 	return regions
 }
 
-func shuffle[T any](rng *rand.Rand, items []T) {
+// Shuffle puts items in a random order.
+func Shuffle[T any](rng *rand.Rand, items []T) {
 	rng.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 }

@@ -46,6 +46,12 @@ const (
 	JSONGzip Encoding = "json+gzip"
 )
 
+// IsSSZ reports whether the body, once inflated, is SSZ.
+func (e Encoding) IsSSZ() bool { return e == SSZ || e == SSZGzip }
+
+// IsGzip reports whether the body is compressed.
+func (e Encoding) IsGzip() bool { return e == SSZGzip || e == JSONGzip }
+
 // Settings is the [traffic] table of a scenario. Decode a file over Kestrel,
 // so that it need only name what differs.
 type Settings struct {

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/testbed/chain"
+	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/testbed/load"
+	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+)
+
+// clientFlags are what the load and proposer commands have in common.
+type clientFlags struct {
+	Scenario  string   `required:"" placeholder:"NAME|FILE" help:"Scenario whose traffic to play."`
+	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Change one setting of the scenario."`
+	Seed      uint64   `default:"1" help:"Seed of the run. Every machine of a run needs the same."`
+	Genesis   int64    `required:"" xor:"chain" placeholder:"UNIX-SECONDS" help:"Start of the scripted chain, as given to tollgate chain."`
+	Beacon    string   `required:"" xor:"chain" placeholder:"URL" help:"Follow this beacon node in place of the scripted chain."`
+	Endpoints string   `required:"" type:"existingfile" placeholder:"FILE" help:"The relays, one a line: URL [REGION [NAME]]."`
+	History   string   `required:"" type:"path" placeholder:"FILE" help:"Record every request and answer in this file."`
+
+	FirstSlot        uint64        `help:"First slot to play. Default: the first whose auction has not opened."`
+	Slots            int           `help:"Number of slots. Default: the scenario's."`
+	ClockUncertainty time.Duration `help:"Most that the clocks of two recording machines differ by."`
+}
+
+// play sets a run up, and hands it to the clients.
+func (c *clientFlags) play(ctx context.Context, clients func(load.Config, load.Chain) error) (err error) {
+	s, err := scenario.Load(c.Scenario, c.Set...)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	config := load.Config{Traffic: s.Traffic, Seed: c.Seed, Slots: cmp.Or(c.Slots, s.Slots), Logger: logger}
+	config.Hooks.OnSlotDone = func(slot auction.Slot) { logger.Info("slot done", "slot", slot) }
+	if config.Relays, err = c.relays(s); err != nil {
+		return err
+	}
+	followed, err := c.chain(ctx, s, logger)
+	if err != nil {
+		return err
+	}
+	config.FirstSlot = auction.Slot(c.FirstSlot)
+	if network := followed.Network(); c.FirstSlot == 0 && time.Now().After(network.GenesisTime) {
+		config.FirstSlot = network.SlotAt(time.Now()) + 2
+		logger.Info("the chain has started already", "first_slot", config.FirstSlot)
+	}
+	config.FirstSlot = max(config.FirstSlot, 1)
+
+	if config.Recorder, err = history.NewRecorder(history.Options{Path: c.History}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, config.Recorder.Close()) }()
+	config.Recorder.Record(c.describe(s, config.Relays, followed))
+	return clients(config, followed)
+}
+
+func (c *clientFlags) relays(s *scenario.Scenario) ([]load.Relay, error) {
+	text, err := os.ReadFile(c.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	var planned []load.Relay
+	for _, relay := range s.Network.Relays() {
+		planned = append(planned, load.Relay{Name: relay.Name, Region: relay.RegionName})
+	}
+	relays, err := load.ParseEndpoints(string(text), planned)
+	if err != nil {
+		return nil, fmt.Errorf("endpoints file %s: %w", c.Endpoints, err)
+	}
+	return relays, nil
+}
+
+func (c *clientFlags) chain(ctx context.Context, s *scenario.Scenario, logger *slog.Logger) (load.Chain, error) {
+	if c.Beacon != "" {
+		return load.Follow(ctx, c.Beacon, logger)
+	}
+	// A plan is played out slot by slot, so a mistyped time would fill the memory.
+	const oldest = 7 * 24 * time.Hour
+	genesis := time.Unix(c.Genesis, 0)
+	if time.Since(genesis).Abs() > oldest {
+		return nil, fmt.Errorf("--genesis %d is %s: give the Unix seconds that tollgate chain printed", c.Genesis, genesis.UTC().Format(time.DateTime))
+	}
+	plan, err := chain.NewPlan(s.Chain, c.Seed, genesis)
+	if err != nil {
+		return nil, err
+	}
+	return load.Scripted(plan), nil
+}
+
+func (c *clientFlags) describe(s *scenario.Scenario, relays []load.Relay, followed load.Chain) history.Run {
+	network, planned := followed.Network(), s.Network.Relays()
+	run := history.Run{
+		Scenario: s.Name, Seed: c.Seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration,
+		ClockUncertainty: c.ClockUncertainty, OutsideChain: c.Beacon != "",
+	}
+	run.BurstStart, run.BurstEnd = s.Traffic.BurstSpan()
+	for _, relay := range relays {
+		follower := slices.ContainsFunc(planned, func(p scenario.Relay) bool { return p.Name == relay.Name && !p.Voter })
+		run.Relays = append(run.Relays, history.Relay{Name: relay.Name, Region: relay.Region, Voter: !follower})
+	}
+	return run
+}

@@ -1,0 +1,65 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// sleepUntil reports whether the moment came before ctx ended.
+func sleepUntil(ctx context.Context, moment time.Time) bool { return sleep(ctx, time.Until(moment)) }
+
+func sleep(ctx context.Context, pause time.Duration) bool {
+	if pause > 0 {
+		timer := time.NewTimer(pause)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// waitUntil reports whether the group finished before the deadline.
+func waitUntil(ctx context.Context, group *sync.WaitGroup, deadline time.Time) bool {
+	waiting, finished := context.WithCancel(ctx)
+	defer finished()
+	go func() {
+		group.Wait()
+		finished()
+	}()
+	return !sleepUntil(waiting, deadline) && ctx.Err() == nil
+}
+
+// retryPause is the wait before dialling a relay again.
+const retryPause = 100 * time.Millisecond
+
+// calmAhead is how long before a burst heavy work stops.
+const calmAhead = 150 * time.Millisecond
+
+// waitForCalm returns once no burst is near, since the load may share its
+// machine with the relays that it measures. At least a third of every slot
+// counts as calm, however long the burst. Work that a slot needs does not wait
+// for that slot's own burst, or a later one; pass 0 for other work.
+func waitForCalm(ctx context.Context, network *eth.Network, settings *Traffic, neededBy auction.Slot) {
+	burstStart, _ := settings.BurstSpan()
+	slot := network.SlotDuration
+	aftermath := min(settleTime+othersAnsweredBy, slot/6)
+	busy := min(calmAhead+settings.Burst.Duration()+aftermath, slot*2/3)
+	elapsed := time.Since(network.GenesisTime.Add(burstStart - calmAhead))
+	// Slot 0 has no auction.
+	if elapsed >= slot && (neededBy == 0 || auction.Slot(elapsed/slot) < neededBy) {
+		sleep(ctx, busy-elapsed%slot)
+	}
+}

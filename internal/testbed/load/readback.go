@@ -1,0 +1,101 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+)
+
+const (
+	parallelReads = 32
+	readTimeout   = 4 * time.Second
+	readAttempts  = 6
+)
+
+// digestOf identifies a submission by the hash of its SSZ bytes.
+func digestOf(parts ...[]byte) (digest history.Hash) {
+	hash := sha256.New()
+	for _, part := range parts {
+		hash.Write(part)
+	}
+	hash.Sum(digest[:0])
+	return digest
+}
+
+// savedBids is a uniform sample, of bounded size, of the acknowledged bids.
+type savedBids struct {
+	config *Config
+
+	mu     sync.Mutex
+	rng    *rand.Rand
+	seen   int
+	sample []savedBid
+}
+
+type savedBid struct {
+	slot           auction.Slot
+	blockHash      auction.Hash
+	builder, entry int
+}
+
+func newSavedBids(config *Config) *savedBids {
+	return &savedBids{config: config, rng: traffic.Rand(config.Seed, "read back", 0)}
+}
+
+func (s *savedBids) add(a *attempt) {
+	trace := &a.offer.signed.Trace
+	bid := savedBid{slot: trace.Slot, blockHash: trace.BlockHash, builder: a.offer.Builder, entry: a.relay}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seen++
+	if len(s.sample) < s.config.Traffic.Probes.ReadBack {
+		s.sample = append(s.sample, bid)
+	} else if i := s.rng.IntN(s.seen); i < len(s.sample) {
+		s.sample[i] = bid
+	}
+}
+
+// readBack fetches each sampled bid. The checker compares the digests.
+func (s *savedBids) readBack(ctx context.Context) {
+	var readers errgroup.Group
+	readers.SetLimit(parallelReads)
+	for _, bid := range s.sample {
+		relays := movedLast(mixedOrder(s.rng, s.config.Relays), bid.entry)
+		readers.Go(func() error {
+			for try := 0; try < readAttempts && ctx.Err() == nil; try++ {
+				if s.read(ctx, bid, s.config.Relays[relays[try%len(relays)]]) {
+					break
+				}
+				sleep(ctx, retryPause)
+			}
+			return nil
+		})
+	}
+	_ = readers.Wait() // failures are in the history
+}
+
+func (s *savedBids) read(ctx context.Context, bid savedBid, relay Relay) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	key := ethtest.Builder(bid.builder)
+	record := history.ReadBack{
+		Call: history.Call{Relay: relay.Name, Sent: history.Now()},
+		Slot: uint64(bid.slot), BlockHash: history.Hash(bid.blockHash), Builder: history.PublicKey(key.Public()),
+	}
+	body, err := builder.Dialer{}.SavedBid(ctx, relay.URL, key, bid.slot, bid.blockHash)
+	if finish(&record.Call, err); err == nil {
+		record.Digest = digestOf(body)
+	}
+	s.config.Recorder.Record(&record)
+	return err == nil
+}
