@@ -16,8 +16,11 @@ type commands struct {
 	Roster   rosterCmd   `cmd:"" help:"Assemble or validate a roster."`
 	Load     loadCmd     `cmd:"" help:"Play the builders and probes of a scenario against running relays."`
 	Proposer proposerCmd `cmd:"" help:"Play the proposer of a scenario against running relays."`
+	Devnet   devnetCmd   `cmd:"" help:"Run a whole network on this machine, under load, and judge it."`
 	Check    checkCmd    `cmd:"" help:"Judge a recorded history against the promises, and print its figures."`
 	Chain    chainCmd    `cmd:"" help:"Play a scripted chain as one region's beacon node."`
+	Layout   layoutCmd   `cmd:"" help:"Write the files for running a scenario on several machines."`
+	Sample   sampleCmd   `cmd:"" help:"Record the counters of this machine's relays in a history."`
 	Version  versionCmd  `cmd:"" help:"Print the version."`
 }
 

@@ -101,7 +101,8 @@ func TestBadRostersNameTheLine(t *testing.T) {
 		{"voter = true", "voter = false", "regions = ", `regions: "in-a" has 0 voters`},
 		{"peer_key = '0x", "peer_key = '0xab", "peer_key", `relays.peer_key: not a key: write 0x and 64 hex digits`},
 	} {
-		line := 1 + strings.Count(good[:strings.Index(good, c.blamed)], "\n")
+		before, _, _ := strings.Cut(good, c.blamed)
+		line := 1 + strings.Count(before, "\n")
 		_, err := config.LoadRoster(write(t, dir, "roster.toml", strings.Replace(good, c.old, c.replacement, 1)))
 		assert.ErrorContains(t, err, fmt.Sprintf("roster.toml:%d: %s", line, c.want))
 	}

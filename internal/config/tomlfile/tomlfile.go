@@ -57,14 +57,13 @@ func (f *File) explain(err error, into any) error {
 		}
 		return f.Err()
 	}
-	line, message := 0, strings.TrimPrefix(err.Error(), "toml: ")
+	message := strings.TrimPrefix(err.Error(), "toml: ")
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ = bad.Position()
-		message = describeBadValue(into, bad.Key(), message)
+		line, _ := bad.Position()
+		f.add(line, describeBadValue(into, bad.Key(), message))
 	} else {
-		line = lineOfError(f.text, into, err)
+		f.add(lineOfError(f.text, into, err), message)
 	}
-	f.add(line, message)
 	return f.Err()
 }
 

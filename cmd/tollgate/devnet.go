@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"text/tabwriter"
+
+	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/testbed/devnet"
+	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/testbed/report"
+)
+
+type devnetCmd struct {
+	scenarioFlags
+	Slots uint    `placeholder:"N" help:"How many slots to run, in place of the scenario's number."`
+	Seed  *uint64 `placeholder:"N" help:"The seed of the chain, traffic and faults. Random by default."`
+
+	Report    string `placeholder:"FILE" help:"Write the figures and the verdict as JSON."`
+	History   string `placeholder:"FILE" help:"Write every request and answer, for 'tollgate check'."`
+	Endpoints string `placeholder:"FILE" help:"Write the relays' URLs, one a line, once they are ready."`
+	Keep      bool   `help:"Keep the relays' logs and settings even if all goes well."`
+
+	NoLoad    bool               `help:"Run no builders or proposer, and stay up for outside clients."`
+	Beacon    string             `placeholder:"URL" help:"Use this beacon node in place of the scripted chain."`
+	Simulator string             `placeholder:"URL" help:"Have this block simulator validate bids."`
+	Builder   []config.PublicKey `placeholder:"KEY" help:"Also list this builder in the roster. May be repeated."`
+}
+
+func (c *devnetCmd) Run(ctx context.Context) error {
+	options, err := c.options()
+	if err != nil {
+		return err
+	}
+	if options.Recorder, err = history.NewRecorder(history.Options{Path: c.History, Keep: !c.NoLoad}); err != nil {
+		return err
+	}
+	if options.Dir, err = os.MkdirTemp("", "tollgate-devnet-"); err != nil {
+		return err
+	}
+	err = errors.Join(c.run(ctx, options), options.Recorder.Close())
+	if errors.Is(err, context.Canceled) {
+		err = errInterrupted
+	}
+	if err == nil && !c.NoLoad {
+		err = c.judge(options.Recorder.History())
+	}
+	if c.Keep || err != nil && !errors.Is(err, errInterrupted) {
+		fmt.Fprintln(os.Stderr, "The relays' logs are in", options.Dir)
+		return err
+	}
+	return errors.Join(err, os.RemoveAll(options.Dir))
+}
+
+var errInterrupted = errors.New("interrupted before the run ended")
+
+func (c *devnetCmd) options() (o devnet.Options, err error) {
+	if c.NoLoad && c.Report != "" {
+		return o, errors.New("--report needs the load: leave out --no-load, or judge your own history with `tollgate check`")
+	}
+	o = devnet.Options{Seed: rand.Uint64N(1e9), Beacon: c.Beacon, Simulator: c.Simulator, Builders: c.Builder, Out: os.Stdout}
+	if c.Seed != nil {
+		o.Seed = *c.Seed
+	}
+	if o.Scenario, err = c.load(); err != nil {
+		return o, err
+	}
+	o.Scenario.Slots = cmp.Or(int(c.Slots), o.Scenario.Slots)
+	o.Binary, err = os.Executable()
+	return o, err
+}
+
+func (c *devnetCmd) run(ctx context.Context, options devnet.Options) (err error) {
+	d, err := devnet.New(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(cmp.Or(d.Close(), err), d.RemoveData()) }()
+	fmt.Printf("Starting scenario %s with seed %d: %d relays in %d regions.\n",
+		d.Scenario.Name, d.Seed, len(d.Relays()), len(d.Scenario.Network.Regions))
+	if c.NoLoad {
+		return c.idle(d)
+	}
+	if err := d.Play(func() error { return c.announce(d) }); err != nil {
+		return err
+	}
+	links := d.LinkStats()
+	fmt.Printf("\nThe links carried %d packets, %s late at p99, and dropped %d for want of CPU.\n\n",
+		links.Packets, links.LatenessP99, links.Overflow)
+	return nil
+}
+
+func (c *devnetCmd) idle(d *devnet.Devnet) error {
+	if err := d.Start(); err != nil {
+		return err
+	}
+	if err := c.announce(d); err != nil {
+		return err
+	}
+	fmt.Printf("The relays sign with %s\nTheir files are in %s\nPress Ctrl-C to stop.\n",
+		auction.PublicKey(d.Roster.Relays[0].SigningKey), d.Dir)
+	return d.Idle(int(c.Slots))
+}
+
+// announce says where to find the first relay of each region.
+func (c *devnetCmd) announce(d *devnet.Devnet) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nrelay\tAPI\tlive page and metrics\tbeacon node")
+	for i, r := range d.Relays() {
+		if i == 0 || d.Relays()[i-1].Region != r.Region {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", r.Name, r.URL, r.AdminURL(), d.BeaconURL(r.Region))
+		}
+	}
+	fmt.Fprintln(table)
+	if err := table.Flush(); err != nil || c.Endpoints == "" {
+		return err
+	}
+	return d.WriteEndpoints(c.Endpoints)
+}
+
+func (c *devnetCmd) judge(h *history.History) error {
+	figures := report.Build(h)
+	fmt.Println(figures)
+	if c.Report != "" {
+		if err := figures.WriteFile(c.Report); err != nil {
+			return err
+		}
+	}
+	if err := figures.Err(); err != nil || !figures.Void {
+		return err
+	}
+	return errors.New("the run is void, as the load fell behind: free some cores, or lower traffic.burst_rate with --set")
+}
