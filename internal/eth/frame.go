@@ -23,14 +23,17 @@ type Frame struct {
 
 // ParseFrame accepts only the one encoding that SSZ would give the frame.
 func ParseFrame(data []byte) (*Frame, error) {
+	s, err := cutSections(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.transactions) > 0 || len(s.bundle) > joinBundle(nil).size() {
+		return nil, auction.Refuse(auction.Malformed, "the frame must leave transactions and blobs to their own pieces")
+	}
 	// With no blobs, Fulu's container is also Electra's.
 	var request fulu.SubmitBlockRequest
 	if err := unmarshalCanonical(data, &request); err != nil {
 		return nil, malformed("submission", err)
-	}
-	bundle := request.BlobsBundle
-	if len(request.ExecutionPayload.Transactions)+len(bundle.Commitments)+len(bundle.Proofs)+len(bundle.Blobs) > 0 {
-		return nil, auction.Refuse(auction.Malformed, "the frame must leave transactions and blobs to their own pieces")
 	}
 	return &Frame{traceOf(request.Message, request.Signature), request.ExecutionPayload, request.ExecutionRequests}, nil
 }

@@ -3,8 +3,6 @@ package eth
 import (
 	"bytes"
 	"encoding/hex"
-	"errors"
-	"regexp"
 	"slices"
 
 	builderv1 "github.com/attestantio/go-builder-client/api/v1"
@@ -65,8 +63,15 @@ func recast[To, From ~[]byte](list []From) []To {
 	return converted
 }
 
+// maxJSONValues is above what a valid submission holds. Without it, a body of
+// tiny values would take many times its size to decode.
+const maxJSONValues = 2 * payload.MaxPieces
+
 // SplitJSON cuts a JSON submission into the pieces that SplitSSZ gives for the same submission.
 func SplitJSON(fork Fork, body []byte) (payload.Payload, error) {
+	if bytes.Count(body, []byte(",")) > maxJSONValues {
+		return nil, errTooManyPieces
+	}
 	var s submissionJSON
 	var frame []byte
 	err := guarded(func() (err error) {
@@ -164,55 +169,4 @@ func marshalVersioned(fork Fork, data any) ([]byte, error) {
 		Version Fork `json:"version"`
 		Data    any  `json:"data"`
 	}{fork, data}, json.Deterministic(true))
-}
-
-// MessageFromJSON reads the trace, with no signature, from the start of a JSON
-// submission. It fails if prefix ends before the "message" member does.
-func MessageFromJSON(prefix []byte) (SignedTrace, error) {
-	var message builderv1.BidTrace
-	if err := readMember(prefix, "message", &message); err != nil {
-		return SignedTrace{}, err
-	}
-	return traceOf(&message, phase0.BLSSignature{}), nil
-}
-
-var closingSignature = regexp.MustCompile(`,\s*("signature"\s*:\s*"0x[0-9a-fA-F]{192}"\s*}\s*)$`)
-
-// TraceFromJSON reads the signed trace of a JSON submission. In the usual order,
-// message first and signature last, it looks at nothing in between.
-func TraceFromJSON(body []byte) (SignedTrace, error) {
-	trace, err := MessageFromJSON(body)
-	if err != nil {
-		return SignedTrace{}, err
-	}
-	if tail := closingSignature.FindSubmatch(body[max(0, len(body)-256):]); tail != nil {
-		body = append([]byte("{"), tail[1]...)
-	}
-	err = readMember(body, "signature", (*phase0.BLSSignature)(&trace.Signature))
-	return trace, err
-}
-
-// readMember decodes one member of a JSON object, and reads no further.
-func readMember(object []byte, name string, into interface{ UnmarshalJSON([]byte) error }) error {
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(object))
-	token, err := decoder.ReadToken()
-	if err == nil && token.Kind() != '{' {
-		err = errors.New("not a JSON object")
-	}
-	for err == nil && decoder.PeekKind() != '}' {
-		if token, err = decoder.ReadToken(); err != nil {
-			break
-		}
-		found := token.String() == name
-		var value jsontext.Value
-		if value, err = decoder.ReadValue(); err == nil && found {
-			if err = guarded(func() error { return into.UnmarshalJSON(value) }); err == nil {
-				return nil
-			}
-		}
-	}
-	if err == nil {
-		err = errIncomplete
-	}
-	return malformed("submission "+name, err)
 }

@@ -1,0 +1,69 @@
+package eth
+
+import (
+	"bytes"
+	"errors"
+	"regexp"
+
+	builderv1 "github.com/attestantio/go-builder-client/api/v1"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// MessageFromJSON reads the trace, with no signature, from the start of a JSON
+// submission. It fails if prefix ends before the "message" member does.
+func MessageFromJSON(prefix []byte) (SignedTrace, error) {
+	var message builderv1.BidTrace
+	if err := readMember(prefix, "message", &message); err != nil {
+		return SignedTrace{}, err
+	}
+	return traceOf(&message, phase0.BLSSignature{}), nil
+}
+
+var closingSignature = regexp.MustCompile(`,\s*("signature"\s*:\s*"0x[0-9a-fA-F]{192}"\s*}\s*)$`)
+
+// TraceFromJSON reads the signed trace of a JSON submission. In the usual order,
+// message first and signature last, it looks at nothing in between.
+func TraceFromJSON(body []byte) (SignedTrace, error) {
+	trace, err := MessageFromJSON(body)
+	if err != nil {
+		return SignedTrace{}, err
+	}
+	if tail := closingSignature.FindSubmatch(body[max(0, len(body)-256):]); tail != nil {
+		body = append([]byte("{"), tail[1]...)
+	}
+	err = readMember(body, "signature", (*phase0.BLSSignature)(&trace.Signature))
+	return trace, err
+}
+
+// readMember decodes one member of a JSON object, and reads no further.
+func readMember(object []byte, name string, into json.Unmarshaler) error {
+	value, err := findMember(object, name)
+	if err == nil {
+		err = guarded(func() error { return into.UnmarshalJSON(value) })
+	}
+	if err != nil {
+		return malformed("submission "+name, err)
+	}
+	return nil
+}
+
+func findMember(object []byte, name string) (jsontext.Value, error) {
+	// Spotting repeated names takes memory, and SplitJSON refuses them anyway.
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(object), jsontext.AllowDuplicateNames(true))
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' {
+		return nil, errors.New("not a JSON object")
+	}
+	for decoder.PeekKind() != '}' {
+		token, err := decoder.ReadToken()
+		if err != nil {
+			return nil, err
+		}
+		found := token.String() == name
+		if value, err := decoder.ReadValue(); found || err != nil {
+			return value, err
+		}
+	}
+	return nil, errIncomplete
+}
