@@ -12,6 +12,7 @@ import (
 )
 
 type commands struct {
+	Relay    relayCmd    `cmd:"" help:"Run a relay."`
 	Keys     keysCmd     `cmd:"" help:"Make a relay's keys, and print their public half."`
 	Roster   rosterCmd   `cmd:"" help:"Assemble or validate a roster."`
 	Load     loadCmd     `cmd:"" help:"Play the builders and probes of a scenario against running relays."`

@@ -141,19 +141,19 @@ func (c *cache) open(bid *auction.Bid, pieces int) (e *entry, isNew bool) {
 }
 
 // add caches a payload that is known to be right.
-func (c *cache) add(bid *auction.Bid, p payload.Payload) *entry {
+func (c *cache) add(bid *auction.Bid, p payload.Payload) (_ *entry, newBytes int) {
 	e, isNew := c.open(bid, len(p))
 	if e == nil || !isNew && e.isWhole() {
-		return e
+		return e, 0
 	}
 	for i := range p {
-		c.set(e, i, p[i])
+		newBytes += c.set(e, i, p[i])
 	}
 	if e.assembly != nil {
 		e.assembly.verified = true
 	}
 	c.trim(e)
-	return e
+	return e, newBytes
 }
 
 // set puts a piece at a position, and returns how many bytes were new to the cache.

@@ -97,12 +97,14 @@ func New(network Network, disk Disk, regionOf func(roster.RelayID) roster.Region
 
 // Add puts a payload in the cache. It copies the new pieces, and so keeps no
 // hold on the buffer that they came in. The caller vouches for the payload.
-func (c *Courier) Add(bid *auction.Bid, p payload.Payload) {
+func (c *Courier) Add(bid *auction.Bid, p payload.Payload) (newBytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e := c.cache.add(bid, p); e != nil && len(e.slot.incomplete) > 0 {
+	e, newBytes := c.cache.add(bid, p)
+	if e != nil && len(e.slot.incomplete) > 0 {
 		c.enqueue(c.receiving, messageOverhead, func() { c.settle(bid.Key.Slot) })
 	}
+	return newBytes
 }
 
 // Payload returns a bid from the cache, or else from the disk.

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/relay"
+)
+
+type relayCmd struct {
+	Config   string     `default:"tollgate.toml" help:"The relay's config file." placeholder:"FILE"`
+	LogLevel slog.Level `default:"info" help:"One of debug, info, warn and error."`
+}
+
+func (c *relayCmd) Run(ctx context.Context) error {
+	setup, err := config.LoadSetup(c.Config)
+	if err != nil {
+		return err
+	}
+	return relay.Run(ctx, setup, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+}

@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+const (
+	prefetchLimit = 2 * time.Second
+	// maxSignedHeaders is more than the steps that are served within one round trip.
+	maxSignedHeaders = 64
+)
+
+// auctions holds the Ethereum side of the open auctions, which the node treats as opaque.
+type auctions struct {
+	mu      sync.Mutex
+	terms   map[auction.Key]*terms
+	headers map[auction.Hash]func() (*eth.SignedBuilderBid, error)
+}
+
+// terms is what a block must honour to enter an auction.
+type terms struct {
+	attributes *eth.Attributes
+	// atOpening is the proposer's registration when the auction opened. It is set,
+	// if there was one, once settled is closed.
+	atOpening *eth.Registration
+	settled   chan struct{}
+}
+
+func (r *Relay) opened(opening auction.Opening) {
+	attributes, err := eth.ParseAttributes(opening)
+	if err != nil {
+		r.log.Error("unreadable payload attributes", "slot", opening.Key.Slot, "error", err)
+		return
+	}
+	t := &terms{attributes: attributes, settled: make(chan struct{})}
+	r.auctions.put(t)
+	go func() {
+		defer close(t.settled)
+		ctx, cancel := context.WithTimeout(context.Background(), prefetchLimit)
+		defer cancel()
+		if err := r.registry.Prefetch(ctx, []auction.PublicKey{attributes.Proposer}); err != nil {
+			r.log.Debug("could not refresh the proposer's registration", "slot", attributes.Slot, "error", err)
+		}
+		if registration, ok := r.registry.Get(attributes.Proposer); ok {
+			t.atOpening = &registration
+		}
+	}()
+}
+
+// registrationFor returns the registration that a bid must honour. One that
+// changes during an auction is binding from the next, so either is accepted until then.
+func (r *Relay) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
+	if newest, ok := r.registry.Get(t.attributes.Proposer); ok && newest.FeeRecipient == trace.FeeRecipient {
+		return newest, nil
+	}
+	<-t.settled
+	newest, registered := r.registry.Get(t.attributes.Proposer)
+	switch {
+	case t.atOpening != nil && t.atOpening.FeeRecipient == trace.FeeRecipient:
+		return *t.atOpening, nil
+	case registered:
+		return newest, nil
+	}
+	return newest, auction.Refuse(auction.Unregistered, "the proposer of slot %d has not registered", trace.Slot)
+}
+
+func (a *auctions) put(t *terms) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.terms == nil {
+		a.terms = map[auction.Key]*terms{}
+	}
+	a.terms[t.attributes.Key()] = t
+}
+
+func (a *auctions) get(key auction.Key) *terms {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.terms[key]
+}
+
+func (a *auctions) newest() (slot auction.Slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key := range a.terms {
+		slot = max(slot, key.Slot)
+	}
+	return slot
+}
+
+func (a *auctions) forget(oldest auction.Slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.terms, func(key auction.Key, _ *terms) bool { return key.Slot < oldest })
+}
+
+// signedHeader signs a bid the first time that it is asked for. Most never are.
+func (a *auctions) signedHeader(bid *auction.Bid, sign func() (*eth.SignedBuilderBid, error)) (*eth.SignedBuilderBid, error) {
+	a.mu.Lock()
+	once := a.headers[bid.ID]
+	if once == nil {
+		if a.headers == nil || len(a.headers) >= maxSignedHeaders {
+			a.headers = map[auction.Hash]func() (*eth.SignedBuilderBid, error){}
+		}
+		once = sync.OnceValues(sign)
+		a.headers[bid.ID] = once
+	}
+	a.mu.Unlock()
+	return once()
+}

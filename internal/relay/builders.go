@@ -1,0 +1,143 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+)
+
+const (
+	uploadLimit     = 2 * time.Second
+	simulationLimit = 2 * time.Second
+)
+
+var builderNotAllowed = auction.Refuse(auction.BuilderNotAllowed, "this builder is blocked, or not listed in the roster")
+
+// AllowsBuilder implements api.Backend. With no simulator a bid's value is taken
+// on trust, so only listed builders may bid.
+func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
+	builders := r.builders.Load()
+	return !builders.Blocks(builder) && (r.simulator != nil || builders.Lists(builder))
+}
+
+// Bid implements api.Backend. It waits for the node's answer even if the builder
+// has gone, since the node may yet ask for the payload and must be told.
+func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
+	trace := &offer.Trace
+	if !r.AllowsBuilder(trace.Builder) {
+		return builderNotAllowed
+	}
+	listed := offer.Authenticated && r.builders.Load().Lists(trace.Builder)
+	replies := r.driver.open(func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
+		return n.Offer(now, admission.Offer{Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Listed: listed})
+	})
+	reply := <-replies
+	if turn, ok := reply.(node.Validate); ok {
+		upload, err := r.validate(ctx, &offer)
+		r.driver.step(func(n *node.Node, now node.Time) []node.Effect {
+			return n.Validated(now, turn.Ticket, upload, asRefusal(err))
+		})
+		reply = <-replies
+	}
+	answer, _ := reply.(node.Answer)
+	return refusalOf(answer)
+}
+
+// validate makes every check of a bid, the cheapest first, and puts its payload in memory.
+func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admission.Upload, err error) {
+	trace := &offer.Trace
+	fork, err := r.network.ForkAt(trace.Slot)
+	if err != nil {
+		return upload, err
+	}
+	terms := r.auctions.get(trace.Key())
+	if terms == nil {
+		return upload, auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
+	}
+	registration, err := r.registrationFor(terms, trace)
+	if err != nil {
+		return upload, err
+	}
+	if err := trace.Suits(terms.attributes, registration); err != nil {
+		return upload, err
+	}
+	p, err := r.upload(ctx, offer)
+	if err != nil {
+		return upload, err
+	}
+	bid, err := r.validator.Validate(*trace, p, terms.attributes, registration)
+	if err != nil {
+		return upload, err
+	}
+	if r.simulator != nil {
+		ctx, cancel := context.WithTimeout(ctx, simulationLimit)
+		defer cancel()
+		if err := r.simulator.Validate(ctx, fork, p, terms.attributes, registration.GasLimit); err != nil {
+			return upload, err
+		}
+	}
+	return admission.Upload{Bid: bid, Bytes: p.Size(), NewBytes: r.courier.Add(bid, p)}, nil
+}
+
+// upload checks the builder's signature, and only then asks for the payload.
+func (r *Relay) upload(ctx context.Context, offer *api.Offer) (_ payload.Payload, err error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
+	defer cancel()
+	if offer.LateSignature != nil {
+		if offer.Trace.Signature, err = offer.LateSignature(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := offer.Trace.Verify(r.network); err != nil {
+		return nil, err
+	}
+	return offer.Fetch(ctx)
+}
+
+func asRefusal(err error) *auction.Refusal {
+	if err == nil {
+		return nil
+	}
+	if refusal, ok := errors.AsType[*auction.Refusal](err); ok {
+		return refusal
+	}
+	return auction.Refuse(auction.Unavailable, "%v", err)
+}
+
+// SavedBid implements api.Backend.
+func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
+	answer, err := r.driver.ask(ctx, func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
+		return n.ReadBack(now, ticket, slot, blockHash, builder)
+	})
+	if err != nil {
+		return nil, err
+	}
+	_, p, err := r.courier.Payload(answer.Bid.Ref())
+	return p, err
+}
+
+// watchers are those who want to hear of each new top bid.
+type watchers struct {
+	all sync.Map
+}
+
+// WatchTop implements api.Backend.
+func (r *Relay) WatchTop(changed func(*auction.Bid)) (stop func()) {
+	r.watchers.all.Store(&changed, changed)
+	return func() { r.watchers.all.Delete(&changed) }
+}
+
+func (w *watchers) tell(bid *auction.Bid) {
+	for _, watcher := range w.all.Range {
+		if changed, ok := watcher.(func(*auction.Bid)); ok {
+			changed(bid)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+)
+
+const (
+	publishLimit = 3 * time.Second
+	// termsPatience is how long a signed block waits for news of its auction,
+	// which a relay whose feed is behind gets from its peers.
+	termsPatience = 400 * time.Millisecond
+)
+
+// Network implements api.Backend.
+func (r *Relay) Network() *eth.Network { return r.network }
+
+// PublicKey implements api.Backend.
+func (r *Relay) PublicKey() auction.PublicKey { return auction.PublicKey(r.setup.Self.SigningKey) }
+
+// Ready implements api.Backend.
+func (r *Relay) Ready() error {
+	var refusal *auction.Refusal
+	r.driver.inspect(func(n *node.Node, now node.Time) { refusal = n.Ready(now) })
+	return refusalOf(node.Answer{Refusal: refusal})
+}
+
+// Header implements api.Backend.
+func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
+	if _, err := r.network.ForkAt(key.Slot); err != nil {
+		return nil, err
+	}
+	var moment *time.Duration
+	if !asOf.IsZero() {
+		moment = new(asOf.Sub(r.network.GenesisTime))
+	}
+	answer, err := r.driver.ask(ctx, func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
+		return n.Header(now, ticket, key, moment)
+	})
+	if err != nil || answer.Bid == nil {
+		return nil, err
+	}
+	header, err := r.auctions.signedHeader(answer.Bid, func() (*eth.SignedBuilderBid, error) {
+		return eth.SignBid(r.network, r.setup.Keys.SigningKey(), answer.Bid)
+	})
+	if err == nil && header.Trace.Proposer != proposer {
+		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
+	}
+	return header, err
+}
+
+// Unblind implements api.Backend.
+func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool) (payload.Payload, error) {
+	terms, err := r.awaitTerms(ctx, block.Key())
+	if err != nil {
+		return nil, err
+	}
+	if want := terms.attributes.ProposerIndex; block.ProposerIndex != want {
+		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent has index %d", block.Slot, want)
+	}
+	if err := block.Verify(r.network, terms.attributes.Proposer); err != nil {
+		return nil, err
+	}
+	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
+	answer, err := r.driver.ask(ctx, func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
+		return n.Deliver(now, ticket, signed, reveal)
+	})
+	if err != nil || !reveal {
+		return nil, err
+	}
+	_, p, err := r.courier.Payload(answer.Bid.Ref())
+	return p, err
+}
+
+// awaitTerms returns the terms of an auction. It never says that there is no such
+// auction while the news may be on its way, since some proposers take that as final.
+func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error) {
+	ctx, cancel := context.WithTimeout(ctx, termsPatience)
+	defer cancel()
+	for {
+		if t := r.auctions.get(key); t != nil {
+			return t, nil
+		}
+		select {
+		case <-time.After(5 * time.Millisecond):
+		case <-ctx.Done():
+			if err := r.Ready(); err != nil {
+				return nil, err
+			}
+			return nil, auction.Refuse(auction.UnknownBid, "no auction is open for slot %d on parent %s", key.Slot, key.Parent)
+		}
+	}
+}
+
+func (r *Relay) publish(job node.Publish) {
+	verdict, detail := r.tryPublish(job)
+	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Published(now, job, verdict, detail) })
+	if verdict != auction.Broadcast {
+		r.log.Warn("block not published", "slot", job.Bid.Key.Slot, "root", job.Root.String(), "reason", detail)
+	}
+}
+
+func (r *Relay) tryPublish(job node.Publish) (auction.Verdict, string) {
+	block, err := eth.ParseBlindedBlock(r.network, job.Block, true)
+	if err != nil {
+		return auction.Unreachable, err.Error()
+	}
+	_, p, err := r.courier.Payload(job.Bid.Ref())
+	if err != nil {
+		return auction.Unreachable, err.Error()
+	}
+	contents, err := eth.BlockContents(block.Fork, block, p)
+	if err != nil {
+		return auction.Unreachable, err.Error()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
+	defer cancel()
+	return r.beacon.Publish(ctx, block.Fork, block.Root, contents)
+}
+
+// Register implements api.Backend.
+func (r *Relay) Register(ctx context.Context, registrations []eth.Registration) error {
+	return r.registry.Register(ctx, registrations)
+}
+
+// Registration implements api.Backend.
+func (r *Relay) Registration(validator auction.PublicKey) (eth.Registration, bool) {
+	return r.registry.Get(validator)
+}
+
+// Duties implements api.Backend.
+func (r *Relay) Duties() (duties []api.Duty) {
+	for _, duty := range r.beacon.Duties() {
+		duties = append(duties, api.Duty(duty))
+	}
+	return duties
+}

@@ -1,0 +1,181 @@
+// Package relay is the relay process. It drives the protocol in package node with
+// a real clock, network, disk and beacon node, and holds no rule of its own.
+package relay
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-relay/tollgate/internal/beacon"
+	"github.com/tollgate-relay/tollgate/internal/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/courier"
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/registry"
+	"github.com/tollgate-relay/tollgate/internal/repairer"
+	"github.com/tollgate-relay/tollgate/internal/store"
+	"github.com/tollgate-relay/tollgate/internal/transport"
+	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+)
+
+// copiesPerLaunch is how many times a gate sends a payload on, parity included.
+const copiesPerLaunch = 4
+
+// Relay is one running relay.
+type Relay struct {
+	setup   *config.Setup
+	log     *slog.Logger
+	network *eth.Network
+	// builders is the roster whose lists of builders are in force.
+	builders atomic.Pointer[config.Roster]
+	faults   faults
+
+	beacon    *beacon.Client
+	simulator *blocksim.Simulator
+	validator *eth.Validator
+	store     *store.Store
+	transport *transport.Transport
+	courier   *courier.Courier
+	registry  *registry.Registry
+	repairer  *repairer.Repairer
+
+	driver   *driver
+	auctions auctions
+	watchers watchers
+}
+
+// Run runs a relay until ctx ends.
+func Run(ctx context.Context, setup *config.Setup, log *slog.Logger) error {
+	r := &Relay{setup: setup, log: log}
+	r.builders.Store(setup.Roster)
+	closeAll, err := r.open(ctx)
+	defer closeAll()
+	if err != nil {
+		return err
+	}
+
+	// Peers and the disk must outlast the requests that are still being answered.
+	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	group, failed := errgroup.WithContext(ctx)
+	group.Go(func() error { defer stopBackground(); return r.serve(failed) })
+	group.Go(func() error { return r.transport.Run(background) })
+	group.Go(func() error { return r.registry.Run(background) })
+	group.Go(func() error { return r.repairer.Run(background) })
+	group.Go(func() error { r.driver.run(background); return nil })
+	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
+	group.Go(func() error { r.tendDisk(background); return nil })
+	return group.Wait()
+}
+
+// open builds the relay's parts. The function that it returns closes those that were built.
+func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
+	var closers []func() error
+	closeAll = func() {
+		for i := len(closers) - 1; i >= 0; i-- {
+			if err := closers[i](); err != nil {
+				r.log.Error("close", "error", err)
+			}
+		}
+	}
+	settings, members, self := r.setup.Relay, r.setup.Roster.Members(), r.setup.Self.ID
+
+	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log); err != nil {
+		return closeAll, err
+	}
+	r.network = r.beacon.Network()
+	r.validator = eth.NewValidator(r.network)
+	if settings.Simulator != "" {
+		r.simulator = blocksim.New(settings.Simulator)
+	}
+
+	if r.store, err = store.Open(filepath.Join(settings.DataDir, "bids"), store.Options{Logger: r.log, Fault: r.faults.disk}); err != nil {
+		return closeAll, err
+	}
+	closers = append(closers, r.store.Close)
+
+	if r.transport, err = transport.Listen(r.transportConfig()); err != nil {
+		return closeAll, err
+	}
+	r.courier = courier.New(r.transport, r.store, members.RegionOf, self, r.arrived)
+	closers = append(closers, func() error { r.courier.Close(); return nil })
+	r.transport.HandleRestart(r.courier.PeerRestarted)
+	r.transport.Handle(transport.Protocol, r.receive)
+
+	r.registry, err = registry.New(registry.Config{
+		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
+		Peers: rpc.New(r.transport), Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+	})
+	if err != nil {
+		return closeAll, err
+	}
+	closers = append(closers, r.registry.Close)
+
+	r.repairer = repairer.New(repairer.Config{
+		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Logger: r.log,
+	})
+	r.driver = newDriver(r.nodeConfig(), r.now, r.perform)
+	return closeAll, nil
+}
+
+func (r *Relay) transportConfig() transport.Config {
+	members := r.setup.Roster
+	// Relays that follow different chains must not take each other's word.
+	identity := fmt.Sprintf("%s %d %s", members.Name, r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot)
+	c := transport.Config{
+		Self:              r.setup.Self.ID,
+		Region:            members.RegionOf(r.setup.Self),
+		PrivateKey:        r.setup.Keys.Peer,
+		Listen:            r.setup.Relay.PeerListen,
+		Network:           sha256.Sum256([]byte(identity)),
+		BulkBitsPerSecond: int64(r.setup.Relay.BulkMbit) * 1_000_000,
+		Logger:            r.log,
+	}
+	for _, m := range members.Relays {
+		c.Peers = append(c.Peers, transport.Peer{
+			ID: m.ID, Region: members.RegionOf(m), Address: m.Address, Key: m.PeerKey,
+			// Any relay may have to reach any voter at once, and the reverse.
+			Warm: m.Voter || r.setup.Self.Voter,
+		})
+	}
+	return c
+}
+
+func (r *Relay) nodeConfig() node.Config {
+	c := node.Config{
+		Roster:               r.setup.Roster.Members(),
+		Self:                 r.setup.Self.ID,
+		SlotDuration:         r.network.SlotDuration,
+		LaunchBytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / copiesPerLaunch,
+		DiskSlot:             r.store.HighestSlot(),
+		Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
+	}
+	if closeAt := r.setup.Roster.CloseAt; closeAt != nil {
+		c.CloseAt = &closeAt.Duration
+	}
+	return c
+}
+
+func (r *Relay) wallClock() time.Time { return time.Now().Add(r.faults.clockOffset()) }
+
+func (r *Relay) now() node.Time {
+	return node.Time{Mono: sinceBoot(), Wall: r.wallClock().Sub(r.network.GenesisTime)}
+}
+
+func (r *Relay) observe(view auction.FeedView) {
+	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Observe(now, view) })
+}
+
+// lastClosedSlot returns the last slot for which no more bids or blocks are taken.
+func (r *Relay) lastClosedSlot() auction.Slot {
+	return r.network.SlotAt(r.wallClock().Add(-r.network.SlotDuration / 3))
+}
