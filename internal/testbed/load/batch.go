@@ -71,8 +71,10 @@ func (r *run) ready(ctx, connected context.Context, slot auction.Slot) (*batch, 
 	}
 	b, crew := r.first, forge.Crew{}
 	if r.first = nil; b == nil {
-		// From here on the relays are being measured, and may need these cores.
-		crew.Size = max(runtime.GOMAXPROCS(0)/2, 1)
+		if r.config.Region == "" {
+			// A process that plays every region probably shares its cores with the relays.
+			crew.Size = max(runtime.GOMAXPROCS(0)/2, 1)
+		}
 		crew.Rest = func() { waitForCalm(ctx, network, &r.config.Traffic, slot) }
 		crew.Rest()
 		if b, err = r.draft(ctx, slot, fork, crew); err != nil {

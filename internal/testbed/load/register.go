@@ -23,13 +23,16 @@ const (
 	registerPatience = 15 * time.Second
 )
 
-// register keeps the coming proposers registered at every relay, as a sidecar does.
+// register keeps the coming proposers registered at every relay, as a sidecar
+// does, until ctx ends.
 func (p *proposer) register(ctx context.Context) {
 	network := p.chain.Network()
 	registered := map[uint64]bool{}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for slot := p.config.FirstSlot; slot <= p.config.lastSlot() && ctx.Err() == nil; slot++ {
+	for ok := true; ok; ok = sleep(ctx, network.SlotDuration/8) {
+		slot := max(p.config.FirstSlot, network.SlotAt(time.Now()))
+		waitForCalm(ctx, network, &p.config.Traffic, 0)
 		var batch []eth.Registration
 		for _, index := range p.chain.proposers(slot, min(slot+registerAhead, p.config.lastSlot())) {
 			if !registered[index] {
@@ -42,7 +45,6 @@ func (p *proposer) register(ctx context.Context) {
 				calls.Go(func() { p.registerAt(ctx, relay, batch) })
 			}
 		}
-		sleepUntil(ctx, network.SlotStart(slot).Add(-network.SlotDuration/2))
 	}
 }
 
