@@ -22,7 +22,8 @@ type Roster struct {
 	// Builders may bid even at a relay that has no simulator.
 	Builders []Builder `toml:"builders,omitempty"`
 
-	members *roster.Roster
+	members         *roster.Roster
+	listed, blocked map[PublicKey]bool
 }
 
 // Member is a relay's entry in the roster.
@@ -68,12 +69,12 @@ func (r *Roster) RegionOf(m Member) roster.Region {
 
 // Lists reports whether a builder is among the roster's builders.
 func (r *Roster) Lists(builder auction.PublicKey) bool {
-	return slices.ContainsFunc(r.Builders, func(b Builder) bool { return b.Key == PublicKey(builder) })
+	return r.listed[PublicKey(builder)]
 }
 
 // Blocks reports whether a builder is blocked.
 func (r *Roster) Blocks(builder auction.PublicKey) bool {
-	return slices.Contains(r.Blocked, PublicKey(builder))
+	return r.blocked[PublicKey(builder)]
 }
 
 func (r *Roster) validate(f *tomlfile.File) error {
@@ -86,11 +87,22 @@ func (r *Roster) validate(f *tomlfile.File) error {
 	if err := f.Err(); err != nil {
 		return err
 	}
+	return r.index()
+}
+
+// index builds the look-ups that every bid uses.
+func (r *Roster) index() (err error) {
+	r.listed, r.blocked = map[PublicKey]bool{}, map[PublicKey]bool{}
+	for _, b := range r.Builders {
+		r.listed[b.Key] = true
+	}
+	for _, key := range r.Blocked {
+		r.blocked[key] = true
+	}
 	members := make([]roster.Member, len(r.Relays))
 	for i, m := range r.Relays {
 		members[i] = roster.Member{ID: m.ID, Region: r.RegionOf(m), Voter: m.Voter}
 	}
-	var err error
 	r.members, err = roster.New(members)
 	return err
 }
