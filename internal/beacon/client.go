@@ -50,12 +50,20 @@ func Connect(ctx context.Context, urls []string, logger *slog.Logger) (*Client, 
 	if len(urls) == 0 {
 		return nil, errors.New("no beacon node is configured")
 	}
-	c := &Client{logger: logger}
+	var nodes []*node
 	for _, url := range urls {
 		node, err := newNode(url)
 		if err != nil {
 			return nil, err
 		}
+		nodes = append(nodes, node)
+	}
+	return connect(ctx, nodes, logger)
+}
+
+func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, error) {
+	c := &Client{logger: logger}
+	for _, node := range nodes {
 		c.feeds = append(c.feeds, newFeed(node))
 	}
 	for attempt := 0; ; attempt++ {

@@ -60,11 +60,17 @@ func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, co
 	switch {
 	case lookupErr == nil && held.root == root && !held.optimistic:
 		return auction.Broadcast, ""
-	case hasStatus(lookupErr, http.StatusNotFound):
+	case hasStatus(lookupErr, http.StatusNotFound) && !callsItDuplicate(err):
 		return auction.Rejected, err.Error()
 	default:
 		return auction.Unreachable, err.Error() + ", and it could not say whether it has the block"
 	}
+}
+
+// callsItDuplicate spots a node that is still importing another relay's copy.
+func callsItDuplicate(err error) bool {
+	words := strings.ToLower(err.Error())
+	return strings.Contains(words, "duplicate") || strings.Contains(words, "already")
 }
 
 func hasStatus(err error, status int) bool {

@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/transport"
 	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
 )
 
@@ -43,6 +44,7 @@ type Config struct {
 // Peers makes and answers calls between relays.
 type Peers interface {
 	Handle(method rpc.Method, handler rpc.Handler)
+	SetUrgency(method rpc.Method, urgency transport.Urgency)
 	Call(ctx context.Context, to roster.RelayID, method rpc.Method, request []byte) ([]byte, error)
 }
 
@@ -89,7 +91,10 @@ func New(config Config) (*Registry, error) {
 	}
 	for method, handler := range r.handlers() {
 		config.Peers.Handle(method, handler)
+		// Bids go first, and a refill waits for everything else.
+		config.Peers.SetUrgency(method, transport.Normal)
 	}
+	config.Peers.SetUrgency(methodBuckets, transport.Background)
 	return r, nil
 }
 

@@ -20,7 +20,8 @@ type object = map[string]any
 // text writes a number or hash as the Beacon API does.
 func text(value any) string { return fmt.Sprint(value) }
 
-func (s *Server) routes() http.Handler {
+// Handler is the half of Serve that answers requests.
+func (s *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /eth/v1/beacon/genesis", s.getGenesis)
 	mux.HandleFunc("GET /eth/v1/config/spec", s.getSpec)

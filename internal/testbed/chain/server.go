@@ -78,8 +78,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var playing sync.WaitGroup
 	defer playing.Wait()
 	defer cancel()
-	playing.Go(func() { s.play(ctx) })
-	return serve(ctx, listener, s.routes())
+	playing.Go(func() { s.Play(ctx) })
+	return serve(ctx, listener, s.Handler())
 }
 
 func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
@@ -107,7 +107,8 @@ func (s *Server) Stall() (resume func()) {
 	})
 }
 
-func (s *Server) play(ctx context.Context) {
+// Play is the half of Serve that moves the chain on.
+func (s *Server) Play(ctx context.Context) {
 	for feed := newFeed(s.plan, s.options.Region); ; {
 		st := feed.next()
 		select {
