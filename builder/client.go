@@ -134,13 +134,14 @@ func (c *Client) handle(record stream.Record) error {
 	case stream.KindAnswer:
 		return c.handleAnswer(record)
 	case stream.KindAsk:
-		return c.requestUpload(record.ID, request{fork: string(record.Body)})
+		c.requestUpload(record.ID, request{fork: string(record.Body)})
+		return nil
 	case stream.KindMissing:
 		positions, err := stream.ParseMissing(record.Body)
-		if err != nil {
-			return err
+		if err == nil {
+			c.requestUpload(record.ID, request{missing: positions})
 		}
-		return c.requestUpload(record.ID, request{missing: positions})
+		return err
 	case stream.KindTop:
 		top, err := stream.ParseTopBid(record.Body)
 		if err == nil && c.dialer.OnTopBid != nil {
@@ -168,15 +169,13 @@ func (c *Client) handleAnswer(record stream.Record) error {
 	return nil
 }
 
-func (c *Client) requestUpload(id uint64, wanted request) error {
+func (c *Client) requestUpload(id uint64, wanted request) {
 	c.mu.Lock()
 	wanted.bid = c.unanswered[id]
 	c.mu.Unlock()
-	if wanted.bid == nil {
-		return fmt.Errorf("the relay asked for bid %d, which is not waiting", id)
+	if wanted.bid != nil {
+		c.uploads.enqueue(wanted)
 	}
-	c.uploads.enqueue(wanted)
-	return nil
 }
 
 func (c *Client) fail(err error) {

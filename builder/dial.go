@@ -43,22 +43,34 @@ func (d Dialer) Dial(ctx context.Context, relayURL string, key *SecretKey) (*Cli
 	if err != nil {
 		return nil, err
 	}
-	socket, response, err := websocket.Dial(ctx, relay.base+stream.Path, &websocket.DialOptions{ //nolint:bodyclose // The library closes it.
-		HTTPClient:   d.httpClient(),
-		Subprotocols: []string{stream.Subprotocol},
-	})
+	conn, err := d.open(ctx, relay)
 	if err != nil {
-		if response != nil && response.StatusCode >= http.StatusBadRequest {
-			err = refusalIn(response)
-		}
 		return nil, fmt.Errorf("dial %s: %w", relay.base, err)
 	}
-	conn := stream.NewConn(socket, maxQueuedBytes)
 	if err := d.authenticate(ctx, conn, relay, key); err != nil {
 		conn.Close()
-		return nil, fmt.Errorf("dial %s: %w", relay.base, err)
+		return nil, fmt.Errorf("authenticate to %s: %w", relay.base, err)
 	}
 	return start(conn, d, relayURL, key), nil
+}
+
+func (d Dialer) open(ctx context.Context, relay endpoint) (*stream.Conn, error) {
+	var wire *stream.Wire
+	client := d.httpClient(func(conn net.Conn) net.Conn {
+		wire = stream.NewWire(conn)
+		return wire
+	})
+	options := &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{stream.Subprotocol}}
+	socket, response, err := websocket.Dial(ctx, relay.base+stream.Path, options) //nolint:bodyclose // The library closes it.
+	if err != nil {
+		if response != nil && response.StatusCode >= http.StatusBadRequest {
+			return nil, refusalIn(response)
+		}
+		return nil, err
+	}
+	conn := stream.NewConn(socket, maxQueuedBytes)
+	conn.Over(wire)
+	return conn, nil
 }
 
 func (d Dialer) authenticate(ctx context.Context, conn *stream.Conn, relay endpoint, key *SecretKey) error {
@@ -92,10 +104,21 @@ func (d Dialer) authenticate(ctx context.Context, conn *stream.Conn, relay endpo
 }
 
 // httpClient returns a client that leaves no idle connection behind and sends
-// a signed request nowhere but to the relay that was named.
-func (d Dialer) httpClient() *http.Client {
+// a signed request nowhere but to the relay that was named. wrap may be nil.
+func (d Dialer) httpClient(wrap func(net.Conn) net.Conn) *http.Client {
+	dial := d.DialContext
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	dialWrapped := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil || wrap == nil {
+			return conn, err
+		}
+		return wrap(conn), nil
+	}
 	return &http.Client{
-		Transport:     &http.Transport{DialContext: d.DialContext, TLSClientConfig: d.TLSConfig, DisableKeepAlives: true},
+		Transport:     &http.Transport{DialContext: dialWrapped, TLSClientConfig: d.TLSConfig, DisableKeepAlives: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

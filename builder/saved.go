@@ -46,7 +46,7 @@ func (d Dialer) SavedBid(ctx context.Context, relayURL string, key *SecretKey, s
 	// Halfway to the limit leaves the same room for a fast clock as for a slow one.
 	expires := time.Now().Add(stream.MaxPermitLife / 2)
 	request.Header.Set("Authorization", stream.SignPermit(key, slot, blockHash, expires))
-	response, err := d.httpClient().Do(request)
+	response, err := d.httpClient(nil).Do(request)
 	if err != nil {
 		return nil, err
 	}

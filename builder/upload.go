@@ -46,6 +46,12 @@ func (o *offer) finish(answer Answer, err error) {
 	o.answered(answer, err)
 }
 
+func (o *offer) isFinished() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.finished
+}
+
 // request is the relay's call for a whole upload or, with missing, for the
 // pieces at those positions.
 type request struct {
@@ -80,12 +86,9 @@ func (u *uploader) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case wanted := <-u.requests:
-			pieces, err := wanted.pieces()
-			if err != nil {
-				u.abort(wanted.bid, err)
-				continue
+			if !wanted.bid.isFinished() {
+				u.upload(ctx, wanted)
 			}
-			u.upload(ctx, wanted, pieces)
 		}
 	}
 }
@@ -104,7 +107,12 @@ func (r request) pieces() (pieces []Piece, err error) {
 	return pieces, nil
 }
 
-func (u *uploader) upload(ctx context.Context, wanted request, pieces []Piece) {
+func (u *uploader) upload(ctx context.Context, wanted request) {
+	pieces, err := wanted.pieces()
+	if err != nil {
+		u.abort(wanted.bid, err)
+		return
+	}
 	if wanted.bid.slot != u.slot || len(u.sent) > maxRemembered {
 		u.slot, u.sent = wanted.bid.slot, make(map[Hash]struct{})
 	}
@@ -137,10 +145,7 @@ type chunkWriter struct {
 }
 
 func (w chunkWriter) Write(chunk []byte) (int, error) {
-	w.bid.mu.Lock()
-	finished := w.bid.finished
-	w.bid.mu.Unlock()
-	if finished {
+	if w.bid.isFinished() {
 		return 0, errAnswered
 	}
 	if err := w.conn.Write(w.ctx, stream.Record{Kind: stream.KindChunk, ID: w.bid.id, Body: chunk}); err != nil {

@@ -57,6 +57,8 @@ type Offer struct {
 	// Source names the sender: the builder's key on an authenticated stream,
 	// otherwise the remote address joined with the key that the bid claims.
 	Source string
+	// Authenticated is set if the sender has proved that it is the builder.
+	Authenticated bool
 	// LateSignature is nil unless the signature lies behind the payload, as it
 	// usually does in JSON. Trace.Signature is then zero, so Trace.ID means
 	// nothing yet. LateSignature reads the whole body to find the signature,

@@ -1,10 +1,10 @@
+//go:build unix
+
 package api_test
 
 import (
-	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"syscall"
@@ -33,13 +33,6 @@ func reportCPU(b *testing.B) (report func()) {
 	return func() { b.ReportMetric(float64((used()-before).Microseconds())/float64(b.N), "cpu-µs/op") }
 }
 
-func fetching() *fakeBackend {
-	return &fakeBackend{bid: func(ctx context.Context, offer api.Offer) error {
-		_, err := take(ctx, offer)
-		return err
-	}}
-}
-
 // typicalBid is 1.5 MB: nine blobs and the rest in transactions.
 func typicalBid() ethtest.Submission {
 	return submission(0, 100, ethtest.NewBody(eth.Electra, 1, 320_000, 9))
@@ -66,9 +59,6 @@ func BenchmarkWholeBody(b *testing.B) {
 		}
 	}
 }
-
-// unmetered lets a benchmark upload for one slot without end.
-var unmetered = api.Limits{BytesPerSlot: math.MaxInt64}
 
 // BenchmarkBeatenStreamBid keeps a fixed number of bids in flight, so the more
 // connections share them, the fewer go in each write.

@@ -220,16 +220,18 @@ func replyEarly(w http.ResponseWriter, r *http.Request, reply errorReply) {
 	reply.write(w)
 	_ = controller.Flush()
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	discard(http.MaxBytesReader(w, r.Body, maxJSONBidBytes))
+	if !discard(http.MaxBytesReader(w, r.Body, maxJSONBidBytes)) {
+		// Hang up, or the rest of the body would be taken for a new request.
+		panic(http.ErrAbortHandler)
+	}
 }
 
-func discard(body io.ReadCloser) {
-	defer body.Close()
+func discard(body io.Reader) (reachedEnd bool) {
 	buffer, _ := discardBuffers.Get().(*[discardBytes]byte)
 	defer discardBuffers.Put(buffer)
 	for {
 		if _, err := body.Read(buffer[:]); err != nil {
-			return
+			return errors.Is(err, io.EOF)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -115,6 +116,17 @@ func saving() (*fakeBackend, <-chan taken) {
 		return err
 	}}, saved
 }
+
+// fetching returns a backend that fetches every bid and keeps none.
+func fetching() *fakeBackend {
+	return &fakeBackend{bid: func(ctx context.Context, offer api.Offer) error {
+		_, err := take(ctx, offer)
+		return err
+	}}
+}
+
+// unmetered lets a benchmark or a fuzzer upload for one slot without end.
+var unmetered = api.Limits{BytesPerSlot: math.MaxInt64}
 
 // refusing returns a backend that refuses every bid unread.
 func refusing(err error) *fakeBackend {

@@ -11,8 +11,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-// unblindTimeout is a backstop, well past any time at which a block is of use.
-const unblindTimeout = 12 * time.Second
+// Backstops for work that goes on after its client has hung up.
+const (
+	unblindTimeout  = 12 * time.Second
+	registerTimeout = time.Minute
+)
 
 func (a *API) status(http.ResponseWriter, *http.Request) error {
 	if err := a.backend.Ready(); err != nil {
@@ -37,7 +40,11 @@ func (a *API) register(w http.ResponseWriter, r *http.Request) error {
 		if len(batch) > maxRegistrations {
 			return auction.Refuse(auction.TooLarge, "the batch has %d registrations, the limit is %d", len(batch), maxRegistrations)
 		}
-		return a.backend.Register(r.Context(), batch)
+		// Clients give up after 3 s. A batch that needs longer must not start
+		// from nothing each epoch.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), registerTimeout)
+		defer cancel()
+		return a.backend.Register(ctx, batch)
 	})
 }
 

@@ -137,7 +137,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	id, slot := record.ID, trace.Slot
 	fetch := func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) }
 	go func() {
-		err := s.api.backend.Bid(ctx, Offer{Trace: trace, Source: s.source, Fetch: fetch})
+		err := s.api.backend.Bid(ctx, Offer{Trace: trace, Source: s.source, Authenticated: true, Fetch: fetch})
 		s.api.bidsInFlight.giveBack(s.source, 1)
 		s.answer(id, err)
 	}()

@@ -98,7 +98,7 @@ func ParseHello(body []byte) (Hello, error) {
 	}, nil
 }
 
-// SavedBidPath, followed by /{slot}/{block_hash}, is where a builder reads back a bid.
+// SavedBidPath is where a builder reads back a bid. /{slot}/{block_hash} follows it.
 const SavedBidPath = "/relay/v1/builder/saved_bid"
 
 // MaxPermitLife is how far ahead a permit may expire.

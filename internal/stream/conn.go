@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ func takeBuffer() *bytes.Buffer {
 // way leave together in the next, so the busier it is, the less each costs.
 type Conn struct {
 	socket     *websocket.Conn
+	wire       *Wire // nil at the relay
 	maxBatches int
 	wake       chan struct{}
 
@@ -50,6 +52,9 @@ func NewConn(socket *websocket.Conn, queueBytes int) *Conn {
 	socket.SetReadLimit(maxHandshakeBytes)
 	return &Conn{socket: socket, maxBatches: max(queueBytes/batchBytes, 1), wake: make(chan struct{}, 1)}
 }
+
+// Over tells a client's Conn which Wire it runs over. Call it before any write.
+func (c *Conn) Over(wire *Wire) { c.wire = wire }
 
 // Close drops the connection.
 func (c *Conn) Close() { _ = c.socket.CloseNow() }
@@ -103,7 +108,11 @@ func addRecord(message *bytes.Buffer, record Record) {
 
 func (c *Conn) send(ctx context.Context, message *bytes.Buffer) error {
 	defer buffers.Put(message)
-	return c.socket.Write(ctx, websocket.MessageBinary, message.Bytes())
+	write := func() error { return c.socket.Write(ctx, websocket.MessageBinary, message.Bytes()) }
+	if c.wire == nil {
+		return write()
+	}
+	return c.wire.gather(write)
 }
 
 // Serve sends what is queued and passes what arrives to handle, until ctx ends,
@@ -134,6 +143,8 @@ func (c *Conn) sendQueued(ctx context.Context) error {
 			return ctx.Err()
 		case <-c.wake:
 		}
+		// Let goroutines that are about to queue a record join this write.
+		runtime.Gosched()
 		c.mu.Lock()
 		sending, c.queued = c.queued, sending[:0]
 		c.mu.Unlock()

@@ -27,6 +27,9 @@ const MaxSubmissionBytes = payload.MaxBytes
 // the bytes arrive. It covers a blob with its proofs.
 const trustedPieceBytes = 256 << 10
 
+// readAheadBytes spares small pieces a read each. Large ones bypass it.
+const readAheadBytes = 16 << 10
+
 // WriteUpload encodes pieces in writes of at most ChunkBytes, naming those that
 // skip picks in place of sending them.
 func WriteUpload(w io.Writer, pieces payload.Payload, skip func(name auction.Hash) bool) error {
@@ -79,7 +82,7 @@ func (c *chunker) flush() error {
 // ReadUpload decodes an upload and hashes the pieces in it. Skipped pieces have
 // a name and nil Data. An upload past the limits gets an *auction.Refusal.
 func ReadUpload(from io.Reader) (pieces payload.Payload, err error) {
-	r := bufio.NewReaderSize(from, ChunkBytes)
+	r := bufio.NewReaderSize(from, readAheadBytes)
 	count, err := readNumber(r)
 	if err != nil {
 		return nil, err
