@@ -17,7 +17,7 @@ const (
 	maxControlBytes    = 1 << 20
 	maxHeldMessages    = 64 // queued for a peer with no session
 	maxHeldAge         = 2 * time.Second
-	controlRisk        = 0.003 // accepted chance of losing a message of several packets
+	controlRisk        = 0.006 // accepted chance of losing a message of several packets
 	controlBatch       = 64    // packets per system call
 )
 

@@ -114,7 +114,7 @@ type tally struct {
 	sent     uint32 // the highest packet counter seen
 	received uint32
 	bytes    uint32
-	busy     uint32 // microseconds during which packets kept coming
+	busy     uint32 // microseconds between shards of one message
 }
 
 // progress is what a report says about a message.

@@ -37,8 +37,8 @@ type exchange struct {
 
 const introductionSize = 16
 
-func (self *identity) newExchange(p *peer, id uint16, initiator bool) (*exchange, error) {
-	first, second := self.id, p.ID
+func (i *identity) newExchange(p *peer, id uint16, initiator bool) (*exchange, error) {
+	first, second := i.id, p.ID
 	if !initiator {
 		first, second = second, first
 	}
@@ -46,11 +46,11 @@ func (self *identity) newExchange(p *peer, id uint16, initiator bool) (*exchange
 		CipherSuite:   cipherSuite,
 		Pattern:       noise.HandshakeKK,
 		Initiator:     initiator,
-		Prologue:      fmt.Appendf(nil, "tollgate %d %x %d %d %d", WireVersion, self.network, first, second, id),
-		StaticKeypair: self.key,
+		Prologue:      fmt.Appendf(nil, "tollgate %d %x %d %d %d", WireVersion, i.network, first, second, id),
+		StaticKeypair: i.key,
 		PeerStatic:    p.Key[:],
 	})
-	return &exchange{self: self, peer: p, id: id, initiator: initiator, state: state}, err
+	return &exchange{self: i, peer: p, id: id, initiator: initiator, state: state}, err
 }
 
 // write returns our packet: the hello or the welcome.

@@ -14,11 +14,12 @@ const (
 	lossMemory                 = 4000 // packets
 	minSample                  = 32   // packets
 
-	// Loss is congestion when it comes with a queue, or is too heavy to be anything else.
-	shortQueue = 20 * time.Millisecond
-	longQueue  = 80 * time.Millisecond
-	heavyLoss  = 0.4
-	backOff    = 0.85
+	// Loss is congestion when it comes with a queue or a rising rate, or is too heavy to be anything else.
+	shortQueue   = 20 * time.Millisecond
+	longQueue    = 80 * time.Millisecond
+	heavyLoss    = 0.4
+	climbingLoss = 0.1
+	backOff      = 0.85
 	// After a cut the rate doubles in this time, and ever faster after that.
 	recoveryTime = 1500 * time.Millisecond
 
@@ -89,15 +90,21 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 	}
 	p.last = t
 	lost := max(sent-received, 0)
-	if p.congested(lost, sent, roundTrip-p.baseTrip) {
+	// While the rate climbs past what a link has shown it can carry, new loss is put down to the climb.
+	climbing := now.Sub(p.cutAt) > recoveryTime/3 && p.rate(now, ceiling) < ceiling
+	if p.congested(lost, sent, roundTrip-p.baseTrip, climbing) {
 		p.cut(now, ceiling)
-	} else {
+	} else if !climbing {
 		p.countLoss(lost, sent)
 	}
 }
 
-func (p *path) congested(lost, sent float64, queue time.Duration) bool {
-	return queue > longQueue || p.surprising(lost, sent) && (queue > shortQueue || lost > heavyLoss*sent)
+func (p *path) congested(lost, sent float64, queue time.Duration, climbing bool) bool {
+	if queue > longQueue {
+		return true
+	}
+	share := lost / sent
+	return p.surprising(lost, sent) && (queue > shortQueue || share > heavyLoss || climbing && share > p.loss()+climbingLoss)
 }
 
 // surprising reports whether chance alone would hardly ever lose so many.
@@ -147,36 +154,4 @@ func earlier(a, b time.Time) time.Time {
 		return a
 	}
 	return b
-}
-
-const (
-	reportInterval = 10 * time.Millisecond
-	reportPackets  = 256
-	idleGap        = 10 * time.Millisecond
-)
-
-// meter is the receiver's half of a path: it keeps the tally.
-type meter struct {
-	tally      tally
-	arrived    time.Time
-	reported   time.Time
-	unreported int
-}
-
-// count adds a packet, and reports whether the sender is due a report.
-func (m *meter) count(counter uint64, size int, now time.Time) bool {
-	if m.arrived.IsZero() || int32(uint32(counter)-m.tally.sent) > 0 {
-		m.tally.sent = uint32(counter)
-	}
-	if gap := now.Sub(m.arrived); gap > 0 && gap < idleGap {
-		m.tally.busy += uint32(gap.Microseconds())
-	}
-	m.arrived = now
-	m.tally.received++
-	m.tally.bytes += uint32(size)
-	if m.unreported++; m.unreported < reportPackets && now.Sub(m.reported) < reportInterval {
-		return false
-	}
-	m.unreported, m.reported = 0, now
-	return true
 }

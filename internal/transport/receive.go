@@ -14,12 +14,9 @@ type arrival struct {
 	peer    *peer
 	session *session
 	inbox   *inbox
-	lane    lane
-	frame   []byte
-	at      time.Time
-	// For the bulk lane only.
-	tally     tally
-	reportDue bool
+	header
+	frame []byte
+	at    time.Time
 }
 
 // delivery is a whole bulk message waiting for its handler.
@@ -69,9 +66,9 @@ func (t *Transport) open(h header, packet []byte, now time.Time) (a arrival, ok 
 		return a, false
 	}
 	p.mu.Lock()
-	s, _ := p.find(h.session)
+	s, _ := p.find(h.sessionID)
 	p.mu.Unlock()
-	a = arrival{peer: p, session: s, lane: h.lane, at: now}
+	a = arrival{peer: p, session: s, header: h, at: now}
 	var err error
 	if s != nil {
 		a.frame, err = s.receive.Open(packet[headerSize:headerSize], packet[:headerSize], packet[headerSize:], nil)
@@ -80,7 +77,7 @@ func (t *Transport) open(h header, packet []byte, now time.Time) (a arrival, ok 
 		t.nudge(p, now)
 		return a, false
 	}
-	fresh, confirmed, restarted := p.admit(&a, h.counter)
+	fresh, confirmed, restarted := p.admit(&a)
 	if confirmed {
 		t.established(p, restarted)
 	}
@@ -88,7 +85,7 @@ func (t *Transport) open(h header, packet []byte, now time.Time) (a arrival, ok 
 }
 
 // admit records an authentic packet. The first on a candidate's keys confirms it as a session.
-func (p *peer) admit(a *arrival, counter uint64) (fresh, confirmed, restarted bool) {
+func (p *peer) admit(a *arrival) (fresh, confirmed, restarted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s, established := p.find(a.session.id)
@@ -99,14 +96,10 @@ func (p *peer) admit(a *arrival, counter uint64) (fresh, confirmed, restarted bo
 		confirmed, restarted = true, p.adopt(s)
 	}
 	a.inbox = p.inbox
-	if !a.inbox.packets[a.lane].add(counter) {
+	if !a.inbox.packets[a.lane].add(a.counter) {
 		return false, confirmed, restarted
 	}
 	p.heard = a.at
-	if a.lane == bulkLane {
-		a.reportDue = a.inbox.meter.count(counter, len(a.frame)+sealOverhead, a.at)
-		a.tally = a.inbox.meter.tally
-	}
 	return true, confirmed, restarted
 }
 
@@ -155,7 +148,10 @@ func (t *Transport) receiveBulk(a *arrival) bool {
 	if !ok {
 		return false
 	}
-	r := report{id: h.id, echo: h.sent, tally: a.tally}
+	a.peer.mu.Lock()
+	reportDue := a.inbox.meter.count(a.counter, h, len(a.frame)+sealOverhead, a.at)
+	r := report{id: h.id, echo: h.sent, tally: a.inbox.meter.tally}
+	a.peer.mu.Unlock()
 	if h.kind == frameProbe {
 		r.round = h.index
 		r.progress, r.gaps = t.assemblers[bulkLane].status(a.inbox, h.envelope, a.at)
@@ -163,7 +159,7 @@ func (t *Transport) receiveBulk(a *arrival) bool {
 		r.progress = complete
 		t.deliveries <- delivery{a.peer.ID, h.channel, msg} // has room for all that the assembler admits
 	}
-	if r.progress != arriving || a.reportDue {
+	if r.progress != arriving || reportDue {
 		t.counters.bulkPacketsSent.Add(1)
 		t.sendFrameNow(a.peer, a.session, r.append(nil))
 	}

@@ -80,7 +80,7 @@ func (t *Transport) resolve(p *peer) {
 
 // beginPacket appends a header to dst. The caller appends a frame, then calls seal.
 func (t *Transport) beginPacket(dst []byte, p *peer, s *session, l lane) []byte {
-	return header{lane: l, counter: p.counters[l].Add(1), from: t.self.id, session: s.id}.append(dst)
+	return header{lane: l, counter: p.counters[l].Add(1), from: t.self.id, sessionID: s.id}.append(dst)
 }
 
 // seal encrypts, in place, the packet that takes up buffer from start on.

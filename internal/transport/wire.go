@@ -41,16 +41,16 @@ const (
 
 // header begins a sealed packet. It is also the packet's nonce, which authenticates it.
 type header struct {
-	lane    lane
-	counter uint64
-	from    roster.RelayID
-	session uint16
+	lane      lane
+	counter   uint64
+	from      roster.RelayID
+	sessionID uint16
 }
 
 func (h header) append(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, uint64(packetControl+packetType(h.lane))<<56|h.counter)
 	dst = binary.BigEndian.AppendUint16(dst, uint16(h.from))
-	return binary.BigEndian.AppendUint16(dst, h.session)
+	return binary.BigEndian.AppendUint16(dst, h.sessionID)
 }
 
 func parseHeader(packet []byte) (header, bool) {
@@ -58,10 +58,10 @@ func parseHeader(packet []byte) (header, bool) {
 		return header{}, false
 	}
 	h := header{
-		lane:    lane(packetType(packet[0]) - packetControl),
-		counter: binary.BigEndian.Uint64(packet) & counterMask,
-		from:    roster.RelayID(binary.BigEndian.Uint16(packet[8:])),
-		session: binary.BigEndian.Uint16(packet[10:]),
+		lane:      lane(packetType(packet[0]) - packetControl),
+		counter:   binary.BigEndian.Uint64(packet) & counterMask,
+		from:      roster.RelayID(binary.BigEndian.Uint16(packet[8:])),
+		sessionID: binary.BigEndian.Uint16(packet[10:]),
 	}
 	return h, h.lane < laneCount
 }

@@ -38,26 +38,29 @@ func TestAnyRowsRecoverAnyShards(t *testing.T) {
 	}
 }
 
-func TestParityForIsTheLeastThatMeetsTheRisk(t *testing.T) {
-	const shards, loss, risk, trials = 90, 0.03, 0.01, 20_000
-	random, parity := rand.New(rand.NewPCG(1, 2)), ParityFor(shards, loss, risk)
-	failures := func(parity int) (share float64) {
-		for range trials {
-			lost := 0
-			for range shards + parity {
-				if random.Float64() < loss {
-					lost++
-				}
-			}
-			if lost > parity {
-				share += 1.0 / trials
-			}
+// failureChance is the chance of losing more than parity shards, worked out shard by shard.
+func failureChance(shards, parity int, loss float64) float64 {
+	lost := make([]float64, parity+2) // the last element stands for too many
+	lost[0] = 1
+	for range shards + parity {
+		for n := parity; n >= 0; n-- {
+			lost[n+1] += lost[n] * loss
+			lost[n] *= 1 - loss
 		}
-		return share
 	}
-	require.Less(t, failures(parity), risk)
-	require.Greater(t, failures(parity-1), risk)
-	require.Zero(t, ParityFor(shards, 0, risk))
+	return lost[parity+1]
+}
+
+func TestParityForIsTheLeastThatMeetsTheRisk(t *testing.T) {
+	const risk = 0.001
+	for _, shards := range []int{2, 90, MaxShards} {
+		for _, loss := range []float64{0.005, 0.03, 0.3} {
+			parity := ParityFor(shards, loss, risk)
+			require.Less(t, failureChance(shards, parity, loss), risk)
+			require.Greater(t, failureChance(shards, parity-1, loss), risk)
+		}
+		require.Zero(t, ParityFor(shards, 0, risk))
+	}
 }
 
 func BenchmarkParity(b *testing.B) {

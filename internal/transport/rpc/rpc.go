@@ -46,15 +46,19 @@ type callID struct {
 type Endpoint struct {
 	transport *transport.Transport
 
-	mu       sync.Mutex
-	handlers map[Method]Handler
-	waiting  map[callID]chan message
-	serving  map[callID]struct{} // calls whose repeats are ignored
+	mu        sync.Mutex
+	handlers  map[Method]Handler
+	urgencies map[Method]transport.Urgency
+	waiting   map[callID]chan message
+	serving   map[callID]struct{} // calls whose repeats are ignored
 }
 
 // New takes over the Calls channel of t, which must not be running yet.
 func New(t *transport.Transport) *Endpoint {
-	e := &Endpoint{transport: t, handlers: map[Method]Handler{}, waiting: map[callID]chan message{}, serving: map[callID]struct{}{}}
+	e := &Endpoint{
+		transport: t, handlers: map[Method]Handler{}, urgencies: map[Method]transport.Urgency{},
+		waiting: map[callID]chan message{}, serving: map[callID]struct{}{},
+	}
 	t.Handle(transport.Calls, e.receive)
 	return e
 }
@@ -64,6 +68,19 @@ func (e *Endpoint) Handle(method Method, handler Handler) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.handlers[method] = handler
+}
+
+// SetUrgency sets the urgency of a method's large requests and replies, which is otherwise Urgent.
+func (e *Endpoint) SetUrgency(method Method, urgency transport.Urgency) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.urgencies[method] = urgency
+}
+
+func (e *Endpoint) urgency(method Method) transport.Urgency {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.urgencies[method]
 }
 
 // Call asks a peer, again and again, until it answers or ctx ends. The request must never change afterwards.
@@ -79,7 +96,7 @@ func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, r
 	defer stop()
 	for retry := firstRetry; ctx.Err() == nil; retry = min(retry*3/2, lastRetry) {
 		wait := retry
-		if e.send(to, message{kind: kindRequest, id: call.id, timeout: timeLeft(ctx), method: method, body: request}) {
+		if e.send(to, message{kind: kindRequest, id: call.id, timeout: timeLeft(ctx), method: method, body: request}, e.urgency(method)) {
 			wait = bulkRetry
 		}
 		select {
@@ -115,10 +132,10 @@ func (e *Endpoint) await(call callID) (answers chan message, stop func()) {
 }
 
 // send reports whether the message was large enough to go as bulk.
-func (e *Endpoint) send(to roster.RelayID, m message) (bulk bool) {
+func (e *Endpoint) send(to roster.RelayID, m message, urgency transport.Urgency) (bulk bool) {
 	header := m.header()
 	if len(header)+len(m.body) > transport.MaxControlSize {
-		e.transport.SendBulk(to, transport.Calls, [][]byte{header, m.body}, transport.Urgent)
+		e.transport.SendBulk(to, transport.Calls, [][]byte{header, m.body}, urgency)
 		return true
 	}
 	e.transport.Send(to, transport.Calls, append(header, m.body...))
@@ -147,9 +164,9 @@ func (e *Endpoint) admit(call callID, request message) {
 	switch _, repeat := e.serving[call]; {
 	case repeat:
 	case !known:
-		e.send(call.peer, failure(call.id, fmt.Errorf("unknown method %q", request.method)))
+		e.send(call.peer, failure(call.id, fmt.Errorf("unknown method %q", request.method)), transport.Urgent)
 	case len(e.serving) >= maxServing:
-		e.send(call.peer, failure(call.id, fmt.Errorf("busy with %d calls", maxServing)))
+		e.send(call.peer, failure(call.id, fmt.Errorf("busy with %d calls", maxServing)), transport.Urgent)
 	default:
 		e.serving[call] = struct{}{}
 		go e.serve(call, handler, request)
@@ -172,7 +189,7 @@ func (e *Endpoint) serve(call callID, handler Handler, request message) {
 		defer e.mu.Unlock()
 		delete(e.serving, call)
 	}
-	if e.send(call.peer, answer) {
+	if e.send(call.peer, answer, e.urgency(request.method)) {
 		time.AfterFunc(bulkRetry, finish)
 	} else {
 		finish()

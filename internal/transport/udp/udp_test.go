@@ -1,0 +1,69 @@
+package udp
+
+import (
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func listen(t *testing.T) (*net.UDPConn, *net.UDPAddr) {
+	conn, err := Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	addr, _ := conn.LocalAddr().(*net.UDPAddr)
+	return conn, addr
+}
+
+// receive reads count packets, then closes the socket.
+func receive(t *testing.T, conn *net.UDPConn, count int) (packets []string) {
+	require.NoError(t, NewReader(conn, 4, MaxRun).Each(func(runs []Run) {
+		for _, run := range runs {
+			for packet := range run.Packets() {
+				packets = append(packets, string(packet))
+			}
+		}
+		if len(packets) >= count {
+			assert.NoError(t, conn.Close())
+		}
+	}))
+	return packets
+}
+
+func TestRunsArriveAsPacketsWithOrWithoutOffload(t *testing.T) {
+	for _, offload := range []bool{true, false} {
+		for _, coalesce := range []bool{true, false} {
+			from, _ := listen(t)
+			to, addr := listen(t)
+			if coalesce {
+				Coalesce(to)
+			}
+			w := NewWriter(from)
+			w.offload = w.offload && offload
+			require.Equal(t, 1, w.Write(
+				Run{Data: []byte("aaabbbc"), PacketSize: 3, Addr: addr},
+				Run{Data: make([]byte, MaxRun+1), PacketSize: MaxRun + 1, Addr: addr},
+				Run{Data: []byte("d"), PacketSize: 1, Addr: addr},
+			))
+			require.Equal(t, []string{"aaa", "bbb", "c", "d"}, receive(t, to, 4))
+		}
+	}
+}
+
+func TestSplitSteersByTheFirstByte(t *testing.T) {
+	from, _ := listen(t)
+	first, addr := listen(t)
+	second, err := Split(first, 'b')
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	for _, packet := range []string{"a1", "b1", "c1", "b2"} {
+		_, err := from.WriteToUDP([]byte(packet), addr)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []string{"b1", "b2"}, receive(t, second, 2))
+	require.Equal(t, []string{"a1", "c1"}, receive(t, first, 2))
+}
