@@ -37,6 +37,7 @@ type entry struct {
 	slot   *slotCache
 	pieces []*piece // nil where one is missing
 	peers  peerSet  // believed to have it all
+	serial uint64   // counts up as entries are made
 	usedAt time.Time
 	age    *list.Element
 	// assembly is nil once the payload is whole and its senders have been announced.
@@ -90,6 +91,7 @@ type cache struct {
 	limit, bytes int
 	slots        map[auction.Slot]*slotCache
 	byAge        list.List // of *entry, oldest first
+	serial       uint64
 	// evictedThrough is the highest slot that has lost an entry.
 	evictedThrough auction.Slot
 }
@@ -133,7 +135,8 @@ func (c *cache) open(bid *auction.Bid, pieces int) (e *entry, isNew bool) {
 		s = &slotCache{entries: map[auction.Ref]*entry{}, pieces: map[auction.Hash]*piece{}}
 		c.slots[bid.Key.Slot] = s
 	}
-	e = &entry{bid: bid, slot: s, pieces: make([]*piece, pieces), usedAt: time.Now()}
+	c.serial++
+	e = &entry{bid: bid, slot: s, pieces: make([]*piece, pieces), serial: c.serial, usedAt: time.Now()}
 	e.age = c.byAge.PushBack(e)
 	s.entries[bid.Ref()] = e
 	c.bytes += e.overhead()

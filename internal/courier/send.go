@@ -80,7 +80,7 @@ func describe(e *entry, peer peerSet, near bool, s *shipment) [][]byte {
 }
 
 // baseFor picks, of the bids that a peer has, the one most like e: itself, or
-// the last used of its builder's, or the last used of all.
+// its builder's newest, or the newest of all.
 func baseFor(e *entry, peer peerSet) (base *entry) {
 	if e.peers&peer != 0 {
 		return e
@@ -91,7 +91,7 @@ func baseFor(e *entry, peer peerSet) (base *entry) {
 		case other.peers&peer == 0:
 		case base == nil, sameBuilder(other) && !sameBuilder(base):
 			base = other
-		case sameBuilder(other) == sameBuilder(base) && other.usedAt.After(base.usedAt):
+		case sameBuilder(other) == sameBuilder(base) && other.serial > base.serial:
 			base = other
 		}
 	}

@@ -22,26 +22,20 @@ func withFault(files vfs.FS, fault func() error) vfs.FS {
 
 // createSynced creates a file whose name will survive a loss of power.
 func createSynced(files vfs.FS, path string) (vfs.File, error) {
-	dir := files.PathDir(path)
-	if err := makeDirSynced(files, dir); err != nil {
-		return nil, err
-	}
 	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDir(files, dir); err != nil {
-		return nil, errors.Join(err, file.Close(), files.Remove(path))
+	if err := syncDir(files, files.PathDir(path)); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
 }
 
+// makeDirSynced syncs a directory's name even if it exists, as an earlier try may have failed to.
 func makeDirSynced(files vfs.FS, dir string) error {
-	if _, err := files.Stat(dir); err == nil {
-		return nil
-	}
 	parent := files.PathDir(dir)
-	if parent != dir {
+	if _, err := files.Stat(parent); err != nil && parent != dir {
 		if err := makeDirSynced(files, parent); err != nil {
 			return err
 		}
@@ -50,11 +44,7 @@ func makeDirSynced(files vfs.FS, dir string) error {
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := syncDir(files, parent); err != nil {
-		// Left in place, the directory would be taken for a synced one.
-		return errors.Join(err, files.Remove(dir))
-	}
-	return nil
+	return syncDir(files, parent)
 }
 
 func syncDir(files vfs.FS, path string) error {

@@ -2,9 +2,7 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
@@ -23,8 +21,11 @@ const (
 
 // checkFormat refuses a directory of another format, and marks a new one.
 func checkFormat(files vfs.FS, dir string) error {
+	if err := makeDirSynced(files, dir); err != nil {
+		return err
+	}
 	names, err := files.List(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return err
 	}
 	for _, name := range names {

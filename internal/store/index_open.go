@@ -129,13 +129,26 @@ func (x *index) noteCorruption(files *fuse, info pebble.DataCorruptionInfo) {
 	}
 }
 
-// excise drops a range of keys without reading them.
+// excise drops a range of keys if it is still corrupt. A late report must not
+// cost the bids that have been restored since.
 func (x *index) excise(keys pebble.KeyRange) error {
+	if !isCorruption(x.iterate(keys.Start, keys.End, readAll)) {
+		return nil
+	}
 	x.log.Error("a table of the index is corrupt; dropping its bids, to be restored from other relays")
 	defer x.damaged()
 	return x.use(func(db *pebble.DB) error {
 		return errors.Join(db.Excise(context.Background(), keys), x.fuse.blown())
 	})
+}
+
+func readAll(it *pebble.Iterator) error {
+	for ok := it.First(); ok; ok = it.Next() {
+		if _, err := it.ValueAndErr(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // failure returns the reason why the index cannot be written until it is reopened.

@@ -51,6 +51,8 @@ type packs struct {
 	mu     sync.Mutex // held from a group's first append until its sync
 	open   []*pack    // least recently used first
 	buffer *bufio.Writer
+	// syncedFolder saves the first put of each slot a sync.
+	syncedFolder string
 }
 
 func (ps *packs) path(slot auction.Slot, id uint64) string {
@@ -92,7 +94,10 @@ func (ps *packs) append(p *pack, pieces payload.Payload) (place, error) {
 	ps.buffer.Reset(p.file)
 	at := place{Pack: p.id, Start: p.size}
 	add := func(data []byte) {
-		_, _ = ps.buffer.Write(data) // Flush returns the first error
+		// A vfs.File may alter what it is given, so nothing must bypass the buffer.
+		for chunk := range slices.Chunk(data, writeBufferSize) {
+			_, _ = ps.buffer.Write(chunk) // Flush returns the first error
+		}
 		at.Checksum = crc32.Update(at.Checksum, castagnoli, data)
 		p.size += uint32(len(data))
 	}
@@ -131,11 +136,23 @@ func (ps *packs) packFor(slot auction.Slot) (*pack, error) {
 	}
 	p := &pack{slot: slot, id: rand.Uint64(), known: map[auction.Hash]extent{}}
 	var err error
-	if p.file, err = createSynced(ps.fs, ps.path(slot, p.id)); err != nil {
+	if p.file, err = ps.create(ps.path(slot, p.id)); err != nil {
 		return nil, err
 	}
 	ps.open = append(ps.open, p)
 	return p, nil
+}
+
+func (ps *packs) create(path string) (vfs.File, error) {
+	folder := ps.fs.PathDir(path)
+	if _, err := ps.fs.Stat(folder); err != nil || folder != ps.syncedFolder {
+		ps.syncedFolder = ""
+		if err := makeDirSynced(ps.fs, folder); err != nil {
+			return nil, err
+		}
+		ps.syncedFolder = folder
+	}
+	return createSynced(ps.fs, path)
 }
 
 // makeRoom closes the least recently used packs until the rest are within the limits.

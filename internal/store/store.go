@@ -95,6 +95,9 @@ func (s *Store) open() error {
 		return err
 	}
 	s.packs = &packs{fs: s.fs, dir: s.fs.PathJoin(s.dir, "packs")}
+	if err := makeDirSynced(s.fs, s.packs.dir); err != nil {
+		return err
+	}
 	s.index = newIndex(s.fs, s.fs.PathJoin(s.dir, "index"), s.log, s.damaged.raise)
 	if err := s.index.reopen(); err != nil {
 		return err

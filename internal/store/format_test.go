@@ -1,0 +1,42 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+func FuzzParseManifest(f *testing.F) {
+	f.Add(appendManifest(nil, []extent{{0, 600}, {600, 0}, {1 << 20, 137_000}, {7, 1}}))
+	f.Fuzz(func(t *testing.T, manifest []byte) {
+		extents, ok := parseManifest(manifest)
+		if !ok {
+			return
+		}
+		total := 0
+		for _, e := range extents {
+			total += int(e.size)
+		}
+		require.LessOrEqual(t, total, payload.MaxBytes)
+		again, ok := parseManifest(appendManifest(nil, extents))
+		require.True(t, ok)
+		require.Equal(t, extents, again)
+	})
+}
+
+func FuzzParseEntry(f *testing.F) {
+	seed, err := cbor.Marshal(entry{Place: place{Pack: 1, Start: 2, Manifest: 3, End: 4}})
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, value []byte) {
+		e, err := parseEntry(value)
+		if err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+			return
+		}
+		require.LessOrEqual(t, e.Place.End-e.Place.Manifest, uint32(payload.MaxBytes+maxManifestSize))
+	})
+}
