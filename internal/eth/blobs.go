@@ -22,8 +22,12 @@ const (
 	maxCoresPerBlob = 2
 )
 
-// kzgContext takes seconds to load, so a process does it once.
 var kzgContext = sync.OnceValues(goethkzg.NewContext4096Secure)
+
+// LoadKZG prepares for checking blob proofs, which takes seconds of CPU, once
+// per process. A relay starts it in a goroutine, or else its first blob waits.
+// A failure is reported to each bid with blobs.
+func LoadKZG() { _, _ = kzgContext() }
 
 type blobVerifier func(fork Fork, piece blobPiece, cores int) error
 

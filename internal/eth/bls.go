@@ -14,7 +14,11 @@ import (
 
 var signatureScheme = []byte("BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
 
-const signatureSize = 96
+const (
+	signatureSize = 96
+	// checkSubgroup is always on: every key and signature comes from outside.
+	checkSubgroup = true
+)
 
 // Signature is a compressed BLS signature.
 type Signature [signatureSize]byte
@@ -63,7 +67,6 @@ func (k *SecretKey) Sign(root auction.Hash, domain Domain) Signature {
 
 // Verify reports whether key signed the message whose hash tree root is root.
 func Verify(key auction.PublicKey, root auction.Hash, domain Domain, signature Signature) bool {
-	const checkSubgroup = true
 	return new(blst.P2Affine).VerifyCompressed(
 		signature[:], checkSubgroup, key[:], checkSubgroup, signingRoot(root, domain), signatureScheme)
 }
@@ -73,32 +76,34 @@ func signingRoot(root auction.Hash, domain Domain) []byte {
 	return signed[:]
 }
 
-// signatureBatch checks many signatures for about half the cost of checking each.
+// signatureBatch checks many signatures on one core, for about half the cost of checking each.
 type signatureBatch struct {
-	keys       []*blst.P1Affine
-	signatures []*blst.P2Affine
-	messages   []blst.Message
-	malformed  bool
+	pairing blst.Pairing
+	failed  bool
 }
 
+func newSignatureBatch() *signatureBatch {
+	const hashToCurve = true
+	return &signatureBatch{pairing: blst.PairingCtx(hashToCurve, signatureScheme)}
+}
+
+// add gives the signature a random weight, so that two bad ones cannot cancel out.
 func (b *signatureBatch) add(key auction.PublicKey, root auction.Hash, domain Domain, signature Signature) {
+	const weightBits, success = 64, 0
+	var random [blst.BLST_SCALAR_BYTES]byte
+	_, _ = rand.Read(random[:]) // never fails
+	weight := new(blst.Scalar).FromBEndian(random[:])
 	keyPoint, signaturePoint := new(blst.P1Affine).Uncompress(key[:]), new(blst.P2Affine).Uncompress(signature[:])
-	b.malformed = b.malformed || keyPoint == nil || signaturePoint == nil
-	b.keys = append(b.keys, keyPoint)
-	b.signatures = append(b.signatures, signaturePoint)
-	b.messages = append(b.messages, signingRoot(root, domain))
+	b.failed = b.failed || keyPoint == nil || signaturePoint == nil || blst.PairingMulNAggregatePkInG1(
+		b.pairing, keyPoint, checkSubgroup, signaturePoint, checkSubgroup, weight, weightBits, signingRoot(root, domain)) != success
 }
 
-// allValid weighs each signature at random, so that two bad ones cannot cancel out.
 func (b *signatureBatch) allValid() bool {
-	const checkSubgroup, weightBits = true, 64
-	randomWeight := func(weight *blst.Scalar) {
-		var raw [blst.BLST_SCALAR_BYTES]byte
-		_, _ = rand.Read(raw[:]) // never fails
-		weight.FromBEndian(raw[:])
+	if b.failed {
+		return false
 	}
-	return !b.malformed && new(blst.P2Affine).MultipleAggregateVerify(
-		b.signatures, checkSubgroup, b.keys, checkSubgroup, b.messages, signatureScheme, randomWeight, weightBits)
+	blst.PairingCommit(b.pairing)
+	return blst.PairingFinalVerify(b.pairing)
 }
 
 // ParsePublicKey reads 0x and 48 bytes of hex.

@@ -128,13 +128,13 @@ func (r Registration) Verify(network *Network) error {
 }
 
 // VerifyRegistrations returns what Verify would for each entry, at about half
-// the cost while all are valid. It uses every core.
+// the cost while all are valid. It uses one core.
 func VerifyRegistrations(network *Network, list []Registration) []error {
 	const batchSize = 64
 	verdicts := make([]error, 0, len(list))
 	domain := network.BuilderDomain()
 	for chunk := range slices.Chunk(list, batchSize) {
-		var batch signatureBatch
+		batch := newSignatureBatch()
 		for _, r := range chunk {
 			batch.add(r.Validator, r.root(), domain, r.Signature)
 		}

@@ -19,9 +19,8 @@ type Validator struct {
 	blobs        *blobChecker
 }
 
-// NewValidator returns at once, and loads the KZG set-up in the background.
+// NewValidator returns a Validator for one network. See also [LoadKZG].
 func NewValidator(network *Network) *Validator {
-	go func() { _, _ = kzgContext() }() // a failure is reported to the first bid with blobs
 	return &Validator{network: network, transactions: newTransactionChecker(), blobs: newBlobChecker(verifyBlob)}
 }
 
