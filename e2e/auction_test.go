@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+)
+
+func TestEveryRelayNamesOneWinner(t *testing.T) {
+	n := startRegistered(t)
+	parent := n.nextAuction().Final()
+	n.call(t, usEast, headerPath(parent), sszType, nil).require(t, http.StatusNoContent)
+
+	n.bid(t, usEast, parent, 100)
+	n.bid(t, euNorth, parent, 200)
+	winner := n.bid(t, tokyo, parent, 300)
+	time.Sleep(settleTime)
+
+	for relay := range n.Relays() {
+		n.insist(t, relay, bidsPath, jsonType, n.submission(parent, 250).JSON()).requireRefusal(t, auction.Outbid)
+		assert.Equal(t, winner, n.header(t, relay, parent).BlockHash())
+	}
+	n.propose(t, usWest, parent, n.header(t, euWest, parent))
+}
+
+func TestReorgInTheLastSecond(t *testing.T) {
+	n := startRegistered(t, `chain.events=[{kind="reorg", slot=2, at="-900ms"}]`)
+	slot := n.Plan.Slot(2)
+	abandoned, final := slot.Parents[0], slot.Final()
+
+	sleepUntil(abandoned.Announced)
+	n.bid(t, usEast, abandoned, 1_000_000)
+	sleepUntil(final.Announced)
+	winner := n.bid(t, euWest, final, 1)
+	time.Sleep(settleTime)
+
+	for relay := range n.Relays() {
+		n.insist(t, relay, headerPath(abandoned), sszType, nil).requireRefusal(t, auction.AbandonedParent)
+		assert.Equal(t, winner, n.header(t, relay, final).BlockHash())
+	}
+	n.insist(t, tokyo, bidsPath, sszType, n.submission(abandoned, 2_000_000).SSZ()).requireRefusal(t, auction.AbandonedParent)
+	n.propose(t, usWest, final, n.header(t, tokyo, final))
+}
+
+func TestPayloadOutlivesTheServingRelay(t *testing.T) {
+	n := startRegistered(t)
+	slot := n.nextAuction()
+	n.bid(t, euNorth, slot.Final(), 100)
+	sleepUntil(slot.Start)
+
+	header := n.header(t, euNorth, slot.Final())
+	n.breakNow(t, scenario.Kill, "eu-north-1")
+	n.propose(t, tokyo, slot.Final(), header)
+}
+
+func TestTwoRegionsCutOff(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=6s")
+	parent := n.nextAuction().Final()
+	n.bid(t, tokyo, parent, 100)
+
+	heal := n.breakNow(t, scenario.Cut, "tokyo", "us-west")
+	time.Sleep(settleTime)
+	winner := n.bid(t, euWest, parent, 200)
+	time.Sleep(settleTime)
+	for _, relay := range []int{usEast, euWest, euNorth} {
+		assert.Equal(t, winner, n.header(t, relay, parent).BlockHash())
+	}
+	for _, relay := range []int{tokyo, usWest} {
+		n.call(t, relay, headerPath(parent), sszType, nil).requireRefusal(t, auction.Unavailable)
+	}
+	n.call(t, tokyo, bidsPath, sszType, n.submission(parent, 150).SSZ()).requireRefusal(t, auction.Unavailable)
+	n.propose(t, usEast, parent, n.header(t, euNorth, parent))
+
+	require.NoError(t, heal())
+	parent = n.nextAuction().Final()
+	winner = n.bid(t, tokyo, parent, 100)
+	time.Sleep(settleTime)
+	for relay := range n.Relays() {
+		assert.Equal(t, winner, n.header(t, relay, parent).BlockHash())
+	}
+}

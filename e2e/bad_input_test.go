@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/testbed/chain"
+)
+
+type badBid struct {
+	name  string
+	cause auction.Code
+	body  []byte
+}
+
+// badBids are each wrong in one way, and offer far more than the honest bid.
+func (n *network) badBids(on *chain.Parent) []badBid {
+	const high = 1_000_000
+	body := n.body(on.Attributes.Slot, 0)
+	changed := func(change func(*ethtest.Bid)) []byte {
+		bid, attributes := n.newBid(on, high), *on.Attributes
+		bid.Attributes = &attributes
+		change(&bid)
+		return bid.Submit(body).SSZ()
+	}
+	valid := n.newBid(on, high).Submit(body)
+	const signatureAt = 248
+	forged := valid.SSZ()
+	otherSignature := n.submission(on, high+1).Trace.Signature
+	copy(forged[signatureAt:], otherSignature[:])
+	otherBody := ethtest.Body{Transactions: ethtest.Transactions(99, 3, 200)}
+	swapped := valid
+	swapped.Payload = n.newBid(on, high).Sign(body.Digest()).Payload(otherBody)
+
+	return []badBid{
+		{"signature", auction.BadSignature, forged},
+		{"block hash", auction.BadPayload, swapped.SSZ()},
+		{"parent", auction.UnknownParent, changed(func(b *ethtest.Bid) { b.Attributes.ParentHash[0]++ })},
+		{"future slot", auction.UnknownParent, changed(func(b *ethtest.Bid) { b.Attributes.Slot += 50 })},
+		{"past slot", auction.PastSlot, changed(func(b *ethtest.Bid) { b.Attributes.Slot = 0 })},
+		{"randao", auction.WrongAttributes, changed(func(b *ethtest.Bid) { b.Attributes.PrevRandao[0]++ })},
+		{"timestamp", auction.WrongAttributes, changed(func(b *ethtest.Bid) { b.Attributes.Timestamp++ })},
+		{"proposer", auction.WrongProposer, changed(func(b *ethtest.Bid) { b.Attributes.Proposer = ethtest.Validator(validators).Public() })},
+		{"fee recipient", auction.WrongFeeRecipient, changed(func(b *ethtest.Bid) { b.FeeRecipient[0]++ })},
+		{"unlisted builder", auction.BuilderNotAllowed, changed(func(b *ethtest.Bid) { b.Builder = ethtest.Builder(9999) })},
+		{"cut in the trace", auction.Malformed, valid.SSZ()[:100]},
+		{"cut in the payload", auction.Malformed, valid.SSZ()[:600]},
+		{"oversized", auction.TooLarge, append(valid.SSZ(), make([]byte, payload.MaxBytes)...)},
+	}
+}
+
+func TestBadBidsNeverEnterOrSuppress(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=6s")
+	parent := n.nextAuction().Final()
+	for i, bad := range n.badBids(parent) {
+		t.Run(bad.name, func(t *testing.T) {
+			n.insist(t, i%len(n.Relays()), bidsPath, sszType, bad.body).requireRefusal(t, bad.cause)
+		})
+	}
+	n.insist(t, usEast, headerPath(parent), sszType, nil).require(t, http.StatusNoContent)
+
+	honest := n.bid(t, usEast, parent, 1)
+	time.Sleep(settleTime)
+	for relay := range n.Relays() {
+		assert.Equal(t, honest, n.header(t, relay, parent).BlockHash())
+	}
+}
+
+func TestOnlyTheProposersFirstBlockUnlocksAPayload(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=6s")
+	slot := n.nextAuction()
+	parent := slot.Final()
+	var headers []ethtest.Header
+	for _, wei := range []uint64{100, 200} {
+		n.bid(t, usEast, parent, wei)
+		time.Sleep(settleTime)
+		headers = append(headers, n.header(t, euWest, parent))
+	}
+	sleepUntil(slot.Start)
+
+	forged := headers[0].SignBlock(n.eth, parent.Attributes)
+	forged.Sign(n.eth, ethtest.Validator(validators))
+	n.insist(t, usWest, blocksV1, sszType, forged.SSZ()).requireRefusal(t, auction.BadSignature)
+	n.insist(t, usWest, blocksV1, sszType, forged.SSZ()[:200]).requireRefusal(t, auction.Malformed)
+	assert.Empty(t, n.Recorder.History().Publications)
+
+	n.propose(t, euWest, parent, headers[1])
+	second := headers[0].SignBlock(n.eth, parent.Attributes)
+	n.insist(t, tokyo, blocksV1, sszType, second.SSZ()).requireRefusal(t, auction.Equivocation)
+}

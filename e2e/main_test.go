@@ -1,0 +1,61 @@
+// Package e2e tests the tollgate binary from outside, on real processes and
+// sockets. The tests judge answers and never speed. Skip them with -short.
+package e2e
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"testing"
+)
+
+// The executables under test. When the tests run with the race detector, so does
+// checked. It is too slow for the scenarios that put a network under load.
+var binary, checked string
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if testing.Short() {
+		return
+	}
+	if err := buildAndRun(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func buildAndRun(m *testing.M) error {
+	dir, err := os.MkdirTemp("", "tollgate-e2e-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	binary = filepath.Join(dir, "tollgate")
+	checked = binary
+	if err := build(binary); err != nil {
+		return err
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		checked = binary + "-race"
+		// A relay that exits by itself fails its test.
+		if err := errors.Join(build(checked, "-race"), os.Setenv("GORACE", "halt_on_error=1")); err != nil {
+			return err
+		}
+	}
+	m.Run()
+	return nil
+}
+
+func build(output string, flags ...string) error {
+	args := slices.Concat([]string{"build", "-buildvcs=false", "-o", output}, flags, []string{"../cmd/tollgate"})
+	if said, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("building tollgate: %w\n%s", err, said)
+	}
+	return nil
+}
