@@ -90,12 +90,7 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 		hook(slot, serving, entryOf(served.header.BlockHash()))
 	}
 
-	sendAt := time.Now().Add(p.config.Traffic.Proposer.Sign.Duration())
-	if plan.late {
-		// Relays take a block for a third of the slot.
-		sendAt = latest(sendAt, network.SlotStart(slot).Add(network.SlotDuration/2))
-	}
-	if !sleepUntil(ctx, sendAt) {
+	if !sleepUntil(ctx, plan.sendTime()) {
 		return
 	}
 	relays := movedLast(plan.relays, serving)
@@ -104,6 +99,21 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 		plan.calls.Go(func() { plan.deliver(ctx, second, movedLast(relays, relays[0])) })
 	}
 	plan.deliver(ctx, plan.sign(served, ""), relays)
+}
+
+// sendTime returns when to send the block for a header that has just been served.
+func (p *proposal) sendTime() time.Time {
+	settings, network := &p.config.Traffic, p.chain.Network()
+	start, at := network.SlotStart(p.slot), time.Now().Add(settings.Proposer.Sign.Duration())
+	// Relays take a block for the first third of the slot.
+	switch {
+	case p.late:
+		return latest(at, start.Add(network.SlotDuration/2))
+	case settings.Proposer.HoldBlock:
+		return latest(at, start.Add(min(settings.BurstEnd.Duration()+settleTime, network.SlotDuration*3/10)))
+	default:
+		return at
+	}
 }
 
 // fetchHeader returns the first good header and the relay that served it, or nil.

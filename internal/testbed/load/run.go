@@ -117,13 +117,15 @@ func (r *run) playSlots(ctx context.Context) error {
 func (r *run) opening(b *batch) time.Time {
 	network := r.chain.Network()
 	burstStart, _ := r.config.Traffic.BurstSpan()
-	return network.SlotStart(b.slot).Add(min(-network.SlotDuration, burstStart-warmAhead))
+	return network.SlotStart(b.slot).Add(min(-network.SlotDuration, burstStart-collectAhead))
 }
 
 // play runs one slot's builders, probes and proposer.
 func (r *run) play(ctx context.Context, b *batch) {
 	bidding := newBidding(r, b)
+	burstStart, burstEnd := r.config.Traffic.BurstSpan()
 	var clients sync.WaitGroup
+	clients.Go(func() { pauseCollector(ctx, bidding.start.Add(burstStart), bidding.start.Add(burstEnd)) })
 	clients.Go(func() { r.prober.run(ctx, b.slot, bidding.settled) })
 	if r.proposer != nil {
 		clients.Go(func() { r.proposer.propose(ctx, b.slot, bidding.entryOf) })

@@ -122,6 +122,9 @@ type Proposer struct {
 	AskTo   Millis `toml:"ask_to_ms"`
 	// Sign is the pause between getting the header and sending the signed block.
 	Sign Millis `toml:"sign_ms"`
+	// HoldBlock keeps the signed block back until the burst's bids have had time
+	// to land. A signed block closes the auction, which spares relays the rest.
+	HoldBlock bool `toml:"hold_block"`
 	// The shares of slots in which it sends the signed block to several relays
 	// at once, uses the v2 endpoint, and speaks JSON.
 	SeveralShare float64 `toml:"several_share"`
@@ -155,7 +158,7 @@ func Kestrel() Settings {
 		UniqueBytes: 1_500_000, SharedTxBytes: 1000, UniqueTxBytes: 6000,
 		WholeBodyShare: 0.02, Encodings: []Encoding{SSZ},
 		Hostile:  Hostile{Bids: 5},
-		Proposer: Proposer{AskFrom: -250, AskTo: 100, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25},
+		Proposer: Proposer{AskFrom: -250, AskTo: 100, HoldBlock: true, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25},
 		Probes:   Probes{BurstRounds: 8, QuietRounds: 2, RelaysPerRegion: 16, ReadBack: 5000},
 	}
 }
