@@ -35,7 +35,7 @@ type library interface {
 func TestProposerOnARealClientLibrary(t *testing.T) {
 	for _, fork := range []string{"electra", "fulu"} {
 		t.Run(fork, func(t *testing.T) {
-			n := startNetwork(t, "chain.fork="+fork)
+			n := startNetwork(t, "chain.fork="+fork, "traffic.blobs=1")
 			n.registerThrough(t, n.library(t, tokyo, jsonType))
 			for _, c := range []struct{ name, encoding, path string }{
 				{"v1 SSZ", sszType, blocksV1}, {"v1 JSON", jsonType, blocksV1},
@@ -50,8 +50,7 @@ func TestProposerOnARealClientLibrary(t *testing.T) {
 func (n *network) completeSlot(t *testing.T, encoding, path string) {
 	slot := n.nextAuction()
 	parent := slot.Final()
-	// One blob for every slot, as its proofs are slow to check.
-	bid := n.newBid(parent, 100).Submit(n.body(0, 1))
+	bid := n.newBid(parent, 100).Submit(n.body(slot.Number, 1))
 	n.insist(t, usEast, bidsPath, sszType, bid.SSZ()).require(t, http.StatusOK)
 	time.Sleep(settleTime)
 

@@ -15,7 +15,7 @@ import (
 )
 
 // The executables under test. When the tests run with the race detector, so does
-// checked. It is too slow for the scenarios that put a network under load.
+// checked. It is too slow for blob proofs, and for a network under load.
 var binary, checked string
 
 func TestMain(m *testing.M) {

@@ -55,11 +55,15 @@ type network struct {
 // startNetwork starts five relays on a quiet chain. Overrides are as for --set.
 func startNetwork(t *testing.T, overrides ...string) *network {
 	t.Helper()
-	quiet := []string{"chain.reorg_rate=0", fmt.Sprint("chain.validators=", validators)}
+	quiet := []string{"chain.reorg_rate=0", "traffic.blobs=0", fmt.Sprint("chain.validators=", validators)}
 	s, err := scenario.Load("default", append(quiet, overrides...)...)
 	require.NoError(t, err)
+	executable := checked
+	if s.HasBlobs() {
+		executable = binary
+	}
 	d, err := devnet.New(t.Context(), devnet.Options{
-		Scenario: s, Seed: 1, Binary: checked, Dir: t.TempDir(), Recorder: history.InMemory(), Out: t.Output(),
+		Scenario: s, Seed: 1, Binary: executable, Dir: t.TempDir(), Recorder: history.InMemory(), Out: t.Output(),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

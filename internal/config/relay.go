@@ -38,6 +38,9 @@ type Relay struct {
 	BulkMbit int `toml:"bulk_mbit"`
 	// Retention is how long saved bids are kept. Zero keeps them for ever.
 	Retention tomlfile.Duration `toml:"retention"`
+	// LazyKZG puts off the seconds of CPU that prepare for checking blobs, from
+	// the start until the first blob. It suits test networks that carry none.
+	LazyKZG bool `toml:"lazy_kzg,omitempty"`
 	// FaultInjection lets the admin listener skew the clock and break the disk.
 	FaultInjection bool `toml:"fault_injection,omitempty"`
 }

@@ -166,7 +166,12 @@ func (d *Devnet) Start() error {
 
 // startupTime is long enough for the relays to be ready before slot 1's auction opens.
 func (d *Devnet) startupTime() time.Duration {
-	return 4*time.Second + time.Duration(len(d.relays))*300*time.Millisecond/time.Duration(min(runtime.NumCPU(), 8))
+	cpuPerRelay := 500 * time.Millisecond
+	if d.Scenario.HasBlobs() {
+		cpuPerRelay += 3 * time.Second // to load the KZG set-up
+	}
+	cores := min(runtime.GOMAXPROCS(0), len(d.relays))
+	return 3*time.Second + cpuPerRelay*time.Duration(len(d.relays))/time.Duration(cores)
 }
 
 func (d *Devnet) recordRun(began history.Time) {

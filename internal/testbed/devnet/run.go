@@ -15,7 +15,7 @@ import (
 )
 
 // prepareTime is what the load is given to prepare for an outside chain, which does not wait.
-const prepareTime = 10 * time.Second
+const prepareTime = 5 * time.Second
 
 // forever is more slots than any devnet lives for.
 const forever = 100_000_000
@@ -36,7 +36,7 @@ func (d *Devnet) Play(ready func() error) error {
 		if err := start(); err != nil {
 			return err
 		}
-		s.first = d.network.SlotAt(time.Now().Add(prepareTime)) + 2
+		s.first = d.network.SlotAt(time.Now().Add(d.startupTime()+prepareTime)) + 2
 		fork, err = d.network.ForkAt(s.first)
 	}
 	if err != nil {

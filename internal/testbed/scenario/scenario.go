@@ -43,6 +43,11 @@ type RelaySettings struct {
 	CloseAt   *tomlfile.Duration `toml:"close_at,omitempty"`
 }
 
+// HasBlobs reports whether the scenario's bids may carry blobs.
+func (s *Scenario) HasBlobs() bool {
+	return s.Traffic.Trace != "" || s.Traffic.Payloads == traffic.Shared && s.Traffic.Blobs > 0
+}
+
 //go:embed builtin/*.toml
 var builtin embed.FS
 
