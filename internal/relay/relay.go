@@ -94,6 +94,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	r.network = r.beacon.Network()
 	r.validator = eth.NewValidator(r.network)
+	go eth.LoadKZG()
 	if settings.Simulator != "" {
 		r.simulator = blocksim.New(settings.Simulator)
 	}
