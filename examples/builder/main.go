@@ -58,7 +58,7 @@ func submit(ctx context.Context, client *builder.Client, path string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Println(path+":", answer.Code, answer.Detail)
+	fmt.Printf("%s: %s %s\n", path, answer.Code, answer.Detail)
 	if answer.Code != builder.Saved {
 		return nil
 	}

@@ -57,7 +57,7 @@ func New(backend Backend, options Options) *API {
 		allowance:          newAllowance(limits.BytesPerSlot),
 		bidsInFlight:       newQuota("bids in flight", limits.BidsInFlight, limits.BidsInFlightPerSender),
 		bidMemory:          newQuota("bytes of bids being read", memory, memory*3/4),
-		registrationMemory: newQuota("bytes of registrations being read", memory/2, memory*3/8),
+		registrationMemory: newQuota("bytes of registrations being read", memory/2, memory*7/16),
 		blockMemory:        newQuota("bytes of signed blocks being read", memory/2, memory/16),
 		savedBidMemory:     newQuota("bytes of saved bids being sent", memory/2, memory*3/8),
 		verifiers:          semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),

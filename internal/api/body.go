@@ -23,14 +23,9 @@ const (
 	minBufferBytes = 64 << 10
 	// inflaterBytes is roughly the memory of one gzip reader.
 	inflaterBytes = 48 << 10
-	// discardBytes is large because the cost of discarding is mostly per read.
-	discardBytes = 512 << 10
 )
 
-var (
-	inflaters      = sync.Pool{New: func() any { return new(gzip.Reader) }}
-	discardBuffers = sync.Pool{New: func() any { return new([discardBytes]byte) }}
-)
+var inflaters = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
 // body reads as much of a request's body as is wanted, decompressed, within a
 // size limit and a memory quota.
@@ -206,32 +201,4 @@ func (b *body) explain(err error) error {
 
 func tooLarge(limit int) error {
 	return auction.Refuse(auction.TooLarge, "the body is over the limit of %d bytes", limit)
-}
-
-// replyEarly sends a reply at once, then throws away what is left of the
-// request. Otherwise net/http would close the connection on a large unread
-// body, and a sender that is still writing might never see the reply.
-func replyEarly(w http.ResponseWriter, r *http.Request, reply errorReply) {
-	controller := http.NewResponseController(w)
-	_ = controller.EnableFullDuplex()
-	if reply.Reason == auction.TooLarge {
-		w.Header().Set("Connection", "close")
-	}
-	reply.write(w)
-	_ = controller.Flush()
-	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	if !discard(http.MaxBytesReader(w, r.Body, maxJSONBidBytes)) {
-		// Hang up, or the rest of the body would be taken for a new request.
-		panic(http.ErrAbortHandler)
-	}
-}
-
-func discard(body io.Reader) (reachedEnd bool) {
-	buffer, _ := discardBuffers.Get().(*[discardBytes]byte)
-	defer discardBuffers.Put(buffer)
-	for {
-		if _, err := body.Read(buffer[:]); err != nil {
-			return errors.Is(err, io.EOF)
-		}
-	}
 }

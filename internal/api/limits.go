@@ -14,7 +14,7 @@ const (
 	maxBidBytes = payload.MaxBytes
 	// Hex doubles a payload, and names and white space come on top.
 	maxJSONBidBytes      = 2*maxBidBytes + 2<<20
-	maxBlindedBlockBytes = 8 << 20
+	maxBlindedBlockBytes = 4 << 20
 	maxRegistrations     = 100_000
 	maxRegistrationBytes = 48 << 20
 )

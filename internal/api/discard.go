@@ -1,0 +1,58 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+const (
+	// discardBytes is large because the cost of discarding is mostly per read.
+	discardBytes = 512 << 10
+	// maxLargeDiscards keeps slow senders from each holding a buffer that large.
+	maxLargeDiscards = 64
+)
+
+var (
+	discardBuffers = sync.Pool{New: func() any { return new([discardBytes]byte) }}
+	largeDiscards  = semaphore.NewWeighted(maxLargeDiscards)
+)
+
+// replyEarly sends a reply at once, then throws away what is left of the
+// request. Otherwise net/http would close the connection on a large unread
+// body, and a sender that is still writing might never see the reply.
+func replyEarly(w http.ResponseWriter, r *http.Request, reply errorReply) {
+	controller := http.NewResponseController(w)
+	_ = controller.EnableFullDuplex()
+	if reply.Reason == auction.TooLarge {
+		w.Header().Set("Connection", "close")
+	}
+	reply.write(w)
+	_ = controller.Flush()
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	if !discard(http.MaxBytesReader(w, r.Body, maxJSONBidBytes)) {
+		// Hang up, or the rest of the body would be taken for a new request.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func discard(body io.Reader) (reachedEnd bool) {
+	if !largeDiscards.TryAcquire(1) {
+		_, err := io.Copy(io.Discard, body)
+		return err == nil
+	}
+	defer largeDiscards.Release(1)
+	buffer, _ := discardBuffers.Get().(*[discardBytes]byte)
+	defer discardBuffers.Put(buffer)
+	for {
+		if _, err := body.Read(buffer[:]); err != nil {
+			return errors.Is(err, io.EOF)
+		}
+	}
+}
