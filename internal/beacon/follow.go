@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -221,6 +222,6 @@ func (f *follower) refreshDuties(ctx context.Context) error {
 	}
 	// Not every client will say who proposes in the next epoch.
 	next, _ := f.feed.node.duties(ctx, epoch+1)
-	f.update(func() { f.feed.duties = append(duties, next...) })
+	f.update(func() { f.feed.duties = slices.Concat(duties, next) })
 	return nil
 }

@@ -112,8 +112,11 @@ func (r *Registry) reconcile(ctx context.Context, peer roster.RelayID) error {
 	}
 	var request []byte
 	ours := r.table.snapshot()
-	// The random order keeps two refills at once from fetching the same buckets.
-	for _, b := range rand.Perm(buckets) {
+	// Writing in key order spares the database most of its compactions, and the
+	// random start keeps two refills at once from fetching the same buckets.
+	start := rand.IntN(buckets)
+	for i := range buckets {
+		b := (start + i) % buckets
 		if d := readDigest(theirs[b*digestSize:]); d != 0 && d != ours[b].Digest {
 			request = binary.BigEndian.AppendUint16(request, uint16(b))
 		}

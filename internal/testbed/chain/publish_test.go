@@ -48,6 +48,7 @@ func post(s *Server, fork string, contents []byte) *httptest.ResponseRecorder {
 }
 
 func TestPublishing(t *testing.T) {
+	go func() { _, _ = kzg() }() // loads alongside the validator's own set-up
 	for _, fork := range []string{"electra", "fulu"} {
 		t.Run(fork, func(t *testing.T) {
 			plan, err := NewPlan(Script{Fork: fork}, 1, testGenesis)
