@@ -12,6 +12,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+
+	_ "github.com/tollgate-relay/tollgate/internal/relay" // so that a change to the relay voids cached results
 )
 
 // The executables under test. When the tests run with the race detector, so does

@@ -86,11 +86,11 @@ func spreads(x *evidence.Index) (all []spread, abandoned int) {
 	if len(x.Tops) == 0 {
 		return nil, 0
 	}
-	frames := risingFrames(x.Tops)
+	frames, relays := risingFrames(x.Tops), watched(x)
 	for _, a := range x.Auctions() {
 		ladder := contenders(x, a)
 		for _, step := range ladder {
-			s := follow(x, frames, step.Bid)
+			s := follow(x, relays, frames, step.Bid)
 			s.final = step.Bid == ladder.Top()
 			if x.Chain.Disputed(a.Key.Parent, step.At, min(s.reached, step.At.Add(spreadWindow))) {
 				abandoned++
@@ -102,11 +102,24 @@ func spreads(x *evidence.Index) (all []spread, abandoned int) {
 	return all, abandoned
 }
 
+// watched leaves out the relays that no probe looked at, as happens in a large
+// network. One that was probed and showed nothing stays in, and counts as a miss.
+func watched(x *evidence.Index) []history.Relay {
+	seen := make(map[string]bool)
+	for _, top := range x.Tops {
+		seen[top.Relay] = true
+	}
+	for _, ask := range x.Asks {
+		seen[ask.Relay] = seen[ask.Relay] || ask.Kind != history.Proposer
+	}
+	return evidence.Filter(x.Run.Relays, func(relay history.Relay) bool { return seen[relay.Name] })
+}
+
 // follow finds the last majority-side relay to show the bid or a better one.
-func follow(x *evidence.Index, rising map[stream][]*history.Top, bid *history.Bid) spread {
+func follow(x *evidence.Index, relays []history.Relay, rising map[stream][]*history.Top, bid *history.Bid) spread {
 	s := spread{bid: bid}
 	conditions := x.Network.During(bid.Slot, bid.Began(), bid.Began().Add(spreadWindow))
-	for _, relay := range x.Run.Relays {
+	for _, relay := range relays {
 		if !conditions.MajoritySide(relay.Name) {
 			continue
 		}

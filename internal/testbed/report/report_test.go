@@ -57,6 +57,18 @@ func TestBidThatMissesARelay(t *testing.T) {
 	require.Equal(t, 1, reorged.Abandoned)
 }
 
+func TestRelaysThatNobodyWatchedAreNotMisses(t *testing.T) {
+	h := &history.History{Run: ht.Healthy().Run}
+	h.Add(
+		ht.Bid(ht.Call("a", 1000, 1150, history.OK), 40),
+		history.Top{Relay: "a", At: ht.At(1100), Key: ht.Key, Rank: ht.Rank(40)},
+	)
+	require.Equal(t, report.Latency{N: 1, P50: 100, P99: 100, Max: 100}, report.Build(h).BidToEverywhere.Latency)
+
+	h.Add(ht.Ask(ht.Call("b", 1200, 1201, history.NoBid), history.Probe, 0))
+	require.Equal(t, 1, report.Build(h).BidToEverywhere.Misses)
+}
+
 func TestDissentAndRefusalsSpoilRounds(t *testing.T) {
 	inRound := func(round int, relay string, outcome history.Outcome, value uint8) history.Ask {
 		ask := ht.Ask(ht.Call(relay, -20, -19, outcome), history.NoDate, value)
