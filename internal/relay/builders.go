@@ -40,7 +40,9 @@ func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
 	})
 	reply := <-replies
 	if turn, ok := reply.(node.Validate); ok {
+		r.trace("turn", trace.BlockHash, "streamed", offer.Authenticated)
 		upload, err := r.validate(ctx, &offer)
+		r.trace("validated", trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
 		r.driver.step(func(n *node.Node, now node.Time) []node.Effect {
 			return n.Validated(now, turn.Ticket, upload, asRefusal(err))
 		})
@@ -72,6 +74,7 @@ func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admissio
 	if err != nil {
 		return upload, err
 	}
+	r.trace("uploaded", trace.BlockHash)
 	bid, err := r.validator.Validate(*trace, p, terms.attributes, registration)
 	if err != nil {
 		return upload, err

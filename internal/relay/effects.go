@@ -50,6 +50,7 @@ func (r *Relay) receive(from roster.RelayID, data []byte) {
 
 func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newBytes int) {
 	if m := r.decode(from, note); m != nil {
+		r.trace("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
 		cargo := node.Cargo{Bid: bid, NewBytes: newBytes}
 		r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Arrived(now, from, m, cargo) })
 	}
@@ -86,6 +87,7 @@ func (r *Relay) keep(bid *auction.Bid) {
 	if err == nil {
 		err = r.store.Put(bid, p, r.wallClock())
 	}
+	r.trace("kept", bid.Rank.BlockHash)
 	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Kept(now, bid.ID, err == nil) })
 	if err != nil {
 		r.log.Warn("could not store a bid", "slot", bid.Key.Slot, "error", err)
