@@ -33,6 +33,8 @@ type Status struct {
 	ClockAhead time.Duration
 	Skewed     []netclock.Skew
 	Counts     Counts
+	// Tasks counts the requests and copies in hand, apart from queued bids.
+	Tasks int
 }
 
 // RegionStatus is how one region looks from here.
@@ -47,9 +49,10 @@ type RegionStatus struct {
 type AuctionStatus struct {
 	Key      auction.Key
 	Standing tips.Standing
-	Leader   *auction.Bid
-	Launched int
-	Waiting  int
+	// Leader is the bid being served, and Top the best one stored, revealed or not.
+	Leader, Top *auction.Bid
+	Launched    int
+	Waiting     int
 }
 
 // Ready returns the reason, if any, why this relay cannot take its full part in the newest auction.
@@ -68,6 +71,7 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 // Status describes the node. It has no effects.
 func (n *Node) Status(now Time) Status {
 	status := Status{Refusal: n.Ready(now), Newest: n.window.newest, Counts: n.counts}
+	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + len(n.asks) + len(n.searches) + len(n.deliveries)
 	status.Staleness = n.now - n.freshness.Majority(n.slotToServe())
 	status.ClockAhead, status.Skewed = n.wall-n.networkTime, n.clock.Skewed(skewLimit)
 	for region := range n.roster.Regions() {
@@ -81,7 +85,8 @@ func (n *Node) Status(now Time) Status {
 	}
 	for _, l := range n.window.lots {
 		status.Auctions = append(status.Auctions, AuctionStatus{
-			Key: l.key, Standing: n.standing(l.key), Leader: l.leader, Launched: len(l.records), Waiting: l.queue.Len(),
+			Key: l.key, Standing: n.standing(l.key), Leader: l.leader, Top: l.register.Top(),
+			Launched: len(l.records), Waiting: l.queue.Len(),
 		})
 	}
 	return status

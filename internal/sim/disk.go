@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+)
+
+// disk is a log of synced writes, and the writes that are waiting for a sync.
+type disk struct {
+	log      []*write
+	unsynced []*write
+	// bids and slot are what the log adds up to.
+	bids map[*bid]bool
+	slot auction.Slot
+
+	slow, failing trouble
+	// damaged is set when synced writes are lost.
+	damaged trouble
+}
+
+// write is a bid or a slot number.
+type write struct {
+	bid  *bid
+	slot auction.Slot
+}
+
+func newDisk() disk { return disk{bids: map[*bid]bool{}} }
+
+func (d *disk) holds(b *bid) bool { return d.bids[b] }
+
+func (d *disk) apply(wr *write) {
+	d.log = append(d.log, wr)
+	d.slot = max(d.slot, wr.slot)
+	if wr.bid != nil {
+		d.bids[wr.bid] = true
+	}
+}
+
+// rollBack keeps only the first writes. Keeping none wipes the disk.
+func (d *disk) rollBack(keep int) {
+	kept := d.log[:keep]
+	d.log, d.unsynced, d.bids, d.slot = nil, nil, map[*bid]bool{}, 0
+	for _, wr := range kept {
+		d.apply(wr)
+	}
+}
+
+func (d *disk) soundSince(at time.Duration) bool {
+	return d.slow.absentSince(at) && d.failing.absentSince(at)
+}
+
+func (r *relay) diskTime(usual time.Duration) time.Duration {
+	if r.disk.slow.active() {
+		return r.world.between(20*ms, 1500*ms)
+	}
+	return r.world.between(usual/2, usual)
+}
+
+// sync makes a write durable after a while. The write survives a crash in the
+// meantime, but not a power loss.
+func (r *relay) sync(wr *write, done func(synced bool)) {
+	d := &r.disk
+	d.unsynced = append(d.unsynced, wr)
+	r.world.after(r.diskTime(3*ms), func() {
+		at := slices.Index(d.unsynced, wr)
+		if at < 0 {
+			return
+		}
+		d.unsynced = slices.Delete(d.unsynced, at, at+1)
+		if !d.failing.active() {
+			d.apply(wr)
+			if wr.bid != nil && !slices.Contains(wr.bid.syncedAt, r) {
+				wr.bid.syncedAt = append(wr.bid.syncedAt, r)
+			}
+		}
+		done(!d.failing.active())
+	})
+}
+
+func (p *process) keep(kept *auction.Bid) {
+	report := func(synced bool) {
+		p.stepAfter(0, func(now node.Time) []node.Effect { return p.node.Kept(now, kept.ID, synced) })
+	}
+	if b := p.payload(kept.Ref()); b != nil {
+		p.sync(&write{bid: b}, report)
+	} else {
+		report(false)
+	}
+}
+
+func (p *process) saveSlot(slot auction.Slot) {
+	p.sync(&write{slot: slot}, func(synced bool) {
+		p.step(func(now node.Time) []node.Effect { return p.node.SlotSaved(now, slot, synced) })
+	})
+}
+
+func (p *process) lookUp(lookup node.Lookup) {
+	if p.disk.failing.active() && p.world.chance(0.5) {
+		return
+	}
+	var found []*auction.Bid
+	for _, b := range p.world.ledger.byBlock[lookup.Seek.BlockHash] {
+		if b.Key.Slot == lookup.Seek.Slot && p.disk.holds(b) {
+			found = append(found, &b.Bid)
+		}
+	}
+	p.stepAfter(p.diskTime(ms/4), func(now node.Time) []node.Effect { return p.node.LookedUp(now, lookup, found) })
+}
+
+// checkWritable tells the node of its disk's state, a little late as in real life.
+func (p *process) checkWritable() {
+	p.stepAfter(p.world.upTo(250*ms), func(node.Time) []node.Effect {
+		p.node.SetWritable(!p.disk.failing.active())
+		return nil
+	})
+}

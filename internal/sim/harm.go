@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// harm is one thing that is wrong for a while.
+type harm struct {
+	// victims is empty for a harm that cannot outlast the first act.
+	victims []*relay
+	undo    func()
+}
+
+// inflict keeps a trouble going for a span, and then calls restore, if given.
+func (w *world) inflict(span time.Duration, t *trouble, restore func(), victims ...*relay) {
+	t.begin()
+	w.chaos.changed.flash(w.now)
+	h := &harm{victims: victims}
+	h.undo = func() {
+		h.undo = nil
+		t.end(w.now)
+		w.chaos.changed.flash(w.now)
+		if restore != nil {
+			restore()
+		}
+	}
+	w.chaos.harms = append(w.chaos.harms, h)
+	w.after(span, func() {
+		if h.undo != nil && !w.chaos.over {
+			h.undo()
+		}
+	})
+}
+
+// degrade is inflict for a harm that may cost agreement for as long as it lasts.
+func (w *world) degrade(span time.Duration, t *trouble, restore func(), victims ...*relay) {
+	w.inflict(span, t, restore, victims...)
+	w.inflict(span, &w.chaos.degraded, nil, victims...)
+}
+
+// heal ends every harm that lies within a group.
+func (w *world) heal(g group) {
+	for _, h := range w.chaos.harms {
+		if h.undo != nil && !slices.ContainsFunc(h.victims, g.others) {
+			h.undo()
+		}
+	}
+}
+
+// damage is what a stop does to a relay's disk.
+type damage string
+
+const (
+	crash     damage = "crash"
+	powerLoss damage = "power loss"
+	wipe      damage = "wiped disk"
+	rollBack  damage = "rolled-back disk"
+)
+
+func (w *world) stop(r *relay, how damage, span time.Duration) {
+	w.logf("FAULT %s at %v, for %v", how, r, span)
+	if r.process != nil {
+		r.process.killed = true
+	}
+	switch how {
+	case crash:
+	case powerLoss:
+		r.disk.unsynced = nil
+	case wipe, rollBack:
+		keep := 0
+		if how == rollBack {
+			keep = w.random.IntN(len(r.disk.log) + 1)
+		}
+		r.disk.rollBack(keep)
+		r.disk.damaged.flash(w.now)
+	}
+	w.inflict(span, &r.down, r.start, r)
+}
+
+func (w *world) pause(r *relay, span time.Duration) {
+	w.logf("FAULT pause at %v, for %v", r, span)
+	w.inflict(span, &w.chaos.delayed, nil, r)
+	w.degrade(span, &r.paused, func() {
+		if r.up() {
+			r.process.resume()
+			w.probe(r)
+		}
+	}, r)
+}
+
+// cut loses whatever one group sends to another, including what is on its way.
+func (w *world) cut(from, to group, span time.Duration) {
+	senders, receivers := w.list(from), w.list(to)
+	w.logf("FAULT cut from %v to %v, for %v", senders, receivers, span)
+	for _, a := range senders {
+		for _, b := range receivers {
+			if a != b {
+				w.degrade(span, &w.link(a, b).cut, nil, a, b)
+			}
+		}
+	}
+}
+
+func (w *world) partition(side group, span time.Duration) {
+	w.cut(side, side.others, span)
+	w.cut(side.others, side, span)
+}
+
+func (w *world) storm(sky weather, span time.Duration) {
+	w.logf("FAULT weather %+v, for %v", sky, span)
+	w.net.weather = sky
+	w.inflict(span+sky.longestDelay, &w.chaos.delayed, nil)
+	w.degrade(span, &w.net.stormy, func() { w.net.weather = weather{} })
+}
+
+func (w *world) stepClock(r *relay, by, span time.Duration) {
+	w.logf("FAULT clock of %v steps by %v, for %v", r, by, span)
+	r.skew += by
+	w.inflict(span, &r.skewed, func() { r.skew -= by })
+	w.inflict(span, &w.chaos.skewed, nil)
+	w.chaos.furthestAhead += max(r.skew-w.chaos.furthestAhead, 0)
+}
+
+func (w *world) slowDisk(r *relay, span time.Duration) {
+	w.logf("FAULT slow disk at %v, for %v", r, span)
+	w.inflict(span, &r.disk.slow, nil, r)
+}
+
+func (w *world) failDisk(r *relay, span time.Duration) {
+	w.logf("FAULT failing disk at %v, for %v", r, span)
+	notice := func() {
+		if r.up() {
+			r.process.checkWritable()
+		}
+	}
+	w.inflict(span, &r.disk.failing, notice, r)
+	notice()
+}
+
+func (w *world) lagFeed(r *relay, span time.Duration) {
+	w.logf("FAULT lagging feed at %v, for %v", r, span)
+	w.inflict(span, &r.feed.lagging, nil, r)
+}
+
+func (w *world) stallFeed(r *relay, span time.Duration) {
+	w.logf("FAULT stalled feed at %v, for %v", r, span)
+	notice := func() {
+		held := r.feed.held
+		r.feed.held = nil
+		for _, n := range held {
+			r.tell(n)
+		}
+		if r.up() {
+			r.process.observe()
+		}
+	}
+	w.inflict(span, &r.feed.stalled, notice, r)
+	notice()
+}

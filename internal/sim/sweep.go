@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Sweep runs the seeds from first up to but not including end, on several workers,
+// and gives each result to report, one at a time. If ctx ends, it starts no more
+// seeds. Those that ran are always a prefix of the range.
+func Sweep(ctx context.Context, first, end uint64, workers int, report func(Result)) {
+	var (
+		taken   atomic.Uint64
+		mu      sync.Mutex
+		running sync.WaitGroup
+	)
+	for range workers {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				seed := first + taken.Add(1) - 1
+				if seed >= end {
+					return
+				}
+				result := Run(seed, Trace{})
+				mu.Lock()
+				report(result)
+				mu.Unlock()
+			}
+		})
+	}
+	running.Wait()
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+)
+
+// The checks in this file hold only under conditions, which docs/promises.md states in words.
+
+const (
+	deliveryLimit = time.Second
+	rejoinLimit   = 3 * time.Second
+	// settleTime is how long relays get to notice a change before they must agree.
+	settleTime = time.Second
+)
+
+func (r *relay) runningSince(at time.Duration) bool {
+	return r.up() && r.process.startedAt <= at && r.paused.absentSince(at)
+}
+
+// side returns the relays that have been able to help one relay since a time.
+func (w *world) side(of *relay, since time.Duration) group {
+	return func(r *relay) bool {
+		return r.runningSince(since) && r.disk.soundSince(since) && w.linkedSince(of, r, since)
+	}
+}
+
+// voting returns the voters that are now taking part in a slot.
+func (w *world) voting(slot auction.Slot) group {
+	return only(w.list(func(r *relay) bool { return r.up() && r.process.vouchesFrom <= slot && slot <= r.disk.slot })...)
+}
+
+// expectDelivery demands the payload in a second, if the promise applies until then.
+func (w *world) expectDelivery(d *delivery) {
+	voting := w.voting(d.Slot)
+	w.at(max(w.now, w.slotStart(d.Slot))+deliveryLimit, func() {
+		if !w.owesDelivery(d, voting) {
+			return
+		}
+		w.count("checked: delivery in 1 s")
+		if d.answer == nil {
+			w.violate(Delivered, "%v has not delivered %v in %v", d.process, d.bid, deliveryLimit)
+		} else if d.answer.Refusal != nil {
+			w.violate(Delivered, "%v refused to deliver %v: %v", d.process, d.bid, d.answer.Refusal)
+		}
+	})
+}
+
+func (w *world) owesDelivery(d *delivery, voting group) bool {
+	r, since := d.process.relay, d.sentAt
+	faithful := !d.invalid && d.Seal == d.bid.Seal && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
+	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.chaos.skewed.absentSince(since-clockMemory)
+	// A relay whose clock was last set across a delayed exchange may wait too long for the slot.
+	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off {
+		return false
+	}
+	side := w.side(r, since)
+	if !side(r) || !w.isQuorum(func(v *relay) bool { return side(v) && voting(v) }) {
+		return false
+	}
+	// Two holders a region mean that a copy is within reach if each of most regions has lost one voter at most.
+	intact := func(v *relay) bool { return side(v) && v.disk.damaged.absentSince(d.bid.offeredAt) }
+	if !w.inMostRegions(intact, allButOne) && !w.survives(d.bid, side) {
+		return false
+	}
+	publishes := func(v *relay) bool { return side(v) && v.feed.soundSince(since-settleTime) }
+	return publishes(r) || w.isQuorum(func(v *relay) bool { return publishes(v) && w.chaos.changed.absentSince(since-settleTime) })
+}
+
+// checkAgreement compares two answers that were given as of one moment.
+func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second node.Answer) {
+	same := w.ledger.find(first.Bid) == w.ledger.find(second.Bid)
+	if !w.steadySince(asOf - settleTime) {
+		if !same {
+			w.count("header: differs amid faults")
+		}
+		return
+	}
+	w.count("checked: agreement")
+	if w.chaos.skewed.active() {
+		w.count("checked: agreement with clocks out")
+	}
+	if !same {
+		w.violate(Agreed, "%v served %v as of %v, and another relay %v", r, w.outcome(second), asOf, w.outcome(first))
+	}
+}
+
+// steadySince reports whether the only faults have been old ones that relays can
+// work around: dead relays, bad feeds, and wrong clocks at a minority of the voters.
+func (w *world) steadySince(at time.Duration) bool {
+	running := w.list(func(r *relay) bool { return r.Voter && r.up() })
+	skewed := w.list(func(r *relay) bool { return r.Voter && !r.skewed.absentSince(at-clockMemory) })
+	return w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 2*len(skewed) < len(running)
+}
+
+// expectReady demands that a process is back in service in time, if a quorum is there to help it.
+func (w *world) expectReady(p *process) {
+	since := w.now
+	voting := w.voting(w.slotOnSale(since))
+	w.after(rejoinLimit, func() {
+		side := w.side(p.relay, since)
+		helps := func(r *relay) bool { return r != p.relay && side(r) && voting(r) }
+		whole := func(r *relay) bool {
+			return helps(r) && len(w.list(func(v *relay) bool { return helps(v) && !w.linkedSince(r, v, since) })) == 0
+		}
+		if p.killed || !side(p.relay) || !w.net.stormy.absentSince(since) || w.net.off || !w.isQuorum(whole) {
+			return
+		}
+		w.count("checked: back in 3 s")
+		if refusal := p.node.Ready(p.clocks()); refusal != nil {
+			w.violate(Rejoins, "%v is not ready %v after it started: %v", p, rejoinLimit, refusal)
+		}
+	})
+}
