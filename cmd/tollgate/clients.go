@@ -19,13 +19,13 @@ import (
 
 // clientFlags are what the load and proposer commands have in common.
 type clientFlags struct {
-	Scenario  string   `required:"" placeholder:"NAME|FILE" help:"Scenario whose traffic to play."`
-	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Change one setting of the scenario."`
-	Seed      uint64   `default:"1" help:"Seed of the run. Every machine of a run needs the same."`
-	Genesis   int64    `required:"" xor:"chain" placeholder:"UNIX-SECONDS" help:"Start of the scripted chain, as given to tollgate chain."`
-	Beacon    string   `required:"" xor:"chain" placeholder:"URL" help:"Follow this beacon node in place of the scripted chain."`
-	Endpoints string   `required:"" type:"existingfile" placeholder:"FILE" help:"The relays, one a line: URL [REGION [NAME]]."`
-	History   string   `required:"" type:"path" placeholder:"FILE" help:"Record every request and answer in this file."`
+	scenarioFlags `embed:""`
+
+	Seed      uint64 `default:"1" help:"Seed of the run. Every machine of a run needs the same."`
+	Genesis   int64  `required:"" xor:"chain" placeholder:"UNIX-SECONDS" help:"Start of the scripted chain, as given to tollgate chain."`
+	Beacon    string `required:"" xor:"chain" placeholder:"URL" help:"Follow this beacon node in place of the scripted chain."`
+	Endpoints string `required:"" type:"existingfile" placeholder:"FILE" help:"The relays, one a line: URL [REGION [NAME]]."`
+	History   string `required:"" type:"path" placeholder:"FILE" help:"Record every request and answer in this file."`
 
 	FirstSlot        uint64        `help:"First slot to play. Default: the first whose auction has not opened."`
 	Slots            int           `help:"Number of slots. Default: the scenario's."`
@@ -34,7 +34,7 @@ type clientFlags struct {
 
 // play sets a run up, and hands it to the clients.
 func (c *clientFlags) play(ctx context.Context, clients func(load.Config, load.Chain) error) (err error) {
-	s, err := scenario.Load(c.Scenario, c.Set...)
+	s, err := c.load()
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ const (
 	standardAnswerTimeout = 20 * time.Second
 	// settleTimeout is how long the settled round waits for the last answer.
 	settleTimeout = 1500 * time.Millisecond
+	// lanes is prime, so that it splits regions of any usual size.
+	lanes = 7
 )
 
 var errGaveUp = errors.New("gave up waiting for the answer")
@@ -41,7 +43,6 @@ type bidding struct {
 	pending map[*attempt]struct{}
 	entries map[auction.Hash]int
 	acked   []*attempt
-	over    bool
 }
 
 // attempt is one bid at one relay.
@@ -58,25 +59,11 @@ func newBidding(r *run, b *batch) *bidding {
 	}
 }
 
-// play sends each bid when it is due, and returns when all are recorded.
+// play returns when all of the slot's bids are sent and recorded.
 func (b *bidding) play(ctx context.Context) {
 	uploading, stopUploads := context.WithCancel(ctx)
 	defer stopUploads()
-	recipients := sync.OnceValue(func() map[auction.PublicKey]eth.Address { return b.prober.client.feeRecipients(ctx, b.config) })
-	for _, o := range b.offers {
-		if !sleepUntil(ctx, b.start.Add(o.Due)) {
-			break
-		}
-		if o.signed != nil {
-			b.send(uploading, o)
-			continue
-		}
-		b.awaited(o).Go(func() {
-			if o.signed = b.sign(b.slot, o, recipients()); o.signed != nil {
-				b.send(uploading, o)
-			}
-		})
-	}
+	b.sendAll(uploading)
 
 	timeout := answerTimeout
 	if b.config.StandardOnly {
@@ -92,6 +79,31 @@ func (b *bidding) play(ctx context.Context) {
 	b.recordAcknowledged(ctx)
 }
 
+// sendAll sends each bid when it is due. Relays are split over several lanes, as
+// one goroutine cannot keep up with the fastest bursts.
+func (b *bidding) sendAll(ctx context.Context) {
+	recipients := sync.OnceValue(func() map[auction.PublicKey]eth.Address { return b.prober.client.feeRecipients(ctx, b.config) })
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for lane := range lanes {
+		senders.Go(func() {
+			for _, o := range b.offers {
+				switch {
+				case o.Relays[0]%lanes != lane || !sleepUntil(ctx, b.start.Add(o.Due)):
+				case o.signed != nil:
+					b.send(ctx, o)
+				default:
+					senders.Go(func() {
+						if o.signed = b.sign(b.slot, o, recipients()); o.signed != nil {
+							b.send(ctx, o)
+						}
+					})
+				}
+			}
+		})
+	}
+}
+
 func (b *bidding) awaited(o *offer) *sync.WaitGroup {
 	if o.Conduct == traffic.Honest {
 		return &b.honest
@@ -102,9 +114,7 @@ func (b *bidding) awaited(o *offer) *sync.WaitGroup {
 func (b *bidding) send(ctx context.Context, o *offer) {
 	for i, relay := range o.Relays {
 		a := &attempt{offer: o, relay: relay, record: b.newRecord(o, relay)}
-		if !b.begin(a) {
-			return
-		}
+		b.begin(a)
 		if o.Encoding != "" {
 			go func() { b.end(a, b.upload(ctx, a)) }()
 			continue
@@ -134,15 +144,12 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 	return record
 }
 
-func (b *bidding) begin(a *attempt) bool {
+func (b *bidding) begin(a *attempt) {
+	b.awaited(a.offer).Add(1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.over {
-		b.awaited(a.offer).Add(1)
-		b.pending[a] = struct{}{}
-		b.entries[a.offer.signed.Trace.BlockHash] = a.relay
-	}
-	return !b.over
+	b.pending[a] = struct{}{}
+	b.entries[a.offer.signed.Trace.BlockHash] = a.relay
 }
 
 // end records an attempt's outcome, unless it has been given up already.
@@ -170,7 +177,6 @@ func (b *bidding) end(a *attempt, err error) {
 
 func (b *bidding) giveUp() {
 	b.mu.Lock()
-	b.over = true
 	unanswered := slices.Collect(maps.Keys(b.pending))
 	b.mu.Unlock()
 	for _, a := range unanswered {

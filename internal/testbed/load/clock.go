@@ -45,8 +45,12 @@ func waitUntil(ctx context.Context, group *sync.WaitGroup, deadline time.Time) b
 // retryPause is the wait before dialling a relay again.
 const retryPause = 100 * time.Millisecond
 
-// calmAhead is how long before a burst heavy work stops.
-const calmAhead = 150 * time.Millisecond
+// Heavy work stops calmAhead before a burst. It goes on calmAfter the burst,
+// when the bids have settled and the payload is delivered.
+const (
+	calmAhead = 150 * time.Millisecond
+	calmAfter = 1500 * time.Millisecond
+)
 
 // waitForCalm returns once no burst is near, since the load may share its
 // machine with the relays that it measures. At least a third of every slot
@@ -55,7 +59,7 @@ const calmAhead = 150 * time.Millisecond
 func waitForCalm(ctx context.Context, network *eth.Network, settings *Traffic, neededBy auction.Slot) {
 	burstStart, _ := settings.BurstSpan()
 	slot := network.SlotDuration
-	aftermath := min(settleTime+othersAnsweredBy, slot/6)
+	aftermath := min(calmAfter, slot/6)
 	busy := min(calmAhead+settings.Burst.Duration()+aftermath, slot*2/3)
 	elapsed := time.Since(network.GenesisTime.Add(burstStart - calmAhead))
 	// Slot 0 has no auction.

@@ -20,6 +20,8 @@ const (
 	parallelReads = 32
 	readTimeout   = 4 * time.Second
 	readAttempts  = 6
+	// strangerEvery is how often a bid is also asked for with another builder's key.
+	strangerEvery = 20
 )
 
 // digestOf identifies a submission by the hash of its SSZ bytes.
@@ -45,6 +47,7 @@ type savedBids struct {
 type savedBid struct {
 	slot           auction.Slot
 	blockHash      auction.Hash
+	key            auction.PublicKey
 	builder, entry int
 }
 
@@ -54,7 +57,7 @@ func newSavedBids(config *Config) *savedBids {
 
 func (s *savedBids) add(a *attempt) {
 	trace := &a.offer.signed.Trace
-	bid := savedBid{slot: trace.Slot, blockHash: trace.BlockHash, builder: a.offer.Builder, entry: a.relay}
+	bid := savedBid{slot: trace.Slot, blockHash: trace.BlockHash, key: trace.Builder, builder: a.offer.Builder, entry: a.relay}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seen++
@@ -69,11 +72,14 @@ func (s *savedBids) add(a *attempt) {
 func (s *savedBids) readBack(ctx context.Context) {
 	var readers errgroup.Group
 	readers.SetLimit(parallelReads)
-	for _, bid := range s.sample {
+	for i, bid := range s.sample {
 		relays := movedLast(mixedOrder(s.rng, s.config.Relays), bid.entry)
 		readers.Go(func() error {
+			if i%strangerEvery == 0 {
+				s.read(ctx, bid, bid.builder+1, s.config.Relays[bid.entry])
+			}
 			for try := 0; try < readAttempts && ctx.Err() == nil; try++ {
-				if s.read(ctx, bid, s.config.Relays[relays[try%len(relays)]]) {
+				if s.read(ctx, bid, bid.builder, s.config.Relays[relays[try%len(relays)]]) {
 					break
 				}
 				sleep(ctx, retryPause)
@@ -84,13 +90,14 @@ func (s *savedBids) readBack(ctx context.Context) {
 	_ = readers.Wait() // failures are in the history
 }
 
-func (s *savedBids) read(ctx context.Context, bid savedBid, relay Relay) bool {
+func (s *savedBids) read(ctx context.Context, bid savedBid, reader int, relay Relay) bool {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	key := ethtest.Builder(bid.builder)
+	key := ethtest.Builder(reader)
 	record := history.ReadBack{
 		Call: history.Call{Relay: relay.Name, Sent: history.Now()},
-		Slot: uint64(bid.slot), BlockHash: history.Hash(bid.blockHash), Builder: history.PublicKey(key.Public()),
+		Slot: uint64(bid.slot), BlockHash: history.Hash(bid.blockHash), Builder: history.PublicKey(bid.key),
+		Stranger: reader != bid.builder,
 	}
 	body, err := builder.Dialer{}.SavedBid(ctx, relay.URL, key, bid.slot, bid.blockHash)
 	if finish(&record.Call, err); err == nil {

@@ -3,6 +3,7 @@ package load
 import (
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,8 +85,10 @@ func TestSlotFromBidsToReadBack(t *testing.T) {
 		bids[bid.BlockHash] = bid
 	}
 	require.Equal(t, enteredAt, bids[h.Signings[0].BlockHash].Relay)
-	require.Len(t, h.ReadBacks, int(acks.Load()))
-	for _, read := range h.ReadBacks {
+	reads := slices.DeleteFunc(slices.Clone(h.ReadBacks), func(read *history.ReadBack) bool { return read.Stranger })
+	require.Less(t, len(reads), len(h.ReadBacks))
+	require.Len(t, reads, int(acks.Load()))
+	for _, read := range reads {
 		require.NotZero(t, read.Digest, read.Detail)
 		require.Equal(t, bids[read.BlockHash].Digest, read.Digest)
 		require.NotEqual(t, bids[read.BlockHash].Relay, read.Relay)
