@@ -168,6 +168,7 @@ func (i item) piece() payload.Piece { return payload.Piece{Name: i.name, Data: i
 
 // parseManifest expands a manifest to one item a position, and hashes the carried pieces.
 func parseManifest(steps, data []byte) (items []item, err error) {
+	items = make([]item, 0, min(len(steps)/2, payload.MaxPieces))
 	for len(steps) > 0 {
 		step, n := binary.Uvarint(steps)
 		if n <= 0 {

@@ -99,7 +99,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		r.simulator = blocksim.New(settings.Simulator)
 	}
 
-	if r.store, err = store.Open(filepath.Join(settings.DataDir, "bids"), store.Options{Logger: r.log, Fault: r.faults.disk}); err != nil {
+	chain := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot))
+	if r.store, err = store.Open(filepath.Join(settings.DataDir, "bids"), store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.store.Close)

@@ -57,11 +57,17 @@ func (r *relay) SendBulk(to roster.RelayID, ch transport.Channel, parts [][]byte
 	r.Send(to, ch, bytes.Join(parts, nil))
 }
 
-func newCluster(t *testing.T, bids int) *cluster {
+func lastClosed() auction.Slot { return 100 }
+
+func threeVoters(t testing.TB) *roster.Roster {
 	members, err := roster.New([]roster.Member{{ID: 0, Region: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
 	require.NoError(t, err)
-	c := &cluster{t: t, roster: members}
-	for _, id := range members.AllVoters() {
+	return members
+}
+
+func newCluster(t *testing.T, bids int) *cluster {
+	c := &cluster{t: t, roster: threeVoters(t)}
+	for _, id := range c.roster.AllVoters() {
 		c.start(id, vfs.NewMem())
 	}
 	builder := storetest.NewBuilder(1)
@@ -82,7 +88,7 @@ func (c *cluster) start(id roster.RelayID, files vfs.FS) {
 		old.stop()
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
-	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: func() auction.Slot { return 100 }})
+	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(c.t, r.Run(ctx)) })

@@ -82,23 +82,35 @@ func TestPowerLossAtAnyWriteKeepsEveryAcknowledgedBid(t *testing.T) {
 	}
 }
 
+// failingDisk, while it is armed, fails every write after a number of them.
+type failingDisk struct {
+	vfs.FS
+	contents *vfs.MemFS
+	armed    atomic.Bool
+	writes   atomic.Int32
+}
+
+func newFailingDisk(failFrom int32) *failingDisk {
+	d := &failingDisk{contents: vfs.NewCrashableMem()}
+	d.FS = errorfs.Wrap(d.contents, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if d.armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && d.writes.Add(1) > failFrom {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	return d
+}
+
 func TestADiskThatFailsAtAnyWriteGivesErrorsAndRecovers(t *testing.T) {
 	for failFrom := range int32(30) {
 		t.Run(fmt.Sprint(failFrom), func(t *testing.T) {
 			t.Parallel()
-			var armed atomic.Bool
-			var writes atomic.Int32
-			disk, builder := vfs.NewCrashableMem(), storetest.NewBuilder(1)
-			s := storetest.Open(t, store.Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) > failFrom {
-					return errorfs.ErrInjected
-				}
-				return nil
-			}))})
+			disk, builder := newFailingDisk(failFrom), storetest.NewBuilder(1)
+			s := storetest.Open(t, store.Options{FS: disk})
 			shared := builder.Pieces(2, 5000)
 			var acknowledged []storetest.Block
 			var refused storetest.Block
-			for armed.Store(true); refused.Bid == nil; {
+			for disk.armed.Store(true); refused.Bid == nil; {
 				b := builder.Block(7, shared)
 				b.Bid.Header = make([]byte, 100_000) // so that the index starts new logs and flushes
 				if s.Put(b.Bid, b.Payload, noon) == nil {
@@ -112,11 +124,30 @@ func TestADiskThatFailsAtAnyWriteGivesErrorsAndRecovers(t *testing.T) {
 			require.Error(t, s.SetHighestSlot(7))
 			assert.Zero(t, s.HighestSlot())
 
-			armed.Store(false)
+			disk.armed.Store(false)
 			eventually(t, s.Writable)
 			put(t, s, refused)
-			recovered := storetest.Open(t, store.Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})
+			recovered := storetest.Open(t, store.Options{FS: disk.contents.CrashClone(vfs.CrashCloneCfg{})})
 			requireHeld(t, recovered, append(acknowledged, refused)...)
+		})
+	}
+}
+
+func TestAFailureWhileDeletingCostsNoKeptBid(t *testing.T) {
+	for failFrom := range int32(25) {
+		t.Run(fmt.Sprint(failFrom), func(t *testing.T) {
+			t.Parallel()
+			disk, builder := newFailingDisk(failFrom), storetest.NewBuilder(1)
+			s, kept := storetest.Open(t, store.Options{FS: disk}), builder.Block(8)
+			put(t, s, builder.Block(7), kept)
+			disk.armed.Store(true)
+			err := s.DeleteBefore(8)
+			disk.armed.Store(false)
+			assert.Equal(t, err == nil, s.KeepsFrom() == 8)
+			eventually(t, func() bool { return s.SetHighestSlot(9) == nil && s.DeleteBefore(8) == nil })
+			requireHeld(t, s, kept)
+			requireSound(t, s)
+			assert.Empty(t, s.Damaged())
 		})
 	}
 }

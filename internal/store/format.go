@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,30 +14,35 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-// The format's version is the name of an empty file, which cannot be torn.
-const (
-	formatPrefix = "format-"
-	formatFile   = formatPrefix + "1"
-)
+const formatVersion = "1"
 
-// checkFormat refuses a directory of another format, and marks a new one.
-func checkFormat(files vfs.FS, dir string) error {
+// checkIdentity refuses a directory of another format or chain, and marks a new one.
+func checkIdentity(files vfs.FS, dir string, network [32]byte) error {
 	if err := makeDirSynced(files, dir); err != nil {
 		return err
 	}
+	if err := checkMarker(files, dir, "format-", formatVersion, "run the version of tollgate that wrote it"); err != nil {
+		return err
+	}
+	return checkMarker(files, dir, "chain-", hex.EncodeToString(network[:8]), "check the beacon node, or use another data directory")
+}
+
+// checkMarker keeps a value in the name of an empty file, where it cannot be torn.
+func checkMarker(files vfs.FS, dir, prefix, value, advice string) error {
 	names, err := files.List(dir)
 	if err != nil {
 		return err
 	}
+	marker := prefix + value
 	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && name != formatFile {
-			return fmt.Errorf("it has %s, and this version of tollgate reads only %s: run the version that wrote it", name, formatFile)
+		if strings.HasPrefix(name, prefix) && name != marker {
+			return fmt.Errorf("it was written for %s, not %s: %s", name, marker, advice)
 		}
 	}
-	if slices.Contains(names, formatFile) {
+	if slices.Contains(names, marker) {
 		return nil
 	}
-	file, err := createSynced(files, files.PathJoin(dir, formatFile))
+	file, err := createSynced(files, files.PathJoin(dir, marker))
 	if err != nil {
 		return err
 	}

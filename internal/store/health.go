@@ -75,7 +75,7 @@ func (s *Store) healLoop() {
 		case <-s.closing:
 			return
 		case keys := <-s.index.corrupt:
-			if s.watch(s.index.excise(keys)) == nil {
+			if s.watch(s.index.dropCorrupt(keys)) == nil {
 				s.restoreHighestSlot()
 			}
 		case <-s.failed:

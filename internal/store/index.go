@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -41,18 +42,24 @@ func (x *index) use(action func(*pebble.DB) error) error {
 	return action(x.db)
 }
 
-// commit returns nil only if the batch is synced.
-func (x *index) commit(fill func(*pebble.Batch) error) error {
+// change returns nil only if all that action wrote reached the disk.
+func (x *index) change(action func(*pebble.DB) error) error {
 	return x.use(func(db *pebble.DB) error {
 		if err := x.fuse.blown(); err != nil {
 			return err
 		}
+		return errors.Join(action(db), x.fuse.blown())
+	})
+}
+
+func (x *index) commit(fill func(*pebble.Batch) error) error {
+	return x.change(func(db *pebble.DB) error {
 		batch := db.NewBatch()
 		defer batch.Close()
 		if err := fill(batch); err != nil {
 			return err
 		}
-		return errors.Join(batch.Commit(pebble.Sync), x.fuse.blown())
+		return batch.Commit(pebble.Sync)
 	})
 }
 
@@ -76,7 +83,12 @@ func (x *index) delete(ref auction.Ref) error {
 }
 
 func (x *index) deleteBefore(slot auction.Slot) error {
-	return x.commit(func(batch *pebble.Batch) error { return batch.DeleteRange(slotPrefix(0), slotPrefix(slot), nil) })
+	return x.excise(pebble.KeyRange{Start: slotPrefix(0), End: slotPrefix(slot)})
+}
+
+// excise drops whole tables at once, where a range tombstone would have to be compacted through them.
+func (x *index) excise(keys pebble.KeyRange) error {
+	return x.change(func(db *pebble.DB) error { return db.Excise(context.Background(), keys) })
 }
 
 func (x *index) setHighestSlot(slot auction.Slot) error {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -129,17 +128,15 @@ func (x *index) noteCorruption(files *fuse, info pebble.DataCorruptionInfo) {
 	}
 }
 
-// excise drops a range of keys if it is still corrupt. A late report must not
+// dropCorrupt drops a range of keys if it is still corrupt. A late report must not
 // cost the bids that have been restored since.
-func (x *index) excise(keys pebble.KeyRange) error {
+func (x *index) dropCorrupt(keys pebble.KeyRange) error {
 	if !isCorruption(x.iterate(keys.Start, keys.End, readAll)) {
 		return nil
 	}
 	x.log.Error("a table of the index is corrupt; dropping its bids, to be restored from other relays")
 	defer x.damaged()
-	return x.use(func(db *pebble.DB) error {
-		return errors.Join(db.Excise(context.Background(), keys), x.fuse.blown())
-	})
+	return x.excise(keys)
 }
 
 func readAll(it *pebble.Iterator) error {

@@ -34,7 +34,9 @@ var (
 
 // Options tune a Store. The zero value is ready to use.
 type Options struct {
-	Logger *slog.Logger
+	// Network identifies the chain. Open refuses a store that was written for another.
+	Network [32]byte
+	Logger  *slog.Logger
 	// Fault is called before each sync. It can sleep or fail to imitate a bad disk.
 	Fault func() error
 	// Reserve is the free space, in bytes, that Put leaves for other writes.
@@ -82,7 +84,7 @@ func Open(dir string, options Options) (*Store, error) {
 		damaged: newSignal(),
 		closing: make(chan struct{}),
 	}
-	if err := s.open(); err != nil {
+	if err := s.open(options.Network); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	s.workers.Go(s.writeLoop)
@@ -90,8 +92,8 @@ func Open(dir string, options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) open() error {
-	if err := checkFormat(s.fs, s.dir); err != nil {
+func (s *Store) open(network [32]byte) error {
+	if err := checkIdentity(s.fs, s.dir, network); err != nil {
 		return err
 	}
 	s.packs = &packs{fs: s.fs, dir: s.fs.PathJoin(s.dir, "packs")}

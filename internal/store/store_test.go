@@ -98,6 +98,13 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "format-2")
 }
 
+func TestAnotherChainIsRefused(t *testing.T) {
+	files := vfs.NewMem()
+	require.NoError(t, storetest.Open(t, store.Options{FS: files, Network: [32]byte{1}}).Close())
+	_, err := store.Open(storetest.Dir, store.Options{FS: files, Network: [32]byte{2}})
+	require.ErrorContains(t, err, "written for chain-01")
+}
+
 func TestABidCostsItsNewBytes(t *testing.T) {
 	files, builder := vfs.NewMem(), storetest.NewBuilder(1)
 	s := storetest.Open(t, store.Options{FS: files})
@@ -152,7 +159,13 @@ func TestDeleteBefore(t *testing.T) {
 	s := storetest.Open(t, store.Options{FS: files})
 	ancient, old, kept := builder.Block(3), builder.Block(19_999), builder.Block(20_000)
 	put(t, s, ancient, old, kept)
+	require.NoError(t, s.SetHighestSlot(20_000))
 	require.NoError(t, s.DeleteBefore(20_000))
+	assert.EqualValues(t, 20_000, s.KeepsFrom())
+	require.NoError(t, s.Close())
+
+	s = storetest.Open(t, store.Options{FS: files})
+	assert.EqualValues(t, 20_000, s.HighestSlot())
 	for _, b := range []storetest.Block{ancient, old} {
 		_, _, err := s.Get(b.Ref())
 		require.ErrorIs(t, err, store.ErrNotFound)
