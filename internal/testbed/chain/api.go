@@ -94,16 +94,25 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 	})
 }
 
+// earlyVersions are those of Altair, Bellatrix, Capella and Deneb. Some relays
+// apply a fork's rules only if the schedule names it.
+var earlyVersions = []eth.Version{{0x20, 0, 0, 0x38}, {0x30, 0, 0, 0x38}, {0x40, 0, 0, 0x38}, {0x50, 0, 0, 0x38}}
+
 func (s *Server) getForkSchedule(w http.ResponseWriter, _ *http.Request) {
 	n := s.plan.network
-	fork := func(previous, current eth.Version, epoch uint64) object {
-		return object{"previous_version": versionText(previous), "current_version": versionText(current), "epoch": text(epoch)}
+	var schedule []object
+	previous := n.GenesisVersion
+	fork := func(current eth.Version, epoch uint64) {
+		schedule = append(schedule, object{"previous_version": versionText(previous), "current_version": versionText(current), "epoch": text(epoch)})
+		previous = current
 	}
-	writeData(w, []object{
-		fork(n.GenesisVersion, n.GenesisVersion, 0),
-		fork(n.GenesisVersion, n.ElectraVersion, n.ElectraEpoch),
-		fork(n.ElectraVersion, n.FuluVersion, n.FuluEpoch),
-	})
+	fork(n.GenesisVersion, 0)
+	for _, version := range earlyVersions {
+		fork(version, 0)
+	}
+	fork(n.ElectraVersion, n.ElectraEpoch)
+	fork(n.FuluVersion, n.FuluEpoch)
+	writeData(w, schedule)
 }
 
 func (s *Server) latest() step {

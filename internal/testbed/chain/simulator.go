@@ -1,9 +1,12 @@
 package chain
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -39,7 +42,10 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			} `json:"execution_payload"`
 		}
 	}
-	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 2*maxRequestSize)).Decode(&call)
+	outline, err := withoutLongStrings(http.MaxBytesReader(w, r.Body, 2*maxRequestSize))
+	if err == nil {
+		err = json.Unmarshal(outline, &call)
+	}
 	select {
 	case <-done:
 	case <-r.Context().Done():
@@ -59,4 +65,26 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		reply["result"] = nil
 	}
 	writeJSON(w, http.StatusOK, reply)
+}
+
+// withoutLongStrings reads JSON and empties its transactions and blobs. Decoding
+// them would take longer than a short Delay.
+func withoutLongStrings(body io.Reader) (outline []byte, err error) {
+	const longest = 128
+	reader := bufio.NewReaderSize(body, 256<<10)
+	for inString := false; ; inString = !inString {
+		span, err := reader.ReadSlice('"')
+		isLong := inString && len(span) > longest
+		for inString && errors.Is(err, bufio.ErrBufferFull) {
+			_, err = reader.ReadSlice('"')
+		}
+		if isLong {
+			span = []byte{'"'}
+		}
+		if outline = append(outline, span...); errors.Is(err, io.EOF) {
+			return outline, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
 }
