@@ -95,12 +95,11 @@ func allFaults() []fault {
 // pickyWeather hits only some kinds of message, so that the protocol must do without them.
 func (w *world) pickyWeather() weather {
 	sky := pick(w.dice, weather{loss: 0.6}, weather{loss: 0.9}, weather{delay: 0.7, longestDelay: 2 * time.Second})
-	sky.kinds = map[reflect.Type]bool{}
 	for range 2 {
-		sky.kinds[reflect.TypeOf(pick[any](w.dice,
+		sky.kinds = append(sky.kinds, reflect.TypeOf(pick[any](w.dice,
 			&message.Receipt{}, &message.Receipt{}, &message.Launch{}, &message.Vote{}, &message.State{}, &message.Copy{},
 			&message.Held{}, &message.Turn{}, &message.Claim{}, &message.ClaimVote{}, &message.Found{}, &message.Parcel{},
-		))] = true
+		)))
 	}
 	return sky
 }

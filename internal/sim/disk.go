@@ -15,6 +15,8 @@ type disk struct {
 	// bids and slot are what the log adds up to.
 	bids map[*bid]bool
 	slot auction.Slot
+	// highestEver is the highest that slot has been.
+	highestEver auction.Slot
 
 	slow, failing trouble
 	// damaged is set when synced writes are lost.
@@ -34,6 +36,7 @@ func (d *disk) holds(b *bid) bool { return d.bids[b] }
 func (d *disk) apply(wr *write) {
 	d.log = append(d.log, wr)
 	d.slot = max(d.slot, wr.slot)
+	d.highestEver = max(d.highestEver, d.slot)
 	if wr.bid != nil {
 		d.bids[wr.bid] = true
 	}

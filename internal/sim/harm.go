@@ -78,6 +78,18 @@ func (w *world) stop(r *relay, how damage, span time.Duration) {
 	w.inflict(span, &r.down, r.start, r)
 }
 
+// killAll stops a group for good.
+func (w *world) killAll(g group) {
+	w.logf("FAULT the end of %v", w.list(g))
+	w.chaos.changed.flash(w.now)
+	for _, r := range w.list(g) {
+		r.down.begin()
+		if r.process != nil {
+			r.process.killed = true
+		}
+	}
+}
+
 func (w *world) pause(r *relay, span time.Duration) {
 	w.logf("FAULT pause at %v, for %v", r, span)
 	w.inflict(span, &w.chaos.delayed, nil, r)
@@ -108,7 +120,7 @@ func (w *world) partition(side group, span time.Duration) {
 }
 
 func (w *world) storm(sky weather, span time.Duration) {
-	w.logf("FAULT weather %+v, for %v", sky, span)
+	w.logf("FAULT %v, for %v", sky, span)
 	w.net.weather = sky
 	w.inflict(span+sky.longestDelay, &w.chaos.delayed, nil)
 	w.degrade(span, &w.net.stormy, func() { w.net.weather = weather{} })
@@ -117,7 +129,8 @@ func (w *world) storm(sky weather, span time.Duration) {
 func (w *world) stepClock(r *relay, by, span time.Duration) {
 	w.logf("FAULT clock of %v steps by %v, for %v", r, by, span)
 	r.skew += by
-	w.inflict(span, &r.skewed, func() { r.skew -= by })
+	w.noteBlindSpot(r)
+	w.inflict(span, &r.skewed, func() { r.skew -= by; w.noteBlindSpot(r) })
 	w.inflict(span, &w.chaos.skewed, nil)
 	w.chaos.furthestAhead += max(r.skew-w.chaos.furthestAhead, 0)
 }

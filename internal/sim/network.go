@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
@@ -16,8 +18,7 @@ const (
 )
 
 type network struct {
-	links [][]link
-	// weather applies to every link, unless spared says otherwise.
+	links   [][]link
 	weather weather
 	stormy  trouble
 	off     bool
@@ -36,7 +37,11 @@ type weather struct {
 	loss, duplication, delay float64
 	longestDelay             time.Duration
 	// kinds, if set, limits the mishaps to some kinds of message.
-	kinds map[reflect.Type]bool
+	kinds []reflect.Type
+}
+
+func (w weather) String() string {
+	return fmt.Sprintf("loss %g, duplication %g, delay %g up to %v %v", w.loss, w.duplication, w.delay, w.longestDelay, w.kinds)
 }
 
 func newNetwork(relays int) network {
@@ -75,7 +80,7 @@ func (w *world) transmit(from, to *relay, what any, extra time.Duration, arrive 
 		}
 	}
 	sky := &w.net.weather
-	if sky.loss+sky.duplication+sky.delay == 0 || sky.kinds != nil && !sky.kinds[reflect.TypeOf(what)] {
+	if sky.loss+sky.duplication+sky.delay == 0 || sky.kinds != nil && !slices.Contains(sky.kinds, reflect.TypeOf(what)) {
 		w.after(w.latency(from, to)+extra, land)
 		return
 	}

@@ -31,14 +31,15 @@ func (w *world) runRecovery() {
 	core := w.pickCore()
 	w.logf("HEAL %v", w.list(core))
 	if w.chance(0.5) {
-		for _, r := range w.list(core.others) {
-			w.stop(r, crash, never)
-		}
+		w.killAll(core.others)
 	}
 	w.heal(core)
 
 	// Voters that restarted together give up the auctions that any clock said had opened.
 	slot := w.slotOnSale(w.now+max(w.chaos.furthestAhead+clockError, settleTime)) + 1
+	if !w.chaos.skewed.absentSince(w.now - clockMemory) {
+		slot = max(slot, w.slotOnSale(w.now+clockMemory/2))
+	}
 	w.runUntil(w.slotStart(slot-1) + w.slotDuration/20)
 	w.demandAuction(core, slot)
 	w.demandSavedBids(core)

@@ -96,6 +96,7 @@ func (r *relay) start() {
 	}, r.clocks())
 	r.process = p
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
+	w.noteBlindSpot(r)
 	p.observe()
 	p.checkWritable()
 	if w.repairs && r.Voter {

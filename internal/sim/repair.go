@@ -100,9 +100,7 @@ func (p *process) inventory(query repair.Query) *repair.Inventory {
 
 // demandRepair kills all but the core, and waits for it to hold every saved bid that it has a copy of.
 func (w *world) demandRepair(core group) {
-	for _, r := range w.list(core.others) {
-		w.stop(r, crash, never)
-	}
+	w.killAll(core.others)
 	short := func() *bid {
 		for _, b := range w.ledger.acked {
 			if w.survives(b, core) && !w.inMostRegions(func(r *relay) bool { return core(r) && r.disk.holds(b) }, aPair) {

@@ -36,9 +36,10 @@ const (
 const (
 	staleLimit = 400 * ms
 	// clockError is how far network time may be out when every wall clock is right.
-	clockError = 100 * ms
+	clockError        = 100 * ms
+	delayedClockError = 600 * ms
 	// clockMemory is how long a wrong wall clock can colour network time.
-	clockMemory = 6 * time.Second
+	clockMemory = 4500 * ms
 )
 
 // ledger is the truth against which answers are judged.
@@ -48,6 +49,8 @@ type ledger struct {
 	byBlock map[auction.Hash][]*bid
 	acked   []*bid
 	reorged map[auction.Key]bool
+	// blind marks the slots that a voter may have forgotten without any way to know it.
+	blind map[auction.Slot]bool
 
 	blocks   map[auction.Hash]*block
 	signed   map[auction.Slot]int
@@ -60,8 +63,8 @@ type ledger struct {
 func newLedger() ledger {
 	return ledger{
 		bids: map[auction.Hash]*bid{}, byKey: map[auction.Key][]*bid{}, byBlock: map[auction.Hash][]*bid{},
-		reorged: map[auction.Key]bool{},
-		blocks:  map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{},
+		reorged: map[auction.Key]bool{}, blind: map[auction.Slot]bool{},
+		blocks: map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{},
 	}
 }
 
@@ -82,6 +85,17 @@ func (l *ledger) find(b *auction.Bid) *bid {
 // fault has destroyed since still counts, for no relay could know.
 func (w *world) stored(b *bid) bool {
 	return len(b.syncedAt) > 0 && w.inMostRegions(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, some)
+}
+
+// noteBlindSpot records the one exception to P2 and P6: a recovering voter has lost
+// a slot from its disk, and its clock says that the slot is yet to go on sale.
+func (w *world) noteBlindSpot(r *relay) {
+	for slot := r.disk.slot + 1; r.up() && slot <= r.disk.highestEver; slot++ {
+		if r.clocks().Wall < w.slotStart(slot-1) && !w.ledger.blind[slot] {
+			w.count("exception: disk lost and clock behind")
+			w.ledger.blind[slot] = true
+		}
+	}
 }
 
 func (w *world) checkBidAnswer(p *process, b *bid, a node.Answer) {
@@ -145,7 +159,7 @@ func (w *world) noteLeading(p *process, leader *auction.Bid) {
 
 func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 	for _, b := range w.ledger.acked {
-		if b.Key == key && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
+		if b.Key == key && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) && !w.ledger.blind[key.Slot] {
 			w.violate(Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
 		}
 	}
@@ -196,7 +210,7 @@ func (w *world) hearsQuorum(r *relay) bool {
 
 // checkRelease judges a relay's decision to hand a payload to a beacon node.
 func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
-	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed {
+	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed && !w.ledger.blind[signed.Slot] {
 		w.violate(OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
 	}
 	w.ledger.released[signed.Slot] = signed
@@ -217,7 +231,7 @@ func (w *world) clockError() time.Duration {
 	if w.chaos.delayed.absentSince(w.now - clockMemory) {
 		return clockError
 	}
-	return clockError + longestFault/2
+	return delayedClockError
 }
 
 func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {

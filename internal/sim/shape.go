@@ -44,7 +44,7 @@ func randomShape(d dice) shape {
 	s := shape{
 		slotDuration: pick(d, 1200*ms, 1200*ms, 1500*ms, 2400*ms),
 		linkPercent:  pick(d, 10, 50, 100, 100),
-		drift:        pick(d, 0, 0, 0.0001, 0.01),
+		drift:        pick(d, 0, usualDrift, usualDrift, 0.01),
 		encodes:      d.chance(0.02),
 		repairs:      d.chance(0.2),
 		reorgRate:    pick(d, 0, 0.3, 0.9),

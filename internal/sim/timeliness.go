@@ -14,6 +14,7 @@ const (
 	rejoinLimit   = 3 * time.Second
 	// settleTime is how long relays get to notice a change before they must agree.
 	settleTime = time.Second
+	usualDrift = 0.0001
 )
 
 func (r *relay) runningSince(at time.Duration) bool {
@@ -52,7 +53,6 @@ func (w *world) owesDelivery(d *delivery, voting group) bool {
 	r, since := d.process.relay, d.sentAt
 	faithful := !d.invalid && d.Seal == d.bid.Seal && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
 	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.chaos.skewed.absentSince(since-clockMemory)
-	// A relay whose clock was last set across a delayed exchange may wait too long for the slot.
 	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off {
 		return false
 	}
@@ -92,7 +92,7 @@ func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second node.
 func (w *world) steadySince(at time.Duration) bool {
 	running := w.list(func(r *relay) bool { return r.Voter && r.up() })
 	skewed := w.list(func(r *relay) bool { return r.Voter && !r.skewed.absentSince(at-clockMemory) })
-	return w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 2*len(skewed) < len(running)
+	return w.drift <= usualDrift && w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 2*len(skewed) < len(running)
 }
 
 // expectReady demands that a process is back in service in time, if a quorum is there to help it.

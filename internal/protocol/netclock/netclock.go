@@ -14,8 +14,10 @@ const (
 	// A wall clock this close to the median is trusted over it, since NTP is
 	// more exact than an estimate taken across lopsided routes.
 	trustWithin = 3 * time.Millisecond
-	sampleLife  = 5 * time.Second
-	reviseEvery = 50 * time.Millisecond
+	sampleLife  = 2 * time.Second
+	// An exchange slower than this sat in a queue, and says little about the time.
+	slowestExchange = 500 * time.Millisecond
+	reviseEvery     = 50 * time.Millisecond
 )
 
 // sample is a peer's wall clock, held as an offset from the local monotonic
@@ -49,6 +51,9 @@ func New(voter bool) *Clock { return &Clock{countsOwn: voter} }
 // Sample records that a peer's clock read wall between askedAt and now.
 func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 	roundTrip := now - askedAt
+	if roundTrip > slowestExchange {
+		return
+	}
 	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now}
 	i := slices.IndexFunc(c.samples, func(held sample) bool { return held.peer == peer })
 	if i < 0 {

@@ -69,7 +69,7 @@ func (n *Node) Observe(now Time, view auction.FeedView) []Effect {
 	n.tips.Observe(view, n.wall)
 	for _, opening := range view.Openings {
 		// An opening far ahead would push the real auctions out of every relay's window.
-		if opening.Key.Slot <= n.slotOnSale(n.networkTime)+1 {
+		if opening.Key.Slot <= n.slotOnSale(max(n.wall, n.networkTime))+1 {
 			n.open(opening, true)
 		}
 	}
