@@ -35,7 +35,7 @@ type library interface {
 func TestProposerOnARealClientLibrary(t *testing.T) {
 	for _, fork := range []string{"electra", "fulu"} {
 		t.Run(fork, func(t *testing.T) {
-			n := startNetwork(t, "chain.fork="+fork, "traffic.blobs=1")
+			n := startNetwork(t, "chain.fork="+fork, "traffic.blobs=1", "chain.head_after=1500ms")
 			n.registerThrough(t, n.library(t, tokyo, jsonType))
 			for _, c := range []struct{ name, encoding, path string }{
 				{"v1 SSZ", sszType, blocksV1}, {"v1 JSON", jsonType, blocksV1},

@@ -72,7 +72,6 @@ func TestFaults(t *testing.T) {
 
 func TestReorgs(t *testing.T) {
 	h, _ := play(t, "--scenario", "reorgs")
-	// Slot 9 is missed. In 4, 5 and 12 the new parent may have no bid yet, and
-	// in 15 the signed block is on the abandoned one.
-	assert.Subset(t, publishedSlots(h), []uint64{1, 2, 6, 7, 8, 10, 11, 13, 14, 16})
+	// Slot 9 is missed. In 3, 4, 5 and 12 the new parent may have no bid yet.
+	assert.Subset(t, publishedSlots(h), []uint64{1, 2, 6, 7, 8, 10, 11, 13, 14, 15, 16})
 }
