@@ -11,7 +11,7 @@ type loadCmd struct {
 
 	Region       string `help:"Bid and probe at this region's relays only. Default: all."`
 	Shards       int    `default:"1" help:"Number of processes that split the region's builders."`
-	Shard        int    `help:"Which of those this is, from 0. Shard 0 also runs the probes."`
+	Shard        int    `help:"Which of those this is, from 0. Of several, shard 0 runs only the probes."`
 	Propose      bool   `help:"Also play the proposer, in place of a separate tollgate proposer."`
 	StandardOnly bool   `help:"Use only whole-body bids and getHeader, as any relay serves them."`
 }

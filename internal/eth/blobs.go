@@ -29,6 +29,10 @@ var kzgContext = sync.OnceValues(goethkzg.NewContext4096Secure)
 // A failure is reported to each bid with blobs.
 func LoadKZG() { _, _ = kzgContext() }
 
+// BlobHelper has a trusted machine run CheckBlob on the blob at a position in a
+// bid. If it returns false for whatever reason, the blob is checked here.
+type BlobHelper func(slot auction.Slot, position int, blob payload.Piece) (valid bool)
+
 type blobVerifier func(fork Fork, piece blobPiece, cores int) error
 
 // blobChecker verifies each distinct blob once, however many bids wait for it.
@@ -43,7 +47,7 @@ func newBlobChecker(verify blobVerifier) *blobChecker {
 }
 
 // check makes sure that blobs are the ones that the transactions name, with valid proofs.
-func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece, versionedHashes []common.Hash) error {
+func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece, versionedHashes []common.Hash, elsewhere BlobHelper) error {
 	if len(blobs) != len(versionedHashes) {
 		return auction.Refuse(auction.BadPayload, "transactions name %d blobs, but the bundle has %d", len(versionedHashes), len(blobs))
 	}
@@ -58,9 +62,15 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	}
 	var group errgroup.Group
 	cores := runtime.GOMAXPROCS(0)
-	group.SetLimit(cores)
+	busyCores := make(chan struct{}, cores)
 	for _, i := range unknown {
 		group.Go(func() error {
+			if elsewhere != nil && len(unknown) > cores && elsewhere(slot, i, blobs[i]) {
+				c.valid.put(blobs[i].Name, struct{}{}, slot)
+				return nil
+			}
+			busyCores <- struct{}{}
+			defer func() { <-busyCores }()
 			if err := c.verifyOnce(fork, slot, blobs[i], min(max(cores/len(unknown), 1), maxCoresPerBlob)); err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", i, err)
 			}

@@ -24,7 +24,7 @@ func TestConcurrentBidsShareOneProofCheck(t *testing.T) {
 		})
 		blob := payload.NewPiece(make([]byte, Fulu.blobPieceSize()))
 		hashes := []common.Hash{common.Hash(VersionedHash(blobPiece(blob.Data).commitment()))}
-		bid := func() { assert.NoError(t, checker.check(Fulu, 1, []payload.Piece{blob}, hashes)) }
+		bid := func() { assert.NoError(t, checker.check(Fulu, 1, []payload.Piece{blob}, hashes, nil)) }
 
 		var bids sync.WaitGroup
 		for range 8 {

@@ -14,6 +14,10 @@ import (
 // remembers transactions and blobs by name, so a bid costs only its new pieces.
 // It is safe for concurrent use.
 type Validator struct {
+	// AskElsewhere, if set before first use, shares out the proofs of a bid that
+	// has more new blobs than this machine has cores.
+	AskElsewhere BlobHelper
+
 	network      *Network
 	transactions *transactionChecker
 	blobs        *blobChecker
@@ -56,10 +60,22 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 		return nil, auction.Refuse(auction.BadPayload, "block hash %s does not match the payload, which hashes to %s", trace.BlockHash, hash)
 	}
 	// Proofs come last because they cost the most.
-	if err := v.blobs.check(fork, trace.Slot, b.blobs, digest.versionedHashes); err != nil {
+	if err := v.blobs.check(fork, trace.Slot, b.blobs, digest.versionedHashes, v.AskElsewhere); err != nil {
 		return nil, err
 	}
 	return newBid(fork, p, b, frame, digest.sszRoot)
+}
+
+// CheckBlob verifies the proofs in one blob's piece, for another relay's bid.
+func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
+	fork, err := v.network.ForkAt(slot)
+	if err != nil {
+		return err
+	}
+	if len(blob.Data) != fork.blobPieceSize() {
+		return auction.Refuse(auction.BadPayload, "the blob's piece has %d bytes, not %d", len(blob.Data), fork.blobPieceSize())
+	}
+	return v.blobs.verifyOnce(fork, slot, blob, maxCoresPerBlob)
 }
 
 // Learn notes that a peer has validated bid, so its blobs need no proof check here.

@@ -94,7 +94,9 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	r.network = r.beacon.Network()
 	r.validator = eth.NewValidator(r.network)
-	go eth.LoadKZG()
+	if !settings.LazyKZG {
+		go eth.LoadKZG()
+	}
 	if settings.Simulator != "" {
 		r.simulator = blocksim.New(settings.Simulator)
 	}
@@ -113,9 +115,11 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.transport.HandleRestart(r.courier.PeerRestarted)
 	r.transport.Handle(transport.Protocol, r.receive)
 
+	calls := rpc.New(r.transport)
+	r.shareBlobChecks(calls)
 	r.registry, err = registry.New(registry.Config{
 		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
-		Peers: rpc.New(r.transport), Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+		Peers: calls, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
 	})
 	if err != nil {
 		return closeAll, err

@@ -45,7 +45,7 @@ func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew
 	var orders []forge.Order
 	for serial, bid := range l.source.Bids(slot) {
 		bid.Relays = slices.DeleteFunc(slices.Clone(bid.Relays), func(relay int) bool { return !l.config.near(relay) })
-		if len(bid.Relays) == 0 || bid.Builder%l.config.Shards != l.config.Shard {
+		if len(bid.Relays) == 0 || l.config.shardOf(bid.Builder) != l.config.Shard {
 			continue
 		}
 		if l.config.StandardOnly && bid.Encoding == "" {

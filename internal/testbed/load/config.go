@@ -39,7 +39,7 @@ type Config struct {
 	// Region limits builders and probes to that region's relays. Empty means all.
 	Region string
 	// Shard, counted from 0, is this process's share of the region's builders.
-	// Shard 0 also runs the probes. Zero Shards means one.
+	// Shard 0 runs the probes. Zero Shards means one.
 	Shard, Shards int
 	// NoProposer leaves registering and proposing to another process.
 	NoProposer bool
@@ -84,6 +84,14 @@ func (c Config) checked() (*Config, error) {
 }
 
 func (c *Config) lastSlot() auction.Slot { return c.FirstSlot + auction.Slot(c.Slots) - 1 }
+
+// shardOf keeps builders off shard 0 if it can, so that probes do not queue behind uploads.
+func (c *Config) shardOf(builder int) int {
+	if c.Shards == 1 {
+		return 0
+	}
+	return 1 + builder%(c.Shards-1)
+}
 
 // near reports whether a relay is in this process's region.
 func (c *Config) near(relay int) bool { return c.Region == "" || c.Relays[relay].Region == c.Region }
