@@ -36,7 +36,7 @@ type Config struct {
 	FirstSlot auction.Slot
 	Slots     int
 
-	// Region limits builders and probes to that region's relays. Empty means all.
+	// Region limits the clients to that region's relays. Empty means all.
 	Region string
 	// Shard, counted from 0, is this process's share of the region's builders.
 	// Shard 0 runs the probes. Zero Shards means one.

@@ -61,14 +61,20 @@ func (p *proposer) plan(slot auction.Slot) *proposal {
 		proposer: p, slot: slot,
 		several: chance(script.SeveralShare), v2: chance(script.V2Share), json: chance(script.JSONShare),
 		signTwice: chance(script.SignTwiceShare), invalid: chance(script.InvalidShare), late: chance(script.LateShare),
-		relays: mixedOrder(rng, p.config.Relays),
+		relays: slices.DeleteFunc(mixedOrder(rng, p.config.Relays), func(relay int) bool { return !p.config.near(relay) }),
 	}
+}
+
+// hasTurn reports whether a slot's proposer sits in this process's region. The regions take turns.
+func (p *proposer) hasTurn(slot auction.Slot) bool {
+	regions := traffic.ByRegion(p.config.Relays)
+	return p.config.near(regions[uint64(slot)%uint64(len(regions))][0])
 }
 
 // propose takes one slot from the header to the payload. EntryOf names a relay
 // at which a block was submitted.
 func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(auction.Hash) int) {
-	if p.chain.missed(slot) {
+	if p.chain.missed(slot) || !p.hasTurn(slot) {
 		return
 	}
 	plan, network := p.plan(slot), p.chain.Network()
