@@ -100,6 +100,9 @@ func (p *process) send(send node.Send) {
 	p.overhear(send)
 	for _, id := range send.To {
 		p.sent++
+		if w.farLoss > 0 && w.relays[id].Region != p.Region && w.chance(w.farLoss) {
+			continue
+		}
 		w.transmit(p.relay, w.relays[id], m, 0, func(peer *process) {
 			peer.step(func(now node.Time) []node.Effect { return peer.node.Receive(now, p.ID, m) })
 		})

@@ -24,6 +24,8 @@ type shape struct {
 	linkPercent int
 	// drift is the most by which a monotonic clock runs fast or slow.
 	drift float64
+	// farLoss is the chance that a message between regions is lost, whatever the weather.
+	farLoss float64
 	// encodes sends every message through the codec, which is slow.
 	encodes bool
 	// repairs runs background repair beside each voter.
@@ -87,6 +89,8 @@ func (s shape) String() string {
 type group func(*relay) bool
 
 func everyone(*relay) bool { return true }
+
+func isVoter(r *relay) bool { return r.Voter }
 
 func only(relays ...*relay) group {
 	in := map[*relay]bool{}

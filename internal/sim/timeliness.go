@@ -92,7 +92,7 @@ func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second node.
 func (w *world) steadySince(at time.Duration) bool {
 	running := w.list(func(r *relay) bool { return r.Voter && r.up() })
 	skewed := w.list(func(r *relay) bool { return r.Voter && !r.skewed.absentSince(at-clockMemory) })
-	return w.drift <= usualDrift && w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 2*len(skewed) < len(running)
+	return w.drift <= usualDrift && w.farLoss == 0 && w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 2*len(skewed) < len(running)
 }
 
 // expectReady demands that a process is back in service in time, if a quorum is there to help it.

@@ -89,14 +89,39 @@ func (c *replayCmd) Run() error {
 	return nil
 }
 
+type kestrelCmd struct {
+	Relays []int   `default:"40,200,1000" help:"Sizes of network to measure, in multiples of 5."`
+	Loss   float64 `default:"0.005" help:"Share of messages between regions that are lost."`
+	Seed   uint64  `default:"1"`
+}
+
+func (c *kestrelCmd) Run() error {
+	const regions = 5
+	fmt.Println("        bid-to-everywhere                  messages/s, mean (busiest)")
+	fmt.Println("relays  p50 ms  p99 ms  missed  agreement  voter        follower")
+	for _, relays := range c.Relays {
+		if relays < regions || relays%regions != 0 {
+			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
+		}
+		f := sim.Kestrel(relays/regions, c.Loss, c.Seed)
+		fmt.Printf("%6d  %6d  %6d  %6d  %9.3f  %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P99.Milliseconds(),
+			f.Missed, f.Agreement, f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
+		if len(f.Violations) > 0 {
+			return errors.New(f.Violations[0].String())
+		}
+	}
+	return nil
+}
+
 func main() {
 	// Runs are small and short-lived, so collect garbage by size rather than by growth.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(256+32*runtime.GOMAXPROCS(0)) << 20)
 
 	var commands struct {
-		Sweep  sweepCmd  `cmd:"" default:"withargs" help:"Run a range of seeds, and count what they exercised."`
-		Replay replayCmd `cmd:"" help:"Run one seed, and print its trace."`
+		Sweep   sweepCmd   `cmd:"" default:"withargs" help:"Run a range of seeds, and count what they exercised."`
+		Replay  replayCmd  `cmd:"" help:"Run one seed, and print its trace."`
+		Kestrel kestrelCmd `cmd:"" help:"Measure a healthy five-region network under a burst of bids."`
 	}
 	cli := kong.Parse(&commands, kong.Name("simulate"), kong.Vars{"cores": fmt.Sprint(runtime.GOMAXPROCS(0))})
 	cli.FatalIfErrorf(cli.Run())

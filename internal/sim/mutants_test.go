@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mutant is the protocol with one rule taken out.
+type mutant struct {
+	rule     string
+	breaks   Property
+	file     string
+	old, new string
+}
+
+var mutants = []mutant{
+	{
+		"a quorum has most voters of each region", Fresh, "roster/roster.go",
+		"return r.Count(region, in) > len(r.voters[region])/2", "return r.Count(region, in) > 0",
+	},
+	{
+		"a poll hears most voters of the region", Fresh, "freshness/freshness.go",
+		"most := len(t.roster.Voters(region))/2 + 1", "most := 1",
+	},
+	{
+		"forwarding ignores tips", Fresh, "node/gossip.go",
+		"state.Steps = append(state.Steps, n.describeStep(step))",
+		"if n.whyNotServe(l.key) != abandoned { state.Steps = append(state.Steps, n.describeStep(step)) }",
+	},
+	{
+		"forwarding ignores clocks", Fresh, "node/gossip.go",
+		"state.Steps = append(state.Steps, n.describeStep(step))",
+		"if step.Reveal <= n.networkTime { state.Steps = append(state.Steps, n.describeStep(step)) }",
+	},
+	{
+		"an acknowledgement needs a quorum of votes", Fresh, "node/launch.go",
+		"la.record.stored && n.roster.IsQuorum(la.votes.counts(n.now))", "la.record.stored",
+	},
+	{
+		"an acknowledgement needs most regions to hold the bid", Durable, "node/launch.go",
+		"la.record.stored && n.roster.IsQuorum(la.votes.counts(n.now))", "n.roster.IsQuorum(la.votes.counts(n.now))",
+	},
+	{
+		"a vote expires", Fresh, "node/vote.go",
+		"return voted && now-at < voteLifetime", "return voted && at <= now",
+	},
+	{
+		"a poll counts from when it left", Fresh, "node/gossip.go",
+		"freshness.Mark{From: state.VouchesFrom, At: state.Asked.At}", "freshness.Mark{From: state.VouchesFrom, At: n.now}",
+	},
+	{
+		"a pull counts from when it left", Fresh, "node/gossip.go",
+		"n.freshness.Adopt(state.Freshness, state.Asked.At)", "n.freshness.Adopt(state.Freshness, n.now)",
+	},
+	{
+		"a reply carries every register", Fresh, "node/gossip.go",
+		"state.Steps = append(state.Steps, n.describeStep(step))",
+		"if l == n.window.lots[len(n.window.lots)-1] { state.Steps = append(state.Steps, n.describeStep(step)) }",
+	},
+	{
+		"freshness moves only after the merge", Fresh, "node/gossip.go",
+		"for _, opening := range state.Openings {", "n.freshness.Adopt(state.Freshness, state.Asked.At)\nfor _, opening := range state.Openings {",
+	},
+	{
+		"a deadline outranks the reveal time", Fresh, "node/vote.go",
+		"Deadline: n.freshness.Majority(l.key.Slot) + maxStaleness", "Deadline: forever / 2",
+	},
+	{
+		"a step inherits the deadlines of those it replaces", Fresh, "register/register.go",
+		"step.Deadline = min(step.Deadline, held.Deadline)", "",
+	},
+	{
+		"every start is a recovery", Fresh, "node/recovery.go",
+		"startedAt: now, floor: noSlot,", "startedAt: now, floor: 0,",
+	},
+	{
+		"recovery waits out old votes", Fresh, "node/recovery.go",
+		"= voteLifetime + voteLifetime/20", "= 0",
+	},
+	{
+		"a region has two holders", Delivered, "roster/roster.go",
+		"return min(2, len(r.voters[region]))", "return 1",
+	},
+	{
+		"a release needs a claim", OneBlock, "node/deliver.go",
+		"case !d.claimed:", "case !d.claimed && d.late:",
+	},
+	{
+		"a claim needs a quorum", OneBlock, "node/deliver.go",
+		"d.claimed = n.roster.IsQuorum(d.votes.counts(n.now))", "d.claimed = len(d.votes) > 1",
+	},
+	{
+		"a recovering voter grants no claim", OneBlock, "node/claim.go",
+		"if !n.mayVote(m.Slot) {", "if m.Slot < n.window.oldest {",
+	},
+	{
+		"recovery restores claims", OneBlock, "node/gossip.go",
+		"n.mergeClaim(claimed)", "_ = claimed",
+	},
+	{
+		"a parent that may be abandoned is not served", Abandoned, "tips/tips.go",
+		"return Disputed", "return Live",
+	},
+}
+
+// apply returns the path of the mutant's file, and its text with the rule removed.
+func (m mutant) apply(t *testing.T) (path, mutated string) {
+	t.Helper()
+	path, err := filepath.Abs(filepath.Join("..", "protocol", m.file))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), m.old), "%q: point the mutant at where the rule now is in %s", m.rule, m.file)
+	return path, strings.Replace(string(source), m.old, m.new, 1)
+}
+
+func TestMutantsStillApply(t *testing.T) {
+	for _, m := range mutants {
+		m.apply(t)
+	}
+}
