@@ -25,7 +25,7 @@ const (
 )
 
 // payloadPatience is how long the proposer waits for a relay before asking others too.
-const payloadPatience = 250 * time.Millisecond
+const payloadPatience = 150 * time.Millisecond
 
 type signedBlock struct {
 	ethtest.SignedBlock

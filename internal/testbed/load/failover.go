@@ -31,8 +31,8 @@ func mixedOrder(rng *rand.Rand, relays []Relay) []int {
 }
 
 // firstSuccess tries the first few relays together. It brings in one more for
-// each failure, and two whenever its patience runs out. It returns the first
-// success and its relay, or -1. Other tries carry on in calls.
+// each failure, and two whenever its patience, which doubles, runs out. It
+// returns the first success and its relay, or -1. Other tries carry on in calls.
 func firstSuccess[T any](calls *sync.WaitGroup, relays []int, few int, patience time.Duration, try func(relay int) (T, bool)) (value T, relay int) {
 	type result struct {
 		value T
@@ -57,6 +57,8 @@ func firstSuccess[T any](calls *sync.WaitGroup, relays []int, few int, patience 
 		select {
 		case <-impatience.C:
 			start(2)
+			patience *= 2
+			impatience.Reset(patience)
 		case r := <-results:
 			if r.ok {
 				return r.value, r.relay

@@ -45,7 +45,8 @@ func outcome(x *evidence.Index, slot uint64) string {
 	if len(release.Signings) == 0 {
 		return "no block signed"
 	}
-	for _, d := range release.Deliveries {
+	// A proposer asks several relays, and has its payload when the first one answers.
+	for _, d := range evidence.InOrder(release.Deliveries, func(d *history.Delivery) history.Time { return d.Answered }) {
 		if d.Outcome != history.OK {
 			continue
 		}
@@ -53,7 +54,7 @@ func outcome(x *evidence.Index, slot uint64) string {
 		if i := slices.IndexFunc(x.Asks, func(ask *history.Ask) bool { return ask.Served.BlockHash == d.BlockHash }); i >= 0 {
 			won = fmt.Sprintf("%.5f ETH", x.Asks[i].Served.Value.Float()/weiPerEther)
 		}
-		return fmt.Sprintf("%s delivered by %s in %.0f ms", won, d.Relay, milliseconds(took(&d.Call)))
+		return fmt.Sprintf("%s delivered by %s in %.0f ms", won, d.Relay, milliseconds(d.Answered.Sub(release.Deliveries[0].Began())))
 	}
 	return "block not delivered"
 }
