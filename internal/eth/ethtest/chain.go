@@ -60,9 +60,10 @@ func Relay() *eth.SecretKey { return eth.KeyFromSeed([]byte("test relay")) }
 const firstValidatorSecret = 0x7011_6a7e << 24
 
 // Validator returns the key of validator i.
-func Validator(i int) *eth.SecretKey {
-	return must(eth.ParseSecretKey(fmt.Sprintf("%064x", firstValidatorSecret+i)))
-}
+func Validator(i int) *eth.SecretKey { return must(eth.ParseSecretKey(ValidatorSecret(i))) }
+
+// ValidatorSecret returns the same key in hex, for other clients to sign with.
+func ValidatorSecret(i int) string { return fmt.Sprintf("%064x", firstValidatorSecret+i) }
 
 // ValidatorKeys returns the public keys of the first n validators, at about a microsecond each.
 func ValidatorKeys(n int) []auction.PublicKey {
