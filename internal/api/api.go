@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tollgate-relay/tollgate/internal/ledger"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/stream"
 )
@@ -20,6 +21,8 @@ import (
 type Options struct {
 	Logger *slog.Logger
 	Limits Limits
+	// Ledger, if set, adds the lists of delivered blocks and received bids.
+	Ledger Ledger
 }
 
 // API is the handler for a relay's public listener.
@@ -65,6 +68,10 @@ func New(backend Backend, options Options) *API {
 	a.lifetime, a.end = context.WithCancel(context.Background())
 	a.stopWatching = backend.WatchTop(a.top.publish)
 	a.addRoutes()
+	if l := options.Ledger; l != nil {
+		a.route(http.MethodGet, "/relay/v1/data/bidtraces/proposer_payload_delivered", listing(l, ledger.Delivered, asDelivered))
+		a.route(http.MethodGet, "/relay/v1/data/bidtraces/builder_blocks_received", listing(l, ledger.Received, asReceived))
+	}
 	return a
 }
 
@@ -99,6 +106,17 @@ func (a *API) route(method, path string, handle func(http.ResponseWriter, *http.
 }
 
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) { a.mux.ServeHTTP(w, r) }
+
+// Refused counts the requests that each shared limit has turned away.
+func (a *API) Refused() map[string]uint64 {
+	return map[string]uint64{
+		"bids_in_flight":      a.bidsInFlight.refused.Load(),
+		"bid_memory":          a.bidMemory.refused.Load(),
+		"registration_memory": a.registrationMemory.refused.Load(),
+		"block_memory":        a.blockMemory.refused.Load(),
+		"saved_bid_memory":    a.savedBidMemory.refused.Load(),
+	}
+}
 
 // Close ends the websockets. Shutting down the server ends everything else.
 func (a *API) Close() {

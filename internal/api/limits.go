@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -61,6 +62,7 @@ func (l Limits) withDefaults() Limits {
 type quota struct {
 	what             string
 	total, perHolder int
+	refused          atomic.Uint64
 
 	mu   sync.Mutex
 	used int
@@ -75,9 +77,11 @@ func (q *quota) take(holder string, amount int) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.held[holder]+amount > q.perHolder {
+		q.refused.Add(1)
 		return auction.Refuse(auction.Overloaded, "over the limit of %d %s for one sender", q.perHolder, q.what)
 	}
 	if q.used+amount > q.total {
+		q.refused.Add(1)
 		return auction.Refuse(auction.Overloaded, "the relay is at its limit of %d %s", q.total, q.what)
 	}
 	q.used += amount

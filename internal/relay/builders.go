@@ -54,7 +54,11 @@ func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
 
 // validate makes every check of a bid, the cheapest first, and puts its payload in memory.
 func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admission.Upload, err error) {
+	defer r.metrics.Validation.Observe(time.Now(), &err)
 	trace := &offer.Trace
+	if !r.AllowsBuilder(trace.Builder) { // blocked while the bid waited
+		return upload, builderNotAllowed
+	}
 	fork, err := r.network.ForkAt(trace.Slot)
 	if err != nil {
 		return upload, err

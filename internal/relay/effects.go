@@ -35,7 +35,9 @@ func (r *Relay) perform(effect node.Effect) {
 		r.validator.Learn(e.Bid)
 	case node.Leading:
 		r.watchers.tell(e.Bid)
+		r.board.Lead(e.Bid, r.wallClock())
 	case node.Delivered:
+		go r.recordDelivery(e.Bid)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
 	case node.Forget:
 		go r.forget(e.Oldest)
@@ -85,7 +87,9 @@ func (r *Relay) ship(e node.Ship) {
 func (r *Relay) keep(bid *auction.Bid) {
 	_, p, err := r.courier.Payload(bid.Ref())
 	if err == nil {
+		start := time.Now()
 		err = r.store.Put(bid, p, r.wallClock())
+		r.metrics.DiskWrite.Observe(start, &err)
 	}
 	r.trace("kept", bid.Rank.BlockHash)
 	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Kept(now, bid.ID, err == nil) })

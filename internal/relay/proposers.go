@@ -26,6 +26,9 @@ func (r *Relay) PublicKey() auction.PublicKey { return auction.PublicKey(r.setup
 
 // Ready implements api.Backend.
 func (r *Relay) Ready() error {
+	if err := r.whyNotOpen(); err != nil {
+		return err
+	}
 	var refusal *auction.Refusal
 	r.driver.inspect(func(n *node.Node, now node.Time) { refusal = n.Ready(now) })
 	return refusalOf(node.Answer{Refusal: refusal})
@@ -36,6 +39,21 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.Pu
 	if _, err := r.network.ForkAt(key.Slot); err != nil {
 		return nil, err
 	}
+	bid, err := r.winner(ctx, key, asOf)
+	if err != nil || bid == nil {
+		return nil, err
+	}
+	header, err := r.auctions.signedHeader(bid, func() (*eth.SignedBuilderBid, error) {
+		return eth.SignBid(r.network, r.setup.Keys.SigningKey(), bid)
+	})
+	if err == nil && header.Trace.Proposer != proposer {
+		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
+	}
+	return header, err
+}
+
+// winner returns an auction's best bid as of a time, or as of now if that is zero.
+func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*auction.Bid, error) {
 	var moment *time.Duration
 	if !asOf.IsZero() {
 		moment = new(asOf.Sub(r.network.GenesisTime))
@@ -43,16 +61,7 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.Pu
 	answer, err := r.driver.ask(ctx, func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
 		return n.Header(now, ticket, key, moment)
 	})
-	if err != nil || answer.Bid == nil {
-		return nil, err
-	}
-	header, err := r.auctions.signedHeader(answer.Bid, func() (*eth.SignedBuilderBid, error) {
-		return eth.SignBid(r.network, r.setup.Keys.SigningKey(), answer.Bid)
-	})
-	if err == nil && header.Trace.Proposer != proposer {
-		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
-	}
-	return header, err
+	return answer.Bid, err
 }
 
 // Unblind implements api.Backend.
@@ -101,7 +110,9 @@ func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error)
 func (r *Relay) publish(job node.Publish) {
 	verdict, detail := r.tryPublish(job)
 	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Published(now, job, verdict, detail) })
-	if verdict != auction.Broadcast {
+	if verdict == auction.Broadcast {
+		r.recordDelivery(job.Bid)
+	} else {
 		r.log.Warn("block not published", "slot", job.Bid.Key.Slot, "root", job.Root.String(), "reason", detail)
 	}
 }

@@ -5,6 +5,8 @@ package relay
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,11 +16,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/beacon"
 	"github.com/tollgate-relay/tollgate/internal/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/config"
 	"github.com/tollgate-relay/tollgate/internal/courier"
 	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/ledger"
+	"github.com/tollgate-relay/tollgate/internal/live"
+	"github.com/tollgate-relay/tollgate/internal/logging"
+	"github.com/tollgate-relay/tollgate/internal/metrics"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/registry"
@@ -38,7 +45,15 @@ type Relay struct {
 	network *eth.Network
 	// builders is the roster whose lists of builders are in force.
 	builders atomic.Pointer[config.Roster]
-	faults   faults
+	// rosterProblem says why the roster file was not reloaded, if it was not.
+	rosterProblem atomic.Pointer[string]
+	certificate   atomic.Pointer[tls.Certificate]
+	faults        faults
+	metrics       *metrics.Metrics
+	// phase is why the relay is unready while it starts or stops, and nil in between.
+	phase atomic.Pointer[auction.Refusal]
+	// started is set once the parts below are built.
+	started atomic.Bool
 
 	beacon    *beacon.Client
 	simulator *blocksim.Simulator
@@ -48,32 +63,63 @@ type Relay struct {
 	courier   *courier.Courier
 	registry  *registry.Registry
 	repairer  *repairer.Repairer
+	calls     *rpc.Endpoint
+	ledger    *ledger.Ledger
+	page      *live.Page
+	public    *api.API
 
 	driver   *driver
 	auctions auctions
 	watchers watchers
+	board    live.Board
 }
 
 // Run runs a relay until ctx ends.
 func Run(ctx context.Context, setup *config.Setup, log *slog.Logger) error {
-	r := &Relay{setup: setup, log: log}
+	settings := setup.Relay
+	r := &Relay{setup: setup, log: slog.New(logging.LimitRepeats(log.Handler()))}
+	r.metrics = metrics.New(r.status)
 	r.builders.Store(setup.Roster)
-	closeAll, err := r.open(ctx)
-	defer closeAll()
-	if err != nil {
+	r.phase.Store(noBeaconYet)
+	if err := r.loadCertificate(); err != nil {
 		return err
 	}
+
+	// An operator can reach the relay from before it starts until after it stops.
+	attended, leave := context.WithCancel(context.WithoutCancel(ctx))
+	group, failed := errgroup.WithContext(ctx)
+	group.Go(func() error { defer leave(); return r.run(failed) })
+	group.Go(func() error { return r.serveAdmin(attended) })
+	group.Go(func() error { watchFiles(attended, r.reloadRoster, settings.Roster); return nil })
+	group.Go(func() error { watchFiles(attended, r.reloadCertificate, settings.TLSCert, settings.TLSKey); return nil })
+	return group.Wait()
+}
+
+func (r *Relay) run(ctx context.Context) error {
+	closeAll, err := r.open(ctx)
+	defer closeAll()
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.started.Store(true)
+	r.phase.Store(nil)
+	settings := r.setup.Relay
+	r.log.Info("relay started", "name", settings.Name, "listen", settings.Listen, "admin", settings.AdminListen, "voter", r.setup.Self.Voter)
 
 	// Peers and the disk must outlast the requests that are still being answered.
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	group, failed := errgroup.WithContext(ctx)
-	group.Go(func() error { defer stopBackground(); return r.serve(failed) })
+	group.Go(func() error { defer stopBackground(); return r.servePublic(failed) })
 	group.Go(func() error { return r.transport.Run(background) })
 	group.Go(func() error { return r.registry.Run(background) })
 	group.Go(func() error { return r.repairer.Run(background) })
 	group.Go(func() error { r.driver.run(background); return nil })
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
 	group.Go(func() error { r.tendDisk(background); return nil })
+	group.Go(func() error { r.ledger.Run(background); return nil })
+	group.Go(func() error { r.logSlots(background); return nil })
 	return group.Wait()
 }
 
@@ -92,6 +138,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log); err != nil {
 		return closeAll, err
 	}
+	r.phase.Store(opening)
 	r.network = r.beacon.Network()
 	r.validator = eth.NewValidator(r.network)
 	if !settings.LazyKZG {
@@ -115,11 +162,11 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.transport.HandleRestart(r.courier.PeerRestarted)
 	r.transport.Handle(transport.Protocol, r.receive)
 
-	calls := rpc.New(r.transport)
-	r.shareBlobChecks(calls)
+	r.calls = rpc.New(r.transport)
+	r.shareBlobChecks(r.calls)
 	r.registry, err = registry.New(registry.Config{
 		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
-		Peers: calls, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+		Peers: r.calls, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
 	})
 	if err != nil {
 		return closeAll, err
@@ -130,6 +177,12 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Logger: r.log,
 	})
 	r.driver = newDriver(r.nodeConfig(), r.now, r.perform)
+
+	if err := r.openReporting(); err != nil {
+		return closeAll, err
+	}
+	r.public = api.New(measured{r}, api.Options{Logger: r.log, Ledger: r.ledger})
+	closers = append(closers, r.ledger.Close, func() error { r.public.Close(); return nil })
 	return closeAll, nil
 }
 
@@ -178,6 +231,7 @@ func (r *Relay) now() node.Time {
 }
 
 func (r *Relay) observe(view auction.FeedView) {
+	r.board.Observe(view, r.wallClock())
 	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Observe(now, view) })
 }
 

@@ -2,50 +2,80 @@ package relay
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
+	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-// drainLimit is enough for a signed block that has just come in to be delivered.
-const drainLimit = 2 * time.Second
+// drainTime is how long a relay that is stopping goes on serving while it reports unready.
+const drainTime = time.Second
 
-// serve runs the public and admin listeners until ctx ends, then lets open requests finish.
-func (r *Relay) serve(ctx context.Context) error {
-	settings := r.setup.Relay
-	public := api.New(r, api.Options{Logger: r.log})
-	defer public.Close()
+// finishLimit is enough for a signed block that has just come in to be delivered.
+const finishLimit = 2 * time.Second
 
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return listenAndServe(ctx, api.NewServer(public), settings.Listen, settings.TLSCert, settings.TLSKey)
-	})
-	group.Go(func() error {
-		admin := &http.Server{Handler: r.adminHandler(), ReadHeaderTimeout: 5 * time.Second}
-		return listenAndServe(ctx, admin, settings.AdminListen, "", "")
-	})
-	r.log.Info("relay started", "name", settings.Name, "listen", settings.Listen, "admin", settings.AdminListen, "voter", r.setup.Self.Voter)
-	return group.Wait()
+var (
+	noBeaconYet  = auction.Refuse(auction.Unavailable, "waiting for a beacon node to answer: `tollgate doctor` says what is wrong")
+	opening      = auction.Refuse(auction.Unavailable, "opening the data folder")
+	shuttingDown = auction.Refuse(auction.Unavailable, "shutting down")
+)
+
+// whyNotOpen returns nil unless the relay is starting or stopping.
+func (r *Relay) whyNotOpen() error {
+	if refusal := r.phase.Load(); refusal != nil {
+		return refusal
+	}
+	return nil
 }
 
-func listenAndServe(ctx context.Context, server *http.Server, address, certFile, keyFile string) error {
+// servePublic serves until ctx ends. Then it reports unready while it goes on
+// serving for the drain time, so that load balancers move clients before any is cut off.
+func (r *Relay) servePublic(ctx context.Context) error {
+	settings := r.setup.Relay
+	server := api.NewServer(r.public)
+	if settings.TLSCert != "" {
+		server.TLSConfig = &tls.Config{
+			MinVersion:     tls.VersionTLS12,
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.certificate.Load(), nil },
+		}
+	}
+	drained, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	context.AfterFunc(ctx, func() {
+		r.phase.Store(shuttingDown)
+		r.log.Info("shutting down", "drain", drainTime.String())
+		time.AfterFunc(drainTime, stop)
+	})
+	return r.listenAndServe(drained, server, "listen", settings.Listen)
+}
+
+func (r *Relay) serveAdmin(ctx context.Context) error {
+	server := &http.Server{Handler: r.adminHandler(), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
+	return r.listenAndServe(ctx, server, "admin_listen", r.setup.Relay.AdminListen)
+}
+
+// listenAndServe runs a server until ctx ends, then lets open requests finish.
+func (r *Relay) listenAndServe(ctx context.Context, server *http.Server, setting, address string) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: stop what holds the port, or change %s", err, setting)
 	}
 	listener = api.LimitConnections(listener, api.DefaultMaxConnections)
+	server.ErrorLog = log.New(serverErrors{r.log}, "", 0)
 	served := make(chan error, 1)
 	go func() {
-		if certFile == "" {
+		if server.TLSConfig == nil {
 			served <- server.Serve(listener)
 		} else {
-			served <- server.ServeTLS(listener, certFile, keyFile)
+			served <- server.ServeTLS(listener, "", "")
 		}
 	}()
 	select {
@@ -53,10 +83,23 @@ func listenAndServe(ctx context.Context, server *http.Server, address, certFile,
 		return fmt.Errorf("serve on %s: %w", address, err)
 	case <-ctx.Done():
 	}
-	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainLimit)
+	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishLimit)
 	defer cancel()
-	if err := server.Shutdown(draining); errors.Is(err, context.DeadlineExceeded) {
+	if err := server.Shutdown(finishing); errors.Is(err, context.DeadlineExceeded) {
 		return server.Close()
 	}
 	return nil
+}
+
+// serverErrors logs net/http's complaints under fixed messages, so that they are
+// rate-limited. Any stranger can cause one by failing a TLS handshake.
+type serverErrors struct{ log *slog.Logger }
+
+func (e serverErrors) Write(line []byte) (int, error) {
+	if detail := strings.TrimSpace(string(line)); strings.HasPrefix(detail, "http: TLS handshake") {
+		e.log.Warn("TLS handshake failed", "detail", detail)
+	} else {
+		e.log.Error("HTTP server error", "detail", detail)
+	}
+	return len(line), nil
 }

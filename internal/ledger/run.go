@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+const closePoll = 100 * time.Millisecond
+
+// Run keeps the ledger up to date until ctx ends. It works once a slot, just
+// after the auction closes, when the relay has least to do.
+func (l *Ledger) Run(ctx context.Context) {
+	var tended auction.Slot
+	for ticks := time.Tick(closePoll); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if closed := l.config.Closed(); closed != tended {
+			tended = closed
+			l.tend(ctx, closed)
+		}
+	}
+}
+
+func (l *Ledger) tend(ctx context.Context, closed auction.Slot) {
+	if err := errors.Join(l.indexSlot(closed), l.sweepStore(closed), l.prune()); err != nil {
+		l.config.Logger.Warn("could not update the ledger", "error", err)
+	}
+	if err := l.copyDelivered(ctx); err != nil {
+		l.config.Logger.Debug("could not compare ledgers", "error", err)
+	}
+}

@@ -1,0 +1,113 @@
+// The charts of the best bid.
+
+import { ether, html, note, shortHash, svg } from "./dom.js";
+/** @import {Climb, Scene} from "./types.js" */
+
+/** @typedef {{width: number, height: number, left: number, top: number, bottom: number}} Frame */
+/** @typedef {{x: (time: number) => number, y: (value: number) => number, start: number, from: number, to: number, ceiling: number}} Scale */
+
+/** @type {Frame} */
+const LARGE = { width: 840, height: 250, left: 46, top: 20, bottom: 22 };
+/** @type {Frame} */
+const SMALL = { width: 190, height: 48, left: 0, top: 5, bottom: 1 };
+const PAST_SLOTS = 4;
+
+/** @type {(climb: Climb) => number} */
+const best = (climb) => climb.steps.at(-1)?.[1] ?? 0;
+
+/** @type {(scene: Scene, slot: number) => Climb[]} */
+const climbsOf = (scene, slot) => scene.climbs.filter((climb) => climb.slot === slot);
+
+/** @type {(climbs: Climb[]) => Climb | undefined} */
+const standing = (climbs) => climbs.findLast((climb) => !climb.abandoned);
+
+/** @type {(climb: Climb, climbs: Climb[]) => string} */
+const toneOf = (climb, climbs) => (climb.abandoned ? "bad" : climb === standing(climbs) ? "good" : "other");
+
+/**
+ * A slot's chart runs from a slot before its start until its auction is over.
+ * @type {(scene: Scene, slot: number, frame: Frame) => Scale}
+ */
+function scaleOf(scene, slot, frame) {
+  const start = scene.genesis + slot * scene.slot_ms;
+  const from = start - scene.slot_ms;
+  const to = start + scene.slot_ms / 3;
+  const ceiling = Math.max(...climbsOf(scene, slot).map(best)) * 1.08 || 0.1;
+  const floor = frame.height - frame.bottom;
+  return {
+    start, from, to, ceiling,
+    x: (time) => frame.left + (Math.min(Math.max(time, from), to) - from) / (to - from) * (frame.width - frame.left - 5),
+    y: (value) => floor - value / ceiling * (floor - frame.top),
+  };
+}
+
+/** @type {(climb: Climb, tone: string, scale: Scale, now: number) => Element} */
+function line(climb, tone, { x, y }, now) {
+  if (climb.steps.length === 0) return svg("g");
+  const end = x(climb.abandoned ?? now);
+  const path = `M${x(climb.steps[0][0])},${y(0)}${climb.steps.map(([time, value]) => `H${x(time)}V${y(value)}`).join("")}H${end}`;
+  return svg("g", { class: tone },
+    svg("path", { class: "area", d: `${path}V${y(0)}Z` }),
+    svg("path", { class: "climb", d: path }),
+    svg("circle", { class: "tip", cx: end, cy: y(best(climb)), r: 3.5 }));
+}
+
+/** @type {(time: number, label: string, tone: string, scale: Scale) => Element} */
+const marker = (time, label, tone, { x, y }) =>
+  svg("g", { class: tone },
+    svg("line", { class: "marker", x1: x(time), x2: x(time), y1: LARGE.top - 4, y2: y(0) }),
+    svg("text", { class: "toned", x: x(time), y: LARGE.top - 9 }, label));
+
+/** @type {(scale: Scale, climbs: Climb[]) => Element[]} */
+function axes(scale, climbs) {
+  const { x, y, start, from, to, ceiling } = scale;
+  const marks = [marker(start, "slot starts", "", scale)];
+  for (const value of [0, 1, 2, 3, 4].map((quarter) => quarter * ceiling / 4)) {
+    marks.push(
+      svg("line", { class: "grid", x1: x(from), x2: x(to), y1: y(value), y2: y(value) }),
+      svg("text", { class: "value", x: x(from) - 8, y: y(value) + 4 }, value ? value.toPrecision(2) : "0"));
+  }
+  for (let time = from; time < to; time += (start - from) / 4) {
+    marks.push(svg("text", { x: x(time), y: y(0) + 17 }, `${(time - start) / 1000} s`));
+  }
+  for (const { abandoned } of climbs) if (abandoned) marks.push(marker(abandoned, "reorg", "bad", scale));
+  return marks;
+}
+
+/** @type {(scene: Scene, slot: number, frame: Frame) => Element} */
+function chart(scene, slot, frame) {
+  const climbs = climbsOf(scene, slot);
+  const scale = scaleOf(scene, slot, frame);
+  return svg("svg", { viewBox: `0 0 ${frame.width} ${frame.height}`, role: "img", "aria-label": `The best bid through slot ${slot}` },
+    ...(frame === LARGE ? axes(scale, climbs) : []),
+    ...climbs.map((climb) => line(climb, toneOf(climb, climbs), scale, scene.now)));
+}
+
+/** @type {(scene: Scene) => Element[]} */
+export function currentAuction(scene) {
+  const slot = scene.closed + 1;
+  const climbs = climbsOf(scene, slot);
+  const leader = standing(climbs);
+  const hasBid = leader !== undefined && leader.steps.length > 0;
+  const parents = climbs.map((climb) => html("span", { class: `dot ${toneOf(climb, climbs)}` }, shortHash(climb.parent)));
+  return [
+    html("div", { class: "headline" },
+      html("strong", {}, hasBid ? ether(best(leader)) : "No bid yet"),
+      note(`slot ${slot}${hasBid ? `, from ${leader.builder}` : ""}`),
+      html("p", { class: "legend" }, ...parents)),
+    chart(scene, slot, LARGE),
+  ];
+}
+
+/** @type {(scene: Scene) => Element[]} */
+export function pastAuctions(scene) {
+  const slots = new Set(scene.climbs.map((climb) => climb.slot).filter((slot) => slot <= scene.closed));
+  return [...slots].slice(-PAST_SLOTS).map((slot) => {
+    const climbs = climbsOf(scene, slot);
+    const leader = standing(climbs);
+    const reorg = climbs.some((climb) => climb.abandoned) ? html("span", { class: "bad" }, "reorg") : "";
+    return html("figure", {},
+      html("figcaption", {}, note(`slot ${slot}`), reorg, leader?.steps.length ? ether(best(leader)) : "no bid"),
+      chart(scene, slot, SMALL));
+  });
+}

@@ -1,0 +1,22 @@
+// The JSON of /status and /live, as far as the page reads it. Times are Unix milliseconds.
+
+/**
+ * @typedef {{name: string, fresh: boolean, staleness_ms: ?number, round_trip_ms: number, voters: number, voters_up: number}} Region
+ * @typedef {{writable: boolean, lasts_seconds: ?number}} Disk
+ * @typedef {{
+ *   name: string, network: string, region: string, voter: boolean, started: boolean, ready: boolean, refusing?: string,
+ *   staleness_ms: ?number, regions: Region[], beacon_nodes: {connected: boolean}[], repair_pending: number,
+ *   disk: Disk, counters: Record<string, number>,
+ * }} Status
+ *
+ * @typedef {{slot: number, parent: string, abandoned?: number, steps: [time: number, ether: number][], builder: string}} Climb
+ * @typedef {{relay: string, region: string, block: string, problem: string, regions: ?Region[]}} Look
+ * @typedef {{slot: number, asked: number, answered: number, agreed: boolean}} Round
+ * @typedef {{slot: number, block: string, builder: string, ether: number, num_tx: number}} Winner
+ * @typedef {{
+ *   now: number, genesis: number, slot_ms: number, closed: number,
+ *   climbs: Climb[], looks?: Look[], rounds?: Round[], winners?: Winner[],
+ * }} Scene
+ */
+
+export {};

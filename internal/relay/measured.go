@@ -1,0 +1,34 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// measured is the relay as an api.Backend whose answers are timed.
+type measured struct{ *Relay }
+
+func (m measured) Bid(ctx context.Context, offer api.Offer) (err error) {
+	defer m.metrics.Bid.Observe(time.Now(), &err)
+	return m.Relay.Bid(ctx, offer)
+}
+
+func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (_ *eth.SignedBuilderBid, err error) {
+	defer m.metrics.Header.Observe(time.Now(), &err)
+	return m.Relay.Header(ctx, key, proposer, asOf)
+}
+
+func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool) (_ payload.Payload, err error) {
+	defer m.metrics.Delivery.Observe(time.Now(), &err)
+	return m.Relay.Unblind(ctx, block, reveal)
+}
+
+func (m measured) Register(ctx context.Context, registrations []eth.Registration) (err error) {
+	defer m.metrics.Registration.Observe(time.Now(), &err)
+	return m.Relay.Register(ctx, registrations)
+}

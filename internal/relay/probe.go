@@ -1,0 +1,31 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/status"
+	"github.com/tollgate-relay/tollgate/internal/transport"
+	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+)
+
+// ProbeLinks stands in for a relay that is not running, on its port and with its
+// key, for long enough to measure the links to its peers.
+func ProbeLinks(ctx context.Context, setup *config.Setup, network *eth.Network) ([]status.Link, error) {
+	r := &Relay{setup: setup, network: network, log: slog.New(slog.DiscardHandler)}
+	port, err := transport.Listen(r.transportConfig())
+	if err != nil {
+		return nil, err
+	}
+	calls := rpc.New(port)
+	status.AnswerProbes(calls, time.Now)
+	ctx, stop := context.WithCancel(ctx)
+	stopped := make(chan error)
+	go func() { stopped <- port.Run(ctx) }()
+	links := status.Probe(ctx, calls, time.Now, setup.Self.ID, setup.Roster.Relays)
+	stop()
+	return links, <-stopped
+}

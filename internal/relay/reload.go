@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/config"
+)
+
+const filePoll = 500 * time.Millisecond
+
+// watchFiles calls reload on SIGHUP, and when a file has changed and then stayed
+// the same for one poll, so that none is read half written.
+func watchFiles(ctx context.Context, reload func(), paths ...string) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP) // never undone, since SIGHUP would then kill a relay that is draining
+	loaded := stampOf(paths)
+	for seen, polls := loaded, time.Tick(filePoll); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangups:
+		case <-polls:
+			before := seen
+			if seen = stampOf(paths); seen == loaded || seen != before {
+				continue
+			}
+		}
+		loaded = stampOf(paths)
+		reload()
+	}
+}
+
+func stampOf(paths []string) (stamp string) {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			stamp += fmt.Sprintln(path, info.ModTime().UnixNano(), info.Size(), info.Mode())
+		}
+	}
+	return stamp
+}
+
+// reloadRoster puts the roster file's lists of builders in force, unless the file is bad.
+func (r *Relay) reloadRoster() {
+	next, err := config.LoadRoster(r.setup.Relay.Roster)
+	if err == nil && next.Name != r.setup.Roster.Name {
+		err = fmt.Errorf("%s is the roster of %q, but this relay is in %q", r.setup.Relay.Roster, next.Name, r.setup.Roster.Name)
+	}
+	if err != nil {
+		r.rosterProblem.Store(new(err.Error()))
+		r.log.Error("keeping the old roster", "error", err)
+		return
+	}
+	r.builders.Store(next)
+	r.rosterProblem.Store(nil)
+	r.log.Info("roster reloaded", "listed", len(next.Builders), "blocked", len(next.Blocked))
+}
+
+func (r *Relay) loadCertificate() error {
+	settings := r.setup.Relay
+	if settings.TLSCert == "" {
+		return nil
+	}
+	certificate, err := tls.LoadX509KeyPair(settings.TLSCert, settings.TLSKey)
+	if err != nil {
+		return fmt.Errorf("tls_cert and tls_key: %w", err)
+	}
+	r.certificate.Store(&certificate)
+	r.log.Info("TLS certificate loaded", "expires", certificate.Leaf.NotAfter)
+	return nil
+}
+
+func (r *Relay) reloadCertificate() {
+	if err := r.loadCertificate(); err != nil {
+		r.log.Error("keeping the old TLS certificate", "error", err)
+	}
+}

@@ -1,0 +1,134 @@
+package relay
+
+import (
+	"maps"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/status"
+	"github.com/tollgate-relay/tollgate/internal/store"
+)
+
+// status may be called before the relay has started.
+func (r *Relay) status() status.Status {
+	self, lists := r.setup.Self, r.builders.Load()
+	s := status.Status{
+		Name: self.Name, Network: r.setup.Roster.Name, Region: self.Region, Voter: self.Voter,
+		Started: r.started.Load(), Ready: true, Process: processStatus(),
+		Builders: status.Builders{Listed: len(lists.Builders), Blocked: len(lists.Blocked)},
+	}
+	if problem := r.rosterProblem.Load(); problem != nil {
+		s.Builders.ReloadProblem = *problem
+	}
+	if err := r.Ready(); err != nil {
+		s.Ready, s.Refusing = false, err.Error()
+	}
+	if !s.Started {
+		return s
+	}
+	protocol := r.protocolStatus()
+	s.Slot, s.Staleness, s.Regions = protocol.Newest, age(protocol.Staleness), r.regionsOf(protocol)
+	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
+	for _, skew := range protocol.Skewed {
+		s.SkewedClocks = append(s.SkewedClocks, status.Skew{Relay: r.nameOf(skew.Peer), Ahead: status.InMillis(skew.Ahead)})
+	}
+	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending(), r.registry.Count()
+	s.Disk, s.Counters, s.Drops = r.diskStatus(), r.counters(protocol.Counts), r.drops()
+	return s
+}
+
+func (r *Relay) protocolStatus() (protocol node.Status) {
+	r.driver.inspect(func(n *node.Node, now node.Time) { protocol = n.Status(now) })
+	return protocol
+}
+
+func (r *Relay) regionsOf(protocol node.Status) []status.Region {
+	members := r.setup.Roster
+	regions := make([]status.Region, len(protocol.Regions))
+	for i, region := range protocol.Regions {
+		regions[i] = status.Region{
+			Name: members.Regions[i], Fresh: region.Fresh, Staleness: age(region.Staleness), RoundTrip: status.InMillis(region.RoundTrip),
+			Voters: len(members.Members().Voters(roster.Region(i))), VotersUp: region.VotersUp,
+		}
+	}
+	return regions
+}
+
+// age returns nil for a staleness that counts from freshness.Never.
+func age(staleness time.Duration) *status.Millis {
+	if staleness > -freshness.Never/2 {
+		return nil
+	}
+	return new(status.InMillis(staleness))
+}
+
+func (r *Relay) nameOf(id roster.RelayID) string {
+	for _, m := range r.setup.Roster.Relays {
+		if m.ID == id {
+			return m.Name
+		}
+	}
+	return "an unlisted relay"
+}
+
+func (r *Relay) diskStatus() status.Disk {
+	space := r.store.Space()
+	disk := status.Disk{
+		Writable: r.store.Writable(), FreeBytes: space.Free, TotalBytes: space.Total, BytesPerDay: space.BytesPerDay,
+		RetentionSeconds: r.setup.Relay.Retention.Seconds(),
+	}
+	if space.Lasts != store.Forever {
+		disk.LastsSeconds = new(space.Lasts.Seconds())
+	}
+	return disk
+}
+
+func (r *Relay) counters(counts node.Counts) map[string]uint64 {
+	links, shipments := r.transport.Stats(), r.courier.Stats()
+	return map[string]uint64{
+		"offers":                  counts.Offers,
+		"uploads":                 counts.Uploads,
+		"launches":                counts.Launches,
+		"launch_retries":          counts.Retries,
+		"saved":                   counts.Saved,
+		"gossip_packets_sent":     links.ControlPacketsSent,
+		"cross_region_bytes_sent": links.CrossRegionBytesSent,
+		"packets_rejected":        links.PacketsRejected,
+		"bulk_repairs":            links.BulkRepairs,
+		"piece_asks":              shipments.Asks,
+	}
+}
+
+func (r *Relay) drops() map[string]uint64 {
+	links := r.transport.Stats()
+	drops := map[string]uint64{
+		"peer_control": links.ControlDropped,
+		"peer_bulk":    links.BulkDropped,
+		"peer_socket":  links.SendErrors,
+		"courier":      r.courier.Stats().Dropped,
+		"data_queries": r.ledger.Refused(),
+	}
+	maps.Copy(drops, r.public.Refused())
+	return drops
+}
+
+func processStatus() status.Process {
+	p := status.Process{Goroutines: runtime.NumGoroutine()}
+	self, err := procfs.Self()
+	if err != nil {
+		return p
+	}
+	p.OpenFiles, _ = self.FileDescriptorsLen()
+	if stat, err := self.Stat(); err == nil {
+		p.CPUSeconds = stat.CPUTime()
+	}
+	if memory, err := self.NewStatus(); err == nil {
+		p.PeakMemoryBytes = memory.VmHWM
+	}
+	return p
+}
