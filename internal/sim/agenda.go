@@ -5,10 +5,7 @@ import (
 	"time"
 )
 
-const (
-	longAgo = time.Duration(math.MinInt64 / 4)
-	never   = time.Duration(math.MaxInt64 / 4)
-)
+const never = time.Duration(math.MaxInt64 / 4)
 
 // agenda is true time, counted from genesis, and the events still to come.
 type agenda struct {

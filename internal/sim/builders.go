@@ -48,9 +48,21 @@ func (w *world) newBid(key auction.Key, wei uint64, builder int) *bid {
 	number := len(w.ledger.bids) + 1
 	b := &bid{builder: builder, newBytes: sharedBytes, offeredAt: w.now, ackedAt: never}
 	b.ID, b.Key, b.Root, b.Seal = hashOf(number), key, hashOf(number), hashOf(number)
-	b.Rank = auction.Rank{Value: auction.Wei(wei), BlockHash: hashOf(number), Builder: auction.PublicKey{byte(builder >> 8), byte(builder)}}
+	b.Rank = auction.Rank{Value: auction.Wei(wei), BlockHash: hashOf(number), Builder: builderKey(builder)}
 	w.ledger.add(b)
 	return b
+}
+
+// copyBid makes another builder's bid for the very same block and value.
+func (w *world) copyBid(original *bid) *bid {
+	b := &bid{Bid: original.Bid, builder: (original.builder + 1) % honestBuilders, newBytes: sharedBytes, offeredAt: w.now, ackedAt: never}
+	b.ID, b.Rank.Builder = hashOf(len(w.ledger.bids)+1), builderKey(b.builder)
+	w.ledger.add(b)
+	return b
+}
+
+func builderKey(builder int) auction.PublicKey {
+	return auction.PublicKey{byte(builder >> 8), byte(builder)}
 }
 
 func (w *world) offer(b *bid, r *relay) {
@@ -113,8 +125,12 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 	b := w.newBid(key, wei, builder)
 	b.flaw, b.newBytes = flaw, pick(w.dice, sharedBytes, sharedBytes, payloadBytes)
 	w.offer(b, pick(w.dice, w.relays...))
-	if w.chance(0.15) {
-		w.after(w.upTo(200*ms), func() { w.offer(b, pick(w.dice, w.relays...)) })
+	if flaw == nil && w.chance(0.2) {
+		again := b
+		if w.chance(0.3) {
+			again = w.copyBid(b)
+		}
+		w.after(w.upTo(200*ms), func() { w.offer(again, pick(w.dice, w.relays...)) })
 	}
 }
 

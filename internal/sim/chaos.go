@@ -74,6 +74,9 @@ func allFaults() []fault {
 			victims = pick(w.dice, victims, victims.others)
 			w.cut(victims, victims.others, span)
 		}},
+		{"congested links", func(w *world, victims group, span time.Duration) {
+			w.congest(pick(w.dice, victims, w.pickCore()), w.between(50*ms, 1500*ms), longestFault-span)
+		}},
 		{"clock step", func(w *world, victims group, span time.Duration) {
 			by := pick(w.dice, 5*ms, 50*ms, 500*ms, 2*time.Second)
 			by = pick(w.dice, by, -by)
@@ -104,7 +107,7 @@ func (w *world) pickyWeather() weather {
 	return sky
 }
 
-// someRelays picks a relay, a region, a minority of regions, a scattering or everyone.
+// someRelays picks a relay, a region, a minority of regions, a bare quorum, a scattering or everyone.
 func (w *world) someRelays() group {
 	one := pick(w.dice, w.relays...)
 	share := pick(w.dice, 0.25, 0.5)
@@ -113,7 +116,7 @@ func (w *world) someRelays() group {
 		func(r *relay) bool { return r.Region == one.Region },
 		w.minorityOfRegions(shuffled(w.dice, w.relays)),
 		only(w.list(func(*relay) bool { return w.chance(share) })...),
-		pick(w.dice, only(one), everyone),
+		pick(w.dice, w.pickCore(), everyone),
 	)
 }
 

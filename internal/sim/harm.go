@@ -114,6 +114,22 @@ func (w *world) cut(from, to group, span time.Duration) {
 	}
 }
 
+// congest makes whatever one group sends to the rest arrive late, all by the same amount.
+func (w *world) congest(from group, lag, span time.Duration) {
+	w.logf("FAULT %v of lag from %v, for %v", lag, w.list(from), span)
+	w.inflict(span+lag, &w.chaos.delayed, nil)
+	w.degrade(span, &w.net.stormy, func() { w.addLag(from, -lag) })
+	w.addLag(from, lag)
+}
+
+func (w *world) addLag(from group, lag time.Duration) {
+	for _, a := range w.list(from) {
+		for _, b := range w.list(from.others) {
+			w.link(a, b).lag += lag
+		}
+	}
+}
+
 func (w *world) partition(side group, span time.Duration) {
 	w.cut(side, side.others, span)
 	w.cut(side.others, side, span)

@@ -50,7 +50,8 @@ var mutants = []mutant{
 	},
 	{
 		"a poll counts from when it left", Fresh, "node/gossip.go",
-		"freshness.Mark{From: state.VouchesFrom, At: state.Asked.At}", "freshness.Mark{From: state.VouchesFrom, At: n.now}",
+		"n.recoverFrom(from.peer, state)",
+		"if at := slices.Index(n.gossip.neighbours, from.peer); at >= 0 { n.gossip.replies[at].At = n.now }\nn.recoverFrom(from.peer, state)",
 	},
 	{
 		"a pull counts from when it left", Fresh, "node/gossip.go",

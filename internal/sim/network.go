@@ -27,6 +27,8 @@ type network struct {
 // link is one direction between two relays.
 type link struct {
 	cut trouble
+	// lag is added to the time that everything takes.
+	lag time.Duration
 	// carried is set once a message has arrived, and lastSent is when the latest of them left.
 	carried  bool
 	lastSent time.Duration
@@ -71,6 +73,7 @@ func (w *world) transmit(from, to *relay, what any, extra time.Duration, arrive 
 	if l.cut.active() || w.net.off {
 		return
 	}
+	extra += l.lag
 	land := func() {
 		if !l.cut.active() && to.up() {
 			if !l.carried || sent > l.lastSent {
@@ -136,6 +139,9 @@ func (p *process) overhear(send node.Send) {
 	}
 	switch m := m.(type) {
 	case *message.State:
+		if m.VouchesFrom < p.vouchesFrom {
+			p.vouchingSince = w.now
+		}
 		p.vouchesFrom = m.VouchesFrom
 	case *message.Receipt:
 		w.reach(moment{kind: receiptIssued, relay: p.relay, bid: w.ledger.bids[m.ID]})

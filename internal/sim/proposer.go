@@ -64,9 +64,11 @@ func (w *world) poll(g group, key auction.Key, heard func(*relay, node.Answer)) 
 	for _, r := range w.list(g) {
 		w.after(w.upTo(10*ms), func() {
 			w.askHeader(r, key, &asOf, func(a node.Answer) {
-				if a.Refusal == nil && first == nil {
+				switch {
+				case a.Refusal != nil || !w.hasLiveVoter(r.Region):
+				case first == nil:
 					first = &a
-				} else if a.Refusal == nil {
+				default:
 					w.checkAgreement(r, asOf, *first, a)
 				}
 				heard(r, a)

@@ -71,6 +71,7 @@ type process struct {
 	view feedView
 	// vouchesFrom and claimedSlot are what it last told a peer.
 	vouchesFrom, claimedSlot auction.Slot
+	vouchingSince            time.Duration
 }
 
 // request is a client waiting at a process.

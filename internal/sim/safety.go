@@ -26,6 +26,7 @@ const (
 
 	Truthful  Property = "true-refusal"
 	OneAnswer Property = "one-answer"
+	Available Property = "available"
 	Progress  Property = "progress"
 	Rejoins   Property = "rejoins"
 	Bounded   Property = "bounded"
@@ -110,6 +111,9 @@ func (w *world) checkBidAnswer(p *process, b *bid, a node.Answer) {
 		}
 	default:
 		w.checkReorgRefusal(p, b.Key, a.Refusal)
+		if b.builder < honestBuilders {
+			w.checkAvailable(p, b.Key, a.Refusal, b.offeredAt)
+		}
 	}
 }
 
@@ -140,6 +144,7 @@ func (w *world) checkReorgRefusal(p *process, key auction.Key, refusal *auction.
 func (w *world) checkHeader(p *process, key auction.Key, a node.Answer) {
 	if a.Refusal != nil {
 		w.checkReorgRefusal(p, key, a.Refusal)
+		w.checkAvailable(p, key, a.Refusal, w.now)
 		return
 	}
 	w.checkServed(p, key, w.ledger.find(a.Bid))
@@ -239,7 +244,7 @@ func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {
 	switch {
 	case a.Refusal == nil && !d.broadcast:
 		w.violate(Secret, "%v revealed %v, but no beacon node has accepted the block", p, d.bid)
-	case a.Refusal == nil && a.Bid.ID != d.bid.ID:
+	case a.Refusal == nil && a.Bid.Rank.BlockHash != d.BlockHash:
 		w.violate(Delivered, "%v delivered %v in place of %v", p, w.outcome(a), d.bid)
 	case a.Refusal == nil:
 	case a.Refusal.Code == auction.Equivocation && w.ledger.signed[d.Slot] < 2:

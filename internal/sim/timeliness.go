@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 )
 
 // The checks in this file hold only under conditions, which docs/promises.md states in words.
@@ -85,6 +87,25 @@ func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second node.
 	if !same {
 		w.violate(Agreed, "%v served %v as of %v, and another relay %v", r, w.outcome(second), asOf, w.outcome(first))
 	}
+}
+
+// checkAvailable judges a refusal, since refusing everything would keep every other promise.
+func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Refusal, askedAt time.Duration) {
+	since := askedAt - settleTime
+	if refusal.Code != auction.Unavailable || w.ledger.reorged[key] || !w.steadySince(since) || !p.runningSince(since) || w.net.off {
+		return
+	}
+	side := w.side(p.relay, since)
+	if w.isQuorum(func(r *relay) bool {
+		return side(r) && r.process.vouchesFrom <= key.Slot && r.process.vouchingSince <= since
+	}) {
+		w.violate(Available, "%v refused %s with a steady quorum in reach: %v", p, describeKey(key), refusal)
+	}
+}
+
+// hasLiveVoter reports whether receipts reach a region. If not, its followers hear of bids too late to agree.
+func (w *world) hasLiveVoter(region roster.Region) bool {
+	return slices.ContainsFunc(w.named(w.roster.Voters(region)), (*relay).up)
 }
 
 // steadySince reports whether the only faults have been old ones that relays can

@@ -87,6 +87,13 @@ func (t *Table) Adopt(reports []Report, askedAt time.Duration) {
 	}
 }
 
+// Within reports whether a peer was fresh for a slot, to within an age, in most regions.
+func (t *Table) Within(reports []Report, slot auction.Slot, age time.Duration) bool {
+	return t.roster.MostRegions(func(region roster.Region) bool {
+		return slices.ContainsFunc(reports, func(r Report) bool { return r.Region == region && r.From <= slot && r.Age <= age })
+	})
+}
+
 // Reports describes the table to a peer.
 func (t *Table) Reports(now time.Duration) []Report {
 	reports := make([]Report, 0, len(t.marks))

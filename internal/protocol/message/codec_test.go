@@ -1,0 +1,72 @@
+package message
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// Samples returns one message of each kind, with every field set, and each again inside a Via.
+func Samples() (samples []Message) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, kind := range kinds[viaKind+1:] {
+		m := reflect.New(kind)
+		fill(m.Elem(), random)
+		samples = append(samples, m.Interface(), &Via{From: 2, To: 0, Inner: m.Interface()})
+	}
+	return samples
+}
+
+// fill uses small numbers, which are likely to name a real relay, region or slot.
+func fill(v reflect.Value, random *rand.Rand) {
+	switch {
+	case !v.CanSet():
+	case v.CanInt():
+		v.SetInt(1 + random.Int64N(2))
+	case v.CanUint():
+		v.SetUint(1 + random.Uint64N(2))
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	case v.Kind() == reflect.String:
+		v.SetString("text")
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i), random)
+		}
+	default:
+		if v.Kind() == reflect.Slice {
+			v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		}
+		for i := range v.Len() {
+			fill(v.Index(i), random)
+		}
+	}
+}
+
+func TestEveryKindSurvivesARoundTrip(t *testing.T) {
+	for _, m := range Samples() {
+		decoded, err := Decode(Encode(m))
+		require.NoError(t, err)
+		assert.Equal(t, m, decoded)
+	}
+}
+
+func TestDamagedMessagesAreRefused(t *testing.T) {
+	turn := Encode(&Turn{})
+	for name, data := range map[string][]byte{
+		"empty":          nil,
+		"unknown kind":   {byte(len(kinds)), 0x80},
+		"cut short":      turn[:len(turn)-1],
+		"trailing bytes": append(Encode(&Turn{}), 0),
+		"false length":   append(Encode(&Published{})[:34], 0xff, 0xff, 0xff, 0xff, 0x0f),
+		"not a boolean":  append(Encode(&Held{})[:33], 2),
+		"empty via":      {viaKind, 0, 1, 0, 2},
+		"via in a via":   Encode(&Via{Inner: &Via{Inner: &Turn{}}}),
+	} {
+		_, err := Decode(data)
+		assert.Error(t, err, name)
+	}
+}
