@@ -72,17 +72,17 @@ func (b *Board) climbOf(key auction.Key) *climb {
 	return c
 }
 
-// contested returns the auction that proposers are about to ask about: the
-// first that is not over and has a bid on a parent still on the chain.
+// contested picks, of the auctions with a bid on a parent still on the chain,
+// the first that is not over, or else the one that has just closed.
 func (b *Board) contested(closed auction.Slot) (key auction.Key, found bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, c := range b.climbs {
-		if c.key.Slot > closed && c.abandoned == nil && len(c.steps) > 0 {
-			return c.key, true
+		if c.key.Slot >= closed && c.abandoned == nil && len(c.steps) > 0 && key.Slot <= closed {
+			key, found = c.key, true
 		}
 	}
-	return key, false
+	return key, found
 }
 
 // Times on the page are Unix milliseconds.

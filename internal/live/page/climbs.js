@@ -4,10 +4,10 @@ import { ether, html, note, shortHash, svg } from "./dom.js";
 /** @import {Climb, Scene} from "./types.js" */
 
 /** @typedef {{width: number, height: number, left: number, top: number, bottom: number}} Frame */
-/** @typedef {{x: (time: number) => number, y: (value: number) => number, start: number, from: number, to: number, ceiling: number}} Scale */
+/** @typedef {{x: (time: number) => number, y: (value: number) => number, start: number, from: number, to: number, low: number, high: number}} Scale */
 
 /** @type {Frame} */
-const LARGE = { width: 840, height: 250, left: 46, top: 20, bottom: 22 };
+const LARGE = { width: 840, height: 276, left: 54, top: 20, bottom: 22 };
 /** @type {Frame} */
 const SMALL = { width: 190, height: 48, left: 0, top: 5, bottom: 1 };
 const PAST_SLOTS = 4;
@@ -26,49 +26,51 @@ const toneOf = (climb, climbs) => (climb.abandoned ? "bad" : climb === standing(
 
 /**
  * A slot's chart runs from a slot before its start until its auction is over.
+ * Bids climb by small steps, so its values start just under the lowest.
  * @type {(scene: Scene, slot: number, frame: Frame) => Scale}
  */
 function scaleOf(scene, slot, frame) {
   const start = scene.genesis + slot * scene.slot_ms;
   const from = start - scene.slot_ms;
   const to = start + scene.slot_ms / 3;
-  const ceiling = Math.max(...climbsOf(scene, slot).map(best)) * 1.08 || 0.1;
+  const values = climbsOf(scene, slot).flatMap((climb) => climb.steps.map(([, value]) => value));
+  const [low, high] = values.length ? [Math.min(...values) * 0.95, Math.max(...values) * 1.03] : [0, 0.1];
   const floor = frame.height - frame.bottom;
   return {
-    start, from, to, ceiling,
+    start, from, to, low, high,
     x: (time) => frame.left + (Math.min(Math.max(time, from), to) - from) / (to - from) * (frame.width - frame.left - 5),
-    y: (value) => floor - value / ceiling * (floor - frame.top),
+    y: (value) => floor - (value - low) / (high - low) * (floor - frame.top),
   };
 }
 
 /** @type {(climb: Climb, tone: string, scale: Scale, now: number) => Element} */
-function line(climb, tone, { x, y }, now) {
+function line(climb, tone, { x, y, low }, now) {
   if (climb.steps.length === 0) return svg("g");
   const end = x(climb.abandoned ?? now);
-  const path = `M${x(climb.steps[0][0])},${y(0)}${climb.steps.map(([time, value]) => `H${x(time)}V${y(value)}`).join("")}H${end}`;
+  const path = `M${x(climb.steps[0][0])},${y(low)}${climb.steps.map(([time, value]) => `H${x(time)}V${y(value)}`).join("")}H${end}`;
   return svg("g", { class: tone },
-    svg("path", { class: "area", d: `${path}V${y(0)}Z` }),
+    svg("path", { class: "area", d: `${path}V${y(low)}Z` }),
     svg("path", { class: "climb", d: path }),
     svg("circle", { class: "tip", cx: end, cy: y(best(climb)), r: 3.5 }));
 }
 
 /** @type {(time: number, label: string, tone: string, scale: Scale) => Element} */
-const marker = (time, label, tone, { x, y }) =>
+const marker = (time, label, tone, { x, y, low }) =>
   svg("g", { class: tone },
-    svg("line", { class: "marker", x1: x(time), x2: x(time), y1: LARGE.top - 4, y2: y(0) }),
+    svg("line", { class: "marker", x1: x(time), x2: x(time), y1: LARGE.top - 4, y2: y(low) }),
     svg("text", { class: "toned", x: x(time), y: LARGE.top - 9 }, label));
 
 /** @type {(scale: Scale, climbs: Climb[]) => Element[]} */
 function axes(scale, climbs) {
-  const { x, y, start, from, to, ceiling } = scale;
+  const { x, y, start, from, to, low, high } = scale;
   const marks = [marker(start, "slot starts", "", scale)];
-  for (const value of [0, 1, 2, 3, 4].map((quarter) => quarter * ceiling / 4)) {
+  for (const value of [0, 1, 2, 3, 4].map((quarter) => low + quarter * (high - low) / 4)) {
     marks.push(
       svg("line", { class: "grid", x1: x(from), x2: x(to), y1: y(value), y2: y(value) }),
-      svg("text", { class: "value", x: x(from) - 8, y: y(value) + 4 }, value ? value.toPrecision(2) : "0"));
+      svg("text", { class: "value", x: x(from) - 8, y: y(value) + 4 }, value ? value.toPrecision(3) : "0"));
   }
   for (let time = from; time < to; time += (start - from) / 4) {
-    marks.push(svg("text", { x: x(time), y: y(0) + 17 }, `${(time - start) / 1000} s`));
+    marks.push(svg("text", { x: x(time), y: y(low) + 17 }, `${(time - start) / 1000} s`));
   }
   for (const { abandoned } of climbs) if (abandoned) marks.push(marker(abandoned, "reorg", "bad", scale));
   return marks;

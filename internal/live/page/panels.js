@@ -26,7 +26,7 @@ export const vitals = (status) => [
   share("Regions fresh", status.regions.map((region) => region.fresh), status.regions.length / 2 + 0.5),
   vital("Behind most regions by", span(status.staleness_ms), status.ready ? "" : "bad"),
   share("Beacon nodes", status.beacon_nodes.map((node) => node.connected), 1),
-  vital("Bids taken here", status.counters.offers.toLocaleString("en")),
+  vital("Validators", status.validators.toLocaleString("en")),
   vital("Awaiting repair", String(status.repair_pending)),
   diskLife(status.disk),
 ];
@@ -47,7 +47,7 @@ export function agreement(looks, rounds) {
   return [
     compared.length ? html("p", {}, `The same winner in ${agreed} of the last ${compared.length} rounds`) : note("Nothing to compare yet"),
     html("div", { class: "rounds" }, ...rounds.map((round) => html("i", { class: toneOf(round) }))),
-    table(["Relay", "Winner"], looks.map(answerRow)),
+    table(["Relay", rounds.length ? `Winner of slot ${rounds.at(-1)?.slot}` : "Winner"], looks.map(answerRow)),
   ];
 }
 

@@ -6,7 +6,7 @@
  * @typedef {{
  *   name: string, network: string, region: string, voter: boolean, started: boolean, ready: boolean, refusing?: string,
  *   staleness_ms: ?number, regions: Region[], beacon_nodes: {connected: boolean}[], repair_pending: number,
- *   disk: Disk, counters: Record<string, number>,
+ *   disk: Disk, validators: number,
  * }} Status
  *
  * @typedef {{slot: number, parent: string, abandoned?: number, steps: [time: number, ether: number][], builder: string}} Climb

@@ -1,0 +1,115 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/status"
+	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+)
+
+func (n *network) awaitStatus(t *testing.T, relay int, wanted func(status.Status) bool) (s status.Status) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		s = status.Status{}
+		return status.Fetch(t.Context(), n.Relays()[relay].AdminURL(), "/status", &s) == nil && wanted(s)
+	}, time.Minute, 50*time.Millisecond)
+	return s
+}
+
+func (n *network) awaitReady(t *testing.T, relay int) {
+	t.Helper()
+	n.awaitStatus(t, relay, func(s status.Status) bool { return s.Ready })
+}
+
+// rewriteRoster saves the network's roster with a change.
+func (n *network) rewriteRoster(t *testing.T, change func(*config.Roster)) {
+	t.Helper()
+	change(n.Roster)
+	text, err := n.Roster.Marshal()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "roster.toml"), text, 0o600))
+}
+
+func TestBuildersAreBlockedWithoutARestart(t *testing.T) {
+	n := startRegistered(t)
+	stream, err := builder.Dial(t.Context(), n.Relays()[usEast].URL, firstBuilder)
+	require.NoError(t, err)
+	defer stream.Close()
+	requireAnswer := func(want builder.Code) {
+		t.Helper()
+		answer, err := stream.Submit(t.Context(), n.submission(n.nextAuction().Final(), 100).SSZ())
+		require.NoError(t, err)
+		require.Equal(t, want, answer.Code, answer.Detail)
+	}
+
+	n.rewriteRoster(t, func(r *config.Roster) { r.Blocked = []config.PublicKey{config.PublicKey(firstBuilder.Public())} })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 1 })
+	requireAnswer(auction.BuilderNotAllowed)
+
+	require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "roster.toml"), []byte("name = 'devnet'\nblocked = ["), 0o600))
+	s := n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.ReloadProblem != "" })
+	require.Contains(t, s.Builders.ReloadProblem, "roster.toml:2")
+	requireAnswer(auction.BuilderNotAllowed)
+
+	n.rewriteRoster(t, func(r *config.Roster) { r.Blocked = nil })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 0 && s.Builders.ReloadProblem == "" })
+	requireAnswer(builder.Saved)
+}
+
+func TestStatusMetricsAndDoctorShowATroubledNetwork(t *testing.T) {
+	n, sh := startRegistered(t), newShell(t)
+	n.bid(t, usEast, n.nextAuction().Final(), 100)
+	n.breakNow(t, scenario.Kill, "tokyo-1")
+	skew := scenario.Fault{Kind: scenario.ClockOffset, Relays: []string{"eu-west-1"}}
+	skew.By.Duration = 2 * time.Second
+	_, err := n.Break(t.Context(), skew)
+	require.NoError(t, err)
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready && len(s.SkewedClocks) > 0 && !s.Regions[tokyo].Fresh })
+
+	configOf := func(name string) string { return " --config " + filepath.Join(n.Dir, name, "relay.toml") }
+	require.Regexp(t, `(?s)OUT: .*eu-west-1 is \d+ ms ahead.*tokyo +UNREACHABLE`, sh.run("status"+configOf("us-east-1")))
+	require.Regexp(t, `(?s)WARN +links +no answer from tokyo-1 .*WARN +clocks .*eu-west-1 is \d+ ms ahead`, sh.run("doctor"+configOf("us-east-1")))
+	require.Contains(t, sh.run("doctor"+configOf("tokyo-1")), "all 4 peers answer", "a stopped relay's links can be checked too")
+
+	response, err := http.Get(n.Relays()[usEast].AdminURL() + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(metrics), `tollgate_bid_seconds_count{outcome="ok"} 1`)
+	require.Contains(t, string(metrics), `tollgate_region_voters{region="tokyo"} 1`)
+}
+
+func TestLivePageInABrowser(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if _, missing := os.Stat("browser/node_modules"); err != nil || missing != nil {
+		t.Skip("this needs chromium on the PATH, and `npm ci --prefix e2e/browser`")
+	}
+	const markup = "<b>bold</b>"
+	n := startRegistered(t, `chain.events=[{kind="reorg", slot=2, at="-1500ms"}]`)
+	n.rewriteRoster(t, func(r *config.Roster) { r.Builders[0].Name = markup })
+	visit := exec.CommandContext(t.Context(), "node", "browser/visit.js", chromium, n.Relays()[usEast].AdminURL(), filepath.Join(t.ArtifactDir(), "page.png"),
+		"#state.good", "#map .link.good", ".bad .climb", ".good .climb", "#winners td:text-is('"+markup+"')", ".rounds .good")
+	visit.Stdout, visit.Stderr = t.Output(), t.Output()
+	require.NoError(t, visit.Start())
+
+	slot := n.Plan.Slot(2)
+	for _, parent := range slot.Parents {
+		sleepUntil(parent.Announced)
+		n.bid(t, euWest, parent, 1e17)
+	}
+	time.Sleep(settleTime)
+	n.propose(t, tokyo, slot.Final(), n.header(t, tokyo, slot.Final()))
+	require.NoError(t, visit.Wait())
+}
