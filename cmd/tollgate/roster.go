@@ -9,17 +9,19 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 )
 
 type rosterCmd struct {
 	Assemble rosterAssembleCmd `cmd:"" help:"Print a roster made from members' public halves."`
+	Next     rosterNextCmd     `cmd:"" help:"Print the roster that takes over from a running network's."`
 	Validate rosterValidateCmd `cmd:"" help:"Check a roster and sum it up."`
 }
 
 type rosterAssembleCmd struct {
 	Name    string                      `help:"The name of a new network."`
-	From    string                      `placeholder:"FILE" help:"A roster to add to. A relay of the same name is replaced."`
+	From    string                      `placeholder:"FILE" help:"A roster to add to, before its network has run. A relay of the same name is replaced."`
 	Builder map[string]config.PublicKey `placeholder:"NAME=KEY" help:"List a builder. May be repeated."`
 	Halves  []string                    `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed."`
 }
@@ -42,12 +44,37 @@ func (c *rosterAssembleCmd) Run() (err error) {
 	for _, name := range slices.Sorted(maps.Keys(c.Builder)) {
 		r.Builders = append(r.Builders, config.Builder{Name: name, Key: c.Builder[name]})
 	}
+	return printRoster(r)
+}
+
+func printRoster(r *config.Roster) error {
 	text, err := r.Marshal()
 	if err != nil {
 		return err
 	}
 	_, err = os.Stdout.Write(text)
 	return err
+}
+
+type rosterNextCmd struct {
+	From      string       `default:"roster.toml" placeholder:"FILE" help:"The roster in force."`
+	FirstSlot auction.Slot `placeholder:"SLOT" help:"Take over no sooner than this slot. The default is as soon as a quorum has installed it."`
+	Remove    []string     `placeholder:"NAME" help:"Remove a relay. May be repeated."`
+	Promote   []string     `placeholder:"NAME" help:"Make a relay a voter. May be repeated."`
+	Demote    []string     `placeholder:"NAME" help:"Make a relay a follower. May be repeated."`
+	Halves    []string     `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed, for relays that join or have new keys."`
+}
+
+func (c *rosterNextCmd) Run() error {
+	r, err := config.LoadRoster(c.From)
+	if err != nil {
+		return err
+	}
+	next, err := r.Next(config.Change{FirstSlot: c.FirstSlot, Halves: c.Halves, Remove: c.Remove, Promote: c.Promote, Demote: c.Demote})
+	if err != nil {
+		return err
+	}
+	return printRoster(next)
 }
 
 type rosterValidateCmd struct {
@@ -62,6 +89,7 @@ func (c *rosterValidateCmd) Run() error {
 	members := r.Members()
 	fmt.Printf("%s is valid. Network %q needs %d of its %d regions, and lists %d builders.\n",
 		c.Roster, r.Name, members.Majority(), len(r.Regions), len(r.Builders))
+	fmt.Printf("It is version %d, with fingerprint %v.\n", r.Version, r.Fingerprint())
 	for i, name := range r.Regions {
 		region := roster.Region(i)
 		fmt.Printf("  %-16s %d voting, %d following\n", name, len(members.Voters(region)), len(members.Followers(region)))

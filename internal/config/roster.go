@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/config/tomlfile"
@@ -12,7 +13,13 @@ import (
 // Roster is the file that every relay of a network shares.
 type Roster struct {
 	// Name keeps networks apart: relays with different names do not talk.
-	Name    string   `toml:"name"`
+	Name string `toml:"name"`
+	// Version counts from 1. Each later one names the roster that it Replaces, and
+	// takes over at FirstSlot or as soon after as that roster's voters agree.
+	Version   uint32             `toml:"version,omitempty"`
+	Replaces  roster.Fingerprint `toml:"replaces,omitempty"`
+	FirstSlot auction.Slot       `toml:"first_slot,omitempty"`
+
 	Regions []string `toml:"regions"`
 	// CloseAt, if set, is how long after a slot's start its auction closes.
 	CloseAt *tomlfile.Duration `toml:"close_at,omitempty"`
@@ -48,8 +55,17 @@ type Builder struct {
 
 // LoadRoster reads and validates a roster.
 func LoadRoster(path string) (*Roster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseRoster(path, text)
+}
+
+// ParseRoster is LoadRoster for a document in memory.
+func ParseRoster(name string, text []byte) (*Roster, error) {
 	var r Roster
-	f, err := tomlfile.Read(path, &r)
+	f, err := tomlfile.Parse(name, text, &r)
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +95,7 @@ func (r *Roster) Blocks(builder auction.PublicKey) bool {
 
 func (r *Roster) validate(f *tomlfile.File) error {
 	f.Require(r.Name != "", "name", "missing: give the network a name")
+	r.validateSuccession(f)
 	r.validateRegions(f)
 	r.validateRelays(f)
 	for i, b := range r.Builders {

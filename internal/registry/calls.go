@@ -47,7 +47,11 @@ func (r *Registry) call(ctx context.Context, to roster.RelayID, method rpc.Metho
 func (r *Registry) callRegion(ctx context.Context, region roster.Region, method rpc.Method, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	voters := r.members.Load().Voters(region)
+	members := r.members.Load()
+	if region >= members.Regions() {
+		return nil, errors.New("the region has just left the roster")
+	}
+	voters := members.Voters(region)
 	first := slices.Index(voters, r.config.Self)
 	if first < 0 {
 		first = int(r.answering[region].Load())

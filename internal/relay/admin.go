@@ -21,7 +21,7 @@ func (r *Relay) adminHandler() http.Handler {
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, r.status()) })
 	mux.Handle("GET /metrics", r.metrics)
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
-		writeJSON(w, status.Probe(request.Context(), r.calls, r.wallClock, r.setup.Self.ID, r.setup.Roster.Relays))
+		writeJSON(w, status.Probe(request.Context(), r.calls, r.wallClock, r.setup.Self.ID, r.home().Relays))
 	}))
 	mux.Handle("GET /", live.Files())
 	mux.Handle("GET /live", r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.page.ServeHTTP(w, request) }))

@@ -30,7 +30,7 @@ func (r *Relay) shareBlobChecks(calls *rpc.Endpoint) {
 		return nil, r.validator.CheckBlob(auction.Slot(binary.BigEndian.Uint64(request)), payload.NewPiece(request[slotSize:]))
 	})
 	r.validator.AskElsewhere = func(slot auction.Slot, position int, blob payload.Piece) (valid bool) {
-		members := r.setup.Roster.Members()
+		members := r.home().Members()
 		// Relays that get the same blobs at once ask the same voters, which check each once.
 		voters := members.Voters(members.RegionOf(r.setup.Self.ID))
 		voter := voters[position%len(voters)]

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
 const (
@@ -35,16 +36,16 @@ func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
 		return builderNotAllowed
 	}
 	listed := offer.Authenticated && r.builders.Load().Lists(trace.Builder)
-	replies := r.driver.open(func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
-		return n.Offer(now, admission.Offer{Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Listed: listed})
+	replies := r.driver.open(func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+		return l.Offer(now, admission.Offer{Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Listed: listed})
 	})
 	reply := <-replies
 	if turn, ok := reply.(node.Validate); ok {
 		r.trace("turn", trace.BlockHash, "streamed", offer.Authenticated)
 		upload, err := r.validate(ctx, &offer)
 		r.trace("validated", trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
-		r.driver.step(func(n *node.Node, now node.Time) []node.Effect {
-			return n.Validated(now, turn.Ticket, upload, asRefusal(err))
+		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect {
+			return l.Validated(now, turn.Ticket, upload, asRefusal(err))
 		})
 		reply = <-replies
 	}
@@ -120,8 +121,8 @@ func asRefusal(err error) *auction.Refusal {
 
 // SavedBid implements api.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
-	answer, err := r.driver.ask(ctx, func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
-		return n.ReadBack(now, ticket, slot, blockHash, builder)
+	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+		return l.ReadBack(now, ticket, slot, blockHash, builder)
 	})
 	if err != nil {
 		return nil, err

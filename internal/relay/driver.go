@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
-// driver lets many goroutines share one node. Each brings its event under a
+// driver lets many goroutines share the protocol: a line of nodes, one per roster. Each brings its event under a
 // lock, which costs less than a hand-off to a goroutine that owns the node.
 type driver struct {
 	now func() node.Time
@@ -16,7 +17,7 @@ type driver struct {
 	perform func(node.Effect)
 
 	mu      sync.Mutex
-	node    *node.Node
+	line    *succession.Line
 	timer   *time.Timer
 	timerAt time.Duration
 	// requests holds the channel on which each open request hears from the node.
@@ -24,10 +25,10 @@ type driver struct {
 	lastTicket node.Ticket
 }
 
-func newDriver(config node.Config, now func() node.Time, perform func(node.Effect)) *driver {
+func newDriver(line *succession.Line, now func() node.Time, perform func(node.Effect)) *driver {
 	return &driver{
 		now: now, perform: perform,
-		node: node.New(config, now()), timer: time.NewTimer(0), requests: map[node.Ticket]chan node.Effect{},
+		line: line, timer: time.NewTimer(0), requests: map[node.Ticket]chan node.Effect{},
 	}
 }
 
@@ -38,9 +39,9 @@ func (d *driver) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-d.timer.C:
-			d.step(func(n *node.Node, now node.Time) []node.Effect {
+			d.step(func(l *succession.Line, now node.Time) []node.Effect {
 				d.timerAt = 0
-				return n.Tick(now)
+				return l.Tick(now)
 			})
 		}
 	}
@@ -48,11 +49,11 @@ func (d *driver) run(ctx context.Context) {
 
 // step gives the node one event. The clocks are read under the lock, so that
 // time never runs backwards for the node, and no wait for the lock goes uncounted.
-func (d *driver) step(event func(*node.Node, node.Time) []node.Effect) {
+func (d *driver) step(event func(*succession.Line, node.Time) []node.Effect) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
-	for _, effect := range event(d.node, now) {
+	for _, effect := range event(d.line, now) {
 		switch e := effect.(type) {
 		case node.Validate:
 			d.requests[e.Ticket] <- effect
@@ -63,31 +64,31 @@ func (d *driver) step(event func(*node.Node, node.Time) []node.Effect) {
 			d.perform(effect)
 		}
 	}
-	if wake := d.node.NextWake(); wake != d.timerAt {
+	if wake := d.line.NextWake(); wake != d.timerAt {
 		d.timerAt = wake
 		d.timer.Reset(wake - now.Mono)
 	}
 }
 
 // inspect runs a function that reads the node, or changes it with no effects.
-func (d *driver) inspect(look func(*node.Node, node.Time)) {
-	d.step(func(n *node.Node, now node.Time) []node.Effect { look(n, now); return nil })
+func (d *driver) inspect(look func(*succession.Line, node.Time)) {
+	d.step(func(l *succession.Line, now node.Time) []node.Effect { look(l, now); return nil })
 }
 
 // open starts a client's request. Its channel gets at most one Validate, then one Answer.
-func (d *driver) open(event func(*node.Node, node.Time, node.Ticket) []node.Effect) <-chan node.Effect {
+func (d *driver) open(event func(*succession.Line, node.Time, node.Ticket) []node.Effect) <-chan node.Effect {
 	replies := make(chan node.Effect, 2)
-	d.step(func(n *node.Node, now node.Time) []node.Effect {
+	d.step(func(l *succession.Line, now node.Time) []node.Effect {
 		d.lastTicket++
 		d.requests[d.lastTicket] = replies
-		return event(n, now, d.lastTicket)
+		return event(l, now, d.lastTicket)
 	})
 	return replies
 }
 
 // ask makes a request that needs no Validate, and waits for its answer. The node
 // finishes the work even if ctx ends first.
-func (d *driver) ask(ctx context.Context, event func(*node.Node, node.Time, node.Ticket) []node.Effect) (node.Answer, error) {
+func (d *driver) ask(ctx context.Context, event func(*succession.Line, node.Time, node.Ticket) []node.Effect) (node.Answer, error) {
 	select {
 	case reply := <-d.open(event):
 		answer, _ := reply.(node.Answer)

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 	"github.com/tollgate-relay/tollgate/internal/transport"
 )
 
@@ -25,6 +26,10 @@ func (r *Relay) perform(effect node.Effect) {
 		go r.keep(e.Bid)
 	case node.SaveSlot:
 		go r.saveSlot(e.Slot)
+	case succession.Save:
+		go r.saveRosters(e.Records)
+	case succession.Changed:
+		r.rostersChanged(e.Terms)
 	case node.Lookup:
 		go r.lookUp(e)
 	case node.Publish:
@@ -46,7 +51,7 @@ func (r *Relay) perform(effect node.Effect) {
 
 func (r *Relay) receive(from roster.RelayID, data []byte) {
 	if m := r.decode(from, data); m != nil {
-		r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Receive(now, from, m) })
+		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Receive(now, from, m) })
 	}
 }
 
@@ -54,7 +59,7 @@ func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newB
 	if m := r.decode(from, note); m != nil {
 		r.trace("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
 		cargo := node.Cargo{Bid: bid, NewBytes: newBytes}
-		r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Arrived(now, from, m, cargo) })
+		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Arrived(now, from, m, cargo) })
 	}
 }
 
@@ -92,7 +97,7 @@ func (r *Relay) keep(bid *auction.Bid) {
 		r.metrics.DiskWrite.Observe(start, &err)
 	}
 	r.trace("kept", bid.Rank.BlockHash)
-	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Kept(now, bid.ID, err == nil) })
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Kept(now, bid.ID, err == nil) })
 	if err != nil {
 		r.log.Warn("could not store a bid", "slot", bid.Key.Slot, "error", err)
 	}
@@ -100,7 +105,7 @@ func (r *Relay) keep(bid *auction.Bid) {
 
 func (r *Relay) saveSlot(slot auction.Slot) {
 	err := r.store.SetHighestSlot(slot)
-	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.SlotSaved(now, slot, err == nil) })
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.SlotSaved(now, slot, err == nil) })
 	if err != nil {
 		r.log.Warn("not voting until the disk works", "slot", slot, "error", err)
 	}
@@ -112,7 +117,7 @@ func (r *Relay) lookUp(lookup node.Lookup) {
 		r.log.Warn("could not search the disk", "slot", lookup.Seek.Slot, "error", err)
 		return
 	}
-	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.LookedUp(now, lookup, bids) })
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.LookedUp(now, lookup, bids) })
 }
 
 func (r *Relay) forget(oldest auction.Slot) {
@@ -132,7 +137,7 @@ func (r *Relay) tendDisk(ctx context.Context) {
 		case <-ticker.C:
 		}
 		writable := r.store.Writable()
-		r.driver.inspect(func(n *node.Node, _ node.Time) { n.SetWritable(writable) })
+		r.driver.inspect(func(l *succession.Line, _ node.Time) { l.SetWritable(writable) })
 		r.applyRetention()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/config"
 	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 	"github.com/tollgate-relay/tollgate/internal/status"
 	"github.com/tollgate-relay/tollgate/internal/transport"
 	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
@@ -16,7 +17,8 @@ import (
 // key, for long enough to measure the links to its peers.
 func ProbeLinks(ctx context.Context, setup *config.Setup, network *eth.Network) ([]status.Link, error) {
 	r := &Relay{setup: setup, network: network, log: slog.New(slog.DiscardHandler)}
-	port, err := transport.Listen(r.transportConfig())
+	held := r.rostersOf([]succession.Term{{Charter: setup.Roster.Charter()}})
+	port, err := transport.Listen(r.transportConfig(held))
 	if err != nil {
 		return nil, err
 	}

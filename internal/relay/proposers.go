@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
 const (
@@ -30,7 +31,7 @@ func (r *Relay) Ready() error {
 		return err
 	}
 	var refusal *auction.Refusal
-	r.driver.inspect(func(n *node.Node, now node.Time) { refusal = n.Ready(now) })
+	r.driver.inspect(func(l *succession.Line, now node.Time) { refusal = l.Ready(now) })
 	return refusalOf(node.Answer{Refusal: refusal})
 }
 
@@ -58,8 +59,8 @@ func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*a
 	if !asOf.IsZero() {
 		moment = new(asOf.Sub(r.network.GenesisTime))
 	}
-	answer, err := r.driver.ask(ctx, func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
-		return n.Header(now, ticket, key, moment)
+	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+		return l.Header(now, ticket, key, moment)
 	})
 	return answer.Bid, err
 }
@@ -77,8 +78,8 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 		return nil, err
 	}
 	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
-	answer, err := r.driver.ask(ctx, func(n *node.Node, now node.Time, ticket node.Ticket) []node.Effect {
-		return n.Deliver(now, ticket, signed, reveal)
+	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+		return l.Deliver(now, ticket, signed, reveal)
 	})
 	if err != nil || !reveal {
 		return nil, err
@@ -109,7 +110,7 @@ func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error)
 
 func (r *Relay) publish(job node.Publish) {
 	verdict, detail := r.tryPublish(job)
-	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Published(now, job, verdict, detail) })
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Published(now, job, verdict, detail) })
 	if verdict == auction.Broadcast {
 		r.recordDelivery(job.Bid)
 	} else {

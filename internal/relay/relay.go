@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -28,15 +27,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/metrics"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 	"github.com/tollgate-relay/tollgate/internal/registry"
 	"github.com/tollgate-relay/tollgate/internal/repairer"
 	"github.com/tollgate-relay/tollgate/internal/store"
 	"github.com/tollgate-relay/tollgate/internal/transport"
 	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
 )
-
-// copiesPerLaunch is how many times a gate sends a payload on, parity included.
-const copiesPerLaunch = 4
 
 // Relay is one running relay.
 type Relay struct {
@@ -45,6 +42,7 @@ type Relay struct {
 	network *eth.Network
 	// builders is the roster whose lists of builders are in force.
 	builders atomic.Pointer[config.Roster]
+	rosters  atomic.Pointer[rosters]
 	// rosterProblem says why the roster file was not reloaded, if it was not.
 	rosterProblem atomic.Pointer[string]
 	certificate   atomic.Pointer[tls.Certificate]
@@ -104,6 +102,7 @@ func (r *Relay) run(ctx context.Context) error {
 		return err
 	}
 	r.started.Store(true)
+	r.installRoster() // in case the file changed during the start
 	r.phase.Store(nil)
 	settings := r.setup.Relay
 	r.log.Info("relay started", "name", settings.Name, "listen", settings.Listen, "admin", settings.AdminListen, "voter", r.setup.Self.Voter)
@@ -120,6 +119,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { r.tendDisk(background); return nil })
 	group.Go(func() error { r.ledger.Run(background); return nil })
 	group.Go(func() error { r.logSlots(background); return nil })
+	group.Go(func() error { r.logRosterProgress(background); return nil })
 	return group.Wait()
 }
 
@@ -133,7 +133,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 			}
 		}
 	}
-	settings, members, self := r.setup.Relay, r.setup.Roster.Members(), r.setup.Self.ID
+	settings, self := r.setup.Relay, r.setup.Self.ID
 
 	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log); err != nil {
 		return closeAll, err
@@ -154,10 +154,15 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.store.Close)
 
-	if r.transport, err = transport.Listen(r.transportConfig()); err != nil {
+	line, err := r.openLine()
+	if err != nil {
 		return closeAll, err
 	}
-	r.courier = courier.New(r.transport, r.store, members.RegionOf, self, r.arrived)
+	members := r.home().Members()
+	if r.transport, err = transport.Listen(r.transportConfig(r.rosters.Load())); err != nil {
+		return closeAll, err
+	}
+	r.courier = courier.New(r.transport, r.store, r.regionOf, self, r.arrived)
 	closers = append(closers, func() error { r.courier.Close(); return nil })
 	r.transport.HandleRestart(r.courier.PeerRestarted)
 	r.transport.Handle(transport.Protocol, r.receive)
@@ -176,7 +181,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Logger: r.log,
 	})
-	r.driver = newDriver(r.nodeConfig(), r.now, r.perform)
+	r.driver = newDriver(line, r.now, r.perform)
 
 	if err := r.openReporting(); err != nil {
 		return closeAll, err
@@ -186,42 +191,19 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	return closeAll, nil
 }
 
-func (r *Relay) transportConfig() transport.Config {
-	members := r.setup.Roster
+func (r *Relay) transportConfig(held *rosters) transport.Config {
 	// Relays that follow different chains must not take each other's word.
-	identity := fmt.Sprintf("%s %d %s", members.Name, r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot)
-	c := transport.Config{
+	identity := fmt.Sprintf("%s %d %s", r.setup.Roster.Name, r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot)
+	return transport.Config{
 		Self:              r.setup.Self.ID,
-		Region:            members.RegionOf(r.setup.Self),
+		Region:            nearby,
 		PrivateKey:        r.setup.Keys.Peer,
 		Listen:            r.setup.Relay.PeerListen,
 		Network:           sha256.Sum256([]byte(identity)),
+		Peers:             held.peerList(),
 		BulkBitsPerSecond: int64(r.setup.Relay.BulkMbit) * 1_000_000,
 		Logger:            r.log,
 	}
-	for _, m := range members.Relays {
-		c.Peers = append(c.Peers, transport.Peer{
-			ID: m.ID, Region: members.RegionOf(m), Address: m.Address, Key: m.PeerKey,
-			// Any relay may have to reach any voter at once, and the reverse.
-			Warm: m.Voter || r.setup.Self.Voter,
-		})
-	}
-	return c
-}
-
-func (r *Relay) nodeConfig() node.Config {
-	c := node.Config{
-		Roster:               r.setup.Roster.Members(),
-		Self:                 r.setup.Self.ID,
-		SlotDuration:         r.network.SlotDuration,
-		LaunchBytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / copiesPerLaunch,
-		DiskSlot:             r.store.HighestSlot(),
-		Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
-	}
-	if closeAt := r.setup.Roster.CloseAt; closeAt != nil {
-		c.CloseAt = &closeAt.Duration
-	}
-	return c
 }
 
 func (r *Relay) wallClock() time.Time { return time.Now().Add(r.faults.clockOffset()) }
@@ -232,7 +214,7 @@ func (r *Relay) now() node.Time {
 
 func (r *Relay) observe(view auction.FeedView) {
 	r.board.Observe(view, r.wallClock())
-	r.driver.step(func(n *node.Node, now node.Time) []node.Effect { return n.Observe(now, view) })
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Observe(now, view) })
 }
 
 // lastClosedSlot returns the last slot for which no more bids or blocks are taken.

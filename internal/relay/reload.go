@@ -45,7 +45,8 @@ func stampOf(paths []string) (stamp string) {
 	return stamp
 }
 
-// reloadRoster puts the roster file's lists of builders in force, unless the file is bad.
+// reloadRoster puts the roster file's lists of builders in force and offers its
+// relays to the protocol, unless the file is bad.
 func (r *Relay) reloadRoster() {
 	next, err := config.LoadRoster(r.setup.Relay.Roster)
 	if err == nil && next.Name != r.setup.Roster.Name {
@@ -58,6 +59,9 @@ func (r *Relay) reloadRoster() {
 	}
 	r.builders.Store(next)
 	r.rosterProblem.Store(nil)
+	if r.started.Load() {
+		r.installRoster()
+	}
 	r.log.Info("roster reloaded", "listed", len(next.Builders), "blocked", len(next.Blocked))
 }
 

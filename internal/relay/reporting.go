@@ -15,7 +15,7 @@ import (
 // openReporting builds the parts that tell of auctions and take no part in them.
 func (r *Relay) openReporting() (err error) {
 	r.ledger, err = ledger.Open(ledger.Config{
-		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.setup.Roster.Members(),
+		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
 		Peers: r.calls, Store: r.store, Closed: r.lastClosedSlot, AwaitLull: r.awaitLull, Logger: r.log,
 	})
 	if err != nil {
@@ -24,7 +24,7 @@ func (r *Relay) openReporting() (err error) {
 	r.page = live.New(live.Config{
 		Self: r.setup.Self.ID, Network: r.network, Peers: r.calls, Board: &r.board, Ledger: r.ledger,
 		Closed: r.lastClosedSlot, Winner: r.winner,
-		Roster:   func() *config.Roster { return r.setup.Roster },
+		Roster:   r.home,
 		Builders: func() []config.Builder { return r.builders.Load().Builders },
 		Now:      func() time.Time { return r.wallClock().Add(-r.protocolStatus().ClockAhead) },
 		Regions:  func() []status.Region { return r.regionsOf(r.protocolStatus()) },

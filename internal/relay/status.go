@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 	"github.com/tollgate-relay/tollgate/internal/status"
 	"github.com/tollgate-relay/tollgate/internal/store"
 )
@@ -31,6 +32,8 @@ func (r *Relay) status() status.Status {
 	if !s.Started {
 		return s
 	}
+	member, _ := r.home().Members().Member(self.ID)
+	s.Voter, s.Roster = member.Voter, r.rosterProgress()
 	protocol := r.protocolStatus()
 	s.Slot, s.Staleness, s.Regions = protocol.Newest, age(protocol.Staleness), r.regionsOf(protocol)
 	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
@@ -43,12 +46,15 @@ func (r *Relay) status() status.Status {
 }
 
 func (r *Relay) protocolStatus() (protocol node.Status) {
-	r.driver.inspect(func(n *node.Node, now node.Time) { protocol = n.Status(now) })
+	r.driver.inspect(func(l *succession.Line, now node.Time) { protocol = l.Status(now) })
 	return protocol
 }
 
 func (r *Relay) regionsOf(protocol node.Status) []status.Region {
-	members := r.setup.Roster
+	members := r.rosters.Load().all[protocol.Roster]
+	if members == nil {
+		return nil // it has just been retired, or this relay is in no roster
+	}
 	regions := make([]status.Region, len(protocol.Regions))
 	for i, region := range protocol.Regions {
 		regions[i] = status.Region{
@@ -68,7 +74,7 @@ func age(staleness time.Duration) *status.Millis {
 }
 
 func (r *Relay) nameOf(id roster.RelayID) string {
-	for _, m := range r.setup.Roster.Relays {
+	for _, m := range r.home().Relays {
 		if m.ID == id {
 			return m.Name
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/beacon"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
 // Status is the body of GET /status.
@@ -26,6 +27,8 @@ type Status struct {
 	Started  bool   `json:"started"`
 	Ready    bool   `json:"ready"`
 	Refusing string `json:"refusing,omitempty"`
+
+	Roster succession.Progress `json:"roster"`
 
 	// Slot is that of the newest auction.
 	Slot auction.Slot `json:"slot"`

@@ -37,6 +37,12 @@ func (s *Status) Write(out io.Writer) error {
 	fmt.Fprintf(w, "Repair\t%d copies or audits pending\n", s.RepairPending)
 	fmt.Fprintf(w, "Disk\t%s\n", s.Disk)
 	fmt.Fprintf(w, "Clients\t%d validators, %d builders listed, %d blocked\n", s.Validators, s.Builders.Listed, s.Builders.Blocked)
+	if r := s.Roster; r.Version > 0 {
+		fmt.Fprintf(w, "Roster\tversion %d (%v), from slot %d\n", r.Version, r.Fingerprint, r.From)
+	}
+	if s.Roster.Note != "" {
+		fmt.Fprintf(w, "Roster\tNOTE: %s\n", s.Roster.Note)
+	}
 	if problem := s.Builders.ReloadProblem; problem != "" {
 		fmt.Fprintf(w, "Roster\tNOT RELOADED: %s\n", strings.ReplaceAll(problem, "\n", "; "))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
+	"github.com/tollgate-relay/tollgate/internal/protocol/pact"
 	"github.com/tollgate-relay/tollgate/internal/protocol/register"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/protocol/tips"
@@ -60,6 +61,7 @@ type State struct {
 	Openings  []auction.Opening
 	Steps     []Stored
 	Claims    []Claimed
+	Pact      pact.Pact
 	Tips      []tips.Tip
 	Freshness []freshness.Report
 

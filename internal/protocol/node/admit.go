@@ -105,6 +105,8 @@ func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 	switch {
 	case key.Slot < n.window.oldest || n.tooLate(key.Slot):
 		return pastSlot
+	case n.foreign(key.Slot):
+		return otherRoster
 	case n.standing(key) == tips.Abandoned:
 		return abandoned
 	case len(n.claimedRoots(key.Slot)) > 0:

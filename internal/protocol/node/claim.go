@@ -52,6 +52,7 @@ func (n *Node) onClaim(from route, m *message.Claim) {
 	if !n.mayVote(m.Slot) {
 		return
 	}
+	n.noteVote(m.Slot)
 	if !m.Probe && len(n.claimedRoots(m.Slot)) == 0 {
 		n.mergeClaim(message.Claimed{Slot: m.Slot, Roots: []auction.Hash{m.Root}})
 	}

@@ -83,6 +83,8 @@ func (n *Node) Deliver(now Time, ticket Ticket, block SignedBlock, reveal bool) 
 	switch {
 	case block.Slot < n.window.oldest:
 		n.refuse(ticket, signedLate)
+	case block.Slot < n.handover.first:
+		n.refuse(ticket, otherRoster)
 	case same != nil && len(same.requests) < maxRequestsPerBlock:
 		same.requests = append(same.requests, request)
 		n.advanceDelivery(same)

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
+	"github.com/tollgate-relay/tollgate/internal/protocol/pact"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 )
 
@@ -51,10 +52,15 @@ type Keep struct{ Bid *auction.Bid }
 // SaveSlot asks for a slot number to be synced to disk. SlotSaved follows.
 type SaveSlot struct{ Slot auction.Slot }
 
+// SavePact asks for the pact to be synced to disk. PactSaved follows, once the disk works.
+type SavePact struct{ Pact pact.Pact }
+
 // Lookup asks which bids for a block are on disk. LookedUp follows, unless the disk fails.
 type Lookup struct {
-	Seek  message.Seek
-	asker route
+	Seek message.Seek
+	// Roster is for the caller to note which node asked.
+	Roster roster.Fingerprint
+	asker  route
 }
 
 // Publish asks for a signed block, with the payload in memory, to be sent to
@@ -63,7 +69,9 @@ type Publish struct {
 	Bid   *auction.Bid
 	Root  auction.Hash
 	Block []byte
-	asker route
+	// Roster is for the caller to note which node asked.
+	Roster roster.Fingerprint
+	asker  route
 }
 
 // Answer ends a client's request. With no refusal, a bid has been saved; a

@@ -35,9 +35,16 @@ type gossip struct {
 	// replies holds each neighbour's latest reply, and last of all this voter's own.
 	replies []freshness.Mark
 
-	upstream      roster.RelayID
-	upstreamHeard time.Duration
-	downstream    []subscriber
+	// A follower turns to a stand-in while its upstream is silent or stale.
+	upstream, standIn source
+	downstream        []subscriber
+}
+
+// source is a relay that a follower pulls from.
+type source struct {
+	id roster.RelayID
+	// freshAt is when it last replied and was fresh.
+	freshAt time.Duration
 }
 
 // subscriber is a follower that pulls from this relay, and gets its news pushed.
@@ -47,9 +54,9 @@ type subscriber struct {
 }
 
 func (n *Node) newGossip(now time.Duration) gossip {
-	g := gossip{nextPoll: now, nextPull: now, upstreamHeard: now}
+	g := gossip{nextPoll: now, nextPull: now, standIn: source{freshAt: freshness.Never}}
 	if !n.self.Voter {
-		g.upstream = peers.Upstream(n.roster, n.self)
+		g.upstream = source{id: peers.Upstream(n.roster, n.self), freshAt: now}
 		return g
 	}
 	for _, voter := range n.roster.Voters(n.self.Region) {
@@ -97,13 +104,36 @@ func (n *Node) pollNeighbour() {
 }
 
 func (n *Node) pullUpstream() {
-	n.pull(direct(n.gossip.upstream))
-	stale := n.now-n.freshness.Majority(n.slotToServe()) > goingStale
-	if stale || n.now-n.gossip.upstreamHeard > upstreamSilence {
-		n.pull(direct(n.anyVoter(n.self.Region)))
+	g := &n.gossip
+	n.pull(direct(g.upstream.id))
+	if n.now-g.upstream.freshAt <= upstreamSilence {
+		return
 	}
-	if stale {
+	if n.hasStandIn() {
+		n.pull(direct(g.standIn.id))
+	}
+	if !n.hasStandIn() || n.roster.RegionOf(g.standIn.id) != n.self.Region {
+		n.pull(direct(n.anyVoter(n.self.Region)))
 		n.pull(direct(n.anyVoter(roster.Region(n.random.IntN(int(n.roster.Regions()))))))
+	}
+}
+
+func (n *Node) hasStandIn() bool {
+	standIn := n.gossip.standIn
+	return n.now-standIn.freshAt <= upstreamSilence+n.roundTripTo(standIn.id)
+}
+
+func (n *Node) roundTripTo(peer roster.RelayID) time.Duration {
+	return n.peers.RoundTrip(n.roster.RegionOf(peer))
+}
+
+// noteFreshSource keeps the nearest relay that has given a follower a fresh reply as its stand-in.
+func (n *Node) noteFreshSource(peer roster.RelayID) {
+	g := &n.gossip
+	if peer == g.upstream.id {
+		g.upstream.freshAt = n.now
+	} else if peer == g.standIn.id || !n.hasStandIn() || n.roundTripTo(peer) < n.roundTripTo(g.standIn.id) {
+		g.standIn = source{id: peer, freshAt: n.now}
 	}
 }
 
@@ -141,6 +171,7 @@ func (n *Node) onPull(from route, pull *message.Pull) {
 		VouchesFrom: n.vouchesFrom(),
 		Newest:      max(n.window.newest, n.config.DiskSlot),
 		Claims:      n.claims(),
+		Pact:        n.handover.pact,
 		Tips:        n.tips.NewerThan(pull.TipVersions),
 		Freshness:   n.freshness.Reports(n.now),
 		Abilities:   n.abilities(),
@@ -176,6 +207,7 @@ func (n *Node) onState(from route, state *message.State) {
 	for _, claimed := range state.Claims {
 		n.mergeClaim(claimed)
 	}
+	n.mergePact(state.Pact)
 	for _, tip := range state.Tips {
 		n.tips.Merge(tip, n.wall)
 	}
@@ -210,8 +242,8 @@ func (n *Node) takeHints(from route, state *message.State) {
 		return
 	}
 	n.clock.Sample(from.peer, state.Network, state.Asked.At, n.now)
-	if from.peer == n.gossip.upstream {
-		n.gossip.upstreamHeard = n.now
+	if n.freshness.Within(state.Freshness, n.slotToServe(), goingStale) {
+		n.noteFreshSource(from.peer)
 	}
 }
 

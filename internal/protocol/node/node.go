@@ -6,7 +6,7 @@
 //
 // To follow a bid, read admit.go, launch.go, custody.go and vote.go. To follow a
 // proposer, read serve.go, deliver.go, search.go and publish.go. What makes their
-// answers safe is in gossip.go and recovery.go.
+// answers safe is in gossip.go, recovery.go and handover.go.
 package node
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/netclock"
+	"github.com/tollgate-relay/tollgate/internal/protocol/pact"
 	"github.com/tollgate-relay/tollgate/internal/protocol/peers"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/protocol/tips"
@@ -35,6 +36,8 @@ type Config struct {
 	LaunchBytesPerSecond int
 	// DiskSlot is the slot last saved by SaveSlot, as the disk has it now.
 	DiskSlot auction.Slot
+	// Pact is the one last saved by SavePact, as the disk has it now.
+	Pact pact.Pact
 	// Seed must differ from one start to the next.
 	Seed uint64
 }
@@ -70,6 +73,7 @@ type Node struct {
 	clock     *netclock.Clock
 	gossip    gossip
 	recovery  recovery
+	handover  handover
 	// Whether the disk takes payloads and a beacon node takes blocks.
 	writable, feedConnected bool
 
@@ -103,6 +107,7 @@ func New(config Config, now Time) *Node {
 		peers:     peers.NewView(config.Roster, self),
 		clock:     netclock.New(self.Voter),
 		recovery:  newRecovery(config.DiskSlot, now.Mono),
+		handover:  newHandover(config.Pact),
 		writable:  true,
 		sources:   admission.NewSources(),
 		uploading: map[Ticket]*admission.Waiting{},
@@ -122,6 +127,7 @@ func (n *Node) Tick(now Time) []Effect {
 	n.peers.Refresh(n.abilities(), n.now)
 	n.tickGossip()
 	n.tickRecovery()
+	n.tickHandover()
 	n.tickAdmission()
 	n.tickLaunches()
 	n.tickDuties()
@@ -177,6 +183,10 @@ func (n *Node) handle(from route, m message.Message) {
 		n.onClaimVote(from, m)
 	case *message.Published:
 		n.onPublished(from.peer, m)
+	case *message.Parley:
+		n.onParley(from, m)
+	case *message.Pledge:
+		n.onPledge(from, m)
 	}
 }
 

@@ -57,7 +57,7 @@ func newRecovery(diskSlot auction.Slot, now time.Duration) recovery {
 func (n *Node) vouchesFrom() auction.Slot { return max(n.recovery.floor, n.window.oldest) }
 
 func (n *Node) mayVote(slot auction.Slot) bool {
-	return n.vouchesFrom() <= slot && slot <= n.recovery.saved
+	return n.vouchesFrom() <= slot && slot <= n.recovery.saved && !n.gavePlace(slot)
 }
 
 func (n *Node) catchingUp() bool {

@@ -48,6 +48,8 @@ type holder struct {
 	route route
 	ref   auction.Ref
 	tries int
+	// answered is set once it has told this search that it has the payload.
+	answered bool
 }
 
 // ReadBack fetches a builder's own bid, from any slot.
@@ -78,7 +80,7 @@ func (n *Node) startSearch(s *search, slot auction.Slot, blockHash auction.Hash)
 	for _, r := range n.recordsOf(slot, blockHash) {
 		if s.accept(r.bid) {
 			for _, id := range r.holders {
-				s.addHolder(direct(id), r.bid)
+				s.holder(direct(id), r.bid)
 			}
 			s.nextSeek = n.now + min(time.Duration(len(s.holders)), 1)*fetchSlack
 		}
@@ -98,10 +100,28 @@ func (s *search) accept(bid *auction.Bid) bool {
 	return true
 }
 
-func (s *search) addHolder(way route, bid *auction.Bid) {
-	if !slices.ContainsFunc(s.holders, func(h holder) bool { return h.route == way }) {
-		s.holders = append(s.holders, holder{route: way, ref: bid.Ref()})
+// holder finds or adds a holder.
+func (s *search) holder(way route, bid *auction.Bid) *holder {
+	at := slices.IndexFunc(s.holders, func(h holder) bool { return h.route == way })
+	if at < 0 {
+		at, s.holders = len(s.holders), append(s.holders, holder{route: way, ref: bid.Ref()})
 	}
+	return &s.holders[at]
+}
+
+// distance ranks a holder. One that has answered comes before those that gossip
+// only named, which may have been cut off too lately for anyone to have noticed.
+func (n *Node) distance(h holder) time.Duration {
+	d := n.roundTripTo(h.route.peer) + time.Duration(h.tries)*time.Second
+	switch {
+	case h.answered:
+		return d - 4*time.Second
+	case h.route.peer == n.self.ID:
+		return d - 1
+	case !n.peers.Able(h.route.peer, message.Answers, n.now):
+		return d + 2*time.Second
+	}
+	return d
 }
 
 // hunt asks the next holder for the payload, and all voters for more holders, as each falls due.
@@ -114,28 +134,17 @@ func (n *Node) hunt(s *search) {
 	if len(s.holders) == 0 || !n.due(s.nextHunt) {
 		return
 	}
-	// A holder that is silent or has been tried counts as that much farther away.
-	distance := func(h holder) time.Duration {
-		d := n.peers.RoundTrip(n.roster.RegionOf(h.route.peer)) + time.Duration(h.tries)*time.Second
-		if h.route.peer == n.self.ID {
-			return d - 1
-		}
-		if !n.peers.Able(h.route.peer, message.Answers, n.now) {
-			return d + 2*time.Second
-		}
-		return d
-	}
-	slices.SortStableFunc(s.holders, func(a, b holder) int { return cmp.Compare(distance(a), distance(b)) })
+	slices.SortStableFunc(s.holders, func(a, b holder) int { return cmp.Compare(n.distance(a), n.distance(b)) })
 	next := &s.holders[0]
 	next.tries++
 	n.send(next.route, &message.Fetch{Ref: next.ref})
-	s.nextHunt = n.after(n.peers.RoundTrip(n.roster.RegionOf(next.route.peer)) + fetchSlack)
+	s.nextHunt = n.after(n.roundTripTo(next.route.peer) + fetchSlack)
 }
 
 // LookedUp reports the bids that a Lookup found on disk.
 func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []Effect {
 	n.begin(now)
-	found := &message.Found{Seek: lookup.Seek, Sure: lookup.Seek.Slot >= n.recovery.firstUntouched}
+	found := &message.Found{Seek: lookup.Seek, Sure: n.witnessed(lookup.Seek.Slot)}
 	for _, bid := range onDisk {
 		found.OnDisk = append(found.OnDisk, *bid)
 	}
@@ -148,6 +157,11 @@ func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []Effect
 	return n.finish()
 }
 
+// witnessed reports whether a slot's bids were stored under this roster, during this run.
+func (n *Node) witnessed(slot auction.Slot) bool {
+	return slot >= n.recovery.firstUntouched && !n.foreign(slot)
+}
+
 func (n *Node) onFound(from route, found *message.Found) {
 	for _, s := range n.searches {
 		if s.seek != found.Seek || s.over() {
@@ -158,12 +172,16 @@ func (n *Node) onFound(from route, found *message.Found) {
 		}
 		for i := range found.OnDisk {
 			if s.accept(&found.OnDisk[i]) {
-				s.addHolder(from, s.bid)
+				h := s.holder(from, s.bid)
+				if !s.holders[0].answered && h != &s.holders[0] {
+					s.nextHunt = n.now // do not wait for the silent holder that was last asked
+				}
+				h.ref, h.answered = s.bid.Ref(), true
 			}
 		}
 		if s.bid == nil {
 			s.denials[from.peer] = found.Sure
-			if n.provenAbsent(s) {
+			if !n.fenced(s.seek.Slot) && n.provenAbsent(s) {
 				s.failure = unknownBid
 			}
 		}

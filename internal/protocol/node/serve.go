@@ -73,6 +73,8 @@ func (n *Node) whyNotServe(key auction.Key) *auction.Refusal {
 	switch {
 	case key.Slot < n.window.oldest:
 		return pastSlot
+	case n.foreign(key.Slot):
+		return otherRoster
 	case standing == tips.Abandoned:
 		return abandoned
 	case !n.freshFor(key.Slot) && n.freshFor(noSlot-1):

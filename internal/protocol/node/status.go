@@ -20,11 +20,24 @@ type Counts struct {
 	Offers, Uploads, Launches, Retries, Saved uint64
 }
 
+// Plus adds up the counts of two nodes.
+func (c Counts) Plus(other Counts) Counts {
+	return Counts{
+		Offers: c.Offers + other.Offers, Uploads: c.Uploads + other.Uploads, Launches: c.Launches + other.Launches,
+		Retries: c.Retries + other.Retries, Saved: c.Saved + other.Saved,
+	}
+}
+
+// Newest returns the slot of the newest auction heard of.
+func (n *Node) Newest() auction.Slot { return n.window.newest }
+
 // Status is a snapshot for operators.
 type Status struct {
 	// Refusal says why the relay is not ready, if it is not.
 	Refusal *auction.Refusal
-	Newest  auction.Slot
+	// Roster is for the caller to note which node this is.
+	Roster roster.Fingerprint
+	Newest auction.Slot
 	// Staleness is the age of the relay's freshness for most regions.
 	Staleness time.Duration
 	Regions   []RegionStatus

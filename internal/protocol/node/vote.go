@@ -108,6 +108,7 @@ func (n *Node) payVotes(l *lot) {
 		if top == nil || bid.Rank.Beats(&top.Rank) || !n.mayVote(l.key.Slot) {
 			return n.now-owed.heardAt > voteLifetime
 		}
+		n.noteVote(l.key.Slot)
 		n.send(owed.to, &message.Vote{Asked: owed.asked, ID: bid.ID, Stored: owed.record.stored})
 		return true
 	})

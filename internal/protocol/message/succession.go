@@ -1,0 +1,51 @@
+package message
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/pact"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+)
+
+// Under says which roster a message belongs to. Two run side by side during a change.
+type Under struct {
+	Roster roster.Fingerprint
+	Inner  Message
+}
+
+// Parley tells a voter of the sender's pact, and asks for a Pledge.
+type Parley struct {
+	_     struct{} `cbor:",toarray"`
+	Asked Stamp
+	Pact  pact.Pact
+}
+
+// Pledge answers a Parley.
+type Pledge struct {
+	_     struct{} `cbor:",toarray"`
+	Asked Stamp
+	// Pact is what the sender has synced to disk.
+	Pact pact.Pact
+	// Backs is the successor that the sender's operator has installed, if any.
+	Backs roster.Fingerprint
+	// Untouched is a slot from which on the sender has not voted.
+	Untouched auction.Slot
+}
+
+// WhichRoster asks a peer for the rosters in force, if it knows any that the sender does not.
+type WhichRoster struct {
+	_     struct{} `cbor:",toarray"`
+	Known []pact.Handover
+}
+
+// InForce answers a WhichRoster.
+type InForce struct {
+	_       struct{} `cbor:",toarray"`
+	Rosters []Reign
+}
+
+// Reign is a roster that has taken over, or is sure to.
+type Reign struct {
+	_        struct{} `cbor:",toarray"`
+	From     auction.Slot
+	Document []byte
+}

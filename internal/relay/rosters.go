@@ -1,0 +1,188 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
+	"github.com/tollgate-relay/tollgate/internal/transport"
+)
+
+// copiesPerLaunch is how many times a gate sends a payload on, parity included.
+const copiesPerLaunch = 4
+
+// rosters is the relay's rosters in hand, as files. It is never modified once made.
+type rosters struct {
+	all map[roster.Fingerprint]*config.Roster
+	// home is the oldest that lists this relay. Repair, registrations and the
+	// ledger go by it, and so move on once the last slot before a change is over.
+	home *config.Roster
+	// peers holds everyone in any of them.
+	peers map[roster.RelayID]transport.Peer
+}
+
+func (r *Relay) home() *config.Roster { return r.rosters.Load().home }
+
+func (r *Relay) rostersPath() string { return filepath.Join(r.setup.Relay.DataDir, "rosters.json") }
+
+// openLine starts the protocol from the rosters on disk and the one installed.
+func (r *Relay) openLine() (*succession.Line, error) {
+	c := succession.Config{
+		Node: node.Config{
+			Self:                 r.setup.Self.ID,
+			SlotDuration:         r.network.SlotDuration,
+			LaunchBytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / copiesPerLaunch,
+			DiskSlot:             r.store.HighestSlot(),
+			Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
+		},
+		Key: r.setup.Self.PeerKey, Installed: r.builders.Load().Charter(), Read: readCharter,
+	}
+	text, err := os.ReadFile(r.rostersPath())
+	if err == nil {
+		err = json.Unmarshal(text, &c.Saved)
+	}
+	var line *succession.Line
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		line, err = succession.New(c, r.now())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w: install the current roster and delete this file, to fetch it again from peers", r.rostersPath(), err)
+	}
+	r.rosters.Store(r.rostersOf(line.Terms()))
+	return line, nil
+}
+
+func readCharter(document []byte) (*succession.Charter, error) {
+	file, err := config.ParseRoster("a saved roster", document)
+	if err != nil {
+		return nil, err
+	}
+	return file.Charter(), nil
+}
+
+func (r *Relay) rostersOf(terms []succession.Term) *rosters {
+	held := &rosters{all: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
+	for _, t := range terms {
+		file, err := config.ParseRoster("a roster in hand", t.Document)
+		if err != nil {
+			panic(err) // every document is made from a roster that was valid
+		}
+		held.all[t.Fingerprint] = file
+		if held.home == nil && t.Keys[r.setup.Self.ID] == r.setup.Self.PeerKey {
+			held.home = file
+		}
+		r.addPeers(held.peers, file, t)
+	}
+	if held.home == nil {
+		held.home = held.all[terms[len(terms)-1].Fingerprint]
+	}
+	return held
+}
+
+func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.Roster, t succession.Term) {
+	self, _ := t.Members.Member(r.setup.Self.ID)
+	for _, m := range file.Relays {
+		earlier, listed := peers[m.ID]
+		if listed && t.From == succession.Undecided && earlier.Key != m.PeerKey {
+			continue // a file that is not in force cannot take an id from its owner
+		}
+		peers[m.ID] = transport.Peer{
+			ID: m.ID, Region: r.distanceTo(m), Address: m.Address, Key: m.PeerKey,
+			// Any relay may have to reach any voter at once, and the reverse.
+			Warm: earlier.Warm || m.Voter || self.Voter,
+		}
+	}
+}
+
+// Rosters may number their regions differently. The transport and the courier
+// need only know which relays are in this one's.
+const (
+	nearby roster.Region = iota
+	distant
+)
+
+func (r *Relay) distanceTo(m config.Member) roster.Region {
+	if m.Region == r.setup.Self.Region {
+		return nearby
+	}
+	return distant
+}
+
+func (r *Relay) regionOf(id roster.RelayID) roster.Region { return r.rosters.Load().peers[id].Region }
+
+func (held *rosters) peerList() []transport.Peer { return slices.Collect(maps.Values(held.peers)) }
+
+func (r *Relay) rostersChanged(terms []succession.Term) {
+	held := r.rostersOf(terms)
+	before := r.rosters.Swap(held)
+	r.transport.SetPeers(held.peerList())
+	if held.home.Fingerprint() != before.home.Fingerprint() {
+		r.registry.SetRoster(held.home.Members())
+		r.repairer.SetRoster(held.home.Members())
+		r.ledger.SetRoster(held.home.Members())
+	}
+}
+
+// installRoster offers the protocol the roster file that was last loaded.
+func (r *Relay) installRoster() {
+	charter := r.builders.Load().Charter()
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Install(now, charter) })
+}
+
+func (r *Relay) saveRosters(records []succession.Record) {
+	err := r.writeRosters(records)
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Saved(now, err == nil) })
+	if err != nil {
+		r.log.Warn("could not save the rosters", "error", err)
+	}
+}
+
+func (r *Relay) writeRosters(records []succession.Record) error {
+	text, err := json.Marshal(records)
+	if err = errors.Join(err, r.faults.disk()); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(r.rostersPath(), text, 0o600, renameio.WithTempDir(r.setup.Relay.DataDir)); err != nil {
+		return err
+	}
+	folder, err := os.Open(r.setup.Relay.DataDir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func (r *Relay) rosterProgress() (progress succession.Progress) {
+	r.driver.inspect(func(l *succession.Line, now node.Time) { progress = l.Progress(now) })
+	return progress
+}
+
+// logRosterProgress writes a line for each step of a change.
+func (r *Relay) logRosterProgress(ctx context.Context) {
+	var logged succession.Progress
+	for polls := time.Tick(filePoll); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-polls:
+		}
+		if p := r.rosterProgress(); p != logged {
+			logged = p
+			r.log.Info("roster", "version", p.Version, "fingerprint", p.Fingerprint, "from_slot", p.From, "note", p.Note)
+		}
+	}
+}
