@@ -131,6 +131,21 @@ func (w *world) restartSome(knowing group) {
 	}
 }
 
+// playBothSides gets one block claimed by a bare quorum while the rest hold another,
+// and then restarts a voter of the quorum within reach of both sides.
+func (w *world) playBothSides(first, second *block) {
+	core := w.pickCore()
+	turncoat := pick(w.dice, w.list(func(r *relay) bool { return core(r) && r.Voter })...)
+	loyal := func(r *relay) bool { return core(r) && r != turncoat }
+	wait := w.between(200*ms, 500*ms)
+	w.partition(core, wait)
+	w.cut(loyal, core.others, longestFault)
+	w.cut(core.others, loyal, longestFault)
+	w.deliver(first, pick(w.dice, w.list(loyal)...), true)
+	w.deliver(second, pick(w.dice, w.list(core.others)...), true)
+	w.after(wait, func() { w.stop(turncoat, w.someDamage(), 0) })
+}
+
 func (w *world) someDamage() damage { return pick(w.dice, crash, powerLoss, wipe, rollBack) }
 
 // strandPayload cuts off as many holding regions as it can, and kills the serving relay or a remaining holder.

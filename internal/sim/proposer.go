@@ -21,12 +21,13 @@ type block struct {
 type mischief string
 
 const (
-	honest       mischief = "is honest"
-	signsTwice   mischief = "signs twice"
-	signsInvalid mischief = "signs an invalid block"
-	altersHeader mischief = "alters the header"
-	inventsBlock mischief = "signs an unknown block"
-	sendsLate    mischief = "sends late"
+	honest         mischief = "is honest"
+	signsTwice     mischief = "signs twice"
+	playsBothSides mischief = "sends a block to each side of a partition"
+	signsInvalid   mischief = "signs an invalid block"
+	altersHeader   mischief = "alters the header"
+	inventsBlock   mischief = "signs an unknown block"
+	sendsLate      mischief = "sends late"
 )
 
 // askHeader asks one relay for an auction's winner, as of a moment if one is given.
@@ -81,7 +82,7 @@ func (w *world) poll(g group, key auction.Key, heard func(*relay, node.Answer)) 
 func (w *world) propose(slot auction.Slot) {
 	does := honest
 	if w.chance(w.mischiefRate) {
-		does = pick(w.dice, signsTwice, signsTwice, signsTwice, signsTwice, signsInvalid, altersHeader, inventsBlock, sendsLate)
+		does = pick(w.dice, signsTwice, signsTwice, signsTwice, playsBothSides, signsInvalid, altersHeader, inventsBlock, sendsLate)
 	}
 	signing := false
 	w.poll(everyone, w.chain.head[slot], func(r *relay, a node.Answer) {
@@ -104,6 +105,9 @@ func (w *world) signAndSend(served *bid, does mischief) {
 	case signsTwice:
 		rival := w.sign(pick(w.dice, served, pick(w.dice, w.ledger.byKey[served.Key]...)))
 		w.scatter(rival, pick(w.dice, 0, w.upTo(200*ms), w.upTo(2*time.Second)))
+	case playsBothSides:
+		w.playBothSides(signed, w.sign(served))
+		return
 	case signsInvalid:
 		signed.invalid = true
 	case altersHeader:

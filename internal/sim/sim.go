@@ -107,7 +107,8 @@ func (w *world) startAll() {
 func (w *world) play(script func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			w.violate(NoPanic, "%v\n%s", cause, debug.Stack())
+			w.violate(NoPanic, "%v", cause)
+			w.logf("%s", debug.Stack())
 		}
 	}()
 	script()
