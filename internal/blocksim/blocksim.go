@@ -3,7 +3,6 @@
 package blocksim
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,25 +81,41 @@ func (s *Simulator) Validate(ctx context.Context, fork eth.Fork, p payload.Paylo
 	return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)
 }
 
+// body is a request that can be read any number of times.
+type body struct {
+	size int
+	open func() io.Reader
+}
+
+func textBody(text string) body {
+	return body{size: len(text), open: func() io.Reader { return strings.NewReader(text) }}
+}
+
 // encodeRequest splices two members into the submission's JSON, which is
 // megabytes of hex and too costly to decode and encode again.
-func encodeRequest(fork eth.Fork, p payload.Payload, attributes *eth.Attributes, gasLimit uint64) ([]byte, error) {
-	submission, err := eth.JoinJSON(fork, p)
+func encodeRequest(fork eth.Fork, p payload.Payload, attributes *eth.Attributes, gasLimit uint64) (body, error) {
+	submission, err := eth.SubmissionJSON(fork, p)
 	if err != nil {
-		return nil, err
+		return body{}, err
 	}
-	opening := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
+	_, _ = io.CopyN(io.Discard, submission, int64(len("{")))
+	const closing = "]}"
+	opening := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
 		methods[fork], gasLimit, attributes.ParentRoot)
-	return slices.Concat(opening, bytes.TrimPrefix(submission, []byte("{")), []byte("]}")), nil
+	return body{size: len(opening) + submission.Len() + len(closing), open: func() io.Reader {
+		return io.MultiReader(strings.NewReader(opening), submission.Clone(), strings.NewReader(closing))
+	}}, nil
 }
 
 // call returns a Refusal if the node judged the block bad, and another error
 // if it did not judge it.
-func (s *Simulator) call(ctx context.Context, address string, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+func (s *Simulator) call(ctx context.Context, address string, b body) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, b.open())
 	if err != nil {
 		return errors.New("its URL is malformed")
 	}
+	request.ContentLength = int64(b.size)
+	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(b.open()), nil }
 	request.Header.Set("Content-Type", "application/json")
 	response, err := s.http.Do(request)
 	if withURL, ok := errors.AsType[*url.Error](err); ok && withURL.Timeout() {

@@ -86,7 +86,7 @@ func TestRequestIsTheSubmissionPlusTwoMembers(t *testing.T) {
 		Method string
 		Params []map[string]any
 	}
-	require.NoError(t, json.Unmarshal(encoded, &got))
+	require.NoError(t, json.NewDecoder(encoded.open()).Decode(&got))
 	require.Equal(t, "flashbots_validateBuilderSubmissionV5", got.Method)
 	require.Equal(t, []map[string]any{want}, got.Params)
 }

@@ -13,7 +13,7 @@ import (
 func Ping(ctx context.Context, address string, fork eth.Fork) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := New(address).call(ctx, address, fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, methods[fork]))
+	err := New(address).call(ctx, address, textBody(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, methods[fork])))
 	if _, objected := errors.AsType[*auction.Refusal](err); objected {
 		return nil
 	} else if err == nil {

@@ -142,9 +142,13 @@ func PayloadReply(fork Fork, p payload.Payload, isSSZ bool) ([]byte, error) {
 	if isSSZ {
 		return allVariable(2).join(nil, b.frame.joinExecution(b.transactions), joinBundle(b.blobs)).bytes(), nil
 	}
-	submission, err := newSubmissionJSON(b)
+	outline, err := newOutline(b)
 	if err != nil {
 		return nil, err
 	}
-	return marshalVersioned(fork, &submissionJSON{Execution: submission.Execution, Bundle: submission.Bundle})
+	text, err := marshalVersioned(fork, &submissionJSON{Execution: outline.Execution, Bundle: outline.Bundle})
+	if err != nil {
+		return nil, err
+	}
+	return fillOutline(text, b).bytes(), nil
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-// submissionJSON reads and writes the bulk of a submission in one pass. The
+// submissionJSON reads the bulk of a submission in one pass. The
 // library's own types would scan it again at each level of nesting, so they get
 // only the small fields.
 type submissionJSON struct {
@@ -39,12 +39,8 @@ type bundleJSON struct {
 	Blobs       []hexBytes `json:"blobs"`
 }
 
-// hexBytes is a byte string written as 0x and hex digits.
+// hexBytes is a byte string read from 0x and hex digits.
 type hexBytes []byte
-
-func (h hexBytes) AppendText(dst []byte) ([]byte, error) {
-	return hex.AppendEncode(append(dst, "0x"...), h), nil
-}
 
 func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 	digits, prefixed := bytes.CutPrefix(text, []byte("0x"))
@@ -103,47 +99,6 @@ func (s *submissionJSON) frame() ([]byte, error) {
 		return nil, err
 	}
 	return (&Frame{traceOf(s.Message, *s.Signature), &execution, s.Requests}).SSZ()
-}
-
-// JoinJSON writes the submission that was split into p as JSON.
-func JoinJSON(fork Fork, p payload.Payload) ([]byte, error) {
-	b, err := sortPieces(fork, p)
-	if err != nil {
-		return nil, err
-	}
-	submission, err := newSubmissionJSON(b)
-	if err != nil {
-		return nil, err
-	}
-	text := bytes.NewBuffer(make([]byte, 0, 2*p.Size()+8*len(p)+1<<16))
-	err = json.MarshalWrite(text, submission, json.Deterministic(true))
-	return text.Bytes(), err
-}
-
-func newSubmissionJSON(b *body) (*submissionJSON, error) {
-	frame, err := ParseFrame(b.frame.whole)
-	if err != nil {
-		return nil, err
-	}
-	execution := new(executionJSON)
-	if err := reencode(frame.Execution, execution); err != nil {
-		return nil, err
-	}
-	for _, transaction := range b.transactions {
-		execution.Transactions = append(execution.Transactions, transaction.Data)
-	}
-	commitments, proofs, blobs := blobColumns(b.blobs)
-	return &submissionJSON{
-		Message:   frame.Trace.message(),
-		Execution: execution,
-		Bundle: &bundleJSON{
-			Commitments: recast[hexBytes](commitments),
-			Proofs:      slices.Collect(slices.Chunk(hexBytes(proofs.bytes()), pointSize)),
-			Blobs:       recast[hexBytes](blobs),
-		},
-		Requests:  frame.Requests,
-		Signature: new(phase0.BLSSignature(frame.Trace.Signature)),
-	}, nil
 }
 
 func reencode(from, into any) error {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"github.com/attestantio/go-builder-client/api/electra"
 	"github.com/attestantio/go-builder-client/api/fulu"
@@ -46,6 +47,14 @@ func TestSplitAndJoinAgreeWithTheLibrary(t *testing.T) {
 			require.Equal(t, s.Payload, fromJSON)
 		}
 	})
+}
+
+func TestSubmissionJSONCanBeReadInAnySizes(t *testing.T) {
+	s := newFixture(eth.Fulu, 2000, 1).submit()
+	text, err := eth.SubmissionJSON(s.Fork, s.Payload)
+	require.NoError(t, err)
+	require.NoError(t, iotest.TestReader(text.Clone(), s.JSON()))
+	require.Len(t, s.JSON(), text.Len())
 }
 
 func TestTraceIsReadFromEveryEncoding(t *testing.T) {
