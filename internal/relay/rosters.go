@@ -22,8 +22,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/transport"
 )
 
-// copiesPerLaunch is how many times a gate sends a payload on, parity included.
-const copiesPerLaunch = 4
+// copiesPerLaunch is how many times a gate usually sends a payload on.
+const copiesPerLaunch = 3
 
 // rosters is the relay's rosters in hand, as files. It is never modified once made.
 type rosters struct {

@@ -52,10 +52,31 @@ func TestGateStaysShutWhileAPayloadTravels(t *testing.T) {
 	var g Gate
 	g.Want(1, *rank(5), now)
 	g.Grant(rank(0), now)
-	g.Charge(3 * TurnInterval)
-	at, wanted := g.OpensAt()
+	g.Launched(auction.Hash{1}, 3*TurnInterval, now)
+	g.Want(2, *rank(6), now)
+	at, wanted := g.OpensAt(now)
 	assert.Equal(t, now+3*TurnInterval, at)
-	assert.False(t, wanted)
+	assert.True(t, wanted)
+}
+
+func TestPaceSlowsForAQueueButNotForOneLateLaunch(t *testing.T) {
+	var p Pace
+	storeLate := func(id byte, late time.Duration) {
+		p.Launched(auction.Hash{id}, TurnInterval, now-late)
+		p.Stored(auction.Hash{id}, now)
+	}
+	storeLate(1, 200*time.Millisecond)
+	assert.Equal(t, TurnInterval, p.Interval(now))
+	storeLate(2, 200*time.Millisecond)
+	assert.Equal(t, 100*time.Millisecond, p.Interval(now))
+	storeLate(3, 0)
+	storeLate(4, 0)
+	assert.Equal(t, TurnInterval, p.Interval(now), "the queue has drained")
+
+	p.Launched(auction.Hash{5}, TurnInterval, now)
+	assert.Equal(t, TurnInterval, p.Interval(now+120*time.Millisecond))
+	p.Launched(auction.Hash{6}, TurnInterval, now)
+	assert.Equal(t, 60*time.Millisecond, p.Interval(now+120*time.Millisecond), "two are overdue")
 }
 
 func TestGateDropsBeatenAndSilentWants(t *testing.T) {
@@ -70,18 +91,18 @@ func TestHugeValueBuysAStrangerNoTurn(t *testing.T) {
 	s, known, stranger := NewSources(), offer(1, "known", true), offer(1000, "stranger", false)
 	offers := []*Waiting{known, stranger}
 	assert.Same(t, known, s.ForTurn(offers, now))
-	assert.Same(t, stranger, s.ForSideTurn(offers, now, 0))
+	assert.Same(t, stranger, s.ForSideTurn(offers, now))
 
 	s.BeginUpload("stranger", now)
-	assert.Nil(t, s.ForSideTurn(offers, now, 0), "one upload at a time")
-	s.EndUpload("stranger", true, now)
+	assert.Nil(t, s.ForSideTurn(offers, now), "one upload at a time")
+	s.EndUpload("stranger", nil, now)
 	assert.Same(t, stranger, s.ForTurn(offers, now), "until it has delivered")
 }
 
 func TestFailedUploadMeansProbation(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "known", true)}
 	s.BeginUpload("known", now)
-	s.EndUpload("known", false, now)
+	s.EndUpload("known", corrupt, now)
 	assert.Nil(t, s.ForTurn(offers, now+probation))
 	assert.NotNil(t, s.ForTurn(offers, now+probation+1))
 
@@ -93,18 +114,21 @@ func TestSideTurnsRotate(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "a", false), offer(2, "b", false)}
 	var order []string
 	for turn := range time.Duration(4) {
-		source := s.ForSideTurn(offers, now+turn, 0).Source
+		source := s.ForSideTurn(offers, now+turn).Source
 		s.BeginUpload(source, now+turn)
-		s.EndUpload(source, false, now+turn)
+		s.EndUpload(source, corrupt, now+turn)
 		order = append(order, source)
 	}
 	assert.Equal(t, []string{"b", "a", "b", "a"}, order)
 }
 
-func TestStarvedOfferGoesRoundTheGate(t *testing.T) {
-	s, offers := NewSources(), []*Waiting{offer(1, "known", true)}
-	assert.Nil(t, s.ForSideTurn(offers, now, now-1))
-	assert.NotNil(t, s.ForSideTurn(offers, now, now))
+var corrupt = auction.Refuse(auction.BadPayload, "corrupt")
+
+func TestSilentSimulatorProvesNobody(t *testing.T) {
+	s, offers := NewSources(), []*Waiting{offer(1, "stranger", false)}
+	s.BeginUpload("stranger", now)
+	s.EndUpload("stranger", auction.Refuse(auction.Unavailable, "no answer"), now)
+	assert.Nil(t, s.ForTurn(offers, now))
 }
 
 func TestOneSourceCannotFillTheQueue(t *testing.T) {

@@ -30,7 +30,9 @@ type Offer struct {
 type Waiting struct {
 	Offer
 	Since time.Duration
-	// Upload is set if the offer had its turn, but was overtaken meanwhile.
+	// HadTurn is set once the gate has let the offer through.
+	HadTurn bool
+	// Upload is set once the offer has been validated.
 	Upload *Upload
 }
 

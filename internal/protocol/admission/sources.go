@@ -3,6 +3,8 @@ package admission
 import (
 	"maps"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
 const (
@@ -61,13 +63,16 @@ func (s *Sources) BeginUpload(name string, now time.Duration) {
 	s.byName[name] = src
 }
 
-// EndUpload records how an upload went.
-func (s *Sources) EndUpload(name string, valid bool, now time.Duration) {
+// EndUpload records how an upload went: refused, or else valid.
+func (s *Sources) EndUpload(name string, refusal *auction.Refusal, now time.Duration) {
 	src := s.byName[name]
 	src.uploading = false
-	if valid {
+	switch {
+	case refusal == nil:
 		src.proven = true
-	} else {
+	case refusal.Code == auction.Unavailable || refusal.Code == auction.Overloaded:
+		// A simulator that is down or busy says nothing about the builder.
+	default:
 		src.failed, src.failedAt = true, now
 	}
 	s.byName[name] = src
@@ -80,30 +85,33 @@ func (s *Sources) Forget(now time.Duration) {
 	})
 }
 
-func (src source) inGoodStanding(w *Waiting, now time.Duration) bool {
-	return (w.Listed || src.proven) && (!src.failed || now-src.failedAt > probation)
+// competes reports whether an offer's value can be believed enough to win a turn.
+func (src source) competes(w *Waiting, now time.Duration) bool {
+	if w.Upload != nil {
+		return true
+	}
+	return !src.uploading && (w.Listed || src.proven) && (!src.failed || now-src.failedAt > probation)
 }
 
-// ForTurn picks the best offer from a source in good standing that is not
-// already uploading, or nil. Offers are given lowest first.
+// ForTurn picks the best offer that is validated, or from a source in good
+// standing that is not already uploading, or nil. Offers are given lowest first.
 func (s *Sources) ForTurn(offers []*Waiting, now time.Duration) *Waiting {
 	for i := len(offers) - 1; i >= 0; i-- {
-		if src := s.byName[offers[i].Source]; !src.uploading && src.inGoodStanding(offers[i], now) {
+		if s.byName[offers[i].Source].competes(offers[i], now) {
 			return offers[i]
 		}
 	}
 	return nil
 }
 
-// ForSideTurn picks the best offer of the source that has gone longest without
-// a turn, or nil. A source in good standing qualifies only if its best offer
-// arrived before starvedSince, as happens when the gate cannot be reached.
-func (s *Sources) ForSideTurn(offers []*Waiting, now, starvedSince time.Duration) (pick *Waiting) {
+// ForSideTurn picks, of the offers that do not compete for turns, the best of
+// the source that has gone longest without one, or nil.
+func (s *Sources) ForSideTurn(offers []*Waiting, now time.Duration) (pick *Waiting) {
 	var pickLastTurn time.Duration
 	for i := len(offers) - 1; i >= 0; i-- {
 		w := offers[i]
 		src := s.byName[w.Source]
-		if src.uploading || src.inGoodStanding(w, now) && w.Since > starvedSince {
+		if src.uploading || src.competes(w, now) {
 			continue
 		}
 		if pick == nil || src.lastTurn < pickLastTurn {

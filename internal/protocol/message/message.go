@@ -105,12 +105,16 @@ type Want struct {
 	_    struct{} `cbor:",toarray"`
 	Key  auction.Key
 	Rank auction.Rank
+	// Restless asks for a Turn even if none is granted.
+	Restless bool
 }
 
-// Turn lets the receiver fetch the payload of its best waiting bid.
+// Turn answers a Want. If granted, it lets the receiver launch its best waiting
+// bid. If not, it shows that the gate is alive and worth waiting for.
 type Turn struct {
-	_   struct{} `cbor:",toarray"`
-	Key auction.Key
+	_       struct{} `cbor:",toarray"`
+	Key     auction.Key
+	Granted bool
 }
 
 // Launch announces a validated bid, and asks for a Vote.

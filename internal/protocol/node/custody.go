@@ -35,8 +35,9 @@ type duty struct {
 }
 
 func (n *Node) onCopy(from route, order *message.Copy, cargo Cargo) {
-	if l, _ := n.learn(cargo.Bid); l != nil && n.roster.RegionOf(order.Entry) == n.self.Region && len(order.Leads) > 0 {
-		l.gate.Charge(n.transferTime(cargo.NewBytes))
+	if l, r := n.learn(cargo.Bid); l != nil && !r.stored && n.roster.RegionOf(order.Entry) == n.self.Region && len(order.Leads) > 0 {
+		farthest := order.Leads[len(order.Leads)-1]
+		l.gate.Launched(cargo.Bid.ID, n.transferTime(cargo.NewBytes), n.now+n.peers.RoundTrip(n.roster.RegionOf(farthest)))
 	}
 	if len(order.Leads) == 0 {
 		n.duties = append(n.duties, &duty{bid: cargo.Bid, order: order, lead: from.peer, started: n.now})
@@ -139,7 +140,8 @@ func (n *Node) issueReceipt(d *duty) {
 
 func (n *Node) tickDuties() {
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {
-		if d.lead == n.self.ID && n.due(d.widenAt) {
+		l := n.findLot(d.bid.Key)
+		if d.lead == n.self.ID && n.due(d.widenAt) && (l == nil || !l.outbids(&d.bid.Rank)) {
 			n.recruit(d, n.roster.Copies(n.self.Region)-len(d.holding))
 		}
 		return n.due(d.started + dutyLimit)

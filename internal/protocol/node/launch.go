@@ -54,7 +54,7 @@ func (n *Node) launch(w *admission.Waiting) {
 func (n *Node) noteFlight(l *lot, r *record) {
 	if !r.launched {
 		r.launched = true
-		l.inFlight = append(l.inFlight, flight{rank: r.bid.Rank, until: n.now + parkLimit})
+		l.inFlight = append(l.inFlight, flight{rank: r.bid.Rank, heardAt: n.now})
 	}
 }
 
@@ -173,6 +173,10 @@ func (n *Node) superviseLaunch(la *launch) (finished bool) {
 	case n.now-la.started > launchLimit:
 		n.refuse(la.ticket, notSaved)
 		return true
+	case !la.record.stored && n.bestSince(la.lot, n.now-overtakenLimit).Beats(&la.upload.Bid.Rank):
+		// Likewise while a better bid is on its way, which will be tried again if need be.
+		la.retryAt, la.relying = n.after(launchSlack), nil
+		return false
 	}
 	n.counts.Retries++
 	n.attempt(la)

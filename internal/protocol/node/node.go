@@ -4,7 +4,7 @@
 // event: it takes the time, and returns what the caller must send, store and
 // answer. Package relay drives it for real, and package sim from a seed.
 //
-// To follow a bid, read admit.go, launch.go, custody.go and vote.go. To follow a
+// To follow a bid, read admit.go, turn.go, launch.go, custody.go and vote.go. To follow a
 // proposer, read serve.go, deliver.go, search.go and publish.go. What makes their
 // answers safe is in gossip.go, recovery.go and handover.go.
 package node

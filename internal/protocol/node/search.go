@@ -82,7 +82,7 @@ func (n *Node) startSearch(s *search, slot auction.Slot, blockHash auction.Hash)
 			for _, id := range r.holders {
 				s.holder(direct(id), r.bid)
 			}
-			s.nextSeek = n.now + min(time.Duration(len(s.holders)), 1)*fetchSlack
+			s.nextSeek = n.now + time.Duration(min(len(s.holders), 1))*fetchSlack
 		}
 	}
 	n.hunt(s)

@@ -82,6 +82,7 @@ func (n *Node) onStored(m *message.Stored) {
 
 func (n *Node) merge(l *lot, r *record, reveal time.Duration) {
 	r.stored = true
+	l.gate.Stored(r.bid.ID, n.now)
 	n.refreshOwnRegion()
 	// Had this bid been acknowledged before the instant as of which this relay is
 	// fresh, the relay would have it or a better one already. So the promise of

@@ -58,8 +58,8 @@ type record struct {
 
 // flight is a validated bid on its way to being stored. Lower bids park behind it.
 type flight struct {
-	rank  auction.Rank
-	until time.Duration
+	rank    auction.Rank
+	heardAt time.Duration
 }
 
 // Observe takes in a new view from this relay's own beacon nodes.
