@@ -11,6 +11,7 @@ import (
 //	bool             a varint, 0 or 1
 //	integer          a varint, zigzagged if signed
 //	string, slice    the length as a varint, then the items
+//	pointer          a bool that says whether it is set, then the value
 //	array            the items
 //	struct           the exported fields, in order
 //
@@ -35,11 +36,18 @@ func appendValue(dst []byte, v reflect.Value) []byte {
 		return appendItems(dst, v)
 	case kind == reflect.String:
 		return append(binary.AppendUvarint(dst, uint64(v.Len())), v.String()...)
-	case v.Bool(): // panics on any other kind
-		return append(dst, 1)
+	case kind == reflect.Pointer:
+		return appendValue(appendBool(dst, !v.IsNil()), v.Elem())
 	default:
-		return append(dst, 0)
+		return appendBool(dst, v.Bool()) // panics on any other kind
 	}
+}
+
+func appendBool(dst []byte, set bool) []byte {
+	if set {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
 }
 
 func appendItems(dst []byte, list reflect.Value) []byte {
@@ -81,11 +89,19 @@ func (r *reader) value(v reflect.Value) {
 		r.array(v)
 	case kind == reflect.String:
 		v.SetString(string(r.take(r.length())))
+	case kind == reflect.Pointer:
+		if r.bool() {
+			v.Set(reflect.New(v.Type().Elem()))
+			r.value(v.Elem())
+		}
 	default:
-		n := varint(r, binary.Uvarint)
-		r.require(n <= 1)
-		v.SetBool(n == 1)
+		v.SetBool(r.bool())
 	}
+}
+
+func (r *reader) bool() bool {
+	n := varint(r, binary.Uvarint)
+	return r.require(n <= 1) && n == 1
 }
 
 func (r *reader) array(v reflect.Value) {
