@@ -2,6 +2,7 @@ package relay
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,8 +11,9 @@ import (
 // clock does not, so a relay that woke up would take itself to be fresh.
 func sinceBoot() time.Duration {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts); err != nil {
-		panic(err)
+	// A raw call, because an announced one would wake the runtime's monitor thread at every event.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0); errno != 0 { //nolint:gosec // for the kernel
+		panic(errno)
 	}
 	return time.Duration(ts.Nano())
 }

@@ -32,19 +32,23 @@ func newDriver(line *succession.Line, now func() node.Time, perform func(node.Ef
 	}
 }
 
-// run ticks the node until ctx ends.
-func (d *driver) run(ctx context.Context) {
+// run ticks the node until ctx ends. Each tick runs inside gather, which sends its messages.
+func (d *driver) run(ctx context.Context, gather func(func())) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.timer.C:
-			d.step(func(l *succession.Line, now node.Time) []node.Effect {
-				d.timerAt = 0
-				return l.Tick(now)
-			})
+			gather(d.tick)
 		}
 	}
+}
+
+func (d *driver) tick() {
+	d.step(func(l *succession.Line, now node.Time) []node.Effect {
+		d.timerAt = 0
+		return l.Tick(now)
+	})
 }
 
 // step gives the node one event. The clocks are read under the lock, so that

@@ -114,7 +114,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { return r.transport.Run(background) })
 	group.Go(func() error { return r.registry.Run(background) })
 	group.Go(func() error { return r.repairer.Run(background) })
-	group.Go(func() error { r.driver.run(background); return nil })
+	group.Go(func() error { r.driver.run(background, r.transport.Gather); return nil })
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
 	group.Go(func() error { r.tendDisk(background); return nil })
 	group.Go(func() error { r.ledger.Run(background); return nil })

@@ -18,7 +18,7 @@ const (
 	maxHeldMessages    = 64 // queued for a peer with no session
 	maxHeldAge         = 2 * time.Second
 	controlRisk        = 0.006 // accepted chance of losing a message of several packets
-	controlBatch       = 64    // packets per system call
+	controlBatch       = 40    // full packets per system call, which fit in one run
 )
 
 type controlMessage struct {
@@ -45,19 +45,22 @@ func (q *controlQueue) trim(limit int, now time.Time) (dropped uint64) {
 	return dropped
 }
 
-// controlSender sends control messages as soon as its goroutine wakes. Those that were queued for
-// one peer by then share packets.
+// controlSender sends control messages as soon as its goroutine wakes, or a Gather ends. Those that
+// were queued for one peer by then share packets.
 type controlSender struct {
 	t    *Transport
 	wake signal
 
 	mu    sync.Mutex
 	ready []*peer
+	// gathering counts the calls of Gather under way.
+	gathering int
 
-	// Used only by run.
+	sending sync.Mutex // guards the rest
+	peers   []*peer
 	writer  *udp.Writer
 	buffer  []byte
-	packets []udp.Run
+	runs    []udp.Run
 	sharder sharder
 }
 
@@ -84,29 +87,53 @@ func (c *controlSender) resume(p *peer) {
 	if !p.control.listed && len(p.control.messages) > 0 {
 		p.control.listed = true
 		c.ready = append(c.ready, p)
-		c.wake.raise()
+		if c.gathering == 0 {
+			c.wake.raise()
+		}
+	}
+}
+
+// Gather runs work, which must be quick, and then sends the control messages that were queued
+// meanwhile. That saves waking a thread to send them.
+func (t *Transport) Gather(work func()) {
+	c := t.control
+	c.mu.Lock()
+	c.gathering++
+	c.mu.Unlock()
+	work()
+	c.mu.Lock()
+	c.gathering--
+	queued := len(c.ready) > 0
+	c.mu.Unlock()
+	if queued {
+		c.sendQueued()
 	}
 }
 
 func (c *controlSender) run(ctx context.Context) {
-	var peers []*peer
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.wake:
+			c.sendQueued()
 		}
-		c.mu.Lock()
-		peers, c.ready = c.ready, peers[:0]
-		c.mu.Unlock()
-		now := time.Now()
-		for _, p := range peers {
-			if s, messages := c.take(p, now); s != nil {
-				c.send(p, s, messages)
-			}
-		}
-		c.flush()
 	}
+}
+
+func (c *controlSender) sendQueued() {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	c.mu.Lock()
+	c.peers, c.ready = c.ready, c.peers[:0]
+	c.mu.Unlock()
+	now := time.Now()
+	for _, p := range c.peers {
+		if s, messages := c.take(p, now); s != nil {
+			c.send(p, s, messages)
+		}
+	}
+	c.flush()
 }
 
 // take empties the peer's queue, if there is a session to send it on.
@@ -163,20 +190,26 @@ func (c *controlSender) sendShards(p *peer, s *session, m controlMessage) {
 }
 
 func (c *controlSender) addPacket(p *peer, s *session, appendFrame func([]byte) []byte) {
-	if len(c.packets) == controlBatch {
+	if cap(c.buffer)-len(c.buffer) < MaxPacketSize {
 		c.flush()
 	}
 	start := len(c.buffer)
 	c.buffer = s.seal(appendFrame(c.t.beginPacket(c.buffer, p, s, controlLane)), start)
 	packet := c.buffer[start:]
-	c.packets = append(c.packets, udp.Run{Data: packet, PacketSize: len(packet), Addr: p.addr.Load()})
+	c.t.counters.controlPacketsSent.Add(1)
 	c.t.counters.sent(p, len(packet))
+	// The shards of a message are of one size, so they cross the kernel together.
+	addr := p.addr.Load()
+	if last := len(c.runs) - 1; last >= 0 && c.runs[last].Addr == addr && c.runs[last].PacketSize == len(packet) {
+		c.runs[last].Data = c.buffer[start-len(c.runs[last].Data):]
+	} else {
+		c.runs = append(c.runs, udp.Run{Data: packet, PacketSize: len(packet), Addr: addr})
+	}
 }
 
 func (c *controlSender) flush() {
-	c.t.counters.controlPacketsSent.Add(uint64(len(c.packets)))
-	c.t.counters.sendErrors.Add(uint64(c.writer.Write(c.packets...)))
-	c.buffer, c.packets = c.buffer[:0], c.packets[:0]
+	c.t.counters.sendErrors.Add(uint64(c.writer.Write(c.runs...)))
+	c.buffer, c.runs = c.buffer[:0], c.runs[:0]
 }
 
 // signal wakes one goroutine, without ever blocking.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/transport/udp"
 )
 
 // Transport is one relay's port and its sessions with its peers.
@@ -90,7 +91,9 @@ func (t *Transport) HandleRestart(handler func(roster.RelayID)) { t.onRestart = 
 func (t *Transport) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, reader := range t.sockets.readers() {
-		group.Go(func() error { return reader.Each(t.receiveRuns) })
+		group.Go(func() error {
+			return reader.Each(func(runs []udp.Run) { t.Gather(func() { t.receiveRuns(runs) }) })
+		})
 	}
 	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.answerGreetings, t.deliverBulk} {
 		group.Go(func() error { loop(ctx); return nil })

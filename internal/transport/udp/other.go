@@ -5,7 +5,14 @@ package udp
 import (
 	"errors"
 	"net"
+
+	"golang.org/x/net/ipv4"
 )
+
+// batchConn serves IPv6 sockets too.
+type batchConn = ipv4.PacketConn
+
+func newBatchConn(conn *net.UDPConn) *batchConn { return ipv4.NewPacketConn(conn) }
 
 // Coalesce does nothing on this system.
 func Coalesce(*net.UDPConn) {}

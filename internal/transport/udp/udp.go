@@ -58,14 +58,14 @@ func growBuffers(conn *net.UDPConn) {
 
 // Reader reads batches from a socket, on one goroutine.
 type Reader struct {
-	conn     *ipv4.PacketConn // its batch calls serve IPv6 sockets too
+	conn     *batchConn
 	messages []ipv4.Message
 	runs     []Run
 }
 
 // NewReader returns a reader of up to batch runs at a time, each of up to size bytes.
 func NewReader(conn *net.UDPConn, batch, size int) *Reader {
-	r := &Reader{conn: ipv4.NewPacketConn(conn), messages: make([]ipv4.Message, batch)}
+	r := &Reader{conn: newBatchConn(conn), messages: make([]ipv4.Message, batch)}
 	for i := range r.messages {
 		r.messages[i].Buffers = [][]byte{make([]byte, size)}
 		r.messages[i].OOB = make([]byte, ancillarySize)
@@ -96,14 +96,14 @@ func (r *Reader) Each(handle func([]Run)) error {
 
 // Writer writes batches to a socket, on one goroutine at a time.
 type Writer struct {
-	conn     *ipv4.PacketConn
+	conn     *batchConn
 	offload  bool
 	messages []ipv4.Message
 }
 
 // NewWriter returns a writer for conn.
 func NewWriter(conn *net.UDPConn) *Writer {
-	return &Writer{conn: ipv4.NewPacketConn(conn), offload: canSegment(conn)}
+	return &Writer{conn: newBatchConn(conn), offload: canSegment(conn)}
 }
 
 // Write sends the runs in order, and returns how many the kernel refused.

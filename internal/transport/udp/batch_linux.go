@@ -1,0 +1,124 @@
+package udp
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net"
+	"os"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
+)
+
+// batchConn is recvmmsg and sendmmsg, called without telling Go's scheduler. They never block, and
+// announcing a system call wakes the runtime's monitor thread, which costs more than a small packet.
+type batchConn struct {
+	raw       syscall.RawConn
+	headers   []batchHeader
+	envelopes []envelope
+}
+
+// batchHeader is the kernel's struct mmsghdr.
+type batchHeader struct {
+	unix.Msghdr
+	transferred uint32
+}
+
+// envelope is what a batchHeader points to.
+type envelope struct {
+	buffer  unix.Iovec
+	address socketAddress
+	// source is kept here so that reading a packet allocates nothing.
+	source net.UDPAddr
+}
+
+func newBatchConn(conn *net.UDPConn) *batchConn {
+	raw, _ := conn.SyscallConn() // fails only on a nil conn
+	return &batchConn{raw: raw}
+}
+
+// ReadBatch fills in messages of one buffer each. Their addresses last until the next call.
+func (c *batchConn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
+	c.describe(messages)
+	n, err := c.call(c.raw.Read, unix.SYS_RECVMMSG)
+	for i := range n {
+		m, h, e := &messages[i], &c.headers[i], &c.envelopes[i]
+		e.source = e.address.get()
+		m.N, m.NN, m.Addr = int(h.transferred), int(h.Controllen), &e.source
+	}
+	return n, err
+}
+
+// WriteBatch sends messages of one buffer each, and returns how many went.
+func (c *batchConn) WriteBatch(messages []ipv4.Message, _ int) (int, error) {
+	c.describe(messages)
+	for i := range messages {
+		to, _ := messages[i].Addr.(*net.UDPAddr)
+		c.envelopes[i].address.set(to)
+	}
+	return c.call(c.raw.Write, unix.SYS_SENDMMSG)
+}
+
+func (c *batchConn) describe(messages []ipv4.Message) {
+	c.headers = slices.Grow(c.headers[:0], len(messages))[:len(messages)]
+	c.envelopes = slices.Grow(c.envelopes[:0], len(messages))[:len(messages)]
+	for i := range messages {
+		m, h, e := &messages[i], &c.headers[i], &c.envelopes[i]
+		e.buffer.Base = unsafe.SliceData(m.Buffers[0]) //nolint:gosec // for the kernel
+		e.buffer.SetLen(len(m.Buffers[0]))
+		h.Name, h.Namelen, h.Iov, h.Iovlen = &e.address[0], uint32(len(e.address)), &e.buffer, 1
+		h.Control = unsafe.SliceData(m.OOB) //nolint:gosec // for the kernel
+		h.SetControllen(len(m.OOB))
+	}
+}
+
+func (c *batchConn) call(whenReady func(func(fd uintptr) bool) error, trap uintptr) (int, error) {
+	var count uintptr
+	var errno syscall.Errno
+	err := whenReady(func(fd uintptr) (done bool) {
+		count, _, errno = unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&c.headers[0])), uintptr(len(c.headers)), 0, 0, 0) //nolint:gosec // for the kernel
+		return errno != unix.EAGAIN
+	})
+	if err != nil || errno != 0 {
+		return 0, cmp.Or(err, os.NewSyscallError("mmsg", errno))
+	}
+	return int(count), nil
+}
+
+// socketAddress is the kernel's sockaddr_in or sockaddr_in6. Both begin with a family and a port.
+type socketAddress [unix.SizeofSockaddrInet6]byte
+
+const portAt, ipv4At, ipv6At, zoneAt = 2, 4, 8, 24
+
+// get leaves out the zone, since nothing is ever sent to a packet's source.
+func (a *socketAddress) get() net.UDPAddr {
+	ip := a[ipv6At:zoneAt]
+	if binary.NativeEndian.Uint16(a[:]) == unix.AF_INET {
+		ip = a[ipv4At:ipv6At]
+	}
+	return net.UDPAddr{IP: ip, Port: int(binary.BigEndian.Uint16(a[portAt:]))}
+}
+
+// set leaves a nil address blank, which the kernel refuses.
+func (a *socketAddress) set(to *net.UDPAddr) {
+	if clear(a[:]); to == nil {
+		return
+	}
+	binary.BigEndian.PutUint16(a[portAt:], uint16(to.Port))
+	if ip := to.IP.To4(); ip != nil {
+		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
+		copy(a[ipv4At:], ip)
+		return
+	}
+	binary.NativeEndian.PutUint16(a[:], unix.AF_INET6)
+	copy(a[ipv6At:], to.IP)
+	if to.Zone == "" {
+		return
+	}
+	if device, err := net.InterfaceByName(to.Zone); err == nil {
+		binary.NativeEndian.PutUint32(a[zoneAt:], uint32(device.Index))
+	}
+}
