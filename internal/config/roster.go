@@ -41,6 +41,8 @@ type Member struct {
 	Voter  bool           `toml:"voter"`
 	// Address is where other relays send their packets.
 	Address string `toml:"address"`
+	// LocalAddress, if set, is used in its place by the relays of the same region.
+	LocalAddress string `toml:"local_address,omitempty"`
 	// PeerKey is the X25519 public key that other relays know it by.
 	PeerKey Key32 `toml:"peer_key"`
 	// SigningKey is the key that proposers check its headers against.
@@ -160,6 +162,14 @@ func (r *Roster) validateRelays(f *tomlfile.File) {
 	}
 }
 
+// AddressFrom returns where a relay in a region sends its packets for the member.
+func (m *Member) AddressFrom(region string) string {
+	if region == m.Region && m.LocalAddress != "" {
+		return m.LocalAddress
+	}
+	return m.Address
+}
+
 // validate checks the fields that a member chooses for itself.
 func (m *Member) validate(f *tomlfile.File, prefix string) {
 	const copyIt = "missing: copy it from what `tollgate keys` printed"
@@ -167,6 +177,8 @@ func (m *Member) validate(f *tomlfile.File, prefix string) {
 	f.Require(m.Name != "", prefix+"name", "missing: give the relay a name")
 	f.Require(m.Region != "", prefix+"region", "missing: name the relay's region")
 	f.Require(ok && host != "", prefix+"address", `%q is not an address: write the "host:port" that other relays reach it at`, m.Address)
+	localHost, ok := hostOf(m.LocalAddress)
+	f.Require(m.LocalAddress == "" || ok && localHost != "", prefix+"local_address", `%q is not an address: write a "host:port"`, m.LocalAddress)
 	f.Require(m.PeerKey != Key32{}, prefix+"peer_key", copyIt)
 	f.Require(m.SigningKey != PublicKey{}, prefix+"signing_key", copyIt)
 }

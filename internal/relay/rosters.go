@@ -101,7 +101,7 @@ func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.R
 			continue // a file that is not in force cannot take an id from its owner
 		}
 		peers[m.ID] = transport.Peer{
-			ID: m.ID, Region: r.distanceTo(m), Address: m.Address, Key: m.PeerKey,
+			ID: m.ID, Region: r.distanceTo(m), Address: m.AddressFrom(r.setup.Self.Region), Key: m.PeerKey,
 			// Any relay may have to reach any voter at once, and the reverse.
 			Warm: earlier.Warm || m.Voter || self.Voter,
 		}

@@ -128,6 +128,9 @@ func (d *Devnet) writeFiles() (err error) {
 	sites := each(d.relays, func(r *Relay) site {
 		s := newSite(d.Scenario, r.Relay, d.Dir)
 		s.address = d.shaper.Address(r.ID)
+		if !d.Scenario.HasLinkFaults() {
+			s.localAddress = r.ports.public // the shaper would pass these packets on untouched
+		}
 		s.settings.Listen, s.settings.PeerListen, s.settings.AdminListen = r.ports.public, r.ports.public, r.ports.admin
 		s.settings.BeaconNodes = []string{d.BeaconURL(r.Region)}
 		s.settings.Simulator = d.Simulator

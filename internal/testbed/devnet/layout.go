@@ -24,8 +24,10 @@ type site struct {
 	// dir is the folder for its files, one level below the roster's.
 	dir string
 	// address is where the roster tells other relays to send packets.
-	address  string
-	settings config.Relay
+	address string
+	// localAddress, if set, is where it tells those of the same region to.
+	localAddress string
+	settings     config.Relay
 }
 
 func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
@@ -49,7 +51,7 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, extra []confi
 		if err := site.write(keys); err != nil {
 			return nil, err
 		}
-		member := config.Member{ID: site.ID, Name: site.Name, Region: site.RegionName, Voter: site.Voter, Address: site.address}
+		member := config.Member{ID: site.ID, Name: site.Name, Region: site.RegionName, Voter: site.Voter, Address: site.address, LocalAddress: site.localAddress}
 		member.PeerKey, member.SigningKey = keys.Public()
 		r.Relays = append(r.Relays, member)
 	}

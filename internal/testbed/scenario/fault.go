@@ -64,6 +64,13 @@ func Kinds() []Kind {
 // DestroysData reports whether a relay loses saved bids to the fault.
 func (k Kind) DestroysData() bool { return k == Wipe || k == Rollback }
 
+// HasLinkFaults reports whether a link may be cut or degraded during the scenario.
+func (s *Scenario) HasLinkFaults() bool {
+	return s.RandomFaults.FromSlot > 0 || slices.ContainsFunc(s.Faults, func(f Fault) bool {
+		return f.Kind == Cut || f.Kind == CutOneWay || f.Kind == Degrade
+	})
+}
+
 // Trigger is an event that a Fault waits for.
 type Trigger string
 
