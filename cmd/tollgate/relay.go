@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/tollgate-relay/tollgate/internal/config"
 	"github.com/tollgate-relay/tollgate/internal/relay"
@@ -19,5 +20,17 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	tuneCollector()
 	return relay.Run(ctx, setup, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+}
+
+// tuneCollector makes collections rare while the heap is small, and frequent
+// enough to stay within 512 MB when it is not. GOGC and GOMEMLIMIT override it.
+func tuneCollector() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(400 << 20)
+	}
 }

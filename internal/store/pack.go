@@ -27,6 +27,7 @@ const (
 	// maxKnownPieces bounds the memory for de-duplication, at about 100 bytes a piece.
 	maxKnownPieces  = 200_000
 	writeBufferSize = 128 << 10
+	evictEvery      = 4 << 20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -40,7 +41,9 @@ type pack struct {
 	file  vfs.File
 	size  uint32
 	dirty bool
-	known map[auction.Hash]extent
+	// evicted is how much of it has been dropped from the page cache.
+	evicted uint32
+	known   map[auction.Hash]extent
 }
 
 // packs owns the pack files.
@@ -121,7 +124,14 @@ func (p *pack) sync() error {
 		return nil
 	}
 	p.dirty = false
-	return p.file.SyncData()
+	if err := p.file.SyncData(); err != nil {
+		return err
+	}
+	if p.size-p.evicted >= evictEvery {
+		p.evicted = p.size
+		evict(p.file)
+	}
+	return nil
 }
 
 // packFor returns the slot's open pack, or starts one.
