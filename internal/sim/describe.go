@@ -54,7 +54,9 @@ func isGossip(m message.Message) bool {
 }
 
 func (w *world) describe(m message.Message) string {
-	switch m := m.(type) {
+	switch m := bare(m).(type) {
+	case *message.Pledge:
+		return fmt.Sprintf("Pledge %v, backing %d, untouched from %d", m.Pact, m.Backs, m.Untouched)
 	case *message.Via:
 		return fmt.Sprintf("%s, from %v for %v", w.describe(m.Inner), w.relays[m.From], w.relays[m.To])
 	case *message.State:
@@ -80,5 +82,5 @@ func (w *world) describe(m message.Message) string {
 	case *message.Published:
 		return fmt.Sprintf("Published block %d: verdict %d", numberOf(m.Root), m.Verdict)
 	}
-	return reflect.TypeOf(m).Elem().Name()
+	return reflect.TypeOf(bare(m)).Elem().Name()
 }

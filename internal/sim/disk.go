@@ -6,15 +6,17 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
 // disk is a log of synced writes, and the writes that are waiting for a sync.
 type disk struct {
 	log      []*write
 	unsynced []*write
-	// bids and slot are what the log adds up to.
-	bids map[*bid]bool
-	slot auction.Slot
+	// bids, slot and rosters are what the log adds up to.
+	bids    map[*bid]bool
+	slot    auction.Slot
+	rosters []succession.Record
 	// highestEver is the highest that slot has been.
 	highestEver auction.Slot
 
@@ -23,10 +25,11 @@ type disk struct {
 	damaged trouble
 }
 
-// write is a bid or a slot number.
+// write is a bid, a slot number or the rosters in hand.
 type write struct {
-	bid  *bid
-	slot auction.Slot
+	bid     *bid
+	slot    auction.Slot
+	rosters []succession.Record
 }
 
 func newDisk() disk { return disk{bids: map[*bid]bool{}} }
@@ -37,6 +40,9 @@ func (d *disk) apply(wr *write) {
 	d.log = append(d.log, wr)
 	d.slot = max(d.slot, wr.slot)
 	d.highestEver = max(d.highestEver, d.slot)
+	if wr.rosters != nil {
+		d.rosters = wr.rosters
+	}
 	if wr.bid != nil {
 		d.bids[wr.bid] = true
 	}
@@ -45,7 +51,7 @@ func (d *disk) apply(wr *write) {
 // rollBack keeps only the first writes. Keeping none wipes the disk.
 func (d *disk) rollBack(keep int) {
 	kept := d.log[:keep]
-	d.log, d.unsynced, d.bids, d.slot = nil, nil, map[*bid]bool{}, 0
+	d.log, d.unsynced, d.bids, d.slot, d.rosters = nil, nil, map[*bid]bool{}, 0, nil
 	for _, wr := range kept {
 		d.apply(wr)
 	}

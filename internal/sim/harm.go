@@ -72,6 +72,7 @@ func (w *world) stop(r *relay, how damage, span time.Duration) {
 		if how == rollBack {
 			keep = w.random.IntN(len(r.disk.log) + 1)
 		}
+		w.noteAmnesia(r, r.disk.rosters, span)
 		r.disk.rollBack(keep)
 		r.disk.damaged.flash(w.now)
 	}

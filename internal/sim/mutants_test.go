@@ -103,6 +103,26 @@ var mutants = []mutant{
 		"n.mergeClaim(claimed)", "_ = claimed",
 	},
 	{
+		"a roster refuses the slots that it may have handed over", Fresh, "node/handover.go",
+		"return slot < n.handover.first || n.fenced(slot)", "return slot < n.handover.first",
+	},
+	{
+		"a handover needs a quorum of pledges", OneRoster, "node/handover.go",
+		"return p.Pact.ProposedIn == h.pact.Round && p.Untouched <= slot", "return true",
+	},
+	{
+		"an earlier proposal is carried on", OneRoster, "node/handover.go",
+		"if h.pact.Proposed.To != 0 {\n\t\treturn h.pact.Proposed", "if false {\n\t\treturn h.pact.Proposed",
+	},
+	{
+		"a pact survives a cold start", OneRoster, "node/handover.go",
+		"return handover{pact: saved, saved: saved,", "return handover{",
+	},
+	{
+		"gossip carries the pact", Fresh, "node/gossip.go",
+		"n.mergePact(state.Pact)", "",
+	},
+	{
 		"a parent that may be abandoned is not served", Abandoned, "tips/tips.go",
 		"return Disputed", "return Live",
 	},

@@ -75,7 +75,7 @@ func (w *world) transmit(from, to *relay, what any, extra time.Duration, arrive 
 	}
 	extra += l.lag
 	land := func() {
-		if !l.cut.active() && to.up() {
+		if !l.cut.active() && to.up() && to.process.knows(from) {
 			if !l.carried || sent > l.lastSent {
 				l.carried, l.lastSent = true, sent
 			}
@@ -83,7 +83,7 @@ func (w *world) transmit(from, to *relay, what any, extra time.Duration, arrive 
 		}
 	}
 	sky := &w.net.weather
-	if sky.loss+sky.duplication+sky.delay == 0 || sky.kinds != nil && !slices.Contains(sky.kinds, reflect.TypeOf(what)) {
+	if sky.loss+sky.duplication+sky.delay == 0 || sky.kinds != nil && !slices.Contains(sky.kinds, reflect.TypeOf(bare(what))) {
 		w.after(w.latency(from, to)+extra, land)
 		return
 	}
@@ -130,7 +130,7 @@ func (p *process) ship(ship node.Ship) {
 
 // overhear notes what a relay tells its peers, for the checks and for aiming faults.
 func (p *process) overhear(send node.Send) {
-	w, m := p.world, send.Message
+	w, m := p.world, bare(send.Message)
 	if via, wrapped := m.(*message.Via); wrapped && via.From == p.ID {
 		m = via.Inner
 	}

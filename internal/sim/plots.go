@@ -25,6 +25,7 @@ const (
 	headerServed
 	claimGranted
 	blockReleased
+	pactSaved
 )
 
 // plot is a set of faults aimed at a moment, by an adversary who sees inside every relay.
@@ -134,8 +135,11 @@ func (w *world) restartSome(knowing group) {
 // playBothSides gets one block claimed by a bare quorum while the rest hold another,
 // and then restarts a voter of the quorum within reach of both sides.
 func (w *world) playBothSides(first, second *block) {
+	if w.chaos.over {
+		return
+	}
 	core := w.pickCore()
-	turncoat := pick(w.dice, w.list(func(r *relay) bool { return core(r) && r.Voter })...)
+	turncoat := pick(w.dice, slices.DeleteFunc(w.named(w.roster.AllVoters()), core.others)...)
 	loyal := func(r *relay) bool { return core(r) && r != turncoat }
 	wait := w.between(200*ms, 500*ms)
 	w.partition(core, wait)
@@ -143,7 +147,11 @@ func (w *world) playBothSides(first, second *block) {
 	w.cut(core.others, loyal, longestFault)
 	w.deliver(first, pick(w.dice, w.list(loyal)...), true)
 	w.deliver(second, pick(w.dice, w.list(core.others)...), true)
-	w.after(wait, func() { w.stop(turncoat, w.someDamage(), 0) })
+	w.after(wait, func() {
+		if !w.chaos.over {
+			w.stop(turncoat, w.someDamage(), 0)
+		}
+	})
 }
 
 func (w *world) someDamage() damage { return pick(w.dice, crash, powerLoss, wipe, rollBack) }

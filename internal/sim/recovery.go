@@ -17,11 +17,13 @@ const (
 )
 
 // pickCore returns a bare quorum, with the followers of its regions.
-func (w *world) pickCore() group {
+func (w *world) pickCore() group { return w.pickCoreOf(w.roster) }
+
+func (w *world) pickCoreOf(of *roster.Roster) group {
 	var core []*relay
 	for _, region := range w.random.Perm(len(w.regions))[:len(w.regions)/2+1] {
-		voters := shuffled(w.dice, w.named(w.roster.Voters(roster.Region(region))))
-		core = append(append(core, voters[:len(voters)/2+1]...), w.named(w.roster.Followers(roster.Region(region)))...)
+		voters := shuffled(w.dice, w.named(of.Voters(roster.Region(region))))
+		core = append(append(core, voters[:len(voters)/2+1]...), w.named(of.Followers(roster.Region(region)))...)
 	}
 	return only(core...)
 }
@@ -86,7 +88,7 @@ func (w *world) demandSavedBids(core group) {
 	waiting, relays := 0, w.list(core)
 	for i, b := range shuffled(w.dice, w.ledger.acked) {
 		intact := func(r *relay) bool { return r.disk.holds(b) || !r.disk.damaged.absentSince(b.offeredAt) }
-		if !w.inMostRegions(intact, some) {
+		if !w.underSomeRoster(intact, some) {
 			w.violate(Kept, "%v is no longer on disk in most regions", b)
 		}
 		if i >= readBacks || !w.survives(b, core) {

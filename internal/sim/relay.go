@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
 const (
@@ -24,6 +25,8 @@ type relay struct {
 	process *process
 	disk    disk
 	feed    feed
+	// installed is its roster file, if it has one.
+	installed *succession.Charter
 
 	// The monotonic clock reads origin + rate × true time, and the wall clock is skew ahead.
 	origin, skew time.Duration
@@ -54,7 +57,8 @@ func (r *relay) whenMono(reading time.Duration) time.Duration {
 // process is one run of the relay program. It does for a node what package relay does.
 type process struct {
 	*relay
-	node      *node.Node
+	node      *succession.Line
+	terms     []succession.Term
 	repairer  *repairer
 	startedAt time.Duration
 	killed    bool
@@ -83,7 +87,7 @@ type request struct {
 }
 
 func (r *relay) start() {
-	if r.up() || r.down.active() {
+	if r.up() || r.down.active() || r.installed == nil {
 		return
 	}
 	w := r.world
@@ -91,10 +95,7 @@ func (r *relay) start() {
 		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64,
 		memory: map[*bid]bool{}, requests: map[node.Ticket]*request{}, view: newFeedView(),
 	}
-	p.node = node.New(node.Config{
-		Roster: w.roster, Self: r.ID, SlotDuration: w.slotDuration,
-		LaunchBytesPerSecond: launchBytesPerSecond, DiskSlot: r.disk.slot, Seed: w.random.Uint64(),
-	}, r.clocks())
+	p.node = p.newLine()
 	r.process = p
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
 	w.noteBlindSpot(r)
@@ -176,6 +177,10 @@ func (p *process) perform(effect node.Effect) {
 		p.keep(e.Bid)
 	case node.SaveSlot:
 		p.saveSlot(e.Slot)
+	case succession.Save:
+		p.saveRosters(e)
+	case succession.Changed:
+		p.noteTerms(e.Terms)
 	case node.Lookup:
 		p.lookUp(e)
 	case node.Publish:

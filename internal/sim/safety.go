@@ -85,7 +85,7 @@ func (l *ledger) find(b *auction.Bid) *bid {
 // stored reports whether disks in most regions have synced a bid. A disk that a
 // fault has destroyed since still counts, for no relay could know.
 func (w *world) stored(b *bid) bool {
-	return len(b.syncedAt) > 0 && w.inMostRegions(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, some)
+	return len(b.syncedAt) > 0 && w.underSomeRoster(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, some)
 }
 
 // noteBlindSpot records the one exception to P2 and P6: a recovering voter has lost
@@ -118,6 +118,7 @@ func (w *world) checkBidAnswer(p *process, b *bid, a node.Answer) {
 }
 
 func (w *world) checkAck(p *process, b *bid) {
+	p.noteWork(b.Key.Slot)
 	if !w.stored(b) {
 		w.violate(Durable, "%v acknowledged %v, which only %v have synced", p, b, b.syncedAt)
 	}
@@ -185,13 +186,16 @@ func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 func (w *world) checkNotAbandoned(p *process, served *bid) {
 	sawReorgBy := func(at time.Duration) group {
 		return func(r *relay) bool {
+			if r.process == nil {
+				return false
+			}
 			since, saw := r.process.view.abandonedSince[served.Key]
 			return saw && since <= at
 		}
 	}
 	if sawReorgBy(w.now)(p.relay) {
 		w.violate(Abandoned, "%v served %v after its own feed saw the reorg", p, served)
-	} else if w.isQuorum(sawReorgBy(w.now - staleLimit)) {
+	} else if w.inMostRegionsOf(w.rosterOf(served.Key.Slot).Members, sawReorgBy(w.now-staleLimit), most) {
 		w.violate(Abandoned, "%v served %v %v after a quorum saw the reorg", p, served, staleLimit)
 	}
 }
@@ -206,7 +210,7 @@ func (w *world) hearsQuorum(r *relay) bool {
 				heard[from.ID], queue = true, append(queue, from)
 			}
 		}
-		if w.isQuorum(func(r *relay) bool { return heard[r.ID] }) {
+		if w.underSomeRoster(func(r *relay) bool { return heard[r.ID] }, most) {
 			return true
 		}
 	}

@@ -113,15 +113,20 @@ func (w *world) list(g group) (relays []*relay) {
 
 // inMostRegions reports whether a group has enough of the voters in a majority of regions.
 func (w *world) inMostRegions(g group, enough func(members, voters int) bool) bool {
-	var members [roster.MaxRegions]int
-	for _, id := range w.roster.AllVoters() {
-		if r := w.relays[id]; g(r) {
+	return w.inMostRegionsOf(w.roster, g, enough)
+}
+
+func (w *world) inMostRegionsOf(of *roster.Roster, g group, enough func(members, voters int) bool) bool {
+	var members, voters [roster.MaxRegions]int
+	for _, id := range of.AllVoters() {
+		r := w.relays[id]
+		if voters[r.Region]++; g(r) {
 			members[r.Region]++
 		}
 	}
 	regions := 0
-	for index, r := range w.regions {
-		if enough(members[index], r.voters) {
+	for index := range w.regions {
+		if enough(members[index], voters[index]) {
 			regions++
 		}
 	}

@@ -3,7 +3,8 @@
 //
 // A run has three acts. First, faults strike while auctions go on. Then just a
 // quorum is healed, and must hold a whole auction. Last, the network is switched
-// off, and every request and timer must come to an end.
+// off, and every request and timer must come to an end. One seed in ten changes the
+// roster instead: see change.go.
 package sim
 
 import (
@@ -49,6 +50,11 @@ type Trace struct {
 // Run plays one seed.
 func Run(seed uint64, trace Trace) Result {
 	dice := newDice(seed)
+	if seed%changeEvery == changeEvery-1 {
+		w := newWorld(changeShape(dice), dice, trace)
+		w.play(w.runChange)
+		return Result{Seed: seed, Violations: w.violations, Counts: w.counts}
+	}
 	w := newWorld(randomShape(dice), dice, trace)
 	w.play(func() {
 		w.startAll()
@@ -64,12 +70,14 @@ type world struct {
 	agenda
 	dice
 	shape
-	roster *roster.Roster
-	relays []*relay
-	net    network
-	chain  chain
-	ledger ledger
-	chaos  chaos
+	// roster is the newest that has taken over.
+	roster  *roster.Roster
+	rosters rosters
+	relays  []*relay
+	net     network
+	chain   chain
+	ledger  ledger
+	chaos   chaos
 	// idle holds back the nodes' timers, leaving only repair at work.
 	idle bool
 
@@ -82,13 +90,10 @@ func newWorld(s shape, d dice, trace Trace) *world {
 	w := &world{dice: d, shape: s, trace: trace, ledger: newLedger(), counts: map[string]int{}}
 	w.now = -warmUp
 	members := s.members()
-	var err error
-	if w.roster, err = roster.New(members); err != nil {
-		panic(err)
-	}
 	for _, member := range members {
 		w.relays = append(w.relays, newRelay(w, member))
 	}
+	w.found(members)
 	w.net = newNetwork(len(members))
 	w.logf("%v", s)
 	return w

@@ -55,7 +55,7 @@ func (w *world) owesDelivery(d *delivery, voting group) bool {
 	r, since := d.process.relay, d.sentAt
 	faithful := !d.invalid && d.Seal == d.bid.Seal && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
 	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.chaos.skewed.absentSince(since-clockMemory)
-	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off {
+	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing {
 		return false
 	}
 	side := w.side(r, since)
@@ -109,11 +109,11 @@ func (w *world) hasLiveVoter(region roster.Region) bool {
 }
 
 // steadySince reports whether the only faults have been old ones that relays can
-// work around: dead relays, bad feeds, and wrong clocks at a minority of the voters.
+// work around: dead relays, bad feeds, and wrong clocks at up to a third of the voters.
 func (w *world) steadySince(at time.Duration) bool {
 	running := w.list(func(r *relay) bool { return r.Voter && r.up() })
 	skewed := w.list(func(r *relay) bool { return r.Voter && !r.skewed.absentSince(at-clockMemory) })
-	return w.drift <= usualDrift && w.farLoss == 0 && w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 2*len(skewed) < len(running)
+	return !w.rosters.changing && w.drift <= usualDrift && w.farLoss == 0 && w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 3*len(skewed) <= len(running)
 }
 
 // expectReady demands that a process is back in service in time, if a quorum is there to help it.
@@ -126,7 +126,7 @@ func (w *world) expectReady(p *process) {
 		whole := func(r *relay) bool {
 			return helps(r) && len(w.list(func(v *relay) bool { return helps(v) && !w.linkedSince(r, v, since) })) == 0
 		}
-		if p.killed || !side(p.relay) || !w.net.stormy.absentSince(since) || w.net.off || !w.isQuorum(whole) {
+		if p.killed || w.rosters.changing || !side(p.relay) || !w.net.stormy.absentSince(since) || w.net.off || !w.isQuorum(whole) {
 			return
 		}
 		w.count("checked: back in 3 s")

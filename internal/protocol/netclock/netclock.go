@@ -27,6 +27,8 @@ type sample struct {
 	offset    time.Duration
 	roundTrip time.Duration
 	takenAt   time.Duration
+	// heardAt is the latest exchange, kept or not.
+	heardAt time.Duration
 }
 
 // Skew is how far a peer's wall clock is ahead of network time.
@@ -54,7 +56,7 @@ func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 	if roundTrip > slowestExchange {
 		return
 	}
-	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now}
+	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now, heardAt: now}
 	i := slices.IndexFunc(c.samples, func(held sample) bool { return held.peer == peer })
 	if i < 0 {
 		c.samples = append(c.samples, s)
@@ -68,6 +70,7 @@ func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 	if contradicts || s.roundTrip <= held.roundTrip+(now-held.takenAt)/1000 {
 		c.samples[i] = s
 	}
+	c.samples[i].heardAt = now
 }
 
 // Now returns network time, given the local monotonic and wall clocks.
@@ -83,7 +86,7 @@ func (c *Clock) Now(now, wall time.Duration) time.Duration {
 }
 
 func (c *Clock) revise(now, own time.Duration) {
-	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.takenAt > sampleLife })
+	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.heardAt > sampleLife })
 	offsets := make([]time.Duration, 0, len(c.samples)+1)
 	for _, s := range c.samples {
 		offsets = append(offsets, s.offset)

@@ -62,6 +62,12 @@ func TestSilentPeersLoseTheirSay(t *testing.T) {
 	assert.Equal(t, later, c.Now(later, later))
 }
 
+func TestPeerThatOnlyAnswersSlowlyKeepsItsSay(t *testing.T) {
+	c, later := hearing(false, 0), now+sampleLife
+	c.Sample(0, later-50*ms, later-100*ms, later)
+	assert.Equal(t, later+ms, c.Now(later+ms, 0))
+}
+
 func TestSkewedPeersAreReported(t *testing.T) {
 	c := hearing(true, 0, 5*ms, -500*ms, 0)
 	c.Now(now, now)

@@ -137,10 +137,11 @@ func (n *Node) noteFreshSource(peer roster.RelayID) {
 	}
 }
 
-// anyVoter picks one of a region's voters, preferring one that is up.
+// anyVoter picks one of a region's voters, preferring one that is up. If most
+// seem down, that may be only the word of one that is cut off from the rest.
 func (n *Node) anyVoter(region roster.Region) roster.RelayID {
 	voters := n.peers.Lineup(region, peers.Lane{}, message.Answers, n.now)
-	if len(voters) == 0 {
+	if 2*len(voters) < len(n.roster.Voters(region)) {
 		voters = n.roster.Voters(region)
 	}
 	return voters[n.random.IntN(len(voters))]

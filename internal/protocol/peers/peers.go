@@ -70,10 +70,26 @@ func (v *View) Heard(from roster.RelayID, state *message.State, direct bool, now
 	}
 	for r, p := range state.Presence[:min(len(state.Presence), len(v.regions))] {
 		firstHand := v.self.Voter && roster.Region(r) == v.self.Region
-		if at := state.Asked.At - p.Age; !firstHand && at > v.regions[r].at {
-			v.regions[r] = presence{voters: p.Voters, at: at}
+		if news := (presence{voters: p.Voters, at: state.Asked.At - p.Age}); !firstHand && v.supersedes(roster.Region(r), news) {
+			v.regions[r] = news
 		}
 	}
+}
+
+// supersedes prefers the latest news of a region. But a voter that is cut off from
+// its neighbours reports them all down, and is believed only once they fall silent.
+func (v *View) supersedes(region roster.Region, news presence) bool {
+	mostUp := func(p presence) bool {
+		return v.roster.MostVoters(region, func(id roster.RelayID) bool { _, seat := v.seat(id); return p.voters[seat] != 0 })
+	}
+	held := v.regions[region]
+	switch {
+	case news.voters == held.voters || mostUp(news) == mostUp(held):
+		return news.at > held.at
+	case mostUp(held):
+		return news.at > held.at+regionSilence/2
+	}
+	return news.at > held.at-regionSilence/2
 }
 
 // Refresh updates a voter's first-hand view of its own region.
