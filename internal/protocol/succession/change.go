@@ -114,9 +114,13 @@ func (l *Line) superseded(version uint32) bool {
 
 // retire drops the oldest roster once its slots are over and its requests answered.
 func (l *Line) retire() {
-	if t := l.terms[0]; l.superseded(t.Version) && (t.node == nil || t.node.Status(l.now).Tasks == 0) {
+	if t := l.terms[0]; l.superseded(t.Version) && (t.node == nil || isIdle(t.node.Status(l.now))) {
 		l.remove(t)
 	}
+}
+
+func isIdle(status node.Status) bool {
+	return status.Tasks == 0 && !slices.ContainsFunc(status.Auctions, func(a node.AuctionStatus) bool { return a.Waiting > 0 })
 }
 
 func (l *Line) send(to roster.RelayID, m message.Message) {

@@ -14,7 +14,7 @@ import (
 // The methods in this file are those of node.Node, and mean the same.
 
 var (
-	notYet     = auction.Refuse(auction.Unavailable, "this relay does not know yet which roster serves the newest auction")
+	notYet     = auction.Refuse(auction.Unavailable, "this relay does not know yet which roster serves this slot")
 	notAMember = auction.Refuse(auction.Unavailable, "this relay is not in the roster that serves this slot")
 )
 
@@ -42,12 +42,16 @@ func (l *Line) to(now node.Time, t *term, event func(*node.Node) []node.Effect) 
 	return l.finish()
 }
 
-// ask gives a client's request to a roster's node, or refuses it.
+// ask gives a client's request to a roster's node, or refuses it. A candidate gets
+// none, as it may be dropped at any moment.
 func (l *Line) ask(now node.Time, t *term, ticket node.Ticket, event func(*node.Node) []node.Effect) []node.Effect {
-	if t.node == nil {
-		return []node.Effect{node.Answer{Ticket: ticket, Refusal: notAMember}}
+	refusal := notAMember
+	if !t.decided() {
+		refusal = notYet
+	} else if t.node != nil {
+		return l.to(now, t, event)
 	}
-	return l.to(now, t, event)
+	return []node.Effect{node.Answer{Ticket: ticket, Refusal: refusal}}
 }
 
 // serving returns the roster to ask about a slot. The oldest in hand is asked about
