@@ -38,6 +38,9 @@ func (r *Relay) perform(effect node.Effect) {
 		r.opened(e.Opening)
 	case node.Learned:
 		r.validator.Learn(e.Bid)
+		if r.burst.launched(sinceBoot()) {
+			go r.repairer.Yield(3 * burstWindow)
+		}
 	case node.Leading:
 		r.watchers.tell(e.Bid)
 		r.board.Lead(e.Bid, r.wallClock())

@@ -69,6 +69,7 @@ type Relay struct {
 	driver   *driver
 	auctions auctions
 	watchers watchers
+	burst    burstDetector
 	board    live.Board
 }
 

@@ -171,3 +171,15 @@ func TestWrongClocksDieWithTheirVoters(t *testing.T) {
 		s.demandAuction(core, 2)
 	})
 }
+
+// Voters never pull from followers, so the opening has to travel with the bid.
+func TestParentKnownOnlyToAFollowersFeedOpensEverywhere(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.newKey(1)
+		s.follower(tokyo).tell(news{opened: key})
+		s.save(key, 1, tokyo)
+		b := s.save(key, 2, usEast)
+		s.runFor(staleLimit)
+		s.serves(s.follower(euWest), b)
+	})
+}

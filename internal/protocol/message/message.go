@@ -123,6 +123,9 @@ type Launch struct {
 	Asked    Stamp
 	Bid      auction.Bid
 	Receipts register.Receipts
+	// Opening is set until a quorum is known to have it. The entry relay's feed
+	// may be the only one on this fork, and no relay can check a proposer without it.
+	Opening *auction.Opening
 }
 
 // Copy travels with a payload. The receiver passes it on to each of Leads, and

@@ -63,6 +63,9 @@ func (n *Node) noteFlight(l *lot, r *record) {
 // would not get it stored any sooner. Later ones try every region.
 func (n *Node) attempt(la *launch) {
 	ask := &message.Launch{Asked: n.stamp(), Bid: *la.upload.Bid, Receipts: la.record.receipts}
+	if !la.lot.anySaved {
+		ask.Opening = la.lot.opening
+	}
 	n.canvass(ask, la.votes.counts(n.now), la.attempts > 0)
 
 	regions := n.regionsToHold(la)
@@ -144,7 +147,7 @@ func (n *Node) onVote(from route, vote *message.Vote) {
 func (n *Node) acknowledgeIfSaved(la *launch) {
 	if la.warmAt == nil && la.record.stored && n.roster.IsQuorum(la.votes.counts(n.now)) {
 		warmAt := n.after(warmAfter)
-		la.warmAt = &warmAt
+		la.warmAt, la.lot.anySaved = &warmAt, true
 		n.counts.Saved++
 		n.emit(Answer{Ticket: la.ticket, Bid: la.upload.Bid})
 	}

@@ -39,11 +39,15 @@ type owedVote struct {
 }
 
 func (n *Node) onLaunch(from route, launch *message.Launch) {
+	if launch.Opening != nil {
+		n.open(*launch.Opening, false)
+	}
 	l, r := n.learn(&launch.Bid)
 	if l == nil {
 		return
 	}
 	n.noteFlight(l, r)
+	l.owed = slices.DeleteFunc(l.owed, func(owed owedVote) bool { return owed.to == from && owed.record == r })
 	l.owed = append(l.owed, owedVote{to: from, asked: launch.Asked, record: r, heardAt: n.now})
 	for _, receipt := range launch.Receipts {
 		r.addReceipt(receipt)

@@ -38,6 +38,8 @@ type lot struct {
 	records  []*record
 	// leader is the bid last announced as Leading.
 	leader *auction.Bid
+	// anySaved is set once this relay has acknowledged a bid.
+	anySaved bool
 
 	queue    admission.Queue
 	gate     admission.Gate
