@@ -83,6 +83,8 @@ func TestBadSettingsNameTheLineAndTheFix(t *testing.T) {
 		`simulator = "geth:8545"`:   `simulator: "geth:8545" is not a URL`,
 		`tls_cert = "cert.pem"`:     `tls_cert: needs tls_key`,
 		`fault_injection = "false"`: `fault_injection: should be true or false`,
+		"bulk_mbit =\u00a05":        `unexpected character U+00A0`,
+		`data_dir = “data”`:         `unexpected character U+201C`,
 		`data_dir = /var/lib`:       ``,
 		`name = "again"`:            ``,
 	} {

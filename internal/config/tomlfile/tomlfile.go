@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -59,7 +60,11 @@ func (f *File) explain(err error, into any) error {
 	}
 	message := strings.TrimPrefix(err.Error(), "toml: ")
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
+		line, column := bad.Position()
+		if odd := runeAt(f.text, line, column); odd >= utf8.RuneSelf && odd != utf8.RuneError {
+			// The decoder names only its first byte, and pasted spaces and quotes look like plain ones.
+			message = fmt.Sprintf("unexpected character %#U: retype it with plain spaces and quotes", odd)
+		}
 		f.add(line, describeBadValue(into, bad.Key(), message))
 	} else {
 		f.add(lineOfError(f.text, into, err), message)

@@ -94,11 +94,13 @@ type Bid struct {
 	// Digest identifies the submission's bytes, by any function that ReadBack
 	// uses too. It may be zero if the payload was never sent or is never read back.
 	Digest Hash `json:"digest,omitzero"`
-	// Content identifies the transactions and blobs, by any function that
-	// Delivery and Publication use too. Optional.
+	// Content is the ContentOf the bid. Optional.
 	Content Hash `json:"content,omitzero"`
 	// WholeBody marks a bid sent to the standard endpoint rather than the stream.
 	WholeBody bool `json:"whole_body,omitempty"`
+	// Withheld marks a bid whose whole payload never left the builder, so that
+	// this submission cannot have been stored.
+	Withheld bool `json:"withheld,omitempty"`
 	// Invalid says what was deliberately wrong, such as "bad_signature" or
 	// "corrupt_payload". Such a bid must never be acknowledged or served.
 	Invalid string `json:"invalid,omitempty"`

@@ -50,7 +50,9 @@ func TestFileMatchesMemoryAndFilesMerge(t *testing.T) {
 
 func TestReadNamesTheBadLine(t *testing.T) {
 	for _, line := range []string{
-		`{"bid":{"relay":"a"`, `{"bet":{}}`, `{"bid":{"parent":"0x12"}}`, `{"bid":{"value":"-1"}}`,
+		`{"bid":{"relay":"a"`, `{"bet":{}}`, "[\n{\n}\n]",
+		`{"chain_event":{"kind":"OPENED"}}`, `{"fault":{"kind":"killed"}}`, `{"ask":{"kind":"probe "}}`,
+		`{"bid":{"parent":"0x12"}}`, `{"bid":{"value":"-1"}}`,
 		`{"bid":{"value":"` + strings.Repeat("9", 78) + `"}}`,
 	} {
 		// The blank lines push the bad one into a second batch.

@@ -3,14 +3,14 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"runtime"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 )
 
 const (
@@ -50,28 +50,32 @@ func (h *History) Read(file io.Reader) error {
 		for _, line := range lines {
 			h.add(line)
 		}
+		if err := scanner.Err(); err != nil {
+			return fmt.Errorf("line %d: %w", first+len(batch), err)
+		}
 		if len(batch) < batchLines {
-			return scanner.Err()
+			return nil
 		}
 	}
 }
 
-// decodeBatch decodes on every core. The batch starts at line number first.
+// decodeBatch decodes on every core. The batch starts at line number first,
+// and the error is that of its earliest bad line.
 func decodeBatch(batch [][]byte, first int) ([]Line, error) {
-	lines := make([]Line, len(batch))
+	lines, errs := make([]Line, len(batch)), make([]error, len(batch))
 	workers := runtime.GOMAXPROCS(0)
-	var group errgroup.Group
+	var group sync.WaitGroup
 	for worker := range workers {
-		group.Go(func() error {
+		group.Go(func() {
 			for i := worker; i < len(batch); i += workers {
 				if err := decodeLine(batch[i], &lines[i]); err != nil {
-					return fmt.Errorf("line %d: %w", first+i, err)
+					errs[i] = fmt.Errorf("line %d is not a valid record (one JSON object a line): %w", first+i, err)
 				}
 			}
-			return nil
 		})
 	}
-	return lines, group.Wait()
+	group.Wait()
+	return lines, cmp.Or(errs...)
 }
 
 func decodeLine(text []byte, line *Line) error {

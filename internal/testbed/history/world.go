@@ -14,6 +14,8 @@ type Run struct {
 	// that is bid for: -500 ms and 0 for a burst that ends as the slot begins.
 	BurstStart time.Duration `json:"burst_start_ns"`
 	BurstEnd   time.Duration `json:"burst_end_ns"`
+	// CloseAt is the roster's closing time for bids, from the start of the slot, if it has one.
+	CloseAt *time.Duration `json:"close_at_ns,omitempty"`
 	// ClockUncertainty bounds the difference between any two recorders' clocks.
 	// It is zero when all run on one machine.
 	ClockUncertainty time.Duration `json:"clock_uncertainty_ns,omitempty"`
@@ -83,6 +85,8 @@ const (
 	Wipe FaultKind = "wipe"
 	// Rollback is a Kill that also puts back older disks.
 	Rollback FaultKind = "rollback"
+	// Corrupt is a Kill that also damages the stored payloads.
+	Corrupt FaultKind = "corrupt"
 	// Freeze suspends Relays' processes.
 	Freeze FaultKind = "freeze"
 	// SlowDisk delays Relays' syncs.

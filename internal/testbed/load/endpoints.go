@@ -7,13 +7,19 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/tollgate-relay/tollgate/internal/eth"
 )
 
 // ParseEndpoints reads one relay a line, as "URL [REGION [NAME]]". Where a line
 // stops short, the relay in the same place of the scenario fills in the rest.
 func ParseEndpoints(text string, scenario []Relay) (relays []Relay, err error) {
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+	if text, _, err = transform.String(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return nil, err
+	}
+	for i, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
@@ -38,6 +44,9 @@ func ParseEndpoints(text string, scenario []Relay) (relays []Relay, err error) {
 }
 
 func fillEndpoint(relay *Relay, fields []string) error {
+	if slices.ContainsFunc(fields[1:], func(field string) bool { return strings.Contains(field, "://") }) {
+		return errors.New("it has more than one URL: give each relay its own line, ending in LF or CRLF")
+	}
 	address, err := url.Parse(fields[0])
 	if err != nil || address.Host == "" || address.Scheme != "http" && address.Scheme != "https" || len(fields) > 3 {
 		return errors.New("write URL [REGION [NAME]], with a URL such as http://127.0.0.1:9000")

@@ -23,6 +23,7 @@ func TestParseEndpoints(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                            "no relays",
 		"\na:1":                       "line 2: write URL",
+		"http://a\rhttp://b":          "line 1: it has more than one URL",
 		"http://0x12@a":               "line 1: the relay's key",
 		"http://a\nhttp://b":          "line 2: the scenario has fewer relays",
 		"http://a\nhttp://b x east-1": `line 2: the name "east-1" is taken`,

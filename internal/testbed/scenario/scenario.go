@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -41,6 +42,14 @@ type RelaySettings struct {
 	// Retention and CloseAt are as in a relay's config and in the roster.
 	Retention tomlfile.Duration  `toml:"retention"`
 	CloseAt   *tomlfile.Duration `toml:"close_at,omitempty"`
+}
+
+// ClosingTime returns CloseAt, or nil if bids have no closing time.
+func (r *RelaySettings) ClosingTime() *time.Duration {
+	if r.CloseAt == nil {
+		return nil
+	}
+	return &r.CloseAt.Duration
 }
 
 // HasBlobs reports whether the scenario's bids may carry blobs.
@@ -99,6 +108,9 @@ func read(nameOrPath string) ([]byte, error) {
 	text, err := os.ReadFile(nameOrPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%q is neither a file nor one of the built-in scenarios: %s", nameOrPath, strings.Join(Names(), ", "))
+	}
+	if err == nil && len(text) == 0 {
+		return nil, fmt.Errorf(`%s is empty: start it with a line like base = "default"`, nameOrPath)
 	}
 	return text, err
 }

@@ -77,6 +77,7 @@ func TestAFileReplacesItsBasesLists(t *testing.T) {
 func TestMistakesNameTheirPlace(t *testing.T) {
 	const fault = "[[faults]]\nkind = 'kill'\nslot = 2\n"
 	for text, want := range map[string]string{
+		"":                                       "mine.toml is empty",
 		"base = 'hawk'":                          `mine.toml:1: base: "hawk" is not one of the built-in`,
 		"[network]\nlos = 0.1":                   `mine.toml:2: unknown key "network.los": the keys here are`,
 		"[network]\nloss = 3":                    "mine.toml:2: network.loss: must be from 0 to 1",

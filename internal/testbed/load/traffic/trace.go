@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"math"
 	"math/big"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,7 +66,11 @@ func (t trace) startingAt(first auction.Slot, settings Settings, seed uint64) tr
 }
 
 func parseTrace(r io.Reader, settings Settings, relays []Relay) (trace, error) {
-	rows := newRowReader(r)
+	text, err := io.ReadAll(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	if err != nil {
+		return nil, err
+	}
+	rows := newRowReader(string(text))
 	p := &traceParser{maxBuilders: settings.Builders, relays: relays, builders: map[string]int{}, items: map[auction.Slot]*slotItems{}}
 	t := trace{}
 	for {
@@ -87,24 +91,19 @@ func parseTrace(r io.Reader, settings Settings, relays []Relay) (trace, error) {
 	return t, nil
 }
 
-// newRowReader reads CSV as editors and spreadsheets save it: UTF-8 or UTF-16,
-// with or without a byte order mark, split by commas, semicolons or tabs.
-func newRowReader(r io.Reader) *csv.Reader {
-	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), 1<<16)
-	start, _ := text.Peek(text.Size()) // a short file is fine, and Read reports other errors
-	rows := csv.NewReader(text)
-	rows.Comment, rows.FieldsPerRecord, rows.Comma = '#', -1, separatorOf(string(start))
-	rows.TrimLeadingSpace = rows.Comma != '\t'
-	return rows
-}
+// A comment needs a space after its #, since a spreadsheet writes a failed cell as #N/A.
+var comment = regexp.MustCompile(`(?m)^#( .*)?$`)
 
-func separatorOf(text string) rune {
-	for line := range strings.Lines(text) {
-		if i := strings.IndexAny(line, ",;\t"); i >= 0 && !strings.HasPrefix(line, "#") {
-			return rune(line[i])
-		}
+// newRowReader reads CSV as spreadsheets save it, split by commas, semicolons or tabs.
+func newRowReader(text string) *csv.Reader {
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	text = comment.ReplaceAllString(text, "")
+	rows := csv.NewReader(strings.NewReader(text))
+	if i := strings.IndexAny(text, ",;\t"); i >= 0 {
+		rows.Comma = rune(text[i])
 	}
-	return ','
+	rows.FieldsPerRecord, rows.TrimLeadingSpace = -1, rows.Comma != '\t'
+	return rows
 }
 
 type traceParser struct {
@@ -122,6 +121,8 @@ func (p *traceParser) addRow(t trace, row []string) error {
 	switch {
 	case strings.Join(row, "") == "":
 		return nil
+	case strings.HasPrefix(row[0], "#"):
+		return fmt.Errorf("%q is not a value; if the line is a comment, put a space after the #", row[0])
 	case p.header == nil:
 		return p.setHeader(row)
 	case len(row) != len(p.header):
@@ -153,8 +154,12 @@ func (p *traceParser) setHeader(row []string) error {
 		p.header = append(p.header, strings.ToLower(name))
 	}
 	for _, name := range traceColumns {
-		if !slices.Contains(p.header, name) {
-			return fmt.Errorf("the header lacks the column %q; it needs %s", name, strings.Join(traceColumns, ","))
+		switch i := slices.Index(p.header, name); {
+		case i < 0:
+			return fmt.Errorf(`the header lacks the column %q; it needs %s, and any line above it must start with "# "`,
+				name, strings.Join(traceColumns, ","))
+		case slices.Contains(p.header[i+1:], name):
+			return fmt.Errorf("the header has the column %q twice", name)
 		}
 	}
 	return nil

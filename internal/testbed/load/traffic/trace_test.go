@@ -27,6 +27,8 @@ func TestTraceAsPeopleSaveIt(t *testing.T) {
 	for name, text := range map[string]string{
 		"plain":            goodTrace,
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(goodTrace, "\n", "\r\n"),
+		"CR":               strings.ReplaceAll(goodTrace, "\n", "\r"),
+		"odd comments":     "#\n# 5\" of; rain\n" + goodTrace,
 		"UTF-16":           utf16,
 		"semicolons":       strings.ReplaceAll(goodTrace, ",", ";"),
 		"tabs":             strings.ReplaceAll(goodTrace, ",", "\t"),
@@ -57,6 +59,8 @@ func TestBadTraceNamesTheLine(t *testing.T) {
 	for text, want := range map[string]string{
 		traceHeader:                       "no bids",
 		"slot,time_ms\n":                  `line 1: the header lacks the column "builder"`,
+		"value," + traceHeader:            `line 1: the header has the column "value" twice`,
+		first + "#N/A,0,a,0,head,1,t:200": `line 3: "#N/A" is not a value`,
 		first + "1,0,a\n":                 "line 3: it has 3 fields",
 		first + "x,0,a,0,head,1,t:200":    `line 3: slot "x"`,
 		first + "1,NaN,a,0,head,1,t:200":  `line 3: time_ms "NaN"`,
