@@ -3,9 +3,14 @@ package e2e
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,16 +18,22 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/config/tomlfile"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/status"
 	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
 )
 
-func (n *network) awaitStatus(t *testing.T, relay int, wanted func(status.Status) bool) (s status.Status) {
+func (n *network) awaitStatus(t *testing.T, relay int, wanted func(status.Status) bool) status.Status {
+	t.Helper()
+	return awaitStatusAt(t, n.Relays()[relay].AdminURL(), wanted)
+}
+
+func awaitStatusAt(t *testing.T, admin string, wanted func(status.Status) bool) (s status.Status) {
 	t.Helper()
 	require.Eventually(t, func() bool {
 		s = status.Status{}
-		return status.Fetch(t.Context(), n.Relays()[relay].AdminURL(), "/status", &s) == nil && wanted(s)
+		return status.Fetch(t.Context(), admin, "/status", &s) == nil && wanted(s)
 	}, time.Minute, 50*time.Millisecond)
 	return s
 }
@@ -89,6 +100,48 @@ func TestStatusMetricsAndDoctorShowATroubledNetwork(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(metrics), `tollgate_bid_seconds_count{outcome="ok"} 1`)
 	require.Contains(t, string(metrics), `tollgate_region_voters{region="tokyo"} 1`)
+}
+
+func TestARelayReportsOnItselfFromBeforeItStartsUntilItStops(t *testing.T) {
+	n := startRegistered(t)
+	n.breakNow(t, scenario.Kill, "tokyo-1")
+	settings, err := config.Load(filepath.Join(n.Dir, "tokyo-1", "relay.toml"))
+	require.NoError(t, err)
+	var beaconUp atomic.Bool
+	settings.BeaconNodes, settings.Drain.Duration = []string{switchedProxy(t, settings.BeaconNodes[0], &beaconUp)}, time.Hour
+	sh := newShell(t)
+	require.NoError(t, tomlfile.Create(filepath.Join(sh.dir, "tollgate.toml"), settings, 0o600))
+	relay := sh.command("relay")
+	require.NoError(t, relay.Start())
+	t.Cleanup(func() { _ = relay.Wait() }) // the test's end kills it
+
+	s := awaitStatusAt(t, settings.AdminListen, func(status.Status) bool { return true })
+	require.Contains(t, s.Refusing, "waiting for a beacon node")
+	require.NoError(t, relay.Process.Signal(syscall.SIGHUP))
+	beaconUp.Store(true)
+	n.awaitReady(t, tokyo)
+
+	require.NoError(t, relay.Process.Signal(syscall.SIGTERM))
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Refusing == "shutting down" })
+	n.call(t, tokyo, "/eth/v1/builder/status", jsonType, nil).requireRefusal(t, auction.Unavailable)
+	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}
+
+// switchedProxy returns a URL that leads to target while on is set.
+func switchedProxy(t *testing.T, target string, on *atomic.Bool) string {
+	t.Helper()
+	address, err := url.Parse(target)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(address)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if on.Load() {
+			proxy.ServeHTTP(w, r)
+		} else {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
 }
 
 func TestLivePageInABrowser(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/config/tomlfile"
 )
@@ -38,6 +39,8 @@ type Relay struct {
 	BulkMbit int `toml:"bulk_mbit"`
 	// Retention is how long saved bids are kept. Zero keeps them for ever.
 	Retention tomlfile.Duration `toml:"retention"`
+	// Drain is how long a relay that is stopping goes on serving while it reports unready.
+	Drain tomlfile.Duration `toml:"drain"`
 	// LazyKZG puts off the seconds of CPU that prepare for checking blobs, from
 	// the start until the first blob. It suits test networks that carry none.
 	LazyKZG bool `toml:"lazy_kzg,omitempty"`
@@ -55,6 +58,7 @@ func Defaults() Relay {
 		PeerListen:  ":9063",
 		AdminListen: "127.0.0.1:9064",
 		BulkMbit:    500,
+		Drain:       tomlfile.Duration{Duration: time.Second},
 	}
 }
 
@@ -91,6 +95,7 @@ func (r *Relay) validate(f *tomlfile.File) {
 		requireURL(f, "simulator", r.Simulator)
 	}
 	f.Require(r.BulkMbit > 0, "bulk_mbit", "must be above 0: set it a little under this machine's upload rate in Mbit/s")
+	f.Require(r.Drain.Duration >= 0, "drain", `is negative: use a period like "10s"`)
 	f.Require(r.Retention.Duration >= 0, "retention", `is negative: use a period like "720h", or leave it out to keep every bid`)
 }
 

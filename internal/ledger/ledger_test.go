@@ -107,7 +107,9 @@ func (n *network) find(kind Kind, narrow func(*Query)) (values []int64) {
 	return values
 }
 
-func inSlot(slot auction.Slot) func(*Query) { return func(q *Query) { q.Oldest, q.Newest = slot, slot } }
+func inSlot(slot auction.Slot) func(*Query) {
+	return func(q *Query) { q.Oldest, q.Newest = slot, slot }
+}
 func byBuilder(i int) func(*Query) {
 	return func(q *Query) { q.Builder = new(ethtest.Builder(i).Public()) }
 }

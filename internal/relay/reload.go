@@ -18,7 +18,7 @@ const filePoll = 500 * time.Millisecond
 // the same for one poll, so that none is read half written.
 func watchFiles(ctx context.Context, reload func(), paths ...string) {
 	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP) // never undone, since SIGHUP would then kill a relay that is draining
+	signal.Notify(hangups, syscall.SIGHUP) // never undone, or SIGHUP would kill a relay that is closing its files
 	loaded := stampOf(paths)
 	for seen, polls := loaded, time.Tick(filePoll); ; {
 		select {

@@ -16,9 +16,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-// drainTime is how long a relay that is stopping goes on serving while it reports unready.
-const drainTime = time.Second
-
 // finishLimit is enough for a signed block that has just come in to be delivered.
 const finishLimit = 2 * time.Second
 
@@ -51,8 +48,8 @@ func (r *Relay) servePublic(ctx context.Context) error {
 	defer stop()
 	context.AfterFunc(ctx, func() {
 		r.phase.Store(shuttingDown)
-		r.log.Info("shutting down", "drain", drainTime.String())
-		time.AfterFunc(drainTime, stop)
+		r.log.Info("shutting down", "drain", settings.Drain.String())
+		time.AfterFunc(settings.Drain.Duration, stop)
 	})
 	return r.listenAndServe(drained, server, "listen", settings.Listen)
 }

@@ -46,8 +46,8 @@ async function refresh() {
   /** @type {Status} */
   const status = await get("status");
   drawHeader(status);
-  if (status.started) drawPanels(status, await get("live"));
-  document.body.classList.toggle("lost", !status.started);
+  if (status.regions) drawPanels(status, await get("live"));
+  document.body.classList.toggle("lost", !status.regions);
 }
 
 async function poll() {

@@ -1,10 +1,12 @@
 // The JSON of /status and /live, as far as the page reads it. Times are Unix milliseconds.
 
 /**
+ * A Status has regions only once the relay has started and is in a roster.
+ *
  * @typedef {{name: string, fresh: boolean, staleness_ms: ?number, round_trip_ms: number, voters: number, voters_up: number}} Region
  * @typedef {{writable: boolean, lasts_seconds: ?number}} Disk
  * @typedef {{
- *   name: string, network: string, region: string, voter: boolean, started: boolean, ready: boolean, refusing?: string,
+ *   name: string, network: string, region: string, voter: boolean, ready: boolean, refusing?: string,
  *   staleness_ms: ?number, regions: Region[], beacon_nodes: {connected: boolean}[], repair_pending: number,
  *   disk: Disk, validators: number,
  * }} Status
