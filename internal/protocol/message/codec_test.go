@@ -36,6 +36,9 @@ func fill(v reflect.Value, random *rand.Rand) {
 		for i := range v.NumField() {
 			fill(v.Field(i), random)
 		}
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), random)
 	default:
 		if v.Kind() == reflect.Slice {
 			v.Set(reflect.MakeSlice(v.Type(), 2, 2))

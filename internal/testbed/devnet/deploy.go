@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
@@ -37,7 +38,7 @@ func (d *Deployment) Write(root string) error {
 		tenants   = map[string][]string{}
 	)
 	for i, relay := range relays {
-		host := d.Hosts[i*len(d.Hosts)/len(relays)]
+		host := d.hostOf(relays, i)
 		s := d.site(root, relay, host, d.FirstPort+2*len(tenants[host]))
 		sites = append(sites, s)
 		endpoints = append(endpoints, fmt.Sprintf("http://%s %s %s", s.address, relay.RegionName, relay.Name))
@@ -52,6 +53,16 @@ func (d *Deployment) Write(root string) error {
 		}
 	}
 	return writeLines(filepath.Join(root, "endpoints.txt"), endpoints)
+}
+
+// hostOf deals a region's relays out over its share of the hosts, so that its
+// voters, which come first, do not crowd onto one machine.
+func (d *Deployment) hostOf(relays []scenario.Relay, i int) string {
+	inRegion := func(r scenario.Relay) bool { return r.Region == relays[i].Region }
+	first := slices.IndexFunc(relays, inRegion)
+	end := first + len(slices.DeleteFunc(slices.Clone(relays), func(r scenario.Relay) bool { return !inRegion(r) }))
+	from, to := first*len(d.Hosts)/len(relays), end*len(d.Hosts)/len(relays)
+	return d.Hosts[from+(i-first)%max(to-from, 1)]
 }
 
 func (d *Deployment) site(root string, relay scenario.Relay, host string, port int) site {
