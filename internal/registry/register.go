@@ -134,11 +134,12 @@ func (r *Registry) checkSignatures(ctx context.Context, entries []*entry) error 
 	var verifying sync.WaitGroup
 	defer verifying.Wait()
 	for batch := range slices.Chunk(entries, verifySize) {
-		if err := r.verifiers.Acquire(ctx, 1); err != nil {
+		release, err := r.verifiers.acquire(ctx)
+		if err != nil {
 			return err
 		}
 		verifying.Go(func() {
-			defer r.verifiers.Release(1)
+			defer release()
 			r.verify(batch)
 		})
 	}

@@ -56,7 +56,7 @@ type Registry struct {
 	durable *durableSet
 
 	admitted  *semaphore.Weighted // entries being checked or replicated
-	verifiers *semaphore.Weighted
+	verifiers *verifiers
 	calls     *semaphore.Weighted
 	// answering is, for each region, the place among its voters of the last to answer.
 	answering [roster.MaxRegions]atomic.Uint32
@@ -81,7 +81,7 @@ func New(config Config) (*Registry, error) {
 		durable:  newDurableSet(),
 		admitted: semaphore.NewWeighted(maxAdmitted),
 		// A quarter of the cores, and at least one of two, stay free for bids.
-		verifiers: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
+		verifiers: newVerifiers(max(1, runtime.GOMAXPROCS(0)*3/4)),
 		calls:     semaphore.NewWeighted(maxCalls),
 	}
 	r.life, r.close = context.WithCancel(context.Background())
@@ -112,6 +112,9 @@ func (r *Registry) Get(validator auction.PublicKey) (eth.Registration, bool) {
 	}
 	return held.registration(), true
 }
+
+// Yield checks signatures on only one core for a while, to leave the rest to a burst of bids.
+func (r *Registry) Yield(pause time.Duration) { r.verifiers.yield(pause) }
 
 // Count returns how many validators are registered.
 func (r *Registry) Count() int { return r.table.count() }
