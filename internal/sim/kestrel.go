@@ -13,7 +13,6 @@ const (
 	burstTime       = 500 * ms
 	burstBids       = 5_000
 	kestrelBuilders = 300
-	kestrelSlots    = 8
 	pollsPerBurst   = 10
 )
 
@@ -33,18 +32,18 @@ type Figures struct {
 
 // Kestrel measures five regions of equal size under 10,000 bids a second with
 // tight values. Each message between regions is lost with the given chance.
-func Kestrel(relaysPerRegion int, loss float64, seed uint64) Figures {
+func Kestrel(relaysPerRegion, slots int, loss float64, seed uint64) Figures {
 	s := shape{slotDuration: 2 * time.Second, linkPercent: 100, drift: usualDrift, farLoss: loss}
 	voters := min(roster.MaxVotersPerRegion, relaysPerRegion-1+relaysPerRegion%2)
 	for site := range kestrelRoundTrips {
 		s.regions = append(s.regions, region{site: site, voters: voters, followers: relaysPerRegion - voters})
 	}
 	w := newWorld(s, newDice(seed), Trace{})
-	m := &meter{world: w, reached: map[*bid]int{}, sent: make([]int, len(w.relays))}
+	m := &meter{world: w, slots: slots, reached: map[*bid]int{}, sent: make([]int, len(w.relays))}
 	w.ledger.onLeading = m.noteLeading
 	w.play(func() {
 		w.startAll()
-		for slot := range auction.Slot(kestrelSlots) {
+		for slot := range auction.Slot(slots) {
 			m.runSlot(slot + 1)
 		}
 	})
@@ -54,6 +53,7 @@ func Kestrel(relaysPerRegion int, loss float64, seed uint64) Figures {
 // meter drives and measures a Kestrel run.
 type meter struct {
 	*world
+	slots int
 	// records are the slot's best bids so far, and passed says how many of them each relay has reached.
 	records []*bid
 	passed  []int
@@ -117,7 +117,7 @@ func (m *meter) noteLeading(p *process, leader *bid) {
 
 func (m *meter) figures() Figures {
 	f := Figures{Relays: len(m.relays), Missed: m.missed, Violations: m.violations}
-	f.Agreement = 1 - float64(m.split)/(kestrelSlots*pollsPerBurst)
+	f.Agreement = 1 - float64(m.split)/float64(m.slots*pollsPerBurst)
 	if slices.Sort(m.times); len(m.times) > 0 {
 		f.Median, f.P99 = m.times[len(m.times)/2], m.times[len(m.times)*99/100]
 	}
@@ -129,7 +129,7 @@ func (m *meter) figures() Figures {
 func (m *meter) rates(g group) (mean, highest float64) {
 	relays := m.list(g)
 	for _, r := range relays {
-		rate := float64(m.sent[r.ID]) / (kestrelSlots * burstTime).Seconds()
+		rate := float64(m.sent[r.ID]) / (float64(m.slots) * burstTime.Seconds())
 		mean, highest = mean+rate/float64(len(relays)), max(highest, rate)
 	}
 	return mean, highest

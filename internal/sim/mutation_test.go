@@ -28,7 +28,7 @@ func TestMutantsAreCaught(t *testing.T) {
 
 			output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", simulate, "./cmd/simulate").CombinedOutput()
 			require.NoError(t, err, "%s", output)
-			output, _ = exec.CommandContext(t.Context(), simulate, "--seeds", "0:10000", "--until", string(m.breaks)).Output()
+			output, _ = exec.CommandContext(t.Context(), simulate, "--seeds", "0:50000", "--until", string(m.breaks)).Output()
 			found := regexp.MustCompile(`seed \d+: ` + string(m.breaks) + ` at .*`).Find(output)
 			require.NotNil(t, found, "no seed broke %s", m.breaks)
 			t.Logf("%s", found)

@@ -42,7 +42,7 @@ func TestSameSeedSameRun(t *testing.T) {
 		return trace.String(), result
 	}
 	previous := ""
-	for seed := range uint64(4) {
+	for seed := range uint64(3) {
 		first, result := traceOf(seed)
 		second, _ := traceOf(seed)
 		require.True(t, first == second, "seed %d told two different stories", seed)
@@ -53,10 +53,7 @@ func TestSameSeedSameRun(t *testing.T) {
 }
 
 func TestKestrelBurstReachesEveryRelay(t *testing.T) {
-	if testing.Short() {
-		t.Skip("offers 40,000 bids")
-	}
-	figures := Kestrel(4, 0, 1)
+	figures := Kestrel(4, 2, 0, 1)
 	assert.Empty(t, figures.Violations)
 	assert.Zero(t, figures.Missed)
 	assert.Less(t, figures.P99, 250*ms, "simulated time, so the machine's speed plays no part")

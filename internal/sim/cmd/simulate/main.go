@@ -91,6 +91,7 @@ func (c *replayCmd) Run() error {
 
 type kestrelCmd struct {
 	Relays []int   `default:"40,200,1000" help:"Sizes of network to measure, in multiples of 5."`
+	Slots  int     `default:"8" help:"Bursts to measure."`
 	Loss   float64 `default:"0.005" help:"Share of messages between regions that are lost."`
 	Seed   uint64  `default:"1"`
 }
@@ -103,7 +104,7 @@ func (c *kestrelCmd) Run() error {
 		if relays < regions || relays%regions != 0 {
 			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
 		}
-		f := sim.Kestrel(relays/regions, c.Loss, c.Seed)
+		f := sim.Kestrel(relays/regions, max(c.Slots, 1), c.Loss, c.Seed)
 		fmt.Printf("%6d  %6d  %6d  %6d  %9.3f  %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P99.Milliseconds(),
 			f.Missed, f.Agreement, f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
 		if len(f.Violations) > 0 {

@@ -1,0 +1,39 @@
+# Faults found
+
+Each has a regression test. The three stories in `internal/sim/stories_test.go` were run against the protocol at 4a3f65d,
+and fail there. Seeds name runs of the simulator as it was then, and mean other runs now.
+
+## By the simulator
+
+| Fault | How it showed | Fix | Test |
+|---|---|---|---|
+| Samples of dead voters' wrong clocks set network time for 5 s. Relays dropped an opening as too far ahead, and never looked again | Seed 573: a healed quorum had no auction | Samples last 2 s, and an opening passes by either the wall clock or network time | `TestWrongClocksDieWithTheirVoters` |
+| An exchange that sat in a queue for 3 s became a clock sample | Seed 1033: a timely block was refused as late | Exchanges over 500 ms are ignored | `TestExchangeThatSatInAQueueIsIgnored` |
+| A follower whose upstream was dead or stale looked abroad only when nearly stale itself, at one random voter at a time | Seeds 12839 and 28268: refusals with a quorum in reach | It keeps the nearest fresh relay as a stand-in | `TestFollowerKeepsServingWhenItsRegionHasNoVoters` |
+| A delivery tried every holder that gossip had named, though a live one had answered. Just after a partition that left no time for a lost packet | 2 of 3,830 deliveries over 1 s, at 3% loss with holders cut off | Holders that have answered go first, at once. Then 0 of 9,124 | `TestDeliveryDoesNotWaitForHoldersThatWereJustCutOff` |
+| A voter cut off from its neighbours reported them dead, and was then the only one asked. Its region got no copies | Seed 24447: a healed quorum could not store a bid | Such news yields to that of a majority, and all voters are asked when most seem down | `TestOneIsolatedVoterDoesNotHideItsRegion` |
+| A live peer's clock sample expired if every later exchange was slower, which moved the median. Shortening the samples' life had made it likelier | Read from the code after seed 24578: two winners, with 6 of 13 clocks out | Any exchange renews the sample | `TestPeerThatOnlyAnswersSlowlyKeepsItsSay` |
+
+## Conditions that the design did not state
+
+All are in `docs/promises.md`.
+
+- **P2 and P6 can fail after a cold start with lost disks and slow clocks.** In seed 26 every clock stepped back 1.5 s, to
+  before the slot went on sale, and every disk was wiped. A relay then served "no bid" for an acknowledged bid. Nothing was
+  left that knew of the slot, so this is not fixed. The simulator waives `P2-fresh` and `P6-one-block` for a slot if a voter
+  runs with that slot lost from its disk and a wall clock before its sale. That is wider than the true exception, which also
+  needs network time and the peers to fail. It waived 140 slots in 30,000 seeds. Asking the beacon node for its head slot at
+  start would add a witness.
+- **P5 needs steady clocks.** At 1% drift, 21 of 2,000 seeds disagreed, and at 100 ppm none of 6,000. The check was wrong
+  to demand it: samples are held against the monotonic clock. Safety is still checked at 1%.
+- **P5 needs more than a bare majority of right clocks.** The median is over the voters lately heard, which in a large region
+  is not all of them. The check first allowed any minority of wrong clocks, and now allows a third.
+- **P5 needs a running voter in the relay's region,** since receipts go to voters. This showed in 11 of 30,000 seeds, along
+  with the follower's fault above. The check now leaves such relays out.
+- **P3's quorum must have seen the reorg in its current run,** and **P4's second** needs direct links and no congestion.
+  These came from reading the code, and the checks have had them from the start.
+
+## In the simulator itself
+
+- A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
+- A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.
