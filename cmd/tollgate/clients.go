@@ -100,7 +100,7 @@ func (c *clientFlags) describe(s *scenario.Scenario, relays []load.Relay, follow
 	network, planned := followed.Network(), s.Network.Relays()
 	run := history.Run{
 		Scenario: s.Name, Seed: c.Seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration,
-		ClockUncertainty: c.ClockUncertainty, OutsideChain: c.Beacon != "",
+		CloseAt: s.Relay.ClosingTime(), ClockUncertainty: c.ClockUncertainty, OutsideChain: c.Beacon != "",
 	}
 	run.BurstStart, run.BurstEnd = s.Traffic.BurstSpan()
 	for _, relay := range relays {

@@ -74,9 +74,7 @@ func (s *Server) recordPublication(arrived history.Time, c *blockContents, verdi
 	if verdict != nil && !errors.Is(verdict, errDuplicate) {
 		publication.Rejected = verdict.Error()
 	}
-	if s.options.Content != nil {
-		publication.Content = s.options.Content(c.Published)
-	}
+	publication.Content = history.ContentOf(c.Contents.Blobs, c.Contents.KZGProofs)
 	s.options.Recorder.Record(publication)
 	if s.options.OnPublish != nil {
 		s.options.OnPublish(publication)

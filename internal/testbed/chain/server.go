@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 )
@@ -25,8 +24,6 @@ type ServerOptions struct {
 	Recorder *history.Recorder
 	// OnPublish, if set, also gets each block that is published.
 	OnPublish func(history.Publication)
-	// Content, if set, computes history.Publication.Content.
-	Content func(*ethtest.Published) history.Hash
 	// RefuseDuplicates answers a block that the node already has with 400, as
 	// some clients do, instead of 202.
 	RefuseDuplicates bool

@@ -18,10 +18,13 @@ func durable(x *evidence.Index, c *Check) {
 		// An earlier copy may have been saved before the fault began.
 		firstSent := x.Auction(bid.Key).Copies(bid.Rank)[0].Sent
 		conditions := x.Network.Throughout(firstSent, bid.Answered)
-		if conditions.CutOff(bid.Relay) || !conditions.CanStore(bid.Relay) {
+		switch {
+		case !offered(x, bid.Key, bid.Rank, bid.Answered):
+			c.fail(bid.Slot, bid.Relay+" acknowledged a bid whose payload no relay had been sent", bid)
+		case conditions.CutOff(bid.Relay) || !conditions.CanStore(bid.Relay):
 			c.fail(bid.Slot, bid.Relay+" acknowledged a bid while it could not reach a quorum, or disks in most regions",
 				append(conditions.Faults(), bid)...)
-		} else {
+		default:
 			c.pass()
 		}
 	}
@@ -69,7 +72,7 @@ func bestAcknowledged(x *evidence.Index, c *Check) {
 	for _, a := range x.Auctions() {
 		var best *history.Bid
 		for _, bid := range slices.Backward(a.Bids) {
-			if (best == nil || bid.Compare(&best.Rank) > 0) && timely(x, a, bid) &&
+			if (best == nil || bid.Compare(&best.Rank) > 0) && timely(x, bid) &&
 				x.Network.During(bid.Slot, bid.Sent, bid.Answered).Healthy() {
 				best = bid
 			}
@@ -90,7 +93,7 @@ func progress(x *evidence.Index, c *Check) {
 	for _, a := range x.Auctions() {
 		var owed []history.Record
 		for _, bid := range a.Bids {
-			if len(owed) < fewestForProgress && timely(x, a, bid) {
+			if len(owed) < fewestForProgress && timely(x, bid) {
 				owed = append(owed, bid)
 			}
 		}
@@ -110,18 +113,31 @@ func decided(bid *history.Bid) bool {
 
 // timely reports whether an honest bid was owed a decision: the auction was still
 // open, as far as a client can tell, and the relay had no excuse.
-func timely(x *evidence.Index, a *evidence.Auction, bid *history.Bid) bool {
+func timely(x *evidence.Index, bid *history.Bid) bool {
 	if !bid.Honest() || !x.Owed(&bid.Call, bid.Key) {
 		return false
 	}
+	answered, deliveries := bid.Answered.Add(x.Skew), x.Release(bid.Slot).Deliveries
+	unsigned := len(deliveries) == 0 || answered < deliveries[0].Sent
 	switch auction.Code(bid.Outcome) {
 	case auction.AuctionClosed:
-		// The closing time is the operators' choice, but it follows some bidding.
-		return len(a.Acknowledged) == 0 || bid.Answered < a.Acknowledged[0].Bid.Sent
+		return unsigned && answered < x.ClosingTime(bid.Slot)
 	case auction.PastSlot:
-		deliveries := x.Release(bid.Slot).Deliveries
-		return len(deliveries) == 0 || bid.Answered.Add(x.Skew) < deliveries[0].Sent
+		return unsigned
 	default:
 		return true
+	}
+}
+
+func closesOnTime(x *evidence.Index, c *Check) {
+	for _, bid := range x.Bids {
+		closing := x.ClosingTime(bid.Slot)
+		switch {
+		case bid.Sent.Add(-x.Skew) <= closing || x.Network.During(bid.Slot, closing, bid.Answered).Has(history.ClockOffset):
+		case bid.Outcome == history.OK && !offered(x, bid.Key, bid.Rank, closing):
+			c.fail(bid.Slot, bid.Relay+" acknowledged a bid that was sent after the closing time", bid)
+		default:
+			c.pass()
+		}
 	}
 }

@@ -44,6 +44,8 @@ var promises = []struct {
 	{"P5", "every relay names the same winner, promptly", []rule{
 		{"settled_agreement", "one winner 400 ms after the last bid was answered", settledAgreement},
 		{"answered", "99% of header requests are answered within 200 ms", answered},
+		{"back_in_service", "a restarted relay answers within 3 s", backInService},
+		{"closes_on_time", "no bid is taken after the closing time", closesOnTime},
 	}},
 	{"P6", "payloads stay secret, and one block is released a slot", []rule{
 		{"one_block", "at most one block is released per slot", oneBlock},

@@ -15,6 +15,7 @@ import (
 const (
 	ok          = history.OK
 	unavailable = history.Outcome(auction.Unavailable)
+	closed      = history.Outcome(auction.AuctionClosed)
 )
 
 // edit doctors the healthy history.
@@ -33,6 +34,12 @@ func bid(relay string, at int, outcome history.Outcome, value uint8) history.Bid
 }
 
 func invalid(b history.Bid) history.Bid { b.Invalid = "corrupt_payload"; return b }
+
+func withheld(b history.Bid) history.Bid { b.Withheld = true; return b }
+
+func closeAt(ms int) edit {
+	return func(h *history.History) { h.Run.CloseAt = new(time.Duration(ms) * time.Millisecond) }
+}
 
 func attempt(relay string, sent, answered int, outcome history.Outcome) history.Delivery {
 	return history.Delivery{Call: ht.Call(relay, sent, answered, outcome), Block: ht.Block(30)}
@@ -84,15 +91,21 @@ var convictions = []struct {
 }{
 	{"other bytes read back", "read_back", func(h *history.History) { h.ReadBacks[0].Digest[5]++ }},
 	{"saved bid denied", "read_back", add(read(2000, history.Outcome(auction.UnknownBid), 30))},
+	{"saved bid denied during a fault", "read_back",
+		add(ht.Fault(history.ClockOffset, 1500, 5000, "a"), read(2000, history.Outcome(auction.UnknownBid), 20))},
 	{"saved bid never readable", "read_back", add(read(2000, unavailable, 20))},
 	{"acknowledged while cut off", "durable", both(cutOffC, add(bid("c", 1100, ok, 40)))},
 	{"acknowledged with no disks", "durable", add(ht.Fault(history.FailingDisk, -1200, -800, "a", "c"))},
+	{"acknowledged with no payload", "durable", add(withheld(bid("a", -700, ok, 15)))},
 	{"invalid bid acknowledged", "invalid_refused", add(invalid(bid("a", -700, ok, 21)))},
 	{"outbid by a later bid", "outbid_true", add(bid("a", -700, history.Outbid, 25))},
 	{"outbid by an invalid bid", "outbid_true", add(invalid(bid("a", -800, unavailable, 26)), bid("a", -700, history.Outbid, 25))},
 	{"outbid by a withheld bid", "outbid_true",
 		add(bid("a", -800, history.Outcome(auction.UploadTimedOut), 26), bid("a", -700, history.Outbid, 25))},
 	{"outbid after winning a tie", "outbid_true", tie(history.Outbid, func(b *history.Bid) { b.BlockHash[0]-- })},
+	{"outbid by a bid that stalled", "outbid_true", add(withheld(bid("a", -800, history.NoAnswer, 26)), bid("a", -700, history.Outbid, 25))},
+	{"closed with no closing time", "best_acknowledged", add(bid("a", -150, closed, 40))},
+	{"closed early", "best_acknowledged", both(closeAt(0), add(bid("a", -150, closed, 40)))},
 	{"best bid dropped", "best_acknowledged", add(bid("a", -100, unavailable, 40))},
 	{"every bid refused", "progress", refuseAll},
 	{"stale header", "fresh", staleAtA},
@@ -105,10 +118,12 @@ var convictions = []struct {
 	{"invented header", "really_offered", add(probe("a", 100, ok, 99))},
 	{"header before its bid", "really_offered", add(probe("a", -400, ok, 30))},
 	{"invalid bid served", "really_offered", add(invalid(bid("a", -100, unavailable, 40)), probe("a", 100, ok, 40))},
+	{"withheld bid served", "really_offered", add(withheld(bid("a", -100, history.NoAnswer, 40)), probe("a", 100, ok, 40))},
 	{"invented top bid", "really_offered", func(h *history.History) { h.Tops[0].Value[0]++ }},
 	{"own feed's reorg ignored", "abandoned_refused", both(reorgAtA, add(probe("a", 1101, ok, 30)))},
 	{"quorum's reorg ignored", "abandoned_refused", both(reorgAtAAndB, add(probe("c", 1501, ok, 30)))},
 	{"bid taken on an abandoned parent", "abandoned_refused", both(reorgAtA, add(bid("a", 1101, ok, 40)))},
+	{"outbid on an abandoned parent", "abandoned_refused", both(reorgAtA, add(bid("a", 1101, history.Outbid, 5)))},
 	{"never delivered", "delivered", failedAtC},
 	{"serving relay's crash is no excuse", "delivered", both(failedAtC, add(ht.Fault(history.Kill, 5, 5000, "a")))},
 	{"one broken link is no excuse", "delivered", both(failedAtC,
@@ -120,6 +135,9 @@ var convictions = []struct {
 	{"two settled winners", "settled_agreement", splitWinner(ok)},
 	{"every header refused", "answered", refuseAll},
 	{"slow headers", "answered", func(h *history.History) { h.Asks[0].Answered, h.Asks[2].Answered = ht.At(0), ht.At(0) }},
+	{"one feed's fork stops the others", "answered", both(reorgAtA, add(probe("c", 2000, unavailable, 0), probe("c", 2100, unavailable, 0)))},
+	{"slow restart", "back_in_service", add(ht.Fault(history.Kill, -5000, -4000, "c"), probe("c", -900, unavailable, 0))},
+	{"bid taken after closing time", "closes_on_time", closeAt(-400)},
 	{"two blocks published", "one_block", both(secondBlock, add(history.Publication{At: ht.At(200), Block: ht.Block(20)}))},
 	{"one payload under two roots", "one_block", func(h *history.History) { h.Deliveries[0].Root[5]++ }},
 	{"forged block released", "signed_first", func(h *history.History) { h.Signings[0].Forged = true }},
@@ -138,12 +156,12 @@ var acquittals = map[string]edit{
 	"tie lost on builder key":       tie(history.Outbid, func(b *history.Bid) { b.Builder[0]++ }),
 	"corrupt twin of a saved bid":   add(invalid(bid("a", -700, ok, 20))),
 	"read succeeds on a retry":      add(read(2000, unavailable, 20), read(2100, ok, 20)),
-	"bid after closing time":        add(bid("a", -100, history.Outcome(auction.AuctionClosed), 40)),
+	"bid after closing time":        both(closeAt(-100), add(bid("a", -150, closed, 40))),
 	"served within the grace":       both(cutOffC, add(probe("c", 1399, ok, 30))),
 	"refused while cut off":         both(cutOffC, add(probe("c", 1500, unavailable, 0), probe("c", 1600, unavailable, 0))),
 	"reorg still on its way":        both(reorgAtAAndB, add(probe("a", 1099, ok, 30), probe("c", 1499, ok, 30))),
 	"reorg back":                    both(reorgAtA, add(ht.Event(history.Revived, "a", 1200), probe("a", 1300, ok, 30))),
-	"feeds disagree":                both(reorgAtA, add(probe("b", 2000, ok, 30), probe("c", 2000, unavailable, 0), probe("c", 2100, unavailable, 0))),
+	"feeds disagree":                both(reorgAtA, add(probe("b", 2000, ok, 30), probe("a", 2000, unavailable, 0), probe("a", 2100, unavailable, 0))),
 	"stalled feed has no say":       both(reorgAtA, add(ht.Fault(history.FeedStall, 1050, 5000, "a"), probe("a", 2000, ok, 30))),
 	"delivered on a retry":          both(failedAtC, add(attempt("c", 900, 1019, ok))),
 	"undelivered when signed twice": both(failedAtC, secondBlock),

@@ -59,8 +59,9 @@ func judgeReads(x *evidence.Index, c *Check, bid *history.Bid, reads []*history.
 		case read.Outcome == history.OK:
 			intact, unanswered = true, nil
 		case read.Sent < bid.Answered.Add(x.Skew):
-		case read.Outcome == history.Outcome(auction.UnknownBid) && conditions.Healthy():
-			c.fail(bid.Slot, read.Relay+" denied an acknowledged bid on a healthy network", bid, read)
+		case read.Outcome == history.Outcome(auction.UnknownBid):
+			// A relay that cannot be sure must say so, whatever the faults.
+			c.fail(bid.Slot, read.Relay+" denied an acknowledged bid", bid, read)
 			return
 		case conditions.Obliged(read.Relay):
 			unanswered = read
@@ -78,7 +79,7 @@ func judgeReads(x *evidence.Index, c *Check, bid *history.Bid, reads []*history.
 // may offer one block at several values.
 func sameBytes(x *evidence.Index, bid *history.Bid, read *history.ReadBack) bool {
 	return slices.ContainsFunc(x.Auction(bid.Key).WithBlock(bid.BlockHash), func(other *history.Bid) bool {
-		return other.Builder == bid.Builder && evidence.MayBeStored(other) &&
+		return other.Builder == bid.Builder && (evidence.Acknowledged(other) || evidence.MayBeStored(other)) &&
 			other.Digest == read.Digest && read.Digest != history.Hash{}
 	})
 }

@@ -186,6 +186,7 @@ func (d *Devnet) recordRun(began history.Time) {
 		}),
 		Genesis:      history.At(d.network.GenesisTime),
 		SlotDuration: d.network.SlotDuration,
+		CloseAt:      d.Scenario.Relay.ClosingTime(),
 		OutsideChain: d.Plan == nil,
 	}
 	run.BurstStart, run.BurstEnd = d.Scenario.Traffic.BurstSpan()

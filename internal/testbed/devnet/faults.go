@@ -32,6 +32,8 @@ func (d *Devnet) breakWith(ctx context.Context, f *scenario.Fault, c cast) (Heal
 		return d.stop(history.Kill, relays, syscall.SIGKILL, nil)
 	case scenario.Wipe:
 		return d.stop(history.Wipe, relays, syscall.SIGKILL, func(r *Relay) error { return os.RemoveAll(r.process.dataPath()) })
+	case scenario.Corrupt:
+		return d.stop(history.Corrupt, relays, syscall.SIGKILL, func(r *Relay) error { return damagePayloads(r.process.dataPath()) })
 	case scenario.Restart:
 		return d.rollingRestart(ctx, relays)
 	case scenario.Rollback:
@@ -138,6 +140,19 @@ func (d *Devnet) rollBack(relays group) (Heal, error) {
 		}
 		return start()
 	}, thawed()
+}
+
+// damagePayloads changes a byte in the middle of every pack, and tears off its end.
+func damagePayloads(dataDir string) error {
+	packs, err := filepath.Glob(filepath.Join(dataDir, "bids", "packs", "*", "*.pack"))
+	for _, pack := range packs {
+		data, readErr := os.ReadFile(pack)
+		if err = errors.Join(err, readErr); len(data) > 0 {
+			data[len(data)/2] ^= 1
+			err = errors.Join(err, os.WriteFile(pack, data[:len(data)-1], 0o600))
+		}
+	}
+	return err
 }
 
 func (d *Devnet) freeze(relays group) (Heal, error) {

@@ -66,8 +66,30 @@ func (s *saboteur) scheduled(ctx context.Context, fault *scenario.Fault) {
 	case fault.On != "":
 		at = network.SlotStart(fault.Slot - 1)
 	}
-	if sleepUntil(ctx, at) == nil && !s.strike(ctx, fault, network.SlotStart(fault.Slot+1)) && ctx.Err() == nil {
+	switch {
+	case sleepUntil(ctx, at) != nil:
+	case fault.InTurn:
+		s.inTurn(ctx, *fault)
+	case !s.strike(ctx, fault, network.SlotStart(fault.Slot+1)) && ctx.Err() == nil:
 		fmt.Fprintf(s.devnet.Out, "  fault skipped: %s in slot %d, as no %s came\n", fault.Kind, fault.Slot, fault.On)
+	}
+}
+
+// inTurn strikes a fault's relays one by one, as an operator is told to: each
+// once no relay has copies left to repair. Running out of slots fails the run.
+func (s *saboteur) inTurn(ctx context.Context, fault scenario.Fault) {
+	d := s.devnet
+	slots, cancel := context.WithDeadline(ctx, d.network.SlotStart(s.last))
+	defer cancel()
+	for _, r := range d.pick(fault.Relays, cast{}) {
+		for !d.awaitRepair(slots) {
+			if slots.Err() != nil {
+				d.fail(fmt.Errorf("the slots ran out before it was %s's turn for a %s fault", r.Name, fault.Kind))
+				return
+			}
+		}
+		fault.Relays = []string{r.Name}
+		s.strike(ctx, &fault, time.Time{})
 	}
 }
 

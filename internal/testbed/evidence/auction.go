@@ -59,9 +59,10 @@ func InDoubt(bid *history.Bid) bool {
 // before it is acknowledged.
 var overtaken = []auction.Code{auction.Outbid, auction.AbandonedParent, auction.PastSlot, auction.AuctionClosed}
 
-// MayBeStored reports whether a bid was valid and its answer leaves room for it to have been stored.
+// MayBeStored reports whether a bid was valid and sent whole, and its answer
+// leaves room for it to have been stored.
 func MayBeStored(bid *history.Bid) bool {
-	return bid.Invalid == "" &&
+	return bid.Invalid == "" && !bid.Withheld &&
 		(bid.Outcome == history.OK || InDoubt(bid) || slices.Contains(overtaken, auction.Code(bid.Outcome)))
 }
 

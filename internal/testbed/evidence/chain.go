@@ -65,13 +65,32 @@ func noteFirst[K comparable](firsts map[K]map[string]history.Time, key K, event 
 
 // Disputed reports whether any feed had the parent off the chain between two moments.
 func (c *Chain) Disputed(parent history.Hash, from, to history.Time) bool {
-	return slices.ContainsFunc(c.absences[parent], func(a *absence) bool {
-		return span{a.At, a.until}.overlaps(span{from.Add(-c.skew), to.Add(c.skew)})
-	})
+	return len(c.disputers(parent, from, to)) > 0
 }
 
-// Live reports whether the relay must have known of the auction, and no feed
-// disputed its parent, for the whole of a call. With no feed on record, the
+// disputers is the set of regions whose feeds had the parent off the chain between two moments.
+func (c *Chain) disputers(parent history.Hash, from, to history.Time) map[string]bool {
+	regions := make(map[string]bool)
+	for _, a := range c.absences[parent] {
+		if (span{a.At, a.until}).overlaps(span{from.Add(-c.skew), to.Add(c.skew)}) {
+			regions[a.Region] = true
+		}
+	}
+	return regions
+}
+
+// mayDoubt reports whether a relay had grounds to hold a parent abandoned: its own
+// feed said so, or most did. A minority's word is enough only while a fault may
+// keep the relay from hearing the rest.
+func (c *Chain) mayDoubt(relay string, key history.Key, from, to history.Time) bool {
+	disputers := c.disputers(key.Parent, from, to)
+	return len(disputers) > 0 && (disputers[c.network.Region(relay)] ||
+		c.network.most(func(region string) bool { return disputers[region] }) ||
+		!c.network.During(key.Slot, from, to).Healthy())
+}
+
+// Live reports whether the relay must have known of the auction, and had no grounds
+// to doubt its parent, for the whole of a call. With no feed on record, the
 // relay's word is taken for it.
 func (c *Chain) Live(call *history.Call, key history.Key) bool {
 	if len(c.opened) == 0 {
@@ -89,7 +108,7 @@ func (c *Chain) Live(call *history.Call, key history.Key) bool {
 	if !known && c.network.most(openedBy(read)) {
 		known = openedBy(read)(c.network.Region(call.Relay))
 	}
-	return known && !c.Disputed(key.Parent, read.Add(-Grace), call.Answered)
+	return known && !c.mayDoubt(call.Relay, key, read.Add(-Grace), call.Answered)
 }
 
 // Abandonment returns the events which prove that the relay knew the parent to be

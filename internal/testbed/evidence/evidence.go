@@ -67,6 +67,14 @@ func (x *Index) Cutoff(slot uint64) history.Time {
 	return x.Run.SlotStart(slot).Add(x.Run.SlotDuration/3 - transit - x.Skew)
 }
 
+// ClosingTime is when a slot stops taking bids. Without a closing time, it never does.
+func (x *Index) ClosingTime(slot uint64) history.Time {
+	if x.Run.CloseAt == nil {
+		return forever
+	}
+	return x.Run.SlotStart(slot).Add(*x.Run.CloseAt)
+}
+
 // Fair reports whether a request was on time, for a live parent, at a relay on
 // the majority side.
 func (x *Index) Fair(call *history.Call, key history.Key) bool {

@@ -39,7 +39,7 @@ type fault struct {
 }
 
 func (f *fault) restarts() bool {
-	return f.Kind == history.Kill || f.Kind == history.Wipe || f.Kind == history.Rollback
+	return f.Kind == history.Kill || f.Kind == history.Wipe || f.Kind == history.Rollback || f.Kind == history.Corrupt
 }
 
 func newNetwork(h *history.History) *Network {
@@ -102,6 +102,22 @@ func (n *Network) resolve(names []string) []int {
 		}
 	}
 	return relays
+}
+
+// Restart is one relay being started again at the end of a fault.
+type Restart struct {
+	Relay string
+	Fault *history.Fault
+}
+
+// Restarts lists every restart on record.
+func (n *Network) Restarts() (restarts []Restart) {
+	for _, f := range Filter(n.faults, func(f *fault) bool { return f.restarts() && f.End != 0 }) {
+		for _, relay := range f.relays {
+			restarts = append(restarts, Restart{n.relays[relay].Name, f.Fault})
+		}
+	}
+	return restarts
 }
 
 // findColdStarts marks the restarts that may have found no quorum. Such a relay

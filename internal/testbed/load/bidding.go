@@ -6,13 +6,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
-	"github.com/tollgate-relay/tollgate/internal/testbed/load/forge"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
 )
 
@@ -50,6 +50,17 @@ type attempt struct {
 	offer  *offer
 	relay  int
 	record history.Bid
+	// asked is set once the relay has asked for a streamed bid's payload.
+	asked atomic.Bool
+}
+
+// withheld reports whether the relay cannot have the whole payload of an attempt that has ended.
+func (a *attempt) withheld() bool {
+	if conduct := a.offer.Conduct; conduct == traffic.Stall || conduct == traffic.Drip {
+		return true
+	}
+	// A relay may yet ask for a bid that was given up.
+	return !a.record.WholeBody && !a.asked.Load() && a.record.Outcome != history.NoAnswer
 }
 
 func newBidding(r *run, b *batch) *bidding {
@@ -119,7 +130,7 @@ func (b *bidding) send(ctx context.Context, o *offer) {
 			go func() { b.end(a, b.upload(ctx, a)) }()
 			continue
 		}
-		o.links[i].send(streamedBid(ctx, o.signed, o.Conduct), func(answer builder.Answer, err error) {
+		o.links[i].send(a.streamedBid(ctx), func(answer builder.Answer, err error) {
 			if err == nil && answer.Code != builder.Saved {
 				err = &auction.Refusal{Code: answer.Code, Detail: answer.Detail}
 			}
@@ -158,7 +169,9 @@ func (b *bidding) end(a *attempt, err error) {
 	_, first := b.pending[a]
 	if first {
 		delete(b.pending, a)
-		if finish(&a.record.Call, err); err == nil {
+		finish(&a.record.Call, err)
+		a.record.Withheld = a.withheld()
+		if err == nil {
 			b.acked = append(b.acked, a)
 			b.entries[a.offer.signed.Trace.BlockHash] = a.relay
 		}
@@ -192,6 +205,7 @@ func (b *bidding) recordAcknowledged(ctx context.Context) {
 			a.record.Digest = digestOf(a.offer.signed.Parts()...)
 			b.saved.add(a)
 		}
+		a.record.Content = a.offer.signed.Content()
 		b.config.Recorder.Record(&a.record)
 	}
 }
@@ -207,9 +221,11 @@ func (b *bidding) entryOf(block auction.Hash) int {
 }
 
 // streamedBid produces the payload only if the relay asks for it.
-func streamedBid(ctx context.Context, bid *forge.Bid, conduct traffic.Conduct) builder.Bid {
+func (a *attempt) streamedBid(ctx context.Context) builder.Bid {
+	bid := a.offer.signed
 	streamed := builder.Bid{Pieces: func() ([]builder.Piece, error) {
-		switch conduct {
+		a.asked.Store(true)
+		switch a.offer.Conduct {
 		case traffic.Stall:
 			sleep(ctx, stallTime)
 			return nil, errStalled

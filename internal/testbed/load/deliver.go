@@ -81,6 +81,7 @@ func (p *proposal) unblind(ctx context.Context, block *signedBlock, relay Relay)
 		contents, err := parsePayload(answer, fork)
 		if err == nil {
 			record.Returned = history.Hash(contents.ExecutionPayload.BlockHash)
+			record.Content = history.ContentOf(contents.BlobsBundle.Blobs, contents.BlobsBundle.Proofs)
 			err = block.checkPayload(contents, fork)
 		}
 		if err != nil {

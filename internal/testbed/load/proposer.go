@@ -99,7 +99,8 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 	if !sleepUntil(ctx, plan.sendTime()) {
 		return
 	}
-	relays := movedLast(plan.relays, serving)
+	// Every other relay that is tried may be down.
+	relays := movedLast(plan.relays[:min(len(plan.relays), maxTried-1)], serving)
 	if plan.signTwice {
 		second := plan.sign(cmp.Or(other, served), "second block")
 		plan.calls.Go(func() { plan.deliver(ctx, second, movedLast(relays, relays[0])) })

@@ -85,6 +85,8 @@ func TestSlotFromBidsToReadBack(t *testing.T) {
 		bids[bid.BlockHash] = bid
 	}
 	require.Equal(t, enteredAt, bids[h.Signings[0].BlockHash].Relay)
+	require.NotZero(t, h.Deliveries[0].Content)
+	require.Equal(t, bids[h.Signings[0].BlockHash].Content, h.Deliveries[0].Content)
 	reads := slices.DeleteFunc(slices.Clone(h.ReadBacks), func(read *history.ReadBack) bool { return read.Stranger })
 	require.Less(t, len(reads), len(h.ReadBacks))
 	require.Len(t, reads, int(acks.Load()))
@@ -132,6 +134,7 @@ func TestHostileBidsAreMarkedAndNeverSaved(t *testing.T) {
 	for _, bid := range play(t, config, plan).Bids {
 		if marks[bid.Hostile+bid.Invalid]++; !bid.Honest() {
 			require.NotEqual(t, history.OK, bid.Outcome)
+			require.Equal(t, bid.Hostile != "", bid.Withheld)
 		}
 	}
 	require.Equal(t, map[string]int{"": bidsPerSlot, "stall": 2, "drip": 2, "corrupt_payload": 2}, marks)

@@ -23,6 +23,9 @@ type Fault struct {
 	// Others is the far side of a link fault. It defaults to every other relay.
 	Others []string `toml:"others,omitempty"`
 
+	// InTurn strikes the relays one at a time, each once repair has made good the last loss.
+	InTurn bool `toml:"in_turn"`
+
 	// By is the offset of a clock, or the delay that a disk or a link adds.
 	By tomlfile.Duration `toml:"by"`
 	// Loss and Mbit degrade a link.
@@ -43,6 +46,8 @@ const (
 	Freeze Kind = "freeze"
 	// Wipe is a Kill after which the disk is empty.
 	Wipe Kind = "wipe"
+	// Corrupt is a Kill after which every stored payload file is damaged.
+	Corrupt Kind = "corrupt"
 	// Rollback copies the disk, and when it ends crashes the relay and starts it on that copy.
 	Rollback    Kind = "rollback"
 	SlowDisk    Kind = "slow_disk"
@@ -58,11 +63,11 @@ const (
 
 // Kinds lists every kind of fault.
 func Kinds() []Kind {
-	return []Kind{Kill, Restart, Freeze, Wipe, Rollback, SlowDisk, FailingDisk, ClockOffset, FeedStall, Cut, CutOneWay, Degrade}
+	return []Kind{Kill, Restart, Freeze, Wipe, Corrupt, Rollback, SlowDisk, FailingDisk, ClockOffset, FeedStall, Cut, CutOneWay, Degrade}
 }
 
 // DestroysData reports whether a relay loses saved bids to the fault.
-func (k Kind) DestroysData() bool { return k == Wipe || k == Rollback }
+func (k Kind) DestroysData() bool { return k == Wipe || k == Corrupt || k == Rollback }
 
 // HasLinkFaults reports whether a link may be cut or degraded during the scenario.
 func (s *Scenario) HasLinkFaults() bool {
@@ -101,6 +106,7 @@ func (f *Fault) validate(files tomlfile.Layers, prefix string, network *Network)
 	files.Require(f.On == "" || f.On == OnHeader || f.On == OnAck, prefix+"on", "must be %q or %q", OnHeader, OnAck)
 	files.Require(f.For.Duration >= 0, prefix+"for", "must not be negative")
 	files.Require(f.For.Duration > 0 || f.Kind != Rollback, prefix+"for", "missing: say how much the disk should forget")
+	files.Require(!f.InTurn || f.On == "" && f.For.Duration > 0, prefix+"in_turn", "needs a for, and no on")
 	files.Require(len(f.Relays) > 0, prefix+"relays", `missing: list relays, regions or roles, like ["tokyo-1"]`)
 	f.validateTargets(files, prefix+"relays", f.Relays, network)
 	f.validateTargets(files, prefix+"others", f.Others, network)

@@ -8,11 +8,15 @@ package forge
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	"github.com/attestantio/go-eth2-client/spec/deneb"
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
 )
 
@@ -122,6 +126,24 @@ func (b *Bid) Fork() eth.Fork { return b.draft.stock.fork }
 
 // Corrupted returns the same signed trace over a payload with one byte changed.
 func (b *Bid) Corrupted() *Bid { return &Bid{Signed: b.Signed, draft: b.draft, corrupt: true} }
+
+// Content returns the bid's history.ContentOf.
+func (b *Bid) Content() history.Hash {
+	var (
+		blobs  []deneb.Blob
+		proofs []deneb.KZGProof
+	)
+	for _, blob := range b.draft.order.Blobs {
+		// A blob's piece is its commitment, its proofs and then its data.
+		piece := b.draft.stock.blobs[blob].Piece.Data
+		dataAt := len(piece) - len(deneb.Blob{})
+		blobs = append(blobs, deneb.Blob(piece[dataAt:]))
+		for proof := range slices.Chunk(piece[len(deneb.KZGCommitment{}):dataAt], len(deneb.KZGProof{})) {
+			proofs = append(proofs, deneb.KZGProof(proof))
+		}
+	}
+	return history.ContentOf(blobs, proofs)
+}
 
 // Pieces makes the payload for the streaming API.
 func (b *Bid) Pieces() payload.Payload {
