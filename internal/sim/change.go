@@ -70,10 +70,9 @@ func (w *world) install(c *succession.Charter, r *relay) {
 }
 
 // runChange changes the roster during auctions, either calmly or amid faults and rivals.
-func (w *world) runChange() {
+func (w *world) runChange(calm bool) {
 	w.rosters = rosters{changing: true}
 	w.found(w.drawMembers())
-	calm := w.chance(0.2)
 	if calm {
 		w.slotDuration *= 2
 	}
@@ -113,7 +112,8 @@ func (w *world) changeCalmly() {
 // changeAmidFaults has operators install rival files, and change their minds, while faults strike.
 func (w *world) changeAmidFaults() {
 	c, end := &w.chaos, w.slotStart(changeSlots)
-	c.faults = append(shuffled(w.dice, allFaults())[:pick(w.dice, 1, 2, 5)], fault{"wiped with the old roster", toEach((*world).rebuild)})
+	c.faults = shuffled(w.dice, allFaults())[:pick(w.dice, 1, 2, 5)]
+	c.faults = append(c.faults, fault{"wiped with the old roster", toEach((*world).rebuild)})
 	c.plots, c.plotsLeft = shuffled(w.dice, changePlots())[:pick(w.dice, 1, 2)], 4
 	for range pick(w.dice, 0, 1, 3, 6) {
 		w.at(w.upTo(end), func() { w.strike(w.someRelays()) })

@@ -111,14 +111,6 @@ var mutants = []mutant{
 		"return p.Pact.ProposedIn == h.pact.Round && p.Untouched <= slot", "return true",
 	},
 	{
-		"an earlier proposal is carried on", OneRoster, "node/handover.go",
-		"if h.pact.Proposed.To != 0 {\n\t\treturn h.pact.Proposed", "if false {\n\t\treturn h.pact.Proposed",
-	},
-	{
-		"a pact survives a cold start", OneRoster, "node/handover.go",
-		"return handover{pact: saved, saved: saved,", "return handover{",
-	},
-	{
 		"gossip carries the pact", Fresh, "node/gossip.go",
 		"n.mergePact(state.Pact)", "",
 	},

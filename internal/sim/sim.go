@@ -52,7 +52,7 @@ func Run(seed uint64, trace Trace) Result {
 	dice := newDice(seed)
 	if seed%changeEvery == changeEvery-1 {
 		w := newWorld(changeShape(dice), dice, trace)
-		w.play(w.runChange)
+		w.play(func() { w.runChange(seed/changeEvery%5 == 0) })
 		return Result{Seed: seed, Violations: w.violations, Counts: w.counts}
 	}
 	w := newWorld(randomShape(dice), dice, trace)

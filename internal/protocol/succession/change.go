@@ -14,7 +14,9 @@ import (
 const (
 	// inquiryInterval is how often a relay asks a voter whether it has missed a change.
 	inquiryInterval = 250 * time.Millisecond
-	saveRetry       = 250 * time.Millisecond
+	// settledInquiryOdds makes that every 2 s at a voter with no cause for doubt.
+	settledInquiryOdds = 8
+	saveRetry          = 250 * time.Millisecond
 )
 
 // Install takes in the operator's roster file, which may have changed.
@@ -56,14 +58,18 @@ func (l *Line) tend() {
 	l.retire()
 	l.takeUpInstalled()
 	l.back()
-	// A relay that is ready would have heard of a change through its roster's gossip.
 	ready := l.Ready(l.now) == nil
 	if ready && !l.founded {
 		l.founded, l.unsaved = true, true
 	}
-	if last := l.terms[len(l.terms)-1]; ready && last.decided() && last.pact.Done.To == 0 {
+	// A relay that is ready would have heard of a change through its roster's gossip,
+	// unless a whole quorum has missed or forgotten it. So voters still ask now and then.
+	last := l.terms[len(l.terms)-1]
+	settled := ready && last.decided() && last.pact.Done.To == 0
+	if settled {
 		l.answeredAt, l.stranger = l.now.Mono, 0
-	} else {
+	}
+	if self, _ := last.Members.Member(l.config.Node.Self); !settled || self.Voter && l.random.IntN(settledInquiryOdds) == 0 {
 		l.inquire()
 	}
 }
