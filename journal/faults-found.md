@@ -33,7 +33,16 @@ All are in `docs/promises.md`.
 - **P3's quorum must have seen the reorg in its current run,** and **P4's second** needs direct links and no congestion.
   These came from reading the code, and the checks have had them from the start.
 
+## Not fixed
+
+- **Lost disks during a roster change can split or stall the network for good.** In seed 66159 four of seven relays were wiped
+  just after a takeover, operators installed a rival, and both rosters were still serving 19 s after every link healed. In
+  seed 77369 five of seven were wiped, and the change never finished. Both are within the exception that roster changes
+  state, but neither ends by itself. The simulator counts such runs as exceptions, and also excuses the P1 and false-refusal
+  breaches that follow in them. It excused a stalled change in 157 of the 6,517 made amid faults.
+
 ## In the simulator itself
 
+- The healed quorum was judged 2.25 s after its clocks came right, but a follower can remember a wrong clock for 4.5 s (seed 30361).
 - A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
 - A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.

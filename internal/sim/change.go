@@ -88,7 +88,7 @@ func (w *world) runChange(calm bool) {
 	w.demandSavedBids(only(w.named(w.roster.AllVoters())...))
 	w.runDown()
 	if w.rosters.forgetful > 0 {
-		w.violations = slices.DeleteFunc(w.violations, w.excuseAmnesia)
+		w.excuseAmnesia()
 	}
 }
 
@@ -239,10 +239,17 @@ func (w *world) noteAmnesia(r *relay, lost []succession.Record, span time.Durati
 	})
 }
 
-func (w *world) excuseAmnesia(v Violation) bool {
-	excused := slices.Contains([]Property{OneRoster, Fresh, OneBlock, Progress}, v.Property)
-	if excused {
-		w.count("exception: " + string(v.Property) + " after a pact was lost with no quorum to recover it from")
-	}
-	return excused
+// excuseAmnesia drops the breach that the exception allows. The network is split or
+// stuck from then on, so what its relays later say of bids is not judged either.
+func (w *world) excuseAmnesia() {
+	split := false
+	w.violations = slices.DeleteFunc(w.violations, func(v Violation) bool {
+		allowed := slices.Contains([]Property{OneRoster, Fresh, OneBlock, Progress}, v.Property)
+		split = split || allowed
+		excused := allowed || split && slices.Contains([]Property{Durable, Kept, Truthful}, v.Property)
+		if excused {
+			w.count("exception: " + string(v.Property) + " after a pact was lost with no quorum to recover it from")
+		}
+		return excused
+	})
 }

@@ -40,7 +40,7 @@ func (w *world) runRecovery() {
 	// Voters that restarted together give up the auctions that any clock said had opened.
 	slot := w.slotOnSale(w.now+max(w.chaos.furthestAhead+clockError, settleTime)) + 1
 	if !w.chaos.skewed.absentSince(w.now - clockMemory) {
-		slot = max(slot, w.slotOnSale(w.now+clockMemory/2))
+		slot = max(slot, w.slotOnSale(w.now+clockMemory))
 	}
 	w.runUntil(w.slotStart(slot-1) + w.slotDuration/20)
 	w.demandAuction(core, slot)
