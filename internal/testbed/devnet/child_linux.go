@@ -1,9 +1,22 @@
 package devnet
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // childAttributes has the kernel kill a relay when the devnet dies, however it
 // dies, and leaves Ctrl-C for the devnet to handle.
 func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// slackenTimers lets the short sleeps of the calling thread's children run a little over. A Go
+// runtime's monitor naps for 20 µs at a time, and dozens of them would keep cores busy with that.
+func slackenTimers() (restore func()) {
+	const slack = 400 * time.Microsecond
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // only saves CPU
+	return func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }
 }

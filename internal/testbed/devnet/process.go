@@ -71,6 +71,7 @@ func (p *process) supervise(cmd *exec.Cmd, c *child, started chan<- error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	defer close(c.exited)
+	defer slackenTimers()()
 
 	err := cmd.Start()
 	c.Process = cmd.Process
