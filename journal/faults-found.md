@@ -13,6 +13,7 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | A delivery tried every holder that gossip had named, though a live one had answered. Just after a partition that left no time for a lost packet | 2 of 3,830 deliveries over 1 s, at 3% loss with holders cut off | Holders that have answered go first, at once. Then 0 of 9,124 | `TestDeliveryDoesNotWaitForHoldersThatWereJustCutOff` |
 | A voter cut off from its neighbours reported them dead, and was then the only one asked. Its region got no copies | Seed 24447: a healed quorum could not store a bid | Such news yields to that of a majority, and all voters are asked when most seem down | `TestOneIsolatedVoterDoesNotHideItsRegion` |
 | A live peer's clock sample expired if every later exchange was slower, which moved the median. Shortening the samples' life had made it likelier | Read from the code after seed 24578: two winners, with 6 of 13 clocks out | Any exchange renews the sample | `TestPeerThatOnlyAnswersSlowlyKeepsItsSay` |
+| A follower took the median of every relay that it had lately asked. Samples from across a congested link outvoted its own upstream | Seed 106955: two winners, with every wall clock right | A follower goes by its quickest exchange | `TestFollowerGoesByItsNearestSource` |
 
 ## Conditions that the design did not state
 

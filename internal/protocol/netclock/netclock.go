@@ -4,6 +4,7 @@
 package netclock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,8 +40,7 @@ type Skew struct {
 
 // Clock combines samples of peers' clocks.
 type Clock struct {
-	// countsOwn is false for followers, which go by the voters alone.
-	countsOwn bool
+	voter     bool
 	samples   []sample
 	median    time.Duration
 	revisedAt time.Duration
@@ -48,7 +48,7 @@ type Clock struct {
 }
 
 // New returns a clock that follows the local wall clock until it has samples.
-func New(voter bool) *Clock { return &Clock{countsOwn: voter} }
+func New(voter bool) *Clock { return &Clock{voter: voter} }
 
 // Sample records that a peer's clock read wall between askedAt and now.
 func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
@@ -87,15 +87,20 @@ func (c *Clock) Now(now, wall time.Duration) time.Duration {
 
 func (c *Clock) revise(now, own time.Duration) {
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.heardAt > sampleLife })
-	offsets := make([]time.Duration, 0, len(c.samples)+1)
+	c.median, c.revisedAt, c.known = c.estimate(own), now, true
+}
+
+func (c *Clock) estimate(own time.Duration) time.Duration {
+	if !c.voter && len(c.samples) > 0 {
+		// A follower samples medians, so the most exact one is better than a median of them.
+		return slices.MinFunc(c.samples, func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) }).offset
+	}
+	offsets := append(make([]time.Duration, 0, len(c.samples)+1), own)
 	for _, s := range c.samples {
 		offsets = append(offsets, s.offset)
 	}
-	if c.countsOwn || len(offsets) == 0 {
-		offsets = append(offsets, own)
-	}
 	slices.Sort(offsets)
-	c.median, c.revisedAt, c.known = offsets[len(offsets)/2], now, true
+	return offsets[len(offsets)/2]
 }
 
 // Skewed returns the peers whose clocks are surely out by more than limit.

@@ -68,6 +68,12 @@ func TestPeerThatOnlyAnswersSlowlyKeepsItsSay(t *testing.T) {
 	assert.Equal(t, later+ms, c.Now(later+ms, 0))
 }
 
+func TestFollowerGoesByItsNearestSource(t *testing.T) {
+	c := hearing(false, 100*ms, 100*ms)
+	c.Sample(2, now, now, now)
+	assert.Equal(t, now, c.Now(now, 0))
+}
+
 func TestSkewedPeersAreReported(t *testing.T) {
 	c := hearing(true, 0, 5*ms, -500*ms, 0)
 	c.Now(now, now)
