@@ -17,7 +17,7 @@ const (
 	changeEvery = 10
 	changeSlots = 8
 	// settleSlots is how long a healed network has to finish a change.
-	settleSlots = 16
+	settleSlots = 24
 )
 
 // changeShape has spare machines in each region, to be added and promoted.

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Samples returns one message of each kind, with every field set, and each again inside a Via.
+// Samples returns one message of each kind, with every field set, and each again inside a Via and an Under.
 func Samples() (samples []Message) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, kind := range kinds[viaKind+1:] {
 		m := reflect.New(kind)
 		fill(m.Elem(), random)
-		samples = append(samples, m.Interface(), &Via{From: 2, To: 0, Inner: m.Interface()})
+		via := &Via{From: 2, To: 0, Inner: m.Interface()}
+		samples = append(samples, m.Interface(), via, &Under{Roster: 7, Inner: via})
 	}
 	return samples
 }
