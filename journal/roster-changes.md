@@ -51,6 +51,8 @@ On a shared 32-core machine.
   never answered. The simulator found this.
 - At first only a relay that was not ready asked its peers about newer rosters. A quorum that has forgotten a change is ready,
   so it might never have found out. Voters now ask every 2 s.
+- We took the exception to end whenever links heal. A longer sweep found a revived roster that handed over to a rival, which
+  lasts. Relays report it and keep serving, since one stale relay could otherwise halt a healthy network.
 - The exception in `docs/roster-changes.md` cannot be closed for free. A wiped voter with two peers that missed the change sees
   just what it would see if there had been no change and the other two regions were down. Refusing there would give up that
   recovery for every network, and would still not detect a disk that was rolled back.

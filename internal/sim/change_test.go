@@ -127,3 +127,37 @@ func TestAQuorumThatForgotTheChangeRejoinsOnceLinksHeal(t *testing.T) {
 	assert.NotNil(t, missed.process.node.Ready(missed.clocks()))
 	w.holdSlots(1)
 }
+
+func TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers(t *testing.T) {
+	w := smallCoop(t)
+	founding, next := w.latestRoster().Charter, w.successor(0, 2, 5)
+	w.passSlots(1)
+	w.installAt(next, 0, 2)
+	w.stop(w.relays[0], wipe, ms)
+	w.stop(w.relays[2], wipe, ms)
+	w.installAt(next, 5)
+	w.passSlots(6)
+	require.Contains(t, w.progress(0).Note, "waits for word")
+
+	w.installAt(founding, 0, 2)
+	w.passSlots(3)
+	w.holdSlots(1)
+	w.installAt(next, 0, 2)
+	w.holdSlots(9)
+	w.demandInForce(next)
+}
+
+func TestRelaysReportARivalRosterInForce(t *testing.T) {
+	w := smallCoop(t)
+	w.passSlots(1)
+	w.stop(w.relays[4], wipe, ms)
+	w.relays[4].installed = w.writeRoster(w.votersOnly(0, 2, 4), nil)
+	w.passSlots(10)
+	for range 8 {
+		w.runFor(300 * ms)
+		assert.Contains(t, w.progress(0).Note, "another relay runs roster")
+	}
+	require.Len(t, w.violations, 1)
+	require.Equal(t, OneRoster, w.violations[0].Property)
+	w.violations = nil
+}

@@ -67,7 +67,7 @@ func (l *Line) tend() {
 	last := l.terms[len(l.terms)-1]
 	settled := ready && last.decided() && last.pact.Done.To == 0
 	if settled {
-		l.answeredAt, l.stranger = l.now.Mono, 0
+		l.answeredAt = l.now.Mono
 	}
 	if self, _ := last.Members.Member(l.config.Node.Self); !settled || self.Voter && l.random.IntN(settledInquiryOdds) == 0 {
 		l.inquire()
@@ -173,7 +173,7 @@ func (l *Line) adopt(charter *Charter, from auction.Slot) {
 		return
 	}
 	if slices.ContainsFunc(l.terms, func(t *term) bool { return t.decided() && t.Version == charter.Version }) {
-		l.stranger = charter.Fingerprint
+		l.stranger, l.strangerAt = charter.Fingerprint, l.now.Mono
 		return
 	}
 	if rival := l.candidate(); rival != nil && rival.Version <= charter.Version {

@@ -83,8 +83,9 @@ type Line struct {
 	retired node.Counts
 
 	nextInquiry, answeredAt time.Duration
-	// stranger is a roster that a peer holds in place of one of these.
-	stranger roster.Fingerprint
+	// stranger is a roster that a peer holds in place of one of these, as of strangerAt.
+	stranger   roster.Fingerprint
+	strangerAt time.Duration
 	// founded is set once the network is known to have run. Until then its first roster is only a draft.
 	founded, unsaved, changed bool
 	// saving is what the Save under way holds, by term.

@@ -9,8 +9,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 )
 
-// strandedAfter is how long no voter may answer before the roster is suspected.
-const strandedAfter = 10 * time.Second
+const (
+	// strandedAfter is how long no voter may answer before the roster is suspected.
+	strandedAfter = 10 * time.Second
+	// strangerMemory outlasts the gaps between the inquiries that meet a rival roster.
+	strangerMemory = time.Minute
+)
 
 // Progress tells an operator which roster is in force, and what a change is waiting for.
 type Progress struct {
@@ -38,8 +42,8 @@ func (l *Line) note(now node.Time) string {
 		return fmt.Sprintf("this relay is not in version %d: switch it off once the others have finished repair, or restart it with its new keys", latest.Version)
 	case now.Mono-l.answeredAt > strandedAfter:
 		return "no voter answers: check the links, and ask another member whether this relay is in the current roster"
-	case l.stranger != 0:
-		return fmt.Sprintf("another relay runs roster %v, with the same version as this one: install one file everywhere", l.stranger)
+	case l.stranger != 0 && now.Mono-l.strangerAt < strangerMemory:
+		return fmt.Sprintf("another relay runs roster %v, with the same version as this one: the network may be split, so see docs/roster-changes.md at once", l.stranger)
 	case latest == nil:
 		return fmt.Sprintf("version %d waits for word from a relay of the roster that it replaces", file.Version)
 	case latest.pact.Done.To != 0:
