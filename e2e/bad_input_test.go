@@ -46,6 +46,7 @@ func (n *network) badBids(on *chain.Parent) []badBid {
 		{"past slot", auction.PastSlot, changed(func(b *ethtest.Bid) { b.Attributes.Slot = 0 })},
 		{"randao", auction.WrongAttributes, changed(func(b *ethtest.Bid) { b.Attributes.PrevRandao[0]++ })},
 		{"timestamp", auction.WrongAttributes, changed(func(b *ethtest.Bid) { b.Attributes.Timestamp++ })},
+		{"gas limit", auction.WrongAttributes, changed(func(b *ethtest.Bid) { b.GasLimit++ })},
 		{"proposer", auction.WrongProposer, changed(func(b *ethtest.Bid) { b.Attributes.Proposer = ethtest.Validator(validators).Public() })},
 		{"fee recipient", auction.WrongFeeRecipient, changed(func(b *ethtest.Bid) { b.FeeRecipient[0]++ })},
 		{"unlisted builder", auction.BuilderNotAllowed, changed(func(b *ethtest.Bid) { b.Builder = ethtest.Builder(9999) })},

@@ -49,6 +49,25 @@ func TestUnknownForkIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, `fork "gloas"`)
 }
 
+// A testnet starts with several forks at epoch 0, and a node may list them in any order of epoch.
+func TestTestnetSpec(t *testing.T) {
+	var config chainConfig
+	require.NoError(t, json.Unmarshal([]byte(`{"genesis_time":"1742213400","genesis_fork_version":"0x10000910"}`), &config.genesis))
+	require.NoError(t, json.Unmarshal([]byte(`{"SLOT_DURATION_MS":"12000","SLOTS_PER_EPOCH":"32","BLOB_SCHEDULE":null,
+		"ELECTRA_FORK_VERSION":"0x60000910","ELECTRA_FORK_EPOCH":"2048","FULU_FORK_VERSION":"0x70000910","FULU_FORK_EPOCH":"50688"}`), &config.spec))
+	require.NoError(t, json.Unmarshal([]byte(`[{"current_version":"0x80000910","epoch":"99000000"},
+		{"current_version":"0x70000910","epoch":"50688"},{"current_version":"0x60000910","epoch":"2048"},
+		{"current_version":"0x50000910","epoch":"0"},{"current_version":"0x10000910","epoch":"0"}]`), &config.schedule))
+	_, err := config.network()
+	require.ErrorContains(t, err, "MAX_BLOBS_PER_BLOCK_ELECTRA")
+
+	config.spec.MaxBlobsElectra = 9
+	network, err := config.network()
+	require.NoError(t, err)
+	require.Equal(t, 12*time.Second, network.SlotDuration)
+	require.EqualValues(t, 99000000, network.UnsupportedEpoch)
+}
+
 func TestEventStreamFraming(t *testing.T) {
 	var got []string
 	err := readEvents(strings.NewReader(": hello\n\nevent:head\r\ndata:{}\r\n\r\ndata: [1,\ndata: 2]\nevent: other\n\nevent: head\ndata: {"),

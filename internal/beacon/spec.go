@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -57,11 +58,12 @@ type chainConfig struct {
 			MaxBlobs number `json:"MAX_BLOBS_PER_BLOCK"`
 		} `json:"BLOB_SCHEDULE"`
 	}
-	// schedule lists the forks in order.
-	schedule []struct {
-		Version version `json:"current_version"`
-		Epoch   number  `json:"epoch"`
-	}
+	schedule []scheduledFork
+}
+
+type scheduledFork struct {
+	Version version `json:"current_version"`
+	Epoch   number  `json:"epoch"`
 }
 
 func (n *node) chainConfig(ctx context.Context) (*chainConfig, error) {
@@ -98,6 +100,9 @@ func (c *chainConfig) network() (*eth.Network, error) {
 	if network.ElectraEpoch == eth.Never {
 		return nil, auction.Refuse(auction.UnknownFork, "it has no Electra fork, and Tollgate supports only Electra and Fulu")
 	}
+	if network.MaxBlobs(network.SlotAt(time.Now())) == 0 {
+		return nil, errors.New("its spec lacks MAX_BLOBS_PER_BLOCK_ELECTRA or BLOB_SCHEDULE")
+	}
 	unknown := c.unknownForkEpoch()
 	if unknown <= network.Epoch(network.SlotAt(time.Now())) {
 		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork after Fulu since epoch %d: upgrade Tollgate", unknown)
@@ -111,6 +116,8 @@ func (c *chainConfig) network() (*eth.Network, error) {
 // unknownForkEpoch returns when the first fork after Fulu starts, whatever its name.
 func (c *chainConfig) unknownForkEpoch() uint64 {
 	epoch := epochOrNever(c.spec.GloasEpoch)
+	// The API promises no order. Only among forks of Electra's own epoch is there nothing else to go by.
+	slices.SortStableFunc(c.schedule, func(a, b scheduledFork) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	pastElectra := false
 	for _, fork := range c.schedule {
 		isKnown := fork.Version == c.spec.ElectraVersion || fork.Version == c.spec.FuluVersion

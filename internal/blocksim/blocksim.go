@@ -153,11 +153,19 @@ type rpcError struct {
 	Message string `json:"message"`
 }
 
-// isNodesFault tells the errors of a node that is behind, busy or wrongly set up.
+// nodeSymptoms are what geth and reth say when they are behind, busy or broken.
+// Both use the same codes for these as for an invalid block.
+var nodeSymptoms = []string{
+	"unknown ancestor", "missing trie node", "parent block not found", "no state found", "database",
+	"block is too old", "block requires a reorg", "block already known", "timeout", "timed out",
+}
+
+// isNodesFault tells the errors that say nothing about the block.
 func (e *rpcError) isNodesFault() bool {
-	const methodNotFound = -32601
-	symptoms := []string{"unknown ancestor", "missing trie node", "parent block not found", "timeout", "timed out"}
-	return e.Code == methodNotFound || slices.ContainsFunc(symptoms, func(symptom string) bool {
-		return strings.Contains(strings.ToLower(e.Message), symptom)
-	})
+	const parseError, invalidRequest, methodNotFound = -32700, -32600, -32601
+	// Servers keep this range for their own limits: too busy, too slow, too large.
+	overLimit := e.Code >= -32099 && e.Code <= -32001
+	message := strings.ToLower(e.Message)
+	return overLimit || e.Code == parseError || e.Code == invalidRequest || e.Code == methodNotFound ||
+		slices.ContainsFunc(nodeSymptoms, func(symptom string) bool { return strings.Contains(message, symptom) })
 }

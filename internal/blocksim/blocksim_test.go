@@ -54,6 +54,9 @@ func TestOnlyACleanAnswerPasses(t *testing.T) {
 			answering(502, `{"jsonrpc":"2.0","result":null}`),
 			answering(200, `{"jsonrpc":"2.0","error":{"code":-32000,"message":"unknown ancestor"}}`),
 			answering(200, `{"jsonrpc":"2.0","error":{"code":-32601,"message":"no such method"}}`),
+			answering(200, `{"jsonrpc":"2.0","error":{"code":-32007,"message":"Request is too big"}}`),
+			answering(200, `{"jsonrpc":"2.0","error":{"code":-32603,"message":"missing latest block in database"}}`),
+			answering(200, `{"jsonrpc":"2.0","error":{"code":-32603,"message":"block is too old, outside validation window"}}`),
 		},
 	} {
 		for i, handler := range handlers {

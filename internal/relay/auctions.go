@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
@@ -12,6 +14,8 @@ import (
 
 const (
 	prefetchLimit = 2 * time.Second
+	// parentPatience is how long an auction's first bids wait for the parent's gas limit.
+	parentPatience = 50 * time.Millisecond
 	// maxSignedHeaders is more than the steps that are served within one round trip.
 	maxSignedHeaders = 64
 )
@@ -30,6 +34,10 @@ type terms struct {
 	// if there was one, once settled is closed.
 	atOpening *eth.Registration
 	settled   chan struct{}
+	// parentGasLimit is zero until a beacon node has given it. Bids wait for it
+	// only until parentAwaited is closed.
+	parentGasLimit atomic.Uint64
+	parentAwaited  chan struct{}
 }
 
 func (r *Relay) opened(opening auction.Opening) {
@@ -38,8 +46,9 @@ func (r *Relay) opened(opening auction.Opening) {
 		r.log.Error("unreadable payload attributes", "slot", opening.Key.Slot, "error", err)
 		return
 	}
-	t := &terms{attributes: attributes, settled: make(chan struct{})}
+	t := &terms{attributes: attributes, settled: make(chan struct{}), parentAwaited: make(chan struct{})}
 	r.auctions.put(t)
+	go r.lookUpParent(t)
 	go func() {
 		defer close(t.settled)
 		ctx, cancel := context.WithTimeout(context.Background(), prefetchLimit)
@@ -53,21 +62,39 @@ func (r *Relay) opened(opening auction.Opening) {
 	}()
 }
 
-// registrationFor returns the registration that a bid must honour. One that
-// changes during an auction is binding from the next, so either is accepted until then.
+func (r *Relay) lookUpParent(t *terms) {
+	stopWaiting := sync.OnceFunc(func() { close(t.parentAwaited) })
+	defer stopWaiting()
+	time.AfterFunc(parentPatience, stopWaiting)
+	ctx, cancel := context.WithTimeout(context.Background(), r.network.SlotDuration)
+	defer cancel()
+	limit, err := r.beacon.ParentGasLimit(ctx, t.attributes)
+	if err != nil {
+		r.log.Warn("bids' gas limits went unchecked: no beacon node gave the parent block", "slot", t.attributes.Slot, "error", err)
+	}
+	t.parentGasLimit.Store(limit)
+}
+
+// registrationFor returns the registration that a bid honours. One that changes
+// during an auction is binding from the next, so either is accepted until then.
 func (r *Relay) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
-	if newest, ok := r.registry.Get(t.attributes.Proposer); ok && newest.FeeRecipient == trace.FeeRecipient {
+	<-t.parentAwaited
+	if newest, ok := r.registry.Get(t.attributes.Proposer); ok && t.check(trace, newest) == nil {
 		return newest, nil
 	}
 	<-t.settled
-	newest, registered := r.registry.Get(t.attributes.Proposer)
-	switch {
-	case t.atOpening != nil && t.atOpening.FeeRecipient == trace.FeeRecipient:
+	if t.atOpening != nil && t.check(trace, *t.atOpening) == nil {
 		return *t.atOpening, nil
-	case registered:
-		return newest, nil
 	}
-	return newest, auction.Refuse(auction.Unregistered, "the proposer of slot %d has not registered", trace.Slot)
+	newest, registered := r.registry.Get(t.attributes.Proposer)
+	if !registered {
+		return newest, auction.Refuse(auction.Unregistered, "the proposer of slot %d has not registered", trace.Slot)
+	}
+	return newest, t.check(trace, newest)
+}
+
+func (t *terms) check(trace *eth.SignedTrace, registration eth.Registration) error {
+	return cmp.Or(trace.Suits(t.attributes, registration), trace.CheckGasLimit(t.parentGasLimit.Load(), registration))
 }
 
 func (a *auctions) put(t *terms) {

@@ -20,6 +20,7 @@ type Bid struct {
 	Attributes   *eth.Attributes
 	Builder      *eth.SecretKey
 	FeeRecipient eth.Address
+	GasLimit     uint64
 	Value        auction.Value
 	// Nonce gives another block hash to an otherwise equal bid. So do Builder and Value.
 	Nonce uint64
@@ -29,7 +30,8 @@ type Bid struct {
 
 // NewBid returns a bid that pays the address of the proposer's Registration.
 func NewBid(network *eth.Network, attributes *eth.Attributes, builder *eth.SecretKey, value auction.Value) Bid {
-	return Bid{Network: network, Attributes: attributes, Builder: builder, FeeRecipient: FeeRecipient(int(attributes.ProposerIndex)), Value: value}
+	feeRecipient := FeeRecipient(int(attributes.ProposerIndex))
+	return Bid{Network: network, Attributes: attributes, Builder: builder, FeeRecipient: feeRecipient, GasLimit: GasLimit, Value: value}
 }
 
 // Signed is a signed bid without its body, in about 1.3 KB.
@@ -78,7 +80,7 @@ func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
 		StateRoot:     phase0.Root(Hash(string(b.Value[:]), b.Nonce)),
 		PrevRandao:    a.PrevRandao,
 		BlockNumber:   a.ParentNumber + 1,
-		GasLimit:      GasLimit,
+		GasLimit:      b.GasLimit,
 		GasUsed:       GasLimit / 2,
 		Timestamp:     a.Timestamp,
 		ExtraData:     []byte("ethtest"),

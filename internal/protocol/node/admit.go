@@ -80,7 +80,12 @@ func (l *lot) outbids(rank *auction.Rank) bool {
 // whyShut returns the reason, if any, why an auction takes no bids at all.
 func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 	switch {
-	case key.Slot < n.window.oldest || n.tooLate(key.Slot):
+	case key.Slot < n.window.oldest:
+		return pastSlot
+	case n.tooLate(key.Slot) && !n.freshFor(noSlot-1):
+		// Alone, a relay has only its own clock, and builders take pastSlot as true of every relay.
+		return noMajority
+	case n.tooLate(key.Slot):
 		return pastSlot
 	case n.foreign(key.Slot):
 		return otherRoster

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
@@ -29,6 +30,7 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("GET /eth/v1/node/syncing", s.getSyncing)
 	mux.HandleFunc("GET /eth/v1/node/version", getVersion)
 	mux.HandleFunc("GET /eth/v1/beacon/headers/{id}", s.getHeader)
+	mux.HandleFunc("GET /eth/v1/beacon/blinded_blocks/{id}", s.getBlindedBlock)
 	mux.HandleFunc("GET /eth/v1/validator/duties/proposer/{epoch}", s.getDuties)
 	mux.HandleFunc("GET /eth/v2/validator/duties/proposer/{epoch}", s.getDuties)
 	mux.HandleFunc("GET /eth/v1/beacon/states/{state}/validators", s.getValidators)
@@ -127,14 +129,14 @@ func (s *Server) getSyncing(w http.ResponseWriter, _ *http.Request) {
 	})
 }
 
-func (s *Server) getHeader(w http.ResponseWriter, r *http.Request) {
-	head := s.latest().head
-	b := head
+// blockIn returns the block that a request names, or answers the request and returns nil.
+func (s *Server) blockIn(w http.ResponseWriter, r *http.Request) *block {
+	b := s.latest().head
 	if id := r.PathValue("id"); id != "head" {
 		root, err := eth.ParseHash(id)
 		if err != nil {
 			writeError(w, http.StatusBadRequest, `a block id must be "head" or a root`)
-			return
+			return nil
 		}
 		s.mu.Lock()
 		b = s.blocks[root]
@@ -142,6 +144,21 @@ func (s *Server) getHeader(w http.ResponseWriter, r *http.Request) {
 	}
 	if b == nil {
 		writeError(w, http.StatusNotFound, "block not found")
+	}
+	return b
+}
+
+// getBlindedBlock gives only the fields that a relay reads.
+func (s *Server) getBlindedBlock(w http.ResponseWriter, r *http.Request) {
+	if b := s.blockIn(w, r); b != nil {
+		header := object{"block_hash": text(b.hash), "gas_limit": text(ethtest.GasLimit)}
+		writeState(w, object{"message": object{"body": object{"execution_payload_header": header}}})
+	}
+}
+
+func (s *Server) getHeader(w http.ResponseWriter, r *http.Request) {
+	head, b := s.latest().head, s.blockIn(w, r)
+	if b == nil {
 		return
 	}
 	writeState(w, object{"root": text(b.root), "canonical": head.descendsFrom(b), "header": &phase0.SignedBeaconBlockHeader{
