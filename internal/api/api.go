@@ -8,9 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"runtime"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate-relay/tollgate/internal/ledger"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
@@ -38,8 +35,9 @@ type API struct {
 	// Each kind of body has memory of its own, so that neither builders nor a
 	// flood of registrations can crowd out a proposer's signed block.
 	bidMemory, registrationMemory, blockMemory, savedBidMemory *quota
-	// verifiers keeps strangers' signatures from taking every core.
-	verifiers *semaphore.Weighted
+	// Likewise each kind of signature has its own turns on the cores.
+	bidChecks, blockChecks, loginChecks *verifiers
+	registering                         *share
 
 	// lifetime ends the websockets, which an http.Server no longer tracks.
 	lifetime     context.Context
@@ -63,7 +61,10 @@ func New(backend Backend, options Options) *API {
 		registrationMemory: newQuota("bytes of registrations being read", memory/2, memory*7/16),
 		blockMemory:        newQuota("bytes of signed blocks being read", memory/2, memory/16),
 		savedBidMemory:     newQuota("bytes of saved bids being sent", memory/2, memory*3/8),
-		verifiers:          semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		bidChecks:          newVerifiers("bids"),
+		blockChecks:        newVerifiers("signed blocks"),
+		loginChecks:        newVerifiers("signatures"),
+		registering:        newShare("registrations from this address", maxRegistrations),
 	}
 	a.lifetime, a.end = context.WithCancel(context.Background())
 	a.stopWatching = backend.WatchTop(a.top.publish)
@@ -122,13 +123,4 @@ func (a *API) Refused() map[string]uint64 {
 func (a *API) Close() {
 	a.end()
 	a.stopWatching()
-}
-
-// verify runs a signature check for a client that is not yet known.
-func (a *API) verify(ctx context.Context, check func() error) error {
-	if a.verifiers.Acquire(ctx, 1) != nil {
-		return auction.Refuse(auction.Overloaded, "too many signatures are waiting to be checked")
-	}
-	defer a.verifiers.Release(1)
-	return check()
 }

@@ -36,7 +36,8 @@ type Backend interface {
 	// zero. It returns nil and no error if there is no bid.
 	Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
 	// Unblind publishes a signed block. With reveal it also returns the payload.
-	Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool) (payload.Payload, error)
+	// It checks the signature through throttle.
+	Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, throttle Throttle) (payload.Payload, error)
 
 	// Register stores a batch whose signatures have not been checked.
 	Register(context.Context, []eth.Registration) error
@@ -54,11 +55,15 @@ type Backend interface {
 // promptly when their context ends, and their errors are *auction.Refusal.
 type Offer struct {
 	Trace eth.SignedTrace
-	// Source names the sender: the builder's key on an authenticated stream,
+	// Source names the bidder: the builder's key on an authenticated stream,
 	// otherwise the remote address joined with the key that the bid claims.
 	Source string
+	// Sender is the remote address. Unlike keys, addresses are not free.
+	Sender string
 	// Authenticated is set if the sender has proved that it is the builder.
 	Authenticated bool
+	// Throttle paces the check of the signature. It is nil if Authenticated.
+	Throttle Throttle
 	// LateSignature is nil unless the signature lies behind the payload, as it
 	// usually does in JSON. Trace.Signature is then zero, so Trace.ID means
 	// nothing yet. LateSignature reads the whole body to find the signature,

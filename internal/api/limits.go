@@ -20,6 +20,9 @@ const (
 	maxRegistrationBytes = 48 << 20
 )
 
+// maxBatchesPerSender is how many of one address's batches are checked at once.
+const maxBatchesPerSender = 8
+
 // Limits on slow senders and readers.
 const (
 	headerTimeout    = 5 * time.Second

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 	"time"
 
@@ -72,9 +71,7 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) permitHolder(r *http.Request, slot auction.Slot, blockHash auction.Hash) (builder auction.PublicKey, err error) {
-	ctx, cancel := context.WithTimeout(r.Context(), handshakeTimeout)
-	defer cancel()
-	err = a.verify(ctx, func() (err error) {
+	err = a.loginChecks.throttle(senderOf(r.RemoteAddr))(r.Context(), func() (err error) {
 		if builder, err = stream.CheckPermit(r.Header.Get("Authorization"), slot, blockHash, time.Now()); err != nil {
 			return auction.Refuse(unauthorized, "%v", err)
 		}

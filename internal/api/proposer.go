@@ -44,7 +44,8 @@ func (a *API) register(w http.ResponseWriter, r *http.Request) error {
 		// from nothing each epoch.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), registerTimeout)
 		defer cancel()
-		return a.backend.Register(ctx, batch)
+		weight := max(len(batch), maxRegistrations/maxBatchesPerSender)
+		return a.registering.run(ctx, senderOf(r.RemoteAddr), weight, func() error { return a.backend.Register(ctx, batch) })
 	})
 }
 
@@ -113,21 +114,20 @@ func (a *API) publishBlock(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (*eth.BlindedBlock, payload.Payload, error) {
-	var block *eth.BlindedBlock
-	err := withBody(w, r, maxBlindedBlockBytes, a.blockMemory, func(data []byte, isSSZ bool) (err error) {
+func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (block *eth.BlindedBlock, pieces payload.Payload, err error) {
+	err = withBody(w, r, maxBlindedBlockBytes, a.blockMemory, func(data []byte, isSSZ bool) (err error) {
 		if block, err = eth.ParseBlindedBlock(a.backend.Network(), data, isSSZ); err != nil {
 			return err
 		}
-		return checkVersion(r, block.Fork)
+		if err := checkVersion(r, block.Fork); err != nil {
+			return err
+		}
+		// mev-boost hangs up on every other relay once one has answered, and that
+		// must not stop the block from being published.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), unblindTimeout)
+		defer cancel()
+		pieces, err = a.backend.Unblind(ctx, block, reveal, a.blockChecks.throttle(senderOf(r.RemoteAddr)))
+		return err
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	// mev-boost hangs up on every other relay once one has answered, and that
-	// must not stop the block from being published.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), unblindTimeout)
-	defer cancel()
-	pieces, err := a.backend.Unblind(ctx, block, reveal)
 	return block, pieces, err
 }

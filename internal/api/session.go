@@ -24,6 +24,7 @@ type session struct {
 	conn    *stream.Conn
 	builder builderID
 	source  string
+	sender  string
 
 	mu      sync.Mutex
 	uploads map[uint64]*io.PipeWriter // those asked for, by bid
@@ -36,12 +37,13 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 	}
 	conn := stream.NewConn(socket, maxQueuedAnswerBytes)
 	defer conn.Close()
-	hello, ok := a.greet(conn)
+	sender := senderOf(r.RemoteAddr)
+	hello, ok := a.greet(conn, sender)
 	if !ok {
 		return nil
 	}
 	s := &session{
-		api: a, conn: conn, builder: unique.Make(hello.Builder), source: hello.Builder.String(),
+		api: a, conn: conn, builder: unique.Make(hello.Builder), source: hello.Builder.String(), sender: sender,
 		uploads: make(map[uint64]*io.PipeWriter),
 	}
 	a.log.Debug("stream ended", "builder", s.source, "cause", s.run(hello.WatchTop))
@@ -49,10 +51,10 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 }
 
 // greet runs the handshake and tells the builder how it went.
-func (a *API) greet(conn *stream.Conn) (hello stream.Hello, welcome bool) {
+func (a *API) greet(conn *stream.Conn, sender string) (hello stream.Hello, welcome bool) {
 	ctx, cancel := context.WithTimeout(a.lifetime, handshakeTimeout)
 	defer cancel()
-	hello, err := a.authenticate(ctx, conn)
+	hello, err := a.authenticate(ctx, conn, sender)
 	answer := stream.Answer{Code: stream.Welcome}
 	if err != nil {
 		answer = stream.Answer(*a.refusalOf(err))
@@ -60,7 +62,7 @@ func (a *API) greet(conn *stream.Conn) (hello stream.Hello, welcome bool) {
 	return hello, conn.Write(ctx, answer.Record(0)) == nil && err == nil
 }
 
-func (a *API) authenticate(ctx context.Context, conn *stream.Conn) (stream.Hello, error) {
+func (a *API) authenticate(ctx context.Context, conn *stream.Conn, sender string) (stream.Hello, error) {
 	challenge := stream.NewChallenge(a.backend.PublicKey())
 	hello, err := exchange(ctx, conn, challenge)
 	if err != nil {
@@ -69,7 +71,7 @@ func (a *API) authenticate(ctx context.Context, conn *stream.Conn) (stream.Hello
 	if !a.backend.AllowsBuilder(hello.Builder) {
 		return hello, auction.Refuse(auction.BuilderNotAllowed, "builder %s may not bid here", hello.Builder)
 	}
-	return hello, a.verify(ctx, func() error {
+	return hello, a.loginChecks.throttle(sender)(ctx, func() error {
 		if !challenge.Accepts(hello) {
 			return auction.Refuse(auction.BadSignature, "the signature does not answer this relay's challenge")
 		}
@@ -137,7 +139,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	id, slot := record.ID, trace.Slot
 	fetch := func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) }
 	go func() {
-		err := s.api.backend.Bid(ctx, Offer{Trace: trace, Source: s.source, Authenticated: true, Fetch: fetch})
+		err := s.api.backend.Bid(ctx, Offer{Trace: trace, Source: s.source, Sender: s.sender, Authenticated: true, Fetch: fetch})
 		s.api.bidsInFlight.giveBack(s.source, 1)
 		s.answer(id, err)
 	}()

@@ -44,7 +44,8 @@ func (a *API) submit(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer body.release()
-	s := &submission{allowance: a.allowance, body: body, sender: sender, isSSZ: isSSZ}
+	s := &submission{allowance: a.allowance, body: body, isSSZ: isSSZ}
+	s.Sender, s.Throttle = sender, a.bidChecks.throttle(sender)
 	if err := s.screen(r.Context()); err != nil {
 		return err
 	}
@@ -62,7 +63,6 @@ type submission struct {
 	Offer
 	allowance *allowance
 	body      *body
-	sender    string
 	isSSZ     bool
 	fork      eth.Fork
 	counted   bool
@@ -76,7 +76,7 @@ func (s *submission) screen(ctx context.Context) (err error) {
 		err = s.screenJSON(ctx)
 	}
 	// Anyone can replay a signed trace, so the address is part of the name.
-	s.Source = s.sender + " " + s.Trace.Builder.String()
+	s.Source = s.Sender + " " + s.Trace.Builder.String()
 	s.Fetch = s.fetch
 	return err
 }

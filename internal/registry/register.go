@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxAdmitted bounds the changed entries that all requests have in hand.
-	maxAdmitted = 100_000
+	// maxAdmitted bounds the changed entries that all requests have in hand. It is
+	// above what the API lets one address have, so that a flood leaves room.
+	maxAdmitted = 150_000
 	// maxClockLead is how far in the future a timestamp may lie.
 	maxClockLead = 10 * time.Second
 	// stageSize entries are saved together, so a huge batch whose sender gives

@@ -37,7 +37,9 @@ func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
 	}
 	listed := offer.Authenticated && r.builders.Load().Lists(trace.Builder)
 	replies := r.driver.open(func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
-		return l.Offer(now, admission.Offer{Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Listed: listed})
+		return l.Offer(now, admission.Offer{
+			Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender, Listed: listed,
+		})
 	})
 	reply := <-replies
 	if turn, ok := reply.(node.Validate); ok {
@@ -72,9 +74,6 @@ func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admissio
 	if err != nil {
 		return upload, err
 	}
-	if err := trace.Suits(terms.attributes, registration); err != nil {
-		return upload, err
-	}
 	p, err := r.upload(ctx, offer)
 	if err != nil {
 		return upload, err
@@ -103,10 +102,18 @@ func (r *Relay) upload(ctx context.Context, offer *api.Offer) (_ payload.Payload
 			return nil, err
 		}
 	}
-	if err := offer.Trace.Verify(r.network); err != nil {
+	if err := r.verify(ctx, offer); err != nil {
 		return nil, err
 	}
 	return offer.Fetch(ctx)
+}
+
+func (r *Relay) verify(ctx context.Context, offer *api.Offer) error {
+	check := func() error { return offer.Trace.Verify(r.network) }
+	if offer.Authenticated {
+		return check()
+	}
+	return offer.Throttle(ctx, check)
 }
 
 func asRefusal(err error) *auction.Refusal {

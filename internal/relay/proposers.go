@@ -66,7 +66,7 @@ func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*a
 }
 
 // Unblind implements api.Backend.
-func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool) (payload.Payload, error) {
+func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, throttle api.Throttle) (payload.Payload, error) {
 	terms, err := r.awaitTerms(ctx, block.Key())
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 	if want := terms.attributes.ProposerIndex; block.ProposerIndex != want {
 		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent has index %d", block.Slot, want)
 	}
-	if err := block.Verify(r.network, terms.attributes.Proposer); err != nil {
+	if err := throttle(ctx, func() error { return block.Verify(r.network, terms.attributes.Proposer) }); err != nil {
 		return nil, err
 	}
 	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -93,41 +94,58 @@ func TestHugeValueBuysAStrangerNoTurn(t *testing.T) {
 	assert.Same(t, known, s.ForTurn(offers, now))
 	assert.Same(t, stranger, s.ForSideTurn(offers, now))
 
-	s.BeginUpload("stranger", now)
+	s.BeginUpload(stranger, now)
 	assert.Nil(t, s.ForSideTurn(offers, now), "one upload at a time")
-	s.EndUpload("stranger", nil, now)
+	s.EndUpload(stranger, nil, now)
 	assert.Same(t, stranger, s.ForTurn(offers, now), "until it has delivered")
 }
 
 func TestFailedUploadMeansProbation(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "known", true)}
-	s.BeginUpload("known", now)
-	s.EndUpload("known", corrupt, now)
+	s.BeginUpload(offers[0], now)
+	s.EndUpload(offers[0], corrupt, now)
 	assert.Nil(t, s.ForTurn(offers, now+probation))
 	assert.NotNil(t, s.ForTurn(offers, now+probation+1))
 
 	s.Forget(now + probation + 1)
 	assert.Empty(t, s.byName)
+	assert.Empty(t, s.senders)
 }
 
 func TestSideTurnsRotate(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "a", false), offer(2, "b", false)}
 	var order []string
 	for turn := range time.Duration(4) {
-		source := s.ForSideTurn(offers, now+turn).Source
-		s.BeginUpload(source, now+turn)
-		s.EndUpload(source, corrupt, now+turn)
-		order = append(order, source)
+		w := s.ForSideTurn(offers, now+turn)
+		s.BeginUpload(w, now+turn)
+		s.EndUpload(w, corrupt, now+turn)
+		order = append(order, w.Source)
 	}
 	assert.Equal(t, []string{"b", "a", "b", "a"}, order)
+}
+
+func TestMadeUpKeysBuyNoMoreSideTurns(t *testing.T) {
+	s, honest := NewSources(), offer(1, "honest", false)
+	honest.Sender = "elsewhere"
+	offers := []*Waiting{honest}
+	for key := range 100 {
+		offers = append(offers, offer(1000, strconv.Itoa(key), false))
+	}
+	s.BeginUpload(s.ForSideTurn(offers, now), now)
+	require.Same(t, honest, s.ForSideTurn(offers, now))
+
+	for range maxUploadsPerSender - 1 {
+		s.BeginUpload(s.ForSideTurn(offers[1:], now), now)
+	}
+	assert.Nil(t, s.ForSideTurn(offers[1:], now), "nor can withheld uploads fill every place")
 }
 
 var corrupt = auction.Refuse(auction.BadPayload, "corrupt")
 
 func TestSilentSimulatorProvesNobody(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "stranger", false)}
-	s.BeginUpload("stranger", now)
-	s.EndUpload("stranger", auction.Refuse(auction.Unavailable, "no answer"), now)
+	s.BeginUpload(offers[0], now)
+	s.EndUpload(offers[0], auction.Refuse(auction.Unavailable, "no answer"), now)
 	assert.Nil(t, s.ForTurn(offers, now))
 }
 

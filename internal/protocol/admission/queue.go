@@ -22,6 +22,8 @@ type Offer struct {
 	Rank   auction.Rank
 	// Source names the sender in a way that another sender cannot imitate.
 	Source string
+	// Sender is the address that the offer came from, which may speak for many sources.
+	Sender string
 	// Listed is set for a builder that the co-op knows.
 	Listed bool
 }

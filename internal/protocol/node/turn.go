@@ -161,7 +161,7 @@ func (n *Node) takeTurn(l *lot, w *admission.Waiting) {
 
 func (n *Node) validate(w *admission.Waiting) {
 	n.counts.Uploads++
-	n.sources.BeginUpload(w.Source, n.now)
+	n.sources.BeginUpload(w, n.now)
 	n.uploading[w.Ticket] = w
 	n.emit(Validate{Ticket: w.Ticket})
 }
@@ -171,7 +171,7 @@ func (n *Node) Validated(now Time, ticket Ticket, upload admission.Upload, refus
 	n.begin(now)
 	w := n.uploading[ticket]
 	delete(n.uploading, ticket)
-	n.sources.EndUpload(w.Source, refusal, n.now)
+	n.sources.EndUpload(w, refusal, n.now)
 	w.Upload = &upload
 	l := n.findLot(w.Key)
 	switch {
