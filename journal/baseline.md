@@ -32,7 +32,7 @@ because the generator fell behind.
 
 The checker found 12 violations of P4 in that run. Each block had been published within 213 ms. The time went on the v1
 reply: the one proposer sat in us-east and asked relays all over the world, and 1.5 MB (3 MB as JSON) over a new TCP
-connection takes seven round trips before any loss. At 150 ms that is over a second whatever the relay does.
+connection takes seven round trips before any loss. At 150 ms that alone is over a second. Two things that the relay controls were left unmeasured:
 
 - Shortening the head start for distant clients would save 400 ms of 1,200 to 2,700, and weaken the defence against unbundling.
 - BBR would help with the loss, and not with the round trips.

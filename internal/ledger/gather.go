@@ -126,11 +126,9 @@ func collect(members *roster.Roster, answers <-chan answer) (rows []Row, heard m
 }
 
 // complete reports whether the voters heard must include a holder of every
-// acknowledged bid: in most regions, too few are silent to be all of its holders there.
+// acknowledged bid. Its holders are a quorum, so any quorum does.
 func complete(members *roster.Roster, heard map[roster.RelayID]bool) bool {
-	return members.MostRegions(func(region roster.Region) bool {
-		return members.Count(region, func(id roster.RelayID) bool { return !heard[id] }) < members.Copies(region)
-	})
+	return members.IsQuorum(func(id roster.RelayID) bool { return heard[id] })
 }
 
 // ask returns a voter's rows, and how many bytes they took.

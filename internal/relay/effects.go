@@ -40,6 +40,7 @@ func (r *Relay) perform(effect node.Effect) {
 		r.validator.Learn(e.Bid)
 		if r.burst.launched(sinceBoot()) {
 			go r.repairer.Yield(3 * burstWindow)
+			r.registry.Yield(3 * burstWindow)
 		}
 	case node.Leading:
 		r.watchers.tell(e.Bid)

@@ -83,8 +83,12 @@ var mutants = []mutant{
 		"= voteLifetime + voteLifetime/20", "= 0",
 	},
 	{
-		"a region has two holders", Delivered, "roster/roster.go",
-		"return min(2, len(r.voters[region]))", "return 1",
+		"a region has more than one holder", Delivered, "roster/roster.go",
+		"int { return len(r.voters[region])/2 + 1 }", "int { return 1 }",
+	},
+	{
+		"a region has more than two holders, if it has the voters", Delivered, "roster/roster.go",
+		"int { return len(r.voters[region])/2 + 1 }", "int { return min(2, len(r.voters[region])) }",
 	},
 	{
 		"a release needs a claim", OneBlock, "node/deliver.go",

@@ -103,7 +103,7 @@ func (w *world) demandRepair(core group) {
 	w.killAll(core.others)
 	short := func() *bid {
 		for _, b := range w.ledger.acked {
-			if w.survives(b, core) && !w.inMostRegions(func(r *relay) bool { return core(r) && r.disk.holds(b) }, aPair) {
+			if w.survives(b, core) && !w.isQuorum(func(r *relay) bool { return core(r) && r.disk.holds(b) }) {
 				return b
 			}
 		}

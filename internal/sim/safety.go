@@ -85,7 +85,7 @@ func (l *ledger) find(b *auction.Bid) *bid {
 // stored reports whether disks in most regions have synced a bid. A disk that a
 // fault has destroyed since still counts, for no relay could know.
 func (w *world) stored(b *bid) bool {
-	return len(b.syncedAt) > 0 && w.underSomeRoster(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, some)
+	return len(b.syncedAt) > 0 && w.underSomeRoster(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, most)
 }
 
 // noteBlindSpot records the one exception to P2 and P6: a recovering voter has lost

@@ -135,8 +135,5 @@ func (w *world) inMostRegionsOf(of *roster.Roster, g group, enough func(members,
 
 func (w *world) isQuorum(g group) bool { return w.inMostRegions(g, most) }
 
-func some(members, _ int) bool       { return members > 0 }
-func most(members, voters int) bool  { return 2*members > voters }
-func aPair(members, voters int) bool { return members >= min(2, voters) }
-
-func allButOne(members, voters int) bool { return members >= max(voters-1, 1) }
+func most(members, voters int) bool { return 2*members > voters }
+func some(members, _ int) bool      { return members > 0 }

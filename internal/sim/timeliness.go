@@ -62,9 +62,9 @@ func (w *world) owesDelivery(d *delivery, voting group) bool {
 	if !side(r) || !w.isQuorum(func(v *relay) bool { return side(v) && voting(v) }) {
 		return false
 	}
-	// Two holders a region mean that a copy is within reach if each of most regions has lost one voter at most.
+	// A bid's holders are a quorum, so any quorum whose disks are intact has a copy.
 	intact := func(v *relay) bool { return side(v) && v.disk.damaged.absentSince(d.bid.offeredAt) }
-	if !w.inMostRegions(intact, allButOne) && !w.survives(d.bid, side) {
+	if !w.isQuorum(intact) && !w.survives(d.bid, side) {
 		return false
 	}
 	publishes := func(v *relay) bool { return side(v) && v.feed.soundSince(since-settleTime) }

@@ -23,7 +23,7 @@ const (
 )
 
 // duty is a payload that this relay has been asked to hold. A lead also finds the
-// region's other holder and issues the receipt; a second only reports to its lead.
+// region's other holders and issues the receipt; they only report to their lead.
 type duty struct {
 	bid   *auction.Bid
 	order *message.Copy
@@ -73,11 +73,8 @@ func (n *Node) recruit(d *duty, more int) {
 	if at := slices.Index(lineup, n.self.ID); at > 0 {
 		lineup[0], lineup[at] = lineup[at], lineup[0]
 	}
-	// The entry relay may die along with the serving relay. A region large
-	// enough to outlive both must not have had them as its only holders.
-	spareEntry := len(n.roster.Voters(n.self.Region)) > 3
 	for _, holder := range lineup {
-		if more == 0 || slices.Contains(d.asked, holder) || spareEntry && holder == d.order.Entry {
+		if more == 0 || slices.Contains(d.asked, holder) {
 			continue
 		}
 		more--

@@ -190,16 +190,9 @@ func (n *Node) onFound(from route, found *message.Found) {
 	}
 }
 
-// provenAbsent reports whether the denials rule out a stored bid. Such a bid has
-// all its copies in one region of any majority, so one of them would have shown.
+// provenAbsent reports whether the denials rule out a stored bid, which has a holder in every quorum.
 func (n *Node) provenAbsent(s *search) bool {
-	if len(s.denials) == len(n.roster.AllVoters()) {
-		return true
-	}
-	return n.roster.MostRegions(func(region roster.Region) bool {
-		sure := n.roster.Count(region, func(voter roster.RelayID) bool { return s.denials[voter] })
-		return len(n.roster.Voters(region))-sure < n.roster.Copies(region)
-	})
+	return len(s.denials) == len(n.roster.AllVoters()) || n.roster.IsQuorum(func(voter roster.RelayID) bool { return s.denials[voter] })
 }
 
 func (n *Node) onParcel(bid *auction.Bid) {

@@ -166,7 +166,7 @@ func (v *View) Lineup(region roster.Region, lane Lane, job message.Abilities, no
 	lineup := make([]roster.RelayID, 0, n)
 	for place := range n {
 		// Stepping back by two visits every seat, as there is an odd number of
-		// them, and keeps one lane's second choice from being the next lane's first.
+		// them, and spreads the lanes' holders evenly.
 		id := voters[(uint64(lane.Slot)+uint64(lane.Entry)+2*(n-place))%n]
 		if v.Able(id, job, now) {
 			lineup = append(lineup, id)

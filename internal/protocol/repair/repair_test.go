@@ -32,7 +32,7 @@ func TestWipingEveryVoterInTurnLosesNothing(t *testing.T) {
 func TestAWipeCostsOneCopyOfEachLostBid(t *testing.T) {
 	n := newNetwork(t, 1, 7, 7, 7, 7, 7)
 	for range 300 {
-		n.addBid(999, 0, 1, 7, 8, 14, 15)
+		n.addBid(999, 0, 1, 2, 3, 7, 8, 9, 10, 14, 15, 16, 17)
 	}
 	n.wipe(7)
 	took := n.settle()

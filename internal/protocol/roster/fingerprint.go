@@ -26,7 +26,5 @@ func (f *Fingerprint) UnmarshalText(text []byte) error {
 // KeepsACopy reports whether whatever is stored under this roster is sure to be
 // on the disk of at least one of the voters that stay.
 func (r *Roster) KeepsACopy(stays func(RelayID) bool) bool {
-	return !r.MostRegions(func(region Region) bool {
-		return len(r.voters[region])-r.Count(region, stays) >= r.Copies(region)
-	})
+	return !r.IsQuorum(func(voter RelayID) bool { return !stays(voter) })
 }

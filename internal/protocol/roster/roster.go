@@ -97,8 +97,9 @@ func (r *Roster) Followers(region Region) []RelayID { return r.followers[region]
 func (r *Roster) AllVoters() []RelayID { return r.allVoters }
 
 // Copies returns how many of a region's voters must hold a payload before the
-// region counts as holding it.
-func (r *Roster) Copies(region Region) int { return min(2, len(r.voters[region])) }
+// region counts as holding it. It is most of them, so that the holders of a
+// stored bid are a quorum, and any quorum that outlives a fault has one of them.
+func (r *Roster) Copies(region Region) int { return len(r.voters[region])/2 + 1 }
 
 // Count returns how many of a region's voters are in the set.
 func (r *Roster) Count(region Region, in func(RelayID) bool) (n int) {

@@ -44,10 +44,10 @@ func TestQuorumNeedsMostVotersOfMostRegions(t *testing.T) {
 	assert.False(t, r.IsQuorum(bits(0b11_000_011_001)), "followers do not count")
 }
 
-func TestCopiesAreTwoWhereThereAreTwoVoters(t *testing.T) {
+func TestMostOfARegionsVotersHoldACopy(t *testing.T) {
 	r, err := New(voters(1, 3, 7))
 	require.NoError(t, err)
-	assert.Equal(t, []int{1, 2, 2}, []int{r.Copies(0), r.Copies(1), r.Copies(2)})
+	assert.Equal(t, []int{1, 2, 4}, []int{r.Copies(0), r.Copies(1), r.Copies(2)})
 }
 
 func TestBadRostersAreRefused(t *testing.T) {
