@@ -167,6 +167,20 @@ func (w *world) strandPayload(m moment) {
 		victim = left[0]
 	}
 	w.stop(victim, w.someDamage(), span)
+	if w.chance(0.5) {
+		w.stopSpareHolders(m.bid, cutOff, span)
+	}
+}
+
+// stopSpareHolders stops as many of a bid's holders as their regions can lose and still count.
+func (w *world) stopSpareHolders(b *bid, spared group, span time.Duration) {
+	for _, holder := range b.syncedAt {
+		voters := w.named(w.roster.Voters(holder.Region))
+		up := slices.DeleteFunc(slices.Clone(voters), func(r *relay) bool { return !r.up() })
+		if holder.up() && !spared(holder) && most(len(up)-1, len(voters)) {
+			w.stop(holder, w.someDamage(), span)
+		}
+	}
 }
 
 // rewindClocks puts the reveal times that have been stamped far into the future.
