@@ -40,10 +40,12 @@ All are in `docs/promises.md`.
   just after a takeover, operators installed a rival, and both rosters were still serving 19 s after every link healed. In
   seed 77369 five of seven were wiped, and the change never finished. Both are within the exception that roster changes
   state, but neither ends by itself. The simulator counts such runs as exceptions, and also excuses the P1 and false-refusal
-  breaches that follow in them. It excused a stalled change in 157 of the 6,517 made amid faults.
+  breaches that follow in them. At cddad27 it excused a stalled change in 157 of the 6,517 made amid faults.
 
 ## In the simulator itself
 
 - The healed quorum was judged 2.25 s after its clocks came right, but a follower can remember a wrong clock for 4.5 s (seed 30361).
+- The check of `unknown_bid` counted a copy that was synced only after its voter had been asked, when wipes had destroyed
+  all the others (seed 209003). It now counts the copies that existed when the request came.
 - A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
 - A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.

@@ -143,11 +143,14 @@ type delivery struct {
 	*block
 	process *process
 	sentAt  time.Duration
+	// holders had the payload on disk when the request came.
+	holders group
 	answer  *node.Answer
 }
 
 func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
 	d := &delivery{block: signed, process: r.process, sentAt: w.now}
+	d.holders = only(w.list(func(r *relay) bool { return r.disk.holds(signed.bid) })...)
 	if !r.up() {
 		return d
 	}

@@ -255,7 +255,7 @@ func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {
 		w.violate(Truthful, "%v accused an honest proposer of equivocation", p)
 	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal:
 		w.violate(Truthful, "%v found a mismatch in a faithful block", p)
-	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] < 2 && w.survives(d.bid, everyone):
+	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] < 2 && w.survives(d.bid, d.holders):
 		w.violate(Truthful, "%v said that nobody holds %v, which it was served", p, d.bid)
 	}
 }
