@@ -33,7 +33,8 @@ Seeds 0 to 39,999 at d16fb6e had no violation, and took 159 s on 20 workers.
 | Stalled roster changes excused | 4 |
 
 The three sweeps before it found 3 failures in 50,000 seeds, 4 in 82,086 and 1 in 30,000. The one after it found 1 in
-30,000, a mistake in a check. Expect a million to find more.
+30,000, a mistake in a check. Seeds 300,000 to 315,999 were clean just after db4c3a7, with bids held by a
+quorum. Expect a million to find more.
 
 ## Removing rules
 
@@ -57,7 +58,8 @@ client. These are the first such seeds at 411ec5c.
 | A step inherits the deadlines of those it replaces | P2 | 26 |
 | Every start is a recovery | P2 | 0 |
 | Recovery waits out old votes | P2 | 263 |
-| A region has two holders | P4 | 624 |
+| A region has more than one holder (at db4c3a7) | P4 | 217 |
+| A large region has more than two holders (at db4c3a7) | P4 | 1,573 |
 | A release needs a claim | P6 | 4 |
 | A claim needs a quorum | P6 | 4 |
 | A recovering voter grants no claim | P6 | 51 |
