@@ -3,9 +3,9 @@ package relay
 import "time"
 
 const (
-	// A quiet auction launches two bids in this long, and a burst twenty-five.
+	// A quiet auction launches two bids in this long, and a burst a dozen.
 	burstWindow   = 100 * time.Millisecond
-	burstLaunches = 8
+	burstLaunches = 7
 )
 
 // burstDetector tells a burst from the rate of launches, since it may come

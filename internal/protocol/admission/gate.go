@@ -12,7 +12,7 @@ const (
 	// TurnInterval is the least time between two turns in one region. It bounds
 	// the payloads copied when every bid beats the last, and is the longest that
 	// the best bid waits while the links keep up.
-	TurnInterval = 20 * time.Millisecond
+	TurnInterval = 40 * time.Millisecond
 	// WantRefresh is how often a relay repeats itself to the gate, which forgets
 	// a relay that falls silent.
 	WantRefresh = 30 * time.Millisecond

@@ -26,6 +26,8 @@ const (
 	wantSpacing = 4 * time.Millisecond
 	queueScan   = 5 * time.Millisecond
 	maxUploads  = 32
+
+	sideTurnInterval = 20 * time.Millisecond
 )
 
 var lowestRank = auction.Rank{BlockHash: auction.Hash(slices.Repeat([]byte{0xff}, len(auction.Hash{})))}
@@ -100,7 +102,7 @@ func (n *Node) takeSideTurn(l *lot) {
 	}
 	t.nextSide = n.now + queueScan/2
 	if w := n.sources.ForSideTurn(l.queue.Unparked(n.bar(l)), n.now); w != nil {
-		t.nextSide = n.now + admission.TurnInterval
+		t.nextSide = n.now + sideTurnInterval
 		l.queue.Remove(w)
 		n.validate(w)
 	}

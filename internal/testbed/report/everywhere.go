@@ -23,7 +23,9 @@ const (
 type Everywhere struct {
 	Latency
 	// FinalWinners covers each auction's best bid, which no later bid can flatter.
-	FinalWinners  Latency            `json:"final_winners"`
+	FinalWinners Latency `json:"final_winners"`
+	// InBurst leaves out the quiet part of the auction, whose first bids find every cache cold.
+	InBurst       Latency            `json:"in_burst"`
 	ByEntryRegion map[string]Latency `json:"by_entry_region"`
 	// Abandoned counts the bids left out because a reorg overtook them.
 	Abandoned int       `json:"left_out_abandoned"`
@@ -143,9 +145,11 @@ func everywhere(x *evidence.Index) Everywhere {
 		}
 		return t.summary(&x.Run)
 	}
+	inBurst := func(s spread) bool { return s.bid.Began().Sub(x.Run.SlotStart(s.bid.Slot)) >= x.Run.BurstStart }
 	e := Everywhere{
 		Latency:       summarise(all),
 		FinalWinners:  summarise(evidence.Filter(all, func(s spread) bool { return s.final })),
+		InBurst:       summarise(evidence.Filter(all, inBurst)),
 		ByEntryRegion: make(map[string]Latency),
 		Abandoned:     abandoned,
 		Slowest:       slowest(&x.Run, all),

@@ -49,6 +49,7 @@ func (r *Report) writeLatencies(text *strings.Builder) {
 		}
 	}
 	row("Bid to everywhere", r.BidToEverywhere.Latency)
+	row("  in the burst", r.BidToEverywhere.InBurst)
 	row("  final winners", r.BidToEverywhere.FinalWinners)
 	for _, region := range slices.Sorted(maps.Keys(r.BidToEverywhere.ByEntryRegion)) {
 		row("  from "+region, r.BidToEverywhere.ByEntryRegion[region])
