@@ -21,7 +21,7 @@ bandwidth, and a relay that hears nothing from its gate for 250 ms takes its own
 
 A value is only a claim until its payload is valid. So a stranger, or a sender whose upload failed in the last five minutes,
 does not compete at the gate. It gets side turns in rotation, and competes once a bid is validated. A listed builder that
-stalls wastes one 20 ms turn, once.
+stalls wastes one turn, once.
 
 ## How fast: the collapse
 
@@ -52,4 +52,22 @@ longer taken for death. A launch that a better one has overtaken is not retried.
 | Closed loop | 2,000 (default) | 355 / 463 | 0 | 665 in 2 slots | 875 |
 
 A second wrong guess: I set `bulk_mbit` just under the machines' 500 Mbit/s. Setting it four times too high did better,
-since the links' buffers take a payload faster than the pacer would release it, and the gate now bounds the queue.
+probably because the links' buffers take a payload faster than the pacer would release it, and the gate now bounds the queue.
+
+## The least interval
+
+A shorter interval should mean a fresher winner, since the best bid waits half of it on average. It does not: the extra
+launches queue behind each other for as long as they saved. `kestrel` on the same machines, one run of four slots each,
+with one seed:
+
+| Holders a region | Turn | Everywhere p50 / p99, ms | getHeader p99, ms | MB a slot | Gossip packets/s | Value served | One winner |
+|---|---|---|---|---|---|---|---|
+| Two | 10 ms | 200 / 285 | 37 | 206 | 2,213 | 100% | 46 of 48 |
+| Two | 20 ms | 196 / 269 | 29 | 191 | 1,838 | 100% | 48 of 48 |
+| Two | 40 ms | 194 / 275 | 14 | 163 | 1,293 | 100% | 48 of 48 |
+| Four | 20 ms | 223 / 302 | 47 | 190 | 1,869 | 99.99% | 47 of 48 |
+| Four | 30 ms | 204 / 286 | 31 | 179 | 1,503 | 100% | 48 of 48 |
+| Four | **40 ms** | 200 / 280 | 18 | 168 | 1,326 | 100% | 48 of 48 |
+
+Five regions take turns independently, so in a rising auction some region launches every 8 ms or so. On faster interfaces
+than these a shorter interval may well win; that is unmeasured.

@@ -34,11 +34,7 @@ most regions say so" conflict. A relay that is fresh for three regions may share
 Believing any one feed would let a feed on a minority fork stop the network. So there is a third state. When some feed has
 seen a reorg, and too few regions are fresh to rule out a quorum, the relay refuses with 503 for that parent and slot.
 
-## The entry relay is not a holder
-
-"Two holders, because the serving relay may be one" is not enough if the entry relay dies as well, and was the other. In a
-region of five or seven voters the entry relay does not count. In a region of three, losing two loses the region anyway.
-
 ## Only voters hold payloads
 
 So "ask every relay" for a payload means 35 relays at most, at any size of roster, and a quick "no such bid" can be proved.
+How many of them hold each one is in [a payload's path](payload-path.md).
