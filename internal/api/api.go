@@ -37,7 +37,7 @@ type API struct {
 	bidMemory, registrationMemory, blockMemory, savedBidMemory *quota
 	// Likewise each kind of signature has its own turns on the cores.
 	bidChecks, blockChecks, loginChecks *verifiers
-	registering                         *share
+	registering, readingBack            *share
 
 	// lifetime ends the websockets, which an http.Server no longer tracks.
 	lifetime     context.Context
@@ -64,6 +64,7 @@ func New(backend Backend, options Options) *API {
 		bidChecks:          newVerifiers("bids"),
 		blockChecks:        newVerifiers("signed blocks"),
 		loginChecks:        newVerifiers("signatures"),
+		readingBack:        newShare("read-backs from this address", maxReadBacksPerSender),
 		registering:        newShare("registrations from this address", maxRegistrations),
 	}
 	a.lifetime, a.end = context.WithCancel(context.Background())

@@ -20,8 +20,11 @@ const (
 	maxRegistrationBytes = 48 << 20
 )
 
-// maxBatchesPerSender is how many of one address's batches are checked at once.
-const maxBatchesPerSender = 8
+// Limits on what one address has under way. Its further requests wait.
+const (
+	maxBatchesPerSender   = 8
+	maxReadBacksPerSender = 32
+)
 
 // Limits on slow senders and readers.
 const (

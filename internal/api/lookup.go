@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/stream"
 )
@@ -51,7 +52,11 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	pieces, err := a.backend.SavedBid(r.Context(), slot, blockHash, builder)
+	var pieces payload.Payload
+	err = a.readingBack.run(r.Context(), senderOf(r.RemoteAddr), 1, func() (err error) {
+		pieces, err = a.backend.SavedBid(r.Context(), slot, blockHash, builder)
+		return err
+	})
 	if err != nil {
 		if a.refusalOf(err).Code != auction.UnknownBid {
 			return err

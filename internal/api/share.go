@@ -67,7 +67,7 @@ func holding(ctx context.Context, room *semaphore.Weighted, weight int, what str
 	ctx, cancel := context.WithTimeout(ctx, sharePatience)
 	defer cancel()
 	if room.Acquire(ctx, int64(weight)) != nil {
-		return auction.Refuse(auction.Overloaded, "too many %s are waiting to be checked", what)
+		return auction.Refuse(auction.Overloaded, "too many %s are waiting", what)
 	}
 	defer room.Release(int64(weight))
 	return work()

@@ -140,6 +140,16 @@ func TestMadeUpKeysBuyNoMoreSideTurns(t *testing.T) {
 	assert.Nil(t, s.ForSideTurn(offers[1:], now), "nor can withheld uploads fill every place")
 }
 
+func TestForgeriesInABuildersNameCannotBuryItsBid(t *testing.T) {
+	s, honest, forged := NewSources(), offer(1, "shared", false), offer(1000, "shared", false)
+	forged.Since++
+	offers := []*Waiting{honest, forged}
+	require.Same(t, forged, s.ForSideTurn(offers, now))
+	s.BeginUpload(forged, now)
+	s.EndUpload(forged, corrupt, now)
+	assert.Same(t, honest, s.ForSideTurn(offers, now))
+}
+
 var corrupt = auction.Refuse(auction.BadPayload, "corrupt")
 
 func TestSilentSimulatorProvesNobody(t *testing.T) {
@@ -150,12 +160,22 @@ func TestSilentSimulatorProvesNobody(t *testing.T) {
 }
 
 func TestOneSourceCannotFillTheQueue(t *testing.T) {
-	s := NewSources()
+	s, greedy := NewSources(), &Offer{Source: "greedy", Listed: true}
 	for range MaxWaitingPerSource {
-		require.True(t, s.Enter("greedy"))
+		require.True(t, s.Enter(greedy))
 	}
-	assert.False(t, s.Enter("greedy"))
-	assert.True(t, s.Enter("other"))
-	s.Leave("greedy")
-	assert.True(t, s.Enter("greedy"))
+	assert.False(t, s.Enter(greedy))
+	assert.True(t, s.Enter(&Offer{Source: "other", Listed: true}))
+	s.Leave(greedy)
+	assert.True(t, s.Enter(greedy))
+}
+
+func TestMadeUpKeysCannotFillTheQueue(t *testing.T) {
+	s := NewSources()
+	for key := range MaxWaitingPerSource {
+		require.True(t, s.Enter(&Offer{Source: strconv.Itoa(key), Sender: "noisy"}))
+	}
+	assert.False(t, s.Enter(&Offer{Source: "one more", Sender: "noisy"}))
+	assert.True(t, s.Enter(&Offer{Source: "neighbour", Sender: "noisy", Listed: true}))
+	assert.True(t, s.Enter(&Offer{Source: "stranger", Sender: "quiet"}))
 }

@@ -27,8 +27,10 @@ type source struct {
 }
 
 type sender struct {
-	uploads  int
-	lastTurn time.Duration
+	lastFailed       bool
+	strangersWaiting int
+	uploads          int
+	lastTurn         time.Duration
 }
 
 // Sources remembers how senders have behaved. An offer's value is only a claim
@@ -46,51 +48,59 @@ func NewSources() *Sources {
 }
 
 // Enter counts an offer against its source's allowance, if there is room.
-func (s *Sources) Enter(name string) bool {
-	src := s.byName[name]
-	if src.waiting >= MaxWaitingPerSource {
+// Strangers at one address share one allowance.
+func (s *Sources) Enter(offer *Offer) bool {
+	if s.byName[offer.Source].waiting >= MaxWaitingPerSource || !offer.Listed && s.senders[offer.Sender].strangersWaiting >= MaxWaitingPerSource {
 		return false
 	}
-	src.waiting++
-	s.byName[name] = src
+	s.count(offer, 1)
 	return true
 }
 
 // Leave undoes Enter.
-func (s *Sources) Leave(name string) {
-	src := s.byName[name]
-	src.waiting--
-	if src == (source{}) {
-		delete(s.byName, name)
-		return
+func (s *Sources) Leave(offer *Offer) { s.count(offer, -1) }
+
+func (s *Sources) count(offer *Offer, change int) {
+	src, from := s.byName[offer.Source], s.senders[offer.Sender]
+	src.waiting += change
+	if !offer.Listed {
+		from.strangersWaiting += change
 	}
-	s.byName[name] = src
+	keep(s.byName, offer.Source, src)
+	keep(s.senders, offer.Sender, from)
+}
+
+// keep stores a record, or drops it if there is nothing to remember.
+func keep[T comparable](records map[string]T, name string, record T) {
+	var blank T
+	if record == blank {
+		delete(records, name)
+	} else {
+		records[name] = record
+	}
 }
 
 // BeginUpload records that a source has been asked for a payload.
 func (s *Sources) BeginUpload(w *Waiting, now time.Duration) {
-	src := s.byName[w.Source]
+	src, from := s.byName[w.Source], s.senders[w.Sender]
 	src.uploading, src.lastTurn = true, now
-	s.byName[w.Source] = src
-	s.senders[w.Sender] = sender{uploads: s.senders[w.Sender].uploads + 1, lastTurn: now}
+	from.uploads, from.lastTurn = from.uploads+1, now
+	s.byName[w.Source], s.senders[w.Sender] = src, from
 }
 
 // EndUpload records how an upload went: refused, or else valid.
 func (s *Sources) EndUpload(w *Waiting, refusal *auction.Refusal, now time.Duration) {
-	from := s.senders[w.Sender]
-	from.uploads--
-	s.senders[w.Sender] = from
-	src := s.byName[w.Source]
-	src.uploading = false
+	src, from := s.byName[w.Source], s.senders[w.Sender]
+	src.uploading, from.uploads = false, from.uploads-1
 	switch {
 	case refusal == nil:
-		src.proven = true
+		src.proven, from.lastFailed = true, false
 	case refusal.Code == auction.Unavailable || refusal.Code == auction.Overloaded:
 		// A simulator that is down or busy says nothing about the builder.
 	default:
-		src.failed, src.failedAt = true, now
+		src.failed, src.failedAt, from.lastFailed = true, now, true
 	}
-	s.byName[w.Source] = src
+	s.byName[w.Source], s.senders[w.Sender] = src, from
 }
 
 // Forget drops the sources that have been quiet for longer than a probation.
@@ -98,7 +108,9 @@ func (s *Sources) Forget(now time.Duration) {
 	maps.DeleteFunc(s.byName, func(_ string, src source) bool {
 		return src.waiting == 0 && !src.uploading && now-max(src.lastTurn, src.failedAt) > probation
 	})
-	maps.DeleteFunc(s.senders, func(_ string, from sender) bool { return from.uploads == 0 && now-from.lastTurn > probation })
+	maps.DeleteFunc(s.senders, func(_ string, from sender) bool {
+		return from.strangersWaiting == 0 && from.uploads == 0 && now-from.lastTurn > probation
+	})
 }
 
 // competes reports whether an offer's value can be believed enough to win a turn.
@@ -123,6 +135,9 @@ func (s *Sources) ForTurn(offers []*Waiting, now time.Duration) *Waiting {
 // ForSideTurn picks, of the offers that do not compete for turns, the best of
 // the sender and then the source that has gone longest without one, or nil.
 // Senders come first because one can make up any number of sources.
+//
+// After a failed upload a sender's oldest offer goes next, not its best: a forger
+// behind the builder's own proxy could otherwise outbid it for ever.
 func (s *Sources) ForSideTurn(offers []*Waiting, now time.Duration) (pick *Waiting) {
 	var senderTurn, sourceTurn time.Duration
 	for i := len(offers) - 1; i >= 0; i-- {
@@ -131,7 +146,8 @@ func (s *Sources) ForSideTurn(offers []*Waiting, now time.Duration) (pick *Waiti
 		if src.uploading || src.competes(w, now) || from.uploads >= maxUploadsPerSender {
 			continue
 		}
-		if pick == nil || cmp.Or(cmp.Compare(from.lastTurn, senderTurn), cmp.Compare(src.lastTurn, sourceTurn)) < 0 {
+		order := cmp.Or(cmp.Compare(from.lastTurn, senderTurn), cmp.Compare(src.lastTurn, sourceTurn))
+		if pick == nil || order < 0 || order == 0 && from.lastFailed && w.Since < pick.Since {
 			pick, senderTurn, sourceTurn = w, from.lastTurn, src.lastTurn
 		}
 	}

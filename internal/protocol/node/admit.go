@@ -49,7 +49,7 @@ func (n *Node) Offer(now Time, offer admission.Offer) []Effect {
 	switch {
 	case refusal != nil:
 		n.refuse(offer.Ticket, refusal)
-	case full || !n.sources.Enter(offer.Source):
+	case full || !n.sources.Enter(&offer):
 		n.refuse(offer.Ticket, queueFull)
 	case opened:
 		l.queue.Add(&admission.Waiting{Offer: offer, Since: n.now})
@@ -101,7 +101,7 @@ func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 
 func (n *Node) turnAway(offers []*admission.Waiting, refusal *auction.Refusal) {
 	for _, w := range offers {
-		n.sources.Leave(w.Source)
+		n.sources.Leave(&w.Offer)
 		n.refuse(w.Ticket, refusal)
 	}
 }

@@ -41,7 +41,7 @@ type launch struct {
 }
 
 func (n *Node) launch(w *admission.Waiting) {
-	n.sources.Leave(w.Source)
+	n.sources.Leave(&w.Offer)
 	n.counts.Launches++
 	l, r := n.learn(w.Upload.Bid)
 	la := &launch{upload: *w.Upload, lot: l, record: r, ticket: w.Ticket, votes: ballot{}, started: n.now}
