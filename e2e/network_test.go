@@ -44,6 +44,8 @@ const (
 	blocksV1 = "/eth/v1/builder/blinded_blocks"
 	blocksV2 = "/eth/v2/builder/blinded_blocks"
 	bidsPath = "/relay/v1/builder/blocks"
+
+	registerPath = "/eth/v1/builder/validators"
 )
 
 // network is a devnet with no load, for a test that plays the clients itself.
@@ -94,7 +96,7 @@ func startRegistered(t *testing.T, overrides ...string) *network {
 	for i := range validators {
 		body = ethtest.Registration(n.eth, i, time.Now()).Append(body)
 	}
-	n.insist(t, usEast, "/eth/v1/builder/validators", sszType, body).require(t, http.StatusOK)
+	n.insist(t, usEast, registerPath, sszType, body).require(t, http.StatusOK)
 	return n
 }
 
