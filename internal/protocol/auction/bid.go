@@ -1,5 +1,7 @@
 // Package auction is the vocabulary that every layer shares: slots, bids and
 // the reasons for refusing a request. It knows nothing of Ethereum's forks.
+//
+// The types that are tagged for CBOR are part of the format on disk, field for field.
 package auction
 
 import (

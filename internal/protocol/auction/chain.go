@@ -3,7 +3,6 @@ package auction
 // Opening is a beacon node's announcement that a block can be built for a key.
 // Only openings start auctions; a builder cannot.
 type Opening struct {
-	_        struct{} `cbor:",toarray"`
 	Key      Key
 	Proposer PublicKey
 	// Attributes are what a valid block must match. Only package eth reads them.

@@ -28,7 +28,6 @@ type Mark struct {
 
 // Report is a Mark in a form that means something on another relay's clock.
 type Report struct {
-	_      struct{} `cbor:",toarray"`
 	Region roster.Region
 	From   auction.Slot
 	Age    time.Duration

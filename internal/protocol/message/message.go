@@ -19,7 +19,6 @@ type Message any
 // Stamp is the moment at which a question was asked, on the asker's monotonic
 // clock. The answer echoes it, so that the asker knows how old the answer can be.
 type Stamp struct {
-	_ struct{} `cbor:",toarray"`
 	// Boot tells the asker's runs apart, since each has a clock of its own.
 	Boot uint64
 	At   time.Duration
@@ -35,7 +34,6 @@ type Via struct {
 
 // Pull asks a peer for whatever the sender lacks.
 type Pull struct {
-	_           struct{} `cbor:",toarray"`
 	Asked       Stamp
 	Auctions    []Known
 	TipVersions []int64
@@ -43,7 +41,6 @@ type Pull struct {
 
 // Known is what the sender of a Pull has of one auction.
 type Known struct {
-	_        struct{} `cbor:",toarray"`
 	Key      auction.Key
 	Opened   bool
 	Register register.Summary
@@ -51,7 +48,6 @@ type Known struct {
 
 // State answers a Pull. Merged whole, it makes the asker as fresh as the sender.
 type State struct {
-	_     struct{} `cbor:",toarray"`
 	Asked Stamp
 	// VouchesFrom is the first slot for which the sender remembers all that it
 	// has ever voted for.
@@ -85,14 +81,12 @@ const (
 
 // Presence lists the abilities of one region's voters, in roster order.
 type Presence struct {
-	_      struct{} `cbor:",toarray"`
 	Voters [roster.MaxVotersPerRegion]Abilities
 	Age    time.Duration
 }
 
 // Stored is a register's step: a bid that most regions hold.
 type Stored struct {
-	_       struct{} `cbor:",toarray"`
 	Bid     auction.Bid
 	Reveal  time.Duration
 	Holders []roster.RelayID
@@ -102,7 +96,6 @@ type Stored struct {
 
 // Want tells the region's gate of the best bid waiting at the sender.
 type Want struct {
-	_    struct{} `cbor:",toarray"`
 	Key  auction.Key
 	Rank auction.Rank
 	// Restless asks for a Turn even if none is granted.
@@ -112,14 +105,12 @@ type Want struct {
 // Turn answers a Want. If granted, it lets the receiver launch its best waiting
 // bid. If not, it shows that the gate is alive and worth waiting for.
 type Turn struct {
-	_       struct{} `cbor:",toarray"`
 	Key     auction.Key
 	Granted bool
 }
 
 // Launch announces a validated bid, and asks for a Vote.
 type Launch struct {
-	_        struct{} `cbor:",toarray"`
 	Asked    Stamp
 	Bid      auction.Bid
 	Receipts register.Receipts
@@ -132,7 +123,6 @@ type Launch struct {
 // each lead gets its region to hold it. With no leads, the receiver holds it
 // for the sender.
 type Copy struct {
-	_     struct{} `cbor:",toarray"`
 	Entry roster.RelayID
 	Leads []roster.RelayID
 	Bytes int
@@ -140,14 +130,12 @@ type Copy struct {
 
 // Held tells a lead whether the sender synced its copy.
 type Held struct {
-	_      struct{} `cbor:",toarray"`
 	ID     auction.Hash
 	Synced bool
 }
 
 // Receipt says that a region holds a bid.
 type Receipt struct {
-	_       struct{} `cbor:",toarray"`
 	Slot    auction.Slot
 	ID      auction.Hash
 	Receipt register.Receipt
@@ -155,7 +143,6 @@ type Receipt struct {
 
 // Vote says that the sender's register is at least as high as a launched bid.
 type Vote struct {
-	_     struct{} `cbor:",toarray"`
 	Asked Stamp
 	ID    auction.Hash
 	// Stored is set if the sender knows that most regions hold that very bid.
@@ -166,7 +153,6 @@ type Vote struct {
 
 // Seek asks a voter what it knows of a block.
 type Seek struct {
-	_         struct{} `cbor:",toarray"`
 	Asked     Stamp
 	Slot      auction.Slot
 	BlockHash auction.Hash
@@ -174,7 +160,6 @@ type Seek struct {
 
 // Found answers a Seek.
 type Found struct {
-	_    struct{} `cbor:",toarray"`
 	Seek Seek
 	// OnDisk are the bids that the sender holds, and HeardOf those it may not.
 	OnDisk, HeardOf []auction.Bid
@@ -185,18 +170,14 @@ type Found struct {
 
 // Fetch asks a holder for a Parcel.
 type Fetch struct {
-	_   struct{} `cbor:",toarray"`
 	Ref auction.Ref
 }
 
 // Parcel travels with a payload that was asked for.
-type Parcel struct {
-	_ struct{} `cbor:",toarray"`
-}
+type Parcel struct{}
 
 // Claim asks a voter to reserve a slot for one signed block.
 type Claim struct {
-	_     struct{} `cbor:",toarray"`
 	Asked Stamp
 	Slot  auction.Slot
 	Root  auction.Hash
@@ -207,14 +188,12 @@ type Claim struct {
 // Claimed lists the signed blocks for which a slot has been reserved. More than
 // one means that voters accepted different blocks, and none will get more votes.
 type Claimed struct {
-	_     struct{} `cbor:",toarray"`
 	Slot  auction.Slot
 	Roots []auction.Hash
 }
 
 // ClaimVote answers a Claim.
 type ClaimVote struct {
-	_       struct{} `cbor:",toarray"`
 	Asked   Stamp
 	Claimed Claimed
 }
@@ -222,14 +201,12 @@ type ClaimVote struct {
 // PublishFor travels with a payload, and asks a peer to publish the claimed
 // block through its own beacon nodes.
 type PublishFor struct {
-	_     struct{} `cbor:",toarray"`
 	Root  auction.Hash
 	Block []byte
 }
 
 // Published answers a PublishFor.
 type Published struct {
-	_       struct{} `cbor:",toarray"`
 	Root    auction.Hash
 	Verdict auction.Verdict
 	Detail  string

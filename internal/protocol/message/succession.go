@@ -14,14 +14,12 @@ type Under struct {
 
 // Parley tells a voter of the sender's pact, and asks for a Pledge.
 type Parley struct {
-	_     struct{} `cbor:",toarray"`
 	Asked Stamp
 	Pact  pact.Pact
 }
 
 // Pledge answers a Parley.
 type Pledge struct {
-	_     struct{} `cbor:",toarray"`
 	Asked Stamp
 	// Pact is what the sender has synced to disk.
 	Pact pact.Pact
@@ -33,19 +31,16 @@ type Pledge struct {
 
 // WhichRoster asks a peer for the rosters in force, if it knows any that the sender does not.
 type WhichRoster struct {
-	_     struct{} `cbor:",toarray"`
 	Known []pact.Handover
 }
 
 // InForce answers a WhichRoster.
 type InForce struct {
-	_       struct{} `cbor:",toarray"`
 	Rosters []Reign
 }
 
 // Reign is a roster that has taken over, or is sure to.
 type Reign struct {
-	_        struct{} `cbor:",toarray"`
 	From     auction.Slot
 	Document []byte
 }

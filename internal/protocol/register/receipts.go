@@ -9,7 +9,6 @@ import (
 
 // Receipt says that a region has a bid's payload on disk.
 type Receipt struct {
-	_       struct{} `cbor:",toarray"`
 	Region  roster.Region
 	Holders []roster.RelayID
 	// Everywhere is the network time by which this receipt should have reached

@@ -10,7 +10,6 @@ import (
 
 // Summary describes a register well enough for a peer to tell what it lacks.
 type Summary struct {
-	_ struct{} `cbor:",toarray"`
 	// Least is the value below which no step is of any use.
 	Least auction.Value
 	Steps []StepName
@@ -18,7 +17,6 @@ type Summary struct {
 
 // StepName stands for a step without its header.
 type StepName struct {
-	_      struct{} `cbor:",toarray"`
 	ID     auction.Hash
 	Reveal time.Duration
 }

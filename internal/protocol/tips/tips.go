@@ -12,7 +12,6 @@ import (
 
 // Tip is one voter's view of the chain. The higher version wins a merge.
 type Tip struct {
-	_         struct{} `cbor:",toarray"`
 	Voter     roster.RelayID
 	Version   int64
 	Abandoned []auction.Key
