@@ -20,16 +20,12 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tuneCollector()
+	limitMemory()
 	return relay.Run(ctx, setup, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
 }
 
-// tuneCollector makes collections rare while the heap is small, and frequent
-// enough to stay within 512 MB when it is not. GOGC and GOMEMLIMIT override it.
-func tuneCollector() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
-	}
+// limitMemory has the collector work harder as a relay nears 512 MB, unless GOMEMLIMIT sets another limit.
+func limitMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(400 << 20)
 	}

@@ -110,6 +110,14 @@ func TestBadRostersNameTheLine(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnRegionUsesALocalAddress(t *testing.T) {
+	m := config.Member{Region: "tokyo", Address: "a.example:9063"}
+	assert.Equal(t, m.Address, m.AddressFrom("tokyo"))
+	m.LocalAddress = "10.0.0.1:9063"
+	assert.Equal(t, m.LocalAddress, m.AddressFrom("tokyo"))
+	assert.Equal(t, m.Address, m.AddressFrom("us-east"))
+}
+
 func TestReplacingARelayKeepsItsID(t *testing.T) {
 	dir := t.TempDir()
 	r, err := config.LoadRoster(write(t, dir, "roster.toml", found(t, dir)))

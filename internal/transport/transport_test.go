@@ -245,3 +245,22 @@ func TestAPortInUseIsRefused(t *testing.T) {
 	_, err := transport.Listen(n.Configs[0])
 	require.ErrorContains(t, err, "in use")
 }
+
+func TestGatheredMessagesSharePackets(t *testing.T) {
+	n, inbox := pair(t, shaper.Link{})
+	from := n.Relays[0]
+	from.Send(1, transport.Courier, []byte("opens the session"))
+	next(t, inbox)
+
+	const messages = 100
+	before := from.Stats().ControlPacketsSent
+	from.Gather(func() {
+		for i := range byte(messages) {
+			from.Send(1, transport.Courier, []byte{i})
+		}
+	})
+	for i := range byte(messages) {
+		require.Equal(t, []byte{i}, next(t, inbox))
+	}
+	require.Less(t, from.Stats().ControlPacketsSent-before, uint64(messages/10))
+}

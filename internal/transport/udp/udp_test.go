@@ -52,6 +52,23 @@ func TestRunsArriveAsPacketsWithOrWithoutOffload(t *testing.T) {
 	}
 }
 
+func TestBothAddressFamilies(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
+		t.Run(address, func(t *testing.T) {
+			conn, err := Listen(address)
+			if err != nil {
+				t.Skip(err)
+			}
+			self, _ := conn.LocalAddr().(*net.UDPAddr)
+			require.Zero(t, NewWriter(conn).Write(Run{Data: []byte("a"), PacketSize: 1, Addr: self}))
+			require.NoError(t, NewReader(conn, 1, MaxRun).Each(func(runs []Run) {
+				assert.Equal(t, self.String(), runs[0].Addr.String())
+				assert.NoError(t, conn.Close())
+			}))
+		})
+	}
+}
+
 func TestSplitSteersByTheFirstByte(t *testing.T) {
 	from, _ := listen(t)
 	first, addr := listen(t)
