@@ -86,12 +86,35 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 	}
 }
 
-func (c *Client) readChainConfig(ctx context.Context) (config *chainConfig, err error) {
-	err = c.tryEach(func(n *node) (err error) {
-		config, err = n.chainConfig(ctx)
-		return err
-	})
-	return config, err
+// readChainConfig gives each node a head start on the next, so that the order of
+// preference holds but a node that hangs does not hold up a restart.
+func (c *Client) readChainConfig(ctx context.Context) (*chainConfig, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		config *chainConfig
+		err    error
+	}
+	answers := make(chan answer, len(c.feeds))
+	for i, f := range c.feeds {
+		go func() {
+			sleep(ctx, time.Duration(i)*retryDelay)
+			config, err := f.node.chainConfig(ctx)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", f.node.name, err)
+			}
+			answers <- answer{config, err}
+		}()
+	}
+	var problems []error
+	for range c.feeds {
+		a := <-answers
+		if a.err == nil {
+			return a.config, nil
+		}
+		problems = append(problems, a.err)
+	}
+	return nil, errors.Join(problems...)
 }
 
 // tryEach asks the nodes, best first, until one answers.

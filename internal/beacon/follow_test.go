@@ -229,3 +229,34 @@ func TestValidatorsFailOver(t *testing.T) {
 		require.Equal(t, append(slices.Repeat([]bool{true}, 3000), false), known)
 	})
 }
+
+func TestHungNodeDoesNotHoldUpTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hung := &wire{handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
+		_, working := startNode(t, newPlan(t, chain.Script{}, 1), chain.ServerOptions{})
+		start := time.Now()
+		_, err := connect(t.Context(), []*node{hung.node(), working.node()}, quiet)
+		require.NoError(t, err)
+		require.Equal(t, retryDelay, time.Since(start))
+	})
+}
+
+func TestParentGasLimitComesOnlyFromThatVeryBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, w := startNode(t, plan, chain.ServerOptions{})
+		client, err := connect(t.Context(), []*node{w.node()}, quiet)
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+
+		attributes := *plan.Slot(2).Final().Attributes
+		limit, err := client.ParentGasLimit(ctx, &attributes)
+		require.NoError(t, err, "it waits for a block that the node does not have yet")
+		require.EqualValues(t, ethtest.GasLimit, limit)
+
+		attributes.ParentHash[0]++
+		_, err = client.ParentGasLimit(ctx, &attributes)
+		require.ErrorContains(t, err, "another execution block")
+	})
+}
