@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const closePoll = 100 * time.Millisecond
@@ -14,12 +15,7 @@ const closePoll = 100 * time.Millisecond
 // after the auction closes, when the relay has least to do.
 func (l *Ledger) Run(ctx context.Context) {
 	var tended auction.Slot
-	for ticks := time.Tick(closePoll); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for range wait.Every(ctx, closePoll) {
 		if closed := l.config.Closed(); closed != tended {
 			tended = closed
 			l.tend(ctx, closed)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -76,10 +77,7 @@ func (r *Registry) keepReconciling(ctx context.Context, period time.Duration, ca
 				r.config.Logger.Debug("cannot compare registrations", "peer", peer, "error", err)
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(period):
-		}
+		wait.For(ctx, period)
 	}
 }
 

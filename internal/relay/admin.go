@@ -36,8 +36,8 @@ func (r *Relay) adminHandler() http.Handler {
 
 func (r *Relay) onceStarted(handle http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
-		if !r.started.Load() {
-			http.Error(w, r.whyNotOpen().Error(), http.StatusServiceUnavailable)
+		if err := r.whyNotOpen(); err != nil && !r.started.Load() {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		handle(w, request)

@@ -2,8 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
-	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
@@ -24,8 +22,8 @@ var builderNotAllowed = auction.Refuse(auction.BuilderNotAllowed, "this builder 
 // AllowsBuilder implements api.Backend. With no simulator a bid's value is taken
 // on trust, so only listed builders may bid.
 func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
-	builders := r.builders.Load()
-	return !builders.Blocks(builder) && (r.simulator != nil || builders.Lists(builder))
+	lists := r.rosterFile.Load()
+	return !lists.Blocks(builder) && (r.simulator != nil || lists.Lists(builder))
 }
 
 // Bid implements api.Backend. It waits for the node's answer even if the builder
@@ -35,7 +33,7 @@ func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
 	if !r.AllowsBuilder(trace.Builder) {
 		return builderNotAllowed
 	}
-	listed := offer.Authenticated && r.builders.Load().Lists(trace.Builder)
+	listed := offer.Authenticated && r.rosterFile.Load().Lists(trace.Builder)
 	replies := r.driver.open(func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
 		return l.Offer(now, admission.Offer{
 			Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender, Listed: listed,
@@ -43,16 +41,16 @@ func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
 	})
 	reply := <-replies
 	if turn, ok := reply.(node.Validate); ok {
-		r.trace("turn", trace.BlockHash, "streamed", offer.Authenticated)
+		r.logStep("turn", trace.BlockHash, "streamed", offer.Authenticated)
 		upload, err := r.validate(ctx, &offer)
-		r.trace("validated", trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
+		r.logStep("validated", trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
 		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect {
 			return l.Validated(now, turn.Ticket, upload, asRefusal(err))
 		})
 		reply = <-replies
 	}
 	answer, _ := reply.(node.Answer)
-	return refusalOf(answer)
+	return asError(answer.Refusal)
 }
 
 // validate makes every check of a bid, the cheapest first, and puts its payload in memory.
@@ -78,7 +76,7 @@ func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admissio
 	if err != nil {
 		return upload, err
 	}
-	r.trace("uploaded", trace.BlockHash)
+	r.logStep("uploaded", trace.BlockHash)
 	bid, err := r.validator.Validate(*trace, p, terms.attributes, registration)
 	if err != nil {
 		return upload, err
@@ -116,16 +114,6 @@ func (r *Relay) verify(ctx context.Context, offer *api.Offer) error {
 	return offer.Throttle(ctx, check)
 }
 
-func asRefusal(err error) *auction.Refusal {
-	if err == nil {
-		return nil
-	}
-	if refusal, ok := errors.AsType[*auction.Refusal](err); ok {
-		return refusal
-	}
-	return auction.Refuse(auction.Unavailable, "%v", err)
-}
-
 // SavedBid implements api.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
 	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
@@ -136,23 +124,4 @@ func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash aucti
 	}
 	_, p, err := r.courier.Payload(answer.Bid.Ref())
 	return p, err
-}
-
-// watchers are those who want to hear of each new top bid.
-type watchers struct {
-	all sync.Map
-}
-
-// WatchTop implements api.Backend.
-func (r *Relay) WatchTop(changed func(*auction.Bid)) (stop func()) {
-	r.watchers.all.Store(&changed, changed)
-	return func() { r.watchers.all.Delete(&changed) }
-}
-
-func (w *watchers) tell(bid *auction.Bid) {
-	for _, watcher := range w.all.Range {
-		if changed, ok := watcher.(func(*auction.Bid)); ok {
-			changed(bid)
-		}
-	}
 }

@@ -2,15 +2,18 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
-// driver lets many goroutines share the protocol: a line of nodes, one per roster. Each brings its event under a
-// lock, which costs less than a hand-off to a goroutine that owns the node.
+// driver lets many goroutines share the protocol: a line of nodes, one per roster.
+// Each goroutine brings its event under a lock, which costs less than a hand-off
+// to one that owns the line.
 type driver struct {
 	now func() node.Time
 	// perform carries out an effect. It runs under the lock, so it must not block.
@@ -96,15 +99,26 @@ func (d *driver) ask(ctx context.Context, event func(*succession.Line, node.Time
 	select {
 	case reply := <-d.open(event):
 		answer, _ := reply.(node.Answer)
-		return answer, refusalOf(answer)
+		return answer, asError(answer.Refusal)
 	case <-ctx.Done():
 		return node.Answer{}, ctx.Err()
 	}
 }
 
-func refusalOf(answer node.Answer) error {
-	if answer.Refusal != nil {
-		return answer.Refusal
+// asError keeps a nil refusal from becoming an error that is not nil.
+func asError(refusal *auction.Refusal) error {
+	if refusal == nil {
+		return nil
 	}
-	return nil
+	return refusal
+}
+
+func asRefusal(err error) *auction.Refusal {
+	if err == nil {
+		return nil
+	}
+	if refusal, ok := errors.AsType[*auction.Refusal](err); ok {
+		return refusal
+	}
+	return auction.Refuse(auction.Unavailable, "%v", err)
 }

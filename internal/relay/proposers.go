@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	// termsPatience is how long a signed block waits for news of its auction,
 	// which a relay whose feed is behind gets from its peers.
 	termsPatience = 400 * time.Millisecond
+	termsPoll     = 5 * time.Millisecond
 )
 
 // Network implements api.Backend.
@@ -32,7 +34,7 @@ func (r *Relay) Ready() error {
 	}
 	var refusal *auction.Refusal
 	r.driver.inspect(func(l *succession.Line, now node.Time) { refusal = l.Ready(now) })
-	return refusalOf(node.Answer{Refusal: refusal})
+	return asError(refusal)
 }
 
 // Header implements api.Backend.
@@ -97,15 +99,14 @@ func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error)
 		if t := r.auctions.get(key); t != nil {
 			return t, nil
 		}
-		select {
-		case <-time.After(5 * time.Millisecond):
-		case <-ctx.Done():
-			if err := r.Ready(); err != nil {
-				return nil, err
-			}
-			return nil, auction.Refuse(auction.UnknownBid, "no auction is open for slot %d on parent %s", key.Slot, key.Parent)
+		if !wait.For(ctx, termsPoll) {
+			break
 		}
 	}
+	if err := r.Ready(); err != nil {
+		return nil, err
+	}
+	return nil, auction.Refuse(auction.UnknownBid, "no auction is open for slot %d on parent %s", key.Slot, key.Parent)
 }
 
 func (r *Relay) publish(job node.Publish) {

@@ -57,7 +57,7 @@ func (r *Relay) reloadRoster() {
 		r.log.Error("keeping the old roster", "error", err)
 		return
 	}
-	r.builders.Store(next)
+	r.rosterFile.Store(next)
 	r.rosterProblem.Store(nil)
 	if r.started.Load() {
 		r.installRoster()

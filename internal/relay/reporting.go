@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/live"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/status"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // openReporting builds the parts that tell of auctions and take no part in them.
@@ -25,7 +26,7 @@ func (r *Relay) openReporting() (err error) {
 		Self: r.setup.Self.ID, Network: r.network, Peers: r.calls, Board: &r.board, Ledger: r.ledger,
 		Closed: r.lastClosedSlot, Winner: r.winner,
 		Roster:   r.home,
-		Builders: func() []config.Builder { return r.builders.Load().Builders },
+		Builders: func() []config.Builder { return r.rosterFile.Load().Builders },
 		Now:      func() time.Time { return r.wallClock().Add(-r.protocolStatus().ClockAhead) },
 		Regions:  func() []status.Region { return r.regionsOf(r.protocolStatus()) },
 	})
@@ -38,10 +39,7 @@ func (r *Relay) awaitLull(ctx context.Context) {
 	now, margin := r.wallClock(), min(time.Second, r.network.SlotDuration/6)
 	peak := r.network.SlotStart(r.network.SlotAt(now.Add(margin)))
 	if left := peak.Add(margin).Sub(now); left > 0 && left <= 2*margin {
-		select {
-		case <-ctx.Done():
-		case <-time.After(left):
-		}
+		wait.For(ctx, left)
 	}
 }
 

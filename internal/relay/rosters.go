@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -49,7 +47,7 @@ func (r *Relay) openLine() (*succession.Line, error) {
 			DiskSlot:             r.store.HighestSlot(),
 			Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
-		Key: r.setup.Self.PeerKey, Installed: r.builders.Load().Charter(), Read: readCharter,
+		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().Charter(), Read: readCharter,
 	}
 	text, err := os.ReadFile(r.rostersPath())
 	if err == nil {
@@ -139,7 +137,7 @@ func (r *Relay) rostersChanged(terms []succession.Term) {
 
 // installRoster offers the protocol the roster file that was last loaded.
 func (r *Relay) installRoster() {
-	charter := r.builders.Load().Charter()
+	charter := r.rosterFile.Load().Charter()
 	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Install(now, charter) })
 }
 
@@ -169,20 +167,4 @@ func (r *Relay) writeRosters(records []succession.Record) error {
 func (r *Relay) rosterProgress() (progress succession.Progress) {
 	r.driver.inspect(func(l *succession.Line, now node.Time) { progress = l.Progress(now) })
 	return progress
-}
-
-// logRosterProgress writes a line for each step of a change.
-func (r *Relay) logRosterProgress(ctx context.Context) {
-	var logged succession.Progress
-	for polls := time.Tick(filePoll); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-polls:
-		}
-		if p := r.rosterProgress(); p != logged {
-			logged = p
-			r.log.Info("roster", "version", p.Version, "fingerprint", p.Fingerprint, "from_slot", p.From, "note", p.Note)
-		}
-	}
 }

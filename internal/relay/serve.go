@@ -26,12 +26,7 @@ var (
 )
 
 // whyNotOpen returns nil unless the relay is starting or stopping.
-func (r *Relay) whyNotOpen() error {
-	if refusal := r.phase.Load(); refusal != nil {
-		return refusal
-	}
-	return nil
-}
+func (r *Relay) whyNotOpen() error { return asError(r.phase.Load()) }
 
 // servePublic serves until ctx ends. Then it reports unready while it goes on
 // serving for the drain time, so that load balancers move clients before any is cut off.

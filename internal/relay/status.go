@@ -17,7 +17,7 @@ import (
 
 // status may be called before the relay has started.
 func (r *Relay) status() status.Status {
-	self, lists := r.setup.Self, r.builders.Load()
+	self, lists := r.setup.Self, r.rosterFile.Load()
 	s := status.Status{
 		Name: self.Name, Network: r.setup.Roster.Name, Region: self.Region, Voter: self.Voter,
 		Started: r.started.Load(), Ready: true, Process: processStatus(),

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/repair"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/transport"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -81,7 +82,7 @@ func (r *Repairer) scrubLoop(ctx context.Context) {
 		if err := r.scrub(ctx); err != nil {
 			r.config.Logger.Warn("cannot check the stored bids", "error", err)
 		}
-		if !sleep(ctx, scrubRest/2+rand.N(scrubRest)) {
+		if !wait.For(ctx, scrubRest/2+rand.N(scrubRest)) {
 			return
 		}
 	}
@@ -89,7 +90,7 @@ func (r *Repairer) scrubLoop(ctx context.Context) {
 
 // scrub reads every stored byte, newest slot first.
 func (r *Repairer) scrub(ctx context.Context) error {
-	pace := func(bytes int) bool { return sleep(ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond) }
+	pace := func(bytes int) bool { return wait.For(ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond) }
 	for last := r.config.Closed(); ctx.Err() == nil; {
 		refs, floor, err := r.config.Store.Refs(0, last, 1)
 		if err != nil || len(refs) == 0 {
@@ -104,14 +105,4 @@ func (r *Repairer) scrub(ctx context.Context) error {
 		last = floor - 1
 	}
 	return nil
-}
-
-// sleep reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // keptSlots is how far back a server remembers blocks and auctions.
@@ -108,10 +109,8 @@ func (s *Server) Stall() (resume func()) {
 func (s *Server) Play(ctx context.Context) {
 	for feed := newFeed(s.plan, s.options.Region); ; {
 		st := feed.next()
-		select {
-		case <-ctx.Done():
+		if !wait.Until(ctx, st.at) {
 			return
-		case <-time.After(time.Until(st.at)):
 		}
 		for stalled := s.advance(st); stalled != nil; stalled = s.advance(st) {
 			select {

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/testbed/load"
 	"github.com/tollgate-relay/tollgate/internal/testbed/report"
 	"github.com/tollgate-relay/tollgate/internal/testbed/shaper"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // prepareTime is what the load is given to prepare for an outside chain, which does not wait.
@@ -59,7 +60,7 @@ func (d *Devnet) Idle(slots int) error {
 	s := &saboteur{devnet: d, first: d.network.SlotAt(time.Now()) + 1}
 	s.last = s.first + auction.Slot(cmp.Or(slots, forever)) - 1
 	return d.during(s, func(ctx context.Context) error {
-		_ = sleepUntil(ctx, d.network.SlotStart(s.last+1)) // an interrupt is the usual end
+		wait.Until(ctx, d.network.SlotStart(s.last+1)) // an interrupt is the usual end
 		return nil
 	})
 }

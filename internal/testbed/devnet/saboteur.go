@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *saboteur) scheduled(ctx context.Context, fault *scenario.Fault) {
 		at = network.SlotStart(fault.Slot - 1)
 	}
 	switch {
-	case sleepUntil(ctx, at) != nil:
+	case !wait.Until(ctx, at):
 	case fault.InTurn:
 		s.inTurn(ctx, *fault)
 	case !s.strike(ctx, fault, network.SlotStart(fault.Slot+1)) && ctx.Err() == nil:
@@ -99,12 +100,12 @@ func (s *saboteur) random(ctx context.Context, lane int) {
 	d := s.devnet
 	settings, rng := &d.Scenario.RandomFaults, rand.New(rand.NewPCG(d.Seed, uint64(lane)))
 	end := d.network.SlotStart(s.last)
-	if sleepUntil(ctx, d.network.SlotStart(s.first+settings.FromSlot-2)) != nil {
+	if !wait.Until(ctx, d.network.SlotStart(s.first+settings.FromSlot-2)) {
 		return
 	}
 	for {
 		fault, pause := settings.Draw(rng, &d.Scenario.Network)
-		if sleep(ctx, pause) != nil || time.Now().After(end) {
+		if !wait.For(ctx, pause) || time.Now().After(end) {
 			return
 		}
 		if !fault.Kind.DestroysData() || lane == 0 && d.awaitRepair(ctx) {
@@ -123,7 +124,7 @@ func (s *saboteur) strike(ctx context.Context, fault *scenario.Fault, deadline t
 	}
 	heal, err := s.devnet.breakWith(ctx, fault, c)
 	close(a.applied)
-	if err == nil && fault.For.Duration > 0 && sleep(ctx, fault.For.Duration) == nil {
+	if err == nil && fault.For.Duration > 0 && wait.For(ctx, fault.For.Duration) {
 		err = heal()
 	}
 	if err != nil && ctx.Err() == nil {

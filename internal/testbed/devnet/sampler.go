@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // Sampler records relays' counters at the start and the end of every burst.
@@ -28,7 +29,7 @@ func (s *Sampler) Run(ctx context.Context) {
 			readings.Go(func() { s.read(context.WithoutCancel(ctx), relay) })
 		}
 	}
-	for sleepUntil(ctx, s.next(time.Now())) == nil {
+	for wait.Until(ctx, s.next(time.Now())) {
 		sample()
 	}
 	sample()

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -100,7 +101,7 @@ func (b *bidding) sendAll(ctx context.Context) {
 		senders.Go(func() {
 			for _, o := range b.offers {
 				switch {
-				case o.Relays[0]%lanes != lane || !sleepUntil(ctx, b.start.Add(o.Due)):
+				case o.Relays[0]%lanes != lane || !wait.Until(ctx, b.start.Add(o.Due)):
 				case o.signed != nil:
 					b.send(ctx, o)
 				default:
@@ -227,7 +228,7 @@ func (a *attempt) streamedBid(ctx context.Context) builder.Bid {
 		a.asked.Store(true)
 		switch a.offer.Conduct {
 		case traffic.Stall:
-			sleep(ctx, stallTime)
+			wait.For(ctx, stallTime)
 			return nil, errStalled
 		case traffic.Corrupt:
 			return bid.Corrupted().Pieces(), nil

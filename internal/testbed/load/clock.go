@@ -7,22 +7,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
-
-// sleepUntil reports whether the moment came before ctx ended.
-func sleepUntil(ctx context.Context, moment time.Time) bool { return sleep(ctx, time.Until(moment)) }
-
-func sleep(ctx context.Context, pause time.Duration) bool {
-	if pause > 0 {
-		timer := time.NewTimer(pause)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
 
 func latest(a, b time.Time) time.Time {
 	if a.After(b) {
@@ -39,7 +25,7 @@ func waitUntil(ctx context.Context, group *sync.WaitGroup, deadline time.Time) b
 		group.Wait()
 		finished()
 	}()
-	return !sleepUntil(waiting, deadline) && ctx.Err() == nil
+	return !wait.Until(waiting, deadline) && ctx.Err() == nil
 }
 
 // retryPause is the wait before dialling a relay again.
@@ -64,6 +50,6 @@ func waitForCalm(ctx context.Context, network *eth.Network, settings *Traffic, n
 	elapsed := time.Since(network.GenesisTime.Add(burstStart - calmAhead))
 	// Slot 0 has no auction.
 	if elapsed >= slot && (neededBy == 0 || auction.Slot(elapsed/slot) < neededBy) {
-		sleep(ctx, busy-elapsed%slot)
+		wait.For(ctx, busy-elapsed%slot)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -22,7 +24,7 @@ var collectorPaused sync.Mutex
 // small and its payloads large, so it would otherwise collect every few tens of
 // milliseconds, and each pause would count against the relays.
 func pauseCollector(ctx context.Context, burstStart, burstEnd time.Time) {
-	if !sleepUntil(ctx, burstStart.Add(-collectAhead)) || !collectorPaused.TryLock() {
+	if !wait.Until(ctx, burstStart.Add(-collectAhead)) || !collectorPaused.TryLock() {
 		return
 	}
 	defer collectorPaused.Unlock()
@@ -33,5 +35,5 @@ func pauseCollector(ctx context.Context, burstStart, burstEnd time.Time) {
 	debug.SetMemoryLimit(min(limit, int64(memory.Sys-memory.HeapIdle)+burstGarbage))
 	defer debug.SetMemoryLimit(limit)
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	sleepUntil(ctx, burstEnd.Add(settleTime))
+	wait.Until(ctx, burstEnd.Add(settleTime))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // As in mev-boost.
@@ -51,7 +52,7 @@ func (p *proposal) deliver(ctx context.Context, block *signedBlock, relays []int
 			return struct{}{}, true
 		}
 		p.calls.Go(func() {
-			for tries := 1; tries < payloadAttempts && sleep(ctx, retryPause) && !delivered.Load(); tries++ {
+			for tries := 1; tries < payloadAttempts && wait.For(ctx, retryPause) && !delivered.Load(); tries++ {
 				attempt(relay)
 			}
 		})

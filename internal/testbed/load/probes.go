@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -135,7 +136,7 @@ func (p *prober) reorgRounds(slot auction.Slot) (rounds []round) {
 }
 
 func (p *prober) warm(ctx context.Context, at time.Time) {
-	if !sleepUntil(ctx, at) {
+	if !wait.Until(ctx, at) {
 		return
 	}
 	var tasks sync.WaitGroup
@@ -146,7 +147,7 @@ func (p *prober) warm(ctx context.Context, at time.Time) {
 }
 
 func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
-	if !sleepUntil(ctx, r.at) {
+	if !wait.Until(ctx, r.at) {
 		return
 	}
 	if r.parent == nil {
@@ -161,7 +162,7 @@ func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
 			request := headerRequest{relay: p.config.Relays[relay], parent: r.parent, kind: r.kind, round: r.number}
 			request.due = r.at.Add(time.Duration(relay%2) * spreads[r.kind])
 			request.dated = r.kind == history.SameDate || spreads[r.kind] > 0
-			if sleepUntil(ctx, request.due) {
+			if wait.Until(ctx, request.due) {
 				replies[i] = p.client.getHeader(ctx, request)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/testbed/chain"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -96,7 +97,7 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 		hook(slot, serving, entryOf(served.header.BlockHash()))
 	}
 
-	if !sleepUntil(ctx, plan.sendTime()) {
+	if !wait.Until(ctx, plan.sendTime()) {
 		return
 	}
 	// Every other relay that is tried may be down.
@@ -125,13 +126,13 @@ func (p *proposal) sendTime() time.Time {
 
 // fetchHeader returns the first good header and the relay that served it, or nil.
 func (p *proposal) fetchHeader(ctx context.Context, at time.Time) (served *headerReply, serving int) {
-	if !sleepUntil(ctx, at.Add(-warmAhead)) {
+	if !wait.Until(ctx, at.Add(-warmAhead)) {
 		return nil, -1
 	}
 	for _, relay := range p.relays[:min(len(p.relays), 1+severalRelays)] {
 		p.calls.Go(func() { p.client.warm(ctx, p.config.Relays[relay]) })
 	}
-	sleepUntil(ctx, at)
+	wait.Until(ctx, at)
 	parent := p.chain.proposerOn(p.slot, at)
 	if parent == nil || ctx.Err() != nil {
 		return nil, -1

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -82,7 +83,7 @@ func (s *savedBids) readBack(ctx context.Context) {
 				if s.read(ctx, bid, bid.builder, s.config.Relays[relays[try%len(relays)]]) {
 					break
 				}
-				sleep(ctx, retryPause)
+				wait.For(ctx, retryPause)
 			}
 			return nil
 		})

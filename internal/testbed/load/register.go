@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -30,7 +31,7 @@ func (p *proposer) register(ctx context.Context) {
 	registered := map[uint64]bool{}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for ok := true; ok; ok = sleep(ctx, network.SlotDuration/8) {
+	for ok := true; ok; ok = wait.For(ctx, network.SlotDuration/8) {
 		slot := max(p.config.FirstSlot, network.SlotAt(time.Now()))
 		waitForCalm(ctx, network, &p.config.Traffic, 0)
 		var batch []eth.Registration
@@ -56,7 +57,7 @@ func (p *proposer) registerAt(ctx context.Context, relay Relay, batch []eth.Regi
 	}
 	// A relay refuses a timestamp far in the future, so patience counts from genesis.
 	giveUp := latest(time.Now(), p.chain.Network().GenesisTime).Add(registerPatience)
-	for ok := true; ok; ok = sleep(ctx, retryPause) {
+	for ok := true; ok; ok = wait.For(ctx, retryPause) {
 		var call history.Call
 		r := request{
 			relay: relay, path: "/eth/v1/builder/validators", timeout: registerTimeout,

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/forge"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // Load is a run that is ready to start.
@@ -103,7 +104,7 @@ func (r *run) playSlots(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if !sleepUntil(ctx, r.opening(b)) {
+			if !wait.Until(ctx, r.opening(b)) {
 				return ctx.Err()
 			}
 			slots.Go(func() error { r.play(ctx, b); return nil })
@@ -150,7 +151,7 @@ func Propose(ctx context.Context, config Config, chain Chain) error {
 	registering, stop := context.WithCancel(ctx)
 	defer stop()
 	background.Go(func() { p.register(registering) })
-	for slot := checked.FirstSlot; slot <= checked.lastSlot() && sleepUntil(ctx, chain.Network().SlotStart(slot-1)); slot++ {
+	for slot := checked.FirstSlot; slot <= checked.lastSlot() && wait.Until(ctx, chain.Network().SlotStart(slot-1)); slot++ {
 		slots.Go(func() { p.propose(ctx, slot, func(auction.Hash) int { return -1 }) })
 	}
 	slots.Wait()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (s *streams) open(ctx context.Context, r route) *link {
 		l.state.Store(&linkState{err: errNotDialled})
 		s.links[r] = l
 		s.tasks.Go(func() {
-			for ok := true; ok; ok = sleep(ctx, redialPause) {
+			for ok := true; ok; ok = wait.For(ctx, redialPause) {
 				l.state.Store(&linkState{err: l.connect(ctx, s.relays[r.relay].URL, r.builder)})
 			}
 		})

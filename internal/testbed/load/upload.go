@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -65,7 +66,7 @@ type slowReader struct {
 }
 
 func (s *slowReader) Read(p []byte) (int, error) {
-	for sleep(s.ctx, dripPause) && time.Now().Before(s.until) {
+	for wait.For(s.ctx, dripPause) && time.Now().Before(s.until) {
 		if s.drip {
 			return s.source.Read(p[:min(len(p), 1)])
 		}

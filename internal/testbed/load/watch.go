@@ -8,11 +8,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/stream"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // watch records when each of a relay's top bids arrives, until ctx ends.
 func watch(ctx context.Context, relay Relay, config *Config) {
-	for ok := true; ok; ok = sleep(ctx, retryPause) {
+	for ok := true; ok; ok = wait.For(ctx, retryPause) {
 		err := watchOnce(ctx, relay, config.Recorder)
 		config.Logger.Debug("top-bid stream ended", "relay", relay.Name, "error", err)
 	}

@@ -2,13 +2,16 @@ package relay
 
 import (
 	"context"
+	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 	"github.com/tollgate-relay/tollgate/internal/protocol/tips"
 	"github.com/tollgate-relay/tollgate/internal/status"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const closePoll = 100 * time.Millisecond
@@ -16,12 +19,7 @@ const closePoll = 100 * time.Millisecond
 // logSlots writes a line as each auction ends, and warns of what an operator must put right.
 func (r *Relay) logSlots(ctx context.Context) {
 	logged, before := r.lastClosedSlot(), r.status()
-	for polls := time.Tick(closePoll); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-polls:
-		}
+	for range wait.Every(ctx, closePoll) {
 		if closed := r.lastClosedSlot(); closed != logged {
 			now := r.status()
 			r.logSlot(closed, &before, &now)
@@ -71,4 +69,23 @@ func outcomeOf(slot auction.Slot, auctions []node.AuctionStatus) []any {
 		outcome = append(outcome, "best_wei", best.Rank.Value.String(), "block", best.Rank.BlockHash.String(), "builder", best.Rank.Builder.String())
 	}
 	return outcome
+}
+
+// logStep logs, at debug level, a step on the path of a bid that got a turn.
+// Joining all relays' logs on the block hash shows where a bid's time went.
+func (r *Relay) logStep(step string, block auction.Hash, attributes ...any) {
+	if r.log.Enabled(context.Background(), slog.LevelDebug) {
+		r.log.Debug(step, append(attributes, "block", block.String())...)
+	}
+}
+
+// logRosterProgress writes a line for each step of a change.
+func (r *Relay) logRosterProgress(ctx context.Context) {
+	var logged succession.Progress
+	for range wait.Every(ctx, filePoll) {
+		if p := r.rosterProgress(); p != logged {
+			logged = p
+			r.log.Info("roster", "version", p.Version, "fingerprint", p.Fingerprint, "from_slot", p.From, "note", p.Note)
+		}
+	}
 }

@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
+	"github.com/tollgate-relay/tollgate/internal/wait"
+)
+
+const diskPoll = 250 * time.Millisecond
+
+func (r *Relay) keep(bid *auction.Bid) {
+	_, p, err := r.courier.Payload(bid.Ref())
+	if err == nil {
+		start := time.Now()
+		err = r.store.Put(bid, p, r.wallClock())
+		r.metrics.DiskWrite.Observe(start, &err)
+	}
+	r.logStep("kept", bid.Rank.BlockHash)
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Kept(now, bid.ID, err == nil) })
+	if err != nil {
+		r.log.Warn("could not store a bid", "slot", bid.Key.Slot, "error", err)
+	}
+}
+
+func (r *Relay) saveSlot(slot auction.Slot) {
+	err := r.store.SetHighestSlot(slot)
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.SlotSaved(now, slot, err == nil) })
+	if err != nil {
+		r.log.Warn("not voting until the disk works", "slot", slot, "error", err)
+	}
+}
+
+func (r *Relay) lookUp(lookup node.Lookup) {
+	bids, err := r.store.Find(lookup.Seek.Slot, lookup.Seek.BlockHash)
+	if err != nil {
+		r.log.Warn("could not search the disk", "slot", lookup.Seek.Slot, "error", err)
+		return
+	}
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.LookedUp(now, lookup, bids) })
+}
+
+// tendDisk tells the node whether the disk takes payloads, and applies the retention period.
+func (r *Relay) tendDisk(ctx context.Context) {
+	for range wait.Every(ctx, diskPoll) {
+		writable := r.store.Writable()
+		r.driver.inspect(func(l *succession.Line, _ node.Time) { l.SetWritable(writable) })
+		r.applyRetention()
+	}
+}
+
+// applyRetention counts from the newest slot that the chain has opened, so that
+// a clock far ahead cannot delete bids early.
+func (r *Relay) applyRetention() {
+	retention := r.setup.Relay.Retention.Duration
+	if retention == 0 {
+		return
+	}
+	newest := r.auctions.newest()
+	keepFrom := newest - min(newest, auction.Slot(retention/r.network.SlotDuration)+3)
+	if keepFrom > r.store.KeepsFrom() {
+		if err := r.store.DeleteBefore(keepFrom); err != nil {
+			r.log.Warn("could not delete old bids", "error", err)
+		}
+	}
+}

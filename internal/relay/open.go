@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"path/filepath"
+
+	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/beacon"
+	"github.com/tollgate-relay/tollgate/internal/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/courier"
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/registry"
+	"github.com/tollgate-relay/tollgate/internal/repairer"
+	"github.com/tollgate-relay/tollgate/internal/store"
+	"github.com/tollgate-relay/tollgate/internal/transport"
+	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+)
+
+// open builds the relay's parts. The function that it returns closes those that were built.
+func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
+	var closers []func() error
+	closeAll = func() {
+		for i := len(closers) - 1; i >= 0; i-- {
+			if err := closers[i](); err != nil {
+				r.log.Error("close", "error", err)
+			}
+		}
+	}
+	settings, self := r.setup.Relay, r.setup.Self.ID
+
+	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log); err != nil {
+		return closeAll, err
+	}
+	r.phase.Store(opening)
+	r.network = r.beacon.Network()
+	r.validator = eth.NewValidator(r.network)
+	if !settings.LazyKZG {
+		go eth.LoadKZG()
+	}
+	if settings.Simulator != "" {
+		r.simulator = blocksim.New(settings.Simulator)
+	}
+
+	chain := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot))
+	if r.store, err = store.Open(filepath.Join(settings.DataDir, "bids"), store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}); err != nil {
+		return closeAll, err
+	}
+	closers = append(closers, r.store.Close)
+
+	line, err := r.openLine()
+	if err != nil {
+		return closeAll, err
+	}
+	members := r.home().Members()
+	if r.transport, err = transport.Listen(r.transportConfig(r.rosters.Load())); err != nil {
+		return closeAll, err
+	}
+	r.courier = courier.New(r.transport, r.store, r.regionOf, self, r.arrived)
+	closers = append(closers, func() error { r.courier.Close(); return nil })
+	r.transport.HandleRestart(r.courier.PeerRestarted)
+	r.transport.Handle(transport.Protocol, r.receive)
+
+	r.calls = rpc.New(r.transport)
+	r.shareBlobChecks(r.calls)
+	r.registry, err = registry.New(registry.Config{
+		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
+		Peers: r.calls, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+	})
+	if err != nil {
+		return closeAll, err
+	}
+	closers = append(closers, r.registry.Close)
+
+	r.repairer = repairer.New(repairer.Config{
+		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Logger: r.log,
+	})
+	r.driver = newDriver(line, r.now, r.perform)
+
+	if err := r.openReporting(); err != nil {
+		return closeAll, err
+	}
+	r.public = api.New(measured{r}, api.Options{Logger: r.log, Ledger: r.ledger})
+	closers = append(closers, r.ledger.Close, func() error { r.public.Close(); return nil })
+	return closeAll, nil
+}
+
+func (r *Relay) transportConfig(held *rosters) transport.Config {
+	// Relays that follow different chains must not take each other's word.
+	identity := fmt.Sprintf("%s %d %s", r.setup.Roster.Name, r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot)
+	return transport.Config{
+		Self:              r.setup.Self.ID,
+		Region:            nearby,
+		PrivateKey:        r.setup.Keys.Peer,
+		Listen:            r.setup.Relay.PeerListen,
+		Network:           sha256.Sum256([]byte(identity)),
+		Peers:             held.peerList(),
+		BulkBitsPerSecond: int64(r.setup.Relay.BulkMbit) * 1_000_000,
+		Logger:            r.log,
+	}
+}

@@ -1,0 +1,50 @@
+package relay
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/message"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
+	"github.com/tollgate-relay/tollgate/internal/transport"
+)
+
+func (r *Relay) receive(from roster.RelayID, data []byte) {
+	if m := r.decode(from, data); m != nil {
+		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Receive(now, from, m) })
+	}
+}
+
+func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newBytes int) {
+	if m := r.decode(from, note); m != nil {
+		r.logStep("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
+		cargo := node.Cargo{Bid: bid, NewBytes: newBytes}
+		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Arrived(now, from, m, cargo) })
+	}
+}
+
+func (r *Relay) decode(from roster.RelayID, data []byte) message.Message {
+	m, err := message.Decode(data)
+	if err != nil {
+		r.log.Warn("unreadable message", "from", from, "error", err)
+	}
+	return m
+}
+
+func (r *Relay) ship(e node.Ship) {
+	note := message.Encode(e.Message)
+	if e.To == r.setup.Self.ID {
+		go func() {
+			if bid, p, err := r.courier.Payload(e.Ref); err == nil {
+				r.courier.Add(bid, p)
+				r.arrived(e.To, bid, note, 0)
+			}
+		}()
+		return
+	}
+	urgency := transport.Normal
+	if e.Urgency == node.Urgent {
+		urgency = transport.Urgent
+	}
+	r.courier.Ship(e.To, e.Ref, note, urgency)
+}

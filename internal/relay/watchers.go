@@ -1,0 +1,26 @@
+package relay
+
+import (
+	"sync"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// watchers are those who want to hear of each new top bid.
+type watchers struct {
+	all sync.Map
+}
+
+// WatchTop implements api.Backend.
+func (r *Relay) WatchTop(changed func(*auction.Bid)) (stop func()) {
+	r.watchers.all.Store(&changed, changed)
+	return func() { r.watchers.all.Delete(&changed) }
+}
+
+func (w *watchers) tell(bid *auction.Bid) {
+	for _, watcher := range w.all.Range {
+		if changed, ok := watcher.(func(*auction.Bid)); ok {
+			changed(bid)
+		}
+	}
+}
