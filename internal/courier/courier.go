@@ -68,7 +68,7 @@ type Courier struct {
 	isNear  func(roster.RelayID) bool
 	arrived Arrived
 
-	sending, receiving, reading *lane
+	sending, receiving, reading *queue
 
 	shipped, arrivals, asks, dropped atomic.Uint64
 
@@ -83,9 +83,9 @@ func New(network Network, disk Disk, regionOf func(roster.RelayID) roster.Region
 		disk:      disk,
 		isNear:    func(peer roster.RelayID) bool { return regionOf(peer) == regionOf(self) },
 		arrived:   arrived,
-		sending:   &lane{limit: maxQueuedSends},
-		receiving: &lane{limit: maxQueuedBytes},
-		reading:   &lane{limit: maxQueuedReads},
+		sending:   &queue{limit: maxQueuedSends},
+		receiving: &queue{limit: maxQueuedBytes},
+		reading:   &queue{limit: maxQueuedReads},
 		cache:     newCache(defaultCacheBytes),
 	}
 	for _, option := range options {
@@ -153,8 +153,8 @@ func (c *Courier) Close() {
 	c.receiving.close()
 }
 
-func (c *Courier) enqueue(l *lane, weight int, job func()) {
-	if !l.push(weight, job) {
+func (c *Courier) enqueue(q *queue, weight int, job func()) {
+	if !q.push(weight, job) {
 		c.dropped.Add(1)
 	}
 }

@@ -30,7 +30,7 @@ func (c *Courier) answer(to roster.RelayID, w *want) {
 }
 
 // sendFrom sends a message composed from a payload. One that is only on disk
-// is read in a lane of its own, so that it delays no other.
+// is read in a queue of its own, so that it delays no other.
 func (c *Courier) sendFrom(ref auction.Ref, to roster.RelayID, urgency transport.Urgency, compose func(e *entry, near bool) [][]byte) {
 	send := func(find func() *entry) bool {
 		near := c.isNear(to)

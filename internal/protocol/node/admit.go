@@ -82,7 +82,7 @@ func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 	switch {
 	case key.Slot < n.window.oldest:
 		return pastSlot
-	case n.tooLate(key.Slot) && !n.freshFor(noSlot-1):
+	case n.tooLate(key.Slot) && !n.inTouch():
 		// Alone, a relay has only its own clock, and builders take pastSlot as true of every relay.
 		return noMajority
 	case n.tooLate(key.Slot):

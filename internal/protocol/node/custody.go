@@ -34,6 +34,8 @@ type duty struct {
 	started, widenAt time.Duration
 }
 
+// onCopy plays one of three parts, by the order's leads: with none this relay
+// holds the payload, as one of them it leads, and for the others it is the carrier.
 func (n *Node) onCopy(from route, order *message.Copy, cargo Cargo) {
 	if l, r := n.learn(cargo.Bid); l != nil && !r.stored && n.roster.RegionOf(order.Entry) == n.self.Region && len(order.Leads) > 0 {
 		farthest := order.Leads[len(order.Leads)-1]

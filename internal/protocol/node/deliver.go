@@ -150,6 +150,7 @@ func (n *Node) onClaimVote(from route, vote *message.ClaimVote) {
 	}
 }
 
+// countClaimVote counts toward the claim or, for a late block, toward proof that no voter had it in time.
 func (n *Node) countClaimVote(d *delivery, from route, vote *message.ClaimVote) {
 	roots := vote.Claimed.Roots
 	switch {

@@ -84,24 +84,25 @@ func (n *Node) attempt(la *launch) {
 	la.retryAt = n.after(wait)
 }
 
-func (la *launch) lane(n *Node) peers.Lane {
+func (n *Node) laneOf(la *launch) peers.Lane {
 	return peers.Lane{Slot: la.record.slot, Entry: n.self.Region}
 }
 
 // regionsToHold returns the regions that could give a receipt, nearest first.
 func (n *Node) regionsToHold(la *launch) []roster.Region {
 	return slices.DeleteFunc(n.peers.Nearest(n.now), func(region roster.Region) bool {
-		return len(n.peers.Lineup(region, la.lane(n), message.Holds, n.now)) < n.roster.Copies(region)
+		return len(n.peers.Lineup(region, n.laneOf(la), message.Holds, n.now)) < n.roster.Copies(region)
 	})
 }
 
 // copyTo ships the payload to a carrier, which sends it on to a lead in each
-// region that has given no receipt. Repeated failures bring in other relays.
+// region that has given no receipt. The carrier is the gate for two attempts,
+// and then this relay and a random voter by turns.
 func (n *Node) copyTo(la *launch, regions []roster.Region) {
 	order := &message.Copy{Entry: n.self.ID, Bytes: la.upload.Bytes}
 	for _, region := range regions {
 		if !la.record.receipts.Has(region) {
-			lineup := n.peers.Lineup(region, la.lane(n), message.Holds, n.now)
+			lineup := n.peers.Lineup(region, n.laneOf(la), message.Holds, n.now)
 			order.Leads = append(order.Leads, lineup[max(la.attempts-1, 0)%len(lineup)])
 		}
 	}

@@ -4,9 +4,10 @@
 // event: it takes the time, and returns what the caller must send, store and
 // answer. Package relay drives it for real, and package sim from a seed.
 //
-// To follow a bid, read admit.go, turn.go, launch.go, custody.go and vote.go. To follow a
-// proposer, read serve.go, deliver.go, search.go and publish.go. What makes their
-// answers safe is in gossip.go, recovery.go and handover.go.
+// Start with window.go, which holds the state. To follow a bid, read admit.go,
+// turn.go, launch.go, custody.go and vote.go. To follow a proposer, read serve.go,
+// deliver.go, search.go, claim.go and publish.go. What makes their answers safe is
+// in gossip.go, recovery.go and handover.go, and follow.go has what only followers need.
 package node
 
 import (

@@ -53,12 +53,12 @@ func (n *Node) askPeersToPublish(d *delivery) {
 		if len(able) == 0 || slices.Contains(p.rejectedIn, region) {
 			continue
 		}
-		helper := direct(able[p.rounds%len(able)])
+		publisher := direct(able[p.rounds%len(able)])
 		if p.rounds > 3 && p.rounds%2 == 0 {
-			helper = n.detour(helper.peer)
+			publisher = n.detour(publisher.peer)
 		}
-		p.awaited = append(p.awaited, helper.peer)
-		n.ship(helper, d.search.bid.Ref(), &message.PublishFor{Root: d.block.Root, Block: d.block.Bytes}, Urgent)
+		p.awaited = append(p.awaited, publisher.peer)
+		n.ship(publisher, d.search.bid.Ref(), &message.PublishFor{Root: d.block.Root, Block: d.block.Bytes}, Urgent)
 	}
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
@@ -90,4 +91,8 @@ func (n *Node) unwrap(hop roster.RelayID, m message.Message, cargo *Cargo) {
 	default:
 		n.ship(direct(to), cargo.Bid.Ref(), via, Urgent)
 	}
+}
+
+func (n *Node) roundTripTo(peer roster.RelayID) time.Duration {
+	return n.peers.RoundTrip(n.roster.RegionOf(peer))
 }

@@ -77,7 +77,7 @@ func (n *Node) whyNotServe(key auction.Key) *auction.Refusal {
 		return otherRoster
 	case standing == tips.Abandoned:
 		return abandoned
-	case !n.freshFor(key.Slot) && n.freshFor(noSlot-1):
+	case !n.freshFor(key.Slot) && n.inTouch():
 		return forfeited
 	case !n.freshFor(key.Slot):
 		return noMajority
@@ -90,6 +90,9 @@ func (n *Node) whyNotServe(key auction.Key) *auction.Refusal {
 func (n *Node) freshFor(slot auction.Slot) bool {
 	return n.now-n.freshness.Majority(slot) < maxStaleness
 }
+
+// inTouch reports whether most regions answer, whichever slots their voters vouch for.
+func (n *Node) inTouch() bool { return n.freshFor(noSlot - 1) }
 
 // slotToServe is the slot by which a relay judges its own health.
 func (n *Node) slotToServe() auction.Slot { return max(n.window.newest, 1) }

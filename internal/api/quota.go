@@ -1,0 +1,89 @@
+package api
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+// quota shares out something that is taken and given back, so that no one
+// holder can have it all.
+type quota struct {
+	what             string
+	total, perHolder int
+	refused          atomic.Uint64
+
+	mu   sync.Mutex
+	used int
+	held map[string]int
+}
+
+func newQuota(what string, total, perHolder int) *quota {
+	return &quota{what: what, total: total, perHolder: perHolder, held: make(map[string]int)}
+}
+
+func (q *quota) take(holder string, amount int) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.held[holder]+amount > q.perHolder {
+		q.refused.Add(1)
+		return auction.Refuse(auction.Overloaded, "over the limit of %d %s for one sender", q.perHolder, q.what)
+	}
+	if q.used+amount > q.total {
+		q.refused.Add(1)
+		return auction.Refuse(auction.Overloaded, "the relay is at its limit of %d %s", q.total, q.what)
+	}
+	q.used += amount
+	q.held[holder] += amount
+	return nil
+}
+
+func (q *quota) giveBack(holder string, amount int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.used -= amount
+	if q.held[holder] -= amount; q.held[holder] == 0 {
+		delete(q.held, holder)
+	}
+}
+
+// allowance counts the bytes uploaded by each source in the latest slots. Only
+// bids that get a turn are counted, so the pace of turns bounds its size.
+type allowance struct {
+	limit int64
+
+	mu    sync.Mutex
+	spent map[auction.Slot]map[string]int64
+}
+
+func newAllowance(limit int64) *allowance {
+	return &allowance{limit: limit, spent: make(map[auction.Slot]map[string]int64)}
+}
+
+func (a *allowance) check(source string, slot auction.Slot) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.spent[slot][source] >= a.limit {
+		return auction.Refuse(auction.Overloaded, "over the limit of %d bytes uploaded for slot %d", a.limit, slot)
+	}
+	return nil
+}
+
+func (a *allowance) spend(source string, slot auction.Slot, bytes int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.spent[slot] == nil {
+		a.spent[slot] = make(map[string]int64)
+		for earlier := range a.spent {
+			if isStale(earlier, slot) {
+				delete(a.spent, earlier)
+			}
+		}
+	}
+	a.spent[slot][source] += bytes
+}
+
+// isStale reports whether bidding for slot must be over, given that there is
+// bidding for current. Two slots' auctions can overlap.
+func isStale(slot, current auction.Slot) bool { return slot+1 < current }
