@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // retryDelay is the pause before a node that failed is tried again.
@@ -80,7 +81,7 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 		if attempt%40 == 0 {
 			logger.Warn("waiting for a beacon node", "error", err)
 		}
-		if !sleep(ctx, retryDelay) {
+		if !wait.For(ctx, retryDelay) {
 			return nil, fmt.Errorf("no beacon node answered: %w", errors.Join(err, ctx.Err()))
 		}
 	}
@@ -98,7 +99,7 @@ func (c *Client) readChainConfig(ctx context.Context) (*chainConfig, error) {
 	answers := make(chan answer, len(c.feeds))
 	for i, f := range c.feeds {
 		go func() {
-			sleep(ctx, time.Duration(i)*retryDelay)
+			wait.For(ctx, time.Duration(i)*retryDelay)
 			config, err := f.node.chainConfig(ctx)
 			if err != nil {
 				err = fmt.Errorf("%s: %w", f.node.name, err)
@@ -158,14 +159,4 @@ func (c *Client) Status() []NodeStatus {
 		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.connected, Slot: f.latest, Problem: f.problem}
 	}
 	return statuses
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // silentSlots without payload attributes mean that a node is of no use.
@@ -24,11 +25,11 @@ var errSilent = errors.New("it sends no payload attributes: a relay's node needs
 // Follow reports each change in what the nodes say, until ctx ends. Calls to
 // report come one at a time and in order, and may use the Client.
 func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
-	changed := make(chan struct{}, 1)
+	changed := wait.NewSignal()
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	for _, f := range c.feeds {
-		follower := &follower{Client: c, feed: f, changed: changed, curious: make(chan struct{}, 1)}
+		follower := &follower{Client: c, feed: f, changed: changed, curious: wait.NewSignal()}
 		followers.Go(func() { follower.keepListening(ctx) })
 		followers.Go(func() { follower.keepFillingIn(ctx) })
 		followers.Go(func() { follower.keepDuties(ctx) })
@@ -55,22 +56,15 @@ type follower struct {
 	*Client
 	feed *feed
 	// changed wakes the reporter, and curious the lookups.
-	changed, curious chan struct{}
+	changed, curious wait.Signal
 }
 
 func (f *follower) update(change func()) {
 	f.mu.Lock()
 	change()
 	f.mu.Unlock()
-	wake(f.changed)
-	wake(f.curious)
-}
-
-func wake(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	f.changed.Raise()
+	f.curious.Raise()
 }
 
 func (f *follower) keepListening(ctx context.Context) {
@@ -91,7 +85,7 @@ func (f *follower) keepListening(ctx context.Context) {
 			}
 			f.feed.connected, f.feed.problem = false, err.Error()
 		})
-		sleep(ctx, retryDelay)
+		wait.For(ctx, retryDelay)
 	}
 }
 
@@ -154,7 +148,7 @@ func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, error) {
 
 // keepFillingIn looks up what the events leave out, without holding them up.
 func (f *follower) keepFillingIn(ctx context.Context) {
-	retry := time.AfterFunc(retryDelay, func() { wake(f.curious) })
+	retry := time.AfterFunc(retryDelay, f.curious.Raise)
 	defer retry.Stop()
 	for {
 		select {
@@ -208,7 +202,7 @@ func (f *follower) keepDuties(ctx context.Context) {
 			f.logger.Debug("cannot read the proposer duties", "node", f.feed.node.name, "error", err)
 			pause = retryDelay
 		}
-		if !sleep(ctx, pause) {
+		if !wait.For(ctx, pause) {
 			return
 		}
 	}

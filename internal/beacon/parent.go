@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // ParentGasLimit returns the gas limit of the block that an auction builds on,
@@ -21,7 +22,7 @@ func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes)
 			limit, err = n.parentGasLimit(ctx, attributes)
 			return err
 		})
-		if err == nil || !sleep(ctx, pause) {
+		if err == nil || !wait.For(ctx, pause) {
 			return limit, err
 		}
 	}

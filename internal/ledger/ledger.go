@@ -28,20 +28,13 @@ type Config struct {
 	Dir    string
 	Self   roster.RelayID
 	Roster *roster.Roster
-	Peers  Peers
+	Peers  rpc.Peers
 	Store  *store.Store
 	// Closed returns the last slot whose auction is over.
 	Closed func() auction.Slot
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
 	AwaitLull func(context.Context)
 	Logger    *slog.Logger
-}
-
-// Peers makes and answers calls between relays, as an *rpc.Endpoint does.
-type Peers interface {
-	Handle(method rpc.Method, handler rpc.Handler)
-	SetUrgency(method rpc.Method, urgency transport.Urgency)
-	Call(ctx context.Context, to roster.RelayID, method rpc.Method, request []byte) ([]byte, error)
 }
 
 // Ledger is one relay's part of the record. It is safe for concurrent use.

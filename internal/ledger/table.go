@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/tollgate-relay/tollgate/internal/logging"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
@@ -40,7 +41,7 @@ type table struct {
 func openTable(dir string, writable func() bool, log *slog.Logger) (*table, error) {
 	mark := filepath.Join(dir, damagedMark)
 	options := &pebble.Options{
-		CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64, Logger: pebbleLogger{log},
+		CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64, Logger: logging.Pebble{Log: log, ErrorsAt: slog.LevelError},
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {
 			log.Error("the ledger is corrupt: restart this relay to rebuild it", "marked", os.WriteFile(mark, nil, 0o600) == nil)
 		}},
@@ -174,9 +175,3 @@ func scan(it *pebble.Iterator, q Query) (rows []Row, err error) {
 	}
 	return rows, nil
 }
-
-type pebbleLogger struct{ log *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

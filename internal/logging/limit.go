@@ -1,4 +1,4 @@
-// Package logging keeps a fault that repeats from flooding the log.
+// Package logging keeps a fault that repeats from flooding the log, and takes in Pebble's lines.
 package logging
 
 import (

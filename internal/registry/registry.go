@@ -31,21 +31,13 @@ type Config struct {
 	Self    roster.RelayID
 	Roster  *roster.Roster
 	Network *eth.Network
-	// Peers is an *rpc.Endpoint.
-	Peers Peers
+	Peers   rpc.Peers
 	// Validators reports which keys are active or pending validators, as
 	// (*beacon.Client).Validators does.
 	Validators func(ctx context.Context, keys []auction.PublicKey) ([]bool, error)
 	// Writable, if set, stops all writes while it returns false.
 	Writable func() bool
 	Logger   *slog.Logger
-}
-
-// Peers makes and answers calls between relays.
-type Peers interface {
-	Handle(method rpc.Method, handler rpc.Handler)
-	SetUrgency(method rpc.Method, urgency transport.Urgency)
-	Call(ctx context.Context, to roster.RelayID, method rpc.Method, request []byte) ([]byte, error)
 }
 
 // Registry is one relay's copy of the registrations. It is safe for concurrent use.

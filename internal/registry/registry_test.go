@@ -41,7 +41,7 @@ func registration(validator int, second int, feeRecipient byte) eth.Registration
 	}.Signed(network, ethtest.Validator(validator))
 }
 
-func open(t testing.TB, self roster.RelayID, peers Peers, dir string) *Registry {
+func open(t testing.TB, self roster.RelayID, peers rpc.Peers, dir string) *Registry {
 	all, err := roster.New(members)
 	require.NoError(t, err)
 	r, err := New(Config{

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/tollgate-relay/tollgate/internal/logging"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
@@ -71,7 +72,8 @@ type table struct {
 }
 
 func openTable(dir string, writable func() bool, logger *slog.Logger) (*table, error) {
-	options := &pebble.Options{CacheSize: 8 << 20, MemTableSize: 4 << 20, Logger: pebbleLogger{logger}}
+	options := &pebble.Options{CacheSize: 8 << 20, MemTableSize: 4 << 20}
+	options.Logger = logging.Pebble{Log: logger, ErrorsAt: slog.LevelError}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Keys and signatures do not compress.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
@@ -251,11 +253,3 @@ func (t *table) scan(from, to []byte, visit func(key, value []byte) error) error
 	}
 	return errors.Join(err, iter.Close())
 }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.logger.Error(fmt.Sprintf(format, args...))
-}
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

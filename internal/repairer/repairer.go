@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/repair"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/store"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ type Repairer struct {
 	lists  chan repair.List
 	ships  chan repair.Ship
 	copies chan arrivedCopy
-	wake   chan struct{}
+	wake   wait.Signal
 	done   chan struct{}
 
 	mu      sync.Mutex
@@ -66,7 +67,7 @@ func New(config Config) *Repairer {
 		lists:  make(chan repair.List, maxQueuedLists),
 		ships:  make(chan repair.Ship, maxQueuedShips),
 		copies: make(chan arrivedCopy),
-		wake:   make(chan struct{}, 1),
+		wake:   wait.NewSignal(),
 		done:   make(chan struct{}),
 	}
 	r.link = newLink(config.Network, func(from roster.RelayID, msg repair.Message) {
@@ -175,7 +176,7 @@ func (r *Repairer) step(event func(m *repair.Machine, now time.Duration)) {
 	r.apply(func(m *repair.Machine, now time.Duration) {
 		before := m.NextWake()
 		if event(m, now); m.NextWake() < before {
-			offer(r.wake, struct{}{})
+			r.wake.Raise()
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (s *Store) refusal() error {
 func (s *Store) watch(err error) error {
 	if err != nil && s.failure.CompareAndSwap(nil, &err) {
 		s.log.Error("a write failed; refusing bids until the disk works again", "error", err)
-		s.failed.raise()
+		s.failed.Raise()
 	}
 	return err
 }

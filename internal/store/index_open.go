@@ -11,14 +11,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/tollgate-relay/tollgate/internal/logging"
 )
 
 func (x *index) options(files *fuse) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 files,
-		Logger:             pebbleLogger{x.log},
-		FormatMajorVersion: pebble.FormatValueSeparation, // pinned: part of the store's format
-		CacheSize:          12 << 20,                     // memtables are charged to it too
+		Logger:             logging.Pebble{Log: x.log, ErrorsAt: slog.LevelWarn}, // the fuse hides disk failures, so only broken invariants are fatal
+		FormatMajorVersion: pebble.FormatValueSeparation,                         // pinned: part of the store's format
+		CacheSize:          12 << 20,                                             // memtables are charged to it too
 		MemTableSize:       2 << 20,
 		MaxOpenFiles:       128,
 		// Start-up replays the manifest, so it is kept short.
@@ -167,11 +169,3 @@ func (x *index) closeLocked() error {
 	x.db = nil
 	return errors.Join(db.Close(), x.lock.Close())
 }
-
-type pebbleLogger struct{ log *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) { l.log.Warn(fmt.Sprintf(format, args...)) }
-
-// Fatalf is left with Pebble's own broken invariants, as the fuse hides disk failures.
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -69,7 +69,7 @@ func (s *Store) drop(e *entry, cause error) {
 	}
 	s.log.Error("dropping a corrupt bid", "slot", ref.Slot, "block_hash", ref.BlockHash, "error", cause)
 	if s.watch(s.index.delete(ref)) == nil {
-		s.damaged.raise()
+		s.damaged.Raise()
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // DefaultReserve is the free space below which Put refuses, unless Options sets another.
@@ -62,8 +63,8 @@ type Store struct {
 	raising   sync.Mutex // orders writes of the highest slot
 
 	failure atomic.Pointer[error] // set from a failed write until the disk works again
-	failed  signal
-	damaged signal
+	failed  wait.Signal
+	damaged wait.Signal
 
 	closing   chan struct{}
 	closeOnce sync.Once
@@ -80,8 +81,8 @@ func Open(dir string, options Options) (*Store, error) {
 		reserve: cmp.Or(options.Reserve, DefaultReserve),
 		growth:  growth{since: time.Now()},
 		puts:    make(chan *put, maxWaitingPuts),
-		failed:  newSignal(),
-		damaged: newSignal(),
+		failed:  wait.NewSignal(),
+		damaged: wait.NewSignal(),
 		closing: make(chan struct{}),
 	}
 	if err := s.open(options.Network); err != nil {
@@ -100,7 +101,7 @@ func (s *Store) open(network [32]byte) error {
 	if err := makeDirSynced(s.fs, s.packs.dir); err != nil {
 		return err
 	}
-	s.index = newIndex(s.fs, s.fs.PathJoin(s.dir, "index"), s.log, s.damaged.raise)
+	s.index = newIndex(s.fs, s.fs.PathJoin(s.dir, "index"), s.log, s.damaged.Raise)
 	if err := s.index.reopen(); err != nil {
 		return err
 	}
@@ -159,15 +160,3 @@ func (s *Store) KeepsFrom() auction.Slot { return auction.Slot(s.keepsFrom.Load(
 // Damaged receives a value after bids have been dropped as corrupt. It is
 // meant for one reader, which should have them copied back from other relays.
 func (s *Store) Damaged() <-chan struct{} { return s.damaged }
-
-// signal wakes one goroutine, and merges the calls that it has not yet seen.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

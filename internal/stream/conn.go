@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -41,7 +43,7 @@ type Conn struct {
 	socket     *websocket.Conn
 	wire       *Wire // nil at the relay
 	maxBatches int
-	wake       chan struct{}
+	wake       wait.Signal
 
 	mu     sync.Mutex
 	queued []*bytes.Buffer
@@ -50,7 +52,7 @@ type Conn struct {
 // NewConn takes over a websocket. About queueBytes may wait for a slow peer.
 func NewConn(socket *websocket.Conn, queueBytes int) *Conn {
 	socket.SetReadLimit(maxHandshakeBytes)
-	return &Conn{socket: socket, maxBatches: max(queueBytes/batchBytes, 1), wake: make(chan struct{}, 1)}
+	return &Conn{socket: socket, maxBatches: max(queueBytes/batchBytes, 1), wake: wait.NewSignal()}
 }
 
 // Over tells a client's Conn which Wire it runs over. Call it before any write.
@@ -94,10 +96,7 @@ func (c *Conn) Queue(record Record) error {
 		c.queued = append(c.queued, takeBuffer())
 	}
 	addRecord(c.queued[len(c.queued)-1], record)
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	c.wake.Raise()
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/transport/udp"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -31,7 +32,7 @@ type burst struct {
 type bulkSender struct {
 	t       *Transport
 	ceiling float64 // bytes a second
-	wake    signal
+	wake    wait.Signal
 
 	mu     sync.Mutex // never held while coding, sealing or writing
 	active map[*peer]struct{}
@@ -47,7 +48,7 @@ type bulkSender struct {
 
 func newBulkSender(t *Transport, bitsPerSecond int64) *bulkSender {
 	return &bulkSender{
-		t: t, ceiling: float64(bitsPerSecond) / 8, wake: newSignal(), active: map[*peer]struct{}{},
+		t: t, ceiling: float64(bitsPerSecond) / 8, wake: wait.NewSignal(), active: map[*peer]struct{}{},
 		writer: udp.NewWriter(t.sockets[bulkLane]),
 		buffer: make([]byte, 0, udp.MaxRun), shards: make([]shardID, 0, maxBurstShards),
 	}
@@ -68,7 +69,7 @@ func (b *bulkSender) enqueue(p *peer, src *source, urgency Urgency) {
 	for longest, total := b.backlog(); total > maxQueuedBytes; longest, total = b.backlog() {
 		b.t.counters.bulkDropped.Add(longest.shed())
 	}
-	b.wake.raise()
+	b.wake.Raise()
 }
 
 func (b *bulkSender) backlog() (longest *bulkQueue, total int) {
@@ -92,7 +93,7 @@ func (b *bulkSender) resume(p *peer, restarted bool) {
 			x.restart()
 		}
 	}
-	b.wake.raise()
+	b.wake.Raise()
 }
 
 func (b *bulkSender) expectedLoss(p *peer) float64 {
@@ -107,7 +108,7 @@ func (b *bulkSender) onReport(p *peer, r report, now time.Time) {
 	defer b.mu.Unlock()
 	q := &p.bulk
 	if q.silent(now) {
-		b.wake.raise()
+		b.wake.Raise()
 	}
 	q.unanswered = time.Time{}
 	q.path.observe(r.tally, roundTrip, now, b.ceiling)
@@ -118,7 +119,7 @@ func (b *bulkSender) onReport(p *peer, r report, now time.Time) {
 		for _, x := range q.transfers {
 			if x.id == r.id && x.repair(r, now) {
 				b.t.counters.bulkRepairs.Add(1)
-				b.wake.raise()
+				b.wake.Raise()
 			}
 		}
 	case arriving:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/transport/erasure"
 	"github.com/tollgate-relay/tollgate/internal/transport/udp"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (q *controlQueue) trim(limit int, now time.Time) (dropped uint64) {
 // were queued for one peer by then share packets.
 type controlSender struct {
 	t    *Transport
-	wake signal
+	wake wait.Signal
 
 	mu    sync.Mutex
 	ready []*peer
@@ -66,7 +67,7 @@ type controlSender struct {
 
 func newControlSender(t *Transport) *controlSender {
 	return &controlSender{
-		t: t, wake: newSignal(), writer: udp.NewWriter(t.sockets[controlLane]),
+		t: t, wake: wait.NewSignal(), writer: udp.NewWriter(t.sockets[controlLane]),
 		buffer: make([]byte, 0, controlBatch*MaxPacketSize),
 	}
 }
@@ -88,7 +89,7 @@ func (c *controlSender) resume(p *peer) {
 		p.control.listed = true
 		c.ready = append(c.ready, p)
 		if c.gathering == 0 {
-			c.wake.raise()
+			c.wake.Raise()
 		}
 	}
 }
@@ -210,16 +211,4 @@ func (c *controlSender) addPacket(p *peer, s *session, appendFrame func([]byte) 
 func (c *controlSender) flush() {
 	c.t.counters.sendErrors.Add(uint64(c.writer.Write(c.runs...)))
 	c.buffer, c.runs = c.buffer[:0], c.runs[:0]
-}
-
-// signal wakes one goroutine, without ever blocking.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

@@ -1,4 +1,4 @@
-// Package wait lets time pass, unless a context ends first.
+// Package wait has the ways in which goroutines wait: for a time, a tick or a signal.
 package wait
 
 import (

@@ -98,7 +98,10 @@ func (n *Node) anyVoter(region roster.Region) roster.RelayID {
 }
 
 func (n *Node) depthFor(peer roster.RelayID) register.Depth {
-	return n.roster.RegionOf(peer) == n.self.Region
+	if n.roster.RegionOf(peer) == n.self.Region {
+		return register.AllSteps
+	}
+	return register.TopStep
 }
 
 func (n *Node) pull(from route) { n.send(from, n.newPull(n.depthFor(from.peer))) }

@@ -20,9 +20,6 @@ import (
 // Traffic is the [traffic] table of a scenario.
 type Traffic = traffic.Settings
 
-// DefaultTraffic returns the headline workload.
-func DefaultTraffic() Traffic { return traffic.Kestrel() }
-
 // Relay is a relay's name, region and public URL.
 type Relay = traffic.Relay
 

@@ -31,7 +31,7 @@ func smallRun(t *testing.T, down map[int]bool, events ...chain.Event) (Config, *
 	script := chain.Script{SlotLength: tomlfile.Duration{Duration: 3 * time.Second}, Events: events}
 	plan, err := chain.NewPlan(script, 1, time.Now().Add(-2*time.Second))
 	require.NoError(t, err)
-	settings := DefaultTraffic()
+	settings := traffic.Kestrel()
 	settings.Builders, settings.SameBidShare, settings.SteadyRate, settings.BurstRate = 4, 0, 0, 2*bidsPerSlot
 	settings.BurstEnd, settings.Blobs, settings.SharedBytes = 0, 0, 20_000
 	settings.Proposer = traffic.Proposer{AskFrom: 900, AskTo: 900}

@@ -42,6 +42,13 @@ type callID struct {
 	id   uint64
 }
 
+// Peers is an Endpoint, or a test's stand-in for one.
+type Peers interface {
+	Handle(method Method, handler Handler)
+	SetUrgency(method Method, urgency transport.Urgency)
+	Call(ctx context.Context, to roster.RelayID, method Method, request []byte) ([]byte, error)
+}
+
 // Endpoint makes and answers calls.
 type Endpoint struct {
 	transport *transport.Transport
