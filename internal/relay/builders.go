@@ -34,7 +34,7 @@ func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
 		return builderNotAllowed
 	}
 	listed := offer.Authenticated && r.rosterFile.Load().Lists(trace.Builder)
-	replies := r.driver.open(func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+	replies := r.driver.offer(func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
 		return l.Offer(now, admission.Offer{
 			Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender, Listed: listed,
 		})

@@ -19,6 +19,8 @@ type driver struct {
 	// perform carries out an effect. It runs under the lock, so it must not block.
 	perform func(node.Effect)
 
+	offering sync.Mutex
+
 	mu      sync.Mutex
 	line    *succession.Line
 	timer   *time.Timer
@@ -91,6 +93,14 @@ func (d *driver) open(event func(*succession.Line, node.Time, node.Ticket) []nod
 		return event(l, now, d.lastTicket)
 	})
 	return replies
+}
+
+// offer opens a bid's request. Bids queue for the lock among themselves first, so
+// that gossip and proposers wait behind one of them, and not behind thousands.
+func (d *driver) offer(event func(*succession.Line, node.Time, node.Ticket) []node.Effect) <-chan node.Effect {
+	d.offering.Lock()
+	defer d.offering.Unlock()
+	return d.open(event)
 }
 
 // ask makes a request that needs no Validate, and waits for its answer. The node

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
@@ -181,5 +182,20 @@ func TestParentKnownOnlyToAFollowersFeedOpensEverywhere(t *testing.T) {
 		b := s.save(key, 2, usEast)
 		s.runFor(staleLimit)
 		s.serves(s.follower(euWest), b)
+	})
+}
+
+// A builder at its allowance once had its newest bid refused, which is its best.
+func TestBuilderAtItsAllowanceKeepsItsBestBid(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.open(1)
+		s.save(key, 1, tokyo)
+		var best *bid
+		for wei := range uint64(admission.MaxWaitingPerSource + 2) {
+			best = s.newBid(key, 2+wei, 1)
+			s.offer(best, s.follower(tokyo))
+		}
+		s.runWhile(func() bool { return !best.acked() && best.refusal == nil })
+		require.Nil(t, best.refusal)
 	})
 }

@@ -83,6 +83,14 @@ func (q *Queue) TakeIf(match func(*Waiting) bool) (taken []*Waiting) {
 	return taken
 }
 
+// Lowest returns a source's lowest offer, or nil.
+func (q *Queue) Lowest(source string) *Waiting {
+	if at := slices.IndexFunc(q.waiting, func(w *Waiting) bool { return w.Source == source }); at >= 0 {
+		return q.waiting[at]
+	}
+	return nil
+}
+
 // Remove takes one offer out.
 func (q *Queue) Remove(w *Waiting) {
 	from := q.firstReaching(&w.Rank)

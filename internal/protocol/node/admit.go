@@ -49,16 +49,30 @@ func (n *Node) Offer(now Time, offer admission.Offer) []Effect {
 	switch {
 	case refusal != nil:
 		n.refuse(offer.Ticket, refusal)
-	case full || !n.sources.Enter(&offer):
+	case full || !n.sources.Enter(&offer) && (!opened || !n.displaceOwnLowest(l, &offer)):
 		n.refuse(offer.Ticket, queueFull)
 	case opened:
 		l.queue.Add(&admission.Waiting{Offer: offer, Since: n.now})
-		n.advanceQueue(l)
+		if n.due(l.turns.scannedAt + scanSpacing) {
+			n.advanceQueue(l)
+		}
 	default:
 		n.early = append(n.early, &admission.Waiting{Offer: offer, Since: n.now})
 		n.wakeAt(n.now + earlyLimit)
 	}
 	return n.finish()
+}
+
+// displaceOwnLowest makes room for a builder's new bid by refusing its lowest,
+// so that one at its allowance does not lose its best.
+func (n *Node) displaceOwnLowest(l *lot, offer *admission.Offer) bool {
+	lowest := l.queue.Lowest(offer.Source)
+	if lowest == nil || !offer.Rank.Beats(&lowest.Rank) {
+		return false
+	}
+	l.queue.Remove(lowest)
+	n.turnAway([]*admission.Waiting{lowest}, queueFull)
+	return n.sources.Enter(offer)
 }
 
 // screen returns the reason, if any, why an offer can be answered unread.

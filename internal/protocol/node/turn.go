@@ -24,6 +24,8 @@ const (
 
 	// wantSpacing keeps a relay's messages to the gate from growing with the bid rate.
 	wantSpacing = 4 * time.Millisecond
+	// A scan of the queue can be as long as the queue, so offers share one.
+	scanSpacing = time.Millisecond
 	queueScan   = 5 * time.Millisecond
 	maxUploads  = 32
 
@@ -34,8 +36,9 @@ var lowestRank = auction.Rank{BlockHash: auction.Hash(slices.Repeat([]byte{0xff}
 
 // turns is a relay's side of the conversation with its gate.
 type turns struct {
-	wanted   auction.Rank
-	wantedAt time.Duration
+	wanted    auction.Rank
+	wantedAt  time.Duration
+	scannedAt time.Duration
 	// unansweredSince is when the gate was first asked and has not answered since.
 	unansweredSince time.Duration
 	nextSide        time.Duration
@@ -43,7 +46,10 @@ type turns struct {
 }
 
 func newTurns() turns {
-	return turns{wantedAt: freshness.Never, unansweredSince: forever, nextSide: freshness.Never, nextUnasked: freshness.Never}
+	return turns{
+		wantedAt: freshness.Never, scannedAt: freshness.Never, unansweredSince: forever,
+		nextSide: freshness.Never, nextUnasked: freshness.Never,
+	}
 }
 
 // bar returns the rank that a bid must reach to be worth launching.
@@ -71,6 +77,7 @@ func (n *Node) advanceQueue(l *lot) {
 	}
 	n.takeSideTurn(l)
 	t := &l.turns
+	t.scannedAt = n.now
 	best := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.now)
 	if best == nil {
 		t.unansweredSince = forever
@@ -100,7 +107,7 @@ func (n *Node) takeSideTurn(l *lot) {
 	if n.now < t.nextSide || len(n.uploading) >= maxUploads {
 		return
 	}
-	t.nextSide = n.now + queueScan/2
+	t.nextSide = n.now + queueScan/2 + time.Duration(l.queue.Len())*time.Microsecond
 	if w := n.sources.ForSideTurn(l.queue.Unparked(n.bar(l)), n.now); w != nil {
 		t.nextSide = n.now + sideTurnInterval
 		l.queue.Remove(w)
