@@ -2,7 +2,7 @@
 
 ## The problem
 
-Any relay must give the same answer, but no relay has every bid: each is on two voters in a majority of regions. The
+Any relay must give the same answer, but no relay has every bid: each is on some voters in a majority of regions. The
 store is keyed by slot, while the API also filters by block hash, block number and builder. And only the relays that
 took part in a delivery know that it happened.
 
@@ -14,7 +14,7 @@ Only the last was built. The others were set aside by reasoning, not by measurem
 |---|---|
 | Answer from the relay's own disk | A follower has no bids, and a voter only its share |
 | Copy every bid's row to every relay | Adds steady traffic for rows that few will read, and needs its own proof of being complete |
-| Ask one voter in each of a majority of regions | In a region of seven voters, five lack any given bid |
+| Ask one voter in each of a majority of regions | Not every voter of a region holds a given bid |
 | **Ask every voter, merge, and refuse unless the silent ones cannot be all of a bid's holders** | |
 
 Each voter indexes its own store once a slot, and sweeps older slots for what repair has brought. Delivered blocks are

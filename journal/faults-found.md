@@ -15,7 +15,7 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | A live peer's clock sample expired if every later exchange was slower, which moved the median. Shortening the samples' life had made it likelier | Read from the code after seed 24578: two winners, with 6 of 13 clocks out | Any exchange renews the sample | `TestPeerThatOnlyAnswersSlowlyKeepsItsSay` |
 | A follower took the median of every relay that it had lately asked. Samples from across a congested link outvoted its own upstream | Seed 106955: two winners, with every wall clock right | A follower goes by its quickest exchange | `TestFollowerGoesByItsNearestSource` |
 
-## Conditions that the design did not state
+## Conditions that the first plan did not state
 
 All are in `docs/promises.md`.
 

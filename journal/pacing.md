@@ -7,7 +7,7 @@ of 5,000 bids for upload, and the last one must be among them, soon.
 
 ## Who goes next
 
-The starting design had every relay launch its own best bid, and back off on hearing of a launch in its region. On paper
+The first plan had every relay launch its own best bid, and back off on hearing of a launch in its region. On paper
 that has two faults, so it was not built:
 
 - When the back-off ends, all eight relays ask for a payload at once, since none may hold the others back until its bid is

@@ -32,12 +32,12 @@ double the bytes. A lane for each entry region is between the two, and fastest.
 
 ## How many holders: two was wrong
 
-The starting design has two holders in a region. An independent check on real processes killed two regions and three of
-seven voters in each of the others, just as a header was served. That leaves a quorum, and the design promises to ride it
+At first a region had two holders. An independent check on real processes killed two regions and three of
+seven voters in each of the others, just as a header was served. That leaves a quorum, and the network is meant to ride it
 out. In 3 of 30 slots no relay could deliver, because both holders in the one remaining holding region were among the dead.
 With kills in place of freezes, 11 of 113 saved bids could not be read from a live quorum.
 
-The simulator had passed, because its condition for P4 was copied from the design's reasoning: "each region has lost at most
+The simulator had passed, because its condition for P4 was copied from the first plan's reasoning: "each region has lost at most
 one voter". The promise has no such condition.
 
 Adding copies after the receipt would have cost no time, but leaves a window. So a region's receipt now needs most of its

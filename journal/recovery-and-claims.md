@@ -1,10 +1,10 @@
-# Where recovery and claims depart from the starting design
+# Where recovery and claims depart from the first plan
 
 These were decided by reasoning, and then checked by the [simulator](simulator.md).
 
 ## Claims are not synced
 
-The design has each voter sync the first signed block that it sees. But every start is a recovery that never trusts the
+The first plan had each voter sync the first signed block that it sees. But every start is a recovery that never trusts the
 disk: a voter either learns the claims from a quorum without itself, or never votes in that slot again. So nothing would
 ever read the synced claim. Dropping the sync takes the disks out of P4: a region of slow disks no longer delays delivery.
 
@@ -20,7 +20,7 @@ now adds a block only to an empty set.
 
 ## No timeout for a cold start
 
-The design catches up from a quorum, and failing that sets a floor. "Failing that" needs a timeout, and a wrong timeout
+The first plan caught up from a quorum, and failing that set a floor. "Failing that" needs a timeout, and a wrong timeout
 either delays every restart or forfeits auctions needlessly. Both now run at once and the floor is the lower of the two:
 the first slot that was not yet on sale, as soon as a quorum has replied at all, and whatever a quorum vouches for, once old
 votes have expired. A floor is the relay's own, and does not spread: had floors merged by maximum, one relay restarting

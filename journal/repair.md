@@ -2,7 +2,8 @@
 
 ## The problem
 
-An acknowledged bid is on two voters in each of a majority of regions, and on no more than that. One wiped disk takes it
+An acknowledged bid is on just enough voters in each of a majority of regions: two when this was written, and
+[now most of them](payload-path.md#how-many-holders-two-was-wrong). One wiped disk takes it
 below that line, and wiping relays in turn would lose it. Repair must restore the copies, stay out of the burst's way,
 and tell an operator when the next disk may be wiped.
 

@@ -7,7 +7,7 @@ max-register, 40 relays asked at one moment agreed in 3 of 48 rounds.
 
 ## Who stamps the reveal time
 
-The starting design has the entry relay predict, at launch, when its receipts will be everywhere. That prediction covers
+The first plan had the entry relay predict, at launch, when its receipts will be everywhere. That prediction covers
 the payload's transfer, two more hops, several disks and any retry. Tracing later showed that those take from 20 to
 170 ms. A margin wide enough for the slow launches would be paid by all of them.
 
