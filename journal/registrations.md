@@ -57,4 +57,4 @@ Either is far too slow for the next slot, so `Prefetch` asks a majority of regio
 
 ## Not measured
 
-The effect of a large registration on a burst at the same relay, and any of this over links with real delay.
+Any of this over links with real delay. The effect on a burst is in [peer.md](peer.md).
