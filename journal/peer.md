@@ -69,7 +69,8 @@ are SSZ and 1.5 MB, and the rate is 2,500 bids/s, unless the row says otherwise.
 | Unique payloads | 43 | 15.5 | 2.5 | 393 |
 | A 50 ms simulator | 117 | 20.1 | 2.2 | 302 |
 | 10 KB, unique | 20 | 3.0 | 1.0 | 73 |
-| 10 MB, unique, 250 bids/s | **795** | **242** | 53 | 431 |
+| 10 MB, unique, 250 bids/s, before uploads were spaced | 795 | 242 | 53 | 431 |
+| The same today, with uploads spaced and a turn every 40 ms | **276** | **34** | 37 | 425 |
 | JSON, 250 bids/s | 49 | 5.5 | 17.7 | 195 |
 | SSZ and gzip, 250 bids/s | 47 | 5.3 | 12.8 | 187 |
 | JSON and gzip, 250 bids/s | 47 | 4.5 | 16.3 | 212 |
@@ -106,9 +107,10 @@ against 8.9 and 6.4. A relay that holds 1,000,000 peaked at 165 MB, and at 367 M
 
 ## The worst gap: 10 MB of new bytes in every bid
 
-The gate paces launches, but validation and side turns lie outside that, and at 130 ms of CPU each they swamp the cores. A trial
-spaced a relay's turns by the last upload's new bytes at 100 MB/s, and its side turns by four times that. Answer p99 went from
-795 to 216 ms and getHeader p99 from 242 to 43. It was not tried across five regions. Memory was 778 MB until the relay got a
+The gate paces launches, but validation and side turns lie outside that, and at 130 ms of CPU each they swamp the cores. A relay now
+spaces its turns by the last upload's new bytes at 100 MB/s, and its side turns by four times that. Answer p99 went from
+795 to 216 ms and getHeader p99 from 242 to 43, and they are 276 and 34 with turns every 40 ms, which miss the targets.
+It was not tried across five regions. Memory was 778 MB until the relay got a
 soft limit.
 
 ## Wrong guesses

@@ -29,6 +29,9 @@ const (
 	queueScan   = 5 * time.Millisecond
 	maxUploads  = 32
 
+	// validatedBytesPerSecond is about what one core hashes and decodes.
+	validatedBytesPerSecond = 100_000_000
+
 	sideTurnInterval = 20 * time.Millisecond
 )
 
@@ -43,6 +46,11 @@ type turns struct {
 	unansweredSince time.Duration
 	nextSide        time.Duration
 	nextUnasked     time.Duration
+	// work is how long the latest upload should have kept a core busy. The
+	// next is probably alike, so uploads are spaced by that much.
+	work time.Duration
+	// restsUntil is when the last turn's upload should be validated.
+	restsUntil time.Duration
 }
 
 func newTurns() turns {
@@ -79,7 +87,7 @@ func (n *Node) advanceQueue(l *lot) {
 	t := &l.turns
 	t.scannedAt = n.now
 	best := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.now)
-	if best == nil {
+	if best == nil || n.now < t.restsUntil {
 		t.unansweredSince = forever
 		return
 	}
@@ -109,7 +117,7 @@ func (n *Node) takeSideTurn(l *lot) {
 	}
 	t.nextSide = n.now + queueScan/2 + time.Duration(l.queue.Len())*time.Microsecond
 	if w := n.sources.ForSideTurn(l.queue.Unparked(n.bar(l)), n.now); w != nil {
-		t.nextSide = n.now + sideTurnInterval
+		t.nextSide = n.now + max(sideTurnInterval, 4*t.work)
 		l.queue.Remove(w)
 		n.validate(w)
 	}
@@ -162,6 +170,7 @@ func (n *Node) takeTurn(l *lot, w *admission.Waiting) {
 	l.queue.Remove(w)
 	w.HadTurn = true
 	if w.Upload == nil {
+		l.turns.restsUntil = n.now + l.turns.work
 		n.validate(w)
 	} else {
 		n.launch(w)
@@ -183,10 +192,12 @@ func (n *Node) Validated(now Time, ticket Ticket, upload admission.Upload, refus
 	n.sources.EndUpload(w, refusal, n.now)
 	w.Upload = &upload
 	l := n.findLot(w.Key)
-	switch {
-	case l == nil:
+	if l == nil {
 		n.turnAway([]*admission.Waiting{w}, pastSlot)
 		return n.finish()
+	}
+	l.turns.work = time.Duration(upload.NewBytes) * time.Second / validatedBytesPerSecond
+	switch {
 	case refusal != nil:
 		n.turnAway([]*admission.Waiting{w}, refusal)
 		l.turns.nextSide = n.now // junk must not use up the side turns
