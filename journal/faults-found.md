@@ -15,6 +15,27 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | A live peer's clock sample expired if every later exchange was slower, which moved the median. Shortening the samples' life had made it likelier | Read from the code after seed 24578: two winners, with 6 of 13 clocks out | Any exchange renews the sample | `TestPeerThatOnlyAnswersSlowlyKeepsItsSay` |
 | A follower took the median of every relay that it had lately asked. Samples from across a congested link outvoted its own upstream | Seed 106955: two winners, with every wall clock right | A follower goes by its quickest exchange | `TestFollowerGoesByItsNearestSource` |
 
+## By review
+
+| Fault | How it showed | Fix | Test |
+|---|---|---|---|
+| One lagging beacon node in each region could refuse a valid block, though a quorum's nodes would have taken it. That broke P4 | Read from the code, then scripted. No sweep had hit it | It takes a quorum to refuse. Once a peer rejects, most voters of each region are asked | `TestLaggingMinorityOfEachRegionCannotRejectABlock` |
+| A rejected block was published again for every request and round | 306 publications for 39 requests, on real processes | For 500 ms after a rejection, requests wait and share one new attempt | `TestRequestsForARejectedBlockShareItsPublications` |
+
+In that story 60 requests cost 360 publications before and 146 after, and three waves of them took 2.9 s to refuse, up from
+1.2 s. A lone request costs more than it did, as a quorum is asked. Answering from the remembered rejection would be cheaper,
+but would refuse a valid block whose nodes had since caught up.
+
+A second reader went through the simulator's excuses. Four were wider than the docs, and are now narrower.
+
+| Excuse | A limit of any such system? | What changed |
+|---|---|---|
+| Lost disk, clock behind | Only if the beacon node is behind too: such a quorum cannot tell this start from its first. Tollgate does not ask it for its head slot, which would usually settle it | One such voter waived the slot. Now a quorum must also have lacked the slot on disk, and only real breaches are counted. The docs had named network time as a witness, but a voter may have no samples yet |
+| 4.5 s after a clock fault | The refusals are allowed, and the length is Tollgate's own: two samples' lives and an exchange | Any wrong clock, even a follower's, waived P4 and P6's timing, which the docs did not say. Both are now held when a steady network outvotes the wrong clocks |
+| P5's clocks | Yes for drift and for a wrong majority. A third, and a running voter in the region, are Tollgate's own | Nothing |
+| `unknown_bid` with every copy gone | Yes | It was also waived for any proposer who signed twice. Now only for a bid that was never served |
+| Lost disks in a roster change | No, a choice. Voters could refuse to pledge for good after a cold start, but then no network could change its roster after one | It excused breaches from before the disk was lost. Now only later ones |
+
 ## Conditions that the first plan did not state
 
 All are in `docs/promises.md`.
@@ -22,9 +43,8 @@ All are in `docs/promises.md`.
 - **P2 and P6 can fail after a cold start with lost disks and slow clocks.** In seed 26 every clock stepped back 1.5 s, to
   before the slot went on sale, and every disk was wiped. A relay then served "no bid" for an acknowledged bid. Nothing was
   left that knew of the slot, so this is not fixed. The simulator waives `P2-fresh` and `P6-one-block` for a slot if a voter
-  runs with that slot lost from its disk and a wall clock before its sale. That is wider than the true exception, which also
-  needs network time and the peers to fail. It waived 140 slots in 30,000 seeds. Asking the beacon node for its head slot at
-  start would add a witness.
+  runs with that slot lost from its disk and a wall clock before its sale, and a quorum has since lacked the slot on disk.
+  Asking the beacon node for its head slot at start would add a witness.
 - **P5 needs steady clocks.** At 1% drift, 21 of 2,000 seeds disagreed, and at 100 ppm none of 6,000. The check was wrong
   to demand it: samples are held against the monotonic clock. Safety is still checked at 1%.
 - **P5 needs more than a bare majority of right clocks.** The median is over the voters lately heard, which in a large region

@@ -27,6 +27,8 @@ type feed struct {
 	// A feed that lags is late with its news, and one that stalls holds it all back.
 	lagging, stalled trouble
 	held             []news
+	// rejects is the share of valid blocks that it rejects while it lags.
+	rejects float64
 	// busyUntil keeps the news in order.
 	busyUntil time.Duration
 }
@@ -133,13 +135,14 @@ func (p *process) publish(job node.Publish) {
 	w := p.world
 	signed := w.ledger.blocks[job.Root]
 	w.checkRelease(p, signed, job.Bid)
+	signed.publications++
 	verdict, wait := auction.Broadcast, w.between(2*ms, 30*ms)
 	switch {
 	case p.payload(job.Bid.Ref()) == nil:
 		verdict = auction.Unreachable
 	case p.feed.stalled.active():
 		verdict, wait = auction.Unreachable, pick(w.dice, wait, 3*time.Second)
-	case signed.invalid || p.feed.lagging.active() && w.chance(0.5):
+	case signed.invalid || p.feed.lagging.active() && w.chance(p.feed.rejects):
 		verdict = auction.Rejected
 	default:
 		signed.broadcast = true

@@ -87,8 +87,8 @@ func (w *world) runChange(calm bool) {
 	w.killAll(members.others)
 	w.demandSavedBids(only(w.named(w.roster.AllVoters())...))
 	w.runDown()
-	if w.rosters.forgetful > 0 {
-		w.excuseAmnesia()
+	if len(w.rosters.forgotAt) > 0 {
+		w.excuseAmnesia(slices.Min(w.rosters.forgotAt))
 	}
 }
 
@@ -229,22 +229,23 @@ func (w *world) noteAmnesia(r *relay, lost []succession.Record, span time.Durati
 	if self, _ := first.Member(r.ID); !w.rosters.changing || !self.Voter || len(lost) == 0 || unchanged {
 		return
 	}
-	w.rosters.forgetful++
+	w.rosters.forgotAt = append(w.rosters.forgotAt, since)
 	w.after(span+w.slotDuration, func() {
 		helps := func(v *relay) bool { return v != r && w.side(r, since+span)(v) && v.disk.damaged.absentSince(0) }
 		if w.inMostRegionsOf(first, helps, most) && w.net.stormy.absentSince(since) {
 			w.count("checked: a lost pact is recovered")
-			w.rosters.forgetful--
+			at := slices.Index(w.rosters.forgotAt, since)
+			w.rosters.forgotAt = slices.Delete(w.rosters.forgotAt, at, at+1)
 		}
 	})
 }
 
 // excuseAmnesia drops the breach that the exception allows. The network is split or
 // stuck from then on, so what its relays later say of bids is not judged either.
-func (w *world) excuseAmnesia() {
+func (w *world) excuseAmnesia(since time.Duration) {
 	split := false
 	w.violations = slices.DeleteFunc(w.violations, func(v Violation) bool {
-		allowed := slices.Contains([]Property{OneRoster, Fresh, OneBlock, Progress}, v.Property)
+		allowed := v.At >= since && slices.Contains([]Property{OneRoster, Fresh, OneBlock, Progress}, v.Property)
 		split = split || allowed
 		excused := allowed || split && slices.Contains([]Property{Durable, Kept, Truthful}, v.Property)
 		if excused {

@@ -19,6 +19,8 @@ type disk struct {
 	rosters []succession.Record
 	// highestEver is the highest that slot has been.
 	highestEver auction.Slot
+	// reachedAt is when slot last rose to each value.
+	reachedAt map[auction.Slot]time.Duration
 
 	slow, failing trouble
 	// damaged is set when synced writes are lost.
@@ -32,9 +34,14 @@ type write struct {
 	rosters []succession.Record
 }
 
-func newDisk() disk { return disk{bids: map[*bid]bool{}} }
+func newDisk() disk { return disk{bids: map[*bid]bool{}, reachedAt: map[auction.Slot]time.Duration{}} }
 
 func (d *disk) holds(b *bid) bool { return d.bids[b] }
+
+// knownSince reports whether the disk has named a slot, or a later one, ever since a time.
+func (d *disk) knownSince(slot auction.Slot, at time.Duration) bool {
+	return d.slot >= slot && d.reachedAt[slot] < at
+}
 
 func (d *disk) apply(wr *write) {
 	d.log = append(d.log, wr)
@@ -80,6 +87,9 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 		}
 		d.unsynced = slices.Delete(d.unsynced, at, at+1)
 		if !d.failing.active() {
+			for slot := d.slot + 1; slot <= wr.slot; slot++ {
+				d.reachedAt[slot] = r.world.now
+			}
 			d.apply(wr)
 			if wr.bid != nil && !slices.Contains(wr.bid.syncedAt, r) {
 				wr.bid.syncedAt = append(wr.bid.syncedAt, r)

@@ -12,9 +12,13 @@ type block struct {
 	node.SignedBlock
 	bid *bid
 	// invalid is set if beacon nodes will reject it.
-	invalid     bool
+	invalid bool
+	// unserved is set if no relay gave the proposer this bid, which may never have been stored.
+	unserved    bool
 	firstSentAt time.Duration
 	broadcast   bool
+	// publications counts the times that it went to a beacon node.
+	publications int
 }
 
 // mischief is what a proposer does wrong.
@@ -104,6 +108,7 @@ func (w *world) signAndSend(served *bid, does mischief) {
 	case honest:
 	case signsTwice:
 		rival := w.sign(pick(w.dice, served, pick(w.dice, w.ledger.byKey[served.Key]...)))
+		rival.unserved = rival.bid != served
 		w.scatter(rival, pick(w.dice, 0, w.upTo(200*ms), w.upTo(2*time.Second)))
 	case playsBothSides:
 		w.playBothSides(signed, w.sign(served))

@@ -37,7 +37,7 @@ type relay struct {
 
 func newRelay(w *world, member roster.Member) *relay {
 	return &relay{
-		Member: member, world: w, disk: newDisk(),
+		Member: member, world: w, disk: newDisk(), feed: feed{rejects: 0.5},
 		origin: time.Hour + w.upTo(time.Hour), rate: 1 + w.drift*pick(w.dice, -1.0, -0.3, 0.3, 1),
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
@@ -25,8 +26,8 @@ type rosters struct {
 	worked map[auction.Slot]roster.Fingerprint
 	// rival is the second of two successors to one roster.
 	rival *succession.Charter
-	// forgetful counts the voters that have lost a pact beyond recovery.
-	forgetful int
+	// forgotAt lists the times at which a voter lost a pact beyond recovery.
+	forgotAt []time.Duration
 	// changing suspends the checks of speed, which know of only one roster.
 	changing bool
 }

@@ -50,8 +50,8 @@ type ledger struct {
 	byBlock map[auction.Hash][]*bid
 	acked   []*bid
 	reorged map[auction.Key]bool
-	// blind marks the slots that a voter may have forgotten without any way to know it.
-	blind map[auction.Slot]bool
+	// blind has the slots that a voter may have forgotten without any way to know it, and when it started.
+	blind map[auction.Slot]time.Duration
 
 	blocks   map[auction.Hash]*block
 	signed   map[auction.Slot]int
@@ -64,7 +64,7 @@ type ledger struct {
 func newLedger() ledger {
 	return ledger{
 		bids: map[auction.Hash]*bid{}, byKey: map[auction.Key][]*bid{}, byBlock: map[auction.Hash][]*bid{},
-		reorged: map[auction.Key]bool{}, blind: map[auction.Slot]bool{},
+		reorged: map[auction.Key]bool{}, blind: map[auction.Slot]time.Duration{},
 		blocks: map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{},
 	}
 }
@@ -88,15 +88,25 @@ func (w *world) stored(b *bid) bool {
 	return len(b.syncedAt) > 0 && w.underSomeRoster(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, most)
 }
 
-// noteBlindSpot records the one exception to P2 and P6: a recovering voter has lost
-// a slot from its disk, and its clock says that the slot is yet to go on sale.
+// noteBlindSpot records that a voter has lost a slot from its disk, and that its
+// clock says that the slot is yet to go on sale.
 func (w *world) noteBlindSpot(r *relay) {
 	for slot := r.disk.slot + 1; r.up() && slot <= r.disk.highestEver; slot++ {
-		if r.clocks().Wall < w.slotStart(slot-1) && !w.ledger.blind[slot] {
-			w.count("exception: disk lost and clock behind")
-			w.ledger.blind[slot] = true
+		if _, noted := w.ledger.blind[slot]; !noted && r.clocks().Wall < w.slotStart(slot-1) {
+			w.ledger.blind[slot] = r.process.startedAt
 		}
 	}
+}
+
+// violateUnlessForgotten allows the one exception to P2 and P6: a voter was blind
+// to a slot, and there has since been a quorum whose disks could not tell it better.
+func (w *world) violateUnlessForgotten(slot auction.Slot, property Property, format string, args ...any) {
+	since, blind := w.ledger.blind[slot]
+	if blind && w.underSomeRoster(func(r *relay) bool { return !r.disk.knownSince(slot, since) }, most) {
+		w.count("exception: " + string(property) + " after a quorum forgot a slot, with a clock behind")
+		return
+	}
+	w.violate(property, format, args...)
 }
 
 func (w *world) checkBidAnswer(p *process, b *bid, a node.Answer) {
@@ -165,8 +175,8 @@ func (w *world) noteLeading(p *process, leader *auction.Bid) {
 
 func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 	for _, b := range w.ledger.acked {
-		if b.Key == key && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) && !w.ledger.blind[key.Slot] {
-			w.violate(Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
+		if b.Key == key && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
+			w.violateUnlessForgotten(key.Slot, Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
 		}
 	}
 	if served == nil {
@@ -219,15 +229,15 @@ func (w *world) hearsQuorum(r *relay) bool {
 
 // checkRelease judges a relay's decision to hand a payload to a beacon node.
 func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
-	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed && !w.ledger.blind[signed.Slot] {
-		w.violate(OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
+	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed {
+		w.violateUnlessForgotten(signed.Slot, OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
 	}
 	w.ledger.released[signed.Slot] = signed
 	w.reach(moment{kind: blockReleased, relay: p.relay, slot: signed.Slot})
 	switch {
 	case payload.Seal != signed.Seal || payload.Rank.BlockHash != signed.BlockHash:
 		w.violate(Secret, "%v released %v for a block that does not match it", p, w.ledger.find(payload))
-	case !w.chaos.skewed.absentSince(signed.firstSentAt - clockMemory):
+	case !w.keepsTimeSince(signed.firstSentAt):
 	case w.now < w.slotStart(signed.Slot)-w.clockError():
 		w.violate(Secret, "%v released a block before slot %d began", p, signed.Slot)
 	case signed.firstSentAt > w.lateAt(signed.Slot)+w.clockError():
@@ -255,7 +265,7 @@ func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {
 		w.violate(Truthful, "%v accused an honest proposer of equivocation", p)
 	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal:
 		w.violate(Truthful, "%v found a mismatch in a faithful block", p)
-	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] < 2 && w.survives(d.bid, d.holders):
+	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && !d.unserved && w.survives(d.bid, d.holders):
 		w.violate(Truthful, "%v said that nobody holds %v, which it was served", p, d.bid)
 	}
 }

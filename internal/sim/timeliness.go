@@ -43,6 +43,9 @@ func (w *world) expectDelivery(d *delivery) {
 			return
 		}
 		w.count("checked: delivery in 1 s")
+		if w.chaos.skewed.active() {
+			w.count("checked: delivery with clocks out")
+		}
 		if d.answer == nil {
 			w.violate(Delivered, "%v has not delivered %v in %v", d.process, d.bid, deliveryLimit)
 		} else if d.answer.Refusal != nil {
@@ -54,7 +57,7 @@ func (w *world) expectDelivery(d *delivery) {
 func (w *world) owesDelivery(d *delivery, voting group) bool {
 	r, since := d.process.relay, d.sentAt
 	faithful := !d.invalid && d.Seal == d.bid.Seal && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
-	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.chaos.skewed.absentSince(since-clockMemory)
+	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.keepsTimeSince(since)
 	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing {
 		return false
 	}
@@ -114,6 +117,11 @@ func (w *world) steadySince(at time.Duration) bool {
 	running := w.list(func(r *relay) bool { return r.Voter && r.up() })
 	skewed := w.list(func(r *relay) bool { return r.Voter && !r.skewed.absentSince(at-clockMemory) })
 	return !w.rosters.changing && w.drift <= usualDrift && w.farLoss == 0 && w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 3*len(skewed) <= len(running)
+}
+
+// keepsTimeSince reports whether network time must be right: every wall clock is, or a steady network outvotes the wrong ones.
+func (w *world) keepsTimeSince(at time.Duration) bool {
+	return w.chaos.skewed.absentSince(at-clockMemory) || w.steadySince(at-settleTime)
 }
 
 // expectReady demands that a process is back in service in time, if a quorum is there to help it.

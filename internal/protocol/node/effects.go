@@ -71,7 +71,7 @@ type Publish struct {
 	Block []byte
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
-	asker  route
+	askers []route
 }
 
 // Answer ends a client's request. With no refusal, a bid has been saved; a

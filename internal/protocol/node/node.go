@@ -6,8 +6,8 @@
 //
 // Start with window.go, which holds the state. To follow a bid, read admit.go,
 // turn.go, launch.go, custody.go and vote.go. To follow a proposer, read serve.go,
-// deliver.go, search.go, claim.go and publish.go. What makes their answers safe is
-// in gossip.go, recovery.go and handover.go, and follow.go has what only followers need.
+// deliver.go, search.go, claim.go, publish.go and rejection.go. What makes their answers
+// safe is in gossip.go, recovery.go and handover.go, and follow.go has what only followers need.
 package node
 
 import (
@@ -86,6 +86,7 @@ type Node struct {
 	asks       []headerAsk
 	searches   []*search
 	deliveries []*delivery
+	rejections []*rejection
 	counts     Counts
 
 	effects  []Effect
@@ -135,6 +136,7 @@ func (n *Node) Tick(now Time) []Effect {
 	n.tickServing()
 	n.tickSearches()
 	n.tickDeliveries()
+	n.tickRejections()
 	return n.finish()
 }
 
@@ -198,7 +200,7 @@ func (n *Node) handleCargo(from route, m message.Message, cargo Cargo) {
 	case *message.Parcel:
 		n.onParcel(cargo.Bid)
 	case *message.PublishFor:
-		n.emit(Publish{Bid: cargo.Bid, Root: m.Root, Block: m.Block, asker: from})
+		n.submit(from, cargo.Bid, m.Root, m.Block)
 	}
 }
 

@@ -84,7 +84,8 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 // Status describes the node. It has no effects.
 func (n *Node) Status(now Time) Status {
 	status := Status{Refusal: n.Ready(now), Newest: n.window.newest, Counts: n.counts}
-	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + len(n.asks) + len(n.searches) + len(n.deliveries)
+	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + len(n.asks) +
+		len(n.searches) + len(n.deliveries) + len(n.rejections)
 	status.Staleness = n.now - n.freshness.Majority(n.slotToServe())
 	status.ClockAhead, status.Skewed = n.wall-n.networkTime, n.clock.Skewed(skewLimit)
 	for region := range n.roster.Regions() {
