@@ -12,6 +12,9 @@ import (
 // upstream stops pushing to a follower.
 const upstreamSilence = 100 * time.Millisecond
 
+// eagerSearch is how long a follower with no fresh source looks for one at every poll.
+const eagerSearch = time.Second
+
 // source is a relay that a follower pulls from.
 type source struct {
 	id roster.RelayID
@@ -33,6 +36,10 @@ func (n *Node) pullUpstream() {
 	}
 	if n.hasStandIn() {
 		n.pull(direct(g.standIn.id))
+	}
+	// When the voters themselves are stale, every follower searches at once, and must not swamp them.
+	if lost := n.now - max(g.upstream.freshAt, g.standIn.freshAt); lost > eagerSearch && n.random.IntN(4) > 0 {
+		return
 	}
 	if !n.hasStandIn() || n.roster.RegionOf(g.standIn.id) != n.self.Region {
 		n.pull(direct(n.anyVoter(n.self.Region)))
