@@ -59,7 +59,7 @@ All are in `docs/promises.md`.
 - **Lost disks during a roster change can split or stall the network for good.** In seed 66159 four of seven relays were wiped
   just after a takeover, operators installed a rival, and both rosters were still serving 19 s after every link healed. In
   seed 77369 five of seven were wiped, and the change never finished. Both are within the exception that roster changes
-  state, but neither ends by itself. The simulator counts such runs as exceptions, and also excuses the P1 and false-refusal
+  state, but neither ends without an operator. The simulator counts such runs as exceptions, and also excuses the P1 and false-refusal
   breaches that follow in them. At cddad27 it excused a stalled change in 157 of the 6,517 made amid faults.
 
 ## In the simulator itself
@@ -67,5 +67,8 @@ All are in `docs/promises.md`.
 - The healed quorum was judged 2.25 s after its clocks came right, but a follower can remember a wrong clock for 4.5 s (seed 30361).
 - The check of `unknown_bid` counted a copy that was synced only after its voter had been asked, when wipes had destroyed
   all the others (seed 209003). It now counts the copies that existed when the request came.
+- The simulator's operators skipped one step of the runbook: putting the old file back at voters that have lost their disks
+  and have only the new one (seed 1038579). No relay can get past that alone, as it lacks the old voters' keys. With the step
+  added, the stalls excused in one set of 3,483 roster changes fell from 13 to none. The check is unchanged.
 - A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
 - A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.

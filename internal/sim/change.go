@@ -182,6 +182,9 @@ func (w *world) finishChange() {
 		for _, r := range w.list(func(r *relay) bool { return len(w.rosters.reigns) == 1 || !r.up() || slot > end-settleSlots/2 }) {
 			w.install(w.favourite(), r)
 		}
+		if slot == end-settleSlots*3/4 {
+			w.putOldFileBack()
+		}
 	}
 	w.demandInForce(w.favourite())
 	for end := max(slot, w.slotOnSale(w.now+w.chaos.furthestAhead+clockMemory)); slot < end; slot++ {
@@ -190,6 +193,17 @@ func (w *world) finishChange() {
 	}
 	w.demandAuction(memberOf(w.latestRoster().Charter), slot)
 	w.count("checked: roster changed amid faults")
+}
+
+// putOldFileBack helps the old voters that have lost their disks and have only the new file.
+func (w *world) putOldFileBack() {
+	first := w.rosters.reigns[0]
+	for _, r := range w.named(first.Members.AllVoters()) {
+		if r.up() && r.process.terms[0].From == succession.Undecided {
+			w.count("roster: old file put back")
+			w.install(first.Charter, r)
+		}
+	}
 }
 
 // favourite returns the successor that has taken over or been proposed, or else the first one written.
