@@ -48,7 +48,8 @@ As processes on one shared 32-core machine (d1dc378, two slots, one core each, n
 
 At 1,000 the machine was out of CPU before any bid: even the beacon node's first reply timed out. But the failure had a
 feedback in it. A follower with no fresh source tripled its pulls, which is the worst moment to. After a second it now
-searches at a quarter of that rate (706122e).
+searches at a quarter of that rate (706122e). That cost small networks their availability, so the rate now
+[depends on the size of the region](faults-found.md).
 
 ## Slower and narrower links
 

@@ -159,6 +159,19 @@ func TestFollowerKeepsServingWhenItsRegionHasNoVoters(t *testing.T) {
 	})
 }
 
+// Followers once slowed their search after a second without a source, however few they were.
+func TestFollowerOfDeadVotersIsBackSoonAfterALongOutage(t *testing.T) {
+	tell(t, func(s story) {
+		s.open(1)
+		s.killAll(only(s.voters(tokyo)...))
+		for range 10 {
+			s.partition(in(tokyo), 2*time.Second)
+			s.runFor(2*time.Second + staleLimit)
+			require.Nil(t, s.follower(tokyo).process.node.Ready(s.follower(tokyo).clocks()))
+		}
+	})
+}
+
 // Dead voters' wrong clocks once set network time for long enough to drop an auction's opening.
 func TestWrongClocksDieWithTheirVoters(t *testing.T) {
 	tell(t, func(s story) {

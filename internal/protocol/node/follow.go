@@ -12,8 +12,12 @@ import (
 // upstream stops pushing to a follower.
 const upstreamSilence = 100 * time.Millisecond
 
-// eagerSearch is how long a follower with no fresh source looks for one at every poll.
-const eagerSearch = time.Second
+const (
+	// eagerSearch is how long a follower with no fresh source looks for one at every poll.
+	eagerSearch = time.Second
+	// searchersPerVoter is how many of a region's followers go on to look at any one poll.
+	searchersPerVoter = 8
+)
 
 // source is a relay that a follower pulls from.
 type source struct {
@@ -37,14 +41,22 @@ func (n *Node) pullUpstream() {
 	if n.hasStandIn() {
 		n.pull(direct(g.standIn.id))
 	}
-	// When the voters themselves are stale, every follower searches at once, and must not swamp them.
-	if lost := n.now - max(g.upstream.freshAt, g.standIn.freshAt); lost > eagerSearch && n.random.IntN(4) > 0 {
+	if !n.maySearch() {
 		return
 	}
 	if !n.hasStandIn() || n.roster.RegionOf(g.standIn.id) != n.self.Region {
 		n.pull(direct(n.anyVoter(n.self.Region)))
 		n.pull(direct(n.anyVoter(roster.Region(n.random.IntN(int(n.roster.Regions()))))))
 	}
+}
+
+// maySearch rations the search for a stand-in. When the voters themselves are stale,
+// every follower searches at once, and a crowd must not swamp them. Voters that
+// merely vouch for no open auction yet, as after a cold start, are not stale.
+func (n *Node) maySearch() bool {
+	g, region := &n.gossip, n.self.Region
+	lost := n.now - max(g.upstream.freshAt, g.standIn.freshAt, n.freshness.Majority(noSlot-1))
+	return lost <= eagerSearch || n.random.IntN(len(n.roster.Followers(region))) < searchersPerVoter*len(n.roster.Voters(region))
 }
 
 func (n *Node) hasStandIn() bool {
