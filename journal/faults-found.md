@@ -15,6 +15,7 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | A live peer's clock sample expired if every later exchange was slower, which moved the median. Shortening the samples' life had made it likelier | Read from the code after seed 24578: two winners, with 6 of 13 clocks out | Any exchange renews the sample | `TestPeerThatOnlyAnswersSlowlyKeepsItsSay` |
 | A follower took the median of every relay that it had lately asked. Samples from across a congested link outvoted its own upstream | Seed 106955: two winners, with every wall clock right | A follower goes by its quickest exchange | `TestFollowerGoesByItsNearestSource` |
 | Followers slowed their search for a source after a second, to spare the voters of a large region. One whose upstream was dead could then miss a live quorum for over a second, and a cold start looked like such an outage | Seeds 1099264, 2001613, 2009073, 2020251 and 2044063: refusals with a quorum in reach | Only regions with over eight followers a voter slow down, and not while a quorum answers. In those, such a follower can still be a second or two late | `TestFollowerOfDeadVotersIsBackSoonAfterALongOutage` |
+| A follower's upstream was cut off from a neighbour, and said that their region had too few holders. The follower never sent it a copy | Seed 2000778: a healed quorum could not store a bid | From the third attempt, such a region's voters are tried in turn | `TestFollowerOfAnIsolatedVoterStillUsesItsRegion` |
 
 ## By review
 

@@ -172,6 +172,19 @@ func TestFollowerOfDeadVotersIsBackSoonAfterALongOutage(t *testing.T) {
 	})
 }
 
+// A follower once took its upstream's word that their region had too few holders, and never asked it.
+func TestFollowerOfAnIsolatedVoterStillUsesItsRegion(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.open(1)
+		s.killAll(in(euWest, euNorth))
+		upstream, neighbours := only(s.voters(usEast)[0]), only(s.voters(usEast)[1:]...)
+		s.cut(upstream, neighbours, time.Hour)
+		s.cut(neighbours, upstream, time.Hour)
+		s.runFor(settleTime)
+		s.save(key, 1, usEast)
+	})
+}
+
 // Dead voters' wrong clocks once set network time for long enough to drop an auction's opening.
 func TestWrongClocksDieWithTheirVoters(t *testing.T) {
 	tell(t, func(s story) {

@@ -34,7 +34,7 @@ type launch struct {
 
 	attempts int
 	retryAt  time.Duration
-	// relying lists the carrier and leads of the latest attempt.
+	// relying lists the carrier of the latest attempt, and those of its leads that seemed alive.
 	relying []roster.RelayID
 	// warmAt is set once the bid has been acknowledged.
 	warmAt *time.Duration
@@ -90,9 +90,20 @@ func (n *Node) laneOf(la *launch) peers.Lane {
 
 // regionsToHold returns the regions that could give a receipt, nearest first.
 func (n *Node) regionsToHold(la *launch) []roster.Region {
-	return slices.DeleteFunc(n.peers.Nearest(n.now), func(region roster.Region) bool {
-		return len(n.peers.Lineup(region, n.laneOf(la), message.Holds, n.now)) < n.roster.Copies(region)
-	})
+	return slices.DeleteFunc(n.peers.Nearest(n.now), func(region roster.Region) bool { return len(n.leadsIn(region, la)) == 0 })
+}
+
+// leadsIn returns the voters worth asking for a region's receipt. A region that
+// seems short of holders is passed over, but only twice: that may be the word of
+// a voter that is cut off from its neighbours.
+func (n *Node) leadsIn(region roster.Region, la *launch) []roster.RelayID {
+	switch lineup := n.peers.Lineup(region, n.laneOf(la), message.Holds, n.now); {
+	case len(lineup) >= n.roster.Copies(region):
+		return lineup
+	case la.attempts < 2:
+		return nil
+	}
+	return n.roster.Voters(region)
 }
 
 // copyTo ships the payload to a carrier, which sends it on to a lead in each
@@ -102,7 +113,7 @@ func (n *Node) copyTo(la *launch, regions []roster.Region) {
 	order := &message.Copy{Entry: n.self.ID, Bytes: la.upload.Bytes}
 	for _, region := range regions {
 		if !la.record.receipts.Has(region) {
-			lineup := n.peers.Lineup(region, n.laneOf(la), message.Holds, n.now)
+			lineup := n.leadsIn(region, la)
 			order.Leads = append(order.Leads, lineup[max(la.attempts-1, 0)%len(lineup)])
 		}
 	}
@@ -117,7 +128,8 @@ func (n *Node) copyTo(la *launch, regions []roster.Region) {
 	default:
 		carrier = n.detour(carrier).hop
 	}
-	la.relying = append(slices.Clone(order.Leads), carrier)
+	seemsDead := func(lead roster.RelayID) bool { return !n.peers.Able(lead, message.Answers, n.now) }
+	la.relying = append(slices.DeleteFunc(slices.Clone(order.Leads), seemsDead), carrier)
 	if carrier == n.self.ID {
 		n.onCopy(direct(carrier), order, Cargo{Bid: la.upload.Bid, NewBytes: la.upload.NewBytes})
 		return
