@@ -29,7 +29,7 @@ func smallRun(t *testing.T, down map[int]bool, events ...chain.Event) (Config, *
 	t.Helper()
 	t.Parallel()
 	script := chain.Script{SlotLength: tomlfile.Duration{Duration: 3 * time.Second}, Events: events}
-	plan, err := chain.NewPlan(script, 1, time.Now().Add(-2*time.Second))
+	plan, err := chain.NewPlan(script, 1, time.Now().Add(time.Second))
 	require.NoError(t, err)
 	settings := traffic.Kestrel()
 	settings.Builders, settings.SameBidShare, settings.SteadyRate, settings.BurstRate = 4, 0, 0, 2*bidsPerSlot
