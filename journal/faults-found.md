@@ -17,11 +17,20 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | Followers slowed their search for a source after a second, to spare the voters of a large region. One whose upstream was dead could then miss a live quorum for over a second, and a cold start looked like such an outage | Seeds 1099264, 2001613, 2009073, 2020251 and 2044063: refusals with a quorum in reach | Only regions with over eight followers a voter slow down, and not while a quorum answers. In those, such a follower can still be a second or two late | `TestFollowerOfDeadVotersIsBackSoonAfterALongOutage` |
 | A follower's upstream was cut off from a neighbour, and said that their region had too few holders. The follower never sent it a copy | Seed 2000778: a healed quorum could not store a bid | From the third attempt, such a region's voters are tried in turn | `TestFollowerOfAnIsolatedVoterStillUsesItsRegion` |
 
+## On real processes
+
+| Fault | How it showed | Fix | Test |
+|---|---|---|---|
+| Two holders a region could both be among the dead of a live quorum | 3 of 30 slots undelivered, seed 46378067 | [Holders are a quorum](payload-path.md) | The `bare-quorum` scenario, and a mutant |
+| Retries fed a queue until no bid was stored | `kestrel-worst` collapsed | [Closed-loop pacing](pacing.md) | `TestPaceSlowsForAQueueButNotForOneLateLaunch` |
+| A builder at its allowance lost its best bid | At 300,000 bids a second | [Its lowest goes instead](scaling.md) | `TestBuilderAtItsAllowanceKeepsItsBestBid` |
+
 ## By review
 
 | Fault | How it showed | Fix | Test |
 |---|---|---|---|
 | One lagging beacon node in each region could refuse a valid block, though a quorum's nodes would have taken it. That broke P4 | Read from the code, then scripted. No sweep had hit it | It takes a quorum to refuse. Once a peer rejects, most voters of each region are asked | `TestLaggingMinorityOfEachRegionCannotRejectABlock` |
+| A parent known only to a follower's feed never reached the voters, so no other relay could check its proposer | Read from the code, then scripted | An auction's first launches carry its opening | `TestParentKnownOnlyToAFollowersFeedOpensEverywhere` |
 | A rejected block was published again for every request and round | 306 publications for 39 requests, on real processes | For 500 ms after a rejection, requests wait and share one new attempt | `TestRequestsForARejectedBlockShareItsPublications` |
 
 In that story 60 requests cost 360 publications before and 146 after, and three waves of them took 2.9 s to refuse, up from
@@ -32,7 +41,7 @@ A second reader went through the simulator's excuses. Four were wider than the d
 
 | Excuse | A limit of any such system? | What changed |
 |---|---|---|
-| Lost disk, clock behind | Only if the beacon node is behind too: such a quorum cannot tell this start from its first. Tollgate does not ask it for its head slot, which would usually settle it | One such voter waived the slot. Now a quorum must also have lacked the slot on disk, and only real breaches are counted. The docs had named network time as a witness, but a voter may have no samples yet |
+| Lost disk, clock behind | Only if the beacon node is behind too: such a quorum cannot tell this start from its first. Tollgate did not then ask it for its head slot, which usually settles it | One such voter waived the slot. Now a quorum must also have lacked the slot on disk, and only real breaches are counted. The docs had named network time as a witness, but a voter may have no samples yet |
 | 4.5 s after a clock fault | The refusals are allowed, and the length is Tollgate's own: two samples' lives and an exchange | Any wrong clock, even a follower's, waived P4 and P6's timing, which the docs did not say. Both are now held when a steady network outvotes the wrong clocks |
 | P5's clocks | Yes for drift and for a wrong majority. A third, and a running voter in the region, are Tollgate's own | Nothing |
 | `unknown_bid` with every copy gone | Yes | It was also waived for any proposer who signed twice. Now only for a bid that was never served |
@@ -46,7 +55,7 @@ All are in `docs/promises.md`.
   before the slot went on sale, and every disk was wiped. A relay then served "no bid" for an acknowledged bid. Nothing was
   left that knew of the slot, so this is not fixed. The simulator waives `P2-fresh` and `P6-one-block` for a slot if a voter
   runs with that slot lost from its disk and a wall clock before its sale, and a quorum has since lacked the slot on disk.
-  Asking the beacon node for its head slot at start would add a witness.
+  A relay now also asks its beacon nodes for their head as it starts, which the simulator does not model.
 - **P5 needs steady clocks.** At 1% drift, 21 of 2,000 seeds disagreed, and at 100 ppm none of 6,000. The check was wrong
   to demand it: samples are held against the monotonic clock. Safety is still checked at 1%.
 - **P5 needs more than a bare majority of right clocks.** The median is over the voters lately heard, which in a large region

@@ -260,3 +260,16 @@ func TestParentGasLimitComesOnlyFromThatVeryBlock(t *testing.T) {
 		require.ErrorContains(t, err, "another execution block")
 	})
 }
+
+func TestHeadSlotComesOnlyFromThisChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, older := startNode(t, newPlan(t, chain.Script{}, 2), chain.ServerOptions{})
+		time.Sleep(time.Minute)
+		plan := newPlan(t, chain.Script{}, 1)
+		_, ours := startNode(t, plan, chain.ServerOptions{})
+		client, viewAt := follow(t, ours, older)
+		require.Zero(t, client.HeadSlot(t.Context()))
+		viewAt(plan.Slot(3).Start)
+		require.EqualValues(t, 2, client.HeadSlot(t.Context()))
+	})
+}

@@ -48,6 +48,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.store.Close)
+	r.noteSlotOnSale(ctx)
 
 	line, err := r.openLine()
 	if err != nil {
@@ -98,5 +99,15 @@ func (r *Relay) transportConfig(held *rosters) transport.Config {
 		Peers:             held.peerList(),
 		BulkBitsPerSecond: int64(r.setup.Relay.BulkMbit) * 1_000_000,
 		Logger:            r.log,
+	}
+}
+
+// noteSlotOnSale has the beacon nodes remind the disk of the slots that this relay
+// may have voted in, in case the disk has lost them and the clock is behind.
+func (r *Relay) noteSlotOnSale(ctx context.Context) {
+	if head := r.beacon.HeadSlot(ctx); head > 0 {
+		if err := r.store.SetHighestSlot(head + 1); err != nil {
+			r.log.Warn("could not record the chain's head", "error", err)
+		}
 	}
 }
