@@ -18,55 +18,55 @@ All figures here are from a shared 32-core machine.
 
 ## Sweeps
 
-Seeds 0 to 39,999 at d16fb6e had no violation, and took 159 s on 20 workers.
+At 2fa33dc, 44,846 seeds from 1,110,000 had no violation.
 
 | Exercised | Count |
 |---|---|
-| Bids acknowledged | 726,816 |
-| Header answers judged | 22,754,204 |
-| Deliveries held to 1 s | 60,592 |
-| Answers held to agreement (with clocks out) | 256,695 (1,529) |
-| Restarts held to 3 s | 3,682 |
-| Repairs seen through | 7,178 |
-| Roster changes | 4,000 |
-| Slots waived for a lost disk with a slow clock | 222 |
-| Stalled roster changes excused | 4 |
+| Bids acknowledged | 803,578 |
+| Header answers judged, apart from refusals | 25,380,320 |
+| Deliveries held to 1 s (with clocks out) | 67,624 (19) |
+| Answers held to agreement (with clocks out) | 283,201 (1,619) |
+| Restarts held to 3 s | 4,254 |
+| Repairs seen through | 8,147 |
+| Roster changes | 4,484 |
+| Stale answers excused, after a quorum forgot a slot with a clock behind | 1,015 |
+| Roster changes excused as split or stalled, after lost disks | At most 2 |
 
-The three sweeps before it found 3 failures in 50,000 seeds, 4 in 82,086 and 1 in 30,000. The one after it found 1 in
-30,000, a mistake in a check. Seeds 300,000 to 315,999 were clean just after db4c3a7, with bids held by a
-quorum. Expect a million to find more.
+Earlier sweeps found about one failure in 25,000 seeds, and one of 40,000 seeds at d16fb6e found none, so a clean sweep of
+this size proves little. At 6bfceed 12 of 125,000 seeds failed. Two of those were a follower that passed over its own region, and
+the traces of the other ten fit a change of minutes before, which slowed the followers' search. Both are fixed.
 
 ## Removing rules
 
 `mutants_test.go` takes out one rule at a time, through a build overlay. Seeds run from 0 until the named promise breaks for a
-client. These are the first such seeds at 411ec5c.
+client. These are the first such seeds at 2fa33dc, where a region's holders are most of its voters.
 
 | Rule removed | Breaks | First seed |
 |---|---|---|
-| A quorum has most voters of each region | P2 | 46 |
+| A quorum has most voters of each region | P2 | 57 |
 | A poll hears most voters of the region | P2 | 15 |
-| Forwarding ignores tips | P2 | 197 |
-| Forwarding ignores clocks | P2 | 98 |
+| Forwarding ignores tips | P2 | 664 |
+| Forwarding ignores clocks | P2 | 30 |
 | An acknowledgement needs a quorum of votes | P2 | 17 |
-| An acknowledgement needs most regions to hold the bid | P1 | 6 |
+| An acknowledgement needs most regions to hold the bid | P1 | 3 |
 | A vote expires | P2 | 1,430 |
-| A poll counts from when it left | P2 | 33 |
-| A pull counts from when it left | P2 | 24 |
+| A poll counts from when it left | P2 | 71 |
+| A pull counts from when it left | P2 | 4 |
 | A reply carries every register | P2 | 0 |
 | Freshness moves only after the merge | P2 | 4 |
-| A deadline outranks the reveal time | P2 | 2 |
-| A step inherits the deadlines of those it replaces | P2 | 26 |
+| A deadline outranks the reveal time | P2 | 4 |
+| A step inherits the deadlines of those it replaces | P2 | 31 |
 | Every start is a recovery | P2 | 0 |
-| Recovery waits out old votes | P2 | 263 |
-| A region has more than one holder (at db4c3a7) | P4 | 217 |
-| A large region has more than two holders (at db4c3a7) | P4 | 1,573 |
+| Recovery waits out old votes | P2 | 402 |
+| A region has more than one holder | P4 | 624 |
+| A large region has more than two holders | P4 | 10,567 |
 | A release needs a claim | P6 | 4 |
 | A claim needs a quorum | P6 | 4 |
 | A recovering voter grants no claim | P6 | 51 |
-| Recovery restores claims | P6 | 1,256 |
-| A parent that may be abandoned is not served | P3 | 4,169 |
-| A roster refuses the slots that it may have handed over | P2 | 2,569 |
-| A handover needs a quorum of pledges | One roster | 4,429 |
+| Recovery restores claims | P6 | 1,036 |
+| A parent that may be abandoned is not served | P3 | 437 |
+| A roster refuses the slots that it may have handed over | P2 | 619 |
+| A handover needs a quorum of pledges | One roster | 14,939 |
 | Gossip carries the pact | P2 | 9 |
 
 Two mutants at first survived 10,000 seeds. "A poll counts from when it left" needed links that are steadily late, which
@@ -78,16 +78,19 @@ cold start. They are left out of the table, and `node/handover_test.go` covers t
 
 ## Scale
 
-`simulate kestrel` at 411ec5c: eight bursts of 5,000 tight bids, Kestrel's links with 2 ms jitter and 0.5% loss, and seven
+`simulate kestrel` at 2fa33dc: eight bursts of 5,000 tight bids, Kestrel's links with 2 ms jitter and 0.5% loss, and seven
 voters a region. Uploads take 3 to 6 ms and syncs up to 3 ms. Computing takes no time, and payloads are never lost.
 Messages are those sent per second in the burst, before any packing into datagrams.
 
 | Relays | Bid-to-everywhere p50 | p99 | Agreement in 80 polls | Voter, mean (busiest) | Follower, mean (busiest) |
 |---|---|---|---|---|---|
-| 40 | 149 ms | 163 ms | 1.000 | 1,688 (2,200) | 317 (348) |
-| 40, at 3% loss | 150 ms | 162 ms | 1.000 | 1,664 (2,201) | 321 (371) |
-| 200 | 151 ms | 163 ms | 1.000 | 2,166 (2,925) | 126 (178) |
-| 1,000 | 150 ms | 162 ms | 1.000 | 3,075 (4,116) | 169 (618) |
+| 40 | 159 ms | 178 ms | 1.000 | 1,163 (1,466) | 222 (246) |
+| 40, at 3% loss | 159 ms | 179 ms | 1.000 | 1,160 (1,471) | 222 (251) |
+| 200 | 160 ms | 178 ms | 1.000 | 1,533 (1,961) | 106 (153) |
+| 1,000 | 157 ms | 177 ms | 1.000 | 2,278 (3,079) | 135 (448) |
 
-Voters at 1,000 relays are over the target of 3,000 a second. Pushes to followers are about 820 of that. The gate's replies to
-waiting relays also grow with the region, and fall on one voter a slot.
+At 40 relays, holding each bid on a quorum (f8bc132) cost 1 ms at p50. Giving a turn every 40 ms (de3e679) cost 9 ms at p50
+and 15 ms at p99, and saved a third of a voter's messages.
+
+At 1,000 relays the mean voter is within the target of 3,000 a second, and the busiest is just over. Pushes to followers grow
+with the region. So do the gate's replies to waiting relays, which fall on one voter a slot.
