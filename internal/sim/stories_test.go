@@ -225,3 +225,23 @@ func TestBuilderAtItsAllowanceKeepsItsBestBid(t *testing.T) {
 		require.Nil(t, best.refusal)
 	})
 }
+
+// Once bidding stopped, no launch counted as overtaken any more, and all were tried again at once.
+func TestStalledDisksDoNotMakeEveryLaunchTryAgain(t *testing.T) {
+	tell(t, func(s story) {
+		key, entry := s.open(1), s.voters(usEast)[0]
+		s.save(key, 1, usEast)
+		for _, r := range s.relays {
+			s.inflict(never, &r.disk.failing, nil, r)
+		}
+		const bids = 8
+		for wei := range uint64(bids) {
+			s.offer(s.newBid(key, 2+wei, 1), entry)
+			s.runFor(admission.TurnInterval + 10*ms)
+		}
+		s.runFor(2 * time.Second)
+		counts := entry.process.node.Status(entry.clocks()).Counts
+		require.Greater(t, counts.Launches, uint64(bids/2))
+		require.Less(t, counts.Retries, uint64(3*bids), "only the best is tried again, about ten times")
+	})
+}

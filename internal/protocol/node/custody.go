@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/peers"
 	"github.com/tollgate-relay/tollgate/internal/protocol/register"
@@ -141,7 +142,11 @@ func (n *Node) tickDuties() {
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {
 		l := n.findLot(d.bid.Key)
 		if d.lead == n.self.ID && n.due(d.widenAt) && (l == nil || !l.outbids(&d.bid.Rank)) {
-			n.recruit(d, n.roster.Copies(n.self.Region)-len(d.holding))
+			more := n.roster.Copies(n.self.Region) - len(d.holding)
+			if l != nil && n.bestSince(l, freshness.Never).Beats(&d.bid.Rank) {
+				more = 1 // enough to get round one slow disk
+			}
+			n.recruit(d, more)
 		}
 		return n.due(d.started + dutyLimit)
 	})

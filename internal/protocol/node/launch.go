@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/peers"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
@@ -46,22 +47,23 @@ func (n *Node) launch(w *admission.Waiting) {
 	l, r := n.learn(w.Upload.Bid)
 	la := &launch{upload: *w.Upload, lot: l, record: r, ticket: w.Ticket, votes: ballot{}, started: n.now}
 	n.launches = append(n.launches, la)
-	n.noteFlight(l, r)
 	n.attempt(la)
 }
 
 // noteFlight parks lower bids behind a launched one. Launching it again does not renew that.
 func (n *Node) noteFlight(l *lot, r *record) {
 	if !r.launched {
-		r.launched = true
-		l.inFlight = append(l.inFlight, flight{rank: r.bid.Rank, heardAt: n.now})
+		r.launched, r.launchedAt = true, n.now
 	}
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(f flight) bool { return f.rank == r.bid.Rank })
+	l.inFlight = append(l.inFlight, flight{rank: r.bid.Rank, launchedAt: r.launchedAt, heardAt: n.now})
 }
 
 // attempt asks for the votes and receipts that are missing. The first attempt
 // copies the payload to just the nearest majority of regions, as farther ones
 // would not get it stored any sooner. Later ones try every region.
 func (n *Node) attempt(la *launch) {
+	n.noteFlight(la.lot, la.record)
 	ask := &message.Launch{Asked: n.stamp(), Bid: *la.upload.Bid, Receipts: la.record.receipts}
 	if !la.lot.anySaved {
 		ask.Opening = la.lot.opening
@@ -189,8 +191,9 @@ func (n *Node) superviseLaunch(la *launch) (finished bool) {
 	case n.now-la.started > launchLimit:
 		n.refuse(la.ticket, notSaved)
 		return true
-	case !la.record.stored && n.bestSince(la.lot, n.now-overtakenLimit).Beats(&la.upload.Bid.Rank):
-		// Likewise while a better bid is on its way, which will be tried again if need be.
+	case !la.record.stored && n.bestSince(la.lot, freshness.Never).Beats(&la.upload.Bid.Rank):
+		// Likewise while a better bid is still being tried. Were all to try again at
+		// once, a stall of the disks or links would turn into a flood.
 		la.retryAt, la.relying = n.after(launchSlack), nil
 		return false
 	}

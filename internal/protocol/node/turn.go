@@ -14,7 +14,7 @@ import (
 
 const (
 	// parkLimit is how long a launched bid holds lower ones back, and
-	// overtakenLimit how long it keeps lower launches from being tried again.
+	// overtakenLimit how long each attempt keeps lower launches from being tried again.
 	parkLimit      = 250 * time.Millisecond
 	overtakenLimit = 600 * time.Millisecond
 	// A relay that hears nothing from its gate asks for a sign of life, and
@@ -71,7 +71,7 @@ func (n *Node) bestSince(l *lot, since time.Duration) *auction.Rank {
 	}
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(f flight) bool { return n.now-f.heardAt > overtakenLimit || !f.rank.Beats(best) })
 	for i := range l.inFlight {
-		if f := &l.inFlight[i]; f.heardAt > since && f.rank.Beats(best) {
+		if f := &l.inFlight[i]; f.launchedAt > since && f.rank.Beats(best) {
 			best = &f.rank
 		}
 	}

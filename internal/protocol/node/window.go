@@ -50,18 +50,20 @@ type lot struct {
 
 // record is what a node has heard of one launched bid. Receipts may come first.
 type record struct {
-	slot     auction.Slot
-	bid      *auction.Bid
-	receipts register.Receipts
-	holders  []roster.RelayID
-	stored   bool
-	launched bool
+	slot       auction.Slot
+	bid        *auction.Bid
+	receipts   register.Receipts
+	holders    []roster.RelayID
+	stored     bool
+	launched   bool
+	launchedAt time.Duration
 }
 
 // flight is a validated bid on its way to being stored. Lower bids park behind it.
 type flight struct {
-	rank    auction.Rank
-	heardAt time.Duration
+	rank auction.Rank
+	// launchedAt is when its first attempt was heard of, and heardAt its latest.
+	launchedAt, heardAt time.Duration
 }
 
 // Observe takes in a new view from this relay's own beacon nodes.
