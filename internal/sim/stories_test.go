@@ -245,3 +245,17 @@ func TestStalledDisksDoNotMakeEveryLaunchTryAgain(t *testing.T) {
 		require.Less(t, counts.Retries, uint64(3*bids), "only the best is tried again, about ten times")
 	})
 }
+
+// Voters that have lost their disks cannot know that nobody else has the payload.
+func TestWipedVotersDoNotTellAProposerThatItsBidIsUnknown(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 1, usEast)
+		for _, r := range s.relays {
+			s.stop(r, wipe, 50*ms)
+		}
+		s.runFor(500 * ms)
+		d := s.deliver(s.sign(b), s.follower(tokyo), false)
+		s.runWhile(func() bool { return d.answer == nil })
+		require.Equal(t, auction.Unavailable, d.answer.Refusal.Code)
+	})
+}
