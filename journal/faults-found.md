@@ -16,6 +16,7 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | A follower took the median of every relay that it had lately asked. Samples from across a congested link outvoted its own upstream | Seed 106955: two winners, with every wall clock right | A follower goes by its quickest exchange | `TestFollowerGoesByItsNearestSource` |
 | Followers slowed their search for a source after a second, to spare the voters of a large region. One whose upstream was dead could then miss a live quorum for over a second, and a cold start looked like such an outage | Seeds 1099264, 2001613, 2009073, 2020251 and 2044063: refusals with a quorum in reach | Only regions with over eight followers a voter slow down, and not while a quorum answers. In those, such a follower can still be a second or two late | `TestFollowerOfDeadVotersIsBackSoonAfterALongOutage` |
 | A follower's upstream was cut off from a neighbour, and said that their region had too few holders. The follower never sent it a copy | Seed 2000778: a healed quorum could not store a bid | From the third attempt, such a region's voters are tried in turn | `TestFollowerOfAnIsolatedVoterStillUsesItsRegion` |
+| Voters that had all lost their disks told a proposer that its bid was unknown, which clients take as final | [Four seeds in a million](simulator.md) | Only voters that have run since before the slot count | `TestWipedVotersDoNotTellAProposerThatItsBidIsUnknown` |
 
 ## On real processes
 
@@ -23,6 +24,7 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 |---|---|---|---|
 | Two holders a region could both be among the dead of a live quorum | 3 of 30 slots undelivered, seed 46378067 | [Holders are a quorum](payload-path.md) | The `bare-quorum` scenario, and a mutant |
 | Retries fed a queue until no bid was stored | `kestrel-worst` collapsed | [Closed-loop pacing](pacing.md) | `TestPaceSlowsForAQueueButNotForOneLateLaunch` |
+| After a stall, every late launch was retried at once | `kestrel-worst`, seed 179961461: a slot's best bid ended `unavailable`. This flood was found by reading | Each attempt at the best launch keeps the others waiting. **The stall itself remains**: two of three runs after the change, and one of three before | `TestStalledDisksDoNotMakeEveryLaunchTryAgain` |
 | A builder at its allowance lost its best bid | At 300,000 bids a second | [Its lowest goes instead](scaling.md) | `TestBuilderAtItsAllowanceKeepsItsBestBid` |
 
 ## By review

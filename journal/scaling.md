@@ -51,6 +51,18 @@ feedback in it. A follower with no fresh source tripled its pulls, which is the 
 searches at a quarter of that rate (706122e). That cost small networks their availability, so the rate now
 [depends on the size of the region](faults-found.md).
 
+On 160 separate 2-core machines, six or seven relays each (11a3b30; 200 machines were not to be had), one run of three slots:
+
+| Relays | Everywhere p50 / p99, ms | Voter: packets/s, CPU a slot | Follower: packets/s, CPU a slot, peak memory |
+|---|---|---|---|
+| 40 | 246 / 361 | 1,447, 1,742 ms | 689, 801 ms, 167 MB |
+| 1,000, the third slot only | 368 / 448 | 2,867, 2,982 ms | 165, 414 ms, 103 MB |
+
+The relays were started 19 s before genesis and took 40 s to find a quorum, so the first two auctions were forfeited, and
+the checker counted five violations of availability. The voter whose log I read heard from no other for over 30 s. I suspect
+965 followers retrying handshakes with all 35 voters while every core was loading the KZG set-up, but had no time to confirm
+it. That start is the next thing to fix at this size. Costs in the second row cover all three slots.
+
 ## Slower and narrower links
 
 `kestrel` on the 40 machines at de3e679, three slots each. No promise was broken.

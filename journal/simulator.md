@@ -16,6 +16,20 @@ All figures here are from a shared 32-core machine.
 - **Promises with conditions.** Each kind of trouble remembers when it last held. P4, P5 and availability are demanded whenever
   their conditions held, in the midst of other faults, and a sweep prints how often that was.
 
+## A million seeds
+
+At 11a3b30, 974,400 seeds from 5,000,000 to 6,160,000 ran on 168 machines, and **7 failed**. At 2fa33dc another 825,000
+runs had 11 failures; I read three of those, two of the first kind below and one healed quorum that did not save a bid.
+
+| Seeds | Breach | State |
+|---|---|---|
+| 5582079, 5761469, 6080179, 6103629 | A proposer's served bid was called unknown, on the word of voters that had all been wiped | Fixed in 6b7a25c. The seeds pass |
+| 6019739 | The same answer, from an old roster revived by wiped voters | **Open.** It follows from the exception for roster changes |
+| 5478129 | The same answer | **Open**, and not traced |
+| 5266710 | A read-back said `unknown_bid`, after two of three voters were wiped with their clocks behind | **Open.** It follows from the exception for lost disks and slow clocks |
+
+None of the seven is a breach of P2, P3 or P6. The checks were left as they are, so those three seeds still fail.
+
 ## Sweeps
 
 At 2fa33dc, 44,846 seeds from 1,110,000 had no violation.
