@@ -24,9 +24,8 @@ runs had 11 failures; I read three of those, two of the first kind below and one
 | Seeds | Breach | State |
 |---|---|---|
 | 5582079, 5761469, 6080179, 6103629 | A proposer's served bid was called unknown, on the word of voters that had all been wiped | Fixed in 6b7a25c. The seeds pass |
-| 6019739 | The same answer, from an old roster revived by wiped voters | **Open.** It follows from the exception for roster changes |
-| 5478129 | The same answer | **Open**, and not traced |
-| 5266710 | A read-back said `unknown_bid`, after two of three voters were wiped with their clocks behind | **Open.** It follows from the exception for lost disks and slow clocks |
+| 5478129, 6019739 | The same answer, after most of an old roster's voters were wiped following a roster change | **Open.** It appears to follow from the exception for roster changes |
+| 5266710 | A read-back said `unknown_bid`, after two of three voters were wiped with their clocks behind | **Open.** It appears to follow from the exception for lost disks and slow clocks |
 
 None of the seven is a breach of P2, P3 or P6. The checks were left as they are, so those three seeds still fail.
 
