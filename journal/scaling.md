@@ -63,6 +63,12 @@ the checker counted five violations of availability. The voter whose log I read 
 965 followers retrying handshakes with all 35 voters while every core was loading the KZG set-up, but had no time to confirm
 it. That start is the next thing to fix at this size. Costs in the second row cover all three slots.
 
+I then guessed that the start was the only trouble, and ran it again (13a5d93) with 52 s before genesis. It was worse. The
+same voter found its peers in 11 s, but the first auction was still refused, bid-to-everywhere had a median of 6 s over the
+three slots, and 4 of 10 payloads took over a second, up to 2.7 s. There were seven violations, all of time or availability.
+The cause is not known. Followers had more traffic than in the first run (245 packets a second against 165), which would fit
+stale followers searching for a source and loading the voters further.
+
 ## Slower and narrower links
 
 `kestrel` on the 40 machines at de3e679, three slots each. No promise was broken.
