@@ -35,9 +35,9 @@ type Backend interface {
 	// Header returns the best bid as of the given time, or as of now if that is
 	// zero. It returns nil and no error if there is no bid.
 	Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
-	// Unblind publishes a signed block. With reveal it also returns the payload.
-	// It checks the signature through throttle.
-	Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, throttle Throttle) (payload.Payload, error)
+	// Unblind publishes a signed block. With reveal it also returns the payload,
+	// which will need transit to reach the proposer. It checks the signature through throttle.
+	Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle Throttle) (payload.Payload, error)
 
 	// Register stores a batch whose signatures have not been checked.
 	Register(context.Context, []eth.Registration) error

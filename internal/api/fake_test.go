@@ -74,7 +74,7 @@ func (b *fakeBackend) Header(_ context.Context, key auction.Key, proposer auctio
 	return b.header(key, proposer, asOf)
 }
 
-func (b *fakeBackend) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, _ api.Throttle) (payload.Payload, error) {
+func (b *fakeBackend) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, _ time.Duration, _ api.Throttle) (payload.Payload, error) {
 	return b.unblind(ctx, block, reveal)
 }
 

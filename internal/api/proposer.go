@@ -98,10 +98,14 @@ func (a *API) revealBlock(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	reply, err := eth.PayloadReply(block.Fork, pieces, wantsSSZ)
-	if err == nil {
-		writeVersioned(w, block.Fork, wantsSSZ, reply)
+	if err != nil {
+		return err
 	}
-	return err
+	if !wantsSSZ {
+		reply = compressed(w, r, reply)
+	}
+	writeVersioned(w, block.Fork, wantsSSZ, reply)
+	return nil
 }
 
 // publishBlock serves v2 blinded blocks, which leave publishing to the relay.
@@ -126,7 +130,7 @@ func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (bloc
 		// must not stop the block from being published.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), unblindTimeout)
 		defer cancel()
-		pieces, err = a.backend.Unblind(ctx, block, reveal, a.blockChecks.throttle(senderOf(r.RemoteAddr)))
+		pieces, err = a.backend.Unblind(ctx, block, reveal, payloadTransit(r), a.blockChecks.throttle(senderOf(r.RemoteAddr)))
 		return err
 	})
 	return block, pieces, err

@@ -2,10 +2,12 @@ package api_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -134,6 +136,31 @@ func TestOnlyV1RevealsThePayload(t *testing.T) {
 	relay.post(t, blindedV1Path, sendSSZ, block.SSZ()[:100]).requireRefusal(t, 400, auction.Malformed)
 	otherFork := headers{"Content-Type": sszType, "Eth-Consensus-Version": "fulu"}
 	relay.post(t, blindedV2Path, otherFork, block.SSZ()).requireRefusal(t, 400, auction.UnknownFork)
+}
+
+func TestThePayloadIsCompressedOnlyIfAccepted(t *testing.T) {
+	bid := smallBid(0, 100)
+	relay := serve(t, &fakeBackend{
+		unblind: func(context.Context, *eth.BlindedBlock, bool) (payload.Payload, error) { return bid.Payload, nil },
+	}, api.Limits{})
+	want, err := eth.PayloadReply(eth.Electra, bid.Payload, false)
+	require.NoError(t, err)
+	ask := func(encodings string) reply {
+		return relay.post(t, blindedV1Path, headers{"Accept-Encoding": encodings}, signedBlock(t, bid).JSON())
+	}
+	for _, encodings := range []string{"identity", "br", "gzip;q=0, identity"} {
+		got := ask(encodings)
+		require.Empty(t, got.header.Get("Content-Encoding"))
+		require.Equal(t, want, got.body)
+	}
+	got := ask("br, GZIP;q=0.5")
+	require.Equal(t, "gzip", got.header.Get("Content-Encoding"))
+	require.Less(t, len(got.body), len(want)*2/3)
+	inflater, err := gzip.NewReader(bytes.NewReader(got.body))
+	require.NoError(t, err)
+	plain, err := io.ReadAll(inflater)
+	require.NoError(t, err)
+	require.Equal(t, want, plain)
 }
 
 func TestProposersAreToldToRetryPassingFaults(t *testing.T) {

@@ -18,6 +18,7 @@ func NewServer(handler http.Handler) *http.Server {
 	protocols.SetHTTP1(true)
 	return &http.Server{
 		Handler:           handler,
+		ConnContext:       withConn,
 		Protocols:         &protocols,
 		MaxHeaderBytes:    16 << 10,
 		ReadHeaderTimeout: headerTimeout,

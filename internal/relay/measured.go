@@ -23,9 +23,9 @@ func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.
 	return m.Relay.Header(ctx, key, proposer, asOf)
 }
 
-func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, throttle api.Throttle) (_ payload.Payload, err error) {
+func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle api.Throttle) (_ payload.Payload, err error) {
 	defer m.metrics.Delivery.Observe(time.Now(), &err)
-	return m.Relay.Unblind(ctx, block, reveal, throttle)
+	return m.Relay.Unblind(ctx, block, reveal, transit, throttle)
 }
 
 func (m measured) Register(ctx context.Context, registrations []eth.Registration) (err error) {

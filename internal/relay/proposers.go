@@ -68,7 +68,7 @@ func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*a
 }
 
 // Unblind implements api.Backend.
-func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, throttle api.Throttle) (payload.Payload, error) {
+func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle api.Throttle) (payload.Payload, error) {
 	terms, err := r.awaitTerms(ctx, block.Key())
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 	}
 	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
 	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
-		return l.Deliver(now, ticket, signed, reveal)
+		return l.Deliver(now, ticket, signed, reveal, transit)
 	})
 	if err != nil || !reveal {
 		return nil, err

@@ -60,6 +60,9 @@ func (r *Relay) listenAndServe(ctx context.Context, server *http.Server, setting
 	if err != nil {
 		return fmt.Errorf("%w: stop what holds the port, or change %s", err, setting)
 	}
+	if err := api.TuneListener(listener); err != nil {
+		r.log.Info("BBR is not available, so large replies to distant clients will be slow", "setting", setting, "error", err)
+	}
 	listener = api.LimitConnections(listener, api.DefaultMaxConnections)
 	server.ErrorLog = log.New(serverErrors{r.log}, "", 0)
 	served := make(chan error, 1)

@@ -168,7 +168,7 @@ func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
 		w.checkDeliveryAnswer(d, a)
 	}}
 	p.ask(sender, func(now node.Time, ticket node.Ticket) []node.Effect {
-		return p.node.Deliver(now, ticket, signed.SignedBlock, reveal)
+		return p.node.Deliver(now, ticket, signed.SignedBlock, reveal, 0)
 	})
 	w.expectDelivery(d)
 	return d

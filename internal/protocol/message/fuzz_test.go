@@ -28,7 +28,7 @@ func FuzzMessages(f *testing.F) {
 		n := node.New(node.Config{Roster: members, SlotDuration: time.Second, LaunchBytesPerSecond: 1 << 20, Seed: 1}, now)
 		n.Observe(now, auction.FeedView{Connected: true, Openings: []auction.Opening{{Key: key}}})
 		n.Header(now, 1, key, nil)
-		n.Deliver(now, 2, node.SignedBlock{Slot: key.Slot}, true)
+		n.Deliver(now, 2, node.SignedBlock{Slot: key.Slot}, true, 0)
 		for _, data := range [][]byte{first, second} {
 			m, err := message.Decode(data)
 			if err != nil {

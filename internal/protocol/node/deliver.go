@@ -13,7 +13,11 @@ const (
 	// headStart is how long a published block travels before the proposer sees
 	// its payload, and could race it with a second block.
 	headStart = 400 * time.Millisecond
-	// revealBy cuts the head start short, leaving the reply time to arrive within a second.
+	// A distant proposer gets a shorter one, so that the payload can arrive by
+	// arriveBy. But it can feign distance, so it always gives minHeadStart.
+	minHeadStart = 100 * time.Millisecond
+	arriveBy     = time.Second
+	// revealBy ends any head start, when publishing was slow.
 	revealBy = 700 * time.Millisecond
 	// deliveryLimit is how long a delivery is tried once its slot has started.
 	deliveryLimit = 3 * time.Second
@@ -63,14 +67,23 @@ type delivery struct {
 type deliveryRequest struct {
 	ticket Ticket
 	reveal bool
-	at     time.Duration
+	// at is when the request came or its slot starts, whichever is later.
+	at      time.Duration
+	transit time.Duration
+}
+
+// revealAt returns when the head start of a block published at a time ends.
+func (r deliveryRequest) revealAt(published time.Duration) time.Duration {
+	spare := r.at + arriveBy - r.transit - published
+	return min(published+min(max(spare, minHeadStart), headStart), r.at+revealBy)
 }
 
 // Deliver publishes a signed block. If the answer is to reveal the payload, it
-// waits until the block has had a head start.
-func (n *Node) Deliver(now Time, ticket Ticket, block SignedBlock, reveal bool) []Effect {
+// waits until the block has had a head start, allowing transit for the answer's journey.
+func (n *Node) Deliver(now Time, ticket Ticket, block SignedBlock, reveal bool, transit time.Duration) []Effect {
 	n.begin(now)
-	request := deliveryRequest{ticket: ticket, reveal: reveal, at: n.now}
+	untilSlot := min(max(n.slotStart(block.Slot)-n.networkTime, 0), 2*n.config.SlotDuration)
+	request := deliveryRequest{ticket: ticket, reveal: reveal, at: n.now + untilSlot, transit: transit}
 	var same *delivery
 	rivals := 0
 	for _, d := range n.deliveries {
@@ -97,11 +110,10 @@ func (n *Node) Deliver(now Time, ticket Ticket, block SignedBlock, reveal bool) 
 }
 
 func (n *Node) startDelivery(block SignedBlock, request deliveryRequest) {
-	untilSlot := min(max(n.slotStart(block.Slot)-n.networkTime, 0), 2*n.config.SlotDuration)
 	d := &delivery{
 		block:     block,
 		requests:  []deliveryRequest{request},
-		giveUpAt:  n.after(untilSlot + deliveryLimit),
+		giveUpAt:  n.after(request.at - n.now + deliveryLimit),
 		late:      n.tooLate(block.Slot) && !slices.Contains(n.claimedRoots(block.Slot), block.Root),
 		votes:     ballot{},
 		nextClaim: n.now,
@@ -174,7 +186,7 @@ func (n *Node) countClaimVote(d *delivery, from route, vote *message.ClaimVote) 
 
 func (n *Node) answerPublished(d *delivery) {
 	d.requests = slices.DeleteFunc(d.requests, func(request deliveryRequest) bool {
-		if request.reveal && !n.due(min(d.publication.doneAt+headStart, request.at+revealBy)) {
+		if request.reveal && !n.due(request.revealAt(d.publication.doneAt)) {
 			return false
 		}
 		n.emit(Answer{Ticket: request.ticket, Bid: d.search.bid})

@@ -142,8 +142,8 @@ func (l *Line) Header(now node.Time, ticket node.Ticket, key auction.Key, moment
 	return l.ask(now, l.serving(key.Slot), ticket, func(n *node.Node) []node.Effect { return n.Header(now, ticket, key, moment) })
 }
 
-func (l *Line) Deliver(now node.Time, ticket node.Ticket, block node.SignedBlock, reveal bool) []node.Effect {
-	return l.ask(now, l.serving(block.Slot), ticket, func(n *node.Node) []node.Effect { return n.Deliver(now, ticket, block, reveal) })
+func (l *Line) Deliver(now node.Time, ticket node.Ticket, block node.SignedBlock, reveal bool, transit time.Duration) []node.Effect {
+	return l.ask(now, l.serving(block.Slot), ticket, func(n *node.Node) []node.Effect { return n.Deliver(now, ticket, block, reveal, transit) })
 }
 
 func (l *Line) ReadBack(now node.Time, ticket node.Ticket, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []node.Effect {
