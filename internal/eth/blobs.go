@@ -3,14 +3,12 @@ package eth
 import (
 	"crypto/sha256"
 	"runtime"
-	"slices"
-	"sync"
 
-	goethkzg "github.com/crate-crypto/go-eth-kzg"
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tollgate-relay/tollgate/internal/eth/kzg"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
@@ -18,16 +16,9 @@ import (
 const (
 	// rememberedBlobs is far above the few dozen that a slot brings.
 	rememberedBlobs = 4096
-	// maxCoresPerBlob is low because each share repeats the pairing and other fixed work.
+	// maxCoresPerBlob is low because the pairing and other fixed work use only one.
 	maxCoresPerBlob = 2
 )
-
-var kzgContext = sync.OnceValues(goethkzg.NewContext4096Secure)
-
-// LoadKZG prepares for checking blob proofs, which takes seconds of CPU, once
-// per process. A relay starts it in a goroutine, or else its first blob waits.
-// A failure is reported to each bid with blobs.
-func LoadKZG() { _, _ = kzgContext() }
 
 // BlobHelper has a trusted machine run CheckBlob on the blob at a position in a
 // bid. If it returns false for whatever reason, the blob is checked here.
@@ -104,29 +95,8 @@ func VersionedHash(commitment []byte) auction.Hash {
 
 // verifyBlob checks a blob's proofs, and in Fulu divides its cells among cores.
 func verifyBlob(fork Fork, piece blobPiece, cores int) error {
-	kzg, err := kzgContext()
-	if err != nil {
-		return err
-	}
-	blob, commitment := (*goethkzg.Blob)(piece.blob()), goethkzg.KZGCommitment(piece.commitment())
 	if fork == Electra {
-		return kzg.VerifyBlobKZGProof(blob, commitment, goethkzg.KZGProof(piece.proofs()))
+		return kzg.VerifyBlobProof(piece.blob(), piece.commitment(), piece.proofs())
 	}
-	cells, err := kzg.ComputeCells(blob, 1)
-	if err != nil {
-		return err
-	}
-	indices, proofs := make([]uint64, len(cells)), make([]goethkzg.KZGProof, len(cells))
-	for i := range cells {
-		indices[i], proofs[i] = uint64(i), goethkzg.KZGProof(piece.proofs()[i*pointSize:])
-	}
-	var group errgroup.Group
-	for share := range cores {
-		from, to := share*len(cells)/cores, (share+1)*len(cells)/cores
-		commitments := slices.Repeat([]goethkzg.KZGCommitment{commitment}, to-from)
-		group.Go(func() error {
-			return kzg.VerifyCellKZGProofBatch(commitments, indices[from:to], cells[from:to], proofs[from:to])
-		})
-	}
-	return group.Wait()
+	return kzg.VerifyCellProofs(piece.blob(), piece.commitment(), piece.proofs(), cores)
 }

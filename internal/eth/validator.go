@@ -23,7 +23,7 @@ type Validator struct {
 	blobs        *blobChecker
 }
 
-// NewValidator returns a Validator for one network. See also [LoadKZG].
+// NewValidator returns a Validator for one network.
 func NewValidator(network *Network) *Validator {
 	return &Validator{network: network, transactions: newTransactionChecker(), blobs: newBlobChecker(verifyBlob)}
 }

@@ -36,9 +36,6 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.phase.Store(opening)
 	r.network = r.beacon.Network()
 	r.validator = eth.NewValidator(r.network)
-	if !settings.LazyKZG {
-		go eth.LoadKZG()
-	}
 	if settings.Simulator != "" {
 		r.simulator = blocksim.New(settings.Simulator)
 	}

@@ -169,10 +169,7 @@ func (d *Devnet) Start() error {
 
 // startupTime is long enough for the relays to be ready before slot 1's auction opens.
 func (d *Devnet) startupTime() time.Duration {
-	cpuPerRelay := 500 * time.Millisecond
-	if d.Scenario.HasBlobs() {
-		cpuPerRelay += 3 * time.Second // to load the KZG set-up
-	}
+	const cpuPerRelay = 500 * time.Millisecond
 	cores := min(runtime.GOMAXPROCS(0), len(d.relays))
 	return 3*time.Second + cpuPerRelay*time.Duration(len(d.relays))/time.Duration(cores)
 }

@@ -36,7 +36,6 @@ func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
 	settings.Roster = filepath.Join("..", rosterFile)
 	settings.BulkMbit = s.Relay.BulkMbit
 	settings.Retention = s.Relay.Retention
-	settings.LazyKZG = !s.HasBlobs()
 	settings.FaultInjection = true
 	return site{Relay: relay, dir: filepath.Join(root, relay.Name), settings: settings}
 }
