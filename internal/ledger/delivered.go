@@ -21,8 +21,9 @@ const (
 	maxPagesPerSlot = 16
 )
 
-// Deliver records a published block on every relay that it can reach, and
+// Deliver records a published block here and on every voter that it can reach, and
 // returns when they have answered or timed out. The rest catch up through Run.
+// Calling followers too would cost a handshake with each, just as the payload is due.
 func (l *Ledger) Deliver(bid *auction.Bid) error {
 	row, err := rowOf(bid)
 	if err != nil {
@@ -36,20 +37,12 @@ func (l *Ledger) Deliver(bid *auction.Bid) error {
 	defer cancel()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for _, id := range everyone(l.members.Load()) {
+	for _, id := range l.members.Load().AllVoters() {
 		if id != l.config.Self {
 			calls.Go(func() { _, _ = l.config.Peers.Call(ctx, id, methodDelivered, request) })
 		}
 	}
 	return l.table.add(Delivered, []Row{row})
-}
-
-func everyone(members *roster.Roster) []roster.RelayID {
-	ids := slices.Clone(members.AllVoters())
-	for region := range members.Regions() {
-		ids = append(ids, members.Followers(region)...)
-	}
-	return ids
 }
 
 func (l *Ledger) handleDelivered(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {

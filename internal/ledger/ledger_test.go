@@ -239,3 +239,17 @@ func FuzzPeerMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestFollowersAreNotCalledAsABlockIsDelivered(t *testing.T) {
+	n := newNetwork(t)
+	require.NoError(t, n.relays[0].Deliver(n.bid(1, 0, 30)))
+	r := n.relays[follower]
+	held, err := r.Recent(1)
+	require.NoError(t, err)
+	require.Empty(t, held)
+
+	r.tend(t.Context(), closedSlot)
+	held, err = r.Recent(1)
+	require.NoError(t, err)
+	require.Len(t, held, 1)
+}
