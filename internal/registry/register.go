@@ -169,7 +169,7 @@ func (r *Registry) save(ctx context.Context, entries []*entry) error {
 	if len(good) == 0 {
 		return nil
 	}
-	return r.replicate(ctx, good)
+	return r.replicating.do(ctx, good)
 }
 
 // nameRefused sums up the bad entries. The code is Unavailable if a retry could

@@ -50,6 +50,8 @@ type Registry struct {
 	admitted  *semaphore.Weighted // entries being checked or replicated
 	verifiers *verifiers
 	calls     *semaphore.Weighted
+	// Each step of a record's way out is done in batches.
+	replicating, leading, pushing batcher
 	// answering is, for each region, the place among its voters of the last to answer.
 	answering [roster.MaxRegions]atomic.Uint32
 
@@ -76,6 +78,7 @@ func New(config Config) (*Registry, error) {
 		verifiers: newVerifiers(max(1, runtime.GOMAXPROCS(0)*3/4)),
 		calls:     semaphore.NewWeighted(maxCalls),
 	}
+	r.replicating.work, r.leading.work, r.pushing.work = r.replicate, r.lead, r.push
 	r.life, r.close = context.WithCancel(context.Background())
 	r.SetRoster(config.Roster)
 	for region := range r.answering {
