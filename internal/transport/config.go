@@ -44,7 +44,7 @@ type Peer struct {
 	Region  roster.Region
 	Address string   // host:port; every packet for the peer goes here
 	Key     [32]byte // X25519 public key
-	Warm    bool     // shake hands at start, and not on the first message
+	Warm    bool     // shake hands soon after the start, even with no message to send
 }
 
 // Config describes one relay's end of the transport.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/transport/udp"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // Transport is one relay's port and its sessions with its peers.
@@ -32,10 +33,10 @@ type Transport struct {
 	handlers  [channelCount]func(from roster.RelayID, msg []byte)
 	onRestart func(roster.RelayID)
 
-	peersMu sync.Mutex // serialises changes to peers and running
-	peers   atomic.Pointer[map[roster.RelayID]*peer]
-	running bool
-	closed  atomic.Bool
+	peersMu      sync.Mutex // serialises changes to peers
+	peers        atomic.Pointer[map[roster.RelayID]*peer]
+	peersChanged wait.Signal
+	closed       atomic.Bool
 
 	control    *controlSender
 	bulk       *bulkSender
@@ -52,13 +53,14 @@ func Listen(config Config) (*Transport, error) {
 	}
 	public := PublicKey(config.PrivateKey)
 	t := &Transport{
-		self:       identity{config.Self, noise.DHKey{Private: config.PrivateKey[:], Public: public[:]}, config.Network},
-		region:     config.Region,
-		log:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		born:       time.Now(),
-		assemblers: [laneCount]*assembler{newAssembler(controlLane), newAssembler(bulkLane)},
-		greetings:  make(chan greeting, greetingBacklog),
-		deliveries: make(chan delivery, laneLimits[bulkLane].bytes/laneLimits[bulkLane].overhead),
+		self:         identity{config.Self, noise.DHKey{Private: config.PrivateKey[:], Public: public[:]}, config.Network},
+		region:       config.Region,
+		log:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		peersChanged: wait.NewSignal(),
+		born:         time.Now(),
+		assemblers:   [laneCount]*assembler{newAssembler(controlLane), newAssembler(bulkLane)},
+		greetings:    make(chan greeting, greetingBacklog),
+		deliveries:   make(chan delivery, laneLimits[bulkLane].bytes/laneLimits[bulkLane].overhead),
 	}
 	var err error
 	if t.sockets, err = openSockets(config.Listen, t.log); err != nil {
@@ -95,13 +97,9 @@ func (t *Transport) Run(ctx context.Context) error {
 			return reader.Each(func(runs []udp.Run) { t.Gather(func() { t.receiveRuns(runs) }) })
 		})
 	}
-	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.answerGreetings, t.deliverBulk} {
+	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.answerGreetings, t.deliverBulk, t.keepWarm} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	t.peersMu.Lock()
-	t.running = true
-	t.warmUp()
-	t.peersMu.Unlock()
 
 	<-ctx.Done()
 	closeErr := t.Close()
@@ -133,18 +131,7 @@ func (t *Transport) SetPeers(peers []Peer) {
 		table[p.ID] = p
 	}
 	t.peers.Store(&table)
-	if t.running {
-		t.warmUp()
-	}
-}
-
-func (t *Transport) warmUp() {
-	now := time.Now()
-	for _, p := range *t.peers.Load() {
-		if p.Warm {
-			t.sessionFor(p, now)
-		}
-	}
+	t.peersChanged.Raise()
 }
 
 // Send queues a copy of a control message. It never blocks. The message arrives once or not at
