@@ -12,18 +12,14 @@ import (
 // upstream stops pushing to a follower.
 const upstreamSilence = 100 * time.Millisecond
 
-const (
-	// eagerSearch is how long a follower with no fresh source looks for one at every poll.
-	eagerSearch = time.Second
-	// searchersPerVoter is how many of a region's followers go on to look at any one poll.
-	searchersPerVoter = 8
-)
+// idleSearchOdds is the one poll in so many at which a follower searches though its upstream does it too.
+const idleSearchOdds = 16
 
 // source is a relay that a follower pulls from.
 type source struct {
 	id roster.RelayID
-	// freshAt is when it last replied and was fresh.
-	freshAt time.Duration
+	// heardAt is when it last replied, and freshAt when it was also fresh.
+	heardAt, freshAt time.Duration
 }
 
 // subscriber is a follower that pulls from this relay, and gets its news pushed.
@@ -50,13 +46,13 @@ func (n *Node) pullUpstream() {
 	}
 }
 
-// maySearch rations the search for a stand-in. When the voters themselves are stale,
-// every follower searches at once, and a crowd must not swamp them. Voters that
-// merely vouch for no open auction yet, as after a cold start, are not stale.
+// maySearch rations the search for a stand-in. When the voters themselves are stale, so is
+// every follower, and a crowd must not swamp them. So a follower of a follower leaves the
+// search to its upstream, unless that is silent. It still tries now and then, as its own links may be better.
 func (n *Node) maySearch() bool {
-	g, region := &n.gossip, n.self.Region
-	lost := n.now - max(g.upstream.freshAt, g.standIn.freshAt, n.freshness.Majority(noSlot-1))
-	return lost <= eagerSearch || n.random.IntN(len(n.roster.Followers(region))) < searchersPerVoter*len(n.roster.Voters(region))
+	upstream := n.gossip.upstream
+	member, _ := n.roster.Member(upstream.id)
+	return member.Voter || n.now-upstream.heardAt > upstreamSilence || n.random.IntN(idleSearchOdds) == 0
 }
 
 func (n *Node) hasStandIn() bool {
@@ -64,13 +60,17 @@ func (n *Node) hasStandIn() bool {
 	return n.now-standIn.freshAt <= upstreamSilence+n.roundTripTo(standIn.id)
 }
 
-// noteFreshSource keeps the nearest relay that has given a follower a fresh reply as its stand-in.
-func (n *Node) noteFreshSource(peer roster.RelayID) {
+// noteSource keeps the nearest relay that has given a follower a fresh reply as its stand-in.
+func (n *Node) noteSource(peer roster.RelayID, fresh bool) {
 	g := &n.gossip
-	if peer == g.upstream.id {
-		g.upstream.freshAt = n.now
-	} else if peer == g.standIn.id || !n.hasStandIn() || n.roundTripTo(peer) < n.roundTripTo(g.standIn.id) {
-		g.standIn = source{id: peer, freshAt: n.now}
+	replied := source{id: peer, heardAt: n.now, freshAt: n.now}
+	switch {
+	case peer == g.upstream.id && fresh:
+		g.upstream = replied
+	case peer == g.upstream.id:
+		g.upstream.heardAt = n.now
+	case fresh && (peer == g.standIn.id || !n.hasStandIn() || n.roundTripTo(peer) < n.roundTripTo(g.standIn.id)):
+		g.standIn = replied
 	}
 }
 

@@ -40,7 +40,7 @@ type gossip struct {
 func (n *Node) newGossip(now time.Duration) gossip {
 	g := gossip{nextPoll: now, nextPull: now, standIn: source{freshAt: freshness.Never}}
 	if !n.self.Voter {
-		g.upstream = source{id: peers.Upstream(n.roster, n.self), freshAt: now}
+		g.upstream = source{id: peers.Upstream(n.roster, n.self), heardAt: now, freshAt: now}
 		return g
 	}
 	for _, voter := range n.roster.Voters(n.self.Region) {
@@ -196,9 +196,7 @@ func (n *Node) takeHints(from route, state *message.State) {
 		return
 	}
 	n.clock.Sample(from.peer, state.Network, state.Asked.At, n.now)
-	if n.freshness.Within(state.Freshness, n.slotToServe(), goingStale) {
-		n.noteFreshSource(from.peer)
-	}
+	n.noteSource(from.peer, n.freshness.Within(state.Freshness, n.slotToServe(), goingStale))
 }
 
 func (n *Node) abilities() message.Abilities {
