@@ -3,6 +3,7 @@ package courier
 import (
 	"bytes"
 	"container/list"
+	"maps"
 	"slices"
 	"time"
 
@@ -90,13 +91,16 @@ func (s *slotCache) peer(id roster.RelayID) peerSet {
 type cache struct {
 	limit, bytes int
 	slots        map[auction.Slot]*slotCache
+	common       map[auction.Slot]map[auction.Hash]bool
 	byAge        list.List // of *entry, oldest first
 	serial       uint64
 	// evictedThrough is the highest slot that has lost an entry.
 	evictedThrough auction.Slot
 }
 
-func newCache(limit int) *cache { return &cache{limit: limit, slots: map[auction.Slot]*slotCache{}} }
+func newCache(limit int) *cache {
+	return &cache{limit: limit, slots: map[auction.Slot]*slotCache{}, common: map[auction.Slot]map[auction.Hash]bool{}}
+}
 
 func (c *cache) find(ref auction.Ref) *entry {
 	if s := c.slots[ref.Slot]; s != nil {
@@ -228,6 +232,7 @@ func (c *cache) endAssembly(e *entry) {
 }
 
 func (c *cache) forget(before auction.Slot, unusedSince time.Time) {
+	maps.DeleteFunc(c.common, func(slot auction.Slot, _ map[auction.Hash]bool) bool { return slot < before })
 	for slot, s := range c.slots {
 		if slot >= before {
 			continue

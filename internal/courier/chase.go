@@ -9,18 +9,23 @@ import (
 )
 
 const (
-	// reorderGrace is the wait for pieces in a message that this one overtook.
+	// reorderGrace is the wait for pieces in a message that this one overtook, and
+	// bundleGrace for those that go by way of other relays.
 	reorderGrace = 10 * time.Millisecond
+	bundleGrace  = 40 * time.Millisecond
 	// The waits for an answer, which double with each ask.
 	nearPatience = 100 * time.Millisecond
 	farPatience  = 250 * time.Millisecond
 	maxAsks      = 5
 )
 
-// grace is the wait before the first ask. A near sender leaves pieces out on purpose.
+// grace is the wait before the first ask.
 func (a *assembly) grace() time.Duration {
-	if a.senders[0].near {
-		return 0
+	switch {
+	case a.urgency() == transport.Normal:
+		return bundleGrace
+	case a.senders[0].near:
+		return 0 // it left the common pieces out, as asking costs next to nothing
 	}
 	return reorderGrace
 }
@@ -41,6 +46,7 @@ func (a *assembly) urgency() transport.Urgency {
 
 func (c *Courier) chaseAfter(e *entry, wait time.Duration) {
 	a := e.assembly
+	a.advanced = false
 	// With no weight the job cannot be refused. There is one at most for each assembly.
 	a.timer = time.AfterFunc(wait, func() { c.receiving.push(0, func() { c.chase(e, a) }) })
 }
@@ -48,6 +54,12 @@ func (c *Courier) chaseAfter(e *entry, wait time.Duration) {
 // chase looks for missing pieces on the disk, if they could be there, and then asks for them.
 func (c *Courier) chase(e *entry, a *assembly) {
 	c.mu.Lock()
+	if e.assembly == a && a.advanced && a.asks == 0 && a.urgency() == transport.Normal {
+		// Bundles are still coming in, and asking would only add to the queue that they are in.
+		c.chaseAfter(e, bundleGrace)
+		c.mu.Unlock()
+		return
+	}
 	ref := e.bid.Ref()
 	onDisk := e.assembly == a && a.asks == 0 && (ref.Slot <= c.cache.evictedThrough || a.base == ref)
 	c.mu.Unlock()

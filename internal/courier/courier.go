@@ -3,6 +3,9 @@
 // A sender remembers which pieces each peer has and sends only the others,
 // with no round trip. That memory may be wrong: messages are lost, and peers
 // restart or evict. So a receiver asks for whatever it turns out to lack.
+//
+// Blobs and large runs of new pieces go ahead of their shipments in bundles, which
+// take different routes so that many network interfaces share the work.
 package courier
 
 import (
@@ -18,9 +21,11 @@ import (
 
 const (
 	defaultCacheBytes = 128 << 20
-	maxQueuedSends    = 1024
-	maxQueuedReads    = 256
-	maxQueuedBytes    = 48 << 20
+	// scatterFrom is how many new bytes are worth the extra messages of stripes.
+	scatterFrom    = 512 << 10
+	maxQueuedSends = 1024
+	maxQueuedReads = 256
+	maxQueuedBytes = 48 << 20
 	// forgetAfter lets a payload of an old slot be used by whoever just fetched it.
 	forgetAfter = 2 * time.Second
 )
@@ -65,6 +70,7 @@ type Stats struct {
 type Courier struct {
 	network Network
 	disk    Disk
+	self    roster.RelayID
 	isNear  func(roster.RelayID) bool
 	arrived Arrived
 
@@ -81,6 +87,7 @@ func New(network Network, disk Disk, regionOf func(roster.RelayID) roster.Region
 	c := &Courier{
 		network:   network,
 		disk:      disk,
+		self:      self,
 		isNear:    func(peer roster.RelayID) bool { return regionOf(peer) == regionOf(self) },
 		arrived:   arrived,
 		sending:   &queue{limit: maxQueuedSends},

@@ -76,6 +76,7 @@ type relay struct {
 	id    roster.RelayID
 	disk  *store.Store
 	notes chan string
+	sent  int // bytes, under the world's lock
 }
 
 func (w *world) start(id roster.RelayID, options ...Option) *relay {
@@ -111,11 +112,12 @@ func (r *relay) SendBulk(to roster.RelayID, _ transport.Channel, parts [][]byte,
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.bytes += len(msg)
+	r.sent += len(msg)
 	delay, lost := oneWay, false
 	if w.fate != nil {
 		delay, lost = w.fate(msg)
 	}
-	if handler := w.handlers[to]; !lost {
+	if handler := w.handlers[to]; !lost && handler != nil {
 		time.AfterFunc(delay, func() { handler(r.id, msg) })
 	}
 }
@@ -168,6 +170,9 @@ func TestANearPeerAsksForTheBlobsThatItLacks(t *testing.T) {
 		blobs := builder.Pieces(9, blobSize)
 		earlier := builder.Block(7, blobs[1:])
 		to.Add(earlier.Bid, earlier.Payload)
+		for _, blob := range blobs {
+			from.Shared(7, blob.Name)
+		}
 		from.ship(gate, builder.Block(7, blobs), "bid")
 		assert.InDelta(t, blobSize, w.run(3*time.Millisecond), 4000)
 		assert.Equal(t, []string{"bid"}, to.arrivals())
@@ -265,7 +270,9 @@ func TestAWrongPayloadIsNeverAnnounced(t *testing.T) {
 func TestAReceiverGivesUpOnADeadSender(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		from, to := w.start(entryRelay), w.start(gate)
-		from.ship(gate, successive(1)[0], "orphan")
+		orphan := successive(1)[0]
+		from.Shared(7, orphan.Payload[0].Name)
+		from.ship(gate, orphan, "orphan")
 		from.Close()
 		w.run(time.Minute)
 		assert.Equal(t, Stats{Asks: maxAsks, Dropped: 1}, to.Stats())

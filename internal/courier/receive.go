@@ -22,6 +22,8 @@ type assembly struct {
 	senders  []sender
 	newBytes int
 	verified bool
+	// advanced is set when a piece turns up in the cache, and cleared when a wait begins.
+	advanced bool
 	asks     int
 	timer    *time.Timer
 }
@@ -52,6 +54,8 @@ func (c *Courier) handle(from roster.RelayID, msg []byte) {
 		c.enqueue(c.receiving, weight, func() { c.receiveShipment(from, m.Shipment, data) })
 	case m.Supply != nil:
 		c.enqueue(c.receiving, weight, func() { c.receiveSupply(m.Supply, data) })
+	case m.Bundle != nil:
+		c.enqueue(c.receiving, weight, func() { c.receiveBundle(from, m.Bundle, data) })
 	}
 }
 
@@ -177,6 +181,7 @@ func (c *Courier) fill(e *entry) bool {
 			continue
 		}
 		c.cache.set(e, i, found.Piece)
+		e.assembly.advanced = true
 	}
 	return full
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // largePiece is the size from which a piece is always named, so that losing
-// the base does not cost it again, and from which a near peer must ask for it.
+// the base does not cost it again.
 const largePiece = 16 << 10
 
 // Ship sends a payload and a note to a peer, whose Arrived is then called. It
@@ -15,7 +15,7 @@ const largePiece = 16 << 10
 func (c *Courier) Ship(to roster.RelayID, ref auction.Ref, note []byte, urgency transport.Urgency) {
 	c.sendFrom(ref, to, urgency, func(e *entry, near bool) [][]byte {
 		c.shipped.Add(1)
-		return describe(e, e.slot.peer(to), near, &shipment{Bid: e.bid, Note: note, Urgency: urgency})
+		return c.cache.describe(e, e.slot.peer(to), near, &shipment{Bid: e.bid, Note: note, Urgency: urgency})
 	})
 }
 
@@ -59,14 +59,16 @@ func (c *Courier) sendFrom(ref auction.Ref, to roster.RelayID, urgency transport
 }
 
 // describe completes a shipment for a peer, which is believed to have the payload from then on.
-func describe(e *entry, peer peerSet, near bool, s *shipment) [][]byte {
+func (c *cache) describe(e *entry, peer peerSet, near bool, s *shipment) [][]byte {
 	base := baseFor(e, peer)
 	inBase := smallPieces(base)
+	// Only voters have the common pieces, and an urgent shipment may be for a follower.
+	omitCommon := s.Urgency == transport.Normal || near
 	var writer manifestWriter
 	for _, p := range e.pieces {
 		if position, ok := inBase[p]; ok {
 			writer.copyBase(position)
-		} else if p.peers&peer != 0 || near && len(p.Data) >= largePiece {
+		} else if p.peers&peer != 0 || omitCommon && c.isCommon(e.bid.Key.Slot, p.Name) {
 			writer.name(p.Name)
 		} else {
 			writer.carry(p.Data)

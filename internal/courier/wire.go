@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/transport"
 )
 
@@ -20,6 +22,7 @@ type message struct {
 	Shipment *shipment `cbor:"1,keyasint,omitempty"`
 	Want     *want     `cbor:"2,keyasint,omitempty"`
 	Supply   *supply   `cbor:"3,keyasint,omitempty"`
+	Bundle   *bundle   `cbor:"4,keyasint,omitempty"`
 }
 
 // shipment describes a whole payload, and carries the pieces that the receiver is thought to lack.
@@ -50,6 +53,22 @@ type supply struct {
 	Manifest  []byte
 }
 
+// bundle carries pieces ahead of the shipments that will name them.
+type bundle struct {
+	_    struct{} `cbor:",toarray"`
+	Slot auction.Slot
+	// Route has the receiver's group first. Last is set if that has been served.
+	Route Route
+	Last  bool
+	// Common is set for one piece that goes to every voter.
+	Common   bool
+	Manifest []byte
+}
+
+func (b *bundle) wellFormed() bool {
+	return len(b.Route) > 0 && !slices.ContainsFunc(b.Route, func(group []roster.RelayID) bool { return len(group) == 0 })
+}
+
 func (m message) encode() []byte {
 	head, err := cbor.Marshal(m)
 	if err != nil {
@@ -65,6 +84,8 @@ func decode(msg []byte) (m message, data []byte, err error) {
 	case m.Shipment != nil && (m.Shipment.Bid == nil || m.Shipment.Urgency > transport.Background):
 		err = errMalformed
 	case m.Want != nil && m.Want.Urgency > transport.Background:
+		err = errMalformed
+	case m.Bundle != nil && !m.Bundle.wellFormed():
 		err = errMalformed
 	}
 	return m, data, err

@@ -21,12 +21,13 @@ func FuzzMessages(f *testing.F) {
 	earlier, _ := sender.add(held.Bid, held.Payload)
 	earlier.heldBy(1)
 	e, _ := sender.add(shipped.Bid, shipped.Payload)
-	first := bytes.Join(describe(e, 1, false, &shipment{Bid: e.bid}), nil)
-	repeat := bytes.Join(describe(e, 1, false, &shipment{Bid: e.bid}), nil)
+	first := bytes.Join(sender.describe(e, 1, false, &shipment{Bid: e.bid}), nil)
+	repeat := bytes.Join(sender.describe(e, 1, false, &shipment{Bid: e.bid}), nil)
 	var w manifestWriter
 	w.carry(shipped.Payload[0].Data)
 	f.Add(first, message{Want: &want{Ref: held.Ref(), Positions: positions{0xff}}}.encode())
 	f.Add(repeat, bytes.Join(w.parts(message{Supply: &supply{Ref: shipped.Ref(), Positions: positions{1}, Manifest: w.manifest()}}), nil))
+	f.Add(first, bytes.Join(w.parts(message{Bundle: &bundle{Slot: 7, Route: Route{{holder, gate}}, Manifest: w.manifest()}}), nil))
 
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		inWorld(t, func(t *testing.T, w *world) {

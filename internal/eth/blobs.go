@@ -28,13 +28,14 @@ type blobVerifier func(fork Fork, piece blobPiece, cores int) error
 
 // blobChecker verifies each distinct blob once, however many bids wait for it.
 type blobChecker struct {
-	verify   blobVerifier
-	valid    *memo[struct{}]
+	verify blobVerifier
+	// valid has the slot in which each blob was last seen.
+	valid    *memo[auction.Slot]
 	inFlight singleflight.Group
 }
 
 func newBlobChecker(verify blobVerifier) *blobChecker {
-	return &blobChecker{verify: verify, valid: newMemo[struct{}](rememberedBlobs)}
+	return &blobChecker{verify: verify, valid: newMemo[auction.Slot](rememberedBlobs)}
 }
 
 // check makes sure that blobs are the ones that the transactions name, with valid proofs.
@@ -47,7 +48,7 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 		if VersionedHash(blobPiece(blob.Data).commitment()) != auction.Hash(versionedHashes[i]) {
 			return auction.Refuse(auction.BadPayload, "commitment %d does not match its transaction's versioned hash", i)
 		}
-		if _, known := c.valid.get(blob.Name); !known {
+		if seen, known := c.valid.get(blob.Name); !known || seen != slot {
 			unknown = append(unknown, i)
 		}
 	}
@@ -56,8 +57,8 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	busyCores := make(chan struct{}, cores)
 	for _, i := range unknown {
 		group.Go(func() error {
-			if elsewhere != nil && len(unknown) > cores && elsewhere(slot, i, blobs[i]) {
-				c.valid.put(blobs[i].Name, struct{}{}, slot)
+			if elsewhere != nil && elsewhere(slot, i, blobs[i]) {
+				c.valid.put(blobs[i].Name, slot, slot)
 				return nil
 			}
 			busyCores <- struct{}{}
@@ -78,8 +79,8 @@ func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piec
 			if err := c.verify(fork, blob.Data, cores); err != nil {
 				return nil, err
 			}
-			c.valid.put(blob.Name, struct{}{}, slot)
 		}
+		c.valid.put(blob.Name, slot, slot)
 		return struct{}{}, nil
 	})
 	return err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	builder "github.com/attestantio/go-builder-client/api/electra"
@@ -74,6 +75,15 @@ func cutHeader(header []byte) (blobNames, offer []byte, err error) {
 		return nil, nil, errTruncatedHeader
 	}
 	return header[headerBlobNamesAt:offerAt], header[offerAt:], nil
+}
+
+// BlobNames returns the names of a bid's blobs' pieces. A truncated header has none.
+func BlobNames(bid *auction.Bid) (names []auction.Hash) {
+	packed, _, _ := cutHeader(bid.Header)
+	for name := range slices.Chunk(packed, len(auction.Hash{})) {
+		names = append(names, auction.Hash(name))
+	}
+	return names
 }
 
 // Header is a parsed Bid.Header.

@@ -14,8 +14,7 @@ import (
 // remembers transactions and blobs by name, so a bid costs only its new pieces.
 // It is safe for concurrent use.
 type Validator struct {
-	// AskElsewhere, if set before first use, shares out the proofs of a bid that
-	// has more new blobs than this machine has cores.
+	// AskElsewhere, if set before first use, is offered each blob that is new to a slot.
 	AskElsewhere BlobHelper
 
 	network      *Network
@@ -80,9 +79,8 @@ func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
 
 // Learn notes that a peer has validated bid, so its blobs need no proof check here.
 func (v *Validator) Learn(bid *auction.Bid) {
-	names, _, _ := cutHeader(bid.Header) // a truncated header names no blobs
-	for name := range slices.Chunk(names, len(auction.Hash{})) {
-		v.blobs.valid.put(auction.Hash(name), struct{}{}, bid.Key.Slot)
+	for _, name := range BlobNames(bid) {
+		v.blobs.valid.put(name, bid.Key.Slot, bid.Key.Slot)
 	}
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
@@ -18,6 +19,8 @@ func (r *Relay) perform(effect node.Effect) {
 		}
 	case node.Ship:
 		r.ship(e)
+	case node.Scatter:
+		r.courier.Scatter(e.Ref, e.Holders)
 	case node.Keep:
 		go r.keep(e.Bid)
 	case node.SaveSlot:
@@ -34,6 +37,7 @@ func (r *Relay) perform(effect node.Effect) {
 		r.opened(e.Opening)
 	case node.Learned:
 		r.validator.Learn(e.Bid)
+		r.courier.Shared(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
 		if r.burst.launched(sinceBoot()) {
 			go r.repairer.Yield(3 * burstWindow)
 			r.registry.Yield(3 * burstWindow)

@@ -61,7 +61,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.transport.Handle(transport.Protocol, r.receive)
 
 	r.calls = rpc.New(r.transport)
-	r.shareBlobChecks(r.calls)
+	r.calls.Handle(adoptBlobMethod, r.adoptBlob)
+	r.validator.AskElsewhere = r.handOutBlob
 	r.registry, err = registry.New(registry.Config{
 		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
 		Peers: r.calls, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,

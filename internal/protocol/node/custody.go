@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/peers"
 	"github.com/tollgate-relay/tollgate/internal/protocol/register"
@@ -38,9 +37,10 @@ type duty struct {
 // onCopy plays one of three parts, by the order's leads: with none this relay
 // holds the payload, as one of them it leads, and for the others it is the carrier.
 func (n *Node) onCopy(from route, order *message.Copy, cargo Cargo) {
-	if l, r := n.learn(cargo.Bid); l != nil && !r.stored && n.roster.RegionOf(order.Entry) == n.self.Region && len(order.Leads) > 0 {
-		farthest := order.Leads[len(order.Leads)-1]
-		l.gate.Launched(cargo.Bid.ID, n.transferTime(cargo.NewBytes), n.now+n.peers.RoundTrip(n.roster.RegionOf(farthest)))
+	l, r := n.learn(cargo.Bid)
+	if l != nil && r.launched && !r.stored && n.roster.RegionOf(order.Entry) == n.self.Region && slices.Contains(order.Leads, n.self.ID) {
+		// The lead in a bid's own region is its gate.
+		l.gate.Launched(cargo.Bid.ID, n.transferTime(cargo.NewBytes), r.launchedAt+n.peers.MajorityRoundTrip(n.now))
 	}
 	if len(order.Leads) == 0 {
 		n.duties = append(n.duties, &duty{bid: cargo.Bid, order: order, lead: from.peer, started: n.now})
@@ -105,6 +105,16 @@ func (n *Node) Kept(now Time, id auction.Hash, synced bool) []Effect {
 	return n.finish()
 }
 
+// Holders returns the voters that seem able to hold payloads, region by region, nearest first.
+func (n *Node) Holders(now Time) (holders [][]roster.RelayID) {
+	for _, region := range n.peers.Nearest(now.Mono) {
+		if able := n.peers.Lineup(region, peers.Lane{}, message.Holds, now.Mono); len(able) > 0 {
+			holders = append(holders, able)
+		}
+	}
+	return holders
+}
+
 // SetWritable says whether the disk has room for payloads, so that peers pick other holders if not.
 func (n *Node) SetWritable(writable bool) { n.writable = writable }
 
@@ -143,7 +153,7 @@ func (n *Node) tickDuties() {
 		l := n.findLot(d.bid.Key)
 		if d.lead == n.self.ID && n.due(d.widenAt) && (l == nil || !l.outbids(&d.bid.Rank)) {
 			more := n.roster.Copies(n.self.Region) - len(d.holding)
-			if l != nil && n.bestSince(l, freshness.Never).Beats(&d.bid.Rank) {
+			if l != nil && n.overtaken(l, d.bid) {
 				more = 1 // enough to get round one slow disk
 			}
 			n.recruit(d, more)

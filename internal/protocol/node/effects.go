@@ -26,6 +26,13 @@ type Ship struct {
 	Urgency Urgency
 }
 
+// Scatter names the voters that are likely to hold a payload, region by region from
+// this relay's own outward, so that its pieces can go ahead of the Ships. It is a hint.
+type Scatter struct {
+	Ref     auction.Ref
+	Holders [][]roster.RelayID
+}
+
 // Urgency orders shipments.
 type Urgency uint8
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/peers"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
@@ -55,8 +54,9 @@ func (n *Node) noteFlight(l *lot, r *record) {
 	if !r.launched {
 		r.launched, r.launchedAt = true, n.now
 	}
-	l.inFlight = slices.DeleteFunc(l.inFlight, func(f flight) bool { return f.rank == r.bid.Rank })
-	l.inFlight = append(l.inFlight, flight{rank: r.bid.Rank, launchedAt: r.launchedAt, heardAt: n.now})
+	if r.heardAt = n.now; !slices.Contains(l.inFlight, r) {
+		l.inFlight = append(l.inFlight, r)
+	}
 }
 
 // attempt asks for the votes and receipts that are missing. The first attempt
@@ -76,6 +76,7 @@ func (n *Node) attempt(la *launch) {
 	}
 	la.relying = nil
 	if !la.record.stored {
+		n.scatter(la, regions)
 		n.copyTo(la, regions)
 	}
 	wait := launchSlack + n.transferTime(la.upload.Bytes)
@@ -108,9 +109,20 @@ func (n *Node) leadsIn(region roster.Region, la *launch) []roster.RelayID {
 	return n.roster.Voters(region)
 }
 
-// copyTo ships the payload to a carrier, which sends it on to a lead in each
-// region that has given no receipt. The carrier is the gate for two attempts,
-// and then this relay and a random voter by turns.
+// scatter foretells which voters the first attempt's leads will recruit.
+func (n *Node) scatter(la *launch, regions []roster.Region) {
+	if la.attempts > 0 || len(regions) == 0 || regions[0] != n.self.Region {
+		return
+	}
+	holders := make([][]roster.RelayID, len(regions))
+	for i, region := range regions {
+		holders[i] = n.leadsIn(region, la)[:n.roster.Copies(region)]
+	}
+	n.emit(Scatter{Ref: la.upload.Bid.Ref(), Holders: holders})
+}
+
+// copyTo ships the payload to a lead in each region that has given no receipt. From
+// the third attempt on, every other one goes through a random voter, the carrier.
 func (n *Node) copyTo(la *launch, regions []roster.Region) {
 	order := &message.Copy{Entry: n.self.ID, Bytes: la.upload.Bytes}
 	for _, region := range regions {
@@ -122,13 +134,9 @@ func (n *Node) copyTo(la *launch, regions []roster.Region) {
 	if len(order.Leads) == 0 {
 		return
 	}
-	carrier := n.gateFor(la.record.slot)
-	switch {
-	case la.attempts < 2:
-	case la.attempts%2 == 0:
-		carrier = n.self.ID
-	default:
-		carrier = n.detour(carrier).hop
+	carrier := n.self.ID
+	if la.attempts >= 2 && la.attempts%2 == 0 {
+		carrier = n.detour(n.gateFor(la.record.slot)).hop
 	}
 	seemsDead := func(lead roster.RelayID) bool { return !n.peers.Able(lead, message.Answers, n.now) }
 	la.relying = append(slices.DeleteFunc(slices.Clone(order.Leads), seemsDead), carrier)
@@ -191,7 +199,7 @@ func (n *Node) superviseLaunch(la *launch) (finished bool) {
 	case n.now-la.started > launchLimit:
 		n.refuse(la.ticket, notSaved)
 		return true
-	case !la.record.stored && n.bestSince(la.lot, freshness.Never).Beats(&la.upload.Bid.Rank):
+	case !la.record.stored && n.overtaken(la.lot, la.upload.Bid):
 		// Likewise while a better bid is still being tried. Were all to try again at
 		// once, a stall of the disks or links would turn into a flood.
 		la.retryAt, la.relying = n.after(launchSlack), nil

@@ -63,16 +63,21 @@ func newTurns() turns {
 // bar returns the rank that a bid must reach to be worth launching.
 func (n *Node) bar(l *lot) *auction.Rank { return n.bestSince(l, n.now-parkLimit) }
 
+// overtaken reports whether a better bid is stored, or still being tried.
+func (n *Node) overtaken(l *lot, bid *auction.Bid) bool {
+	return n.bestSince(l, freshness.Never).Beats(&bid.Rank)
+}
+
 // bestSince returns the rank of the best bid that is stored, or was launched after a time.
 func (n *Node) bestSince(l *lot, since time.Duration) *auction.Rank {
 	best := &lowestRank
 	if top := l.register.Top(); top != nil {
 		best = &top.Rank
 	}
-	l.inFlight = slices.DeleteFunc(l.inFlight, func(f flight) bool { return n.now-f.heardAt > overtakenLimit || !f.rank.Beats(best) })
-	for i := range l.inFlight {
-		if f := &l.inFlight[i]; f.launchedAt > since && f.rank.Beats(best) {
-			best = &f.rank
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(r *record) bool { return n.now-r.heardAt > overtakenLimit || !r.bid.Rank.Beats(best) })
+	for _, r := range l.inFlight {
+		if r.launchedAt > since && r.bid.Rank.Beats(best) {
+			best = &r.bid.Rank
 		}
 	}
 	return best
@@ -123,7 +128,7 @@ func (n *Node) takeSideTurn(l *lot) {
 	}
 }
 
-// gateFor returns the voter that paces this region's launches and sends them on.
+// gateFor returns the voter that paces this region's launches.
 func (n *Node) gateFor(slot auction.Slot) roster.RelayID {
 	lineup := n.peers.Lineup(n.self.Region, peers.Lane{Slot: slot, Entry: n.self.Region}, message.Holds, n.now)
 	if len(lineup) == 0 {

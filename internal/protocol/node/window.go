@@ -44,24 +44,18 @@ type lot struct {
 	queue    admission.Queue
 	gate     admission.Gate
 	turns    turns
-	inFlight []flight
+	inFlight []*record // validated bids on their way to being stored; lower bids park behind them
 	owed     []owedVote
 }
 
 // record is what a node has heard of one launched bid. Receipts may come first.
 type record struct {
-	slot       auction.Slot
-	bid        *auction.Bid
-	receipts   register.Receipts
-	holders    []roster.RelayID
-	stored     bool
-	launched   bool
-	launchedAt time.Duration
-}
-
-// flight is a validated bid on its way to being stored. Lower bids park behind it.
-type flight struct {
-	rank auction.Rank
+	slot     auction.Slot
+	bid      *auction.Bid
+	receipts register.Receipts
+	holders  []roster.RelayID
+	stored   bool
+	launched bool
 	// launchedAt is when its first attempt was heard of, and heardAt its latest.
 	launchedAt, heardAt time.Duration
 }

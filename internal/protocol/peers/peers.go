@@ -141,6 +141,15 @@ func (v *View) Nearest(now time.Duration) (regions []roster.Region) {
 	return regions
 }
 
+// MajorityRoundTrip returns the round trip to the last of the nearest majority of regions.
+func (v *View) MajorityRoundTrip(now time.Duration) time.Duration {
+	regions := v.Nearest(now)
+	if len(regions) < v.roster.Majority() {
+		return unmeasured
+	}
+	return v.roundTrips[regions[v.roster.Majority()-1]]
+}
+
 // Reach returns how long a packet takes to the farthest reachable region.
 func (v *View) Reach(now time.Duration) (oneWay time.Duration) {
 	for region := range v.roster.Regions() {

@@ -152,6 +152,13 @@ func (l *Line) ReadBack(now node.Time, ticket node.Ticket, slot auction.Slot, bl
 	})
 }
 
+func (l *Line) Holders(now node.Time, slot auction.Slot) [][]roster.RelayID {
+	if t := l.serving(slot); t.node != nil {
+		return t.node.Holders(now)
+	}
+	return nil
+}
+
 func (l *Line) Ready(now node.Time) *auction.Refusal {
 	slot := l.newest()
 	switch t := l.serving(slot); {
