@@ -12,7 +12,7 @@ import (
 
 type relayCmd struct {
 	Config   string     `default:"tollgate.toml" help:"The relay's config file." placeholder:"FILE"`
-	LogLevel slog.Level `default:"info" help:"One of debug, info, warn and error."`
+	LogLevel slog.Level `default:"info" env:"TOLLGATE_LOG_LEVEL" help:"One of debug, info, warn and error."`
 }
 
 func (c *relayCmd) Run(ctx context.Context) error {
