@@ -261,15 +261,31 @@ func TestParentGasLimitComesOnlyFromThatVeryBlock(t *testing.T) {
 	})
 }
 
-func TestHeadSlotComesOnlyFromThisChain(t *testing.T) {
+func TestSlotsComeOnlyFromThisChain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, older := startNode(t, newPlan(t, chain.Script{}, 2), chain.ServerOptions{})
 		time.Sleep(time.Minute)
 		plan := newPlan(t, chain.Script{}, 1)
 		_, ours := startNode(t, plan, chain.ServerOptions{})
 		client, viewAt := follow(t, ours, older)
-		require.Zero(t, client.HeadSlot(t.Context()))
+		head, current := client.Slots(t.Context())
+		require.Zero(t, head+current)
 		viewAt(plan.Slot(3).Start)
-		require.EqualValues(t, 2, client.HeadSlot(t.Context()))
+		head, _ = client.Slots(t.Context())
+		require.EqualValues(t, 2, head)
+	})
+}
+
+func TestALaggingNodeStillTellsTheCurrentSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, node := startNode(t, newPlan(t, chain.Script{}, 1), chain.ServerOptions{})
+		lagging := http.NewServeMux()
+		lagging.Handle("/", node.handler)
+		lagging.HandleFunc("/eth/v1/node/syncing", func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, `{"data": {"head_slot": "2", "sync_distance": "5"}}`)
+		})
+		client, _ := follow(t, &wire{handler: lagging})
+		head, current := client.Slots(t.Context())
+		require.Equal(t, []auction.Slot{2, 7}, []auction.Slot{head, current})
 	})
 }

@@ -43,6 +43,10 @@ func (r *Relay) lookUp(lookup node.Lookup) {
 	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.LookedUp(now, lookup, bids) })
 }
 
+func (r *Relay) diskDamaged() {
+	r.driver.inspect(func(l *succession.Line, _ node.Time) { l.Damaged() })
+}
+
 // tendDisk tells the node whether the disk takes payloads, and applies the retention period.
 func (r *Relay) tendDisk(ctx context.Context) {
 	for range wait.Every(ctx, diskPoll) {

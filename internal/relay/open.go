@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/courier"
 	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/registry"
 	"github.com/tollgate-relay/tollgate/internal/repairer"
 	"github.com/tollgate-relay/tollgate/internal/store"
@@ -45,9 +46,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.store.Close)
-	r.noteSlotOnSale(ctx)
 
-	line, err := r.openLine()
+	line, err := r.openLine(r.askSlotOnSale(ctx))
 	if err != nil {
 		return closeAll, err
 	}
@@ -73,7 +73,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	closers = append(closers, r.registry.Close)
 
 	r.repairer = repairer.New(repairer.Config{
-		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Logger: r.log,
+		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
 	})
 	r.driver = newDriver(line, r.now, r.perform)
 
@@ -100,12 +100,18 @@ func (r *Relay) transportConfig(held *rosters) transport.Config {
 	}
 }
 
-// noteSlotOnSale has the beacon nodes remind the disk of the slots that this relay
-// may have voted in, in case the disk has lost them and the clock is behind.
-func (r *Relay) noteSlotOnSale(ctx context.Context) {
-	if head := r.beacon.HeadSlot(ctx); head > 0 {
+// askSlotOnSale has the beacon nodes tell of the slots that this relay may have voted
+// in, in case the disk has lost them and the clock is behind. Only the head goes on
+// disk, where a node's wrong clock would outlast its mending.
+func (r *Relay) askSlotOnSale(ctx context.Context) auction.Slot {
+	head, current := r.beacon.Slots(ctx)
+	if head > 0 {
 		if err := r.store.SetHighestSlot(head + 1); err != nil {
 			r.log.Warn("could not record the chain's head", "error", err)
 		}
 	}
+	if current == 0 {
+		return 0 // the chain may not have begun
+	}
+	return current + 1
 }

@@ -93,18 +93,21 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 // awaitTerms returns the terms of an auction. It never says that there is no such
 // auction while the news may be on its way, since some proposers take that as final.
 func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error) {
-	ctx, cancel := context.WithTimeout(ctx, termsPatience)
+	patience, cancel := context.WithTimeout(ctx, termsPatience)
 	defer cancel()
 	for {
 		if t := r.auctions.get(key); t != nil {
 			return t, nil
 		}
-		if !wait.For(ctx, termsPoll) {
+		if !wait.For(patience, termsPoll) {
 			break
 		}
 	}
-	if err := r.Ready(); err != nil {
+	// Being ready for a later slot is not enough: a cold start may have forgotten this one.
+	if bid, err := r.winner(ctx, key, time.Time{}); err != nil {
 		return nil, err
+	} else if bid != nil {
+		return nil, auction.Refuse(auction.Unavailable, "this relay has yet to hear who proposes slot %d", key.Slot)
 	}
 	return nil, auction.Refuse(auction.UnknownBid, "no auction is open for slot %d on parent %s", key.Slot, key.Parent)
 }

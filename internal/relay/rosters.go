@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
@@ -38,13 +39,14 @@ func (r *Relay) home() *config.Roster { return r.rosters.Load().home }
 func (r *Relay) rostersPath() string { return filepath.Join(r.setup.Relay.DataDir, "rosters.json") }
 
 // openLine starts the protocol from the rosters on disk and the one installed.
-func (r *Relay) openLine() (*succession.Line, error) {
+func (r *Relay) openLine(chainSlot auction.Slot) (*succession.Line, error) {
 	c := succession.Config{
 		Node: node.Config{
 			Self:                 r.setup.Self.ID,
 			SlotDuration:         r.network.SlotDuration,
 			LaunchBytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / copiesPerLaunch,
 			DiskSlot:             r.store.HighestSlot(),
+			ChainSlot:            chainSlot,
 			Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
 		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().Charter(), Read: readCharter,

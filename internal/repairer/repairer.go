@@ -34,7 +34,9 @@ type Config struct {
 	Store   *store.Store
 	// Closed returns the last slot whose auction is over. It is called at least once a second.
 	Closed func() auction.Slot
-	Logger *slog.Logger
+	// Damaged, if set, is called when the store has dropped bids as corrupt.
+	Damaged func()
+	Logger  *slog.Logger
 }
 
 // Repairer is safe for concurrent use. On a relay that does not vote, it only scrubs.
@@ -156,6 +158,9 @@ func (r *Repairer) tickLoop(ctx context.Context) {
 			damaged = true
 		case <-r.wake:
 		case <-timer.C:
+		}
+		if damaged && r.config.Damaged != nil {
+			r.config.Damaged()
 		}
 		closed, sleep := r.config.Closed(), time.Second
 		r.apply(func(m *repair.Machine, now time.Duration) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
@@ -134,13 +135,24 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 	}
 }
 
+// readBackAtRandom asks for a saved bid, only so that the answer is checked.
+func (w *world) readBackAtRandom() {
+	if r := pick(w.dice, w.relays...); r.up() && len(w.ledger.acked) > 0 {
+		b := pick(w.dice, w.ledger.acked...)
+		w.readBack(b, b.Rank.Builder, r, func(node.Answer) {})
+	}
+}
+
 // readBack asks for a bid's payload in a builder's name, and reports whether it came.
 func (w *world) readBack(b *bid, builder auction.PublicKey, r *relay, done func(node.Answer)) {
-	p := r.process
+	p, holders := r.process, only(slices.DeleteFunc(w.named(w.roster.AllVoters()), func(v *relay) bool { return !v.disk.holds(b) })...)
 	reader := &request{what: "read back", answered: func(a node.Answer) {
 		w.logf("%v reads back %v: %v", p, b, w.outcome(a))
 		if a.Refusal == nil && (a.Bid.ID != b.ID || builder != b.Rank.Builder || p.payload(b.Ref()) == nil) {
 			w.violate(Secret, "%v gave %v to a builder that did not own it", p, w.outcome(a))
+		}
+		if a.Refusal != nil && a.Refusal.Code == auction.UnknownBid && builder == b.Rank.Builder && w.survives(b, holders) {
+			w.violate(Denied, "%v told its builder that nobody holds %v", p, b)
 		}
 		done(a)
 	}}

@@ -45,6 +45,14 @@ func (f *feed) soundSince(at time.Duration) bool {
 	return f.lagging.absentSince(at) && f.stalled.absentSince(at)
 }
 
+// askSlotOnSale is what a relay's beacon node tells it as it starts. One in trouble is no help.
+func (r *relay) askSlotOnSale() auction.Slot {
+	if w := r.world; w.now >= 0 && r.feed.soundSince(w.now) {
+		return w.slotOnSale(w.now)
+	}
+	return 0
+}
+
 // open starts an auction on a new parent, and leaves the slot's other parents live.
 func (w *world) open(slot auction.Slot) auction.Key {
 	key := w.newKey(slot)

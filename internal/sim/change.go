@@ -63,6 +63,7 @@ func (w *world) install(c *succession.Charter, r *relay) {
 		r.installed = c
 	}
 	if p := r.process; r.up() {
+		w.noteOldFile(r, c)
 		p.step(func(now node.Time) []node.Effect { return p.node.Install(now, c) })
 	} else {
 		r.start()
@@ -87,9 +88,7 @@ func (w *world) runChange(calm bool) {
 	w.killAll(members.others)
 	w.demandSavedBids(only(w.named(w.roster.AllVoters())...))
 	w.runDown()
-	if len(w.rosters.forgotAt) > 0 {
-		w.excuseAmnesia(slices.Min(w.rosters.forgotAt))
-	}
+	w.excuseRevival()
 }
 
 // changeCalmly demands every slot's auction of every member.
@@ -233,38 +232,4 @@ func (w *world) demandInForce(next *succession.Charter) {
 	if w.latestRoster().Charter != next || !w.settled(w.slotOnSale(w.now)) {
 		w.violate(Progress, "%s is not in force at all of its members", describeRoster(next))
 	}
-}
-
-// noteAmnesia records the one exception to a change's promises: a voter loses what its
-// disk knew of the change, and has no quorum of others to recover that from.
-func (w *world) noteAmnesia(r *relay, lost []succession.Record, span time.Duration) {
-	first, since := w.rosters.reigns[0].Members, w.now
-	unchanged := len(lost) == 1 && lost[0].From == 0 && lost[0].Pact == pact.Pact{}
-	if self, _ := first.Member(r.ID); !w.rosters.changing || !self.Voter || len(lost) == 0 || unchanged {
-		return
-	}
-	w.rosters.forgotAt = append(w.rosters.forgotAt, since)
-	w.after(span+w.slotDuration, func() {
-		helps := func(v *relay) bool { return v != r && w.side(r, since+span)(v) && v.disk.damaged.absentSince(0) }
-		if w.inMostRegionsOf(first, helps, most) && w.net.stormy.absentSince(since) {
-			w.count("checked: a lost pact is recovered")
-			at := slices.Index(w.rosters.forgotAt, since)
-			w.rosters.forgotAt = slices.Delete(w.rosters.forgotAt, at, at+1)
-		}
-	})
-}
-
-// excuseAmnesia drops the breach that the exception allows. The network is split or
-// stuck from then on, so what its relays later say of bids is not judged either.
-func (w *world) excuseAmnesia(since time.Duration) {
-	split := false
-	w.violations = slices.DeleteFunc(w.violations, func(v Violation) bool {
-		allowed := v.At >= since && slices.Contains([]Property{OneRoster, Fresh, OneBlock, Progress}, v.Property)
-		split = split || allowed
-		excused := allowed || split && slices.Contains([]Property{Durable, Kept, Truthful}, v.Property)
-		if excused {
-			w.count("exception: " + string(v.Property) + " after a pact was lost with no quorum to recover it from")
-		}
-		return excused
-	})
 }

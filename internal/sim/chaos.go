@@ -62,6 +62,7 @@ func allFaults() []fault {
 		{"pause", toEach((*world).pause)},
 		{"slow disk", toEach((*world).slowDisk)},
 		{"failing disk", toEach((*world).failDisk)},
+		{"corrupt record", toEach((*world).corrupt)},
 		{"lagging feed", toEach((*world).lagFeed)},
 		{"stalled feed", toEach((*world).stallFeed)},
 		{"partition", (*world).partition},
@@ -158,6 +159,9 @@ func (w *world) runChaos() {
 	end := w.slotStart(last) + 1200*ms
 	for at := time.Duration(0); at < end; at += w.upTo(40 * ms) {
 		w.at(at, func() { w.probe(pick(w.dice, w.relays...)) })
+	}
+	for range readBacks {
+		w.at(w.upTo(end), w.readBackAtRandom)
 	}
 	w.runUntil(end)
 	c.over = true

@@ -64,6 +64,11 @@ func (d *disk) rollBack(keep int) {
 	}
 }
 
+func (d *disk) drop(b *bid) {
+	d.log = slices.DeleteFunc(d.log, func(wr *write) bool { return wr.bid == b })
+	delete(d.bids, b)
+}
+
 func (d *disk) soundSince(at time.Duration) bool {
 	return d.slow.absentSince(at) && d.failing.absentSince(at)
 }

@@ -72,7 +72,7 @@ func (w *world) stop(r *relay, how damage, span time.Duration) {
 		if how == rollBack {
 			keep = w.random.IntN(len(r.disk.log) + 1)
 		}
-		w.noteAmnesia(r, r.disk.rosters, span)
+		r.lostPact = r.lostPact.Merge(w.pactOn(r))
 		r.disk.rollBack(keep)
 		r.disk.damaged.flash(w.now)
 	}
@@ -166,6 +166,22 @@ func (w *world) failDisk(r *relay, span time.Duration) {
 	}
 	w.inflict(span, &r.disk.failing, notice, r)
 	notice()
+}
+
+// corrupt has a running relay find that one of its latest bids is unreadable, and drop it.
+func (w *world) corrupt(r *relay, _ time.Duration) {
+	held := slices.DeleteFunc(slices.Clone(r.disk.log), func(wr *write) bool { return wr.bid == nil })
+	if len(held) == 0 || !r.up() || r.paused.active() {
+		return
+	}
+	b := pick(w.dice, held[max(len(held)-3, 0):]...).bid
+	w.logf("FAULT corrupt copy of %v at %v", b, r)
+	r.disk.drop(b)
+	r.disk.damaged.flash(w.now)
+	r.process.node.Damaged()
+	if repairer := r.process.repairer; repairer != nil {
+		repairer.step(func(time.Duration) { repairer.machine.Damaged() })
+	}
 }
 
 func (w *world) lagFeed(r *relay, span time.Duration) {

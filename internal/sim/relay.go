@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
+	"github.com/tollgate-relay/tollgate/internal/protocol/pact"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
@@ -27,6 +28,8 @@ type relay struct {
 	feed    feed
 	// installed is its roster file, if it has one.
 	installed *succession.Charter
+	// lostPact is all that its disks knew of the first roster's handover when they were damaged.
+	lostPact pact.Pact
 
 	// The monotonic clock reads origin + rate × true time, and the wall clock is skew ahead.
 	origin, skew time.Duration
@@ -62,6 +65,9 @@ type process struct {
 	repairer  *repairer
 	startedAt time.Duration
 	killed    bool
+	// diskSlot and chainSlot are what its disk and its feed said as it started, and
+	// peerSlot the newest slot known to the voters that were then in reach.
+	diskSlot, chainSlot, peerSlot auction.Slot
 	// backlog is what came up during a pause.
 	backlog []func()
 
@@ -92,13 +98,13 @@ func (r *relay) start() {
 	}
 	w := r.world
 	p := &process{
-		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64,
+		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64, diskSlot: r.disk.slot, chainSlot: r.askSlotOnSale(),
 		memory: map[*bid]bool{}, requests: map[node.Ticket]*request{}, view: newFeedView(),
 	}
 	p.node = p.newLine()
 	r.process = p
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
-	w.noteBlindSpot(r)
+	w.noteAmnesia(p)
 	p.observe()
 	p.checkWritable()
 	if w.repairs && r.Voter {

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
@@ -26,8 +25,10 @@ type rosters struct {
 	worked map[auction.Slot]roster.Fingerprint
 	// rival is the second of two successors to one roster.
 	rival *succession.Charter
-	// forgotAt lists the times at which a voter lost a pact beyond recovery.
-	forgotAt []time.Duration
+	// revivals lists the chances that lost disks have given the first roster to revive.
+	revivals []*revival
+	// split is set once two rivals have both taken over.
+	split bool
 	// changing suspends the checks of speed, which know of only one roster.
 	changing bool
 }
@@ -63,6 +64,10 @@ func (w *world) found(members []roster.Member) {
 	}
 }
 
+func (w *world) charterOf(document []byte) *succession.Charter {
+	return w.rosters.written[document[0]-1]
+}
+
 func memberOf(c *succession.Charter) group {
 	return func(r *relay) bool { _, listed := c.Keys[r.ID]; return listed }
 }
@@ -88,10 +93,10 @@ func (p *process) newLine() *succession.Line {
 	line, err := succession.New(succession.Config{
 		Node: node.Config{
 			Self: p.ID, SlotDuration: w.slotDuration,
-			LaunchBytesPerSecond: launchBytesPerSecond, DiskSlot: p.disk.slot, Seed: w.random.Uint64(),
+			LaunchBytesPerSecond: launchBytesPerSecond, DiskSlot: p.diskSlot, ChainSlot: p.chainSlot, Seed: w.random.Uint64(),
 		},
 		Installed: p.installed, Saved: p.disk.rosters,
-		Read: func(document []byte) (*succession.Charter, error) { return w.rosters.written[document[0]-1], nil },
+		Read: func(document []byte) (*succession.Charter, error) { return w.charterOf(document), nil },
 	}, p.clocks())
 	if err != nil {
 		panic(err)
@@ -127,6 +132,7 @@ func (p *process) noteTerms(terms []succession.Term) {
 			w.count("roster: taken over")
 			w.roster, w.rosters.reigns = t.Members, append(w.rosters.reigns, t)
 		case w.rosters.reigns[at].Charter != t.Charter:
+			w.rosters.split = true
 			w.violate(OneRoster, "%v has roster %d in force, and another relay its rival", p, t.Fingerprint)
 		default:
 			w.rosters.reigns[at].From = min(w.rosters.reigns[at].From, t.From)

@@ -25,6 +25,7 @@ const (
 	OneBlock   Property = "P6-one-block"
 
 	Truthful  Property = "true-refusal"
+	Denied    Property = "true-denial"
 	OneAnswer Property = "one-answer"
 	Available Property = "available"
 	Progress  Property = "progress"
@@ -50,8 +51,8 @@ type ledger struct {
 	byBlock map[auction.Hash][]*bid
 	acked   []*bid
 	reorged map[auction.Key]bool
-	// blind has the slots that a voter may have forgotten without any way to know it, and when it started.
-	blind map[auction.Slot]time.Duration
+	// blind has the runs of voters that may have forgotten a slot without any way to know it.
+	blind map[auction.Slot][]*process
 
 	blocks   map[auction.Hash]*block
 	signed   map[auction.Slot]int
@@ -64,7 +65,7 @@ type ledger struct {
 func newLedger() ledger {
 	return ledger{
 		bids: map[auction.Hash]*bid{}, byKey: map[auction.Key][]*bid{}, byBlock: map[auction.Hash][]*bid{},
-		reorged: map[auction.Key]bool{}, blind: map[auction.Slot]time.Duration{},
+		reorged: map[auction.Key]bool{}, blind: map[auction.Slot][]*process{},
 		blocks: map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{},
 	}
 }
@@ -86,27 +87,6 @@ func (l *ledger) find(b *auction.Bid) *bid {
 // fault has destroyed since still counts, for no relay could know.
 func (w *world) stored(b *bid) bool {
 	return len(b.syncedAt) > 0 && w.underSomeRoster(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, most)
-}
-
-// noteBlindSpot records that a voter has lost a slot from its disk, and that its
-// clock says that the slot is yet to go on sale.
-func (w *world) noteBlindSpot(r *relay) {
-	for slot := r.disk.slot + 1; r.up() && slot <= r.disk.highestEver; slot++ {
-		if _, noted := w.ledger.blind[slot]; !noted && r.clocks().Wall < w.slotStart(slot-1) {
-			w.ledger.blind[slot] = r.process.startedAt
-		}
-	}
-}
-
-// violateUnlessForgotten allows the one exception to P2 and P6: a voter was blind
-// to a slot, and there has since been a quorum whose disks could not tell it better.
-func (w *world) violateUnlessForgotten(slot auction.Slot, property Property, format string, args ...any) {
-	since, blind := w.ledger.blind[slot]
-	if blind && w.underSomeRoster(func(r *relay) bool { return !r.disk.knownSince(slot, since) }, most) {
-		w.count("exception: " + string(property) + " after a quorum forgot a slot, with a clock behind")
-		return
-	}
-	w.violate(property, format, args...)
 }
 
 func (w *world) checkBidAnswer(p *process, b *bid, a node.Answer) {
@@ -266,7 +246,7 @@ func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {
 	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal:
 		w.violate(Truthful, "%v found a mismatch in a faithful block", p)
 	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && !d.unserved && w.survives(d.bid, d.holders):
-		w.violate(Truthful, "%v said that nobody holds %v, which it was served", p, d.bid)
+		w.violate(Denied, "%v said that nobody holds %v, which it was served", p, d.bid)
 	}
 }
 

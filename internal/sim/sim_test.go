@@ -12,7 +12,7 @@ import (
 func TestFixedSeeds(t *testing.T) {
 	const seeds = 100
 	counts := map[string]int{}
-	Sweep(t.Context(), 0, seeds, runtime.GOMAXPROCS(0), func(result Result) {
+	Sweep(t.Context(), 0, seeds, 1, runtime.GOMAXPROCS(0), func(result Result) {
 		assert.Empty(t, result.Violations, "go run ./internal/sim/cmd/simulate replay %d", result.Seed)
 		for what, n := range result.Counts {
 			counts[what] += n

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 )
 
-// Sweep runs the seeds from first up to but not including end, on several workers,
-// and gives each result to report, one at a time. If ctx ends, it starts no more
+// Sweep runs the seeds from first up to but not including end, in steps of every, on several
+// workers, and gives each result to report, one at a time. If ctx ends, it starts no more
 // seeds. Those that ran are always a prefix of the range.
-func Sweep(ctx context.Context, first, end uint64, workers int, report func(Result)) {
+func Sweep(ctx context.Context, first, end, every uint64, workers int, report func(Result)) {
 	var (
 		taken   atomic.Uint64
 		mu      sync.Mutex
@@ -18,7 +18,7 @@ func Sweep(ctx context.Context, first, end uint64, workers int, report func(Resu
 	for range workers {
 		running.Go(func() {
 			for ctx.Err() == nil {
-				seed := first + taken.Add(1) - 1
+				seed := first + (taken.Add(1)-1)*every
 				if seed >= end {
 					return
 				}

@@ -163,8 +163,8 @@ type Found struct {
 	Seek Seek
 	// OnDisk are the bids that the sender holds, and HeardOf those it may not.
 	OnDisk, HeardOf []auction.Bid
-	// Sure is set if the sender has run since before the slot opened, and so
-	// cannot have lost a copy with its disk.
+	// Sure is set if the sender has run on a sound disk since before the slot
+	// opened, and so cannot have lost a copy.
 	Sure bool
 }
 

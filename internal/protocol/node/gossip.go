@@ -196,7 +196,10 @@ func (n *Node) takeHints(from route, state *message.State) {
 		return
 	}
 	n.clock.Sample(from.peer, state.Network, state.Asked.At, n.now)
-	n.noteSource(from.peer, n.freshness.Within(state.Freshness, n.slotToServe(), goingStale))
+	// A reply that sat in a queue says nothing of its sender now.
+	if n.now-state.Asked.At < goingStale {
+		n.noteSource(from.peer, n.freshness.Within(state.Freshness, n.slotToServe(), goingStale))
+	}
 }
 
 func (n *Node) abilities() message.Abilities {

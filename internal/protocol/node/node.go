@@ -7,7 +7,7 @@
 // Start with window.go, which holds the state. To follow a bid, read admit.go,
 // turn.go, launch.go, custody.go and vote.go. To follow a proposer, read serve.go,
 // deliver.go, search.go, claim.go, publish.go and rejection.go. What makes their answers
-// safe is in gossip.go, recovery.go and handover.go, and follow.go has what only followers need.
+// safe is in gossip.go, recovery.go, rollcall.go and handover.go. follow.go has what only followers need.
 package node
 
 import (
@@ -37,6 +37,8 @@ type Config struct {
 	LaunchBytesPerSecond int
 	// DiskSlot is the slot last saved by SaveSlot, as the disk has it now.
 	DiskSlot auction.Slot
+	// ChainSlot is the slot that the beacon nodes said was on sale, if they did.
+	ChainSlot auction.Slot
 	// Pact is the one last saved by SavePact, as the disk has it now.
 	Pact pact.Pact
 	// Seed must differ from one start to the next.
@@ -74,6 +76,7 @@ type Node struct {
 	clock     *netclock.Clock
 	gossip    gossip
 	recovery  recovery
+	rollCall  rollCall
 	handover  handover
 	// Whether the disk takes payloads and a beacon node takes blocks.
 	writable, feedConnected bool
@@ -109,6 +112,7 @@ func New(config Config, now Time) *Node {
 		peers:     peers.NewView(config.Roster, self),
 		clock:     netclock.New(self.Voter),
 		recovery:  newRecovery(config.DiskSlot, now.Mono),
+		rollCall:  newRollCall(config),
 		handover:  newHandover(config.Pact),
 		writable:  true,
 		sources:   admission.NewSources(),

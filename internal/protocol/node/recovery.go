@@ -26,22 +26,20 @@ const (
 // disk from an old or empty one, so it starts out vouching for nothing, and lowers
 // its floor in two ways:
 //
-//   - to the first slot that was not yet on sale when it started, once a quorum
-//     has helped to establish which that is. It cannot have voted there.
+//   - to the first slot that was not yet on sale when it started, once a roll
+//     call has established which that is. It cannot have voted there.
 //   - to what a quorum without it vouches for, once its old votes have expired.
 //     Whatever they helped to decide is known to a member of that quorum.
 type recovery struct {
 	startedAt time.Duration
 	// floor is the first slot for which this voter votes and counts in polls.
 	floor auction.Slot
-	// firstUntouched is the first slot that opened after this run began.
-	firstUntouched auction.Slot
-	// newestHeard and vouched are the voters' replies since the start, and since the amnesty.
-	newestHeard, vouched map[roster.RelayID]auction.Slot
-	nextCatchUp          time.Duration
+	// vouched is the voters' replies since the amnesty.
+	vouched     map[roster.RelayID]auction.Slot
+	nextCatchUp time.Duration
 
 	// saved is the highest slot synced to disk, and so the highest voted for.
-	// It is what bounds firstUntouched when every clock is wrong.
+	// It is what bounds the next roll call when every clock is wrong.
 	saved     auction.Slot
 	saving    bool
 	retrySave time.Duration
@@ -49,8 +47,8 @@ type recovery struct {
 
 func newRecovery(diskSlot auction.Slot, now time.Duration) recovery {
 	return recovery{
-		startedAt: now, floor: noSlot, firstUntouched: noSlot, nextCatchUp: now, saved: diskSlot, retrySave: now,
-		newestHeard: map[roster.RelayID]auction.Slot{}, vouched: map[roster.RelayID]auction.Slot{},
+		startedAt: now, floor: noSlot, nextCatchUp: now, saved: diskSlot, retrySave: now,
+		vouched: map[roster.RelayID]auction.Slot{},
 	}
 }
 
@@ -69,7 +67,11 @@ func (n *Node) tickRecovery() {
 	if r.saved < n.window.newest && !r.saving && n.due(r.retrySave) {
 		n.saveNewestSlot()
 	}
-	if !n.catchingUp() || !n.due(r.nextCatchUp) {
+	if !n.catchingUp() {
+		return
+	}
+	n.lowerFloorToUntouched()
+	if !n.due(r.nextCatchUp) {
 		return
 	}
 	wait := catchUpInterval
@@ -85,34 +87,15 @@ func (n *Node) tickRecovery() {
 
 // recoverFrom counts a voter's State, which has been merged, toward lowering the floor.
 func (n *Node) recoverFrom(peer roster.RelayID, state *message.State) {
-	if !n.catchingUp() {
-		return
+	if n.self.Voter {
+		n.noteReply(peer, state.Newest)
 	}
-	r := &n.recovery
-	if r.firstUntouched == noSlot {
-		r.newestHeard[peer] = state.Newest
-		n.findFirstUntouched()
-	}
-	if state.Asked.At >= r.startedAt+amnesty {
+	if r := &n.recovery; n.catchingUp() && state.Asked.At >= r.startedAt+amnesty {
 		r.vouched[peer] = state.VouchesFrom
-		if from := state.VouchesFrom; from < r.floor {
+		if state.VouchesFrom < r.floor {
 			n.lowerFloorToVouched()
 		}
 	}
-}
-
-func (n *Node) findFirstUntouched() {
-	r := &n.recovery
-	heard := func(voter roster.RelayID) bool { _, ok := r.newestHeard[voter]; return ok || voter == n.self.ID }
-	if !n.roster.IsQuorum(heard) {
-		return
-	}
-	touched := max(
-		n.config.DiskSlot, n.window.newest, slices.Max(slices.Collect(maps.Values(r.newestHeard))),
-		n.slotOnSale(n.wall), n.slotOnSale(n.networkTime),
-	)
-	r.firstUntouched = touched + 1
-	r.floor = min(r.floor, r.firstUntouched)
 }
 
 func (n *Node) lowerFloorToVouched() {
@@ -120,11 +103,15 @@ func (n *Node) lowerFloorToVouched() {
 	for _, slot := range slices.Compact(slices.Sorted(maps.Values(r.vouched))) {
 		vouches := func(voter roster.RelayID) bool { from, ok := r.vouched[voter]; return ok && from <= slot }
 		if slot < r.floor && n.roster.IsQuorum(vouches) {
-			r.floor = slot
-			n.payOwedVotes()
+			n.lowerFloor(slot)
 			return
 		}
 	}
+}
+
+func (n *Node) lowerFloor(to auction.Slot) {
+	n.recovery.floor = to
+	n.payOwedVotes()
 }
 
 func (n *Node) saveNewestSlot() {

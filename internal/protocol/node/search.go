@@ -157,11 +157,6 @@ func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []Effect
 	return n.finish()
 }
 
-// witnessed reports whether a slot's bids were stored under this roster, during this run.
-func (n *Node) witnessed(slot auction.Slot) bool {
-	return slot >= n.recovery.firstUntouched && !n.foreign(slot)
-}
-
 func (n *Node) onFound(from route, found *message.Found) {
 	for _, s := range n.searches {
 		if s.seek != found.Seek || s.over() {

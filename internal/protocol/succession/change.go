@@ -5,19 +5,11 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 	"github.com/tollgate-relay/tollgate/internal/protocol/pact"
-	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 )
 
-const (
-	// inquiryInterval is how often a relay asks a voter whether it has missed a change.
-	inquiryInterval = 250 * time.Millisecond
-	// settledInquiryOdds makes that every 2 s at a voter with no cause for doubt.
-	settledInquiryOdds = 8
-	saveRetry          = 250 * time.Millisecond
-)
+const saveRetry = 250 * time.Millisecond
 
 // Install takes in the operator's roster file, which may have changed.
 func (l *Line) Install(now node.Time, charter *Charter) []node.Effect {
@@ -58,19 +50,22 @@ func (l *Line) tend() {
 	l.retire()
 	l.takeUpInstalled()
 	l.back()
+	l.settleDoubts()
 	ready := l.Ready(l.now) == nil
 	if ready && !l.founded {
 		l.founded, l.unsaved = true, true
 	}
-	// A relay that is ready would have heard of a change through its roster's gossip,
-	// unless a whole quorum has missed or forgotten it. So voters still ask now and then.
-	last := l.terms[len(l.terms)-1]
-	settled := ready && last.decided() && last.pact.Done.To == 0
-	if settled {
-		l.answeredAt = l.now.Mono
-	}
-	if self, _ := last.Members.Member(l.config.Node.Self); !settled || self.Voter && l.random.IntN(settledInquiryOdds) == 0 {
-		l.inquire()
+	l.inquire(ready)
+}
+
+// settleDoubts trusts a roster again once its voters have told all that they know,
+// or the operator has put its file back.
+func (l *Line) settleDoubts() {
+	for _, t := range l.terms {
+		if t.doubted && (t.node.Ready(l.now) == nil || l.installed.Version <= t.Version) {
+			t.setDoubted(false)
+			l.unsaved = true
+		}
 	}
 }
 
@@ -129,59 +124,6 @@ func isIdle(status node.Status) bool {
 	return status.Tasks == 0 && !slices.ContainsFunc(status.Auctions, func(a node.AuctionStatus) bool { return a.Waiting > 0 })
 }
 
-func (l *Line) send(to roster.RelayID, m message.Message) {
-	if to != l.config.Node.Self {
-		l.effects = append(l.effects, node.Send{To: []roster.RelayID{to}, Message: m})
-	}
-}
-
-func (l *Line) inquire() {
-	inquiry := &message.WhichRoster{}
-	for _, t := range l.terms {
-		if t.decided() {
-			inquiry.Known = append(inquiry.Known, pact.Handover{To: t.Fingerprint, From: t.From})
-		}
-	}
-	voters := l.terms[l.random.IntN(len(l.terms))].Members.AllVoters()
-	l.send(voters[l.random.IntN(len(voters))], inquiry)
-}
-
-func (l *Line) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) {
-	answer := &message.InForce{}
-	for _, t := range l.terms {
-		knows := func(known pact.Handover) bool { return known.To == t.Fingerprint && known.From <= t.From }
-		if t.decided() && !slices.ContainsFunc(inquiry.Known, knows) {
-			answer.Rosters = append(answer.Rosters, message.Reign{Document: t.Document, From: t.From})
-		}
-	}
-	l.send(from, answer)
-}
-
-func (l *Line) onInForce(answer *message.InForce) {
-	l.answeredAt = l.now.Mono
-	for _, reign := range answer.Rosters {
-		if charter, err := l.config.Read(reign.Document); err == nil && !l.superseded(charter.Version) {
-			l.adopt(charter, reign.From)
-		}
-	}
-}
-
-// adopt takes a peer's word that a roster is in force.
-func (l *Line) adopt(charter *Charter, from auction.Slot) {
-	if t := l.find(charter.Fingerprint); t != nil {
-		l.decide(t, from)
-		return
-	}
-	if slices.ContainsFunc(l.terms, func(t *term) bool { return t.decided() && t.Version == charter.Version }) {
-		l.stranger, l.strangerAt = charter.Fingerprint, l.now.Mono
-		return
-	}
-	if rival := l.candidate(); rival != nil && rival.Version <= charter.Version {
-		l.remove(rival)
-	}
-	l.decide(l.add(Term{charter, from}, pact.Pact{}), from)
-}
-
 func (l *Line) save() {
 	if l.saving != nil || l.now.Mono < l.retrySave {
 		return
@@ -190,7 +132,7 @@ func (l *Line) save() {
 	l.saving, l.unsaved = map[*term]pact.Pact{}, false
 	for _, t := range l.terms {
 		l.saving[t] = t.pact
-		save.Records = append(save.Records, Record{Document: t.Document, From: t.From, Pact: t.pact})
+		save.Records = append(save.Records, Record{Document: t.Document, From: t.From, Pact: t.pact, Doubted: t.doubted})
 	}
 	l.effects = append(l.effects, save)
 }

@@ -79,7 +79,11 @@ func (l *Line) Tick(now node.Time) []node.Effect {
 
 func (l *Line) Receive(now node.Time, from roster.RelayID, m message.Message) []node.Effect {
 	if under, ok := m.(*message.Under); ok {
-		return l.to(now, l.find(under.Roster), func(n *node.Node) []node.Effect { return n.Receive(now, from, under.Inner) })
+		t := l.find(under.Roster)
+		if t == nil {
+			l.informants = append(l.informants[:0], from)
+		}
+		return l.to(now, t, func(n *node.Node) []node.Effect { return n.Receive(now, from, under.Inner) })
 	}
 	l.begin(now)
 	switch m := m.(type) {
@@ -107,6 +111,10 @@ func (l *Line) Observe(now node.Time, view auction.FeedView) []node.Effect {
 func (l *Line) SetWritable(writable bool) {
 	l.writable = writable
 	l.each(func(n *node.Node) []node.Effect { n.SetWritable(writable); return nil })
+}
+
+func (l *Line) Damaged() {
+	l.each(func(n *node.Node) []node.Effect { n.Damaged(); return nil })
 }
 
 func (l *Line) Kept(now node.Time, id auction.Hash, synced bool) []node.Effect {

@@ -27,6 +27,7 @@ type Record struct {
 	Document []byte
 	From     auction.Slot
 	Pact     pact.Pact
+	Doubted  bool
 }
 
 // Config is what a Line is told when its relay starts.
@@ -58,11 +59,21 @@ type Term struct {
 type term struct {
 	Term
 	pact pact.Pact
+	// doubted is set at a voter that had a later roster's file before it had this one.
+	// It must have lost its disk during a change, and perhaps its promise to make way.
+	doubted bool
 	// node is nil if this relay is not a member.
 	node *node.Node
 }
 
 func (t *term) decided() bool { return t.From != Undecided }
+
+func (t *term) setDoubted(doubted bool) {
+	if t.node != nil {
+		t.doubted = doubted
+		t.node.SetDoubted(doubted)
+	}
+}
 
 // Line is not safe for concurrent use.
 type Line struct {
@@ -83,6 +94,8 @@ type Line struct {
 	retired node.Counts
 
 	nextInquiry, answeredAt time.Duration
+	// informants has a peer that has just spoken under a roster not in hand, if any has.
+	informants []roster.RelayID
 	// stranger is a roster that a peer holds in place of one of these, as of strangerAt.
 	stranger   roster.Fingerprint
 	strangerAt time.Duration
@@ -111,7 +124,7 @@ func New(config Config, now node.Time) (*Line, error) {
 		if charter.Fingerprint == l.installed.Fingerprint {
 			charter = l.installed
 		}
-		l.add(Term{charter, record.From}, record.Pact)
+		l.add(Term{charter, record.From}, record.Pact).setDoubted(record.Doubted)
 	}
 	l.takeUpInstalled()
 	return l, nil

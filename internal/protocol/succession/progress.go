@@ -48,6 +48,8 @@ func (l *Line) note(now node.Time) string {
 		return fmt.Sprintf("version %d waits for word from a relay of the roster that it replaces", file.Version)
 	case latest.pact.Done.To != 0:
 		return fmt.Sprintf("roster %v takes over from slot %d: fetching it, or install its file", latest.pact.Done.To, latest.pact.Done.From)
+	case latest.doubted:
+		return fmt.Sprintf("this relay may have lost a promise with its disk, and waits for more voters of version %d", latest.Version)
 	case latest.pact.Proposed.To != 0:
 		return fmt.Sprintf("a quorum has yet to promise slot %d to roster %v", latest.pact.Proposed.From, latest.pact.Proposed.To)
 	case l.candidate() != nil:

@@ -24,13 +24,14 @@ const failuresShown = 5
 
 type sweepCmd struct {
 	Seeds   string       `default:"0:1000" help:"Seeds to run, as FIRST:END. END is not included."`
+	Every   uint64       `default:"1" help:"Step between seeds. Those that end in 9 change the roster."`
 	Workers int          `default:"${cores}" help:"Seeds to run at once."`
 	Until   sim.Property `help:"Stop at the first violation of this property, such as P2-fresh."`
 }
 
 func (c *sweepCmd) Run() error {
 	var first, end uint64
-	if _, err := fmt.Sscanf(c.Seeds, "%d:%d", &first, &end); err != nil || first >= end || c.Workers < 1 {
+	if _, err := fmt.Sscanf(c.Seeds, "%d:%d", &first, &end); err != nil || first >= end || c.Workers < 1 || c.Every < 1 {
 		return errors.New("give a range of seeds and at least one worker, such as --seeds 0:1000 --workers 4")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -38,7 +39,7 @@ func (c *sweepCmd) Run() error {
 
 	started, ran, failed := time.Now(), 0, 0
 	counts, failures := map[string]int{}, map[sim.Property][]failure{}
-	sim.Sweep(ctx, first, end, c.Workers, func(result sim.Result) {
+	sim.Sweep(ctx, first, end, c.Every, c.Workers, func(result sim.Result) {
 		ran++
 		failed += min(len(result.Violations), 1)
 		for what, n := range result.Counts {
