@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
-const closePoll = 100 * time.Millisecond
+const closePoll = 500 * time.Millisecond
 
 // Run keeps the ledger up to date until ctx ends. It works once a slot, just
 // after the auction closes, when the relay has least to do.

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
-const closePoll = 100 * time.Millisecond
+const closePoll = 500 * time.Millisecond
 
 // logSlots writes a line as each auction ends, and warns of what an operator must put right.
 func (r *Relay) logSlots(ctx context.Context) {
