@@ -47,7 +47,7 @@ func start(conn *stream.Conn, dialer Dialer, relayURL string, key *SecretKey) *C
 		unanswered: make(map[uint64]*offer),
 	}
 	go c.uploads.run(ctx)
-	go func() { c.fail(conn.Serve(ctx, c.handle)) }()
+	go func() { c.fail(conn.Serve(ctx, c.handle, func() {})) }()
 	return c
 }
 

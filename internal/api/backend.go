@@ -22,8 +22,9 @@ type Backend interface {
 	// AllowsBuilder reports whether the builder may open a stream.
 	AllowsBuilder(auction.PublicKey) bool
 
-	// Bid blocks until the offer is saved, which is nil, or refused.
-	Bid(context.Context, Offer) error
+	// Bid takes offers in without waiting for their answers. It keeps the
+	// offers, but not the slice.
+	Bid(context.Context, ...*Offer)
 	// SavedBid returns a bid of the given builder, whom the API has
 	// authenticated. Another builder's bid must be refused exactly as a missing
 	// one is, with auction.UnknownBid.
@@ -50,8 +51,8 @@ type Backend interface {
 // Offer is a bid whose payload has not been read and whose signature has not
 // been checked.
 //
-// Its functions are called at most once each, only when the bid gets a turn,
-// one at a time, and have returned before Backend.Bid does. They return
+// LateSignature and Fetch are called at most once each, only when the bid gets
+// a turn, one at a time, and have returned before Answer is called. They return
 // promptly when their context ends, and their errors are *auction.Refusal.
 type Offer struct {
 	Trace eth.SignedTrace
@@ -71,6 +72,9 @@ type Offer struct {
 	LateSignature func(context.Context) (eth.Signature, error)
 	// Fetch reads the payload from the sender. Every piece's name is its hash.
 	Fetch func(context.Context) (payload.Payload, error)
+	// Answer is called exactly once: with nil if the bid is saved, or else with
+	// the reason. It does not block, so it may be called under a lock.
+	Answer func(error)
 }
 
 // Duty names the proposer of a slot.

@@ -40,6 +40,7 @@ var (
 // fakeBackend has a function for each call that a test cares about.
 type fakeBackend struct {
 	notReady      error
+	refusal       error // of every bid
 	blocked       auction.PublicKey
 	duties        []api.Duty
 	registrations map[auction.PublicKey]eth.Registration
@@ -59,7 +60,15 @@ func (b *fakeBackend) Ready() error                             { return b.notRe
 func (b *fakeBackend) AllowsBuilder(key auction.PublicKey) bool { return key != b.blocked }
 func (b *fakeBackend) Duties() []api.Duty                       { return b.duties }
 
-func (b *fakeBackend) Bid(ctx context.Context, offer api.Offer) error { return b.bid(ctx, offer) }
+func (b *fakeBackend) Bid(ctx context.Context, offers ...*api.Offer) {
+	for _, offer := range offers {
+		if b.refusal != nil {
+			offer.Answer(b.refusal)
+		} else {
+			go func() { offer.Answer(b.bid(ctx, *offer)) }()
+		}
+	}
+}
 
 func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
 	return b.savedBid(slot, hash, builder)
@@ -129,9 +138,7 @@ func fetching() *fakeBackend {
 var unmetered = api.Limits{BytesPerSlot: math.MaxInt64}
 
 // refusing returns a backend that refuses every bid unread.
-func refusing(err error) *fakeBackend {
-	return &fakeBackend{bid: func(context.Context, api.Offer) error { return err }}
-}
+func refusing(err error) *fakeBackend { return &fakeBackend{refusal: err} }
 
 // relay is an API on a loopback port.
 type relay struct {

@@ -14,17 +14,23 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/stream"
 )
 
-// maxQueuedAnswerBytes is how far a builder may fall behind in reading answers
-// before it is cut off.
-const maxQueuedAnswerBytes = 1 << 20
+const (
+	// maxQueuedAnswerBytes is how far a builder may fall behind in reading answers
+	// before it is cut off.
+	maxQueuedAnswerBytes = 1 << 20
+	// maxBatch keeps short the time for which one builder has the backend to itself.
+	maxBatch = 64
+)
 
-// session is one authenticated builder's stream.
+// session is one authenticated builder's stream. Its bids have no goroutines of their own.
 type session struct {
 	api     *API
 	conn    *stream.Conn
 	builder builderID
 	source  string
 	sender  string
+	end     context.CancelCauseFunc
+	batch   []*Offer // read, and not yet handed over
 
 	mu      sync.Mutex
 	uploads map[uint64]*io.PipeWriter // those asked for, by bid
@@ -51,8 +57,9 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *session) run(watchTop bool) error {
-	ctx, cancel := context.WithCancel(s.api.lifetime)
-	defer cancel()
+	ctx, end := context.WithCancelCause(s.api.lifetime)
+	defer end(nil)
+	s.end = end
 	if watchTop {
 		go func() {
 			_ = s.api.top.follow(ctx, func(frame []byte) error {
@@ -60,7 +67,7 @@ func (s *session) run(watchTop bool) error {
 			})
 		}()
 	}
-	return s.conn.Serve(ctx, func(record stream.Record) error { return s.handle(ctx, record) })
+	return s.conn.Serve(ctx, func(record stream.Record) error { return s.handle(ctx, record) }, func() { s.handOver(ctx) })
 }
 
 func (s *session) handle(ctx context.Context, record stream.Record) error {
@@ -84,26 +91,39 @@ func (s *session) handle(ctx context.Context, record stream.Record) error {
 	return nil
 }
 
-// admit hands a bid to the backend, which answers in its own time.
+// admit adds a bid to those that the backend gets next.
 func (s *session) admit(ctx context.Context, record stream.Record) error {
 	trace, err := eth.ParseSignedTrace(record.Body)
 	if err != nil {
 		return err
 	}
-	if trace.Builder != s.builder.Value() {
-		return auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the stream is %s's", trace.Builder, s.source)
+	if builder := trace.Builder; builder != s.builder.Value() {
+		return auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the stream is %s's", builder, s.source)
 	}
 	if err := s.api.bidsInFlight.take(s.source, 1); err != nil {
 		return err
 	}
 	id, slot := record.ID, trace.Slot
-	fetch := func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) }
-	go func() {
-		err := s.api.backend.Bid(ctx, Offer{Trace: trace, Source: s.source, Sender: s.sender, Authenticated: true, Fetch: fetch})
-		s.api.bidsInFlight.giveBack(s.source, 1)
-		s.answer(id, err)
-	}()
+	s.batch = append(s.batch, &Offer{
+		Trace: trace, Source: s.source, Sender: s.sender, Authenticated: true,
+		Fetch: func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) },
+		Answer: func(err error) {
+			s.api.bidsInFlight.giveBack(s.source, 1)
+			s.answer(id, err)
+		},
+	})
+	if len(s.batch) == maxBatch {
+		s.handOver(ctx)
+	}
 	return nil
+}
+
+func (s *session) handOver(ctx context.Context) {
+	if len(s.batch) > 0 {
+		s.api.backend.Bid(ctx, s.batch...)
+		clear(s.batch)
+		s.batch = s.batch[:0]
+	}
 }
 
 func (s *session) answer(id uint64, err error) {
@@ -117,8 +137,9 @@ func (s *session) answer(id uint64, err error) {
 	s.send(answer.Record(id))
 }
 
+// send never blocks. It cuts off a builder that has stopped reading.
 func (s *session) send(record stream.Record) {
-	if s.conn.Queue(record) != nil {
-		s.conn.Close()
+	if err := s.conn.Queue(record); err != nil {
+		s.end(err)
 	}
 }

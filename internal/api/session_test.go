@@ -291,6 +291,33 @@ func TestBidsInFlightAreLimitedPerBuilder(t *testing.T) {
 	require.Error(t, other.Err())
 }
 
+func TestEveryBidOfALongMessageReachesTheBackend(t *testing.T) {
+	const bids = 200
+	offered := make(chan struct{}, bids)
+	socket := serve(t, &fakeBackend{bid: func(context.Context, api.Offer) error {
+		offered <- struct{}{}
+		return outbid
+	}}, api.Limits{}).openSocket(t, stream.Path)
+	raw := rawStream{Conn: stream.NewConn(socket, 0)}
+	challenge, err := stream.ParseChallenge(raw.expect(t, stream.KindChallenge))
+	require.NoError(t, err)
+	raw.send(t, challenge.Sign(ethtest.Builder(0)).Record())
+	raw.requireAnswer(t, stream.Welcome)
+	socket.CloseRead(t.Context())
+
+	var message []byte
+	trace := smallBid(0, 100).Trace.Append(nil)
+	for id := range uint64(bids) {
+		message = stream.Record{Kind: stream.KindBid, ID: id + 1, Body: trace}.Append(message)
+	}
+	// A bid that is read and then dropped would count against its builder for ever.
+	message = append(message, "cut short"...)
+	require.NoError(t, socket.Write(t.Context(), websocket.MessageBinary, message))
+	for range bids {
+		<-offered
+	}
+}
+
 func TestReplayedBidsCannotSpendAStreamsAllowance(t *testing.T) {
 	backend, _ := saving()
 	relay, bid := serve(t, backend, api.Limits{BytesPerSlot: 4 << 10}), smallBid(0, 100)

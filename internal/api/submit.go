@@ -55,7 +55,10 @@ func (a *API) submit(w http.ResponseWriter, r *http.Request) error {
 	if err := checkVersion(r, s.fork); err != nil {
 		return err
 	}
-	return a.backend.Bid(r.Context(), s.Offer)
+	answer := make(chan error, 1)
+	s.Answer = func(err error) { answer <- err }
+	a.backend.Bid(r.Context(), &s.Offer)
+	return <-answer
 }
 
 // submission is a whole-body bid on its way to becoming an Offer.

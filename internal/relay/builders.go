@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
@@ -26,31 +28,44 @@ func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
 	return !lists.Blocks(builder) && (r.simulator != nil || lists.Lists(builder))
 }
 
-// Bid implements api.Backend. It waits for the node's answer even if the builder
-// has gone, since the node may yet ask for the payload and must be told.
-func (r *Relay) Bid(ctx context.Context, offer api.Offer) error {
-	trace := &offer.Trace
-	if !r.AllowsBuilder(trace.Builder) {
-		return builderNotAllowed
-	}
-	listed := offer.Authenticated && r.rosterFile.Load().Lists(trace.Builder)
-	replies := r.driver.offer(func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
-		return l.Offer(now, admission.Offer{
-			Ticket: ticket, Key: trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender, Listed: listed,
-		})
+// Bid implements api.Backend. A bid gets a goroutine only if it gets a turn.
+func (r *Relay) Bid(ctx context.Context, offers ...*api.Offer) {
+	r.driver.offer(func(l *succession.Line, now node.Time) {
+		for _, offer := range offers {
+			trace := &offer.Trace
+			if !r.AllowsBuilder(trace.Builder) {
+				offer.Answer(builderNotAllowed)
+				continue
+			}
+			r.driver.dispatch(l.Offer(now, admission.Offer{
+				Ticket: r.driver.ticketFor(r.follow(ctx, offer)),
+				Key:    trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender,
+				Listed: offer.Authenticated && r.rosterFile.Load().Lists(trace.Builder),
+			}))
+		}
 	})
-	reply := <-replies
-	if turn, ok := reply.(node.Validate); ok {
-		r.logStep("turn", trace.BlockHash, "streamed", offer.Authenticated)
-		upload, err := r.validate(ctx, &offer)
-		r.logStep("validated", trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
-		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect {
-			return l.Validated(now, turn.Ticket, upload, asRefusal(err))
-		})
-		reply = <-replies
+}
+
+// follow acts on what the node says of an offer. It does so even if the builder
+// has gone, since the node must be told how a turn went.
+func (r *Relay) follow(ctx context.Context, offer *api.Offer) listener {
+	return func(reply node.Effect) {
+		switch reply := reply.(type) {
+		case node.Validate:
+			go r.takeTurn(ctx, offer, reply.Ticket)
+		case node.Answer:
+			offer.Answer(asError(reply.Refusal))
+		}
 	}
-	answer, _ := reply.(node.Answer)
-	return asError(answer.Refusal)
+}
+
+func (r *Relay) takeTurn(ctx context.Context, offer *api.Offer, ticket node.Ticket) {
+	r.logStep("turn", offer.Trace.BlockHash, "streamed", offer.Authenticated)
+	upload, err := r.validate(ctx, offer)
+	r.logStep("validated", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
+	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect {
+		return l.Validated(now, ticket, upload, asRefusal(err))
+	})
 }
 
 // validate makes every check of a bid, the cheapest first, and puts its payload in memory.
@@ -91,27 +106,28 @@ func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admissio
 	return admission.Upload{Bid: bid, Bytes: p.Size(), NewBytes: r.courier.Add(bid, p)}, nil
 }
 
-// upload checks the builder's signature, and only then asks for the payload.
-func (r *Relay) upload(ctx context.Context, offer *api.Offer) (_ payload.Payload, err error) {
+// upload checks the builder's signature and gets the payload.
+func (r *Relay) upload(ctx context.Context, offer *api.Offer) (p payload.Payload, err error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
 	defer cancel()
+	verify := func() error { return offer.Trace.Verify(r.network) }
+	if offer.Authenticated {
+		// The sender is the builder, so its upload need not wait for the check.
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(verify)
+		group.Go(func() (err error) { p, err = offer.Fetch(ctx); return err })
+		err = group.Wait()
+		return p, err
+	}
 	if offer.LateSignature != nil {
 		if offer.Trace.Signature, err = offer.LateSignature(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if err := r.verify(ctx, offer); err != nil {
+	if err := offer.Throttle(ctx, verify); err != nil {
 		return nil, err
 	}
 	return offer.Fetch(ctx)
-}
-
-func (r *Relay) verify(ctx context.Context, offer *api.Offer) error {
-	check := func() error { return offer.Trace.Verify(r.network) }
-	if offer.Authenticated {
-		return check()
-	}
-	return offer.Throttle(ctx, check)
 }
 
 // SavedBid implements api.Backend.

@@ -21,19 +21,22 @@ type driver struct {
 
 	offering sync.Mutex
 
-	mu      sync.Mutex
-	line    *succession.Line
-	timer   *time.Timer
-	timerAt time.Duration
-	// requests holds the channel on which each open request hears from the node.
-	requests   map[node.Ticket]chan node.Effect
+	mu         sync.Mutex
+	line       *succession.Line
+	timer      *time.Timer
+	timerAt    time.Duration
+	requests   map[node.Ticket]listener
 	lastTicket node.Ticket
 }
+
+// listener hears from the node about one request: at most one Validate, then one
+// Answer. It runs under the lock, so it must not block.
+type listener func(node.Effect)
 
 func newDriver(line *succession.Line, now func() node.Time, perform func(node.Effect)) *driver {
 	return &driver{
 		now: now, perform: perform,
-		line: line, timer: time.NewTimer(0), requests: map[node.Ticket]chan node.Effect{},
+		line: line, timer: time.NewTimer(0), requests: map[node.Ticket]listener{},
 	}
 }
 
@@ -62,52 +65,57 @@ func (d *driver) step(event func(*succession.Line, node.Time) []node.Effect) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
-	for _, effect := range event(d.line, now) {
-		switch e := effect.(type) {
-		case node.Validate:
-			d.requests[e.Ticket] <- effect
-		case node.Answer:
-			d.requests[e.Ticket] <- effect
-			delete(d.requests, e.Ticket)
-		default:
-			d.perform(effect)
-		}
-	}
+	d.dispatch(event(d.line, now))
 	if wake := d.line.NextWake(); wake != d.timerAt {
 		d.timerAt = wake
 		d.timer.Reset(wake - now.Mono)
 	}
 }
 
-// inspect runs a function that reads the node, or changes it with no effects.
+// inspect runs a function that reads the node, or changes it and leaves no effects.
 func (d *driver) inspect(look func(*succession.Line, node.Time)) {
 	d.step(func(l *succession.Line, now node.Time) []node.Effect { look(l, now); return nil })
 }
 
-// open starts a client's request. Its channel gets at most one Validate, then one Answer.
-func (d *driver) open(event func(*succession.Line, node.Time, node.Ticket) []node.Effect) <-chan node.Effect {
-	replies := make(chan node.Effect, 2)
-	d.step(func(l *succession.Line, now node.Time) []node.Effect {
-		d.lastTicket++
-		d.requests[d.lastTicket] = replies
-		return event(l, now, d.lastTicket)
-	})
-	return replies
+// dispatch carries out effects. Call it under the lock.
+func (d *driver) dispatch(effects []node.Effect) {
+	for _, effect := range effects {
+		switch e := effect.(type) {
+		case node.Validate:
+			d.requests[e.Ticket](effect)
+		case node.Answer:
+			d.requests[e.Ticket](effect)
+			delete(d.requests, e.Ticket)
+		default:
+			d.perform(effect)
+		}
+	}
 }
 
-// offer opens a bid's request. Bids queue for the lock among themselves first, so
-// that gossip and proposers wait behind one of them, and not behind thousands.
-func (d *driver) offer(event func(*succession.Line, node.Time, node.Ticket) []node.Effect) <-chan node.Effect {
+// ticketFor starts a client's request. Call it under the lock.
+func (d *driver) ticketFor(hear listener) node.Ticket {
+	d.lastTicket++
+	d.requests[d.lastTicket] = hear
+	return d.lastTicket
+}
+
+// offer runs a function that dispatches a batch of bids. Batches queue for the lock among
+// themselves first, so that gossip and proposers wait behind one of them, and not thousands.
+func (d *driver) offer(batch func(*succession.Line, node.Time)) {
 	d.offering.Lock()
 	defer d.offering.Unlock()
-	return d.open(event)
+	d.inspect(batch)
 }
 
 // ask makes a request that needs no Validate, and waits for its answer. The node
 // finishes the work even if ctx ends first.
 func (d *driver) ask(ctx context.Context, event func(*succession.Line, node.Time, node.Ticket) []node.Effect) (node.Answer, error) {
+	replies := make(chan node.Effect, 1)
+	d.step(func(l *succession.Line, now node.Time) []node.Effect {
+		return event(l, now, d.ticketFor(func(reply node.Effect) { replies <- reply }))
+	})
 	select {
-	case reply := <-d.open(event):
+	case reply := <-replies:
 		answer, _ := reply.(node.Answer)
 		return answer, asError(answer.Refusal)
 	case <-ctx.Done():

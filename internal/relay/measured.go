@@ -13,9 +13,16 @@ import (
 // measured is the relay as an api.Backend whose answers are timed.
 type measured struct{ *Relay }
 
-func (m measured) Bid(ctx context.Context, offer api.Offer) (err error) {
-	defer m.metrics.Bid.Observe(time.Now(), &err)
-	return m.Relay.Bid(ctx, offer)
+func (m measured) Bid(ctx context.Context, offers ...*api.Offer) {
+	start := time.Now()
+	for _, offer := range offers {
+		answer := offer.Answer
+		offer.Answer = func(err error) {
+			m.metrics.Bid.Observe(start, &err)
+			answer(err)
+		}
+	}
+	m.Relay.Bid(ctx, offers...)
 }
 
 func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (_ *eth.SignedBuilderBid, err error) {

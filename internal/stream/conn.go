@@ -117,7 +117,8 @@ func (c *Conn) send(ctx context.Context, message *bytes.Buffer) error {
 // Serve sends what is queued and passes what arrives to handle, until ctx ends,
 // the connection fails or handle returns an error. It then closes the
 // connection and returns the cause. A record's body is valid only during handle.
-func (c *Conn) Serve(ctx context.Context, handle func(Record) error) error {
+// handled is called after the last of the records that arrived together.
+func (c *Conn) Serve(ctx context.Context, handle func(Record) error, handled func()) error {
 	c.socket.SetReadLimit(MaxMessageBytes)
 	ctx, fail := context.WithCancelCause(ctx)
 	// Closing the socket ends every read and write. That is cheaper than
@@ -129,6 +130,7 @@ func (c *Conn) Serve(ctx context.Context, handle func(Record) error) error {
 		if err := c.receive(context.WithoutCancel(ctx), handle); err != nil {
 			fail(err)
 		}
+		handled()
 	}
 	return context.Cause(ctx)
 }

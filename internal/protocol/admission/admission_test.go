@@ -60,6 +60,18 @@ func TestGateStaysShutWhileAPayloadTravels(t *testing.T) {
 	assert.True(t, wanted)
 }
 
+func TestQueueGivesUpEachOfferAtItsOwnAge(t *testing.T) {
+	var q Queue
+	first, second, requeued := &Waiting{Since: 10}, &Waiting{Since: 20}, &Waiting{Since: 5}
+	q.Add(second)
+	q.Add(first)
+	assert.Empty(t, q.TakeOlder(10))
+	assert.Equal(t, []*Waiting{first}, q.TakeOlder(11))
+	q.Add(requeued)
+	assert.Equal(t, []*Waiting{requeued}, q.TakeOlder(12))
+	assert.Equal(t, []*Waiting{second}, q.TakeOlder(21))
+}
+
 func TestPaceSlowsForAQueueButNotForOneLateLaunch(t *testing.T) {
 	var p Pace
 	storeLate := func(id byte, late time.Duration) {

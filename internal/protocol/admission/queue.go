@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type Upload struct {
 // Queue holds the offers waiting for one auction, lowest first.
 type Queue struct {
 	waiting []*Waiting
+	// earliest is no later than any waiting offer came.
+	earliest time.Duration
 }
 
 // Len returns the number of offers waiting.
@@ -55,6 +58,7 @@ func (q *Queue) Len() int { return len(q.waiting) }
 
 // Add puts an offer in its place.
 func (q *Queue) Add(w *Waiting) {
+	q.earliest = min(q.earliest, w.Since)
 	q.waiting = slices.Insert(q.waiting, q.firstReaching(&w.Rank), w)
 }
 
@@ -80,6 +84,20 @@ func (q *Queue) TakeIf(match func(*Waiting) bool) (taken []*Waiting) {
 		taken = append(taken, w)
 		return true
 	})
+	return taken
+}
+
+// TakeOlder removes and returns the offers that came before a time. It is called
+// on every tick, so it scans the queue only if there may be one.
+func (q *Queue) TakeOlder(before time.Duration) []*Waiting {
+	if q.earliest >= before {
+		return nil
+	}
+	taken := q.TakeIf(func(w *Waiting) bool { return w.Since < before })
+	q.earliest = math.MaxInt64
+	for _, w := range q.waiting {
+		q.earliest = min(q.earliest, w.Since)
+	}
 	return taken
 }
 

@@ -127,7 +127,7 @@ func (n *Node) tickAdmission() {
 			if refusal := n.whyShut(l.key); refusal != nil {
 				n.turnAway(l.queue.TakeIf(everyOffer), refusal)
 			}
-			n.turnAway(l.queue.TakeIf(func(w *admission.Waiting) bool { return n.now-w.Since > waitLimit }), waitedLong)
+			n.turnAway(l.queue.TakeOlder(n.now-waitLimit), waitedLong)
 			n.advanceQueue(l)
 		}
 		n.grantTurn(l)

@@ -59,7 +59,13 @@ func (*fakeNetwork) Ready() error                         { return nil }
 func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
 func (*fakeNetwork) Duties() []api.Duty                   { return nil }
 
-func (n *fakeNetwork) Bid(ctx context.Context, offer api.Offer) (err error) {
+func (n *fakeNetwork) Bid(ctx context.Context, offers ...*api.Offer) {
+	for _, offer := range offers {
+		go func() { offer.Answer(n.judge(ctx, offer)) }()
+	}
+}
+
+func (n *fakeNetwork) judge(ctx context.Context, offer *api.Offer) (err error) {
 	trace := offer.Trace
 	if offer.LateSignature != nil {
 		if trace.Signature, err = offer.LateSignature(ctx); err != nil {
