@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )
 
@@ -21,6 +22,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	limitMemory()
+	cores.AddSpareThreads()
 	return relay.Run(ctx, setup, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
 }
 

@@ -2,12 +2,12 @@ package api
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
@@ -81,7 +81,7 @@ type verifiers struct {
 }
 
 func newVerifiers(what string) *verifiers {
-	return &verifiers{senders: newShare(what, 1), cores: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
+	return &verifiers{senders: newShare(what, 1), cores: semaphore.NewWeighted(int64(max(cores.Count()/2, 1)))}
 }
 
 func (v *verifiers) throttle(sender string) Throttle {

@@ -2,12 +2,12 @@ package eth
 
 import (
 	"crypto/sha256"
-	"runtime"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/eth/kzg"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
@@ -53,8 +53,8 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 		}
 	}
 	var group errgroup.Group
-	cores := runtime.GOMAXPROCS(0)
-	busyCores := make(chan struct{}, cores)
+	width := cores.Count()
+	busyCores := make(chan struct{}, width)
 	for _, i := range unknown {
 		group.Go(func() error {
 			if elsewhere != nil && elsewhere(slot, i, blobs[i]) {
@@ -63,7 +63,7 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 			}
 			busyCores <- struct{}{}
 			defer func() { <-busyCores }()
-			if err := c.verifyOnce(fork, slot, blobs[i], min(max(cores/len(unknown), 1), maxCoresPerBlob)); err != nil {
+			if err := c.verifyOnce(fork, slot, blobs[i], min(max(width/len(unknown), 1), maxCoresPerBlob)); err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", i, err)
 			}
 			return nil

@@ -2,13 +2,13 @@ package eth
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
@@ -66,8 +66,8 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 		}
 	}
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for task := range slices.Chunk(unknown, max(transactionsPerTask, len(unknown)/(4*runtime.GOMAXPROCS(0)))) {
+	group.SetLimit(cores.Count())
+	for task := range slices.Chunk(unknown, max(transactionsPerTask, len(unknown)/(4*cores.Count()))) {
 		group.Go(func() (err error) {
 			var m merkleizer
 			for _, i := range task {

@@ -10,13 +10,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
@@ -75,7 +75,7 @@ func New(config Config) (*Registry, error) {
 		durable:  newDurableSet(),
 		admitted: semaphore.NewWeighted(maxAdmitted),
 		// A quarter of the cores, and at least one of two, stay free for bids.
-		verifiers: newVerifiers(max(1, runtime.GOMAXPROCS(0)*3/4)),
+		verifiers: newVerifiers(max(1, cores.Count()*3/4)),
 		calls:     semaphore.NewWeighted(maxCalls),
 	}
 	r.replicating.work, r.leading.work, r.pushing.work = r.replicate, r.lead, r.push
