@@ -12,7 +12,8 @@ import (
 )
 
 // smallCoop is three regions of one voter, relays 0, 2 and 4, each with a spare machine.
-func smallCoop(t *testing.T) *world {
+// Any of the spares can be followers from the start.
+func smallCoop(t *testing.T, followers ...roster.RelayID) *world {
 	t.Helper()
 	s := shape{slotDuration: 2 * time.Second, linkPercent: 50}
 	for site := range 3 {
@@ -20,7 +21,7 @@ func smallCoop(t *testing.T) *world {
 	}
 	w := newWorld(s, newDice(1), Trace{})
 	w.rosters = rosters{changing: true}
-	w.found(w.votersOnly(0, 2, 4))
+	w.found(append(w.votersOnly(0, 2, 4), w.followersOnly(followers...)...))
 	w.startAll()
 	w.runUntil(0)
 	t.Cleanup(func() { assert.Empty(t, w.violations) })
@@ -30,6 +31,14 @@ func smallCoop(t *testing.T) *world {
 func (w *world) votersOnly(ids ...roster.RelayID) (members []roster.Member) {
 	for _, r := range w.named(ids) {
 		members = append(members, roster.Member{ID: r.ID, Region: r.Region, Voter: true})
+	}
+	return members
+}
+
+func (w *world) followersOnly(ids ...roster.RelayID) []roster.Member {
+	members := w.votersOnly(ids...)
+	for i := range members {
+		members[i].Voter = false
 	}
 	return members
 }

@@ -83,6 +83,14 @@ var mutants = []mutant{
 		"= voteLifetime + voteLifetime/20", "= 0",
 	},
 	{
+		"a cold start waits for every voter in reach", Fresh, "node/rollcall.go",
+		"rollCallPatience = 500 * time.Millisecond", "rollCallPatience = 0",
+	},
+	{
+		"a denial needs word from every voter", Denied, "node/rollcall.go",
+		"!n.foreign(slot) && n.heardEveryVoter()", "!n.foreign(slot)",
+	},
+	{
 		"a region has more than one holder", Delivered, "roster/roster.go",
 		"int { return len(r.voters[region])/2 + 1 }", "int { return 1 }",
 	},

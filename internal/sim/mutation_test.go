@@ -3,12 +3,14 @@
 package sim
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,6 +18,7 @@ import (
 // TestMutantsAreCaught removes one rule at a time, and runs seeds until the promise
 // that rests on it breaks. Run it with: go test -tags mutation -run Mutants -v -timeout 1h
 func TestMutantsAreCaught(t *testing.T) {
+	ctx := untilTimeout(t)
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
 			dir := t.TempDir()
@@ -26,12 +29,25 @@ func TestMutantsAreCaught(t *testing.T) {
 			require.NoError(t, os.WriteFile(replacement, []byte(mutated), 0o600))
 			require.NoError(t, os.WriteFile(overlay, index, 0o600))
 
-			output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", simulate, "./cmd/simulate").CombinedOutput()
+			output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", simulate, "./cmd/simulate").CombinedOutput()
 			require.NoError(t, err, "%s", output)
-			output, _ = exec.CommandContext(t.Context(), simulate, "--seeds", "0:50000", "--until", string(m.breaks)).Output()
+			output, _ = exec.CommandContext(ctx, simulate, "--seeds", "0:50000", "--until", string(m.breaks)).Output()
+			require.NoError(t, ctx.Err(), "give the test a longer -timeout")
 			found := regexp.MustCompile(`seed \d+: ` + string(m.breaks) + ` at .*`).Find(output)
 			require.NotNil(t, found, "no seed broke %s", m.breaks)
 			t.Logf("%s", found)
 		})
 	}
+}
+
+// untilTimeout ends just before the test's timeout does, which would leave a sweep running.
+func untilTimeout(t *testing.T) context.Context {
+	t.Helper()
+	deadline, set := t.Deadline()
+	if !set {
+		return t.Context()
+	}
+	ctx, cancel := context.WithDeadline(t.Context(), deadline.Add(-2*time.Second))
+	t.Cleanup(cancel)
+	return ctx
 }

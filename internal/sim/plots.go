@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 )
 
 // moment is a point in the protocol at which a fault would hurt most.
@@ -50,6 +51,7 @@ func allPlots() []plot {
 		{"voters forget a claim", blockReleased, 0.8, (*world).forgetClaim},
 		{"holders lost after a header", headerServed, 0.9, (*world).strandPayload},
 		{"clocks step back after a vote", voteCast, 0.2, (*world).rewindClocks},
+		{"a quorum forgets the slot", bidAcked, 0.3, (*world).forgetSlot},
 	}
 }
 
@@ -116,6 +118,28 @@ func (w *world) forgetVotes(m moment) {
 }
 
 func (w *world) forgetBid(m moment) { w.restartSome(w.knowing(m.bid)) }
+
+// forgetSlot takes from a quorum every witness of a bid's slot: its disks, its clocks and its feeds.
+func (w *world) forgetSlot(m moment) {
+	victims, span := pick(w.dice, w.pickCore(), w.pickCore(), everyone), w.between(time.Second, longestFault)
+	if w.chance(0.5) {
+		w.partition(victims, span)
+	}
+	w.blindToSlot(victims, m.bid.Key.Slot, span)
+	w.after(w.upTo(span), func() {
+		if r := pick(w.dice, w.list(victims)...); r.up() && !w.chaos.over {
+			w.readBack(m.bid, m.bid.Rank.Builder, r, func(node.Answer) {})
+		}
+	})
+}
+
+func (w *world) blindToSlot(victims group, slot auction.Slot, span time.Duration) {
+	for _, r := range w.list(victims) {
+		w.stop(r, wipe, w.upTo(20*ms))
+		w.stepClock(r, w.slotStart(slot-1)-w.now-time.Second, span)
+		w.stallFeed(r, span)
+	}
+}
 
 func (w *world) forgetClaim(m moment) {
 	w.restartSome(only(w.list(func(r *relay) bool { return r.up() && r.process.claimedSlot == m.slot })...))

@@ -246,16 +246,17 @@ func TestStalledDisksDoNotMakeEveryLaunchTryAgain(t *testing.T) {
 	})
 }
 
-// Voters that have lost their disks cannot know that nobody else has the payload.
-func TestWipedVotersDoNotTellAProposerThatItsBidIsUnknown(t *testing.T) {
+// A follower once took the delayed replies of a dead upstream for signs of life, and looked for no other.
+func TestFollowerIsNotLulledByRepliesThatSatInAQueue(t *testing.T) {
 	tell(t, func(s story) {
-		b := s.save(s.open(1), 1, usEast)
-		for _, r := range s.relays {
-			s.stop(r, wipe, 50*ms)
+		s.open(1)
+		upstream, follower := only(s.voters(tokyo)[0]), s.follower(tokyo)
+		s.link(s.voters(tokyo)[0], follower).lag = 1500 * ms
+		s.runFor(1500 * ms)
+		s.killAll(upstream)
+		for range 10 {
+			s.runFor(100 * ms)
+			require.Nil(t, follower.process.node.Ready(follower.clocks()))
 		}
-		s.runFor(500 * ms)
-		d := s.deliver(s.sign(b), s.follower(tokyo), false)
-		s.runWhile(func() bool { return d.answer == nil })
-		require.Equal(t, auction.Unavailable, d.answer.Refusal.Code)
 	})
 }
