@@ -261,22 +261,26 @@ func TestParentGasLimitComesOnlyFromThatVeryBlock(t *testing.T) {
 	})
 }
 
-func TestSlotsComeOnlyFromThisChain(t *testing.T) {
+func positionOf(t *testing.T, client *Client) Position {
+	position, err := client.Position(t.Context())
+	require.NoError(t, err)
+	return position
+}
+
+func TestPositionComesOnlyFromThisChain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, older := startNode(t, newPlan(t, chain.Script{}, 2), chain.ServerOptions{})
 		time.Sleep(time.Minute)
 		plan := newPlan(t, chain.Script{}, 1)
 		_, ours := startNode(t, plan, chain.ServerOptions{})
 		client, viewAt := follow(t, ours, older)
-		head, current := client.Slots(t.Context())
-		require.Zero(t, head+current)
+		require.Zero(t, positionOf(t, client))
 		viewAt(plan.Slot(3).Start)
-		head, _ = client.Slots(t.Context())
-		require.EqualValues(t, 2, head)
+		require.EqualValues(t, 2, positionOf(t, client).Head)
 	})
 }
 
-func TestALaggingNodeStillTellsTheCurrentSlot(t *testing.T) {
+func TestPositionWaitsForALaggingNodeToTellTheCurrentSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, node := startNode(t, newPlan(t, chain.Script{}, 1), chain.ServerOptions{})
 		lagging := http.NewServeMux()
@@ -284,8 +288,10 @@ func TestALaggingNodeStillTellsTheCurrentSlot(t *testing.T) {
 		lagging.HandleFunc("/eth/v1/node/syncing", func(w http.ResponseWriter, _ *http.Request) {
 			fmt.Fprint(w, `{"data": {"head_slot": "2", "sync_distance": "5"}}`)
 		})
-		client, _ := follow(t, &wire{handler: lagging})
-		head, current := client.Slots(t.Context())
-		require.Equal(t, []auction.Slot{2, 7}, []auction.Slot{head, current})
+		link := &wire{handler: lagging}
+		client, _ := follow(t, link)
+		link.down.Store(true)
+		time.AfterFunc(time.Minute, func() { link.down.Store(false) })
+		require.Equal(t, Position{Head: 2, Current: 7}, positionOf(t, client))
 	})
 }

@@ -34,6 +34,10 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log); err != nil {
 		return closeAll, err
 	}
+	position, err := r.beacon.Position(ctx)
+	if err != nil {
+		return closeAll, err
+	}
 	r.phase.Store(opening)
 	r.network = r.beacon.Network()
 	r.validator = eth.NewValidator(r.network)
@@ -47,7 +51,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.store.Close)
 
-	line, err := r.openLine(r.askSlotOnSale(ctx))
+	line, err := r.openLine(r.noteSlotOnSale(position))
 	if err != nil {
 		return closeAll, err
 	}
@@ -100,18 +104,17 @@ func (r *Relay) transportConfig(held *rosters) transport.Config {
 	}
 }
 
-// askSlotOnSale has the beacon nodes tell of the slots that this relay may have voted
+// noteSlotOnSale has the beacon nodes tell of the slots that this relay may have voted
 // in, in case the disk has lost them and the clock is behind. Only the head goes on
 // disk, where a node's wrong clock would outlast its mending.
-func (r *Relay) askSlotOnSale(ctx context.Context) auction.Slot {
-	head, current := r.beacon.Slots(ctx)
-	if head > 0 {
-		if err := r.store.SetHighestSlot(head + 1); err != nil {
+func (r *Relay) noteSlotOnSale(chain beacon.Position) auction.Slot {
+	if chain.Head > 0 {
+		if err := r.store.SetHighestSlot(chain.Head + 1); err != nil {
 			r.log.Warn("could not record the chain's head", "error", err)
 		}
 	}
-	if current == 0 {
+	if chain.Current == 0 {
 		return 0 // the chain may not have begun
 	}
-	return current + 1
+	return chain.Current + 1
 }

@@ -45,7 +45,7 @@ func (f *feed) soundSince(at time.Duration) bool {
 	return f.lagging.absentSince(at) && f.stalled.absentSince(at)
 }
 
-// askSlotOnSale is what a relay's beacon node tells it as it starts. One in trouble is no help.
+// askSlotOnSale is what a relay's beacon node tells it as it starts. One in trouble has the wrong time too.
 func (r *relay) askSlotOnSale() auction.Slot {
 	if w := r.world; w.now >= 0 && r.feed.soundSince(w.now) {
 		return w.slotOnSale(w.now)

@@ -37,7 +37,7 @@ type Config struct {
 	LaunchBytesPerSecond int
 	// DiskSlot is the slot last saved by SaveSlot, as the disk has it now.
 	DiskSlot auction.Slot
-	// ChainSlot is the slot that the beacon nodes said was on sale, if they did.
+	// ChainSlot is the slot that the beacon nodes said was on sale.
 	ChainSlot auction.Slot
 	// Pact is the one last saved by SavePact, as the disk has it now.
 	Pact pact.Pact

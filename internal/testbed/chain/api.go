@@ -124,8 +124,10 @@ func (s *Server) latest() step {
 }
 
 func (s *Server) getSyncing(w http.ResponseWriter, _ *http.Request) {
+	head := s.latest().head.slot
+	distance := max(s.plan.network.SlotAt(time.Now()), head) - head
 	writeData(w, object{
-		"head_slot": text(s.latest().head.slot), "sync_distance": "0", "is_syncing": false, "is_optimistic": false, "el_offline": false,
+		"head_slot": text(head), "sync_distance": text(distance), "is_syncing": false, "is_optimistic": false, "el_offline": false,
 	})
 }
 
