@@ -59,6 +59,22 @@ func TestPayloadOutlivesTheServingRelay(t *testing.T) {
 	n.propose(t, tokyo, slot.Final(), header)
 }
 
+// A relay that was ready for the next slot once called the forfeited slot's bid unknown.
+func TestAColdStartDoesNotDenyAServedBid(t *testing.T) {
+	n := startRegistered(t)
+	slot := n.nextAuction()
+	parent := slot.Final()
+	n.bid(t, euNorth, parent, 100)
+	time.Sleep(settleTime)
+	block := n.header(t, euNorth, parent).SignBlock(n.eth, parent.Attributes)
+
+	require.NoError(t, n.breakNow(t, scenario.Kill, "us-east-1", "us-west-1", "eu-west-1", "eu-north-1", "tokyo-1")())
+	n.awaitReady(t, tokyo)
+	answer := n.call(t, tokyo, blocksV1, sszType, block.SSZ())
+	require.NotEqual(t, http.StatusOK, answer.status)
+	require.NotContains(t, string(answer.body), auction.UnknownBid)
+}
+
 func TestTwoRegionsCutOff(t *testing.T) {
 	n := startRegistered(t, "chain.slot_length=6s")
 	parent := n.nextAuction().Final()
