@@ -15,3 +15,18 @@ On two cores of a shared machine, `tollgate devnet` then took 62 s in all, and i
 
 Holding back readiness until the set-up is loaded was not tried: it would spend most of the 3 s in which a restarted
 relay must be back, and a relay can vote and serve headers without it.
+
+## Doing without the set-up
+
+The 2.4 s came back twice: a restarted relay held blob bids until 3.5 s after its start, and a machine with seven relays
+spent its first eight seconds on nothing else. Nearly all of it builds tables for making proofs, which a relay never does.
+
+| Option | Result |
+|---|---|
+| Give the library a set-up with only the points that checking needs | Not run. It builds the tables whatever the points are, and has no other constructor. |
+| Have followers leave all checks to voters | Not run. It does nothing for a restarted voter. |
+| Check with `gnark-crypto` and 66 points of the ceremony (`internal/eth/kzg`) | Chosen. No set-up to speak of. A Fulu blob takes 15.4 ms of one core against the library's 25.1, since no cell is computed, and an Electra blob 3.0 against 2.4. |
+
+The price is 250 lines of unaudited cryptography. The tests compare its verdicts with the library's on valid and forged proofs,
+and the scripted chain still checks published blobs with the library. It also passed, once, the consensus specification's 29
+`verify_blob_kzg_proof` vectors and the 7 `verify_cell_kzg_proof_batch` vectors that cover a whole blob. `lazy_kzg` now does nothing.
