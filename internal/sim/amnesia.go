@@ -27,11 +27,12 @@ func (w *world) noteAmnesia(p *process) {
 }
 
 // afterRollCall reports the other voters of the first roster that were in a process's reach as it started.
+// One that has left that roster behind no longer takes a removed relay's packets.
 func (w *world) afterRollCall(p *process, report func(inReach group)) {
 	w.after(rollCall, func() {
 		side := w.side(p.relay, p.startedAt)
 		if side(p.relay) && w.net.stormy.absentSince(p.startedAt) {
-			report(func(v *relay) bool { return v != p.relay && w.isFirstVoter(v) && side(v) })
+			report(func(v *relay) bool { return v != p.relay && w.isFirstVoter(v) && side(v) && v.process.knows(p.relay) })
 		}
 	})
 }
@@ -58,7 +59,7 @@ func (w *world) askPeersForSlots(p *process) {
 // clock and its feed both say that the slot is yet to go on sale.
 func (w *world) noteBlindSpot(r *relay) {
 	for slot := r.disk.slot + 1; r.up() && slot <= r.disk.highestEver; slot++ {
-		if r.clocks().Wall < w.slotStart(slot-1) && r.process.chainSlot < slot {
+		if r.clocks().Wall < w.slotStart(slot-1) && r.process.chainSlot < slot && (w.isFirstVoter(r) || w.rosters.changing) {
 			w.ledger.blind[slot] = append(w.ledger.blind[slot], r.process)
 		}
 	}
@@ -67,13 +68,21 @@ func (w *world) noteBlindSpot(r *relay) {
 // violateUnlessForgotten allows for a voter that was blind to a slot, had no peer in
 // reach that knew of it, and has since had a quorum whose disks could not tell it better.
 func (w *world) violateUnlessForgotten(slot auction.Slot, property Property, format string, args ...any) {
-	if slices.ContainsFunc(w.ledger.blind[slot], func(p *process) bool {
-		return p.peerSlot < slot && w.underSomeRoster(func(r *relay) bool { return !r.disk.knownSince(slot, p.startedAt) }, most)
-	}) {
-		w.count("exception: " + string(property) + " after a slot was forgotten by all in reach")
+	blind := slices.DeleteFunc(slices.Clone(w.ledger.blind[slot]), func(p *process) bool {
+		return !w.underSomeRoster(func(r *relay) bool { return !r.disk.knownSince(slot, p.startedAt) }, most)
+	})
+	if len(blind) == 0 {
+		w.violate(property, format, args...)
 		return
 	}
-	w.violate(property, format, args...)
+	// Who was in reach is known only once the roll call is over.
+	w.after(rollCall, func() {
+		if slices.ContainsFunc(blind, func(p *process) bool { return p.peerSlot < slot }) {
+			w.count("exception: " + string(property) + " after a slot was forgotten by all in reach")
+		} else {
+			w.violate(property, format, args...)
+		}
+	})
 }
 
 // A forgotten change.

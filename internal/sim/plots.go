@@ -119,17 +119,23 @@ func (w *world) forgetVotes(m moment) {
 
 func (w *world) forgetBid(m moment) { w.restartSome(w.knowing(m.bid)) }
 
-// forgetSlot takes from a quorum every witness of a bid's slot: its disks, its clocks and its feeds.
+// forgetSlot waits until a bid must be served, and takes from a quorum every witness
+// of its slot: their disks, their clocks and their feeds.
 func (w *world) forgetSlot(m moment) {
 	victims, span := pick(w.dice, w.pickCore(), w.pickCore(), everyone), w.between(time.Second, longestFault)
-	if w.chance(0.5) {
-		w.partition(victims, span)
-	}
-	w.blindToSlot(victims, m.bid.Key.Slot, span)
-	w.after(w.upTo(span), func() {
-		if r := pick(w.dice, w.list(victims)...); r.up() && !w.chaos.over {
-			w.readBack(m.bid, m.bid.Rank.Builder, r, func(node.Answer) {})
+	w.after(staleLimit, func() {
+		if w.chaos.over {
+			return
 		}
+		if w.chance(0.5) {
+			w.partition(victims, span)
+		}
+		w.blindToSlot(victims, m.bid.Key.Slot, span)
+		w.after(w.upTo(span), func() {
+			if r := pick(w.dice, w.list(victims)...); r.up() && !w.chaos.over {
+				w.readBack(m.bid, m.bid.Rank.Builder, r, func(node.Answer) {})
+			}
+		})
 	})
 }
 
