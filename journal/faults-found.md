@@ -1,7 +1,7 @@
 # Faults found
 
-Each has a regression test. The three stories in `internal/sim/stories_test.go` were run against the protocol at 4a3f65d,
-and fail there. Seeds name runs of the simulator as it was then, and mean other runs now.
+Each has a regression test. The first three stories were run against the protocol at 4a3f65d, and those from seed 5266710 on
+against 81f556c, and fail there. Seeds name runs of the simulator as it was then, and mean other runs now.
 
 ## By the simulator
 
@@ -17,6 +17,9 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | Followers slowed their search for a source after a second, to spare the voters of a large region. One whose upstream was dead could then miss a live quorum for over a second, and a cold start looked like such an outage | Seeds 1099264, 2001613, 2009073, 2020251 and 2044063: refusals with a quorum in reach | Only regions with over eight followers a voter slow down, and not while a quorum answers. In those, such a follower can still be a second or two late | `TestFollowerOfDeadVotersIsBackSoonAfterALongOutage` |
 | A follower's upstream was cut off from a neighbour, and said that their region had too few holders. The follower never sent it a copy | Seed 2000778: a healed quorum could not store a bid | From the third attempt, such a region's voters are tried in turn | `TestFollowerOfAnIsolatedVoterStillUsesItsRegion` |
 | Voters that had all lost their disks told a proposer that its bid was unknown, which clients take as final | [Four seeds in a million](simulator.md) | Only voters that have run since before the slot count | `TestWipedVotersDoNotTellAProposerThatItsBidIsUnknown` |
+| The nearest quorum settled which slots were untouched, though a voter in reach remembered more. Its denials then counted | Seed 5266710 at 81f556c: a saved bid read back as unknown | [The roll call](recovery-and-claims.md#the-roll-call) | `TestOneDistantVoterRemindsAQuorumOfASlot`, `TestAQuorumThatForgotASlotDeniesNoneOfItsBids`, and two mutants |
+| Wiped voters revived a replaced roster with their links up, and denied the new roster's bids | Seeds 5478129 and 6019739 at 81f556c | The roll call, and [asking those who know](roster-changes.md#lost-disks) | `TestOneVoterInReachKeepsTheOldRosterFromReviving`, `TestWipedVotersLearnOfAChangeFromAnyMember` |
+| A follower took a dead upstream's delayed replies for signs of life, and stopped looking for another | Seed 3892102 at 2fa33dc: a refusal 1.4 s after the healing | A reply older than 320 ms says nothing of its sender | `TestFollowerIsNotLulledByRepliesThatSatInAQueue` |
 
 ## On real processes
 
@@ -34,8 +37,12 @@ and fail there. Seeds name runs of the simulator as it was then, and mean other 
 | One lagging beacon node in each region could refuse a valid block, though a quorum's nodes would have taken it. That broke P4 | Read from the code, then scripted. No sweep had hit it | It takes a quorum to refuse. Once a peer rejects, most voters of each region are asked | `TestLaggingMinorityOfEachRegionCannotRejectABlock` |
 | A parent known only to a follower's feed never reached the voters, so no other relay could check its proposer | Read from the code, then scripted | An auction's first launches carry its opening | `TestParentKnownOnlyToAFollowersFeedOpensEverywhere` |
 | A rejected block was published again for every request and round | 306 publications for 39 requests, on real processes | For 500 ms after a rejection, requests wait and share one new attempt | `TestRequestsForARejectedBlockShareItsPublications` |
+| After a cold start with sound disks, a relay that was ready for the next slot called the forfeited slot's served bid unknown. The rule was outside the simulator, in `relay/proposers.go` | Read from the code, then reproduced on five processes | It must be fresh for that very slot | `TestAColdStartDoesNotDenyAServedBid` |
+| A holder that had dropped a corrupt copy was still sure that it never had one | Read from the code, then scripted | Damage ends its certainty about the slots so far. Sweeps now corrupt records | `TestACorruptCopyIsNoProofOfAbsence` |
+| A wiped voter ran the old roster on a stale peer's word, though its own file replaced it | Read from the code, then scripted | It doubts that roster | `TestAWipedVoterWithTheNewFileRevivesTheOldRosterOnlyIfTold` |
+| A wiped voter with a slow clock had no other witness if its beacon node was slow, or the last block missed | Read from the code, then scripted | It waits for the node's own idea of the slot | `TestBeaconNodesRemindAWipedNetworkOfASlot` |
 
-In that story 60 requests cost 360 publications before and 146 after, and three waves of them took 2.9 s to refuse, up from
+In the story of the rejected block, 60 requests cost 360 publications before and 146 after, and three waves of them took 2.9 s to refuse, up from
 1.2 s. A lone request costs more than it did, as a quorum is asked. Answering from the remembered rejection would be cheaper,
 but would refuse a valid block whose nodes had since caught up.
 
@@ -55,9 +62,8 @@ All are in `docs/promises.md`.
 
 - **P2 and P6 can fail after a cold start with lost disks and slow clocks.** In seed 26 every clock stepped back 1.5 s, to
   before the slot went on sale, and every disk was wiped. A relay then served "no bid" for an acknowledged bid. Nothing was
-  left that knew of the slot, so this is not fixed. The simulator waives `P2-fresh` and `P6-one-block` for a slot if a voter
-  runs with that slot lost from its disk and a wall clock before its sale, and a quorum has since lacked the slot on disk.
-  A relay now also asks its beacon nodes for their head as it starts, which the simulator does not model.
+  left that knew of the slot, so this is not fixed. The exception has since been narrowed to
+  [what cannot be removed](recovery-and-claims.md#what-cannot-be-removed), and `sim/amnesia.go` excuses only that.
 - **P5 needs steady clocks.** At 1% drift, 21 of 2,000 seeds disagreed, and at 100 ppm none of 6,000. The check was wrong
   to demand it: samples are held against the monotonic clock. Safety is still checked at 1%.
 - **P5 needs more than a bare majority of right clocks.** The median is over the voters lately heard, which in a large region
@@ -69,11 +75,11 @@ All are in `docs/promises.md`.
 
 ## Not fixed
 
-- **Lost disks during a roster change can split or stall the network for good.** In seed 66159 four of seven relays were wiped
+- **Lost disks during a roster change can split the network for good.** In seed 66159 four of seven relays were wiped
   just after a takeover, operators installed a rival, and both rosters were still serving 19 s after every link healed. In
   seed 77369 five of seven were wiped, and the change never finished. Both are within the exception that roster changes
-  state, but neither ends without an operator. The simulator counts such runs as exceptions, and also excuses the P1 and false-refusal
-  breaches that follow in them. At cddad27 it excused a stalled change in 157 of the 6,517 made amid faults.
+  state, but neither ends without an operator. The simulator now excuses a stall only once a rival has taken over,
+  with the P1 and false-refusal breaches that follow. At cddad27 it excused one in 157 of the 6,517 changes made amid faults.
 
 ## In the simulator itself
 
@@ -83,5 +89,7 @@ All are in `docs/promises.md`.
 - The simulator's operators skipped one step of the runbook: putting the old file back at voters that have lost their disks
   and have only the new one (seed 1038579). No relay can get past that alone, as it lacks the old voters' keys. With the step
   added, the stalls excused in one set of 3,483 roster changes fell from 13 to none. The check is unchanged.
+- The excuse for a forgotten slot first went by who had been in reach so far, so it covered a voter's first 500 ms whoever was there. It now waits
+  for the roll call to end. The mutant that removes the roll call also needed a plot that leaves one witness, and asks the others at once.
 - A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
 - A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.

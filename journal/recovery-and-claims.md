@@ -18,14 +18,46 @@ grow-only set, and a voter votes for a block only while the set holds that block
 requested block to the set. Then a second proposer, on another fork, would have stopped the first one's retries. A request
 now adds a block only to an empty set.
 
-## No timeout for a cold start
+## No choice between catching up and a cold start
 
 The first plan caught up from a quorum, and failing that set a floor. "Failing that" needs a timeout, and a wrong timeout
 either delays every restart or forfeits auctions needlessly. Both now run at once and the floor is the lower of the two:
-the first slot that was not yet on sale, as soon as a quorum has replied at all, and whatever a quorum vouches for, once old
+the first slot that was not yet on sale, as soon as the [roll call](#the-roll-call) is over, and whatever a quorum vouches for, once old
 votes have expired. A floor is the relay's own, and does not spread: had floors merged by maximum, one relay restarting
 behind a partition would have forfeited the auction for everybody when it healed. The price is that freshness is kept per
 range of slots.
+
+## The roll call
+
+Three seeds in a million called a stored bid unknown. In each, a quorum had lost its disks and settled the past among itself,
+while a relay that knew better was a few milliseconds further off. Quorums prove things because they overlap, and an overlap in
+a voter with no memory proves nothing. So `node/rollcall.go` follows two rules.
+
+- **To serve, hear everyone in reach.** A voter sets its floor once every voter has replied, or 500 ms after a quorum has. A
+  healthy start waits for the farthest region, and one with a dead voter for half a second more.
+- **To deny, hear everyone.** `unknown_bid` is final, and `unavailable` costs an honest client nothing. A voter's denial counts
+  only if every voter has replied since it started, and its disk has dropped nothing since the slot opened. The price: voters
+  that restart while another is dead answer `unavailable`, after 3 s, for blocks that never existed, until it is back or removed.
+
+The options for the slot that a wiped voter may have forgotten were weighed by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Trust the wall clock, with the beacon node's head if it comes in 300 ms | The first version. A missed block or a slow node left the clock alone |
+| Wait for the feed's first live event | A late event looks live, and attributes repeat within a slot, so it proves nothing. It also forfeits one more slot at every cold start |
+| Forfeit a fixed number of extra slots | Only moves the limit on the clock's error, at 12 s each |
+| Never start cold on an empty disk without every voter | A bare quorum with one new disk would stop, no network could be founded with a voter missing, and a rolled-back disk would still pass |
+| **Wait for a beacon node's `head_slot + sync_distance`, and call the roll** | Chosen |
+
+### What cannot be removed
+
+Take a run in which a quorum restarts at time T, before slot S goes on sale, and the other voters are dead. That quorum must serve
+S, or a cold start would never end. Now take a run in which S is sold, the same voters are cut off, their disks are put back to
+how they were at T, and their clocks and beacon nodes show T again. Every input to those voters is the same in both runs, so they serve S
+in the second too, without its bids. An empty disk is the case in which T is the network's founding.
+
+Only a witness outside that quorum can tell the runs apart. Each witness that exists is now asked, and any one is enough. The same two runs,
+with a roster change in place of the sale, give [the other exception](roster-changes.md#lost-disks).
 
 ## A parent can be disputed
 

@@ -53,6 +53,20 @@ On a shared 32-core machine.
   so it might never have found out. Voters now ask every 2 s.
 - We took the exception to end whenever links heal. A longer sweep found a revived roster that handed over to a rival, which
   lasts. Relays report it and keep serving, since one stale relay could otherwise halt a healthy network.
-- The exception in `docs/roster-changes.md` cannot be closed for free. A wiped voter with two peers that missed the change sees
-  just what it would see if there had been no change and the other two regions were down. Refusing there would give up that
-  recovery for every network, and would still not detect a disk that was rolled back.
+- The manual said that the old roster revives only if it is cut off. It revived first, and asked one random voter every 250 ms
+  or 2 s. If every old voter was wiped, it never asked anyone who knew.
+
+## Lost disks
+
+A wiped voter whose peers missed the change sees what it would see if there had been no change and the rest were down, so
+[the exception cannot be closed](recovery-and-claims.md#what-cannot-be-removed). Three rules narrow it to that case.
+
+| Rule | Cost |
+|---|---|
+| A voter that is not ready asks every voter which roster reigns, and its roll call waits for the replies | One small message a voter every 250 ms |
+| A relay that gets a message under an unknown roster asks the sender | One more, every 250 ms |
+| A voter that had a newer file before it had the roster must have lost its disk. It then needs a quorum without it, or every voter | A change stalls if a disk is lost during it and only a bare quorum is left, until an operator puts the old file back |
+
+Two stronger rules were set aside, by reasoning. Doubting every start during a change would cover most rolled-back disks, but a
+power cut during the replacement of a dead voter would then stop the network. Counting only the promises of voters that have the new
+file would make that file evidence at all of them, but a withdrawn file would then leave the slots fenced for good.

@@ -59,7 +59,7 @@ func (w *world) askPeersForSlots(p *process) {
 // clock and its feed both say that the slot is yet to go on sale.
 func (w *world) noteBlindSpot(r *relay) {
 	for slot := r.disk.slot + 1; r.up() && slot <= r.disk.highestEver; slot++ {
-		if r.clocks().Wall < w.slotStart(slot-1) && r.process.chainSlot < slot && (w.isFirstVoter(r) || w.rosters.changing) {
+		if r.clocks().Wall < w.slotStart(slot-1) && r.process.chainSlot < slot {
 			w.ledger.blind[slot] = append(w.ledger.blind[slot], r.process)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
 )
 
 // moment is a point in the protocol at which a fault would hurt most.
@@ -122,7 +121,8 @@ func (w *world) forgetBid(m moment) { w.restartSome(w.knowing(m.bid)) }
 // forgetSlot waits until a bid must be served, and takes from a quorum every witness
 // of its slot: their disks, their clocks and their feeds.
 func (w *world) forgetSlot(m moment) {
-	victims, span := pick(w.dice, w.pickCore(), w.pickCore(), everyone), w.between(time.Second, longestFault)
+	witness := only(pick(w.dice, w.named(w.roster.AllVoters())...))
+	victims, span := pick(w.dice, w.pickCore(), witness.others, everyone), w.between(time.Second, longestFault)
 	w.after(staleLimit, func() {
 		if w.chaos.over {
 			return
@@ -131,9 +131,12 @@ func (w *world) forgetSlot(m moment) {
 			w.partition(victims, span)
 		}
 		w.blindToSlot(victims, m.bid.Key.Slot, span)
+		for _, r := range w.list(victims) {
+			w.after(w.upTo(100*ms), func() { w.askHeader(r, m.bid.Key, nil, nil) })
+		}
 		w.after(w.upTo(span), func() {
-			if r := pick(w.dice, w.list(victims)...); r.up() && !w.chaos.over {
-				w.readBack(m.bid, m.bid.Rank.Builder, r, func(node.Answer) {})
+			if !w.chaos.over {
+				w.readBackAtRandom()
 			}
 		})
 	})
