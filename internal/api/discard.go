@@ -36,13 +36,13 @@ func replyEarly(w http.ResponseWriter, r *http.Request, reply errorReply) {
 	reply.write(w)
 	_ = controller.Flush()
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	if !discard(http.MaxBytesReader(w, r.Body, maxJSONBidBytes)) {
+	if !discard(connOf(r), http.MaxBytesReader(w, r.Body, maxJSONBidBytes)) {
 		// Hang up, or the rest of the body would be taken for a new request.
 		panic(http.ErrAbortHandler)
 	}
 }
 
-func discard(body io.Reader) (reachedEnd bool) {
+func discard(conn *countedConn, body io.Reader) (reachedEnd bool) {
 	if !largeDiscards.TryAcquire(1) {
 		_, err := io.Copy(io.Discard, body)
 		return err == nil
@@ -50,6 +50,10 @@ func discard(body io.Reader) (reachedEnd bool) {
 	defer largeDiscards.Release(1)
 	buffer, _ := discardBuffers.Get().(*[discardBytes]byte)
 	defer discardBuffers.Put(buffer)
+	if conn != nil {
+		conn.bin.Store(&buffer[0])
+		defer conn.bin.Store(nil)
+	}
 	for {
 		if _, err := body.Read(buffer[:]); err != nil {
 			return errors.Is(err, io.EOF)

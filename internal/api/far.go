@@ -47,10 +47,16 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
+// connOf returns nil if the request did not come through LimitConnections.
+func connOf(r *http.Request) *countedConn {
+	conn, _ := r.Context().Value(connKey{}).(*countedConn)
+	return conn
+}
+
 // payloadTransit estimates how long a payload needs to reach a request's sender.
 func payloadTransit(r *http.Request) time.Duration {
-	conn, ok := r.Context().Value(connKey{}).(*countedConn)
-	if !ok {
+	conn := connOf(r)
+	if conn == nil {
 		return 0
 	}
 	socket, err := socketOf(conn.Conn)

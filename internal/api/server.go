@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 )
 
 // DefaultMaxConnections is a limit for LimitConnections that is well above real use.
@@ -77,6 +78,17 @@ func (l *limitedListener) admit(sender string) (release func(), admitted bool) {
 type countedConn struct {
 	net.Conn
 	release func()
+	// bin, while set, is a buffer whose contents nobody will look at.
+	bin atomic.Pointer[byte]
+}
+
+// Read has the kernel drop, without copying them, the bytes that are bound for the bin.
+// Going by the buffer leaves net/http to say where a body ends, and spares what TLS must read.
+func (c *countedConn) Read(p []byte) (int, error) {
+	if len(p) > 0 && &p[0] == c.bin.Load() {
+		return skip(c.Conn, p)
+	}
+	return c.Conn.Read(p)
 }
 
 func (c *countedConn) Close() error {

@@ -303,7 +303,6 @@ func TestEveryBidOfALongMessageReachesTheBackend(t *testing.T) {
 	require.NoError(t, err)
 	raw.send(t, challenge.Sign(ethtest.Builder(0)).Record())
 	raw.requireAnswer(t, stream.Welcome)
-	socket.CloseRead(t.Context())
 
 	var message []byte
 	trace := smallBid(0, 100).Trace.Append(nil)

@@ -1,6 +1,10 @@
 package api
 
 import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
 	"syscall"
 	"time"
 
@@ -24,4 +28,20 @@ func shortestRoundTrip(socket syscall.RawConn) (roundTrip time.Duration) {
 		}
 	})
 	return roundTrip
+}
+
+// skip is conn.Read, except that it need not fill p.
+func skip(conn net.Conn, p []byte) (n int, err error) {
+	socket, err := socketOf(conn)
+	if err != nil {
+		return conn.Read(p)
+	}
+	waitErr := socket.Read(func(fd uintptr) (done bool) {
+		n, _, err = unix.Recvfrom(int(fd), p, unix.MSG_TRUNC)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	if err = cmp.Or(waitErr, err); err == nil && n == 0 {
+		err = io.EOF
+	}
+	return max(n, 0), err
 }

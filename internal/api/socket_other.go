@@ -4,6 +4,7 @@ package api
 
 import (
 	"errors"
+	"net"
 	"syscall"
 	"time"
 )
@@ -11,3 +12,5 @@ import (
 func useBBR(syscall.RawConn) error { return errors.ErrUnsupported }
 
 func shortestRoundTrip(syscall.RawConn) time.Duration { return 0 }
+
+func skip(conn net.Conn, p []byte) (int, error) { return conn.Read(p) }
