@@ -149,6 +149,11 @@ type relay struct {
 
 func serve(t testing.TB, backend *fakeBackend, limits api.Limits) *relay {
 	t.Helper()
+	return serveWith(t, backend, limits, (*httptest.Server).Start)
+}
+
+func serveWith(t testing.TB, backend *fakeBackend, limits api.Limits, start func(*httptest.Server)) *relay {
+	t.Helper()
 	handler := api.New(backend, api.Options{Logger: slog.New(slog.DiscardHandler), Limits: limits})
 	r := &relay{Server: httptest.NewUnstartedServer(nil), api: handler}
 	r.Listener = api.LimitConnections(r.Listener, api.DefaultMaxConnections)
@@ -158,7 +163,7 @@ func serve(t testing.TB, backend *fakeBackend, limits api.Limits) *relay {
 			r.connections.Add(1)
 		}
 	}
-	r.Start()
+	start(r.Server)
 	t.Cleanup(r.Close)
 	t.Cleanup(handler.Close)
 	return r

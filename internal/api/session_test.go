@@ -312,6 +312,7 @@ func TestEveryBidOfALongMessageReachesTheBackend(t *testing.T) {
 	// A bid that is read and then dropped would count against its builder for ever.
 	message = append(message, "cut short"...)
 	require.NoError(t, socket.Write(t.Context(), websocket.MessageBinary, message))
+	require.ErrorContains(t, raw.Serve(t.Context(), func(stream.Record) error { return nil }, func() {}), "message ends")
 	for range bids {
 		<-offered
 	}

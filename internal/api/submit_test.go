@@ -2,17 +2,21 @@ package api_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
@@ -27,6 +31,9 @@ func dialRaw(t testing.TB, r *relay) rawClient {
 	t.Helper()
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", r.Listener.Addr().String())
 	require.NoError(t, err)
+	if r.TLS != nil {
+		conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The server is the test's own.
+	}
 	t.Cleanup(func() { _ = conn.Close() })
 	return rawClient{conn, bufio.NewReader(conn)}
 }
@@ -102,6 +109,41 @@ func TestBeatenBidIsAnsweredFromItsFirstBytes(t *testing.T) {
 		client.send(t, e.body[firstBytes:])
 	}
 	require.EqualValues(t, 1, relay.connections.Load())
+}
+
+func TestDiscardingSparesTheNextRequest(t *testing.T) {
+	beaten, winner := submission(0, 99, largeBody()), submission(0, 100, largeBody())
+	saved := make(chan payload.Payload, 1)
+	backend := &fakeBackend{bid: func(ctx context.Context, offer api.Offer) error {
+		if offer.Trace == beaten.Trace {
+			return outbid
+		}
+		pieces, err := offer.Fetch(ctx)
+		saved <- pieces
+		return err
+	}}
+	for name, relay := range map[string]*relay{
+		"plain": serve(t, backend, api.Limits{}),
+		"TLS":   serveWith(t, backend, api.Limits{}, (*httptest.Server).StartTLS),
+	} {
+		for _, chunked := range []bool{false, true} {
+			var wire bytes.Buffer
+			for _, bid := range []ethtest.Submission{beaten, beaten, winner} {
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, blocksPath, bytes.NewReader(bid.SSZ()))
+				request.Header.Set("Content-Type", sszType)
+				if chunked {
+					request.TransferEncoding = []string{"chunked"}
+				}
+				require.NoError(t, request.Write(&wire))
+			}
+			client := dialRaw(t, relay)
+			client.send(t, wire.Bytes())
+			for _, status := range []int{202, 202, 200} {
+				require.Equal(t, status, client.reply(t).status, name)
+			}
+			require.Equal(t, winner.Payload, <-saved, name)
+		}
+	}
 }
 
 func TestRefusalsReadAsBuildersExpect(t *testing.T) {
