@@ -91,5 +91,8 @@ All are in `docs/promises.md`.
   added, the stalls excused in one set of 3,483 roster changes fell from 13 to none. The check is unchanged.
 - The excuse for a forgotten slot first went by who had been in reach so far, so it covered a voter's first 500 ms whoever was there. It now waits
   for the roll call to end. The mutant that removes the roll call also needed a plot that leaves one witness, and asks the others at once.
+- A plot that wipes every disk, with every clock and beacon node behind, got `unknown_bid` in 4 of 59,499 seeds (17029507 at ec39b18).
+  A copy that was on its way had landed on an empty disk. Only asking every voter would avoid that, and then one dead voter would end all denials.
+  It is now part of the stated exception, and excused only if no voter's disk kept the slot.
 - A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
 - A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.

@@ -15,6 +15,11 @@ import (
 // rollCall is how long after a voter starts a peer must stay in reach to be heard.
 const rollCall = 500 * ms
 
+// excuse counts the run as one that an exception applied to.
+func (w *world) excuse(property Property, cause string) {
+	w.counts["exception: "+string(property)+" after "+cause] = 1
+}
+
 // noteAmnesia records what a process may have forgotten as it starts, and who could remind it.
 func (w *world) noteAmnesia(p *process) {
 	w.noteBlindSpot(p.relay)
@@ -78,11 +83,24 @@ func (w *world) violateUnlessForgotten(slot auction.Slot, property Property, for
 	// Who was in reach is known only once the roll call is over.
 	w.after(rollCall, func() {
 		if slices.ContainsFunc(blind, func(p *process) bool { return p.peerSlot < slot }) {
-			w.count("exception: " + string(property) + " after a slot was forgotten by all in reach")
+			w.excuse(property, "a slot was forgotten by all in reach")
 		} else {
 			w.violate(property, format, args...)
 		}
 	})
+}
+
+// checkDenial judges an unknown_bid for a bid that a disk has. If every voter has
+// forgotten its slot, that is a stray copy, which was on its way as the rest were lost.
+func (w *world) checkDenial(p *process, b *bid) {
+	allForgot := func(blind *process) bool {
+		return !slices.ContainsFunc(w.named(w.roster.AllVoters()), func(r *relay) bool { return r.disk.knownSince(b.Key.Slot, blind.startedAt) })
+	}
+	if slices.ContainsFunc(w.ledger.blind[b.Key.Slot], allForgot) {
+		w.excuse(Denied, "a slot was forgotten by every voter")
+	} else {
+		w.violate(Denied, "%v said that nobody holds %v", p, b)
+	}
 }
 
 // A forgotten change.
@@ -165,7 +183,7 @@ func (w *world) excuseRevival() {
 			return slices.Contains([]Property{OneRoster, Fresh, OneBlock}, v.Property) || chance.total && v.Property == Denied
 		})
 		if excused {
-			w.count("exception: " + string(v.Property) + " after a change was forgotten by all in reach")
+			w.excuse(v.Property, "a change was forgotten by all in reach")
 		}
 		return excused
 	})
