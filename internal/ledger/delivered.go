@@ -56,7 +56,11 @@ func (l *Ledger) handleDelivered(_ context.Context, _ roster.RelayID, request []
 // copyDelivered compares the newest page of delivered blocks with a voter's,
 // then carries on a sweep of the older pages for as long as they bring news.
 func (l *Ledger) copyDelivered(ctx context.Context) error {
-	voters := l.members.Load().AllVoters()
+	members := l.members.Load()
+	voters := members.AllVoters()
+	if self, listed := members.Member(l.config.Self); listed && !self.Voter {
+		voters = members.Voters(self.Region)
+	}
 	from := voters[rand.N(len(voters))] //nolint:gosec // only spreads the load
 	if from == l.config.Self {
 		return nil

@@ -24,11 +24,12 @@ var errTooManyCalls = errors.New("too many calls to peers are under way")
 // handlers lists what this relay answers, for peers and for itself.
 func (r *Registry) handlers() map[rpc.Method]rpc.Handler {
 	return map[rpc.Method]rpc.Handler{
-		methodLead:    r.handleLead,
-		methodHold:    r.handleHold,
-		methodDigests: r.handleDigests,
-		methodBuckets: r.handleBuckets,
-		methodLookup:  r.handleLookup,
+		methodLead:     r.handleLead,
+		methodHold:     r.handleHold,
+		methodDigests:  r.handleDigests,
+		methodBuckets:  r.handleBuckets,
+		methodPrefetch: r.handlePrefetch,
+		methodLookup:   r.handleLookup,
 	}
 }
 

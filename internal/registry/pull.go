@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
 	"github.com/tollgate-relay/tollgate/internal/wait"
 )
@@ -19,54 +18,13 @@ const (
 	methodDigests = "registry.digests"
 	// methodBuckets takes a list of buckets and replies with their records.
 	methodBuckets = "registry.buckets"
-	// methodLookup takes validators, each with the digest of the asker's record,
-	// and replies with the records that differ.
-	methodLookup = "registry.lookup"
 
 	// bucketsPerCall makes replies of 1.4 MB when a million are registered.
 	bucketsPerCall = 32
 	bucketSize     = 2
-	lookupSize     = validatorSize + digestSize
 )
 
 var errMalformed = errors.New("malformed registry message")
-
-// Prefetch brings a few validators' registrations up to date from a majority of
-// regions. It lets a restarted or wiped relay serve the next proposers long
-// before Run has caught up on everyone.
-func (r *Registry) Prefetch(ctx context.Context, validators []auction.PublicKey) error {
-	var request []byte
-	for _, validator := range validators {
-		held, _, err := r.table.get(validator)
-		if err != nil {
-			return err
-		}
-		request = held.digest().appendTo(append(request, validator[:]...))
-	}
-	return r.inMostRegions(ctx, func(ctx context.Context, region roster.Region) error {
-		reply, err := r.callRegion(ctx, region, methodLookup, request)
-		if err != nil {
-			return err
-		}
-		return r.absorb(reply)
-	})
-}
-
-func (r *Registry) handleLookup(_ context.Context, _ roster.RelayID, request []byte) (reply []byte, err error) {
-	if len(request)%lookupSize != 0 {
-		return nil, errMalformed
-	}
-	for one := range slices.Chunk(request, lookupSize) {
-		held, found, err := r.table.get(auction.PublicKey(one))
-		if err != nil {
-			return nil, err
-		}
-		if found && held.digest() != readDigest(one[validatorSize:]) {
-			reply = append(reply, held[:]...)
-		}
-	}
-	return reply, nil
-}
 
 // keepReconciling pulls from one peer in each period, however many there are.
 func (r *Registry) keepReconciling(ctx context.Context, period time.Duration, candidates func() []roster.RelayID) {

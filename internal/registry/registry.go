@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/eth"
@@ -52,6 +53,7 @@ type Registry struct {
 	calls     *semaphore.Weighted
 	// Each step of a record's way out is done in batches.
 	replicating, leading, pushing batcher
+	lookups                       singleflight.Group
 	// answering is, for each region, the place among its voters of the last to answer.
 	answering [roster.MaxRegions]atomic.Uint32
 

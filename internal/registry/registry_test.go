@@ -256,6 +256,22 @@ func TestPrefetchFindsWhatOnlyOtherRegionsHold(t *testing.T) {
 	require.Equal(t, 1, c.relays[follower].Count())
 }
 
+func TestFollowerPrefetchesThroughItsRegionOrElseByItself(t *testing.T) {
+	c, first, second := newCluster(t), registration(0, 1, 'a'), registration(1, 1, 'a')
+	for _, voter := range c.relays[4:] {
+		require.NoError(t, voter.hold([]record{recordOf(&first), recordOf(&second)}))
+	}
+	require.NoError(t, c.relays[follower].Prefetch(t.Context(), []auction.PublicKey{first.Validator}))
+	require.True(t, holds(c.relays[follower], first))
+	require.LessOrEqual(t, c.ports[follower].calls.Load(), int64(2))
+
+	for _, voter := range c.ports[:follower] {
+		voter.frozen.Store(true)
+	}
+	require.NoError(t, c.relays[follower].Prefetch(t.Context(), []auction.PublicKey{second.Validator}))
+	require.True(t, holds(c.relays[follower], second))
+}
+
 func TestOverLossyLinks(t *testing.T) {
 	links := transporttest.New(t, shaper.Link{Delay: 5 * time.Millisecond, Loss: 0.03}, 0, 0, 0, 0, 1, 2)
 	var relays []*Registry

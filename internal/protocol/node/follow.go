@@ -12,8 +12,12 @@ import (
 // upstream stops pushing to a follower.
 const upstreamSilence = 100 * time.Millisecond
 
-// idleSearchOdds is the one poll in so many at which a follower searches though its upstream does it too.
-const idleSearchOdds = 16
+const (
+	// eagerSearch is how long a follower that has lost its source may look for one at every poll.
+	eagerSearch = maxStaleness
+	// searchers is how many of a region's followers otherwise look at any one poll.
+	searchers = 24
+)
 
 // source is a relay that a follower pulls from.
 type source struct {
@@ -46,13 +50,15 @@ func (n *Node) pullUpstream() {
 	}
 }
 
-// maySearch rations the search for a stand-in. When the voters themselves are stale, so is
-// every follower, and a crowd must not swamp them. So a follower of a follower leaves the
-// search to its upstream, unless that is silent. It still tries now and then, as its own links may be better.
+// maySearch rations the search for a stand-in. When the voters are overloaded every follower
+// goes stale at once, and a searching crowd would keep them so. Only those that cannot leave
+// it to their upstream are eager, and only while they can still serve.
 func (n *Node) maySearch() bool {
-	upstream := n.gossip.upstream
-	member, _ := n.roster.Member(upstream.id)
-	return member.Voter || n.now-upstream.heardAt > upstreamSilence || n.random.IntN(idleSearchOdds) == 0
+	g := &n.gossip
+	upstream, _ := n.roster.Member(g.upstream.id)
+	onItsOwn := upstream.Voter || n.now-g.upstream.heardAt > upstreamSilence
+	eager := onItsOwn && n.now-max(g.upstream.freshAt, g.standIn.freshAt) <= eagerSearch
+	return eager || n.random.IntN(len(n.roster.Followers(n.self.Region))) < searchers
 }
 
 func (n *Node) hasStandIn() bool {

@@ -22,10 +22,10 @@ func crowded(t *testing.T) *roster.Roster {
 	return r
 }
 
-// pullsInAStaleSecond counts a follower's pulls from voters, while nobody is fresh.
-func pullsInAStaleSecond(r *roster.Roster, follower roster.RelayID, answers func(roster.RelayID) bool) (pulls int) {
+// pullsWhileStale counts a follower's pulls from voters, over a time in which nobody is fresh.
+func pullsWhileStale(r *roster.Roster, follower roster.RelayID, span time.Duration, answers func(roster.RelayID) bool) (pulls int) {
 	n := New(Config{Roster: r, Self: follower, SlotDuration: 12 * time.Second, Seed: 1}, Time{})
-	for now := (Time{}); now.Mono < time.Second; now.Mono = n.NextWake() {
+	for now := (Time{}); now.Mono < span; now.Mono = n.NextWake() {
 		var asked []roster.RelayID
 		for _, effect := range n.Tick(now) {
 			if send, ok := effect.(Send); ok {
@@ -45,16 +45,19 @@ func pullsInAStaleSecond(r *roster.Roster, follower roster.RelayID, answers func
 }
 
 func TestStaleCrowdDoesNotSwampItsVoters(t *testing.T) {
-	r, pulls := crowded(t), 0
-	for _, follower := range r.Followers(0) {
-		pulls += pullsInAStaleSecond(r, follower, func(roster.RelayID) bool { return true })
+	const seconds, whenFresh = 3, int(8 * time.Second / pollInterval)
+	for _, answering := range []bool{true, false} {
+		r, pulls := crowded(t), 0
+		for _, follower := range r.Followers(0) {
+			pulls += pullsWhileStale(r, follower, seconds*time.Second, func(roster.RelayID) bool { return answering })
+		}
+		require.Less(t, pulls/seconds/len(r.Voters(0)), 3*whenFresh, "answering: %v", answering)
 	}
-	require.Less(t, pulls/len(r.Voters(0)), 900)
 }
 
 func TestFollowerOfADeadFollowerSearchesAtEveryPoll(t *testing.T) {
 	r := crowded(t)
 	last, _ := r.Member(199)
-	pulls := pullsInAStaleSecond(r, last.ID, func(peer roster.RelayID) bool { return peer != peers.Upstream(r, last) })
-	require.GreaterOrEqual(t, pulls, 2*int((time.Second-upstreamSilence)/pollInterval))
+	pulls := pullsWhileStale(r, last.ID, maxStaleness, func(peer roster.RelayID) bool { return peer != peers.Upstream(r, last) })
+	require.GreaterOrEqual(t, pulls, 2*int((maxStaleness-upstreamSilence)/pollInterval))
 }
