@@ -50,6 +50,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk of {{ $labels.instance }} is full or failing" }
 
+      - alert: TollgateDiskSlow
+        expr: histogram_quantile(0.99, sum without (outcome) (rate(tollgate_disk_write_seconds_bucket[15m]))) > 0.2
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} takes over 200 ms to sync 1% of payloads" }
+
       - alert: TollgateDiskFilling
         expr: predict_linear(tollgate_disk_free_bytes[6h], 7 * 86400) < 0
         for: 1h

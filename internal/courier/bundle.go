@@ -117,7 +117,7 @@ func (c *Courier) passOn(from roster.RelayID, b *bundle, pieces payload.Payload)
 		c.fanOut(from, b, pieces)
 	}
 	c.mu.Lock()
-	e, _ := c.cache.add(holder, pieces)
+	e := c.cache.add(holder, pieces)
 	e.slot.sentTo(pieces, b.Route)
 	if b.Common {
 		c.cache.makeCommon(b.Slot, pieces[0].Name)

@@ -30,6 +30,8 @@ type piece struct {
 	payload.Piece
 	users int
 	peers peerSet // believed to have it
+	// counted is set once a bid's payload has had it. It may have come ahead of any.
+	counted bool
 }
 
 // entry is one bid's payload, whole or still being assembled.
@@ -51,6 +53,16 @@ func (e *entry) payload() payload.Payload {
 		p[i] = piece.Piece
 	}
 	return p
+}
+
+// countNew returns the bytes of a whole payload that no bid counted before it has.
+func (e *entry) countNew() (bytes int) {
+	for _, p := range e.pieces {
+		if !p.counted {
+			p.counted, bytes = true, bytes+len(p.Data)
+		}
+	}
+	return bytes
 }
 
 func (e *entry) isWhole() bool { return e.assembly == nil || e.assembly.verified }
@@ -148,34 +160,32 @@ func (c *cache) open(bid *auction.Bid, pieces int) (e *entry, isNew bool) {
 }
 
 // add caches a payload that is known to be right.
-func (c *cache) add(bid *auction.Bid, p payload.Payload) (_ *entry, newBytes int) {
+func (c *cache) add(bid *auction.Bid, p payload.Payload) *entry {
 	e, isNew := c.open(bid, len(p))
 	if e == nil || !isNew && e.isWhole() {
-		return e, 0
+		return e
 	}
 	for i := range p {
-		newBytes += c.set(e, i, p[i])
+		c.set(e, i, p[i])
 	}
 	if e.assembly != nil {
 		e.assembly.verified = true
 	}
 	c.trim(e)
-	return e, newBytes
+	return e
 }
 
-// set puts a piece at a position, and returns how many bytes were new to the cache.
-func (c *cache) set(e *entry, position int, p payload.Piece) (newBytes int) {
+// set puts a piece at a position.
+func (c *cache) set(e *entry, position int, p payload.Piece) {
 	shared := e.slot.pieces[p.Name]
 	if shared == nil {
 		shared = &piece{Piece: payload.Piece{Name: p.Name, Data: bytes.Clone(p.Data)}}
 		e.slot.pieces[p.Name] = shared
 		c.bytes += shared.cost()
-		newBytes = len(p.Data)
 	}
 	shared.users++
 	c.release(e.slot, e.pieces[position])
 	e.pieces[position] = shared
-	return newBytes
 }
 
 func (p *piece) cost() int { return cap(p.Data) + pieceOverhead }

@@ -44,7 +44,7 @@ type Disk interface {
 }
 
 // Arrived is told of each shipment once its whole payload is verified and in
-// the cache. newBytes is how much of the payload the cache lacked. Calls come
+// the cache. newBytes is how much of it no earlier bid had. Calls come
 // one at a time. They may use the courier, and hold up other arrivals while they run.
 type Arrived func(from roster.RelayID, bid *auction.Bid, note []byte, newBytes int)
 
@@ -107,11 +107,14 @@ func New(network Network, disk Disk, regionOf func(roster.RelayID) roster.Region
 func (c *Courier) Add(bid *auction.Bid, p payload.Payload) (newBytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e, newBytes := c.cache.add(bid, p)
-	if e != nil && len(e.slot.incomplete) > 0 {
+	e := c.cache.add(bid, p)
+	if e == nil {
+		return 0
+	}
+	if len(e.slot.incomplete) > 0 {
 		c.enqueue(c.receiving, messageOverhead, func() { c.settle(bid.Key.Slot) })
 	}
-	return newBytes
+	return e.countNew()
 }
 
 // Payload returns a bid from the cache, or else from the disk.

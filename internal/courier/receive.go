@@ -20,7 +20,6 @@ type assembly struct {
 	hints    []hint
 	base     auction.Ref // the one that the hints refer to
 	senders  []sender
-	newBytes int
 	verified bool
 	// advanced is set when a piece turns up in the cache, and cleared when a wait begins.
 	advanced bool
@@ -106,7 +105,7 @@ func (c *Courier) merge(e *entry, base *auction.Ref, items []item) {
 		switch {
 		case e.pieces[i] != nil:
 		case item.source == carried:
-			a.newBytes += c.cache.set(e, i, item.piece())
+			c.cache.set(e, i, item.piece())
 		case item.source == named, usable && a.hints[i].source != named:
 			a.hints[i] = item.hint
 		}
@@ -123,7 +122,7 @@ func (c *Courier) receiveSupply(s *supply, data []byte) {
 	if e := c.cache.find(s.Ref); e != nil && !e.isWhole() {
 		wanted := slices.Collect(s.Positions.below(len(e.pieces)))
 		for i, item := range items[:min(len(items), len(wanted))] {
-			e.assembly.newBytes += c.cache.set(e, wanted[i], item.piece())
+			c.cache.set(e, wanted[i], item.piece())
 		}
 		c.cache.trim(e)
 	}
@@ -196,8 +195,7 @@ func (c *Courier) finish(e *entry) (arrivals []arrival) {
 	c.cache.touch(e)
 	for _, from := range a.senders {
 		e.heldBy(e.slot.peer(from.id))
-		arrivals = append(arrivals, arrival{from, e.bid, a.newBytes})
-		a.newBytes = 0
+		arrivals = append(arrivals, arrival{from, e.bid, e.countNew()})
 	}
 	return arrivals
 }

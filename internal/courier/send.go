@@ -47,7 +47,7 @@ func (c *Courier) sendFrom(ref auction.Ref, to roster.RelayID, urgency transport
 	}
 	fromDisk := func() {
 		bid, p, err := c.disk.Get(ref)
-		if err != nil || !send(func() *entry { e, _ := c.cache.add(bid, p); return e }) {
+		if err != nil || !send(func() *entry { return c.cache.add(bid, p) }) {
 			c.dropped.Add(1)
 		}
 	}

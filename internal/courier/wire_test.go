@@ -18,9 +18,9 @@ func FuzzMessages(f *testing.F) {
 	held.Bid.Header, shipped.Bid.Header = nil, nil
 
 	sender := newCache(defaultCacheBytes)
-	earlier, _ := sender.add(held.Bid, held.Payload)
+	earlier := sender.add(held.Bid, held.Payload)
 	earlier.heldBy(1)
-	e, _ := sender.add(shipped.Bid, shipped.Payload)
+	e := sender.add(shipped.Bid, shipped.Payload)
 	first := bytes.Join(sender.describe(e, 1, false, &shipment{Bid: e.bid}), nil)
 	repeat := bytes.Join(sender.describe(e, 1, false, &shipment{Bid: e.bid}), nil)
 	var w manifestWriter

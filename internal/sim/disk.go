@@ -80,12 +80,39 @@ func (r *relay) diskTime(usual time.Duration) time.Duration {
 	return r.world.between(usual/2, usual)
 }
 
+// volume is storage of limited speed that all the disks share, as the machines of one host do.
+type volume struct {
+	// bytesPerSecond is zero if the disks are apart.
+	bytesPerSecond int
+	busyUntil      time.Duration
+	longestWait    time.Duration
+}
+
+// queue returns how long a write waits for the volume.
+func (v *volume) queue(bytes int, now time.Duration) time.Duration {
+	if v.bytesPerSecond == 0 {
+		return 0
+	}
+	v.busyUntil = max(v.busyUntil, now) + time.Duration(bytes)*time.Second/time.Duration(v.bytesPerSecond)
+	v.longestWait = max(v.longestWait, v.busyUntil-now)
+	return v.busyUntil - now
+}
+
+// cost returns the bytes that a write adds. A repeated bid adds none.
+func (d *disk) cost(wr *write) int {
+	if wr.bid == nil || d.holds(wr.bid) || slices.ContainsFunc(d.unsynced, func(other *write) bool { return other.bid == wr.bid }) {
+		return 0
+	}
+	return wr.bid.newBytes
+}
+
 // sync makes a write durable after a while. The write survives a crash in the
 // meantime, but not a power loss.
 func (r *relay) sync(wr *write, done func(synced bool)) {
 	d := &r.disk
+	queued := r.world.volume.queue(d.cost(wr), r.world.now)
 	d.unsynced = append(d.unsynced, wr)
-	r.world.after(r.diskTime(3*ms), func() {
+	r.world.after(queued+r.diskTime(3*ms), func() {
 		at := slices.Index(d.unsynced, wr)
 		if at < 0 {
 			return

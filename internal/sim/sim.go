@@ -73,6 +73,7 @@ type world struct {
 	// roster is the newest that has taken over.
 	roster  *roster.Roster
 	rosters rosters
+	volume  volume
 	relays  []*relay
 	net     network
 	chain   chain

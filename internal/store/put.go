@@ -9,7 +9,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-const maxWaitingPuts = 256
+const (
+	maxWaitingPuts = 256
+	// maxWaitingBytes bounds the payloads that a slow disk keeps in memory.
+	maxWaitingBytes = 96 << 20
+	// slowCommit is as long as the rest of a bid's way to every relay should take.
+	slowCommit = 250 * time.Millisecond
+)
 
 // put is one call of Put that waits for the writer.
 type put struct {
@@ -21,7 +27,8 @@ type put struct {
 // Put stores a bid, and returns nil only once it and all its pieces are synced.
 // Storing a bid again changes nothing. The caller vouches for the pieces' names.
 func (s *Store) Put(bid *auction.Bid, p payload.Payload, receivedAt time.Time) error {
-	if len(p) > payload.MaxPieces || p.Size() > payload.MaxBytes {
+	size := p.Size()
+	if len(p) > payload.MaxPieces || size > payload.MaxBytes {
 		return errors.New("the payload is over the size limit")
 	}
 	if p.Root() != bid.Root {
@@ -30,6 +37,10 @@ func (s *Store) Put(bid *auction.Bid, p payload.Payload, receivedAt time.Time) e
 	if err := s.refusal(); err != nil {
 		return err
 	}
+	if !s.waitingBytes.TryAcquire(int64(size)) {
+		return ErrBusy
+	}
+	defer s.waitingBytes.Release(int64(size))
 	request := &put{entry{Bid: *bid, ReceivedAt: receivedAt.UnixNano()}, p, make(chan error, 1)}
 	select {
 	case s.puts <- request:
@@ -57,7 +68,11 @@ func (s *Store) writeLoop() {
 			for range len(s.puts) {
 				group = append(group, <-s.puts)
 			}
+			start := time.Now()
 			s.commit(group)
+			if took := time.Since(start); took > slowCommit {
+				s.log.Warn("the disk is slow", "took", took.Round(time.Millisecond).String(), "bids", len(group))
+			}
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/wait"
@@ -57,7 +58,9 @@ type Store struct {
 	packs  *packs
 	growth growth
 
-	puts      chan *put
+	puts         chan *put
+	waitingBytes *semaphore.Weighted
+
 	keepsFrom atomic.Uint64
 	highest   atomic.Uint64
 	raising   sync.Mutex // orders writes of the highest slot
@@ -75,15 +78,16 @@ type Store struct {
 // does not stop it: what cannot be read is set aside and reported by Damaged.
 func Open(dir string, options Options) (*Store, error) {
 	s := &Store{
-		dir:     dir,
-		fs:      withFault(cmp.Or(options.FS, vfs.Default), options.Fault),
-		log:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		reserve: cmp.Or(options.Reserve, DefaultReserve),
-		growth:  growth{since: time.Now()},
-		puts:    make(chan *put, maxWaitingPuts),
-		failed:  wait.NewSignal(),
-		damaged: wait.NewSignal(),
-		closing: make(chan struct{}),
+		dir:          dir,
+		fs:           withFault(cmp.Or(options.FS, vfs.Default), options.Fault),
+		log:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		reserve:      cmp.Or(options.Reserve, DefaultReserve),
+		growth:       growth{since: time.Now()},
+		puts:         make(chan *put, maxWaitingPuts),
+		waitingBytes: semaphore.NewWeighted(maxWaitingBytes),
+		failed:       wait.NewSignal(),
+		damaged:      wait.NewSignal(),
+		closing:      make(chan struct{}),
 	}
 	if err := s.open(options.Network); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)

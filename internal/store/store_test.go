@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"io/fs"
+	"log/slog"
 	"math"
 	"path/filepath"
 	"slices"
@@ -198,6 +199,34 @@ func TestWaitingPutsShareSyncs(t *testing.T) {
 		}
 		puts.Wait()
 		assert.LessOrEqual(t, syncs.Load(), int32(4))
+	})
+}
+
+func TestAStalledDiskKeepsFewPayloadsWaitingAndSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stalled atomic.Bool
+		var log strings.Builder
+		s := storetest.Open(t, store.Options{Logger: slog.New(slog.NewTextHandler(&log, nil)), Fault: func() error {
+			if stalled.CompareAndSwap(true, false) {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}})
+		builder := storetest.NewBuilder(1)
+		tenMiB := builder.Pieces(10, 1<<20)
+		stalled.Store(true)
+		var puts sync.WaitGroup
+		for range 9 {
+			b := builder.Block(7, tenMiB)
+			puts.Go(func() { assert.NoError(t, s.Put(b.Bid, b.Payload, noon)) })
+		}
+		synctest.Wait()
+		tenth := builder.Block(7, tenMiB)
+		require.ErrorIs(t, s.Put(tenth.Bid, tenth.Payload, noon), store.ErrBusy)
+
+		puts.Wait()
+		put(t, s, tenth)
+		assert.Contains(t, log.String(), `msg="the disk is slow" took=1s`)
 	})
 }
 

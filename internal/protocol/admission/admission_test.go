@@ -53,7 +53,7 @@ func TestGateStaysShutWhileAPayloadTravels(t *testing.T) {
 	var g Gate
 	g.Want(1, *rank(5), now)
 	g.Grant(rank(0), now)
-	g.Launched(auction.Hash{1}, 3*TurnInterval, now)
+	g.Launched(Passage{ID: auction.Hash{1}, Transfer: 3 * TurnInterval, Due: now})
 	g.Want(2, *rank(6), now)
 	at, wanted := g.OpensAt(now)
 	assert.Equal(t, now+3*TurnInterval, at)
@@ -75,7 +75,7 @@ func TestQueueGivesUpEachOfferAtItsOwnAge(t *testing.T) {
 func TestPaceSlowsForAQueueButNotForOneLateLaunch(t *testing.T) {
 	var p Pace
 	storeLate := func(id byte, late time.Duration) {
-		p.Launched(auction.Hash{id}, TurnInterval, now-late)
+		p.Launched(Passage{ID: auction.Hash{id}, Due: now - late})
 		p.Stored(auction.Hash{id}, now)
 	}
 	storeLate(1, 200*time.Millisecond)
@@ -86,10 +86,47 @@ func TestPaceSlowsForAQueueButNotForOneLateLaunch(t *testing.T) {
 	storeLate(4, 0)
 	assert.Equal(t, TurnInterval, p.Interval(now), "the queue has drained")
 
-	p.Launched(auction.Hash{5}, TurnInterval, now)
+	p.Launched(Passage{ID: auction.Hash{5}, Due: now})
 	assert.Equal(t, TurnInterval, p.Interval(now+120*time.Millisecond))
-	p.Launched(auction.Hash{6}, TurnInterval, now)
+	p.Launched(Passage{ID: auction.Hash{6}, Due: now})
 	assert.Equal(t, 60*time.Millisecond, p.Interval(now+120*time.Millisecond), "two are overdue")
+}
+
+func TestPaceIsThriftyWithARunOfNewPayloadsButNotTheFirstFew(t *testing.T) {
+	var p Pace
+	for id, launch := range []struct {
+		newBytes int
+		interval time.Duration
+	}{
+		{1_500_000, TurnInterval},
+		{900_000, TurnInterval},
+		{10_000_000, 90 * time.Millisecond},
+		{10_000_000, 90 * time.Millisecond},
+		{10_000_000, longestThrift},
+		{30_000, TurnInterval},
+	} {
+		p.Launched(Passage{ID: auction.Hash{byte(id)}, NewBytes: launch.newBytes, Due: now})
+		assert.Equal(t, launch.interval, p.Interval(now), "after launch %d", id)
+	}
+}
+
+func TestOnlyLargePayloadsThatAreOverdueShutTheGate(t *testing.T) {
+	const later = now + time.Second
+	overdue := func(launches byte, newBytes int) *Pace {
+		var p Pace
+		for id := range launches {
+			p.Launched(Passage{ID: auction.Hash{id}, NewBytes: newBytes, Due: now})
+		}
+		return &p
+	}
+	assert.Equal(t, longestSpacing, overdue(5, 30_000).Interval(later))
+	assert.Equal(t, TurnInterval, overdue(1, 1_500_000).Interval(later), "one may just be lost")
+	assert.Equal(t, 600*time.Millisecond, overdue(2, 1_500_000).Interval(later))
+
+	p := overdue(5, 1_500_000)
+	assert.Equal(t, longestShutdown, p.Interval(later))
+	p.Stored(auction.Hash{4}, later)
+	assert.Equal(t, longestThrift, p.Interval(later), "those that it passed were lost, not queued")
 }
 
 func TestGateDropsBeatenAndSilentWants(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/protocol/message"
 	"github.com/tollgate-relay/tollgate/internal/protocol/peers"
@@ -40,7 +41,10 @@ func (n *Node) onCopy(from route, order *message.Copy, cargo Cargo) {
 	l, r := n.learn(cargo.Bid)
 	if l != nil && r.launched && !r.stored && n.roster.RegionOf(order.Entry) == n.self.Region && slices.Contains(order.Leads, n.self.ID) {
 		// The lead in a bid's own region is its gate.
-		l.gate.Launched(cargo.Bid.ID, n.transferTime(cargo.NewBytes), r.launchedAt+n.peers.MajorityRoundTrip(n.now))
+		l.gate.Launched(admission.Passage{
+			ID: cargo.Bid.ID, NewBytes: cargo.NewBytes, Transfer: n.transferTime(cargo.NewBytes),
+			Due: r.launchedAt + n.peers.MajorityRoundTrip(n.now),
+		})
 	}
 	if len(order.Leads) == 0 {
 		n.duties = append(n.duties, &duty{bid: cargo.Bid, order: order, lead: from.peer, started: n.now})
@@ -129,6 +133,10 @@ func (n *Node) onHeld(holder roster.RelayID, held *message.Held) {
 		}
 		d.holding = append(d.holding, holder)
 		if len(d.holding) < n.roster.Copies(n.self.Region) {
+			// A holder is slow only beside the others. If all are, more copies make it worse.
+			if took := n.now - d.started; n.now+took > d.widenAt {
+				d.widenAt = n.after(took)
+			}
 			return false
 		}
 		n.issueReceipt(d)
@@ -151,7 +159,8 @@ func (n *Node) issueReceipt(d *duty) {
 func (n *Node) tickDuties() {
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {
 		l := n.findLot(d.bid.Key)
-		if d.lead == n.self.ID && n.due(d.widenAt) && (l == nil || !l.outbids(&d.bid.Rank)) {
+		// Those not yet asked are a minority, so they are no use until one of the others has synced.
+		if d.lead == n.self.ID && n.due(d.widenAt) && len(d.holding) > 0 && (l == nil || !l.outbids(&d.bid.Rank)) {
 			more := n.roster.Copies(n.self.Region) - len(d.holding)
 			if l != nil && n.overtaken(l, d.bid) {
 				more = 1 // enough to get round one slow disk

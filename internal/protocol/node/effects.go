@@ -45,7 +45,7 @@ const (
 // Cargo is a payload that has arrived.
 type Cargo struct {
 	Bid *auction.Bid
-	// NewBytes is how much of it the relay did not have.
+	// NewBytes is how much of it was in no bid that the relay had.
 	NewBytes int
 }
 
