@@ -79,5 +79,5 @@ handler. Signing ahead removes the first part but not the second, which is proba
 
 **The worst case.** The burst takes up to 27 of the 32 cores, half or more of it in the kernel. The profile is flat:
 receiving packets 23%, the scheduler and its monitor 15%, the courier 13%, packs 10%, checking transactions 10%, sending
-payloads 8%. Relays that are meant to have 80 cores share one machine with the load and the shaper. I did not find the
-cause of the one run's stall of 2.7 s.
+payloads 8%. Relays that are meant to have 80 cores share one machine with the load and the shaper. The stalls of
+seconds were [the disk after all](slow-disks.md).

@@ -27,7 +27,8 @@ against 81f556c, and fail there. Seeds name runs of the simulator as it was then
 |---|---|---|---|
 | Two holders a region could both be among the dead of a live quorum | 3 of 30 slots undelivered, seed 46378067 | [Holders are a quorum](payload-path.md) | The `bare-quorum` scenario, and a mutant |
 | Retries fed a queue until no bid was stored | `kestrel-worst` collapsed | [Closed-loop pacing](pacing.md) | `TestPaceSlowsForAQueueButNotForOneLateLaunch` |
-| After a stall, every late launch was retried at once | `kestrel-worst`, seed 179961461: a slot's best bid ended `unavailable`. This flood was found by reading | Each attempt at the best launch keeps the others waiting. **The stall itself remains**: two of three runs after the change, and one of three before | `TestStalledDisksDoNotMakeEveryLaunchTryAgain` |
+| After a stall, every late launch was retried at once | `kestrel-worst`, seed 179961461: a slot's best bid ended `unavailable`. This flood was found by reading | Each attempt at the best launch keeps the others waiting. It did not cure the stall | `TestStalledDisksDoNotMakeEveryLaunchTryAgain` |
+| Gates could not slow to what a shared disk took, and leads added copies | The same stall: a violation in 5 of 8 runs | [A window, and pacing by bytes](slow-disks.md) | `TestGatesSlowDownToWhatASharedVolumeCanTake` |
 | A builder at its allowance lost its best bid | At 300,000 bids a second | [Its lowest goes instead](scaling.md) | `TestBuilderAtItsAllowanceKeepsItsBestBid` |
 
 ## By review

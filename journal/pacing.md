@@ -41,7 +41,8 @@ others, the cores and the disk are bottlenecks too, and an operator will leave t
 Now the gate measures how much later than the links explain each launch is stored, and spaces turns by half of that (the
 median of the last three, or the age of the second-oldest overdue launch). By Little's law that keeps two launches in the
 pipeline, whatever its slowest stage. Every launch goes through the gate. A gate proves that it is alive, so waiting is no
-longer taken for death. A launch that a better one has overtaken is not retried.
+longer taken for death. A launch that a better one has overtaken is not retried. That was not enough
+[when every disk is slow](slow-disks.md).
 
 `kestrel-worst` on 40 separate 2-core machines, one run of two or three slots each:
 

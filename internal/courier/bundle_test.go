@@ -77,6 +77,20 @@ func TestStripesShareTheWorkOfALargePayload(t *testing.T) {
 	})
 }
 
+// The gate paces launches by this figure.
+func TestPiecesThatCameAheadAreNewToTheFirstBidThatHasThem(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		relays, builder := w.startAll(), storetest.NewBuilder(1)
+		pieces := builder.Pieces(400, 4000)
+		for range 2 {
+			relays[entryRelay].launch(builder.Block(7, pieces))
+			w.run(3 * hop)
+			assert.Equal(t, []string{"bid"}, relays[holder].arrivals())
+			assert.InDelta(t, pieces.Size(), relays[holder].newBytes.Load(), 5000)
+		}
+	})
+}
+
 func TestASmallPayloadIsNotStriped(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		relays, builder := w.startAll(), storetest.NewBuilder(1)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,11 +78,14 @@ type relay struct {
 	disk  *store.Store
 	notes chan string
 	sent  int // bytes, under the world's lock
+	// newBytes adds up what its arrivals reported.
+	newBytes atomic.Int64
 }
 
 func (w *world) start(id roster.RelayID, options ...Option) *relay {
 	r := &relay{world: w, id: id, disk: storetest.Open(w.t, store.Options{}), notes: make(chan string, 1000)}
-	r.Courier = New(r, r.disk, regionOf, id, func(_ roster.RelayID, bid *auction.Bid, note []byte, _ int) {
+	r.Courier = New(r, r.disk, regionOf, id, func(_ roster.RelayID, bid *auction.Bid, note []byte, newBytes int) {
+		r.newBytes.Add(int64(newBytes))
 		_, p := r.Cached(bid.Ref())
 		assert.Equal(w.t, bid.Root, rehash(p).Root())
 		r.notes <- string(note)
