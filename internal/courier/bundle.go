@@ -9,9 +9,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/transport"
 )
 
-// maxCommon is several times the blobs that a slot brings. Past it they travel with
-// their bids, so a builder with endless new ones cannot flood every voter.
-const maxCommon = 96
+const (
+	// maxCommon is several times the blobs that a slot brings. Past it they travel with
+	// their bids, so a builder with endless new ones cannot flood every voter.
+	maxCommon = 96
+	// stripeFrom is how many new bytes are worth the extra messages of stripes.
+	stripeFrom = 512 << 10
+)
 
 // Route lists the relays that are to get a bundle, a group for each region, the
 // sender's first. One relay of each group gets it, and passes it to the rest.
@@ -47,48 +51,60 @@ func (c *Courier) Shared(slot auction.Slot, names ...auction.Hash) {
 	}
 }
 
-// Scatter cuts a payload's new pieces into stripes, if they are many, and sends each
-// along its own turn of a route. No relay then has to send the whole to several
-// others, one after another. Shipments that follow need only name the pieces.
-func (c *Courier) Scatter(ref auction.Ref, route Route) {
+// Scatter sends a route the pieces that it lacks, so that a shipment which follows
+// need only name them. Many go in stripes, each on its own turn of the route, so that no
+// relay sends the whole several times over. A few are worth the extra messages only if
+// the shipment will be late.
+func (c *Courier) Scatter(slot auction.Slot, pieces payload.Payload, route Route, late bool) {
 	c.enqueue(c.sending, 1, func() {
-		for i, stripe := range c.stripes(ref, route) {
-			b := &bundle{Slot: ref.Slot, Route: route.Turned(i)}
-			if first := b.Route[0][0]; first == c.self {
-				c.fanOut(c.self, b, stripe)
-			} else {
-				c.sendBundle(first, b, stripe)
+		lacking := c.lackedBy(route[len(route)-1][0], slot, pieces)
+		switch {
+		case lacking.Size() >= stripeFrom:
+			for i, stripe := range cutStripes(lacking, len(route[0])) {
+				c.dispatch(&bundle{Slot: slot, Route: route.Turned(i)}, stripe)
 			}
+		case late && len(lacking) > 0:
+			for _, group := range slices.Backward(route) {
+				c.dispatch(&bundle{Slot: slot, Route: Route{group}}, lacking)
+			}
+		default:
+			return
 		}
+		c.keepBundle(&bundle{Slot: slot, Route: route}, lacking)
 	})
 }
 
-// stripes divides the pieces that a route lacks evenly among its first group.
-func (c *Courier) stripes(ref auction.Ref, route Route) []payload.Payload {
+func (c *Courier) lackedBy(peer roster.RelayID, slot auction.Slot, pieces payload.Payload) payload.Payload {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e := c.cache.whole(ref)
-	if e == nil {
-		return nil
+	s := c.cache.slots[slot]
+	if s == nil {
+		return pieces
 	}
-	farthestLead := e.slot.peer(route[len(route)-1][0])
-	var lacking payload.Payload
-	for _, p := range e.pieces {
-		if p.peers&farthestLead == 0 && !c.cache.isCommon(ref.Slot, p.Name) {
-			lacking = append(lacking, p.Piece)
-		}
-	}
-	size := lacking.Size()
-	if size < scatterFrom {
-		return nil
-	}
-	e.slot.sentTo(lacking, route)
-	stripes, before := make([]payload.Payload, len(route[0])), 0
-	for _, p := range lacking {
-		i := before * len(stripes) / (size + 1)
+	bit := s.peer(peer)
+	return slices.DeleteFunc(slices.Clone(pieces), func(p payload.Piece) bool {
+		cached := s.pieces[p.Name]
+		return cached != nil && cached.peers&bit != 0
+	})
+}
+
+// cutStripes divides pieces into at most count runs of about equal size.
+func cutStripes(pieces payload.Payload, count int) []payload.Payload {
+	stripes, size, before := make([]payload.Payload, count), pieces.Size(), 0
+	for _, p := range pieces {
+		i := before * count / (size + 1)
 		stripes[i], before = append(stripes[i], p), before+len(p.Data)
 	}
 	return slices.DeleteFunc(stripes, func(stripe payload.Payload) bool { return stripe == nil })
+}
+
+// dispatch hands a bundle to the first relay of its route.
+func (c *Courier) dispatch(b *bundle, pieces payload.Payload) {
+	if first := b.Route[0][0]; first == c.self {
+		c.fanOut(c.self, b, pieces)
+	} else {
+		c.sendBundle(first, b, pieces)
+	}
 }
 
 func (c *Courier) receiveBundle(from roster.RelayID, b *bundle, data []byte) {
@@ -104,26 +120,41 @@ func (c *Courier) receiveBundle(from roster.RelayID, b *bundle, data []byte) {
 	c.passOn(from, b, pieces)
 }
 
-// passOn caches a bundle and sends it further. Several regions may share a piece
-// at once, and only the first copy to arrive goes on.
+// passOn sends a bundle further, and keeps it. Several regions may share a piece at
+// once, and only the first copy to arrive goes on.
 func (c *Courier) passOn(from roster.RelayID, b *bundle, pieces payload.Payload) {
-	// A bundle is cached, and ages, as a payload of its own.
-	root := pieces.Root()
-	holder := &auction.Bid{ID: root, Key: auction.Key{Slot: b.Slot}, Root: root}
 	c.mu.Lock()
-	seen := c.cache.find(holder.Ref()) != nil
+	repeat := b.Common && c.cache.find(standIn(b.Slot, pieces).Ref()) != nil
 	c.mu.Unlock()
-	if !b.Last && (!seen || !b.Common) {
+	if !b.Last && !repeat {
 		c.fanOut(from, b, pieces)
 	}
+	c.keepBundle(b, pieces)
+	c.settle(b.Slot)
+}
+
+// keepBundle caches a bundle, and records that its route has it.
+func (c *Courier) keepBundle(b *bundle, pieces payload.Payload) {
+	bid := standIn(b.Slot, pieces)
 	c.mu.Lock()
-	e := c.cache.add(holder, pieces)
-	e.slot.sentTo(pieces, b.Route)
+	defer c.mu.Unlock()
+	e := c.cache.add(bid, pieces)
+	var peers peerSet
+	for _, id := range slices.Concat(b.Route...) {
+		peers |= e.slot.peer(id)
+	}
+	for _, p := range e.pieces {
+		p.peers |= peers
+	}
 	if b.Common {
 		c.cache.makeCommon(b.Slot, pieces[0].Name)
 	}
-	c.mu.Unlock()
-	c.settle(b.Slot)
+}
+
+// standIn is the bid under which a bundle is cached, so that it ages like any payload.
+func standIn(slot auction.Slot, pieces payload.Payload) *auction.Bid {
+	root := pieces.Root()
+	return &auction.Bid{ID: root, Key: auction.Key{Slot: slot}, Root: root}
 }
 
 // fanOut sends a bundle to the other regions first, as those have the least time to spare.
@@ -145,17 +176,6 @@ func (c *Courier) sendBundle(to roster.RelayID, b *bundle, pieces payload.Payloa
 	}
 	b.Manifest = writer.manifest()
 	c.network.SendBulk(to, transport.Courier, writer.parts(message{Bundle: b}), transport.Normal)
-}
-
-// sentTo records that pieces in the cache are on their way to a route.
-func (s *slotCache) sentTo(pieces payload.Payload, route Route) {
-	var peers peerSet
-	for _, id := range slices.Concat(route...) {
-		peers |= s.peer(id)
-	}
-	for _, p := range pieces {
-		s.pieces[p.Name].peers |= peers
-	}
 }
 
 // makeCommon records that every voter has a piece, or soon will. It reports whether that is news.

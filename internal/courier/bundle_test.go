@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
+	"github.com/tollgate-relay/tollgate/internal/store"
 	"github.com/tollgate-relay/tollgate/internal/store/storetest"
 	"github.com/tollgate-relay/tollgate/internal/transport"
 )
@@ -29,8 +31,8 @@ func (w *world) startAll(dead ...roster.RelayID) map[roster.RelayID]*relay {
 }
 
 func (r *relay) launch(b storetest.Block) {
+	r.Scatter(7, b.Payload, twoRegions, false)
 	r.Add(b.Bid, b.Payload)
-	r.Scatter(b.Ref(), twoRegions)
 	r.Ship(holder, b.Ref(), []byte("bid"), transport.Normal)
 }
 
@@ -97,6 +99,21 @@ func TestASmallPayloadIsNotStriped(t *testing.T) {
 		b := builder.Block(7, builder.Pieces(250, 1000))
 		relays[entryRelay].launch(b)
 		assert.InEpsilon(t, b.Payload.Size(), w.run(hop), 0.05)
+		assert.Equal(t, []string{"bid"}, relays[holder].arrivals())
+	})
+}
+
+func TestPiecesTravelWhileTheirBidIsChecked(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		relays, builder := w.startAll(), storetest.NewBuilder(1)
+		b := builder.Block(7, builder.Pieces(250, 1000))
+		relays[entryRelay].Scatter(7, b.Payload, twoRegions, true)
+		assert.InEpsilon(t, 8*b.Payload.Size(), w.run(2*hop), 0.02)
+		_, _, err := relays[holder].Payload(b.Ref())
+		require.ErrorIs(t, err, store.ErrNotFound, "pieces are not yet a bid")
+
+		relays[entryRelay].launch(b)
+		assert.Less(t, w.run(hop), 12_000)
 		assert.Equal(t, []string{"bid"}, relays[holder].arrivals())
 	})
 }

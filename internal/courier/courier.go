@@ -21,11 +21,9 @@ import (
 
 const (
 	defaultCacheBytes = 128 << 20
-	// scatterFrom is how many new bytes are worth the extra messages of stripes.
-	scatterFrom    = 512 << 10
-	maxQueuedSends = 1024
-	maxQueuedReads = 256
-	maxQueuedBytes = 48 << 20
+	maxQueuedSends    = 1024
+	maxQueuedReads    = 256
+	maxQueuedBytes    = 48 << 20
 	// forgetAfter lets a payload of an old slot be used by whoever just fetched it.
 	forgetAfter = 2 * time.Second
 )

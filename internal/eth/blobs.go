@@ -38,6 +38,11 @@ func newBlobChecker(verify blobVerifier) *blobChecker {
 	return &blobChecker{verify: verify, valid: newMemo[auction.Slot](rememberedBlobs)}
 }
 
+func (c *blobChecker) isNew(slot auction.Slot, blob payload.Piece) bool {
+	seen, known := c.valid.get(blob.Name)
+	return !known || seen != slot
+}
+
 // check makes sure that blobs are the ones that the transactions name, with valid proofs.
 func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece, versionedHashes []common.Hash, elsewhere BlobHelper) error {
 	if len(blobs) != len(versionedHashes) {
@@ -48,7 +53,7 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 		if VersionedHash(blobPiece(blob.Data).commitment()) != auction.Hash(versionedHashes[i]) {
 			return auction.Refuse(auction.BadPayload, "commitment %d does not match its transaction's versioned hash", i)
 		}
-		if seen, known := c.valid.get(blob.Name); !known || seen != slot {
+		if c.isNew(slot, blob) {
 			unknown = append(unknown, i)
 		}
 	}

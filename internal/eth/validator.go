@@ -65,6 +65,20 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 	return newBid(fork, p, b, frame, digest.sszRoot)
 }
 
+// Preview returns a payload without its blobs, and whether any of those has yet to be
+// checked. It returns nothing for pieces that are not a submission's.
+func (v *Validator) Preview(slot auction.Slot, p payload.Payload) (rest payload.Payload, newBlobs bool) {
+	fork, err := v.network.ForkAt(slot)
+	if err != nil {
+		return nil, false
+	}
+	b, err := sortPieces(fork, p)
+	if err != nil {
+		return nil, false
+	}
+	return p[:len(p)-len(b.blobs)], slices.ContainsFunc(b.blobs, func(blob payload.Piece) bool { return v.blobs.isNew(slot, blob) })
+}
+
 // CheckBlob verifies the proofs in one blob's piece, for another relay's bid.
 func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
 	fork, err := v.network.ForkAt(slot)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/courier"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
@@ -52,24 +53,24 @@ func (r *Relay) follow(ctx context.Context, offer *api.Offer) listener {
 	return func(reply node.Effect) {
 		switch reply := reply.(type) {
 		case node.Validate:
-			go r.takeTurn(ctx, offer, reply.Ticket)
+			go r.takeTurn(ctx, offer, reply)
 		case node.Answer:
 			offer.Answer(asError(reply.Refusal))
 		}
 	}
 }
 
-func (r *Relay) takeTurn(ctx context.Context, offer *api.Offer, ticket node.Ticket) {
+func (r *Relay) takeTurn(ctx context.Context, offer *api.Offer, job node.Validate) {
 	r.logStep("turn", offer.Trace.BlockHash, "streamed", offer.Authenticated)
-	upload, err := r.validate(ctx, offer)
+	upload, err := r.validate(ctx, offer, job.Holders)
 	r.logStep("validated", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
 	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect {
-		return l.Validated(now, ticket, upload, asRefusal(err))
+		return l.Validated(now, job.Ticket, upload, asRefusal(err))
 	})
 }
 
 // validate makes every check of a bid, the cheapest first, and puts its payload in memory.
-func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admission.Upload, err error) {
+func (r *Relay) validate(ctx context.Context, offer *api.Offer, holders courier.Route) (upload admission.Upload, err error) {
 	defer r.metrics.Validation.Observe(time.Now(), &err)
 	trace := &offer.Trace
 	if !r.AllowsBuilder(trace.Builder) { // blocked while the bid waited
@@ -92,6 +93,7 @@ func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admissio
 		return upload, err
 	}
 	r.logStep("uploaded", trace.BlockHash)
+	r.sendAhead(trace.Slot, p, holders)
 	bid, err := r.validator.Validate(*trace, p, terms.attributes, registration)
 	if err != nil {
 		return upload, err
@@ -104,6 +106,15 @@ func (r *Relay) validate(ctx context.Context, offer *api.Offer) (upload admissio
 		}
 	}
 	return admission.Upload{Bid: bid, Bytes: p.Size(), NewBytes: r.courier.Add(bid, p)}, nil
+}
+
+// sendAhead starts a payload on its way while it is checked, if either will take long.
+// Holders keep the pieces in memory only, until the bid is launched.
+func (r *Relay) sendAhead(slot auction.Slot, p payload.Payload, holders courier.Route) {
+	if len(holders) > 0 {
+		pieces, newBlobs := r.validator.Preview(slot, p)
+		r.courier.Scatter(slot, pieces, holders, newBlobs || r.simulator != nil)
+	}
 }
 
 // upload checks the builder's signature and gets the payload.

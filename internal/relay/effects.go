@@ -19,8 +19,6 @@ func (r *Relay) perform(effect node.Effect) {
 		}
 	case node.Ship:
 		r.ship(e)
-	case node.Scatter:
-		r.courier.Scatter(e.Ref, e.Holders)
 	case node.Keep:
 		go r.keep(e.Bid)
 	case node.SaveSlot:

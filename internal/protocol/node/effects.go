@@ -26,13 +26,6 @@ type Ship struct {
 	Urgency Urgency
 }
 
-// Scatter names the voters that are likely to hold a payload, region by region from
-// this relay's own outward, so that its pieces can go ahead of the Ships. It is a hint.
-type Scatter struct {
-	Ref     auction.Ref
-	Holders [][]roster.RelayID
-}
-
 // Urgency orders shipments.
 type Urgency uint8
 
@@ -51,7 +44,12 @@ type Cargo struct {
 
 // Validate asks for an offer's payload to be fetched, checked and put in memory.
 // Validated must follow, within a deadline.
-type Validate struct{ Ticket Ticket }
+type Validate struct {
+	Ticket Ticket
+	// Holders, for a bid that has its turn, are the voters likely to hold it, region by
+	// region from this relay's own outward. Its pieces may go to them while it is checked.
+	Holders [][]roster.RelayID
+}
 
 // Keep asks for a payload in memory to be synced to disk. Kept follows.
 type Keep struct{ Bid *auction.Bid }

@@ -76,7 +76,6 @@ func (n *Node) attempt(la *launch) {
 	}
 	la.relying = nil
 	if !la.record.stored {
-		n.scatter(la, regions)
 		n.copyTo(la, regions)
 	}
 	wait := launchSlack + n.transferTime(la.upload.Bytes)
@@ -109,16 +108,17 @@ func (n *Node) leadsIn(region roster.Region, la *launch) []roster.RelayID {
 	return n.roster.Voters(region)
 }
 
-// scatter foretells which voters the first attempt's leads will recruit.
-func (n *Node) scatter(la *launch, regions []roster.Region) {
-	if la.attempts > 0 || len(regions) == 0 || regions[0] != n.self.Region {
-		return
+// likelyHolders foretells which voters a launch's first leads will recruit.
+func (n *Node) likelyHolders(slot auction.Slot) (holders [][]roster.RelayID) {
+	for _, region := range n.peers.Nearest(n.now) {
+		lineup := n.peers.Lineup(region, peers.Lane{Slot: slot, Entry: n.self.Region}, message.Holds, n.now)
+		if copies := n.roster.Copies(region); len(lineup) >= copies && len(holders) < n.roster.Majority() {
+			holders = append(holders, lineup[:copies])
+		} else if region == n.self.Region {
+			return nil // stripes go by way of this region's holders
+		}
 	}
-	holders := make([][]roster.RelayID, len(regions))
-	for i, region := range regions {
-		holders[i] = n.leadsIn(region, la)[:n.roster.Copies(region)]
-	}
-	n.emit(Scatter{Ref: la.upload.Bid.Ref(), Holders: holders})
+	return holders
 }
 
 // copyTo ships the payload to a lead in each region that has given no receipt. From

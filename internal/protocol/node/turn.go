@@ -186,7 +186,11 @@ func (n *Node) validate(w *admission.Waiting) {
 	n.counts.Uploads++
 	n.sources.BeginUpload(w, n.now)
 	n.uploading[w.Ticket] = w
-	n.emit(Validate{Ticket: w.Ticket})
+	job := Validate{Ticket: w.Ticket}
+	if w.HadTurn {
+		job.Holders = n.likelyHolders(w.Key.Slot)
+	}
+	n.emit(job)
 }
 
 // Validated reports how a Validate went: with an upload, or with a refusal.
