@@ -20,6 +20,7 @@ against 81f556c, and fail there. Seeds name runs of the simulator as it was then
 | The nearest quorum settled which slots were untouched, though a voter in reach remembered more. Its denials then counted | Seed 5266710 at 81f556c: a saved bid read back as unknown | [The roll call](recovery-and-claims.md#the-roll-call) | `TestOneDistantVoterRemindsAQuorumOfASlot`, `TestAQuorumThatForgotASlotDeniesNoneOfItsBids`, and two mutants |
 | Wiped voters revived a replaced roster with their links up, and denied the new roster's bids | Seeds 5478129 and 6019739 at 81f556c | The roll call, and [asking those who know](roster-changes.md#lost-disks) | `TestOneVoterInReachKeepsTheOldRosterFromReviving`, `TestWipedVotersLearnOfAChangeFromAnyMember` |
 | A follower took a dead upstream's delayed replies for signs of life, and stopped looking for another | Seed 3892102 at 2fa33dc: a refusal 1.4 s after the healing | A reply older than 320 ms says nothing of its sender | `TestFollowerIsNotLulledByRepliesThatSatInAQueue` |
+| A voter drew each pull's partner at random, and went stale after a run of those that were up but behind dead links | Seed 18021082 at b8b194b: a healed quorum refused a header | Every other pull goes to the voter that last replied | `TestVoterStaysFreshThroughTheLinksThatWork` |
 
 ## On real processes
 

@@ -26,11 +26,13 @@ const (
 // gossip is the state of anti-entropy.
 type gossip struct {
 	nextPoll, nextPull time.Duration
-	polls              int
+	polls, pulls       int
 	// neighbours are the other voters of a voter's region.
 	neighbours []roster.RelayID
 	// replies holds each neighbour's latest reply, and last of all this voter's own.
 	replies []freshness.Mark
+	// repliers holds the voter of each region that last replied over a direct link.
+	repliers map[roster.Region]roster.RelayID
 
 	// A follower turns to a stand-in while its upstream is silent or stale.
 	upstream, standIn source
@@ -43,6 +45,7 @@ func (n *Node) newGossip(now time.Duration) gossip {
 		g.upstream = source{id: peers.Upstream(n.roster, n.self), heardAt: now, freshAt: now}
 		return g
 	}
+	g.repliers = map[roster.Region]roster.RelayID{}
 	for _, voter := range n.roster.Voters(n.self.Region) {
 		if voter != n.self.ID {
 			g.neighbours = append(g.neighbours, voter)
@@ -69,9 +72,10 @@ func (n *Node) tickGossip() {
 		// The jitter keeps a region's voters from falling into step.
 		interval := pollInterval + pullIntervalPerVoter*time.Duration(len(g.replies))
 		g.nextPull = n.after(interval*3/4 + time.Duration(n.random.Int64N(int64(interval/2))))
+		g.pulls++
 		for region := range n.roster.Regions() {
 			if region != n.self.Region {
-				n.pull(direct(n.anyVoter(region)))
+				n.pull(direct(n.partnerIn(region)))
 			}
 		}
 	}
@@ -85,6 +89,15 @@ func (n *Node) pollNeighbour() {
 	if n.now-n.freshness.Region(n.self.Region, n.slotToServe()) > goingStale && n.random.IntN(4) == 0 {
 		n.pull(n.detour(neighbour))
 	}
+}
+
+// partnerIn picks the voter to pull from. Every other time it is one whose link has
+// just worked, since a voter that is up may still be out of this one's reach.
+func (n *Node) partnerIn(region roster.Region) roster.RelayID {
+	if last, known := n.gossip.repliers[region]; known && n.gossip.pulls%2 == 0 && n.peers.Able(last, message.Answers, n.now) {
+		return last
+	}
+	return n.anyVoter(region)
 }
 
 // anyVoter picks one of a region's voters, preferring one that is up. If most
@@ -192,6 +205,7 @@ func (n *Node) takeHints(from route, state *message.State) {
 		return
 	}
 	if n.self.Voter {
+		n.gossip.repliers[n.roster.RegionOf(from.peer)] = from.peer
 		n.clock.Sample(from.peer, state.Wall, state.Asked.At, n.now)
 		return
 	}
