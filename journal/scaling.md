@@ -48,8 +48,8 @@ As processes on one shared 32-core machine (d1dc378, two slots, one core each, n
 
 At 1,000 the machine was out of CPU before any bid: even the beacon node's first reply timed out. But the failure had a
 feedback in it. A follower with no fresh source tripled its pulls, which is the worst moment to. After a second it now
-searches at a quarter of that rate (706122e). That cost small networks their availability, so the rate now
-[depends on the size of the region](faults-found.md).
+searches at a quarter of that rate (706122e). That cost small networks their availability, so the rate came to
+[depend on the size of the region](faults-found.md).
 
 On 160 separate 2-core machines, six or seven relays each (11a3b30; 200 machines were not to be had), one run of three slots:
 
@@ -66,8 +66,54 @@ it. That start is the next thing to fix at this size. Costs in the second row co
 I then guessed that the start was the only trouble, and ran it again (13a5d93) with 52 s before genesis. It was worse. The
 same voter found its peers in 11 s, but the first auction was still refused, bid-to-everywhere had a median of 6 s over the
 three slots, and 4 of 10 payloads took over a second, up to 2.7 s. There were seven violations, all of time or availability.
-The cause is not known. Followers had more traffic than in the first run (245 packets a second against 165), which would fit
-stale followers searching for a source and loading the voters further.
+
+### What went wrong at 1,000
+
+Both guesses missed the main cause, which was in the proposers' logs, not the relays'. Each of five proposers registered its
+validators at all 1,000 relays, from 10 s before genesis, and gave up on nearly all of them 15 s after it, some with "too many calls
+to peers are under way". That window covers the first auction of both runs. The median voter then had over 2,500 goroutines,
+against about 75 a slot later. Tollgate had sized the auction for 1,000 relays, but not what runs beside it:
+
+| What grew with the roster | Evidence | Now |
+|---|---|---|
+| Each registration request made 5 calls to leads, which made 35 more, each repeated and hedged when late | Above | Requests share [batches](../docs/registrations.md) at each step |
+| Each relay that delivered or published a block called every other relay, which took a handshake with each follower | The five followers that delivered in the slow slot sent 2,900 to 5,300 packets from then on, and the median relay 276. A slow beacon node may have added to their delay | It calls the voters |
+| Every follower and every voter dialled each other at once, retrying after 40 ms | A voter rejected 21,000 packets and heard no other for 11 s | Spread over 4 ms a relay |
+| Each relay spent 2.4 s on the KZG set-up | Seven relays on two cores make 8 s | [No set-up](devnet-start-up.md#doing-without-the-set-up) |
+| A stale follower tripled its pulls for a second, and for as long as voters answered without vouching | Read from the code | Eager for 395 ms, and only if its upstream is a voter or silent. Then 24 of a region search at each poll |
+| Every follower asked every region for each auction's registration | Read from the code | A voter of its region asks for it |
+
+I changed several of these at once and cannot say what each gave. The registration stampede does no harm to the old code
+at 300 relays on one machine (about 1,000 extra packets at a voter, and 550 now), so that it toppled 1,000 is inferred from the logs.
+
+My first rule for the search (465419b) had no time limit for the followers of voters, or of a silent follower. On a starved
+machine every upstream is silent. All 1,000 relays were then stale as each slot closed, and none with the present rule and
+the voters' prefetching, though that second run was worse in its bursts.
+
+No separate machines were to be had for these changes. On one 32-core machine, of which other work took about 9 cores (`kestrel`, one
+core a relay, seed 41, two slots, one run each):
+
+| Relays | Everywhere p50 / p99, ms | Violations | Voter: packets/s, CPU a slot | Follower: packets/s, CPU a slot, peak memory |
+|---|---|---|---|---|
+| 40 | 183 / 226 | 0 | 1,389, 950 ms | 514, 282 ms, 113 MB |
+| 200, void as the load fell behind | 302 / 458 | 0 | 1,342, 882 ms | 147, 169 ms, 109 MB |
+| 500 | 694 / 2,251 | 1 | 1,133, 1,083 ms | 126, 143 ms, 106 MB |
+| 1,000, with the first rule | 5,094 / 11,737 | 15 | 902, 1,695 ms | 84, 148 ms, 112 MB |
+| 1,000 | 3,603 / 5,069 | 11 | 1,144, 1,105 ms | 87, 132 ms, 104 MB |
+
+From 200 up the load itself was late by 50 ms to 2 s at p99, so those times measure the machine. They do show that 1,000 processes
+now become ready, once timed at 38 s: the old code never became ready, even with `lazy_kzg`. On 8 cores, 120 relays broke P4 and P5 the same way.
+With no burst and three voters a region, the median was 174 ms at 20 relays and 182 at 120, but p99 was 351 and 773, for a reason
+not found. The simulator gives a p99 of 177 ms at 40, 200 and 1,000.
+
+An idle follower takes 12 to 20 ms of CPU a second, mostly in being woken: 33 polls, their replies, and ten ticks from each of three
+Pebble databases. A thousand idle relays and their shaper take 20 cores.
+
+| Option | Result |
+|---|---|
+| Drive the protocol from a timerfd (`experiments/timerfd.patch`, on ec39b18) | 15.4 to 12.3 ms/s on two threads, and no gain on one. Dropped: a busy Go process looks at file descriptors less often than at timers. |
+| Stop Pebble's ticks | Not run. Its only scheduler without them is meant for tests. |
+| Poll every 60 ms | Not run. Two levels would spend 120 of the 395 ms in which a relay must prove itself fresh. |
 
 ## Slower and narrower links
 
