@@ -17,16 +17,16 @@ Ranges are over three runs unless noted.
 | JSON, gzip | 1.0-1.4 | 31-32 |
 
 In a profile of the beaten SSZ case the relay's goroutine had 30% of the samples, about 0.3 ms, and the client's write had
-61%. The relay flushes its answer and reads the rest into a pooled 512 KiB buffer. I expected to need `recv` with
-`MSG_TRUNC` to avoid that copy, and did not build it: reading is 0.23 ms, and the trick would not work under TLS. Closing
-the connection instead was not built either, as it costs a builder a handshake per bid and can lose the answer.
+61%. The relay flushed its answer and read the rest into a pooled 512 KiB buffer, as it still does under TLS. Without TLS
+it now [has the kernel drop the bytes](peer.md#dropping-beaten-bodies-in-the-kernel). Closing
+the connection instead was not built, as it costs a builder a handshake per bid and can lose the answer.
 
 Sent open loop at 2,500 bids a second for 2 s, from Go's HTTP client on 8 cores, all 5,000 bids got their 202, with a p99 of
 4.4 and 5.5 ms in two runs. The client opened 15 and 18 connections. (This was a one-off run, not one of the benchmarks.)
 
 ## Streamed bids: yield before writing
 
-`Backend.Bid` blocks, so each bid gets a goroutine. I guessed that this would be the main cost. It was 14% of the profile,
+At first each bid had a goroutine, which [later went](bid-flood.md). I guessed that this would be the main cost. It was 14% of the profile,
 and system calls were 42%. So the question was how long the writer should wait for more answers. 300 bids were in flight:
 
 | CPU µs per beaten bid | 1 connection | 30 | 300 |

@@ -1,7 +1,7 @@
 # One site, against the Flashbots relay
 
 The aim was 2,500 whole-body bids a second on 8 cores, with answers in 250 ms and getHeader in 20 ms at p99, at 2 ms of CPU a bid.
-[`peer-runs.csv`](peer-runs.csv) lists every run of bids. Those before 12:48 shared their cores with other jobs, at load
+[`peer-runs.csv`](peer-runs.csv) lists every run of bids up to 13:07. Those before 12:48 shared their cores with other jobs, at load
 averages up to 109, and many are void: the load ran over 20 ms late.
 
 ## Method
@@ -43,7 +43,7 @@ At 2,500 noisy bids/s the peer refused 5% of the bids, because the slot's payloa
 API process peaked at 13 GB over the series, and a Tollgate relay at 145 MB. In an earlier series (db4c3a7, a turn every 20 ms
 and not 40) Tollgate's answer p99 at 2,500 bids/s was 23 ms noisy and 42 ms rising, at 1.5 and 2.0 ms of CPU.
 
-**The targets for answers and getHeader hold. The 2 ms of CPU holds for noisy values, and rising values miss it, at 2.3.**
+Rising values missed the 2 ms of CPU then. They meet it [now](#dropping-beaten-bodies-in-the-kernel).
 
 Where the peer is faster or does more:
 
@@ -54,6 +54,42 @@ Where the peer is faster or does more:
 - It returned a v1 payload in 12 to 41 ms at 250 noisy bids/s, with its response delay set to 0. Tollgate holds one for 400 ms.
 - It stores nearly every rising bid, where Tollgate stores about one in fifteen at 2,500 bids/s and answers the rest "outbid".
   But it stores nothing on disk or across regions.
+
+## Dropping beaten bodies in the kernel
+
+Reading beaten bodies was the largest single cost in a profile: about 0.25 ms a bid. The rest is flat, with nothing over a tenth:
+decoding transactions, blob proofs, hashing, signatures and scheduling. CPU ms per bid at 2,500 noisy bids/s, void runs included:
+
+| A beaten body is | Runs | Median (range) | Peak MB |
+|---|---|---|---|
+| Read into a buffer | 3 | 1.79 (1.68 to 1.85) | 128 |
+| Dropped with `MSG_TRUNC` | 15 | 1.73 (1.30 to 1.94) | 131 |
+| **The same, waking once per 512 KiB (`SO_RCVLOWAT`)** | 8 | 1.44 (1.19 to 1.65) | 120 |
+| The same, waking once per 2 MiB | 16 | 1.43 (1.08 to 1.70) | 241 |
+
+I expected the copy to be the cost, but with noisy values the wake-ups mattered more. With rising values, where a body has
+arrived before it is beaten, `MSG_TRUNC` alone took 2.25 ms to 1.61 (three runs each). Neither helps under TLS, where a beaten body
+must still be decrypted. That was not measured.
+
+The comparison was then repeated at b8b194b, which also has other changes. The load had 8 cores, not 16, and the machine was
+shared throughout. Every run is listed, in order, and a star marks a void one.
+
+| Load average | Values | Relay | CPU per bid | Answer p99 | getHeader p99 |
+|---|---|---|---|---|---|
+| 12 to 19 | noisy | Tollgate | 1.62, 1.45, 1.04 | 43, 40, 29 | 6.9, 4.7, 3.0 |
+| | noisy | Flashbots | 25.7\*, 12.8, 18.5\* | 4,531\*, 1,763, 2,964\* | timed out\*, 641, 789\* |
+| | rising | Tollgate | 1.81, 1.75, 1.69 | 53, 64, 46 | 6.8, 18.5, 10.5 |
+| | rising | Flashbots | 52.6\*, 50.0, 53.2 | 9,497\*, 9,171, 9,354 | timed out\*, 793, timed out |
+| 30 to 59 | noisy | Tollgate | 1.21\*, 1.53, 1.22 | 302\*, 48, 46 | 122\*, 5.2, 9.2 |
+| | noisy | Flashbots | 26.1\*, 14.5, 25.5 | 8,018\*, 2,970, 7,318 | timed out\*, timed out, 877 |
+| | rising | Tollgate | 1.75\*, 1.84, 1.68 | 403\*, 55, 122 | 112\*, 12.3, 24.9 |
+| | rising | Flashbots | 27.4\*, 59.7, 46.0\* | 11,387\*, 12,801, 9,047\* | timed out in all |
+
+Over the runs that were not void, the medians are 1.45 ms against 14.5 for noisy values, and 1.75 against 53.2 for rising.
+**Both are under 2 ms. Noisy values cost a tenth of the peer's with no margin**: its best run was only 8.8 times that median.
+
+`tollgate devnet --scenario one-site` counts the 8 s quiet phase too, and printed 2.61 ms noisy and 5.68 rising, in one run each at a
+load average of 35. Its bursts alone cost 1.1 to 1.5 ms and 1.9 to 3.8, and getHeader p99 was 65 and 32 ms.
 
 ## Every path
 
