@@ -31,4 +31,4 @@ About 22 ms of what is left is sending 1.2 MB to the neighbours at 500 Mbit/s.
 ## What is left
 
 Those first bids still take 300 to 330 ms on these machines. A cold 1.5 MB payload crosses four store-and-forward hops
-(builder, gate, lead, second holder) at 25 ms each. Forwarding each piece as it arrives would overlap three of them.
+(builder, gate, lead, second holder) at 25 ms each. Blobs now [travel apart from their bids](pieces-ahead.md).

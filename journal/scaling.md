@@ -104,7 +104,7 @@ core a relay, seed 41, two slots, one run each):
 From 200 up the load itself was late by 50 ms to 2 s at p99, so those times measure the machine. They do show that 1,000 processes
 now become ready, once timed at 38 s: the old code never became ready, even with `lazy_kzg`. On 8 cores, 120 relays broke P4 and P5 the same way.
 With no burst and three voters a region, the median was 174 ms at 20 relays and 182 at 120, but p99 was 351 and 773, for a reason
-not found. The simulator gives a p99 of 177 ms at 40, 200 and 1,000.
+not found. With seven voters a region and no pinning to cores, 120 relays gave 176 / 255 (2f9342f). The simulator gives a p99 of 177 ms at 40, 200 and 1,000.
 
 An idle follower takes 12 to 20 ms of CPU a second, mostly in being woken: 33 polls, their replies, and ten ticks from each of three
 Pebble databases. A thousand idle relays and their shaper take 20 cores.
