@@ -9,7 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
-// ceremonyFile is the part of the output of Ethereum's KZG ceremony that checking needs.
+// ceremonyFile is the part of the output of Ethereum's public KZG ceremony that checking
+// needs: g1_monomial[:64], g2_monomial[1] and g2_monomial[64] of the trusted_setup.json
+// that go-eth-kzg and go-ethereum carry.
 //
 //go:embed ceremony.json
 var ceremonyFile []byte

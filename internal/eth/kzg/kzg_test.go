@@ -2,6 +2,7 @@ package kzg
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -87,6 +88,13 @@ func randomBlob() []byte {
 	return blob
 }
 
+// blobs has the edge cases too: a constant blob's proofs are all infinite, and so is an empty one's commitment.
+var blobs = map[string][]byte{
+	"random":   randomBlob(),
+	"empty":    make([]byte, valuesPerBlob*fr.Bytes),
+	"constant": bytes.Repeat(new(fr.Element).SetInt64(-1).Marshal(), valuesPerBlob),
+}
+
 // shift adds a point to an encoded one.
 func shift(encoded []byte, by bls12381.G1Affine) {
 	var point bls12381.G1Affine
@@ -122,7 +130,7 @@ var forgeries = map[string]func(sample){
 
 func TestVerdictsAreTheLibrarys(t *testing.T) {
 	for name, scheme := range schemes {
-		for kind, blob := range map[string][]byte{"random": randomBlob(), "empty": make([]byte, valuesPerBlob*fr.Bytes)} {
+		for kind, blob := range blobs {
 			t.Run(name+" of a blob that is "+kind, func(t *testing.T) {
 				ctx, good := scheme.sample(t, blob)
 				require.NoError(t, scheme.verify(good))
@@ -149,6 +157,57 @@ func TestEachCellNeedsItsOwnProof(t *testing.T) {
 		swapped[cell], swapped[cell+1] = swapped[cell+1], swapped[cell]
 		require.ErrorIs(t, scheme.verify(sample{good.blob, good.commitment, slices.Concat(swapped...)}), errMismatch)
 	}
+}
+
+// Errors that cancel out would pass if the weights were equal, or could be foreseen.
+func TestWrongProofsDoNotCancelOut(t *testing.T) {
+	scheme := schemes["cell proofs"]
+	_, bad := scheme.sample(t, randomBlob())
+	// The constants of cells 0 and 1 add up to zero, as do those of cells 2 and 3.
+	plus := ceremony().g1[0]
+	minus := *new(bls12381.G1Affine).Neg(&plus)
+	for cell, by := range []bls12381.G1Affine{plus, plus, minus, minus} {
+		shift(bad.proofs[cell*pointSize:], by)
+	}
+	require.ErrorIs(t, scheme.verify(bad), errMismatch)
+}
+
+// FuzzVerdicts makes one change to a good sample, which may leave it good.
+func FuzzVerdicts(f *testing.F) {
+	type subject struct {
+		scheme scheme
+		good   sample
+	}
+	var subjects []subject
+	for _, name := range slices.Sorted(maps.Keys(schemes)) {
+		for _, kind := range slices.Sorted(maps.Keys(blobs)) {
+			_, good := schemes[name].sample(f, blobs[kind])
+			subjects = append(subjects, subject{schemes[name], good})
+		}
+	}
+	ctx, _ := library()
+	f.Add(uint8(0), uint8(0), uint32(0), uint32(0))
+	f.Fuzz(func(t *testing.T, which, how uint8, at, with uint32) {
+		subject := subjects[int(which)%len(subjects)]
+		s := subject.good.clone()
+		points := append(slices.Collect(slices.Chunk(s.proofs, pointSize)), s.commitment)
+		point, other := points[int(at)%len(points)], points[int(with)%len(points)]
+		switch how % 5 {
+		case 0:
+			s.blob[int(at)%len(s.blob)] ^= byte(with)
+		case 1:
+			point[0] ^= byte(with) & 0xe0 // the flags: compressed, infinite, negated
+		case 2:
+			point[(with>>8)%pointSize] ^= byte(with)
+		case 3:
+			copy(point, other)
+		case 4:
+			clear(point)
+			point[0] = 0xc0
+		}
+		theirs, ours := subject.scheme.library(ctx, s), subject.scheme.verify(s)
+		require.Equal(t, theirs == nil, ours == nil, "the library says %v, and this package %v", theirs, ours)
+	})
 }
 
 func BenchmarkVerify(b *testing.B) {
