@@ -2,14 +2,17 @@ package e2e
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/status"
 	"github.com/tollgate-relay/tollgate/internal/testbed/chain"
 )
 
@@ -94,4 +97,36 @@ func TestOnlyTheProposersFirstBlockUnlocksAPayload(t *testing.T) {
 	n.propose(t, euWest, parent, headers[1])
 	second := headers[0].SignBlock(n.eth, parent.Attributes)
 	n.insist(t, tokyo, blocksV1, sszType, second.SSZ()).requireRefusal(t, auction.Equivocation)
+}
+
+func TestOnlyAListedBuildersPayloadTravelsUnchecked(t *testing.T) {
+	simulator := httptest.NewServer(chain.Simulator{})
+	t.Cleanup(simulator.Close)
+	n := startWithSimulator(t, simulator.URL, "chain.slot_length=6s")
+	n.registerAll(t)
+	parent := n.nextAuction().Final()
+	const junkBytes = 2_000_000
+	sentForJunkFrom := func(builder int, wei uint64) uint64 {
+		bid, body := n.newBid(parent, wei), n.body(parent.Attributes.Slot, 0)
+		bid.Builder = ethtest.Builder(builder)
+		n.insist(t, usEast, bidsPath, sszType, bid.Submit(body).SSZ()).require(t, http.StatusOK)
+
+		// That has earned the sender a turn.
+		bid.Value = auction.Wei(wei + 1)
+		junk := bid.Submit(body)
+		junk.Payload = bid.Sign(body.Digest()).Payload(ethtest.Body{Transactions: ethtest.Transactions(wei, junkBytes/10_000, 10_000)})
+		before := n.crossRegionBytes(t, usEast)
+		n.call(t, usEast, bidsPath, sszType, junk.SSZ()).requireRefusal(t, auction.BadPayload)
+		time.Sleep(settleTime)
+		return n.crossRegionBytes(t, usEast) - before
+	}
+	assert.Less(t, sentForJunkFrom(9999, 100), uint64(junkBytes/10), "a stranger")
+	assert.Greater(t, sentForJunkFrom(0, 200), uint64(junkBytes/10), "a listed builder")
+}
+
+func (n *network) crossRegionBytes(t *testing.T, relay int) uint64 {
+	t.Helper()
+	var s status.Status
+	require.NoError(t, status.Fetch(t.Context(), n.Relays()[relay].AdminURL(), "/status", &s))
+	return s.Counters["cross_region_bytes_sent"]
 }

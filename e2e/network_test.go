@@ -57,6 +57,11 @@ type network struct {
 // startNetwork starts five relays on a quiet chain. Overrides are as for --set.
 func startNetwork(t *testing.T, overrides ...string) *network {
 	t.Helper()
+	return startWithSimulator(t, "", overrides...)
+}
+
+func startWithSimulator(t *testing.T, simulator string, overrides ...string) *network {
+	t.Helper()
 	quiet := []string{"chain.reorg_rate=0", "traffic.blobs=0", fmt.Sprint("chain.validators=", validators)}
 	s, err := scenario.Load("default", append(quiet, overrides...)...)
 	require.NoError(t, err)
@@ -66,6 +71,7 @@ func startNetwork(t *testing.T, overrides ...string) *network {
 	}
 	d, err := devnet.New(t.Context(), devnet.Options{
 		Scenario: s, Seed: 1, Binary: executable, Dir: t.TempDir(), Recorder: history.InMemory(), Out: t.Output(),
+		Simulator: simulator,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -92,12 +98,17 @@ func showLogsOnFailure(t *testing.T, dir string) {
 func startRegistered(t *testing.T, overrides ...string) *network {
 	t.Helper()
 	n := startNetwork(t, overrides...)
+	n.registerAll(t)
+	return n
+}
+
+func (n *network) registerAll(t *testing.T) {
+	t.Helper()
 	var body []byte
 	for i := range validators {
 		body = ethtest.Registration(n.eth, i, time.Now()).Append(body)
 	}
 	n.insist(t, usEast, registerPath, sszType, body).require(t, http.StatusOK)
-	return n
 }
 
 // nextAuction waits until just after the next auction opens.

@@ -65,7 +65,10 @@ and the courier, the store and allocation about 8% each.
 ## What it costs
 
 - Pieces of a bid that turns out invalid may have crossed an ocean. That needs a turn, and a failed upload loses its builder
-  the turns for five minutes. Anyone who may bid can have blobs shared, so that stops at 96 a slot.
+  the turns for five minutes. That did not deter strangers, who can change keys: one refused 2 MB bid sent 4.8 MB across regions,
+  and the gates pace only launches. So only listed builders' pieces leave unchecked.
+- Anyone who may bid can have blobs shared, so that stops at 96 a slot. A builder that uses those up makes each later blob
+  travel with its bid, or be asked for.
 - A holder that dies takes its stripe with it. The lead then asks the entry relay, which costs 40 to 80 ms and a round trip.
 - A receiver cannot tell a late bundle from a lost one, so it waits 40 ms before it asks, and again while pieces keep coming.
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/courier"
+	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
@@ -93,27 +94,39 @@ func (r *Relay) validate(ctx context.Context, offer *api.Offer, holders courier.
 		return upload, err
 	}
 	r.logStep("uploaded", trace.BlockHash)
-	r.sendAhead(trace.Slot, p, holders)
+	// Refused bids are not paced, so a stranger with endless keys could flood the holders with them.
+	listed := r.rosterFile.Load().Lists(trace.Builder)
+	if listed {
+		r.sendAhead(trace.Slot, p, holders, r.simulator != nil)
+	}
 	bid, err := r.validator.Validate(*trace, p, terms.attributes, registration)
 	if err != nil {
 		return upload, err
 	}
-	if r.simulator != nil {
-		ctx, cancel := context.WithTimeout(ctx, simulationLimit)
-		defer cancel()
-		if err := r.simulator.Validate(ctx, fork, p, terms.attributes, registration.GasLimit); err != nil {
-			return upload, err
-		}
+	if err := r.simulate(ctx, fork, p, terms.attributes, registration.GasLimit); err != nil {
+		return upload, err
+	}
+	if !listed {
+		r.sendAhead(trace.Slot, p, holders, false)
 	}
 	return admission.Upload{Bid: bid, Bytes: p.Size(), NewBytes: r.courier.Add(bid, p)}, nil
 }
 
-// sendAhead starts a payload on its way while it is checked, if either will take long.
+func (r *Relay) simulate(ctx context.Context, fork eth.Fork, p payload.Payload, attributes *eth.Attributes, gasLimit uint64) error {
+	if r.simulator == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, simulationLimit)
+	defer cancel()
+	return r.simulator.Validate(ctx, fork, p, attributes, gasLimit)
+}
+
+// sendAhead starts a payload on its way, if it is large or has slow checks to come.
 // Holders keep the pieces in memory only, until the bid is launched.
-func (r *Relay) sendAhead(slot auction.Slot, p payload.Payload, holders courier.Route) {
+func (r *Relay) sendAhead(slot auction.Slot, p payload.Payload, holders courier.Route, simulating bool) {
 	if len(holders) > 0 {
 		pieces, newBlobs := r.validator.Preview(slot, p)
-		r.courier.Scatter(slot, pieces, holders, newBlobs || r.simulator != nil)
+		r.courier.Scatter(slot, pieces, holders, newBlobs || simulating)
 	}
 }
 
