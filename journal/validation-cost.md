@@ -43,7 +43,7 @@ I expected batching and the C library each to win clearly. Neither does. Decompr
 their subgroup takes 10.5 ms, and batching saves none of that. That step alone is 47 ms for nine blobs on two cores.
 Skipping it would let in blocks that the network refuses.
 
-The relay uses go-eth-kzg, which carries its own set-up file, one blob at a time. That lets concurrent bids share a check
+I chose go-eth-kzg, one blob at a time, and [later replaced it](devnet-start-up.md#doing-without-the-set-up). That lets concurrent bids share a check
 and lets a refusal name the blob. A lone new blob has its cells divided between two cores, which took such a bid from 29
 to 18 ms. With nine new blobs a bid takes 121 ms in Fulu and 14 ms in Electra.
 
