@@ -9,11 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
 
-	_ "github.com/tollgate-relay/tollgate/internal/relay" // so that a change to the relay voids cached results
+	"github.com/tollgate-relay/tollgate/internal/relay"
 )
 
 // The executables under test. When the tests run with the race detector, so does
@@ -21,6 +22,7 @@ import (
 var binary, checked string
 
 func TestMain(m *testing.M) {
+	runtime.KeepAlive(relay.Run) // links the relay in, so that a change to it voids cached results
 	flag.Parse()
 	if testing.Short() {
 		return
