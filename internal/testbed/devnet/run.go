@@ -94,6 +94,7 @@ func (d *Devnet) loadConfig(s *saboteur) load.Config {
 		}),
 		FirstSlot: s.first,
 		Slots:     d.Scenario.Slots,
+		Retention: d.Scenario.Relay.Retention.Duration,
 		Recorder:  d.Recorder,
 		Hooks: load.Hooks{
 			OnHeader: s.onHeader,

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
@@ -43,6 +44,8 @@ type Config struct {
 	// StandardOnly keeps to the endpoints that every relay has: no streaming
 	// API, top-bid stream or reading back.
 	StandardOnly bool
+	// Retention is how long the relays keep bids. Older ones are not read back. Zero means for ever.
+	Retention time.Duration
 
 	Recorder *history.Recorder
 	Hooks    Hooks
@@ -81,6 +84,11 @@ func (c Config) checked() (*Config, error) {
 }
 
 func (c *Config) lastSlot() auction.Slot { return c.FirstSlot + auction.Slot(c.Slots) - 1 }
+
+// expired reports whether the relays may have deleted the bids of a slot that started then.
+func (c *Config) expired(slotStart time.Time) bool {
+	return c.Retention > 0 && time.Since(slotStart) > c.Retention
+}
 
 // shardOf keeps builders off shard 0 if it can, so that probes do not queue behind uploads.
 func (c *Config) shardOf(builder int) int {

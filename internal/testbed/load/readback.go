@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
@@ -69,13 +70,16 @@ func (s *savedBids) add(a *attempt) {
 	}
 }
 
-// readBack fetches each sampled bid. The checker compares the digests.
-func (s *savedBids) readBack(ctx context.Context) {
+// readBack fetches each sampled bid that the relays must still have. The checker compares the digests.
+func (s *savedBids) readBack(ctx context.Context, network *eth.Network) {
 	var readers errgroup.Group
 	readers.SetLimit(parallelReads)
 	for i, bid := range s.sample {
 		relays := movedLast(mixedOrder(s.rng, s.config.Relays), bid.entry)
 		readers.Go(func() error {
+			if s.config.expired(network.SlotStart(bid.slot)) {
+				return nil
+			}
 			if i%strangerEvery == 0 {
 				s.read(ctx, bid, bid.builder+1, s.config.Relays[bid.entry])
 			}

@@ -77,7 +77,7 @@ func (l *Load) Run(ctx context.Context, chain Chain) error {
 	if err := r.playSlots(ctx); err != nil {
 		return err
 	}
-	r.saved.readBack(ctx)
+	r.saved.readBack(ctx, chain.Network())
 	return ctx.Err()
 }
 

@@ -97,6 +97,19 @@ func TestSlotFromBidsToReadBack(t *testing.T) {
 	}
 }
 
+func TestOnlyBidsWithinRetentionAreReadBack(t *testing.T) {
+	for retention, kept := range map[time.Duration]bool{time.Millisecond: false, time.Hour: true} {
+		t.Run(retention.String(), func(t *testing.T) {
+			config, plan := smallRun(t, nil)
+			config.Retention = retention
+			h := play(t, config, plan)
+
+			requireAllAnswered(t, h)
+			require.Equal(t, kept, len(h.ReadBacks) > 0)
+		})
+	}
+}
+
 func TestProposerGetsPastRelaysThatAreDown(t *testing.T) {
 	config, plan := smallRun(t, map[int]bool{0: true, 1: true})
 	config.Traffic.Proposer.JSONShare, config.Traffic.Proposer.SignTwiceShare = 1, 1
