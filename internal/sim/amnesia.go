@@ -70,10 +70,15 @@ func (w *world) noteBlindSpot(r *relay) {
 	}
 }
 
+// blindSince returns the runs that were blind to a slot, and began late enough to have lost what happened at a time.
+func (w *world) blindSince(slot auction.Slot, at time.Duration) []*process {
+	return slices.DeleteFunc(slices.Clone(w.ledger.blind[slot]), func(p *process) bool { return p.startedAt < at })
+}
+
 // violateUnlessForgotten allows for a voter that was blind to a slot, had no peer in
 // reach that knew of it, and has since had a quorum whose disks could not tell it better.
-func (w *world) violateUnlessForgotten(slot auction.Slot, property Property, format string, args ...any) {
-	blind := slices.DeleteFunc(slices.Clone(w.ledger.blind[slot]), func(p *process) bool {
+func (w *world) violateUnlessForgotten(slot auction.Slot, since time.Duration, property Property, format string, args ...any) {
+	blind := slices.DeleteFunc(w.blindSince(slot, since), func(p *process) bool {
 		return !w.underSomeRoster(func(r *relay) bool { return !r.disk.knownSince(slot, p.startedAt) }, most)
 	})
 	if len(blind) == 0 {
@@ -96,7 +101,7 @@ func (w *world) checkDenial(p *process, b *bid) {
 	allForgot := func(blind *process) bool {
 		return !slices.ContainsFunc(w.named(w.roster.AllVoters()), func(r *relay) bool { return r.disk.knownSince(b.Key.Slot, blind.startedAt) })
 	}
-	if slices.ContainsFunc(w.ledger.blind[b.Key.Slot], allForgot) {
+	if slices.ContainsFunc(w.blindSince(b.Key.Slot, b.offeredAt), allForgot) {
 		w.excuse(Denied, "a slot was forgotten by every voter")
 	} else {
 		w.violate(Denied, "%v said that nobody holds %v", p, b)

@@ -156,7 +156,7 @@ func (w *world) noteLeading(p *process, leader *auction.Bid) {
 func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 	for _, b := range w.ledger.acked {
 		if b.Key == key && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
-			w.violateUnlessForgotten(key.Slot, Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
+			w.violateUnlessForgotten(key.Slot, b.offeredAt, Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
 		}
 	}
 	if served == nil {
@@ -210,7 +210,7 @@ func (w *world) hearsQuorum(r *relay) bool {
 // checkRelease judges a relay's decision to hand a payload to a beacon node.
 func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
 	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed {
-		w.violateUnlessForgotten(signed.Slot, OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
+		w.violateUnlessForgotten(signed.Slot, earlier.firstSentAt, OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
 	}
 	w.ledger.released[signed.Slot] = signed
 	w.reach(moment{kind: blockReleased, relay: p.relay, slot: signed.Slot})
