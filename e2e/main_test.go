@@ -6,10 +6,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
@@ -22,7 +22,7 @@ import (
 var binary, checked string
 
 func TestMain(m *testing.M) {
-	runtime.KeepAlive(relay.Run) // links the relay in, so that a change to it voids cached results
+	_, _ = fmt.Fprint(io.Discard, any(relay.Run)) // links the relay in, so that a change to it voids cached results
 	flag.Parse()
 	if testing.Short() {
 		return
