@@ -24,12 +24,25 @@ runs had 11 failures; I read three of those, two of the first kind below and one
 | Seeds | Breach | State |
 |---|---|---|
 | 5582079, 5761469, 6080179, 6103629 | A proposer's served bid was called unknown, on the word of voters that had all been wiped | Fixed in 6b7a25c. The seeds pass |
-| 5478129, 6019739 | The same answer, after most of an old roster's voters were wiped following a roster change | **Open.** It appears to follow from the exception for roster changes |
-| 5266710 | A read-back said `unknown_bid`, after two of three voters were wiped with their clocks behind | **Open.** It appears to follow from the exception for lost disks and slow clocks |
+| 5478129, 6019739 | The same answer, after most of an old roster's voters were wiped following a roster change | Fixed in 15ebdd2, by [the roll call](recovery-and-claims.md#the-roll-call) |
+| 5266710 | A read-back said `unknown_bid`, after two of three voters were wiped with their clocks behind | Fixed likewise |
 
-None of the seven is a breach of P2, P3 or P6. The checks were left as they are, so those three seeds still fail.
+None of the seven is a breach of P2, P3 or P6. The last three seeds now name other runs, so each fault is a story in
+`amnesia_test.go`. The healed quorum that did not save a bid was [a follower's fault](faults-found.md).
 
 ## Sweeps
+
+After the roll call, 136,061 seeds had five failures: four stray copies that are now part of the stated exception, and one voter
+that went stale. [Faults found](faults-found.md) has both. From that fix, 3a6df6a, to 6ed114f, 118,258 more had none. A copy of the simulator
+weighted toward lost disks, wrong clocks and roster changes ran 119,582 seeds alongside, and found nothing.
+
+| Excused in those 118,258 seeds | Runs |
+|---|---|
+| A stale header, after a slot was forgotten by all in reach. A plot aims at this | 4,247 |
+| A second block, likewise | 4 |
+| `unknown_bid`, after every voter forgot the slot | 1 |
+| A stale header from a revived roster | 3 |
+| One slot served under two rosters | 2 |
 
 At 2fa33dc, 44,846 seeds from 1,110,000 had no violation.
 
@@ -52,35 +65,37 @@ the traces of the other ten fit a change of minutes before, which slowed the fol
 ## Removing rules
 
 `mutants_test.go` takes out one rule at a time, through a build overlay. Seeds run from 0 until the named promise breaks for a
-client. These are the first such seeds at 2fa33dc, where a region's holders are most of its voters.
+client. These are the first such seeds at 6ed114f.
 
 | Rule removed | Breaks | First seed |
 |---|---|---|
-| A quorum has most voters of each region | P2 | 57 |
-| A poll hears most voters of the region | P2 | 15 |
-| Forwarding ignores tips | P2 | 664 |
-| Forwarding ignores clocks | P2 | 30 |
-| An acknowledgement needs a quorum of votes | P2 | 17 |
-| An acknowledgement needs most regions to hold the bid | P1 | 3 |
-| A vote expires | P2 | 1,430 |
-| A poll counts from when it left | P2 | 71 |
-| A pull counts from when it left | P2 | 4 |
-| A reply carries every register | P2 | 0 |
-| Freshness moves only after the merge | P2 | 4 |
-| A deadline outranks the reveal time | P2 | 4 |
-| A step inherits the deadlines of those it replaces | P2 | 31 |
-| Every start is a recovery | P2 | 0 |
-| Recovery waits out old votes | P2 | 402 |
-| A region has more than one holder | P4 | 624 |
-| A large region has more than two holders | P4 | 10,567 |
+| A quorum has most voters of each region | P2 | 11 |
+| A poll hears most voters of the region | P2 | 1 |
+| Forwarding ignores tips | P2 | 1,372 |
+| Forwarding ignores clocks | P2 | 3 |
+| An acknowledgement needs a quorum of votes | P2 | 11 |
+| An acknowledgement needs most regions to hold the bid | P1 | 1 |
+| A vote expires | P2 | 2,768 |
+| A poll counts from when it left | P2 | 17 |
+| A pull counts from when it left | P2 | 13 |
+| A reply carries every register | P2 | 13 |
+| Freshness moves only after the merge | P2 | 3 |
+| A deadline outranks the reveal time | P2 | 3 |
+| A step inherits the deadlines of those it replaces | P2 | 124 |
+| Every start is a recovery | P2 | 11 |
+| Recovery waits out old votes | P2 | 2,187 |
+| A cold start waits for every voter in reach | P2 | 682 |
+| A denial needs word from every voter | A true denial | 30 |
+| A region has more than one holder | P4 | 15 |
+| A large region has more than two holders | P4 | 6,925 |
 | A release needs a claim | P6 | 4 |
 | A claim needs a quorum | P6 | 4 |
-| A recovering voter grants no claim | P6 | 51 |
-| Recovery restores claims | P6 | 1,036 |
-| A parent that may be abandoned is not served | P3 | 437 |
-| A roster refuses the slots that it may have handed over | P2 | 619 |
-| A handover needs a quorum of pledges | One roster | 14,939 |
-| Gossip carries the pact | P2 | 9 |
+| A recovering voter grants no claim | P6 | 138 |
+| Recovery restores claims | P6 | 751 |
+| A parent that may be abandoned is not served | P3 | 429 |
+| A roster refuses the slots that it may have handed over | P2 | 3,829 |
+| A handover needs a quorum of pledges | One roster | 9 |
+| Gossip carries the pact | P2 | 260 |
 
 Two mutants at first survived 10,000 seeds. "A poll counts from when it left" needed links that are steadily late, which
 no fault made, and its substitution was partly undone by a guard beside it. "Recovery restores claims" needed a proposer who
