@@ -61,6 +61,14 @@ func TestReadNamesTheBadLine(t *testing.T) {
 	}
 }
 
+func TestFaultsThatDestroyDataCanBeReadBack(t *testing.T) {
+	for _, kind := range []history.FaultKind{history.Wipe, history.Rollback, history.Corrupt} {
+		var read history.FaultKind
+		require.NoError(t, read.UnmarshalText([]byte(kind)))
+		require.Equal(t, kind, read)
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	for _, record := range oneOfEach() {
 		line, err := json.Marshal(history.LineOf(record))
