@@ -36,8 +36,8 @@ a voter with no memory proves nothing. So `node/rollcall.go` follows two rules.
 - **To serve, hear everyone in reach.** A voter sets its floor once every voter has replied, or 500 ms after a quorum has. A
   healthy start waits for the farthest region, and one with a dead voter for half a second more.
 - **To deny, hear everyone.** `unknown_bid` is final, and `unavailable` costs an honest client nothing. A voter's denial counts
-  only if every voter has replied since it started, and its disk has dropped nothing since the slot opened. The price: voters
-  that restart while another is dead answer `unavailable`, after 3 s, for blocks that never existed, until it is back or removed.
+  only if every voter has replied since it started, and its disk has dropped nothing since the slot opened. Every voter
+  must deny, as a last copy can be anywhere. The price: while one is dead, blocks that never existed get `unavailable`, after 3 s.
 
 The options for the slot that a wiped voter may have forgotten were weighed by reasoning:
 

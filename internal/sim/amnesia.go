@@ -95,19 +95,6 @@ func (w *world) violateUnlessForgotten(slot auction.Slot, since time.Duration, p
 	})
 }
 
-// checkDenial judges an unknown_bid for a bid that a disk has. If every voter has
-// forgotten its slot, that is a stray copy, which was on its way as the rest were lost.
-func (w *world) checkDenial(p *process, b *bid) {
-	allForgot := func(blind *process) bool {
-		return !slices.ContainsFunc(w.named(w.roster.AllVoters()), func(r *relay) bool { return r.disk.knownSince(b.Key.Slot, blind.startedAt) })
-	}
-	if slices.ContainsFunc(w.blindSince(b.Key.Slot, b.offeredAt), allForgot) {
-		w.excuse(Denied, "a slot was forgotten by every voter")
-	} else {
-		w.violate(Denied, "%v said that nobody holds %v", p, b)
-	}
-}
-
 // A forgotten change.
 
 // revival is a chance for the first roster to run on as if it had no successor.

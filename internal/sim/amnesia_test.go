@@ -44,8 +44,19 @@ func TestABidThatNeverExistedIsUnknown(t *testing.T) {
 		require.Equal(t, auction.UnknownBid, s.askBack(invented, asked))
 
 		s.killAll(in(usEast, usWest))
-		require.Equal(t, auction.UnknownBid, s.sendBlock(s.sign(invented), asked))
-		require.Equal(t, auction.UnknownBid, s.askBack(invented, asked))
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(invented), asked), "a dead voter may have it")
+		require.Equal(t, auction.Unavailable, s.askBack(invented, asked))
+	})
+}
+
+// The nearest quorum once denied a bid whose last copy had been on its way as every disk was wiped.
+func TestAStrayCopyIsFound(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 1, usEast)
+		s.blindToSlot(everyone, 1, never)
+		s.runFor(settleTime)
+		s.voters(tokyo)[0].disk.bids[b] = true
+		require.Empty(t, s.askBack(b, s.follower(euWest)))
 	})
 }
 

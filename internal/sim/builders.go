@@ -152,7 +152,7 @@ func (w *world) readBack(b *bid, builder auction.PublicKey, r *relay, done func(
 			w.violate(Secret, "%v gave %v to a builder that did not own it", p, w.outcome(a))
 		}
 		if a.Refusal != nil && a.Refusal.Code == auction.UnknownBid && builder == b.Rank.Builder && w.survives(b, holders) {
-			w.checkDenial(p, b)
+			w.violate(Denied, "%v told its builder that nobody holds %v", p, b)
 		}
 		done(a)
 	}}

@@ -97,7 +97,7 @@ func (w *world) demandSavedBids(core group) {
 		waiting++
 		w.readBack(b, b.Rank.Builder, pick(w.dice, relays...), func(a node.Answer) {
 			waiting--
-			if a.Refusal != nil && a.Refusal.Code != auction.UnknownBid { // readBack judges a denial
+			if a.Refusal != nil {
 				w.violate(Kept, "%v is on disk, but could not be read back: %v", b, a.Refusal)
 			}
 		})

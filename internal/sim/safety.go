@@ -246,7 +246,7 @@ func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {
 	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal:
 		w.violate(Truthful, "%v found a mismatch in a faithful block", p)
 	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && !d.unserved && w.survives(d.bid, d.holders):
-		w.checkDenial(p, d.bid)
+		w.violate(Denied, "%v said that nobody holds %v, which it was served", p, d.bid)
 	}
 }
 

@@ -185,12 +185,15 @@ func (n *Node) onFound(from route, found *message.Found) {
 	}
 }
 
-// provenAbsent reports whether the denials rule out a stored bid, which has a holder in every quorum.
+// provenAbsent reports whether the denials rule out a stored bid. It has a holder in every
+// quorum, but lost disks can leave its last copy anywhere, so every voter must deny it.
 func (n *Node) provenAbsent(s *search) bool {
+	if len(s.denials) < len(n.roster.AllVoters()) {
+		return false
+	}
 	// Voters that have restarted are never sure of old slots, so a read-back takes
-	// the word of all of them. A proposer must not: it would give up its slot.
-	everyVoter := s.builder != nil && len(s.denials) == len(n.roster.AllVoters())
-	return everyVoter || n.roster.IsQuorum(func(voter roster.RelayID) bool { return s.denials[voter] })
+	// their word. A proposer must not: it would give up its slot.
+	return s.builder != nil || n.roster.IsQuorum(func(voter roster.RelayID) bool { return s.denials[voter] })
 }
 
 func (n *Node) onParcel(bid *auction.Bid) {
