@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/config"
 	"github.com/tollgate-relay/tollgate/internal/cores"
+	_ "github.com/tollgate-relay/tollgate/internal/onearena" // keeps memory outside the Go heap from creeping
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )
 
