@@ -96,6 +96,7 @@ All are in `docs/promises.md`.
 - A plot that wipes every disk, with every clock and beacon node behind, got `unknown_bid` in 4 of 59,499 seeds (17029507 at ec39b18).
   A copy that was on its way had landed on an empty disk. Only asking every voter would avoid that, and then one dead voter would end all denials.
   It was first excused (b8b194b), which made the check looser than it had been, and a review said so. That was the wrong way round: a
-  denial is worth little and a wrong one is final. Every voter must now deny a bid, and the check is as it was.
+  denial is worth little and a wrong one is final. Every voter must now deny a bid, and the check is as it was. The mutant
+  that let a voter be sure before it had heard from all the others then survived 50,000 seeds, so it now removes the new rule. The old one stays, unproven.
 - A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
 - A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.

@@ -87,8 +87,9 @@ var mutants = []mutant{
 		"rollCallPatience = 500 * time.Millisecond", "rollCallPatience = 0",
 	},
 	{
-		"a denial needs word from every voter", Denied, "node/rollcall.go",
-		"!n.foreign(slot) && n.heardEveryVoter()", "!n.foreign(slot)",
+		"a denial needs word from every voter", Denied, "node/search.go",
+		"len(s.denials) < len(n.roster.AllVoters())",
+		"!n.roster.IsQuorum(func(voter roster.RelayID) bool { _, denied := s.denials[voter]; return denied })",
 	},
 	{
 		"a region has more than one holder", Delivered, "roster/roster.go",
