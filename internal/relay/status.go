@@ -36,6 +36,7 @@ func (r *Relay) status() status.Status {
 	s.Voter, s.Roster = member.Voter, r.rosterProgress()
 	protocol := r.protocolStatus()
 	s.Slot, s.Staleness, s.Regions = protocol.Newest, age(protocol.Staleness), r.regionsOf(protocol)
+	s.Sessions = r.transport.Connected()
 	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
 	for _, skew := range protocol.Skewed {
 		s.SkewedClocks = append(s.SkewedClocks, status.Skew{Relay: r.nameOf(skew.Peer), Ahead: status.InMillis(skew.Ahead)})

@@ -35,6 +35,8 @@ type Status struct {
 	// Staleness is how long ago the relay last had all that most regions had. It is nil if it never has.
 	Staleness *Millis  `json:"staleness_ms"`
 	Regions   []Region `json:"regions"`
+	// Sessions counts the relays with which this one has agreed keys, whether or not they are still up.
+	Sessions int `json:"sessions"`
 	// ClockAhead is measured against the median of the voters' clocks.
 	ClockAhead   Millis              `json:"clock_ahead_ms"`
 	SkewedClocks []Skew              `json:"skewed_clocks"`

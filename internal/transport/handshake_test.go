@@ -152,3 +152,11 @@ func FuzzSealedFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestConnectedCountsPeersWithASession(t *testing.T) {
+	b := newBench(t)
+	_, s := b.greet(1)
+	require.Zero(t, b.bob.Connected(), "a welcome alone is no session")
+	b.alice.peer(1).adopt(s)
+	require.Equal(t, 1, b.alice.Connected())
+}

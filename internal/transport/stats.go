@@ -49,3 +49,13 @@ func (t *Transport) Stats() Stats {
 		BulkDropped:          c.bulkDropped.Load(),
 	}
 }
+
+// Connected counts the peers with which there is a session. One outlasts its peer.
+func (t *Transport) Connected() (peers int) {
+	for _, p := range *t.peers.Load() {
+		if p.current() != nil {
+			peers++
+		}
+	}
+	return peers
+}

@@ -44,6 +44,7 @@ type status struct {
 	CPUSeconds      float64 `json:"cpu_seconds"`
 	Goroutines      int     `json:"goroutines"`
 	OpenFiles       int     `json:"open_files"`
+	Sessions        int     `json:"sessions"`
 	RepairPending   int     `json:"repair_pending"`
 }
 

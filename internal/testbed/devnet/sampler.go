@@ -62,5 +62,6 @@ func (s *Sampler) read(ctx context.Context, relay *Admin) {
 		CPUSeconds:       status.CPUSeconds,
 		Goroutines:       status.Goroutines,
 		OpenFiles:        status.OpenFiles,
+		Sessions:         status.Sessions,
 	})
 }

@@ -137,4 +137,5 @@ type Sample struct {
 	CPUSeconds       float64 `json:"cpu_seconds"`
 	Goroutines       int     `json:"goroutines,omitempty"`
 	OpenFiles        int     `json:"open_files,omitempty"`
+	Sessions         int     `json:"sessions,omitempty"`
 }

@@ -23,13 +23,14 @@ type Costs struct {
 	NonVoters RoleCost `json:"non_voters"`
 }
 
-// RoleCost is the cost of one relay in a role: the mean, but the highest for memory.
+// RoleCost is the cost of one relay in a role: the mean, but the highest for memory and sessions.
 type RoleCost struct {
 	Relays           int      `json:"relays"`
 	GossipRate       *float64 `json:"gossip_packets_per_s"`
 	CrossRegionBytes *float64 `json:"cross_region_bytes_per_slot"`
 	CPUPerSlot       *float64 `json:"cpu_ms_per_slot"`
 	PeakMemory       *float64 `json:"peak_memory_bytes"`
+	Sessions         *float64 `json:"sessions"`
 }
 
 // usage is what some relays spent.
@@ -38,6 +39,7 @@ type usage struct {
 	burstPackets, burstSeconds float64
 	bytes, launches, cpuMillis float64
 	peakMemory, halfwayMemory  float64
+	sessions                   float64
 }
 
 func (u *usage) add(other usage) {
@@ -49,6 +51,7 @@ func (u *usage) add(other usage) {
 	u.cpuMillis += other.cpuMillis
 	u.peakMemory = max(u.peakMemory, other.peakMemory)
 	u.halfwayMemory = max(u.halfwayMemory, other.halfwayMemory)
+	u.sessions = max(u.sessions, other.sessions)
 }
 
 func (u *usage) gossipRate() *float64 { return ratio(u.burstPackets, u.burstSeconds) }
@@ -56,7 +59,7 @@ func (u *usage) gossipRate() *float64 { return ratio(u.burstPackets, u.burstSeco
 func (u *usage) roleCost(slots float64) RoleCost {
 	relaySlots := float64(u.relays) * slots
 	return RoleCost{
-		Relays: u.relays, GossipRate: u.gossipRate(), PeakMemory: ifMeasured(u.peakMemory),
+		Relays: u.relays, GossipRate: u.gossipRate(), PeakMemory: ifMeasured(u.peakMemory), Sessions: ifMeasured(u.sessions),
 		CrossRegionBytes: ratio(u.bytes, relaySlots), CPUPerSlot: ratio(u.cpuMillis, relaySlots),
 	}
 }
@@ -109,6 +112,7 @@ func relayUsage(run *history.Run, slots []uint64, series []*history.Sample, half
 	u := usage{relays: 1}
 	for i, now := range series {
 		u.peakMemory = max(u.peakMemory, float64(now.PeakMemoryBytes))
+		u.sessions = max(u.sessions, float64(now.Sessions))
 		if now.At <= halfway {
 			u.halfwayMemory = u.peakMemory
 		}

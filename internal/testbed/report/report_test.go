@@ -97,8 +97,8 @@ func TestLateGeneratorVoidsTheRun(t *testing.T) {
 func TestCostsSpanARestart(t *testing.T) {
 	r := build(
 		history.Sample{Relay: "a", At: ht.At(-500), GossipPackets: 1000, CrossRegionBytes: 100, CPUSeconds: 1},
-		history.Sample{Relay: "a", At: ht.At(0), GossipPackets: 2000, CrossRegionBytes: 300, CPUSeconds: 2, PeakMemoryBytes: 9},
-		history.Sample{Relay: "a", At: ht.At(9000), GossipPackets: 10, CrossRegionBytes: 50, CPUSeconds: 0.5, PeakMemoryBytes: 4},
+		history.Sample{Relay: "a", At: ht.At(0), GossipPackets: 2000, CrossRegionBytes: 300, CPUSeconds: 2, PeakMemoryBytes: 9, Sessions: 7},
+		history.Sample{Relay: "a", At: ht.At(9000), GossipPackets: 10, CrossRegionBytes: 50, CPUSeconds: 0.5, PeakMemoryBytes: 4, Sessions: 2},
 		history.Sample{Relay: "b", At: ht.At(-500)},
 		history.Sample{Relay: "b", At: ht.At(0), GossipPackets: 500},
 	)
@@ -106,6 +106,7 @@ func TestCostsSpanARestart(t *testing.T) {
 	require.Equal(t, new(2000.0), r.BusiestGossipRate)
 	require.Equal(t, new(250.0), r.CrossRegionBytes)
 	require.Equal(t, new(9.0), r.PeakMemory)
+	require.Equal(t, new(7.0), r.Voters.Sessions)
 	require.Equal(t, new(1500.0), r.CPUPerBid)
 }
 

@@ -90,9 +90,9 @@ func (r *Report) writeDetails(text *strings.Builder) {
 		amount(megabytes(r.HalfwayMemory), unitMegabytes))
 	role := func(name string, c RoleCost) {
 		if c.Relays > 0 {
-			fmt.Fprintf(text, "Each of %d %s: gossip %s, %s between regions and %s of CPU a slot, peak memory %s\n",
+			fmt.Fprintf(text, "Each of %d %s: gossip %s, %s between regions and %s of CPU a slot, peak memory %s, sessions %s\n",
 				c.Relays, name, amount(c.GossipRate, unitPerSecond), amount(megabytes(c.CrossRegionBytes), unitMegabytes),
-				amount(c.CPUPerSlot, unitMillis), amount(megabytes(c.PeakMemory), unitMegabytes))
+				amount(c.CPUPerSlot, unitMillis), amount(megabytes(c.PeakMemory), unitMegabytes), amount(c.Sessions, ""))
 		}
 	}
 	role("voters", r.Voters)
