@@ -67,22 +67,25 @@ func (d *Devnet) Idle(slots int) error {
 
 // during samples the relays and plays the faults for as long as the work lasts.
 func (d *Devnet) during(s *saboteur, work func(context.Context) error) error {
-	sampler := Sampler{
-		Relays:   each(d.relays, func(r *Relay) *Admin { return r.admin }),
-		Network:  d.network,
-		Traffic:  &d.Scenario.Traffic,
-		Recorder: d.Recorder,
-	}
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(d.alive)
 	defer cancel()
-	background.Go(func() { sampler.Run(ctx) })
+	background.Go(func() { d.sampler().Run(ctx) })
 	background.Go(func() { s.run(ctx) })
 	if err := work(ctx); err != nil {
 		return d.explain(err)
 	}
 	return nil
+}
+
+func (d *Devnet) sampler() *Sampler {
+	return &Sampler{
+		Relays:   each(d.relays, func(r *Relay) *Admin { return r.admin }),
+		Network:  d.network,
+		Traffic:  &d.Scenario.Traffic,
+		Recorder: d.Recorder,
+	}
 }
 
 func (d *Devnet) loadConfig(s *saboteur) load.Config {
@@ -102,6 +105,7 @@ func (d *Devnet) loadConfig(s *saboteur) load.Config {
 			OnSlotDone: func(slot auction.Slot) {
 				fmt.Fprintln(d.Out, report.SlotLine(d.Recorder.History(), uint64(slot)))
 			},
+			OnLastSlotDone: func() { d.sampler().readAll(d.alive, true) },
 		},
 	}
 }

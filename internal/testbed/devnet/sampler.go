@@ -24,15 +24,18 @@ func (s *Sampler) Run(ctx context.Context) {
 	var readings sync.WaitGroup
 	defer readings.Wait()
 	// A frozen relay must not delay the next reading of the others.
-	sample := func() {
-		for _, relay := range s.Relays {
-			readings.Go(func() { s.read(context.WithoutCancel(ctx), relay) })
-		}
-	}
 	for wait.Until(ctx, s.next(time.Now())) {
-		sample()
+		readings.Go(func() { s.readAll(ctx, false) })
 	}
-	sample()
+	s.readAll(ctx, false)
+}
+
+func (s *Sampler) readAll(ctx context.Context, afterLastSlot bool) {
+	var readings sync.WaitGroup
+	for _, relay := range s.Relays {
+		readings.Go(func() { s.read(context.WithoutCancel(ctx), relay, afterLastSlot) })
+	}
+	readings.Wait()
 }
 
 // next returns the first start or end of a burst after now.
@@ -47,7 +50,7 @@ func (s *Sampler) next(now time.Time) time.Time {
 	}
 }
 
-func (s *Sampler) read(ctx context.Context, relay *Admin) {
+func (s *Sampler) read(ctx context.Context, relay *Admin, afterLastSlot bool) {
 	status, err := relay.status(ctx)
 	if err != nil {
 		return // a relay that is down has nothing to count
@@ -63,5 +66,6 @@ func (s *Sampler) read(ctx context.Context, relay *Admin) {
 		Goroutines:       status.Goroutines,
 		OpenFiles:        status.OpenFiles,
 		Sessions:         status.Sessions,
+		AfterLastSlot:    afterLastSlot,
 	})
 }

@@ -138,4 +138,6 @@ type Sample struct {
 	Goroutines       int     `json:"goroutines,omitempty"`
 	OpenFiles        int     `json:"open_files,omitempty"`
 	Sessions         int     `json:"sessions,omitempty"`
+	// AfterLastSlot marks the reading taken before bids are read back. Later work is no slot's cost.
+	AfterLastSlot bool `json:"after_last_slot,omitempty"`
 }

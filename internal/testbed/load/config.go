@@ -62,6 +62,8 @@ type Hooks struct {
 	OnAck func(slot auction.Slot, entry int)
 	// OnSlotDone runs when all of a slot's requests have ended.
 	OnSlotDone func(slot auction.Slot)
+	// OnLastSlotDone is called before the saved bids are read back.
+	OnLastSlotDone func()
 }
 
 // checked returns the config with its defaults filled in.

@@ -77,6 +77,9 @@ func (l *Load) Run(ctx context.Context, chain Chain) error {
 	if err := r.playSlots(ctx); err != nil {
 		return err
 	}
+	if done := config.Hooks.OnLastSlotDone; done != nil {
+		done()
+	}
 	r.saved.readBack(ctx, chain.Network())
 	return ctx.Err()
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/testbed/history"
 )
 
-// Costs is what the relays spent between their first and last samples.
+// Costs is what the relays spent from their first sample until the slots were over. Peaks cover the whole run.
 type Costs struct {
 	// GossipRate is the mean over relays in the burst, and BusiestGossipRate the highest relay's.
 	GossipRate        *float64 `json:"gossip_packets_per_relay_per_s"`
@@ -110,15 +110,17 @@ func costs(x *evidence.Index) Costs {
 // relayUsage adds up one relay's samples, which are in time order.
 func relayUsage(run *history.Run, slots []uint64, series []*history.Sample, halfway history.Time) usage {
 	u := usage{relays: 1}
+	slotsOver := false
 	for i, now := range series {
 		u.peakMemory = max(u.peakMemory, float64(now.PeakMemoryBytes))
 		u.sessions = max(u.sessions, float64(now.Sessions))
 		if now.At <= halfway {
 			u.halfwayMemory = u.peakMemory
 		}
-		if i == 0 {
+		if i == 0 || slotsOver {
 			continue
 		}
+		slotsOver = now.AfterLastSlot
 		before := series[i-1]
 		if restarted(before, now) {
 			before = new(history.Sample)

@@ -110,6 +110,16 @@ func TestCostsSpanARestart(t *testing.T) {
 	require.Equal(t, new(1500.0), r.CPUPerBid)
 }
 
+func TestReadingBackCostsNoSlotButCountsTowardPeaks(t *testing.T) {
+	r := build(
+		history.Sample{Relay: "a", At: ht.At(-500), CrossRegionBytes: 100},
+		history.Sample{Relay: "a", At: ht.At(2000), CrossRegionBytes: 300, AfterLastSlot: true},
+		history.Sample{Relay: "a", At: ht.At(9000), CrossRegionBytes: 900, PeakMemoryBytes: 9},
+	)
+	require.Equal(t, new(200.0), r.CrossRegionBytes)
+	require.Equal(t, new(9.0), r.PeakMemory)
+}
+
 func TestFileHasTheDocumentedFields(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "report.json")
 	r := build(ht.Ask(ht.Call("a", 900, 901, history.NoBid), history.Probe, 0))
