@@ -123,6 +123,40 @@ func TestACorruptCopyIsNoProofOfAbsence(t *testing.T) {
 	})
 }
 
+// Denials come one by one, so with unsound disks a copy may have moved between them.
+func TestVotersThatDroppedTheirCopiesGiveAProposerNoDenial(t *testing.T) {
+	tell(t, func(s story) {
+		s.runUntil(s.slotStart(1))
+		key := s.open(2)
+		s.save(key, 1, usEast)
+		invented := s.newBid(key, 2, 1)
+		s.runUntil(s.slotStart(2))
+		for _, r := range s.list(everyone) {
+			s.corrupt(r, 0)
+		}
+		require.Equal(t, auction.UnknownBid, s.askBack(invented, s.follower(tokyo)), "every voter answers")
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(invented), s.follower(tokyo)))
+	})
+}
+
+func TestVotersThatMissedARollCallGiveAProposerNoDenial(t *testing.T) {
+	tell(t, func(s story) {
+		asked, far := s.follower(euWest), in(euNorth, tokyo)
+		near := group(func(r *relay) bool { return !far(r) && r != asked })
+		s.cut(near, far, never)
+		s.cut(far, near, never)
+		for _, r := range s.list(near) {
+			s.stop(r, wipe, ms)
+		}
+		s.runUntil(s.slotStart(3))
+		invented := s.newBid(s.open(4), 1, 1)
+		s.runUntil(s.slotStart(4))
+		require.Equal(t, auction.UnknownBid, s.askBack(invented, asked), "every voter answers")
+		s.sign(invented) // after two signatures, the checks expect no payload
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(invented), asked))
+	})
+}
+
 // changeBehind4 replaces relay 0 of a small co-op by relay 1 while relay 4 is cut off, and then lets that reach relay 2 alone.
 func (w *world) changeBehind4() (first *succession.Charter) {
 	const slots = 8
