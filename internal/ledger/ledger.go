@@ -73,7 +73,7 @@ func Open(config Config) (*Ledger, error) {
 }
 
 // Close releases the files.
-func (l *Ledger) Close() error { return l.table.close() }
+func (l *Ledger) Close() error { return l.table.db.Close() }
 
 // SetRoster changes the relays with which the record is shared.
 func (l *Ledger) SetRoster(members *roster.Roster) { l.members.Store(members) }

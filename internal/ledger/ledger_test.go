@@ -198,7 +198,7 @@ func TestACorruptLedgerIsRefilledFromPeers(t *testing.T) {
 	}
 	dir := n.relays[follower].config.Dir
 	require.NoError(t, n.relays[follower].Close())
-	require.NoError(t, os.WriteFile(filepath.Join(dir, damagedMark), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "DAMAGED"), nil, 0o600))
 	n.start(follower, dir)
 	r := n.relays[follower]
 	held, err := r.Recent(maxScan)

@@ -2,103 +2,32 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/tollgate-relay/tollgate/internal/logging"
+	"github.com/tollgate-relay/tollgate/internal/kv"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
-const (
-	// maxScan bounds the rows that one query may look at.
-	maxScan = 20_000
-	// damagedMark is a file that asks for the table to be emptied at the next start.
-	damagedMark = "DAMAGED"
-)
+// maxScan bounds the rows that one query may look at.
+const maxScan = 20_000
 
-var (
-	errClosed     = errors.New("the ledger is closed")
-	errUnwritable = errors.New("the disk takes no more writes")
-	errTooBroad   = auction.Refuse(auction.TooLarge, "the query would scan over %d rows: leave out order_by, or add a narrower filter", maxScan)
-)
+var errTooBroad = auction.Refuse(auction.TooLarge, "the query would scan over %d rows: leave out order_by, or add a narrower filter", maxScan)
 
-// table is the rows on this relay's disk.
+// table is the rows on this relay's disk. Each can be had again from the store or from peers.
 type table struct {
+	db       *kv.DB
 	writable func() bool
-
-	mu sync.RWMutex // held for reading while db is in use
-	db *pebble.DB
 }
 
-// openTable starts afresh if the table is corrupt, since every row can be had
-// again from the store or from peers.
 func openTable(dir string, writable func() bool, log *slog.Logger) (*table, error) {
-	mark := filepath.Join(dir, damagedMark)
-	options := &pebble.Options{
-		CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64, Logger: logging.Pebble{Log: log, ErrorsAt: slog.LevelError},
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {
-			log.Error("the ledger is corrupt: restart this relay to rebuild it", "marked", os.WriteFile(mark, nil, 0o600) == nil)
-		}},
-	}
-	var db *pebble.DB
-	_, err := os.Stat(mark)
-	damaged := err == nil
-	if !damaged {
-		db, err = pebble.Open(dir, options)
-	}
-	if damaged || pebble.IsCorruptionError(err) {
-		log.Warn("rebuilding a corrupt ledger", "dir", dir)
-		if err = os.RemoveAll(dir); err == nil {
-			db, err = pebble.Open(dir, options)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := checkFormat(db); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return &table{db: db, writable: writable}, nil
-}
-
-func checkFormat(db *pebble.DB) error {
-	version, held, err := db.Get([]byte(formatKey))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return db.Set([]byte(formatKey), []byte(formatVersion), pebble.Sync)
-	} else if err != nil {
-		return err
-	}
-	defer held.Close()
-	if string(version) != formatVersion {
-		return fmt.Errorf("it is in format %s, but this version of Tollgate reads format %s: upgrade, or remove the folder to refill it from peers", version, formatVersion)
-	}
-	return nil
-}
-
-func (t *table) close() error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	db := t.db
-	if t.db = nil; db == nil {
-		return nil
-	}
-	return db.Close()
-}
-
-// use runs work unless the table is closed, as a peer's call may come at any time.
-func (t *table) use(work func(*pebble.DB) error) error {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if t.db == nil {
-		return errClosed
-	}
-	return work(t.db)
+	db, err := kv.Open(kv.Config{
+		Name: "ledger", Dir: dir, Format: formatVersion, Logger: log,
+		Options: &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64},
+	})
+	return &table{db: db, writable: writable}, err
 }
 
 // change returns once the batch is synced.
@@ -107,9 +36,9 @@ func (t *table) change(rows []Row, edit func(*pebble.Batch, *Row) error) error {
 		return nil
 	}
 	if !t.writable() {
-		return errUnwritable
+		return kv.ErrUnwritable
 	}
-	return t.use(func(db *pebble.DB) error {
+	return t.db.Write(func(db *pebble.DB) error {
 		batch := db.NewBatch()
 		defer batch.Close()
 		for i := range rows {
@@ -144,7 +73,7 @@ func (t *table) find(q Query) (rows []Row, err error) {
 	if q.Oldest > q.Newest {
 		return nil, nil
 	}
-	err = t.use(func(db *pebble.DB) error {
+	err = t.db.Read(func(db *pebble.DB) error {
 		lower, upper := q.index().bounds(q.Oldest, q.Newest)
 		it, err := db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {

@@ -1,4 +1,4 @@
-// Package logging keeps a fault that repeats from flooding the log, and takes in Pebble's lines.
+// Package logging keeps a fault that repeats from flooding the log.
 package logging
 
 import (

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
@@ -67,7 +68,7 @@ func New(config Config) (*Registry, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	table, err := openTable(config.Dir, config.Writable, config.Logger)
+	table, err := openTable(vfs.Default, config.Dir, config.Writable, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open the registrations in %s: %w", config.Dir, err)
 	}

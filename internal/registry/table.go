@@ -3,15 +3,15 @@ package registry
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tollgate-relay/tollgate/internal/logging"
+	"github.com/tollgate-relay/tollgate/internal/kv"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
@@ -21,7 +21,6 @@ import (
 //	'r' bucket validator      the validator's record
 //	's' bucket                the bucket's summary
 const (
-	formatKey     = "format"
 	formatVersion = "1"
 	recordPrefix  = 'r'
 	summaryPrefix = 's'
@@ -52,18 +51,10 @@ type summary struct {
 	Count  uint32
 }
 
-var (
-	errClosed     = errors.New("the registry is closed")
-	errUnwritable = errors.New("the disk takes no more writes")
-)
-
 // table is the records on this relay's disk.
 type table struct {
+	db       *kv.DB
 	writable func() bool
-
-	open sync.RWMutex // held for reading while db is in use
-	db   *pebble.DB
-
 	// writing is held until a write is synced, so that a record which the next
 	// writer finds in place is durable.
 	writing   sync.Mutex
@@ -71,73 +62,40 @@ type table struct {
 	summaries [buckets]summary
 }
 
-func openTable(dir string, writable func() bool, logger *slog.Logger) (*table, error) {
-	options := &pebble.Options{CacheSize: 8 << 20, MemTableSize: 4 << 20}
-	options.Logger = logging.Pebble{Log: logger, ErrorsAt: slog.LevelError}
+func openTable(files vfs.FS, dir string, writable func() bool, logger *slog.Logger) (t *table, err error) {
+	options := &pebble.Options{FS: files, CacheSize: 8 << 20, MemTableSize: 4 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Keys and signatures do not compress.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	db, err := pebble.Open(dir, options)
-	if err != nil {
-		return nil, err
-	}
-	t := &table{db: db, writable: writable}
-	if err := errors.Join(t.checkFormat(), t.loadSummaries()); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return t, nil
+	t = &table{writable: writable}
+	t.db, err = kv.Open(kv.Config{Name: "registry", Dir: dir, Format: formatVersion, Options: options, Opened: t.loadSummaries, Logger: logger})
+	return t, err
 }
 
-func (t *table) checkFormat() error {
-	version, closer, err := t.db.Get([]byte(formatKey))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return t.db.Set([]byte(formatKey), []byte(formatVersion), pebble.Sync)
-	} else if err != nil {
-		return err
-	}
-	if string(version) != formatVersion {
-		err = fmt.Errorf("they are in format %s, but this version of Tollgate reads format %s: upgrade it, or remove the directory to refill it from peers", version, formatVersion)
-	}
-	return errors.Join(err, closer.Close())
-}
-
-func (t *table) loadSummaries() error {
-	return t.scan(bucket(0).key(summaryPrefix), bucket(buckets).key(summaryPrefix), func(key, value []byte) error {
-		_, err := binary.Decode(value, binary.BigEndian, &t.summaries[binary.BigEndian.Uint16(key[1:])])
+func (t *table) loadSummaries(db *pebble.DB) error {
+	summaries := make([]summary, buckets)
+	err := scan(db, bucket(0).key(summaryPrefix), bucket(buckets).key(summaryPrefix), func(key, value []byte) error {
+		_, err := binary.Decode(value, binary.BigEndian, &summaries[binary.BigEndian.Uint16(key[1:])])
 		return err
 	})
+	if err == nil {
+		t.setSummaries(summaries)
+	}
+	return err
 }
 
-func (t *table) close() error {
-	t.open.Lock()
-	defer t.open.Unlock()
-	db := t.db
-	if t.db = nil; db == nil {
-		return nil
-	}
-	return db.Close()
-}
-
-// use runs work unless the table is closed, as a peer's call may come at any time.
-func (t *table) use(work func() error) error {
-	t.open.RLock()
-	defer t.open.RUnlock()
-	if t.db == nil {
-		return errClosed
-	}
-	return work()
-}
+func (t *table) close() error { return t.db.Close() }
 
 func (t *table) get(validator auction.PublicKey) (held record, found bool, err error) {
-	err = t.use(func() error {
-		held, found, err = t.read(validator)
+	err = t.db.Read(func(db *pebble.DB) error {
+		held, found, err = readRecord(db, validator)
 		return err
 	})
 	return held, found, err
 }
 
-func (t *table) read(validator auction.PublicKey) (held record, found bool, err error) {
-	value, closer, err := t.db.Get(recordKey(validator))
+func readRecord(db *pebble.DB, validator auction.PublicKey) (held record, found bool, err error) {
+	value, closer, err := db.Get(recordKey(validator))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return held, false, nil
 	} else if err != nil {
@@ -152,10 +110,10 @@ func (t *table) read(validator auction.PublicKey) (held record, found bool, err 
 func (t *table) merge(records []record) (kept []record, err error) {
 	t.writing.Lock()
 	defer t.writing.Unlock()
-	err = t.use(func() error {
+	err = t.db.Write(func(db *pebble.DB) error {
 		summaries := t.snapshot()
 		for _, r := range newestOfEach(records) {
-			held, found, err := t.read(r.validator())
+			held, found, err := readRecord(db, r.validator())
 			if err != nil {
 				return err
 			}
@@ -171,7 +129,7 @@ func (t *table) merge(records []record) (kept []record, err error) {
 			s.Digest ^= r.digest()
 			kept = append(kept, *r)
 		}
-		return t.write(kept, summaries)
+		return t.write(db, kept, summaries)
 	})
 	return kept, err
 }
@@ -187,14 +145,14 @@ func newestOfEach(records []record) map[auction.PublicKey]*record {
 	return newest
 }
 
-func (t *table) write(records []record, summaries []summary) error {
+func (t *table) write(db *pebble.DB, records []record, summaries []summary) error {
 	if len(records) == 0 {
 		return nil
 	}
 	if t.writable != nil && !t.writable() {
-		return errUnwritable
+		return kv.ErrUnwritable
 	}
-	batch := t.db.NewBatch()
+	batch := db.NewBatch()
 	var problems []error
 	for i := range records {
 		problems = append(problems, batch.Set(recordKey(records[i].validator()), records[i][:], nil))
@@ -210,11 +168,15 @@ func (t *table) write(records []record, summaries []summary) error {
 		err = batch.Commit(pebble.Sync)
 	}
 	if err == nil {
-		t.summaryMu.Lock()
-		copy(t.summaries[:], summaries)
-		t.summaryMu.Unlock()
+		t.setSummaries(summaries)
 	}
 	return errors.Join(err, batch.Close())
+}
+
+func (t *table) setSummaries(summaries []summary) {
+	t.summaryMu.Lock()
+	defer t.summaryMu.Unlock()
+	copy(t.summaries[:], summaries)
 }
 
 // snapshot returns a copy of every bucket's summary.
@@ -234,8 +196,8 @@ func (t *table) count() (n int) {
 
 // appendBucket appends a bucket's records to dst.
 func (t *table) appendBucket(dst []byte, b bucket) ([]byte, error) {
-	err := t.use(func() error {
-		return t.scan(b.key(recordPrefix), (b + 1).key(recordPrefix), func(_, value []byte) error {
+	err := t.db.Read(func(db *pebble.DB) error {
+		return scan(db, b.key(recordPrefix), (b + 1).key(recordPrefix), func(_, value []byte) error {
 			dst = append(dst, value...)
 			return nil
 		})
@@ -243,8 +205,8 @@ func (t *table) appendBucket(dst []byte, b bucket) ([]byte, error) {
 	return dst, err
 }
 
-func (t *table) scan(from, to []byte, visit func(key, value []byte) error) error {
-	iter, err := t.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+func scan(db *pebble.DB, from, to []byte, visit func(key, value []byte) error) error {
+	iter, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}

@@ -4,11 +4,16 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/quick"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,7 +45,7 @@ func TestMergeRuleIsCommutativeAssociativeAndIdempotent(t *testing.T) {
 }
 
 func newTable(t testing.TB, dir string) *table {
-	table, err := openTable(dir, nil, quiet)
+	table, err := openTable(vfs.Default, dir, nil, quiet)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, table.close()) })
 	return table
@@ -75,11 +80,66 @@ func TestTablesEndAlikeInAnyOrderAndSurviveARestart(t *testing.T) {
 	}
 }
 
-func TestOtherFormatIsRefused(t *testing.T) {
+func TestAFailedSyncIsNoCopyUntilTheDiskWorksAgain(t *testing.T) {
+	var failing atomic.Bool
+	disk := vfs.NewCrashableMem()
+	table, err := openTable(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), "/registrations", nil, quiet)
+	require.NoError(t, err)
+	defer table.close()
+	early, late := unsigned(1, 1, 0), unsigned(2, 1, 0)
+	_, err = table.merge([]record{early})
+	require.NoError(t, err)
+
+	failing.Store(true)
+	for range 2 { // the second finds the record in memory
+		_, err = table.merge([]record{late})
+		require.ErrorIs(t, err, errorfs.ErrInjected)
+	}
+	held, _, err := table.get(early.validator())
+	require.NoError(t, err)
+	require.Equal(t, early, held)
+
+	failing.Store(false)
+	require.Eventually(t, func() bool { _, err := table.merge([]record{late}); return err == nil }, time.Minute, 10*time.Millisecond)
+	require.Equal(t, 2, table.count())
+	afterCrash, err := openTable(disk.CrashClone(vfs.CrashCloneCfg{}), "/registrations", nil, quiet)
+	require.NoError(t, err)
+	defer afterCrash.close()
+	require.Equal(t, table.snapshot(), afterCrash.snapshot())
+}
+
+func TestACorruptTableGivesErrorsAndIsEmptiedByARestart(t *testing.T) {
 	dir := t.TempDir()
+	records := make([]record, 1000)
+	for i := range records {
+		records[i] = unsigned(uint32(i), 1, 0)
+	}
 	table := newTable(t, dir)
-	require.NoError(t, table.db.Set([]byte(formatKey), []byte("2"), pebble.Sync))
+	_, err := table.merge(records)
+	require.NoError(t, err)
 	require.NoError(t, table.close())
-	_, err := openTable(dir, nil, quiet)
-	require.ErrorContains(t, err, "format 2")
+	require.NoError(t, newTable(t, dir).close()) // turns the log into a table
+	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
+	require.NoError(t, err)
+	require.Len(t, tables, 1)
+	contents, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	contents[len(contents)/2] ^= 1
+	require.NoError(t, os.WriteFile(tables[0], contents, 0o600))
+
+	table = newTable(t, dir)
+	_, err = table.merge(records)
+	require.Error(t, err)
+	require.NoError(t, table.close())
+
+	table = newTable(t, dir)
+	require.Zero(t, table.count())
+	kept, err := table.merge(records)
+	require.NoError(t, err)
+	require.Len(t, kept, len(records))
 }

@@ -1,18 +1,16 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tollgate-relay/tollgate/internal/kv"
 )
 
 const (
-	probeInterval = 100 * time.Millisecond
-	day           = 24 * time.Hour
+	day = 24 * time.Hour
 	// entryOverhead is about what an index entry takes besides the bid's header.
 	entryOverhead = 400
 )
@@ -96,25 +94,15 @@ func (s *Store) awaitDisk() {
 		select {
 		case <-s.closing:
 			return
-		case <-time.After(probeInterval):
+		case <-time.After(kv.ProbeInterval):
 		}
 		// The failed index still serves reads, so it is kept until a probe succeeds.
-		if s.probe() == nil && (s.index.failure() == nil || s.index.reopen() == nil) {
+		if kv.Probe(s.fs, s.dir) == nil && (s.index.failure() == nil || s.index.reopen() == nil) {
 			s.failure.Store(nil)
 			s.log.Info("the disk works again")
 			return
 		}
 	}
-}
-
-func (s *Store) probe() error {
-	path := s.fs.PathJoin(s.dir, "probe")
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(make([]byte, 4096))
-	return errors.Join(err, file.Sync(), file.Close(), s.fs.Remove(path))
 }
 
 // growth averages the rate of writing over the last day or two.

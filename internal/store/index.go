@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/tollgate-relay/tollgate/internal/kv"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
@@ -25,7 +26,7 @@ type index struct {
 
 	mu   sync.RWMutex // held for writing only to replace db
 	db   *pebble.DB
-	fuse *fuse
+	fuse *kv.Fuse
 	lock *pebble.Lock
 }
 
@@ -44,12 +45,7 @@ func (x *index) use(action func(*pebble.DB) error) error {
 
 // change returns nil only if all that action wrote reached the disk.
 func (x *index) change(action func(*pebble.DB) error) error {
-	return x.use(func(db *pebble.DB) error {
-		if err := x.fuse.blown(); err != nil {
-			return err
-		}
-		return errors.Join(action(db), x.fuse.blown())
-	})
+	return x.use(func(db *pebble.DB) error { return x.fuse.Checked(func() error { return action(db) }) })
 }
 
 func (x *index) commit(fill func(*pebble.Batch) error) error {

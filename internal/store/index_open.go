@@ -12,15 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/tollgate-relay/tollgate/internal/logging"
+	"github.com/tollgate-relay/tollgate/internal/kv"
 )
 
-func (x *index) options(files *fuse) *pebble.Options {
+func (x *index) options(files *kv.Fuse) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 files,
-		Logger:             logging.Pebble{Log: x.log, ErrorsAt: slog.LevelWarn}, // the fuse hides disk failures, so only broken invariants are fatal
-		FormatMajorVersion: pebble.FormatValueSeparation,                         // pinned: part of the store's format
-		CacheSize:          12 << 20,                                             // memtables are charged to it too
+		Logger:             kv.Logger{Log: x.log, ErrorsAt: slog.LevelWarn},
+		FormatMajorVersion: pebble.FormatValueSeparation, // pinned: part of the store's format
+		CacheSize:          12 << 20,                     // memtables are charged to it too
 		MemTableSize:       2 << 20,
 		MaxOpenFiles:       128,
 		// Start-up replays the manifest, so it is kept short.
@@ -49,7 +49,7 @@ func (x *index) reopen() error {
 	}
 	err := x.openLocked()
 	for _, giveUp := range []func(suffix string) error{x.setLogsAside, x.setIndexAside} {
-		if !isCorruption(err) {
+		if !kv.IsCorruption(err) {
 			break
 		}
 		x.log.Error("the index is corrupt; setting files aside, to be restored from other relays", "error", err)
@@ -66,11 +66,11 @@ func (x *index) openLocked() error {
 	if err != nil {
 		return err
 	}
-	files := &fuse{FS: x.fs}
+	files := &kv.Fuse{FS: x.fs}
 	options := x.options(files)
 	options.Lock = lock
 	db, err := pebble.Open(x.dir, options)
-	if cause := files.blown(); cause != nil {
+	if cause := files.Blown(); cause != nil {
 		if err == nil {
 			_ = db.Close() // nothing that it does reaches the disk
 		}
@@ -104,10 +104,6 @@ func blameContents(err error) error {
 	return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 }
 
-func isCorruption(err error) bool {
-	return errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
-}
-
 func (x *index) setLogsAside(suffix string) error {
 	names, err := x.fs.List(x.dir)
 	for _, name := range names {
@@ -120,8 +116,8 @@ func (x *index) setLogsAside(suffix string) error {
 
 func (x *index) setIndexAside(suffix string) error { return x.fs.Rename(x.dir, x.dir+suffix) }
 
-func (x *index) noteCorruption(files *fuse, info pebble.DataCorruptionInfo) {
-	if files.blown() != nil {
+func (x *index) noteCorruption(files *kv.Fuse, info pebble.DataCorruptionInfo) {
+	if files.Blown() != nil {
 		return // the table's writes were discarded, and reopening forgets it
 	}
 	select {
@@ -133,7 +129,7 @@ func (x *index) noteCorruption(files *fuse, info pebble.DataCorruptionInfo) {
 // dropCorrupt drops a range of keys if it is still corrupt. A late report must not
 // cost the bids that have been restored since.
 func (x *index) dropCorrupt(keys pebble.KeyRange) error {
-	if !isCorruption(x.iterate(keys.Start, keys.End, readAll)) {
+	if !kv.IsCorruption(x.iterate(keys.Start, keys.End, readAll)) {
 		return nil
 	}
 	x.log.Error("a table of the index is corrupt; dropping its bids, to be restored from other relays")
@@ -152,7 +148,7 @@ func readAll(it *pebble.Iterator) error {
 
 // failure returns the reason why the index cannot be written until it is reopened.
 func (x *index) failure() error {
-	return x.use(func(*pebble.DB) error { return x.fuse.blown() })
+	return x.use(func(*pebble.DB) error { return x.fuse.Blown() })
 }
 
 func (x *index) close() error {

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tollgate-relay/tollgate/internal/kv"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/wait"
 )
@@ -110,7 +111,7 @@ func (s *Store) open(network [32]byte) error {
 		return err
 	}
 	highest, err := s.index.highestSlot()
-	if err != nil && !isCorruption(err) {
+	if err != nil && !kv.IsCorruption(err) {
 		return errors.Join(err, s.index.close())
 	}
 	s.highest.Store(uint64(highest))
