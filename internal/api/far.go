@@ -2,8 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -35,22 +33,6 @@ func socketOf(connOrListener any) (syscall.RawConn, error) {
 		return conn.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported
-}
-
-type connKey struct{}
-
-// withConn lets a handler find its request's connection, below any TLS.
-func withConn(ctx context.Context, conn net.Conn) context.Context {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	return context.WithValue(ctx, connKey{}, conn)
-}
-
-// connOf returns nil if the request did not come through LimitConnections.
-func connOf(r *http.Request) *countedConn {
-	conn, _ := r.Context().Value(connKey{}).(*countedConn)
-	return conn
 }
 
 // payloadTransit estimates how long a payload needs to reach a request's sender.

@@ -1,15 +1,8 @@
 package api
 
 import (
-	"net"
 	"net/http"
-	"net/netip"
-	"sync"
-	"sync/atomic"
 )
-
-// DefaultMaxConnections is a limit for LimitConnections that is well above real use.
-const DefaultMaxConnections = 16_384
 
 // NewServer returns a server with the settings that the API is built for.
 func NewServer(handler http.Handler) *http.Server {
@@ -26,100 +19,5 @@ func NewServer(handler http.Handler) *http.Server {
 		ReadTimeout:       bodyTimeout,
 		WriteTimeout:      replyTimeout,
 		IdleTimeout:       idleTimeout,
-	}
-}
-
-// LimitConnections closes, as soon as it arrives, a connection that would make
-// more than limit in all, or more than a quarter of that from one address.
-// Loopback may use the whole limit, since a proxy there speaks for many.
-func LimitConnections(listener net.Listener, limit int) net.Listener {
-	return &limitedListener{
-		Listener: listener,
-		all:      newQuota("connections", limit, limit),
-		remote:   newQuota("connections", limit, max(limit/4, 1)),
-	}
-}
-
-type limitedListener struct {
-	net.Listener
-	all, remote *quota
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if release, admitted := l.admit(senderOf(conn.RemoteAddr().String())); admitted {
-			return &countedConn{Conn: conn, release: sync.OnceFunc(release)}, nil
-		}
-		_ = conn.Close()
-	}
-}
-
-func (l *limitedListener) admit(sender string) (release func(), admitted bool) {
-	if l.all.take(sender, 1) != nil {
-		return nil, false
-	}
-	if sender == loopback {
-		return func() { l.all.giveBack(sender, 1) }, true
-	}
-	if l.remote.take(sender, 1) != nil {
-		l.all.giveBack(sender, 1)
-		return nil, false
-	}
-	return func() {
-		l.all.giveBack(sender, 1)
-		l.remote.giveBack(sender, 1)
-	}, true
-}
-
-type countedConn struct {
-	net.Conn
-	release func()
-	// bin, while set, is a buffer whose contents nobody will look at.
-	bin atomic.Pointer[byte]
-}
-
-// Read has the kernel drop, without copying them, the bytes that are bound for the bin.
-// Going by the buffer leaves net/http to say where a body ends, and spares what TLS must read.
-func (c *countedConn) Read(p []byte) (int, error) {
-	if len(p) > 0 && &p[0] == c.bin.Load() {
-		return skip(c.Conn, p)
-	}
-	return c.Conn.Read(p)
-}
-
-func (c *countedConn) Close() error {
-	c.release()
-	return c.Conn.Close()
-}
-
-// CloseWrite lets net/http finish sending a refusal before it hangs up on a
-// request that it has not read to the end.
-func (c *countedConn) CloseWrite() error {
-	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return conn.CloseWrite()
-	}
-	return nil
-}
-
-const loopback = "127.0.0.1"
-
-// senderOf names whoever is behind a remote address. One IPv6 customer has a
-// whole /64.
-func senderOf(remoteAddress string) string {
-	parsed, err := netip.ParseAddrPort(remoteAddress)
-	if err != nil {
-		return remoteAddress
-	}
-	switch address := parsed.Addr().Unmap(); {
-	case address == netip.IPv6Loopback():
-		return loopback
-	case address.Is6():
-		return netip.PrefixFrom(address, 64).Masked().String()
-	default:
-		return address.String()
 	}
 }

@@ -91,7 +91,7 @@ func (s *session) handle(ctx context.Context, record stream.Record) error {
 	return nil
 }
 
-// admit adds a bid to those that the backend gets next.
+// admit adds a bid to the batch, which is handed over once it is full or its message has been read.
 func (s *session) admit(ctx context.Context, record stream.Record) error {
 	trace, err := eth.ParseSignedTrace(record.Body)
 	if err != nil {

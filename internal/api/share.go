@@ -7,16 +7,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
 // sharePatience is as long as any client waits for an answer.
 const sharePatience = 3 * time.Second
-
-// Throttle runs a signature check for a client that is not yet known, once that
-// client's turn has come. It returns the check's error, or a refusal.
-type Throttle func(ctx context.Context, check func() error) error
 
 // share divides costly work among senders. Unlike a quota it makes them wait,
 // each behind its own requests, so a flood delays nobody but its sender.
@@ -63,6 +58,7 @@ func (s *share) leave(sender string) {
 	}
 }
 
+// holding does work while it holds weight of room, and refuses if that takes too long to get.
 func holding(ctx context.Context, room *semaphore.Weighted, weight int, what string, work func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, sharePatience)
 	defer cancel()
@@ -71,21 +67,4 @@ func holding(ctx context.Context, room *semaphore.Weighted, weight int, what str
 	}
 	defer room.Release(int64(weight))
 	return work()
-}
-
-// verifiers keeps one kind of signature from taking more than half of the
-// cores, and one sender's from taking more than one.
-type verifiers struct {
-	senders *share
-	cores   *semaphore.Weighted
-}
-
-func newVerifiers(what string) *verifiers {
-	return &verifiers{senders: newShare(what, 1), cores: semaphore.NewWeighted(int64(max(cores.Count()/2, 1)))}
-}
-
-func (v *verifiers) throttle(sender string) Throttle {
-	return func(ctx context.Context, check func() error) error {
-		return v.senders.run(ctx, sender, 1, func() error { return holding(ctx, v.cores, 1, v.senders.what, check) })
-	}
 }

@@ -1,0 +1,30 @@
+package api
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tollgate-relay/tollgate/internal/cores"
+)
+
+// Throttle runs a signature check for a client that is not yet known, once that
+// client's turn has come. It returns the check's error, or a refusal.
+type Throttle func(ctx context.Context, check func() error) error
+
+// verifiers keeps one kind of signature from taking more than half of the
+// cores, and one sender's from taking more than one.
+type verifiers struct {
+	senders *share
+	cores   *semaphore.Weighted
+}
+
+func newVerifiers(what string) *verifiers {
+	return &verifiers{senders: newShare(what, 1), cores: semaphore.NewWeighted(int64(max(cores.Count()/2, 1)))}
+}
+
+func (v *verifiers) throttle(sender string) Throttle {
+	return func(ctx context.Context, check func() error) error {
+		return v.senders.run(ctx, sender, 1, func() error { return holding(ctx, v.cores, 1, v.senders.what, check) })
+	}
+}
