@@ -51,11 +51,11 @@ func (c *Courier) Shared(slot auction.Slot, names ...auction.Hash) {
 	}
 }
 
-// Scatter sends a route the pieces that it lacks, so that a shipment which follows
-// need only name them. Many go in stripes, each on its own turn of the route, so that no
-// relay sends the whole several times over. A few are worth the extra messages only if
-// the shipment will be late.
-func (c *Courier) Scatter(slot auction.Slot, pieces payload.Payload, route Route, late bool) {
+// Scatter sends a route the pieces that it lacks, so that a shipment which follows need
+// only name them. From stripeFrom bytes up they go in stripes, each on its own turn of the
+// route, so that no relay sends the whole several times over. Fewer are sent only if
+// slow checks will delay the shipment, since it could otherwise carry them just as soon.
+func (c *Courier) Scatter(slot auction.Slot, pieces payload.Payload, route Route, delayed bool) {
 	c.enqueue(c.sending, 1, func() {
 		lacking := c.lackedBy(route[len(route)-1][0], slot, pieces)
 		switch {
@@ -63,7 +63,7 @@ func (c *Courier) Scatter(slot auction.Slot, pieces payload.Payload, route Route
 			for i, stripe := range cutStripes(lacking, len(route[0])) {
 				c.dispatch(&bundle{Slot: slot, Route: route.Turned(i)}, stripe)
 			}
-		case late && len(lacking) > 0:
+		case delayed && len(lacking) > 0:
 			for _, group := range slices.Backward(route) {
 				c.dispatch(&bundle{Slot: slot, Route: Route{group}}, lacking)
 			}

@@ -30,8 +30,8 @@ func (a *assembly) grace() time.Duration {
 	return reorderGrace
 }
 
-// source picks whom to ask: a near sender first, and then each in turn.
-func (a *assembly) source() sender {
+// nextToAsk picks whom to ask: a near sender first, and then each in turn.
+func (a *assembly) nextToAsk() sender {
 	first := max(0, slices.IndexFunc(a.senders, func(s sender) bool { return s.near }))
 	return a.senders[(first+a.asks)%len(a.senders)]
 }
@@ -118,7 +118,7 @@ func (c *Courier) nextWant(e *entry, a *assembly) (from sender, w want) {
 		c.giveUp(e)
 		return from, w
 	}
-	from, w = a.source(), want{Ref: e.bid.Ref(), Urgency: a.urgency()}
+	from, w = a.nextToAsk(), want{Ref: e.bid.Ref(), Urgency: a.urgency()}
 	isComing := func(hint) bool { return false }
 	if a.asks == 0 {
 		isComing = alreadyAsked(e, from)

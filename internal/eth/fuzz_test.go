@@ -42,7 +42,7 @@ func FuzzSplitJSON(f *testing.F) {
 		refused(t, earlyErr)
 		if pieces, err := eth.SplitJSON(eth.Fulu, body); !refused(t, err) {
 			require.NoError(t, earlyErr)
-			trace, err := eth.TraceOf(pieces)
+			trace, err := eth.TraceFromPrefix(pieces[0].Data)
 			require.NoError(t, err)
 			require.Equal(t, trace, early)
 		}

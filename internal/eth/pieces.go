@@ -224,11 +224,3 @@ func JoinSSZParts(fork Fork, p payload.Payload) [][]byte {
 	}
 	return b.frame.joinSubmission(b.transactions, b.blobs)
 }
-
-// TraceOf returns the signed trace that a payload carries in its frame.
-func TraceOf(p payload.Payload) (SignedTrace, error) {
-	if len(p) == 0 {
-		return TraceFromPrefix(nil)
-	}
-	return TraceFromPrefix(p[0].Data)
-}

@@ -73,7 +73,7 @@ func TestTraceIsReadFromEveryEncoding(t *testing.T) {
 	}
 	same(eth.ParseSignedTrace(s.Trace.Append(nil)))
 	same(eth.TraceFromPrefix(s.SSZ()[:eth.PrefixSize]))
-	same(eth.TraceOf(s.Payload))
+	same(eth.TraceFromPrefix(s.Payload[0].Data))
 	same(eth.TraceFromJSON(s.JSON()))
 	same(eth.TraceFromJSON(alphabetical))
 	// What lies between a leading message and a closing signature is never read.

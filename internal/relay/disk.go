@@ -10,7 +10,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
-const diskPoll = 250 * time.Millisecond
+const (
+	diskPoll = 250 * time.Millisecond
+	// liveSlots are the newest slots, whose blocks may yet be delivered. Retention counts from before them.
+	liveSlots = 3
+)
+
+// keep, saveSlot and lookUp each carry out an effect, and give the node the outcome.
 
 func (r *Relay) keep(bid *auction.Bid) {
 	_, p, err := r.courier.Payload(bid.Ref())
@@ -64,7 +70,7 @@ func (r *Relay) applyRetention() {
 		return
 	}
 	newest := r.auctions.newest()
-	keepFrom := newest - min(newest, auction.Slot(retention/r.network.SlotDuration)+3)
+	keepFrom := newest - min(newest, auction.Slot(retention/r.network.SlotDuration)+liveSlots)
 	if keepFrom > r.store.KeepsFrom() {
 		if err := r.store.DeleteBefore(keepFrom); err != nil {
 			r.log.Warn("could not delete old bids", "error", err)

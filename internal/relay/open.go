@@ -59,6 +59,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if r.transport, err = transport.Listen(r.transportConfig(r.rosters.Load())); err != nil {
 		return closeAll, err
 	}
+	closers = append(closers, r.transport.Close)
 	r.courier = courier.New(r.transport, r.store, r.regionOf, self, r.arrived)
 	closers = append(closers, func() error { r.courier.Close(); return nil })
 	r.transport.HandleRestart(r.courier.PeerRestarted)
@@ -104,9 +105,10 @@ func (r *Relay) transportConfig(held *rosters) transport.Config {
 	}
 }
 
-// noteSlotOnSale has the beacon nodes tell of the slots that this relay may have voted
-// in, in case the disk has lost them and the clock is behind. Only the head goes on
-// disk, where a node's wrong clock would outlast its mending.
+// noteSlotOnSale returns the slot that the beacon nodes say is being auctioned. That bounds
+// the slots that this relay may have voted in, even if its disk is lost and its clock behind.
+// The disk records only the slot after the chain's head: the current slot comes from a beacon
+// node's clock, and a wrong one would stay on disk after that clock was mended.
 func (r *Relay) noteSlotOnSale(chain beacon.Position) auction.Slot {
 	if chain.Head > 0 {
 		if err := r.store.SetHighestSlot(chain.Head + 1); err != nil {

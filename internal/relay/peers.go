@@ -15,6 +15,7 @@ func (r *Relay) receive(from roster.RelayID, data []byte) {
 	}
 }
 
+// arrived takes a message that travelled with a payload, once the courier has all of that.
 func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newBytes int) {
 	if m := r.decode(from, note); m != nil {
 		r.logStep("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
@@ -31,6 +32,7 @@ func (r *Relay) decode(from roster.RelayID, data []byte) message.Message {
 	return m
 }
 
+// ship has the courier send a payload. One that is for this relay comes from its own memory or disk.
 func (r *Relay) ship(e node.Ship) {
 	note := message.Encode(e.Message)
 	if e.To == r.setup.Self.ID {

@@ -1,9 +1,10 @@
-// Package relay is the relay process. It drives the protocol in package node with
+// Package relay is the relay process. It drives the protocol in package succession with
 // a real clock, network, disk and beacon node, and holds no rule of its own.
 //
 // Clients come in through builders.go and proposers.go, and other relays through
 // peers.go. driver.go gives their events to the protocol, and effects.go carries
-// out what it asks for. open.go builds the parts.
+// out what it asks for, most of it in validate.go, peers.go and disk.go. open.go
+// builds the parts.
 package relay
 
 import (

@@ -109,4 +109,5 @@ func (x *transfer) repair(r report, now time.Time) bool {
 	return true
 }
 
+// begun reports whether a shard or a probe has left, since either sets probeGap.
 func (x *transfer) begun() bool { return x.probeGap > 0 }

@@ -106,7 +106,7 @@ func (t *Transport) Run(ctx context.Context) error {
 	return cmp.Or(group.Wait(), closeErr)
 }
 
-// Close releases the port of a transport that will not be run.
+// Close releases the port. Run does so too, and closing it twice is harmless.
 func (t *Transport) Close() error {
 	if t.closed.Swap(true) {
 		return nil

@@ -1,0 +1,105 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/courier"
+	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
+	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+)
+
+const (
+	uploadLimit     = 2 * time.Second
+	simulationLimit = 2 * time.Second
+)
+
+// validate makes every check of a bid, the cheapest first, and puts its payload in memory.
+func (r *Relay) validate(ctx context.Context, offer *api.Offer, holders courier.Route) (upload admission.Upload, err error) {
+	defer r.metrics.Validation.Observe(time.Now(), &err)
+	trace := &offer.Trace
+	if !r.AllowsBuilder(trace.Builder) { // blocked while the bid waited
+		return upload, builderNotAllowed
+	}
+	fork, err := r.network.ForkAt(trace.Slot)
+	if err != nil {
+		return upload, err
+	}
+	terms := r.auctions.get(trace.Key())
+	if terms == nil {
+		return upload, auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
+	}
+	registration, err := r.registrationFor(terms, trace)
+	if err != nil {
+		return upload, err
+	}
+	p, err := r.verifyAndFetch(ctx, offer)
+	if err != nil {
+		return upload, err
+	}
+	r.logStep("uploaded", trace.BlockHash)
+	// Only a listed builder's pieces leave before they are known to be valid. Refused bids are
+	// not paced, so a stranger with endless keys could flood the holders with them.
+	listed := r.rosterFile.Load().Lists(trace.Builder)
+	if listed {
+		r.sendAhead(trace.Slot, p, holders, r.simulator != nil)
+	}
+	bid, err := r.validator.Validate(*trace, p, terms.attributes, registration)
+	if err != nil {
+		return upload, err
+	}
+	if err := r.simulate(ctx, fork, p, terms.attributes, registration.GasLimit); err != nil {
+		return upload, err
+	}
+	if !listed {
+		r.sendAhead(trace.Slot, p, holders, false)
+	}
+	return admission.Upload{Bid: bid, Bytes: p.Size(), NewBytes: r.courier.Add(bid, p)}, nil
+}
+
+func (r *Relay) simulate(ctx context.Context, fork eth.Fork, p payload.Payload, attributes *eth.Attributes, gasLimit uint64) error {
+	if r.simulator == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, simulationLimit)
+	defer cancel()
+	return r.simulator.Validate(ctx, fork, p, attributes, gasLimit)
+}
+
+// sendAhead starts a payload on its way, if it is large or has slow checks to come.
+// Holders keep the pieces in memory only, until the bid is launched.
+func (r *Relay) sendAhead(slot auction.Slot, p payload.Payload, holders courier.Route, simulating bool) {
+	if len(holders) > 0 {
+		pieces, newBlobs := r.validator.Preview(slot, p)
+		r.courier.Scatter(slot, pieces, holders, newBlobs || simulating)
+	}
+}
+
+// verifyAndFetch checks the builder's signature and gets the payload.
+func (r *Relay) verifyAndFetch(ctx context.Context, offer *api.Offer) (p payload.Payload, err error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
+	defer cancel()
+	verify := func() error { return offer.Trace.Verify(r.network) }
+	if offer.Authenticated {
+		// The sender is the builder, so its upload need not wait for the check.
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(verify)
+		group.Go(func() (err error) { p, err = offer.Fetch(ctx); return err })
+		err = group.Wait()
+		return p, err
+	}
+	if offer.LateSignature != nil {
+		if offer.Trace.Signature, err = offer.LateSignature(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := offer.Throttle(ctx, verify); err != nil {
+		return nil, err
+	}
+	return offer.Fetch(ctx)
+}
