@@ -44,14 +44,12 @@ func (n *Node) Offer(now Time, offer admission.Offer) []Effect {
 	if refusal == nil && n.config.CloseAt != nil && n.networkTime > n.slotStart(offer.Key.Slot)+*n.config.CloseAt {
 		refusal = pastClosing
 	}
-	opened := l != nil && l.opening != nil
-	full := opened && l.queue.Len() >= maxWaiting || !opened && len(n.early) >= maxEarly
 	switch {
 	case refusal != nil:
 		n.refuse(offer.Ticket, refusal)
-	case full || !n.sources.Enter(&offer) && (!opened || !n.displaceOwnLowest(l, &offer)):
+	case !n.findRoom(l, &offer):
 		n.refuse(offer.Ticket, queueFull)
-	case opened:
+	case l.isOpen():
 		l.queue.Add(&admission.Waiting{Offer: offer, Since: n.now})
 		if n.due(l.turns.scannedAt + scanSpacing) {
 			n.advanceQueue(l)
@@ -61,6 +59,14 @@ func (n *Node) Offer(now Time, offer admission.Offer) []Effect {
 		n.wakeAt(n.now + earlyLimit)
 	}
 	return n.finish()
+}
+
+// findRoom counts an offer against its source's allowance, unless that or its queue is full.
+func (n *Node) findRoom(l *lot, offer *admission.Offer) bool {
+	if !l.isOpen() {
+		return len(n.early) < maxEarly && n.sources.Enter(offer)
+	}
+	return l.queue.Len() < maxWaiting && (n.sources.Enter(offer) || n.displaceOwnLowest(l, offer))
 }
 
 // displaceOwnLowest makes room for a builder's new bid by refusing its lowest,
@@ -137,7 +143,7 @@ func (n *Node) tickAdmission() {
 // settleEarly queues or refuses an offer that came before its auction opened, if it can yet.
 func (n *Node) settleEarly(w *admission.Waiting) (settled bool) {
 	l := n.findLot(w.Key)
-	if l != nil && l.opening != nil {
+	if l.isOpen() {
 		n.requeue(l, w)
 		return true
 	}

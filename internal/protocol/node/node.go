@@ -2,7 +2,7 @@
 //
 // A Node has no sockets, files, goroutines or clock. Each exported method is an
 // event: it takes the time, and returns what the caller must send, store and
-// answer. Package relay drives it for real, and package sim from a seed.
+// answer. Through package succession, relay drives it for real and sim from a seed.
 //
 // Start with window.go, which holds the state. To follow a bid, read admit.go,
 // turn.go, launch.go, custody.go and vote.go. To follow a proposer, read serve.go,

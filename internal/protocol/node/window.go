@@ -48,6 +48,9 @@ type lot struct {
 	owed     []owedVote
 }
 
+// isOpen reports whether a beacon node has announced the auction. The lot may be nil.
+func (l *lot) isOpen() bool { return l != nil && l.opening != nil }
+
 // record is what a node has heard of one launched bid. Receipts may come first.
 type record struct {
 	slot     auction.Slot

@@ -22,9 +22,3 @@ func (f *Fingerprint) UnmarshalText(text []byte) error {
 	*f = Fingerprint(value)
 	return nil
 }
-
-// KeepsACopy reports whether whatever is stored under this roster is sure to be
-// on the disk of at least one of the voters that stay.
-func (r *Roster) KeepsACopy(stays func(RelayID) bool) bool {
-	return !r.IsQuorum(func(voter RelayID) bool { return !stays(voter) })
-}

@@ -132,3 +132,9 @@ func (r *Roster) MostRegions(in func(Region) bool) bool {
 func (r *Roster) IsQuorum(in func(RelayID) bool) bool {
 	return r.MostRegions(func(region Region) bool { return r.MostVoters(region, in) })
 }
+
+// KeepsACopy reports whether whatever is stored under this roster is sure to be
+// on the disk of at least one of the voters that stay.
+func (r *Roster) KeepsACopy(stays func(RelayID) bool) bool {
+	return !r.IsQuorum(func(voter RelayID) bool { return !stays(voter) })
+}
