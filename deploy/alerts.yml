@@ -1,5 +1,6 @@
 # Example Prometheus rules for a job named "tollgate" that scrapes each relay's
 # admin listener. docs/runbook.md says what to do about each.
+# Test them with: promtool test rules deploy/alerts_test.yml
 groups:
   - name: tollgate
     rules:
@@ -63,7 +64,7 @@ groups:
         annotations: { summary: "The disk of {{ $labels.instance }} will be full within a week" }
 
       - alert: TollgateRepairStuck
-        expr: min_over_time(tollgate_repair_pending[1h]) > 0
+        expr: tollgate_repair_pending > 0
         for: 1h
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has been repairing for an hour" }
