@@ -103,10 +103,11 @@ func (c *Clock) estimate(own time.Duration) time.Duration {
 	return offsets[len(offsets)/2]
 }
 
-// Skewed returns the peers whose clocks are surely out by more than limit.
+// Skewed returns the peers whose clocks are surely out by more than limit, even if
+// all of an exchange's time was spent on one leg.
 func (c *Clock) Skewed(limit time.Duration) (skews []Skew) {
 	for _, s := range c.samples {
-		if ahead := s.offset - c.median; ahead.Abs() > limit+s.roundTrip/4 {
+		if ahead := s.offset - c.median; ahead.Abs() > limit+s.roundTrip/2 {
 			skews = append(skews, Skew{Peer: s.peer, Ahead: ahead})
 		}
 	}

@@ -79,3 +79,12 @@ func TestSkewedPeersAreReported(t *testing.T) {
 	c.Now(now, now)
 	assert.Equal(t, []Skew{{Peer: 2, Ahead: -500 * ms}}, c.Skewed(4*ms), "5 ms could be a lopsided route")
 }
+
+func TestAStalledExchangeIsNoSkew(t *testing.T) {
+	c := New(true)
+	c.Sample(1, 1*ms, 0, 2*ms)
+	c.Sample(2, 1*ms, 0, 2*ms)
+	c.Sample(3, 110*ms, 0, 120*ms) // 10 ms each way, and a stall before the peer read its clock
+	c.Now(120*ms, 120*ms)
+	assert.Empty(t, c.Skewed(4*ms))
+}

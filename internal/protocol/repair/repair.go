@@ -103,13 +103,11 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 }
 
-// Closed reports that the auctions up to a slot are over.
+// Closed reports that the auctions up to a slot are over. If a fast clock is put
+// right, the slots that it closed too soon are audited again as they really close.
 func (m *Machine) Closed(now time.Duration, slot auction.Slot) {
-	if slot <= m.closed {
-		return
-	}
 	// After a leap, one audit of the whole gap is cheaper than taking turns.
-	if slot > m.closed+1 || m.auditorOf(now, slot) == m.self {
+	if slot > m.closed+1 || slot > m.closed && m.auditorOf(now, slot) == m.self {
 		m.due.add(Span{First: m.closed + 1, Last: slot})
 	}
 	m.closed = slot

@@ -66,6 +66,19 @@ func TestAClosedSlotIsAuditedEvenWhenItsAuditorIsDown(t *testing.T) {
 	assert.Len(t, n.shipped, 3*len(n.bids))
 }
 
+func TestSlotsAreAuditedAgainOnceAFastClockIsPutRight(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	for _, v := range n.voters {
+		v.machine.Closed(n.now, n.closed+100)
+	}
+	n.run(5 * time.Second)
+	n.closeSlot()
+	n.addBid(n.closed+1, 0)
+	n.closeSlot()
+	n.settle()
+	n.requireSafe()
+}
+
 func TestBidsOfAnOpenAuctionGetTimeToArriveUnaided(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1, 1)
 	ref := n.addBid(n.closed+1, 0)
