@@ -65,6 +65,7 @@ type process struct {
 	repairer  *repairer
 	startedAt time.Duration
 	killed    bool
+	hasServed bool
 	// diskSlot and chainSlot are what its disk and its feed said as it started, and
 	// peerSlot the newest slot known to the voters that were then in reach.
 	diskSlot, chainSlot, peerSlot auction.Slot

@@ -138,6 +138,7 @@ func (w *world) checkHeader(p *process, key auction.Key, a node.Answer) {
 		w.checkAvailable(p, key, a.Refusal, w.now)
 		return
 	}
+	p.hasServed = true
 	w.checkServed(p, key, w.ledger.find(a.Bid))
 	if !w.hearsQuorum(p.relay) {
 		w.violate(CutOff, "%v answered with no word from a quorum in %v", p, staleLimit)

@@ -138,8 +138,14 @@ func (w *world) expectReady(p *process) {
 			return
 		}
 		w.count("checked: back in 3 s")
-		if refusal := p.node.Ready(p.clocks()); refusal != nil {
+		if refusal := p.node.Ready(p.clocks()); refusal != nil && !w.cameBackAndWasOrphaned(p) {
 			w.violate(Rejoins, "%v is not ready %v after it started: %v", p, rejoinLimit, refusal)
 		}
 	})
+}
+
+// cameBackAndWasOrphaned reports whether a follower has served since it started, and its region has
+// only just lost its last voter. Finding another source takes a round trip, however long it has run.
+func (w *world) cameBackAndWasOrphaned(p *process) bool {
+	return p.hasServed && !w.hasLiveVoter(p.Region) && !w.chaos.changed.absentSince(w.now-staleLimit)
 }
