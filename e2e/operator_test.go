@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -102,21 +103,41 @@ func TestStatusMetricsAndDoctorShowATroubledNetwork(t *testing.T) {
 	require.Contains(t, string(metrics), `tollgate_region_voters{region="tokyo"} 1`)
 }
 
-func TestARelayReportsOnItselfFromBeforeItStartsUntilItStops(t *testing.T) {
-	n := startRegistered(t)
+// restartTokyoByHand starts that relay as an operator would. It finds no beacon node until beaconUp is set.
+func (n *network) restartTokyoByHand(t *testing.T, beaconUp *atomic.Bool) (relay *exec.Cmd, admin string) {
+	t.Helper()
 	n.breakNow(t, scenario.Kill, "tokyo-1")
 	settings, err := config.Load(filepath.Join(n.Dir, "tokyo-1", "relay.toml"))
 	require.NoError(t, err)
-	var beaconUp atomic.Bool
-	settings.BeaconNodes, settings.Drain.Duration = []string{switchedProxy(t, settings.BeaconNodes[0], &beaconUp)}, time.Hour
+	settings.BeaconNodes, settings.Drain.Duration = []string{switchedProxy(t, settings.BeaconNodes[0], beaconUp)}, time.Hour
 	sh := newShell(t)
 	require.NoError(t, tomlfile.Create(filepath.Join(sh.dir, "tollgate.toml"), settings, 0o600))
-	relay := sh.command("relay")
+	relay = sh.command("relay")
 	require.NoError(t, relay.Start())
 	t.Cleanup(func() { _ = relay.Wait() }) // the test's end kills it
 
 	s := awaitStatusAt(t, settings.AdminListen, func(status.Status) bool { return true })
 	require.Contains(t, s.Refusing, "waiting for a beacon node")
+	return relay, settings.AdminListen
+}
+
+func TestARelayStartedOnAFailingDiskWaitsForIt(t *testing.T) {
+	n := startRegistered(t)
+	var beaconUp atomic.Bool
+	_, admin := n.restartTokyoByHand(t, &beaconUp)
+	mend := n.breakNow(t, scenario.FailingDisk, "tokyo-1")
+	beaconUp.Store(true)
+	awaitStatusAt(t, admin, func(s status.Status) bool { return strings.Contains(s.Refusing, "waiting for the disk") })
+
+	require.NoError(t, mend())
+	n.awaitReady(t, tokyo)
+	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}
+
+func TestARelayReportsOnItselfFromBeforeItStartsUntilItStops(t *testing.T) {
+	n := startRegistered(t)
+	var beaconUp atomic.Bool
+	relay, _ := n.restartTokyoByHand(t, &beaconUp)
 	require.NoError(t, relay.Process.Signal(syscall.SIGHUP))
 	beaconUp.Store(true)
 	n.awaitReady(t, tokyo)

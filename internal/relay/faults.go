@@ -2,9 +2,10 @@ package relay
 
 import (
 	"encoding/json"
-	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -36,7 +37,7 @@ func (f *faults) disk() error {
 	}
 	time.Sleep(milliseconds(s.DiskDelayMs))
 	if s.DiskFails {
-		return errors.New("injected disk failure")
+		return fmt.Errorf("injected disk failure: %w", syscall.EIO)
 	}
 	return nil
 }

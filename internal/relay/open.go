@@ -3,8 +3,11 @@ package relay
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/beacon"
@@ -17,7 +20,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/store"
 	"github.com/tollgate-relay/tollgate/internal/transport"
 	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
+
+const diskRetry = 250 * time.Millisecond
 
 // open builds the relay's parts. The function that it returns closes those that were built.
 func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
@@ -45,8 +51,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		r.simulator = blocksim.New(settings.Simulator)
 	}
 
-	chain := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot))
-	if r.store, err = store.Open(filepath.Join(settings.DataDir, "bids"), store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}); err != nil {
+	if r.store, err = r.openStore(ctx); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.store.Close)
@@ -88,6 +93,23 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.public = api.New(measured{r}, api.Options{Logger: r.log, Ledger: r.ledger})
 	closers = append(closers, r.ledger.Close, func() error { r.public.Close(); return nil })
 	return closeAll, nil
+}
+
+// openStore waits out a disk that is full or failing, as a running relay would.
+func (r *Relay) openStore(ctx context.Context) (*store.Store, error) {
+	chain := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot))
+	options := store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}
+	for {
+		bids, err := store.Open(filepath.Join(r.setup.Relay.DataDir, "bids"), options)
+		if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+			return bids, err
+		}
+		r.phase.Store(auction.Refuse(auction.Unavailable, "waiting for the disk to take writes"))
+		r.log.Error("the disk takes no writes", "error", err)
+		if !wait.For(ctx, diskRetry) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (r *Relay) transportConfig(held *rosters) transport.Config {
