@@ -19,11 +19,12 @@ type Sampler struct {
 	Recorder *history.Recorder
 }
 
-// Run samples until ctx ends, and once more then.
+// Run samples at once, at each burst, and when ctx ends.
 func (s *Sampler) Run(ctx context.Context) {
 	var readings sync.WaitGroup
 	defer readings.Wait()
 	// A frozen relay must not delay the next reading of the others.
+	readings.Go(func() { s.readAll(ctx, false) })
 	for wait.Until(ctx, s.next(time.Now())) {
 		readings.Go(func() { s.readAll(ctx, false) })
 	}

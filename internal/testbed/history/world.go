@@ -126,7 +126,7 @@ type Fault struct {
 }
 
 // Sample is a reading of a relay's counters, which count from its last start.
-// Sample every relay at the start and the end of each burst, and when the run ends.
+// Sample every relay before the first bid, at the start and the end of each burst, and when the run ends.
 type Sample struct {
 	Relay            string  `json:"relay"`
 	At               Time    `json:"at"`

@@ -83,19 +83,27 @@ func (s *savedBids) readBack(ctx context.Context, network *eth.Network) {
 			if i%strangerEvery == 0 {
 				s.read(ctx, bid, bid.builder+1, s.config.Relays[bid.entry])
 			}
-			for try := 0; try < readAttempts && ctx.Err() == nil; try++ {
-				if s.read(ctx, bid, bid.builder, s.config.Relays[relays[try%len(relays)]]) {
-					break
-				}
-				wait.For(ctx, retryPause)
-			}
+			s.insist(ctx, bid, relays)
 			return nil
 		})
 	}
 	_ = readers.Wait() // failures are in the history
 }
 
-func (s *savedBids) read(ctx context.Context, bid savedBid, reader int, relay Relay) bool {
+// insist asks relays in turn. On the first pass, one that gives no answer costs no attempt.
+func (s *savedBids) insist(ctx context.Context, bid savedBid, relays []int) {
+	for turn, failures := 0, 0; failures < readAttempts; turn++ {
+		outcome := s.read(ctx, bid, bid.builder, s.config.Relays[relays[turn%len(relays)]])
+		if outcome == history.OK || !wait.For(ctx, retryPause) {
+			return
+		}
+		if outcome != history.NoAnswer || turn >= len(relays) {
+			failures++
+		}
+	}
+}
+
+func (s *savedBids) read(ctx context.Context, bid savedBid, reader int, relay Relay) history.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	key := ethtest.Builder(reader)
@@ -109,5 +117,5 @@ func (s *savedBids) read(ctx context.Context, bid savedBid, reader int, relay Re
 		record.Digest = digestOf(body)
 	}
 	s.config.Recorder.Record(&record)
-	return err == nil
+	return record.Outcome
 }
