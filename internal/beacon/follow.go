@@ -57,6 +57,8 @@ type follower struct {
 	feed *feed
 	// changed wakes the reporter, and curious the lookups.
 	changed, curious wait.Signal
+	// thisEpoch and nextEpoch belong to keepDuties.
+	thisEpoch, nextEpoch []Duty
 }
 
 func (f *follower) update(change func()) {
@@ -209,13 +211,18 @@ func (f *follower) keepDuties(ctx context.Context) {
 }
 
 func (f *follower) refreshDuties(ctx context.Context) error {
-	epoch := f.network.Epoch(f.network.SlotAt(time.Now()))
+	slot := f.network.SlotAt(time.Now())
+	epoch := f.network.Epoch(slot)
 	duties, err := f.feed.node.duties(ctx, epoch)
 	if err != nil {
 		return err
 	}
-	// Not every client will say who proposes in the next epoch.
-	next, _ := f.feed.node.duties(ctx, epoch+1)
-	f.update(func() { f.feed.duties = slices.Concat(duties, next) })
+	// The next epoch's can cost the node an epoch transition each time, so they are
+	// read again only if this epoch's have changed, or their first slot is on sale.
+	if len(f.nextEpoch) == 0 || !slices.Equal(duties, f.thisEpoch) || f.network.Epoch(slot+1) > epoch {
+		f.nextEpoch, _ = f.feed.node.duties(ctx, epoch+1) // not every client will say
+	}
+	f.thisEpoch = duties
+	f.update(func() { f.feed.duties = slices.Concat(f.thisEpoch, f.nextEpoch) })
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -84,10 +85,14 @@ func follow(t *testing.T, wires ...*wire) (*Client, func(time.Time) auction.Feed
 	}
 	client, err := connect(t.Context(), nodes, quiet)
 	require.NoError(t, err)
+	return client, watch(t, client)
+}
+
+func watch(t *testing.T, client *Client) func(time.Time) auction.FeedView {
 	var view atomic.Pointer[auction.FeedView]
 	view.Store(&auction.FeedView{})
 	go client.Follow(t.Context(), func(v auction.FeedView) { view.Store(&v) })
-	return client, func(at time.Time) auction.FeedView {
+	return func(at time.Time) auction.FeedView {
 		time.Sleep(time.Until(at))
 		synctest.Wait()
 		return *view.Load()
@@ -202,6 +207,36 @@ func TestConnectWaitsForANode(t *testing.T) {
 		require.Len(t, duties, 64)
 		proposer := plan.Slot(40).Final().Attributes
 		require.Equal(t, Duty{Slot: 40, Index: proposer.ProposerIndex, Proposer: proposer.Proposer}, duties[40])
+	})
+}
+
+// counted returns a way to a node, and how many requests have had a path that starts with prefix.
+func counted(to *wire, prefix string) (*wire, *atomic.Int64) {
+	count := new(atomic.Int64)
+	return &wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, prefix) {
+			count.Add(1)
+		}
+		to.handler.ServeHTTP(w, r)
+	})}, count
+}
+
+func TestNextEpochsDutiesAreReadSeldomYetFreshWhenOnSale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{Events: []chain.Event{{Kind: chain.Reorg, Slot: 32, At: seconds(-6), NewProposer: true}}}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		w, asks := counted(node, "/eth/v1/validator/duties/proposer/1")
+		client, viewAt := follow(t, w)
+		viewAt(plan.Slot(30).Start)
+		require.EqualValues(t, 1, asks.Load())
+
+		before := client.Duties()[32]
+		viewAt(plan.Slot(32).Start.Add(-time.Second))
+		require.NotEqual(t, before, client.Duties()[32])
+		require.Equal(t, plan.Slot(32).Final().Attributes.Proposer, client.Duties()[32].Proposer)
+
+		viewAt(plan.Slot(33).Start)
+		require.EqualValues(t, 95, client.Duties()[63].Slot)
 	})
 }
 
