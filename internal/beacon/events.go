@@ -3,17 +3,20 @@ package beacon
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"io"
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/math"
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
 const (
-	eventsPath   = "/eth/v1/events?topics=head&topics=chain_reorg&topics=payload_attributes"
+	// Caplin reads only the first of several topics parameters.
+	eventsPath   = "/eth/v1/events?topics=head,chain_reorg,payload_attributes"
 	maxEventSize = 64 << 10
 )
 
@@ -28,6 +31,8 @@ type reorgEvent struct {
 	New  phase0.Root  `json:"new_head_block"`
 }
 
+// attributesEvent also takes the payload attributes as Caplin writes them, which
+// is with the Engine API's names and numbers in hex.
 type attributesEvent struct {
 	Version string `json:"version"`
 	Data    struct {
@@ -37,13 +42,15 @@ type attributesEvent struct {
 		ParentNumber  uint64       `json:"parent_block_number,string"`
 		ParentHash    phase0.Root  `json:"parent_block_hash"`
 		Payload       struct {
-			Timestamp   uint64      `json:"timestamp,string"`
-			PrevRandao  phase0.Root `json:"prev_randao"`
-			Withdrawals []struct {
-				Index     uint64         `json:"index,string"`
-				Validator uint64         `json:"validator_index,string"`
-				Address   common.Address `json:"address"`
-				Amount    uint64         `json:"amount,string"`
+			Timestamp    math.HexOrDecimal64 `json:"timestamp"`
+			PrevRandao   phase0.Root         `json:"prev_randao"`
+			EngineRandao phase0.Root         `json:"prevRandao"`
+			Withdrawals  []struct {
+				Index           math.HexOrDecimal64 `json:"index"`
+				Validator       math.HexOrDecimal64 `json:"validator_index"`
+				EngineValidator math.HexOrDecimal64 `json:"validatorIndex"`
+				Address         common.Address      `json:"address"`
+				Amount          math.HexOrDecimal64 `json:"amount"`
 			} `json:"withdrawals"`
 		} `json:"payload_attributes"`
 	} `json:"data"`
@@ -54,7 +61,9 @@ func (e *attributesEvent) attributes() eth.Attributes {
 	d := &e.Data
 	var withdrawals []eth.Withdrawal
 	for _, w := range d.Payload.Withdrawals {
-		withdrawals = append(withdrawals, eth.Withdrawal{Index: w.Index, Validator: w.Validator, Address: eth.Address(w.Address), Amount: w.Amount})
+		withdrawals = append(withdrawals, eth.Withdrawal{
+			Index: uint64(w.Index), Validator: uint64(cmp.Or(w.Validator, w.EngineValidator)), Address: eth.Address(w.Address), Amount: uint64(w.Amount),
+		})
 	}
 	return eth.Attributes{
 		Slot:          d.Slot,
@@ -62,8 +71,8 @@ func (e *attributesEvent) attributes() eth.Attributes {
 		ParentRoot:    auction.Hash(d.ParentRoot),
 		ParentNumber:  d.ParentNumber,
 		ProposerIndex: d.ProposerIndex,
-		Timestamp:     d.Payload.Timestamp,
-		PrevRandao:    auction.Hash(d.Payload.PrevRandao),
+		Timestamp:     uint64(d.Payload.Timestamp),
+		PrevRandao:    auction.Hash(cmp.Or(d.Payload.PrevRandao, d.Payload.EngineRandao)),
 		Withdrawals:   withdrawals,
 	}
 }

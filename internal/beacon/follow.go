@@ -16,11 +16,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
-// silentSlots without payload attributes mean that a node is of no use.
-const silentSlots = 2
+// silentSlots without payload attributes mean that a node is of no use. A whole
+// number would drop the stream just as the first event after a missed slot arrives.
+const silentSlots = 2.5
 
 var errSilent = errors.New("it sends no payload attributes: a relay's node needs " +
-	"--always-prepare-payload (Lighthouse) or --prepare-all-payloads (Prysm)")
+	"--always-prepare-payload (Lighthouse), --prepare-all-payloads (Prysm) or --emitPayloadAttributes (Lodestar)")
 
 // Follow reports each change in what the nodes say, until ctx ends. Calls to
 // report come one at a time and in order, and may use the Client.
@@ -95,7 +96,7 @@ func (f *follower) keepListening(ctx context.Context) {
 func (f *follower) listen(ctx context.Context, trusted bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := silentSlots * f.network.SlotDuration
+	silence := time.Duration(silentSlots * float64(f.network.SlotDuration))
 	watchdog := time.AfterFunc(silence+max(0, time.Until(f.network.GenesisTime)), func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
@@ -130,6 +131,9 @@ func (f *follower) markConnected() {
 // subscribe reads the head after opening the stream, so that no change falls between.
 func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, error) {
 	node := f.feed.node
+	if err := node.checkValidates(ctx); err != nil {
+		return nil, err
+	}
 	if err := node.checkChain(ctx, f.network); err != nil {
 		return nil, err
 	}

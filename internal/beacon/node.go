@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -28,6 +29,9 @@ type node struct {
 	// name is safe to log: hosted nodes carry a secret in the URL's path or user part.
 	name string
 	http *http.Client
+	// unsafe lifts checkValidates, and validates is that check's last finding.
+	unsafe    bool
+	validates atomic.Bool
 }
 
 func newNode(address string) (*node, error) {

@@ -14,6 +14,31 @@ import (
 // Anything laxer would let a proposer get an invalid or rival block's payload revealed.
 const publishPath = "/eth/v2/beacon/blocks?broadcast_validation=consensus_and_equivocation"
 
+// ErrNoValidation is the problem of a node that ignores broadcast_validation.
+var ErrNoValidation = errors.New("it is Caplin, which broadcasts blocks without validating them, so an invalid block could expose a payload")
+
+// AllowUnsafePublishing lets the client use nodes that have ErrNoValidation.
+// It must come before any call to Follow or Publish.
+func (c *Client) AllowUnsafePublishing() {
+	for _, f := range c.feeds {
+		f.node.unsafe = true
+	}
+}
+
+// checkValidates goes by the client's name, since a node that fails a trial has broadcast the trial block.
+func (n *node) checkValidates(ctx context.Context) error {
+	if n.unsafe {
+		return nil
+	}
+	var client struct{ Version string }
+	err := n.get(ctx, "/eth/v1/node/version", &client)
+	if err == nil && strings.HasPrefix(strings.ToLower(client.Version), "caplin") {
+		err = ErrNoValidation
+	}
+	n.validates.Store(err == nil)
+	return err
+}
+
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
 // has broadcast it. The sending outlives ctx. The detail explains any other verdict.
 func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
@@ -46,6 +71,11 @@ func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, 
 func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (auction.Verdict, string) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if !n.validates.Load() {
+		if err := n.checkValidates(ctx); err != nil {
+			return auction.Unreachable, err.Error()
+		}
+	}
 	header := http.Header{"Content-Type": {"application/octet-stream"}, "Eth-Consensus-Version": {fork.String()}}
 	response, err := n.open(ctx, http.MethodPost, publishPath, header, bytes.NewReader(contents))
 	if err == nil {

@@ -27,6 +27,9 @@ func TestPublishVerdicts(t *testing.T) {
 			w.WriteHeader(lookup)
 			fmt.Fprintf(w, `{"execution_optimistic":%t,"data":{"root":"%s"}}`, optimistic, root)
 		})
+		mux.HandleFunc("GET /eth/v1/node/version", func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, `{"data":{"version":"Lighthouse/v8.0.0"}}`)
+		})
 		return &wire{handler: mux}
 	}
 	rejecting, syncing := answering(400, 404, false), answering(503, 503, false)

@@ -31,6 +31,8 @@ type Relay struct {
 
 	// BeaconNodes are Beacon API URLs in order of preference.
 	BeaconNodes []string `toml:"beacon_nodes"`
+	// UnsafePublishing allows beacon nodes that broadcast a block without validating it.
+	UnsafePublishing bool `toml:"unsafe_publishing,omitempty"`
 	// Simulator is the URL of a block validation JSON-RPC server. Without one,
 	// only the roster's builders may bid.
 	Simulator string `toml:"simulator,omitempty"`

@@ -33,7 +33,7 @@ func (e *exam) checkBeaconNodes(ctx context.Context) (network *eth.Network) {
 	findings := make([]beaconFinding, len(addresses))
 	var checks sync.WaitGroup
 	for i, address := range addresses {
-		checks.Go(func() { findings[i] = examineBeaconNode(ctx, address) })
+		checks.Go(func() { findings[i] = e.examineBeaconNode(ctx, address) })
 	}
 	checks.Wait()
 	for i, f := range findings {
@@ -49,13 +49,16 @@ func (e *exam) checkBeaconNodes(ctx context.Context) (network *eth.Network) {
 			e.pass("beacon", name+" "+f.finding)
 		}
 	}
+	if e.setup.Relay.UnsafePublishing {
+		e.warn("beacon", "nodes that do not validate blocks are allowed, so an invalid block could expose a payload", "remove unsafe_publishing")
+	}
 	if network != nil {
 		e.checkFork(network)
 	}
 	return network
 }
 
-func examineBeaconNode(ctx context.Context, address string) beaconFinding {
+func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFinding {
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	client, err := beacon.Connect(connecting, []string{address}, slog.New(slog.DiscardHandler))
@@ -63,17 +66,23 @@ func examineBeaconNode(ctx context.Context, address string) beaconFinding {
 		cause, _, _ := strings.Cut(err.Error(), "\n")
 		return beaconFinding{nil, cause, "start the node with its HTTP API on, or correct beacon_nodes"}
 	}
+	if e.setup.Relay.UnsafePublishing {
+		client.AllowUnsafePublishing()
+	}
 	f := beaconFinding{network: client.Network()}
 	switch node := awaitAttributes(ctx, client); {
 	case node.Slot > 0:
 		f.finding = fmt.Sprintf("sends payload attributes, for slot %d", node.Slot)
+	case node.Problem == beacon.ErrNoValidation.Error():
+		f.finding, f.fix = node.Problem, "use another client, or on a test chain set unsafe_publishing"
 	case time.Now().Before(f.network.GenesisTime):
 		f.finding = "answers, but its chain has not begun"
 	case node.Problem != "" && !strings.Contains(node.Problem, "payload attributes"):
 		f.finding, f.fix = node.Problem, "see the node's own log, and wait until it and its execution node are in sync"
 	default:
 		f.finding = fmt.Sprintf("it sent no payload attributes in %d slots", attributeSlots)
-		f.fix = "run Lighthouse with --always-prepare-payload --prepare-payload-lookahead 12000, or Prysm with --prepare-all-payloads"
+		f.fix = "run Lighthouse with --always-prepare-payload --prepare-payload-lookahead 12000, Prysm with --prepare-all-payloads, " +
+			"or Lodestar with --emitPayloadAttributes"
 	}
 	return f
 }

@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/config/tomlfile"
 	"github.com/tollgate-relay/tollgate/internal/status"
 	"github.com/tollgate-relay/tollgate/internal/testbed/chain"
 )
@@ -29,6 +31,21 @@ func TestTheOddClockOutIsBlamed(t *testing.T) {
 	} {
 		require.Contains(t, findings(config.Relay{}, func(e *exam) { e.judgeClocks(links) }), want+"\n")
 	}
+}
+
+func TestCaplinFailsUnlessAllowed(t *testing.T) {
+	plan, err := chain.NewPlan(chain.Script{SlotLength: tomlfile.Duration{Duration: time.Second}}, 1, time.Now())
+	require.NoError(t, err)
+	node := chain.NewServer(plan, chain.ServerOptions{Caplin: true})
+	go node.Play(t.Context())
+	server := httptest.NewServer(node.Handler())
+	t.Cleanup(server.Close)
+	check := func(e *exam) { e.checkBeaconNodes(t.Context()) }
+
+	settings := config.Relay{BeaconNodes: []string{server.URL}}
+	require.Regexp(t, `^FAIL .*it is Caplin.*\n.*use another client`, findings(settings, check))
+	settings.UnsafePublishing = true
+	require.Regexp(t, `^ok .*sends payload attributes.*\nWARN .*\n.*remove unsafe_publishing`, findings(settings, check))
 }
 
 func TestASimulatorMustKnowTheMethodAndObjectToNonsense(t *testing.T) {

@@ -40,6 +40,9 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log); err != nil {
 		return closeAll, err
 	}
+	if settings.UnsafePublishing {
+		r.beacon.AllowUnsafePublishing()
+	}
 	position, err := r.beacon.Position(ctx)
 	if err != nil {
 		return closeAll, err

@@ -28,7 +28,7 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("GET /eth/v1/config/spec", s.getSpec)
 	mux.HandleFunc("GET /eth/v1/config/fork_schedule", s.getForkSchedule)
 	mux.HandleFunc("GET /eth/v1/node/syncing", s.getSyncing)
-	mux.HandleFunc("GET /eth/v1/node/version", getVersion)
+	mux.HandleFunc("GET /eth/v1/node/version", s.getVersion)
 	mux.HandleFunc("GET /eth/v1/beacon/headers/{id}", s.getHeader)
 	mux.HandleFunc("GET /eth/v1/beacon/blinded_blocks/{id}", s.getBlindedBlock)
 	mux.HandleFunc("GET /eth/v1/validator/duties/proposer/{epoch}", s.getDuties)
@@ -60,8 +60,12 @@ func writeError(w http.ResponseWriter, status int, message string) {
 
 func versionText(version eth.Version) string { return hexutil.Encode(version[:]) }
 
-func getVersion(w http.ResponseWriter, _ *http.Request) {
-	writeData(w, object{"version": "Tollgate/scripted"})
+func (s *Server) getVersion(w http.ResponseWriter, _ *http.Request) {
+	version := "Tollgate/scripted"
+	if s.options.Caplin {
+		version = "Caplin/3.5.5 linux/amd64"
+	}
+	writeData(w, object{"version": version})
 }
 
 func (s *Server) getGenesis(w http.ResponseWriter, _ *http.Request) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
@@ -25,6 +26,9 @@ type subscriber struct{ events chan event }
 
 // eventsBetween returns what a node says as it moves from one step to the next.
 func (s *Server) eventsBetween(from, to step) (events []event) {
+	if s.options.Caplin && to.head.root == from.head.root {
+		return nil
+	}
 	if ancestor := to.head.commonAncestor(from.head); ancestor.root != from.head.root {
 		events = append(events, event{"chain_reorg", object{
 			"slot":                 text(to.head.slot),
@@ -55,11 +59,9 @@ func (s *Server) eventsBetween(from, to step) (events []event) {
 func (s *Server) stateRoot(b *block) auction.Hash { return s.plan.digest("state", b.root) }
 
 func (s *Server) attributesEvent(a *eth.Attributes) object {
-	withdrawals := make([]object, len(a.Withdrawals))
-	for i, w := range a.Withdrawals {
-		withdrawals[i] = object{
-			"index": text(w.Index), "validator_index": text(w.Validator), "address": common.Address(w.Address), "amount": text(w.Amount),
-		}
+	write := beaconAttributes
+	if s.options.Caplin {
+		write = engineAttributes
 	}
 	fork, _ := s.plan.network.ForkAt(a.Slot) // a script has only known forks
 	return object{"version": fork, "data": object{
@@ -68,14 +70,41 @@ func (s *Server) attributesEvent(a *eth.Attributes) object {
 		"parent_block_root":   text(a.ParentRoot),
 		"parent_block_number": text(a.ParentNumber),
 		"parent_block_hash":   text(a.ParentHash),
-		"payload_attributes": object{
-			"timestamp":                text(a.Timestamp),
-			"prev_randao":              text(a.PrevRandao),
-			"suggested_fee_recipient":  common.Address{},
-			"withdrawals":              withdrawals,
-			"parent_beacon_block_root": text(a.ParentRoot),
-		},
+		"payload_attributes":  write(a),
 	}}
+}
+
+func beaconAttributes(a *eth.Attributes) object {
+	withdrawals := make([]object, len(a.Withdrawals))
+	for i, w := range a.Withdrawals {
+		withdrawals[i] = object{
+			"index": text(w.Index), "validator_index": text(w.Validator), "address": common.Address(w.Address), "amount": text(w.Amount),
+		}
+	}
+	return object{
+		"timestamp":                text(a.Timestamp),
+		"prev_randao":              text(a.PrevRandao),
+		"suggested_fee_recipient":  common.Address{},
+		"withdrawals":              withdrawals,
+		"parent_beacon_block_root": text(a.ParentRoot),
+	}
+}
+
+func engineAttributes(a *eth.Attributes) object {
+	withdrawals := make([]object, len(a.Withdrawals))
+	for i, w := range a.Withdrawals {
+		withdrawals[i] = object{
+			"index": hexutil.Uint64(w.Index), "validatorIndex": hexutil.Uint64(w.Validator),
+			"address": common.Address(w.Address), "amount": hexutil.Uint64(w.Amount),
+		}
+	}
+	return object{
+		"timestamp":             hexutil.Uint64(a.Timestamp),
+		"prevRandao":            text(a.PrevRandao),
+		"suggestedFeeRecipient": common.Address{},
+		"withdrawals":           withdrawals,
+		"parentBeaconBlockRoot": text(a.ParentRoot),
+	}
 }
 
 // broadcast is called with s.mu held.
@@ -95,6 +124,9 @@ func (s *Server) broadcast(events []event) {
 // streamEvents replays nothing, as real nodes do not.
 func (s *Server) streamEvents(w http.ResponseWriter, r *http.Request) {
 	topics := strings.Split(strings.Join(r.URL.Query()["topics"], ","), ",")
+	if s.options.Caplin {
+		topics = strings.Split(r.URL.Query().Get("topics"), ",")
+	}
 	sub := &subscriber{events: make(chan event, subscriberBacklog)}
 	s.mu.Lock()
 	s.subscribers[sub] = struct{}{}

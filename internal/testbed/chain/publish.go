@@ -41,7 +41,7 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 	}
 	s.recordPublication(arrived, contents, err)
 	switch {
-	case err == nil:
+	case err == nil || s.options.Caplin:
 		w.WriteHeader(http.StatusOK)
 	case errors.Is(err, errDuplicate) && !s.options.RefuseDuplicates:
 		w.WriteHeader(http.StatusAccepted)

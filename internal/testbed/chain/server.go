@@ -28,6 +28,10 @@ type ServerOptions struct {
 	// RefuseDuplicates answers a block that the node already has with 400, as
 	// some clients do, instead of 202.
 	RefuseDuplicates bool
+	// Caplin imitates Erigon's beacon node. It reads only the first topics parameter, sends
+	// payload attributes only with a new head and in the Engine API's form, and answers 200
+	// to an invalid block.
+	Caplin bool
 }
 
 // Server is one region's beacon node.
