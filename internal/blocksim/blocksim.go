@@ -133,11 +133,12 @@ func (s *Simulator) call(ctx context.Context, address string, b body) error {
 
 func readVerdict(body io.Reader) error {
 	var reply struct {
-		Version string    `json:"jsonrpc"`
-		Error   *rpcError `json:"error"`
+		Version string          `json:"jsonrpc"`
+		Result  json.RawMessage `json:"result"` // "null" for a valid block
+		Error   *rpcError       `json:"error"`
 	}
 	switch err := json.NewDecoder(body).Decode(&reply); {
-	case err != nil || reply.Version != "2.0":
+	case err != nil || reply.Version != "2.0" || reply.Result == nil && reply.Error == nil:
 		return errors.New("its answer is not JSON-RPC")
 	case reply.Error == nil:
 		return nil

@@ -51,6 +51,8 @@ func TestOnlyACleanAnswerPasses(t *testing.T) {
 		auction.Unavailable: {
 			answering(200, ``),
 			answering(200, `{}`),
+			answering(200, `{"jsonrpc":"2.0","id":1}`),
+			answering(200, `{"jsonrpc":"2.0","id":1,"error":null}`),
 			answering(502, `{"jsonrpc":"2.0","result":null}`),
 			answering(200, `{"jsonrpc":"2.0","error":{"code":-32000,"message":"unknown ancestor"}}`),
 			answering(200, `{"jsonrpc":"2.0","error":{"code":-32601,"message":"no such method"}}`),
