@@ -68,7 +68,7 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 		c.feeds = append(c.feeds, newFeed(node))
 	}
 	for attempt := 0; ; attempt++ {
-		config, err := c.readChainConfig(ctx)
+		config, err := firstAnswer(ctx, c, (*node).chainConfig)
 		if err == nil {
 			if c.network, err = config.network(); err != nil {
 				return nil, fmt.Errorf("cannot use the beacon node's chain: %w", err)
@@ -87,51 +87,43 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 	}
 }
 
-// readChainConfig gives each node a head start on the next, so that the order of
-// preference holds but a node that hangs does not hold up a restart.
-func (c *Client) readChainConfig(ctx context.Context) (*chainConfig, error) {
+// firstAnswer asks the nodes, best first, until one answers. Each has a head start
+// on the next, so that the order of preference holds but a node that hangs costs little.
+func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.Context) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type answer struct {
-		config *chainConfig
-		err    error
-	}
-	answers := make(chan answer, len(c.feeds))
-	for i, f := range c.feeds {
-		go func() {
-			wait.For(ctx, time.Duration(i)*retryDelay)
-			config, err := f.node.chainConfig(ctx)
-			if err != nil {
-				err = fmt.Errorf("%s: %w", f.node.name, err)
-			}
-			answers <- answer{config, err}
-		}()
-	}
-	var problems []error
-	for range c.feeds {
-		a := <-answers
-		if a.err == nil {
-			return a.config, nil
-		}
-		problems = append(problems, a.err)
-	}
-	return nil, errors.Join(problems...)
-}
-
-// tryEach asks the nodes, best first, until one answers.
-func (c *Client) tryEach(ask func(*node) error) error {
 	c.mu.Lock()
 	feeds := ranked(c.feeds)
 	c.mu.Unlock()
-	var problems []error
-	for _, f := range feeds {
-		err := ask(f.node)
-		if err == nil {
-			return nil
-		}
-		problems = append(problems, fmt.Errorf("%s: %w", f.node.name, err))
+	type answer struct {
+		value T
+		err   error
 	}
-	return errors.Join(problems...)
+	answers := make(chan answer, len(feeds))
+	var problems []error
+	for asked := 0; len(problems) < len(feeds); {
+		var nextTurn <-chan time.Time
+		if asked < len(feeds) {
+			n := feeds[asked].node
+			asked, nextTurn = asked+1, time.After(retryDelay)
+			go func() {
+				value, err := ask(n, ctx)
+				if err != nil {
+					err = fmt.Errorf("%s: %w", n.name, err)
+				}
+				answers <- answer{value, err}
+			}()
+		}
+		select {
+		case <-nextTurn:
+		case a := <-answers:
+			if a.err == nil {
+				return a.value, nil
+			}
+			problems = append(problems, a.err)
+		}
+	}
+	return none, errors.Join(problems...)
 }
 
 // Network returns the chain's constants.

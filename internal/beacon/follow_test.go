@@ -276,6 +276,29 @@ func TestHungNodeDoesNotHoldUpTheStart(t *testing.T) {
 	})
 }
 
+func TestHungNodeDoesNotHoldUpALookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		hung := &wire{handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
+		_, working := startNode(t, plan, chain.ServerOptions{})
+		client, err := connect(t.Context(), []*node{hung.node(), working.node()}, quiet)
+		require.NoError(t, err)
+
+		start := time.Now()
+		_, err = client.Validators(t.Context(), ethtest.ValidatorKeys(1))
+		require.NoError(t, err)
+		_, err = client.ParentGasLimit(t.Context(), plan.Slot(1).Final().Attributes)
+		require.NoError(t, err)
+		require.Equal(t, 2*retryDelay, time.Since(start))
+
+		hung.down.Store(true)
+		start = time.Now()
+		_, err = client.Validators(t.Context(), ethtest.ValidatorKeys(1))
+		require.NoError(t, err)
+		require.Zero(t, time.Since(start), "a node that fails gives up its head start")
+	})
+}
+
 func TestParentGasLimitComesOnlyFromThatVeryBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		plan := newPlan(t, chain.Script{}, 1)

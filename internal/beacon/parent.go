@@ -18,9 +18,8 @@ import (
 // nodes have it, so it asks until ctx ends.
 func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes) (limit uint64, err error) {
 	for pause := 20 * time.Millisecond; ; pause *= 2 {
-		err = c.tryEach(func(n *node) (err error) {
-			limit, err = n.parentGasLimit(ctx, attributes)
-			return err
+		limit, err = firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
+			return n.parentGasLimit(ctx, attributes)
 		})
 		if err == nil || !wait.For(ctx, pause) {
 			return limit, err

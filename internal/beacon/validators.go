@@ -30,10 +30,8 @@ type validator struct {
 func (c *Client) Validators(ctx context.Context, keys []auction.PublicKey) ([]bool, error) {
 	known := make([]bool, 0, len(keys))
 	for some := range slices.Chunk(keys, keysPerRequest) {
-		var found map[auction.PublicKey]bool
-		err := c.tryEach(func(n *node) (err error) {
-			found, err = n.activeOrPending(ctx, some)
-			return err
+		found, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (map[auction.PublicKey]bool, error) {
+			return n.activeOrPending(ctx, some)
 		})
 		if err != nil {
 			return nil, err
