@@ -92,8 +92,7 @@ func (c *Clock) revise(now, own time.Duration) {
 
 func (c *Clock) estimate(own time.Duration) time.Duration {
 	if !c.voter && len(c.samples) > 0 {
-		// A follower samples medians, so the most exact one is better than a median of them.
-		return slices.MinFunc(c.samples, func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) }).offset
+		return c.bestSource().offset
 	}
 	offsets := append(make([]time.Duration, 0, len(c.samples)+1), own)
 	for _, s := range c.samples {
@@ -101,6 +100,19 @@ func (c *Clock) estimate(own time.Duration) time.Duration {
 	}
 	slices.Sort(offsets)
 	return offsets[len(offsets)/2]
+}
+
+// bestSource picks among a follower's samples. They are medians already, so the most exact
+// is best, unless the follower has stopped asking that relay and would miss a correction.
+func (c *Clock) bestSource() sample {
+	best := slices.MaxFunc(c.samples, func(a, b sample) int { return cmp.Compare(a.heardAt, b.heardAt) })
+	inUseSince := best.heardAt - slowestExchange
+	for _, s := range c.samples {
+		if s.heardAt >= inUseSince && s.roundTrip < best.roundTrip {
+			best = s
+		}
+	}
+	return best
 }
 
 // Skewed returns the peers whose clocks are surely out by more than limit, even if

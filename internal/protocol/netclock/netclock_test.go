@@ -88,3 +88,11 @@ func TestAStalledExchangeIsNoSkew(t *testing.T) {
 	c.Now(120*ms, 120*ms)
 	assert.Empty(t, c.Skewed(4*ms))
 }
+
+func TestAFollowerDropsTheTimeOfASourceThatItHasLeft(t *testing.T) {
+	const wrongBy = 2 * time.Second
+	c := New(false)
+	c.Sample(1, 1*ms-wrongBy, 0, 2*ms)
+	c.Sample(2, 598*ms, 596*ms, 600*ms)
+	assert.Equal(t, 600*ms, c.Now(600*ms, 600*ms))
+}
