@@ -40,7 +40,7 @@ type search struct {
 	holders []holder
 	// denials lists the voters that have no such bid, and whether each is sure.
 	denials            map[roster.RelayID]bool
-	seeks              int
+	seeks, backOff     int
 	nextSeek, nextHunt time.Duration
 }
 
@@ -138,7 +138,12 @@ func (n *Node) hunt(s *search) {
 	next := &s.holders[0]
 	next.tries++
 	n.send(next.route, &message.Fetch{Ref: next.ref})
-	s.nextHunt = n.after(n.roundTripTo(next.route.peer) + fetchSlack)
+	s.nextHunt = n.after((n.roundTripTo(next.route.peer) + fetchSlack) << s.backOff)
+	if s.builder != nil {
+		// Read-backs come in numbers, and each holder that is asked sends the whole
+		// payload. On a full link, hedging briskly would only make every one later.
+		s.backOff++
+	}
 }
 
 // LookedUp reports the bids that a Lookup found on disk.
