@@ -60,6 +60,9 @@ const (
 
 func (w *world) stop(r *relay, how damage, span time.Duration) {
 	w.logf("FAULT %s at %v, for %v", how, r, span)
+	if r.up() {
+		r.stoppedAt = w.now
+	}
 	if r.process != nil {
 		r.process.killed = true
 	}

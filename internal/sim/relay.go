@@ -36,6 +36,7 @@ type relay struct {
 	rate         float64
 
 	down, paused, skewed trouble
+	stoppedAt            time.Duration
 }
 
 func newRelay(w *world, member roster.Member) *relay {

@@ -147,5 +147,6 @@ func (w *world) expectReady(p *process) {
 // cameBackAndWasOrphaned reports whether a follower has served since it started, and its region has
 // only just lost its last voter. Finding another source takes a round trip, however long it has run.
 func (w *world) cameBackAndWasOrphaned(p *process) bool {
-	return p.hasServed && !w.hasLiveVoter(p.Region) && !w.chaos.changed.absentSince(w.now-staleLimit)
+	justStopped := func(v *relay) bool { return w.now-v.stoppedAt < staleLimit }
+	return p.hasServed && !w.hasLiveVoter(p.Region) && slices.ContainsFunc(w.named(w.roster.Voters(p.Region)), justStopped)
 }
