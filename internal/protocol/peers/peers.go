@@ -21,6 +21,9 @@ const (
 	regionSilence = 600 * time.Millisecond
 	// unmeasured stands in for the round trip to a region that has never replied.
 	unmeasured = 200 * time.Millisecond
+	// No relay could stay fresh over a longer link than this, so more is a queue. An estimate
+	// that kept it would slow every retry for as long as the region gave no direct reply.
+	longestRoundTrip = 400 * time.Millisecond
 )
 
 type presence struct {
@@ -58,7 +61,7 @@ func (v *View) Heard(from roster.RelayID, state *message.State, direct bool, now
 	region, seat := v.seat(from)
 	if region != v.self.Region && direct {
 		// Quick to fall and slow to rise, so that a queue does not pass for distance.
-		sample, held := now-state.Asked.At, v.roundTrips[region]
+		sample, held := min(now-state.Asked.At, longestRoundTrip), v.roundTrips[region]
 		v.roundTrips[region] = min(sample, held+(min(sample, 2*held+time.Millisecond)-held)/8)
 	}
 	if region == v.self.Region {

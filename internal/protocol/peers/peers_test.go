@@ -35,6 +35,14 @@ func TestOneIsolatedVoterDoesNotHideItsRegion(t *testing.T) {
 	assert.Equal(t, []roster.RelayID{1}, up(now+regionSilence), "it is believed once the others fall silent")
 }
 
+func TestALongQueueDoesNotPassForDistance(t *testing.T) {
+	v := NewView(rostertest.Voters(1, 3, 1), roster.Member{Voter: true})
+	for range 100 {
+		v.Heard(1, &message.State{Asked: message.Stamp{At: now}}, true, now+2*time.Second)
+	}
+	assert.InDelta(t, longestRoundTrip, v.RoundTrip(1), float64(time.Millisecond))
+}
+
 func TestLineupHasEveryVoterAndLanesStartApart(t *testing.T) {
 	v := NewView(rostertest.Voters(1, 5, 1), roster.Member{Voter: true})
 	hear(v, 1, now, 0, 1, 2, 3, 4)
