@@ -48,6 +48,22 @@ func TestReorgInTheLastSecond(t *testing.T) {
 	n.propose(t, usWest, final, n.header(t, tokyo, final))
 }
 
+// Event streams do not replay, so such a relay knows the auction only from its peers.
+func TestARelayRestartedMidAuctionBelievesItsOwnFeedsReorg(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=8s", `chain.events=[{kind="reorg", slot=2, at="-1s"}]`)
+	slot := n.Plan.Slot(2)
+	abandoned := slot.Parents[0]
+	sleepUntil(abandoned.Announced.Add(200 * time.Millisecond))
+	winner := n.bid(t, usEast, abandoned, 100)
+	require.NoError(t, n.breakNow(t, scenario.Kill, "tokyo-1")())
+	n.awaitReady(t, tokyo)
+	require.Equal(t, winner, n.header(t, tokyo, abandoned).BlockHash())
+
+	n.breakNow(t, scenario.FeedStall, "us-east", "us-west", "eu-west", "eu-north")
+	sleepUntil(slot.Final().Announced.Add(settleTime))
+	n.insist(t, tokyo, headerPath(abandoned), sszType, nil).requireRefusal(t, auction.AbandonedParent)
+}
+
 func TestPayloadOutlivesTheServingRelay(t *testing.T) {
 	n := startRegistered(t)
 	slot := n.nextAuction()

@@ -23,8 +23,12 @@ type Client struct {
 	network *eth.Network
 	logger  *slog.Logger
 
-	mu    sync.Mutex // guards the feeds' state
+	mu    sync.Mutex // guards hearsay and the feeds' state
 	feeds []*feed    // in order of preference
+	// hearsay has the parent's beacon root for each auction that is open at the relay.
+	hearsay map[auction.Key]auction.Hash
+	// changed wakes the reporter.
+	changed wait.Signal
 }
 
 // Duty says who proposes in a slot.
@@ -63,7 +67,7 @@ func Connect(ctx context.Context, urls []string, logger *slog.Logger) (*Client, 
 }
 
 func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, error) {
-	c := &Client{logger: logger}
+	c := &Client{logger: logger, hearsay: map[auction.Key]auction.Hash{}, changed: wait.NewSignal()}
 	for _, node := range nodes {
 		c.feeds = append(c.feeds, newFeed(node))
 	}

@@ -113,7 +113,7 @@ data: {"version":"fulu","data":{"proposal_slot":"2","parent_block_root":"%[2]s",
 			return one.apply(network, topic, data)
 		}))
 		one.learnKey(0, auction.PublicKey{1})
-		require.LessOrEqual(t, len(viewOf([]*feed{one}).Openings), openSlots*maxParents)
+		require.LessOrEqual(t, len(viewOf([]*feed{one}, nil).Openings), openSlots*maxParents)
 		require.False(t, one.forks.isOrphaned(one.forks.head))
 	})
 }

@@ -132,15 +132,17 @@ func ranked(feeds []*feed) []*feed {
 }
 
 // viewOf merges the feeds. Any of them can open an auction, and the best one
-// that knows of it says whether it is abandoned.
-func viewOf(feeds []*feed) (view auction.FeedView) {
+// that knows of it says whether it is abandoned. If none does, the best of all
+// says so, unless it has yet to reach that slot.
+func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.FeedView) {
 	var latest auction.Slot
 	for _, f := range feeds {
 		view.Connected = view.Connected || f.connected
 		latest = max(latest, f.latest)
 	}
 	seen := map[auction.Key]bool{}
-	for _, f := range ranked(feeds) {
+	feeds = ranked(feeds)
+	for _, f := range feeds {
 		for _, a := range f.announced {
 			key := a.Key()
 			if seen[key] || a.Slot+openSlots <= latest || a.Proposer == (auction.PublicKey{}) {
@@ -151,6 +153,11 @@ func viewOf(feeds []*feed) (view auction.FeedView) {
 			if f.forks.isOrphaned(a.ParentRoot) {
 				view.Abandoned = append(view.Abandoned, key)
 			}
+		}
+	}
+	for key, parentRoot := range hearsay {
+		if best := feeds[0]; !seen[key] && key.Slot <= best.latest && best.forks.isOrphaned(parentRoot) {
+			view.Abandoned = append(view.Abandoned, key)
 		}
 	}
 	slices.SortFunc(view.Openings, func(a, b auction.Opening) int { return a.Key.Compare(b.Key) })

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -26,11 +27,10 @@ var errSilent = errors.New("it sends no payload attributes: a relay's node needs
 // Follow reports each change in what the nodes say, until ctx ends. Calls to
 // report come one at a time and in order, and may use the Client.
 func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
-	changed := wait.NewSignal()
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	for _, f := range c.feeds {
-		follower := &follower{Client: c, feed: f, changed: changed, curious: wait.NewSignal()}
+		follower := &follower{Client: c, feed: f, curious: wait.NewSignal()}
 		followers.Go(func() { follower.keepListening(ctx) })
 		followers.Go(func() { follower.keepFillingIn(ctx) })
 		followers.Go(func() { follower.keepDuties(ctx) })
@@ -40,10 +40,10 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-changed:
+		case <-c.changed:
 		}
 		c.mu.Lock()
-		view := viewOf(c.feeds)
+		view := viewOf(c.feeds, c.hearsay)
 		c.mu.Unlock()
 		if !reflect.DeepEqual(view, last) {
 			last = view
@@ -52,12 +52,22 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 	}
 }
 
+// Watch has Follow report a reorg of an auction's parent even if no node announced that
+// auction. Streams do not replay, so a relay that starts late hears of it only from peers.
+func (c *Client) Watch(key auction.Key, parentRoot auction.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.hearsay, func(old auction.Key, _ auction.Hash) bool { return old.Slot+openSlots <= key.Slot })
+	c.hearsay[key] = parentRoot
+	c.changed.Raise()
+}
+
 // follower keeps one feed up to date.
 type follower struct {
 	*Client
 	feed *feed
-	// changed wakes the reporter, and curious the lookups.
-	changed, curious wait.Signal
+	// curious wakes the lookups.
+	curious wait.Signal
 	// thisEpoch and nextEpoch belong to keepDuties.
 	thisEpoch, nextEpoch []Duty
 }

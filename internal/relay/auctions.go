@@ -48,6 +48,7 @@ func (r *Relay) opened(opening auction.Opening) {
 	}
 	t := &terms{attributes: attributes, settled: make(chan struct{}), parentAwaited: make(chan struct{})}
 	r.auctions.put(t)
+	r.beacon.Watch(opening.Key, attributes.ParentRoot)
 	go r.lookUpParent(t)
 	go func() {
 		defer close(t.settled)
