@@ -143,9 +143,10 @@ func (w *world) allowRevival(r *relay) *revival {
 }
 
 // noteOldFile allows for an operator who tells a voter to run the first roster, whatever it has lost.
+// Its roll call must still find any voter in reach that remembers.
 func (w *world) noteOldFile(r *relay, file *succession.Charter) {
 	if file.Version == 1 && w.lacksPromise(r) {
-		w.allowRevival(r)
+		w.askPeersForPacts(r.process)
 	}
 }
 

@@ -110,7 +110,7 @@ func (r *relay) tell(n news) {
 
 func (p *process) hear(n news) {
 	v := &p.view
-	if n.replaced != nil && slices.Contains(v.live, *n.replaced) {
+	if n.replaced != nil {
 		v.abandonedSince[*n.replaced] = p.world.now
 	}
 	delete(v.abandonedSince, n.opened)

@@ -208,15 +208,13 @@ func (w *world) putOldFileBack() {
 // favourite returns the successor that has taken over or been proposed, or else the first one written.
 func (w *world) favourite() *succession.Charter {
 	var known pact.Pact
-	remembered := false
 	for _, r := range w.relays {
 		for _, record := range r.disk.rosters {
 			known = known.Merge(record.Pact)
-			remembered = remembered || record.From != succession.Undecided && w.charterOf(record.Document).Version > 1
 		}
 	}
 	// Once every disk has lost a takeover, operators can only go by what the status asks for.
-	if len(w.rosters.reigns) > 1 && (remembered || known.Done.To == 0) {
+	if len(w.rosters.reigns) > 1 && (w.anyoneKeeps(w.latestRoster().Charter) || known.Done.To == 0) {
 		return w.latestRoster().Charter
 	}
 	return w.rosters.written[cmp.Or(known.Done.To, known.Proposed.To, w.rosters.rival.Fingerprint-1)-1]

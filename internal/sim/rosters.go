@@ -132,12 +132,25 @@ func (p *process) noteTerms(terms []succession.Term) {
 			w.count("roster: taken over")
 			w.roster, w.rosters.reigns = t.Members, append(w.rosters.reigns, t)
 		case w.rosters.reigns[at].Charter != t.Charter:
-			w.rosters.split = true
 			w.violate(OneRoster, "%v has roster %d in force, and another relay its rival", p, t.Fingerprint)
+			if w.anyoneKeeps(w.rosters.reigns[at].Charter) {
+				w.rosters.split = true
+			} else {
+				w.roster, w.rosters.reigns[at] = t.Members, t // the survivor owes all that the other did
+			}
 		default:
 			w.rosters.reigns[at].From = min(w.rosters.reigns[at].From, t.From)
 		}
 	}
+}
+
+// anyoneKeeps reports whether any relay still knows that a roster has taken over.
+func (w *world) anyoneKeeps(c *succession.Charter) bool {
+	inMemory := func(t succession.Term) bool { return t.Charter == c && t.From != succession.Undecided }
+	onDisk := func(r succession.Record) bool { return w.charterOf(r.Document) == c && r.From != succession.Undecided }
+	return slices.ContainsFunc(w.relays, func(r *relay) bool {
+		return r.up() && slices.ContainsFunc(r.process.terms, inMemory) || slices.ContainsFunc(r.disk.rosters, onDisk)
+	})
 }
 
 // noteWork checks that a slot's bids are acknowledged under one roster.
