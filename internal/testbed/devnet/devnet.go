@@ -169,9 +169,10 @@ func (d *Devnet) Start() error {
 
 // startupTime is long enough for the relays to be ready before slot 1's auction opens.
 func (d *Devnet) startupTime() time.Duration {
-	const cpuPerRelay = 500 * time.Millisecond
-	cores := min(runtime.GOMAXPROCS(0), len(d.relays))
-	return 3*time.Second + cpuPerRelay*time.Duration(len(d.relays))/time.Duration(cores)
+	// The relays that are already up slow the rest, however many cores there are.
+	const cpuPerRelay, crowdingPerRelay = 500 * time.Millisecond, 25 * time.Millisecond
+	relays, cores := time.Duration(len(d.relays)), time.Duration(min(runtime.GOMAXPROCS(0), len(d.relays)))
+	return 3*time.Second + cpuPerRelay*relays/cores + crowdingPerRelay*relays
 }
 
 func (d *Devnet) recordRun(began history.Time) {
