@@ -16,15 +16,12 @@ const (
 	prefetchLimit = 2 * time.Second
 	// parentPatience is how long an auction's first bids wait for the parent's gas limit.
 	parentPatience = 50 * time.Millisecond
-	// maxSignedHeaders is more than the steps that are served within one round trip.
-	maxSignedHeaders = 64
 )
 
 // auctions holds the Ethereum side of the open auctions, which the node treats as opaque.
 type auctions struct {
-	mu      sync.Mutex
-	terms   map[auction.Key]*terms
-	headers map[auction.Hash]func() (*eth.SignedBuilderBid, error)
+	mu    sync.Mutex
+	terms map[auction.Key]*terms
 }
 
 // terms is what a block must honour to enter an auction.
@@ -126,19 +123,4 @@ func (a *auctions) forget(oldest auction.Slot) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.terms, func(key auction.Key, _ *terms) bool { return key.Slot < oldest })
-}
-
-// signedHeader signs a bid the first time that it is asked for. Most never are.
-func (a *auctions) signedHeader(bid *auction.Bid, sign func() (*eth.SignedBuilderBid, error)) (*eth.SignedBuilderBid, error) {
-	a.mu.Lock()
-	once := a.headers[bid.ID]
-	if once == nil {
-		if a.headers == nil || len(a.headers) >= maxSignedHeaders {
-			a.headers = map[auction.Hash]func() (*eth.SignedBuilderBid, error){}
-		}
-		once = sync.OnceValues(sign)
-		a.headers[bid.ID] = once
-	}
-	a.mu.Unlock()
-	return once()
 }

@@ -41,6 +41,7 @@ func (r *Relay) perform(effect node.Effect) {
 			r.registry.Yield(3 * burstWindow)
 		}
 	case node.Leading:
+		r.noteLeader(e.Bid)
 		r.watchers.tell(e.Bid)
 		r.board.Lead(e.Bid, r.wallClock())
 	case node.Delivered:

@@ -46,9 +46,7 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.Pu
 	if err != nil || bid == nil {
 		return nil, err
 	}
-	header, err := r.auctions.signedHeader(bid, func() (*eth.SignedBuilderBid, error) {
-		return eth.SignBid(r.network, r.setup.Keys.SigningKey(), bid)
-	})
+	header, err := r.signedHeader(bid)
 	if err == nil && header.Trace.Proposer != proposer {
 		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
 	}

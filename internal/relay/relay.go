@@ -35,6 +35,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/store"
 	"github.com/tollgate-relay/tollgate/internal/transport"
 	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 // Relay is one running relay.
@@ -71,6 +72,7 @@ type Relay struct {
 
 	driver   *driver
 	auctions auctions
+	headers  headers
 	watchers watchers
 	burst    burstDetector
 	board    live.Board
@@ -80,6 +82,7 @@ type Relay struct {
 func Run(ctx context.Context, setup *config.Setup, log *slog.Logger) error {
 	settings := setup.Relay
 	r := &Relay{setup: setup, log: slog.New(logging.LimitRepeats(log.Handler()))}
+	r.headers.newLeader = wait.NewSignal()
 	r.metrics = metrics.New(r.status)
 	r.rosterFile.Store(setup.Roster)
 	r.phase.Store(noBeaconYet)
@@ -120,6 +123,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { return r.repairer.Run(background) })
 	group.Go(func() error { r.driver.run(background, r.transport.Gather); return nil })
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
+	group.Go(func() error { r.signAhead(background); return nil })
 	group.Go(func() error { r.tendDisk(background); return nil })
 	group.Go(func() error { r.ledger.Run(background); return nil })
 	group.Go(func() error { r.logSlots(background); return nil })
