@@ -133,7 +133,7 @@ func ranked(feeds []*feed) []*feed {
 
 // viewOf merges the feeds. Any of them can open an auction, and the best one
 // that knows of it says whether it is abandoned. If none does, the best of all
-// says so, unless it has yet to reach that slot.
+// says so, unless it is stuck in an earlier slot.
 func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.FeedView) {
 	var latest auction.Slot
 	for _, f := range feeds {
@@ -156,7 +156,9 @@ func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.F
 		}
 	}
 	for key, parentRoot := range hearsay {
-		if best := feeds[0]; !seen[key] && key.Slot <= best.latest && best.forks.isOrphaned(parentRoot) {
+		best := feeds[0]
+		behind := best.latest != 0 && best.latest < key.Slot
+		if !seen[key] && !behind && best.forks.isOrphaned(parentRoot) {
 			view.Abandoned = append(view.Abandoned, key)
 		}
 	}
