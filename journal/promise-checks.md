@@ -63,7 +63,7 @@ Twice every relay was killed between a header and its block, which was then not 
 - **A restarted relay ignores its own feed's reorg.** In slots 86 and 113 of seed 906396026, four answers had a header on a parent that
   the relay's own beacon node had abandoned 120 ms earlier. Each relay had restarted over a second before, but after the auction opened.
   A feed abandons only the auctions that it announced (`viewOf` in `beacon/feed.go`), so such a relay waits for its peers. The bound
-  of 400 ms after a quorum held. `tollgate check` passed the run.
+  of 400 ms after a quorum held. `tollgate check` passed the run. Fixed by 961382b and 121df83: see [below](#the-restarted-relays-reorg).
 - **A relay that started on a failing disk exited**, which ended seed 7371660 in slot 127 before its 3,253 saved bids were read back.
   Since 1ccd3f3 it waits. Random faults depend on timing, so the seed did not draw that pair again, and a scripted pair tested the fix.
 - **The load gave up on five bids** in seed 356025, when all six of its tries went to dead relays. a5dff5d mended that.
@@ -88,3 +88,79 @@ So light loss and a want of CPU each split rounds. P5 named only the first, and 
 
 Agreement in the burst; that a disk was synced; that nothing is released before its slot or for a late block; a false `unknown_bid`
 for a signed block, other than as a missed delivery; retention and repair, other than by reading back; registrations; the data API; and roster changes.
+
+## At 121df83, on 40 machines and on one
+
+12 runs with fresh seeds, 484 slots. Neither `tollgate check` nor the second checker found a violation. No run was void, cut short or repeated.
+
+The two runs on separate machines had the full burst, 0.5% loss, a reorg rate of 0.5, and three in ten reorgs undone. Each region's beacon
+node and clients ran on machines that no fault struck. Their clocks were 37 ms apart, so they were stepped together before each run.
+The declared uncertainty was 15 ms, fixed beforehand, and the spread logged during the runs was at most 9 ms. Fault records were widened by 150 ms at
+each end. The relays' own clocks were left as they were, up to 73 ms apart.
+
+| Faults | Seed 2629353073, 22 slots | Seed 1285681367, 29 slots |
+|---|---|---|
+| Power loss at every relay at once | 2 | 2, in the burst |
+| Power loss at one relay | 3 | 6 |
+| A voter's machine destroyed and replaced | 1 | 1 |
+| Pauses | Every relay for 2 s, and two for 2 and 5 s | Every relay for 0.7 s, and two for 12 s |
+| Two regions cut off | Once both ways, and once in each direction | The same |
+| Wrong clocks | 6 relays, 0.5 to 30 s out | A whole region 2 s ahead, and 3 relays 0.7 to 13 s out |
+| Slots with a reorg | 13 | 16 |
+| The signed block is sent | After the burst | At once |
+
+| | Cases judged | Seed 2629353073 | Seed 1285681367 | One machine, 10 runs |
+|---|---|---|---|---|
+| P1 | Bids read back, which is all that were saved | 4,843 | 6,039 | 17,190 |
+| | Answers of `outbid` | 97,462 | 89,629 | 248,063 |
+| P2 | Fresh headers | 8,297 | 10,671 | 50,682 |
+| | Requests to a relay that was cut off | 600 | 704 | 439 |
+| P3 | Headers | 9,170 | 12,411 | 56,089 |
+| | Requests on an abandoned parent | 1,235 | 1,670 | 3,198 |
+| P4 | Deliveries, and the slowest | 79, 850 ms | 129, 747 ms | 1,314, 707 ms |
+| P5 | Settled rounds | 12 | 16 | 409 |
+| | Timed requests | 8,119 | 11,604 | 51,701 |
+| | Restarts | 44 | 87 | 478 |
+| P6 | Slots, and payloads revealed | 16, 297 | 26, 406 | 390, 2,029 |
+
+| On one machine | Slots | Seed |
+|---|---|---|
+| `faults` | 120 each | 433684505, 851054515 |
+| `disks`, `hostile`, `reorgs`, `bare-quorum` | 50, 40, 16, 10 | 486159303, 516420804, 1197575, 287388416 |
+| `burst-crashes`, `burst-partitions` | 18, 17 | 391841801, 256128838 |
+| `burst-disks-clocks`, `burst-hostile` | 20, 22 | 518757606, 110191828 |
+
+What the promises excuse, on separate machines:
+
+- Three signed blocks met a power loss at every relay, and their proposers got no payload. One had been published, and two never were.
+  Each of the four such losses also cost the next auction.
+- With every relay paused for 2 s, a payload took **1,891 ms**. Three proposers whose region was cut off got no header.
+- 7 of 187 rounds with one date had two winners or more, each within a second of a power loss, a pause or its end.
+
+**The load's top-bid watcher is deaf for about 30 s after a relay loses power.** It only reads and sends no ping, so presumably
+only TCP's keep-alive finds the dead connection. The relay answers requests meanwhile. That spoils bid-to-everywhere in such runs
+(p99 of 17 and 21 s), and leaves those frames unjudged. A builder that reads the stream in the same way would be as deaf.
+
+### The restarted relay's reorg
+
+The breach of P3 in the previous section did not recur. The case is a relay that restarted after an auction opened, asked 100 to 400 ms
+after its own feed's reorg. At dab8a52, 4 of 19 such requests in the `faults` runs got a header. Here none of 90 did: 10 were refused as abandoned, and
+80 as `unavailable` after every relay had restarted. Ten is few, but the fix's end-to-end test also fails when its call to `Watch` is removed.
+
+- No false `abandoned_parent` was found by reading the fix. Each of the 4,013 on separate machines followed a reorg of that parent.
+  After a reorg back, the last came 120 ms after the relay's own feed had revived it.
+- 961382b heeded the reorg only once the node had sent payload attributes. The scripted chain and the simulator send both at once, so neither
+  could show that. 121df83 mends it for a feed that has announced nothing yet.
+- **A narrower gap remains.** A feed that has announced slot 9 but not yet 10 counts as stuck, even as it reports a reorg of the head of slot 9.
+  An auction for slot 10 that came from peers is then served until that node's next attributes, or a quorum's word. The unit test's case
+  "stuck in an earlier slot" is this one. No run showed it.
+
+### The simulator's excuses
+
+Both changes that answered the review of 7488d63 are sound, and 5,000 fresh roster-change seeds (every tenth from 722509009, at 608498a) passed with no exception used.
+
+- 6f4a005 excuses a follower only if it has served since it started and its region's last voter stopped within 400 ms. That is as strict as P2 allows.
+- 151bbb1 demands progress of a rival roster that outlives the other. Seed 50167719 is now excused only for `one-roster`.
+- Two older excuses are wider than the docs. A revival excuses P2 and P6 until the run ends, not only while the old roster runs. And it is granted
+  if no voter that remembers is in reach in the first 500 ms, although a roll call that has no quorum by then goes on and may hear one.
+- P5's "short of CPU" has no threshold, so no check can tell when it applies.
