@@ -52,3 +52,4 @@ The same rig, with 3,000 bids a second from 300 builders, 1.5 MB shared payloads
 
 Headers were faster in every pair, but **still miss 5 ms**. Bids may pay for it with about 15 ms, which these runs are too noisy to
 settle. A new winner's header also costs a signature check and a signature, so its median is about 2 ms.
+[A quieter rig](headers.md) later showed that they pay nothing.

@@ -97,6 +97,26 @@ All are in `docs/promises.md`.
   A copy that was on its way had landed on an empty disk. Only asking every voter would avoid that, and then one dead voter would end all denials.
   It was first excused (b8b194b), which made the check looser than it had been, and a review said so. That was the wrong way round: a
   denial is worth little and a wrong one is final. Every voter must now deny a bid, and the check is as it was. The mutant
-  that let a voter be sure before it had heard from all the others then survived 50,000 seeds, so it now removes the new rule. The old one stays, unproven.
+  that let a voter be sure before it had heard from all the others then survived 50,000 seeds, so it now removes the new rule. The old one stays. That change also left two stories passing without the rules that they were written for, so each rule has a new story.
 - A plot could strike after the healing, and kill a voter of the quorum (seed 44478).
 - A property test of deadlines drew them in any order, and failed. A node's deadlines never go back, so the test was wrong.
+
+## On the way to a clean million
+
+| Fault | Found by | Fix, and its test |
+|---|---|---|
+| **P5:** a follower kept a stand-in's wrong time for 2 s after a partition, because that sample had the shortest round trip | Seed 60265601 at 7488d63 | It ignores sources that it has stopped asking. `TestAFollowerDropsTheTimeOfASourceThatItHasLeft` |
+| **Progress:** a queue left a region's round trip at 1.6 s, and with that link then cut, nothing lowered it. A launch got three tries in its 3 s | Seed 60528168 at 7488d63 | The estimate stops at 400 ms. `TestALongQueueDoesNotPassForDistance` |
+| **P3:** a relay that restarted after an auction opened ignored its own feed's reorg, and served the parent until a quorum's word came | A second checker, on real processes. The simulator's feed had copied the fault, and `tollgate check` excuses a relay for 3 s after a restart | The feed also judges auctions that came from peers. `TestARelayRestartedMidAuctionBelievesItsOwnFeedsReorg` |
+| A relay that started on a failing disk exited | `faults`, seed 7371660 | It waits. `TestARelayStartedOnAFailingDiskWaitsForIt` |
+| One failed write to the registrations or the ledger ended the process. The devnet's disk faults reach neither | Reading | `internal/kv`, and its tests |
+| A voter whose clock had been ahead skipped its audits until real time caught up | Reading | `TestSlotsAreAuditedAgainOnceAFastClockIsPutRight` |
+| A stall on one leg of an exchange was reported as a wrong clock | The soak | `TestAStalledExchangeIsNoSkew` |
+
+Two more seeds, at 6c20b6e, showed demands that went past the promises:
+
+- In 50365925 a follower had rejoined, and was failed for being stale 223 ms after its region's only voter died. Finding another source
+  takes a round trip. The check now lets off a follower that has served since it started, if its last voter stopped in the last 400 ms.
+- In 50167719 every disk was wiped during a roster change, and the simulated operator ignored the file that every status asked for. My
+  first correction only turned that into a split, which excuses a stall, and a review caught it. A rival that outlives every copy of the other
+  roster must now make progress, and in that seed it does. The same review found that putting the old file back excused too much.

@@ -47,3 +47,10 @@ Each figure is one run, and the other jobs' noise is larger than the differences
 show that pausing the collector helps. It stays because the runtime's trace showed a collection for every 100 MB allocated,
 with pauses of 1 to 12 ms each (seen while reading bids back). I expected the generator's own work to set its lateness. The median was 0.1 to 0.5 ms in
 every run but the two saturated ones, which points instead at waiting for a core.
+
+## The report's costs were wrong twice
+
+Reading bids back was counted as a slot's cost, which took the bytes between regions from under 200 MB to 320. With the read-back off,
+the report said 150 MB, and I published that. But the first sample came at the first burst, so a three-slot run left out a third of its
+quiet bids and still divided by three. The true figure is about 190 MB. Bytes and CPU a slot from before a5dff5d, wherever this journal
+gives them, are low by up to a fifth in runs of three slots, and more in shorter ones. Comparisons within one table stand.

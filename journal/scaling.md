@@ -23,8 +23,7 @@ I found the first two by reading, and fixed all three at once, so I cannot say w
 millisecond and queue among themselves for the lock, and a full allowance drops the builder's lowest bid.
 
 That run still breaks P5's 200 ms, in 15 of 882 requests, and 13,330 bids were refused as `overloaded`. The profile is flat,
-with a goroutine per bid as its largest part, so **the next bottleneck is probably that goroutine**: a stream could hand the
-node its bids in batches, and take the answers the same way.
+with a goroutine per bid as its largest part, so a stream now [hands the node its bids in batches](bid-flood.md).
 
 ## More relays
 

@@ -18,6 +18,33 @@ All figures here are from a shared 32-core machine.
 
 ## A million seeds
 
+At 151bbb1, the last change to the protocol, **1,000,000 seeds from 100,000,000 had no failure**. They took 33 minutes.
+
+| Exercised | Count |
+|---|---|
+| Bids acknowledged | 17,696,845 |
+| Headers served | 563,718,825 |
+| Deliveries held to 1 s | 1,533,514 |
+| Answers held to agreement | 6,564,600 |
+| Restarts held to 3 s | 85,413 |
+| Repairs seen through | 179,340 |
+| Roster changes | 100,000 |
+
+These breaches fell under [the two exceptions for lost disks](../docs/promises.md#when-disks-are-lost), and did not count as failures:
+
+| Excused | Runs |
+|---|---|
+| A stale header, after a slot was forgotten by all in reach. A plot aims at this | 35,717 |
+| A second block, likewise | 34 |
+| A stale header from a revived roster | 7 |
+| Two rosters in force, or one slot served under both | 9 |
+| A change that stalled after such a split | 2 |
+
+That was the fifth attempt, each from fresh seeds. The other four were stopped by fixes after 450,000, 600,000, none and 150,000 seeds, and
+had [four failures](faults-found.md#on-the-way-to-a-clean-million) between them. At one in 300,000, another million could well find a fifth.
+
+### The first million
+
 At 11a3b30, 974,400 seeds from 5,000,000 to 6,160,000 ran on 168 machines, and **7 failed**. At 2fa33dc another 825,000
 runs had 11 failures; I read three of those, two of the first kind below and one healed quorum that did not save a bid.
 

@@ -66,3 +66,12 @@ The shaper's p99 misses its aim of 1 ms. It was measured with a load average of 
   At 0.6% it gets one (1.60).
 
 **Known limit.** Random loss above 40% is taken for congestion, and parity does not cover long bursts of loss: both fall back on repair.
+
+## Many fetches into a capped link
+
+Reading 400 bids back, 32 at a time, over links of 50 Mbit/s made the relays send 7.9 GB in 22 s, and 152 reads timed out. A search
+asked another holder after each round trip and 70 ms, every holder sent the whole payload, and nothing cancels a transfer. Read-backs now double that
+wait each time, which gave 3.6 GB, 18 s and 102 timeouts (one run each). Deliveries still hedge briskly, as there is one a slot.
+
+The waste that remains is the price of having no slow start: each pair of relays begins at the full rate, and has a floor of 4 Mbit/s,
+however many pairs share the link. A rate for each pair of regions would fix that, and is not built.
