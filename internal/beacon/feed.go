@@ -119,6 +119,11 @@ func (f *feed) learnKey(index uint64, key auction.PublicKey) {
 	}
 }
 
+// stuckBefore reports whether the node's last word came before a slot could be on sale.
+func (f *feed) stuckBefore(slot auction.Slot) bool {
+	return f.latest != 0 && f.latest < slot && f.forks.headSlot()+1 < slot
+}
+
 // ranked orders feeds by whom to believe: those connected, then those furthest
 // on, then as configured.
 func ranked(feeds []*feed) []*feed {
@@ -156,9 +161,7 @@ func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.F
 		}
 	}
 	for key, parentRoot := range hearsay {
-		best := feeds[0]
-		behind := best.latest != 0 && best.latest < key.Slot
-		if !seen[key] && !behind && best.forks.isOrphaned(parentRoot) {
+		if best := feeds[0]; !seen[key] && !best.stuckBefore(key.Slot) && best.forks.isOrphaned(parentRoot) {
 			view.Abandoned = append(view.Abandoned, key)
 		}
 	}

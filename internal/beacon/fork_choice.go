@@ -106,6 +106,13 @@ func (f *forkChoice) onAttributes(parent auction.Hash, number uint64) {
 	f.judge()
 }
 
+func (f *forkChoice) headSlot() auction.Slot {
+	if head := f.blocks[f.head]; head != nil {
+		return head.slot
+	}
+	return 0
+}
+
 // isOrphaned reports whether a block was on the chain and no longer is.
 func (f *forkChoice) isOrphaned(root auction.Hash) bool {
 	b, known := f.blocks[root]
