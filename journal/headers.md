@@ -34,6 +34,11 @@ This form was not run on the rig above.
 | | Ahead | 4.0, 4.1, 4.0 | 22, 18, 18 | 291, 288, 281 |
 | One machine, four seeds | On request | 3.8 to 4.2 | 8.4, 8.6, 9.6, 8.0 | 199, 204, 200, 201 |
 | | Ahead | 1.0 to 1.1 | 9.1, 7.5, 5.0, 6.6 | 201, 205, 202, 204 |
-@AB@
+| Another with a busy host, six pairs | On request | 5.3 to 13.9 | 14, 18, 89, 18, 11, 43 | 216, 219, 503, 228, 209, 310 |
+| | Ahead | 1.6 to 6.9 | 10, 60, 31, 14, 27, 16 | 221, 475, 276, 233, 309, 224 |
 
-It costs a relay 0 to 200 ms of CPU a slot. On the separate machines the request also crosses a tunnel that shares the relay's two cores.
+On the separate machines the request also crosses a tunnel that shares the relay's two cores.
+
+Signing ahead costs a relay up to 200 ms of CPU a slot. With cores of its own, bids do not notice. On one machine it cost the headline 1 to 5 ms in
+the pairs with a quiet host, and that figure matters more. So it follows the spare threads: on by default, and off where `GOMAXPROCS`
+says that cores are shared, as in the devnet.

@@ -12,14 +12,21 @@ import (
 
 const spareThreads = 4
 
-var count = runtime.GOMAXPROCS(0)
+var (
+	count  = runtime.GOMAXPROCS(0)
+	shared = os.Getenv("GOMAXPROCS") != ""
+)
 
 // Count is how many cores the process has. Heavy work is split that many ways at most.
 func Count() int { return count }
 
-// AddSpareThreads runs more threads than there are cores, unless GOMAXPROCS sets the number.
+// Shared reports whether the operator has rationed this process with GOMAXPROCS.
+// Its idle time is then taken to be another process's, and not to be spent.
+func Shared() bool { return shared }
+
+// AddSpareThreads runs more threads than there are cores, unless those are shared.
 func AddSpareThreads() {
-	if os.Getenv("GOMAXPROCS") == "" {
+	if !shared {
 		runtime.GOMAXPROCS(count + spareThreads)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/cores"
 	"github.com/tollgate-relay/tollgate/internal/eth"
 	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 	"github.com/tollgate-relay/tollgate/internal/wait"
@@ -43,7 +44,7 @@ func (r *Relay) signedHeader(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 }
 
 func (r *Relay) noteLeader(bid *auction.Bid) {
-	if r.network.SlotStart(bid.Key.Slot).Sub(r.wallClock()) < signAheadFrom {
+	if !cores.Shared() && r.network.SlotStart(bid.Key.Slot).Sub(r.wallClock()) < signAheadFrom {
 		r.headers.leader.Store(bid)
 		r.headers.newLeader.Raise()
 	}
