@@ -1,18 +1,17 @@
 # Draws scaling.svg from the figures in performance.md: gnuplot scaling.gnuplot
+# Each point is the median of its runs.
 $rate << END
-10000 200 280
-30000 209 278
-100000 230 305
+10000 175 216
+30000 180 226
+100000 184 239
+END
+$flood << END
 300000 369 622
 END
-$relays << END
-40 159 178
-200 160 178
-1000 157 177
-END
 $machines << END
-40 246 361
-1000 368 448
+40 221 302
+200 219 272
+1000 226 321
 END
 
 set terminal svg size 900,340 font "sans-serif,13" background "white"
@@ -27,16 +26,16 @@ set border 3
 set tics nomirror
 set style data linespoints
 
-set title "40 relays on separate machines"
+set title "40 relays on one machine"
 set xlabel "Bids a second in the burst"
 set xrange [8000:380000]
 set xtics ("10,000" 10000, "30,000" 30000, "100,000" 100000, "300,000" 300000)
-plot $rate using 1:3 title "p99" lw 2 pt 7, $rate using 1:2 title "median" lw 2 pt 7, 150 title "links alone" with lines dt 2 lc "gray40"
+plot $rate using 1:3 title "p99" lw 2 pt 7, $rate using 1:2 title "median" lw 2 pt 7, \
+     $flood using 1:3 title "p99, separate machines" with points pt 7, 150 title "links alone" with lines dt 2 lc "gray40"
 
-set title "10,000 bids a second"
+set title "Separate machines, 10,000 bids/s"
 set xlabel "Relays"
 set xrange [32:1250]
 set xtics ("40" 40, "200" 200, "1,000" 1000)
-plot $machines using 1:3 title "p99, separate machines" lw 2 pt 7, $machines using 1:2 title "median, separate machines" lw 2 pt 7, \
-     $relays using 1:3 title "p99, simulator" lw 2 pt 7, 150 title "links alone" with lines dt 2 lc "gray40"
+plot $machines using 1:3 title "p99" lw 2 pt 7, $machines using 1:2 title "median" lw 2 pt 7, 150 title "links alone" with lines dt 2 lc "gray40"
 unset multiplot

@@ -42,3 +42,5 @@ On the separate machines the request also crosses a tunnel that shares the relay
 Signing ahead costs a relay up to 200 ms of CPU a slot. With cores of its own, bids do not notice. On one machine it cost the headline 1 to 5 ms in
 the pairs with a quiet host, and that figure matters more. So it follows the spare threads: on by default, and off where `GOMAXPROCS`
 says that cores are shared, as in the devnet.
+
+I nearly shipped it without that switch. At five relays to a 2-core machine it [doubled the p99 of 1,000 relays](scaling.md#1000-relays-on-200-machines).

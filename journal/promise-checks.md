@@ -164,3 +164,10 @@ Both changes that answered the review of 7488d63 are sound, and 5,000 fresh rost
 - Two older excuses are wider than the docs. A revival excuses P2 and P6 until the run ends, not only while the old roster runs. And it is granted
   if no voter that remembers is in reach in the first 500 ms, although a roll call that has no quorum by then goes on and may hear one.
 - P5's "short of CPU" has no threshold, so no check can tell when it applies.
+
+## After the last fix
+
+efbdecb closed that gap: a feed is current once its head is in the slot before the auction. The same ten runs on one machine were then repeated
+with fresh seeds and both checkers: 433 slots, 200 of them with random faults. There was no violation, the slowest payload took 705 ms, and none of the
+434 rounds inside P5's conditions split. The two `faults` runs had seeds 36118154 and 433926395. The runs on separate machines were not repeated.
+The only later change to the relay, c7575a0, stops it signing headers ahead where `GOMAXPROCS` is set.

@@ -114,6 +114,27 @@ Pebble databases. A thousand idle relays and their shaper take 20 cores.
 | Stop Pebble's ticks | Not run. Its only scheduler without them is meant for tests. |
 | Poll every 60 ms | Not run. Two levels would spend 120 of the 395 ms in which a relay must prove itself fresh. |
 
+### 1,000 relays on 200 machines
+
+With those changes, the full `kestrel` burst, and clocks set together before each run. No run had a violation, every relay was in service for
+slot 1, and no payload took over 805 ms. Forty relays on the same machines had a p99 of 313 to 329 ms in the same quarter of an hour.
+
+| Placement | Spare threads | Signed ahead | Everywhere p50 / p99, ms | One winner, one date |
+|---|---|---|---|---|
+| Five to a machine | Yes | Yes | 366 / 628; 362 / 653 | 6 and 13 of 16 |
+| Five to a machine | Yes | No | 247 / 355 | 9 of 12 |
+| Each voter alone, and five or six followers to a machine | Yes | No | 230 / 444 | 11 of 12 |
+| The same | Yes | Yes | 241 / 314 | 9 of 12 |
+| **Five to a machine, `GOMAXPROCS=2`** | No | No | 212 / 283; 240 / 359 | 12 and 10 of 12 |
+
+The first two runs looked like a limit of the design. They were five relays each [signing every leader](headers.md) on the two cores that a voter needed.
+The first of them also refused 5 headers of 3,524. The other rows differ by no more than like runs do, so placement is not shown to matter.
+Agreement is the figure that still suffers.
+
+One machine can vary the number of relays only under a lighter load (`many-relays.toml`, three runs each at e5e264e). The p99 was 193 to 210 ms at 40
+relays, 201 to 214 at 200 and 238 to 288 at 500, where the shaper ran 50 ms late. At 1,000 the devnet started the chain too soon, and all three were void.
+It now waits longer, which has not been run at that size.
+
 ## Slower and narrower links
 
 `kestrel` on the 40 machines at de3e679, three slots each. No promise was broken.
