@@ -171,8 +171,9 @@ func (d *Devnet) Start() error {
 func (d *Devnet) startupTime() time.Duration {
 	// The relays that are already up slow the rest, however many cores there are.
 	const cpuPerRelay, crowdingPerRelay = 500 * time.Millisecond, 25 * time.Millisecond
-	relays, cores := time.Duration(len(d.relays)), time.Duration(min(runtime.GOMAXPROCS(0), len(d.relays)))
-	return 3*time.Second + cpuPerRelay*relays/cores + crowdingPerRelay*relays
+	cores := min(runtime.GOMAXPROCS(0), len(d.relays))
+	perRelay := cpuPerRelay/time.Duration(cores) + crowdingPerRelay
+	return 3*time.Second + perRelay*time.Duration(len(d.relays))
 }
 
 func (d *Devnet) recordRun(began history.Time) {
