@@ -92,7 +92,7 @@ the traces of the other ten fit a change of minutes before, which slowed the fol
 ## Removing rules
 
 `mutants_test.go` takes out one rule at a time, through a build overlay. Seeds run from 0 until the named promise breaks for a
-client. These are the first such seeds at 6ed114f.
+client. These are the first such seeds at 6ed114f. All 27 were still caught at c52d28d.
 
 | Rule removed | Breaks | First seed |
 |---|---|---|
