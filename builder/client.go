@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/tollgate-relay/tollgate/internal/stream"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
 // These bound a client's memory. A relay refuses bids long before either.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/tollgate-relay/tollgate/internal/stream"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
 // Dialer holds the options for reaching a relay. The zero value is ready to use.

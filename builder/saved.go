@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/stream"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
 // UnknownBid is the code of the error from SavedBid when the builder has no

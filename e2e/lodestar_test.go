@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 )
 
 // object is a JSON object. Those for Lodestar are described in lodestar/proposer.js.

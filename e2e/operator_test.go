@@ -18,11 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/config/tomlfile"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/status"
-	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 func (n *network) awaitStatus(t *testing.T, relay int, wanted func(status.Status) bool) status.Status {

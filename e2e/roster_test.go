@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/status"
-	"github.com/tollgate-relay/tollgate/internal/testbed/check"
-	"github.com/tollgate-relay/tollgate/internal/testbed/devnet"
-	"github.com/tollgate-relay/tollgate/internal/testbed/history"
-	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/check"
+	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 const rosterTestSlots = 22

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/testbed/check"
-	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/check"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
 // play runs `tollgate devnet` to its end, and requires that every promise was

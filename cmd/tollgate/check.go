@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tollgate-relay/tollgate/internal/testbed/history"
-	"github.com/tollgate-relay/tollgate/internal/testbed/report"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/report"
 )
 
 type checkCmd struct {

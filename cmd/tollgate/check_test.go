@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/testbed/history"
-	"github.com/tollgate-relay/tollgate/internal/testbed/history/historytest"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/history/historytest"
 )
 
 func historyFile(t *testing.T, record history.Record) string {

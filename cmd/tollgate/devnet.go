@@ -9,11 +9,11 @@ import (
 	"os"
 	"text/tabwriter"
 
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/testbed/devnet"
-	"github.com/tollgate-relay/tollgate/internal/testbed/history"
-	"github.com/tollgate-relay/tollgate/internal/testbed/report"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/report"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 type devnetCmd struct {

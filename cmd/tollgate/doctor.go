@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"github.com/tollgate-relay/tollgate/internal/doctor"
+	"github.com/tollgate-relay/tollgate/internal/ops/doctor"
 )
 
 type doctorCmd struct {

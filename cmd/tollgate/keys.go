@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 type keysCmd struct {

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/tollgate-relay/tollgate/internal/testbed/devnet"
+	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
 )
 
 type layoutCmd struct {

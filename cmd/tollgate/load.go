@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/tollgate-relay/tollgate/internal/testbed/load"
+	"github.com/tollgate-relay/tollgate/internal/lab/load"
 )
 
 type loadCmd struct {

@@ -6,9 +6,9 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/cores"
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	_ "github.com/tollgate-relay/tollgate/internal/onearena" // keeps memory outside the Go heap from creeping
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/tollgate-relay/tollgate/internal/beacon"
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/testbed/devnet"
-	"github.com/tollgate-relay/tollgate/internal/testbed/history"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 type sampleCmd struct {

@@ -1,6 +1,6 @@
 package main
 
-import "github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+import "github.com/tollgate-relay/tollgate/internal/lab/scenario"
 
 // scenarioFlags choose the scenario of a test command.
 type scenarioFlags struct {

@@ -11,9 +11,9 @@ import (
 	"runtime"
 	"text/tabwriter"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/testbed/load/traffic"
-	"github.com/tollgate-relay/tollgate/internal/testbed/scenario"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 )
 
 func main() {

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/store"
-	"github.com/tollgate-relay/tollgate/internal/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 )
 
 // BenchmarkOpen shows how start-up depends on history. Payloads are tiny, since opening reads no pack.

@@ -13,10 +13,10 @@ import (
 	"github.com/quic-go/quic-go"
 	"github.com/xtaci/kcp-go/v5"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
-	"github.com/tollgate-relay/tollgate/internal/testbed/shaper"
-	"github.com/tollgate-relay/tollgate/internal/transport"
-	"github.com/tollgate-relay/tollgate/internal/transport/udp"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/peer/udp"
 )
 
 func everywhere(link shaper.Link) func(_, _ roster.Region) shaper.Link {

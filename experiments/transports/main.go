@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/testbed/shaper"
+	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
 )
 
 var (

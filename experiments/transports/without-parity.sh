@@ -2,7 +2,7 @@
 # Runs the harness on Tollgate's transport with no parity for bulk messages, leaving the tree as it is.
 set -eu
 cd "$(dirname "$0")"
-source=$(cd ../../internal/transport && pwd)/transfer.go
+source=$(cd ../../internal/peer/transport && pwd)/transfer.go
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
 sed -E 's/^(	bulkRisk +=) [0-9.]+/\1 1000/' "$source" >"$scratch/transfer.go"

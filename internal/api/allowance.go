@@ -3,7 +3,7 @@ package api
 import (
 	"sync"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // allowance counts the bytes uploaded by each source in the latest slots. Only

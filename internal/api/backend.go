@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
 // Backend is the relay behind the API. Its methods are called concurrently.

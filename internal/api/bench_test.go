@@ -15,8 +15,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/api"
-	"github.com/tollgate-relay/tollgate/internal/eth"
-	"github.com/tollgate-relay/tollgate/internal/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 )
 
 // reportCPU returns a function that reports the CPU time per bid since now.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/ledger"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
 func parseText(kind ledger.Kind, text string) (ledger.Query, error) {

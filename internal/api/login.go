@@ -3,8 +3,8 @@ package api
 import (
 	"context"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/stream"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
 // greet runs the handshake and tells the builder how it went.

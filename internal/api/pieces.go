@@ -6,8 +6,8 @@ import (
 	"sync"
 	"unique"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
 )
 
 // What the cache spends on a piece beyond its bytes, and on each of its senders.

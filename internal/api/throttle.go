@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tollgate-relay/tollgate/internal/cores"
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 )
 
 // Throttle runs a signature check for a client that is not yet known, once that

@@ -4,9 +4,9 @@ import (
 	"context"
 	"io"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/stream"
 )
 
 // fetch gets a bid's payload over the stream. It takes one round trip, or two

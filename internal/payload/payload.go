@@ -5,7 +5,7 @@ package payload
 import (
 	"crypto/sha256"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // Limits on one payload, set above what a valid block can reach.

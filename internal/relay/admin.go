@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/tollgate-relay/tollgate/internal/live"
-	"github.com/tollgate-relay/tollgate/internal/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/live"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 // adminHandler may be called before the relay has started.

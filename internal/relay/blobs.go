@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/courier"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 )
 
 const (
@@ -56,7 +56,7 @@ func (r *Relay) adoptBlob(_ context.Context, _ roster.RelayID, request []byte) (
 	return nil, r.validator.CheckBlob(slot, blob)
 }
 
-func (r *Relay) everyVoter(slot auction.Slot) (route courier.Route) {
-	r.driver.inspect(func(l *succession.Line, now node.Time) { route = l.Holders(now, slot) })
+func (r *Relay) everyVoter(slot auction.Slot) (route transfer.Route) {
+	r.driver.inspect(func(l *membership.Line, now node.Time) { route = l.Holders(now, slot) })
 	return route
 }

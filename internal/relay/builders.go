@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/payload"
-	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
 )
 
 var builderNotAllowed = auction.Refuse(auction.BuilderNotAllowed, "this builder is blocked, or not listed in the roster")
@@ -22,7 +22,7 @@ func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
 
 // Bid implements api.Backend. A bid gets a goroutine only if it gets a turn.
 func (r *Relay) Bid(ctx context.Context, offers ...*api.Offer) {
-	r.driver.offer(func(l *succession.Line, now node.Time) {
+	r.driver.offer(func(l *membership.Line, now node.Time) {
 		for _, offer := range offers {
 			trace := &offer.Trace
 			if !r.AllowsBuilder(trace.Builder) {
@@ -56,14 +56,14 @@ func (r *Relay) takeTurn(ctx context.Context, offer *api.Offer, job node.Validat
 	r.logStep("turn", offer.Trace.BlockHash, "streamed", offer.Authenticated)
 	upload, err := r.validate(ctx, offer, job.Holders)
 	r.logStep("validated", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
-	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect {
+	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect {
 		return l.Validated(now, job.Ticket, upload, asRefusal(err))
 	})
 }
 
 // SavedBid implements api.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
-	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, ticket node.Ticket) []node.Effect {
 		return l.ReadBack(now, ticket, slot, blockHash, builder)
 	})
 	if err != nil {

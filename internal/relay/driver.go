@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
 // driver lets many goroutines share the protocol: a line of nodes, one per roster.
@@ -22,7 +22,7 @@ type driver struct {
 	offering sync.Mutex
 
 	mu         sync.Mutex
-	line       *succession.Line
+	line       *membership.Line
 	timer      *time.Timer
 	timerAt    time.Duration
 	requests   map[node.Ticket]listener
@@ -33,7 +33,7 @@ type driver struct {
 // Answer. It runs under the lock, so it must not block.
 type listener func(node.Effect)
 
-func newDriver(line *succession.Line, now func() node.Time, perform func(node.Effect)) *driver {
+func newDriver(line *membership.Line, now func() node.Time, perform func(node.Effect)) *driver {
 	return &driver{
 		now: now, perform: perform,
 		line: line, timer: time.NewTimer(0), requests: map[node.Ticket]listener{},
@@ -53,7 +53,7 @@ func (d *driver) run(ctx context.Context, gather func(func())) {
 }
 
 func (d *driver) tick() {
-	d.step(func(l *succession.Line, now node.Time) []node.Effect {
+	d.step(func(l *membership.Line, now node.Time) []node.Effect {
 		d.timerAt = 0
 		return l.Tick(now)
 	})
@@ -61,7 +61,7 @@ func (d *driver) tick() {
 
 // step gives the node one event. The clocks are read under the lock, so that
 // time never runs backwards for the node, and no wait for the lock goes uncounted.
-func (d *driver) step(event func(*succession.Line, node.Time) []node.Effect) {
+func (d *driver) step(event func(*membership.Line, node.Time) []node.Effect) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
@@ -73,8 +73,8 @@ func (d *driver) step(event func(*succession.Line, node.Time) []node.Effect) {
 }
 
 // inspect runs a function that reads the node, or changes it and leaves no effects.
-func (d *driver) inspect(look func(*succession.Line, node.Time)) {
-	d.step(func(l *succession.Line, now node.Time) []node.Effect { look(l, now); return nil })
+func (d *driver) inspect(look func(*membership.Line, node.Time)) {
+	d.step(func(l *membership.Line, now node.Time) []node.Effect { look(l, now); return nil })
 }
 
 // dispatch carries out effects. Call it under the lock.
@@ -101,7 +101,7 @@ func (d *driver) ticketFor(hear listener) node.Ticket {
 
 // offer runs a function that dispatches a batch of bids. Batches queue for the lock among
 // themselves first, so that gossip and proposers wait behind one of them, and not thousands.
-func (d *driver) offer(batch func(*succession.Line, node.Time)) {
+func (d *driver) offer(batch func(*membership.Line, node.Time)) {
 	d.offering.Lock()
 	defer d.offering.Unlock()
 	d.inspect(batch)
@@ -109,9 +109,9 @@ func (d *driver) offer(batch func(*succession.Line, node.Time)) {
 
 // ask makes a request that needs no Validate, and waits for its answer. The node
 // finishes the work even if ctx ends first.
-func (d *driver) ask(ctx context.Context, event func(*succession.Line, node.Time, node.Ticket) []node.Effect) (node.Answer, error) {
+func (d *driver) ask(ctx context.Context, event func(*membership.Line, node.Time, node.Ticket) []node.Effect) (node.Answer, error) {
 	replies := make(chan node.Effect, 1)
-	d.step(func(l *succession.Line, now node.Time) []node.Effect {
+	d.step(func(l *membership.Line, now node.Time) []node.Effect {
 		return event(l, now, d.ticketFor(func(reply node.Effect) { replies <- reply }))
 	})
 	select {

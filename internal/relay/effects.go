@@ -1,12 +1,12 @@
 package relay
 
 import (
-	"github.com/tollgate-relay/tollgate/internal/eth"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/message"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/transport"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 // perform carries out what the node asked for. Whatever can block gets a goroutine.
@@ -23,9 +23,9 @@ func (r *Relay) perform(effect node.Effect) {
 		go r.keep(e.Bid)
 	case node.SaveSlot:
 		go r.saveSlot(e.Slot)
-	case succession.Save:
+	case membership.Save:
 		go r.saveRosters(e.Records)
-	case succession.Changed:
+	case membership.Changed:
 		r.rostersChanged(e.Terms)
 	case node.Lookup:
 		go r.lookUp(e)

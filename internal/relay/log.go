@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/protocol/tips"
-	"github.com/tollgate-relay/tollgate/internal/status"
-	"github.com/tollgate-relay/tollgate/internal/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 const closePoll = 500 * time.Millisecond
@@ -81,7 +81,7 @@ func (r *Relay) logStep(step string, block auction.Hash, attributes ...any) {
 
 // logRosterProgress writes a line for each step of a change.
 func (r *Relay) logRosterProgress(ctx context.Context) {
-	var logged succession.Progress
+	var logged membership.Progress
 	for range wait.Every(ctx, filePoll) {
 		if p := r.rosterProgress(); p != logged {
 			logged = p

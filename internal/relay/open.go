@@ -10,17 +10,17 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
-	"github.com/tollgate-relay/tollgate/internal/beacon"
-	"github.com/tollgate-relay/tollgate/internal/blocksim"
-	"github.com/tollgate-relay/tollgate/internal/courier"
-	"github.com/tollgate-relay/tollgate/internal/eth"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/registry"
-	"github.com/tollgate-relay/tollgate/internal/repairer"
-	"github.com/tollgate-relay/tollgate/internal/store"
-	"github.com/tollgate-relay/tollgate/internal/transport"
-	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
-	"github.com/tollgate-relay/tollgate/internal/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/registry"
 )
 
 const diskRetry = 250 * time.Millisecond
@@ -68,7 +68,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.transport.Close)
-	r.courier = courier.New(r.transport, r.store, r.regionOf, self, r.arrived)
+	r.courier = transfer.New(r.transport, r.store, r.regionOf, self, r.arrived)
 	closers = append(closers, func() error { r.courier.Close(); return nil })
 	r.transport.HandleRestart(r.courier.PeerRestarted)
 	r.transport.Handle(transport.Protocol, r.receive)

@@ -1,17 +1,17 @@
 package relay
 
 import (
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/message"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/transport"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 func (r *Relay) receive(from roster.RelayID, data []byte) {
 	if m := r.decode(from, data); m != nil {
-		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Receive(now, from, m) })
+		r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Receive(now, from, m) })
 	}
 }
 
@@ -20,7 +20,7 @@ func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newB
 	if m := r.decode(from, note); m != nil {
 		r.logStep("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
 		cargo := node.Cargo{Bid: bid, NewBytes: newBytes}
-		r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Arrived(now, from, m, cargo) })
+		r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Arrived(now, from, m, cargo) })
 	}
 }
 

@@ -5,19 +5,19 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/eth"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/status"
-	"github.com/tollgate-relay/tollgate/internal/transport"
-	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 // ProbeLinks stands in for a relay that is not running, on its port and with its
 // key, for long enough to measure the links to its peers.
 func ProbeLinks(ctx context.Context, setup *config.Setup, network *eth.Network) ([]status.Link, error) {
 	r := &Relay{setup: setup, network: network, log: slog.New(slog.DiscardHandler)}
-	held := r.rostersOf([]succession.Term{{Charter: setup.Roster.Charter()}})
+	held := r.rostersOf([]membership.Term{{Charter: setup.Roster.Charter()}})
 	port, err := transport.Listen(r.transportConfig(held))
 	if err != nil {
 		return nil, err

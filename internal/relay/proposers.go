@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
-	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/payload"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/wait"
 )
 
 const (
@@ -33,7 +33,7 @@ func (r *Relay) Ready() error {
 		return err
 	}
 	var refusal *auction.Refusal
-	r.driver.inspect(func(l *succession.Line, now node.Time) { refusal = l.Ready(now) })
+	r.driver.inspect(func(l *membership.Line, now node.Time) { refusal = l.Ready(now) })
 	return asError(refusal)
 }
 
@@ -59,7 +59,7 @@ func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*a
 	if !asOf.IsZero() {
 		moment = new(asOf.Sub(r.network.GenesisTime))
 	}
-	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, ticket node.Ticket) []node.Effect {
 		return l.Header(now, ticket, key, moment)
 	})
 	return answer.Bid, err
@@ -78,7 +78,7 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 		return nil, err
 	}
 	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
-	answer, err := r.driver.ask(ctx, func(l *succession.Line, now node.Time, ticket node.Ticket) []node.Effect {
+	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, ticket node.Ticket) []node.Effect {
 		return l.Deliver(now, ticket, signed, reveal, transit)
 	})
 	if err != nil || !reveal {
@@ -112,7 +112,7 @@ func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error)
 
 func (r *Relay) publish(job node.Publish) {
 	verdict, detail := r.tryPublish(job)
-	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Published(now, job, verdict, detail) })
+	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Published(now, job, verdict, detail) })
 	if verdict == auction.Broadcast {
 		r.recordDelivery(job.Bid)
 	} else {

@@ -18,24 +18,24 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
-	"github.com/tollgate-relay/tollgate/internal/beacon"
-	"github.com/tollgate-relay/tollgate/internal/blocksim"
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/courier"
-	"github.com/tollgate-relay/tollgate/internal/eth"
-	"github.com/tollgate-relay/tollgate/internal/ledger"
-	"github.com/tollgate-relay/tollgate/internal/live"
-	"github.com/tollgate-relay/tollgate/internal/logging"
-	"github.com/tollgate-relay/tollgate/internal/metrics"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/registry"
-	"github.com/tollgate-relay/tollgate/internal/repairer"
-	"github.com/tollgate-relay/tollgate/internal/store"
-	"github.com/tollgate-relay/tollgate/internal/transport"
-	"github.com/tollgate-relay/tollgate/internal/transport/rpc"
-	"github.com/tollgate-relay/tollgate/internal/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/live"
+	"github.com/tollgate-relay/tollgate/internal/ops/logging"
+	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
+	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+	"github.com/tollgate-relay/tollgate/internal/records/registry"
 )
 
 // Relay is one running relay.
@@ -62,7 +62,7 @@ type Relay struct {
 	validator *eth.Validator
 	store     *store.Store
 	transport *transport.Transport
-	courier   *courier.Courier
+	courier   *transfer.Courier
 	registry  *registry.Registry
 	repairer  *repairer.Repairer
 	calls     *rpc.Endpoint
@@ -139,7 +139,7 @@ func (r *Relay) now() node.Time {
 
 func (r *Relay) observe(view auction.FeedView) {
 	r.board.Observe(view, r.wallClock())
-	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Observe(now, view) })
+	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Observe(now, view) })
 }
 
 // lastClosedSlot returns the last slot for which no more bids or blocks are taken.

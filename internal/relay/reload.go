@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 const filePoll = 500 * time.Millisecond

@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/ledger"
-	"github.com/tollgate-relay/tollgate/internal/live"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/status"
-	"github.com/tollgate-relay/tollgate/internal/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/live"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
 // openReporting builds the parts that tell of auctions and take no part in them.

@@ -13,12 +13,12 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/tollgate-relay/tollgate/internal/config"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/transport"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 // copiesPerLaunch is how many times a gate usually sends a payload on.
@@ -39,8 +39,8 @@ func (r *Relay) home() *config.Roster { return r.rosters.Load().home }
 func (r *Relay) rostersPath() string { return filepath.Join(r.setup.Relay.DataDir, "rosters.json") }
 
 // openLine starts the protocol from the rosters on disk and the one installed.
-func (r *Relay) openLine(chainSlot auction.Slot) (*succession.Line, error) {
-	c := succession.Config{
+func (r *Relay) openLine(chainSlot auction.Slot) (*membership.Line, error) {
+	c := membership.Config{
 		Node: node.Config{
 			Self:                 r.setup.Self.ID,
 			SlotDuration:         r.network.SlotDuration,
@@ -55,9 +55,9 @@ func (r *Relay) openLine(chainSlot auction.Slot) (*succession.Line, error) {
 	if err == nil {
 		err = json.Unmarshal(text, &c.Saved)
 	}
-	var line *succession.Line
+	var line *membership.Line
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		line, err = succession.New(c, r.now())
+		line, err = membership.New(c, r.now())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w: install the current roster and delete this file, to fetch it again from peers", r.rostersPath(), err)
@@ -66,7 +66,7 @@ func (r *Relay) openLine(chainSlot auction.Slot) (*succession.Line, error) {
 	return line, nil
 }
 
-func readCharter(document []byte) (*succession.Charter, error) {
+func readCharter(document []byte) (*membership.Charter, error) {
 	file, err := config.ParseRoster("a saved roster", document)
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func readCharter(document []byte) (*succession.Charter, error) {
 	return file.Charter(), nil
 }
 
-func (r *Relay) rostersOf(terms []succession.Term) *rosters {
+func (r *Relay) rostersOf(terms []membership.Term) *rosters {
 	held := &rosters{all: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
 	for _, t := range terms {
 		file, err := config.ParseRoster("a roster in hand", t.Document)
@@ -93,11 +93,11 @@ func (r *Relay) rostersOf(terms []succession.Term) *rosters {
 	return held
 }
 
-func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.Roster, t succession.Term) {
+func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.Roster, t membership.Term) {
 	self, _ := t.Members.Member(r.setup.Self.ID)
 	for _, m := range file.Relays {
 		earlier, listed := peers[m.ID]
-		if listed && t.From == succession.Undecided && earlier.Key != m.PeerKey {
+		if listed && t.From == membership.Undecided && earlier.Key != m.PeerKey {
 			continue // a file that is not in force cannot take an id from its owner
 		}
 		peers[m.ID] = transport.Peer{
@@ -126,7 +126,7 @@ func (r *Relay) regionOf(id roster.RelayID) roster.Region { return r.rosters.Loa
 
 func (held *rosters) peerList() []transport.Peer { return slices.Collect(maps.Values(held.peers)) }
 
-func (r *Relay) rostersChanged(terms []succession.Term) {
+func (r *Relay) rostersChanged(terms []membership.Term) {
 	held := r.rostersOf(terms)
 	before := r.rosters.Swap(held)
 	r.transport.SetPeers(held.peerList())
@@ -140,18 +140,18 @@ func (r *Relay) rostersChanged(terms []succession.Term) {
 // installRoster offers the protocol the roster file that was last loaded.
 func (r *Relay) installRoster() {
 	charter := r.rosterFile.Load().Charter()
-	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Install(now, charter) })
+	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Install(now, charter) })
 }
 
-func (r *Relay) saveRosters(records []succession.Record) {
+func (r *Relay) saveRosters(records []membership.Record) {
 	err := r.writeRosters(records)
-	r.driver.step(func(l *succession.Line, now node.Time) []node.Effect { return l.Saved(now, err == nil) })
+	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Saved(now, err == nil) })
 	if err != nil {
 		r.log.Warn("could not save the rosters", "error", err)
 	}
 }
 
-func (r *Relay) writeRosters(records []succession.Record) error {
+func (r *Relay) writeRosters(records []membership.Record) error {
 	text, err := json.Marshal(records)
 	if err = errors.Join(err, r.faults.disk()); err != nil {
 		return err
@@ -166,7 +166,7 @@ func (r *Relay) writeRosters(records []succession.Record) error {
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-func (r *Relay) rosterProgress() (progress succession.Progress) {
-	r.driver.inspect(func(l *succession.Line, now node.Time) { progress = l.Progress(now) })
+func (r *Relay) rosterProgress() (progress membership.Progress) {
+	r.driver.inspect(func(l *membership.Line, now node.Time) { progress = l.Progress(now) })
 	return progress
 }

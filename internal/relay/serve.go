@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // finishLimit is enough for a signed block that has just come in to be delivered.

@@ -7,12 +7,12 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/freshness"
-	"github.com/tollgate-relay/tollgate/internal/protocol/node"
-	"github.com/tollgate-relay/tollgate/internal/protocol/roster"
-	"github.com/tollgate-relay/tollgate/internal/protocol/succession"
-	"github.com/tollgate-relay/tollgate/internal/status"
-	"github.com/tollgate-relay/tollgate/internal/store"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
 // status may be called before the relay has started.
@@ -47,7 +47,7 @@ func (r *Relay) status() status.Status {
 }
 
 func (r *Relay) protocolStatus() (protocol node.Status) {
-	r.driver.inspect(func(l *succession.Line, now node.Time) { protocol = l.Status(now) })
+	r.driver.inspect(func(l *membership.Line, now node.Time) { protocol = l.Status(now) })
 	return protocol
 }
 

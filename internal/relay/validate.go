@@ -7,11 +7,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/api"
-	"github.com/tollgate-relay/tollgate/internal/courier"
-	"github.com/tollgate-relay/tollgate/internal/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
-	"github.com/tollgate-relay/tollgate/internal/protocol/admission"
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 )
 
 // validate makes every check of a bid, the cheapest first, and puts its payload in memory.
-func (r *Relay) validate(ctx context.Context, offer *api.Offer, holders courier.Route) (upload admission.Upload, err error) {
+func (r *Relay) validate(ctx context.Context, offer *api.Offer, holders transfer.Route) (upload admission.Upload, err error) {
 	defer r.metrics.Validation.Observe(time.Now(), &err)
 	trace := &offer.Trace
 	if !r.AllowsBuilder(trace.Builder) { // blocked while the bid waited
@@ -73,7 +73,7 @@ func (r *Relay) simulate(ctx context.Context, fork eth.Fork, p payload.Payload, 
 
 // sendAhead starts a payload on its way, if it is large or has slow checks to come.
 // Holders keep the pieces in memory only, until the bid is launched.
-func (r *Relay) sendAhead(slot auction.Slot, p payload.Payload, holders courier.Route, simulating bool) {
+func (r *Relay) sendAhead(slot auction.Slot, p payload.Payload, holders transfer.Route, simulating bool) {
 	if len(holders) > 0 {
 		pieces, newBlobs := r.validator.Preview(slot, p)
 		r.courier.Scatter(slot, pieces, holders, newBlobs || simulating)

@@ -3,7 +3,7 @@ package relay
 import (
 	"sync"
 
-	"github.com/tollgate-relay/tollgate/internal/protocol/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // watchers are those who want to hear of each new top bid.

@@ -1,0 +1,88 @@
+package kv_test
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
+)
+
+func configFor(files vfs.FS) kv.Config {
+	return kv.Config{
+		Name: "table", Dir: "/table", Format: "1", Logger: slog.New(slog.DiscardHandler),
+		Options: &pebble.Options{FS: files, MemTableSize: 256 << 10},
+	}
+}
+
+func open(t *testing.T, files vfs.FS) *kv.DB {
+	db, err := kv.Open(configFor(files))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	return db
+}
+
+// set writes enough that Pebble soon starts new logs and flushes.
+func set(db *kv.DB, key int) error {
+	return db.Write(func(db *pebble.DB) error { return db.Set(fmt.Append(nil, key), make([]byte, 50_000), pebble.Sync) })
+}
+
+func get(db *kv.DB, key int) error {
+	return db.Read(func(db *pebble.DB) error {
+		_, held, err := db.Get(fmt.Append(nil, key))
+		if err != nil {
+			return err
+		}
+		return held.Close()
+	})
+}
+
+func TestADiskThatFailsAtAnyWriteGivesErrorsAndRecovers(t *testing.T) {
+	for failFrom := range int32(60) {
+		t.Run(fmt.Sprint(failFrom), func(t *testing.T) {
+			t.Parallel()
+			var armed atomic.Bool
+			var writes atomic.Int32
+			disk := vfs.NewCrashableMem()
+			db := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) > failFrom {
+					return errorfs.ErrInjected
+				}
+				return nil
+			})))
+			refused := 0
+			for armed.Store(true); set(db, refused) == nil; {
+				refused++
+			}
+			require.ErrorIs(t, set(db, refused), errorfs.ErrInjected)
+
+			armed.Store(false)
+			require.Eventually(t, func() bool { return set(db, refused) == nil }, time.Minute, 5*time.Millisecond)
+			afterCrash := open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+			for key := range refused + 1 {
+				require.NoError(t, get(afterCrash, key))
+			}
+		})
+	}
+}
+
+func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	disk := vfs.NewMem()
+	db := open(t, disk)
+	require.NoError(t, set(db, 1))
+	require.NoError(t, db.Close())
+	require.ErrorIs(t, get(db, 1), kv.ErrClosed)
+
+	newer := configFor(disk)
+	newer.Format = "2"
+	_, err := kv.Open(newer)
+	require.ErrorContains(t, err, "in format 1, but this version of Tollgate reads format 2")
+	require.NoError(t, get(open(t, disk), 1))
+}

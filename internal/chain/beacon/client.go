@@ -1,0 +1,158 @@
+// Package beacon follows the chain through the standard Beacon API, and
+// publishes blocks to it. It uses several nodes at once, so any may fail.
+package beacon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// retryDelay is the pause before a node that failed is tried again.
+const retryDelay = 250 * time.Millisecond
+
+// Client is a relay's beacon nodes. It is safe for concurrent use.
+type Client struct {
+	network *eth.Network
+	logger  *slog.Logger
+
+	mu    sync.Mutex // guards hearsay and the feeds' state
+	feeds []*feed    // in order of preference
+	// hearsay has the parent's beacon root for each auction that is open at the relay.
+	hearsay map[auction.Key]auction.Hash
+	// changed wakes the reporter.
+	changed wait.Signal
+}
+
+// Duty says who proposes in a slot.
+type Duty struct {
+	Slot     auction.Slot
+	Index    uint64
+	Proposer auction.PublicKey
+}
+
+// NodeStatus is the state of one beacon node.
+type NodeStatus struct {
+	// URL is the node's scheme and host, without the parts that may be secret.
+	URL       string `json:"url"`
+	Connected bool   `json:"connected"`
+	// Slot is the latest for which the node has opened an auction.
+	Slot auction.Slot `json:"slot"`
+	// Problem says why the node is not connected.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Connect reads the chain's constants from the first node to answer. It keeps
+// trying until ctx ends, unless a node answers with a chain that is of no use.
+func Connect(ctx context.Context, urls []string, logger *slog.Logger) (*Client, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("no beacon node is configured")
+	}
+	var nodes []*node
+	for _, url := range urls {
+		node, err := newNode(url)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return connect(ctx, nodes, logger)
+}
+
+func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, error) {
+	c := &Client{logger: logger, hearsay: map[auction.Key]auction.Hash{}, changed: wait.NewSignal()}
+	for _, node := range nodes {
+		c.feeds = append(c.feeds, newFeed(node))
+	}
+	for attempt := 0; ; attempt++ {
+		config, err := firstAnswer(ctx, c, (*node).chainConfig)
+		if err == nil {
+			if c.network, err = config.network(); err != nil {
+				return nil, fmt.Errorf("cannot use the beacon node's chain: %w", err)
+			}
+			if epoch := c.network.UnsupportedEpoch; epoch != 0 {
+				logger.Warn("the chain has scheduled a fork that this version cannot serve: upgrade Tollgate before it", "epoch", epoch)
+			}
+			return c, nil
+		}
+		if attempt%40 == 0 {
+			logger.Warn("waiting for a beacon node", "error", err)
+		}
+		if !wait.For(ctx, retryDelay) {
+			return nil, fmt.Errorf("no beacon node answered: %w", errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+// firstAnswer asks the nodes, best first, until one answers. Each has a head start
+// on the next, so that the order of preference holds but a node that hangs costs little.
+func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.Context) (T, error)) (none T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.mu.Lock()
+	feeds := ranked(c.feeds)
+	c.mu.Unlock()
+	type answer struct {
+		value T
+		err   error
+	}
+	answers := make(chan answer, len(feeds))
+	var problems []error
+	for asked := 0; len(problems) < len(feeds); {
+		var nextTurn <-chan time.Time
+		if asked < len(feeds) {
+			n := feeds[asked].node
+			asked, nextTurn = asked+1, time.After(retryDelay)
+			go func() {
+				value, err := ask(n, ctx)
+				if err != nil {
+					err = fmt.Errorf("%s: %w", n.name, err)
+				}
+				answers <- answer{value, err}
+			}()
+		}
+		select {
+		case <-nextTurn:
+		case a := <-answers:
+			if a.err == nil {
+				return a.value, nil
+			}
+			problems = append(problems, a.err)
+		}
+	}
+	return none, errors.Join(problems...)
+}
+
+// Network returns the chain's constants.
+func (c *Client) Network() *eth.Network { return c.network }
+
+// Duties returns the proposers of this epoch and the next, as Follow last heard
+// them. The caller must not modify the result.
+func (c *Client) Duties() []Duty {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range ranked(c.feeds) {
+		if len(f.duties) > 0 {
+			return f.duties
+		}
+	}
+	return nil
+}
+
+// Status describes each node, in the configured order.
+func (c *Client) Status() []NodeStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	statuses := make([]NodeStatus, len(c.feeds))
+	for i, f := range c.feeds {
+		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.connected, Slot: f.latest, Problem: f.problem}
+	}
+	return statuses
+}

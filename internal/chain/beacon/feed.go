@@ -1,0 +1,171 @@
+package beacon
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	// openSlots is how many proposal slots a view covers.
+	openSlots = 3
+	// maxParents bounds one slot's openings. The one announced longest ago goes.
+	maxParents = 8
+)
+
+// feed is what one node has said. It does no I/O.
+type feed struct {
+	node      *node
+	connected bool
+	problem   string
+
+	forks  *forkChoice
+	latest auction.Slot
+	// announced is in order of last announcement. An entry's Proposer is zero
+	// until the key for its index is found.
+	announced []eth.Attributes
+	duties    []Duty
+}
+
+func newFeed(node *node) *feed {
+	return &feed{node: node, forks: newForkChoice(), problem: "not connected yet"}
+}
+
+// apply takes in one event.
+func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
+	switch topic {
+	case "head":
+		var e headEvent
+		if err := json.Unmarshal(data, &e); err != nil {
+			return err
+		}
+		f.forks.onHead(auction.Hash(e.Block), e.Slot)
+	case "chain_reorg":
+		var e reorgEvent
+		if err := json.Unmarshal(data, &e); err != nil {
+			return err
+		}
+		f.forks.onReorg(auction.Hash(e.Old), auction.Hash(e.New), e.Slot)
+	case "payload_attributes":
+		var e attributesEvent
+		if err := json.Unmarshal(data, &e); err != nil {
+			return err
+		}
+		if err := checkFork(network, e.Data.Slot, e.Version); err != nil {
+			return err
+		}
+		f.announce(e.attributes())
+	}
+	return nil
+}
+
+func checkFork(network *eth.Network, slot auction.Slot, version string) error {
+	fork, err := network.ForkAt(slot)
+	if err == nil && fork.String() != version {
+		return auction.Refuse(auction.UnknownFork, "slot %d is in fork %q, but the spec read at start-up says %s: upgrade and restart Tollgate", slot, version, fork)
+	}
+	return err
+}
+
+func (f *feed) announce(a eth.Attributes) {
+	f.latest = max(f.latest, a.Slot)
+	f.forks.onAttributes(a.ParentRoot, a.ParentNumber)
+	a.Proposer = f.keyOf(a.ProposerIndex)
+	f.announced = slices.DeleteFunc(f.announced, func(old eth.Attributes) bool {
+		return old.Key() == a.Key()
+	})
+	f.announced = append(f.announced, a)
+
+	parents := 0
+	for i, old := range slices.Backward(f.announced) {
+		if old.Slot == a.Slot {
+			parents++
+		}
+		if old.Slot+openSlots <= f.latest || old.Slot == a.Slot && parents > maxParents {
+			f.announced = slices.Delete(f.announced, i, i+1)
+		}
+	}
+}
+
+// keyOf returns zero if no duty or opening names the validator.
+func (f *feed) keyOf(index uint64) auction.PublicKey {
+	if i := slices.IndexFunc(f.duties, func(d Duty) bool { return d.Index == index }); i >= 0 {
+		return f.duties[i].Proposer
+	}
+	if i := slices.IndexFunc(f.announced, func(a eth.Attributes) bool { return a.ProposerIndex == index }); i >= 0 {
+		return f.announced[i].Proposer
+	}
+	return auction.PublicKey{}
+}
+
+// missingKey names a proposer whose key has to be looked up.
+func (f *feed) missingKey() (index uint64, missing bool) {
+	for _, a := range slices.Backward(f.announced) {
+		if a.Proposer == (auction.PublicKey{}) {
+			return a.ProposerIndex, true
+		}
+	}
+	return 0, false
+}
+
+func (f *feed) learnKey(index uint64, key auction.PublicKey) {
+	for i := range f.announced {
+		if f.announced[i].ProposerIndex == index {
+			f.announced[i].Proposer = key
+		}
+	}
+}
+
+// stuckBefore reports whether the node's last word came before a slot could be on sale.
+func (f *feed) stuckBefore(slot auction.Slot) bool {
+	return f.latest != 0 && f.latest < slot && f.forks.headSlot()+1 < slot
+}
+
+// ranked orders feeds by whom to believe: those connected, then those furthest
+// on, then as configured.
+func ranked(feeds []*feed) []*feed {
+	progress := func(f *feed) auction.Slot {
+		if !f.connected {
+			return 0
+		}
+		return f.latest + 1
+	}
+	return slices.SortedStableFunc(slices.Values(feeds), func(a, b *feed) int { return cmp.Compare(progress(b), progress(a)) })
+}
+
+// viewOf merges the feeds. Any of them can open an auction, and the best one
+// that knows of it says whether it is abandoned. If none does, the best of all
+// says so, unless it is stuck in an earlier slot.
+func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.FeedView) {
+	var latest auction.Slot
+	for _, f := range feeds {
+		view.Connected = view.Connected || f.connected
+		latest = max(latest, f.latest)
+	}
+	seen := map[auction.Key]bool{}
+	feeds = ranked(feeds)
+	for _, f := range feeds {
+		for _, a := range f.announced {
+			key := a.Key()
+			if seen[key] || a.Slot+openSlots <= latest || a.Proposer == (auction.PublicKey{}) {
+				continue
+			}
+			seen[key] = true
+			view.Openings = append(view.Openings, a.Opening())
+			if f.forks.isOrphaned(a.ParentRoot) {
+				view.Abandoned = append(view.Abandoned, key)
+			}
+		}
+	}
+	for key, parentRoot := range hearsay {
+		if best := feeds[0]; !seen[key] && !best.stuckBefore(key.Slot) && best.forks.isOrphaned(parentRoot) {
+			view.Abandoned = append(view.Abandoned, key)
+		}
+	}
+	slices.SortFunc(view.Openings, func(a, b auction.Opening) int { return a.Key.Compare(b.Key) })
+	slices.SortFunc(view.Abandoned, auction.Key.Compare)
+	return view
+}

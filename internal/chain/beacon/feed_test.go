@@ -1,0 +1,27 @@
+package beacon
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func TestAReorgAbandonsAnAuctionThatOnlyPeersAnnounced(t *testing.T) {
+	key, parent, rival := auction.Key{Slot: 10, Parent: auction.Hash{1}}, auction.Hash{2}, auction.Hash{3}
+	for name, c := range map[string]struct {
+		latest, head auction.Slot
+		want         []auction.Key
+	}{
+		"before any attributes":        {0, 9, []auction.Key{key}},
+		"after the rival's":            {10, 8, []auction.Key{key}},
+		"before the slot's attributes": {9, 9, []auction.Key{key}},
+		"stuck in an earlier slot":     {9, 8, nil},
+	} {
+		f := newFeed(nil)
+		f.latest = c.latest
+		f.forks.onReorg(parent, rival, c.head)
+		require.Equal(t, c.want, viewOf([]*feed{f}, map[auction.Key]auction.Hash{key: parent}).Abandoned, name)
+	}
+}

@@ -1,0 +1,242 @@
+package beacon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// silentSlots without payload attributes mean that a node is of no use. A whole
+// number would drop the stream just as the first event after a missed slot arrives.
+const silentSlots = 2.5
+
+var errSilent = errors.New("it sends no payload attributes: a relay's node needs " +
+	"--always-prepare-payload (Lighthouse), --prepare-all-payloads (Prysm) or --emitPayloadAttributes (Lodestar)")
+
+// Follow reports each change in what the nodes say, until ctx ends. Calls to
+// report come one at a time and in order, and may use the Client.
+func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	for _, f := range c.feeds {
+		follower := &follower{Client: c, feed: f, curious: wait.NewSignal()}
+		followers.Go(func() { follower.keepListening(ctx) })
+		followers.Go(func() { follower.keepFillingIn(ctx) })
+		followers.Go(func() { follower.keepDuties(ctx) })
+	}
+	var last auction.FeedView
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.changed:
+		}
+		c.mu.Lock()
+		view := viewOf(c.feeds, c.hearsay)
+		c.mu.Unlock()
+		if !reflect.DeepEqual(view, last) {
+			last = view
+			report(view)
+		}
+	}
+}
+
+// Watch has Follow report a reorg of an auction's parent even if no node announced that
+// auction. Streams do not replay, so a relay that starts late hears of it only from peers.
+func (c *Client) Watch(key auction.Key, parentRoot auction.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.hearsay, func(old auction.Key, _ auction.Hash) bool { return old.Slot+openSlots <= key.Slot })
+	c.hearsay[key] = parentRoot
+	c.changed.Raise()
+}
+
+// follower keeps one feed up to date.
+type follower struct {
+	*Client
+	feed *feed
+	// curious wakes the lookups.
+	curious wait.Signal
+	// thisEpoch and nextEpoch belong to keepDuties.
+	thisEpoch, nextEpoch []Duty
+}
+
+func (f *follower) update(change func()) {
+	f.mu.Lock()
+	change()
+	f.mu.Unlock()
+	f.changed.Raise()
+	f.curious.Raise()
+}
+
+func (f *follower) keepListening(ctx context.Context) {
+	defer f.feed.node.http.CloseIdleConnections()
+	// A node that took the connection and then let us down must prove itself
+	// with an auction before it counts as connected again.
+	trusted := true
+	for {
+		err := f.listen(ctx, trusted)
+		if ctx.Err() != nil {
+			return
+		}
+		_, wrongFork := errors.AsType[*auction.Refusal](err)
+		trusted = !errors.Is(err, errSilent) && !wrongFork
+		f.update(func() {
+			if f.feed.problem != err.Error() {
+				f.logger.Error("cannot follow a beacon node", "node", f.feed.node.name, "error", err)
+			}
+			f.feed.connected, f.feed.problem = false, err.Error()
+		})
+		wait.For(ctx, retryDelay)
+	}
+}
+
+// listen reads one event stream to its end.
+func (f *follower) listen(ctx context.Context, trusted bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.Duration(silentSlots * float64(f.network.SlotDuration))
+	watchdog := time.AfterFunc(silence+max(0, time.Until(f.network.GenesisTime)), func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	stream, err := f.subscribe(ctx)
+	if err == nil {
+		defer stream.Close()
+		if trusted {
+			f.update(f.markConnected)
+		}
+		err = readEvents(stream, func(topic string, data []byte) (err error) {
+			f.update(func() {
+				if err = f.feed.apply(f.network, topic, data); err != nil {
+					err = fmt.Errorf("%s event: %w", topic, err)
+				} else if topic == "payload_attributes" {
+					watchdog.Reset(silence)
+					f.markConnected()
+				}
+			})
+			return err
+		})
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (f *follower) markConnected() {
+	if !f.feed.connected {
+		f.logger.Info("following a beacon node", "node", f.feed.node.name)
+	}
+	f.feed.connected, f.feed.problem = true, ""
+}
+
+// subscribe reads the head after opening the stream, so that no change falls between.
+func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, error) {
+	node := f.feed.node
+	if err := node.checkValidates(ctx); err != nil {
+		return nil, err
+	}
+	if err := node.checkChain(ctx, f.network); err != nil {
+		return nil, err
+	}
+	if err := node.checkSynced(ctx); err != nil {
+		return nil, err
+	}
+	stream, err := node.open(ctx, http.MethodGet, eventsPath, http.Header{"Accept": {"text/event-stream"}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	head, err := node.header(ctx, "head")
+	if err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	f.update(func() { f.feed.forks.onReconnect(head.root, head.slot, head.parent) })
+	return stream, nil
+}
+
+// keepFillingIn looks up what the events leave out, without holding them up.
+func (f *follower) keepFillingIn(ctx context.Context) {
+	retry := time.AfterFunc(retryDelay, f.curious.Raise)
+	defer retry.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.curious:
+		}
+		// Each success wakes this loop again, until nothing is missing.
+		if err := errors.Join(f.fillInKey(ctx), f.fillInHeader(ctx)); err != nil {
+			f.logger.Debug("a beacon node lookup failed", "node", f.feed.node.name, "error", err)
+			retry.Reset(retryDelay)
+		}
+	}
+}
+
+func (f *follower) fillInKey(ctx context.Context) error {
+	f.mu.Lock()
+	index, missing := f.feed.missingKey()
+	f.mu.Unlock()
+	if !missing {
+		return nil
+	}
+	key, err := f.feed.node.validatorKey(ctx, index)
+	if err != nil || key == (auction.PublicKey{}) {
+		return cmp.Or(err, fmt.Errorf("validator %d has no key", index))
+	}
+	f.update(func() { f.feed.learnKey(index, key) })
+	return nil
+}
+
+func (f *follower) fillInHeader(ctx context.Context) error {
+	f.mu.Lock()
+	root, missing := f.feed.forks.missingHeader()
+	f.mu.Unlock()
+	if !missing {
+		return nil
+	}
+	h, err := f.feed.node.header(ctx, root.String())
+	if err == nil {
+		f.update(func() { f.feed.forks.onHeader(root, h.slot, h.parent) })
+	}
+	return err
+}
+
+// keepDuties polls, as duties can change with any new head. An auction does not
+// wait for it: the attributes name the proposer.
+func (f *follower) keepDuties(ctx context.Context) {
+	for {
+		pause := f.network.SlotDuration / 4
+		if err := f.refreshDuties(ctx); err != nil {
+			f.logger.Debug("cannot read the proposer duties", "node", f.feed.node.name, "error", err)
+			pause = retryDelay
+		}
+		if !wait.For(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (f *follower) refreshDuties(ctx context.Context) error {
+	slot := f.network.SlotAt(time.Now())
+	epoch := f.network.Epoch(slot)
+	duties, err := f.feed.node.duties(ctx, epoch)
+	if err != nil {
+		return err
+	}
+	// The next epoch's can cost the node an epoch transition each time, so they are
+	// read again only if this epoch's have changed, or their first slot is on sale.
+	if len(f.nextEpoch) == 0 || !slices.Equal(duties, f.thisEpoch) || f.network.Epoch(slot+1) > epoch {
+		f.nextEpoch, _ = f.feed.node.duties(ctx, epoch+1) // not every client will say
+	}
+	f.thisEpoch = duties
+	f.update(func() { f.feed.duties = slices.Concat(f.thisEpoch, f.nextEpoch) })
+	return nil
+}

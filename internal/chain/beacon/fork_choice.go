@@ -1,0 +1,175 @@
+package beacon
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	// maxBlocks is how many of the blocks that a node mentioned are remembered.
+	maxBlocks = 128
+	// maxDepth is how far back from the head its ancestors are looked up.
+	maxDepth = 6
+	// maxEchoes bounds the head changes that await their second report.
+	maxEchoes = 8
+)
+
+// forkChoice works out which blocks a reorg has taken off one node's chain.
+//
+// No event names a block's parent, and clients disagree on what a reorg's depth
+// counts, so it gathers facts and changes its mind about a block only on proof.
+// The events alone prove a replaced head to be off the chain. Deeper blocks
+// need the headers that missingHeader asks for.
+type forkChoice struct {
+	head   auction.Hash
+	blocks map[auction.Hash]*block
+	order  []auction.Hash // of first mention
+
+	// A reorg is reported twice, as a head and as a chain_reorg event, in either
+	// order. Only the first report moves the head: a late second one would undo
+	// whatever came in between.
+	seenAsHead, seenAsReorg []move
+}
+
+type move struct{ from, to auction.Hash }
+
+// block is what is known of a beacon block. Zero stands for unknown.
+type block struct {
+	slot     auction.Slot
+	number   uint64 // of its execution block
+	parent   auction.Hash
+	resolved bool // its header has been read
+	// replaced are heads that the node dropped for this block.
+	replaced []auction.Hash
+	standing standing
+}
+
+type standing uint8
+
+const (
+	// neverOnChain includes a block whose attributes outran its head event.
+	neverOnChain standing = iota
+	onChain
+	orphaned
+)
+
+func newForkChoice() *forkChoice { return &forkChoice{blocks: map[auction.Hash]*block{}} }
+
+func (f *forkChoice) onHead(root auction.Hash, slot auction.Slot) {
+	f.block(root).slot = slot
+	if i := slices.IndexFunc(f.seenAsReorg, func(m move) bool { return m.to == root }); i >= 0 {
+		f.seenAsReorg = f.seenAsReorg[i+1:]
+	} else if root != f.head {
+		f.seenAsHead = appendBounded(f.seenAsHead, move{f.head, root}, maxEchoes)
+		f.seenAsReorg = nil
+		f.head = root
+	}
+	f.judge()
+}
+
+func (f *forkChoice) onReorg(from, to auction.Hash, slot auction.Slot) {
+	if old := f.block(from); old.standing == neverOnChain {
+		old.standing = onChain
+	}
+	b := f.block(to)
+	b.slot = slot
+	b.replaced = appendBounded(b.replaced, from, maxEchoes)
+	if i := slices.Index(f.seenAsHead, move{from, to}); i >= 0 {
+		f.seenAsHead = f.seenAsHead[i+1:]
+	} else if to != f.head {
+		f.seenAsReorg = appendBounded(f.seenAsReorg, move{from, to}, maxEchoes)
+		f.head = to
+	}
+	f.judge()
+}
+
+// onReconnect starts from the node's present head. Echoes were lost with the stream.
+func (f *forkChoice) onReconnect(root auction.Hash, slot auction.Slot, parent auction.Hash) {
+	f.head, f.seenAsHead, f.seenAsReorg = root, nil, nil
+	f.onHeader(root, slot, parent)
+}
+
+func (f *forkChoice) onHeader(root auction.Hash, slot auction.Slot, parent auction.Hash) {
+	b := f.block(root)
+	b.slot, b.parent, b.resolved = slot, parent, true
+	if slot > 0 {
+		f.block(parent)
+	}
+	f.judge()
+}
+
+// onAttributes takes the execution block number from an announced parent. It
+// does not move the head, as nodes also announce the parent of a late head.
+func (f *forkChoice) onAttributes(parent auction.Hash, number uint64) {
+	f.block(parent).number = number
+	f.judge()
+}
+
+func (f *forkChoice) headSlot() auction.Slot {
+	if head := f.blocks[f.head]; head != nil {
+		return head.slot
+	}
+	return 0
+}
+
+// isOrphaned reports whether a block was on the chain and no longer is.
+func (f *forkChoice) isOrphaned(root auction.Hash) bool {
+	b, known := f.blocks[root]
+	return known && b.standing == orphaned
+}
+
+// missingHeader names the block whose header would extend the known chain.
+func (f *forkChoice) missingHeader() (root auction.Hash, missing bool) {
+	chain := f.chain()
+	if len(chain) == 0 || len(chain) > maxDepth {
+		return root, false
+	}
+	root = chain[len(chain)-1]
+	return root, !f.blocks[root].resolved
+}
+
+// chain returns the head and its known ancestors, newest first.
+func (f *forkChoice) chain() (roots []auction.Hash) {
+	for root := f.head; f.blocks[root] != nil && len(roots) < maxBlocks; root = f.blocks[root].parent {
+		roots = append(roots, root)
+	}
+	return roots
+}
+
+func (f *forkChoice) judge() {
+	chain := f.chain()
+	for root, b := range f.blocks {
+		rulesOut := func(link auction.Hash) bool { return f.blocks[link].cannotDescendFrom(root, b) }
+		switch {
+		case slices.Contains(chain, root):
+			b.standing = onChain
+		case b.standing == onChain && slices.ContainsFunc(chain, rulesOut):
+			b.standing = orphaned
+		}
+	}
+}
+
+func (b *block) cannotDescendFrom(root auction.Hash, other *block) bool {
+	return b.slot != 0 && other.slot >= b.slot ||
+		b.number != 0 && other.number >= b.number ||
+		slices.Contains(b.replaced, root)
+}
+
+// block returns a block's record, making room for it if it is new.
+func (f *forkChoice) block(root auction.Hash) *block {
+	if f.blocks[root] == nil {
+		if len(f.order) == maxBlocks {
+			delete(f.blocks, f.order[0])
+		}
+		f.order = appendBounded(f.order, root, maxBlocks)
+		f.blocks[root] = &block{}
+	}
+	return f.blocks[root]
+}
+
+// appendBounded appends an item, dropping the oldest beyond a limit.
+func appendBounded[T any](items []T, item T, limit int) []T {
+	items = append(items, item)
+	return items[max(0, len(items)-limit):]
+}

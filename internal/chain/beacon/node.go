@@ -1,0 +1,161 @@
+package beacon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	maxReplySize   = 8 << 20
+	maxErrorSize   = 4 << 10
+)
+
+// node is the HTTP interface of one beacon node.
+type node struct {
+	base string
+	// name is safe to log: hosted nodes carry a secret in the URL's path or user part.
+	name string
+	http *http.Client
+	// unsafe lifts checkValidates, and validates is that check's last finding.
+	unsafe    bool
+	validates atomic.Bool
+}
+
+func newNode(address string) (*node, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, errors.New("a beacon node's URL must look like http://localhost:5052")
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true}
+	return &node{
+		base: strings.TrimSuffix(address, "/"),
+		name: u.Scheme + "://" + u.Host,
+		http: &http.Client{Transport: transport},
+	}, nil
+}
+
+// statusError is a node's answer with a status other than 2xx.
+type statusError struct {
+	status  int
+	message string
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.message) }
+
+// open returns the body of a successful response.
+func (n *node) open(ctx context.Context, method, path string, header http.Header, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, n.base+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	response, err := n.http.Do(request)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return nil, withURL.Err
+	} else if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 == 2 {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	var problem struct{ Message string }
+	if json.Unmarshal(text, &problem) != nil || problem.Message == "" {
+		problem.Message = strings.TrimSpace(string(text))
+	}
+	return nil, &statusError{status: response.StatusCode, message: problem.Message}
+}
+
+// call decodes a JSON reply.
+func (n *node) call(ctx context.Context, method, path string, body io.Reader, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	header := http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}}
+	response, err := n.open(ctx, method, path, header, body)
+	if err == nil {
+		defer response.Close()
+		err = json.NewDecoder(io.LimitReader(response, maxReplySize)).Decode(reply)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// get decodes the "data" member of a JSON reply.
+func (n *node) get(ctx context.Context, path string, data any) error {
+	return n.call(ctx, http.MethodGet, path, nil, &struct{ Data any }{data})
+}
+
+func (n *node) checkSynced(ctx context.Context) error {
+	var state struct {
+		Syncing   bool `json:"is_syncing"`
+		ELOffline bool `json:"el_offline"`
+	}
+	switch err := n.get(ctx, "/eth/v1/node/syncing", &state); {
+	case err != nil:
+		return err
+	case state.Syncing:
+		return errors.New("it is still syncing")
+	case state.ELOffline:
+		return errors.New("its execution node is offline")
+	}
+	return nil
+}
+
+// header is a block's place in the chain.
+type header struct {
+	root, parent auction.Hash
+	slot         auction.Slot
+	// optimistic means that the block's transactions have not been executed yet.
+	optimistic bool
+}
+
+// header takes "head" or a block root.
+func (n *node) header(ctx context.Context, id string) (header, error) {
+	var reply struct {
+		Optimistic bool `json:"execution_optimistic"`
+		Data       struct {
+			Root   phase0.Root
+			Header struct {
+				Message struct {
+					Slot   auction.Slot `json:"slot,string"`
+					Parent phase0.Root  `json:"parent_root"`
+				}
+			}
+		}
+	}
+	err := n.call(ctx, http.MethodGet, "/eth/v1/beacon/headers/"+id, nil, &reply)
+	message := reply.Data.Header.Message
+	return header{auction.Hash(reply.Data.Root), auction.Hash(message.Parent), message.Slot, reply.Optimistic}, err
+}
+
+func (n *node) duties(ctx context.Context, epoch uint64) ([]Duty, error) {
+	var rows []struct {
+		Slot  auction.Slot     `json:"slot,string"`
+		Index uint64           `json:"validator_index,string"`
+		Key   phase0.BLSPubKey `json:"pubkey"`
+	}
+	if err := n.get(ctx, fmt.Sprint("/eth/v1/validator/duties/proposer/", epoch), &rows); err != nil {
+		return nil, err
+	}
+	duties := make([]Duty, len(rows))
+	for i, row := range rows {
+		duties[i] = Duty{Slot: row.Slot, Index: row.Index, Proposer: auction.PublicKey(row.Key)}
+	}
+	return duties, nil
+}

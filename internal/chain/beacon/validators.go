@@ -1,0 +1,70 @@
+package beacon
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	validatorsPath = "/eth/v1/beacon/states/head/validators"
+	keysPerRequest = 2048
+)
+
+type validator struct {
+	Status    string
+	Validator struct {
+		Key phase0.BLSPubKey `json:"pubkey"`
+	}
+}
+
+// Validators reports, for each key, whether it is an active or pending validator's.
+func (c *Client) Validators(ctx context.Context, keys []auction.PublicKey) ([]bool, error) {
+	known := make([]bool, 0, len(keys))
+	for some := range slices.Chunk(keys, keysPerRequest) {
+		found, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (map[auction.PublicKey]bool, error) {
+			return n.activeOrPending(ctx, some)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range some {
+			known = append(known, found[key])
+		}
+	}
+	return known, nil
+}
+
+func (n *node) activeOrPending(ctx context.Context, keys []auction.PublicKey) (map[auction.PublicKey]bool, error) {
+	ids := make([]string, len(keys))
+	for i, key := range keys {
+		ids[i] = key.String()
+	}
+	request, err := json.Marshal(map[string][]string{"ids": ids})
+	if err != nil {
+		return nil, err
+	}
+	var reply struct{ Data []validator }
+	if err := n.call(ctx, http.MethodPost, validatorsPath, bytes.NewReader(request), &reply); err != nil {
+		return nil, err
+	}
+	found := make(map[auction.PublicKey]bool, len(reply.Data))
+	for _, v := range reply.Data {
+		found[auction.PublicKey(v.Validator.Key)] = strings.HasPrefix(v.Status, "active") || strings.HasPrefix(v.Status, "pending")
+	}
+	return found, nil
+}
+
+func (n *node) validatorKey(ctx context.Context, index uint64) (auction.PublicKey, error) {
+	var v validator
+	err := n.get(ctx, fmt.Sprint(validatorsPath, "/", index), &v)
+	return auction.PublicKey(v.Validator.Key), err
+}

@@ -1,0 +1,84 @@
+package eth_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+)
+
+func BenchmarkValidate(b *testing.B) {
+	for _, c := range []struct {
+		name                    string
+		fork                    eth.Fork
+		transactionBytes, blobs int
+		seenBefore              bool
+	}{
+		{"250KB+9blobs/new/electra", eth.Electra, 250_000, 9, false},
+		{"250KB+9blobs/new", eth.Fulu, 250_000, 9, false},
+		{"250KB+1blob/new", eth.Fulu, 250_000, 1, false},
+		{"250KB+9blobs/seen", eth.Fulu, 250_000, 9, true},
+		{"1.5MB/new", eth.Fulu, 1_500_000, 0, false},
+		{"1.5MB/seen", eth.Fulu, 1_500_000, 0, true},
+		{"10MB/new", eth.Fulu, 10_000_000, 0, false},
+		{"10MB/seen", eth.Fulu, 10_000_000, 0, true},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			f := newFixture(c.fork, c.transactionBytes, c.blobs)
+			s := f.submit()
+			f.accept(b, s)
+			b.ReportAllocs()
+			for b.Loop() {
+				if !c.seenBefore {
+					f.validator.Forget(s.Trace.Slot + 1)
+				}
+				_, err := f.validate(s)
+				require.NoError(b, err)
+			}
+		})
+	}
+}
+
+func BenchmarkSteps(b *testing.B) {
+	f := newFixture(eth.Fulu, 250_000, 9)
+	s := f.submit()
+	ssz, text, digest := s.SSZ(), s.JSON(), f.body.Digest()
+	bid, served := f.accept(b, s)
+	signed := f.signBlock(b, served).SSZ()
+	block, err := eth.ParseBlindedBlock(f.network, signed, true)
+	require.NoError(b, err)
+	registrations, digester := registrations(f.network, 64), ethtest.Digester{}
+
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"TraceFromPrefix", func() { _, _ = eth.TraceFromPrefix(ssz) }},
+		{"TraceFromJSON", func() { _, _ = eth.TraceFromJSON(text) }},
+		{"VerifyTrace", func() { _ = s.Trace.Verify(f.network) }},
+		{"SplitSSZ", func() { _, _ = eth.SplitSSZ(f.fork, ssz) }},
+		{"SplitJSON", func() { _, _ = eth.SplitJSON(f.fork, text) }},
+		{"SplitJSON/library", func() { _ = librarySubmission(f.fork).UnmarshalJSON(text) }},
+		{"JoinSSZ", func() { s.SSZ() }},
+		{"JoinJSON", func() { s.JSON() }},
+		{"Learn", func() { f.validator.Learn(bid) }},
+		{"SignBid", func() { _, _ = eth.SignBid(f.network, ethtest.Relay(), bid) }},
+		{"ParseBlindedBlock", func() { _, _ = eth.ParseBlindedBlock(f.network, signed, true) }},
+		{"BlockContents", func() { _, _ = eth.BlockContents(f.fork, block, s.Payload) }},
+		{"PayloadReplyJSON", func() { _, _ = eth.PayloadReply(f.fork, s.Payload, false) }},
+		{"Verify64Registrations", func() { eth.VerifyRegistrations(f.network, registrations) }},
+		{"ethtest/Transactions250KB", func() { ethtest.Transactions(1, 250, 1000) }},
+		{"ethtest/NewBlob", func() { ethtest.NewBlob(f.fork, 1) }},
+		{"ethtest/Digest", func() { f.body.Digest() }},
+		{"ethtest/Digest/seen", func() { digester.Digest(f.body) }},
+		{"ethtest/Sign", func() { f.bid.Sign(digest) }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				step.run()
+			}
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package eth
+
+import (
+	"crypto/sha256"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/kzg"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+const (
+	// rememberedBlobs is far above the few dozen that a slot brings.
+	rememberedBlobs = 4096
+	// maxCoresPerBlob is low because the pairing and other fixed work use only one.
+	maxCoresPerBlob = 2
+)
+
+// BlobHelper has a trusted machine run CheckBlob on the blob at a position in a
+// bid. If it returns false for whatever reason, the blob is checked here.
+type BlobHelper func(slot auction.Slot, position int, blob payload.Piece) (valid bool)
+
+type blobVerifier func(fork Fork, piece blobPiece, cores int) error
+
+// blobChecker verifies each distinct blob once, however many bids wait for it.
+type blobChecker struct {
+	verify blobVerifier
+	// valid has the slot in which each blob was last seen.
+	valid    *memo[auction.Slot]
+	inFlight singleflight.Group
+}
+
+func newBlobChecker(verify blobVerifier) *blobChecker {
+	return &blobChecker{verify: verify, valid: newMemo[auction.Slot](rememberedBlobs)}
+}
+
+func (c *blobChecker) isNew(slot auction.Slot, blob payload.Piece) bool {
+	seen, known := c.valid.get(blob.Name)
+	return !known || seen != slot
+}
+
+// check makes sure that blobs are the ones that the transactions name, with valid proofs.
+func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece, versionedHashes []common.Hash, elsewhere BlobHelper) error {
+	if len(blobs) != len(versionedHashes) {
+		return auction.Refuse(auction.BadPayload, "transactions name %d blobs, but the bundle has %d", len(versionedHashes), len(blobs))
+	}
+	var unknown []int
+	for i, blob := range blobs {
+		if VersionedHash(blobPiece(blob.Data).commitment()) != auction.Hash(versionedHashes[i]) {
+			return auction.Refuse(auction.BadPayload, "commitment %d does not match its transaction's versioned hash", i)
+		}
+		if c.isNew(slot, blob) {
+			unknown = append(unknown, i)
+		}
+	}
+	var group errgroup.Group
+	width := cores.Count()
+	busyCores := make(chan struct{}, width)
+	for _, i := range unknown {
+		group.Go(func() error {
+			if elsewhere != nil && elsewhere(slot, i, blobs[i]) {
+				c.valid.put(blobs[i].Name, slot, slot)
+				return nil
+			}
+			busyCores <- struct{}{}
+			defer func() { <-busyCores }()
+			if err := c.verifyOnce(fork, slot, blobs[i], min(max(width/len(unknown), 1), maxCoresPerBlob)); err != nil {
+				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", i, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piece, cores int) error {
+	_, err, _ := c.inFlight.Do(string(blob.Name[:]), func() (any, error) {
+		// Another bid, or a peer, may have got there while this one queued.
+		if _, known := c.valid.get(blob.Name); !known {
+			if err := c.verify(fork, blob.Data, cores); err != nil {
+				return nil, err
+			}
+		}
+		c.valid.put(blob.Name, slot, slot)
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// VersionedHash is the name by which a transaction refers to a blob's commitment.
+func VersionedHash(commitment []byte) auction.Hash {
+	const kzgVersion = 1
+	hash := sha256.Sum256(commitment)
+	hash[0] = kzgVersion
+	return hash
+}
+
+// verifyBlob checks a blob's proofs, and in Fulu divides its cells among cores.
+func verifyBlob(fork Fork, piece blobPiece, cores int) error {
+	if fork == Electra {
+		return kzg.VerifyBlobProof(piece.blob(), piece.commitment(), piece.proofs())
+	}
+	return kzg.VerifyCellProofs(piece.blob(), piece.commitment(), piece.proofs(), cores)
+}

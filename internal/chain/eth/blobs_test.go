@@ -1,0 +1,33 @@
+package eth
+
+import (
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+func TestBlobsThatNoHelperVouchesForAreCheckedHere(t *testing.T) {
+	var blobs []payload.Piece
+	var hashes []common.Hash
+	for i := range runtime.GOMAXPROCS(0) + 1 {
+		data := make([]byte, Fulu.blobPieceSize())
+		data[0], data[1] = byte(i), byte(i>>8)
+		blobs, hashes = append(blobs, payload.NewPiece(data)), append(hashes, common.Hash(VersionedHash(blobPiece(data).commitment())))
+	}
+	var checkedHere atomic.Int32
+	checker := newBlobChecker(func(Fork, blobPiece, int) error {
+		checkedHere.Add(1)
+		return errors.New("bad proof")
+	})
+	allButSecond := func(_ auction.Slot, position int, _ payload.Piece) bool { return position != 1 }
+
+	require.ErrorContains(t, checker.check(Fulu, 1, blobs, hashes, allButSecond), "blob 1: bad proof")
+	require.EqualValues(t, 1, checkedHere.Load())
+}

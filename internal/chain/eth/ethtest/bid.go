@@ -1,0 +1,121 @@
+package ethtest
+
+import (
+	"github.com/attestantio/go-eth2-client/spec/bellatrix"
+	"github.com/attestantio/go-eth2-client/spec/capella"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// Bid is a builder's intent, apart from the block's body.
+type Bid struct {
+	Network      *eth.Network
+	Attributes   *eth.Attributes
+	Builder      *eth.SecretKey
+	FeeRecipient eth.Address
+	GasLimit     uint64
+	Value        auction.Value
+	// Nonce gives another block hash to an otherwise equal bid. So do Builder and Value.
+	Nonce uint64
+	// Requests may be nil.
+	Requests *electra.ExecutionRequests
+}
+
+// NewBid returns a bid that pays the address of the proposer's Registration.
+func NewBid(network *eth.Network, attributes *eth.Attributes, builder *eth.SecretKey, value auction.Value) Bid {
+	feeRecipient := FeeRecipient(int(attributes.ProposerIndex))
+	return Bid{Network: network, Attributes: attributes, Builder: builder, FeeRecipient: feeRecipient, GasLimit: GasLimit, Value: value}
+}
+
+// Signed is a signed bid without its body, in about 1.3 KB.
+type Signed struct {
+	Trace eth.SignedTrace
+	Frame payload.Piece
+}
+
+// Sign builds and signs the block whose body has the given digest. Nearly all
+// of its cost is one BLS signature.
+func (b Bid) Sign(digest Digest) Signed {
+	a := b.Attributes
+	frame := eth.Frame{Execution: b.execution(digest), Requests: b.Requests}
+	if frame.Requests == nil {
+		frame.Requests = &electra.ExecutionRequests{}
+	}
+	blockHash := frame.BlockHash(digest.TransactionsTrie, a.ParentRoot)
+	frame.Execution.BlockHash = phase0.Hash32(blockHash)
+	frame.Trace = eth.SignedTrace{
+		Slot:         a.Slot,
+		Parent:       a.ParentHash,
+		BlockHash:    blockHash,
+		Proposer:     a.Proposer,
+		FeeRecipient: b.FeeRecipient,
+		GasLimit:     frame.Execution.GasLimit,
+		GasUsed:      frame.Execution.GasUsed,
+		Value:        b.Value,
+	}.Signed(b.Network, b.Builder)
+	return Signed{Trace: frame.Trace, Frame: payload.NewPiece(must(frame.SSZ()))}
+}
+
+func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
+	a, builder := b.Attributes, b.Builder.Public()
+	withdrawals := make([]*capella.Withdrawal, len(a.Withdrawals))
+	for i, w := range a.Withdrawals {
+		withdrawals[i] = &capella.Withdrawal{
+			Index:          capella.WithdrawalIndex(w.Index),
+			ValidatorIndex: phase0.ValidatorIndex(w.Validator),
+			Address:        bellatrix.ExecutionAddress(w.Address),
+			Amount:         phase0.Gwei(w.Amount),
+		}
+	}
+	return &deneb.ExecutionPayload{
+		ParentHash:    phase0.Hash32(a.ParentHash),
+		FeeRecipient:  bellatrix.ExecutionAddress(builder[:]),
+		StateRoot:     phase0.Root(Hash(string(b.Value[:]), b.Nonce)),
+		PrevRandao:    a.PrevRandao,
+		BlockNumber:   a.ParentNumber + 1,
+		GasLimit:      b.GasLimit,
+		GasUsed:       GasLimit / 2,
+		Timestamp:     a.Timestamp,
+		ExtraData:     []byte("ethtest"),
+		BaseFeePerGas: uint256.NewInt(7),
+		Withdrawals:   withdrawals,
+		BlobGasUsed:   uint64(digest.Blobs) * params.BlobTxBlobGasPerBlob,
+	}
+}
+
+// Payload lists the bid's pieces, given the body that it was signed for.
+// eth.JoinSSZ and eth.JoinJSON turn them into a request body.
+func (s Signed) Payload(body Body) payload.Payload {
+	pieces := make(payload.Payload, 0, 1+len(body.Transactions)+2*len(body.Blobs))
+	pieces = append(append(pieces, s.Frame), body.allTransactions()...)
+	for _, blob := range body.Blobs {
+		pieces = append(pieces, blob.Piece)
+	}
+	return pieces
+}
+
+// Submission is a whole signed bid.
+type Submission struct {
+	Fork    eth.Fork
+	Trace   eth.SignedTrace
+	Payload payload.Payload
+}
+
+// Submit digests, signs and assembles the bid in one step.
+func (b Bid) Submit(body Body) Submission {
+	signed := b.Sign(body.Digest())
+	return Submission{Fork: must(b.Network.ForkAt(b.Attributes.Slot)), Trace: signed.Trace, Payload: signed.Payload(body)}
+}
+
+// SSZ returns the body of a request to the standard endpoint.
+func (s Submission) SSZ() []byte { return eth.JoinSSZ(s.Fork, s.Payload) }
+
+// JSON returns the body of a request to the standard endpoint.
+func (s Submission) JSON() []byte { return must(eth.JoinJSON(s.Fork, s.Payload)) }

@@ -1,0 +1,101 @@
+package ethtest
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// transactionOverhead is about what a Transaction takes besides its call data.
+const transactionOverhead = 106
+
+// Transaction returns an incompressible transaction of about size bytes, and at
+// least 100. It decodes, but its signature belongs to nobody.
+func Transaction(seed uint64, size int) payload.Piece {
+	const addressAndSignature = 20 + 32 + 32
+	noise := make([]byte, addressAndSignature+max(0, size-transactionOverhead))
+	_, _ = random("transaction", seed).Read(noise) // never fails
+	return pieceOf(&types.DynamicFeeTx{
+		ChainID:   common.Big1,
+		GasTipCap: common.Big1,
+		GasFeeCap: common.Big32,
+		Gas:       21_000,
+		To:        (*common.Address)(noise),
+		R:         new(uint256.Int).SetBytes32(noise[20:52]).ToBig(),
+		S:         new(uint256.Int).SetBytes32(noise[52:84]).ToBig(),
+		Data:      noise[addressAndSignature:],
+	})
+}
+
+// Transactions returns count transactions of about size bytes each. Lists from
+// different seeds have none in common.
+func Transactions(seed uint64, count, size int) []payload.Piece {
+	seeds := random("transactions", seed)
+	list := make([]payload.Piece, count)
+	for i := range list {
+		list[i] = Transaction(seeds.Uint64(), size)
+	}
+	return list
+}
+
+func pieceOf(transaction types.TxData) payload.Piece {
+	return payload.NewPiece(must(types.NewTx(transaction).MarshalBinary()))
+}
+
+// Body is what a block carries. Each blob brings a transaction of its own,
+// which follows Transactions.
+type Body struct {
+	Transactions []payload.Piece
+	Blobs        []Blob
+}
+
+// NewBody returns transactions of about 1 KB that add up to transactionBytes, and blobs.
+func NewBody(fork eth.Fork, seed uint64, transactionBytes, blobs int) Body {
+	count := max(1, transactionBytes/1000)
+	body := Body{Transactions: Transactions(seed, count, transactionBytes/count)}
+	seeds := random("blobs", seed)
+	for range blobs {
+		body.Blobs = append(body.Blobs, NewBlob(fork, seeds.Uint64()))
+	}
+	return body
+}
+
+func (b Body) allTransactions() []payload.Piece {
+	all := slices.Clip(b.Transactions)
+	for _, blob := range b.Blobs {
+		all = append(all, blob.Transaction)
+	}
+	return all
+}
+
+// Digest is all that signing needs to know of a Body.
+type Digest struct {
+	TransactionsTrie auction.Hash
+	Blobs            int
+}
+
+// Digest hashes every transaction.
+func (b Body) Digest() Digest { return Digester{}.Digest(b) }
+
+// Digester remembers every transaction that it has hashed, so a body costs only
+// its new ones. Use one per goroutine, for a slot.
+type Digester map[auction.Hash]auction.Hash
+
+// Digest returns what body.Digest would.
+func (d Digester) Digest(body Body) Digest {
+	transactions := body.allTransactions()
+	leaves := make([]auction.Hash, len(transactions))
+	for i, transaction := range transactions {
+		if _, known := d[transaction.Name]; !known {
+			d[transaction.Name] = eth.TrieLeafHash(transaction.Data)
+		}
+		leaves[i] = d[transaction.Name]
+	}
+	return Digest{TransactionsTrie: eth.TransactionsTrie(transactions, leaves), Blobs: len(body.Blobs)}
+}

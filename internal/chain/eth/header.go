@@ -1,0 +1,169 @@
+package eth
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	builder "github.com/attestantio/go-builder-client/api/electra"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/holiman/uint256"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// Bid.Header is, in order:
+//
+//	1 byte          the fork
+//	4 bytes         the number of transactions
+//	2 bytes         the number of blobs
+//	332 bytes       the builder's signed trace
+//	32 bytes each   the names of the blobs' pieces
+//	the rest        the offer, in SSZ
+const (
+	headerTxCountAt   = 1
+	headerBlobCountAt = headerTxCountAt + 4
+	headerTraceAt     = headerBlobCountAt + 2
+	headerBlobNamesAt = headerTraceAt + SignedTraceSize
+)
+
+var errTruncatedHeader = errors.New("bid header is truncated")
+
+// newOffer gathers what a proposer copies from a bid into its block, as a
+// BuilderBid with no value and no relay key. Its hash tree root is the seal.
+func newOffer(header *deneb.ExecutionPayloadHeader, commitments []deneb.KZGCommitment, requests *electra.ExecutionRequests) *builder.BuilderBid {
+	return &builder.BuilderBid{Header: header, BlobKZGCommitments: commitments, ExecutionRequests: requests, Value: new(uint256.Int)}
+}
+
+// newBid summarises a payload that has passed validation.
+func newBid(fork Fork, p payload.Payload, b *body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
+	header := binary.LittleEndian.AppendUint32([]byte{byte(fork)}, uint32(len(b.transactions)))
+	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.blobs)))
+	header = frame.Trace.Append(header)
+	commitments := make([]deneb.KZGCommitment, len(b.blobs))
+	for i, blob := range b.blobs {
+		header = append(header, blob.Name[:]...)
+		commitments[i] = deneb.KZGCommitment(blobPiece(blob.Data).commitment())
+	}
+	offer := newOffer(frame.header(transactionsRoot), commitments, frame.Requests)
+	encoded, err := offer.MarshalSSZ()
+	if err != nil {
+		return nil, malformed("submission", err)
+	}
+	return &auction.Bid{
+		ID:     frame.Trace.ID(),
+		Key:    frame.Trace.Key(),
+		Rank:   frame.Trace.Rank(),
+		Root:   p.Root(),
+		Seal:   rootOf(offer),
+		Header: rope{header, encoded}.bytes(),
+	}, nil
+}
+
+// cutHeader finds the parts of a Bid.Header that vary in size.
+func cutHeader(header []byte) (blobNames, offer []byte, err error) {
+	if len(header) < headerBlobNamesAt {
+		return nil, nil, errTruncatedHeader
+	}
+	offerAt := headerBlobNamesAt + len(auction.Hash{})*int(binary.LittleEndian.Uint16(header[headerBlobCountAt:]))
+	if len(header) < offerAt {
+		return nil, nil, errTruncatedHeader
+	}
+	return header[headerBlobNamesAt:offerAt], header[offerAt:], nil
+}
+
+// BlobNames returns the names of a bid's blobs' pieces. A truncated header has none.
+func BlobNames(bid *auction.Bid) (names []auction.Hash) {
+	packed, _, _ := cutHeader(bid.Header)
+	for name := range slices.Chunk(packed, len(auction.Hash{})) {
+		names = append(names, auction.Hash(name))
+	}
+	return names
+}
+
+// Header is a parsed Bid.Header.
+type Header struct {
+	Fork        Fork
+	BlockNumber uint64
+	// Timestamp is the block's, in Unix seconds.
+	Timestamp uint64
+	NumTx     int
+	NumBlobs  int
+
+	trace SignedTrace
+	offer builder.BuilderBid
+}
+
+// ParseHeader reads a bid's header, and checks that it is that bid's.
+func ParseHeader(bid *auction.Bid) (*Header, error) {
+	_, offer, err := cutHeader(bid.Header)
+	if err != nil {
+		return nil, err
+	}
+	trace := bid.Header[headerTraceAt:headerBlobNamesAt]
+	h := &Header{
+		Fork:  Fork(bid.Header[0]),
+		NumTx: int(binary.LittleEndian.Uint32(bid.Header[headerTxCountAt:])),
+		trace: decodeTrace(trace[:traceSize], trace[traceSize:]),
+	}
+	if err := guarded(func() error { return h.offer.UnmarshalSSZ(offer) }); err != nil {
+		return nil, fmt.Errorf("bid header: %w", err)
+	}
+	block := h.offer.Header
+	if h.trace.ID() != bid.ID || h.trace.Key() != bid.Key || h.trace.Rank() != bid.Rank || auction.Hash(block.BlockHash) != h.trace.BlockHash {
+		return nil, errors.New("bid header belongs to another bid")
+	}
+	h.BlockNumber, h.Timestamp, h.NumBlobs = block.BlockNumber, block.Timestamp, len(h.offer.BlobKZGCommitments)
+	return h, nil
+}
+
+// Trace returns what the builder signed.
+func (h *Header) Trace() SignedTrace { return h.trace }
+
+// SignedBuilderBid is the answer to getHeader. It is safe for concurrent use.
+type SignedBuilderBid struct {
+	Fork  Fork
+	Trace SignedTrace
+
+	ssz  []byte
+	json func() []byte
+}
+
+// SignBid offers a bid to its proposer under the relay's key. It verifies the
+// builder's signature first: the relay vouches for nothing on a peer's word alone.
+func SignBid(network *Network, key *SecretKey, bid *auction.Bid) (*SignedBuilderBid, error) {
+	h, err := ParseHeader(bid)
+	if err != nil {
+		return nil, err
+	}
+	if rootOf(&h.offer) != bid.Seal {
+		return nil, errors.New("bid header does not match its seal")
+	}
+	builderChecked := make(chan error, 1)
+	go func() { builderChecked <- h.trace.Verify(network) }()
+
+	h.offer.Value.SetBytes32(h.trace.Value[:])
+	h.offer.Pubkey = phase0.BLSPubKey(key.Public())
+	signature := key.Sign(rootOf(&h.offer), network.BuilderDomain())
+	signed := &builder.SignedBuilderBid{Message: &h.offer, Signature: phase0.BLSSignature(signature)}
+	ssz, err := signed.MarshalSSZ()
+	if err := errors.Join(<-builderChecked, err); err != nil {
+		return nil, err
+	}
+	json := sync.OnceValue(func() []byte {
+		text, _ := marshalVersioned(h.Fork, signed) // what SSZ can encode, JSON can
+		return text
+	})
+	return &SignedBuilderBid{Fork: h.Fork, Trace: h.trace, ssz: ssz, json: json}, nil
+}
+
+// SSZ returns the SSZ response body. The caller must not change it.
+func (b *SignedBuilderBid) SSZ() []byte { return b.ssz }
+
+// JSON returns the JSON response body, {"version":…,"data":…}. The caller must not change it.
+func (b *SignedBuilderBid) JSON() []byte { return b.json() }

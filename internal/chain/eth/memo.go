@@ -1,0 +1,47 @@
+package eth
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// memo remembers what was worked out about pieces. When full it starts afresh,
+// which costs one bid's worth of work and needs no bookkeeping on reads.
+type memo[V any] struct {
+	limit   int
+	mu      sync.RWMutex
+	entries map[auction.Hash]memoEntry[V]
+}
+
+type memoEntry[V any] struct {
+	value V
+	slot  auction.Slot
+}
+
+func newMemo[V any](limit int) *memo[V] {
+	return &memo[V]{limit: limit, entries: map[auction.Hash]memoEntry[V]{}}
+}
+
+func (m *memo[V]) get(name auction.Hash) (V, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	entry, found := m.entries[name]
+	return entry.value, found
+}
+
+func (m *memo[V]) put(name auction.Hash, value V, slot auction.Slot) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.entries) >= m.limit {
+		clear(m.entries)
+	}
+	m.entries[name] = memoEntry[V]{value, slot}
+}
+
+func (m *memo[V]) forget(before auction.Slot) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.entries, func(_ auction.Hash, entry memoEntry[V]) bool { return entry.slot < before })
+}

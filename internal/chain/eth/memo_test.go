@@ -1,0 +1,52 @@
+package eth
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+func TestConcurrentBidsShareOneProofCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var checks atomic.Int32
+		finish := make(chan struct{})
+		checker := newBlobChecker(func(Fork, blobPiece, int) error {
+			checks.Add(1)
+			<-finish
+			return nil
+		})
+		blob := payload.NewPiece(make([]byte, Fulu.blobPieceSize()))
+		hashes := []common.Hash{common.Hash(VersionedHash(blobPiece(blob.Data).commitment()))}
+		bid := func() { assert.NoError(t, checker.check(Fulu, 1, []payload.Piece{blob}, hashes, nil)) }
+
+		var bids sync.WaitGroup
+		for range 8 {
+			bids.Go(bid)
+		}
+		synctest.Wait()
+		close(finish)
+		bids.Wait()
+		bid()
+		assert.EqualValues(t, 1, checks.Load())
+	})
+}
+
+func TestMemoIsBoundedAndForgetsOldSlots(t *testing.T) {
+	m := newMemo[int](4)
+	for i := range 11 {
+		m.put(auction.Hash{byte(i)}, i, auction.Slot(i))
+		assert.LessOrEqual(t, len(m.entries), 4)
+	}
+	m.forget(10)
+	value, found := m.get(auction.Hash{10})
+	assert.True(t, found)
+	assert.Equal(t, 10, value)
+	assert.Len(t, m.entries, 1)
+}

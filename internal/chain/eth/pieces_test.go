@@ -1,0 +1,137 @@
+package eth_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"testing"
+	"testing/iotest"
+
+	"github.com/attestantio/go-builder-client/api/electra"
+	"github.com/attestantio/go-builder-client/api/fulu"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func librarySubmission(fork eth.Fork) interface {
+	libraryContainer
+	json.Marshaler
+	json.Unmarshaler
+} {
+	if fork == eth.Electra {
+		return new(electra.SubmitBlockRequest)
+	}
+	return new(fulu.SubmitBlockRequest)
+}
+
+func TestSplitAndJoinAgreeWithTheLibrary(t *testing.T) {
+	forEachFork(t, func(t *testing.T, fork eth.Fork) {
+		for _, blobs := range []int{0, 2} {
+			s := newFixture(fork, 5000, blobs).submit()
+			theirs := librarySubmission(fork)
+			require.NoError(t, theirs.UnmarshalJSON(s.JSON()))
+			ssz, err := theirs.MarshalSSZ()
+			require.NoError(t, err)
+			text, err := theirs.MarshalJSON()
+			require.NoError(t, err)
+			require.Equal(t, ssz, s.SSZ())
+
+			fromSSZ, err := eth.SplitSSZ(fork, ssz)
+			require.NoError(t, err)
+			require.Equal(t, s.Payload, fromSSZ)
+			fromJSON, err := eth.SplitJSON(fork, text)
+			require.NoError(t, err)
+			require.Equal(t, s.Payload, fromJSON)
+		}
+	})
+}
+
+func TestSubmissionJSONCanBeReadInAnySizes(t *testing.T) {
+	s := newFixture(eth.Fulu, 2000, 1).submit()
+	text, err := eth.SubmissionJSON(s.Fork, s.Payload)
+	require.NoError(t, err)
+	require.NoError(t, iotest.TestReader(text.Clone(), s.JSON()))
+	require.Len(t, s.JSON(), text.Len())
+}
+
+func TestTraceIsReadFromEveryEncoding(t *testing.T) {
+	f := newFixture(eth.Fulu, 5000, 0)
+	s := f.submit()
+	var members map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal(s.JSON(), &members))
+	members["z"] = json.RawMessage(`{"a":1,"signature":"0x` + string(bytes.Repeat([]byte("ab"), 96)) + `"}`)
+	alphabetical, err := json.MarshalIndent(members, "", " ")
+	require.NoError(t, err)
+
+	same := func(got eth.SignedTrace, err error) {
+		t.Helper()
+		require.NoError(t, err)
+		require.Equal(t, s.Trace, got)
+	}
+	same(eth.ParseSignedTrace(s.Trace.Append(nil)))
+	same(eth.TraceFromPrefix(s.SSZ()[:eth.PrefixSize]))
+	same(eth.TraceFromPrefix(s.Payload[0].Data))
+	same(eth.TraceFromJSON(s.JSON()))
+	same(eth.TraceFromJSON(alphabetical))
+	// What lies between a leading message and a closing signature is never read.
+	same(eth.TraceFromJSON(bytes.Replace(s.JSON(), []byte(`"transactions"`), []byte("}}} garbage"), 1)))
+
+	unsigned, err := eth.MessageFromJSON(s.JSON()[:1024])
+	require.NoError(t, err)
+	require.Equal(t, s.Trace.Rank(), unsigned.Rank())
+	requireRefusal(t, unsigned.Verify(f.network), auction.BadSignature, "builder signature")
+	require.NoError(t, s.Trace.Verify(f.network))
+}
+
+func TestSplitSSZRefusesMalformedBodies(t *testing.T) {
+	valid := newFixture(eth.Fulu, 2000, 1).submit().SSZ()
+	with := func(at int, value uint32) []byte {
+		body := slices.Clone(valid)
+		binary.LittleEndian.PutUint32(body[at:], value)
+		return body
+	}
+	transactionsAt := eth.PrefixSize + int(binary.LittleEndian.Uint32(valid[eth.PrefixSize+504:]))
+	for cause, body := range map[string][]byte{
+		"submission: truncated": valid[:len(valid)/2],
+		"submission":            with(236, eth.PrefixSize+4),
+		"execution payload":     with(eth.PrefixSize+504, 1<<31),
+		"transactions":          with(transactionsAt, 5),
+	} {
+		_, err := eth.SplitSSZ(eth.Fulu, body)
+		requireRefusal(t, err, auction.Malformed, cause)
+	}
+	_, err := eth.SplitSSZ(eth.Electra, valid)
+	requireRefusal(t, err, auction.Malformed, "128 proofs for 1 blobs")
+	_, err = eth.SplitSSZ(eth.Fulu, with(eth.PrefixSize+512, 0))
+	requireRefusal(t, err, auction.BadPayload, "blob_gas_used")
+}
+
+func TestSplitJSONRefusesMalformedBodies(t *testing.T) {
+	valid := newFixture(eth.Electra, 2000, 1).submit().JSON()
+	for old, replacement := range map[string]string{
+		`"execution_requests"`: `"other"`,
+		`"state_root"`:         `"other"`,
+		`"transactions":["0x`:  `"transactions":["`,
+		`"withdrawals":[{`:     `"withdrawals":[null,{`,
+		`"deposits":[{`:        `"deposits":[null,{`,
+		`"commitments":["0x`:   `"commitments":["0x00`,
+		`"blobs":["0x`:         `"blobs":["0x00`,
+		`"blobs_bundle"`:       `"execution_requests":null,"blobs_bundle"`,
+	} {
+		require.Contains(t, string(valid), old)
+		_, err := eth.SplitJSON(eth.Electra, bytes.Replace(valid, []byte(old), []byte(replacement), 1))
+		requireRefusal(t, err, auction.Malformed, "")
+	}
+	_, err := eth.SplitJSON(eth.Electra, append([]byte(`{"x":`), bytes.Repeat([]byte("["), 1<<20)...))
+	requireRefusal(t, err, auction.Malformed, "submission")
+}
+
+func TestSplitRefusesTooManyTransactions(t *testing.T) {
+	valid := newFixture(eth.Fulu, 2000, 0).submit().JSON()
+	flood := append([]byte(`"transactions":[`), bytes.Repeat([]byte(`"0x",`), 1<<17)...)
+	_, err := eth.SplitJSON(eth.Fulu, bytes.Replace(valid, []byte(`"transactions":[`), flood, 1))
+	requireRefusal(t, err, auction.TooLarge, "pieces")
+}

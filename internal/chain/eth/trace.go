@@ -1,0 +1,151 @@
+package eth
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+
+	builderv1 "github.com/attestantio/go-builder-client/api/v1"
+	"github.com/attestantio/go-eth2-client/spec/bellatrix"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/holiman/uint256"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	traceSize = 236
+	// SignedTraceSize is the length of an encoded SignedTrace.
+	SignedTraceSize = traceSize + signatureSize
+	// PrefixSize is how much of an SSZ submission TraceFromPrefix needs.
+	PrefixSize = SignedTraceSize + 3*offsetSize
+)
+
+// Address is an execution-layer account.
+type Address [20]byte
+
+func (a Address) String() string { return "0x" + hex.EncodeToString(a[:]) }
+
+// SignedTrace is what a builder signs about its block: enough to rank the bid
+// without its payload.
+type SignedTrace struct {
+	Slot         auction.Slot
+	Parent       auction.Hash
+	BlockHash    auction.Hash
+	Builder      auction.PublicKey
+	Proposer     auction.PublicKey
+	FeeRecipient Address
+	GasLimit     uint64
+	GasUsed      uint64
+	Value        auction.Value
+	Signature    Signature
+}
+
+// ParseSignedTrace reads what Append wrote.
+func ParseSignedTrace(b []byte) (SignedTrace, error) {
+	if len(b) != SignedTraceSize {
+		return SignedTrace{}, auction.Refuse(auction.Malformed, "a signed trace has %d bytes, not %d", SignedTraceSize, len(b))
+	}
+	return decodeTrace(b[:traceSize], b[traceSize:]), nil
+}
+
+// TraceFromPrefix reads the trace from the first PrefixSize bytes of an SSZ submission.
+func TraceFromPrefix(b []byte) (SignedTrace, error) {
+	if len(b) < PrefixSize {
+		return SignedTrace{}, auction.Refuse(auction.Malformed, "submission is truncated at %d bytes", len(b))
+	}
+	if readOffset(b[traceSize:]) != PrefixSize {
+		return SignedTrace{}, auction.Refuse(auction.Malformed, "not an Electra or Fulu submission in SSZ")
+	}
+	return decodeTrace(b[:traceSize], b[PrefixSize-signatureSize:PrefixSize]), nil
+}
+
+func decodeTrace(message, signature []byte) SignedTrace {
+	t := SignedTrace{
+		Slot:         auction.Slot(binary.LittleEndian.Uint64(message)),
+		Parent:       auction.Hash(message[8:]),
+		BlockHash:    auction.Hash(message[40:]),
+		Builder:      auction.PublicKey(message[72:]),
+		Proposer:     auction.PublicKey(message[120:]),
+		FeeRecipient: Address(message[168:]),
+		GasLimit:     binary.LittleEndian.Uint64(message[188:]),
+		GasUsed:      binary.LittleEndian.Uint64(message[196:]),
+		Value:        auction.Value(message[204:]),
+		Signature:    Signature(signature),
+	}
+	slices.Reverse(t.Value[:]) // SSZ is little-endian
+	return t
+}
+
+// Append adds the SSZ bid trace and then the signature to dst.
+func (t SignedTrace) Append(dst []byte) []byte {
+	slices.Reverse(t.Value[:])
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(t.Slot))
+	dst = append(dst, t.Parent[:]...)
+	dst = append(dst, t.BlockHash[:]...)
+	dst = append(dst, t.Builder[:]...)
+	dst = append(dst, t.Proposer[:]...)
+	dst = append(dst, t.FeeRecipient[:]...)
+	dst = binary.LittleEndian.AppendUint64(dst, t.GasLimit)
+	dst = binary.LittleEndian.AppendUint64(dst, t.GasUsed)
+	dst = append(dst, t.Value[:]...)
+	return append(dst, t.Signature[:]...)
+}
+
+// ID names the bid. It covers the signature, so a forgery cannot take a real bid's name.
+func (t SignedTrace) ID() auction.Hash {
+	return sha256.Sum256(t.Append(make([]byte, 0, SignedTraceSize)))
+}
+
+// Key returns the auction that the bid is for.
+func (t SignedTrace) Key() auction.Key { return auction.Key{Slot: t.Slot, Parent: t.Parent} }
+
+// Rank returns the bid's place in its auction.
+func (t SignedTrace) Rank() auction.Rank {
+	return auction.Rank{Value: t.Value, BlockHash: t.BlockHash, Builder: t.Builder}
+}
+
+// Signed returns the trace with key as its builder and signer.
+func (t SignedTrace) Signed(network *Network, key *SecretKey) SignedTrace {
+	t.Builder = key.Public()
+	t.Signature = key.Sign(rootOf(t.message()), network.BuilderDomain())
+	return t
+}
+
+// Verify checks the builder's signature.
+func (t SignedTrace) Verify(network *Network) error {
+	if !Verify(t.Builder, rootOf(t.message()), network.BuilderDomain(), t.Signature) {
+		return auction.Refuse(auction.BadSignature, "invalid builder signature")
+	}
+	return nil
+}
+
+func (t SignedTrace) message() *builderv1.BidTrace {
+	return &builderv1.BidTrace{
+		Slot:                 uint64(t.Slot),
+		ParentHash:           phase0.Hash32(t.Parent),
+		BlockHash:            phase0.Hash32(t.BlockHash),
+		BuilderPubkey:        phase0.BLSPubKey(t.Builder),
+		ProposerPubkey:       phase0.BLSPubKey(t.Proposer),
+		ProposerFeeRecipient: bellatrix.ExecutionAddress(t.FeeRecipient),
+		GasLimit:             t.GasLimit,
+		GasUsed:              t.GasUsed,
+		Value:                new(uint256.Int).SetBytes32(t.Value[:]),
+	}
+}
+
+func traceOf(message *builderv1.BidTrace, signature phase0.BLSSignature) SignedTrace {
+	return SignedTrace{
+		Slot:         auction.Slot(message.Slot),
+		Parent:       auction.Hash(message.ParentHash),
+		BlockHash:    auction.Hash(message.BlockHash),
+		Builder:      auction.PublicKey(message.BuilderPubkey),
+		Proposer:     auction.PublicKey(message.ProposerPubkey),
+		FeeRecipient: Address(message.ProposerFeeRecipient),
+		GasLimit:     message.GasLimit,
+		GasUsed:      message.GasUsed,
+		Value:        message.Value.Bytes32(),
+		Signature:    Signature(signature),
+	}
+}

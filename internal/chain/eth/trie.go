@@ -1,0 +1,112 @@
+package eth
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// A block header commits to its transactions with a Merkle Patricia trie keyed
+// by position. The keys are dense, so branches use up nearly every key in full,
+// and such a leaf hashes the same wherever its transaction stands. This file
+// takes those hashes as given, which go-ethereum's trie cannot, so that they
+// can be computed in parallel and remembered.
+
+// TrieLeafHash is the part of the work on the trie that depends on one transaction alone.
+func TrieLeafHash(transaction []byte) auction.Hash {
+	hasher := crypto.NewKeccakState()
+	_ = rlp.Encode(hasher, [][]byte{compactPath(nil, leafFlag), transaction}) // a hasher takes every write
+	return auction.Hash(hasher.Sum(nil))
+}
+
+// TransactionsTrie returns the root of the trie, given each transaction's TrieLeafHash.
+func TransactionsTrie(transactions []payload.Piece, leafHashes []auction.Hash) auction.Hash {
+	entries := make([]trieEntry, len(transactions))
+	for i := range entries {
+		entries[i] = trieEntry{triePath(i), transactions[i].Data, &leafHashes[i]}
+	}
+	slices.SortFunc(entries, func(a, b trieEntry) int { return bytes.Compare(a.path, b.path) })
+	return auction.Hash(crypto.Keccak256Hash(trieNode(entries, 0)))
+}
+
+type trieEntry struct {
+	path        []byte // one nibble to a byte
+	transaction []byte
+	leafHash    *auction.Hash
+}
+
+func triePath(position int) []byte {
+	path := make([]byte, 0, 8)
+	for _, b := range rlp.AppendUint64(make([]byte, 0, 9), uint64(position)) {
+		path = append(path, b>>4, b&0xf)
+	}
+	return path
+}
+
+// trieNode encodes the node above entries, which are sorted and share their first depth nibbles.
+func trieNode(entries []trieEntry, depth int) rlp.RawValue {
+	if len(entries) == 0 {
+		return rlp.EmptyString
+	}
+	first, last := entries[0], entries[len(entries)-1]
+	if len(entries) == 1 {
+		return encodeRLP([][]byte{compactPath(first.path[depth:], leafFlag), first.transaction})
+	}
+	fork := depth
+	for first.path[fork] == last.path[fork] { // no key is the start of another
+		fork++
+	}
+	if fork > depth {
+		return encodeRLP([]any{compactPath(first.path[depth:fork], extensionFlag), trieReference(entries, fork)})
+	}
+	branch := make([]rlp.RawValue, 16+1) // the last item is a value, and stays empty
+	for nibble := range branch {
+		count := 0
+		for count < len(entries) && int(entries[count].path[depth]) == nibble {
+			count++
+		}
+		branch[nibble], entries = trieReference(entries[:count], depth+1), entries[count:]
+	}
+	return encodeRLP(branch)
+}
+
+// trieReference is how a parent names a node: by its hash, or in full if that is shorter.
+func trieReference(entries []trieEntry, depth int) rlp.RawValue {
+	const hashSize = len(auction.Hash{})
+	if len(entries) == 1 && len(entries[0].path) == depth && len(entries[0].transaction) >= hashSize {
+		return encodeRLP(entries[0].leafHash)
+	}
+	node := trieNode(entries, depth)
+	if len(node) < hashSize {
+		return node
+	}
+	return encodeRLP(crypto.Keccak256(node))
+}
+
+const (
+	extensionFlag = 0x00
+	oddFlag       = 0x10
+	leafFlag      = 0x20
+)
+
+// compactPath packs nibbles in the Yellow Paper's hex-prefix encoding.
+func compactPath(nibbles []byte, flag byte) []byte {
+	if len(nibbles)%2 == 1 {
+		flag, nibbles = flag|oddFlag|nibbles[0], nibbles[1:]
+	}
+	packed := []byte{flag}
+	for pair := range slices.Chunk(nibbles, 2) {
+		packed = append(packed, pair[0]<<4|pair[1])
+	}
+	return packed
+}
+
+func encodeRLP(value any) rlp.RawValue {
+	encoded, _ := rlp.EncodeToBytes(value) // fails only on types that RLP has no form for
+	return encoded
+}

@@ -1,0 +1,185 @@
+package eth
+
+import (
+	"slices"
+
+	"github.com/attestantio/go-eth2-client/spec/capella"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// Validator makes every check of a submission that needs no chain state. It
+// remembers transactions and blobs by name, so a bid costs only its new pieces.
+// It is safe for concurrent use.
+type Validator struct {
+	// AskElsewhere, if set before first use, is offered each blob that is new to a slot.
+	AskElsewhere BlobHelper
+
+	network      *Network
+	transactions *transactionChecker
+	blobs        *blobChecker
+}
+
+// NewValidator returns a Validator for one network.
+func NewValidator(network *Network) *Validator {
+	return &Validator{network: network, transactions: newTransactionChecker(), blobs: newBlobChecker(verifyBlob)}
+}
+
+// Validate checks that p is the block that trace describes, and that it suits
+// the auction and the proposer. A trace passes with one piece list only.
+//
+// The caller checks the trace's signature, and vouches that each piece's name
+// is the hash of its data.
+func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *Attributes, registration Registration) (*auction.Bid, error) {
+	fork, err := v.network.ForkAt(trace.Slot)
+	if err != nil {
+		return nil, err
+	}
+	if err := trace.Suits(attributes, registration); err != nil {
+		return nil, err
+	}
+	b, err := sortPieces(fork, p)
+	if err != nil {
+		return nil, err
+	}
+	frame, err := checkFrame(b, trace, attributes)
+	if err != nil {
+		return nil, err
+	}
+	if limit := v.network.MaxBlobs(trace.Slot); len(b.blobs) > limit {
+		return nil, auction.Refuse(auction.BadPayload, "block has %d blobs, over the limit of %d", len(b.blobs), limit)
+	}
+	digest, err := v.transactions.digest(trace.Slot, b.transactions)
+	if err != nil {
+		return nil, err
+	}
+	if hash := frame.BlockHash(digest.trieRoot, attributes.ParentRoot); hash != trace.BlockHash {
+		return nil, auction.Refuse(auction.BadPayload, "block hash %s does not match the payload, which hashes to %s", trace.BlockHash, hash)
+	}
+	// Proofs come last because they cost the most.
+	if err := v.blobs.check(fork, trace.Slot, b.blobs, digest.versionedHashes, v.AskElsewhere); err != nil {
+		return nil, err
+	}
+	return newBid(fork, p, b, frame, digest.sszRoot)
+}
+
+// Preview returns a payload without its blobs, and whether any of those has yet to be
+// checked. It returns nothing for pieces that are not a submission's.
+func (v *Validator) Preview(slot auction.Slot, p payload.Payload) (rest payload.Payload, newBlobs bool) {
+	fork, err := v.network.ForkAt(slot)
+	if err != nil {
+		return nil, false
+	}
+	b, err := sortPieces(fork, p)
+	if err != nil {
+		return nil, false
+	}
+	return p[:len(p)-len(b.blobs)], slices.ContainsFunc(b.blobs, func(blob payload.Piece) bool { return v.blobs.isNew(slot, blob) })
+}
+
+// CheckBlob verifies the proofs in one blob's piece, for another relay's bid.
+func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
+	fork, err := v.network.ForkAt(slot)
+	if err != nil {
+		return err
+	}
+	if len(blob.Data) != fork.blobPieceSize() {
+		return auction.Refuse(auction.BadPayload, "the blob's piece has %d bytes, not %d", len(blob.Data), fork.blobPieceSize())
+	}
+	return v.blobs.verifyOnce(fork, slot, blob, maxCoresPerBlob)
+}
+
+// Learn notes that a peer has validated bid, so its blobs need no proof check here.
+func (v *Validator) Learn(bid *auction.Bid) {
+	for _, name := range BlobNames(bid) {
+		v.blobs.valid.put(name, bid.Key.Slot, bid.Key.Slot)
+	}
+}
+
+// Forget drops what was remembered for earlier slots.
+func (v *Validator) Forget(before auction.Slot) {
+	v.transactions.known.forget(before)
+	v.blobs.valid.forget(before)
+}
+
+// Suits makes the checks of Validate that need no payload.
+func (t SignedTrace) Suits(attributes *Attributes, registration Registration) error {
+	switch {
+	case t.Key() != attributes.Key():
+		return auction.Refuse(auction.WrongAttributes, "bid is for slot %d and parent %s, not slot %d and parent %s",
+			t.Slot, t.Parent, attributes.Slot, attributes.ParentHash)
+	case t.Proposer != attributes.Proposer:
+		return auction.Refuse(auction.WrongProposer, "proposer_pubkey is %s, but the slot's proposer is %s", t.Proposer, attributes.Proposer)
+	case registration.Validator != t.Proposer:
+		return auction.Refuse(auction.Unregistered, "proposer %s is not registered", t.Proposer)
+	case t.FeeRecipient != registration.FeeRecipient:
+		return auction.Refuse(auction.WrongFeeRecipient, "fee recipient is %s, but the proposer registered %s", t.FeeRecipient, registration.FeeRecipient)
+	case t.Value == auction.Value{}:
+		return auction.Refuse(auction.BadPayload, "bid has zero value")
+	case t.GasUsed > t.GasLimit:
+		return auction.Refuse(auction.BadPayload, "gas_used %d is over gas_limit %d", t.GasUsed, t.GasLimit)
+	}
+	return nil
+}
+
+func checkFrame(b *body, trace SignedTrace, attributes *Attributes) (*Frame, error) {
+	frame, err := ParseFrame(b.frame.whole)
+	if err != nil {
+		return nil, err
+	}
+	if err := frame.matchesTrace(trace); err != nil {
+		return nil, err
+	}
+	if err := frame.matchesAttributes(attributes); err != nil {
+		return nil, err
+	}
+	if len(b.transactions) == 0 {
+		return nil, auction.Refuse(auction.BadPayload, "block has no transactions")
+	}
+	if frame.Execution.BlobGasUsed%params.BlobTxBlobGasPerBlob != 0 {
+		return nil, auction.Refuse(auction.BadPayload, "blob_gas_used %d is not a whole number of blobs", frame.Execution.BlobGasUsed)
+	}
+	return frame, nil
+}
+
+func (f *Frame) matchesTrace(trace SignedTrace) error {
+	differs := func(field string, inPayload, inTrace any) error {
+		return auction.Refuse(auction.BadPayload, "%s is %v in the payload but %v in the trace", field, inPayload, inTrace)
+	}
+	switch e := f.Execution; {
+	case f.Trace != trace:
+		return auction.Refuse(auction.BadPayload, "payload carries another signed trace than the bid's")
+	case auction.Hash(e.BlockHash) != trace.BlockHash:
+		return differs("block hash", auction.Hash(e.BlockHash), trace.BlockHash)
+	case auction.Hash(e.ParentHash) != trace.Parent:
+		return differs("parent hash", auction.Hash(e.ParentHash), trace.Parent)
+	case e.GasLimit != trace.GasLimit:
+		return differs("gas_limit", e.GasLimit, trace.GasLimit)
+	case e.GasUsed != trace.GasUsed:
+		return differs("gas_used", e.GasUsed, trace.GasUsed)
+	}
+	return nil
+}
+
+func (f *Frame) matchesAttributes(a *Attributes) error {
+	incorrect := func(field string, got, want any) error {
+		return auction.Refuse(auction.WrongAttributes, "incorrect %s: got %v, want %v", field, got, want)
+	}
+	switch e := f.Execution; {
+	case e.Timestamp != a.Timestamp:
+		return incorrect("timestamp", e.Timestamp, a.Timestamp)
+	case e.PrevRandao != a.PrevRandao:
+		return incorrect("prev_randao", auction.Hash(e.PrevRandao), a.PrevRandao)
+	case e.BlockNumber != a.ParentNumber+1:
+		return incorrect("block_number", e.BlockNumber, a.ParentNumber+1)
+	case !slices.EqualFunc(e.Withdrawals, a.Withdrawals, sameWithdrawal):
+		return auction.Refuse(auction.WrongAttributes, "incorrect withdrawals: they differ from the payload attributes")
+	}
+	return nil
+}
+
+func sameWithdrawal(got *capella.Withdrawal, want Withdrawal) bool {
+	return want == Withdrawal{uint64(got.Index), uint64(got.ValidatorIndex), Address(got.Address), uint64(got.Amount)}
+}

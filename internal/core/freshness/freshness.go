@@ -1,0 +1,134 @@
+// Package freshness tracks how up to date a relay can prove itself to be.
+//
+// A relay is fresh for a region as of an instant if it has everything that most
+// of the region's voters had at that instant. Every acknowledged bid is known
+// to most voters of most regions, so a relay that is fresh for most regions as
+// of an instant has seen every bid acknowledged before it, or a better one.
+//
+// Instants are read from the relay's own monotonic clock, and travel as ages.
+package freshness
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Never is earlier than any instant, and safe to add to and subtract from.
+const Never = time.Duration(math.MinInt64 / 4)
+
+// Mark says that knowledge of the slots from From on is complete up to At.
+type Mark struct {
+	From auction.Slot
+	At   time.Duration
+}
+
+// Report is a Mark in a form that means something on another relay's clock.
+type Report struct {
+	Region roster.Region
+	From   auction.Slot
+	Age    time.Duration
+}
+
+// Table holds a relay's freshness for every region. It only moves forward.
+type Table struct {
+	roster *roster.Roster
+	oldest auction.Slot
+	// marks has more than one entry for a region only while restarted voters
+	// can vouch for new slots but not for old ones.
+	marks [][]Mark
+}
+
+// NewTable returns a table that is fresh for nothing.
+func NewTable(r *roster.Roster) *Table {
+	return &Table{roster: r, marks: make([][]Mark, r.Regions())}
+}
+
+// Advance merges a mark into a region's freshness.
+func (t *Table) Advance(region roster.Region, mark Mark) {
+	mark.From = max(mark.From, t.oldest)
+	if t.Region(region, mark.From) >= mark.At {
+		return
+	}
+	t.marks[region] = append(slices.DeleteFunc(t.marks[region], func(old Mark) bool {
+		return max(old.From, t.oldest) >= mark.From && old.At <= mark.At
+	}), mark)
+}
+
+// Poll advances a region's freshness from the latest replies of its voters,
+// each marked with the time at which it was asked for.
+func (t *Table) Poll(region roster.Region, replies []Mark) {
+	most := len(t.roster.Voters(region))/2 + 1
+	for _, candidate := range replies {
+		var room [roster.MaxVotersPerRegion]time.Duration
+		times := room[:0]
+		for _, reply := range replies {
+			if reply.From <= candidate.From {
+				times = append(times, reply.At)
+			}
+		}
+		if len(times) >= most {
+			t.Advance(region, Mark{From: candidate.From, At: nthLatest(times, most)})
+		}
+	}
+}
+
+// Adopt takes over a peer's freshness once its whole reply has been merged. The
+// reply was written after it was asked for, so counting from then is safe.
+func (t *Table) Adopt(reports []Report, askedAt time.Duration) {
+	for _, report := range reports {
+		if report.Region < t.roster.Regions() {
+			t.Advance(report.Region, Mark{From: report.From, At: askedAt - report.Age})
+		}
+	}
+}
+
+// Within reports whether a peer was fresh for a slot, to within an age, in most regions.
+func (t *Table) Within(reports []Report, slot auction.Slot, age time.Duration) bool {
+	return t.roster.MostRegions(func(region roster.Region) bool {
+		return slices.ContainsFunc(reports, func(r Report) bool { return r.Region == region && r.From <= slot && r.Age <= age })
+	})
+}
+
+// Reports describes the table to a peer.
+func (t *Table) Reports(now time.Duration) []Report {
+	reports := make([]Report, 0, len(t.marks))
+	for region := range t.roster.Regions() {
+		for _, mark := range t.marks[region] {
+			reports = append(reports, Report{Region: region, From: max(mark.From, t.oldest), Age: now - mark.At})
+		}
+	}
+	return reports
+}
+
+// Region returns the instant as of which a region is fresh for a slot.
+func (t *Table) Region(region roster.Region, slot auction.Slot) time.Duration {
+	at := Never
+	for _, mark := range t.marks[region] {
+		if max(mark.From, t.oldest) <= slot {
+			at = max(at, mark.At)
+		}
+	}
+	return at
+}
+
+// Majority returns the instant as of which most regions are fresh for a slot.
+func (t *Table) Majority(slot auction.Slot) time.Duration {
+	var room [roster.MaxRegions]time.Duration
+	times := room[:0]
+	for region := range t.roster.Regions() {
+		times = append(times, t.Region(region, slot))
+	}
+	return nthLatest(times, t.roster.Majority())
+}
+
+// Forget stops vouching for the slots before oldest, which the relay has dropped.
+func (t *Table) Forget(oldest auction.Slot) { t.oldest = oldest }
+
+func nthLatest(times []time.Duration, n int) time.Duration {
+	slices.Sort(times)
+	return times[len(times)-n]
+}

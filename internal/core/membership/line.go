@@ -1,0 +1,244 @@
+// Package membership lets a relay outlive its roster, as a pure state machine.
+//
+// A Line runs one node for each roster that the relay is in: usually one, and two
+// during a change. It has a node's events, and gives each to the node whose roster
+// or slot it concerns. The outgoing roster's voters decide when the next takes
+// over (see node/handover.go); a Line only follows what they have decided.
+package membership
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Undecided is the first slot of a roster that is not known to take over.
+const Undecided = auction.Slot(math.MaxUint64)
+
+// Record is what the disk holds of one roster.
+type Record struct {
+	Document []byte
+	From     auction.Slot
+	Pact     paxos.Pact
+	Doubted  bool
+}
+
+// Config is what a Line is told when its relay starts.
+type Config struct {
+	// Node is the pattern for each roster's node.
+	Node node.Config
+	// Key is this relay's public peer key.
+	Key [32]byte
+	// Installed is the operator's roster file.
+	Installed *Charter
+	// Saved is what the last Save left on disk.
+	Saved []Record
+	Read  func(document []byte) (*Charter, error)
+}
+
+// Save is an effect: it asks for records to be synced to disk in place of the last ones. Saved follows.
+type Save struct{ Records []Record }
+
+// Changed is an effect: news that the rosters in hand, oldest first, are now these.
+type Changed struct{ Terms []Term }
+
+// Term is a roster in hand.
+type Term struct {
+	*Charter
+	// From is its first slot, or Undecided.
+	From auction.Slot
+}
+
+type term struct {
+	Term
+	pact paxos.Pact
+	// doubted is set at a voter that had a later roster's file before it had this one.
+	// It must have lost its disk during a change, and perhaps its promise to make way.
+	doubted bool
+	// node is nil if this relay is not a member.
+	node *node.Node
+}
+
+func (t *term) decided() bool { return t.From != Undecided }
+
+func (t *term) setDoubted(doubted bool) {
+	if t.node != nil {
+		t.doubted = doubted
+		t.node.SetDoubted(doubted)
+	}
+}
+
+// Line is not safe for concurrent use.
+type Line struct {
+	config Config
+	random *rand.Rand
+	// terms is in order of version. Only the last can be undecided.
+	terms     []*term
+	installed *Charter
+	// oldest is the first slot that any work is still done for.
+	oldest auction.Slot
+
+	// What a node that starts later needs to be told.
+	view     *auction.FeedView
+	writable bool
+
+	uploads map[node.Ticket]*term
+	// retired adds up the counts of the nodes that have gone.
+	retired node.Counts
+
+	nextInquiry, answeredAt time.Duration
+	// informants has a peer that has just spoken under a roster not in hand, if any has.
+	informants []roster.RelayID
+	// stranger is a roster that a peer holds in place of one of these, as of strangerAt.
+	stranger   roster.Fingerprint
+	strangerAt time.Duration
+	// founded is set once the network is known to have run. Until then its first roster is only a draft.
+	founded, unsaved, changed bool
+	// saving is what the Save under way holds, by term.
+	saving    map[*term]paxos.Pact
+	retrySave time.Duration
+
+	now     node.Time
+	effects []node.Effect
+}
+
+// New starts a line. It needs a Tick at once.
+func New(config Config, now node.Time) (*Line, error) {
+	l := &Line{
+		config: config, installed: config.Installed, now: now, writable: true, uploads: map[node.Ticket]*term{},
+		random:      rand.New(rand.NewPCG(config.Node.Seed, uint64(config.Node.Self))), //nolint:gosec // must replay from a seed
+		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
+	}
+	for _, record := range config.Saved {
+		charter, err := config.Read(record.Document)
+		if err != nil {
+			return nil, err
+		}
+		if charter.Fingerprint == l.installed.Fingerprint {
+			charter = l.installed
+		}
+		l.add(Term{charter, record.From}, record.Pact).setDoubted(record.Doubted)
+	}
+	l.takeUpInstalled()
+	return l, nil
+}
+
+// Terms returns the rosters in hand, oldest first. There is always one.
+func (l *Line) Terms() []Term {
+	terms := make([]Term, len(l.terms))
+	for i, t := range l.terms {
+		terms[i] = t.Term
+	}
+	return terms
+}
+
+func (l *Line) find(fingerprint roster.Fingerprint) *term {
+	for _, t := range l.terms {
+		if t.Fingerprint == fingerprint {
+			return t
+		}
+	}
+	return nil
+}
+
+// latest returns the newest roster that is sure to take over, if any.
+func (l *Line) latest() *term { return l.ownerOf(Undecided - 1) }
+
+// ownerOf returns the roster that serves a slot as far as this relay knows, if any.
+// Should that be out of date, the roster's own voters are no longer there to help.
+func (l *Line) ownerOf(slot auction.Slot) *term {
+	for _, t := range slices.Backward(l.terms) {
+		if t.decided() && t.From <= slot {
+			return t
+		}
+	}
+	return nil
+}
+
+// candidate returns the roster that is waiting to take over, if any.
+func (l *Line) candidate() *term {
+	if last := len(l.terms) - 1; last >= 0 && !l.terms[last].decided() {
+		return l.terms[last]
+	}
+	return nil
+}
+
+func (l *Line) add(held Term, saved paxos.Pact) *term {
+	t := &term{Term: held, pact: saved}
+	if key, listed := t.Keys[l.config.Node.Self]; listed && key == l.config.Key {
+		config := l.config.Node
+		config.Roster, config.CloseAt, config.Pact, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
+		t.node = node.New(config, l.now)
+		t.node.SetFirstSlot(t.From)
+		t.node.SetWritable(l.writable)
+	}
+	at, _ := slices.BinarySearchFunc(l.terms, t.Version, func(t *term, version uint32) int { return int(t.Version) - int(version) })
+	l.terms = slices.Insert(l.terms, at, t)
+	l.changed = true
+	if t.node != nil && l.view != nil {
+		l.take(t, t.node.Observe(l.now, *l.view))
+	}
+	return t
+}
+
+func (l *Line) remove(t *term) {
+	if t.node != nil {
+		l.retired = l.retired.Plus(t.node.Status(l.now).Counts)
+	}
+	l.terms = slices.DeleteFunc(l.terms, func(other *term) bool { return other == t })
+	l.changed, l.unsaved = true, true
+}
+
+func (l *Line) begin(now node.Time) {
+	l.now = now
+	clear(l.effects)
+	l.effects = l.effects[:0]
+}
+
+// take passes a node's effects on, marked with its roster.
+func (l *Line) take(t *term, effects []node.Effect) {
+	for _, effect := range effects {
+		switch e := effect.(type) {
+		case node.Send:
+			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
+			effect = e
+		case node.Ship:
+			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
+			effect = e
+		case node.Lookup:
+			e.Roster = t.Fingerprint
+			effect = e
+		case node.Publish:
+			e.Roster = t.Fingerprint
+			effect = e
+		case node.Validate:
+			l.uploads[e.Ticket] = t
+		case node.Forget:
+			l.oldest = max(l.oldest, e.Oldest)
+		case node.SavePact:
+			t.pact, l.unsaved = e.Pact, true
+			continue
+		}
+		l.effects = append(l.effects, effect)
+	}
+}
+
+// finish acts on whatever the event has changed about the rosters.
+func (l *Line) finish() []node.Effect {
+	if l.unsaved {
+		l.followPacts()
+		l.save()
+	}
+	if l.changed {
+		l.changed = false
+		l.effects = append(l.effects, Changed{Terms: l.Terms()})
+	}
+	return l.effects
+}

@@ -1,0 +1,127 @@
+// Package netclock estimates network time, the median of the voters' wall
+// clocks, so that one relay's wrong clock does not make it disagree with the rest.
+// No promise of safety rests on it.
+package netclock
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// A wall clock this close to the median is trusted over it, since NTP is
+	// more exact than an estimate taken across lopsided routes.
+	trustWithin = 3 * time.Millisecond
+	sampleLife  = 2 * time.Second
+	// An exchange slower than this sat in a queue, and says little about the time.
+	slowestExchange = 500 * time.Millisecond
+	reviseEvery     = 50 * time.Millisecond
+)
+
+// sample is a peer's wall clock, held as an offset from the local monotonic
+// clock so that a step of the local wall clock does not spoil it.
+type sample struct {
+	peer      roster.RelayID
+	offset    time.Duration
+	roundTrip time.Duration
+	takenAt   time.Duration
+	// heardAt is the latest exchange, kept or not.
+	heardAt time.Duration
+}
+
+// Skew is how far a peer's wall clock is ahead of network time.
+type Skew struct {
+	Peer  roster.RelayID
+	Ahead time.Duration
+}
+
+// Clock combines samples of peers' clocks.
+type Clock struct {
+	voter     bool
+	samples   []sample
+	median    time.Duration
+	revisedAt time.Duration
+	known     bool
+}
+
+// New returns a clock that follows the local wall clock until it has samples.
+func New(voter bool) *Clock { return &Clock{voter: voter} }
+
+// Sample records that a peer's clock read wall between askedAt and now.
+func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
+	roundTrip := now - askedAt
+	if roundTrip > slowestExchange {
+		return
+	}
+	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now, heardAt: now}
+	i := slices.IndexFunc(c.samples, func(held sample) bool { return held.peer == peer })
+	if i < 0 {
+		c.samples = append(c.samples, s)
+		c.known = false
+		return
+	}
+	// The quickest exchange is the most exact. A slower one replaces it only if
+	// the two cannot both be right, or the old one has had time to drift.
+	held := c.samples[i]
+	contradicts := (s.offset - held.offset).Abs() > (s.roundTrip+held.roundTrip)/2
+	if contradicts || s.roundTrip <= held.roundTrip+(now-held.takenAt)/1000 {
+		c.samples[i] = s
+	}
+	c.samples[i].heardAt = now
+}
+
+// Now returns network time, given the local monotonic and wall clocks.
+func (c *Clock) Now(now, wall time.Duration) time.Duration {
+	own := wall - now
+	if !c.known || now-c.revisedAt >= reviseEvery {
+		c.revise(now, own)
+	}
+	if (own - c.median).Abs() <= trustWithin {
+		return wall
+	}
+	return now + c.median
+}
+
+func (c *Clock) revise(now, own time.Duration) {
+	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.heardAt > sampleLife })
+	c.median, c.revisedAt, c.known = c.estimate(own), now, true
+}
+
+func (c *Clock) estimate(own time.Duration) time.Duration {
+	if !c.voter && len(c.samples) > 0 {
+		return c.bestSource().offset
+	}
+	offsets := append(make([]time.Duration, 0, len(c.samples)+1), own)
+	for _, s := range c.samples {
+		offsets = append(offsets, s.offset)
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
+}
+
+// bestSource picks among a follower's samples. They are medians already, so the most exact
+// is best, unless the follower has stopped asking that relay and would miss a correction.
+func (c *Clock) bestSource() sample {
+	best := slices.MaxFunc(c.samples, func(a, b sample) int { return cmp.Compare(a.heardAt, b.heardAt) })
+	inUseSince := best.heardAt - slowestExchange
+	for _, s := range c.samples {
+		if s.heardAt >= inUseSince && s.roundTrip < best.roundTrip {
+			best = s
+		}
+	}
+	return best
+}
+
+// Skewed returns the peers whose clocks are surely out by more than limit, even if
+// all of an exchange's time was spent on one leg.
+func (c *Clock) Skewed(limit time.Duration) (skews []Skew) {
+	for _, s := range c.samples {
+		if ahead := s.offset - c.median; ahead.Abs() > limit+s.roundTrip/2 {
+			skews = append(skews, Skew{Peer: s.peer, Ahead: ahead})
+		}
+	}
+	return skews
+}

@@ -1,0 +1,98 @@
+package netclock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	ms = time.Millisecond
+	// now is on the monotonic clock, which in these tests tells true time.
+	now = time.Hour
+)
+
+// hearing returns a clock that has just sampled peers whose clocks are so far ahead.
+func hearing(voter bool, ahead ...time.Duration) *Clock {
+	c := New(voter)
+	for peer, by := range ahead {
+		c.Sample(roster.RelayID(peer), now-20*ms+by, now-40*ms, now)
+	}
+	return c
+}
+
+func TestAloneItFollowsTheWallClock(t *testing.T) {
+	assert.Equal(t, now+time.Minute, New(true).Now(now, now+time.Minute))
+}
+
+func TestWrongClocksAreOutvoted(t *testing.T) {
+	assert.Equal(t, now, hearing(true, 0, 0).Now(now, now+500*ms), "its own")
+	assert.Equal(t, now, hearing(true, 0, 0, time.Minute, time.Minute).Now(now, now), "two of five")
+	assert.Equal(t, now, hearing(false, 0).Now(now, now+500*ms), "a follower's, by one voter")
+}
+
+func TestWallClockNearTheMedianIsTrusted(t *testing.T) {
+	assert.Equal(t, now, hearing(true, 2*ms, 2*ms).Now(now, now))
+}
+
+func TestSlowExchangeDoesNotReplaceAQuickOne(t *testing.T) {
+	c, later := hearing(false, 0), now+300*ms
+	c.Sample(0, now+20*ms, now, later)
+	assert.Equal(t, later, c.Now(later, 0))
+}
+
+func TestExchangeThatSatInAQueueIsIgnored(t *testing.T) {
+	c := New(false)
+	c.Sample(0, now, now-3*time.Second, now)
+	assert.Equal(t, now, c.Now(now, now))
+}
+
+func TestPeerThatStepsIsFollowedAtOnce(t *testing.T) {
+	c, later := hearing(false, 0), now+100*ms
+	c.Sample(0, later-30*ms+time.Second, later-60*ms, later)
+	assert.Equal(t, later+time.Second, c.Now(later, 0))
+}
+
+func TestSilentPeersLoseTheirSay(t *testing.T) {
+	c, later := hearing(true, time.Minute, time.Minute), now+sampleLife+ms
+	assert.Equal(t, now+time.Minute, c.Now(now, now))
+	assert.Equal(t, later, c.Now(later, later))
+}
+
+func TestPeerThatOnlyAnswersSlowlyKeepsItsSay(t *testing.T) {
+	c, later := hearing(false, 0), now+sampleLife
+	c.Sample(0, later-50*ms, later-100*ms, later)
+	assert.Equal(t, later+ms, c.Now(later+ms, 0))
+}
+
+func TestFollowerGoesByItsNearestSource(t *testing.T) {
+	c := hearing(false, 100*ms, 100*ms)
+	c.Sample(2, now, now, now)
+	assert.Equal(t, now, c.Now(now, 0))
+}
+
+func TestSkewedPeersAreReported(t *testing.T) {
+	c := hearing(true, 0, 5*ms, -500*ms, 0)
+	c.Now(now, now)
+	assert.Equal(t, []Skew{{Peer: 2, Ahead: -500 * ms}}, c.Skewed(4*ms), "5 ms could be a lopsided route")
+}
+
+func TestAStalledExchangeIsNoSkew(t *testing.T) {
+	c := New(true)
+	c.Sample(1, 1*ms, 0, 2*ms)
+	c.Sample(2, 1*ms, 0, 2*ms)
+	c.Sample(3, 110*ms, 0, 120*ms) // 10 ms each way, and a stall before the peer read its clock
+	c.Now(120*ms, 120*ms)
+	assert.Empty(t, c.Skewed(4*ms))
+}
+
+func TestAFollowerDropsTheTimeOfASourceThatItHasLeft(t *testing.T) {
+	const wrongBy = 2 * time.Second
+	c := New(false)
+	c.Sample(1, 1*ms-wrongBy, 0, 2*ms)
+	c.Sample(2, 598*ms, 596*ms, 600*ms)
+	assert.Equal(t, 600*ms, c.Now(600*ms, 600*ms))
+}

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
+)
+
+const (
+	// earlyLimit is how long a bid waits for its parent to be announced: time
+	// enough for the news to come from a peer if this relay's feed is behind.
+	earlyLimit = 500 * time.Millisecond
+	waitLimit  = 3 * time.Second
+	// cutOffLimit is how stale a relay may be and still try to save bids.
+	cutOffLimit = time.Second
+
+	maxEarly   = 10_000
+	maxWaiting = 50_000
+)
+
+// The usual refusals are made once, so that a beaten bid allocates nothing.
+var (
+	outbid      = auction.Refuse(auction.Outbid, "a better bid is already stored")
+	pastSlot    = auction.Refuse(auction.PastSlot, "the slot is over")
+	slotClaimed = auction.Refuse(auction.AuctionClosed, "the proposer has signed a block for this slot")
+	pastClosing = auction.Refuse(auction.AuctionClosed, "the auction's closing time has passed")
+	abandoned   = auction.Refuse(auction.AbandonedParent, "a reorg has taken this parent off the chain")
+	unannounced = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
+	queueFull   = auction.Refuse(auction.Overloaded, "too many bids are waiting")
+	waitedLong  = auction.Refuse(auction.Unavailable, "the bid waited too long for its turn")
+	noMajority  = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
+	everyOffer  = func(*admission.Waiting) bool { return true }
+)
+
+// Offer takes in a builder's bid, of which nothing has been checked yet.
+func (n *Node) Offer(now Time, offer admission.Offer) []Effect {
+	n.begin(now)
+	n.counts.Offers++
+	l := n.findLot(offer.Key)
+	refusal := n.screen(l, &offer)
+	if refusal == nil && n.config.CloseAt != nil && n.networkTime > n.slotStart(offer.Key.Slot)+*n.config.CloseAt {
+		refusal = pastClosing
+	}
+	switch {
+	case refusal != nil:
+		n.refuse(offer.Ticket, refusal)
+	case !n.findRoom(l, &offer):
+		n.refuse(offer.Ticket, queueFull)
+	case l.isOpen():
+		l.queue.Add(&admission.Waiting{Offer: offer, Since: n.now})
+		if n.due(l.turns.scannedAt + scanSpacing) {
+			n.advanceQueue(l)
+		}
+	default:
+		n.early = append(n.early, &admission.Waiting{Offer: offer, Since: n.now})
+		n.wakeAt(n.now + earlyLimit)
+	}
+	return n.finish()
+}
+
+// findRoom counts an offer against its source's allowance, unless that or its queue is full.
+func (n *Node) findRoom(l *lot, offer *admission.Offer) bool {
+	if !l.isOpen() {
+		return len(n.early) < maxEarly && n.sources.Enter(offer)
+	}
+	return l.queue.Len() < maxWaiting && (n.sources.Enter(offer) || n.displaceOwnLowest(l, offer))
+}
+
+// displaceOwnLowest makes room for a builder's new bid by refusing its lowest,
+// so that one at its allowance does not lose its best.
+func (n *Node) displaceOwnLowest(l *lot, offer *admission.Offer) bool {
+	lowest := l.queue.Lowest(offer.Source)
+	if lowest == nil || !offer.Rank.Beats(&lowest.Rank) {
+		return false
+	}
+	l.queue.Remove(lowest)
+	n.turnAway([]*admission.Waiting{lowest}, queueFull)
+	return n.sources.Enter(offer)
+}
+
+// screen returns the reason, if any, why an offer can be answered unread.
+func (n *Node) screen(l *lot, offer *admission.Offer) *auction.Refusal {
+	if refusal := n.whyShut(offer.Key); refusal != nil {
+		return refusal
+	}
+	if l != nil && l.outbids(&offer.Rank) {
+		return outbid
+	}
+	return nil
+}
+
+func (l *lot) outbids(rank *auction.Rank) bool {
+	top := l.register.Top()
+	return top != nil && top.Rank.Beats(rank)
+}
+
+// whyShut returns the reason, if any, why an auction takes no bids at all.
+func (n *Node) whyShut(key auction.Key) *auction.Refusal {
+	switch {
+	case key.Slot < n.window.oldest:
+		return pastSlot
+	case n.tooLate(key.Slot) && !n.inTouch():
+		// Alone, a relay has only its own clock, and builders take pastSlot as true of every relay.
+		return noMajority
+	case n.tooLate(key.Slot):
+		return pastSlot
+	case n.foreign(key.Slot):
+		return otherRoster
+	case n.standing(key) == tips.Abandoned:
+		return abandoned
+	case len(n.claimedRoots(key.Slot)) > 0:
+		return slotClaimed
+	case n.now-n.freshness.Majority(key.Slot) > cutOffLimit:
+		return noMajority
+	}
+	return nil
+}
+
+func (n *Node) turnAway(offers []*admission.Waiting, refusal *auction.Refusal) {
+	for _, w := range offers {
+		n.sources.Leave(&w.Offer)
+		n.refuse(w.Ticket, refusal)
+	}
+}
+
+func (n *Node) tickAdmission() {
+	n.early = slices.DeleteFunc(n.early, n.settleEarly)
+	for _, l := range n.window.lots {
+		if l.queue.Len() > 0 {
+			if refusal := n.whyShut(l.key); refusal != nil {
+				n.turnAway(l.queue.TakeIf(everyOffer), refusal)
+			}
+			n.turnAway(l.queue.TakeOlder(n.now-waitLimit), waitedLong)
+			n.advanceQueue(l)
+		}
+		n.grantTurn(l)
+	}
+}
+
+// settleEarly queues or refuses an offer that came before its auction opened, if it can yet.
+func (n *Node) settleEarly(w *admission.Waiting) (settled bool) {
+	l := n.findLot(w.Key)
+	if l.isOpen() {
+		n.requeue(l, w)
+		return true
+	}
+	if n.due(w.Since + earlyLimit) {
+		n.turnAway([]*admission.Waiting{w}, unannounced)
+		return true
+	}
+	return false
+}
+
+func (n *Node) requeue(l *lot, w *admission.Waiting) {
+	if refusal := n.screen(l, &w.Offer); refusal != nil {
+		n.turnAway([]*admission.Waiting{w}, refusal)
+		return
+	}
+	l.queue.Add(w)
+}

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Effect is one of the types in this file: something the caller must do. A list
+// of effects is valid until the node's next event.
+type Effect any
+
+// Send is a message for other relays, on a best-effort basis.
+type Send struct {
+	To      []roster.RelayID
+	Message message.Message
+}
+
+// Ship is a message that travels with a payload from memory or disk, on a
+// best-effort basis. The receiver, which may be this relay, calls Arrived.
+type Ship struct {
+	To      roster.RelayID
+	Ref     auction.Ref
+	Message message.Message
+	Urgency Urgency
+}
+
+// Urgency orders shipments.
+type Urgency uint8
+
+// A waiting proposer comes before a waiting builder.
+const (
+	Urgent Urgency = iota
+	Normal
+)
+
+// Cargo is a payload that has arrived.
+type Cargo struct {
+	Bid *auction.Bid
+	// NewBytes is how much of it was in no bid that the relay had.
+	NewBytes int
+}
+
+// Validate asks for an offer's payload to be fetched, checked and put in memory.
+// Validated must follow, within a deadline.
+type Validate struct {
+	Ticket Ticket
+	// Holders, for a bid that has its turn, are the voters likely to hold it, region by
+	// region from this relay's own outward. Its pieces may go to them while it is checked.
+	Holders [][]roster.RelayID
+}
+
+// Keep asks for a payload in memory to be synced to disk. Kept follows.
+type Keep struct{ Bid *auction.Bid }
+
+// SaveSlot asks for a slot number to be synced to disk. SlotSaved follows.
+type SaveSlot struct{ Slot auction.Slot }
+
+// SavePact asks for the pact to be synced to disk. PactSaved follows, once the disk works.
+type SavePact struct{ Pact paxos.Pact }
+
+// Lookup asks which bids for a block are on disk. LookedUp follows, unless the disk fails.
+type Lookup struct {
+	Seek message.Seek
+	// Roster is for the caller to note which node asked.
+	Roster roster.Fingerprint
+	asker  route
+}
+
+// Publish asks for a signed block, with the payload in memory, to be sent to
+// this relay's beacon nodes. Published follows.
+type Publish struct {
+	Bid   *auction.Bid
+	Root  auction.Hash
+	Block []byte
+	// Roster is for the caller to note which node asked.
+	Roster roster.Fingerprint
+	askers []route
+}
+
+// Answer ends a client's request. With no refusal, a bid has been saved; a
+// header request gets Bid, or nil for none; and a signed block or a read-back
+// gets the Bid whose payload is now in memory.
+type Answer struct {
+	Ticket  Ticket
+	Bid     *auction.Bid
+	Refusal *auction.Refusal
+}
+
+// Opened is news of an auction, or of new attributes for one.
+type Opened struct{ Opening auction.Opening }
+
+// Learned is news of a bid that some relay has validated.
+type Learned struct{ Bid *auction.Bid }
+
+// Leading is news that a header request for the bid's auction would now get this bid.
+type Leading struct{ Bid *auction.Bid }
+
+// Delivered is news that a block that a proposer sent here has been published.
+type Delivered struct{ Bid *auction.Bid }
+
+// Forget is news that no more will be done for the slots before Oldest.
+type Forget struct{ Oldest auction.Slot }
+
+func (n *Node) refuse(ticket Ticket, refusal *auction.Refusal) {
+	n.emit(Answer{Ticket: ticket, Refusal: refusal})
+}

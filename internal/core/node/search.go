@@ -1,0 +1,226 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// fetchSlack is how much longer than its round trip a holder may take before
+	// the next is asked as well.
+	fetchSlack  = 70 * time.Millisecond
+	seekRetry   = 200 * time.Millisecond
+	searchLimit = 3 * time.Second
+	maxReadBack = 64
+)
+
+var (
+	unknownBid  = auction.Refuse(auction.UnknownBid, "no relay holds a bid for this block")
+	notLocated  = auction.Refuse(auction.Unavailable, "no relay that holds this block's payload could be reached")
+	manyQueries = auction.Refuse(auction.Overloaded, "too many payloads are being fetched")
+)
+
+// search brings one block's payload into this relay's memory.
+type search struct {
+	seek message.Seek
+	// builder, if set, limits the search to that builder's bids.
+	builder *auction.PublicKey
+	// report is called when the bid is found, when its payload comes, and on failure.
+	report func()
+
+	bid     *auction.Bid
+	loaded  bool
+	failure *auction.Refusal
+
+	holders []holder
+	// denials lists the voters that have no such bid, and whether each is sure.
+	denials            map[roster.RelayID]bool
+	seeks, backOff     int
+	nextSeek, nextHunt time.Duration
+}
+
+type holder struct {
+	route route
+	ref   auction.Ref
+	tries int
+	// answered is set once it has told this search that it has the payload.
+	answered bool
+}
+
+// ReadBack fetches a builder's own bid, from any slot.
+func (n *Node) ReadBack(now Time, ticket Ticket, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []Effect {
+	n.begin(now)
+	if len(n.searches) >= maxReadBack {
+		n.refuse(ticket, manyQueries)
+		return n.finish()
+	}
+	s := &search{builder: &builder}
+	s.report = func() {
+		if s.loaded {
+			n.emit(Answer{Ticket: ticket, Bid: s.bid})
+		} else if s.failure != nil {
+			n.refuse(ticket, s.failure)
+		}
+	}
+	n.startSearch(s, slot, blockHash)
+	return n.finish()
+}
+
+// startSearch goes straight to the holders if gossip has named them, and
+// otherwise asks every voter, since a served bid need never have come here.
+func (n *Node) startSearch(s *search, slot auction.Slot, blockHash auction.Hash) {
+	s.seek = message.Seek{Asked: n.stamp(), Slot: slot, BlockHash: blockHash}
+	s.denials, s.nextSeek, s.nextHunt = map[roster.RelayID]bool{}, n.now, n.now
+	n.searches = append(n.searches, s)
+	for _, r := range n.recordsOf(slot, blockHash) {
+		if s.accept(r.bid) {
+			for _, id := range r.holders {
+				s.holder(direct(id), r.bid)
+			}
+			s.nextSeek = n.now + time.Duration(min(len(s.holders), 1))*fetchSlack
+		}
+	}
+	n.hunt(s)
+	s.report()
+}
+
+func (s *search) over() bool { return s.loaded || s.failure != nil }
+
+// accept notes a bid if it is one that the search is for.
+func (s *search) accept(bid *auction.Bid) bool {
+	if bid.Key.Slot != s.seek.Slot || bid.Rank.BlockHash != s.seek.BlockHash || s.builder != nil && bid.Rank.Builder != *s.builder {
+		return false
+	}
+	s.bid = bid
+	return true
+}
+
+// holder finds or adds a holder.
+func (s *search) holder(way route, bid *auction.Bid) *holder {
+	at := slices.IndexFunc(s.holders, func(h holder) bool { return h.route == way })
+	if at < 0 {
+		at, s.holders = len(s.holders), append(s.holders, holder{route: way, ref: bid.Ref()})
+	}
+	return &s.holders[at]
+}
+
+// distance ranks a holder. One that has answered comes before those that gossip
+// only named, which may have been cut off too lately for anyone to have noticed.
+func (n *Node) distance(h holder) time.Duration {
+	d := n.roundTripTo(h.route.peer) + time.Duration(h.tries)*time.Second
+	switch {
+	case h.answered:
+		return d - 4*time.Second
+	case h.route.peer == n.self.ID:
+		return d - 1
+	case !n.peers.Able(h.route.peer, message.Answers, n.now):
+		return d + 2*time.Second
+	}
+	return d
+}
+
+// hunt asks the next holder for the payload, and all voters for more holders, as each falls due.
+func (n *Node) hunt(s *search) {
+	if n.due(s.nextSeek) {
+		s.nextSeek = n.after(seekRetry)
+		n.canvass(&s.seek, func(voter roster.RelayID) bool { return s.denials[voter] }, s.seeks > 0)
+		s.seeks++
+	}
+	if len(s.holders) == 0 || !n.due(s.nextHunt) {
+		return
+	}
+	slices.SortStableFunc(s.holders, func(a, b holder) int { return cmp.Compare(n.distance(a), n.distance(b)) })
+	next := &s.holders[0]
+	next.tries++
+	n.send(next.route, &message.Fetch{Ref: next.ref})
+	s.nextHunt = n.after((n.roundTripTo(next.route.peer) + fetchSlack) << s.backOff)
+	if s.builder != nil {
+		// Read-backs come in numbers, and each holder that is asked sends the whole
+		// payload. On a full link, hedging briskly would only make every one later.
+		s.backOff++
+	}
+}
+
+// LookedUp reports the bids that a Lookup found on disk.
+func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []Effect {
+	n.begin(now)
+	found := &message.Found{Seek: lookup.Seek, Sure: n.witnessed(lookup.Seek.Slot)}
+	for _, bid := range onDisk {
+		found.OnDisk = append(found.OnDisk, *bid)
+	}
+	if len(onDisk) == 0 {
+		for _, r := range n.recordsOf(lookup.Seek.Slot, lookup.Seek.BlockHash) {
+			found.HeardOf = append(found.HeardOf, *r.bid)
+		}
+	}
+	n.send(lookup.asker, found)
+	return n.finish()
+}
+
+func (n *Node) onFound(from route, found *message.Found) {
+	for _, s := range n.searches {
+		if s.seek != found.Seek || s.over() {
+			continue
+		}
+		for i := range found.HeardOf {
+			s.accept(&found.HeardOf[i])
+		}
+		for i := range found.OnDisk {
+			if s.accept(&found.OnDisk[i]) {
+				h := s.holder(from, s.bid)
+				if !s.holders[0].answered && h != &s.holders[0] {
+					s.nextHunt = n.now // do not wait for the silent holder that was last asked
+				}
+				h.ref, h.answered = s.bid.Ref(), true
+			}
+		}
+		if s.bid == nil {
+			s.denials[from.peer] = found.Sure
+			if !n.fenced(s.seek.Slot) && n.provenAbsent(s) {
+				s.failure = unknownBid
+			}
+		}
+		n.hunt(s)
+		s.report()
+	}
+}
+
+// provenAbsent reports whether the denials rule out a stored bid. It has a holder in every
+// quorum, but lost disks can leave its last copy anywhere, so every voter must deny it.
+func (n *Node) provenAbsent(s *search) bool {
+	if len(s.denials) < len(n.roster.AllVoters()) {
+		return false
+	}
+	// Voters that have restarted are never sure of old slots, so a read-back takes
+	// their word. A proposer must not: it would give up its slot.
+	return s.builder != nil || n.roster.IsQuorum(func(voter roster.RelayID) bool { return s.denials[voter] })
+}
+
+func (n *Node) onParcel(bid *auction.Bid) {
+	for _, s := range n.searches {
+		if !s.over() && s.accept(bid) {
+			s.loaded = true
+			s.report()
+		}
+	}
+}
+
+func (n *Node) tickSearches() {
+	n.searches = slices.DeleteFunc(n.searches, func(s *search) bool {
+		if s.over() {
+			return true
+		}
+		if n.due(s.seek.Asked.At + searchLimit) {
+			s.failure = notLocated
+			s.report()
+			return true
+		}
+		n.hunt(s)
+		return false
+	})
+}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+func TestASlowReadBackAsksFewHolders(t *testing.T) {
+	r, bid := crowded(t), auction.Bid{Key: auction.Key{Slot: 1}}
+	n := New(Config{Roster: r, Self: 199, SlotDuration: 12 * time.Second, Seed: 1}, Time{})
+	fetches := 0
+	count := func(effects []Effect) {
+		for _, effect := range effects {
+			if send, ok := effect.(Send); ok {
+				if _, isFetch := send.Message.(*message.Fetch); isFetch {
+					fetches++
+				}
+			}
+		}
+	}
+	n.ReadBack(Time{}, 1, bid.Key.Slot, bid.Rank.BlockHash, bid.Rank.Builder)
+	for _, holder := range r.Voters(1) {
+		count(n.Receive(Time{}, holder, &message.Found{Seek: n.searches[0].seek, OnDisk: []auction.Bid{bid}}))
+	}
+	for now := (Time{}); now.Mono < searchLimit; now.Mono = n.NextWake() {
+		count(n.Tick(now))
+	}
+	require.GreaterOrEqual(t, fetches, 3, "a holder may be dead")
+	require.LessOrEqual(t, fetches, 6, "each sends the whole payload")
+}

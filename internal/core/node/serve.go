@@ -1,0 +1,122 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
+)
+
+const (
+	// maxStaleness is the promised 400 ms, less a margin for the rates of clocks.
+	maxStaleness = 395 * time.Millisecond
+	// headerPatience is how long a request waits for the relay to become fresh.
+	headerPatience = 120 * time.Millisecond
+	// A request is answered as of the proposer's own moment if that is no more
+	// than maxStaleness past, and no further ahead than receipts are sure to have come.
+	maxAhead   = revealMargin
+	maxWaiters = 10_000
+)
+
+var (
+	disputed  = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether a reorg has taken this parent off the chain")
+	forfeited = auction.Refuse(auction.Unavailable, "too many relays restarted during this slot's auction to be sure of its best bid")
+)
+
+type headerAsk struct {
+	ticket  Ticket
+	key     auction.Key
+	asOf    time.Duration
+	expires time.Duration
+}
+
+// Header asks for an auction's winner. Relays that are given the same moment,
+// a wall time that may be nil for now, name the same winner.
+func (n *Node) Header(now Time, ticket Ticket, key auction.Key, moment *time.Duration) []Effect {
+	n.begin(now)
+	n.refreshOwnRegion()
+	ask := headerAsk{ticket: ticket, key: key, asOf: n.networkTime, expires: n.now + headerPatience}
+	if moment != nil && *moment >= n.networkTime-maxStaleness && *moment <= n.networkTime+maxAhead {
+		ask.asOf = *moment
+	}
+	if len(n.asks) >= maxWaiters {
+		ask.expires = n.now
+	}
+	if !n.serve(ask) {
+		n.asks = append(n.asks, ask)
+	}
+	return n.finish()
+}
+
+func (n *Node) serve(ask headerAsk) (answered bool) {
+	refusal := n.whyNotServe(ask.key)
+	switch {
+	case refusal == nil:
+		answer := Answer{Ticket: ask.ticket}
+		if l := n.findLot(ask.key); l != nil {
+			answer.Bid = l.register.Winner(ask.asOf, n.now)
+		}
+		n.emit(answer)
+	case refusal.Code != auction.Unavailable || n.due(ask.expires):
+		n.refuse(ask.ticket, refusal)
+	default:
+		return false
+	}
+	return true
+}
+
+// whyNotServe returns the reason, if any, why this relay cannot name an auction's winner.
+func (n *Node) whyNotServe(key auction.Key) *auction.Refusal {
+	standing := n.standing(key)
+	switch {
+	case key.Slot < n.window.oldest:
+		return pastSlot
+	case n.foreign(key.Slot):
+		return otherRoster
+	case standing == tips.Abandoned:
+		return abandoned
+	case !n.freshFor(key.Slot) && n.inTouch():
+		return forfeited
+	case !n.freshFor(key.Slot):
+		return noMajority
+	case standing == tips.Disputed:
+		return disputed
+	}
+	return nil
+}
+
+func (n *Node) freshFor(slot auction.Slot) bool {
+	return n.now-n.freshness.Majority(slot) < maxStaleness
+}
+
+// inTouch reports whether most regions answer, whichever slots their voters vouch for.
+func (n *Node) inTouch() bool { return n.freshFor(noSlot - 1) }
+
+// slotToServe is the slot by which a relay judges its own health.
+func (n *Node) slotToServe() auction.Slot { return max(n.window.newest, 1) }
+
+func (n *Node) standing(key auction.Key) tips.Standing {
+	return n.tips.Judge(key, func(region roster.Region) bool {
+		return n.now-n.freshness.Region(region, key.Slot) < maxStaleness
+	})
+}
+
+func (n *Node) tickServing() {
+	n.refreshOwnRegion()
+	n.asks = slices.DeleteFunc(n.asks, n.serve)
+	for _, l := range n.window.lots {
+		n.announceLeader(l)
+	}
+}
+
+func (n *Node) announceLeader(l *lot) {
+	if wait, pending := l.register.NextChange(n.networkTime, n.now); pending {
+		n.wakeAt(n.now + wait)
+	}
+	if winner := l.register.Winner(n.networkTime, n.now); winner != l.leader && winner != nil && n.whyNotServe(l.key) == nil {
+		l.leader = winner
+		n.emit(Leading{Bid: winner})
+	}
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/netclock"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
+)
+
+// skewLimit is the clock error worth telling an operator about.
+const skewLimit = 4 * time.Millisecond
+
+var recovering = auction.Refuse(auction.Unavailable, "this relay has just started, and is catching up with a quorum")
+
+// Counts are totals since the node started.
+type Counts struct {
+	Offers, Uploads, Launches, Retries, Saved uint64
+}
+
+// Plus adds up the counts of two nodes.
+func (c Counts) Plus(other Counts) Counts {
+	return Counts{
+		Offers: c.Offers + other.Offers, Uploads: c.Uploads + other.Uploads, Launches: c.Launches + other.Launches,
+		Retries: c.Retries + other.Retries, Saved: c.Saved + other.Saved,
+	}
+}
+
+// Newest returns the slot of the newest auction heard of.
+func (n *Node) Newest() auction.Slot { return n.window.newest }
+
+// Status is a snapshot for operators.
+type Status struct {
+	// Refusal says why the relay is not ready, if it is not.
+	Refusal *auction.Refusal
+	// Roster is for the caller to note which node this is.
+	Roster roster.Fingerprint
+	Newest auction.Slot
+	// Staleness is the age of the relay's freshness for most regions.
+	Staleness time.Duration
+	Regions   []RegionStatus
+	Auctions  []AuctionStatus
+	// ClockAhead is how far this relay's wall clock is ahead of network time.
+	ClockAhead time.Duration
+	Skewed     []netclock.Skew
+	Counts     Counts
+	// Tasks counts the requests and copies in hand, apart from queued bids.
+	Tasks int
+}
+
+// RegionStatus is how one region looks from here.
+type RegionStatus struct {
+	Fresh     bool
+	Staleness time.Duration
+	RoundTrip time.Duration
+	VotersUp  int
+}
+
+// AuctionStatus is how one auction looks from here.
+type AuctionStatus struct {
+	Key      auction.Key
+	Standing tips.Standing
+	// Leader is the bid being served, and Top the best one stored, revealed or not.
+	Leader, Top *auction.Bid
+	Launched    int
+	Waiting     int
+}
+
+// Ready returns the reason, if any, why this relay cannot take its full part in the newest auction.
+func (n *Node) Ready(now Time) *auction.Refusal {
+	n.begin(now)
+	n.refreshOwnRegion()
+	switch slot := n.slotToServe(); {
+	case n.self.Voter && n.recovery.floor > slot:
+		return recovering
+	case !n.freshFor(slot):
+		return noMajority
+	}
+	return nil
+}
+
+// Status describes the node. It has no effects.
+func (n *Node) Status(now Time) Status {
+	status := Status{Refusal: n.Ready(now), Newest: n.window.newest, Counts: n.counts}
+	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + len(n.asks) +
+		len(n.searches) + len(n.deliveries) + len(n.rejections)
+	status.Staleness = n.now - n.freshness.Majority(n.slotToServe())
+	status.ClockAhead, status.Skewed = n.wall-n.networkTime, n.clock.Skewed(skewLimit)
+	for region := range n.roster.Regions() {
+		staleness := n.now - n.freshness.Region(region, n.slotToServe())
+		status.Regions = append(status.Regions, RegionStatus{
+			Fresh:     staleness < maxStaleness,
+			Staleness: staleness,
+			RoundTrip: n.peers.RoundTrip(region),
+			VotersUp:  n.roster.Count(region, func(id roster.RelayID) bool { return n.peers.Able(id, message.Answers, n.now) }),
+		})
+	}
+	for _, l := range n.window.lots {
+		status.Auctions = append(status.Auctions, AuctionStatus{
+			Key: l.key, Standing: n.standing(l.key), Leader: l.leader, Top: l.register.Top(),
+			Launched: len(l.records), Waiting: l.queue.Len(),
+		})
+	}
+	return status
+}

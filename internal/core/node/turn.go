@@ -1,0 +1,220 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/peers"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// parkLimit is how long a launched bid holds lower ones back, and
+	// overtakenLimit how long each attempt keeps lower launches from being tried again.
+	parkLimit      = 250 * time.Millisecond
+	overtakenLimit = 600 * time.Millisecond
+	// A relay that hears nothing from its gate asks for a sign of life, and
+	// without one takes its turns unasked.
+	restlessAfter = 60 * time.Millisecond
+	gateSilence   = 250 * time.Millisecond
+
+	// wantSpacing keeps a relay's messages to the gate from growing with the bid rate.
+	wantSpacing = 4 * time.Millisecond
+	// A scan of the queue can be as long as the queue, so offers share one.
+	scanSpacing = time.Millisecond
+	queueScan   = 5 * time.Millisecond
+	maxUploads  = 32
+
+	// validatedBytesPerSecond is about what one core hashes and decodes.
+	validatedBytesPerSecond = 100_000_000
+
+	sideTurnInterval = 20 * time.Millisecond
+)
+
+var lowestRank = auction.Rank{BlockHash: auction.Hash(slices.Repeat([]byte{0xff}, len(auction.Hash{})))}
+
+// turns is a relay's side of the conversation with its gate.
+type turns struct {
+	wanted    auction.Rank
+	wantedAt  time.Duration
+	scannedAt time.Duration
+	// unansweredSince is when the gate was first asked and has not answered since.
+	unansweredSince time.Duration
+	nextSide        time.Duration
+	nextUnasked     time.Duration
+	// work is how long the latest upload should have kept a core busy. The
+	// next is probably alike, so uploads are spaced by that much.
+	work time.Duration
+	// restsUntil is when the last turn's upload should be validated.
+	restsUntil time.Duration
+}
+
+func newTurns() turns {
+	return turns{
+		wantedAt: freshness.Never, scannedAt: freshness.Never, unansweredSince: forever,
+		nextSide: freshness.Never, nextUnasked: freshness.Never,
+	}
+}
+
+// bar returns the rank that a bid must reach to be worth launching.
+func (n *Node) bar(l *lot) *auction.Rank { return n.bestSince(l, n.now-parkLimit) }
+
+// overtaken reports whether a better bid is stored, or still being tried.
+func (n *Node) overtaken(l *lot, bid *auction.Bid) bool {
+	return n.bestSince(l, freshness.Never).Beats(&bid.Rank)
+}
+
+// bestSince returns the rank of the best bid that is stored, or was launched after a time.
+func (n *Node) bestSince(l *lot, since time.Duration) *auction.Rank {
+	best := &lowestRank
+	if top := l.register.Top(); top != nil {
+		best = &top.Rank
+	}
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(r *record) bool { return n.now-r.heardAt > overtakenLimit || !r.bid.Rank.Beats(best) })
+	for _, r := range l.inFlight {
+		if r.launchedAt > since && r.bid.Rank.Beats(best) {
+			best = &r.bid.Rank
+		}
+	}
+	return best
+}
+
+// advanceQueue takes a side turn if one is due, and tells the gate of the best offer waiting.
+func (n *Node) advanceQueue(l *lot) {
+	if l.queue.Len() > 0 {
+		n.wakeAt(n.now + queueScan)
+	}
+	n.takeSideTurn(l)
+	t := &l.turns
+	t.scannedAt = n.now
+	best := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.now)
+	if best == nil || n.now < t.restsUntil {
+		t.unansweredSince = forever
+		return
+	}
+	t.unansweredSince = min(t.unansweredSince, n.now)
+	if n.now-t.unansweredSince > gateSilence && n.now >= t.nextUnasked {
+		t.nextUnasked = n.now + restlessAfter
+		n.takeTurn(l, best)
+		return
+	}
+	spacing := wantSpacing
+	if best.Rank == t.wanted {
+		spacing = admission.WantRefresh
+	}
+	if n.due(t.wantedAt + spacing) {
+		t.wanted, t.wantedAt = best.Rank, n.now
+		want := &message.Want{Key: l.key, Rank: best.Rank, Restless: n.now-t.unansweredSince > restlessAfter}
+		n.send(direct(n.gateFor(l.key.Slot)), want)
+	}
+}
+
+// takeSideTurn validates an offer whose value cannot be taken on trust. If it
+// proves good, it then competes for a turn like any other.
+func (n *Node) takeSideTurn(l *lot) {
+	t := &l.turns
+	if n.now < t.nextSide || len(n.uploading) >= maxUploads {
+		return
+	}
+	t.nextSide = n.now + queueScan/2 + time.Duration(l.queue.Len())*time.Microsecond
+	if w := n.sources.ForSideTurn(l.queue.Unparked(n.bar(l)), n.now); w != nil {
+		t.nextSide = n.now + max(sideTurnInterval, 4*t.work)
+		l.queue.Remove(w)
+		n.validate(w)
+	}
+}
+
+// gateFor returns the voter that paces this region's launches.
+func (n *Node) gateFor(slot auction.Slot) roster.RelayID {
+	lineup := n.peers.Lineup(n.self.Region, peers.Lane{Slot: slot, Entry: n.self.Region}, message.Holds, n.now)
+	if len(lineup) == 0 {
+		return n.self.ID
+	}
+	return lineup[0]
+}
+
+func (n *Node) onWant(from route, want *message.Want) {
+	if want.Restless {
+		n.send(from, &message.Turn{Key: want.Key})
+	}
+	if l := n.lot(want.Key); l != nil {
+		l.gate.Want(from.peer, want.Rank, n.now)
+		n.grantTurn(l)
+	}
+}
+
+func (n *Node) grantTurn(l *lot) {
+	if relay, granted := l.gate.Grant(n.bar(l), n.now); granted {
+		n.send(direct(relay), &message.Turn{Key: l.key, Granted: true})
+	}
+	if at, wanted := l.gate.OpensAt(n.now); wanted {
+		n.wakeAt(at)
+	}
+}
+
+func (n *Node) onTurn(turn *message.Turn) {
+	l := n.findLot(turn.Key)
+	if l == nil {
+		return
+	}
+	l.turns.unansweredSince = forever
+	if turn.Granted {
+		l.turns.wantedAt = freshness.Never
+		if w := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.now); w != nil {
+			n.takeTurn(l, w)
+		}
+		n.advanceQueue(l)
+	}
+}
+
+func (n *Node) takeTurn(l *lot, w *admission.Waiting) {
+	l.queue.Remove(w)
+	w.HadTurn = true
+	if w.Upload == nil {
+		l.turns.restsUntil = n.now + l.turns.work
+		n.validate(w)
+	} else {
+		n.launch(w)
+	}
+}
+
+func (n *Node) validate(w *admission.Waiting) {
+	n.counts.Uploads++
+	n.sources.BeginUpload(w, n.now)
+	n.uploading[w.Ticket] = w
+	job := Validate{Ticket: w.Ticket}
+	if w.HadTurn {
+		job.Holders = n.likelyHolders(w.Key.Slot)
+	}
+	n.emit(job)
+}
+
+// Validated reports how a Validate went: with an upload, or with a refusal.
+func (n *Node) Validated(now Time, ticket Ticket, upload admission.Upload, refusal *auction.Refusal) []Effect {
+	n.begin(now)
+	w := n.uploading[ticket]
+	delete(n.uploading, ticket)
+	n.sources.EndUpload(w, refusal, n.now)
+	w.Upload = &upload
+	l := n.findLot(w.Key)
+	if l == nil {
+		n.turnAway([]*admission.Waiting{w}, pastSlot)
+		return n.finish()
+	}
+	l.turns.work = time.Duration(upload.NewBytes) * time.Second / validatedBytesPerSecond
+	switch {
+	case refusal != nil:
+		n.turnAway([]*admission.Waiting{w}, refusal)
+		l.turns.nextSide = n.now // junk must not use up the side turns
+	case w.HadTurn && n.screen(l, &w.Offer) == nil && !n.bar(l).Beats(&w.Rank):
+		n.launch(w)
+	default:
+		n.requeue(l, w)
+	}
+	n.advanceQueue(l)
+	return n.finish()
+}

@@ -1,0 +1,188 @@
+// Package peers keeps a relay's best guess at who is up and how far away, and
+// chooses gates, holders and gossip partners from it. A wrong guess costs time,
+// never an answer.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// A voter of this region is presumed dead after four unanswered polls.
+	voterSilence = 125 * time.Millisecond
+	// regionSilence allows for news that has crossed the longest link twice.
+	regionSilence = 600 * time.Millisecond
+	// unmeasured stands in for the round trip to a region that has never replied.
+	unmeasured = 200 * time.Millisecond
+	// No relay could stay fresh over a longer link than this, so more is a queue. An estimate
+	// that kept it would slow every retry for as long as the region gave no direct reply.
+	longestRoundTrip = 400 * time.Millisecond
+)
+
+type presence struct {
+	voters [roster.MaxVotersPerRegion]message.Abilities
+	at     time.Duration
+}
+
+// View is one relay's picture of the network.
+type View struct {
+	roster     *roster.Roster
+	self       roster.Member
+	regions    []presence
+	heardAt    [roster.MaxVotersPerRegion]time.Duration
+	roundTrips []time.Duration
+}
+
+// NewView returns a view in which nobody has been heard from.
+func NewView(r *roster.Roster, self roster.Member) *View {
+	v := &View{roster: r, self: self}
+	for range r.Regions() {
+		v.regions = append(v.regions, presence{at: freshness.Never})
+		v.roundTrips = append(v.roundTrips, unmeasured)
+	}
+	v.roundTrips[self.Region] = 0
+	return v
+}
+
+func (v *View) seat(voter roster.RelayID) (roster.Region, int) {
+	region := v.roster.RegionOf(voter)
+	return region, slices.Index(v.roster.Voters(region), voter)
+}
+
+// Heard takes in the hints of a State. Its round trip counts only if it came directly.
+func (v *View) Heard(from roster.RelayID, state *message.State, direct bool, now time.Duration) {
+	region, seat := v.seat(from)
+	if region != v.self.Region && direct {
+		// Quick to fall and slow to rise, so that a queue does not pass for distance.
+		sample, held := min(now-state.Asked.At, longestRoundTrip), v.roundTrips[region]
+		v.roundTrips[region] = min(sample, held+(min(sample, 2*held+time.Millisecond)-held)/8)
+	}
+	if region == v.self.Region {
+		if v.self.Voter && seat >= 0 {
+			v.regions[region].voters[seat], v.heardAt[seat] = state.Abilities, now
+		} else if !v.self.Voter && len(state.RoundTrips) == len(v.roundTrips) {
+			copy(v.roundTrips, state.RoundTrips)
+		}
+	}
+	for r, p := range state.Presence[:min(len(state.Presence), len(v.regions))] {
+		firstHand := v.self.Voter && roster.Region(r) == v.self.Region
+		if news := (presence{voters: p.Voters, at: state.Asked.At - p.Age}); !firstHand && v.supersedes(roster.Region(r), news) {
+			v.regions[r] = news
+		}
+	}
+}
+
+// supersedes prefers the latest news of a region. But a voter that is cut off from
+// its neighbours reports them all down, and is believed only once they fall silent.
+func (v *View) supersedes(region roster.Region, news presence) bool {
+	mostUp := func(p presence) bool {
+		return v.roster.MostVoters(region, func(id roster.RelayID) bool { _, seat := v.seat(id); return p.voters[seat] != 0 })
+	}
+	held := v.regions[region]
+	switch {
+	case news.voters == held.voters || mostUp(news) == mostUp(held):
+		return news.at > held.at
+	case mostUp(held):
+		return news.at > held.at+regionSilence/2
+	}
+	return news.at > held.at-regionSilence/2
+}
+
+// Refresh updates a voter's first-hand view of its own region.
+func (v *View) Refresh(own message.Abilities, now time.Duration) {
+	region, ownSeat := v.seat(v.self.ID)
+	if ownSeat < 0 {
+		return
+	}
+	p := &v.regions[region]
+	for seat := range p.voters {
+		if now-v.heardAt[seat] > voterSilence {
+			p.voters[seat] = 0
+		}
+	}
+	p.voters[ownSeat], p.at = own, now
+}
+
+// Describe fills in the hints of a State.
+func (v *View) Describe(state *message.State, now time.Duration) {
+	state.RoundTrips = slices.Clone(v.roundTrips)
+	state.Presence = make([]message.Presence, len(v.regions))
+	for r, p := range v.regions {
+		state.Presence[r] = message.Presence{Voters: p.voters, Age: now - p.at}
+	}
+}
+
+// Able reports whether a relay is a voter that was lately able to do a job.
+func (v *View) Able(id roster.RelayID, job message.Abilities, now time.Duration) bool {
+	region, seat := v.seat(id)
+	return seat >= 0 && v.Reachable(region, now) && v.regions[region].voters[seat]&job != 0
+}
+
+// Reachable reports whether a region has been heard from lately.
+func (v *View) Reachable(region roster.Region, now time.Duration) bool {
+	return now-v.regions[region].at <= regionSilence
+}
+
+// RoundTrip returns the measured round trip to a region.
+func (v *View) RoundTrip(region roster.Region) time.Duration { return v.roundTrips[region] }
+
+// Nearest returns the reachable regions, nearest first.
+func (v *View) Nearest(now time.Duration) (regions []roster.Region) {
+	for region := range v.roster.Regions() {
+		if v.Reachable(region, now) {
+			regions = append(regions, region)
+		}
+	}
+	slices.SortStableFunc(regions, func(a, b roster.Region) int { return cmp.Compare(v.roundTrips[a], v.roundTrips[b]) })
+	return regions
+}
+
+// MajorityRoundTrip returns the round trip to the last of the nearest majority of regions.
+func (v *View) MajorityRoundTrip(now time.Duration) time.Duration {
+	regions := v.Nearest(now)
+	if len(regions) < v.roster.Majority() {
+		return unmeasured
+	}
+	return v.roundTrips[regions[v.roster.Majority()-1]]
+}
+
+// Reach returns how long a packet takes to the farthest reachable region.
+func (v *View) Reach(now time.Duration) (oneWay time.Duration) {
+	for region := range v.roster.Regions() {
+		if v.Reachable(region, now) {
+			oneWay = max(oneWay, v.roundTrips[region]/2)
+		}
+	}
+	return oneWay
+}
+
+// Lane is the path of the bids that enter one region during one slot. They all
+// go through the same relays, which therefore have most of each payload already.
+// Different lanes use different relays, to share the work.
+type Lane struct {
+	Slot  auction.Slot
+	Entry roster.Region
+}
+
+// Lineup returns the voters of a region that can do a job, in a lane's order of preference.
+func (v *View) Lineup(region roster.Region, lane Lane, job message.Abilities, now time.Duration) []roster.RelayID {
+	voters := v.roster.Voters(region)
+	n := uint64(len(voters))
+	lineup := make([]roster.RelayID, 0, n)
+	for place := range n {
+		// Stepping back by two visits every seat, as there is an odd number of
+		// them, and spreads the lanes' holders evenly.
+		id := voters[(uint64(lane.Slot)+uint64(lane.Entry)+2*(n-place))%n]
+		if v.Able(id, job, now) {
+			lineup = append(lineup, id)
+		}
+	}
+	return lineup
+}

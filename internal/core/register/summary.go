@@ -1,0 +1,66 @@
+package register
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Summary describes a register well enough for a peer to tell what it lacks.
+type Summary struct {
+	// Least is the value below which no step is of any use.
+	Least auction.Value
+	Steps []StepName
+}
+
+// StepName stands for a step without its header.
+type StepName struct {
+	ID     auction.Hash
+	Reveal time.Duration
+}
+
+// Depth says how much of the staircase two relays reconcile.
+type Depth bool
+
+// The top step is all that the freshness promise needs. Lower steps only help
+// relays agree, and would be stale by the time they had crossed an ocean.
+const (
+	TopStep  Depth = false
+	AllSteps Depth = true
+)
+
+func (r *Register) downTo(depth Depth) []Step {
+	if depth == TopStep && len(r.steps) > 1 {
+		return r.steps[len(r.steps)-1:]
+	}
+	return r.steps
+}
+
+// Summarize describes the register to a peer.
+func (r *Register) Summarize(depth Depth, now time.Duration) (s Summary) {
+	r.dropOverdue(now)
+	steps := r.downTo(depth)
+	if len(steps) > 0 && (depth == TopStep || steps[0].Deadline <= now) {
+		s.Least = steps[0].Bid.Rank.Value
+	}
+	for _, step := range steps {
+		s.Steps = append(s.Steps, StepName{ID: step.Bid.ID, Reveal: step.Reveal})
+	}
+	return s
+}
+
+// MissingFrom returns the steps that the summarized register may lack.
+func (r *Register) MissingFrom(s Summary, depth Depth) (missing []Step) {
+	for _, step := range r.downTo(depth) {
+		tooLow := bytes.Compare(step.Bid.Rank.Value[:], s.Least[:]) < 0
+		held := slices.ContainsFunc(s.Steps, func(name StepName) bool {
+			return name.ID == step.Bid.ID && name.Reveal <= step.Reveal
+		})
+		if !tooLow && !held {
+			missing = append(missing, step)
+		}
+	}
+	return missing
+}

@@ -1,0 +1,195 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// The pace of one voter's audits.
+const (
+	// answerTime is allowed to every voter, even one that seems silent, after each query.
+	answerTime    = 400 * time.Millisecond
+	queryInterval = time.Second
+	auditInterval = 100 * time.Millisecond
+	// settleTime lets the bids of an open auction reach their holders unaided.
+	settleTime = 500 * time.Millisecond
+	// stuckInterval is the rest after finding bids that cannot be repaired for now.
+	stuckInterval = 2 * time.Second
+
+	maxCopiesInFlight = 32
+	copyInterval      = 5 * time.Millisecond
+	copyTimeout       = 3 * time.Second
+	bytesPerSecond    = 64 << 20
+)
+
+// audit is the work on one page of slots: rounds of looking, each followed by copying.
+type audit struct {
+	slots Span
+	// short is what the last look found. Later looks consider only these bids,
+	// or new ones on their way to their holders would keep the audit going.
+	short    map[auction.Ref]bool
+	failures uint64
+
+	// While looking:
+	inventories map[roster.RelayID]*Inventory
+	queriedAt   time.Duration
+	decideAt    time.Duration
+
+	// While copying:
+	orders   []copyOrder
+	inFlight []copyOrder // oldest first
+	orderAt  time.Duration
+}
+
+type copyOrder struct {
+	Order
+	holder   roster.RelayID
+	deadline time.Duration
+}
+
+func (a *audit) isLooking() bool { return a.inventories != nil }
+func (a *audit) isCopying() bool { return len(a.orders)+len(a.inFlight) > 0 }
+func (a *audit) mayOrder() bool  { return len(a.orders) > 0 && len(a.inFlight) < maxCopiesInFlight }
+
+// auditWake returns when advance next has something to do.
+func (m *Machine) auditWake() (at time.Duration, ok bool) {
+	switch a := m.audit; {
+	case a == nil && len(m.due) == 0:
+		return 0, false
+	case a != nil && a.isLooking():
+		at = a.decideAt
+	case a != nil && a.mayOrder():
+		at = a.orderAt
+	case a != nil && a.isCopying():
+		at = a.inFlight[0].deadline
+	default:
+		at = m.restUntil
+	}
+	return max(at, m.yieldUntil), true
+}
+
+func (m *Machine) advance(now time.Duration) {
+	if m.audit == nil {
+		m.audit = &audit{slots: m.due.takeNewest()}
+	}
+	switch a := m.audit; {
+	case a.isLooking():
+		m.awaitInventories(now)
+	case a.isCopying():
+		m.orderCopy(now)
+	default:
+		m.round++
+		a.inventories = map[roster.RelayID]*Inventory{}
+		m.query(now)
+	}
+}
+
+func (m *Machine) query(now time.Duration) {
+	a := m.audit
+	a.queriedAt, a.decideAt = now, now+answerTime
+	for _, id := range m.roster.AllVoters() {
+		if a.inventories[id] == nil {
+			m.send(now, id, Message{Query: &Query{Round: m.round, Slots: a.slots}})
+		}
+	}
+}
+
+func (m *Machine) takeInventory(now time.Duration, from roster.RelayID, inventory *Inventory) {
+	a := m.audit
+	if a == nil || !a.isLooking() || inventory.Round != m.round || inventory.Floor > a.slots.Last {
+		return
+	}
+	a.inventories[from] = inventory
+	if len(a.inventories) == len(m.roster.AllVoters()) {
+		a.decideAt = now
+	}
+}
+
+// awaitInventories decides once every live voter has answered. They must be a
+// quorum, or a voter that is cut off would find nothing missing.
+func (m *Machine) awaitInventories(now time.Duration) {
+	a := m.audit
+	answered := func(id roster.RelayID) bool { return a.inventories[id] != nil }
+	awaited := func(id roster.RelayID) bool { return !answered(id) && m.isLive(now, id) }
+	switch {
+	case m.roster.IsQuorum(answered) && !slices.ContainsFunc(m.roster.AllVoters(), awaited):
+		m.decide(now)
+	case now >= a.queriedAt+queryInterval:
+		m.query(now)
+	default:
+		a.decideAt = min(now+auditInterval, a.queriedAt+queryInterval)
+	}
+}
+
+func (m *Machine) decide(now time.Duration) {
+	a, firstLook := m.audit, m.audit.short == nil
+	m.narrowToPage()
+	census := newCensus(m.roster, a.inventories, a.slots)
+	short := map[auction.Ref]bool{}
+	var orders []copyOrder
+	var newest auction.Slot
+	for _, ref := range census.refs {
+		if (firstLook || a.short[ref]) && census.isShort(ref) {
+			short[ref], newest = true, max(newest, ref.Slot)
+			orders = append(orders, census.plan(ref, a.failures)...)
+		}
+	}
+	a.short, a.inventories = short, nil
+	switch {
+	case len(short) == 0:
+		m.audit, m.restUntil = nil, now+auditInterval
+	case firstLook && newest > m.closed:
+		m.restUntil = now + settleTime
+	case len(orders) == 0:
+		m.restUntil = now + stuckInterval
+	default:
+		a.orders, a.orderAt = orders, now
+	}
+}
+
+// narrowToPage keeps the slots that every inventory covers, and leaves the rest for later.
+func (m *Machine) narrowToPage() {
+	a := m.audit
+	floor := a.slots.First
+	for _, inventory := range a.inventories {
+		floor = max(floor, inventory.Floor)
+	}
+	if floor > a.slots.First {
+		m.due.add(Span{First: a.slots.First, Last: floor - 1})
+		a.slots.First = floor
+	}
+	for id, p := range m.peers {
+		if a.inventories[id] == nil {
+			p.miss(a.slots)
+		}
+	}
+}
+
+func (m *Machine) orderCopy(now time.Duration) {
+	a := m.audit
+	if len(a.inFlight) > 0 && now >= a.inFlight[0].deadline {
+		// The other orders may involve the same broken voter or link, so plan afresh.
+		a.orders, a.inFlight = nil, nil
+		a.failures++
+		return
+	}
+	next := a.orders[0]
+	next.deadline = now + copyTimeout
+	a.orders, a.inFlight, a.orderAt = a.orders[1:], append(a.inFlight, next), now+copyInterval
+	m.send(now, next.holder, Message{Order: &next.Order})
+}
+
+func (m *Machine) takeStored(now time.Duration, from roster.RelayID, stored *Stored) {
+	a := m.audit
+	if a == nil {
+		return
+	}
+	if i := slices.IndexFunc(a.inFlight, func(o copyOrder) bool { return o.Ref == stored.Ref && o.To == from }); i >= 0 {
+		a.inFlight = slices.Delete(a.inFlight, i, i+1)
+		// A copy's size is known only now, so the next ones pay for it.
+		a.orderAt = max(a.orderAt, now) + max(0, time.Duration(stored.Bytes)*time.Second/bytesPerSecond-copyInterval)
+	}
+}

@@ -1,0 +1,109 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// census says who holds each bid of a page. Voters that look at the same disks
+// make the same plans, so audits that overlap make no extra copies.
+type census struct {
+	roster      *roster.Roster
+	inventories map[roster.RelayID]*Inventory
+	refs        []auction.Ref // newest first
+	holders     map[auction.Ref][]roster.RelayID
+}
+
+func newCensus(members *roster.Roster, inventories map[roster.RelayID]*Inventory, slots Span) *census {
+	c := &census{roster: members, inventories: inventories, holders: map[auction.Ref][]roster.RelayID{}}
+	for _, id := range members.AllVoters() {
+		if inventories[id] == nil {
+			continue
+		}
+		for _, ref := range inventories[id].Refs {
+			if ref.Slot < slots.First || ref.Slot > slots.Last {
+				continue
+			}
+			if c.holders[ref] == nil {
+				c.refs = append(c.refs, ref)
+			}
+			c.holders[ref] = append(c.holders[ref], id)
+		}
+	}
+	slices.SortStableFunc(c.refs, func(a, b auction.Ref) int { return cmp.Compare(b.Slot, a.Slot) })
+	return c
+}
+
+// suffice reports whether a set of voters has enough in each of a majority of regions.
+func (c *census) suffice(in func(roster.RelayID) bool) bool {
+	return c.roster.MostRegions(func(region roster.Region) bool {
+		return c.roster.Count(region, in) >= c.roster.Copies(region)
+	})
+}
+
+// isShort reports whether a bid needs more copies. One that too few voters would keep has expired.
+func (c *census) isShort(ref auction.Ref) bool {
+	holders := c.holders[ref]
+	holds := func(id roster.RelayID) bool { return slices.Contains(holders, id) }
+	mayKeep := func(id roster.RelayID) bool {
+		return c.inventories[id] == nil || c.inventories[id].KeepsFrom <= ref.Slot
+	}
+	return !c.suffice(holds) && c.suffice(mayKeep)
+}
+
+// plan returns the fewest copies that meet the goal, or none if it is out of reach.
+// The bids of a slot go to the same voters, where they share pieces. Each failure changes the choices.
+func (c *census) plan(ref auction.Ref, failures uint64) (orders []copyOrder) {
+	turn := uint64(ref.Slot) + failures
+	var options [][]roster.RelayID
+	for region := range c.roster.Regions() {
+		if targets, ok := c.targets(ref, region, turn); ok {
+			options = append(options, targets)
+		}
+	}
+	if len(options) < c.roster.Majority() {
+		return nil
+	}
+	options = rotated(options, turn)
+	slices.SortStableFunc(options, func(a, b []roster.RelayID) int { return cmp.Compare(cost(a, failures), cost(b, failures)) })
+	for _, to := range slices.Concat(options[:c.roster.Majority()]...) {
+		orders = append(orders, copyOrder{Order: Order{Ref: ref, To: to}, holder: c.source(ref, to, failures)})
+	}
+	return orders
+}
+
+// cheapestTries is how often the cheapest regions may fail before others get a turn.
+const cheapestTries = 3
+
+func cost(targets []roster.RelayID, failures uint64) int {
+	if failures >= cheapestTries {
+		return min(len(targets), 1)
+	}
+	return len(targets)
+}
+
+// targets returns the voters whose copies would make a region hold a bid.
+func (c *census) targets(ref auction.Ref, region roster.Region, turn uint64) (targets []roster.RelayID, ok bool) {
+	missing := c.roster.Copies(region)
+	for _, id := range rotated(c.roster.Voters(region), turn) {
+		if inventory := c.inventories[id]; slices.Contains(c.holders[ref], id) {
+			missing--
+		} else if inventory != nil && inventory.Writable && inventory.KeepsFrom <= ref.Slot {
+			targets = append(targets, id)
+		}
+	}
+	if missing > len(targets) {
+		return nil, false
+	}
+	return targets[:max(missing, 0)], true
+}
+
+// source returns the lowest holder, from the target's own region if there is one.
+func (c *census) source(ref auction.Ref, to roster.RelayID, failures uint64) roster.RelayID {
+	holders := c.holders[ref]
+	near := slices.IndexFunc(holders, func(id roster.RelayID) bool { return c.roster.RegionOf(id) == c.roster.RegionOf(to) })
+	return rotated(holders, uint64(max(near, 0))+failures)[0]
+}

@@ -1,0 +1,86 @@
+package repair
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// InventorySize is the number of bids after which an inventory stops, at the end of a slot.
+const InventorySize = 1024
+
+// Message passes between voters. One field is set. Any message may be lost, repeated or late.
+type Message struct {
+	Hello     *Hello     `cbor:"1,keyasint,omitempty"`
+	Query     *Query     `cbor:"2,keyasint,omitempty"`
+	Inventory *Inventory `cbor:"3,keyasint,omitempty"`
+	Order     *Order     `cbor:"4,keyasint,omitempty"`
+	Stored    *Stored    `cbor:"5,keyasint,omitempty"`
+}
+
+// Hello says that its sender is alive.
+type Hello struct {
+	_ struct{} `cbor:",toarray"`
+	// HearsYou is false if the link is down in the other direction.
+	HearsYou bool
+}
+
+// Query asks a voter which bids of some slots are on its disk.
+type Query struct {
+	_     struct{} `cbor:",toarray"`
+	Round uint64
+	Slots Span
+}
+
+// Inventory answers a Query, starting from its last slot.
+type Inventory struct {
+	_     struct{} `cbor:",toarray"`
+	Round uint64
+	Refs  []auction.Ref
+	// Floor is the lowest slot that Refs covers.
+	Floor auction.Slot
+	// Writable says whether the voter can take copies.
+	Writable bool
+	// KeepsFrom is the slot below which the voter deletes bids.
+	KeepsFrom auction.Slot
+}
+
+// Order tells a holder to ship a bid to another voter.
+type Order struct {
+	_   struct{} `cbor:",toarray"`
+	Ref auction.Ref
+	To  roster.RelayID
+}
+
+// Stored tells an auditor that its sender has synced an ordered copy.
+type Stored struct {
+	_   struct{} `cbor:",toarray"`
+	Ref auction.Ref
+	// Bytes is how much of the payload had to be sent.
+	Bytes uint32
+}
+
+// Effects is the work that a machine leaves to its caller. Any of it may be dropped.
+type Effects struct {
+	Sends []Send
+	Lists []List
+	Ships []Ship
+}
+
+// Send is a message for another voter.
+type Send struct {
+	To      roster.RelayID
+	Message Message
+}
+
+// List asks the caller to answer a query from its disk, and pass the result to Listed.
+type List struct {
+	Auditor roster.RelayID
+	Query
+}
+
+// Ship asks the caller to send a bid and its payload to a voter. That voter
+// syncs them, and then calls Copied on its own machine with the auditor's id.
+type Ship struct {
+	Auditor roster.RelayID
+	Order
+}

@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Span is the slots from First to Last, both included.
+type Span struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last auction.Slot
+}
+
+var allSlots = Span{Last: math.MaxUint64}
+
+func (s Span) hull(other Span) Span {
+	return Span{First: min(s.First, other.First), Last: max(s.Last, other.Last)}
+}
+
+const maxSpans = 64
+
+// spans is a set of slots, as spans in order that neither overlap nor touch.
+type spans []Span
+
+func (set *spans) add(s Span) {
+	all := append(*set, s)
+	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
+	merged := all[:1]
+	for _, next := range all[1:] {
+		if last := &merged[len(merged)-1]; next.First <= last.Last || next.First-1 == last.Last {
+			*last = last.hull(next)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	if len(merged) > maxSpans {
+		// Auditing the gap between two spans is wasted, but harmless.
+		merged[1] = merged[1].hull(merged[0])
+		merged = merged[1:]
+	}
+	*set = merged
+}
+
+func (set *spans) takeNewest() Span {
+	last := len(*set) - 1
+	newest := (*set)[last]
+	*set = (*set)[:last]
+	return newest
+}

@@ -1,0 +1,136 @@
+// Package tips decides whether a reorg has abandoned an auction's parent, from
+// what each voter's beacon nodes have seen.
+package tips
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Tip is one voter's view of the chain. The higher version wins a merge.
+type Tip struct {
+	Voter     roster.RelayID
+	Version   int64
+	Abandoned []auction.Key
+}
+
+// Standing is what is known of an auction's parent.
+type Standing uint8
+
+const (
+	// Live means that no quorum can have seen the parent leave the chain.
+	Live Standing = iota
+	// Disputed means that feeds disagree, and too few regions can be heard to
+	// rule out that a quorum has seen a reorg.
+	Disputed
+	// Abandoned means that this relay's feed or a quorum has seen a reorg.
+	Abandoned
+)
+
+// Table holds the latest tip of every voter, and this relay's own.
+type Table struct {
+	roster *roster.Roster
+	self   roster.RelayID
+	feed   auction.FeedView
+	// inherited is this voter's tip from before it restarted. Event streams do
+	// not replay, so its feed cannot tell it of those reorgs again.
+	inherited []auction.Key
+	own       []auction.Key
+	tips      []Tip // in the order of roster.AllVoters
+}
+
+// NewTable returns a table in which no parent is abandoned.
+func NewTable(r *roster.Roster, self roster.RelayID) *Table {
+	return &Table{roster: r, self: self, tips: make([]Tip, len(r.AllVoters()))}
+}
+
+func (t *Table) tipOf(voter roster.RelayID) *Tip {
+	if i, ok := slices.BinarySearch(t.roster.AllVoters(), voter); ok {
+		return &t.tips[i]
+	}
+	return nil
+}
+
+// Observe takes in a new view from this relay's own feed.
+func (t *Table) Observe(view auction.FeedView, wall time.Duration) {
+	t.feed = view
+	t.reviseOwn(wall, false)
+}
+
+// Merge takes in a tip from a peer and reports whether it was news.
+func (t *Table) Merge(tip Tip, wall time.Duration) bool {
+	held := t.tipOf(tip.Voter)
+	if held == nil || tip.Version <= held.Version {
+		return false
+	}
+	*held = tip
+	if tip.Voter == t.self {
+		t.inherited = slices.Clone(tip.Abandoned)
+		t.reviseOwn(wall, true)
+	}
+	return true
+}
+
+func (t *Table) reviseOwn(wall time.Duration, force bool) {
+	t.inherited = slices.DeleteFunc(t.inherited, func(key auction.Key) bool {
+		return slices.ContainsFunc(t.feed.Openings, func(o auction.Opening) bool { return o.Key == key })
+	})
+	own := slices.Concat(t.feed.Abandoned, t.inherited)
+	if !force && slices.Equal(own, t.own) {
+		return
+	}
+	t.own = own
+	if tip := t.tipOf(t.self); tip != nil {
+		// The clock only keeps a restarted voter from reusing a version.
+		*tip = Tip{Voter: t.self, Version: max(tip.Version+1, wall.Microseconds()), Abandoned: own}
+	}
+}
+
+// Forget drops what was inherited about the slots before oldest.
+func (t *Table) Forget(oldest auction.Slot) {
+	t.inherited = slices.DeleteFunc(t.inherited, func(key auction.Key) bool { return key.Slot < oldest })
+}
+
+// Versions describes the table to a peer.
+func (t *Table) Versions() []int64 {
+	versions := make([]int64, len(t.tips))
+	for i, tip := range t.tips {
+		versions[i] = tip.Version
+	}
+	return versions
+}
+
+// NewerThan returns the tips that a peer with the given versions lacks.
+func (t *Table) NewerThan(versions []int64) (newer []Tip) {
+	for i, tip := range t.tips {
+		if i >= len(versions) || tip.Version > versions[i] {
+			newer = append(newer, tip)
+		}
+	}
+	return newer
+}
+
+// Judge says how an auction's parent stands, given which regions' tips are fresh.
+func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing {
+	if slices.Contains(t.own, key) {
+		return Abandoned
+	}
+	abandons := func(tip Tip) bool { return slices.Contains(tip.Abandoned, key) }
+	if !slices.ContainsFunc(t.tips, abandons) {
+		return Live
+	}
+	sawReorg := func(voter roster.RelayID) bool { return abandons(*t.tipOf(voter)) }
+	if t.roster.IsQuorum(sawReorg) {
+		return Abandoned
+	}
+	// Freshness vouches for most of a region's voters, not all. So one witness
+	// may stand for a majority, and a silent region for anything.
+	mayHaveSeen := func(region roster.Region) bool { return !fresh(region) || t.roster.Count(region, sawReorg) > 0 }
+	if t.roster.MostRegions(mayHaveSeen) {
+		return Disputed
+	}
+	return Live
+}

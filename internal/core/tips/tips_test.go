@@ -1,0 +1,87 @@
+package tips
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+)
+
+var (
+	members   = rostertest.Voters(3, 3, 3)
+	key       = auction.Key{Slot: 5, Parent: auction.Hash{1}}
+	reorged   = auction.FeedView{Connected: true, Abandoned: []auction.Key{key}}
+	revived   = auction.FeedView{Connected: true, Openings: []auction.Opening{{Key: key}}}
+	allFresh  = func(roster.Region) bool { return true }
+	lastStale = func(region roster.Region) bool { return region != 2 }
+)
+
+func pull(to, from *Table, wall time.Duration) {
+	for _, tip := range from.NewerThan(to.Versions()) {
+		to.Merge(tip, wall)
+	}
+}
+
+func TestStandingByWhoSawTheReorg(t *testing.T) {
+	for name, c := range map[string]struct {
+		witnesses []roster.RelayID
+		fresh     func(roster.Region) bool
+		want      Standing
+	}{
+		"nobody":                         {nil, lastStale, Live},
+		"one whole region":               {[]roster.RelayID{3, 4, 5}, allFresh, Live},
+		"one region, and another silent": {[]roster.RelayID{3}, lastStale, Disputed},
+		"a witness in most regions":      {[]roster.RelayID{3, 6}, allFresh, Disputed},
+		"a quorum":                       {[]roster.RelayID{3, 4, 6, 7}, allFresh, Abandoned},
+	} {
+		table := NewTable(members, 0)
+		for _, voter := range c.witnesses {
+			table.Merge(Tip{Voter: voter, Version: 1, Abandoned: reorged.Abandoned}, 0)
+		}
+		assert.Equal(t, c.want, table.Judge(key, c.fresh), name)
+		assert.Equal(t, Live, table.Judge(auction.Key{Slot: 5}, c.fresh), "another parent, with %s", name)
+	}
+}
+
+func TestOwnFeedAbandonsAndRevives(t *testing.T) {
+	const follower = 99
+	for _, self := range []roster.RelayID{0, follower} {
+		table := NewTable(members, self)
+		table.Observe(reorged, time.Second)
+		assert.Equal(t, Abandoned, table.Judge(key, allFresh))
+		table.Observe(revived, time.Second)
+		assert.Equal(t, Live, table.Judge(key, allFresh))
+	}
+}
+
+func TestLaterTipWinsThoughTheClockStepsBack(t *testing.T) {
+	voter, peer := NewTable(members, 3), NewTable(members, 0)
+	voter.Observe(reorged, time.Minute)
+	old := voter.NewerThan(peer.Versions())[0]
+	voter.Observe(revived, time.Second)
+	pull(peer, voter, 0)
+	assert.False(t, peer.Merge(old, 0))
+	assert.Equal(t, Live, peer.Judge(key, lastStale))
+}
+
+func TestRestartedVoterInheritsItsReorgs(t *testing.T) {
+	voter, peer := NewTable(members, 3), NewTable(members, 0)
+	voter.Observe(reorged, time.Minute)
+	pull(peer, voter, 0)
+
+	voter = NewTable(members, 3)
+	pull(voter, peer, time.Second)
+	assert.Equal(t, Abandoned, voter.Judge(key, allFresh))
+
+	voter.Observe(revived, time.Second)
+	pull(peer, voter, 0)
+	assert.Equal(t, Live, peer.Judge(key, lastStale))
+}
+
+func TestTipOfAStrangerIsIgnored(t *testing.T) {
+	assert.False(t, NewTable(members, 0).Merge(Tip{Voter: 99, Version: 1}, 0))
+}

@@ -1,0 +1,165 @@
+package stream_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+var key = eth.KeyFromSeed([]byte("a builder"))
+
+func TestRecordLayout(t *testing.T) {
+	record := stream.Answer{Code: stream.Saved}.Record(0x0102)
+	require.Equal(t, "\x02"+"\x02\x01\x00\x00\x00\x00\x00\x00"+"\x06\x00\x00\x00"+"saved ", string(record.Append(nil)))
+}
+
+func TestTopBidLayout(t *testing.T) {
+	top := stream.TopBid{
+		Time: time.UnixMilli(1), Slot: 2, BlockNumber: 3, BlockHash: auction.Hash{4}, Parent: auction.Hash{5},
+		Builder: auction.PublicKey{6}, FeeRecipient: [20]byte{7}, Value: auction.Wei(8),
+	}
+	want := make([]byte, 188)
+	for i, offset := range []int{0, 8, 16, 24, 56, 88, 136, 156} {
+		want[offset] = byte(i + 1)
+	}
+	require.Equal(t, want, top.Bytes())
+}
+
+type writes [][]byte
+
+func (w *writes) Write(p []byte) (int, error) {
+	*w = append(*w, slices.Clone(p))
+	return len(p), nil
+}
+
+func TestUploadIsChunkedAndSkipsByName(t *testing.T) {
+	known := payload.NewPiece([]byte("sent before"))
+	pieces := payload.Payload{payload.NewPiece(make([]byte, 5*stream.ChunkBytes)), known, payload.NewPiece([]byte{})}
+	var chunks writes
+	require.NoError(t, stream.WriteUpload(&chunks, pieces, func(name auction.Hash) bool { return name == known.Name }))
+	for _, chunk := range chunks {
+		require.LessOrEqual(t, len(chunk), stream.ChunkBytes)
+	}
+
+	upload := slices.Concat(chunks...)
+	got, err := stream.ReadUpload(bytes.NewReader(upload))
+	require.NoError(t, err)
+	pieces[1].Data = nil
+	require.Equal(t, pieces, got)
+
+	_, err = stream.ReadUpload(bytes.NewReader(upload[:len(upload)/2]))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestUploadIsNamedByItsBytesNotByItsSender(t *testing.T) {
+	var upload bytes.Buffer
+	lie := payload.Payload{{Name: auction.Hash{1}, Data: []byte("truth")}}
+	require.NoError(t, stream.WriteUpload(&upload, lie, func(auction.Hash) bool { return false }))
+	got, err := stream.ReadUpload(&upload)
+	require.NoError(t, err)
+	require.Equal(t, payload.Payload{payload.NewPiece([]byte("truth"))}, got)
+}
+
+func TestOversizedUploadIsRefusedBeforeItArrives(t *testing.T) {
+	for _, numbers := range [][]uint32{{payload.MaxPieces + 1}, {1, payload.MaxBytes + 1}} {
+		upload, err := binary.Append(nil, binary.LittleEndian, numbers)
+		require.NoError(t, err)
+		_, err = stream.ReadUpload(bytes.NewReader(upload))
+		var refusal *auction.Refusal
+		require.ErrorAs(t, err, &refusal)
+		require.Equal(t, auction.TooLarge, refusal.Code)
+	}
+}
+
+// FuzzMessage checks that whatever decodes also encodes back to the same bytes.
+func FuzzMessage(f *testing.F) {
+	challenge, top := stream.Challenge{Relay: key.Public()}, stream.TopBid{Time: time.UnixMilli(1), Value: auction.Wei(2)}
+	var all []byte
+	for _, record := range []stream.Record{
+		challenge.Record(),
+		challenge.Sign(key).Record(),
+		stream.Answer{Code: auction.Malformed, Detail: "cut short"}.Record(1),
+		stream.MissingRecord(2, []int{0, payload.MaxPieces - 1}),
+		{Kind: stream.KindTop, Body: top.Bytes()},
+	} {
+		f.Add(record.Append(nil))
+		all = record.Append(all)
+	}
+	f.Add(all)
+	f.Add(all[:len(all)-1])
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var again []byte
+		for record, err := range stream.Records(message) {
+			if err != nil {
+				require.Less(t, len(again), len(message))
+				return
+			}
+			again = record.Append(again)
+			requireBodyRoundTrips(t, record.Body)
+		}
+		require.Equal(t, string(message), string(again))
+	})
+}
+
+func requireBodyRoundTrips(t *testing.T, body []byte) {
+	t.Helper()
+	if challenge, err := stream.ParseChallenge(body); err == nil {
+		require.Equal(t, body, challenge.Record().Body)
+	}
+	if hello, err := stream.ParseHello(body); err == nil {
+		flags := len(body) - 1 // Unknown flags are ignored.
+		require.Equal(t, body[:flags], hello.Record().Body[:flags])
+	}
+	if top, err := stream.ParseTopBid(body); err == nil {
+		require.Equal(t, body, top.Bytes())
+	}
+	if positions, err := stream.ParseMissing(body); err == nil {
+		require.Equal(t, body, stream.MissingRecord(0, positions).Body)
+	}
+	if answer, err := stream.ParseAnswer(body); err == nil {
+		require.True(t, bytes.HasPrefix(append(slices.Clone(body), ' '), answer.Record(0).Body))
+	}
+}
+
+func FuzzUpload(f *testing.F) {
+	f.Add([]byte("\x01\x00\x00\x00" + "\x02\x00\x00\x00hi"))
+	f.Add(append([]byte("\x02\x00\x00\x00"+"\x00\x00\x00\x00"+"\xff\xff\xff\xff"), make([]byte, 32)...))
+	f.Add([]byte("\x01\x00\x00\x00" + "\x00\x00\xe0\x00 cut short"))
+	f.Fuzz(func(t *testing.T, upload []byte) {
+		pieces, err := stream.ReadUpload(bytes.NewReader(upload))
+		if err != nil {
+			return
+		}
+		var again bytes.Buffer
+		position := -1
+		require.NoError(t, stream.WriteUpload(&again, pieces, func(name auction.Hash) bool {
+			position++
+			data := pieces[position].Data
+			require.True(t, data == nil || name == sha256.Sum256(data))
+			return data == nil
+		}))
+		require.True(t, bytes.HasPrefix(upload, again.Bytes()))
+	})
+}
+
+func FuzzPermit(f *testing.F) {
+	now := time.Unix(1_700_000_000, 0)
+	f.Add(stream.SignPermit(key, 7, auction.Hash{1}, now))
+	f.Add("Tollgate 0x")
+	f.Fuzz(func(t *testing.T, header string) {
+		if builder, err := stream.CheckPermit(header, 7, auction.Hash{1}, now); err == nil {
+			require.Equal(t, key.Public(), builder)
+		}
+	})
+}

@@ -1,0 +1,217 @@
+package chain
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// object is a JSON object.
+type object = map[string]any
+
+// text writes a number or hash as the Beacon API does.
+func text(value any) string { return fmt.Sprint(value) }
+
+// Handler is the half of Serve that answers requests.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /eth/v1/beacon/genesis", s.getGenesis)
+	mux.HandleFunc("GET /eth/v1/config/spec", s.getSpec)
+	mux.HandleFunc("GET /eth/v1/config/fork_schedule", s.getForkSchedule)
+	mux.HandleFunc("GET /eth/v1/node/syncing", s.getSyncing)
+	mux.HandleFunc("GET /eth/v1/node/version", s.getVersion)
+	mux.HandleFunc("GET /eth/v1/beacon/headers/{id}", s.getHeader)
+	mux.HandleFunc("GET /eth/v1/beacon/blinded_blocks/{id}", s.getBlindedBlock)
+	mux.HandleFunc("GET /eth/v1/validator/duties/proposer/{epoch}", s.getDuties)
+	mux.HandleFunc("GET /eth/v2/validator/duties/proposer/{epoch}", s.getDuties)
+	mux.HandleFunc("GET /eth/v1/beacon/states/{state}/validators", s.getValidators)
+	mux.HandleFunc("POST /eth/v1/beacon/states/{state}/validators", s.postValidators)
+	mux.HandleFunc("GET /eth/v1/beacon/states/{state}/validators/{id}", s.getValidator)
+	mux.HandleFunc("GET /eth/v1/events", s.streamEvents)
+	mux.HandleFunc("POST /eth/v2/beacon/blocks", s.publish)
+	return mux
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // fails only if the client has gone
+}
+
+func writeData(w http.ResponseWriter, data any) { writeJSON(w, http.StatusOK, object{"data": data}) }
+
+// writeState answers with data that depends on the chain's head.
+func writeState(w http.ResponseWriter, data any) {
+	writeJSON(w, http.StatusOK, object{"data": data, "execution_optimistic": false, "finalized": false})
+}
+
+func writeError(w http.ResponseWriter, status int, message string) {
+	writeJSON(w, status, object{"code": status, "message": message})
+}
+
+func versionText(version eth.Version) string { return hexutil.Encode(version[:]) }
+
+func (s *Server) getVersion(w http.ResponseWriter, _ *http.Request) {
+	version := "Tollgate/scripted"
+	if s.options.Caplin {
+		version = "Caplin/3.5.5 linux/amd64"
+	}
+	writeData(w, object{"version": version})
+}
+
+func (s *Server) getGenesis(w http.ResponseWriter, _ *http.Request) {
+	n := s.plan.network
+	writeData(w, object{
+		"genesis_time":            text(n.GenesisTime.Unix()),
+		"genesis_validators_root": text(n.GenesisValidatorsRoot),
+		"genesis_fork_version":    versionText(n.GenesisVersion),
+	})
+}
+
+func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
+	n := s.plan.network
+	var blobSchedule []object
+	for _, limit := range n.BlobSchedule {
+		blobSchedule = append(blobSchedule, object{"EPOCH": text(limit.Epoch), "MAX_BLOBS_PER_BLOCK": text(limit.MaxBlobs)})
+	}
+	writeData(w, object{
+		"CONFIG_NAME":                 "scripted",
+		"PRESET_BASE":                 "mainnet",
+		"SECONDS_PER_SLOT":            text(n.SlotDuration.Seconds()),
+		"SLOTS_PER_EPOCH":             text(n.SlotsPerEpoch),
+		"GENESIS_FORK_VERSION":        versionText(n.GenesisVersion),
+		"ELECTRA_FORK_VERSION":        versionText(n.ElectraVersion),
+		"ELECTRA_FORK_EPOCH":          text(n.ElectraEpoch),
+		"FULU_FORK_VERSION":           versionText(n.FuluVersion),
+		"FULU_FORK_EPOCH":             text(n.FuluEpoch),
+		"MAX_BLOBS_PER_BLOCK_ELECTRA": text(n.MaxBlobsElectra),
+		"BLOB_SCHEDULE":               blobSchedule,
+		"DOMAIN_BEACON_PROPOSER":      "0x00000000",
+		"DOMAIN_APPLICATION_BUILDER":  "0x00000001",
+	})
+}
+
+// earlyVersions are those of Altair, Bellatrix, Capella and Deneb. Some relays
+// apply a fork's rules only if the schedule names it.
+var earlyVersions = []eth.Version{{0x20, 0, 0, 0x38}, {0x30, 0, 0, 0x38}, {0x40, 0, 0, 0x38}, {0x50, 0, 0, 0x38}}
+
+func (s *Server) getForkSchedule(w http.ResponseWriter, _ *http.Request) {
+	n := s.plan.network
+	var schedule []object
+	previous := n.GenesisVersion
+	fork := func(current eth.Version, epoch uint64) {
+		schedule = append(schedule, object{"previous_version": versionText(previous), "current_version": versionText(current), "epoch": text(epoch)})
+		previous = current
+	}
+	fork(n.GenesisVersion, 0)
+	for _, version := range earlyVersions {
+		fork(version, 0)
+	}
+	fork(n.ElectraVersion, n.ElectraEpoch)
+	fork(n.FuluVersion, n.FuluEpoch)
+	writeData(w, schedule)
+}
+
+func (s *Server) latest() step {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current
+}
+
+func (s *Server) getSyncing(w http.ResponseWriter, _ *http.Request) {
+	head := s.latest().head.slot
+	distance := max(s.plan.network.SlotAt(time.Now()), head) - head
+	writeData(w, object{
+		"head_slot": text(head), "sync_distance": text(distance), "is_syncing": false, "is_optimistic": false, "el_offline": false,
+	})
+}
+
+// blockIn returns the block that a request names, or answers the request and returns nil.
+func (s *Server) blockIn(w http.ResponseWriter, r *http.Request) *block {
+	b := s.latest().head
+	if id := r.PathValue("id"); id != "head" {
+		root, err := eth.ParseHash(id)
+		if err != nil {
+			writeError(w, http.StatusBadRequest, `a block id must be "head" or a root`)
+			return nil
+		}
+		s.mu.Lock()
+		b = s.blocks[root]
+		s.mu.Unlock()
+	}
+	if b == nil {
+		writeError(w, http.StatusNotFound, "block not found")
+	}
+	return b
+}
+
+// getBlindedBlock gives only the fields that a relay reads.
+func (s *Server) getBlindedBlock(w http.ResponseWriter, r *http.Request) {
+	if b := s.blockIn(w, r); b != nil {
+		header := object{"block_hash": text(b.hash), "gas_limit": text(ethtest.GasLimit)}
+		writeState(w, object{"message": object{"body": object{"execution_payload_header": header}}})
+	}
+}
+
+func (s *Server) getHeader(w http.ResponseWriter, r *http.Request) {
+	head, b := s.latest().head, s.blockIn(w, r)
+	if b == nil {
+		return
+	}
+	writeState(w, object{"root": text(b.root), "canonical": head.descendsFrom(b), "header": &phase0.SignedBeaconBlockHeader{
+		Message: &phase0.BeaconBlockHeader{
+			Slot:          phase0.Slot(b.slot),
+			ProposerIndex: phase0.ValidatorIndex(s.plan.Slot(b.slot).Final().Attributes.ProposerIndex),
+			ParentRoot:    phase0.Root(b.parentRoot()),
+			StateRoot:     phase0.Root(s.stateRoot(b)),
+		},
+	}})
+}
+
+func (s *Server) getDuties(w http.ResponseWriter, r *http.Request) {
+	network, now := s.plan.network, s.latest()
+	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+	if err != nil || epoch > network.Epoch(network.SlotAt(time.Now()))+1 {
+		writeError(w, http.StatusBadRequest, "duties are known up to the next epoch")
+		return
+	}
+	var duties []object
+	for i, index := range s.proposers(epoch, now) {
+		duties = append(duties, object{
+			"slot":            text(epoch*network.SlotsPerEpoch + uint64(i)),
+			"validator_index": text(index),
+			"pubkey":          text(s.plan.validators().keys[index]),
+		})
+	}
+	writeJSON(w, http.StatusOK, object{"data": duties, "dependent_root": text(s.dependentRoot(epoch, now)), "execution_optimistic": false})
+}
+
+// proposers lists an epoch's proposers as a feed sees them at a step.
+func (s *Server) proposers(epoch uint64, now step) []uint64 {
+	proposers := make([]uint64, s.plan.network.SlotsPerEpoch)
+	for i := range proposers {
+		switch slot := auction.Slot(epoch*s.plan.network.SlotsPerEpoch + uint64(i)); {
+		case slot < now.slot():
+			proposers[i] = s.plan.Slot(slot).Final().Attributes.ProposerIndex
+		case slot == now.slot():
+			proposers[i] = now.opens.Attributes.ProposerIndex
+		default:
+			proposers[i] = s.plan.usualProposer(slot)
+		}
+	}
+	return proposers
+}
+
+// dependentRoot changes exactly when an epoch's duties do.
+func (s *Server) dependentRoot(epoch uint64, now step) auction.Hash {
+	return s.plan.digest("duties", epoch, s.proposers(epoch, now))
+}

@@ -1,0 +1,111 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	genesisNumber       = 1000
+	withdrawalsPerBlock = 16
+)
+
+// block is a block of the scripted chain, which is nothing but its names.
+type block struct {
+	root, hash auction.Hash // of the beacon block and its execution block
+	slot       auction.Slot
+	number     uint64
+	parent     *block
+}
+
+func (p *Plan) newNetwork(genesis time.Time) *eth.Network {
+	network := ethtest.Network(eth.Fulu, genesis, p.script.SlotLength.Duration)
+	network.SlotsPerEpoch, network.FuluEpoch = p.script.SlotsPerEpoch, p.script.FuluEpoch
+	if p.script.Fork == "electra" && network.FuluEpoch == 0 {
+		network.FuluEpoch = eth.Never
+	}
+	network.BlobSchedule[0].Epoch = network.FuluEpoch
+	return network
+}
+
+// digest is the chain's source of randomness.
+func (p *Plan) digest(labels ...any) auction.Hash {
+	return sha256.Sum256(fmt.Appendln(nil, p.seed, labels))
+}
+
+// newBlock gives siblings different names if their branches differ.
+func (p *Plan) newBlock(parent *block, slot auction.Slot, branch string) *block {
+	b := &block{slot: slot, number: genesisNumber, parent: parent}
+	if parent != nil {
+		b.number = parent.number + 1
+	}
+	b.root = p.digest("root", b.parentRoot(), slot, branch)
+	b.hash = p.digest("hash", b.root)
+	return b
+}
+
+// rival returns a chain that replaces the last blocks up to head, sparing genesis.
+func (p *Plan) rival(head *block, depth int, branch string) *block {
+	if depth == 0 || head.parent == nil {
+		return head
+	}
+	return p.newBlock(p.rival(head.parent, depth-1, branch), head.slot, branch)
+}
+
+func (b *block) parentRoot() auction.Hash {
+	if b.parent == nil {
+		return auction.Hash{}
+	}
+	return b.parent.root
+}
+
+// commonAncestor may be either block itself.
+func (b *block) commonAncestor(other *block) *block {
+	for b.root != other.root {
+		if b.number > other.number {
+			b = b.parent
+		} else {
+			other = other.parent
+		}
+	}
+	return b
+}
+
+// descendsFrom is true of the block itself too.
+func (b *block) descendsFrom(other *block) bool { return b.commonAncestor(other).root == other.root }
+
+// usualProposer is the slot's proposer unless a reorg changes it.
+func (p *Plan) usualProposer(slot auction.Slot) uint64 {
+	random := p.digest("proposer", slot)
+	return binary.BigEndian.Uint64(random[:]) % uint64(p.script.Validators)
+}
+
+func (p *Plan) newParent(slot auction.Slot, parent *block, proposer uint64) *Parent {
+	attributes := &eth.Attributes{
+		Slot:          slot,
+		ParentHash:    parent.hash,
+		ParentRoot:    parent.root,
+		ParentNumber:  parent.number,
+		ProposerIndex: proposer,
+		Proposer:      ethtest.Validator(int(proposer)).Public(),
+		Timestamp:     uint64(p.network.SlotStart(slot).Unix()),
+		PrevRandao:    p.digest("randao", parent.root),
+	}
+	for i := range uint64(withdrawalsPerBlock) {
+		index := parent.number*withdrawalsPerBlock + i
+		random := p.digest("withdrawal", parent.root, i)
+		attributes.Withdrawals = append(attributes.Withdrawals, eth.Withdrawal{
+			Index:     index,
+			Validator: index % uint64(p.script.Validators),
+			Address:   eth.Address(random[:]),
+			Amount:    17_000_000 + uint64(random[31]),
+		})
+	}
+	return &Parent{Attributes: attributes, block: parent}
+}

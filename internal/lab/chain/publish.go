@@ -1,0 +1,102 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+var (
+	errDuplicate    = errors.New("duplicate block")
+	errEquivocation = errors.New("equivocation: the proposer has published another block for this slot")
+)
+
+// proposal is a validator's one chance to publish in a slot.
+type proposal struct {
+	slot     auction.Slot
+	proposer uint64
+}
+
+func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
+	arrived := history.Now()
+	var contents *blockContents
+	if err == nil {
+		contents, err = readContents(r.Header, body)
+	}
+	if err != nil {
+		writeError(w, http.StatusBadRequest, "cannot decode the block: "+err.Error())
+		return
+	}
+	if err = s.plan.checkTiming(contents); err == nil {
+		err = s.plan.checked.once(sha256.Sum256(body), func() error { return s.plan.checkBlock(contents) })
+	}
+	if err == nil {
+		err = s.accept(contents, r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
+	}
+	s.recordPublication(arrived, contents, err)
+	switch {
+	case err == nil || s.options.Caplin:
+		w.WriteHeader(http.StatusOK)
+	case errors.Is(err, errDuplicate) && !s.options.RefuseDuplicates:
+		w.WriteHeader(http.StatusAccepted)
+	default:
+		writeError(w, http.StatusBadRequest, err.Error())
+	}
+}
+
+// accept imports a valid block. It never becomes the head, which the script alone sets.
+func (s *Server) accept(c *blockContents, checkEquivocation bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	chance := proposal{c.Slot, c.ProposerIndex}
+	if s.blocks[c.Root] != nil {
+		return errDuplicate
+	}
+	if _, taken := s.proposed[chance]; taken && checkEquivocation {
+		return errEquivocation
+	}
+	parent, _ := s.plan.Slot(c.Slot).Parent(c.ParentHash)
+	s.proposed[chance] = c.Root
+	s.blocks[c.Root] = &block{root: c.Root, slot: c.Slot, number: parent.block.number + 1, parent: parent.block}
+	return nil
+}
+
+func (s *Server) recordPublication(arrived history.Time, c *blockContents, verdict error) {
+	publication := history.Publication{At: arrived, Region: s.options.Region, Block: history.Block{
+		Slot: uint64(c.Slot), BlockHash: history.Hash(c.BlockHash), Root: history.Hash(c.Root),
+	}}
+	if verdict != nil && !errors.Is(verdict, errDuplicate) {
+		publication.Rejected = verdict.Error()
+	}
+	publication.Content = history.ContentOf(c.Contents.Blobs, c.Contents.KZGProofs)
+	s.options.Recorder.Record(publication)
+	if s.options.OnPublish != nil {
+		s.options.OnPublish(publication)
+	}
+}
+
+// checkedBlocks has each recent body checked once, however many relays publish it.
+type checkedBlocks struct {
+	mu       sync.Mutex
+	verdicts map[auction.Hash]func() error
+}
+
+func (c *checkedBlocks) once(body auction.Hash, check func() error) error {
+	c.mu.Lock()
+	verdict := c.verdicts[body]
+	if verdict == nil {
+		if c.verdicts == nil || len(c.verdicts) >= keptSlots {
+			c.verdicts = map[auction.Hash]func() error{}
+		}
+		verdict = sync.OnceValue(check)
+		c.verdicts[body] = verdict
+	}
+	c.mu.Unlock()
+	return verdict()
+}

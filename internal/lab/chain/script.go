@@ -1,0 +1,181 @@
+// Package chain is a scripted beacon chain for tests. A Plan says what happens
+// in each slot, and a Server tells it to relays over the standard Beacon API.
+//
+// The chain is a pure function of its script, seed and genesis time. It does
+// not depend on which blocks are published, so processes on different machines
+// agree on it without talking, and builders can sign their bids early.
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+)
+
+// Script describes a chain. Its zero value is a Fulu chain with 12 s slots and
+// no surprises.
+type Script struct {
+	// SlotLength is a whole number of seconds, as block timestamps are.
+	SlotLength tomlfile.Duration `toml:"slot_length"`
+	// Fork is "electra" or "fulu".
+	Fork string `toml:"fork"`
+	// FuluEpoch, if set, starts the chain on Electra and changes fork then.
+	FuluEpoch uint64 `toml:"fulu_epoch"`
+	// SlotsPerEpoch defaults to 32.
+	SlotsPerEpoch uint64 `toml:"slots_per_epoch"`
+	// Validators is the number of active validators. It defaults to 64.
+	Validators int `toml:"validators"`
+	// HeadAfter is how long into its slot a block becomes the head, which opens
+	// the next slot's auction. It defaults to a sixth of a slot.
+	HeadAfter tomlfile.Duration `toml:"head_after"`
+	// ReorgRate is the share of slots that get a reorg at a random time. Half
+	// of these fall in the last twelfth of the slot before.
+	ReorgRate float64 `toml:"reorg_rate"`
+	// ReorgBackRate is the share of those reorgs that are undone again.
+	ReorgBackRate float64 `toml:"reorg_back_rate"`
+	// MissRate is the share of slots that get no block.
+	MissRate float64 `toml:"miss_rate"`
+	// FeedLag delays everything that a region's beacon node says.
+	FeedLag map[string]tomlfile.Duration `toml:"feed_lag"`
+	// Events replace the random ones in the slots that they name.
+	Events []Event `toml:"events"`
+}
+
+// Event is one scripted surprise in the auction for a slot.
+type Event struct {
+	Kind Kind         `toml:"kind"`
+	Slot auction.Slot `toml:"slot"`
+	// At counts from the start of the slot, so it is negative for an event
+	// that comes while builders are bidding.
+	At tomlfile.Duration `toml:"at"`
+	// Depth is the number of blocks that a Reorg replaces: 1 (the default) or 2.
+	Depth int `toml:"depth"`
+	// NewProposer gives the slot another proposer after a Reorg.
+	NewProposer bool `toml:"new_proposer"`
+	// Region is the one whose feed has a Lag, Stall or MinorityFork.
+	Region string `toml:"region"`
+	// For is how long a Lag, Stall or MinorityFork lasts. Zero means for ever.
+	For tomlfile.Duration `toml:"for"`
+	// By is the delay of a Lag.
+	By tomlfile.Duration `toml:"by"`
+}
+
+// Kind says what an Event does.
+type Kind string
+
+// Events on the chain itself.
+const (
+	// Reorg replaces the slot's parent.
+	Reorg Kind = "reorg"
+	// ReorgBack undoes the slot's latest reorg.
+	ReorgBack Kind = "reorg_back"
+	// MissedSlot leaves the slot without a block, so its parent serves again.
+	MissedSlot Kind = "missed_slot"
+	// LateHead holds the previous slot's block back until At. The proposer
+	// builds on that block's parent, and both auctions are live.
+	LateHead Kind = "late_head"
+)
+
+// Events in one region's feed.
+const (
+	// Lag delays the feed.
+	Lag Kind = "lag"
+	// Stall keeps the feed connected but silent. It catches up afterwards.
+	Stall Kind = "stall"
+	// MinorityFork puts the feed on a fork that no other region follows.
+	MinorityFork Kind = "minority_fork"
+)
+
+func (k Kind) isRegional() bool { return k == Lag || k == Stall || k == MinorityFork }
+
+// DefaultScript returns the script that a file's settings are laid over.
+// HeadAfter stays unset, so that it follows the slot length.
+func DefaultScript() Script {
+	return Script{SlotLength: tomlfile.Duration{Duration: 12 * time.Second}, Fork: "fulu", SlotsPerEpoch: 32, Validators: 64}
+}
+
+// WithDefaults returns the script with its unset fields filled in.
+func (s Script) WithDefaults() Script {
+	defaults := DefaultScript()
+	s.SlotLength = cmp.Or(s.SlotLength, defaults.SlotLength)
+	s.Fork = cmp.Or(s.Fork, defaults.Fork)
+	s.SlotsPerEpoch = cmp.Or(s.SlotsPerEpoch, defaults.SlotsPerEpoch)
+	s.Validators = cmp.Or(s.Validators, defaults.Validators)
+	s.HeadAfter.Duration = cmp.Or(s.HeadAfter.Duration, s.SlotLength.Duration/6)
+	return s
+}
+
+// Validate names everything in the script that cannot happen.
+func (s Script) Validate() error {
+	s = s.WithDefaults()
+	slot, headAfter := s.SlotLength.Duration, s.HeadAfter.Duration
+	var problems []error
+	require := func(ok bool, format string, args ...any) {
+		if !ok {
+			problems = append(problems, fmt.Errorf(format, args...))
+		}
+	}
+	require(slot > 0 && slot%time.Second == 0, "slot_length must be a whole number of seconds, not %s", s.SlotLength)
+	require(s.Fork == "electra" || s.Fork == "fulu", `fork must be "electra" or "fulu", not %q`, s.Fork)
+	require(s.Validators >= 2, "validators must be at least 2, not %d", s.Validators)
+	require(headAfter > 0 && headAfter <= slot/2, "head_after must lie in the first half of a slot, not at %s", s.HeadAfter)
+	for _, rate := range []float64{s.ReorgRate, s.ReorgBackRate, s.MissRate} {
+		require(rate >= 0 && rate <= 1, "a rate must lie between 0 and 1, not at %v", rate)
+	}
+	for region, lag := range s.FeedLag {
+		require(lag.Duration >= 0, "the feed_lag of %s must not be negative", region)
+	}
+	for _, e := range s.Events {
+		if err := s.validateEvent(e); err != nil {
+			problems = append(problems, fmt.Errorf("%s in slot %d: %w", e.Kind, e.Slot, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (s Script) validateEvent(e Event) error {
+	switch e.Kind {
+	case MissedSlot:
+		if e.Slot < 1 {
+			return errors.New("the first slot is 1")
+		}
+		return nil
+	case Lag, Stall, MinorityFork:
+		if e.Region == "" || e.For.Duration < 0 || e.By.Duration < 0 {
+			return errors.New("it needs a region, and neither for nor by may be negative")
+		}
+		return nil
+	case Reorg, ReorgBack, LateHead:
+		return s.validateHeadChange(e)
+	default:
+		return errors.New("kind must be reorg, reorg_back, missed_slot, late_head, lag, stall or minority_fork")
+	}
+}
+
+func (s Script) validateHeadChange(e Event) error {
+	opens, latest := s.HeadAfter.Duration-s.SlotLength.Duration, s.SlotLength.Duration/2
+	switch {
+	case e.Depth < 0 || e.Depth > 2:
+		return errors.New("depth must be 1 or 2")
+	case int(e.Slot) <= max(e.Depth, 1):
+		return errors.New("the chain is too short for it: choose a later slot")
+	case e.At.Duration <= opens || e.At.Duration >= latest:
+		return fmt.Errorf("at must lie between %s, when the auction opens, and %s", opens, latest)
+	case e.Kind == ReorgBack && !s.hasReorgBefore(e):
+		return errors.New("it needs an earlier reorg in the same slot")
+	}
+	return nil
+}
+
+func (s Script) hasReorgBefore(back Event) bool {
+	for _, e := range s.Events {
+		if e.Kind == Reorg && e.Slot == back.Slot && e.At.Duration < back.At.Duration {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,61 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// headerLimit is the time within which 99% of header requests must be answered.
+const headerLimit = 200 * time.Millisecond
+
+func settledAgreement(x *evidence.Index, c *Check) {
+	for _, round := range x.Rounds(history.Settled) {
+		round = evidence.Filter(round, evidence.Answered)
+		if len(round) < 2 || !x.Settled(round) {
+			continue
+		}
+		first, other := round[0], round.Dissenter()
+		switch {
+		case other == nil && first.Outcome == history.NoBid:
+		case other == nil:
+			c.pass()
+		case !mayDisagree(x, round):
+			c.fail(first.Slot, fmt.Sprintf("after bidding had settled, %s served %s and %s served %s",
+				first.Relay, answerOf(first), other.Relay, answerOf(other)), first, other)
+		}
+	}
+}
+
+// mayDisagree reports whether a clock was wrong, or the highest winner named was a
+// bid left in doubt, which may have landed in the middle of the round.
+func mayDisagree(x *evidence.Index, round evidence.Round) bool {
+	highest := slices.MaxFunc(round, func(a, b *history.Ask) int { return a.Served.CompareHeader(&b.Served) })
+	copies := x.Auction(highest.Key).Copies(highest.Served)
+	if slices.ContainsFunc(copies, evidence.Acknowledged) {
+		return false
+	}
+	_, to := round.Span()
+	return slices.ContainsFunc(copies, evidence.InDoubt) ||
+		len(copies) > 0 && x.Network.During(highest.Slot, copies[0].Sent, to).Has(history.ClockOffset)
+}
+
+func answered(x *evidence.Index, c *Check) {
+	owed := evidence.Filter(x.Asks, func(ask *history.Ask) bool { return x.Owed(&ask.Call, ask.Key) })
+	failed := evidence.Filter(owed, func(ask *history.Ask) bool {
+		return !evidence.Answered(ask) || ask.Answered.Sub(ask.Sent) > headerLimit
+	})
+	// One in each hundred or part of it may fail, but never all.
+	if allowed := min((len(owed)+99)/100, len(owed)-1); len(failed) > 0 && len(failed) > allowed {
+		var records []history.Record
+		for _, ask := range failed[:min(len(failed), printedExamples)] {
+			records = append(records, ask)
+		}
+		c.fail(failed[0].Slot, fmt.Sprintf("%d of %d header requests to majority-side relays were refused or took over %v",
+			len(failed), len(owed), headerLimit), records...)
+	}
+	c.Judged = len(owed)
+}

@@ -1,0 +1,143 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// fewestForProgress is how many bids must fail before the majority side counts as
+// stuck. Fewer may all have been on their way through a relay that died.
+const fewestForProgress = 5
+
+func durable(x *evidence.Index, c *Check) {
+	for _, bid := range evidence.Filter(x.Bids, evidence.Acknowledged) {
+		// An earlier copy may have been saved before the fault began.
+		firstSent := x.Auction(bid.Key).Copies(bid.Rank)[0].Sent
+		conditions := x.Network.Throughout(firstSent, bid.Answered)
+		switch {
+		case !offered(x, bid.Key, bid.Rank, bid.Answered):
+			c.fail(bid.Slot, bid.Relay+" acknowledged a bid whose payload no relay had been sent", bid)
+		case conditions.CutOff(bid.Relay) || !conditions.CanStore(bid.Relay):
+			c.fail(bid.Slot, bid.Relay+" acknowledged a bid while it could not reach a quorum, or disks in most regions",
+				append(conditions.Faults(), bid)...)
+		default:
+			c.pass()
+		}
+	}
+}
+
+func invalidRefused(x *evidence.Index, c *Check) {
+	for _, bid := range x.Bids {
+		switch {
+		case bid.Outcome == history.BadAnswer:
+			c.fail(bid.Slot, bid.Relay+" gave a malformed answer to a bid", bid)
+		case bid.Invalid == "":
+		case bid.Outcome != history.OK:
+			c.pass()
+		case offered(x, bid.Key, bid.Rank, bid.Answered):
+			// A valid twin was saved, so the relay had no need to read this one.
+		default:
+			c.fail(bid.Slot, fmt.Sprintf("%s acknowledged an invalid bid (%s)", bid.Relay, bid.Invalid), bid)
+		}
+	}
+}
+
+// offered reports whether a valid bid with this rank may have been stored by then.
+func offered(x *evidence.Index, key history.Key, rank history.Rank, by history.Time) bool {
+	return slices.ContainsFunc(x.Auction(key).Copies(rank), func(bid *history.Bid) bool {
+		return evidence.MayBeStored(bid) && bid.Sent <= by.Add(x.Skew)
+	})
+}
+
+func outbidTrue(x *evidence.Index, c *Check) {
+	for _, a := range x.Auctions() {
+		for _, bid := range a.Bids {
+			if bid.Outcome != history.Outbid {
+				continue
+			}
+			if best := a.Storable.At(bid.Answered.Add(x.Skew)); best != nil && best.Compare(&bid.Rank) > 0 {
+				c.pass()
+			} else {
+				c.fail(bid.Slot, bid.Relay+" answered outbid, but no better bid for that parent can have been stored by then", bid)
+			}
+		}
+	}
+}
+
+func bestAcknowledged(x *evidence.Index, c *Check) {
+	for _, a := range x.Auctions() {
+		var best *history.Bid
+		for _, bid := range slices.Backward(a.Bids) {
+			if (best == nil || bid.Compare(&best.Rank) > 0) && timely(x, bid) &&
+				x.Network.During(bid.Slot, bid.Sent, bid.Answered).Healthy() {
+				best = bid
+			}
+		}
+		if best == nil {
+			continue
+		}
+		// Whether an answer of outbid was true is another rule's business.
+		if slices.ContainsFunc(a.Copies(best.Rank), decided) {
+			c.pass()
+		} else {
+			c.fail(best.Slot, fmt.Sprintf("the best timely bid ended %q at %s on a healthy network", best.Outcome, best.Relay), best)
+		}
+	}
+}
+
+func progress(x *evidence.Index, c *Check) {
+	for _, a := range x.Auctions() {
+		var owed []history.Record
+		for _, bid := range a.Bids {
+			if len(owed) < fewestForProgress && timely(x, bid) {
+				owed = append(owed, bid)
+			}
+		}
+		switch {
+		case len(owed) < fewestForProgress:
+		case len(a.Acknowledged) > 0:
+			c.pass()
+		default:
+			c.fail(a.Key.Slot, "the majority side acknowledged none of an auction's bids", owed...)
+		}
+	}
+}
+
+func decided(bid *history.Bid) bool {
+	return bid.Outcome == history.OK || bid.Outcome == history.Outbid
+}
+
+// timely reports whether an honest bid was owed a decision: the auction was still
+// open, as far as a client can tell, and the relay had no excuse.
+func timely(x *evidence.Index, bid *history.Bid) bool {
+	if !bid.Honest() || !x.Owed(&bid.Call, bid.Key) {
+		return false
+	}
+	answered, deliveries := bid.Answered.Add(x.Skew), x.Release(bid.Slot).Deliveries
+	unsigned := len(deliveries) == 0 || answered < deliveries[0].Sent
+	switch auction.Code(bid.Outcome) {
+	case auction.AuctionClosed:
+		return unsigned && answered < x.ClosingTime(bid.Slot)
+	case auction.PastSlot:
+		return unsigned
+	default:
+		return true
+	}
+}
+
+func closesOnTime(x *evidence.Index, c *Check) {
+	for _, bid := range x.Bids {
+		closing := x.ClosingTime(bid.Slot)
+		switch {
+		case bid.Sent.Add(-x.Skew) <= closing || x.Network.During(bid.Slot, closing, bid.Answered).Has(history.ClockOffset):
+		case bid.Outcome == history.OK && !offered(x, bid.Key, bid.Rank, closing):
+			c.fail(bid.Slot, bid.Relay+" acknowledged a bid that was sent after the closing time", bid)
+		default:
+			c.pass()
+		}
+	}
+}

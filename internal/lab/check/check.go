@@ -1,0 +1,80 @@
+// Package check judges a recorded history against Tollgate's promises. It sees
+// only what clients saw, and convicts only on what the records prove.
+package check
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// rule is one check. It passes or fails every case that the history lets it judge.
+type rule struct {
+	name  string
+	claim string
+	judge func(*evidence.Index, *Check)
+}
+
+// promises lists the rules under each promise. The first is the promise's core:
+// with no case for it, the promise is untested whatever the others found.
+var promises = []struct {
+	name, claim string
+	rules       []rule
+}{
+	{"P1", "no acknowledged bid is lost", []rule{
+		{"read_back", "acknowledged bids read back byte for byte", readBack},
+		{"durable", "no acknowledgement without a majority of regions", durable},
+		{"invalid_refused", "invalid bids are never acknowledged", invalidRefused},
+		{"outbid_true", "an outbid bid had a better one ahead of it", outbidTrue},
+		{"best_acknowledged", "a healthy network takes each auction's best timely bid", bestAcknowledged},
+		{"progress", "the majority side keeps taking bids", progress},
+	}},
+	{"P2", "a header is never stale", []rule{
+		{"fresh", "headers match every bid acknowledged 400 ms earlier", fresh},
+		{"cut_off_refuses", "a relay cut off from the majority refuses", cutOffRefuses},
+	}},
+	{"P3", "only the requested, live parent is served", []rule{
+		{"right_parent", "headers are well formed and on the requested parent", rightParent},
+		{"really_offered", "every header and top bid is a valid bid of that auction", reallyOffered},
+		{"abandoned_refused", "requests on an abandoned parent are refused", abandonedRefused},
+	}},
+	{"P4", "a signed header's payload is delivered", []rule{
+		{"delivered", "majority-side relays deliver within 1 s", delivered},
+		{"exact_payload", "the payload is the one that was bid", exactPayload},
+	}},
+	{"P5", "every relay names the same winner, promptly", []rule{
+		{"settled_agreement", "one winner 400 ms after the last bid was answered", settledAgreement},
+		{"answered", "99% of header requests are answered within 200 ms", answered},
+		{"back_in_service", "a restarted relay answers within 3 s", backInService},
+		{"closes_on_time", "no bid is taken after the closing time", closesOnTime},
+	}},
+	{"P6", "payloads stay secret, and one block is released a slot", []rule{
+		{"one_block", "at most one block is released per slot", oneBlock},
+		{"signed_first", "only blocks that the proposer signed are released", signedFirst},
+		{"published_first", "no payload is revealed before it is published", publishedFirst},
+	}},
+}
+
+// Judge checks every promise.
+func Judge(h *history.History) *Verdict { return JudgeIndex(evidence.New(h)) }
+
+// JudgeIndex is Judge for a history that is already indexed.
+func JudgeIndex(x *evidence.Index) *Verdict {
+	verdict := new(Verdict)
+	for _, p := range promises {
+		promise := Promise{Name: p.name, Claim: p.claim, Status: Held}
+		for _, r := range p.rules {
+			check := Check{Name: r.name, Claim: r.claim}
+			r.judge(x, &check)
+			promise.Checks = append(promise.Checks, check)
+			promise.Violations += check.Violations
+		}
+		if promise.Violations > 0 {
+			promise.Status = Violated
+		} else if promise.Checks[0].Judged == 0 {
+			promise.Status = NoEvidence
+		}
+		verdict.Promises = append(verdict.Promises, promise)
+		verdict.Violations += promise.Violations
+	}
+	return verdict
+}

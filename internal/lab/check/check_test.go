@@ -1,0 +1,227 @@
+package check_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/check"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	ht "github.com/tollgate-relay/tollgate/internal/lab/history/historytest"
+)
+
+const (
+	ok          = history.OK
+	unavailable = history.Outcome(auction.Unavailable)
+	closed      = history.Outcome(auction.AuctionClosed)
+)
+
+// edit doctors the healthy history.
+type edit func(*history.History)
+
+func add(records ...history.Record) edit { return func(h *history.History) { h.Add(records...) } }
+
+func both(first, second edit) edit { return func(h *history.History) { first(h); second(h) } }
+
+func probe(relay string, at int, outcome history.Outcome, value uint8) history.Ask {
+	return ht.Ask(ht.Call(relay, at, at+2, outcome), history.Probe, value)
+}
+
+func bid(relay string, at int, outcome history.Outcome, value uint8) history.Bid {
+	return ht.Bid(ht.Call(relay, at, at+100, outcome), value)
+}
+
+func invalid(b history.Bid) history.Bid { b.Invalid = "corrupt_payload"; return b }
+
+func withheld(b history.Bid) history.Bid { b.Withheld = true; return b }
+
+func closeAt(ms int) edit {
+	return func(h *history.History) { h.Run.CloseAt = new(time.Duration(ms) * time.Millisecond) }
+}
+
+func attempt(relay string, sent, answered int, outcome history.Outcome) history.Delivery {
+	return history.Delivery{Call: ht.Call(relay, sent, answered, outcome), Block: ht.Block(30)}
+}
+
+func read(at int, outcome history.Outcome, value uint8) history.ReadBack {
+	saved := bid("a", 0, ok, value)
+	return history.ReadBack{
+		Call: ht.Call("a", at, at+10, outcome), Slot: ht.Slot, BlockHash: saved.BlockHash, Builder: saved.Builder, Digest: saved.Digest,
+	}
+}
+
+func byStranger(r history.ReadBack) history.ReadBack { r.Stranger = true; return r }
+
+func tie(outcome history.Outcome, change func(*history.Bid)) edit {
+	b := bid("a", -700, outcome, 20)
+	change(&b)
+	return add(b)
+}
+
+func refuseAll(h *history.History) {
+	h.Tops, h.Signings, h.Deliveries, h.Publications, h.ReadBacks = nil, nil, nil, nil, nil
+	h.Add(bid("a", -100, ok, 40))
+	for _, b := range h.Bids {
+		b.Outcome = unavailable
+	}
+	for _, ask := range h.Asks {
+		ask.Outcome = unavailable
+	}
+}
+
+var (
+	failedAtC    = add(attempt("c", 20, 900, unavailable))
+	staleAtA     = add(probe("a", 251, ok, 20))
+	reorgAtA     = add(ht.Event(history.Abandoned, "a", 1000))
+	reorgAtAAndB = both(reorgAtA, add(ht.Event(history.Abandoned, "b", 1000)))
+	cutOffC      = add(ht.Fault(history.Partition, 1000, 2500, "c"))
+	secondBlock  = add(history.Signing{At: ht.At(11), Block: ht.Block(20), Parent: ht.Key.Parent})
+)
+
+// splitWinner has relay a, alone, name a higher bid in the settled round.
+func splitWinner(outcome history.Outcome) edit {
+	return add(bid("a", -200, outcome, 40), ht.Ask(ht.Call("a", 600, 602, ok), history.Settled, 40))
+}
+
+var convictions = []struct {
+	name, rule string
+	doctor     edit
+}{
+	{"other bytes read back", "read_back", func(h *history.History) { h.ReadBacks[0].Digest[5]++ }},
+	{"saved bid denied", "read_back", add(read(2000, history.Outcome(auction.UnknownBid), 30))},
+	{"saved bid denied during a fault", "read_back",
+		add(ht.Fault(history.ClockOffset, 1500, 5000, "a"), read(2000, history.Outcome(auction.UnknownBid), 20))},
+	{"saved bid never readable", "read_back", add(read(2000, unavailable, 20))},
+	{"acknowledged while cut off", "durable", both(cutOffC, add(bid("c", 1100, ok, 40)))},
+	{"acknowledged with no disks", "durable", add(ht.Fault(history.FailingDisk, -1200, -800, "a", "c"))},
+	{"acknowledged with no payload", "durable", add(withheld(bid("a", -700, ok, 15)))},
+	{"invalid bid acknowledged", "invalid_refused", add(invalid(bid("a", -700, ok, 21)))},
+	{"outbid by a later bid", "outbid_true", add(bid("a", -700, history.Outbid, 25))},
+	{"outbid by an invalid bid", "outbid_true", add(invalid(bid("a", -800, unavailable, 26)), bid("a", -700, history.Outbid, 25))},
+	{"outbid by a withheld bid", "outbid_true",
+		add(bid("a", -800, history.Outcome(auction.UploadTimedOut), 26), bid("a", -700, history.Outbid, 25))},
+	{"outbid after winning a tie", "outbid_true", tie(history.Outbid, func(b *history.Bid) { b.BlockHash[0]-- })},
+	{"outbid by a bid that stalled", "outbid_true", add(withheld(bid("a", -800, history.NoAnswer, 26)), bid("a", -700, history.Outbid, 25))},
+	{"closed with no closing time", "best_acknowledged", add(bid("a", -150, closed, 40))},
+	{"closed early", "best_acknowledged", both(closeAt(0), add(bid("a", -150, closed, 40)))},
+	{"best bid dropped", "best_acknowledged", add(bid("a", -100, unavailable, 40))},
+	{"every bid refused", "progress", refuseAll},
+	{"stale header", "fresh", staleAtA},
+	{"no bid despite a saved one", "fresh", add(probe("a", -500, history.NoBid, 0))},
+	{"loser of a tie served", "fresh", both(tie(ok, func(b *history.Bid) { b.BlockHash[0]-- }), add(probe("a", -100, ok, 20)))},
+	{"served while cut off", "cut_off_refuses", both(cutOffC, add(probe("c", 1401, ok, 30)))},
+	{"served with the quorum dead", "cut_off_refuses", add(ht.Fault(history.Kill, 1000, 2500, "a", "b"), probe("c", 1401, ok, 30))},
+	{"other parent served", "right_parent", func(h *history.History) { h.Asks[0].ServedParent[1]++ }},
+	{"badly signed header", "right_parent", func(h *history.History) { h.Asks[0].Outcome = history.BadAnswer }},
+	{"invented header", "really_offered", add(probe("a", 100, ok, 99))},
+	{"header before its bid", "really_offered", add(probe("a", -400, ok, 30))},
+	{"invalid bid served", "really_offered", add(invalid(bid("a", -100, unavailable, 40)), probe("a", 100, ok, 40))},
+	{"withheld bid served", "really_offered", add(withheld(bid("a", -100, history.NoAnswer, 40)), probe("a", 100, ok, 40))},
+	{"invented top bid", "really_offered", func(h *history.History) { h.Tops[0].Value[0]++ }},
+	{"own feed's reorg ignored", "abandoned_refused", both(reorgAtA, add(probe("a", 1101, ok, 30)))},
+	{"quorum's reorg ignored", "abandoned_refused", both(reorgAtAAndB, add(probe("c", 1501, ok, 30)))},
+	{"bid taken on an abandoned parent", "abandoned_refused", both(reorgAtA, add(bid("a", 1101, ok, 40)))},
+	{"outbid on an abandoned parent", "abandoned_refused", both(reorgAtA, add(bid("a", 1101, history.Outbid, 5)))},
+	{"never delivered", "delivered", failedAtC},
+	{"serving relay's crash is no excuse", "delivered", both(failedAtC, add(ht.Fault(history.Kill, 5, 5000, "a")))},
+	{"one broken link is no excuse", "delivered", both(failedAtC,
+		add(history.Fault{Kind: history.Partition, Relays: []string{"c"}, Others: []string{"a"}, Start: ht.At(0)}))},
+	{"retry ended too late", "delivered", both(failedAtC, add(attempt("c", 900, 1021, ok)))},
+	{"accepted but never published", "delivered", func(h *history.History) { h.Publications = nil }},
+	{"other payload returned", "exact_payload", func(h *history.History) { h.Deliveries[0].Returned[5]++ }},
+	{"other contents published", "exact_payload", func(h *history.History) { h.Publications[0].Content[5]++ }},
+	{"two settled winners", "settled_agreement", splitWinner(ok)},
+	{"every header refused", "answered", refuseAll},
+	{"slow headers", "answered", func(h *history.History) { h.Asks[0].Answered, h.Asks[2].Answered = ht.At(0), ht.At(0) }},
+	{"one feed's fork stops the others", "answered", both(reorgAtA, add(probe("c", 2000, unavailable, 0), probe("c", 2100, unavailable, 0)))},
+	{"slow restart", "back_in_service", add(ht.Fault(history.Kill, -5000, -4000, "c"), probe("c", -900, unavailable, 0))},
+	{"bid taken after closing time", "closes_on_time", closeAt(-400)},
+	{"two blocks published", "one_block", both(secondBlock, add(history.Publication{At: ht.At(200), Block: ht.Block(20)}))},
+	{"one payload under two roots", "one_block", func(h *history.History) { h.Deliveries[0].Root[5]++ }},
+	{"forged block released", "signed_first", func(h *history.History) { h.Signings[0].Forged = true }},
+	{"published before signing", "signed_first", func(h *history.History) { h.Publications[0].At = ht.At(5) }},
+	{"revealed before publishing", "published_first", func(h *history.History) { h.Publications[0].At = ht.At(600) }},
+	{"rejected block revealed", "published_first", func(h *history.History) { h.Publications[0].Rejected = "invalid" }},
+	{"stranger read a losing payload", "published_first", add(byStranger(read(2000, ok, 20)))},
+}
+
+// acquittals lie just on the right side of a rule.
+var acquittals = map[string]edit{
+	"stale within 400 ms":           add(probe("a", 249, ok, 20)),
+	"stale within clock error":      both(staleAtA, func(h *history.History) { h.Run.ClockUncertainty = 2 * time.Millisecond }),
+	"outbid by a bid in doubt":      add(bid("a", -800, unavailable, 26), bid("a", -700, history.Outbid, 25)),
+	"tie lost on block hash":        tie(history.Outbid, func(b *history.Bid) { b.BlockHash[0]++ }),
+	"tie lost on builder key":       tie(history.Outbid, func(b *history.Bid) { b.Builder[0]++ }),
+	"corrupt twin of a saved bid":   add(invalid(bid("a", -700, ok, 20))),
+	"read succeeds on a retry":      add(read(2000, unavailable, 20), read(2100, ok, 20)),
+	"bid after closing time":        both(closeAt(-100), add(bid("a", -150, closed, 40))),
+	"served within the grace":       both(cutOffC, add(probe("c", 1399, ok, 30))),
+	"refused while cut off":         both(cutOffC, add(probe("c", 1500, unavailable, 0), probe("c", 1600, unavailable, 0))),
+	"reorg still on its way":        both(reorgAtAAndB, add(probe("a", 1099, ok, 30), probe("c", 1499, ok, 30))),
+	"reorg back":                    both(reorgAtA, add(ht.Event(history.Revived, "a", 1200), probe("a", 1300, ok, 30))),
+	"feeds disagree":                both(reorgAtA, add(probe("b", 2000, ok, 30), probe("a", 2000, unavailable, 0), probe("a", 2100, unavailable, 0))),
+	"stalled feed has no say":       both(reorgAtA, add(ht.Fault(history.FeedStall, 1050, 5000, "a"), probe("a", 2000, ok, 30))),
+	"delivered on a retry":          both(failedAtC, add(attempt("c", 900, 1019, ok))),
+	"undelivered when signed twice": both(failedAtC, secondBlock),
+	"undelivered when late":         add(attempt("c", 4001, 4002, history.Outcome(auction.TooLate))),
+	"undelivered when cut off":      both(failedAtC, add(ht.Fault(history.Partition, 500, 5000, "c"))),
+	"undelivered while restarting":  both(failedAtC, add(ht.Fault(history.Kill, -5000, -2900, "c"))),
+	"cold start forfeits the slot":  both(refuseAll, add(ht.Fault(history.Kill, -11000, -10000, "a", "b"))),
+	"winner in doubt":               both(splitWinner(unavailable), add(ht.Fault(history.SlowDisk, -200, 600, "b"))),
+	"stranger read a public block":  add(byStranger(read(2000, ok, 30))),
+}
+
+func judge(doctor edit) *check.Verdict {
+	h := ht.Healthy()
+	doctor(h)
+	return check.Judge(h)
+}
+
+func TestHealthyHistoryHoldsEveryPromise(t *testing.T) {
+	verdict := check.Judge(ht.Healthy())
+	require.Len(t, verdict.Promises, 6)
+	for _, promise := range verdict.Promises {
+		require.Equal(t, check.Held, promise.Status, verdict.String())
+	}
+}
+
+func TestEmptyHistoryProvesNothing(t *testing.T) {
+	for _, promise := range check.Judge(new(history.History)).Promises {
+		require.Equal(t, check.NoEvidence, promise.Status)
+	}
+}
+
+func TestDoctoredHistoriesFail(t *testing.T) {
+	for _, c := range convictions {
+		t.Run(c.name, func(t *testing.T) {
+			verdict := judge(c.doctor)
+			result := verdict.Check(c.rule)
+			require.Positive(t, result.Violations, verdict.String())
+			require.NotEmpty(t, result.Examples[0].Records)
+			require.Contains(t, verdict.String(), result.Examples[0].Explanation)
+		})
+	}
+}
+
+func TestEveryRuleHasADoctoredHistory(t *testing.T) {
+	var doctored []string
+	for _, c := range convictions {
+		doctored = append(doctored, c.rule)
+	}
+	for _, promise := range check.Judge(ht.Healthy()).Promises {
+		for _, result := range promise.Checks {
+			require.Contains(t, doctored, result.Name)
+		}
+	}
+}
+
+func TestStatedExceptionsPass(t *testing.T) {
+	for name, doctor := range acquittals {
+		t.Run(name, func(t *testing.T) {
+			verdict := judge(doctor)
+			require.Zero(t, verdict.Violations, verdict.String())
+		})
+	}
+}

@@ -1,0 +1,125 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+const (
+	// keptExamples and printedExamples bound the violations explained per check.
+	keptExamples    = 20
+	printedExamples = 3
+)
+
+// Status is the verdict on one promise.
+type Status string
+
+// A promise is held only if the history put it to the test.
+const (
+	Held       Status = "held"
+	Violated   Status = "violated"
+	NoEvidence Status = "no evidence"
+)
+
+// Verdict is the judgement of a history.
+type Verdict struct {
+	// Violations counts every violation found.
+	Violations int `json:"violations"`
+	// Promises holds P1 to P6, in order.
+	Promises []Promise `json:"promises"`
+}
+
+// Promise is the judgement of one promise.
+type Promise struct {
+	Name       string  `json:"name"`
+	Claim      string  `json:"claim"`
+	Status     Status  `json:"status"`
+	Violations int     `json:"violations"`
+	Checks     []Check `json:"checks"`
+}
+
+// Check is the result of one rule.
+type Check struct {
+	Name  string `json:"name"`
+	Claim string `json:"claim"`
+	// Judged counts the cases to which the rule applied.
+	Judged     int `json:"judged"`
+	Violations int `json:"violations"`
+	// Note says what the counts leave out.
+	Note string `json:"note,omitempty"`
+	// Examples explains the first few violations.
+	Examples []Violation `json:"examples,omitempty"`
+}
+
+// Violation is one broken case, with the records that prove it.
+type Violation struct {
+	Slot        uint64         `json:"slot"`
+	Explanation string         `json:"explanation"`
+	Records     []history.Line `json:"records"`
+}
+
+func (c *Check) pass() { c.Judged++ }
+
+func (c *Check) fail(slot uint64, explanation string, records ...history.Record) {
+	c.Judged++
+	c.Violations++
+	if len(c.Examples) == keptExamples {
+		return
+	}
+	violation := Violation{Slot: slot, Explanation: explanation}
+	for _, record := range records {
+		violation.Records = append(violation.Records, history.LineOf(record))
+	}
+	c.Examples = append(c.Examples, violation)
+}
+
+// Check returns the result of the named rule, or nil if there is no such rule.
+func (v *Verdict) Check(name string) *Check {
+	for _, promise := range v.Promises {
+		for i := range promise.Checks {
+			if promise.Checks[i].Name == name {
+				return &promise.Checks[i]
+			}
+		}
+	}
+	return nil
+}
+
+// String lists each promise with its checks, and explains the first violations.
+func (v *Verdict) String() string {
+	var text strings.Builder
+	for _, promise := range v.Promises {
+		fmt.Fprintf(&text, "%s %s: %s\n", promise.Name, strings.ToUpper(string(promise.Status)), promise.Claim)
+		for _, check := range promise.Checks {
+			check.describe(&text)
+		}
+	}
+	fmt.Fprintf(&text, "Violations: %d\n", v.Violations)
+	return text.String()
+}
+
+func (c *Check) describe(text *strings.Builder) {
+	fmt.Fprintf(text, "  %9d judged  %s", c.Judged, c.Claim)
+	if c.Note != "" {
+		fmt.Fprintf(text, " (%s)", c.Note)
+	}
+	if c.Violations > 0 {
+		fmt.Fprintf(text, ": %d VIOLATED", c.Violations)
+	}
+	text.WriteByte('\n')
+	for _, example := range c.Examples[:min(len(c.Examples), printedExamples)] {
+		fmt.Fprintf(text, "      slot %d: %s\n", example.Slot, example.Explanation)
+		for _, record := range example.Records {
+			if line, err := json.Marshal(record); err == nil {
+				fmt.Fprintf(text, "        %s\n", line)
+			}
+		}
+	}
+}
+
+// between is the time from one moment to another, rounded for reading.
+func between(from, to history.Time) time.Duration { return to.Sub(from).Round(100 * time.Microsecond) }

@@ -1,0 +1,225 @@
+// Package devnet runs a whole network on one machine: each relay as a process
+// of its own behind shaped links, with a scripted chain, clients and faults.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/load"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+)
+
+// readyLimit is how long after genesis the relays have to become ready.
+const readyLimit = time.Minute
+
+// Options describe a devnet.
+type Options struct {
+	Scenario *scenario.Scenario
+	Seed     uint64
+	// Binary is the tollgate executable that runs the relays.
+	Binary string
+	// Dir is an empty folder for the relays' files.
+	Dir string
+	// Beacon is an outside beacon node, to use in place of the scripted chain.
+	Beacon    string
+	Simulator string
+	// Builders may bid, as well as the load's own.
+	Builders []config.PublicKey
+	Recorder *history.Recorder
+	// Out takes progress messages, from any goroutine.
+	Out io.Writer
+}
+
+// Devnet is a network of relays on loopback.
+type Devnet struct {
+	Options
+	// Roster is the network's roster.
+	Roster *config.Roster
+	// Plan is the scripted chain, once started. It stays nil with an outside beacon node.
+	Plan *chain.Plan
+
+	relays   group
+	feeds    []*feed // by region
+	shaper   *shaper.Shaper
+	chain    load.Chain
+	network  *eth.Network
+	faultIDs atomic.Int64
+
+	// alive ends when the devnet closes, or with the cause of its failure.
+	alive    context.Context
+	fail     context.CancelCauseFunc
+	services sync.WaitGroup
+}
+
+// Relay is one of a devnet's relays.
+type Relay struct {
+	scenario.Relay
+	// URL is for builders and proposers.
+	URL string
+
+	ports   *portBlock
+	admin   *Admin
+	process *process
+}
+
+// AdminURL returns the address of the relay's status, metrics and profiles.
+func (r *Relay) AdminURL() string { return r.admin.url }
+
+// New takes ports and writes the relays' files, but starts nothing. The devnet
+// lives until ctx ends or it is closed, and must be closed either way.
+func New(ctx context.Context, options Options) (*Devnet, error) {
+	d := &Devnet{Options: options}
+	d.alive, d.fail = context.WithCancelCause(ctx)
+	for _, step := range []func() error{d.placeRelays, d.openLinks, d.openFeeds, d.writeFiles} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
+	}
+	return d, nil
+}
+
+// Relays lists the relays in the scenario's order.
+func (d *Devnet) Relays() []*Relay { return d.relays }
+
+func (d *Devnet) placeRelays() error {
+	for _, relay := range d.Scenario.Network.Relays() {
+		ports, err := reservePorts()
+		if err != nil {
+			return err
+		}
+		d.relays = append(d.relays, &Relay{
+			Relay:   relay,
+			URL:     "http://" + ports.public,
+			ports:   ports,
+			admin:   NewAdmin(relay.Name, ports.admin),
+			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), cores: d.Scenario.Relay.Cores, crashed: d.fail},
+		})
+	}
+	return nil
+}
+
+func (d *Devnet) openLinks() (err error) {
+	ends := each(d.relays, func(r *Relay) shaper.Relay {
+		return shaper.Relay{ID: r.ID, Region: r.Region, Address: r.ports.public}
+	})
+	if d.shaper, err = shaper.Listen(shaper.Config{Relays: ends, Link: d.Scenario.Network.Link, Seed: d.Seed}); err == nil {
+		d.serve(d.shaper.Run)
+	}
+	return err
+}
+
+func (d *Devnet) writeFiles() (err error) {
+	sites := each(d.relays, func(r *Relay) site {
+		s := newSite(d.Scenario, r.Relay, d.Dir)
+		s.address = d.shaper.Address(r.ID)
+		if !d.Scenario.HasLinkFaults() {
+			s.localAddress = r.ports.public // the shaper would pass these packets on untouched
+		}
+		s.settings.Listen, s.settings.PeerListen, s.settings.AdminListen = r.ports.public, r.ports.public, r.ports.admin
+		s.settings.BeaconNodes = []string{d.BeaconURL(r.Region)}
+		s.settings.Simulator = d.Simulator
+		return s
+	})
+	d.Roster, err = writeNetwork(d.Dir, d.Scenario, sites, d.Builders)
+	return err
+}
+
+// serve runs something for as long as the devnet lives.
+func (d *Devnet) serve(service func(context.Context) error) {
+	d.services.Go(func() {
+		if err := service(d.alive); err != nil {
+			d.fail(err)
+		}
+	})
+}
+
+// Start starts the chain and the relays, and returns when all are ready.
+func (d *Devnet) Start() error {
+	began := history.Now()
+	if err := d.startChain(time.Now().Add(d.startupTime())); err != nil {
+		return d.explain(err)
+	}
+	if err := d.relays.start(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(d.alive, d.startupTime()+readyLimit)
+	defer cancel()
+	if err := d.relays.awaitReady(ctx); err != nil {
+		return d.explain(fmt.Errorf("the network did not become ready: %w", err))
+	}
+	d.recordRun(began)
+	return nil
+}
+
+// startupTime is long enough for the relays to be ready before slot 1's auction opens.
+func (d *Devnet) startupTime() time.Duration {
+	// The relays that are already up slow the rest, however many cores there are.
+	const cpuPerRelay, crowdingPerRelay = 500 * time.Millisecond, 25 * time.Millisecond
+	cores := min(runtime.GOMAXPROCS(0), len(d.relays))
+	perRelay := cpuPerRelay/time.Duration(cores) + crowdingPerRelay
+	return 3*time.Second + perRelay*time.Duration(len(d.relays))
+}
+
+func (d *Devnet) recordRun(began history.Time) {
+	run := history.Run{
+		Scenario: d.Scenario.Name,
+		Seed:     d.Seed,
+		Relays: each(d.relays, func(r *Relay) history.Relay {
+			return history.Relay{Name: r.Name, Region: r.RegionName, Voter: r.Voter}
+		}),
+		Genesis:      history.At(d.network.GenesisTime),
+		SlotDuration: d.network.SlotDuration,
+		CloseAt:      d.Scenario.Relay.ClosingTime(),
+		OutsideChain: d.Plan == nil,
+	}
+	run.BurstStart, run.BurstEnd = d.Scenario.Traffic.BurstSpan()
+	d.Recorder.Record(run)
+	if now := history.Now(); now > run.Genesis {
+		d.Recorder.Record(history.Fault{
+			ID: int(d.faultIDs.Add(1)), Kind: history.Kill, Relays: d.relays.names(), Start: began, End: now,
+			Detail: "started after genesis",
+		})
+	}
+}
+
+// explain replaces an error with its cause, if the devnet failed or was interrupted.
+func (d *Devnet) explain(err error) error { return cmp.Or(context.Cause(d.alive), err) }
+
+// Close ends the relays and frees their ports. It leaves their files, and
+// reports a failure of the devnet, such as a relay that crashed.
+func (d *Devnet) Close() error {
+	_ = d.relays.together(func(r *Relay) error {
+		r.process.stop(syscall.SIGKILL)
+		return r.ports.lock.Close()
+	})
+	d.fail(nil)
+	d.services.Wait()
+	for _, f := range d.feeds {
+		_ = f.listener.Close() // already closed, if it was served
+	}
+	if err := context.Cause(d.alive); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// RemoveData deletes the relays' saved bids, and keeps their logs and settings.
+func (d *Devnet) RemoveData() error {
+	return d.relays.together(func(r *Relay) error { return os.RemoveAll(r.process.dataPath()) })
+}

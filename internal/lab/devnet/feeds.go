@@ -1,0 +1,65 @@
+package devnet
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/load"
+)
+
+// feed is one region's scripted beacon node.
+type feed struct {
+	listener net.Listener
+	server   *chain.Server
+}
+
+// BeaconURL returns the beacon node that a region's relays follow.
+func (d *Devnet) BeaconURL(region roster.Region) string {
+	if d.Beacon != "" {
+		return d.Beacon
+	}
+	return "http://" + d.feeds[region].listener.Addr().String()
+}
+
+func (d *Devnet) openFeeds() error {
+	if d.Beacon != "" {
+		return nil
+	}
+	for range d.Scenario.Network.Regions {
+		listener, err := net.Listen("tcp", loopback(0))
+		if err != nil {
+			return err
+		}
+		d.feeds = append(d.feeds, &feed{listener: listener})
+	}
+	return nil
+}
+
+// startChain starts the scripted chain at genesis, or follows the outside one.
+func (d *Devnet) startChain(genesis time.Time) (err error) {
+	if d.Beacon != "" {
+		d.chain, err = load.Follow(d.alive, d.Beacon, slog.Default())
+	} else {
+		err = d.startScript(genesis)
+	}
+	if err == nil {
+		d.network = d.chain.Network()
+	}
+	return err
+}
+
+func (d *Devnet) startScript(genesis time.Time) (err error) {
+	if d.Plan, err = chain.NewPlan(d.Scenario.Chain, d.Seed, genesis); err != nil {
+		return err
+	}
+	for i, f := range d.feeds {
+		f.server = chain.NewServer(d.Plan, chain.ServerOptions{Region: d.Scenario.Network.Regions[i], Recorder: d.Recorder})
+		d.serve(func(ctx context.Context) error { return f.server.Serve(ctx, f.listener) })
+	}
+	d.chain = load.Scripted(d.Plan)
+	return nil
+}

@@ -1,0 +1,87 @@
+package devnet
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+)
+
+const (
+	configFile = "relay.toml"
+	rosterFile = "roster.toml"
+)
+
+// site says where a relay of a scenario runs.
+type site struct {
+	scenario.Relay
+	// dir is the folder for its files, one level below the roster's.
+	dir string
+	// address is where the roster tells other relays to send packets.
+	address string
+	// localAddress, if set, is where it tells those of the same region to.
+	localAddress string
+	settings     config.Relay
+}
+
+func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
+	settings := config.Defaults()
+	settings.Name = relay.Name
+	settings.Roster = filepath.Join("..", rosterFile)
+	settings.BulkMbit = s.Relay.BulkMbit
+	settings.Retention = s.Relay.Retention
+	settings.FaultInjection = true
+	return site{Relay: relay, dir: filepath.Join(root, relay.Name), settings: settings}
+}
+
+// writeNetwork writes a roster, and each relay's keys and settings. The relays
+// share one signing key, and the roster lists the load's builders and the extra ones.
+func writeNetwork(root string, s *scenario.Scenario, sites []site, extra []config.PublicKey) (*config.Roster, error) {
+	signer := eth.GenerateKey()
+	r := &config.Roster{Name: "devnet", Regions: s.Network.Regions, CloseAt: s.Relay.CloseAt}
+	for _, site := range sites {
+		keys := config.NewKeys(signer)
+		if err := site.write(keys); err != nil {
+			return nil, err
+		}
+		member := config.Member{ID: site.ID, Name: site.Name, Region: site.RegionName, Voter: site.Voter, Address: site.address, LocalAddress: site.localAddress}
+		member.PeerKey, member.SigningKey = keys.Public()
+		r.Relays = append(r.Relays, member)
+	}
+	for i := range s.Traffic.AllBuilders() {
+		r.Builders = append(r.Builders, config.Builder{Name: fmt.Sprint("test-", i), Key: config.PublicKey(ethtest.Builder(i).Public())})
+	}
+	for i, key := range extra {
+		r.Builders = append(r.Builders, config.Builder{Name: fmt.Sprint("guest-", i), Key: key})
+	}
+	text, err := r.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	return r, os.WriteFile(filepath.Join(root, rosterFile), text, 0o600)
+}
+
+func (s *site) write(keys *config.Keys) error {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	if err := keys.Create(filepath.Join(s.dir, s.settings.KeyFile)); err != nil {
+		return err
+	}
+	return tomlfile.Create(filepath.Join(s.dir, configFile), s.settings, 0o600)
+}
+
+// writeLines makes a file appear whole, for whoever is waiting for it.
+func writeLines(path string, lines []string) error {
+	draft := path + ".tmp"
+	if err := os.WriteFile(draft, []byte(strings.Join(lines, "\n")+"\n"), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
+}

@@ -1,0 +1,72 @@
+package devnet
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
+)
+
+// Sampler records relays' counters at the start and the end of every burst.
+type Sampler struct {
+	Relays   []*Admin
+	Network  *eth.Network
+	Traffic  *traffic.Settings
+	Recorder *history.Recorder
+}
+
+// Run samples at once, at each burst, and when ctx ends.
+func (s *Sampler) Run(ctx context.Context) {
+	var readings sync.WaitGroup
+	defer readings.Wait()
+	// A frozen relay must not delay the next reading of the others.
+	readings.Go(func() { s.readAll(ctx, false) })
+	for wait.Until(ctx, s.next(time.Now())) {
+		readings.Go(func() { s.readAll(ctx, false) })
+	}
+	s.readAll(ctx, false)
+}
+
+func (s *Sampler) readAll(ctx context.Context, afterLastSlot bool) {
+	var readings sync.WaitGroup
+	for _, relay := range s.Relays {
+		readings.Go(func() { s.read(context.WithoutCancel(ctx), relay, afterLastSlot) })
+	}
+	readings.Wait()
+}
+
+// next returns the first start or end of a burst after now.
+func (s *Sampler) next(now time.Time) time.Time {
+	start, end := s.Traffic.BurstSpan()
+	for slot := max(s.Network.SlotAt(now.Add(-end)), 1); ; slot++ {
+		for _, offset := range []time.Duration{start, end} {
+			if at := s.Network.SlotStart(slot).Add(offset); at.After(now) {
+				return at
+			}
+		}
+	}
+}
+
+func (s *Sampler) read(ctx context.Context, relay *Admin, afterLastSlot bool) {
+	status, err := relay.status(ctx)
+	if err != nil {
+		return // a relay that is down has nothing to count
+	}
+	s.Recorder.Record(history.Sample{
+		Relay:            relay.name,
+		At:               history.Now(),
+		GossipPackets:    status.Counters.GossipPackets,
+		CrossRegionBytes: status.Counters.CrossRegionBytes,
+		Launches:         status.Counters.Launches,
+		PeakMemoryBytes:  status.PeakMemoryBytes,
+		CPUSeconds:       status.CPUSeconds,
+		Goroutines:       status.Goroutines,
+		OpenFiles:        status.OpenFiles,
+		Sessions:         status.Sessions,
+		AfterLastSlot:    afterLastSlot,
+	})
+}

@@ -1,0 +1,165 @@
+package evidence
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// Conditions is the network under a fixed set of faults.
+type Conditions struct {
+	network *Network
+	faults  []*fault
+	// suffering[kind] holds the relays with that fault.
+	suffering map[history.FaultKind]map[int]bool
+	down      map[int]bool
+	// standings is filled on demand.
+	standings map[int]*standing
+}
+
+// standing is one relay's place in the network.
+type standing struct {
+	// peers are the running relays with which it can exchange messages, through
+	// other relays if need be. They include itself.
+	peers map[int]bool
+	// quorate: its peers include a quorum. obliged: that holds even without
+	// degraded links and bad disks, and one of those peers has a beacon node.
+	quorate, obliged bool
+}
+
+func newConditions(n *Network, faults []*fault) *Conditions {
+	c := &Conditions{
+		network: n, faults: faults, down: make(map[int]bool),
+		suffering: make(map[history.FaultKind]map[int]bool), standings: make(map[int]*standing),
+	}
+	for _, f := range faults {
+		if c.suffering[f.Kind] == nil {
+			c.suffering[f.Kind] = make(map[int]bool)
+		}
+		for _, relay := range f.relays {
+			c.suffering[f.Kind][relay] = true
+			c.down[relay] = c.down[relay] || f.restarts() || f.Kind == history.Freeze
+		}
+	}
+	return c
+}
+
+// Healthy reports whether there is no fault at all.
+func (c *Conditions) Healthy() bool { return len(c.faults) == 0 }
+
+// Has reports whether any fault is of a kind.
+func (c *Conditions) Has(kind history.FaultKind) bool { return c.suffering[kind] != nil }
+
+// Kinds lists the kinds of fault in force.
+func (c *Conditions) Kinds() []history.FaultKind { return slices.Sorted(maps.Keys(c.suffering)) }
+
+// Faults lists the faults in force.
+func (c *Conditions) Faults() []history.Record {
+	records := make([]history.Record, len(c.faults))
+	for i, f := range c.faults {
+		records[i] = f.Fault
+	}
+	return records
+}
+
+// MajoritySide reports whether a relay is running and in touch with a quorum.
+func (c *Conditions) MajoritySide(relay string) bool {
+	i, known := c.network.numbers[relay]
+	return c.Healthy() || known && !c.down[i] && c.standing(i).quorate
+}
+
+// Obliged reports whether a relay is on the majority side with no excuse to be
+// slow or to refuse: its clock is right, and it has a quorum with sound links and disks.
+func (c *Conditions) Obliged(relay string) bool {
+	i := c.network.numbers[relay]
+	return c.Healthy() || c.MajoritySide(relay) && c.standing(i).obliged && !c.suffering[history.ClockOffset][i]
+}
+
+// CutOff reports whether a known relay is out of touch with every quorum.
+func (c *Conditions) CutOff(relay string) bool {
+	i, known := c.network.numbers[relay]
+	return known && !c.Healthy() && !c.standing(i).quorate
+}
+
+// CanStore reports whether a relay can reach a working disk in most regions.
+func (c *Conditions) CanStore(relay string) bool {
+	i, known := c.network.numbers[relay]
+	if !known || c.Healthy() {
+		return true
+	}
+	peers := c.standing(i).peers
+	return c.network.most(func(region string) bool {
+		return slices.ContainsFunc(c.network.regions[region], func(peer int) bool {
+			return peers[peer] && !c.suffering[history.FailingDisk][peer]
+		})
+	})
+}
+
+// canCatchUp reports whether a relay that starts now reaches a quorum without itself.
+func (c *Conditions) canCatchUp(relay int) bool {
+	peers := c.standing(relay).peers
+	return c.network.quorum(func(peer int) bool { return peer != relay && peers[peer] })
+}
+
+// hearsFeed reports whether a relay is running and connected to its beacon node.
+func (c *Conditions) hearsFeed(relay int) bool {
+	return !c.down[relay] && !c.suffering[history.FeedStall][relay]
+}
+
+func (c *Conditions) standing(relay int) *standing {
+	if s := c.standings[relay]; s != nil {
+		return s
+	}
+	s := &standing{peers: c.inTouch(relay, history.Partition)}
+	s.quorate = c.network.quorum(func(peer int) bool { return s.peers[peer] })
+
+	sound, fed := c.inTouch(relay, history.Partition, history.Degrade), false
+	for peer := range sound {
+		fed = fed || c.hearsFeed(peer)
+	}
+	s.obliged = fed && c.network.quorum(func(peer int) bool {
+		return sound[peer] && !c.suffering[history.SlowDisk][peer] && !c.suffering[history.FailingDisk][peer]
+	})
+	c.standings[relay] = s
+	return s
+}
+
+// inTouch finds the relays that origin can both reach and be reached by, when
+// the faults of the given kinds break links.
+func (c *Conditions) inTouch(origin int, kinds ...history.FaultKind) map[int]bool {
+	size := len(c.network.relays)
+	broken := make([]bool, size*size)
+	for _, f := range c.faults {
+		if !slices.Contains(kinds, f.Kind) {
+			continue
+		}
+		for _, near := range f.relays {
+			for _, far := range f.others {
+				broken[near*size+far] = true
+				broken[far*size+near] = broken[far*size+near] || !f.OneWay
+			}
+		}
+	}
+	peers := c.spread(origin, func(from, to int) bool { return !broken[from*size+to] })
+	inbound := c.spread(origin, func(to, from int) bool { return !broken[from*size+to] })
+	for peer := range peers {
+		if !inbound[peer] {
+			delete(peers, peer)
+		}
+	}
+	return peers
+}
+
+// spread walks the open links from origin through running relays.
+func (c *Conditions) spread(origin int, open func(a, b int) bool) map[int]bool {
+	reached := map[int]bool{origin: true}
+	for queue := []int{origin}; len(queue) > 0; queue = queue[1:] {
+		for next := range c.network.relays {
+			if open(queue[0], next) && !reached[next] && !c.down[next] {
+				reached[next], queue = true, append(queue, next)
+			}
+		}
+	}
+	return reached
+}

@@ -1,0 +1,196 @@
+package evidence
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+const forever = history.Time(math.MaxInt64)
+
+// Network answers questions about the faults on record.
+type Network struct {
+	relays  []history.Relay
+	numbers map[string]int
+	regions map[string][]int
+	faults  []*fault
+	cache   map[string]*Conditions
+}
+
+// span is a closed interval of time.
+type span struct{ from, to history.Time }
+
+func (s span) overlaps(other span) bool { return s.from <= other.to && other.from <= s.to }
+func (s span) covers(other span) bool   { return s.from <= other.from && other.to <= s.to }
+
+type fault struct {
+	*history.Fault
+	relays, others []int
+	// certain is when the fault was surely in force. possible is when it may
+	// have been, or its relays may still have been recovering.
+	certain, possible span
+	// resumesAt is the first slot that the relays must serve after restarting
+	// with no quorum to catch up from. It is zero if they had one.
+	resumesAt uint64
+}
+
+func (f *fault) restarts() bool {
+	return f.Kind == history.Kill || f.Kind == history.Wipe || f.Kind == history.Rollback || f.Kind == history.Corrupt
+}
+
+func newNetwork(h *history.History) *Network {
+	n := &Network{
+		relays: h.Run.Relays, numbers: make(map[string]int),
+		regions: make(map[string][]int), cache: make(map[string]*Conditions),
+	}
+	for i, relay := range n.relays {
+		n.numbers[relay.Name] = i
+		n.regions[relay.Region] = append(n.regions[relay.Region], i)
+	}
+	type id struct {
+		number int
+		start  history.Time
+		kind   history.FaultKind
+	}
+	ordered := InOrder(h.Faults, func(f *history.Fault) history.Time { return f.Start })
+	for _, versions := range GroupBy(ordered, func(f *history.Fault) id { return id{f.ID, f.Start, f.Kind} }) {
+		ended := Filter(versions, func(f *history.Fault) bool { return f.End != 0 })
+		if len(ended) == 0 {
+			ended = versions[len(versions)-1:]
+		}
+		for _, record := range ended {
+			n.faults = append(n.faults, n.newFault(record, h.Run.ClockUncertainty))
+		}
+	}
+	n.findColdStarts(&h.Run)
+	return n
+}
+
+func (n *Network) newFault(record *history.Fault, skew time.Duration) *fault {
+	f := &fault{Fault: record, relays: n.resolve(record.Relays), others: n.resolve(record.Others)}
+	if len(record.Others) == 0 {
+		for i := range n.relays {
+			if !slices.Contains(f.relays, i) || len(f.relays) == len(n.relays) {
+				f.others = append(f.others, i)
+			}
+		}
+	}
+	f.certain = span{cmp.Or(f.Applied, f.Start).Add(skew), forever}
+	f.possible = span{f.Start.Add(-skew), forever}
+	if f.End != 0 {
+		recovery := Grace
+		if f.restarts() {
+			recovery = RestartLimit
+		}
+		f.certain.to = cmp.Or(f.Lifting, f.End).Add(-skew)
+		f.possible.to = f.End.Add(recovery + skew)
+	}
+	return f
+}
+
+func (n *Network) resolve(names []string) []int {
+	var relays []int
+	for _, name := range names {
+		if i, known := n.numbers[name]; known {
+			relays = append(relays, i)
+		} else {
+			relays = append(relays, n.regions[name]...)
+		}
+	}
+	return relays
+}
+
+// Restart is one relay being started again at the end of a fault.
+type Restart struct {
+	Relay string
+	Fault *history.Fault
+}
+
+// Restarts lists every restart on record.
+func (n *Network) Restarts() (restarts []Restart) {
+	for _, f := range Filter(n.faults, func(f *fault) bool { return f.restarts() && f.End != 0 }) {
+		for _, relay := range f.relays {
+			restarts = append(restarts, Restart{n.relays[relay].Name, f.Fault})
+		}
+	}
+	return restarts
+}
+
+// findColdStarts marks the restarts that may have found no quorum. Such a relay
+// forfeits the open auctions and serves from two slots on.
+func (n *Network) findColdStarts(run *history.Run) {
+	for _, f := range n.faults {
+		if !f.restarts() || f.End == 0 || f.End < run.Genesis || run.SlotDuration <= 0 {
+			continue
+		}
+		slot := uint64(f.possible.to.Sub(run.Genesis) / run.SlotDuration) //nolint:gosec // after genesis
+		around := n.During(slot, f.End, f.possible.to)
+		if slices.ContainsFunc(f.relays, func(relay int) bool { return !around.canCatchUp(relay) }) {
+			f.resumesAt = slot + 2
+		}
+	}
+}
+
+// During returns the worst that the network may have been for a slot's requests
+// between two moments: as if every fault that touches them held throughout.
+func (n *Network) During(slot uint64, from, to history.Time) *Conditions {
+	return n.under(func(f *fault) bool {
+		return f.possible.overlaps(span{from, to}) || (slot < f.resumesAt && f.possible.from <= to)
+	})
+}
+
+// Throughout returns the best that the network can have been between two
+// moments: with only the faults that certainly held all that time.
+func (n *Network) Throughout(from, to history.Time) *Conditions {
+	return n.under(func(f *fault) bool { return f.certain.covers(span{from, to}) })
+}
+
+func (n *Network) under(applies func(*fault) bool) *Conditions {
+	var faults []*fault
+	var key []byte
+	for i, f := range n.faults {
+		if applies(f) {
+			faults, key = append(faults, f), binary.AppendVarint(key, int64(i))
+		}
+	}
+	conditions := n.cache[string(key)]
+	if conditions == nil {
+		conditions = newConditions(n, faults)
+		n.cache[string(key)] = conditions
+	}
+	return conditions
+}
+
+// Region returns a relay's region, or "" for an unknown relay.
+func (n *Network) Region(relay string) string {
+	if i, known := n.numbers[relay]; known {
+		return n.relays[i].Region
+	}
+	return ""
+}
+
+// most reports whether the test holds for most of the regions.
+func (n *Network) most(test func(region string) bool) bool {
+	count := 0
+	for region := range n.regions {
+		if test(region) {
+			count++
+		}
+	}
+	return 2*count > len(n.regions)
+}
+
+// mostVoters reports whether the test holds for most of a region's voters.
+func (n *Network) mostVoters(region string, test func(relay int) bool) bool {
+	voters := Filter(n.regions[region], func(relay int) bool { return n.relays[relay].Voter })
+	return 2*len(Filter(voters, test)) > len(voters)
+}
+
+// quorum reports whether the test holds for most voters in most regions.
+func (n *Network) quorum(test func(relay int) bool) bool {
+	return n.most(func(region string) bool { return n.mostVoters(region, test) })
+}

@@ -1,0 +1,166 @@
+package load
+
+import (
+	"context"
+	"math/big"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/forge"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
+)
+
+const (
+	// earlyNews is how long before the relays every second builder hears of a parent.
+	earlyNews = 20 * time.Millisecond
+	// encodedBudget bounds the bodies of one slot that are encoded ahead.
+	encodedBudget = 512 << 20
+)
+
+// batch is the part of one slot's bids that this process sends.
+type batch struct {
+	slot   auction.Slot
+	offers []*offer
+}
+
+// offer is a scheduled bid on its way to being sent.
+type offer struct {
+	traffic.Bid
+	draft *forge.Draft
+	// signed is set ahead if the chain is foreseen.
+	signed *forge.Bid
+	// links go with Relays, for a bid on the streaming API.
+	links []*link
+}
+
+// draft does the heavy work that needs no knowledge of the chain.
+func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew forge.Crew) (*batch, error) {
+	b := &batch{slot: slot}
+	var orders []forge.Order
+	for serial, bid := range l.source.Bids(slot) {
+		bid.Relays = slices.DeleteFunc(slices.Clone(bid.Relays), func(relay int) bool { return !l.config.near(relay) })
+		if len(bid.Relays) == 0 || l.config.shardOf(bid.Builder) != l.config.Shard {
+			continue
+		}
+		if l.config.StandardOnly && bid.Encoding == "" {
+			bid.Encoding = traffic.SSZ
+		}
+		b.offers = append(b.offers, &offer{Bid: bid})
+		orders = append(orders, forge.Order{Serial: serial, Txs: bid.Txs, Blobs: bid.Blobs})
+	}
+	drafts, err := forge.Drafts(ctx, crew, forge.Slot{Seed: l.config.Seed, Number: slot, Fork: fork}, orders)
+	for i, draft := range drafts {
+		b.offers[i].draft = draft
+	}
+	return b, err
+}
+
+// ready does all that can be done for a slot ahead of time. Its streams stay
+// open until connected ends.
+func (r *run) ready(ctx, connected context.Context, slot auction.Slot) (*batch, error) {
+	network := r.chain.Network()
+	fork, err := network.ForkAt(slot)
+	if err != nil {
+		return nil, err
+	}
+	b, crew := r.first, forge.Crew{}
+	if r.first = nil; b == nil {
+		if r.config.Region == "" {
+			// A process that plays every region probably shares its cores with the relays.
+			crew.Size = max(runtime.GOMAXPROCS(0)/2, 1)
+		}
+		crew.Rest = func() { waitForCalm(ctx, network, &r.config.Traffic, slot) }
+		crew.Rest()
+		if b, err = r.draft(ctx, slot, fork, crew); err != nil {
+			return nil, err
+		}
+	}
+	for _, o := range b.offers {
+		for _, relay := range o.Relays {
+			if o.Encoding == "" {
+				o.links = append(o.links, r.streams.open(connected, route{o.Builder, relay}))
+			}
+		}
+	}
+	if !r.chain.foreseen() {
+		return b, nil
+	}
+	return b, r.signAhead(ctx, crew, b)
+}
+
+func (r *run) signAhead(ctx context.Context, crew forge.Crew, b *batch) error {
+	var budget atomic.Int64
+	budget.Store(encodedBudget)
+	err := crew.Each(ctx, len(b.offers), func(i int) error {
+		o := b.offers[i]
+		if o.signed = r.sign(b.slot, o, nil); o.signed == nil {
+			return nil
+		}
+		return o.signed.EncodeAhead(o.Encoding, &budget)
+	})
+	b.offers = slices.DeleteFunc(b.offers, func(o *offer) bool { return o.signed == nil })
+	if len(b.offers) > 0 && err == nil {
+		if late := time.Since(r.chain.Network().SlotStart(b.slot).Add(b.offers[0].Due)); late > 0 {
+			r.config.Logger.Warn("the load is behind: give it more cores or less traffic", "slot", b.slot, "late", late)
+		}
+	}
+	return err
+}
+
+// sign ties an offer to the parent that its builder follows when it is due. It
+// returns nil if there is no such parent. A proposer that is not among the
+// recipients is taken to be a test validator.
+func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey]eth.Address) *forge.Bid {
+	network := r.chain.Network()
+	parents := r.chain.parents(slot)
+	place := choosePlace(parents, &o.Bid, network.SlotStart(slot))
+	if place < 0 {
+		return nil
+	}
+	intent := ethtest.NewBid(network, parents[place].Attributes, r.keys[o.Builder], o.Value)
+	if r.config.Traffic.Trace == "" {
+		intent.Value = discounted(o.Value, place)
+	}
+	if recipient, listed := recipients[intent.Attributes.Proposer]; listed {
+		intent.FeeRecipient = recipient
+	}
+	return o.draft.Sign(intent)
+}
+
+// choosePlace returns the position among parents of the one that a bid builds
+// on, or -1. Where several are live, builders split between them.
+func choosePlace(parents []*chain.Parent, bid *traffic.Bid, slotStart time.Time) int {
+	if bid.Parent > len(parents) {
+		return -1
+	} else if bid.Parent != traffic.FollowHead {
+		return bid.Parent - 1
+	}
+	knownAt := slotStart.Add(bid.Due + time.Duration(bid.Builder%2)*earlyNews)
+	var live []int
+	for place, parent := range parents {
+		if parent.LiveAt(knownAt) {
+			live = append(live, place)
+		}
+	}
+	if len(live) == 0 {
+		return -1
+	}
+	return live[bid.Builder%len(live)]
+}
+
+// discounted takes a quarter off for each earlier parent. That is more than the
+// price rises in a slot, so an abandoned parent holds the highest bid.
+func discounted(value auction.Value, place int) auction.Value {
+	wei := value.Big()
+	for range place {
+		wei.Sub(wei, new(big.Int).Rsh(wei, 2))
+	}
+	wei.FillBytes(value[:])
+	return value
+}

@@ -1,0 +1,154 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/api"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// fakeNetwork is one auction in memory, behind the real API of several relays.
+// It validates every bid in full, beaten or not.
+type fakeNetwork struct {
+	plan      *chain.Plan
+	validator *eth.Validator
+
+	mu            sync.Mutex
+	registrations map[auction.PublicKey]eth.Registration
+	best          map[auction.Key]*auction.Bid
+	payloads      map[auction.Hash]payload.Payload
+	watchers      []func(*auction.Bid)
+}
+
+// startFakeNetwork returns a relay for each region. Those that are down answer everything with 503.
+func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]bool) (relays []Relay) {
+	t.Helper()
+	n := &fakeNetwork{
+		plan: plan, validator: eth.NewValidator(plan.Network()),
+		registrations: map[auction.PublicKey]eth.Registration{}, best: map[auction.Key]*auction.Bid{}, payloads: map[auction.Hash]payload.Payload{},
+	}
+	for i := range regions {
+		handler := api.New(n, api.Options{})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if down[i] {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			handler.ServeHTTP(w, r)
+		}))
+		t.Cleanup(server.Close)
+		t.Cleanup(handler.Close)
+		relays = append(relays, Relay{Name: fmt.Sprint("relay-", i), Region: fmt.Sprint("region-", i), URL: server.URL, Key: n.PublicKey()})
+	}
+	return relays
+}
+
+func (n *fakeNetwork) Network() *eth.Network              { return n.plan.Network() }
+func (*fakeNetwork) PublicKey() auction.PublicKey         { return ethtest.Relay().Public() }
+func (*fakeNetwork) Ready() error                         { return nil }
+func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
+func (*fakeNetwork) Duties() []api.Duty                   { return nil }
+
+func (n *fakeNetwork) Bid(ctx context.Context, offers ...*api.Offer) {
+	for _, offer := range offers {
+		go func() { offer.Answer(n.judge(ctx, offer)) }()
+	}
+}
+
+func (n *fakeNetwork) judge(ctx context.Context, offer *api.Offer) (err error) {
+	trace := offer.Trace
+	if offer.LateSignature != nil {
+		if trace.Signature, err = offer.LateSignature(ctx); err != nil {
+			return err
+		}
+	}
+	parent, known := n.plan.Slot(trace.Slot).Parent(trace.Parent)
+	if !known {
+		return auction.Refuse(auction.UnknownParent, "not in the plan")
+	}
+	if err := trace.Verify(n.Network()); err != nil {
+		return err
+	}
+	pieces, err := offer.Fetch(ctx)
+	if err != nil {
+		return err
+	}
+	registration := ethtest.Registration(n.Network(), int(parent.Attributes.ProposerIndex), n.Network().GenesisTime)
+	bid, err := n.validator.Validate(trace, pieces, parent.Attributes, registration)
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if best := n.best[bid.Key]; best != nil && best.Rank.Beats(&bid.Rank) {
+		return auction.Refuse(auction.Outbid, "a better bid is stored")
+	}
+	n.best[bid.Key], n.payloads[trace.BlockHash] = bid, pieces
+	for _, changed := range n.watchers {
+		changed(bid)
+	}
+	return nil
+}
+
+func (n *fakeNetwork) SavedBid(_ context.Context, _ auction.Slot, block auction.Hash, _ auction.PublicKey) (payload.Payload, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.payloads[block] == nil {
+		return nil, auction.Refuse(auction.UnknownBid, "no such bid")
+	}
+	return n.payloads[block], nil
+}
+
+func (n *fakeNetwork) WatchTop(changed func(*auction.Bid)) func() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.watchers = append(n.watchers, changed)
+	return func() {}
+}
+
+func (n *fakeNetwork) Header(_ context.Context, key auction.Key, _ auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {
+	n.mu.Lock()
+	best := n.best[key]
+	n.mu.Unlock()
+	if best == nil {
+		return nil, nil //nolint:nilnil // the Backend's way to say "no bid"
+	}
+	return eth.SignBid(n.Network(), ethtest.Relay(), best)
+}
+
+func (n *fakeNetwork) Unblind(ctx context.Context, block *eth.BlindedBlock, _ bool, _ time.Duration, _ api.Throttle) (payload.Payload, error) {
+	proposer := ethtest.Validator(int(block.ProposerIndex)).Public()
+	if _, registered := n.Registration(proposer); !registered {
+		return nil, auction.Refuse(auction.Unregistered, "unknown proposer")
+	}
+	if err := block.Verify(n.Network(), proposer); err != nil {
+		return nil, err
+	}
+	return n.SavedBid(ctx, block.Slot, block.BlockHash, auction.PublicKey{})
+}
+
+func (n *fakeNetwork) Register(_ context.Context, batch []eth.Registration) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, registration := range batch {
+		n.registrations[registration.Validator] = registration
+	}
+	return nil
+}
+
+func (n *fakeNetwork) Registration(key auction.PublicKey) (eth.Registration, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	registration, found := n.registrations[key]
+	return registration, found
+}

@@ -1,0 +1,168 @@
+// Package forge turns scheduled bids into valid, signed submissions.
+//
+// A slot's payloads would fill gigabytes, so none is kept. Drafts reads each
+// payload once for its digest, Sign needs only that digest, and the bytes are
+// made again from their seeds if a relay asks for them.
+package forge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// Slot says which bytes the names in a slot's bids stand for.
+type Slot struct {
+	Seed   uint64
+	Number auction.Slot
+	Fork   eth.Fork
+}
+
+// Order is what one bid carries.
+type Order struct {
+	// Serial is the bid's place in the slot's schedule. It keeps block hashes distinct.
+	Serial int
+	Txs    []traffic.Tx
+	Blobs  []int
+}
+
+// stock is what all of a slot's bids draw on.
+type stock struct {
+	fork         eth.Fork
+	transactions *mint
+	blobs        []ethtest.Blob
+}
+
+// Draft is a block's body, before it has a parent or a value.
+type Draft struct {
+	order  Order
+	stock  *stock
+	digest ethtest.Digest
+}
+
+// Drafts returns a draft for each order.
+func Drafts(ctx context.Context, crew Crew, slot Slot, orders []Order) ([]*Draft, error) {
+	pool := 0
+	for _, order := range orders {
+		for _, blob := range order.Blobs {
+			pool = max(pool, blob+1)
+		}
+	}
+	s := &stock{
+		fork:         slot.Fork,
+		transactions: newMint(ethtest.Hash(fmt.Sprint("transactions of slot ", slot.Number), slot.Seed)),
+		blobs:        make([]ethtest.Blob, pool),
+	}
+	err := crew.Each(ctx, pool, func(i int) error {
+		s.blobs[i] = ethtest.NewBlob(slot.Fork, traffic.Rand(slot.Seed, fmt.Sprint("blob ", i), uint64(slot.Number)).Uint64())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	drafts := make([]*Draft, len(orders))
+	err = crew.Each(ctx, len(orders), func(i int) error {
+		drafts[i] = &Draft{order: orders[i], stock: s}
+		drafts[i].hash()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return drafts, nil
+}
+
+// hash does without Body.Digest, which tells transactions apart by their names.
+func (d *Draft) hash() {
+	body, release := d.borrowBody()
+	defer release()
+	transactions := body.Transactions
+	for _, blob := range body.Blobs {
+		transactions = append(transactions, blob.Transaction)
+	}
+	leaves := make([]auction.Hash, len(transactions))
+	for i := range transactions {
+		leaves[i] = eth.TrieLeafHash(transactions[i].Data)
+	}
+	d.digest = ethtest.Digest{TransactionsTrie: eth.TransactionsTrie(transactions, leaves), Blobs: len(body.Blobs)}
+}
+
+// borrowBody returns the body, valid until release is called. Its transactions have no names.
+func (d *Draft) borrowBody() (body ethtest.Body, release func()) {
+	body.Transactions, release = d.stock.transactions.borrow(d.order.Txs)
+	for _, blob := range d.order.Blobs {
+		body.Blobs = append(body.Blobs, d.stock.blobs[blob])
+	}
+	return body, release
+}
+
+// Sign makes the draft a bid. It sets the intent's Nonce.
+func (d *Draft) Sign(intent ethtest.Bid) *Bid {
+	intent.Nonce = uint64(d.order.Serial)
+	return &Bid{Signed: intent.Sign(d.digest), draft: d}
+}
+
+// Bid is a signed bid that can make its payload.
+type Bid struct {
+	ethtest.Signed
+	draft   *Draft
+	corrupt bool
+	// encoded is the body in the form that EncodeAhead was given, if there was room.
+	encoded  []byte
+	encoding traffic.Encoding
+}
+
+// Fork returns the fork whose form the submission has.
+func (b *Bid) Fork() eth.Fork { return b.draft.stock.fork }
+
+// Corrupted returns the same signed trace over a payload with one byte changed.
+func (b *Bid) Corrupted() *Bid { return &Bid{Signed: b.Signed, draft: b.draft, corrupt: true} }
+
+// Content returns the bid's history.ContentOf.
+func (b *Bid) Content() history.Hash {
+	var (
+		blobs  []deneb.Blob
+		proofs []deneb.KZGProof
+	)
+	for _, blob := range b.draft.order.Blobs {
+		// A blob's piece is its commitment, its proofs and then its data.
+		piece := b.draft.stock.blobs[blob].Piece.Data
+		dataAt := len(piece) - len(deneb.Blob{})
+		blobs = append(blobs, deneb.Blob(piece[dataAt:]))
+		for proof := range slices.Chunk(piece[len(deneb.KZGCommitment{}):dataAt], len(deneb.KZGProof{})) {
+			proofs = append(proofs, deneb.KZGProof(proof))
+		}
+	}
+	return history.ContentOf(blobs, proofs)
+}
+
+// Pieces makes the payload for the streaming API.
+func (b *Bid) Pieces() payload.Payload {
+	pieces := b.unnamedPieces()
+	transactions := pieces[1:][:len(b.draft.order.Txs)]
+	for i := range transactions {
+		transactions[i] = payload.NewPiece(transactions[i].Data)
+	}
+	return pieces
+}
+
+// Parts makes the SSZ submission, as slices to be read in order.
+func (b *Bid) Parts() [][]byte { return eth.JoinSSZParts(b.Fork(), b.unnamedPieces()) }
+
+func (b *Bid) unnamedPieces() payload.Payload {
+	body, _ := b.draft.borrowBody() // kept by the caller
+	if b.corrupt {
+		data := body.Transactions[0].Data
+		data[len(data)-1] ^= 1
+	}
+	return b.Payload(body)
+}

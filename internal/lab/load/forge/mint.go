@@ -1,0 +1,94 @@
+package forge
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// mint makes a slot's transactions. A relay's request for a payload is on the
+// measured path, so it writes RLP framing over an AES key stream, in place,
+// rather than building transactions and encoding them.
+type mint struct{ noise cipher.Block }
+
+func newMint(key auction.Hash) *mint {
+	noise, _ := aes.NewCipher(key[:16]) // fails only for a key of the wrong length
+	return &mint{noise: noise}
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// borrow returns unnamed transactions. Calling release lets their memory be used again.
+func (m *mint) borrow(txs []traffic.Tx) (pieces []payload.Piece, release func()) {
+	size := 0
+	for _, tx := range txs {
+		size += int(tx.Size)
+	}
+	buffer := buffers.Get().(*[]byte) //nolint:forcetypeassert // the pool holds nothing else
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	clear(*buffer)
+	free, pieces := *buffer, make([]payload.Piece, len(txs))
+	for i, tx := range txs {
+		pieces[i].Data, free = m.write(free[:tx.Size:tx.Size], tx.ID), free[tx.Size:]
+	}
+	return pieces, func() { buffers.Put(buffer) }
+}
+
+// The fixed bytes of an EIP-1559 transaction, around its random ones.
+const (
+	dynamicFeeType = 0x02
+	// Chain 1, nonce 0, tip 1, fee cap 32, gas 21,000, and the length of the recipient.
+	beforeRecipient = "\x01\x80\x01\x20\x82\x52\x08\x94"
+	recipientSize   = 20
+	zeroValue       = 0x80
+	// No access list, y parity 0, then r. It and s start with a byte that RLP cannot drop.
+	beforeR       = "\xc0\x80\xa0\x01"
+	beforeS       = "\xa0\x01"
+	scalarRest    = 31
+	signatureSize = len(beforeR) + len(beforeS) + 2*scalarRest
+	// fieldsSize leaves out the call data.
+	fieldsSize = len(beforeRecipient) + recipientSize + 1 + signatureSize
+
+	rlpString, rlpList = 0x80, 0xc0
+	// roomForLengths holds the type byte and two RLP lengths.
+	roomForLengths = 1 + 4 + 4
+)
+
+// write turns zeroes into a transaction of nearly the same size. It decodes,
+// but its signature belongs to nobody.
+func (m *mint) write(zeroes []byte, id uint32) []byte {
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint32(counter[:], id)
+	cipher.NewCTR(m.noise, counter[:]).XORKeyStream(zeroes, zeroes)
+	keepNoise := func(tx []byte, n int) []byte { return tx[:len(tx)+n] }
+
+	callData := len(zeroes) - fieldsSize - roomForLengths
+	var scratch [4]byte
+	callDataLength := appendLength(scratch[:0], rlpString, callData)
+	tx := appendLength(append(zeroes[:0], dynamicFeeType), rlpList, fieldsSize+len(callDataLength)+callData)
+	tx = keepNoise(append(tx, beforeRecipient...), recipientSize)
+	tx = keepNoise(append(append(tx, zeroValue), callDataLength...), callData)
+	tx = keepNoise(append(tx, beforeR...), scalarRest)
+	return keepNoise(append(tx, beforeS...), scalarRest)
+}
+
+// appendLength writes the RLP prefix of a string or a list.
+func appendLength(dst []byte, kind byte, length int) []byte {
+	const longestShortForm = 55
+	if length <= longestShortForm {
+		return append(dst, kind+byte(length))
+	}
+	width := (bits.Len(uint(length)) + 7) / 8
+	dst = append(dst, kind+longestShortForm+byte(width))
+	for i := width - 1; i >= 0; i-- {
+		dst = append(dst, byte(length>>(8*i)))
+	}
+	return dst
+}

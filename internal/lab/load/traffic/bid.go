@@ -1,0 +1,74 @@
+package traffic
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Relay is a place to send requests to.
+type Relay struct {
+	Name   string
+	Region string
+	URL    string
+	// Key signs its headers. If it is zero, clients accept any.
+	Key auction.PublicKey
+}
+
+// Bid is one scheduled bid, not yet tied to a chain.
+type Bid struct {
+	// Due counts from the start of the slot that is bid for.
+	Due     time.Duration
+	Builder int
+	// Relays indexes the relays that get this very bid.
+	Relays []int
+	Value  auction.Value
+	// Parent is FollowHead, or n for the slot's nth distinct parent.
+	Parent int
+	Txs    []Tx
+	// Blobs names blobs by their number in the slot's pool.
+	Blobs []int
+	// Encoding is empty for a bid on the streaming API.
+	Encoding Encoding
+	Conduct  Conduct
+}
+
+// FollowHead is the parent of a bid that builds on its builder's current head.
+const FollowHead = 0
+
+// Tx stands for a transaction. Within a slot, equal IDs mean equal bytes.
+type Tx struct {
+	ID   uint32
+	Size uint32
+}
+
+// Conduct is what a builder does when a relay wants its payload.
+type Conduct string
+
+// The kinds of conduct.
+const (
+	Honest  Conduct = ""
+	Stall   Conduct = "stall"
+	Drip    Conduct = "drip"
+	Corrupt Conduct = "corrupt"
+)
+
+// Source gives each slot's bids, in the order in which they are due.
+type Source interface {
+	Bids(slot auction.Slot) []Bid
+}
+
+// NewSource returns the trace that the settings name, or else a generator. A
+// trace's first slot is replayed in slot first.
+func NewSource(settings Settings, relays []Relay, seed uint64, first auction.Slot) (Source, error) {
+	if err := settings.Validate(); err != nil {
+		return nil, err
+	}
+	if len(relays) == 0 {
+		return nil, errNoRelays
+	}
+	if settings.Trace != "" {
+		return loadTrace(settings, relays, seed, first)
+	}
+	return &generator{settings: settings, seed: seed, builders: newPopulation(settings, relays, seed)}, nil
+}

@@ -1,0 +1,75 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
+)
+
+const (
+	// stallTime is how long a hostile builder keeps a relay waiting.
+	stallTime = 2 * time.Second
+	dripPause = 20 * time.Millisecond
+)
+
+var errStalled = errors.New("the builder stalled on purpose")
+
+// upload sends a whole-body bid to the standard endpoint.
+func (b *bidding) upload(ctx context.Context, a *attempt) error {
+	bid, conduct, encoding := a.offer.signed, a.offer.Conduct, a.offer.Encoding
+	if conduct == traffic.Corrupt {
+		bid = bid.Corrupted()
+	}
+	parts, err := bid.Encode(encoding)
+	if err != nil {
+		return err
+	}
+	r := request{
+		relay:  b.config.Relays[a.relay],
+		path:   "/relay/v1/builder/blocks",
+		header: http.Header{"Content-Type": {mediaType(encoding.IsSSZ())}, versionHeader: {bid.Fork().String()}},
+		body:   new(net.Buffers(parts)),
+	}
+	for _, part := range parts {
+		r.size += len(part)
+	}
+	if encoding.IsGzip() {
+		r.header.Set("Content-Encoding", "gzip")
+	}
+	if conduct == traffic.Stall || conduct == traffic.Drip {
+		rest := &slowReader{ctx: ctx, source: r.body, drip: conduct == traffic.Drip, until: time.Now().Add(stallTime)}
+		r.body = io.MultiReader(io.LimitReader(r.body, hostilePrefix), rest)
+	}
+	answer, err := r.do(ctx, b.uploads)
+	if err != nil {
+		return err
+	}
+	return answer.refusalUnless([]int{http.StatusOK})
+}
+
+// hostilePrefix is the signed trace, and enough besides to flush the client's buffer.
+const hostilePrefix = int64(eth.PrefixSize + 4096)
+
+// slowReader gives a byte at a time or none at all, and then fails.
+type slowReader struct {
+	ctx    context.Context //nolint:containedctx // Read takes none
+	source io.Reader
+	drip   bool
+	until  time.Time
+}
+
+func (s *slowReader) Read(p []byte) (int, error) {
+	for wait.For(s.ctx, dripPause) && time.Now().Before(s.until) {
+		if s.drip {
+			return s.source.Read(p[:min(len(p), 1)])
+		}
+	}
+	return 0, errStalled
+}

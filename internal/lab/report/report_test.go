@@ -1,0 +1,168 @@
+package report_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	ht "github.com/tollgate-relay/tollgate/internal/lab/history/historytest"
+	"github.com/tollgate-relay/tollgate/internal/lab/report"
+)
+
+func build(records ...history.Record) *report.Report {
+	h := ht.Healthy()
+	h.Add(records...)
+	return report.Build(h)
+}
+
+func TestHealthyFigures(t *testing.T) {
+	r := build()
+	require.Equal(t, report.Latency{N: 3, P50: 120, P99: 120, Max: 120}, r.BidToEverywhere.Latency)
+	require.Equal(t, 1, r.BidToEverywhere.FinalWinners.N)
+	require.Equal(t, 1, r.BidToEverywhere.ByEntryRegion["b"].N)
+	require.Equal(t, report.Latency{N: 4, P50: 150, P99: 150, Max: 150}, r.BidAnswer)
+	require.Equal(t, report.Latency{N: 3, P50: 2, P99: 2, Max: 2}, r.GetHeader)
+	require.Equal(t, report.Latency{N: 1, P50: 550, P99: 550, Max: 550}, r.GetPayload)
+	require.Equal(t, report.Latency{N: 1, P50: 150, P99: 150, Max: 150}, r.Publish)
+	require.Equal(t, new(1.0), r.Agreement.InBurst)
+	require.Nil(t, r.Agreement.NoDate)
+	require.Equal(t, new(1.0), r.ValueShare.Mean)
+	require.False(t, r.Void)
+	require.NoError(t, r.Err())
+	require.NotContains(t, r.String(), "MISS")
+}
+
+func TestBidThatMissesARelay(t *testing.T) {
+	stranded := []history.Record{
+		ht.Bid(ht.Call("a", 1000, 1150, history.OK), 40),
+		history.Top{Relay: "a", At: ht.At(1100), Key: ht.Key, Rank: ht.Rank(40)},
+		history.Top{Relay: "b", At: ht.At(1200), Key: ht.Key, Rank: ht.Rank(40)},
+	}
+	r := build(stranded...)
+	require.Equal(t, report.Latency{N: 4, P50: 120, P99: 12000, Max: 12000, Misses: 1}, r.BidToEverywhere.Latency)
+	require.Equal(t, 1, r.BidToEverywhere.FinalWinners.Misses)
+	require.Equal(t, "c", r.BidToEverywhere.Slowest[0].LastRelay)
+	require.Contains(t, r.String(), "MISS")
+
+	down := build(append(stranded, ht.Fault(history.Kill, 1050, 5000, "c"))...).BidToEverywhere
+	require.Equal(t, report.Latency{N: 4, P50: 120, P99: 200, Max: 200}, down.Latency)
+
+	reorged := build(append(stranded, ht.Event(history.Abandoned, "c", 1100))...).BidToEverywhere
+	require.Equal(t, 3, reorged.N)
+	require.Equal(t, 1, reorged.Abandoned)
+}
+
+func TestRelaysThatNobodyWatchedAreNotMisses(t *testing.T) {
+	h := &history.History{Run: ht.Healthy().Run}
+	h.Add(
+		ht.Bid(ht.Call("a", 1000, 1150, history.OK), 40),
+		history.Top{Relay: "a", At: ht.At(1100), Key: ht.Key, Rank: ht.Rank(40)},
+	)
+	require.Equal(t, report.Latency{N: 1, P50: 100, P99: 100, Max: 100}, report.Build(h).BidToEverywhere.Latency)
+
+	h.Add(ht.Ask(ht.Call("b", 1200, 1201, history.NoBid), history.Probe, 0))
+	require.Equal(t, 1, report.Build(h).BidToEverywhere.Misses)
+}
+
+func TestDissentAndRefusalsSpoilRounds(t *testing.T) {
+	inRound := func(round int, relay string, outcome history.Outcome, value uint8) history.Ask {
+		ask := ht.Ask(ht.Call(relay, -20, -19, outcome), history.NoDate, value)
+		ask.Round = round
+		return ask
+	}
+	r := build(
+		inRound(1, "a", history.OK, 30), inRound(1, "b", history.OK, 30),
+		inRound(2, "a", history.OK, 30), inRound(2, "b", history.OK, 20),
+		inRound(3, "a", history.OK, 30), inRound(3, "b", history.Outcome(auction.Unavailable), 0),
+	)
+	require.InDelta(t, 1.0/3, *r.Agreement.NoDate, 1e-9)
+	require.InDelta(t, 2.0/3, *r.ValueShare.Min, 1e-9)
+	require.Equal(t, 1, r.Refusals.Refused)
+	require.Equal(t, 1, r.GetHeader.Misses)
+}
+
+func TestLateGeneratorVoidsTheRun(t *testing.T) {
+	late := ht.Bid(ht.Call("a", -600, -599, history.Outbid), 6)
+	late.Due = ht.At(-900)
+	r := build(late)
+	require.True(t, r.Void)
+	require.InDelta(t, 301, r.BidAnswer.Max, 0)
+}
+
+func TestCostsSpanARestart(t *testing.T) {
+	r := build(
+		history.Sample{Relay: "a", At: ht.At(-500), GossipPackets: 1000, CrossRegionBytes: 100, CPUSeconds: 1},
+		history.Sample{Relay: "a", At: ht.At(0), GossipPackets: 2000, CrossRegionBytes: 300, CPUSeconds: 2, PeakMemoryBytes: 9, Sessions: 7},
+		history.Sample{Relay: "a", At: ht.At(9000), GossipPackets: 10, CrossRegionBytes: 50, CPUSeconds: 0.5, PeakMemoryBytes: 4, Sessions: 2},
+		history.Sample{Relay: "b", At: ht.At(-500)},
+		history.Sample{Relay: "b", At: ht.At(0), GossipPackets: 500},
+	)
+	require.Equal(t, new(1500.0), r.GossipRate)
+	require.Equal(t, new(2000.0), r.BusiestGossipRate)
+	require.Equal(t, new(250.0), r.CrossRegionBytes)
+	require.Equal(t, new(9.0), r.PeakMemory)
+	require.Equal(t, new(7.0), r.Voters.Sessions)
+	require.Equal(t, new(1500.0), r.CPUPerBid)
+}
+
+func TestReadingBackCostsNoSlotButCountsTowardPeaks(t *testing.T) {
+	r := build(
+		history.Sample{Relay: "a", At: ht.At(-500), CrossRegionBytes: 100},
+		history.Sample{Relay: "a", At: ht.At(2000), CrossRegionBytes: 300, AfterLastSlot: true},
+		history.Sample{Relay: "a", At: ht.At(9000), CrossRegionBytes: 900, PeakMemoryBytes: 9},
+	)
+	require.Equal(t, new(200.0), r.CrossRegionBytes)
+	require.Equal(t, new(9.0), r.PeakMemory)
+}
+
+func TestFileHasTheDocumentedFields(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "report.json")
+	r := build(ht.Ask(ht.Call("a", 900, 901, history.NoBid), history.Probe, 0))
+	require.Error(t, r.Err())
+	require.NoError(t, r.WriteFile(path))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(text, &fields))
+
+	require.EqualValues(t, 1, fields["violations"])
+	for _, name := range []string{"bid_to_everywhere_ms", "bid_answer_ms", "get_header_ms", "get_payload_ms", "publish_ms"} {
+		for _, figure := range []string{"n", "p50", "p99", "max"} {
+			require.Contains(t, fields[name], figure)
+		}
+	}
+	require.Subset(t, fields["agreement"], map[string]any{"in_burst": 1.0, "settled": 1.0})
+	for _, name := range []string{"gossip_packets_per_relay_per_s", "cross_region_bytes_per_slot", "peak_relay_memory_bytes"} {
+		require.Contains(t, fields, name)
+	}
+}
+
+func TestSlotLine(t *testing.T) {
+	require.Equal(t,
+		"slot 10: 4 bids, 3 saved | everywhere p50 120 ms, p99 120 ms | agreed 100% | 0.00000 ETH delivered by b in 550 ms",
+		report.SlotLine(ht.Healthy(), ht.Slot))
+	require.Equal(t, "slot 11: 0 bids, 0 saved | no block signed", report.SlotLine(ht.Healthy(), ht.Slot+1))
+}
+
+// BenchmarkBuild judges and sums up 1.5 million bids over 300 slots, each with a fault.
+func BenchmarkBuild(b *testing.B) {
+	h := ht.Healthy()
+	for slot := range 300 {
+		start := slot * 12000
+		h.Add(ht.Fault(history.Freeze, start+2000, start+3000, "a"))
+		for i := range 5000 {
+			bid := ht.Bid(ht.Call("a", start-500+i/10, start-400+i/10, history.Outbid), 1)
+			bid.Slot += uint64(slot)
+			bid.BlockHash[2], bid.BlockHash[3] = byte(i), byte(i>>8)
+			h.Add(bid)
+		}
+	}
+	for b.Loop() {
+		report.Build(h)
+	}
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+)
+
+// sendBlock returns the code with which a signed block is refused, if it is.
+func (w *world) sendBlock(signed *block, r *relay) auction.Code {
+	d := w.deliver(signed, r, false)
+	w.runWhile(func() bool { return d.answer == nil })
+	return codeOf(*d.answer)
+}
+
+// askBack is sendBlock for a read-back.
+func (w *world) askBack(b *bid, r *relay) auction.Code {
+	var answer *node.Answer
+	w.readBack(b, b.Rank.Builder, r, func(a node.Answer) { answer = &a })
+	w.runWhile(func() bool { return answer == nil })
+	return codeOf(*answer)
+}
+
+func codeOf(a node.Answer) auction.Code {
+	if a.Refusal == nil {
+		return ""
+	}
+	return a.Refusal.Code
+}
+
+func TestABidThatNeverExistedIsUnknown(t *testing.T) {
+	tell(t, func(s story) {
+		s.stop(s.voters(tokyo)[0], wipe, s.slotDuration/4)
+		s.runUntil(s.slotStart(1))
+		invented, asked := s.newBid(s.open(2), 1, 1), s.follower(euWest)
+		s.runUntil(s.slotStart(2))
+		require.Equal(t, auction.UnknownBid, s.sendBlock(s.sign(invented), asked))
+		require.Equal(t, auction.UnknownBid, s.askBack(invented, asked))
+
+		s.killAll(in(usEast, usWest))
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(invented), asked), "a dead voter may have it")
+		require.Equal(t, auction.Unavailable, s.askBack(invented, asked))
+	})
+}
+
+// The nearest quorum once denied a bid whose last copy had been on its way as every disk was wiped.
+func TestAStrayCopyIsFound(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 1, usEast)
+		s.blindToSlot(everyone, 1, never)
+		s.runFor(settleTime)
+		s.voters(tokyo)[0].disk.bids[b] = true
+		require.Empty(t, s.askBack(b, s.follower(euWest)))
+	})
+}
+
+// Voters that have lost their disks cannot know that nobody else has the payload.
+func TestWipedVotersDoNotTellAProposerThatItsBidIsUnknown(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 1, usEast)
+		for _, r := range s.relays {
+			s.stop(r, wipe, 50*ms)
+		}
+		s.runFor(500 * ms)
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(b), s.follower(tokyo)))
+	})
+}
+
+// The nearest quorum once settled which slots were untouched, though a farther voter knew better.
+func TestOneDistantVoterRemindsAQuorumOfASlot(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 1, usEast)
+		witness := only(s.voters(tokyo)[0])
+		s.blindToSlot(witness.others, 1, never)
+		s.runFor(settleTime)
+		s.refuses(s.follower(euWest), b.Key, auction.Unavailable)
+	})
+}
+
+func TestBeaconNodesRemindAWipedNetworkOfASlot(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 1, usEast)
+		for _, r := range s.relays {
+			s.stop(r, wipe, ms)
+			s.stepClock(r, -s.slotDuration, never)
+		}
+		s.runFor(settleTime)
+		s.refuses(s.follower(euWest), b.Key, auction.Unavailable)
+	})
+}
+
+// A quorum with no witness at all takes the slot for new. It once denied the slot's bids as well.
+func TestAQuorumThatForgotASlotDeniesNoneOfItsBids(t *testing.T) {
+	tell(t, func(s story) {
+		b, forgetful := s.save(s.open(1), 1, usEast), in(usWest, euWest, euNorth)
+		s.partition(forgetful, never)
+		s.blindToSlot(forgetful, 1, never)
+		s.runFor(settleTime)
+		require.Equal(t, auction.Unavailable, s.askBack(b, s.follower(euWest)))
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(b), s.follower(euWest)))
+	})
+}
+
+// A holder that had dropped its copy was once sure that it never had one.
+func TestACorruptCopyIsNoProofOfAbsence(t *testing.T) {
+	tell(t, func(s story) {
+		s.partition(in(euNorth, tokyo), s.slotDuration)
+		b := s.save(s.open(1), 1, usEast)
+		s.runUntil(s.slotStart(4))
+		s.open(5)
+		s.killAll(in(usEast, usWest))
+		for _, r := range s.voters(euWest) {
+			s.corrupt(r, 0)
+		}
+		s.runFor(settleTime)
+		require.Equal(t, auction.Unavailable, s.askBack(b, s.follower(tokyo)))
+	})
+}
+
+// Denials come one by one, so with unsound disks a copy may have moved between them.
+func TestVotersThatDroppedTheirCopiesGiveAProposerNoDenial(t *testing.T) {
+	tell(t, func(s story) {
+		s.runUntil(s.slotStart(1))
+		key := s.open(2)
+		s.save(key, 1, usEast)
+		invented := s.newBid(key, 2, 1)
+		s.runUntil(s.slotStart(2))
+		for _, r := range s.list(everyone) {
+			s.corrupt(r, 0)
+		}
+		require.Equal(t, auction.UnknownBid, s.askBack(invented, s.follower(tokyo)), "every voter answers")
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(invented), s.follower(tokyo)))
+	})
+}
+
+func TestVotersThatMissedARollCallGiveAProposerNoDenial(t *testing.T) {
+	tell(t, func(s story) {
+		asked, far := s.follower(euWest), in(euNorth, tokyo)
+		near := group(func(r *relay) bool { return !far(r) && r != asked })
+		s.cut(near, far, never)
+		s.cut(far, near, never)
+		for _, r := range s.list(near) {
+			s.stop(r, wipe, ms)
+		}
+		s.runUntil(s.slotStart(3))
+		invented := s.newBid(s.open(4), 1, 1)
+		s.runUntil(s.slotStart(4))
+		require.Equal(t, auction.UnknownBid, s.askBack(invented, asked), "every voter answers")
+		s.sign(invented) // after two signatures, the checks expect no payload
+		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(invented), asked))
+	})
+}
+
+// changeBehind4 replaces relay 0 of a small co-op by relay 1 while relay 4 is cut off, and then lets that reach relay 2 alone.
+func (w *world) changeBehind4() (first *membership.Charter) {
+	const slots = 8
+	first, missed := w.latestRoster().Charter, only(w.relays[4])
+	w.partition(missed, slots*w.slotDuration)
+	w.cut(missed, only(w.relays[0], w.relays[1]), never)
+	w.installAt(w.successor(1, 2, 4), 0, 1, 2)
+	w.passSlots(slots)
+	return first
+}
+
+// servesFirstRoster reports whether a relay does so at any time in the next few slots.
+func (w *world) servesFirstRoster(r *relay) (serves bool) {
+	for at := time.Duration(0); at < 3*w.slotDuration; at += 10 * ms {
+		w.after(at, func() {
+			serves = serves || r.up() && w.progress(r.ID).Version == 1 && r.process.node.Ready(r.clocks()) == nil
+		})
+	}
+	w.passSlots(4)
+	return serves
+}
+
+// Wiped voters once revived the old roster first, and only later asked the voter that had left it behind.
+func TestOneVoterInReachKeepsTheOldRosterFromReviving(t *testing.T) {
+	w := smallCoop(t)
+	w.changeBehind4()
+	for range 5 {
+		w.runFor(w.slotDuration - 100*ms)
+		w.rebuild(w.relays[4], ms)
+		w.rebuild(w.relays[2], ms)
+		require.False(t, w.servesFirstRoster(w.relays[2]))
+		require.EqualValues(t, 2, w.progress(2).Version)
+	}
+}
+
+func TestAWipedVoterWithTheNewFileRevivesTheOldRosterOnlyIfTold(t *testing.T) {
+	w := smallCoop(t)
+	first, forgot := w.changeBehind4(), w.relays[2]
+	w.partition(only(forgot, w.relays[4]), never)
+	w.stop(forgot, wipe, ms)
+	assert.False(t, w.servesFirstRoster(forgot))
+	w.stop(forgot, powerLoss, ms)
+	assert.False(t, w.servesFirstRoster(forgot), "the doubt must outlast a restart")
+	assert.Contains(t, w.progress(forgot.ID).Note, "may have lost a promise")
+
+	w.install(first, forgot)
+	assert.True(t, w.servesFirstRoster(forgot))
+}
+
+// With all its voters wiped, the old roster once ran on beside the new one, and denied its bids.
+func TestWipedVotersLearnOfAChangeFromAnyMember(t *testing.T) {
+	w := smallCoop(t, 1)
+	w.installAt(w.successor(1, 2, 4), 0, 1, 2, 4)
+	w.passSlots(8)
+	for _, r := range w.named(w.rosters.reigns[0].Members.AllVoters()) {
+		w.rebuild(r, ms)
+	}
+	w.runFor(settleTime)
+	assert.EqualValues(t, 2, w.progress(2).Version)
+	assert.EqualValues(t, 2, w.progress(4).Version)
+	w.passSlots(2)
+	w.holdSlots(1)
+}

@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+)
+
+// chain is the true state of the tip, which each relay learns of through its feed.
+type chain struct {
+	// parents lists every auction opened, and head the latest one on the chain.
+	parents map[auction.Slot][]auction.Key
+	head    map[auction.Slot]auction.Key
+}
+
+// news is an event on the chain: an auction opens, perhaps in place of another.
+type news struct {
+	opened   auction.Key
+	replaced *auction.Key
+}
+
+// feed is a relay's beacon node.
+type feed struct {
+	// A feed that lags is late with its news, and one that stalls holds it all back.
+	lagging, stalled trouble
+	held             []news
+	// rejects is the share of valid blocks that it rejects while it lags.
+	rejects float64
+	// busyUntil keeps the news in order.
+	busyUntil time.Duration
+}
+
+// feedView is what one process has been told. It starts empty, as feeds do not replay.
+type feedView struct {
+	live           []auction.Key
+	abandonedSince map[auction.Key]time.Duration
+}
+
+func newFeedView() feedView { return feedView{abandonedSince: map[auction.Key]time.Duration{}} }
+
+func (f *feed) soundSince(at time.Duration) bool {
+	return f.lagging.absentSince(at) && f.stalled.absentSince(at)
+}
+
+// askSlotOnSale is what a relay's beacon node tells it as it starts. One in trouble has the wrong time too.
+func (r *relay) askSlotOnSale() auction.Slot {
+	if w := r.world; w.now >= 0 && r.feed.soundSince(w.now) {
+		return w.slotOnSale(w.now)
+	}
+	return 0
+}
+
+// open starts an auction on a new parent, and leaves the slot's other parents live.
+func (w *world) open(slot auction.Slot) auction.Key {
+	key := w.newKey(slot)
+	w.announce(news{opened: key})
+	return key
+}
+
+func (w *world) newKey(slot auction.Slot) auction.Key {
+	if w.chain.parents == nil {
+		w.chain = chain{parents: map[auction.Slot][]auction.Key{}, head: map[auction.Slot]auction.Key{}}
+	}
+	key := auction.Key{Slot: slot, Parent: hashOf(len(w.chain.parents[slot]) + 1)}
+	w.chain.parents[slot] = append(w.chain.parents[slot], key)
+	return key
+}
+
+// reorg moves a slot's head to another parent, new or old.
+func (w *world) reorg(to auction.Key) {
+	from := w.chain.head[to.Slot]
+	if from != to {
+		w.ledger.reorged[from] = true
+		w.announce(news{opened: to, replaced: &from})
+	}
+}
+
+func (w *world) announce(n news) {
+	w.chain.head[n.opened.Slot] = n.opened
+	if n.replaced != nil {
+		w.logf("chain reorgs from %s to %s", describeKey(*n.replaced), describeKey(n.opened))
+	} else {
+		w.logf("chain opens %s", describeKey(n.opened))
+	}
+	for _, r := range w.relays {
+		r.tell(n)
+	}
+}
+
+func (r *relay) tell(n news) {
+	w, f := r.world, &r.feed
+	if f.stalled.active() {
+		f.held = append(f.held, n)
+		return
+	}
+	lag := w.upTo(20 * ms)
+	if f.lagging.active() {
+		lag = w.upTo(900 * ms)
+	}
+	f.busyUntil = max(f.busyUntil, w.now+lag)
+	w.at(f.busyUntil, func() {
+		if p := r.process; p != nil {
+			p.run(func() { p.hear(n) })
+		}
+	})
+}
+
+func (p *process) hear(n news) {
+	v := &p.view
+	if n.replaced != nil {
+		v.abandonedSince[*n.replaced] = p.world.now
+	}
+	delete(v.abandonedSince, n.opened)
+	old := func(key auction.Key) bool { return key.Slot+2 < n.opened.Slot }
+	maps.DeleteFunc(v.abandonedSince, func(key auction.Key, _ time.Duration) bool { return old(key) })
+	v.live = append(slices.DeleteFunc(v.live, func(key auction.Key) bool {
+		return old(key) || key == n.opened || n.replaced != nil && key == *n.replaced
+	}), n.opened)
+	if n.replaced != nil {
+		p.world.logf("%v hears of the reorg to %s", p, describeKey(n.opened))
+	}
+	p.observe()
+}
+
+func (p *process) observe() {
+	p.step(func(now node.Time) []node.Effect {
+		view := auction.FeedView{
+			Connected: !p.feed.stalled.active(),
+			Abandoned: slices.SortedFunc(maps.Keys(p.view.abandonedSince), auction.Key.Compare),
+		}
+		for _, key := range p.view.live {
+			view.Openings = append(view.Openings, auction.Opening{Key: key, Attributes: key.Parent[:4]})
+		}
+		return p.node.Observe(now, view)
+	})
+}
+
+// publish hands a block to the relay's beacon node, which here does not catch equivocations.
+func (p *process) publish(job node.Publish) {
+	w := p.world
+	signed := w.ledger.blocks[job.Root]
+	w.checkRelease(p, signed, job.Bid)
+	signed.publications++
+	verdict, wait := auction.Broadcast, w.between(2*ms, 30*ms)
+	switch {
+	case p.payload(job.Bid.Ref()) == nil:
+		verdict = auction.Unreachable
+	case p.feed.stalled.active():
+		verdict, wait = auction.Unreachable, pick(w.dice, wait, 3*time.Second)
+	case signed.invalid || p.feed.lagging.active() && w.chance(p.feed.rejects):
+		verdict = auction.Rejected
+	default:
+		signed.broadcast = true
+	}
+	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
+	p.stepAfter(wait, func(now node.Time) []node.Effect { return p.node.Published(now, job, verdict, "invalid block") })
+}
+
+// planChain schedules a slot's openings and reorgs, and returns when the first auction opens.
+func (w *world) planChain(slot auction.Slot) (opensAt time.Duration) {
+	opensAt = w.slotStart(slot-1) + w.between(w.slotDuration/20, w.slotDuration/3)
+	w.at(opensAt, func() { w.open(slot) })
+	at := opensAt
+	for more := w.chance(w.reorgRate); more; more = w.chance(0.5) {
+		at = w.between(at, w.slotStart(slot))
+		w.at(at, func() { w.moveTip(slot) })
+	}
+	return opensAt
+}
+
+func (w *world) moveTip(slot auction.Slot) {
+	parents := w.chain.parents[slot]
+	switch {
+	case len(parents) > 1 && w.chance(0.7):
+		w.count("chain: reorg back")
+		w.reorg(pick(w.dice, slices.DeleteFunc(slices.Clone(parents), func(k auction.Key) bool { return k == w.chain.head[slot] })...))
+	case w.chance(0.25):
+		w.count("chain: second live parent")
+		w.open(slot)
+	default:
+		w.count("chain: reorg")
+		w.reorg(w.newKey(slot))
+	}
+}

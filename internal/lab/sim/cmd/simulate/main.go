@@ -1,0 +1,130 @@
+// Command simulate runs the protocol in the deterministic simulator.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/sim"
+)
+
+// failuresShown is how many failing seeds are listed for each property.
+const failuresShown = 5
+
+type sweepCmd struct {
+	Seeds   string       `default:"0:1000" help:"Seeds to run, as FIRST:END. END is not included."`
+	Every   uint64       `default:"1" help:"Step between seeds. Those that end in 9 change the roster."`
+	Workers int          `default:"${cores}" help:"Seeds to run at once."`
+	Until   sim.Property `help:"Stop at the first violation of this property, such as P2-fresh."`
+}
+
+func (c *sweepCmd) Run() error {
+	var first, end uint64
+	if _, err := fmt.Sscanf(c.Seeds, "%d:%d", &first, &end); err != nil || first >= end || c.Workers < 1 || c.Every < 1 {
+		return errors.New("give a range of seeds and at least one worker, such as --seeds 0:1000 --workers 4")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+
+	started, ran, failed := time.Now(), 0, 0
+	counts, failures := map[string]int{}, map[sim.Property][]failure{}
+	sim.Sweep(ctx, first, end, c.Every, c.Workers, func(result sim.Result) {
+		ran++
+		failed += min(len(result.Violations), 1)
+		for what, n := range result.Counts {
+			counts[what] += n
+		}
+		for _, v := range result.Violations {
+			failures[v.Property] = append(failures[v.Property], failure{result.Seed, v})
+			if v.Property == c.Until {
+				stop()
+			}
+		}
+	})
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%12d  %s\n", counts[what], what)
+	}
+	for _, property := range slices.Sorted(maps.Keys(failures)) {
+		printFailures(property, failures[property])
+	}
+	fmt.Printf("%d seeds from %d in %v, %d failed\n", ran, first, time.Since(started).Round(time.Second/10), failed)
+	if failed > 0 {
+		return errors.New("to see what happened, run: simulate replay SEED")
+	}
+	return nil
+}
+
+type failure struct {
+	seed uint64
+	sim.Violation
+}
+
+func printFailures(property sim.Property, failures []failure) {
+	slices.SortFunc(failures, func(a, b failure) int { return cmp.Compare(a.seed, b.seed) })
+	fmt.Printf("%s failed in %d seeds\n", property, len(failures))
+	for _, f := range failures[:min(len(failures), failuresShown)] {
+		fmt.Printf("  seed %d: %v\n", f.seed, f.Violation)
+	}
+}
+
+type replayCmd struct {
+	Seed   uint64 `arg:""`
+	Gossip bool   `help:"Also show every pull, reply and probe."`
+}
+
+func (c *replayCmd) Run() error {
+	if result := sim.Run(c.Seed, sim.Trace{Writer: os.Stdout, Gossip: c.Gossip}); len(result.Violations) > 0 {
+		return errors.New(result.Violations[0].String())
+	}
+	return nil
+}
+
+type kestrelCmd struct {
+	Relays []int   `default:"40,200,1000" help:"Sizes of network to measure, in multiples of 5."`
+	Slots  int     `default:"8" help:"Bursts to measure."`
+	Loss   float64 `default:"0.005" help:"Share of messages between regions that are lost."`
+	Seed   uint64  `default:"1"`
+}
+
+func (c *kestrelCmd) Run() error {
+	const regions = 5
+	fmt.Println("        bid-to-everywhere                  messages/s, mean (busiest)")
+	fmt.Println("relays  p50 ms  p99 ms  missed  agreement  voter        follower")
+	for _, relays := range c.Relays {
+		if relays < regions || relays%regions != 0 {
+			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
+		}
+		f := sim.Kestrel(relays/regions, max(c.Slots, 1), c.Loss, c.Seed)
+		fmt.Printf("%6d  %6d  %6d  %6d  %9.3f  %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P99.Milliseconds(),
+			f.Missed, f.Agreement, f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
+		if len(f.Violations) > 0 {
+			return errors.New(f.Violations[0].String())
+		}
+	}
+	return nil
+}
+
+func main() {
+	// Runs are small and short-lived, so collect garbage by size rather than by growth.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(256+32*runtime.GOMAXPROCS(0)) << 20)
+
+	var commands struct {
+		Sweep   sweepCmd   `cmd:"" default:"withargs" help:"Run a range of seeds, and count what they exercised."`
+		Replay  replayCmd  `cmd:"" help:"Run one seed, and print its trace."`
+		Kestrel kestrelCmd `cmd:"" help:"Measure a healthy five-region network under a burst of bids."`
+	}
+	cli := kong.Parse(&commands, kong.Name("simulate"), kong.Vars{"cores": fmt.Sprint(runtime.GOMAXPROCS(0))})
+	cli.FatalIfErrorf(cli.Run())
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// riseWithNewPayloads offers bids for a time, each better than all before it and sharing no byte with them.
+func (w *world) riseWithNewPayloads(length, gap time.Duration) (bids []*bid) {
+	key := w.open(1)
+	for wei := range uint64(length / gap) {
+		b := w.newBid(key, 1+wei, 1)
+		b.newBytes = payloadBytes
+		w.offer(b, pick(w.dice, w.relays...))
+		w.runFor(gap)
+		bids = append(bids, b)
+	}
+	return bids
+}
+
+// Five gates that cannot see each other feed one bottleneck. A launch writes 18 MB to it.
+func TestGatesSlowDownToWhatASharedVolumeCanTake(t *testing.T) {
+	s := shape{slotDuration: 12 * time.Second, linkPercent: 100}
+	for site := range kestrelRoundTrips {
+		s.regions = append(s.regions, region{site: site, voters: 7, followers: 1})
+	}
+	for _, megabytes := range []int{450, 300} {
+		t.Run(fmt.Sprint(megabytes, " MB a second"), func(t *testing.T) {
+			w := newWorld(s, newDice(0), Trace{})
+			w.startAll()
+			w.runUntil(0)
+			w.volume.bytesPerSecond = megabytes * 1_000_000
+			bids := w.riseWithNewPayloads(8*time.Second, 10*ms)
+			w.runFor(2 * time.Second)
+
+			require.Empty(t, w.violations)
+			assert.Less(t, w.volume.longestWait, time.Second)
+			assert.True(t, bids[len(bids)-1].acked(), "the best bid was not saved")
+			for _, b := range bids {
+				require.True(t, b.acked() || b.refusal != nil && b.refusal.Code == auction.Outbid, "%v was answered %v", b, b.refusal)
+			}
+		})
+	}
+}

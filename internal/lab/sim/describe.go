@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"reflect"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// hashOf makes a hash that a trace can print as a small number.
+func hashOf(number int) (h auction.Hash) {
+	binary.BigEndian.PutUint32(h[:], uint32(number))
+	return h
+}
+
+func numberOf(h auction.Hash) uint32 { return binary.BigEndian.Uint32(h[:]) }
+
+// String names a relay by its region and id. A voter's letter is a capital.
+func (r *relay) String() string {
+	letter := 'a'
+	if r.Voter {
+		letter = 'A'
+	}
+	return fmt.Sprintf("%c%d", letter+rune(r.Region), r.ID)
+}
+
+func (b *bid) String() string {
+	if b == nil {
+		return "no bid"
+	}
+	return fmt.Sprintf("bid %d (%v wei for %s)", numberOf(b.ID), b.Rank.Value, describeKey(b.Key))
+}
+
+func describeKey(key auction.Key) string { return fmt.Sprintf("%d/%d", key.Slot, numberOf(key.Parent)) }
+
+func (w *world) named(ids []roster.RelayID) (relays []*relay) {
+	for _, id := range ids {
+		relays = append(relays, w.relays[id])
+	}
+	return relays
+}
+
+func isGossip(m message.Message) bool {
+	switch m := m.(type) {
+	case *message.Via:
+		return isGossip(m.Inner)
+	case *message.Pull, *message.State:
+		return true
+	}
+	return false
+}
+
+func (w *world) describe(m message.Message) string {
+	switch m := bare(m).(type) {
+	case *message.Pledge:
+		return fmt.Sprintf("Pledge %v, backing %d, untouched from %d", m.Pact, m.Backs, m.Untouched)
+	case *message.Via:
+		return fmt.Sprintf("%s, from %v for %v", w.describe(m.Inner), w.relays[m.From], w.relays[m.To])
+	case *message.State:
+		return fmt.Sprintf("State vouching from %d, %d steps, tips %v, fresh %v", m.VouchesFrom, len(m.Steps), len(m.Tips), m.Freshness)
+	case *message.Stored:
+		return fmt.Sprintf("Stored bid %d, revealed at %v", numberOf(m.Bid.ID), m.Reveal)
+	case *message.Launch:
+		return fmt.Sprintf("Launch bid %d with %d receipts", numberOf(m.Bid.ID), len(m.Receipts))
+	case *message.Copy:
+		return fmt.Sprintf("Copy for leads %v", w.named(m.Leads))
+	case *message.Held:
+		return fmt.Sprintf("Held bid %d: %t", numberOf(m.ID), m.Synced)
+	case *message.Receipt:
+		return fmt.Sprintf("Receipt for bid %d at %v, everywhere by %v", numberOf(m.ID), w.named(m.Receipt.Holders), m.Receipt.Everywhere)
+	case *message.Vote:
+		return fmt.Sprintf("Vote for bid %d", numberOf(m.ID))
+	case *message.Found:
+		return fmt.Sprintf("Found %d on disk, %d heard of, sure: %t", len(m.OnDisk), len(m.HeardOf), m.Sure)
+	case *message.Claim:
+		return fmt.Sprintf("Claim slot %d for block %d, probe: %t", m.Slot, numberOf(m.Root), m.Probe)
+	case *message.ClaimVote:
+		return fmt.Sprintf("ClaimVote: slot %d has %d blocks", m.Claimed.Slot, len(m.Claimed.Roots))
+	case *message.Published:
+		return fmt.Sprintf("Published block %d: verdict %d", numberOf(m.Root), m.Verdict)
+	}
+	return reflect.TypeOf(bare(m)).Elem().Name()
+}

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+)
+
+// disk is a log of synced writes, and the writes that are waiting for a sync.
+type disk struct {
+	log      []*write
+	unsynced []*write
+	// bids, slot and rosters are what the log adds up to.
+	bids    map[*bid]bool
+	slot    auction.Slot
+	rosters []membership.Record
+	// highestEver is the highest that slot has been.
+	highestEver auction.Slot
+	// reachedAt is when slot last rose to each value.
+	reachedAt map[auction.Slot]time.Duration
+
+	slow, failing trouble
+	// damaged is set when synced writes are lost.
+	damaged trouble
+}
+
+// write is a bid, a slot number or the rosters in hand.
+type write struct {
+	bid     *bid
+	slot    auction.Slot
+	rosters []membership.Record
+}
+
+func newDisk() disk { return disk{bids: map[*bid]bool{}, reachedAt: map[auction.Slot]time.Duration{}} }
+
+func (d *disk) holds(b *bid) bool { return d.bids[b] }
+
+// knownSince reports whether the disk has named a slot, or a later one, ever since a time.
+func (d *disk) knownSince(slot auction.Slot, at time.Duration) bool {
+	return d.slot >= slot && d.reachedAt[slot] < at
+}
+
+func (d *disk) apply(wr *write) {
+	d.log = append(d.log, wr)
+	d.slot = max(d.slot, wr.slot)
+	d.highestEver = max(d.highestEver, d.slot)
+	if wr.rosters != nil {
+		d.rosters = wr.rosters
+	}
+	if wr.bid != nil {
+		d.bids[wr.bid] = true
+	}
+}
+
+// rollBack keeps only the first writes. Keeping none wipes the disk.
+func (d *disk) rollBack(keep int) {
+	kept := d.log[:keep]
+	d.log, d.unsynced, d.bids, d.slot, d.rosters = nil, nil, map[*bid]bool{}, 0, nil
+	for _, wr := range kept {
+		d.apply(wr)
+	}
+}
+
+func (d *disk) drop(b *bid) {
+	d.log = slices.DeleteFunc(d.log, func(wr *write) bool { return wr.bid == b })
+	delete(d.bids, b)
+}
+
+func (d *disk) soundSince(at time.Duration) bool {
+	return d.slow.absentSince(at) && d.failing.absentSince(at)
+}
+
+func (r *relay) diskTime(usual time.Duration) time.Duration {
+	if r.disk.slow.active() {
+		return r.world.between(20*ms, 1500*ms)
+	}
+	return r.world.between(usual/2, usual)
+}
+
+// volume is storage of limited speed that all the disks share, as the machines of one host do.
+type volume struct {
+	// bytesPerSecond is zero if the disks are apart.
+	bytesPerSecond int
+	busyUntil      time.Duration
+	longestWait    time.Duration
+}
+
+// queue returns how long a write waits for the volume.
+func (v *volume) queue(bytes int, now time.Duration) time.Duration {
+	if v.bytesPerSecond == 0 {
+		return 0
+	}
+	v.busyUntil = max(v.busyUntil, now) + time.Duration(bytes)*time.Second/time.Duration(v.bytesPerSecond)
+	v.longestWait = max(v.longestWait, v.busyUntil-now)
+	return v.busyUntil - now
+}
+
+// cost returns the bytes that a write adds. A repeated bid adds none.
+func (d *disk) cost(wr *write) int {
+	if wr.bid == nil || d.holds(wr.bid) || slices.ContainsFunc(d.unsynced, func(other *write) bool { return other.bid == wr.bid }) {
+		return 0
+	}
+	return wr.bid.newBytes
+}
+
+// sync makes a write durable after a while. The write survives a crash in the
+// meantime, but not a power loss.
+func (r *relay) sync(wr *write, done func(synced bool)) {
+	d := &r.disk
+	queued := r.world.volume.queue(d.cost(wr), r.world.now)
+	d.unsynced = append(d.unsynced, wr)
+	r.world.after(queued+r.diskTime(3*ms), func() {
+		at := slices.Index(d.unsynced, wr)
+		if at < 0 {
+			return
+		}
+		d.unsynced = slices.Delete(d.unsynced, at, at+1)
+		if !d.failing.active() {
+			for slot := d.slot + 1; slot <= wr.slot; slot++ {
+				d.reachedAt[slot] = r.world.now
+			}
+			d.apply(wr)
+			if wr.bid != nil && !slices.Contains(wr.bid.syncedAt, r) {
+				wr.bid.syncedAt = append(wr.bid.syncedAt, r)
+			}
+		}
+		done(!d.failing.active())
+	})
+}
+
+func (p *process) keep(kept *auction.Bid) {
+	report := func(synced bool) {
+		p.stepAfter(0, func(now node.Time) []node.Effect { return p.node.Kept(now, kept.ID, synced) })
+	}
+	if b := p.payload(kept.Ref()); b != nil {
+		p.sync(&write{bid: b}, report)
+	} else {
+		report(false)
+	}
+}
+
+func (p *process) saveSlot(slot auction.Slot) {
+	p.sync(&write{slot: slot}, func(synced bool) {
+		p.step(func(now node.Time) []node.Effect { return p.node.SlotSaved(now, slot, synced) })
+	})
+}
+
+func (p *process) lookUp(lookup node.Lookup) {
+	if p.disk.failing.active() && p.world.chance(0.5) {
+		return
+	}
+	var found []*auction.Bid
+	for _, b := range p.world.ledger.byBlock[lookup.Seek.BlockHash] {
+		if b.Key.Slot == lookup.Seek.Slot && p.disk.holds(b) {
+			found = append(found, &b.Bid)
+		}
+	}
+	p.stepAfter(p.diskTime(ms/4), func(now node.Time) []node.Effect { return p.node.LookedUp(now, lookup, found) })
+}
+
+// checkWritable tells the node of its disk's state, a little late as in real life.
+func (p *process) checkWritable() {
+	p.stepAfter(p.world.upTo(250*ms), func(node.Time) []node.Effect {
+		p.node.SetWritable(!p.disk.failing.active())
+		return nil
+	})
+}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+)
+
+// block is a signed block, and what has truly become of it.
+type block struct {
+	node.SignedBlock
+	bid *bid
+	// invalid is set if beacon nodes will reject it.
+	invalid bool
+	// unserved is set if no relay gave the proposer this bid, which may never have been stored.
+	unserved    bool
+	firstSentAt time.Duration
+	broadcast   bool
+	// publications counts the times that it went to a beacon node.
+	publications int
+}
+
+// mischief is what a proposer does wrong.
+type mischief string
+
+const (
+	honest         mischief = "is honest"
+	signsTwice     mischief = "signs twice"
+	playsBothSides mischief = "sends a block to each side of a partition"
+	signsInvalid   mischief = "signs an invalid block"
+	altersHeader   mischief = "alters the header"
+	inventsBlock   mischief = "signs an unknown block"
+	sendsLate      mischief = "sends late"
+)
+
+// askHeader asks one relay for an auction's winner, as of a moment if one is given.
+func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done func(node.Answer)) {
+	if !r.up() {
+		return
+	}
+	p := r.process
+	asker := &request{what: "header", answered: func(a node.Answer) {
+		if done != nil || w.trace.Gossip {
+			w.logf("%v serves %s: %v", p, describeKey(key), w.outcome(a))
+		}
+		w.checkHeader(p, key, a)
+		if done != nil {
+			done(a)
+		}
+	}}
+	p.ask(asker, func(now node.Time, ticket node.Ticket) []node.Effect { return p.node.Header(now, ticket, key, asOf) })
+}
+
+// probe asks a relay about every recent auction, only so that the answers are checked.
+func (w *world) probe(r *relay) {
+	onSale := w.slotOnSale(w.now)
+	for slot := onSale - min(onSale, 2); slot <= onSale; slot++ {
+		for _, key := range w.chain.parents[slot] {
+			w.askHeader(r, key, nil, nil)
+		}
+	}
+}
+
+// poll asks a group for one auction's winner as of now, as a proposer does.
+func (w *world) poll(g group, key auction.Key, heard func(*relay, node.Answer)) {
+	asOf := w.now
+	var first *node.Answer
+	for _, r := range w.list(g) {
+		w.after(w.upTo(10*ms), func() {
+			w.askHeader(r, key, &asOf, func(a node.Answer) {
+				switch {
+				case a.Refusal != nil || !w.hasLiveVoter(r.Region):
+				case first == nil:
+					first = &a
+				default:
+					w.checkAgreement(r, asOf, *first, a)
+				}
+				heard(r, a)
+			})
+		})
+	}
+}
+
+// propose polls the relays, and signs the first header that comes back.
+func (w *world) propose(slot auction.Slot) {
+	does := honest
+	if w.chance(w.mischiefRate) {
+		does = pick(w.dice, signsTwice, signsTwice, signsTwice, playsBothSides, signsInvalid, altersHeader, inventsBlock, sendsLate)
+	}
+	signing := false
+	w.poll(everyone, w.chain.head[slot], func(r *relay, a node.Answer) {
+		if a.Bid == nil || signing {
+			return
+		}
+		signing = true
+		served := w.ledger.find(a.Bid)
+		w.count("proposer " + string(does))
+		w.logf("the proposer takes %v from %v, and %s", served, r, does)
+		w.reach(moment{kind: headerServed, relay: r, bid: served})
+		w.after(w.between(2*ms, 50*ms), func() { w.signAndSend(served, does) })
+	})
+}
+
+func (w *world) signAndSend(served *bid, does mischief) {
+	signed, wait := w.sign(served), time.Duration(0)
+	switch does {
+	case honest:
+	case signsTwice:
+		rival := w.sign(pick(w.dice, served, pick(w.dice, w.ledger.byKey[served.Key]...)))
+		rival.unserved = rival.bid != served
+		w.scatter(rival, pick(w.dice, 0, w.upTo(200*ms), w.upTo(2*time.Second)))
+	case playsBothSides:
+		w.playBothSides(signed, w.sign(served))
+		return
+	case signsInvalid:
+		signed.invalid = true
+	case altersHeader:
+		signed.Seal = auction.Hash{}
+	case inventsBlock:
+		signed.BlockHash = auction.Hash{}
+	case sendsLate:
+		wait = w.lateAt(signed.Slot) - w.now + w.upTo(time.Second)
+	}
+	w.scatter(signed, wait)
+}
+
+func (w *world) lateAt(slot auction.Slot) time.Duration { return w.slotStart(slot) + w.slotDuration/3 }
+
+func (w *world) sign(b *bid) *block {
+	root := hashOf(len(w.ledger.blocks) + 1)
+	signed := &block{bid: b, firstSentAt: never}
+	signed.SignedBlock = node.SignedBlock{Slot: b.Key.Slot, BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
+	w.ledger.blocks[root] = signed
+	w.ledger.signed[signed.Slot]++
+	return signed
+}
+
+// scatter sends a block to a few relays.
+func (w *world) scatter(signed *block, wait time.Duration) {
+	for _, r := range shuffled(w.dice, w.relays)[:pick(w.dice, 1, 2, 3)] {
+		w.after(wait+w.upTo(30*ms), func() { w.deliver(signed, r, w.chance(0.7)) })
+	}
+}
+
+// delivery is one request to unblind a block.
+type delivery struct {
+	*block
+	process *process
+	sentAt  time.Duration
+	// holders had the payload on disk when the request came.
+	holders group
+	answer  *node.Answer
+}
+
+func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
+	d := &delivery{block: signed, process: r.process, sentAt: w.now}
+	d.holders = only(w.list(func(r *relay) bool { return r.disk.holds(signed.bid) })...)
+	if !r.up() {
+		return d
+	}
+	p := r.process
+	signed.firstSentAt = min(signed.firstSentAt, w.now)
+	w.logf("%v is sent block %d for %v", r, numberOf(signed.Root), signed.bid)
+	sender := &request{what: "signed block", answered: func(a node.Answer) {
+		w.logf("%v answers block %d: %v", p, numberOf(signed.Root), w.outcome(a))
+		d.answer = &a
+		w.checkDeliveryAnswer(d, a)
+	}}
+	p.ask(sender, func(now node.Time, ticket node.Ticket) []node.Effect {
+		return p.node.Deliver(now, ticket, signed.SignedBlock, reveal, 0)
+	})
+	w.expectDelivery(d)
+	return d
+}

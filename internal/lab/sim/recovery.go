@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// answerLimit outlasts every timeout in the protocol, laid end to end.
+	answerLimit = 15 * time.Second
+	readBacks   = 4
+	// maxAuctions is three slots of as many parents as feeds can open.
+	maxAuctions = 3 * 16
+)
+
+// pickCore returns a bare quorum, with the followers of its regions.
+func (w *world) pickCore() group { return w.pickCoreOf(w.roster) }
+
+func (w *world) pickCoreOf(of *roster.Roster) group {
+	var core []*relay
+	for _, region := range w.random.Perm(len(w.regions))[:len(w.regions)/2+1] {
+		voters := shuffled(w.dice, w.named(of.Voters(roster.Region(region))))
+		core = append(append(core, voters[:len(voters)/2+1]...), w.named(of.Followers(roster.Region(region)))...)
+	}
+	return only(core...)
+}
+
+// runRecovery heals a quorum, leaves the rest broken or kills it, and demands a whole auction.
+func (w *world) runRecovery() {
+	core := w.pickCore()
+	w.logf("HEAL %v", w.list(core))
+	if w.chance(0.5) {
+		w.killAll(core.others)
+	}
+	w.heal(core)
+
+	// Voters that restarted together give up the auctions that any clock said had opened.
+	slot := w.slotOnSale(w.now+max(w.chaos.furthestAhead+clockError, settleTime)) + 1
+	if !w.chaos.skewed.absentSince(w.now - clockMemory) {
+		slot = max(slot, w.slotOnSale(w.now+clockMemory))
+	}
+	w.runUntil(w.slotStart(slot-1) + w.slotDuration/20)
+	w.demandAuction(core, slot)
+	w.demandSavedBids(core)
+	if w.repairs {
+		w.demandRepair(core)
+	}
+}
+
+func (w *world) demandAuction(core group, slot auction.Slot) {
+	key, relays := w.open(slot), w.list(core)
+	w.runFor(50 * ms)
+	var best *bid
+	for wei := range uint64(3) {
+		best = w.newBid(key, wei+1, 1+int(wei))
+		w.offer(best, pick(w.dice, relays...))
+		w.runFor(w.upTo(50 * ms))
+	}
+	w.runWhile(func() bool { return !best.acked() && best.refusal == nil })
+	if !best.acked() {
+		w.violate(Progress, "a healed quorum did not save %v: %v", best, best.refusal)
+		return
+	}
+	w.runUntil(max(best.ackedAt+staleLimit, w.slotStart(slot)))
+	w.poll(core, key, func(r *relay, a node.Answer) {
+		if a.Refusal != nil {
+			w.violate(Progress, "%v, in a healed quorum, refused a header: %v", r, a.Refusal)
+		}
+	})
+	w.runFor(20 * ms)
+	// A bid that had to go round broken relays may have used up the slot.
+	if w.now < w.lateAt(slot)-clockError {
+		d := w.deliver(w.sign(best), pick(w.dice, relays...), true)
+		w.runWhile(func() bool { return d.answer == nil })
+		if w.survives(best, core) && (d.answer == nil || d.answer.Refusal != nil) {
+			w.violate(Progress, "%v, in a healed quorum, did not deliver %v", d.process, best)
+		}
+		w.runUntil(d.sentAt + deliveryLimit)
+	}
+	w.count("checked: a bare quorum holds an auction")
+}
+
+// demandSavedBids checks that only a destroyed disk loses a bid, and that its builder alone can read it back.
+func (w *world) demandSavedBids(core group) {
+	waiting, relays := 0, w.list(core)
+	for i, b := range shuffled(w.dice, w.ledger.acked) {
+		intact := func(r *relay) bool { return r.disk.holds(b) || !r.disk.damaged.absentSince(b.offeredAt) }
+		if !w.underSomeRoster(intact, some) {
+			w.violate(Kept, "%v is no longer on disk in most regions", b)
+		}
+		if i >= readBacks || !w.survives(b, core) {
+			continue
+		}
+		waiting++
+		w.readBack(b, b.Rank.Builder, pick(w.dice, relays...), func(a node.Answer) {
+			waiting--
+			if a.Refusal != nil {
+				w.violate(Kept, "%v is on disk, but could not be read back: %v", b, a.Refusal)
+			}
+		})
+		if i == 0 {
+			w.readBack(b, auction.PublicKey{0xff}, pick(w.dice, relays...), func(node.Answer) {})
+		}
+	}
+	w.runWhile(func() bool { return waiting > 0 })
+}
+
+func (w *world) runWhile(busy func() bool) {
+	for end := w.now + answerLimit; busy() && w.now < end; {
+		w.runFor(10 * ms)
+	}
+}
+
+// runDown leaves each relay alone, to answer what it still owes and drop what it still holds.
+func (w *world) runDown() {
+	w.net.off = true
+	w.logf("NETWORK OFF")
+	for _, r := range w.list((*relay).up) {
+		r.paused.causes = 0
+		r.process.resume()
+		r.process.step(r.process.tick)
+	}
+	for end := w.now + answerLimit; len(w.list((*relay).up)) > 0 && w.now < end; w.runFor(200 * ms) {
+		for _, r := range w.list((*relay).up) {
+			status := r.process.node.Status(r.clocks())
+			if len(status.Auctions) > maxAuctions {
+				w.violate(Bounded, "%v remembers %d auctions", r, len(status.Auctions))
+			}
+			r.process.killed = status.Tasks == 0 && len(r.process.requests) == 0
+		}
+	}
+	for _, r := range w.list((*relay).up) {
+		if open := len(r.process.requests); open > 0 {
+			w.violate(OneAnswer, "%v never answered %d requests", r, open)
+		} else {
+			w.violate(Bounded, "%v still has tasks, with nothing to do", r)
+		}
+	}
+}

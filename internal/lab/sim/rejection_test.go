@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// blockToSend returns a signed block, as its slot starts.
+func (s story) blockToSend() *block {
+	key := s.open(1)
+	s.runFor(time.Second)
+	signed := s.sign(s.save(key, 1, usEast))
+	s.runUntil(s.slotStart(1))
+	return signed
+}
+
+// rejectAt has a group's beacon nodes lag, and reject every block until they are healed.
+func (s story) rejectAt(g group) {
+	for _, r := range s.list(g) {
+		s.lagFeed(r, time.Hour)
+		r.feed.rejects = 1
+	}
+}
+
+func (s story) awaitDelivery(d *delivery) {
+	s.runFor(deliveryLimit)
+	require.NotNil(s.t, d.answer)
+	require.Nil(s.t, d.answer.Refusal)
+}
+
+func (s story) awaitRejection(d *delivery) {
+	s.runWhile(func() bool { return d.answer == nil })
+	require.NotNil(s.t, d.answer.Refusal)
+	require.Equal(s.t, auction.BlockRejected, d.answer.Refusal.Code)
+}
+
+// Each request once cost six publications.
+func TestRequestsForARejectedBlockShareItsPublications(t *testing.T) {
+	tell(t, func(s story) {
+		const tries = 3
+		signed := s.blockToSend()
+		signed.invalid = true
+		for range tries {
+			var sent []*delivery
+			for _, r := range s.relays {
+				sent = append(sent, s.deliver(signed, r, true))
+			}
+			for _, d := range sent {
+				s.awaitRejection(d)
+			}
+		}
+		require.Less(t, signed.publications, 3*tries*len(s.relays))
+	})
+}
+
+func TestBlockThatLaggingNodesRejectedIsDeliveredWhenSentAgain(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		s.rejectAt(everyone)
+		s.awaitRejection(s.deliver(signed, s.follower(tokyo), true))
+
+		s.heal(everyone)
+		s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
+	})
+}
+
+// One lagging beacon node in each region could once refuse a block that a quorum would have taken.
+func TestLaggingMinorityOfEachRegionCannotRejectABlock(t *testing.T) {
+	for seat := range 3 {
+		tell(t, func(s story) {
+			s.rejectAt(func(r *relay) bool { return !r.Voter || r == s.voters(r.Region)[seat] })
+			s.awaitDelivery(s.deliver(s.blockToSend(), s.follower(tokyo), true))
+		})
+	}
+}

@@ -1,0 +1,247 @@
+package sim
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	launchBytesPerSecond = 1_000_000_000 / 8 / 4
+	// A process that ticks more often than this in a millisecond is spinning.
+	maxTicksPerMs = 50
+)
+
+// relay is a machine. It outlives the processes that run on it.
+type relay struct {
+	roster.Member
+	world *world
+	// process is the latest, which may have been killed.
+	process *process
+	disk    disk
+	feed    feed
+	// installed is its roster file, if it has one.
+	installed *membership.Charter
+	// lostPact is all that its disks knew of the first roster's handover when they were damaged.
+	lostPact paxos.Pact
+
+	// The monotonic clock reads origin + rate × true time, and the wall clock is skew ahead.
+	origin, skew time.Duration
+	rate         float64
+
+	down, paused, skewed trouble
+	stoppedAt            time.Duration
+}
+
+func newRelay(w *world, member roster.Member) *relay {
+	return &relay{
+		Member: member, world: w, disk: newDisk(), feed: feed{rejects: 0.5},
+		origin: time.Hour + w.upTo(time.Hour), rate: 1 + w.drift*pick(w.dice, -1.0, -0.3, 0.3, 1),
+	}
+}
+
+func (r *relay) up() bool { return r.process != nil && !r.process.killed }
+
+func (r *relay) clocks() node.Time {
+	now := r.world.now
+	return node.Time{Mono: r.origin + time.Duration(float64(now)*r.rate), Wall: now + r.skew}
+}
+
+// whenMono returns a true time at which the monotonic clock has just reached a reading.
+func (r *relay) whenMono(reading time.Duration) time.Duration {
+	return time.Duration(math.Ceil(float64(reading-r.origin)/r.rate)) + 1
+}
+
+// process is one run of the relay program. It does for a node what package relay does.
+type process struct {
+	*relay
+	node      *membership.Line
+	terms     []membership.Term
+	repairer  *repairer
+	startedAt time.Duration
+	killed    bool
+	hasServed bool
+	// diskSlot and chainSlot are what its disk and its feed said as it started, and
+	// peerSlot the newest slot known to the voters that were then in reach.
+	diskSlot, chainSlot, peerSlot auction.Slot
+	// backlog is what came up during a pause.
+	backlog []func()
+
+	memory     map[*bid]bool
+	requests   map[node.Ticket]*request
+	lastTicket node.Ticket
+
+	tickAt, ticksSince time.Duration
+	ticks, sent        int
+
+	view feedView
+	// vouchesFrom and claimedSlot are what it last told a peer.
+	vouchesFrom, claimedSlot auction.Slot
+	vouchingSince            time.Duration
+}
+
+// request is a client waiting at a process.
+type request struct {
+	what string
+	// upload, for a bid, is called if the node asks for the payload.
+	upload   func(node.Ticket)
+	answered func(node.Answer)
+}
+
+func (r *relay) start() {
+	if r.up() || r.down.active() || r.installed == nil {
+		return
+	}
+	w := r.world
+	p := &process{
+		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64, diskSlot: r.disk.slot, chainSlot: r.askSlotOnSale(),
+		memory: map[*bid]bool{}, requests: map[node.Ticket]*request{}, view: newFeedView(),
+	}
+	p.node = p.newLine()
+	r.process = p
+	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
+	w.noteAmnesia(p)
+	p.observe()
+	p.checkWritable()
+	if w.repairs && r.Voter {
+		p.repairer = newRepairer(p)
+	}
+	w.expectReady(p)
+}
+
+// run does something in the process now, or when its pause ends.
+func (p *process) run(do func()) {
+	switch {
+	case p.killed:
+	case p.paused.active():
+		p.backlog = append(p.backlog, do)
+	default:
+		do()
+	}
+}
+
+// resume works through the backlog, in whatever order the threads wake.
+func (p *process) resume() {
+	backlog := p.backlog
+	p.backlog = nil
+	if p.world.chance(0.5) {
+		backlog = shuffled(p.world.dice, backlog)
+	}
+	for _, do := range backlog {
+		p.run(do)
+	}
+}
+
+// step gives the node one event, and carries out its effects.
+func (p *process) step(event func(node.Time) []node.Effect) {
+	if p.killed || p.paused.active() {
+		p.run(func() { p.step(event) })
+		return
+	}
+	for _, effect := range event(p.clocks()) {
+		p.perform(effect)
+	}
+	if at := max(p.whenMono(p.node.NextWake()), p.world.now); at < p.tickAt {
+		p.tickAt = at
+		p.world.at(at, func() {
+			if p.tickAt == at && !p.world.idle {
+				p.step(p.tick)
+			}
+		})
+	}
+}
+
+func (p *process) stepAfter(wait time.Duration, event func(node.Time) []node.Effect) {
+	p.world.after(wait, func() { p.step(event) })
+}
+
+func (p *process) tick(now node.Time) []node.Effect {
+	w := p.world
+	if w.now-p.ticksSince > ms || w.now < p.ticksSince {
+		p.ticksSince, p.ticks = w.now, 0
+	}
+	if p.ticks++; p.ticks > maxTicksPerMs {
+		w.violate(NoSpin, "%v ticked %d times in a millisecond", p, p.ticks)
+		p.killed = true
+		return nil
+	}
+	p.tickAt = never
+	return p.node.Tick(now)
+}
+
+func (p *process) perform(effect node.Effect) {
+	switch e := effect.(type) {
+	case node.Send:
+		p.send(e)
+	case node.Ship:
+		p.ship(e)
+	case node.Keep:
+		p.keep(e.Bid)
+	case node.SaveSlot:
+		p.saveSlot(e.Slot)
+	case membership.Save:
+		p.saveRosters(e)
+	case membership.Changed:
+		p.noteTerms(e.Terms)
+	case node.Lookup:
+		p.lookUp(e)
+	case node.Publish:
+		p.publish(e)
+	case node.Validate:
+		p.validate(e.Ticket)
+	case node.Answer:
+		p.answer(e)
+	case node.Leading:
+		p.world.noteLeading(p, e.Bid)
+	case node.Forget:
+		maps.DeleteFunc(p.memory, func(b *bid, _ bool) bool { return b.Key.Slot <= e.Oldest })
+	}
+}
+
+// ask brings a client's request to the process.
+func (p *process) ask(r *request, event func(node.Time, node.Ticket) []node.Effect) {
+	p.step(func(now node.Time) []node.Effect {
+		p.lastTicket++
+		p.requests[p.lastTicket] = r
+		return event(now, p.lastTicket)
+	})
+}
+
+func (p *process) validate(ticket node.Ticket) {
+	r := p.requests[ticket]
+	if r == nil || r.upload == nil {
+		p.world.violate(OneAnswer, "%v asked for a payload that ticket %d does not owe", p, ticket)
+		return
+	}
+	r.upload(ticket)
+	r.upload = nil
+}
+
+func (p *process) answer(a node.Answer) {
+	w, r := p.world, p.requests[a.Ticket]
+	if r == nil {
+		w.violate(OneAnswer, "%v answered ticket %d twice", p, a.Ticket)
+		return
+	}
+	delete(p.requests, a.Ticket)
+	if a.Refusal != nil {
+		w.count(r.what + ": " + string(a.Refusal.Code))
+	} else {
+		w.count(r.what + ": ok")
+	}
+	r.answered(a)
+}
+
+// outcome puts an answer into words.
+func (w *world) outcome(a node.Answer) any {
+	if a.Refusal != nil {
+		return a.Refusal
+	}
+	return w.ledger.find(a.Bid)
+}

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+)
+
+// repairLimit outlasts the wait before a silent voter's copies are replaced.
+const repairLimit = repair.GoneAfter + time.Minute
+
+// repairer drives a voter's repair machine, as package repairer does.
+type repairer struct {
+	process *process
+	machine *repair.Machine
+	tickAt  time.Duration
+}
+
+func newRepairer(p *process) *repairer {
+	w := p.world
+	config := repair.Config{Self: p.ID, Roster: w.roster, Incarnation: w.random.Uint64() / 2, Closed: p.closedSlot()}
+	r := &repairer{process: p, machine: repair.New(p.clocks().Mono, config), tickAt: never}
+	w.after(0, r.tick)
+	return r
+}
+
+func (p *process) closedSlot() auction.Slot {
+	return p.world.slotOnSale(p.clocks().Wall-p.world.slotDuration/3) - 1
+}
+
+func (r *repairer) tick() {
+	r.step(func(now time.Duration) {
+		r.tickAt = never
+		r.machine.Closed(now, r.process.closedSlot())
+		r.machine.Tick(now)
+	})
+}
+
+func (r *repairer) step(event func(now time.Duration)) {
+	p, w := r.process, r.process.world
+	p.run(func() {
+		event(p.clocks().Mono)
+		r.perform(r.machine.Effects())
+		if at := max(p.whenMono(r.machine.NextWake()), w.now+ms); at < r.tickAt {
+			r.tickAt = at
+			w.at(at, func() {
+				if r.tickAt == at {
+					r.tick()
+				}
+			})
+		}
+	})
+}
+
+func (r *repairer) perform(effects repair.Effects) {
+	p, w := r.process, r.process.world
+	for _, send := range effects.Sends {
+		w.transmit(p.relay, w.relays[send.To], nil, 0, func(peer *process) {
+			peer.repairer.step(func(now time.Duration) { peer.repairer.machine.Receive(now, p.ID, send.Message) })
+		})
+	}
+	for _, list := range effects.Lists {
+		inventory := p.inventory(list.Query)
+		w.after(p.diskTime(ms), func() {
+			r.step(func(now time.Duration) { r.machine.Listed(now, list.Auditor, inventory) })
+		})
+	}
+	for _, ship := range effects.Ships {
+		if b := w.ledger.bids[ship.Ref.ID]; p.disk.holds(b) {
+			w.logf("%v => %v repair of %v", p, w.relays[ship.To], b)
+			w.transmit(p.relay, w.relays[ship.To], nil, b.transferTime(), func(peer *process) { peer.repairer.keep(b, ship) })
+		}
+	}
+}
+
+func (r *repairer) keep(b *bid, ship repair.Ship) {
+	p := r.process
+	p.run(func() {
+		p.sync(&write{bid: b}, func(synced bool) {
+			if synced {
+				p.world.count("repair: copy made")
+				r.step(func(now time.Duration) { r.machine.Copied(now, ship.Auditor, repair.Stored{Ref: ship.Ref}) })
+			}
+		})
+	})
+}
+
+func (p *process) inventory(query repair.Query) *repair.Inventory {
+	inventory := &repair.Inventory{Round: query.Round, Floor: query.Slots.First, Writable: !p.disk.failing.active()}
+	listed := map[*bid]bool{nil: true}
+	for _, wr := range p.disk.log {
+		if !listed[wr.bid] && query.Slots.First <= wr.bid.Key.Slot && wr.bid.Key.Slot <= query.Slots.Last {
+			listed[wr.bid] = true
+			inventory.Refs = append(inventory.Refs, wr.bid.Ref())
+		}
+	}
+	return inventory
+}
+
+// demandRepair kills all but the core, and waits for it to hold every saved bid that it has a copy of.
+func (w *world) demandRepair(core group) {
+	w.killAll(core.others)
+	short := func() *bid {
+		for _, b := range w.ledger.acked {
+			if w.survives(b, core) && !w.isQuorum(func(r *relay) bool { return core(r) && r.disk.holds(b) }) {
+				return b
+			}
+		}
+		return nil
+	}
+	// A minute of gossip would cost more than the rest of the run.
+	w.idle = true
+	for end := w.now + repairLimit; short() != nil && w.now < end; {
+		w.runFor(500 * ms)
+	}
+	w.idle = false
+	w.count("checked: repair")
+	if b := short(); b != nil {
+		w.violate(Kept, "repair left %v short of copies", b)
+	}
+}

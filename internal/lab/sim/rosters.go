@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// OneRoster is the promise that a roster has one successor, and a slot one roster.
+const OneRoster Property = "one-roster"
+
+// rosters is every roster that has been written, and what has truly become of them.
+type rosters struct {
+	// written is in order of fingerprint, from 1.
+	written []*membership.Charter
+	// reigns lists those that some relay has taken to be in force, in order of version.
+	reigns []membership.Term
+	// worked names the roster under which each slot's bids were acknowledged.
+	worked map[auction.Slot]roster.Fingerprint
+	// rival is the second of two successors to one roster.
+	rival *membership.Charter
+	// revivals lists the chances that lost disks have given the first roster to revive.
+	revivals []*revival
+	// split is set once two rivals have both taken over.
+	split bool
+	// changing suspends the checks of speed, which know of only one roster.
+	changing bool
+}
+
+// writeRoster makes a roster file, to follow another if one is given.
+func (w *world) writeRoster(members []roster.Member, before *membership.Charter) *membership.Charter {
+	number := len(w.rosters.written) + 1
+	c := &membership.Charter{Document: []byte{byte(number)}, Fingerprint: roster.Fingerprint(number), Version: 1, Keys: map[roster.RelayID][32]byte{}}
+	if before != nil {
+		c.Version, c.Replaces = before.Version+1, before.Fingerprint
+	}
+	var err error
+	if c.Members, err = roster.New(members); err != nil {
+		panic(err)
+	}
+	for _, m := range members {
+		c.Keys[m.ID] = [32]byte{}
+	}
+	w.rosters.written = append(w.rosters.written, c)
+	return c
+}
+
+// found makes a roster the network's first, and installs it at its members.
+func (w *world) found(members []roster.Member) {
+	first := w.writeRoster(members, nil)
+	w.roster, w.rosters.reigns = first.Members, []membership.Term{{Charter: first}}
+	w.rosters.worked = map[auction.Slot]roster.Fingerprint{}
+	for _, r := range w.relays {
+		r.installed = nil
+	}
+	for _, r := range w.list(memberOf(first)) {
+		r.installed = first
+	}
+}
+
+func (w *world) charterOf(document []byte) *membership.Charter {
+	return w.rosters.written[document[0]-1]
+}
+
+func memberOf(c *membership.Charter) group {
+	return func(r *relay) bool { _, listed := c.Keys[r.ID]; return listed }
+}
+
+func (w *world) latestRoster() membership.Term { return w.rosters.reigns[len(w.rosters.reigns)-1] }
+
+func (w *world) rosterOf(slot auction.Slot) (owner membership.Term) {
+	for _, t := range w.rosters.reigns {
+		if t.From <= slot {
+			owner = t
+		}
+	}
+	return owner
+}
+
+// underSomeRoster is inMostRegions for any roster that has been in force.
+func (w *world) underSomeRoster(g group, enough func(members, voters int) bool) bool {
+	return slices.ContainsFunc(w.rosters.reigns, func(t membership.Term) bool { return w.inMostRegionsOf(t.Members, g, enough) })
+}
+
+func (p *process) newLine() *membership.Line {
+	w := p.world
+	line, err := membership.New(membership.Config{
+		Node: node.Config{
+			Self: p.ID, SlotDuration: w.slotDuration,
+			LaunchBytesPerSecond: launchBytesPerSecond, DiskSlot: p.diskSlot, ChainSlot: p.chainSlot, Seed: w.random.Uint64(),
+		},
+		Installed: p.installed, Saved: p.disk.rosters,
+		Read: func(document []byte) (*membership.Charter, error) { return w.charterOf(document), nil },
+	}, p.clocks())
+	if err != nil {
+		panic(err)
+	}
+	p.terms = line.Terms()
+	return line
+}
+
+// knows reports whether the process would take packets from a relay.
+func (p *process) knows(peer *relay) bool {
+	return slices.ContainsFunc(p.terms, func(t membership.Term) bool { return memberOf(t.Charter)(peer) })
+}
+
+func (p *process) saveRosters(save membership.Save) {
+	p.sync(&write{rosters: save.Records}, func(synced bool) {
+		p.step(func(now node.Time) []node.Effect { return p.node.Saved(now, synced) })
+		if slices.ContainsFunc(save.Records, func(r membership.Record) bool { return r.Pact.Round != paxos.Round{} && r.Pact.Done.To == 0 }) {
+			p.world.reach(moment{kind: pactSaved, relay: p.relay})
+		}
+	})
+}
+
+// noteTerms checks what a relay takes to be in force against what any other has.
+func (p *process) noteTerms(terms []membership.Term) {
+	w := p.world
+	p.terms = terms
+	for _, t := range terms {
+		at := slices.IndexFunc(w.rosters.reigns, func(reign membership.Term) bool { return reign.Version == t.Version })
+		switch {
+		case t.From == membership.Undecided:
+		case at < 0:
+			w.logf("%v finds that roster %d takes over from slot %d", p, t.Fingerprint, t.From)
+			w.count("roster: taken over")
+			w.roster, w.rosters.reigns = t.Members, append(w.rosters.reigns, t)
+		case w.rosters.reigns[at].Charter != t.Charter:
+			w.violate(OneRoster, "%v has roster %d in force, and another relay its rival", p, t.Fingerprint)
+			if w.anyoneKeeps(w.rosters.reigns[at].Charter) {
+				w.rosters.split = true
+			} else {
+				w.roster, w.rosters.reigns[at] = t.Members, t // the survivor owes all that the other did
+			}
+		default:
+			w.rosters.reigns[at].From = min(w.rosters.reigns[at].From, t.From)
+		}
+	}
+}
+
+// anyoneKeeps reports whether any relay still knows that a roster has taken over.
+func (w *world) anyoneKeeps(c *membership.Charter) bool {
+	inMemory := func(t membership.Term) bool { return t.Charter == c && t.From != membership.Undecided }
+	onDisk := func(r membership.Record) bool { return w.charterOf(r.Document) == c && r.From != membership.Undecided }
+	return slices.ContainsFunc(w.relays, func(r *relay) bool {
+		return r.up() && slices.ContainsFunc(r.process.terms, inMemory) || slices.ContainsFunc(r.disk.rosters, onDisk)
+	})
+}
+
+// noteWork checks that a slot's bids are acknowledged under one roster.
+func (p *process) noteWork(slot auction.Slot) {
+	w, under := p.world, p.terms[0].Fingerprint
+	for _, t := range p.terms {
+		if t.From <= slot {
+			under = t.Fingerprint
+		}
+	}
+	if earlier := w.rosters.worked[slot]; earlier != 0 && earlier != under {
+		w.violate(OneRoster, "%v worked on slot %d under roster %d, and another relay under %d", p, slot, under, earlier)
+	}
+	w.rosters.worked[slot] = under
+}
+
+// bare strips the roster's fingerprint from a message.
+func bare(m message.Message) message.Message {
+	if under, ok := m.(*message.Under); ok {
+		return under.Inner
+	}
+	return m
+}
+
+func describeRoster(c *membership.Charter) string {
+	return fmt.Sprintf("roster %d (version %d, voters %v)", c.Fingerprint, c.Version, c.Members.AllVoters())
+}

@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+)
+
+// Property is something that a run checks.
+type Property string
+
+// The promises, and what else must hold for them to mean anything.
+const (
+	Durable    Property = "P1-durable"
+	Kept       Property = "P1-kept"
+	Fresh      Property = "P2-fresh"
+	CutOff     Property = "P2-cut-off"
+	SameParent Property = "P3-parent"
+	Abandoned  Property = "P3-abandoned"
+	Delivered  Property = "P4-delivered"
+	Agreed     Property = "P5-agreed"
+	Secret     Property = "P6-secret"
+	OneBlock   Property = "P6-one-block"
+
+	Truthful  Property = "true-refusal"
+	Denied    Property = "true-denial"
+	OneAnswer Property = "one-answer"
+	Available Property = "available"
+	Progress  Property = "progress"
+	Rejoins   Property = "rejoins"
+	Bounded   Property = "bounded"
+	NoSpin    Property = "no-spin"
+	NoPanic   Property = "no-panic"
+)
+
+const (
+	staleLimit = 400 * ms
+	// clockError is how far network time may be out when every wall clock is right.
+	clockError        = 100 * ms
+	delayedClockError = 600 * ms
+	// clockMemory is how long a wrong wall clock can colour network time.
+	clockMemory = 4500 * ms
+)
+
+// ledger is the truth against which answers are judged.
+type ledger struct {
+	bids    map[auction.Hash]*bid
+	byKey   map[auction.Key][]*bid
+	byBlock map[auction.Hash][]*bid
+	acked   []*bid
+	reorged map[auction.Key]bool
+	// blind has the runs of voters that may have forgotten a slot without any way to know it.
+	blind map[auction.Slot][]*process
+
+	blocks   map[auction.Hash]*block
+	signed   map[auction.Slot]int
+	released map[auction.Slot]*block
+
+	// onLeading, if set, hears of each change in what a relay would serve.
+	onLeading func(*process, *bid)
+}
+
+func newLedger() ledger {
+	return ledger{
+		bids: map[auction.Hash]*bid{}, byKey: map[auction.Key][]*bid{}, byBlock: map[auction.Hash][]*bid{},
+		reorged: map[auction.Key]bool{}, blind: map[auction.Slot][]*process{},
+		blocks: map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{},
+	}
+}
+
+func (l *ledger) add(b *bid) {
+	l.bids[b.ID] = b
+	l.byKey[b.Key] = append(l.byKey[b.Key], b)
+	l.byBlock[b.Rank.BlockHash] = append(l.byBlock[b.Rank.BlockHash], b)
+}
+
+func (l *ledger) find(b *auction.Bid) *bid {
+	if b == nil {
+		return nil
+	}
+	return l.bids[b.ID]
+}
+
+// stored reports whether disks in most regions have synced a bid. A disk that a
+// fault has destroyed since still counts, for no relay could know.
+func (w *world) stored(b *bid) bool {
+	return len(b.syncedAt) > 0 && w.underSomeRoster(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, most)
+}
+
+func (w *world) checkBidAnswer(p *process, b *bid, a node.Answer) {
+	w.logf("%v answers bid %d: %v", p, numberOf(b.ID), w.outcome(a))
+	b.refusal = a.Refusal
+	switch {
+	case a.Refusal == nil:
+		w.checkAck(p, b)
+	case a.Refusal.Code == auction.Outbid:
+		if !slices.ContainsFunc(w.ledger.byKey[b.Key], func(rival *bid) bool { return w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
+			w.violate(Truthful, "%v called %v outbid, but no better bid is stored", p, b)
+		}
+	default:
+		w.checkReorgRefusal(p, b.Key, a.Refusal)
+		if b.builder < honestBuilders {
+			w.checkAvailable(p, b.Key, a.Refusal, b.offeredAt)
+		}
+	}
+}
+
+func (w *world) checkAck(p *process, b *bid) {
+	p.noteWork(b.Key.Slot)
+	if !w.stored(b) {
+		w.violate(Durable, "%v acknowledged %v, which only %v have synced", p, b, b.syncedAt)
+	}
+	if b.acked() {
+		return
+	}
+	b.ackedAt = w.now
+	w.ledger.acked = append(w.ledger.acked, b)
+	w.reach(moment{kind: bidAcked, relay: p.relay, bid: b})
+	// The promise is hardest to keep at the instant that it falls due.
+	w.after(staleLimit, func() {
+		for _, r := range w.relays {
+			w.askHeader(r, b.Key, nil, nil)
+		}
+	})
+}
+
+func (w *world) checkReorgRefusal(p *process, key auction.Key, refusal *auction.Refusal) {
+	if refusal.Code == auction.AbandonedParent && !w.ledger.reorged[key] {
+		w.violate(Truthful, "%v called %s abandoned, but no reorg has touched it", p, describeKey(key))
+	}
+}
+
+func (w *world) checkHeader(p *process, key auction.Key, a node.Answer) {
+	if a.Refusal != nil {
+		w.checkReorgRefusal(p, key, a.Refusal)
+		w.checkAvailable(p, key, a.Refusal, w.now)
+		return
+	}
+	p.hasServed = true
+	w.checkServed(p, key, w.ledger.find(a.Bid))
+	if !w.hearsQuorum(p.relay) {
+		w.violate(CutOff, "%v answered with no word from a quorum in %v", p, staleLimit)
+	}
+}
+
+// noteLeading judges the stream of top bids as it would a header.
+func (w *world) noteLeading(p *process, leader *auction.Bid) {
+	b := w.ledger.find(leader)
+	w.checkServed(p, b.Key, b)
+	if w.ledger.onLeading != nil {
+		w.ledger.onLeading(p, b)
+	}
+}
+
+func (w *world) checkServed(p *process, key auction.Key, served *bid) {
+	for _, b := range w.ledger.acked {
+		if b.Key == key && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
+			w.violateUnlessForgotten(key.Slot, b.offeredAt, Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
+		}
+	}
+	if served == nil {
+		return
+	}
+	if served.Key != key {
+		w.violate(SameParent, "%v served %v for %s", p, served, describeKey(key))
+	}
+	if !w.stored(served) {
+		w.violate(Durable, "%v served %v, which only %v have synced", p, served, served.syncedAt)
+	}
+	if w.ledger.reorged[key] {
+		w.checkNotAbandoned(p, served)
+	}
+}
+
+func (w *world) checkNotAbandoned(p *process, served *bid) {
+	sawReorgBy := func(at time.Duration) group {
+		return func(r *relay) bool {
+			if r.process == nil {
+				return false
+			}
+			since, saw := r.process.view.abandonedSince[served.Key]
+			return saw && since <= at
+		}
+	}
+	if sawReorgBy(w.now)(p.relay) {
+		w.violate(Abandoned, "%v served %v after its own feed saw the reorg", p, served)
+	} else if w.inMostRegionsOf(w.rosterOf(served.Key.Slot).Members, sawReorgBy(w.now-staleLimit), most) {
+		w.violate(Abandoned, "%v served %v %v after a quorum saw the reorg", p, served, staleLimit)
+	}
+}
+
+// hearsQuorum reports whether messages sent within the limit link a quorum to a relay.
+func (w *world) hearsQuorum(r *relay) bool {
+	heard := make([]bool, len(w.relays))
+	heard[r.ID] = true
+	for queue := []*relay{r}; len(queue) > 0; queue = queue[1:] {
+		for _, from := range w.relays {
+			if l := w.link(from, queue[0]); !heard[from.ID] && l.carried && l.lastSent >= w.now-staleLimit {
+				heard[from.ID], queue = true, append(queue, from)
+			}
+		}
+		if w.underSomeRoster(func(r *relay) bool { return heard[r.ID] }, most) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkRelease judges a relay's decision to hand a payload to a beacon node.
+func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
+	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed {
+		w.violateUnlessForgotten(signed.Slot, earlier.firstSentAt, OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
+	}
+	w.ledger.released[signed.Slot] = signed
+	w.reach(moment{kind: blockReleased, relay: p.relay, slot: signed.Slot})
+	switch {
+	case payload.Seal != signed.Seal || payload.Rank.BlockHash != signed.BlockHash:
+		w.violate(Secret, "%v released %v for a block that does not match it", p, w.ledger.find(payload))
+	case !w.keepsTimeSince(signed.firstSentAt):
+	case w.now < w.slotStart(signed.Slot)-w.clockError():
+		w.violate(Secret, "%v released a block before slot %d began", p, signed.Slot)
+	case signed.firstSentAt > w.lateAt(signed.Slot)+w.clockError():
+		w.violate(Secret, "%v released a block that was first sent %v late", p, signed.firstSentAt-w.lateAt(signed.Slot))
+	}
+}
+
+// clockError allows for drift, and for clocks that were compared across a delayed exchange.
+func (w *world) clockError() time.Duration {
+	if w.chaos.delayed.absentSince(w.now - clockMemory) {
+		return clockError
+	}
+	return delayedClockError
+}
+
+func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {
+	p := d.process
+	switch {
+	case a.Refusal == nil && !d.broadcast:
+		w.violate(Secret, "%v revealed %v, but no beacon node has accepted the block", p, d.bid)
+	case a.Refusal == nil && a.Bid.Rank.BlockHash != d.BlockHash:
+		w.violate(Delivered, "%v delivered %v in place of %v", p, w.outcome(a), d.bid)
+	case a.Refusal == nil:
+	case a.Refusal.Code == auction.Equivocation && w.ledger.signed[d.Slot] < 2:
+		w.violate(Truthful, "%v accused an honest proposer of equivocation", p)
+	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal:
+		w.violate(Truthful, "%v found a mismatch in a faithful block", p)
+	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && !d.unserved && w.survives(d.bid, d.holders):
+		w.violate(Denied, "%v said that nobody holds %v, which it was served", p, d.bid)
+	}
+}
+
+// survives reports whether a disk in the group has a bid.
+func (w *world) survives(b *bid, g group) bool {
+	return slices.ContainsFunc(b.syncedAt, func(r *relay) bool { return g(r) && r.disk.holds(b) })
+}

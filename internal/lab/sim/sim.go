@@ -1,0 +1,174 @@
+// Package sim runs the real protocol on a fake clock, network, disk and chain,
+// and checks its promises. Everything follows from a seed, so a run can be replayed.
+//
+// A run has three acts. First, faults strike while auctions go on. Then just a
+// quorum is healed, and must hold a whole auction. Last, the network is switched
+// off, and every request and timer must come to an end. One seed in ten changes the
+// roster instead: see change.go.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const ms = time.Millisecond
+
+// Result is what happened in one run.
+type Result struct {
+	Seed uint64
+	// Violations has the first breach of each property.
+	Violations []Violation
+	// Counts says how often each fault, answer and check came up.
+	Counts map[string]int
+}
+
+// Violation is a breach of a property.
+type Violation struct {
+	Property Property
+	At       time.Duration
+	Detail   string
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s at %.4f s: %s", v.Property, v.At.Seconds(), v.Detail)
+}
+
+// Trace says where a run tells its story. The zero value keeps it quiet.
+type Trace struct {
+	Writer io.Writer
+	// Gossip includes every pull and its reply.
+	Gossip bool
+}
+
+// Run plays one seed.
+func Run(seed uint64, trace Trace) Result {
+	dice := newDice(seed)
+	if seed%changeEvery == changeEvery-1 {
+		w := newWorld(changeShape(dice), dice, trace)
+		w.play(func() { w.runChange(seed/changeEvery%5 == 0) })
+		return Result{Seed: seed, Violations: w.violations, Counts: w.counts}
+	}
+	w := newWorld(randomShape(dice), dice, trace)
+	w.play(func() {
+		w.startAll()
+		w.runChaos()
+		w.runRecovery()
+		w.runDown()
+	})
+	return Result{Seed: seed, Violations: w.violations, Counts: w.counts}
+}
+
+// world is everything outside the protocol.
+type world struct {
+	agenda
+	dice
+	shape
+	// roster is the newest that has taken over.
+	roster  *roster.Roster
+	rosters rosters
+	volume  volume
+	relays  []*relay
+	net     network
+	chain   chain
+	ledger  ledger
+	chaos   chaos
+	// idle holds back the nodes' timers, leaving only repair at work.
+	idle bool
+
+	trace      Trace
+	counts     map[string]int
+	violations []Violation
+}
+
+func newWorld(s shape, d dice, trace Trace) *world {
+	w := &world{dice: d, shape: s, trace: trace, ledger: newLedger(), counts: map[string]int{}}
+	w.now = -warmUp
+	members := s.members()
+	for _, member := range members {
+		w.relays = append(w.relays, newRelay(w, member))
+	}
+	w.found(members)
+	w.net = newNetwork(len(members))
+	w.logf("%v", s)
+	return w
+}
+
+// warmUp is how long before genesis the relays start.
+const warmUp = 500 * ms
+
+func (w *world) startAll() {
+	for _, r := range w.relays {
+		w.after(w.upTo(50*ms), r.start)
+	}
+}
+
+// play runs a script, and turns a panic in the protocol into a violation.
+func (w *world) play(script func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.violate(NoPanic, "%v", cause)
+			w.logf("%s", debug.Stack())
+		}
+	}()
+	script()
+}
+
+func (w *world) slotStart(slot auction.Slot) time.Duration {
+	return time.Duration(slot) * w.slotDuration
+}
+
+// slotOnSale returns the slot that is being auctioned at a time.
+func (w *world) slotOnSale(at time.Duration) auction.Slot {
+	return auction.Slot(max(at, 0)/w.slotDuration) + 1
+}
+
+func (w *world) count(what string) { w.counts[what]++ }
+
+func (w *world) tracing() bool { return w.trace.Writer != nil }
+
+func (w *world) logf(format string, args ...any) {
+	if w.tracing() {
+		fmt.Fprintf(w.trace.Writer, "%8.4f  %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) violate(property Property, format string, args ...any) {
+	for _, v := range w.violations {
+		if v.Property == property {
+			return
+		}
+	}
+	v := Violation{Property: property, At: w.now, Detail: fmt.Sprintf(format, args...)}
+	w.violations = append(w.violations, v)
+	w.logf("VIOLATION of %s: %s", property, v.Detail)
+}
+
+// dice is a run's only source of chance.
+type dice struct{ random *rand.Rand }
+
+func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0))} }
+
+func (d dice) chance(p float64) bool { return d.random.Float64() < p }
+
+func (d dice) upTo(limit time.Duration) time.Duration {
+	return time.Duration(d.random.Int64N(int64(limit) + 1))
+}
+
+func (d dice) between(low, high time.Duration) time.Duration { return low + d.upTo(high-low) }
+
+func pick[T any](d dice, options ...T) T { return options[d.random.IntN(len(options))] }
+
+func shuffled[T any](d dice, items []T) []T {
+	out := make([]T, len(items))
+	for to, from := range d.random.Perm(len(items)) {
+		out[to] = items[from]
+	}
+	return out
+}

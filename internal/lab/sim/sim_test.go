@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFixedSeeds(t *testing.T) {
+	const seeds = 100
+	counts := map[string]int{}
+	Sweep(t.Context(), 0, seeds, 1, runtime.GOMAXPROCS(0), func(result Result) {
+		assert.Empty(t, result.Violations, "go run ./internal/lab/sim/cmd/simulate replay %d", result.Seed)
+		for what, n := range result.Counts {
+			counts[what] += n
+		}
+	})
+
+	// A run that exercised nothing would pass too.
+	want := []string{
+		"checked: a bare quorum holds an auction", "checked: agreement", "checked: back in 3 s", "checked: delivery in 1 s",
+		"checked: repair", "checked: roster changed amid faults", "checked: roster changed with no slot missed",
+		"bid: outbid", "header: abandoned_parent", "signed block: equivocation", "signed block: too_late",
+	}
+	for _, f := range allFaults() {
+		want = append(want, "fault: "+f.name)
+	}
+	for _, p := range allPlots() {
+		want = append(want, "plot: "+p.name)
+	}
+	for _, what := range want {
+		assert.Positive(t, counts[what], what)
+	}
+}
+
+func TestSameSeedSameRun(t *testing.T) {
+	traceOf := func(seed uint64) (string, Result) {
+		var trace strings.Builder
+		result := Run(seed, Trace{Writer: &trace})
+		return trace.String(), result
+	}
+	previous := ""
+	for seed := range uint64(3) {
+		first, result := traceOf(seed)
+		second, _ := traceOf(seed)
+		require.True(t, first == second, "seed %d told two different stories", seed)
+		require.False(t, first == previous, "seed %d repeats the seed before", seed)
+		require.Equal(t, result, Run(seed, Trace{}), "tracing changed seed %d", seed)
+		previous = first
+	}
+}
+
+func TestKestrelBurstReachesEveryRelay(t *testing.T) {
+	figures := Kestrel(4, 2, 0, 1)
+	assert.Empty(t, figures.Violations)
+	assert.Zero(t, figures.Missed)
+	assert.Less(t, figures.P99, 250*ms, "simulated time, so the machine's speed plays no part")
+	assert.InDelta(t, 1, figures.Agreement, 0)
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// The checks in this file hold only under conditions, which docs/promises.md states in words.
+
+const (
+	deliveryLimit = time.Second
+	rejoinLimit   = 3 * time.Second
+	// settleTime is how long relays get to notice a change before they must agree.
+	settleTime = time.Second
+	usualDrift = 0.0001
+)
+
+func (r *relay) runningSince(at time.Duration) bool {
+	return r.up() && r.process.startedAt <= at && r.paused.absentSince(at)
+}
+
+// side returns the relays that have been able to help one relay since a time.
+func (w *world) side(of *relay, since time.Duration) group {
+	return func(r *relay) bool {
+		return r.runningSince(since) && r.disk.soundSince(since) && w.linkedSince(of, r, since)
+	}
+}
+
+// voting returns the voters that are now taking part in a slot.
+func (w *world) voting(slot auction.Slot) group {
+	return only(w.list(func(r *relay) bool { return r.up() && r.process.vouchesFrom <= slot && slot <= r.disk.slot })...)
+}
+
+// expectDelivery demands the payload in a second, if the promise applies until then.
+func (w *world) expectDelivery(d *delivery) {
+	voting := w.voting(d.Slot)
+	w.at(max(w.now, w.slotStart(d.Slot))+deliveryLimit, func() {
+		if !w.owesDelivery(d, voting) {
+			return
+		}
+		w.count("checked: delivery in 1 s")
+		if w.chaos.skewed.active() {
+			w.count("checked: delivery with clocks out")
+		}
+		if d.answer == nil {
+			w.violate(Delivered, "%v has not delivered %v in %v", d.process, d.bid, deliveryLimit)
+		} else if d.answer.Refusal != nil {
+			w.violate(Delivered, "%v refused to deliver %v: %v", d.process, d.bid, d.answer.Refusal)
+		}
+	})
+}
+
+func (w *world) owesDelivery(d *delivery, voting group) bool {
+	r, since := d.process.relay, d.sentAt
+	faithful := !d.invalid && d.Seal == d.bid.Seal && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
+	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.keepsTimeSince(since)
+	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing {
+		return false
+	}
+	side := w.side(r, since)
+	if !side(r) || !w.isQuorum(func(v *relay) bool { return side(v) && voting(v) }) {
+		return false
+	}
+	// A bid's holders are a quorum, so any quorum whose disks are intact has a copy.
+	intact := func(v *relay) bool { return side(v) && v.disk.damaged.absentSince(d.bid.offeredAt) }
+	if !w.isQuorum(intact) && !w.survives(d.bid, side) {
+		return false
+	}
+	publishes := func(v *relay) bool { return side(v) && v.feed.soundSince(since-settleTime) }
+	return publishes(r) || w.isQuorum(func(v *relay) bool { return publishes(v) && w.chaos.changed.absentSince(since-settleTime) })
+}
+
+// checkAgreement compares two answers that were given as of one moment.
+func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second node.Answer) {
+	same := w.ledger.find(first.Bid) == w.ledger.find(second.Bid)
+	if !w.steadySince(asOf - settleTime) {
+		if !same {
+			w.count("header: differs amid faults")
+		}
+		return
+	}
+	w.count("checked: agreement")
+	if w.chaos.skewed.active() {
+		w.count("checked: agreement with clocks out")
+	}
+	if !same {
+		w.violate(Agreed, "%v served %v as of %v, and another relay %v", r, w.outcome(second), asOf, w.outcome(first))
+	}
+}
+
+// checkAvailable judges a refusal, since refusing everything would keep every other promise.
+func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Refusal, askedAt time.Duration) {
+	since := askedAt - settleTime
+	if refusal.Code != auction.Unavailable || w.ledger.reorged[key] || !w.steadySince(since) || !p.runningSince(since) || w.net.off {
+		return
+	}
+	side := w.side(p.relay, since)
+	if w.isQuorum(func(r *relay) bool {
+		return side(r) && r.process.vouchesFrom <= key.Slot && r.process.vouchingSince <= since
+	}) {
+		w.violate(Available, "%v refused %s with a steady quorum in reach: %v", p, describeKey(key), refusal)
+	}
+}
+
+// hasLiveVoter reports whether receipts reach a region. If not, its followers hear of bids too late to agree.
+func (w *world) hasLiveVoter(region roster.Region) bool {
+	return slices.ContainsFunc(w.named(w.roster.Voters(region)), (*relay).up)
+}
+
+// steadySince reports whether the only faults have been old ones that relays can
+// work around: dead relays, bad feeds, and wrong clocks at up to a third of the voters.
+func (w *world) steadySince(at time.Duration) bool {
+	running := w.list(func(r *relay) bool { return r.Voter && r.up() })
+	skewed := w.list(func(r *relay) bool { return r.Voter && !r.skewed.absentSince(at-clockMemory) })
+	return !w.rosters.changing && w.drift <= usualDrift && w.farLoss == 0 && w.chaos.changed.absentSince(at) && w.chaos.degraded.absentSince(at) && 3*len(skewed) <= len(running)
+}
+
+// keepsTimeSince reports whether network time must be right: every wall clock is, or a steady network outvotes the wrong ones.
+func (w *world) keepsTimeSince(at time.Duration) bool {
+	return w.chaos.skewed.absentSince(at-clockMemory) || w.steadySince(at-settleTime)
+}
+
+// expectReady demands that a process is back in service in time, if a quorum is there to help it.
+func (w *world) expectReady(p *process) {
+	since := w.now
+	voting := w.voting(w.slotOnSale(since))
+	w.after(rejoinLimit, func() {
+		side := w.side(p.relay, since)
+		helps := func(r *relay) bool { return r != p.relay && side(r) && voting(r) }
+		whole := func(r *relay) bool {
+			return helps(r) && len(w.list(func(v *relay) bool { return helps(v) && !w.linkedSince(r, v, since) })) == 0
+		}
+		if p.killed || w.rosters.changing || !side(p.relay) || !w.net.stormy.absentSince(since) || w.net.off || !w.isQuorum(whole) {
+			return
+		}
+		w.count("checked: back in 3 s")
+		if refusal := p.node.Ready(p.clocks()); refusal != nil && !w.cameBackAndWasOrphaned(p) {
+			w.violate(Rejoins, "%v is not ready %v after it started: %v", p, rejoinLimit, refusal)
+		}
+	})
+}
+
+// cameBackAndWasOrphaned reports whether a follower has served since it started, and its region has
+// only just lost its last voter. Finding another source takes a round trip, however long it has run.
+func (w *world) cameBackAndWasOrphaned(p *process) bool {
+	justStopped := func(v *relay) bool { return w.now-v.stoppedAt < staleLimit }
+	return p.hasServed && !w.hasLiveVoter(p.Region) && slices.ContainsFunc(w.named(w.roster.Voters(p.Region)), justStopped)
+}

@@ -1,0 +1,59 @@
+package config
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+// Keys is a relay's secrets.
+type Keys struct {
+	// Peer is the X25519 key that proves it to other relays.
+	Peer Key32 `toml:"peer_secret" comment:"Keep this file secret. Share only what 'tollgate keys' prints."`
+	// Signing is the BLS key that signs its headers. Relays behind one URL share it.
+	Signing string `toml:"signing_secret"`
+
+	signer *eth.SecretKey
+}
+
+// NewKeys makes a fresh peer key to go with a signing key.
+func NewKeys(signer *eth.SecretKey) *Keys {
+	return &Keys{Peer: transport.GenerateKey(), Signing: signer.Hex(), signer: signer}
+}
+
+// LoadKeys reads a key file, which other users must not be able to read.
+func LoadKeys(path string) (*Keys, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: make it with `tollgate keys`", err)
+	}
+	if info.Mode().Perm()&0o007 != 0 {
+		return nil, fmt.Errorf("%s is open to every user of this machine: run `chmod 600 %[1]s`", path)
+	}
+	var k Keys
+	f, err := tomlfile.Read(path, &k)
+	if err != nil {
+		return nil, err
+	}
+	f.Require(k.Peer != Key32{}, "peer_secret", "missing: make a key file with `tollgate keys`")
+	k.signer, err = eth.ParseSecretKey(k.Signing)
+	f.Require(err == nil, "signing_secret", "missing or not a BLS secret key: make a key file with `tollgate keys`")
+	if err := f.Err(); err != nil {
+		return nil, err
+	}
+	return &k, nil
+}
+
+// Create writes the keys to a new file that only its owner can read.
+func (k *Keys) Create(path string) error { return tomlfile.Create(path, k, 0o600) }
+
+// SigningKey returns the key that signs headers.
+func (k *Keys) SigningKey() *eth.SecretKey { return k.signer }
+
+// Public returns the keys as the roster lists them.
+func (k *Keys) Public() (peer Key32, signing PublicKey) {
+	return transport.PublicKey(k.Peer), PublicKey(k.signer.Public())
+}

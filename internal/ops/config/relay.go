@@ -1,0 +1,122 @@
+// Package config reads and writes the three files that a relay needs: its own
+// settings, its keys, and the roster that the whole network shares.
+package config
+
+import (
+	"net"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+)
+
+// Relay is one relay's settings.
+type Relay struct {
+	// Name is this relay's name in the roster.
+	Name    string `toml:"name"`
+	DataDir string `toml:"data_dir"`
+	// Roster and KeyFile are paths, for LoadRoster and LoadKeys.
+	Roster  string `toml:"roster"`
+	KeyFile string `toml:"key_file"`
+
+	// Listen is the public HTTP address, for builders and proposers.
+	Listen string `toml:"listen"`
+	// PeerListen is the UDP address for other relays.
+	PeerListen string `toml:"peer_listen"`
+	// AdminListen is the HTTP address for status, metrics and profiles.
+	AdminListen string `toml:"admin_listen"`
+	TLSCert     string `toml:"tls_cert,omitempty"`
+	TLSKey      string `toml:"tls_key,omitempty"`
+
+	// BeaconNodes are Beacon API URLs in order of preference.
+	BeaconNodes []string `toml:"beacon_nodes"`
+	// UnsafePublishing allows beacon nodes that broadcast a block without validating it.
+	UnsafePublishing bool `toml:"unsafe_publishing,omitempty"`
+	// Simulator is the URL of a block validation JSON-RPC server. Without one,
+	// only the roster's builders may bid.
+	Simulator string `toml:"simulator,omitempty"`
+
+	// BulkMbit is the fastest that payloads are sent to other relays, in Mbit/s.
+	BulkMbit int `toml:"bulk_mbit"`
+	// Retention is how long saved bids are kept. Zero keeps them for ever.
+	Retention tomlfile.Duration `toml:"retention"`
+	// Drain is how long a relay that is stopping goes on serving while it reports unready.
+	Drain tomlfile.Duration `toml:"drain"`
+	// LazyKZG has no effect, and is here so that files which set it still load.
+	LazyKZG bool `toml:"lazy_kzg,omitempty"`
+	// FaultInjection lets the admin listener skew the clock and break the disk.
+	FaultInjection bool `toml:"fault_injection,omitempty"`
+}
+
+// Defaults returns the settings that apply where a file is silent.
+func Defaults() Relay {
+	return Relay{
+		DataDir:     "data",
+		Roster:      "roster.toml",
+		KeyFile:     "keys.toml",
+		Listen:      ":9062",
+		PeerListen:  ":9063",
+		AdminListen: "127.0.0.1:9064",
+		BulkMbit:    500,
+		Drain:       tomlfile.Duration{Duration: time.Second},
+	}
+}
+
+// Load reads a relay's settings. Paths in the result are usable as they are.
+func Load(path string) (*Relay, error) {
+	r := Defaults()
+	f, err := tomlfile.Read(path, &r)
+	if err != nil {
+		return nil, err
+	}
+	r.validate(f)
+	if err := f.Err(); err != nil {
+		return nil, err
+	}
+	f.Resolve(&r.DataDir, &r.Roster, &r.KeyFile, &r.TLSCert, &r.TLSKey)
+	return &r, nil
+}
+
+func (r *Relay) validate(f *tomlfile.File) {
+	f.Require(r.Name != "", "name", "missing: set it to this relay's name in the roster")
+	f.Require(r.DataDir != "", "data_dir", "empty: name a folder for saved bids")
+	f.Require(r.Roster != "", "roster", "empty: name the file that `tollgate roster assemble` made")
+	f.Require(r.KeyFile != "", "key_file", "empty: name the file that `tollgate keys` made")
+	requireListener(f, "listen", r.Listen)
+	requireListener(f, "peer_listen", r.PeerListen)
+	requireListener(f, "admin_listen", r.AdminListen)
+	f.Require(r.TLSCert == "" || r.TLSKey != "", "tls_cert", "needs tls_key as well")
+	f.Require(r.TLSKey == "" || r.TLSCert != "", "tls_key", "needs tls_cert as well")
+	f.Require(len(r.BeaconNodes) > 0, "beacon_nodes", `missing: list at least one, like ["http://localhost:5052"]`)
+	for _, node := range r.BeaconNodes {
+		requireURL(f, "beacon_nodes", node)
+	}
+	if r.Simulator != "" {
+		requireURL(f, "simulator", r.Simulator)
+	}
+	f.Require(r.BulkMbit > 0, "bulk_mbit", "must be above 0: set it a little under this machine's upload rate in Mbit/s")
+	f.Require(r.Drain.Duration >= 0, "drain", `is negative: use a period like "10s"`)
+	f.Require(r.Retention.Duration >= 0, "retention", `is negative: use a period like "720h", or leave it out to keep every bid`)
+}
+
+func requireListener(f *tomlfile.File, key, address string) {
+	_, ok := hostOf(address)
+	f.Require(ok, key, `%q is not an address: write "host:port", or ":port" for every interface`, address)
+}
+
+func requireURL(f *tomlfile.File, key, text string) {
+	u, err := url.Parse(text)
+	ok := err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != ""
+	f.Require(ok, key, "%q is not a URL: start it with http:// or https://", text)
+}
+
+// hostOf splits "host:port" and checks the port.
+func hostOf(address string) (host string, ok bool) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", false
+	}
+	_, err = strconv.ParseUint(port, 10, 16)
+	return host, err == nil
+}

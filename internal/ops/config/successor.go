@@ -1,0 +1,116 @@
+package config
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+)
+
+func (r *Roster) validateSuccession(f *tomlfile.File) {
+	r.Version = max(r.Version, 1)
+	f.Require(r.Version == 1 || r.Replaces != 0, "version", "is %d, but no roster is named as replaced: make this file with `tollgate roster next`", r.Version)
+	f.Require(r.Version > 1 || r.Replaces == 0, "replaces", "needs a version above 1: make this file with `tollgate roster next`")
+	f.Require(r.Version > 1 || r.FirstSlot == 0, "first_slot", "applies only to a roster made with `tollgate roster next`")
+}
+
+// Fingerprint covers what relays must agree on to count quorums alike. It leaves
+// out names, addresses, signing keys and builders, which can be edited in place.
+func (r *Roster) Fingerprint() roster.Fingerprint {
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%q %d %v %d\n", r.Name, r.Version, r.Replaces, r.FirstSlot)
+	for _, m := range slices.SortedFunc(slices.Values(r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }) {
+		fmt.Fprintf(hash, "%d %d %t %x\n", m.ID, r.RegionOf(m), m.Voter, m.PeerKey[:])
+	}
+	return roster.Fingerprint(binary.BigEndian.Uint64(hash.Sum(nil)))
+}
+
+// Charter returns a loaded roster as the protocol sees it. Its document leaves
+// out the builders, whom each operator's own file decides.
+func (r *Roster) Charter() *membership.Charter {
+	shared := *r
+	shared.Builders, shared.Blocked = nil, nil
+	document, err := toml.Marshal(shared)
+	if err != nil {
+		panic(err) // it holds only plain data
+	}
+	c := &membership.Charter{
+		Document: document, Fingerprint: r.Fingerprint(), Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
+		Members: r.members, Keys: map[roster.RelayID][32]byte{},
+	}
+	for _, m := range r.Relays {
+		c.Keys[m.ID] = m.PeerKey
+	}
+	if r.CloseAt != nil {
+		c.CloseAt = &r.CloseAt.Duration
+	}
+	return c
+}
+
+// Change is how a roster's successor differs from it. Relays are given by name.
+type Change struct {
+	FirstSlot auction.Slot
+	// Halves are files of public halves, for relays that join or have new keys.
+	Halves                  []string
+	Remove, Promote, Demote []string
+}
+
+// Next returns the successor of a loaded roster.
+func (r *Roster) Next(change Change) (*Roster, error) {
+	next := *r
+	next.Version, next.Replaces, next.FirstSlot = r.Version+1, r.Fingerprint(), change.FirstSlot
+	next.Regions, next.Relays = slices.Clone(r.Regions), slices.Clone(r.Relays)
+	if err := next.apply(change); err != nil {
+		return nil, err
+	}
+	next.renumber(r)
+	if err := next.validate(tomlfile.Unwritten("the new roster")); err != nil {
+		return nil, err
+	}
+	if err := next.Charter().CanReplace(r.Charter()); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+func (r *Roster) apply(change Change) error {
+	for _, path := range change.Halves {
+		if err := r.Add(path); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Concat(change.Remove, change.Promote, change.Demote) {
+		if !slices.ContainsFunc(r.Relays, func(m Member) bool { return m.Name == name }) {
+			return fmt.Errorf("the roster has no relay named %q", name)
+		}
+	}
+	r.Relays = slices.DeleteFunc(r.Relays, func(m Member) bool { return slices.Contains(change.Remove, m.Name) })
+	for i, m := range r.Relays {
+		r.Relays[i].Voter = slices.Contains(change.Promote, m.Name) || m.Voter && !slices.Contains(change.Demote, m.Name)
+	}
+	r.Regions = slices.DeleteFunc(r.Regions, func(region string) bool {
+		return !slices.ContainsFunc(r.Relays, func(m Member) bool { return m.Region == region })
+	})
+	return nil
+}
+
+// renumber gives a fresh id to each relay whose peer key has changed, so that the
+// holders of the old key and the new can never both speak for one voter.
+func (r *Roster) renumber(before *Roster) {
+	keys := before.Charter().Keys
+	highest := slices.MaxFunc(slices.Concat(before.Relays, r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }).ID
+	for i, m := range r.Relays {
+		if key, listed := keys[m.ID]; listed && key != m.PeerKey {
+			highest++
+			r.Relays[i].ID = highest
+		}
+	}
+}

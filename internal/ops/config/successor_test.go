@@ -1,0 +1,106 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func memberIn(region string, key byte) Member {
+	return Member{
+		Name: region + "-1", Region: region, Voter: true, Address: region + ":9063",
+		PeerKey: Key32{key}, SigningKey: PublicKey{key},
+	}
+}
+
+// firstRoster has one voter in each of the regions a, b, c and d, and no version.
+func firstRoster(t *testing.T) *Roster {
+	t.Helper()
+	r := &Roster{Name: "coop"}
+	for i, region := range []string{"a", "b", "c", "d"} {
+		r.put(memberIn(region, byte(i+1)))
+	}
+	return reread(t, r)
+}
+
+func reread(t *testing.T, r *Roster) *Roster {
+	t.Helper()
+	text, err := r.Marshal()
+	require.NoError(t, err)
+	r, err = ParseRoster("roster.toml", text)
+	require.NoError(t, err)
+	return r
+}
+
+func halfOf(t *testing.T, m Member) []string {
+	t.Helper()
+	text, err := m.PublicHalf()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "half.toml")
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+	return []string{path}
+}
+
+func TestNextNamesItsPredecessorAndRenumbersNewKeys(t *testing.T) {
+	first := firstRoster(t)
+	before := first.Fingerprint()
+	next, err := first.Next(Change{FirstSlot: 900, Halves: halfOf(t, memberIn("a", 9)), Remove: []string{"d-1"}})
+	require.NoError(t, err)
+	next = reread(t, next)
+
+	assert.Equal(t, before, first.Fingerprint())
+	assert.Equal(t, before, next.Replaces)
+	assert.EqualValues(t, 2, next.Version)
+	assert.EqualValues(t, 900, next.FirstSlot)
+	assert.Equal(t, []string{"a", "b", "c"}, next.Regions)
+	assert.Equal(t, []roster.RelayID{2, 3, 5}, next.Members().AllVoters())
+}
+
+func TestNextRefusesABadChange(t *testing.T) {
+	rekeyed := append(append(halfOf(t, memberIn("a", 7)), halfOf(t, memberIn("b", 8))...), halfOf(t, memberIn("c", 9))...)
+	for want, change := range map[string]Change{
+		`no relay named "e-1"`: {Remove: []string{"e-1"}},
+		`"a" has 0 voters`:     {Demote: []string{"a-1"}},
+		"needs 3 to 9":         {Remove: []string{"a-1", "b-1"}},
+		"smaller steps":        {Halves: rekeyed},
+	} {
+		_, err := firstRoster(t).Next(change)
+		assert.ErrorContains(t, err, want)
+	}
+}
+
+func TestAKeyChangedByHandCannotTakeOver(t *testing.T) {
+	first := firstRoster(t)
+	next, err := first.Next(Change{})
+	require.NoError(t, err)
+	next.Relays[0].PeerKey = Key32{9}
+	assert.ErrorContains(t, next.Charter().CanReplace(first.Charter()), "needs a new id")
+}
+
+func TestFingerprintCoversOnlyWhatQuorumsDependOn(t *testing.T) {
+	r := firstRoster(t)
+	before := r.Fingerprint()
+	r.Relays[0].Address, r.Relays[0].SigningKey, r.Blocked = "moved:1", PublicKey{9}, []PublicKey{{1}}
+	r.Relays[0], r.Relays[1] = r.Relays[1], r.Relays[0]
+	assert.Equal(t, before, r.Fingerprint())
+	r.Relays[0].Voter = false
+	assert.NotEqual(t, before, r.Fingerprint())
+}
+
+func TestSuccessionKeysMustAgree(t *testing.T) {
+	r := firstRoster(t)
+	r.Version = 0
+	body, err := toml.Marshal(r)
+	require.NoError(t, err)
+	for _, line := range []string{"version = 2", "replaces = '00000000000000aa'", "replaces = 'yesterday'", "first_slot = 5"} {
+		_, err := ParseRoster("roster.toml", fmt.Appendf(nil, "%s\n%s", line, body))
+		assert.ErrorContains(t, err, "roster.toml:1", line)
+	}
+}

@@ -1,0 +1,138 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// A node announces an auction in each slot, late in it if the slot is missed.
+	attributeSlots = 2
+)
+
+// beaconFinding is what one node showed. Its network is nil if it did not answer.
+type beaconFinding struct {
+	network      *eth.Network
+	finding, fix string
+}
+
+// checkBeaconNodes returns the chain that the first node to answer follows, or nil.
+func (e *exam) checkBeaconNodes(ctx context.Context) (network *eth.Network) {
+	addresses := e.setup.Relay.BeaconNodes
+	findings := make([]beaconFinding, len(addresses))
+	var checks sync.WaitGroup
+	for i, address := range addresses {
+		checks.Go(func() { findings[i] = e.examineBeaconNode(ctx, address) })
+	}
+	checks.Wait()
+	for i, f := range findings {
+		if network == nil {
+			network = f.network
+		}
+		switch name := hostOf(addresses[i]); {
+		case f.fix != "":
+			e.fail("beacon", name+": "+f.finding, f.fix)
+		case !f.network.GenesisTime.Equal(network.GenesisTime) || f.network.GenesisValidatorsRoot != network.GenesisValidatorsRoot:
+			e.fail("beacon", name+" follows another chain than the nodes before it", "list nodes of one chain in beacon_nodes")
+		default:
+			e.pass("beacon", name+" "+f.finding)
+		}
+	}
+	if e.setup.Relay.UnsafePublishing {
+		e.warn("beacon", "nodes that do not validate blocks are allowed, so an invalid block could expose a payload", "remove unsafe_publishing")
+	}
+	if network != nil {
+		e.checkFork(network)
+	}
+	return network
+}
+
+func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFinding {
+	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	client, err := beacon.Connect(connecting, []string{address}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		cause, _, _ := strings.Cut(err.Error(), "\n")
+		return beaconFinding{nil, cause, "start the node with its HTTP API on, or correct beacon_nodes"}
+	}
+	if e.setup.Relay.UnsafePublishing {
+		client.AllowUnsafePublishing()
+	}
+	f := beaconFinding{network: client.Network()}
+	switch node := awaitAttributes(ctx, client); {
+	case node.Slot > 0:
+		f.finding = fmt.Sprintf("sends payload attributes, for slot %d", node.Slot)
+	case node.Problem == beacon.ErrNoValidation.Error():
+		f.finding, f.fix = node.Problem, "use another client, or on a test chain set unsafe_publishing"
+	case time.Now().Before(f.network.GenesisTime):
+		f.finding = "answers, but its chain has not begun"
+	case node.Problem != "" && !strings.Contains(node.Problem, "payload attributes"):
+		f.finding, f.fix = node.Problem, "see the node's own log, and wait until it and its execution node are in sync"
+	default:
+		f.finding = fmt.Sprintf("it sent no payload attributes in %d slots", attributeSlots)
+		f.fix = "run Lighthouse with --always-prepare-payload --prepare-payload-lookahead 12000, Prysm with --prepare-all-payloads, " +
+			"or Lodestar with --emitPayloadAttributes"
+	}
+	return f
+}
+
+func awaitAttributes(ctx context.Context, client *beacon.Client) beacon.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, attributeSlots*client.Network().SlotDuration)
+	defer cancel()
+	client.Follow(ctx, func(view auction.FeedView) {
+		if len(view.Openings) > 0 {
+			cancel()
+		}
+	})
+	return client.Status()[0]
+}
+
+func (e *exam) checkFork(network *eth.Network) {
+	switch fork, err := network.ForkAt(network.SlotAt(time.Now()) + 1); {
+	case err != nil:
+		e.fail("fork", err.Error(), "use a version of Tollgate that supports this fork")
+	case network.UnsupportedEpoch != 0:
+		e.warn("fork", fmt.Sprintf("this version cannot serve the fork at epoch %d", network.UnsupportedEpoch), "upgrade Tollgate before then")
+	default:
+		e.pass("fork", fmt.Sprintf("the chain is on %s, with slots of %s", fork, network.SlotDuration))
+	}
+}
+
+func (e *exam) checkSimulator(ctx context.Context, network *eth.Network) {
+	address, listed := e.setup.Relay.Simulator, len(e.setup.Roster.Builders)
+	switch {
+	case address == "" && listed == 0:
+		e.fail("simulator", "there is none and the roster lists no builders, so nobody may bid", "set simulator, or add [[builders]] to the roster")
+	case address == "":
+		e.warn("simulator", fmt.Sprintf("there is none, so only the listed builders (%d) may bid, and their values are taken on trust", listed), "set simulator")
+	default:
+		fork := eth.Fulu
+		if network != nil {
+			if current, err := network.ForkAt(network.SlotAt(time.Now()) + 1); err == nil {
+				fork = current
+			}
+		}
+		if err := blocksim.Ping(ctx, address, fork); err != nil {
+			e.fail("simulator", hostOf(address)+": "+err.Error(), "point simulator at an execution node that serves the flashbots JSON-RPC namespace")
+		} else {
+			e.pass("simulator", hostOf(address)+" validates "+fork.String()+" blocks")
+		}
+	}
+}
+
+// hostOf leaves out the parts of a URL in which hosted nodes carry a secret.
+func hostOf(address string) string {
+	u, _ := url.Parse(address) // the config has been validated
+	return u.Host
+}

@@ -1,0 +1,66 @@
+package doctor
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// findings runs one check for a relay named ada, and returns what it printed.
+func findings(settings config.Relay, check func(*exam)) string {
+	var out strings.Builder
+	check(&exam{out: &out, setup: &config.Setup{Relay: &settings, Roster: &config.Roster{}, Self: config.Member{Name: "ada"}}})
+	return out.String()
+}
+
+func TestTheOddClockOutIsBlamed(t *testing.T) {
+	for want, links := range map[string][]status.Link{
+		"3 clocks agree":                 {{Relay: "bo", Ahead: 20, RoundTrip: 100}, {Relay: "cy", Ahead: -1}},
+		"clocks     bo is 300 ms ahead":  {{Relay: "bo", Ahead: 300}, {Relay: "cy"}},
+		"clocks     ada is 50 ms behind": {{Relay: "bo", Ahead: 50}, {Relay: "cy", Ahead: 50}},
+	} {
+		require.Contains(t, findings(config.Relay{}, func(e *exam) { e.judgeClocks(links) }), want+"\n")
+	}
+}
+
+func TestCaplinFailsUnlessAllowed(t *testing.T) {
+	plan, err := chain.NewPlan(chain.Script{SlotLength: tomlfile.Duration{Duration: time.Second}}, 1, time.Now())
+	require.NoError(t, err)
+	node := chain.NewServer(plan, chain.ServerOptions{Caplin: true})
+	go node.Play(t.Context())
+	server := httptest.NewServer(node.Handler())
+	t.Cleanup(server.Close)
+	check := func(e *exam) { e.checkBeaconNodes(t.Context()) }
+
+	settings := config.Relay{BeaconNodes: []string{server.URL}}
+	require.Regexp(t, `^FAIL .*it is Caplin.*\n.*use another client`, findings(settings, check))
+	settings.UnsafePublishing = true
+	require.Regexp(t, `^ok .*sends payload attributes.*\nWARN .*\n.*remove unsafe_publishing`, findings(settings, check))
+}
+
+func TestASimulatorMustKnowTheMethodAndObjectToNonsense(t *testing.T) {
+	answering := func(body string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, body) }
+	}
+	for want, node := range map[string]http.Handler{
+		"^ok .*validates fulu":    chain.Simulator{},
+		"^FAIL .*no such method":  answering(`{"jsonrpc":"2.0","error":{"code":-32601,"message":"no such method"}}`),
+		"^FAIL .*with no block":   answering(`{"jsonrpc":"2.0","result":null}`),
+		"^FAIL .*is not JSON-RPC": answering(`<html>`),
+	} {
+		server := httptest.NewServer(node)
+		t.Cleanup(server.Close)
+		require.Regexp(t, want, findings(config.Relay{Simulator: server.URL}, func(e *exam) { e.checkSimulator(t.Context(), nil) }))
+	}
+	require.Contains(t, findings(config.Relay{}, func(e *exam) { e.checkSimulator(t.Context(), nil) }), "nobody may bid")
+}

@@ -1,0 +1,85 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/relay"
+)
+
+// clockTolerance is widened by a quarter of the round trip, since routes can be lopsided.
+const clockTolerance status.Millis = 4
+
+func (e *exam) checkPeers(ctx context.Context, network *eth.Network) {
+	var links []status.Link
+	var err error
+	switch {
+	case e.running != nil && e.running.Started:
+		err = status.Fetch(ctx, e.setup.Relay.AdminListen, "/links", &links)
+	case e.running == nil && network != nil:
+		links, err = relay.ProbeLinks(ctx, e.setup, network)
+	default:
+		e.warn("links", "not checked: relays shake hands only once they know their chain", "get a beacon node answering first")
+		return
+	}
+	if err != nil {
+		e.fail("links", err.Error(), "stop what holds the port, or change peer_listen")
+		return
+	}
+	e.judgeLinks(links)
+	e.judgeClocks(slices.DeleteFunc(links, func(l status.Link) bool { return !l.Answered }))
+}
+
+func (e *exam) judgeLinks(links []status.Link) {
+	members := e.setup.Roster
+	answered := map[roster.RelayID]bool{e.setup.Self.ID: true}
+	var silent []string
+	var longest status.Millis
+	for _, m := range members.Relays {
+		if i := slices.IndexFunc(links, func(l status.Link) bool { return l.Relay == m.Name && l.Answered }); i >= 0 {
+			answered[m.ID], longest = true, max(longest, links[i].RoundTrip)
+		} else if !answered[m.ID] {
+			silent = append(silent, describe(m))
+		}
+	}
+	finding := "no answer from " + strings.Join(silent, ", ")
+	fix := fmt.Sprintf("check that they run, on the same roster and chain, and that UDP passes both ways between them and %s", describe(e.setup.Self))
+	switch {
+	case len(silent) == 0:
+		e.pass("links", fmt.Sprintf("all %d peers answer, the farthest in %s", len(links), longest))
+	case members.Members().IsQuorum(func(id roster.RelayID) bool { return answered[id] }):
+		e.warn("links", finding, fix)
+	default:
+		e.fail("links", "most regions are out of reach: "+finding, fix)
+	}
+}
+
+func describe(m config.Member) string { return fmt.Sprintf("%s (%s)", m.Name, m.Address) }
+
+// judgeClocks measures each clock against the median, so that it blames the odd one out.
+func (e *exam) judgeClocks(links []status.Link) {
+	if len(links) == 0 {
+		return
+	}
+	clocks := append([]status.Link{{Relay: e.setup.Self.Name}}, links...)
+	slices.SortStableFunc(clocks, func(a, b status.Link) int { return cmp.Compare(a.Ahead, b.Ahead) })
+	median := clocks[len(clocks)/2]
+	var out []string
+	for _, clock := range clocks {
+		if ahead := clock.Ahead - median.Ahead; max(ahead, -ahead) > clockTolerance+(clock.RoundTrip+median.RoundTrip)/4 {
+			out = append(out, status.Skew{Relay: clock.Relay, Ahead: ahead}.String())
+		}
+	}
+	if len(out) > 0 {
+		e.warn("clocks", strings.Join(out, ", "), "run chrony or another NTP client on that machine")
+	} else {
+		e.pass("clocks", fmt.Sprintf("%d clocks agree", len(clocks)))
+	}
+}

@@ -1,0 +1,112 @@
+// Package live is the web page on which an operator watches the network.
+package live
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+)
+
+const recentWinners = 8
+
+//go:embed page/*.html page/*.css page/*.js page/*.svg
+var files embed.FS
+
+// Files serves the page itself, which needs no running relay.
+func Files() http.Handler {
+	page, _ := fs.Sub(files, "page") // fails only for a malformed name
+	server := http.FileServerFS(page)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		server.ServeHTTP(w, r)
+	})
+}
+
+// Config is what the page is drawn from.
+type Config struct {
+	Self     roster.RelayID
+	Roster   func() *config.Roster
+	Builders func() []config.Builder
+	Network  *eth.Network
+	Peers    *rpc.Endpoint
+	Board    *Board
+	Ledger   *ledger.Ledger
+	// Now returns the time as most voters have it.
+	Now func() time.Time
+	// Closed returns the last slot whose auction is over.
+	Closed  func() auction.Slot
+	Regions func() []status.Region
+	// Winner returns the bid that a proposer would be served, or nil if there is none.
+	Winner func(ctx context.Context, key auction.Key, asOf time.Time) (*auction.Bid, error)
+}
+
+// Page serves the JSON that the page polls for.
+type Page struct {
+	config Config
+	survey survey
+}
+
+// New also lets peers' pages survey this relay.
+func New(config Config) *Page {
+	p := &Page{config: config}
+	config.Peers.Handle(methodLook, p.handleLook)
+	return p
+}
+
+// scene is all that the page draws, apart from the relay's status. Its twin is in page/types.js.
+type scene struct {
+	Now     int64        `json:"now"`
+	Genesis int64        `json:"genesis"`
+	SlotMs  int64        `json:"slot_ms"`
+	Closed  auction.Slot `json:"closed"`
+	Climbs  []shownClimb `json:"climbs"`
+	Looks   []look       `json:"looks,omitempty"`
+	Rounds  []round      `json:"rounds,omitempty"`
+	Winners []winner     `json:"winners,omitempty"`
+}
+
+type winner struct {
+	Slot    auction.Slot `json:"slot"`
+	Block   string       `json:"block"`
+	Builder string       `json:"builder"`
+	Ether   float64      `json:"ether"`
+	NumTx   uint64       `json:"num_tx"`
+}
+
+func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	c := p.config
+	s := scene{
+		Now: c.Now().UnixMilli(), Genesis: c.Network.GenesisTime.UnixMilli(), SlotMs: c.Network.SlotDuration.Milliseconds(),
+		Closed: c.Closed(), Climbs: c.Board.show(p.builderName),
+	}
+	s.Looks, s.Rounds = p.surveyed()
+	rows, _ := c.Ledger.Recent(recentWinners) // the rest of the page matters most when the disk fails
+	for _, row := range rows {
+		s.Winners = append(s.Winners, winner{
+			Slot: row.Key.Slot, Block: row.Rank.BlockHash.String(), Builder: p.builderName(row.Rank.Builder),
+			Ether: ether(row.Rank.Value), NumTx: row.NumTx,
+		})
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(s) // fails only if the client has gone
+}
+
+func (p *Page) builderName(key auction.PublicKey) string {
+	for _, builder := range p.config.Builders() {
+		if auction.PublicKey(builder.Key) == key && builder.Name != "" {
+			return builder.Name
+		}
+	}
+	return key.String()[:12] + "…"
+}

@@ -1,0 +1,88 @@
+package metrics
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+type statusCollector func() status.Status
+
+// Describe names nothing, as the set of metrics grows once the relay has started.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	s, out := read(), sink(metrics)
+	out.gauge("ready", "1 if the relay can serve the newest auction.", flag(s.Ready), nil)
+	out.gauge("roster_reload_failed", "1 if the roster file is not the one in force.", flag(s.Builders.ReloadProblem != ""), nil)
+	if !s.Started {
+		return
+	}
+	out.gauge("slot", "The slot of the newest auction.", float64(s.Slot), nil)
+	out.gauge("staleness_seconds", "Time since the relay last had all that most regions had.", seconds(s.Staleness), nil)
+	out.gauge("clock_ahead_seconds", "This relay's clock less the voters' median.", seconds(&s.ClockAhead), nil)
+	out.gauge("skewed_clocks", "Peers whose clocks are out.", float64(len(s.SkewedClocks)), nil)
+	out.gauge("repair_pending", "Copies and audits that await repair.", float64(s.RepairPending), nil)
+	out.gauge("validators", "Registered validators.", float64(s.Validators), nil)
+	out.disk(s.Disk)
+	for _, region := range s.Regions {
+		out.region(region)
+	}
+	for i, node := range s.BeaconNodes {
+		labels := prometheus.Labels{"index": strconv.Itoa(i), "node": node.URL}
+		out.gauge("beacon_node_up", "1 if the beacon node is in sync and sends events.", flag(node.Connected), labels)
+	}
+	for name, count := range s.Counters {
+		out.counter(name+"_total", "Since the start. docs/operators.md describes it.", count, nil)
+	}
+	for queue, count := range s.Drops {
+		out.counter("dropped_total", "Work that a bounded queue refused or gave up.", count, prometheus.Labels{"queue": queue})
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+func (out sink) region(r status.Region) {
+	labels := prometheus.Labels{"region": r.Name}
+	out.gauge("region_fresh", "1 if the region counts towards this relay's majority.", flag(r.Fresh), labels)
+	out.gauge("region_staleness_seconds", "Time since the relay last had all that the region had.", seconds(r.Staleness), labels)
+	out.gauge("region_round_trip_seconds", "Round trip to the region.", seconds(&r.RoundTrip), labels)
+	out.gauge("region_voters", "The region's voters.", float64(r.Voters), labels)
+	out.gauge("region_voters_up", "The region's voters that answer.", float64(r.VotersUp), labels)
+}
+
+func (out sink) disk(d status.Disk) {
+	lasts := math.Inf(1)
+	if d.LastsSeconds != nil {
+		lasts = *d.LastsSeconds
+	}
+	out.gauge("disk_writable", "1 if the disk takes payloads.", flag(d.Writable), nil)
+	out.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(d.FreeBytes), nil)
+	out.gauge("disk_lasts_seconds", "Time until the disk is full, if nothing is deleted.", lasts, nil)
+}
+
+func (out sink) gauge(name, help string, value float64, labels prometheus.Labels) {
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func (out sink) counter(name, help string, count uint64, labels prometheus.Labels) {
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, labels), prometheus.CounterValue, float64(count))
+}
+
+func flag(set bool) float64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// seconds takes nil as for ever.
+func seconds(m *status.Millis) float64 {
+	if m == nil {
+		return math.Inf(1)
+	}
+	return m.Duration().Seconds()
+}

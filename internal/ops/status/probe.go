@@ -1,0 +1,67 @@
+package status
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+)
+
+const (
+	methodClock  = "status/1/clock"
+	probeTimeout = 3 * time.Second
+	// probeCalls is enough for one to escape the handshake and any lost packet.
+	probeCalls = 3
+)
+
+// Link is the result of probing one peer. GET /links lists them.
+type Link struct {
+	Relay     string `json:"relay"`
+	Answered  bool   `json:"answered"`
+	RoundTrip Millis `json:"round_trip_ms"`
+	// Ahead is how far the peer's clock is ahead of the prober's, if the route is as long both ways.
+	Ahead Millis `json:"ahead_ms"`
+}
+
+// AnswerProbes lets peers probe this relay.
+func AnswerProbes(peers *rpc.Endpoint, clock func() time.Time) {
+	peers.Handle(methodClock, func(context.Context, roster.RelayID, []byte) ([]byte, error) {
+		return binary.BigEndian.AppendUint64(nil, uint64(clock().UnixNano())), nil
+	})
+}
+
+// Probe measures the link to each relay but self.
+func Probe(ctx context.Context, peers *rpc.Endpoint, clock func() time.Time, self roster.RelayID, relays []config.Member) (links []Link) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	links = make([]Link, 0, len(relays))
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for _, m := range relays {
+		if m.ID != self {
+			links = append(links, Link{Relay: m.Name})
+			link := &links[len(links)-1]
+			probes.Go(func() { link.measure(ctx, peers, clock, m.ID) })
+		}
+	}
+	return links
+}
+
+// measure keeps the quickest exchange, which is the most exact.
+func (l *Link) measure(ctx context.Context, peers *rpc.Endpoint, clock func() time.Time, peer roster.RelayID) {
+	for range probeCalls {
+		asked := clock()
+		reply, err := peers.Call(ctx, peer, methodClock, nil)
+		if err != nil || len(reply) != 8 {
+			return
+		}
+		trip, theirs := clock().Sub(asked), time.Unix(0, int64(binary.BigEndian.Uint64(reply)))
+		if !l.Answered || InMillis(trip) < l.RoundTrip {
+			l.Answered, l.RoundTrip, l.Ahead = true, InMillis(trip), InMillis(theirs.Sub(asked.Add(trip/2)))
+		}
+	}
+}

@@ -1,0 +1,155 @@
+// Package status is what a relay tells its operator about itself.
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+)
+
+// Status is the body of GET /status.
+type Status struct {
+	Name    string `json:"name"`
+	Network string `json:"network"`
+	Region  string `json:"region"`
+	Voter   bool   `json:"voter"`
+	// Started is false until a beacon node has answered. Until then the fields
+	// that describe the network and the disk are empty.
+	Started  bool   `json:"started"`
+	Ready    bool   `json:"ready"`
+	Refusing string `json:"refusing,omitempty"`
+
+	Roster membership.Progress `json:"roster"`
+
+	// Slot is that of the newest auction.
+	Slot auction.Slot `json:"slot"`
+	// Staleness is how long ago the relay last had all that most regions had. It is nil if it never has.
+	Staleness *Millis  `json:"staleness_ms"`
+	Regions   []Region `json:"regions"`
+	// Sessions counts the relays with which this one has agreed keys, whether or not they are still up.
+	Sessions int `json:"sessions"`
+	// ClockAhead is measured against the median of the voters' clocks.
+	ClockAhead   Millis              `json:"clock_ahead_ms"`
+	SkewedClocks []Skew              `json:"skewed_clocks"`
+	BeaconNodes  []beacon.NodeStatus `json:"beacon_nodes"`
+
+	RepairPending int      `json:"repair_pending"`
+	Disk          Disk     `json:"disk"`
+	Builders      Builders `json:"builders"`
+	Validators    int      `json:"validators"`
+
+	// Counters and Drops are totals since the start. Drops has one for each bounded queue.
+	Counters map[string]uint64 `json:"counters"`
+	Drops    map[string]uint64 `json:"drops"`
+	Process
+}
+
+// Millis is a length of time in milliseconds.
+type Millis float64
+
+// InMillis converts a duration, to the microsecond.
+func InMillis(d time.Duration) Millis { return Millis(d.Microseconds()) / 1000 }
+
+// Duration converts back.
+func (m Millis) Duration() time.Duration { return time.Duration(m * Millis(time.Millisecond)) }
+
+func (m Millis) String() string {
+	if d := m.Duration(); d.Abs() >= 10*time.Second {
+		return d.Round(time.Second).String()
+	}
+	return fmt.Sprintf("%.0f ms", float64(m))
+}
+
+// Region is how one region looks from a relay.
+type Region struct {
+	Name      string  `json:"name"`
+	Fresh     bool    `json:"fresh"`
+	Staleness *Millis `json:"staleness_ms"`
+	RoundTrip Millis  `json:"round_trip_ms"`
+	Voters    int     `json:"voters"`
+	VotersUp  int     `json:"voters_up"`
+}
+
+// Skew is a relay whose clock is out.
+type Skew struct {
+	Relay string `json:"relay"`
+	Ahead Millis `json:"ahead_ms"`
+}
+
+func (s Skew) String() string {
+	if s.Ahead < 0 {
+		return fmt.Sprintf("%s is %s behind", s.Relay, -s.Ahead)
+	}
+	return fmt.Sprintf("%s is %s ahead", s.Relay, s.Ahead)
+}
+
+// Disk is the state of the data folder's disk.
+type Disk struct {
+	Writable    bool   `json:"writable"`
+	FreeBytes   uint64 `json:"free_bytes"`
+	TotalBytes  uint64 `json:"total_bytes"`
+	BytesPerDay uint64 `json:"bytes_per_day"`
+	// LastsSeconds is how long until the disk is full, if nothing is deleted. It is nil if it is not filling.
+	LastsSeconds *float64 `json:"lasts_seconds"`
+	// RetentionSeconds is zero if bids are kept for ever.
+	RetentionSeconds float64 `json:"retention_seconds"`
+}
+
+// Builders sums up the lists in force.
+type Builders struct {
+	Listed  int `json:"listed"`
+	Blocked int `json:"blocked"`
+	// ReloadProblem says why the roster file is not the one in force, if it is not.
+	ReloadProblem string `json:"reload_problem,omitempty"`
+}
+
+// Process is what the relay costs its machine. Only Goroutines is known on every system.
+type Process struct {
+	PeakMemoryBytes uint64  `json:"peak_memory_bytes"`
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	Goroutines      int     `json:"goroutines"`
+	OpenFiles       int     `json:"open_files"`
+}
+
+const (
+	fetchTimeout = 5 * time.Second
+	maxReplySize = 4 << 20
+)
+
+// Fetch reads a JSON document from the admin listener at "host:port" or a URL.
+func Fetch(ctx context.Context, admin, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL(admin)+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answered %s", request.URL, response.Status)
+	}
+	return json.NewDecoder(io.LimitReader(response.Body, maxReplySize)).Decode(into)
+}
+
+func baseURL(admin string) string {
+	if strings.Contains(admin, "://") {
+		return strings.TrimSuffix(admin, "/")
+	}
+	if host, port, err := net.SplitHostPort(admin); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		admin = net.JoinHostPort("localhost", port)
+	}
+	return "http://" + admin
+}

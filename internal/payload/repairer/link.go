@@ -1,0 +1,71 @@
+package repairer
+
+import (
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+// The first byte of a message on the Repair channel says whom it is for.
+const (
+	forMachine byte = iota
+	forCourier
+)
+
+// link shares the Repair channel between the machine and repair's courier, to which it is a transfer.Network.
+type link struct {
+	network   transfer.Network
+	toMachine func(from roster.RelayID, msg repair.Message)
+	toCourier func(from roster.RelayID, msg []byte)
+}
+
+func newLink(network transfer.Network, toMachine func(roster.RelayID, repair.Message)) *link {
+	l := &link{network: network, toMachine: toMachine}
+	network.Handle(transport.Repair, l.receive)
+	return l
+}
+
+func (l *link) receive(from roster.RelayID, msg []byte) {
+	var decoded repair.Message
+	switch {
+	case len(msg) == 0:
+	case msg[0] == forCourier:
+		l.toCourier(from, msg[1:])
+	case msg[0] == forMachine && cbor.Unmarshal(msg[1:], &decoded) == nil:
+		l.toMachine(from, decoded)
+	}
+}
+
+func (l *link) send(to roster.RelayID, msg repair.Message) {
+	encoded := append([]byte{forMachine}, encode(msg)...)
+	if msg.Inventory != nil && len(msg.Inventory.Refs) > 0 {
+		l.network.SendBulk(to, transport.Repair, [][]byte{encoded}, transport.Background)
+	} else {
+		l.network.Send(to, transport.Repair, encoded)
+	}
+}
+
+func (l *link) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) {
+	l.toCourier = handler
+}
+
+func (l *link) Send(to roster.RelayID, _ transport.Channel, msg []byte) {
+	l.network.Send(to, transport.Repair, append([]byte{forCourier}, msg...))
+}
+
+func (l *link) SendBulk(to roster.RelayID, _ transport.Channel, parts [][]byte, urgency transport.Urgency) {
+	l.network.SendBulk(to, transport.Repair, slices.Concat([][]byte{{forCourier}}, parts), urgency)
+}
+
+func encode(value any) []byte {
+	encoded, err := cbor.Marshal(value)
+	if err != nil {
+		panic(err) // only plain data is encoded
+	}
+	return encoded
+}

@@ -1,0 +1,212 @@
+// Package repairer runs the repair protocol on a real clock, network and disk,
+// and scrubs the disk for the corruption that repair is to heal.
+package repairer
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+)
+
+const (
+	cacheBytes     = 32 << 20
+	maxQueuedLists = 128
+	maxQueuedShips = 256
+	// writers is how many copies may share one sync.
+	writers = 8
+)
+
+// Config is what a Repairer works with.
+type Config struct {
+	Self    roster.RelayID
+	Roster  *roster.Roster
+	Network transfer.Network
+	Store   *store.Store
+	// Closed returns the last slot whose auction is over. It is called at least once a second.
+	Closed func() auction.Slot
+	// Damaged, if set, is called when the store has dropped bids as corrupt.
+	Damaged func()
+	Logger  *slog.Logger
+}
+
+// Repairer is safe for concurrent use. On a relay that does not vote, it only scrubs.
+type Repairer struct {
+	config Config
+	start  time.Time
+	link   *link
+	// courier is repair's own, so that old payloads never evict those of the auction.
+	courier *transfer.Courier
+
+	lists  chan repair.List
+	ships  chan repair.Ship
+	copies chan arrivedCopy
+	wake   wait.Signal
+	done   chan struct{}
+
+	mu      sync.Mutex
+	roster  *roster.Roster
+	machine *repair.Machine // nil unless this relay votes
+}
+
+// New takes over the network's Repair channel, so it must be called before the network runs.
+func New(config Config) *Repairer {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	r := &Repairer{
+		config: config,
+		start:  time.Now(),
+		lists:  make(chan repair.List, maxQueuedLists),
+		ships:  make(chan repair.Ship, maxQueuedShips),
+		copies: make(chan arrivedCopy),
+		wake:   wait.NewSignal(),
+		done:   make(chan struct{}),
+	}
+	r.link = newLink(config.Network, func(from roster.RelayID, msg repair.Message) {
+		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
+	})
+	r.courier = transfer.New(r.link, config.Store, r.regionOf, config.Self, r.arrived, transfer.WithCacheBytes(cacheBytes))
+	r.SetRoster(config.Roster)
+	return r
+}
+
+// SetRoster starts again with other voters, from an audit of all history.
+func (r *Repairer) SetRoster(members *roster.Roster) {
+	config := repair.Config{Self: r.config.Self, Roster: members, Incarnation: rand.Uint64(), Closed: r.config.Closed()}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.roster, r.machine = members, nil
+	if member, _ := members.Member(r.config.Self); member.Voter {
+		r.machine = repair.New(time.Since(r.start), config)
+	}
+}
+
+// Pending is zero only when every audit due at this relay has found nothing
+// left to copy. The network is repaired when it is zero at every relay.
+func (r *Repairer) Pending() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.machine == nil {
+		return 0
+	}
+	return r.machine.Pending()
+}
+
+// Yield holds this relay's audits back for a while. It is cheap, and never blocks for long.
+func (r *Repairer) Yield(pause time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.machine != nil {
+		r.machine.Yield(time.Since(r.start) + pause)
+	}
+}
+
+// Run repairs until ctx ends, and then returns nil. It may be called once.
+func (r *Repairer) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	workers.Go(func() { serve(ctx, r.lists, r.list) })
+	workers.Go(func() { serve(ctx, r.ships, r.ship) })
+	for range writers {
+		workers.Go(func() { serve(ctx, r.copies, r.write) })
+	}
+	workers.Go(func() { r.scrubLoop(ctx) })
+	r.tickLoop(ctx)
+	close(r.done)
+	r.courier.Close()
+	workers.Wait()
+	return nil
+}
+
+func serve[T any](ctx context.Context, jobs <-chan T, do func(T)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case job := <-jobs:
+			do(job)
+		}
+	}
+}
+
+// offer drops the job if the queue is full. Auditors ask again for what they still need.
+func offer[T any](jobs chan<- T, job T) {
+	select {
+	case jobs <- job:
+	default:
+	}
+}
+
+func (r *Repairer) tickLoop(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		damaged := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.config.Store.Damaged():
+			damaged = true
+		case <-r.wake:
+		case <-timer.C:
+		}
+		if damaged && r.config.Damaged != nil {
+			r.config.Damaged()
+		}
+		closed, sleep := r.config.Closed(), time.Second
+		r.apply(func(m *repair.Machine, now time.Duration) {
+			if damaged {
+				m.Damaged()
+			}
+			m.Closed(now, closed)
+			m.Tick(now)
+			sleep = m.NextWake() - now
+		})
+		r.courier.Forget(math.MaxUint64)
+		timer.Reset(sleep)
+	}
+}
+
+// step gives the machine an event from outside the tick loop.
+func (r *Repairer) step(event func(m *repair.Machine, now time.Duration)) {
+	r.apply(func(m *repair.Machine, now time.Duration) {
+		before := m.NextWake()
+		if event(m, now); m.NextWake() < before {
+			r.wake.Raise()
+		}
+	})
+}
+
+func (r *Repairer) apply(event func(m *repair.Machine, now time.Duration)) {
+	var effects repair.Effects
+	r.mu.Lock()
+	if r.machine != nil {
+		event(r.machine, time.Since(r.start))
+		effects = r.machine.Effects()
+	}
+	r.mu.Unlock()
+	for _, send := range effects.Sends {
+		r.link.send(send.To, send.Message)
+	}
+	for _, list := range effects.Lists {
+		offer(r.lists, list)
+	}
+	for _, ship := range effects.Ships {
+		offer(r.ships, ship)
+	}
+}
+
+func (r *Repairer) regionOf(id roster.RelayID) roster.Region {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.roster.RegionOf(id)
+}

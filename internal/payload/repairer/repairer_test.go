@@ -1,0 +1,169 @@
+package repairer
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+var noon = time.Unix(1_800_000_000, 0)
+
+// cluster is three voters in three regions, with real stores and couriers on a fake clock and network.
+type cluster struct {
+	t        *testing.T
+	roster   *roster.Roster
+	relays   [3]*relay
+	handlers sync.Map
+	blocks   []storetest.Block
+}
+
+type relay struct {
+	*Repairer
+	cluster *cluster
+	id      roster.RelayID
+	files   vfs.FS
+	disk    *store.Store
+	stop    func()
+}
+
+func (r *relay) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) {
+	r.cluster.handlers.Store(r.id, handler)
+}
+
+func (r *relay) Send(to roster.RelayID, _ transport.Channel, msg []byte) {
+	time.AfterFunc(50*time.Millisecond, func() {
+		if handler, ok := r.cluster.handlers.Load(to); ok {
+			handler.(func(roster.RelayID, []byte))(r.id, msg)
+		}
+	})
+}
+
+func (r *relay) SendBulk(to roster.RelayID, ch transport.Channel, parts [][]byte, _ transport.Urgency) {
+	r.Send(to, ch, bytes.Join(parts, nil))
+}
+
+func lastClosed() auction.Slot { return 100 }
+
+func threeVoters(t testing.TB) *roster.Roster {
+	members, err := roster.New([]roster.Member{{ID: 0, Region: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
+	require.NoError(t, err)
+	return members
+}
+
+func newCluster(t *testing.T, bids int) *cluster {
+	c := &cluster{t: t, roster: threeVoters(t)}
+	for _, id := range c.roster.AllVoters() {
+		c.start(id, vfs.NewMem())
+	}
+	builder := storetest.NewBuilder(1)
+	blob := builder.Pieces(1, 20_000)
+	for i := range bids {
+		b := builder.Block(auction.Slot(i/20), blob)
+		c.blocks = append(c.blocks, b)
+		for _, r := range c.relays[:2] {
+			require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
+		}
+	}
+	c.settle()
+	return c
+}
+
+func (c *cluster) start(id roster.RelayID, files vfs.FS) {
+	if old := c.relays[id]; old != nil {
+		old.stop()
+	}
+	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
+	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed})
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(c.t, r.Run(ctx)) })
+	r.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(r.stop)
+	c.relays[id] = r
+}
+
+func (c *cluster) settle() {
+	c.t.Helper()
+	for start := time.Now(); slices.ContainsFunc(c.relays[:], func(r *relay) bool { return r.Pending() > 0 }); {
+		require.Less(c.t, time.Since(start), time.Minute, "repair never finished")
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (c *cluster) requireTwoCopies() {
+	c.t.Helper()
+	for _, b := range c.blocks {
+		copies := 0
+		for _, r := range c.relays {
+			if _, p, err := r.disk.Get(b.Ref()); err == nil {
+				require.Equal(c.t, b.Payload, p)
+				record, err := r.disk.Record(b.Ref())
+				require.NoError(c.t, err)
+				require.Equal(c.t, store.Record{Bid: b.Bid, ReceivedAt: noon}, record)
+				copies++
+			}
+		}
+		require.GreaterOrEqual(c.t, copies, 2)
+	}
+}
+
+func TestWipingEveryRelayInTurnLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 60)
+		for _, id := range c.roster.AllVoters() {
+			c.start(id, vfs.NewMem())
+			c.settle()
+			c.requireTwoCopies()
+		}
+	})
+}
+
+func TestScrubbingFindsAndHealsALostPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 40)
+		time.Sleep(time.Second)
+		require.NoError(t, c.relays[0].files.RemoveAll(storetest.Dir+"/packs"))
+		time.Sleep(2 * scrubRest)
+		c.settle()
+		c.requireTwoCopies()
+	})
+}
+
+func FuzzMessages(f *testing.F) {
+	for _, msg := range []repair.Message{
+		{Hello: &repair.Hello{HearsYou: true}},
+		{Query: &repair.Query{Slots: repair.Span{First: 9, Last: 1}}},
+		{Inventory: &repair.Inventory{Round: 1, Refs: make([]auction.Ref, 2), Floor: 3}},
+		{Order: &repair.Order{To: 2}},
+		{Stored: &repair.Stored{Bytes: 1}},
+	} {
+		f.Add(append([]byte{forMachine}, encode(msg)...))
+	}
+	f.Fuzz(func(t *testing.T, msg []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1)
+			c.start(0, vfs.NewMem())
+			c.relays[1].Send(0, transport.Repair, msg)
+			c.settle()
+			c.requireTwoCopies()
+		})
+	})
+}

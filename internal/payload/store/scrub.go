@@ -1,0 +1,60 @@
+package store
+
+import (
+	"errors"
+	"hash/crc32"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Scrub checks the bytes of a slot against their checksums, and drops the bids
+// that are corrupt. It calls pace after each read, and stops if that returns false.
+func (s *Store) Scrub(slot auction.Slot, pace func(bytes int) bool) error {
+	entries, err := s.index.list(slotPrefix(slot))
+	if err != nil {
+		return err
+	}
+	// Bids share pieces within a pack, so one bad checksum puts all of them in doubt.
+	suspect := packsWithGaps(entries)
+	for _, e := range entries {
+		at := e.Place
+		own, err := s.packs.read(slot, at.Pack, extent{at.Start, at.End - at.Start})
+		if err != nil || crc32.Checksum(own[0], castagnoli) != at.Checksum {
+			suspect[at.Pack] = true
+		}
+		if !pace(int(at.End - at.Start)) {
+			return nil
+		}
+	}
+	for _, e := range entries {
+		if !suspect[e.Place.Pack] {
+			continue
+		}
+		_, p, err := s.Get(e.Bid.Ref())
+		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		if !pace(p.Size()) {
+			break
+		}
+	}
+	return nil
+}
+
+// packsWithGaps returns the packs that have bytes whose bid is no longer in the
+// index. No checksum covers those bytes, and yet later bids may rely on them.
+func packsWithGaps(entries []*entry) map[uint64]bool {
+	covered, size := map[uint64]uint32{}, map[uint64]uint32{}
+	for _, e := range entries {
+		at := e.Place
+		covered[at.Pack] += at.End - at.Start
+		size[at.Pack] = max(size[at.Pack], at.End)
+	}
+	gaps := map[uint64]bool{}
+	for pack := range size {
+		if covered[pack] < size[pack] {
+			gaps[pack] = true
+		}
+	}
+	return gaps
+}

@@ -1,0 +1,51 @@
+package transfer
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+// wire hands whatever is sent straight to the last handler set.
+type wire struct {
+	receive func(roster.RelayID, []byte)
+	bytes   int
+}
+
+func (w *wire) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) { w.receive = handler }
+func (w *wire) Send(roster.RelayID, transport.Channel, []byte)                   { panic("nothing is lost") }
+
+func (w *wire) SendBulk(_ roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency) {
+	msg := bytes.Join(parts, nil)
+	w.bytes += len(msg)
+	w.receive(gate, msg)
+}
+
+// BenchmarkShip times a 1.5 MB bid from Add at one courier to Arrived at a far one.
+func BenchmarkShip(b *testing.B) {
+	for _, c := range []struct {
+		name               string
+		txs, newTxs, blobs int
+	}{{"shared", 500, 25, 9}, {"unique", 3000, 3000, 0}} {
+		b.Run(c.name, func(b *testing.B) {
+			link, arrived, builder := &wire{}, make(chan bool), storetest.NewBuilder(1)
+			from := New(link, nil, regionOf, gate, nil)
+			New(link, nil, regionOf, holder, func(roster.RelayID, *auction.Bid, []byte, int) { arrived <- true })
+			txs, blobs := builder.Pieces(c.txs, 500), builder.Pieces(c.blobs, blobSize)
+			for b.Loop() {
+				b.StopTimer()
+				txs = builder.Replace(txs, c.newTxs)
+				block := builder.Block(7, txs, blobs)
+				b.StartTimer()
+				from.Add(block.Bid, block.Payload)
+				from.Ship(holder, block.Ref(), nil, transport.Urgent)
+				<-arrived
+			}
+			b.ReportMetric(float64(link.bytes)/float64(b.N), "sent-B/op")
+		})
+	}
+}

@@ -1,0 +1,204 @@
+// Package rpc makes calls between relays over the transport's Calls channel.
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+const (
+	// A small request is repeated before its answer can be late, so a loss costs little.
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = 500 * time.Millisecond
+	// The transport repairs large messages itself, so they are repeated only in case it gave up.
+	bulkRetry = 3 * time.Second
+
+	maxHandlerTime = 30 * time.Second
+	maxServing     = 1024
+	maxBodySize    = transport.MaxMessageSize - maxHeaderSize
+)
+
+// Method names a procedure, in at most 255 bytes.
+type Method = string
+
+// Handler answers a call. It may run more than once for one call, so it must be idempotent.
+// Its context ends at the caller's deadline, or after 30 s. Its reply must never change afterwards.
+type Handler = func(ctx context.Context, from roster.RelayID, request []byte) ([]byte, error)
+
+// RemoteError is the error that a peer's handler returned.
+type RemoteError struct{ Message string }
+
+func (e *RemoteError) Error() string { return e.Message }
+
+type callID struct {
+	peer roster.RelayID
+	id   uint64
+}
+
+// Peers is an Endpoint, or a test's stand-in for one.
+type Peers interface {
+	Handle(method Method, handler Handler)
+	SetUrgency(method Method, urgency transport.Urgency)
+	Call(ctx context.Context, to roster.RelayID, method Method, request []byte) ([]byte, error)
+}
+
+// Endpoint makes and answers calls.
+type Endpoint struct {
+	transport *transport.Transport
+
+	mu        sync.Mutex
+	handlers  map[Method]Handler
+	urgencies map[Method]transport.Urgency
+	waiting   map[callID]chan message
+	serving   map[callID]struct{} // calls whose repeats are ignored
+}
+
+// New takes over the Calls channel of t, which must not be running yet.
+func New(t *transport.Transport) *Endpoint {
+	e := &Endpoint{
+		transport: t, handlers: map[Method]Handler{}, urgencies: map[Method]transport.Urgency{},
+		waiting: map[callID]chan message{}, serving: map[callID]struct{}{},
+	}
+	t.Handle(transport.Calls, e.receive)
+	return e
+}
+
+// Handle sets a method's handler. Each call runs on a goroutine of its own.
+func (e *Endpoint) Handle(method Method, handler Handler) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.handlers[method] = handler
+}
+
+// SetUrgency sets the urgency of a method's large requests and replies, which is otherwise Urgent.
+func (e *Endpoint) SetUrgency(method Method, urgency transport.Urgency) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.urgencies[method] = urgency
+}
+
+func (e *Endpoint) urgency(method Method) transport.Urgency {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.urgencies[method]
+}
+
+// Call asks a peer, again and again, until it answers or ctx ends. The request must never change afterwards.
+func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, request []byte) ([]byte, error) {
+	switch {
+	case !e.transport.HasPeer(to):
+		return nil, fmt.Errorf("calling %s: relay %d is not a peer", method, to)
+	case len(method) > math.MaxUint8 || len(request) > maxBodySize:
+		return nil, fmt.Errorf("calling %s: the request of %d bytes, or the method's name, is too long", method, len(request))
+	}
+	call := callID{to, rand.Uint64()} //nolint:gosec // only needs to differ, across restarts too
+	answers, stop := e.await(call)
+	defer stop()
+	for retry := firstRetry; ctx.Err() == nil; retry = min(retry*3/2, lastRetry) {
+		wait := retry
+		if e.send(to, message{kind: kindRequest, id: call.id, timeout: timeLeft(ctx), method: method, body: request}, e.urgency(method)) {
+			wait = bulkRetry
+		}
+		select {
+		case answer := <-answers:
+			if answer.kind == kindFailure {
+				return nil, &RemoteError{string(answer.body)}
+			}
+			return answer.body, nil
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+	return nil, fmt.Errorf("calling %s on relay %d: %w", method, to, ctx.Err())
+}
+
+func timeLeft(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(max(time.Until(deadline), 0), maxHandlerTime)
+	}
+	return maxHandlerTime
+}
+
+func (e *Endpoint) await(call callID) (answers chan message, stop func()) {
+	answers = make(chan message, 1)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.waiting[call] = answers
+	return answers, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.waiting, call)
+	}
+}
+
+// send reports whether the message was large enough to go as bulk.
+func (e *Endpoint) send(to roster.RelayID, m message, urgency transport.Urgency) (bulk bool) {
+	header := m.header()
+	if len(header)+len(m.body) > transport.MaxControlSize {
+		e.transport.SendBulk(to, transport.Calls, [][]byte{header, m.body}, urgency)
+		return true
+	}
+	e.transport.Send(to, transport.Calls, append(header, m.body...))
+	return false
+}
+
+func (e *Endpoint) receive(from roster.RelayID, data []byte) {
+	m, ok := parseMessage(data)
+	if !ok {
+		return
+	}
+	call := callID{from, m.id}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if m.kind == kindRequest {
+		e.admit(call, m)
+	} else if answers, ok := e.waiting[call]; ok {
+		delete(e.waiting, call)
+		answers <- m
+	}
+}
+
+// admit starts a request's handler, or refuses it. The caller holds e.mu.
+func (e *Endpoint) admit(call callID, request message) {
+	handler, known := e.handlers[request.method]
+	switch _, repeat := e.serving[call]; {
+	case repeat:
+	case !known:
+		e.send(call.peer, failure(call.id, fmt.Errorf("unknown method %q", request.method)), transport.Urgent)
+	case len(e.serving) >= maxServing:
+		e.send(call.peer, failure(call.id, fmt.Errorf("busy with %d calls", maxServing)), transport.Urgent)
+	default:
+		e.serving[call] = struct{}{}
+		go e.serve(call, handler, request)
+	}
+}
+
+func (e *Endpoint) serve(call callID, handler Handler, request message) {
+	ctx, cancel := context.WithTimeout(context.Background(), min(request.timeout, maxHandlerTime))
+	defer cancel()
+	body, err := handler(ctx, call.peer, request.body)
+	if err == nil && len(body) > maxBodySize {
+		err = fmt.Errorf("the reply of %d bytes is too long", len(body))
+	}
+	answer := message{kind: kindReply, id: call.id, body: body}
+	if err != nil {
+		answer = failure(call.id, err)
+	}
+	finish := func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.serving, call)
+	}
+	if e.send(call.peer, answer, e.urgency(request.method)) {
+		time.AfterFunc(bulkRetry, finish)
+	} else {
+		finish()
+	}
+}

@@ -1,0 +1,84 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport/transporttest"
+)
+
+func pair(t *testing.T, link shaper.Link) (caller, server *Endpoint) {
+	n := transporttest.New(t, link, 0, 1)
+	caller, server = New(n.Relays[0]), New(n.Relays[1])
+	n.Start(0)
+	n.Start(1)
+	return caller, server
+}
+
+func TestCallsOfAnySizeSurviveLoss(t *testing.T) {
+	caller, server := pair(t, shaper.Link{Loss: 0.2})
+	server.Handle("twice", func(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
+		return bytes.Repeat(request, 2), nil
+	})
+	for _, size := range []int{0, 1, 10, 100, 1000, 15_000, 300_000} {
+		reply, err := caller.Call(t.Context(), 1, "twice", bytes.Repeat([]byte{7}, size))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(bytes.Repeat([]byte{7}, 2*size), reply))
+	}
+}
+
+func TestFailuresReachTheCaller(t *testing.T) {
+	caller, server := pair(t, shaper.Link{})
+	server.Handle("fail", func(context.Context, roster.RelayID, []byte) ([]byte, error) { return nil, errors.New("no such bid") })
+
+	_, err := caller.Call(t.Context(), 1, "fail", nil)
+	require.Equal(t, &RemoteError{"no such bid"}, err)
+	_, err = caller.Call(t.Context(), 1, "missing", nil)
+	require.ErrorContains(t, err, `unknown method "missing"`)
+	_, err = caller.Call(t.Context(), 9, "fail", nil)
+	require.ErrorContains(t, err, "not a peer")
+}
+
+func TestACallEndsWithItsContext(t *testing.T) {
+	caller, _ := pair(t, shaper.Link{Loss: 1})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err := caller.Call(ctx, 1, "anything", nil)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Empty(t, caller.waiting)
+}
+
+func TestRepeatsOfARunningCallAreIgnored(t *testing.T) {
+	_, server := pair(t, shaper.Link{})
+	started := make(chan uint8, 3)
+	server.Handle("wait", func(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
+		started <- request[0]
+		<-t.Context().Done()
+		return nil, nil
+	})
+	request := func(id uint8) []byte {
+		return append(message{kind: kindRequest, id: uint64(id), method: "wait"}.header(), id)
+	}
+	server.receive(0, request(1))
+	require.EqualValues(t, 1, <-started)
+	server.receive(0, request(1))
+	server.receive(0, request(2))
+	require.EqualValues(t, 2, <-started)
+	require.Empty(t, started)
+}
+
+func FuzzMessage(f *testing.F) {
+	f.Add(append(message{kind: kindRequest, id: 1, timeout: time.Second, method: "get"}.header(), "body"...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, ok := parseMessage(data); ok {
+			require.Equal(t, data, append(m.header(), m.body...))
+		}
+	})
+}

@@ -1,0 +1,214 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/peer/erasure"
+	"github.com/tollgate-relay/tollgate/internal/peer/udp"
+)
+
+const (
+	// MaxControlSize is the size of the largest message that Send does not hand to SendBulk.
+	MaxControlSize = 16 * maxShardSize
+
+	maxControlMessages = 1024 // queued for one peer
+	maxControlBytes    = 1 << 20
+	maxHeldMessages    = 64 // queued for a peer with no session
+	maxHeldAge         = 2 * time.Second
+	controlRisk        = 0.006 // accepted chance of losing a message of several packets
+	controlBatch       = 40    // full packets per system call, which fit in one run
+)
+
+type controlMessage struct {
+	channel Channel
+	data    []byte
+	queued  time.Time
+}
+
+// controlQueue is the control messages waiting for one peer.
+type controlQueue struct {
+	messages []controlMessage
+	bytes    int
+	listed   bool // in controlSender.ready
+}
+
+// trim drops the oldest messages until the queue is within its limits, and returns how many.
+func (q *controlQueue) trim(limit int, now time.Time) (dropped uint64) {
+	for len(q.messages) > 0 && (len(q.messages) > limit || q.bytes > maxControlBytes || now.Sub(q.messages[0].queued) > maxHeldAge) {
+		q.bytes -= len(q.messages[0].data)
+		q.messages[0] = controlMessage{}
+		q.messages = q.messages[1:]
+		dropped++
+	}
+	return dropped
+}
+
+// controlSender sends control messages as soon as its goroutine wakes, or a Gather ends. Those that
+// were queued for one peer by then share packets.
+type controlSender struct {
+	t    *Transport
+	wake wait.Signal
+
+	mu    sync.Mutex
+	ready []*peer
+	// gathering counts the calls of Gather under way.
+	gathering int
+
+	sending sync.Mutex // guards the rest
+	peers   []*peer
+	writer  *udp.Writer
+	buffer  []byte
+	runs    []udp.Run
+	sharder sharder
+}
+
+func newControlSender(t *Transport) *controlSender {
+	return &controlSender{
+		t: t, wake: wait.NewSignal(), writer: udp.NewWriter(t.sockets[controlLane]),
+		buffer: make([]byte, 0, controlBatch*MaxPacketSize),
+	}
+}
+
+func (c *controlSender) enqueue(p *peer, m controlMessage) {
+	c.mu.Lock()
+	p.control.messages = append(p.control.messages, m)
+	p.control.bytes += len(m.data)
+	c.t.counters.controlDropped.Add(p.control.trim(maxControlMessages, m.queued))
+	c.mu.Unlock()
+	c.resume(p)
+}
+
+// resume has the peer's queue looked at.
+func (c *controlSender) resume(p *peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !p.control.listed && len(p.control.messages) > 0 {
+		p.control.listed = true
+		c.ready = append(c.ready, p)
+		if c.gathering == 0 {
+			c.wake.Raise()
+		}
+	}
+}
+
+// Gather runs work, which must be quick, and then sends the control messages that were queued
+// meanwhile. That saves waking a thread to send them.
+func (t *Transport) Gather(work func()) {
+	c := t.control
+	c.mu.Lock()
+	c.gathering++
+	c.mu.Unlock()
+	work()
+	c.mu.Lock()
+	c.gathering--
+	queued := len(c.ready) > 0
+	c.mu.Unlock()
+	if queued {
+		c.sendQueued()
+	}
+}
+
+func (c *controlSender) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wake:
+			c.sendQueued()
+		}
+	}
+}
+
+func (c *controlSender) sendQueued() {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	c.mu.Lock()
+	c.peers, c.ready = c.ready, c.peers[:0]
+	c.mu.Unlock()
+	now := time.Now()
+	for _, p := range c.peers {
+		if s, messages := c.take(p, now); s != nil {
+			c.send(p, s, messages)
+		}
+	}
+	c.flush()
+}
+
+// take empties the peer's queue, if there is a session to send it on.
+func (c *controlSender) take(p *peer, now time.Time) (*session, []controlMessage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	q := &p.control
+	q.listed = false
+	s := c.t.sessionFor(p, now)
+	if s == nil {
+		c.t.counters.controlDropped.Add(q.trim(maxHeldMessages, now))
+		return nil, nil
+	}
+	c.t.counters.controlDropped.Add(q.trim(maxControlMessages, now))
+	messages := q.messages
+	q.messages, q.bytes = nil, 0
+	return s, messages
+}
+
+func (c *controlSender) send(p *peer, s *session, messages []controlMessage) {
+	for len(messages) > 0 {
+		if m := messages[0]; len(m.data) > maxWholeMessage {
+			c.sendShards(p, s, m)
+			messages = messages[1:]
+			continue
+		}
+		c.addPacket(p, s, func(dst []byte) []byte {
+			limit := len(dst) + maxFrameSize
+			dst = append(dst, frameMessages)
+			for len(messages) > 0 && len(dst)+messageHeaderSize+len(messages[0].data) <= limit {
+				dst = appendMessage(dst, messages[0].channel, messages[0].data)
+				messages = messages[1:]
+			}
+			return dst
+		})
+	}
+}
+
+// sendShards sends a message of several packets, with parity in place of any repair.
+func (c *controlSender) sendShards(p *peer, s *session, m controlMessage) {
+	src := newSource(m.channel, [][]byte{m.data})
+	src.id = p.messageIDs[controlLane].Add(1)
+	parity := erasure.ParityFor(src.shards, c.t.bulk.expectedLoss(p), controlRisk)
+	if p.far {
+		parity = max(parity, 1)
+	}
+	for i := range src.shards + parity {
+		id := shardID{index: uint8(i)}
+		if i >= src.shards {
+			id = parityShard(0, i-src.shards)
+		}
+		c.addPacket(p, s, func(dst []byte) []byte { return c.sharder.appendFrame(dst, src, id, 0) })
+	}
+}
+
+func (c *controlSender) addPacket(p *peer, s *session, appendFrame func([]byte) []byte) {
+	if cap(c.buffer)-len(c.buffer) < MaxPacketSize {
+		c.flush()
+	}
+	start := len(c.buffer)
+	c.buffer = s.seal(appendFrame(c.t.beginPacket(c.buffer, p, s, controlLane)), start)
+	packet := c.buffer[start:]
+	c.t.counters.controlPacketsSent.Add(1)
+	c.t.counters.sent(p, len(packet))
+	// The shards of a message are of one size, so they cross the kernel together.
+	addr := p.addr.Load()
+	if last := len(c.runs) - 1; last >= 0 && c.runs[last].Addr == addr && c.runs[last].PacketSize == len(packet) {
+		c.runs[last].Data = c.buffer[start-len(c.runs[last].Data):]
+	} else {
+		c.runs = append(c.runs, udp.Run{Data: packet, PacketSize: len(packet), Addr: addr})
+	}
+}
+
+func (c *controlSender) flush() {
+	c.t.counters.sendErrors.Add(uint64(c.writer.Write(c.runs...)))
+	c.buffer, c.runs = c.buffer[:0], c.runs[:0]
+}

@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+)
+
+// warmUpPerPeer spreads the handshakes that no message is waiting for over a time that
+// grows with the roster. A relay that everyone wants a session with then has to answer
+// at the same rate in any network, even if all start at once.
+const warmUpPerPeer = 4 * time.Millisecond
+
+// keepWarm shakes hands with the warm peers, at the start and whenever the peers change.
+func (t *Transport) keepWarm(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.peersChanged:
+			t.warmUp(ctx)
+		}
+	}
+}
+
+func (t *Transport) warmUp(ctx context.Context) {
+	turns := t.warmUpTurns()
+	began := time.Now()
+	for i, p := range turns {
+		if p != nil && wait.Until(ctx, began.Add(time.Duration(i)*warmUpPerPeer)) {
+			t.sessionFor(p, time.Now())
+		}
+	}
+}
+
+// warmUpTurns lists the peers in a random order, with nil for each that is not warm.
+func (t *Transport) warmUpTurns() (turns []*peer) {
+	t.peersMu.Lock()
+	defer t.peersMu.Unlock()
+	for _, p := range *t.peers.Load() {
+		if !p.Warm {
+			p = nil
+		}
+		turns = append(turns, p)
+	}
+	rand.Shuffle(len(turns), func(i, j int) { turns[i], turns[j] = turns[j], turns[i] })
+	return turns
+}

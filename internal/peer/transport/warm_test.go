@@ -1,0 +1,29 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func TestFewWarmPeersAreSpreadOverTheTurnsOfAll(t *testing.T) {
+	const relays, voters = 1000, 35
+	config := Config{Self: relays, Listen: "127.0.0.1:0"}
+	for id := range roster.RelayID(relays) {
+		config.Peers = append(config.Peers, Peer{ID: id, Warm: id < voters})
+	}
+	follower, err := Listen(config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, follower.Close()) }()
+
+	turns := follower.warmUpTurns()
+	require.Len(t, turns, relays)
+	taken := func(turns []*peer) int {
+		return len(slices.DeleteFunc(slices.Clone(turns), func(p *peer) bool { return p == nil }))
+	}
+	require.Equal(t, voters, taken(turns))
+	require.Less(t, taken(turns[:relays/10]), voters*2/3)
+}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Row is what the public may know of a bid. It leaves out the builder's
+// signature, with which anyone could submit the bid again.
+type Row struct {
+	_            struct{} `cbor:",toarray"`
+	ID           auction.Hash
+	Key          auction.Key
+	Rank         auction.Rank
+	Proposer     auction.PublicKey
+	FeeRecipient eth.Address
+	GasLimit     uint64
+	GasUsed      uint64
+	BlockNumber  uint64
+	NumTx        uint64
+	// ReceivedMs is when a holder first stored the bid, in Unix milliseconds.
+	// It is zero for a delivered block.
+	ReceivedMs int64
+}
+
+func rowOf(bid *auction.Bid) (Row, error) {
+	header, err := eth.ParseHeader(bid)
+	if err != nil {
+		return Row{}, err
+	}
+	trace := header.Trace()
+	return Row{
+		ID: bid.ID, Key: bid.Key, Rank: bid.Rank, Proposer: trace.Proposer, FeeRecipient: trace.FeeRecipient,
+		GasLimit: trace.GasLimit, GasUsed: trace.GasUsed, BlockNumber: header.BlockNumber, NumTx: uint64(header.NumTx),
+	}, nil
+}
+
+// place returns bytes that sort as the row does, by value or else by slot.
+func (r *Row) place(byValue bool) []byte {
+	slot := bigEndian(uint64(r.Key.Slot))
+	if byValue {
+		return slices.Concat(r.Rank.Value[:], slot, r.ID[:])
+	}
+	return slices.Concat(slot, r.Rank.Value[:], r.ID[:])
+}
+
+func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// merge combines the answers of several relays. The result depends only on the
+// set of rows, and not on who gave which.
+func merge(q Query, rows []Row) []Row {
+	earliest := map[auction.Hash]Row{}
+	for _, row := range rows {
+		if held, seen := earliest[row.ID]; !seen || row.ReceivedMs < held.ReceivedMs {
+			earliest[row.ID] = row
+		}
+	}
+	merged := make([]Row, 0, len(earliest))
+	for _, row := range earliest {
+		merged = append(merged, row)
+	}
+	byValue := q.Order != NewestFirst
+	slices.SortFunc(merged, func(a, b Row) int { return bytes.Compare(b.place(byValue), a.place(byValue)) })
+	if q.Order == LowestFirst {
+		slices.Reverse(merged)
+	}
+	return merged[:min(len(merged), q.Limit)]
+}
