@@ -17,7 +17,8 @@ package builder
 import (
 	"encoding/binary"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/bls"
+	ssz "github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -33,7 +34,7 @@ type (
 	// Value is an amount of wei, a big-endian [32]byte. Its method Big converts it.
 	Value = auction.Value
 	// SecretKey is the BLS key that signs a builder's bids. See ParseSecretKey.
-	SecretKey = eth.SecretKey
+	SecretKey = bls.SecretKey
 	// Piece is a run of a submission's bytes, Data, with its SHA-256 hash, Name.
 	Piece = payload.Piece
 	// Code is a string that gives the stable cause of an answer.
@@ -62,10 +63,10 @@ const (
 )
 
 // ParseSecretKey reads a BLS secret key in hex.
-func ParseSecretKey(hex string) (*SecretKey, error) { return eth.ParseSecretKey(hex) }
+func ParseSecretKey(hex string) (*SecretKey, error) { return bls.ParseSecretKey(hex) }
 
 // SignedTrace is a BidTrace in SSZ, followed by the builder's signature of it.
-type SignedTrace [eth.SignedTraceSize]byte
+type SignedTrace [ssz.SignedTraceSize]byte
 
 // Slot returns the slot that the bid is for.
 func (t *SignedTrace) Slot() Slot { return Slot(binary.LittleEndian.Uint64(t[:8])) }
@@ -86,20 +87,16 @@ type Bid struct {
 // Cut divides a SubmitBlockRequest in SSZ into pieces, which may point into
 // it. fork is "electra" or "fulu".
 func Cut(fork string, submission []byte) ([]Piece, error) {
-	parsed, err := eth.ParseFork(fork)
+	parsed, err := ssz.ParseFork(fork)
 	if err != nil {
 		return nil, err
 	}
-	return eth.SplitSSZ(parsed, submission)
+	return ssz.SplitSSZ(parsed, submission)
 }
 
 // TraceOf reads the signed trace at the start of a SubmitBlockRequest in SSZ.
 func TraceOf(submission []byte) (SignedTrace, error) {
-	trace, err := eth.TraceFromPrefix(submission)
-	if err != nil {
-		return SignedTrace{}, err
-	}
-	return SignedTrace(trace.Append(nil)), nil
+	return ssz.SignedTrace(submission)
 }
 
 // Answer is the relay's last word on a bid.

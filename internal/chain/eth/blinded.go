@@ -7,6 +7,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/electra"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -42,12 +43,12 @@ func ParseBlindedBlock(network *Network, body []byte, isSSZ bool) (*BlindedBlock
 		err = unmarshalCanonical(ssz, signed)
 	}
 	if err != nil {
-		return nil, malformed("signed blinded block", err)
+		return nil, submission.Malformed("signed blinded block", err)
 	}
 	block := signed.Message
 	root, err := block.HashTreeRoot()
 	if err != nil {
-		return nil, malformed("signed blinded block", err)
+		return nil, submission.Malformed("signed blinded block", err)
 	}
 	fork, err := network.ForkAt(auction.Slot(block.Slot))
 	if err != nil {
@@ -85,13 +86,13 @@ func (b *BlindedBlock) SSZ() []byte { return b.ssz }
 // BlockContents puts the payload into the signed block, and returns the SSZ
 // that a beacon node takes for publishing. The caller has compared the seals.
 func BlockContents(fork Fork, block *BlindedBlock, p payload.Payload) ([]byte, error) {
-	b, err := sortPieces(fork, p)
+	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return nil, err
 	}
 	var execution deneb.ExecutionPayload
-	if err := execution.UnmarshalSSZ(b.frame.joinExecution(b.transactions).bytes()); err != nil {
-		return nil, malformed("execution payload", err)
+	if err := execution.UnmarshalSSZ(b.Frame.JoinExecution(b.Transactions).Bytes()); err != nil {
+		return nil, submission.Malformed("execution payload", err)
 	}
 	if auction.Hash(execution.BlockHash) != block.BlockHash {
 		return nil, auction.Refuse(auction.BlockMismatch, "the signed block is for block hash %s, not %s", block.BlockHash, execution.BlockHash)
@@ -100,8 +101,8 @@ func BlockContents(fork Fork, block *BlindedBlock, p payload.Payload) ([]byte, e
 	if err != nil {
 		return nil, fmt.Errorf("encode block: %w", err)
 	}
-	_, proofs, blobs := blobColumns(b.blobs)
-	return allVariable(3).join(nil, rope{signed}, proofs, blobs).bytes(), nil
+	_, proofs, blobs := submission.BlobColumns(b.Blobs)
+	return submission.Container(submission.Rope{signed}, proofs, blobs).Bytes(), nil
 }
 
 func unblind(signed *apielectra.SignedBlindedBeaconBlock, execution *deneb.ExecutionPayload) *electra.SignedBeaconBlock {
@@ -135,12 +136,12 @@ func unblind(signed *apielectra.SignedBlindedBeaconBlock, execution *deneb.Execu
 // PayloadReply is the response body of the v1 blinded blocks endpoint: the
 // execution payload and the blobs bundle. In JSON it is {"version":…,"data":…}.
 func PayloadReply(fork Fork, p payload.Payload, isSSZ bool) ([]byte, error) {
-	b, err := sortPieces(fork, p)
+	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return nil, err
 	}
 	if isSSZ {
-		return allVariable(2).join(nil, b.frame.joinExecution(b.transactions), joinBundle(b.blobs)).bytes(), nil
+		return submission.Container(b.Frame.JoinExecution(b.Transactions), submission.JoinBundle(b.Blobs)).Bytes(), nil
 	}
 	outline, err := newOutline(b)
 	if err != nil {

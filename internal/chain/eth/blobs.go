@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/kzg"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -24,7 +25,7 @@ const (
 // bid. If it returns false for whatever reason, the blob is checked here.
 type BlobHelper func(slot auction.Slot, position int, blob payload.Piece) (valid bool)
 
-type blobVerifier func(fork Fork, piece blobPiece, cores int) error
+type blobVerifier func(fork Fork, piece submission.BlobPiece, cores int) error
 
 // blobChecker verifies each distinct blob once, however many bids wait for it.
 type blobChecker struct {
@@ -50,7 +51,7 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	}
 	var unknown []int
 	for i, blob := range blobs {
-		if VersionedHash(blobPiece(blob.Data).commitment()) != auction.Hash(versionedHashes[i]) {
+		if VersionedHash(submission.BlobPiece(blob.Data).Commitment()) != auction.Hash(versionedHashes[i]) {
 			return auction.Refuse(auction.BadPayload, "commitment %d does not match its transaction's versioned hash", i)
 		}
 		if c.isNew(slot, blob) {
@@ -100,9 +101,9 @@ func VersionedHash(commitment []byte) auction.Hash {
 }
 
 // verifyBlob checks a blob's proofs, and in Fulu divides its cells among cores.
-func verifyBlob(fork Fork, piece blobPiece, cores int) error {
+func verifyBlob(fork Fork, piece submission.BlobPiece, cores int) error {
 	if fork == Electra {
-		return kzg.VerifyBlobProof(piece.blob(), piece.commitment(), piece.proofs())
+		return kzg.VerifyBlobProof(piece.Blob(), piece.Commitment(), piece.Proofs())
 	}
-	return kzg.VerifyCellProofs(piece.blob(), piece.commitment(), piece.proofs(), cores)
+	return kzg.VerifyCellProofs(piece.Blob(), piece.Commitment(), piece.Proofs(), cores)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -17,12 +18,12 @@ func TestBlobsThatNoHelperVouchesForAreCheckedHere(t *testing.T) {
 	var blobs []payload.Piece
 	var hashes []common.Hash
 	for i := range runtime.GOMAXPROCS(0) + 1 {
-		data := make([]byte, Fulu.blobPieceSize())
+		data := make([]byte, Fulu.BlobPieceSize())
 		data[0], data[1] = byte(i), byte(i>>8)
-		blobs, hashes = append(blobs, payload.NewPiece(data)), append(hashes, common.Hash(VersionedHash(blobPiece(data).commitment())))
+		blobs, hashes = append(blobs, payload.NewPiece(data)), append(hashes, common.Hash(VersionedHash(submission.BlobPiece(data).Commitment())))
 	}
 	var checkedHere atomic.Int32
-	checker := newBlobChecker(func(Fork, blobPiece, int) error {
+	checker := newBlobChecker(func(Fork, submission.BlobPiece, int) error {
 		checkedHere.Add(1)
 		return errors.New("bad proof")
 	})

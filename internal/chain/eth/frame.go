@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/trie"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -23,17 +24,17 @@ type Frame struct {
 
 // ParseFrame accepts only the one encoding that SSZ would give the frame.
 func ParseFrame(data []byte) (*Frame, error) {
-	s, err := cutSections(data)
+	s, err := submission.CutSections(data)
 	if err != nil {
 		return nil, err
 	}
-	if len(s.transactions) > 0 || len(s.bundle) > joinBundle(nil).size() {
+	if !s.IsFrame() {
 		return nil, auction.Refuse(auction.Malformed, "the frame must leave transactions and blobs to their own pieces")
 	}
 	// With no blobs, Fulu's container is also Electra's.
 	var request fulu.SubmitBlockRequest
 	if err := unmarshalCanonical(data, &request); err != nil {
-		return nil, malformed("submission", err)
+		return nil, submission.Malformed("submission", err)
 	}
 	return &Frame{traceOf(request.Message, request.Signature), request.ExecutionPayload, request.ExecutionRequests}, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/holiman/uint256"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -41,19 +42,19 @@ func newOffer(header *deneb.ExecutionPayloadHeader, commitments []deneb.KZGCommi
 }
 
 // newBid summarises a payload that has passed validation.
-func newBid(fork Fork, p payload.Payload, b *body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
-	header := binary.LittleEndian.AppendUint32([]byte{byte(fork)}, uint32(len(b.transactions)))
-	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.blobs)))
+func newBid(fork Fork, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
+	header := binary.LittleEndian.AppendUint32([]byte{byte(fork)}, uint32(len(b.Transactions)))
+	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.Blobs)))
 	header = frame.Trace.Append(header)
-	commitments := make([]deneb.KZGCommitment, len(b.blobs))
-	for i, blob := range b.blobs {
+	commitments := make([]deneb.KZGCommitment, len(b.Blobs))
+	for i, blob := range b.Blobs {
 		header = append(header, blob.Name[:]...)
-		commitments[i] = deneb.KZGCommitment(blobPiece(blob.Data).commitment())
+		commitments[i] = deneb.KZGCommitment(submission.BlobPiece(blob.Data).Commitment())
 	}
 	offer := newOffer(frame.header(transactionsRoot), commitments, frame.Requests)
 	encoded, err := offer.MarshalSSZ()
 	if err != nil {
-		return nil, malformed("submission", err)
+		return nil, submission.Malformed("submission", err)
 	}
 	return &auction.Bid{
 		ID:     frame.Trace.ID(),
@@ -61,7 +62,7 @@ func newBid(fork Fork, p payload.Payload, b *body, frame *Frame, transactionsRoo
 		Rank:   frame.Trace.Rank(),
 		Root:   p.Root(),
 		Seal:   rootOf(offer),
-		Header: rope{header, encoded}.bytes(),
+		Header: submission.Rope{header, encoded}.Bytes(),
 	}, nil
 }
 
@@ -109,7 +110,7 @@ func ParseHeader(bid *auction.Bid) (*Header, error) {
 	h := &Header{
 		Fork:  Fork(bid.Header[0]),
 		NumTx: int(binary.LittleEndian.Uint32(bid.Header[headerTxCountAt:])),
-		trace: decodeTrace(trace[:traceSize], trace[traceSize:]),
+		trace: decodeTrace(trace[:submission.TraceSize], trace[submission.TraceSize:]),
 	}
 	if err := guarded(func() error { return h.offer.UnmarshalSSZ(offer) }); err != nil {
 		return nil, fmt.Errorf("bid header: %w", err)

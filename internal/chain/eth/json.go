@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -66,7 +67,7 @@ const maxJSONValues = 2 * payload.MaxPieces
 // SplitJSON cuts a JSON submission into the pieces that SplitSSZ gives for the same submission.
 func SplitJSON(fork Fork, body []byte) (payload.Payload, error) {
 	if bytes.Count(body, []byte(",")) > maxJSONValues {
-		return nil, errTooManyPieces
+		return nil, submission.ErrTooManyPieces
 	}
 	var s submissionJSON
 	var frame []byte
@@ -77,17 +78,17 @@ func SplitJSON(fork Fork, body []byte) (payload.Payload, error) {
 		return err
 	})
 	if err != nil {
-		return nil, malformed("submission", err)
+		return nil, submission.Malformed("submission", err)
 	}
-	commitments, proofs := rope(recast[[]byte](s.Bundle.Commitments)), rope(recast[[]byte](s.Bundle.Proofs))
-	if slices.ContainsFunc(slices.Concat(commitments, proofs), func(point []byte) bool { return len(point) != pointSize }) {
-		return nil, auction.Refuse(auction.Malformed, "a blob's commitment or proof must have %d bytes", pointSize)
+	commitments, proofs := submission.Rope(recast[[]byte](s.Bundle.Commitments)), submission.Rope(recast[[]byte](s.Bundle.Proofs))
+	if slices.ContainsFunc(slices.Concat(commitments, proofs), func(point []byte) bool { return len(point) != submission.PointSize }) {
+		return nil, auction.Refuse(auction.Malformed, "a blob's commitment or proof must have %d bytes", submission.PointSize)
 	}
-	blobs, err := blobRows(fork, commitments.bytes(), proofs.bytes(), recast[[]byte](s.Bundle.Blobs))
+	blobs, err := submission.BlobRows(fork, commitments.Bytes(), proofs.Bytes(), recast[[]byte](s.Bundle.Blobs))
 	if err != nil {
 		return nil, err
 	}
-	return assemble(frame, recast[[]byte](s.Execution.Transactions), blobs)
+	return submission.Assemble(frame, recast[[]byte](s.Execution.Transactions), blobs)
 }
 
 func (s *submissionJSON) frame() ([]byte, error) {

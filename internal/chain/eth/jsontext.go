@@ -10,6 +10,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/go-json-experiment/json"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -25,7 +26,7 @@ type span struct {
 
 // SubmissionJSON returns the submission that was split into p.
 func SubmissionJSON(fork Fork, p payload.Payload) (*JSONText, error) {
-	b, err := sortPieces(fork, p)
+	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return nil, err
 	}
@@ -50,8 +51,8 @@ func JoinJSON(fork Fork, p payload.Payload) ([]byte, error) {
 }
 
 // newOutline returns a submission with its long lists left empty.
-func newOutline(b *body) (*submissionJSON, error) {
-	frame, err := ParseFrame(b.frame.whole)
+func newOutline(b *submission.Body) (*submissionJSON, error) {
+	frame, err := ParseFrame(b.Frame.Whole)
 	if err != nil {
 		return nil, err
 	}
@@ -70,15 +71,15 @@ func newOutline(b *body) (*submissionJSON, error) {
 
 // fillOutline puts the long lists into an encoded outline. Every string in one
 // is a name, a number or hex, so a builder cannot imitate a list's opening.
-func fillOutline(outline []byte, b *body) *JSONText {
-	transactions := make(rope, len(b.transactions))
+func fillOutline(outline []byte, b *submission.Body) *JSONText {
+	transactions := make(submission.Rope, len(b.Transactions))
 	for i := range transactions {
-		transactions[i] = b.transactions[i].Data
+		transactions[i] = b.Transactions[i].Data
 	}
-	commitments, proofs, blobs := blobColumns(b.blobs)
+	commitments, proofs, blobs := submission.BlobColumns(b.Blobs)
 
 	text := new(JSONText)
-	fill := func(opening string, items rope) {
+	fill := func(opening string, items submission.Rope) {
 		end := bytes.Index(outline, []byte(opening)) + len(opening)
 		text.spans = append(text.spans, span{data: outline[:end]})
 		text.appendItems(items)
@@ -86,13 +87,13 @@ func fillOutline(outline []byte, b *body) *JSONText {
 	}
 	fill(`"transactions":[`, transactions)
 	fill(`"commitments":[`, commitments)
-	fill(`"proofs":[`, slices.Collect(slices.Chunk(proofs.bytes(), pointSize)))
+	fill(`"proofs":[`, slices.Collect(slices.Chunk(proofs.Bytes(), submission.PointSize)))
 	fill(`"blobs":[`, blobs)
 	text.spans = append(text.spans, span{data: outline})
 	return text
 }
 
-func (t *JSONText) appendItems(items rope) {
+func (t *JSONText) appendItems(items submission.Rope) {
 	if len(items) == 0 {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 )
 
 // MessageFromJSON reads the trace, with no signature, from the start of a JSON
@@ -44,7 +45,7 @@ func readMember(object []byte, name string, into json.Unmarshaler) error {
 		err = guarded(func() error { return into.UnmarshalJSON(value) })
 	}
 	if err != nil {
-		return malformed("submission "+name, err)
+		return submission.Malformed("submission "+name, err)
 	}
 	return nil
 }

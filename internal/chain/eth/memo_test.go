@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -17,13 +18,13 @@ func TestConcurrentBidsShareOneProofCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var checks atomic.Int32
 		finish := make(chan struct{})
-		checker := newBlobChecker(func(Fork, blobPiece, int) error {
+		checker := newBlobChecker(func(Fork, submission.BlobPiece, int) error {
 			checks.Add(1)
 			<-finish
 			return nil
 		})
-		blob := payload.NewPiece(make([]byte, Fulu.blobPieceSize()))
-		hashes := []common.Hash{common.Hash(VersionedHash(blobPiece(blob.Data).commitment()))}
+		blob := payload.NewPiece(make([]byte, Fulu.BlobPieceSize()))
+		hashes := []common.Hash{common.Hash(VersionedHash(submission.BlobPiece(blob.Data).Commitment()))}
 		bid := func() { assert.NoError(t, checker.check(Fulu, 1, []payload.Piece{blob}, hashes, nil)) }
 
 		var bids sync.WaitGroup

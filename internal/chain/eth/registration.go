@@ -7,6 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/go-json-experiment/json"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/bls"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -28,7 +30,7 @@ func ParseRegistrations(body []byte, isSSZ bool) ([]Registration, error) {
 	var list []Registration
 	if !isSSZ {
 		if err := json.Unmarshal(body, &list); err != nil {
-			return nil, malformed("registrations", err)
+			return nil, submission.Malformed("registrations", err)
 		}
 		return list, nil
 	}
@@ -134,11 +136,11 @@ func VerifyRegistrations(network *Network, list []Registration) []error {
 	verdicts := make([]error, 0, len(list))
 	domain := network.BuilderDomain()
 	for chunk := range slices.Chunk(list, batchSize) {
-		batch := newSignatureBatch()
+		batch := bls.NewBatch()
 		for _, r := range chunk {
-			batch.add(r.Validator, r.root(), domain, r.Signature)
+			batch.Add(r.Validator, r.root(), domain, r.Signature)
 		}
-		allValid := batch.allValid()
+		allValid := batch.AllValid()
 		for _, r := range chunk {
 			var verdict error
 			if !allValid {

@@ -11,15 +11,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/holiman/uint256"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-)
-
-const (
-	traceSize = 236
-	// SignedTraceSize is the length of an encoded SignedTrace.
-	SignedTraceSize = traceSize + signatureSize
-	// PrefixSize is how much of an SSZ submission TraceFromPrefix needs.
-	PrefixSize = SignedTraceSize + 3*offsetSize
 )
 
 // Address is an execution-layer account.
@@ -47,18 +40,16 @@ func ParseSignedTrace(b []byte) (SignedTrace, error) {
 	if len(b) != SignedTraceSize {
 		return SignedTrace{}, auction.Refuse(auction.Malformed, "a signed trace has %d bytes, not %d", SignedTraceSize, len(b))
 	}
-	return decodeTrace(b[:traceSize], b[traceSize:]), nil
+	return decodeTrace(b[:submission.TraceSize], b[submission.TraceSize:]), nil
 }
 
 // TraceFromPrefix reads the trace from the first PrefixSize bytes of an SSZ submission.
 func TraceFromPrefix(b []byte) (SignedTrace, error) {
-	if len(b) < PrefixSize {
-		return SignedTrace{}, auction.Refuse(auction.Malformed, "submission is truncated at %d bytes", len(b))
+	signed, err := submission.SignedTrace(b)
+	if err != nil {
+		return SignedTrace{}, err
 	}
-	if readOffset(b[traceSize:]) != PrefixSize {
-		return SignedTrace{}, auction.Refuse(auction.Malformed, "not an Electra or Fulu submission in SSZ")
-	}
-	return decodeTrace(b[:traceSize], b[PrefixSize-signatureSize:PrefixSize]), nil
+	return ParseSignedTrace(signed[:])
 }
 
 func decodeTrace(message, signature []byte) SignedTrace {

@@ -6,6 +6,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -40,7 +41,7 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 	if err := trace.Suits(attributes, registration); err != nil {
 		return nil, err
 	}
-	b, err := sortPieces(fork, p)
+	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return nil, err
 	}
@@ -48,10 +49,10 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 	if err != nil {
 		return nil, err
 	}
-	if limit := v.network.MaxBlobs(trace.Slot); len(b.blobs) > limit {
-		return nil, auction.Refuse(auction.BadPayload, "block has %d blobs, over the limit of %d", len(b.blobs), limit)
+	if limit := v.network.MaxBlobs(trace.Slot); len(b.Blobs) > limit {
+		return nil, auction.Refuse(auction.BadPayload, "block has %d blobs, over the limit of %d", len(b.Blobs), limit)
 	}
-	digest, err := v.transactions.digest(trace.Slot, b.transactions)
+	digest, err := v.transactions.digest(trace.Slot, b.Transactions)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +60,7 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 		return nil, auction.Refuse(auction.BadPayload, "block hash %s does not match the payload, which hashes to %s", trace.BlockHash, hash)
 	}
 	// Proofs come last because they cost the most.
-	if err := v.blobs.check(fork, trace.Slot, b.blobs, digest.versionedHashes, v.AskElsewhere); err != nil {
+	if err := v.blobs.check(fork, trace.Slot, b.Blobs, digest.versionedHashes, v.AskElsewhere); err != nil {
 		return nil, err
 	}
 	return newBid(fork, p, b, frame, digest.sszRoot)
@@ -72,11 +73,11 @@ func (v *Validator) Preview(slot auction.Slot, p payload.Payload) (rest payload.
 	if err != nil {
 		return nil, false
 	}
-	b, err := sortPieces(fork, p)
+	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return nil, false
 	}
-	return p[:len(p)-len(b.blobs)], slices.ContainsFunc(b.blobs, func(blob payload.Piece) bool { return v.blobs.isNew(slot, blob) })
+	return p[:len(p)-len(b.Blobs)], slices.ContainsFunc(b.Blobs, func(blob payload.Piece) bool { return v.blobs.isNew(slot, blob) })
 }
 
 // CheckBlob verifies the proofs in one blob's piece, for another relay's bid.
@@ -85,8 +86,8 @@ func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
 	if err != nil {
 		return err
 	}
-	if len(blob.Data) != fork.blobPieceSize() {
-		return auction.Refuse(auction.BadPayload, "the blob's piece has %d bytes, not %d", len(blob.Data), fork.blobPieceSize())
+	if len(blob.Data) != fork.BlobPieceSize() {
+		return auction.Refuse(auction.BadPayload, "the blob's piece has %d bytes, not %d", len(blob.Data), fork.BlobPieceSize())
 	}
 	return v.blobs.verifyOnce(fork, slot, blob, maxCoresPerBlob)
 }
@@ -124,8 +125,8 @@ func (t SignedTrace) Suits(attributes *Attributes, registration Registration) er
 	return nil
 }
 
-func checkFrame(b *body, trace SignedTrace, attributes *Attributes) (*Frame, error) {
-	frame, err := ParseFrame(b.frame.whole)
+func checkFrame(b *submission.Body, trace SignedTrace, attributes *Attributes) (*Frame, error) {
+	frame, err := ParseFrame(b.Frame.Whole)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +136,7 @@ func checkFrame(b *body, trace SignedTrace, attributes *Attributes) (*Frame, err
 	if err := frame.matchesAttributes(attributes); err != nil {
 		return nil, err
 	}
-	if len(b.transactions) == 0 {
+	if len(b.Transactions) == 0 {
 		return nil, auction.Refuse(auction.BadPayload, "block has no transactions")
 	}
 	if frame.Execution.BlobGasUsed%params.BlobTxBlobGasPerBlob != 0 {

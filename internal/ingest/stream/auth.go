@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/bls"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -18,14 +18,14 @@ import (
 // signature can pass for a bid or for the other use. The fourth byte marks an
 // application's domain, which keeps them apart from the chain's too.
 var (
-	helloDomain  = eth.Domain{'T', 'G', 1, 1}
-	permitDomain = eth.Domain{'T', 'G', 2, 1}
+	helloDomain  = bls.Domain{'T', 'G', 1, 1}
+	permitDomain = bls.Domain{'T', 'G', 2, 1}
 )
 
 const (
 	keySize       = len(auction.PublicKey{})
 	nonceSize     = 32
-	signatureSize = len(eth.Signature{})
+	signatureSize = len(bls.Signature{})
 )
 
 // Challenge is what a builder signs to open a stream. The nonce makes the
@@ -56,13 +56,13 @@ func ParseChallenge(body []byte) (Challenge, error) {
 }
 
 // Sign answers the challenge.
-func (c Challenge) Sign(key *eth.SecretKey) Hello {
+func (c Challenge) Sign(key *bls.SecretKey) Hello {
 	return Hello{Builder: key.Public(), Signature: key.Sign(c.root(), helloDomain)}
 }
 
 // Accepts reports whether hello's builder signed this challenge.
 func (c Challenge) Accepts(hello Hello) bool {
-	return eth.Verify(hello.Builder, c.root(), helloDomain, hello.Signature)
+	return bls.Verify(hello.Builder, c.root(), helloDomain, hello.Signature)
 }
 
 func (c Challenge) root() auction.Hash { return sha256.Sum256(c.Record().Body) }
@@ -70,7 +70,7 @@ func (c Challenge) root() auction.Hash { return sha256.Sum256(c.Record().Body) }
 // Hello is a builder's answer to a challenge.
 type Hello struct {
 	Builder   auction.PublicKey
-	Signature eth.Signature
+	Signature bls.Signature
 	// WatchTop asks for KindTop records.
 	WatchTop bool
 }
@@ -93,7 +93,7 @@ func ParseHello(body []byte) (Hello, error) {
 	}
 	return Hello{
 		Builder:   auction.PublicKey(body),
-		Signature: eth.Signature(body[keySize:]),
+		Signature: bls.Signature(body[keySize:]),
 		WatchTop:  body[keySize+signatureSize]&watchTopFlag != 0,
 	}, nil
 }
@@ -112,7 +112,7 @@ const (
 )
 
 // SignPermit returns the Authorization header that reads back one bid.
-func SignPermit(key *eth.SecretKey, slot auction.Slot, blockHash auction.Hash, expires time.Time) string {
+func SignPermit(key *bls.SecretKey, slot auction.Slot, blockHash auction.Hash, expires time.Time) string {
 	builder, expiry := key.Public(), order.AppendUint64(nil, uint64(expires.Unix()))
 	signature := key.Sign(permitRoot(slot, blockHash, expiry), permitDomain)
 	return permitScheme + hex.EncodeToString(slices.Concat(builder[:], expiry, signature[:]))
@@ -125,11 +125,11 @@ func CheckPermit(header string, slot auction.Slot, blockHash auction.Hash, now t
 	if !hasScheme || err != nil || len(permit) != permitSize {
 		return auction.PublicKey{}, fmt.Errorf("the Authorization header must be %q and %d bytes in hex", permitScheme, permitSize)
 	}
-	builder, expiry, signature := auction.PublicKey(permit), permit[keySize:keySize+8], eth.Signature(permit[keySize+8:])
+	builder, expiry, signature := auction.PublicKey(permit), permit[keySize:keySize+8], bls.Signature(permit[keySize+8:])
 	if life := time.Unix(int64(order.Uint64(expiry)), 0).Sub(now); life < 0 || life > MaxPermitLife {
 		return auction.PublicKey{}, fmt.Errorf("the request must expire within the next %s; check your clock", MaxPermitLife)
 	}
-	if !eth.Verify(builder, permitRoot(slot, blockHash, expiry), permitDomain, signature) {
+	if !bls.Verify(builder, permitRoot(slot, blockHash, expiry), permitDomain, signature) {
 		return auction.PublicKey{}, errors.New("the request's signature is wrong")
 	}
 	return builder, nil

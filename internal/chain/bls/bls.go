@@ -1,4 +1,5 @@
-package eth
+// Package bls signs and verifies messages as Ethereum's consensus layer does.
+package bls
 
 import (
 	"crypto/rand"
@@ -15,15 +16,19 @@ import (
 var signatureScheme = []byte("BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
 
 const (
-	signatureSize = 96
+	// SignatureSize is the length of a Signature.
+	SignatureSize = 96
 	// checkSubgroup is always on: every key and signature comes from outside.
 	checkSubgroup = true
 )
 
 // Signature is a compressed BLS signature.
-type Signature [signatureSize]byte
+type Signature [SignatureSize]byte
 
 func (s Signature) String() string { return "0x" + hex.EncodeToString(s[:]) }
+
+// Domain keeps a signature made for one purpose from being valid for another.
+type Domain [32]byte
 
 // SecretKey is a BLS signing key.
 type SecretKey struct {
@@ -72,23 +77,24 @@ func Verify(key auction.PublicKey, root auction.Hash, domain Domain, signature S
 }
 
 func signingRoot(root auction.Hash, domain Domain) []byte {
-	signed := hashPair(root, auction.Hash(domain))
+	signed := sha256.Sum256(append(root[:], domain[:]...))
 	return signed[:]
 }
 
-// signatureBatch checks many signatures on one core, for about half the cost of checking each.
-type signatureBatch struct {
+// Batch checks many signatures on one core, for about half the cost of checking each.
+type Batch struct {
 	pairing blst.Pairing
 	failed  bool
 }
 
-func newSignatureBatch() *signatureBatch {
+// NewBatch returns an empty batch.
+func NewBatch() *Batch {
 	const hashToCurve = true
-	return &signatureBatch{pairing: blst.PairingCtx(hashToCurve, signatureScheme)}
+	return &Batch{pairing: blst.PairingCtx(hashToCurve, signatureScheme)}
 }
 
-// add gives the signature a random weight, so that two bad ones cannot cancel out.
-func (b *signatureBatch) add(key auction.PublicKey, root auction.Hash, domain Domain, signature Signature) {
+// Add gives the signature a random weight, so that two bad ones cannot cancel out.
+func (b *Batch) Add(key auction.PublicKey, root auction.Hash, domain Domain, signature Signature) {
 	const weightBits, success = 64, 0
 	var random [blst.BLST_SCALAR_BYTES]byte
 	_, _ = rand.Read(random[:]) // never fails
@@ -98,32 +104,11 @@ func (b *signatureBatch) add(key auction.PublicKey, root auction.Hash, domain Do
 		b.pairing, keyPoint, checkSubgroup, signaturePoint, checkSubgroup, weight, weightBits, signingRoot(root, domain)) != success
 }
 
-func (b *signatureBatch) allValid() bool {
+// AllValid reports whether every signature that was added is valid.
+func (b *Batch) AllValid() bool {
 	if b.failed {
 		return false
 	}
 	blst.PairingCommit(b.pairing)
 	return blst.PairingFinalVerify(b.pairing)
-}
-
-// ParsePublicKey reads 0x and 48 bytes of hex.
-func ParsePublicKey(text string) (key auction.PublicKey, err error) {
-	err = parseHex(key[:], text, "public key")
-	return key, err
-}
-
-// ParseHash reads 0x and 32 bytes of hex.
-func ParseHash(text string) (hash auction.Hash, err error) {
-	err = parseHex(hash[:], text, "hash")
-	return hash, err
-}
-
-func parseHex(dst []byte, text, what string) error {
-	digits, prefixed := strings.CutPrefix(text, "0x")
-	raw, err := hex.DecodeString(digits)
-	if !prefixed || err != nil || len(raw) != len(dst) {
-		return auction.Refuse(auction.Malformed, "invalid %s: want 0x and %d bytes of hex", what, len(dst))
-	}
-	copy(dst, raw)
-	return nil
 }

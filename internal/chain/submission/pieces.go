@@ -1,0 +1,237 @@
+// Package submission cuts a builder's SSZ submission into pieces, and joins them
+// again. The public builder client shares it, so it imports no Ethereum library.
+package submission
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// A submission is cut into pieces in this order:
+//
+//	the frame            the SSZ submission with no transactions and no blobs
+//	one per transaction  its bytes
+//	one per blob         its commitment, its proofs and the blob, back to back
+//
+// The frame's blob_gas_used tells how many of the pieces are blobs.
+
+const (
+	// GasPerBlob is what each blob adds to blob_gas_used.
+	GasPerBlob = 131072
+	blobSize   = 131072
+	// PointSize is the length of a KZG commitment or proof.
+	PointSize = 48
+	// blobGasUsedAt is the field's place in an SSZ submission.
+	blobGasUsedAt = PrefixSize + 512
+)
+
+// proofsPerBlob is all that tells a Fulu submission from an Electra one.
+func (f Fork) proofsPerBlob() int {
+	if f == Electra {
+		return 1
+	}
+	return 128
+}
+
+// BlobPieceSize is the length of each blob's piece.
+func (f Fork) BlobPieceSize() int { return PointSize + f.proofsPerBlob()*PointSize + blobSize }
+
+// BlobPiece is the data of a blob's piece, whose length has been checked.
+type BlobPiece []byte
+
+func (b BlobPiece) Commitment() []byte { return b[:PointSize] }
+func (b BlobPiece) Proofs() []byte     { return b[PointSize : len(b)-blobSize] }
+func (b BlobPiece) Blob() []byte       { return b[len(b)-blobSize:] }
+
+// Sections is an SSZ submission cut at its offsets.
+type Sections struct {
+	// Whole and execution start with the fixed parts of those containers.
+	Whole, execution                     []byte
+	extraData, transactions, withdrawals []byte
+	bundle, requests                     []byte
+}
+
+// CutSections checks the offsets of a submission and of its execution payload.
+func CutSections(submission []byte) (*Sections, error) {
+	outer, err := submissionLayout.cut(submission)
+	if err != nil {
+		return nil, Malformed("submission", err)
+	}
+	inner, err := executionLayout.cut(outer[0])
+	if err != nil {
+		return nil, Malformed("execution payload", err)
+	}
+	return &Sections{
+		Whole: submission, execution: outer[0], bundle: outer[1], requests: outer[2],
+		extraData: inner[0], transactions: inner[1], withdrawals: inner[2],
+	}, nil
+}
+
+// IsFrame reports whether the submission has neither transactions nor blobs.
+func (s *Sections) IsFrame() bool {
+	return len(s.transactions) == 0 && len(s.bundle) <= JoinBundle(nil).Size()
+}
+
+// JoinExecution encodes the execution payload with other transactions.
+func (s *Sections) JoinExecution(transactions []payload.Piece) Rope {
+	list := make([]Rope, len(transactions))
+	for i := range transactions {
+		list[i] = Rope{transactions[i].Data}
+	}
+	return executionLayout.join(s.execution, Rope{s.extraData}, Container(list...), Rope{s.withdrawals})
+}
+
+// joinSubmission encodes the submission with other transactions and blobs.
+func (s *Sections) joinSubmission(transactions, blobs []payload.Piece) Rope {
+	return submissionLayout.join(s.Whole, s.JoinExecution(transactions), JoinBundle(blobs), Rope{s.requests})
+}
+
+// BlobColumns sorts the blobs' pieces into the three lists of a blobs bundle.
+func BlobColumns(pieces []payload.Piece) (commitments, proofs, blobs Rope) {
+	for _, piece := range pieces {
+		b := BlobPiece(piece.Data)
+		commitments, proofs, blobs = append(commitments, b.Commitment()), append(proofs, b.Proofs()), append(blobs, b.Blob())
+	}
+	return commitments, proofs, blobs
+}
+
+// JoinBundle encodes a blobs bundle.
+func JoinBundle(pieces []payload.Piece) Rope {
+	commitments, proofs, blobs := BlobColumns(pieces)
+	return Container(commitments, proofs, blobs)
+}
+
+// SplitSSZ cuts an SSZ submission into pieces. They may point into body, which
+// must not change afterwards.
+func SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
+	s, err := CutSections(body)
+	if err != nil {
+		return nil, err
+	}
+	columns, err := allVariable(3).cut(s.bundle)
+	if err != nil {
+		return nil, Malformed("blobs bundle", err)
+	}
+	blobs, err := BlobRows(fork, columns[0], columns[1], slices.Collect(slices.Chunk(columns[2], blobSize)))
+	if err != nil {
+		return nil, err
+	}
+	if len(blobs) > 0 {
+		// The blobs were copied. One cached transaction must not keep their originals alive.
+		s.transactions = bytes.Clone(s.transactions)
+	}
+	transactions, err := cutTransactions(s.transactions)
+	if err != nil {
+		return nil, err
+	}
+	return Assemble(s.joinSubmission(nil, nil).Bytes(), transactions, blobs)
+}
+
+func cutTransactions(list []byte) ([][]byte, error) {
+	count := 0
+	if len(list) >= offsetSize {
+		count = min(readOffset(list), len(list)) / offsetSize
+	}
+	if count >= payload.MaxPieces {
+		return nil, ErrTooManyPieces
+	}
+	transactions, err := allVariable(count).cut(list)
+	if err != nil {
+		return nil, Malformed("transactions", err)
+	}
+	return transactions, nil
+}
+
+// BlobRows gathers each blob's commitment, proofs and data.
+func BlobRows(fork Fork, commitments, proofs []byte, blobs [][]byte) ([][]byte, error) {
+	proofBytes := fork.proofsPerBlob() * PointSize
+	if len(commitments) != len(blobs)*PointSize || len(proofs) != len(blobs)*proofBytes {
+		return nil, auction.Refuse(auction.Malformed, "blobs bundle has %d commitments and %d proofs for %d blobs, but %s wants 1 and %d for each",
+			len(commitments)/PointSize, len(proofs)/PointSize, len(blobs), fork, fork.proofsPerBlob())
+	}
+	rows := make([][]byte, len(blobs))
+	for i, blob := range blobs {
+		if len(blob) != blobSize {
+			return nil, auction.Refuse(auction.Malformed, "blob %d has %d bytes, not %d", i, len(blob), blobSize)
+		}
+		rows[i] = Rope{commitments[i*PointSize:][:PointSize], proofs[i*proofBytes:][:proofBytes], blob}.Bytes()
+	}
+	return rows, nil
+}
+
+// ErrTooManyPieces refuses a payload that is over either limit.
+var ErrTooManyPieces = auction.Refuse(auction.TooLarge, "payload exceeds %d pieces or %d bytes", payload.MaxPieces, payload.MaxBytes)
+
+// Assemble names the pieces of a submission.
+func Assemble(frame []byte, transactions, blobs [][]byte) (payload.Payload, error) {
+	if want := blobsPaidFor(frame); want != uint64(len(blobs)) {
+		return nil, auction.Refuse(auction.BadPayload, "blob_gas_used pays for %d blobs, but the bundle has %d", want, len(blobs))
+	}
+	parts := slices.Concat(Rope{frame}, transactions, blobs)
+	if len(parts) > payload.MaxPieces || parts.Size() > payload.MaxBytes {
+		return nil, ErrTooManyPieces
+	}
+	pieces := make(payload.Payload, len(parts))
+	for i, data := range parts {
+		pieces[i] = payload.NewPiece(data)
+	}
+	return pieces, nil
+}
+
+func blobsPaidFor(frame []byte) uint64 {
+	return binary.LittleEndian.Uint64(frame[blobGasUsedAt:]) / GasPerBlob
+}
+
+// Body is a piece list sorted by kind.
+type Body struct {
+	Frame               *Sections
+	Transactions, Blobs []payload.Piece
+}
+
+// Sort checks the shape of an untrusted piece list.
+func Sort(fork Fork, p payload.Payload) (*Body, error) {
+	if len(p) == 0 {
+		return nil, auction.Refuse(auction.Malformed, "payload has no pieces")
+	}
+	if len(p) > payload.MaxPieces || p.Size() > payload.MaxBytes {
+		return nil, ErrTooManyPieces
+	}
+	frame, err := CutSections(p[0].Data)
+	if err != nil {
+		return nil, err
+	}
+	blobCount := blobsPaidFor(frame.Whole)
+	if blobCount >= uint64(len(p)) {
+		return nil, auction.Refuse(auction.BadPayload, "blob_gas_used pays for %d blobs, but the payload has only %d pieces", blobCount, len(p))
+	}
+	firstBlob := len(p) - int(blobCount)
+	for i, piece := range p[firstBlob:] {
+		if len(piece.Data) != fork.BlobPieceSize() {
+			return nil, auction.Refuse(auction.BadPayload, "the piece of blob %d has %d bytes, not %d", i, len(piece.Data), fork.BlobPieceSize())
+		}
+	}
+	return &Body{Frame: frame, Transactions: p[1:firstBlob], Blobs: p[firstBlob:]}, nil
+}
+
+// JoinSSZ gives back, byte for byte, the submission that was split into p. It
+// returns nil for pieces that are not a submission's.
+func JoinSSZ(fork Fork, p payload.Payload) []byte {
+	parts := JoinSSZParts(fork, p)
+	if parts == nil {
+		return nil
+	}
+	return Rope(parts).Bytes()
+}
+
+// JoinSSZParts is JoinSSZ without the final copy: the submission is the parts in order.
+func JoinSSZParts(fork Fork, p payload.Payload) [][]byte {
+	b, err := Sort(fork, p)
+	if err != nil {
+		return nil
+	}
+	return b.Frame.joinSubmission(b.Transactions, b.Blobs)
+}
