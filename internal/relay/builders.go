@@ -6,6 +6,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -30,8 +31,8 @@ func (r *Relay) Bid(ctx context.Context, offers ...*api.Offer) {
 				continue
 			}
 			r.driver.dispatch(l.Offer(now, admission.Offer{
-				Ticket: r.driver.ticketFor(r.listenerFor(ctx, offer)),
-				Key:    trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender,
+				Request: r.driver.ticketFor(r.listenerFor(ctx, offer)),
+				Key:     trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender,
 				Listed: offer.Authenticated && r.rosterFile.Load().Lists(trace.Builder),
 			}))
 		}
@@ -41,11 +42,11 @@ func (r *Relay) Bid(ctx context.Context, offers ...*api.Offer) {
 // listenerFor acts on what the node says of an offer. It does so even if the builder
 // has gone, since the node must be told how a turn went.
 func (r *Relay) listenerFor(ctx context.Context, offer *api.Offer) listener {
-	return func(reply node.Effect) {
+	return func(reply host.Effect) {
 		switch reply := reply.(type) {
 		case node.Validate:
 			go r.takeTurn(ctx, offer, reply)
-		case node.Answer:
+		case host.Answer:
 			offer.Answer(asError(reply.Refusal))
 		}
 	}
@@ -56,15 +57,15 @@ func (r *Relay) takeTurn(ctx context.Context, offer *api.Offer, job node.Validat
 	r.logStep("turn", offer.Trace.BlockHash, "streamed", offer.Authenticated)
 	upload, err := r.validate(ctx, offer, job.Holders)
 	r.logStep("validated", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
-	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect {
-		return l.Validated(now, job.Ticket, upload, asRefusal(err))
+	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect {
+		return l.Validated(now, job.Request, upload, asRefusal(err))
 	})
 }
 
 // SavedBid implements api.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
-	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, ticket node.Ticket) []node.Effect {
-		return l.ReadBack(now, ticket, slot, blockHash, builder)
+	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, request host.RequestID) []host.Effect {
+		return l.ReadBack(now, request, slot, blockHash, builder)
 	})
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
@@ -26,7 +27,7 @@ func (r *Relay) keep(bid *auction.Bid) {
 		r.metrics.DiskWrite.Observe(start, &err)
 	}
 	r.logStep("kept", bid.Rank.BlockHash)
-	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Kept(now, bid.ID, err == nil) })
+	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Kept(now, bid.ID, err == nil) })
 	if err != nil {
 		r.log.Warn("could not store a bid", "slot", bid.Key.Slot, "error", err)
 	}
@@ -34,7 +35,7 @@ func (r *Relay) keep(bid *auction.Bid) {
 
 func (r *Relay) saveSlot(slot auction.Slot) {
 	err := r.store.SetHighestSlot(slot)
-	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.SlotSaved(now, slot, err == nil) })
+	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.SlotSaved(now, slot, err == nil) })
 	if err != nil {
 		r.log.Warn("not voting until the disk works", "slot", slot, "error", err)
 	}
@@ -46,7 +47,7 @@ func (r *Relay) lookUp(lookup node.Lookup) {
 		r.log.Warn("could not search the disk", "slot", lookup.Seek.Slot, "error", err)
 		return
 	}
-	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.LookedUp(now, lookup, bids) })
+	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.LookedUp(now, lookup, bids) })
 }
 
 func (r *Relay) diskDamaged() {

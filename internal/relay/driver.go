@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
@@ -17,7 +18,7 @@ import (
 type driver struct {
 	now func() node.Time
 	// perform carries out an effect. It runs under the lock, so it must not block.
-	perform func(node.Effect)
+	perform func(host.Effect)
 
 	offering sync.Mutex
 
@@ -25,18 +26,18 @@ type driver struct {
 	line       *membership.Line
 	timer      *time.Timer
 	timerAt    time.Duration
-	requests   map[node.Ticket]listener
-	lastTicket node.Ticket
+	requests   map[host.RequestID]listener
+	lastTicket host.RequestID
 }
 
 // listener hears from the node about one request: at most one Validate, then one
 // Answer. It runs under the lock, so it must not block.
-type listener func(node.Effect)
+type listener func(host.Effect)
 
-func newDriver(line *membership.Line, now func() node.Time, perform func(node.Effect)) *driver {
+func newDriver(line *membership.Line, now func() node.Time, perform func(host.Effect)) *driver {
 	return &driver{
 		now: now, perform: perform,
-		line: line, timer: time.NewTimer(0), requests: map[node.Ticket]listener{},
+		line: line, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
 	}
 }
 
@@ -53,7 +54,7 @@ func (d *driver) run(ctx context.Context, gather func(func())) {
 }
 
 func (d *driver) tick() {
-	d.step(func(l *membership.Line, now node.Time) []node.Effect {
+	d.step(func(l *membership.Line, now node.Time) []host.Effect {
 		d.timerAt = 0
 		return l.Tick(now)
 	})
@@ -61,7 +62,7 @@ func (d *driver) tick() {
 
 // step gives the node one event. The clocks are read under the lock, so that
 // time never runs backwards for the node, and no wait for the lock goes uncounted.
-func (d *driver) step(event func(*membership.Line, node.Time) []node.Effect) {
+func (d *driver) step(event func(*membership.Line, node.Time) []host.Effect) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
@@ -74,18 +75,18 @@ func (d *driver) step(event func(*membership.Line, node.Time) []node.Effect) {
 
 // inspect runs a function that reads the node, or changes it and leaves no effects.
 func (d *driver) inspect(look func(*membership.Line, node.Time)) {
-	d.step(func(l *membership.Line, now node.Time) []node.Effect { look(l, now); return nil })
+	d.step(func(l *membership.Line, now node.Time) []host.Effect { look(l, now); return nil })
 }
 
 // dispatch carries out effects. Call it under the lock.
-func (d *driver) dispatch(effects []node.Effect) {
+func (d *driver) dispatch(effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
 		case node.Validate:
-			d.requests[e.Ticket](effect)
-		case node.Answer:
-			d.requests[e.Ticket](effect)
-			delete(d.requests, e.Ticket)
+			d.requests[e.Request](effect)
+		case host.Answer:
+			d.requests[e.Request](effect)
+			delete(d.requests, e.Request)
 		default:
 			d.perform(effect)
 		}
@@ -93,7 +94,7 @@ func (d *driver) dispatch(effects []node.Effect) {
 }
 
 // ticketFor starts a client's request. Call it under the lock.
-func (d *driver) ticketFor(hear listener) node.Ticket {
+func (d *driver) ticketFor(hear listener) host.RequestID {
 	d.lastTicket++
 	d.requests[d.lastTicket] = hear
 	return d.lastTicket
@@ -109,17 +110,17 @@ func (d *driver) offer(batch func(*membership.Line, node.Time)) {
 
 // ask makes a request that needs no Validate, and waits for its answer. The node
 // finishes the work even if ctx ends first.
-func (d *driver) ask(ctx context.Context, event func(*membership.Line, node.Time, node.Ticket) []node.Effect) (node.Answer, error) {
-	replies := make(chan node.Effect, 1)
-	d.step(func(l *membership.Line, now node.Time) []node.Effect {
-		return event(l, now, d.ticketFor(func(reply node.Effect) { replies <- reply }))
+func (d *driver) ask(ctx context.Context, event func(*membership.Line, node.Time, host.RequestID) []host.Effect) (host.Answer, error) {
+	replies := make(chan host.Effect, 1)
+	d.step(func(l *membership.Line, now node.Time) []host.Effect {
+		return event(l, now, d.ticketFor(func(reply host.Effect) { replies <- reply }))
 	})
 	select {
 	case reply := <-replies:
-		answer, _ := reply.(node.Answer)
+		answer, _ := reply.(host.Answer)
 		return answer, asError(answer.Refusal)
 	case <-ctx.Done():
-		return node.Answer{}, ctx.Err()
+		return host.Answer{}, ctx.Err()
 	}
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -10,14 +11,14 @@ import (
 )
 
 // perform carries out what the node asked for. Whatever can block gets a goroutine.
-func (r *Relay) perform(effect node.Effect) {
+func (r *Relay) perform(effect host.Effect) {
 	switch e := effect.(type) {
-	case node.Send:
+	case host.Send:
 		encoded := message.Encode(e.Message)
 		for _, to := range e.To {
 			r.transport.Send(to, transport.Protocol, encoded)
 		}
-	case node.Ship:
+	case host.SendPayload:
 		r.ship(e)
 	case node.Keep:
 		go r.keep(e.Bid)

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -11,7 +12,7 @@ import (
 
 func (r *Relay) receive(from roster.RelayID, data []byte) {
 	if m := r.decode(from, data); m != nil {
-		r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Receive(now, from, m) })
+		r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Receive(now, from, m) })
 	}
 }
 
@@ -20,7 +21,7 @@ func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newB
 	if m := r.decode(from, note); m != nil {
 		r.logStep("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
 		cargo := node.Cargo{Bid: bid, NewBytes: newBytes}
-		r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Arrived(now, from, m, cargo) })
+		r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Arrived(now, from, m, cargo) })
 	}
 }
 
@@ -33,7 +34,7 @@ func (r *Relay) decode(from roster.RelayID, data []byte) message.Message {
 }
 
 // ship has the courier send a payload. One that is for this relay comes from its own memory or disk.
-func (r *Relay) ship(e node.Ship) {
+func (r *Relay) ship(e host.SendPayload) {
 	note := message.Encode(e.Message)
 	if e.To == r.setup.Self.ID {
 		go func() {
@@ -45,7 +46,7 @@ func (r *Relay) ship(e node.Ship) {
 		return
 	}
 	urgency := transport.Normal
-	if e.Urgency == node.Urgent {
+	if e.Urgency == host.Urgent {
 		urgency = transport.Urgent
 	}
 	r.courier.Ship(e.To, e.Ref, note, urgency)

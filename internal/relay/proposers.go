@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -59,8 +60,8 @@ func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*a
 	if !asOf.IsZero() {
 		moment = new(asOf.Sub(r.network.GenesisTime))
 	}
-	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, ticket node.Ticket) []node.Effect {
-		return l.Header(now, ticket, key, moment)
+	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, request host.RequestID) []host.Effect {
+		return l.Header(now, request, key, moment)
 	})
 	return answer.Bid, err
 }
@@ -78,8 +79,8 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 		return nil, err
 	}
 	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
-	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, ticket node.Ticket) []node.Effect {
-		return l.Deliver(now, ticket, signed, reveal, transit)
+	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, request host.RequestID) []host.Effect {
+		return l.Deliver(now, request, signed, reveal, transit)
 	})
 	if err != nil || !reveal {
 		return nil, err
@@ -112,7 +113,7 @@ func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error)
 
 func (r *Relay) publish(job node.Publish) {
 	verdict, detail := r.tryPublish(job)
-	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Published(now, job, verdict, detail) })
+	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Published(now, job, verdict, detail) })
 	if verdict == auction.Broadcast {
 		r.recordDelivery(job.Bid)
 	} else {

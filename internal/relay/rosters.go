@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -140,12 +141,12 @@ func (r *Relay) rostersChanged(terms []membership.Term) {
 // installRoster offers the protocol the roster file that was last loaded.
 func (r *Relay) installRoster() {
 	charter := r.rosterFile.Load().Charter()
-	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Install(now, charter) })
+	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Install(now, charter) })
 }
 
 func (r *Relay) saveRosters(records []membership.Record) {
 	err := r.writeRosters(records)
-	r.driver.step(func(l *membership.Line, now node.Time) []node.Effect { return l.Saved(now, err == nil) })
+	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Saved(now, err == nil) })
 	if err != nil {
 		r.log.Warn("could not save the rosters", "error", err)
 	}

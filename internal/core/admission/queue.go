@@ -11,16 +11,14 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
-
-// Ticket names a client's request until it is answered.
-type Ticket uint64
 
 // Offer is a bid of which only the signed trace has been read, and none of it checked.
 type Offer struct {
-	Ticket Ticket
-	Key    auction.Key
-	Rank   auction.Rank
+	Request host.RequestID
+	Key     auction.Key
+	Rank    auction.Rank
 	// Source names the sender in a way that another sender cannot imitate.
 	Source string
 	// Sender is the address that the offer came from, which may speak for many sources.

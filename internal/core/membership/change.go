@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 )
@@ -12,7 +13,7 @@ import (
 const saveRetry = 250 * time.Millisecond
 
 // Install takes in the operator's roster file, which may have changed.
-func (l *Line) Install(now node.Time, charter *Charter) []node.Effect {
+func (l *Line) Install(now node.Time, charter *Charter) []host.Effect {
 	l.begin(now)
 	l.installed = charter
 	if t := l.find(charter.Fingerprint); t != nil {
@@ -138,7 +139,7 @@ func (l *Line) save() {
 }
 
 // Saved reports how a Save went.
-func (l *Line) Saved(now node.Time, synced bool) []node.Effect {
+func (l *Line) Saved(now node.Time, synced bool) []host.Effect {
 	l.begin(now)
 	for t, saved := range l.saving {
 		if synced && t.node != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -19,13 +20,13 @@ var (
 )
 
 // toAll gives an event to every node.
-func (l *Line) toAll(now node.Time, event func(*node.Node) []node.Effect) []node.Effect {
+func (l *Line) toAll(now node.Time, event func(*node.Node) []host.Effect) []host.Effect {
 	l.begin(now)
 	l.each(event)
 	return l.finish()
 }
 
-func (l *Line) each(event func(*node.Node) []node.Effect) {
+func (l *Line) each(event func(*node.Node) []host.Effect) {
 	for _, t := range l.terms {
 		if t.node != nil {
 			l.take(t, event(t.node))
@@ -34,7 +35,7 @@ func (l *Line) each(event func(*node.Node) []node.Effect) {
 }
 
 // to gives an event to one roster's node, if that is running.
-func (l *Line) to(now node.Time, t *term, event func(*node.Node) []node.Effect) []node.Effect {
+func (l *Line) to(now node.Time, t *term, event func(*node.Node) []host.Effect) []host.Effect {
 	l.begin(now)
 	if t != nil && t.node != nil {
 		l.take(t, event(t.node))
@@ -44,14 +45,14 @@ func (l *Line) to(now node.Time, t *term, event func(*node.Node) []node.Effect) 
 
 // ask gives a client's request to a roster's node, or refuses it. A candidate gets
 // none, as it may be dropped at any moment.
-func (l *Line) ask(now node.Time, t *term, ticket node.Ticket, event func(*node.Node) []node.Effect) []node.Effect {
+func (l *Line) ask(now node.Time, t *term, request host.RequestID, event func(*node.Node) []host.Effect) []host.Effect {
 	refusal := notAMember
 	if !t.decided() {
 		refusal = notYet
 	} else if t.node != nil {
 		return l.to(now, t, event)
 	}
-	return []node.Effect{node.Answer{Ticket: ticket, Refusal: refusal}}
+	return []host.Effect{host.Answer{Request: request, Refusal: refusal}}
 }
 
 // serving returns the roster to ask about a slot. The oldest in hand is asked about
@@ -68,22 +69,22 @@ func (l *Line) NextWake() time.Duration {
 	return wake
 }
 
-func (l *Line) Tick(now node.Time) []node.Effect {
+func (l *Line) Tick(now node.Time) []host.Effect {
 	l.begin(now)
-	l.each(func(n *node.Node) []node.Effect { return n.Tick(now) })
+	l.each(func(n *node.Node) []host.Effect { return n.Tick(now) })
 	if now.Mono >= l.nextInquiry {
 		l.tend()
 	}
 	return l.finish()
 }
 
-func (l *Line) Receive(now node.Time, from roster.RelayID, m message.Message) []node.Effect {
+func (l *Line) Receive(now node.Time, from roster.RelayID, m message.Message) []host.Effect {
 	if under, ok := m.(*message.Under); ok {
 		t := l.find(under.Roster)
 		if t == nil {
 			l.informants = append(l.informants[:0], from)
 		}
-		return l.to(now, t, func(n *node.Node) []node.Effect { return n.Receive(now, from, under.Inner) })
+		return l.to(now, t, func(n *node.Node) []host.Effect { return n.Receive(now, from, under.Inner) })
 	}
 	l.begin(now)
 	switch m := m.(type) {
@@ -95,68 +96,68 @@ func (l *Line) Receive(now node.Time, from roster.RelayID, m message.Message) []
 	return l.finish()
 }
 
-func (l *Line) Arrived(now node.Time, from roster.RelayID, m message.Message, cargo node.Cargo) []node.Effect {
+func (l *Line) Arrived(now node.Time, from roster.RelayID, m message.Message, cargo node.Cargo) []host.Effect {
 	under, ok := m.(*message.Under)
 	if !ok {
 		return nil
 	}
-	return l.to(now, l.find(under.Roster), func(n *node.Node) []node.Effect { return n.Arrived(now, from, under.Inner, cargo) })
+	return l.to(now, l.find(under.Roster), func(n *node.Node) []host.Effect { return n.Arrived(now, from, under.Inner, cargo) })
 }
 
-func (l *Line) Observe(now node.Time, view auction.FeedView) []node.Effect {
+func (l *Line) Observe(now node.Time, view auction.FeedView) []host.Effect {
 	l.view = &view
-	return l.toAll(now, func(n *node.Node) []node.Effect { return n.Observe(now, view) })
+	return l.toAll(now, func(n *node.Node) []host.Effect { return n.Observe(now, view) })
 }
 
 func (l *Line) SetWritable(writable bool) {
 	l.writable = writable
-	l.each(func(n *node.Node) []node.Effect { n.SetWritable(writable); return nil })
+	l.each(func(n *node.Node) []host.Effect { n.SetWritable(writable); return nil })
 }
 
 func (l *Line) Damaged() {
-	l.each(func(n *node.Node) []node.Effect { n.Damaged(); return nil })
+	l.each(func(n *node.Node) []host.Effect { n.Damaged(); return nil })
 }
 
-func (l *Line) Kept(now node.Time, id auction.Hash, synced bool) []node.Effect {
-	return l.toAll(now, func(n *node.Node) []node.Effect { return n.Kept(now, id, synced) })
+func (l *Line) Kept(now node.Time, id auction.Hash, synced bool) []host.Effect {
+	return l.toAll(now, func(n *node.Node) []host.Effect { return n.Kept(now, id, synced) })
 }
 
-func (l *Line) SlotSaved(now node.Time, slot auction.Slot, synced bool) []node.Effect {
+func (l *Line) SlotSaved(now node.Time, slot auction.Slot, synced bool) []host.Effect {
 	if synced {
 		l.config.Node.DiskSlot = max(l.config.Node.DiskSlot, slot)
 	}
-	return l.toAll(now, func(n *node.Node) []node.Effect { return n.SlotSaved(now, slot, synced) })
+	return l.toAll(now, func(n *node.Node) []host.Effect { return n.SlotSaved(now, slot, synced) })
 }
 
-func (l *Line) LookedUp(now node.Time, lookup node.Lookup, onDisk []*auction.Bid) []node.Effect {
-	return l.to(now, l.find(lookup.Roster), func(n *node.Node) []node.Effect { return n.LookedUp(now, lookup, onDisk) })
+func (l *Line) LookedUp(now node.Time, lookup node.Lookup, onDisk []*auction.Bid) []host.Effect {
+	return l.to(now, l.find(lookup.Roster), func(n *node.Node) []host.Effect { return n.LookedUp(now, lookup, onDisk) })
 }
 
-func (l *Line) Published(now node.Time, publish node.Publish, verdict auction.Verdict, detail string) []node.Effect {
-	return l.to(now, l.find(publish.Roster), func(n *node.Node) []node.Effect { return n.Published(now, publish, verdict, detail) })
+func (l *Line) Published(now node.Time, publish node.Publish, verdict auction.Verdict, detail string) []host.Effect {
+	return l.to(now, l.find(publish.Roster), func(n *node.Node) []host.Effect { return n.Published(now, publish, verdict, detail) })
 }
 
-func (l *Line) Offer(now node.Time, offer admission.Offer) []node.Effect {
-	return l.ask(now, l.serving(offer.Key.Slot), offer.Ticket, func(n *node.Node) []node.Effect { return n.Offer(now, offer) })
+func (l *Line) Offer(now node.Time, offer admission.Offer) []host.Effect {
+	return l.ask(now, l.serving(offer.Key.Slot), offer.Request, func(n *node.Node) []host.Effect { return n.Offer(now, offer) })
 }
 
-func (l *Line) Validated(now node.Time, ticket node.Ticket, upload admission.Upload, refusal *auction.Refusal) []node.Effect {
-	t := l.uploads[ticket]
-	delete(l.uploads, ticket)
-	return l.to(now, t, func(n *node.Node) []node.Effect { return n.Validated(now, ticket, upload, refusal) })
+func (l *Line) Validated(now node.Time, request host.RequestID, upload admission.Upload, refusal *auction.Refusal) []host.Effect {
+	t := l.uploads[request]
+	delete(l.uploads, request)
+	return l.to(now, t, func(n *node.Node) []host.Effect { return n.Validated(now, request, upload, refusal) })
 }
 
-func (l *Line) Header(now node.Time, ticket node.Ticket, key auction.Key, moment *time.Duration) []node.Effect {
-	return l.ask(now, l.serving(key.Slot), ticket, func(n *node.Node) []node.Effect { return n.Header(now, ticket, key, moment) })
+func (l *Line) Header(now node.Time, request host.RequestID, key auction.Key, moment *time.Duration) []host.Effect {
+	return l.ask(now, l.serving(key.Slot), request, func(n *node.Node) []host.Effect { return n.Header(now, request, key, moment) })
 }
 
-func (l *Line) Deliver(now node.Time, ticket node.Ticket, block node.SignedBlock, reveal bool, transit time.Duration) []node.Effect {
-	return l.ask(now, l.serving(block.Slot), ticket, func(n *node.Node) []node.Effect { return n.Deliver(now, ticket, block, reveal, transit) })
+func (l *Line) Deliver(now node.Time, request host.RequestID, block node.SignedBlock, reveal bool, transit time.Duration) []host.Effect {
+	return l.ask(now, l.serving(block.Slot), request, func(n *node.Node) []host.Effect { return n.Deliver(now, request, block, reveal, transit) })
 }
 
-func (l *Line) ReadBack(now node.Time, ticket node.Ticket, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []node.Effect {
-	return l.ask(now, l.serving(max(slot, l.oldest)), ticket, func(n *node.Node) []node.Effect {
-		return n.ReadBack(now, ticket, slot, blockHash, builder)
+func (l *Line) ReadBack(now node.Time, request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []host.Effect {
+	return l.ask(now, l.serving(max(slot, l.oldest)), request, func(n *node.Node) []host.Effect {
+		return n.ReadBack(now, request, slot, blockHash, builder)
 	})
 }
 

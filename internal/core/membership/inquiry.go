@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -58,7 +58,7 @@ func (l *Line) send(to []roster.RelayID, m message.Message) {
 	slices.Sort(to)
 	to = slices.DeleteFunc(slices.Compact(to), func(id roster.RelayID) bool { return id == l.config.Node.Self })
 	if len(to) > 0 {
-		l.effects = append(l.effects, node.Send{To: to, Message: m})
+		l.effects = append(l.effects, host.Send{To: to, Message: m})
 	}
 }
 

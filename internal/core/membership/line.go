@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
@@ -89,7 +90,7 @@ type Line struct {
 	view     *auction.FeedView
 	writable bool
 
-	uploads map[node.Ticket]*term
+	uploads map[host.RequestID]*term
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts
 
@@ -106,13 +107,13 @@ type Line struct {
 	retrySave time.Duration
 
 	now     node.Time
-	effects []node.Effect
+	effects []host.Effect
 }
 
 // New starts a line. It needs a Tick at once.
 func New(config Config, now node.Time) (*Line, error) {
 	l := &Line{
-		config: config, installed: config.Installed, now: now, writable: true, uploads: map[node.Ticket]*term{},
+		config: config, installed: config.Installed, now: now, writable: true, uploads: map[host.RequestID]*term{},
 		random:      rand.New(rand.NewPCG(config.Node.Seed, uint64(config.Node.Self))), //nolint:gosec // must replay from a seed
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
 	}
@@ -203,13 +204,13 @@ func (l *Line) begin(now node.Time) {
 }
 
 // take passes a node's effects on, marked with its roster.
-func (l *Line) take(t *term, effects []node.Effect) {
+func (l *Line) take(t *term, effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
-		case node.Send:
+		case host.Send:
 			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
 			effect = e
-		case node.Ship:
+		case host.SendPayload:
 			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
 			effect = e
 		case node.Lookup:
@@ -219,7 +220,7 @@ func (l *Line) take(t *term, effects []node.Effect) {
 			e.Roster = t.Fingerprint
 			effect = e
 		case node.Validate:
-			l.uploads[e.Ticket] = t
+			l.uploads[e.Request] = t
 		case node.Forget:
 			l.oldest = max(l.oldest, e.Oldest)
 		case node.SavePact:
@@ -231,7 +232,7 @@ func (l *Line) take(t *term, effects []node.Effect) {
 }
 
 // finish acts on whatever the event has changed about the rosters.
-func (l *Line) finish() []node.Effect {
+func (l *Line) finish() []host.Effect {
 	if l.unsaved {
 		l.followPacts()
 		l.save()

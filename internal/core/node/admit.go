@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
 
@@ -36,27 +37,27 @@ var (
 )
 
 // Offer takes in a builder's bid, of which nothing has been checked yet.
-func (n *Node) Offer(now Time, offer admission.Offer) []Effect {
+func (n *Node) Offer(now Time, offer admission.Offer) []host.Effect {
 	n.begin(now)
 	n.counts.Offers++
 	l := n.findLot(offer.Key)
 	refusal := n.screen(l, &offer)
-	if refusal == nil && n.config.CloseAt != nil && n.networkTime > n.slotStart(offer.Key.Slot)+*n.config.CloseAt {
+	if refusal == nil && n.config.CloseAt != nil && n.NetworkTime > n.SlotStart(offer.Key.Slot)+*n.config.CloseAt {
 		refusal = pastClosing
 	}
 	switch {
 	case refusal != nil:
-		n.refuse(offer.Ticket, refusal)
+		n.Refuse(offer.Request, refusal)
 	case !n.findRoom(l, &offer):
-		n.refuse(offer.Ticket, queueFull)
+		n.Refuse(offer.Request, queueFull)
 	case l.isOpen():
-		l.queue.Add(&admission.Waiting{Offer: offer, Since: n.now})
-		if n.due(l.turns.scannedAt + scanSpacing) {
+		l.queue.Add(&admission.Waiting{Offer: offer, Since: n.Now})
+		if n.Due(l.turns.scannedAt + scanSpacing) {
 			n.advanceQueue(l)
 		}
 	default:
-		n.early = append(n.early, &admission.Waiting{Offer: offer, Since: n.now})
-		n.wakeAt(n.now + earlyLimit)
+		n.early = append(n.early, &admission.Waiting{Offer: offer, Since: n.Now})
+		n.WakeAt(n.Now + earlyLimit)
 	}
 	return n.finish()
 }
@@ -102,10 +103,10 @@ func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 	switch {
 	case key.Slot < n.window.oldest:
 		return pastSlot
-	case n.tooLate(key.Slot) && !n.inTouch():
+	case n.TooLate(key.Slot) && !n.inTouch():
 		// Alone, a relay has only its own clock, and builders take pastSlot as true of every relay.
 		return noMajority
-	case n.tooLate(key.Slot):
+	case n.TooLate(key.Slot):
 		return pastSlot
 	case n.foreign(key.Slot):
 		return otherRoster
@@ -113,7 +114,7 @@ func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 		return abandoned
 	case len(n.claimedRoots(key.Slot)) > 0:
 		return slotClaimed
-	case n.now-n.freshness.Majority(key.Slot) > cutOffLimit:
+	case n.Now-n.freshness.Majority(key.Slot) > cutOffLimit:
 		return noMajority
 	}
 	return nil
@@ -122,7 +123,7 @@ func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 func (n *Node) turnAway(offers []*admission.Waiting, refusal *auction.Refusal) {
 	for _, w := range offers {
 		n.sources.Leave(&w.Offer)
-		n.refuse(w.Ticket, refusal)
+		n.Refuse(w.Request, refusal)
 	}
 }
 
@@ -133,7 +134,7 @@ func (n *Node) tickAdmission() {
 			if refusal := n.whyShut(l.key); refusal != nil {
 				n.turnAway(l.queue.TakeIf(everyOffer), refusal)
 			}
-			n.turnAway(l.queue.TakeOlder(n.now-waitLimit), waitedLong)
+			n.turnAway(l.queue.TakeOlder(n.Now-waitLimit), waitedLong)
 			n.advanceQueue(l)
 		}
 		n.grantTurn(l)
@@ -147,7 +148,7 @@ func (n *Node) settleEarly(w *admission.Waiting) (settled bool) {
 		n.requeue(l, w)
 		return true
 	}
-	if n.due(w.Since + earlyLimit) {
+	if n.Due(w.Since + earlyLimit) {
 		n.turnAway([]*admission.Waiting{w}, unannounced)
 		return true
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -48,7 +49,7 @@ func (n *Node) mergeClaim(claimed message.Claimed) {
 
 // onClaim accepts the first signed block that a voter sees for a slot. Voters
 // never judge lateness, as their clocks could split them.
-func (n *Node) onClaim(from route, m *message.Claim) {
+func (n *Node) onClaim(from host.Route, m *message.Claim) {
 	if !n.mayVote(m.Slot) {
 		return
 	}
@@ -56,5 +57,5 @@ func (n *Node) onClaim(from route, m *message.Claim) {
 	if !m.Probe && len(n.claimedRoots(m.Slot)) == 0 {
 		n.mergeClaim(message.Claimed{Slot: m.Slot, Roots: []auction.Hash{m.Root}})
 	}
-	n.send(from, &message.ClaimVote{Asked: m.Asked, Claimed: message.Claimed{Slot: m.Slot, Roots: n.claimedRoots(m.Slot)}})
+	n.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: message.Claimed{Slot: m.Slot, Roots: n.claimedRoots(m.Slot)}})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
@@ -37,47 +38,47 @@ type duty struct {
 
 // onCopy plays one of three parts, by the order's leads: with none this relay
 // holds the payload, as one of them it leads, and for the others it is the carrier.
-func (n *Node) onCopy(from route, order *message.Copy, cargo Cargo) {
+func (n *Node) onCopy(from host.Route, order *message.Copy, cargo Cargo) {
 	l, r := n.learn(cargo.Bid)
-	if l != nil && r.launched && !r.stored && n.roster.RegionOf(order.Entry) == n.self.Region && slices.Contains(order.Leads, n.self.ID) {
+	if l != nil && r.launched && !r.stored && n.Roster.RegionOf(order.Entry) == n.Self.Region && slices.Contains(order.Leads, n.Self.ID) {
 		// The lead in a bid's own region is its gate.
 		l.gate.Launched(admission.Passage{
 			ID: cargo.Bid.ID, NewBytes: cargo.NewBytes, Transfer: n.transferTime(cargo.NewBytes),
-			Due: r.launchedAt + n.peers.MajorityRoundTrip(n.now),
+			Due: r.launchedAt + n.Peers.MajorityRoundTrip(n.Now),
 		})
 	}
 	if len(order.Leads) == 0 {
-		n.duties = append(n.duties, &duty{bid: cargo.Bid, order: order, lead: from.peer, started: n.now})
-		n.emit(Keep{Bid: cargo.Bid})
+		n.duties = append(n.duties, &duty{bid: cargo.Bid, order: order, lead: from.Peer, started: n.Now})
+		n.Emit(Keep{Bid: cargo.Bid})
 		return
 	}
 	// Shipments leave in order, and the farthest has the least time to spare.
 	for _, lead := range slices.Backward(order.Leads) {
-		if lead == n.self.ID {
+		if lead == n.Self.ID {
 			n.lead(order, cargo.Bid)
 		} else {
 			onward := &message.Copy{Entry: order.Entry, Leads: []roster.RelayID{lead}, Bytes: order.Bytes}
-			n.ship(direct(lead), cargo.Bid.Ref(), onward, Normal)
+			n.SendPayload(host.Direct(lead), cargo.Bid.Ref(), onward, host.Normal)
 		}
 	}
 }
 
 func (n *Node) lead(order *message.Copy, bid *auction.Bid) {
-	leading := func(d *duty) bool { return d.lead == n.self.ID && d.bid.ID == bid.ID && d.order.Entry == order.Entry }
+	leading := func(d *duty) bool { return d.lead == n.Self.ID && d.bid.ID == bid.ID && d.order.Entry == order.Entry }
 	if slices.ContainsFunc(n.duties, leading) {
 		return
 	}
-	d := &duty{bid: bid, order: order, lead: n.self.ID, started: n.now}
+	d := &duty{bid: bid, order: order, lead: n.Self.ID, started: n.Now}
 	n.duties = append(n.duties, d)
-	n.recruit(d, n.roster.Copies(n.self.Region))
+	n.recruit(d, n.Roster.Copies(n.Self.Region))
 }
 
 // recruit asks more of the region's voters to hold a payload, this one first.
 func (n *Node) recruit(d *duty, more int) {
-	d.widenAt = n.after(holderSlack + n.transferTime(d.order.Bytes))
-	lane := peers.Lane{Slot: d.bid.Key.Slot, Entry: n.roster.RegionOf(d.order.Entry)}
-	lineup := n.peers.Lineup(n.self.Region, lane, message.Holds, n.now)
-	if at := slices.Index(lineup, n.self.ID); at > 0 {
+	d.widenAt = n.After(holderSlack + n.transferTime(d.order.Bytes))
+	lane := peers.Lane{Slot: d.bid.Key.Slot, Entry: n.Roster.RegionOf(d.order.Entry)}
+	lineup := n.Peers.Lineup(n.Self.Region, lane, message.Holds, n.Now)
+	if at := slices.Index(lineup, n.Self.ID); at > 0 {
 		lineup[0], lineup[at] = lineup[at], lineup[0]
 	}
 	for _, holder := range lineup {
@@ -86,33 +87,33 @@ func (n *Node) recruit(d *duty, more int) {
 		}
 		more--
 		d.asked = append(d.asked, holder)
-		if holder == n.self.ID {
-			n.emit(Keep{Bid: d.bid})
+		if holder == n.Self.ID {
+			n.Emit(Keep{Bid: d.bid})
 		} else {
-			n.ship(direct(holder), d.bid.Ref(), &message.Copy{Entry: d.order.Entry, Bytes: d.order.Bytes}, Normal)
+			n.SendPayload(host.Direct(holder), d.bid.Ref(), &message.Copy{Entry: d.order.Entry, Bytes: d.order.Bytes}, host.Normal)
 		}
 	}
 }
 
 // Kept reports how a Keep went.
-func (n *Node) Kept(now Time, id auction.Hash, synced bool) []Effect {
+func (n *Node) Kept(now Time, id auction.Hash, synced bool) []host.Effect {
 	n.begin(now)
 	held := &message.Held{ID: id, Synced: synced}
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {
-		if d.bid.ID != id || d.lead == n.self.ID {
+		if d.bid.ID != id || d.lead == n.Self.ID {
 			return false
 		}
-		n.send(direct(d.lead), held)
+		n.Send(host.Direct(d.lead), held)
 		return true
 	})
-	n.onHeld(n.self.ID, held)
+	n.onHeld(n.Self.ID, held)
 	return n.finish()
 }
 
 // Holders returns the voters that seem able to hold payloads, region by region, nearest first.
 func (n *Node) Holders(now Time) (holders [][]roster.RelayID) {
-	for _, region := range n.peers.Nearest(now.Mono) {
-		if able := n.peers.Lineup(region, peers.Lane{}, message.Holds, now.Mono); len(able) > 0 {
+	for _, region := range n.Peers.Nearest(now.Mono) {
+		if able := n.Peers.Lineup(region, peers.Lane{}, message.Holds, now.Mono); len(able) > 0 {
 			holders = append(holders, able)
 		}
 	}
@@ -132,10 +133,10 @@ func (n *Node) onHeld(holder roster.RelayID, held *message.Held) {
 			return false
 		}
 		d.holding = append(d.holding, holder)
-		if len(d.holding) < n.roster.Copies(n.self.Region) {
+		if len(d.holding) < n.Roster.Copies(n.Self.Region) {
 			// A holder is slow only beside the others. If all are, more copies make it worse.
-			if took := n.now - d.started; n.now+took > d.widenAt {
-				d.widenAt = n.after(took)
+			if took := n.Now - d.started; n.Now+took > d.widenAt {
+				d.widenAt = n.After(took)
 			}
 			return false
 		}
@@ -146,13 +147,13 @@ func (n *Node) onHeld(holder roster.RelayID, held *message.Held) {
 
 func (n *Node) issueReceipt(d *duty) {
 	receipt := &message.Receipt{Slot: d.bid.Key.Slot, ID: d.bid.ID, Receipt: register.Receipt{
-		Region:     n.self.Region,
+		Region:     n.Self.Region,
 		Holders:    d.holding,
-		Everywhere: n.networkTime + min(n.peers.Reach(n.now), maxReach) + revealMargin,
+		Everywhere: n.NetworkTime + min(n.Peers.Reach(n.Now), maxReach) + revealMargin,
 	}}
-	n.broadcast(n.roster.AllVoters(), receipt)
-	if entry, known := n.roster.Member(d.order.Entry); known && !entry.Voter {
-		n.send(direct(entry.ID), receipt)
+	n.Broadcast(n.Roster.AllVoters(), receipt)
+	if entry, known := n.Roster.Member(d.order.Entry); known && !entry.Voter {
+		n.Send(host.Direct(entry.ID), receipt)
 	}
 }
 
@@ -160,13 +161,13 @@ func (n *Node) tickDuties() {
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {
 		l := n.findLot(d.bid.Key)
 		// Those not yet asked are a minority, so they are no use until one of the others has synced.
-		if d.lead == n.self.ID && n.due(d.widenAt) && len(d.holding) > 0 && (l == nil || !l.outbids(&d.bid.Rank)) {
-			more := n.roster.Copies(n.self.Region) - len(d.holding)
+		if d.lead == n.Self.ID && n.Due(d.widenAt) && len(d.holding) > 0 && (l == nil || !l.outbids(&d.bid.Rank)) {
+			more := n.Roster.Copies(n.Self.Region) - len(d.holding)
 			if l != nil && n.overtaken(l, d.bid) {
 				more = 1 // enough to get round one slow disk
 			}
 			n.recruit(d, more)
 		}
-		return n.due(d.started + dutyLimit)
+		return n.Due(d.started + dutyLimit)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -56,7 +57,7 @@ type delivery struct {
 
 	// late is set while it is not known whether the block reached any relay in time.
 	late      bool
-	votes     ballot
+	votes     host.Votes
 	claims    int
 	nextClaim time.Duration
 	claimed   bool
@@ -65,8 +66,8 @@ type delivery struct {
 }
 
 type deliveryRequest struct {
-	ticket Ticket
-	reveal bool
+	request host.RequestID
+	reveal  bool
 	// at is when the request came or its slot starts, whichever is later.
 	at      time.Duration
 	transit time.Duration
@@ -80,10 +81,10 @@ func (r deliveryRequest) revealAt(published time.Duration) time.Duration {
 
 // Deliver publishes a signed block. If the answer is to reveal the payload, it
 // waits until the block has had a head start, allowing transit for the answer's journey.
-func (n *Node) Deliver(now Time, ticket Ticket, block SignedBlock, reveal bool, transit time.Duration) []Effect {
+func (n *Node) Deliver(now Time, request host.RequestID, block SignedBlock, reveal bool, transit time.Duration) []host.Effect {
 	n.begin(now)
-	untilSlot := min(max(n.slotStart(block.Slot)-n.networkTime, 0), 2*n.config.SlotDuration)
-	request := deliveryRequest{ticket: ticket, reveal: reveal, at: n.now + untilSlot, transit: transit}
+	untilSlot := min(max(n.SlotStart(block.Slot)-n.NetworkTime, 0), 2*n.config.SlotDuration)
+	waiter := deliveryRequest{request: request, reveal: reveal, at: n.Now + untilSlot, transit: transit}
 	var same *delivery
 	rivals := 0
 	for _, d := range n.deliveries {
@@ -95,16 +96,16 @@ func (n *Node) Deliver(now Time, ticket Ticket, block SignedBlock, reveal bool, 
 	}
 	switch {
 	case block.Slot < n.window.oldest:
-		n.refuse(ticket, signedLate)
+		n.Refuse(request, signedLate)
 	case block.Slot < n.handover.first:
-		n.refuse(ticket, otherRoster)
+		n.Refuse(request, otherRoster)
 	case same != nil && len(same.requests) < maxRequestsPerBlock:
-		same.requests = append(same.requests, request)
+		same.requests = append(same.requests, waiter)
 		n.advanceDelivery(same)
 	case same != nil || rivals >= maxBlocksPerSlot:
-		n.refuse(ticket, manyBlocks)
+		n.Refuse(request, manyBlocks)
 	default:
-		n.startDelivery(block, request)
+		n.startDelivery(block, waiter)
 	}
 	return n.finish()
 }
@@ -113,10 +114,10 @@ func (n *Node) startDelivery(block SignedBlock, request deliveryRequest) {
 	d := &delivery{
 		block:     block,
 		requests:  []deliveryRequest{request},
-		giveUpAt:  n.after(request.at - n.now + deliveryLimit),
-		late:      n.tooLate(block.Slot) && !slices.Contains(n.claimedRoots(block.Slot), block.Root),
-		votes:     ballot{},
-		nextClaim: n.now,
+		giveUpAt:  n.After(request.at - n.Now + deliveryLimit),
+		late:      n.TooLate(block.Slot) && !slices.Contains(n.claimedRoots(block.Slot), block.Root),
+		votes:     host.Votes{},
+		nextClaim: n.Now,
 	}
 	n.deliveries = append(n.deliveries, d)
 	d.search.report = func() { n.advanceDelivery(d) }
@@ -131,7 +132,7 @@ func (n *Node) advanceDelivery(d *delivery) {
 		n.answerPublished(d)
 	case s.failure != nil:
 		n.failDelivery(d, s.failure)
-	case n.due(d.giveUpAt):
+	case n.Due(d.giveUpAt):
 		n.failDelivery(d, undelivered)
 	case s.bid == nil:
 		// Claiming now would let a block that another relay won close this auction.
@@ -139,23 +140,23 @@ func (n *Node) advanceDelivery(d *delivery) {
 		n.failDelivery(d, mismatch)
 	case !d.claimed:
 		n.askForClaim(d)
-	case s.loaded && n.due(n.now+n.slotStart(d.block.Slot)-n.networkTime):
+	case s.loaded && n.Due(n.Now+n.SlotStart(d.block.Slot)-n.NetworkTime):
 		n.publish(d)
 	}
 }
 
 func (n *Node) askForClaim(d *delivery) {
-	if n.due(d.nextClaim) {
-		d.nextClaim = n.after(claimRetry)
-		claim := &message.Claim{Asked: n.stamp(), Slot: d.block.Slot, Root: d.block.Root, Probe: d.late}
-		n.canvass(claim, d.votes.counts(n.now), d.claims > 1)
+	if n.Due(d.nextClaim) {
+		d.nextClaim = n.After(claimRetry)
+		claim := &message.Claim{Asked: n.Stamp(), Slot: d.block.Slot, Root: d.block.Root, Probe: d.late}
+		n.Canvass(claim, d.votes.Unexpired(n.Now), d.claims > 1)
 		d.claims++
 	}
 }
 
-func (n *Node) onClaimVote(from route, vote *message.ClaimVote) {
+func (n *Node) onClaimVote(from host.Route, vote *message.ClaimVote) {
 	for _, d := range n.deliveries {
-		if vote.Asked.Boot == n.boot && d.block.Slot == vote.Claimed.Slot && !d.claimed && !d.finished {
+		if vote.Asked.Boot == n.Boot && d.block.Slot == vote.Claimed.Slot && !d.claimed && !d.finished {
 			n.countClaimVote(d, from, vote)
 			n.advanceDelivery(d)
 		}
@@ -163,12 +164,12 @@ func (n *Node) onClaimVote(from route, vote *message.ClaimVote) {
 }
 
 // countClaimVote counts toward the claim or, for a late block, toward proof that no voter had it in time.
-func (n *Node) countClaimVote(d *delivery, from route, vote *message.ClaimVote) {
+func (n *Node) countClaimVote(d *delivery, from host.Route, vote *message.ClaimVote) {
 	roots := vote.Claimed.Roots
 	switch {
 	case len(roots) == 0 && d.late:
-		d.votes.add(from.peer, vote.Asked)
-		if n.roster.IsQuorum(d.votes.counts(n.now)) {
+		d.votes.Add(from.Peer, vote.Asked)
+		if n.Roster.IsQuorum(d.votes.Unexpired(n.Now)) {
 			n.failDelivery(d, signedLate)
 		}
 	case len(roots) == 0:
@@ -177,19 +178,19 @@ func (n *Node) countClaimVote(d *delivery, from route, vote *message.ClaimVote) 
 	default:
 		if d.late {
 			// Some relay had this block in time, so the claim may go ahead.
-			d.late, d.votes, d.nextClaim = false, ballot{}, n.now
+			d.late, d.votes, d.nextClaim = false, host.Votes{}, n.Now
 		}
-		d.votes.add(from.peer, vote.Asked)
-		d.claimed = n.roster.IsQuorum(d.votes.counts(n.now))
+		d.votes.Add(from.Peer, vote.Asked)
+		d.claimed = n.Roster.IsQuorum(d.votes.Unexpired(n.Now))
 	}
 }
 
 func (n *Node) answerPublished(d *delivery) {
 	d.requests = slices.DeleteFunc(d.requests, func(request deliveryRequest) bool {
-		if request.reveal && !n.due(request.revealAt(d.publication.doneAt)) {
+		if request.reveal && !n.Due(request.revealAt(d.publication.doneAt)) {
 			return false
 		}
-		n.emit(Answer{Ticket: request.ticket, Bid: d.search.bid})
+		n.Emit(host.Answer{Request: request.request, Bid: d.search.bid})
 		return true
 	})
 	d.finished = len(d.requests) == 0
@@ -197,7 +198,7 @@ func (n *Node) answerPublished(d *delivery) {
 
 func (n *Node) failDelivery(d *delivery, refusal *auction.Refusal) {
 	for _, request := range d.requests {
-		n.refuse(request.ticket, refusal)
+		n.Refuse(request.request, refusal)
 	}
 	d.finished, d.search.failure = true, refusal
 }

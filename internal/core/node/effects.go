@@ -2,37 +2,10 @@ package node
 
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-)
-
-// Effect is one of the types in this file: something the caller must do. A list
-// of effects is valid until the node's next event.
-type Effect any
-
-// Send is a message for other relays, on a best-effort basis.
-type Send struct {
-	To      []roster.RelayID
-	Message message.Message
-}
-
-// Ship is a message that travels with a payload from memory or disk, on a
-// best-effort basis. The receiver, which may be this relay, calls Arrived.
-type Ship struct {
-	To      roster.RelayID
-	Ref     auction.Ref
-	Message message.Message
-	Urgency Urgency
-}
-
-// Urgency orders shipments.
-type Urgency uint8
-
-// A waiting proposer comes before a waiting builder.
-const (
-	Urgent Urgency = iota
-	Normal
 )
 
 // Cargo is a payload that has arrived.
@@ -45,7 +18,7 @@ type Cargo struct {
 // Validate asks for an offer's payload to be fetched, checked and put in memory.
 // Validated must follow, within a deadline.
 type Validate struct {
-	Ticket Ticket
+	Request host.RequestID
 	// Holders, for a bid that has its turn, are the voters likely to hold it, region by
 	// region from this relay's own outward. Its pieces may go to them while it is checked.
 	Holders [][]roster.RelayID
@@ -65,7 +38,7 @@ type Lookup struct {
 	Seek message.Seek
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
-	asker  route
+	asker  host.Route
 }
 
 // Publish asks for a signed block, with the payload in memory, to be sent to
@@ -76,16 +49,7 @@ type Publish struct {
 	Block []byte
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
-	askers []route
-}
-
-// Answer ends a client's request. With no refusal, a bid has been saved; a
-// header request gets Bid, or nil for none; and a signed block or a read-back
-// gets the Bid whose payload is now in memory.
-type Answer struct {
-	Ticket  Ticket
-	Bid     *auction.Bid
-	Refusal *auction.Refusal
+	askers []host.Route
 }
 
 // Opened is news of an auction, or of new attributes for one.
@@ -102,7 +66,3 @@ type Delivered struct{ Bid *auction.Bid }
 
 // Forget is news that no more will be done for the slots before Oldest.
 type Forget struct{ Oldest auction.Slot }
-
-func (n *Node) refuse(ticket Ticket, refusal *auction.Refusal) {
-	n.emit(Answer{Ticket: ticket, Refusal: refusal})
-}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -34,19 +35,19 @@ type subscriber struct {
 
 func (n *Node) pullUpstream() {
 	g := &n.gossip
-	n.pull(direct(g.upstream.id))
-	if n.now-g.upstream.freshAt <= upstreamSilence {
+	n.pull(host.Direct(g.upstream.id))
+	if n.Now-g.upstream.freshAt <= upstreamSilence {
 		return
 	}
 	if n.hasStandIn() {
-		n.pull(direct(g.standIn.id))
+		n.pull(host.Direct(g.standIn.id))
 	}
 	if !n.maySearch() {
 		return
 	}
-	if !n.hasStandIn() || n.roster.RegionOf(g.standIn.id) != n.self.Region {
-		n.pull(direct(n.anyVoter(n.self.Region)))
-		n.pull(direct(n.anyVoter(roster.Region(n.random.IntN(int(n.roster.Regions()))))))
+	if !n.hasStandIn() || n.Roster.RegionOf(g.standIn.id) != n.Self.Region {
+		n.pull(host.Direct(n.anyVoter(n.Self.Region)))
+		n.pull(host.Direct(n.anyVoter(roster.Region(n.Random.IntN(int(n.Roster.Regions()))))))
 	}
 }
 
@@ -55,48 +56,48 @@ func (n *Node) pullUpstream() {
 // it to their upstream are eager, and only while they can still serve.
 func (n *Node) maySearch() bool {
 	g := &n.gossip
-	upstream, _ := n.roster.Member(g.upstream.id)
-	onItsOwn := upstream.Voter || n.now-g.upstream.heardAt > upstreamSilence
-	eager := onItsOwn && n.now-max(g.upstream.freshAt, g.standIn.freshAt) <= eagerSearch
-	return eager || n.random.IntN(len(n.roster.Followers(n.self.Region))) < searchers
+	upstream, _ := n.Roster.Member(g.upstream.id)
+	onItsOwn := upstream.Voter || n.Now-g.upstream.heardAt > upstreamSilence
+	eager := onItsOwn && n.Now-max(g.upstream.freshAt, g.standIn.freshAt) <= eagerSearch
+	return eager || n.Random.IntN(len(n.Roster.Followers(n.Self.Region))) < searchers
 }
 
 func (n *Node) hasStandIn() bool {
 	standIn := n.gossip.standIn
-	return n.now-standIn.freshAt <= upstreamSilence+n.roundTripTo(standIn.id)
+	return n.Now-standIn.freshAt <= upstreamSilence+n.RoundTripTo(standIn.id)
 }
 
 // noteSource keeps the nearest relay that has given a follower a fresh reply as its stand-in.
 func (n *Node) noteSource(peer roster.RelayID, fresh bool) {
 	g := &n.gossip
-	replied := source{id: peer, heardAt: n.now, freshAt: n.now}
+	replied := source{id: peer, heardAt: n.Now, freshAt: n.Now}
 	switch {
 	case peer == g.upstream.id && fresh:
 		g.upstream = replied
 	case peer == g.upstream.id:
-		g.upstream.heardAt = n.now
-	case fresh && (peer == g.standIn.id || !n.hasStandIn() || n.roundTripTo(peer) < n.roundTripTo(g.standIn.id)):
+		g.upstream.heardAt = n.Now
+	case fresh && (peer == g.standIn.id || !n.hasStandIn() || n.RoundTripTo(peer) < n.RoundTripTo(g.standIn.id)):
 		g.standIn = replied
 	}
 }
 
-func (n *Node) subscribe(from route) {
-	member, _ := n.roster.Member(from.peer)
-	if member.Voter || member.Region != n.self.Region {
+func (n *Node) subscribe(from host.Route) {
+	member, _ := n.Roster.Member(from.Peer)
+	if member.Voter || member.Region != n.Self.Region {
 		return
 	}
 	g := &n.gossip
-	if at := slices.IndexFunc(g.downstream, func(s subscriber) bool { return s.id == from.peer }); at >= 0 {
-		g.downstream[at].pulledAt = n.now
+	if at := slices.IndexFunc(g.downstream, func(s subscriber) bool { return s.id == from.Peer }); at >= 0 {
+		g.downstream[at].pulledAt = n.Now
 	} else {
-		g.downstream = append(g.downstream, subscriber{id: from.peer, pulledAt: n.now})
+		g.downstream = append(g.downstream, subscriber{id: from.Peer, pulledAt: n.Now})
 	}
 }
 
 // pushDownstream passes a step that improved the register on to this relay's followers.
 func (n *Node) pushDownstream(step register.Step) {
 	g := &n.gossip
-	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return n.now-s.pulledAt > upstreamSilence })
+	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return n.Now-s.pulledAt > upstreamSilence })
 	if len(g.downstream) == 0 {
 		return
 	}
@@ -105,5 +106,5 @@ func (n *Node) pushDownstream(step register.Step) {
 		followers[i] = s.id
 	}
 	stored := n.describeStep(step)
-	n.broadcast(followers, &stored)
+	n.Broadcast(followers, &stored)
 }

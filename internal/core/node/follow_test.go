@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -28,7 +29,7 @@ func pullsWhileStale(r *roster.Roster, follower roster.RelayID, span time.Durati
 	for now := (Time{}); now.Mono < span; now.Mono = n.NextWake() {
 		var asked []roster.RelayID
 		for _, effect := range n.Tick(now) {
-			if send, ok := effect.(Send); ok {
+			if send, ok := effect.(host.Send); ok {
 				asked = append(asked, send.To...)
 			}
 		}
@@ -37,7 +38,7 @@ func pullsWhileStale(r *roster.Roster, follower roster.RelayID, span time.Durati
 				pulls++
 			}
 			if answers(peer) {
-				n.Receive(now, peer, &message.State{Asked: n.stamp(), VouchesFrom: noSlot})
+				n.Receive(now, peer, &message.State{Asked: n.Stamp(), VouchesFrom: noSlot})
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -17,7 +18,7 @@ const (
 	noticeSlots = 3
 	// A round's leader asks briskly. Other voters only keep count of who backs what.
 	leadInterval   = 100 * time.Millisecond
-	parleyInterval = voteLifetime * 3 / 4
+	parleyInterval = host.VoteLifetime * 3 / 4
 	// roundPatience is the least time that a round is given before another begins.
 	roundPatience = 1500 * time.Millisecond
 )
@@ -58,7 +59,7 @@ func (n *Node) Back(successor paxos.Handover, viable bool) {
 }
 
 // LearnPact merges news of a handover that did not come by this roster's gossip.
-func (n *Node) LearnPact(now Time, news paxos.Pact) []Effect {
+func (n *Node) LearnPact(now Time, news paxos.Pact) []host.Effect {
 	n.begin(now)
 	n.mergePact(news)
 	return n.finish()
@@ -86,14 +87,14 @@ func (n *Node) noteVote(slot auction.Slot) { n.handover.lastVoted = max(n.handov
 func (n *Node) mergePact(news paxos.Pact) {
 	h := &n.handover
 	if merged := h.pact.Merge(news); merged != h.pact {
-		h.pact, h.nextParley = merged, n.after(0)
-		h.nextRound = n.now + roundPatience + time.Duration(n.random.Int64N(int64(roundPatience)))
-		n.emit(SavePact{Pact: merged})
+		h.pact, h.nextParley = merged, n.After(0)
+		h.nextRound = n.Now + roundPatience + time.Duration(n.Random.Int64N(int64(roundPatience)))
+		n.Emit(SavePact{Pact: merged})
 	}
 }
 
 func (n *Node) ownRound(number uint64) paxos.Round {
-	return paxos.Round{Number: number, Leader: n.self.ID, Boot: n.boot}
+	return paxos.Round{Number: number, Leader: n.Self.ID, Boot: n.Boot}
 }
 
 func (n *Node) leadsRound() bool {
@@ -104,32 +105,32 @@ func (n *Node) leadsRound() bool {
 func (n *Node) tickHandover() {
 	h := &n.handover
 	wanted := h.backs.To != 0 || h.pact.Proposed.To != 0
-	if !wanted || !n.self.Voter || h.pact.Done.To != 0 || !n.due(h.nextParley) {
+	if !wanted || !n.Self.Voter || h.pact.Done.To != 0 || !n.Due(h.nextParley) {
 		return
 	}
-	h.nextParley = n.after(parleyInterval)
-	if n.leadsRound() && n.now < h.nextRound {
-		h.nextParley = n.after(leadInterval)
+	h.nextParley = n.After(parleyInterval)
+	if n.leadsRound() && n.Now < h.nextRound {
+		h.nextParley = n.After(leadInterval)
 	}
-	n.broadcast(n.roster.AllVoters(), &message.Parley{Asked: n.stamp(), Pact: h.pact})
+	n.Broadcast(n.Roster.AllVoters(), &message.Parley{Asked: n.Stamp(), Pact: h.pact})
 }
 
 // onParley answers only once this voter has recovered, and so knows what it pledged before it restarted.
-func (n *Node) onParley(from route, parley *message.Parley) {
+func (n *Node) onParley(from host.Route, parley *message.Parley) {
 	n.mergePact(parley.Pact)
-	if h := &n.handover; n.self.Voter && !n.catchingUp() {
+	if h := &n.handover; n.Self.Voter && !n.catchingUp() {
 		untouched := max(n.window.newest, n.config.DiskSlot) + 1
-		n.send(from, &message.Pledge{Asked: parley.Asked, Pact: h.saved, Backs: h.backs.To, Untouched: untouched})
+		n.Send(from, &message.Pledge{Asked: parley.Asked, Pact: h.saved, Backs: h.backs.To, Untouched: untouched})
 	}
 }
 
-func (n *Node) onPledge(from route, pledge *message.Pledge) {
+func (n *Node) onPledge(from host.Route, pledge *message.Pledge) {
 	h := &n.handover
-	if held := h.pledges[from.peer]; pledge.Asked.Boot != n.boot || held != nil && held.Asked.At > pledge.Asked.At {
+	if held := h.pledges[from.Peer]; pledge.Asked.Boot != n.Boot || held != nil && held.Asked.At > pledge.Asked.At {
 		return
 	}
-	h.pledges[from.peer] = pledge
-	maps.DeleteFunc(h.pledges, func(_ roster.RelayID, p *message.Pledge) bool { return n.now-p.Asked.At >= voteLifetime })
+	h.pledges[from.Peer] = pledge
+	maps.DeleteFunc(h.pledges, func(_ roster.RelayID, p *message.Pledge) bool { return n.Now-p.Asked.At >= host.VoteLifetime })
 	n.mergePact(pledge.Pact)
 
 	switch {
@@ -139,13 +140,13 @@ func (n *Node) onPledge(from route, pledge *message.Pledge) {
 		if proposal := n.proposal(); proposal.To != 0 {
 			n.mergePact(paxos.Pact{Proposed: proposal, ProposedIn: h.pact.Round})
 		}
-	case n.now >= h.nextRound && n.proposal().To != 0 && n.quorumPledges(func(*message.Pledge) bool { return true }):
+	case n.Now >= h.nextRound && n.proposal().To != 0 && n.quorumPledges(func(*message.Pledge) bool { return true }):
 		n.mergePact(paxos.Pact{Round: n.ownRound(h.pact.Round.Number + 1)})
 	}
 }
 
 func (n *Node) quorumPledges(that func(*message.Pledge) bool) bool {
-	return n.roster.IsQuorum(func(voter roster.RelayID) bool {
+	return n.Roster.IsQuorum(func(voter roster.RelayID) bool {
 		pledge := n.handover.pledges[voter]
 		return pledge != nil && that(pledge)
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -37,10 +38,10 @@ func (q *quarrel) restart(id roster.RelayID) {
 	q.nodes[id] = New(config, q.now)
 }
 
-func (q *quarrel) perform(id roster.RelayID, effects []Effect) {
+func (q *quarrel) perform(id roster.RelayID, effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
-		case Send:
+		case host.Send:
 			for _, to := range e.To {
 				q.inFlight = append(q.inFlight, letter{id, to, e.Message})
 			}

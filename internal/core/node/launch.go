@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -28,8 +29,8 @@ type launch struct {
 	upload  admission.Upload
 	lot     *lot
 	record  *record
-	ticket  Ticket
-	votes   ballot
+	request host.RequestID
+	votes   host.Votes
 	started time.Duration
 
 	attempts int
@@ -44,7 +45,7 @@ func (n *Node) launch(w *admission.Waiting) {
 	n.sources.Leave(&w.Offer)
 	n.counts.Launches++
 	l, r := n.learn(w.Upload.Bid)
-	la := &launch{upload: *w.Upload, lot: l, record: r, ticket: w.Ticket, votes: ballot{}, started: n.now}
+	la := &launch{upload: *w.Upload, lot: l, record: r, request: w.Request, votes: host.Votes{}, started: n.Now}
 	n.launches = append(n.launches, la)
 	n.attempt(la)
 }
@@ -52,9 +53,9 @@ func (n *Node) launch(w *admission.Waiting) {
 // noteFlight parks lower bids behind a launched one. Launching it again does not renew that.
 func (n *Node) noteFlight(l *lot, r *record) {
 	if !r.launched {
-		r.launched, r.launchedAt = true, n.now
+		r.launched, r.launchedAt = true, n.Now
 	}
-	if r.heardAt = n.now; !slices.Contains(l.inFlight, r) {
+	if r.heardAt = n.Now; !slices.Contains(l.inFlight, r) {
 		l.inFlight = append(l.inFlight, r)
 	}
 }
@@ -64,15 +65,15 @@ func (n *Node) noteFlight(l *lot, r *record) {
 // would not get it stored any sooner. Later ones try every region.
 func (n *Node) attempt(la *launch) {
 	n.noteFlight(la.lot, la.record)
-	ask := &message.Launch{Asked: n.stamp(), Bid: *la.upload.Bid, Receipts: la.record.receipts}
+	ask := &message.Launch{Asked: n.Stamp(), Bid: *la.upload.Bid, Receipts: la.record.receipts}
 	if !la.lot.anySaved {
 		ask.Opening = la.lot.opening
 	}
-	n.canvass(ask, la.votes.counts(n.now), la.attempts > 0)
+	n.Canvass(ask, la.votes.Unexpired(n.Now), la.attempts > 0)
 
 	regions := n.regionsToHold(la)
 	if la.attempts == 0 {
-		regions = regions[:min(len(regions), n.roster.Majority())]
+		regions = regions[:min(len(regions), n.Roster.Majority())]
 	}
 	la.relying = nil
 	if !la.record.stored {
@@ -80,41 +81,41 @@ func (n *Node) attempt(la *launch) {
 	}
 	wait := launchSlack + n.transferTime(la.upload.Bytes)
 	if len(regions) > 0 {
-		wait += n.peers.RoundTrip(regions[len(regions)-1])
+		wait += n.Peers.RoundTrip(regions[len(regions)-1])
 	}
 	la.attempts++
-	la.retryAt = n.after(wait)
+	la.retryAt = n.After(wait)
 }
 
 func (n *Node) laneOf(la *launch) peers.Lane {
-	return peers.Lane{Slot: la.record.slot, Entry: n.self.Region}
+	return peers.Lane{Slot: la.record.slot, Entry: n.Self.Region}
 }
 
 // regionsToHold returns the regions that could give a receipt, nearest first.
 func (n *Node) regionsToHold(la *launch) []roster.Region {
-	return slices.DeleteFunc(n.peers.Nearest(n.now), func(region roster.Region) bool { return len(n.leadsIn(region, la)) == 0 })
+	return slices.DeleteFunc(n.Peers.Nearest(n.Now), func(region roster.Region) bool { return len(n.leadsIn(region, la)) == 0 })
 }
 
 // leadsIn returns the voters worth asking for a region's receipt. A region that
 // seems short of holders is passed over, but only twice: that may be the word of
 // a voter that is cut off from its neighbours.
 func (n *Node) leadsIn(region roster.Region, la *launch) []roster.RelayID {
-	switch lineup := n.peers.Lineup(region, n.laneOf(la), message.Holds, n.now); {
-	case len(lineup) >= n.roster.Copies(region):
+	switch lineup := n.Peers.Lineup(region, n.laneOf(la), message.Holds, n.Now); {
+	case len(lineup) >= n.Roster.Copies(region):
 		return lineup
 	case la.attempts < 2:
 		return nil
 	}
-	return n.roster.Voters(region)
+	return n.Roster.Voters(region)
 }
 
 // likelyHolders foretells which voters a launch's first leads will recruit.
 func (n *Node) likelyHolders(slot auction.Slot) (holders [][]roster.RelayID) {
-	for _, region := range n.peers.Nearest(n.now) {
-		lineup := n.peers.Lineup(region, peers.Lane{Slot: slot, Entry: n.self.Region}, message.Holds, n.now)
-		if copies := n.roster.Copies(region); len(lineup) >= copies && len(holders) < n.roster.Majority() {
+	for _, region := range n.Peers.Nearest(n.Now) {
+		lineup := n.Peers.Lineup(region, peers.Lane{Slot: slot, Entry: n.Self.Region}, message.Holds, n.Now)
+		if copies := n.Roster.Copies(region); len(lineup) >= copies && len(holders) < n.Roster.Majority() {
 			holders = append(holders, lineup[:copies])
-		} else if region == n.self.Region {
+		} else if region == n.Self.Region {
 			return nil // stripes go by way of this region's holders
 		}
 	}
@@ -124,7 +125,7 @@ func (n *Node) likelyHolders(slot auction.Slot) (holders [][]roster.RelayID) {
 // copyTo ships the payload to a lead in each region that has given no receipt. From
 // the third attempt on, every other one goes through a random voter, the carrier.
 func (n *Node) copyTo(la *launch, regions []roster.Region) {
-	order := &message.Copy{Entry: n.self.ID, Bytes: la.upload.Bytes}
+	order := &message.Copy{Entry: n.Self.ID, Bytes: la.upload.Bytes}
 	for _, region := range regions {
 		if !la.record.receipts.Has(region) {
 			lineup := n.leadsIn(region, la)
@@ -134,30 +135,30 @@ func (n *Node) copyTo(la *launch, regions []roster.Region) {
 	if len(order.Leads) == 0 {
 		return
 	}
-	carrier := n.self.ID
+	carrier := n.Self.ID
 	if la.attempts >= 2 && la.attempts%2 == 0 {
-		carrier = n.detour(n.gateFor(la.record.slot)).hop
+		carrier = n.Detour(n.gateFor(la.record.slot)).Hop
 	}
-	seemsDead := func(lead roster.RelayID) bool { return !n.peers.Able(lead, message.Answers, n.now) }
+	seemsDead := func(lead roster.RelayID) bool { return !n.Peers.Able(lead, message.Answers, n.Now) }
 	la.relying = append(slices.DeleteFunc(slices.Clone(order.Leads), seemsDead), carrier)
-	if carrier == n.self.ID {
-		n.onCopy(direct(carrier), order, Cargo{Bid: la.upload.Bid, NewBytes: la.upload.NewBytes})
+	if carrier == n.Self.ID {
+		n.onCopy(host.Direct(carrier), order, Cargo{Bid: la.upload.Bid, NewBytes: la.upload.NewBytes})
 		return
 	}
-	n.ship(direct(carrier), la.upload.Bid.Ref(), order, Normal)
+	n.SendPayload(host.Direct(carrier), la.upload.Bid.Ref(), order, host.Normal)
 }
 
 func (n *Node) transferTime(bytes int) time.Duration {
 	return time.Duration(bytes) * time.Second / time.Duration(n.config.LaunchBytesPerSecond)
 }
 
-func (n *Node) onVote(from route, vote *message.Vote) {
-	if vote.Asked.Boot != n.boot {
+func (n *Node) onVote(from host.Route, vote *message.Vote) {
+	if vote.Asked.Boot != n.Boot {
 		return
 	}
 	for _, la := range n.launches {
 		if la.upload.Bid.ID == vote.ID {
-			la.votes.add(from.peer, vote.Asked)
+			la.votes.Add(from.Peer, vote.Asked)
 			la.record.stored = la.record.stored || vote.Stored
 			n.acknowledgeIfSaved(la)
 		}
@@ -168,11 +169,11 @@ func (n *Node) onVote(from route, vote *message.Vote) {
 // it or better. Being stored is not enough: were this relay to die, a reader
 // could be fresh for most regions and still not have heard of the bid.
 func (n *Node) acknowledgeIfSaved(la *launch) {
-	if la.warmAt == nil && la.record.stored && n.roster.IsQuorum(la.votes.counts(n.now)) {
-		warmAt := n.after(warmAfter)
+	if la.warmAt == nil && la.record.stored && n.Roster.IsQuorum(la.votes.Unexpired(n.Now)) {
+		warmAt := n.After(warmAfter)
 		la.warmAt, la.lot.anySaved = &warmAt, true
 		n.counts.Saved++
-		n.emit(Answer{Ticket: la.ticket, Bid: la.upload.Bid})
+		n.Emit(host.Answer{Request: la.request, Bid: la.upload.Bid})
 	}
 }
 
@@ -184,25 +185,25 @@ func (n *Node) superviseLaunch(la *launch) (finished bool) {
 	beaten := la.lot.outbids(&la.upload.Bid.Rank)
 	switch {
 	case la.warmAt != nil:
-		if beaten || !n.due(*la.warmAt) {
+		if beaten || !n.Due(*la.warmAt) {
 			return beaten
 		}
 		la.attempts = 0
 		n.copyTo(la, n.regionsToHold(la))
 		return true
-	case !n.due(la.retryAt) && !n.reliesOnTheDead(la):
+	case !n.Due(la.retryAt) && !n.reliesOnTheDead(la):
 		return false
 	case beaten && !la.record.stored:
 		// More copies of a loser would only add to whatever is slowing things down.
-		n.refuse(la.ticket, outbid)
+		n.Refuse(la.request, outbid)
 		return true
-	case n.now-la.started > launchLimit:
-		n.refuse(la.ticket, notSaved)
+	case n.Now-la.started > launchLimit:
+		n.Refuse(la.request, notSaved)
 		return true
 	case !la.record.stored && n.overtaken(la.lot, la.upload.Bid):
 		// Likewise while a better bid is still being tried. Were all to try again at
 		// once, a stall of the disks or links would turn into a flood.
-		la.retryAt, la.relying = n.after(launchSlack), nil
+		la.retryAt, la.relying = n.After(launchSlack), nil
 		return false
 	}
 	n.counts.Retries++
@@ -212,6 +213,6 @@ func (n *Node) superviseLaunch(la *launch) (finished bool) {
 
 func (n *Node) reliesOnTheDead(la *launch) bool {
 	return !la.record.stored && slices.ContainsFunc(la.relying, func(id roster.RelayID) bool {
-		return id != n.self.ID && !la.record.receipts.Has(n.roster.RegionOf(id)) && !n.peers.Able(id, message.Answers, n.now)
+		return id != n.Self.ID && !la.record.receipts.Has(n.Roster.RegionOf(id)) && !n.Peers.Able(id, message.Answers, n.Now)
 	})
 }

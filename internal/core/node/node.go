@@ -11,17 +11,15 @@
 package node
 
 import (
-	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
-	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
@@ -53,26 +51,14 @@ type Time struct {
 	Wall time.Duration
 }
 
-// Ticket names a client's request. Each gets exactly one Answer.
-type Ticket = admission.Ticket
-
-const forever = time.Duration(math.MaxInt64)
-
 // Node is not safe for concurrent use.
 type Node struct {
+	*host.Host
 	config Config
-	roster *roster.Roster
-	self   roster.Member
-	random *rand.Rand
-	boot   uint64
-
-	// The clocks at the current event.
-	now, wall, networkTime time.Duration
 
 	window    window
 	freshness *freshness.Table
 	tips      *tips.Table
-	peers     *peers.View
 	clock     *netclock.Clock
 	gossip    gossip
 	recovery  recovery
@@ -83,7 +69,7 @@ type Node struct {
 
 	sources    *admission.Sources
 	early      []*admission.Waiting
-	uploading  map[Ticket]*admission.Waiting
+	uploading  map[host.RequestID]*admission.Waiting
 	launches   []*launch
 	duties     []*duty
 	asks       []headerAsk
@@ -91,46 +77,34 @@ type Node struct {
 	deliveries []*delivery
 	rejections []*rejection
 	counts     Counts
-
-	effects  []Effect
-	loopback []message.Message
-	wake     time.Duration
 }
 
 // New starts a node. It needs a Tick at once.
 func New(config Config, now Time) *Node {
-	self, _ := config.Roster.Member(config.Self)
+	h := host.New(config.Roster, config.Self, config.SlotDuration, config.Seed, now.Mono)
 	n := &Node{
 		config:    config,
-		roster:    config.Roster,
-		self:      self,
-		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))), //nolint:gosec // picks peers, and must replay from a seed
-		boot:      config.Seed,
+		Host:      h,
 		window:    newWindow(),
 		freshness: freshness.NewTable(config.Roster),
 		tips:      tips.NewTable(config.Roster, config.Self),
-		peers:     peers.NewView(config.Roster, self),
-		clock:     netclock.New(self.Voter),
+		clock:     netclock.New(h.Self.Voter),
 		recovery:  newRecovery(config.DiskSlot, now.Mono),
 		rollCall:  newRollCall(config),
 		handover:  newHandover(config.Pact),
 		writable:  true,
 		sources:   admission.NewSources(),
-		uploading: map[Ticket]*admission.Waiting{},
-		wake:      now.Mono,
+		uploading: map[host.RequestID]*admission.Waiting{},
 	}
 	n.gossip = n.newGossip(now.Mono)
 	return n
 }
 
-// NextWake returns the monotonic time at which Tick is next due. Any event may move it.
-func (n *Node) NextWake() time.Duration { return n.wake }
-
 // Tick does whatever has fallen due.
-func (n *Node) Tick(now Time) []Effect {
+func (n *Node) Tick(now Time) []host.Effect {
 	n.begin(now)
-	n.wake = forever
-	n.peers.Refresh(n.abilities(), n.now)
+	n.Woke()
+	n.Peers.Refresh(n.abilities(), n.Now)
 	n.tickGossip()
 	n.tickRecovery()
 	n.tickHandover()
@@ -145,20 +119,20 @@ func (n *Node) Tick(now Time) []Effect {
 }
 
 // Receive handles a message from a peer.
-func (n *Node) Receive(now Time, from roster.RelayID, m message.Message) []Effect {
+func (n *Node) Receive(now Time, from roster.RelayID, m message.Message) []host.Effect {
 	n.begin(now)
 	n.unwrap(from, m, nil)
 	return n.finish()
 }
 
 // Arrived handles a message that a peer shipped, now that its payload is in memory.
-func (n *Node) Arrived(now Time, from roster.RelayID, m message.Message, cargo Cargo) []Effect {
+func (n *Node) Arrived(now Time, from roster.RelayID, m message.Message, cargo Cargo) []host.Effect {
 	n.begin(now)
 	n.unwrap(from, m, &cargo)
 	return n.finish()
 }
 
-func (n *Node) handle(from route, m message.Message) {
+func (n *Node) handle(from host.Route, m message.Message) {
 	switch m := m.(type) {
 	case *message.Pull:
 		n.onPull(from, m)
@@ -173,23 +147,23 @@ func (n *Node) handle(from route, m message.Message) {
 	case *message.Launch:
 		n.onLaunch(from, m)
 	case *message.Held:
-		n.onHeld(from.peer, m)
+		n.onHeld(from.Peer, m)
 	case *message.Receipt:
 		n.onReceipt(m)
 	case *message.Vote:
 		n.onVote(from, m)
 	case *message.Seek:
-		n.emit(Lookup{Seek: *m, asker: from})
+		n.Emit(Lookup{Seek: *m, asker: from})
 	case *message.Found:
 		n.onFound(from, m)
 	case *message.Fetch:
-		n.ship(from, m.Ref, &message.Parcel{}, Urgent)
+		n.SendPayload(from, m.Ref, &message.Parcel{}, host.Urgent)
 	case *message.Claim:
 		n.onClaim(from, m)
 	case *message.ClaimVote:
 		n.onClaimVote(from, m)
 	case *message.Published:
-		n.onPublished(from.peer, m)
+		n.onPublished(from.Peer, m)
 	case *message.Parley:
 		n.onParley(from, m)
 	case *message.Pledge:
@@ -197,7 +171,7 @@ func (n *Node) handle(from route, m message.Message) {
 	}
 }
 
-func (n *Node) handleCargo(from route, m message.Message, cargo Cargo) {
+func (n *Node) handleCargo(from host.Route, m message.Message, cargo Cargo) {
 	switch m := m.(type) {
 	case *message.Copy:
 		n.onCopy(from, m, cargo)
@@ -208,56 +182,6 @@ func (n *Node) handleCargo(from route, m message.Message, cargo Cargo) {
 	}
 }
 
-func (n *Node) begin(now Time) {
-	n.now, n.wall, n.networkTime = now.Mono, now.Wall, n.clock.Now(now.Mono, now.Wall)
-	clear(n.effects)
-	n.effects = n.effects[:0]
-}
+func (n *Node) begin(now Time) { n.Begin(now.Mono, now.Wall, n.clock.Now(now.Mono, now.Wall)) }
 
-// finish handles the messages that the node sent itself. Leaving them until now
-// means that no handler ever runs in the middle of another.
-func (n *Node) finish() []Effect {
-	for i := 0; i < len(n.loopback); i++ { //nolint:intrange // handlers append to it
-		n.handle(direct(n.self.ID), n.loopback[i])
-	}
-	clear(n.loopback)
-	n.loopback = n.loopback[:0]
-	return n.effects
-}
-
-func (n *Node) emit(effect Effect) { n.effects = append(n.effects, effect) }
-
-func (n *Node) wakeAt(at time.Duration) { n.wake = min(n.wake, at) }
-
-// due reports whether a timer has run out, and otherwise arranges a Tick for then.
-func (n *Node) due(at time.Duration) bool {
-	if n.now < at {
-		n.wakeAt(at)
-	}
-	return n.now >= at
-}
-
-// after returns the time at which a new timer runs out, and arranges a Tick for then.
-func (n *Node) after(wait time.Duration) time.Duration {
-	n.wakeAt(n.now + wait)
-	return n.now + wait
-}
-
-func (n *Node) stamp() message.Stamp { return message.Stamp{Boot: n.boot, At: n.now} }
-
-func (n *Node) slotStart(slot auction.Slot) time.Duration {
-	return time.Duration(min(slot, auction.Slot(forever/n.config.SlotDuration/2))) * n.config.SlotDuration
-}
-
-// slotOnSale returns the slot being auctioned at a wall time: the one after that in progress.
-func (n *Node) slotOnSale(wall time.Duration) auction.Slot {
-	if wall < 0 {
-		return 0
-	}
-	return auction.Slot(wall/n.config.SlotDuration) + 1
-}
-
-// tooLate reports whether attesters have voted, so that a new block would be orphaned.
-func (n *Node) tooLate(slot auction.Slot) bool {
-	return n.networkTime > n.slotStart(slot)+n.config.SlotDuration/3
-}
+func (n *Node) finish() []host.Effect { return n.Finish(n.handle) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -35,22 +36,22 @@ func (p *publication) rejects(id roster.RelayID) bool { return slices.Contains(p
 
 func (n *Node) publish(d *delivery) {
 	p := &d.publication
-	roundOver := p.rounds == 0 || n.due(p.nextRound)
-	if n.roster.IsQuorum(p.rejects) && (roundOver || len(p.awaited) == 0) {
+	roundOver := p.rounds == 0 || n.Due(p.nextRound)
+	if n.Roster.IsQuorum(p.rejects) && (roundOver || len(p.awaited) == 0) {
 		n.failDelivery(d, auction.Refuse(auction.BlockRejected, "beacon nodes rejected the block: %s", p.reason))
 		return
 	}
 	if !roundOver {
 		return
 	}
-	p.nextRound = n.after(publishPatience)
+	p.nextRound = n.After(publishPatience)
 	p.rounds++
-	if !slices.Contains(p.awaited, n.self.ID) {
-		p.awaited = append(p.awaited, n.self.ID)
-		n.submit(direct(n.self.ID), d.search.bid, d.block.Root, d.block.Bytes)
+	if !slices.Contains(p.awaited, n.Self.ID) {
+		p.awaited = append(p.awaited, n.Self.ID)
+		n.submit(host.Direct(n.Self.ID), d.search.bid, d.block.Root, d.block.Bytes)
 	}
 	if p.rounds > 1 || !n.feedConnected || n.rejectionOf(d.block.Root) != nil {
-		for _, region := range n.peers.Nearest(n.now) {
+		for _, region := range n.Peers.Nearest(n.Now) {
 			n.askRegionToPublish(d, region)
 		}
 	}
@@ -59,28 +60,28 @@ func (n *Node) publish(d *delivery) {
 // askRegionToPublish asks the next of a region's voters or, for a block in doubt, enough to make a majority.
 func (n *Node) askRegionToPublish(d *delivery, region roster.Region) {
 	p := &d.publication
-	able := n.peers.Lineup(region, peers.Lane{}, message.Publishes, n.now)
-	able = slices.DeleteFunc(able, func(id roster.RelayID) bool { return id == n.self.ID || p.rejects(id) })
+	able := n.Peers.Lineup(region, peers.Lane{}, message.Publishes, n.Now)
+	able = slices.DeleteFunc(able, func(id roster.RelayID) bool { return id == n.Self.ID || p.rejects(id) })
 	wanted := 1
 	if p.doubted {
-		wanted = len(n.roster.Voters(region))/2 + 1 - n.roster.Count(region, p.rejects)
+		wanted = len(n.Roster.Voters(region))/2 + 1 - n.Roster.Count(region, p.rejects)
 	}
 	for i := range min(wanted, len(able)) {
-		publisher := direct(able[(p.rounds+i)%len(able)])
+		publisher := host.Direct(able[(p.rounds+i)%len(able)])
 		if p.rounds > 3 && p.rounds%2 == 0 {
-			publisher = n.detour(publisher.peer)
+			publisher = n.Detour(publisher.Peer)
 		}
-		p.awaited = append(p.awaited, publisher.peer)
-		n.ship(publisher, d.search.bid.Ref(), &message.PublishFor{Root: d.block.Root, Block: d.block.Bytes}, Urgent)
+		p.awaited = append(p.awaited, publisher.Peer)
+		n.SendPayload(publisher, d.search.bid.Ref(), &message.PublishFor{Root: d.block.Root, Block: d.block.Bytes}, host.Urgent)
 	}
 }
 
 // Published reports how a Publish went.
-func (n *Node) Published(now Time, publish Publish, verdict auction.Verdict, detail string) []Effect {
+func (n *Node) Published(now Time, publish Publish, verdict auction.Verdict, detail string) []host.Effect {
 	n.begin(now)
 	n.noteVerdict(publish.Root, verdict)
 	for _, asker := range publish.askers {
-		n.send(asker, &message.Published{Root: publish.Root, Verdict: verdict, Detail: detail})
+		n.Send(asker, &message.Published{Root: publish.Root, Verdict: verdict, Detail: detail})
 	}
 	return n.finish()
 }
@@ -98,17 +99,17 @@ func (n *Node) takeVerdict(d *delivery, from roster.RelayID, m *message.Publishe
 	p := &d.publication
 	p.awaited = slices.DeleteFunc(p.awaited, func(id roster.RelayID) bool { return id == from })
 	if m.Verdict == auction.Broadcast {
-		p.done, p.doneAt = true, n.now
-		n.emit(Delivered{Bid: d.search.bid})
+		p.done, p.doneAt = true, n.Now
+		n.Emit(Delivered{Bid: d.search.bid})
 		return
 	}
 	if m.Verdict == auction.Rejected && !p.rejects(from) {
 		p.rejectedBy, p.reason = append(p.rejectedBy, from), m.Detail
-		if from != n.self.ID && !p.doubted {
-			p.doubted, p.nextRound = true, n.now
+		if from != n.Self.ID && !p.doubted {
+			p.doubted, p.nextRound = true, n.Now
 		}
 	}
-	if p.rounds == 1 && n.feedConnected && from == n.self.ID {
-		p.nextRound = n.now
+	if p.rounds == 1 && n.feedConnected && from == n.Self.ID {
+		p.nextRound = n.Now
 	}
 }

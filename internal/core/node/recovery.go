@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -17,7 +18,7 @@ const (
 	noSlot = auction.Slot(math.MaxUint64)
 	// amnesty is how long a voter's votes from before a restart may still be
 	// counted, with a margin for the rates of two clocks.
-	amnesty         = voteLifetime + voteLifetime/20
+	amnesty         = host.VoteLifetime + host.VoteLifetime/20
 	catchUpInterval = 250 * time.Millisecond
 	saveSlotRetry   = 250 * time.Millisecond
 )
@@ -59,35 +60,35 @@ func (n *Node) mayVote(slot auction.Slot) bool {
 }
 
 func (n *Node) catchingUp() bool {
-	return n.self.Voter && n.recovery.floor > max(n.window.oldest, 1)
+	return n.Self.Voter && n.recovery.floor > max(n.window.oldest, 1)
 }
 
 func (n *Node) tickRecovery() {
 	r := &n.recovery
-	if r.saved < n.window.newest && !r.saving && n.due(r.retrySave) {
+	if r.saved < n.window.newest && !r.saving && n.Due(r.retrySave) {
 		n.saveNewestSlot()
 	}
 	if !n.catchingUp() {
 		return
 	}
 	n.lowerFloorToUntouched()
-	if !n.due(r.nextCatchUp) {
+	if !n.Due(r.nextCatchUp) {
 		return
 	}
 	wait := catchUpInterval
-	if left := r.startedAt + amnesty - n.now; left > 0 {
+	if left := r.startedAt + amnesty - n.Now; left > 0 {
 		wait = min(wait, left)
 	}
-	r.nextCatchUp = n.after(wait)
-	n.canvass(n.newPull(register.TopStep), func(voter roster.RelayID) bool {
+	r.nextCatchUp = n.After(wait)
+	n.Canvass(n.newPull(register.TopStep), func(voter roster.RelayID) bool {
 		from, heard := r.vouched[voter]
-		return voter == n.self.ID || heard && from <= n.window.oldest
-	}, n.now > r.startedAt+amnesty+catchUpInterval/2)
+		return voter == n.Self.ID || heard && from <= n.window.oldest
+	}, n.Now > r.startedAt+amnesty+catchUpInterval/2)
 }
 
 // recoverFrom counts a voter's State, which has been merged, toward lowering the floor.
 func (n *Node) recoverFrom(peer roster.RelayID, state *message.State) {
-	if n.self.Voter {
+	if n.Self.Voter {
 		n.noteReply(peer, state.Newest)
 	}
 	if r := &n.recovery; n.catchingUp() && state.Asked.At >= r.startedAt+amnesty {
@@ -102,7 +103,7 @@ func (n *Node) lowerFloorToVouched() {
 	r := &n.recovery
 	for _, slot := range slices.Compact(slices.Sorted(maps.Values(r.vouched))) {
 		vouches := func(voter roster.RelayID) bool { from, ok := r.vouched[voter]; return ok && from <= slot }
-		if slot < r.floor && n.roster.IsQuorum(vouches) {
+		if slot < r.floor && n.Roster.IsQuorum(vouches) {
 			n.lowerFloor(slot)
 			return
 		}
@@ -115,14 +116,14 @@ func (n *Node) lowerFloor(to auction.Slot) {
 }
 
 func (n *Node) saveNewestSlot() {
-	if r := &n.recovery; n.self.Voter && !r.saving && r.saved < n.window.newest {
+	if r := &n.recovery; n.Self.Voter && !r.saving && r.saved < n.window.newest {
 		r.saving = true
-		n.emit(SaveSlot{Slot: n.window.newest})
+		n.Emit(SaveSlot{Slot: n.window.newest})
 	}
 }
 
 // SlotSaved reports how a SaveSlot went.
-func (n *Node) SlotSaved(now Time, slot auction.Slot, synced bool) []Effect {
+func (n *Node) SlotSaved(now Time, slot auction.Slot, synced bool) []host.Effect {
 	n.begin(now)
 	r := &n.recovery
 	r.saving = false
@@ -131,7 +132,7 @@ func (n *Node) SlotSaved(now Time, slot auction.Slot, synced bool) []Effect {
 		n.payOwedVotes()
 		n.saveNewestSlot()
 	} else {
-		r.retrySave = n.after(saveSlotRetry)
+		r.retrySave = n.After(saveSlotRetry)
 	}
 	return n.finish()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
 // rejectionPause is how long beacon nodes are spared a block that they have rejected.
@@ -30,14 +31,14 @@ func (n *Node) rejectionOf(root auction.Hash) *rejection {
 }
 
 // submit hands a block to this relay's beacon nodes, now or after their pause.
-func (n *Node) submit(asker route, bid *auction.Bid, root auction.Hash, block []byte) {
-	job := Publish{Bid: bid, Root: root, Block: block, askers: []route{asker}}
+func (n *Node) submit(asker host.Route, bid *auction.Bid, root auction.Hash, block []byte) {
+	job := Publish{Bid: bid, Root: root, Block: block, askers: []host.Route{asker}}
 	r := n.rejectionOf(root)
 	if r == nil {
-		n.emit(job)
+		n.Emit(job)
 		return
 	}
-	others := slices.DeleteFunc(r.retry.askers, func(other route) bool { return other.peer == asker.peer })
+	others := slices.DeleteFunc(r.retry.askers, func(other host.Route) bool { return other.Peer == asker.Peer })
 	job.askers = append(job.askers, others...)
 	r.retry = job
 }
@@ -45,22 +46,22 @@ func (n *Node) submit(asker route, bid *auction.Bid, root auction.Hash, block []
 func (n *Node) noteVerdict(root auction.Hash, verdict auction.Verdict) {
 	switch r := n.rejectionOf(root); {
 	case r == nil && verdict == auction.Rejected:
-		n.rejections = append(n.rejections, &rejection{retry: Publish{Root: root}, retryAt: n.after(rejectionPause)})
+		n.rejections = append(n.rejections, &rejection{retry: Publish{Root: root}, retryAt: n.After(rejectionPause)})
 	case r != nil && verdict == auction.Broadcast:
-		r.retryAt = n.after(0)
+		r.retryAt = n.After(0)
 	}
 }
 
 func (n *Node) tickRejections() {
 	n.rejections = slices.DeleteFunc(n.rejections, func(r *rejection) bool {
-		if !n.due(r.retryAt) {
+		if !n.Due(r.retryAt) {
 			return false
 		}
 		if len(r.retry.askers) == 0 {
 			return true
 		}
-		n.emit(r.retry)
-		r.retry.askers, r.retryAt = nil, n.after(rejectionPause)
+		n.Emit(r.retry)
+		r.retry.askers, r.retryAt = nil, n.After(rejectionPause)
 		return false
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -24,7 +25,7 @@ type rollCall struct {
 }
 
 func newRollCall(config Config) rollCall {
-	return rollCall{replied: map[roster.RelayID]bool{config.Self: true}, touched: max(config.DiskSlot, config.ChainSlot), endsAt: forever}
+	return rollCall{replied: map[roster.RelayID]bool{config.Self: true}, touched: max(config.DiskSlot, config.ChainSlot), endsAt: host.Forever}
 }
 
 // SetDoubted says whether there is cause to think that this voter promised to make
@@ -42,9 +43,9 @@ func (n *Node) noteReply(peer roster.RelayID, newest auction.Slot) {
 		return
 	}
 	c.replied[peer] = true
-	c.touched = max(c.touched, newest, n.window.newest, n.slotOnSale(max(n.wall, n.networkTime)))
-	if c.endsAt == forever && n.roster.IsQuorum(c.heard) {
-		c.endsAt = n.after(rollCallPatience)
+	c.touched = max(c.touched, newest, n.window.newest, n.SlotOnSale(max(n.Wall, n.NetworkTime)))
+	if c.endsAt == host.Forever && n.Roster.IsQuorum(c.heard) {
+		c.endsAt = n.After(rollCallPatience)
 	}
 	n.lowerFloorToUntouched()
 }
@@ -52,12 +53,12 @@ func (n *Node) noteReply(peer roster.RelayID, newest auction.Slot) {
 func (c *rollCall) heard(voter roster.RelayID) bool { return c.replied[voter] }
 
 func (n *Node) heardEveryVoter() bool {
-	return !slices.ContainsFunc(n.roster.AllVoters(), func(voter roster.RelayID) bool { return !n.rollCall.heard(voter) })
+	return !slices.ContainsFunc(n.Roster.AllVoters(), func(voter roster.RelayID) bool { return !n.rollCall.heard(voter) })
 }
 
 func (n *Node) lowerFloorToUntouched() {
 	c := &n.rollCall
-	if c.touched+1 < n.recovery.floor && (n.heardEveryVoter() || !c.strict && n.due(c.endsAt)) {
+	if c.touched+1 < n.recovery.floor && (n.heardEveryVoter() || !c.strict && n.Due(c.endsAt)) {
 		n.lowerFloor(c.touched + 1)
 	}
 }

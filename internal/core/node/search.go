@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -45,7 +46,7 @@ type search struct {
 }
 
 type holder struct {
-	route route
+	route host.Route
 	ref   auction.Ref
 	tries int
 	// answered is set once it has told this search that it has the payload.
@@ -53,18 +54,18 @@ type holder struct {
 }
 
 // ReadBack fetches a builder's own bid, from any slot.
-func (n *Node) ReadBack(now Time, ticket Ticket, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []Effect {
+func (n *Node) ReadBack(now Time, request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []host.Effect {
 	n.begin(now)
 	if len(n.searches) >= maxReadBack {
-		n.refuse(ticket, manyQueries)
+		n.Refuse(request, manyQueries)
 		return n.finish()
 	}
 	s := &search{builder: &builder}
 	s.report = func() {
 		if s.loaded {
-			n.emit(Answer{Ticket: ticket, Bid: s.bid})
+			n.Emit(host.Answer{Request: request, Bid: s.bid})
 		} else if s.failure != nil {
-			n.refuse(ticket, s.failure)
+			n.Refuse(request, s.failure)
 		}
 	}
 	n.startSearch(s, slot, blockHash)
@@ -74,15 +75,15 @@ func (n *Node) ReadBack(now Time, ticket Ticket, slot auction.Slot, blockHash au
 // startSearch goes straight to the holders if gossip has named them, and
 // otherwise asks every voter, since a served bid need never have come here.
 func (n *Node) startSearch(s *search, slot auction.Slot, blockHash auction.Hash) {
-	s.seek = message.Seek{Asked: n.stamp(), Slot: slot, BlockHash: blockHash}
-	s.denials, s.nextSeek, s.nextHunt = map[roster.RelayID]bool{}, n.now, n.now
+	s.seek = message.Seek{Asked: n.Stamp(), Slot: slot, BlockHash: blockHash}
+	s.denials, s.nextSeek, s.nextHunt = map[roster.RelayID]bool{}, n.Now, n.Now
 	n.searches = append(n.searches, s)
 	for _, r := range n.recordsOf(slot, blockHash) {
 		if s.accept(r.bid) {
 			for _, id := range r.holders {
-				s.holder(direct(id), r.bid)
+				s.holder(host.Direct(id), r.bid)
 			}
-			s.nextSeek = n.now + time.Duration(min(len(s.holders), 1))*fetchSlack
+			s.nextSeek = n.Now + time.Duration(min(len(s.holders), 1))*fetchSlack
 		}
 	}
 	n.hunt(s)
@@ -101,7 +102,7 @@ func (s *search) accept(bid *auction.Bid) bool {
 }
 
 // holder finds or adds a holder.
-func (s *search) holder(way route, bid *auction.Bid) *holder {
+func (s *search) holder(way host.Route, bid *auction.Bid) *holder {
 	at := slices.IndexFunc(s.holders, func(h holder) bool { return h.route == way })
 	if at < 0 {
 		at, s.holders = len(s.holders), append(s.holders, holder{route: way, ref: bid.Ref()})
@@ -112,13 +113,13 @@ func (s *search) holder(way route, bid *auction.Bid) *holder {
 // distance ranks a holder. One that has answered comes before those that gossip
 // only named, which may have been cut off too lately for anyone to have noticed.
 func (n *Node) distance(h holder) time.Duration {
-	d := n.roundTripTo(h.route.peer) + time.Duration(h.tries)*time.Second
+	d := n.RoundTripTo(h.route.Peer) + time.Duration(h.tries)*time.Second
 	switch {
 	case h.answered:
 		return d - 4*time.Second
-	case h.route.peer == n.self.ID:
+	case h.route.Peer == n.Self.ID:
 		return d - 1
-	case !n.peers.Able(h.route.peer, message.Answers, n.now):
+	case !n.Peers.Able(h.route.Peer, message.Answers, n.Now):
 		return d + 2*time.Second
 	}
 	return d
@@ -126,19 +127,19 @@ func (n *Node) distance(h holder) time.Duration {
 
 // hunt asks the next holder for the payload, and all voters for more holders, as each falls due.
 func (n *Node) hunt(s *search) {
-	if n.due(s.nextSeek) {
-		s.nextSeek = n.after(seekRetry)
-		n.canvass(&s.seek, func(voter roster.RelayID) bool { return s.denials[voter] }, s.seeks > 0)
+	if n.Due(s.nextSeek) {
+		s.nextSeek = n.After(seekRetry)
+		n.Canvass(&s.seek, func(voter roster.RelayID) bool { return s.denials[voter] }, s.seeks > 0)
 		s.seeks++
 	}
-	if len(s.holders) == 0 || !n.due(s.nextHunt) {
+	if len(s.holders) == 0 || !n.Due(s.nextHunt) {
 		return
 	}
 	slices.SortStableFunc(s.holders, func(a, b holder) int { return cmp.Compare(n.distance(a), n.distance(b)) })
 	next := &s.holders[0]
 	next.tries++
-	n.send(next.route, &message.Fetch{Ref: next.ref})
-	s.nextHunt = n.after((n.roundTripTo(next.route.peer) + fetchSlack) << s.backOff)
+	n.Send(next.route, &message.Fetch{Ref: next.ref})
+	s.nextHunt = n.After((n.RoundTripTo(next.route.Peer) + fetchSlack) << s.backOff)
 	if s.builder != nil {
 		// Read-backs come in numbers, and each holder that is asked sends the whole
 		// payload. On a full link, hedging briskly would only make every one later.
@@ -147,7 +148,7 @@ func (n *Node) hunt(s *search) {
 }
 
 // LookedUp reports the bids that a Lookup found on disk.
-func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []Effect {
+func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []host.Effect {
 	n.begin(now)
 	found := &message.Found{Seek: lookup.Seek, Sure: n.witnessed(lookup.Seek.Slot)}
 	for _, bid := range onDisk {
@@ -158,11 +159,11 @@ func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []Effect
 			found.HeardOf = append(found.HeardOf, *r.bid)
 		}
 	}
-	n.send(lookup.asker, found)
+	n.Send(lookup.asker, found)
 	return n.finish()
 }
 
-func (n *Node) onFound(from route, found *message.Found) {
+func (n *Node) onFound(from host.Route, found *message.Found) {
 	for _, s := range n.searches {
 		if s.seek != found.Seek || s.over() {
 			continue
@@ -174,13 +175,13 @@ func (n *Node) onFound(from route, found *message.Found) {
 			if s.accept(&found.OnDisk[i]) {
 				h := s.holder(from, s.bid)
 				if !s.holders[0].answered && h != &s.holders[0] {
-					s.nextHunt = n.now // do not wait for the silent holder that was last asked
+					s.nextHunt = n.Now // do not wait for the silent holder that was last asked
 				}
 				h.ref, h.answered = s.bid.Ref(), true
 			}
 		}
 		if s.bid == nil {
-			s.denials[from.peer] = found.Sure
+			s.denials[from.Peer] = found.Sure
 			if !n.fenced(s.seek.Slot) && n.provenAbsent(s) {
 				s.failure = unknownBid
 			}
@@ -193,12 +194,12 @@ func (n *Node) onFound(from route, found *message.Found) {
 // provenAbsent reports whether the denials rule out a stored bid. It has a holder in every
 // quorum, but lost disks can leave its last copy anywhere, so every voter must deny it.
 func (n *Node) provenAbsent(s *search) bool {
-	if len(s.denials) < len(n.roster.AllVoters()) {
+	if len(s.denials) < len(n.Roster.AllVoters()) {
 		return false
 	}
 	// Voters that have restarted are never sure of old slots, so a read-back takes
 	// their word. A proposer must not: it would give up its slot.
-	return s.builder != nil || n.roster.IsQuorum(func(voter roster.RelayID) bool { return s.denials[voter] })
+	return s.builder != nil || n.Roster.IsQuorum(func(voter roster.RelayID) bool { return s.denials[voter] })
 }
 
 func (n *Node) onParcel(bid *auction.Bid) {
@@ -215,7 +216,7 @@ func (n *Node) tickSearches() {
 		if s.over() {
 			return true
 		}
-		if n.due(s.seek.Asked.At + searchLimit) {
+		if n.Due(s.seek.Asked.At + searchLimit) {
 			s.failure = notLocated
 			s.report()
 			return true

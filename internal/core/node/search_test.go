@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -14,9 +15,9 @@ func TestASlowReadBackAsksFewHolders(t *testing.T) {
 	r, bid := crowded(t), auction.Bid{Key: auction.Key{Slot: 1}}
 	n := New(Config{Roster: r, Self: 199, SlotDuration: 12 * time.Second, Seed: 1}, Time{})
 	fetches := 0
-	count := func(effects []Effect) {
+	count := func(effects []host.Effect) {
 		for _, effect := range effects {
-			if send, ok := effect.(Send); ok {
+			if send, ok := effect.(host.Send); ok {
 				if _, isFetch := send.Message.(*message.Fetch); isFetch {
 					fetches++
 				}

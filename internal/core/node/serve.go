@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
@@ -26,7 +27,7 @@ var (
 )
 
 type headerAsk struct {
-	ticket  Ticket
+	request host.RequestID
 	key     auction.Key
 	asOf    time.Duration
 	expires time.Duration
@@ -34,15 +35,15 @@ type headerAsk struct {
 
 // Header asks for an auction's winner. Relays that are given the same moment,
 // a wall time that may be nil for now, name the same winner.
-func (n *Node) Header(now Time, ticket Ticket, key auction.Key, moment *time.Duration) []Effect {
+func (n *Node) Header(now Time, request host.RequestID, key auction.Key, moment *time.Duration) []host.Effect {
 	n.begin(now)
 	n.refreshOwnRegion()
-	ask := headerAsk{ticket: ticket, key: key, asOf: n.networkTime, expires: n.now + headerPatience}
-	if moment != nil && *moment >= n.networkTime-maxStaleness && *moment <= n.networkTime+maxAhead {
+	ask := headerAsk{request: request, key: key, asOf: n.NetworkTime, expires: n.Now + headerPatience}
+	if moment != nil && *moment >= n.NetworkTime-maxStaleness && *moment <= n.NetworkTime+maxAhead {
 		ask.asOf = *moment
 	}
 	if len(n.asks) >= maxWaiters {
-		ask.expires = n.now
+		ask.expires = n.Now
 	}
 	if !n.serve(ask) {
 		n.asks = append(n.asks, ask)
@@ -54,13 +55,13 @@ func (n *Node) serve(ask headerAsk) (answered bool) {
 	refusal := n.whyNotServe(ask.key)
 	switch {
 	case refusal == nil:
-		answer := Answer{Ticket: ask.ticket}
+		answer := host.Answer{Request: ask.request}
 		if l := n.findLot(ask.key); l != nil {
-			answer.Bid = l.register.Winner(ask.asOf, n.now)
+			answer.Bid = l.register.Winner(ask.asOf, n.Now)
 		}
-		n.emit(answer)
-	case refusal.Code != auction.Unavailable || n.due(ask.expires):
-		n.refuse(ask.ticket, refusal)
+		n.Emit(answer)
+	case refusal.Code != auction.Unavailable || n.Due(ask.expires):
+		n.Refuse(ask.request, refusal)
 	default:
 		return false
 	}
@@ -88,7 +89,7 @@ func (n *Node) whyNotServe(key auction.Key) *auction.Refusal {
 }
 
 func (n *Node) freshFor(slot auction.Slot) bool {
-	return n.now-n.freshness.Majority(slot) < maxStaleness
+	return n.Now-n.freshness.Majority(slot) < maxStaleness
 }
 
 // inTouch reports whether most regions answer, whichever slots their voters vouch for.
@@ -99,7 +100,7 @@ func (n *Node) slotToServe() auction.Slot { return max(n.window.newest, 1) }
 
 func (n *Node) standing(key auction.Key) tips.Standing {
 	return n.tips.Judge(key, func(region roster.Region) bool {
-		return n.now-n.freshness.Region(region, key.Slot) < maxStaleness
+		return n.Now-n.freshness.Region(region, key.Slot) < maxStaleness
 	})
 }
 
@@ -112,11 +113,11 @@ func (n *Node) tickServing() {
 }
 
 func (n *Node) announceLeader(l *lot) {
-	if wait, pending := l.register.NextChange(n.networkTime, n.now); pending {
-		n.wakeAt(n.now + wait)
+	if wait, pending := l.register.NextChange(n.NetworkTime, n.Now); pending {
+		n.WakeAt(n.Now + wait)
 	}
-	if winner := l.register.Winner(n.networkTime, n.now); winner != l.leader && winner != nil && n.whyNotServe(l.key) == nil {
+	if winner := l.register.Winner(n.NetworkTime, n.Now); winner != l.leader && winner != nil && n.whyNotServe(l.key) == nil {
 		l.leader = winner
-		n.emit(Leading{Bid: winner})
+		n.Emit(Leading{Bid: winner})
 	}
 }

@@ -73,7 +73,7 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 	n.begin(now)
 	n.refreshOwnRegion()
 	switch slot := n.slotToServe(); {
-	case n.self.Voter && n.recovery.floor > slot:
+	case n.Self.Voter && n.recovery.floor > slot:
 		return recovering
 	case !n.freshFor(slot):
 		return noMajority
@@ -86,15 +86,15 @@ func (n *Node) Status(now Time) Status {
 	status := Status{Refusal: n.Ready(now), Newest: n.window.newest, Counts: n.counts}
 	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + len(n.asks) +
 		len(n.searches) + len(n.deliveries) + len(n.rejections)
-	status.Staleness = n.now - n.freshness.Majority(n.slotToServe())
-	status.ClockAhead, status.Skewed = n.wall-n.networkTime, n.clock.Skewed(skewLimit)
-	for region := range n.roster.Regions() {
-		staleness := n.now - n.freshness.Region(region, n.slotToServe())
+	status.Staleness = n.Now - n.freshness.Majority(n.slotToServe())
+	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
+	for region := range n.Roster.Regions() {
+		staleness := n.Now - n.freshness.Region(region, n.slotToServe())
 		status.Regions = append(status.Regions, RegionStatus{
 			Fresh:     staleness < maxStaleness,
 			Staleness: staleness,
-			RoundTrip: n.peers.RoundTrip(region),
-			VotersUp:  n.roster.Count(region, func(id roster.RelayID) bool { return n.peers.Able(id, message.Answers, n.now) }),
+			RoundTrip: n.Peers.RoundTrip(region),
+			VotersUp:  n.Roster.Count(region, func(id roster.RelayID) bool { return n.Peers.Able(id, message.Answers, n.Now) }),
 		})
 	}
 	for _, l := range n.window.lots {

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -55,13 +56,13 @@ type turns struct {
 
 func newTurns() turns {
 	return turns{
-		wantedAt: freshness.Never, scannedAt: freshness.Never, unansweredSince: forever,
+		wantedAt: freshness.Never, scannedAt: freshness.Never, unansweredSince: host.Forever,
 		nextSide: freshness.Never, nextUnasked: freshness.Never,
 	}
 }
 
 // bar returns the rank that a bid must reach to be worth launching.
-func (n *Node) bar(l *lot) *auction.Rank { return n.bestSince(l, n.now-parkLimit) }
+func (n *Node) bar(l *lot) *auction.Rank { return n.bestSince(l, n.Now-parkLimit) }
 
 // overtaken reports whether a better bid is stored, or still being tried.
 func (n *Node) overtaken(l *lot, bid *auction.Bid) bool {
@@ -74,7 +75,7 @@ func (n *Node) bestSince(l *lot, since time.Duration) *auction.Rank {
 	if top := l.register.Top(); top != nil {
 		best = &top.Rank
 	}
-	l.inFlight = slices.DeleteFunc(l.inFlight, func(r *record) bool { return n.now-r.heardAt > overtakenLimit || !r.bid.Rank.Beats(best) })
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(r *record) bool { return n.Now-r.heardAt > overtakenLimit || !r.bid.Rank.Beats(best) })
 	for _, r := range l.inFlight {
 		if r.launchedAt > since && r.bid.Rank.Beats(best) {
 			best = &r.bid.Rank
@@ -86,19 +87,19 @@ func (n *Node) bestSince(l *lot, since time.Duration) *auction.Rank {
 // advanceQueue takes a side turn if one is due, and tells the gate of the best offer waiting.
 func (n *Node) advanceQueue(l *lot) {
 	if l.queue.Len() > 0 {
-		n.wakeAt(n.now + queueScan)
+		n.WakeAt(n.Now + queueScan)
 	}
 	n.takeSideTurn(l)
 	t := &l.turns
-	t.scannedAt = n.now
-	best := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.now)
-	if best == nil || n.now < t.restsUntil {
-		t.unansweredSince = forever
+	t.scannedAt = n.Now
+	best := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.Now)
+	if best == nil || n.Now < t.restsUntil {
+		t.unansweredSince = host.Forever
 		return
 	}
-	t.unansweredSince = min(t.unansweredSince, n.now)
-	if n.now-t.unansweredSince > gateSilence && n.now >= t.nextUnasked {
-		t.nextUnasked = n.now + restlessAfter
+	t.unansweredSince = min(t.unansweredSince, n.Now)
+	if n.Now-t.unansweredSince > gateSilence && n.Now >= t.nextUnasked {
+		t.nextUnasked = n.Now + restlessAfter
 		n.takeTurn(l, best)
 		return
 	}
@@ -106,10 +107,10 @@ func (n *Node) advanceQueue(l *lot) {
 	if best.Rank == t.wanted {
 		spacing = admission.WantRefresh
 	}
-	if n.due(t.wantedAt + spacing) {
-		t.wanted, t.wantedAt = best.Rank, n.now
-		want := &message.Want{Key: l.key, Rank: best.Rank, Restless: n.now-t.unansweredSince > restlessAfter}
-		n.send(direct(n.gateFor(l.key.Slot)), want)
+	if n.Due(t.wantedAt + spacing) {
+		t.wanted, t.wantedAt = best.Rank, n.Now
+		want := &message.Want{Key: l.key, Rank: best.Rank, Restless: n.Now-t.unansweredSince > restlessAfter}
+		n.Send(host.Direct(n.gateFor(l.key.Slot)), want)
 	}
 }
 
@@ -117,12 +118,12 @@ func (n *Node) advanceQueue(l *lot) {
 // proves good, it then competes for a turn like any other.
 func (n *Node) takeSideTurn(l *lot) {
 	t := &l.turns
-	if n.now < t.nextSide || len(n.uploading) >= maxUploads {
+	if n.Now < t.nextSide || len(n.uploading) >= maxUploads {
 		return
 	}
-	t.nextSide = n.now + queueScan/2 + time.Duration(l.queue.Len())*time.Microsecond
-	if w := n.sources.ForSideTurn(l.queue.Unparked(n.bar(l)), n.now); w != nil {
-		t.nextSide = n.now + max(sideTurnInterval, 4*t.work)
+	t.nextSide = n.Now + queueScan/2 + time.Duration(l.queue.Len())*time.Microsecond
+	if w := n.sources.ForSideTurn(l.queue.Unparked(n.bar(l)), n.Now); w != nil {
+		t.nextSide = n.Now + max(sideTurnInterval, 4*t.work)
 		l.queue.Remove(w)
 		n.validate(w)
 	}
@@ -130,29 +131,29 @@ func (n *Node) takeSideTurn(l *lot) {
 
 // gateFor returns the voter that paces this region's launches.
 func (n *Node) gateFor(slot auction.Slot) roster.RelayID {
-	lineup := n.peers.Lineup(n.self.Region, peers.Lane{Slot: slot, Entry: n.self.Region}, message.Holds, n.now)
+	lineup := n.Peers.Lineup(n.Self.Region, peers.Lane{Slot: slot, Entry: n.Self.Region}, message.Holds, n.Now)
 	if len(lineup) == 0 {
-		return n.self.ID
+		return n.Self.ID
 	}
 	return lineup[0]
 }
 
-func (n *Node) onWant(from route, want *message.Want) {
+func (n *Node) onWant(from host.Route, want *message.Want) {
 	if want.Restless {
-		n.send(from, &message.Turn{Key: want.Key})
+		n.Send(from, &message.Turn{Key: want.Key})
 	}
 	if l := n.lot(want.Key); l != nil {
-		l.gate.Want(from.peer, want.Rank, n.now)
+		l.gate.Want(from.Peer, want.Rank, n.Now)
 		n.grantTurn(l)
 	}
 }
 
 func (n *Node) grantTurn(l *lot) {
-	if relay, granted := l.gate.Grant(n.bar(l), n.now); granted {
-		n.send(direct(relay), &message.Turn{Key: l.key, Granted: true})
+	if relay, granted := l.gate.Grant(n.bar(l), n.Now); granted {
+		n.Send(host.Direct(relay), &message.Turn{Key: l.key, Granted: true})
 	}
-	if at, wanted := l.gate.OpensAt(n.now); wanted {
-		n.wakeAt(at)
+	if at, wanted := l.gate.OpensAt(n.Now); wanted {
+		n.WakeAt(at)
 	}
 }
 
@@ -161,10 +162,10 @@ func (n *Node) onTurn(turn *message.Turn) {
 	if l == nil {
 		return
 	}
-	l.turns.unansweredSince = forever
+	l.turns.unansweredSince = host.Forever
 	if turn.Granted {
 		l.turns.wantedAt = freshness.Never
-		if w := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.now); w != nil {
+		if w := n.sources.ForTurn(l.queue.Unparked(n.bar(l)), n.Now); w != nil {
 			n.takeTurn(l, w)
 		}
 		n.advanceQueue(l)
@@ -175,7 +176,7 @@ func (n *Node) takeTurn(l *lot, w *admission.Waiting) {
 	l.queue.Remove(w)
 	w.HadTurn = true
 	if w.Upload == nil {
-		l.turns.restsUntil = n.now + l.turns.work
+		l.turns.restsUntil = n.Now + l.turns.work
 		n.validate(w)
 	} else {
 		n.launch(w)
@@ -184,21 +185,21 @@ func (n *Node) takeTurn(l *lot, w *admission.Waiting) {
 
 func (n *Node) validate(w *admission.Waiting) {
 	n.counts.Uploads++
-	n.sources.BeginUpload(w, n.now)
-	n.uploading[w.Ticket] = w
-	job := Validate{Ticket: w.Ticket}
+	n.sources.BeginUpload(w, n.Now)
+	n.uploading[w.Request] = w
+	job := Validate{Request: w.Request}
 	if w.HadTurn {
 		job.Holders = n.likelyHolders(w.Key.Slot)
 	}
-	n.emit(job)
+	n.Emit(job)
 }
 
 // Validated reports how a Validate went: with an upload, or with a refusal.
-func (n *Node) Validated(now Time, ticket Ticket, upload admission.Upload, refusal *auction.Refusal) []Effect {
+func (n *Node) Validated(now Time, request host.RequestID, upload admission.Upload, refusal *auction.Refusal) []host.Effect {
 	n.begin(now)
-	w := n.uploading[ticket]
-	delete(n.uploading, ticket)
-	n.sources.EndUpload(w, refusal, n.now)
+	w := n.uploading[request]
+	delete(n.uploading, request)
+	n.sources.EndUpload(w, refusal, n.Now)
 	w.Upload = &upload
 	l := n.findLot(w.Key)
 	if l == nil {
@@ -209,7 +210,7 @@ func (n *Node) Validated(now Time, ticket Ticket, upload admission.Upload, refus
 	switch {
 	case refusal != nil:
 		n.turnAway([]*admission.Waiting{w}, refusal)
-		l.turns.nextSide = n.now // junk must not use up the side turns
+		l.turns.nextSide = n.Now // junk must not use up the side turns
 	case w.HadTurn && n.screen(l, &w.Offer) == nil && !n.bar(l).Beats(&w.Rank):
 		n.launch(w)
 	default:

@@ -4,41 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
-
-// voteLifetime is how long after it was asked for a vote may be counted. A voter
-// that restarts waits that long, and so can never be counted for what it has forgotten.
-const voteLifetime = time.Second
-
-// ballot holds, for each voter that said yes, when it was asked.
-type ballot map[roster.RelayID]time.Duration
-
-func (b ballot) add(voter roster.RelayID, asked message.Stamp) {
-	if at, voted := b[voter]; !voted || asked.At > at {
-		b[voter] = asked.At
-	}
-}
-
-// counts returns the set of voters whose votes have not expired.
-func (b ballot) counts(now time.Duration) func(roster.RelayID) bool {
-	return func(voter roster.RelayID) bool {
-		at, voted := b[voter]
-		return voted && now-at < voteLifetime
-	}
-}
 
 // owedVote is a Launch that this voter cannot vote for yet.
 type owedVote struct {
-	to      route
+	to      host.Route
 	asked   message.Stamp
 	record  *record
 	heardAt time.Duration
 }
 
-func (n *Node) onLaunch(from route, launch *message.Launch) {
+func (n *Node) onLaunch(from host.Route, launch *message.Launch) {
 	if launch.Opening != nil {
 		n.open(*launch.Opening, false)
 	}
@@ -48,7 +27,7 @@ func (n *Node) onLaunch(from route, launch *message.Launch) {
 	}
 	n.noteFlight(l, r)
 	l.owed = slices.DeleteFunc(l.owed, func(owed owedVote) bool { return owed.to == from && owed.record == r })
-	l.owed = append(l.owed, owedVote{to: from, asked: launch.Asked, record: r, heardAt: n.now})
+	l.owed = append(l.owed, owedVote{to: from, asked: launch.Asked, record: r, heardAt: n.Now})
 	for _, receipt := range launch.Receipts {
 		r.addReceipt(receipt)
 	}
@@ -72,7 +51,7 @@ func (r *record) addReceipt(receipt register.Receipt) {
 // mergeIfStored lets a bid into the register once most regions hold it. So
 // whatever is served can be delivered, and a bid that never lands beats nothing.
 func (n *Node) mergeIfStored(r *record) {
-	if reveal, stored := r.receipts.Stored(n.roster.Majority()); stored && r.bid != nil {
+	if reveal, stored := r.receipts.Stored(n.Roster.Majority()); stored && r.bid != nil {
 		n.merge(n.lot(r.bid.Key), r, reveal)
 	}
 }
@@ -86,13 +65,13 @@ func (n *Node) onStored(m *message.Stored) {
 
 func (n *Node) merge(l *lot, r *record, reveal time.Duration) {
 	r.stored = true
-	l.gate.Stored(r.bid.ID, n.now)
+	l.gate.Stored(r.bid.ID, n.Now)
 	n.refreshOwnRegion()
 	// Had this bid been acknowledged before the instant as of which this relay is
 	// fresh, the relay would have it or a better one already. So the promise of
 	// freshness cannot fall due before this deadline.
 	step := register.Step{Bid: r.bid, Reveal: reveal, Deadline: n.freshness.Majority(l.key.Slot) + maxStaleness}
-	if l.register.Merge(step, n.now) {
+	if l.register.Merge(step, n.Now) {
 		n.turnAway(l.queue.TakeBelow(&r.bid.Rank), outbid)
 		n.pushDownstream(step)
 		n.payVotes(l)
@@ -111,10 +90,10 @@ func (n *Node) payVotes(l *lot) {
 	l.owed = slices.DeleteFunc(l.owed, func(owed owedVote) bool {
 		bid := owed.record.bid
 		if top == nil || bid.Rank.Beats(&top.Rank) || !n.mayVote(l.key.Slot) {
-			return n.now-owed.heardAt > voteLifetime
+			return n.Now-owed.heardAt > host.VoteLifetime
 		}
 		n.noteVote(l.key.Slot)
-		n.send(owed.to, &message.Vote{Asked: owed.asked, ID: bid.ID, Stored: owed.record.stored})
+		n.Send(owed.to, &message.Vote{Asked: owed.asked, ID: bid.ID, Stored: owed.record.stored})
 		return true
 	})
 }

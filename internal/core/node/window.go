@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -64,17 +65,17 @@ type record struct {
 }
 
 // Observe takes in a new view from this relay's own beacon nodes.
-func (n *Node) Observe(now Time, view auction.FeedView) []Effect {
+func (n *Node) Observe(now Time, view auction.FeedView) []host.Effect {
 	n.begin(now)
 	n.feedConnected = view.Connected
-	n.tips.Observe(view, n.wall)
+	n.tips.Observe(view, n.Wall)
 	for _, opening := range view.Openings {
 		// An opening far ahead would push the real auctions out of every relay's window.
-		if opening.Key.Slot <= n.slotOnSale(max(n.wall, n.networkTime))+1 {
+		if opening.Key.Slot <= n.SlotOnSale(max(n.Wall, n.NetworkTime))+1 {
 			n.open(opening, true)
 		}
 	}
-	n.wakeAt(n.now)
+	n.WakeAt(n.Now)
 	return n.finish()
 }
 
@@ -88,8 +89,8 @@ func (n *Node) open(opening auction.Opening, firstHand bool) {
 		return
 	}
 	l.opening = &opening
-	n.emit(Opened{Opening: opening})
-	n.wakeAt(n.now) // offers may be waiting for it
+	n.Emit(Opened{Opening: opening})
+	n.WakeAt(n.Now) // offers may be waiting for it
 }
 
 func (n *Node) parentsOf(slot auction.Slot) (count int) {
@@ -138,8 +139,8 @@ func (n *Node) slideWindow(newest auction.Slot) {
 	w.claims = slices.DeleteFunc(w.claims, func(c claim) bool { return c.slot < w.oldest })
 	n.freshness.Forget(w.oldest)
 	n.tips.Forget(w.oldest)
-	n.sources.Forget(n.now)
-	n.emit(Forget{Oldest: w.oldest})
+	n.sources.Forget(n.Now)
+	n.Emit(Forget{Oldest: w.oldest})
 	n.saveNewestSlot()
 }
 
@@ -163,7 +164,7 @@ func (n *Node) learn(bid *auction.Bid) (*lot, *record) {
 		own := *bid // so as not to keep the rest of a message alive
 		r.bid = &own
 		l.records = append(l.records, r)
-		n.emit(Learned{Bid: r.bid})
+		n.Emit(Learned{Bid: r.bid})
 	}
 	return l, r
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
 // sendBlock returns the code with which a signed block is refused, if it is.
@@ -21,13 +21,13 @@ func (w *world) sendBlock(signed *block, r *relay) auction.Code {
 
 // askBack is sendBlock for a read-back.
 func (w *world) askBack(b *bid, r *relay) auction.Code {
-	var answer *node.Answer
-	w.readBack(b, b.Rank.Builder, r, func(a node.Answer) { answer = &a })
+	var answer *host.Answer
+	w.readBack(b, b.Rank.Builder, r, func(a host.Answer) { answer = &a })
 	w.runWhile(func() bool { return answer == nil })
 	return codeOf(*answer)
 }
 
-func codeOf(a node.Answer) auction.Code {
+func codeOf(a host.Answer) auction.Code {
 	if a.Refusal == nil {
 		return ""
 	}

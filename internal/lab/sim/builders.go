@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -74,25 +75,25 @@ func (w *world) offer(b *bid, r *relay) {
 	b.entry = r
 	w.logf("%v is offered %v", r, b)
 	bidder := &request{what: "bid"}
-	bidder.upload = func(ticket node.Ticket) { p.upload(ticket, b) }
-	bidder.answered = func(a node.Answer) { w.checkBidAnswer(p, b, a) }
-	p.ask(bidder, func(now node.Time, ticket node.Ticket) []node.Effect {
+	bidder.upload = func(request host.RequestID) { p.upload(request, b) }
+	bidder.answered = func(a host.Answer) { w.checkBidAnswer(p, b, a) }
+	p.ask(bidder, func(now node.Time, request host.RequestID) []host.Effect {
 		return p.node.Offer(now, admission.Offer{
-			Ticket: ticket, Key: b.Key, Rank: b.Rank, Source: fmt.Sprint(b.builder), Listed: b.builder != unlistedBuilder,
+			Request: request, Key: b.Key, Rank: b.Rank, Source: fmt.Sprint(b.builder), Listed: b.builder != unlistedBuilder,
 		})
 	})
 }
 
-func (p *process) upload(ticket node.Ticket, b *bid) {
+func (p *process) upload(request host.RequestID, b *bid) {
 	wait := p.world.between(3*ms, 6*ms) + b.transferTime()
 	if b.flaw == withheld {
 		wait = uploadLimit
 	}
-	p.stepAfter(wait, func(now node.Time) []node.Effect {
+	p.stepAfter(wait, func(now node.Time) []host.Effect {
 		if b.flaw != nil {
-			return p.node.Validated(now, ticket, admission.Upload{}, b.flaw)
+			return p.node.Validated(now, request, admission.Upload{}, b.flaw)
 		}
-		return p.node.Validated(now, ticket, admission.Upload{Bid: &b.Bid, Bytes: payloadBytes, NewBytes: p.load(b)}, nil)
+		return p.node.Validated(now, request, admission.Upload{Bid: &b.Bid, Bytes: payloadBytes, NewBytes: p.load(b)}, nil)
 	})
 }
 
@@ -139,14 +140,14 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 func (w *world) readBackAtRandom() {
 	if r := pick(w.dice, w.relays...); r.up() && len(w.ledger.acked) > 0 {
 		b := pick(w.dice, w.ledger.acked...)
-		w.readBack(b, b.Rank.Builder, r, func(node.Answer) {})
+		w.readBack(b, b.Rank.Builder, r, func(host.Answer) {})
 	}
 }
 
 // readBack asks for a bid's payload in a builder's name, and reports whether it came.
-func (w *world) readBack(b *bid, builder auction.PublicKey, r *relay, done func(node.Answer)) {
+func (w *world) readBack(b *bid, builder auction.PublicKey, r *relay, done func(host.Answer)) {
 	p, holders := r.process, only(slices.DeleteFunc(w.named(w.roster.AllVoters()), func(v *relay) bool { return !v.disk.holds(b) })...)
-	reader := &request{what: "read back", answered: func(a node.Answer) {
+	reader := &request{what: "read back", answered: func(a host.Answer) {
 		w.logf("%v reads back %v: %v", p, b, w.outcome(a))
 		if a.Refusal == nil && (a.Bid.ID != b.ID || builder != b.Rank.Builder || p.payload(b.Ref()) == nil) {
 			w.violate(Secret, "%v gave %v to a builder that did not own it", p, w.outcome(a))
@@ -156,7 +157,7 @@ func (w *world) readBack(b *bid, builder auction.PublicKey, r *relay, done func(
 		}
 		done(a)
 	}}
-	p.ask(reader, func(now node.Time, ticket node.Ticket) []node.Effect {
-		return p.node.ReadBack(now, ticket, b.Key.Slot, b.Rank.BlockHash, builder)
+	p.ask(reader, func(now node.Time, request host.RequestID) []host.Effect {
+		return p.node.ReadBack(now, request, b.Key.Slot, b.Rank.BlockHash, builder)
 	})
 }

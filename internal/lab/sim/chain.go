@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -126,7 +127,7 @@ func (p *process) hear(n news) {
 }
 
 func (p *process) observe() {
-	p.step(func(now node.Time) []node.Effect {
+	p.step(func(now node.Time) []host.Effect {
 		view := auction.FeedView{
 			Connected: !p.feed.stalled.active(),
 			Abandoned: slices.SortedFunc(maps.Keys(p.view.abandonedSince), auction.Key.Compare),
@@ -156,7 +157,7 @@ func (p *process) publish(job node.Publish) {
 		signed.broadcast = true
 	}
 	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
-	p.stepAfter(wait, func(now node.Time) []node.Effect { return p.node.Published(now, job, verdict, "invalid block") })
+	p.stepAfter(wait, func(now node.Time) []host.Effect { return p.node.Published(now, job, verdict, "invalid block") })
 }
 
 // planChain schedules a slot's openings and reorgs, and returns when the first auction opens.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
@@ -64,7 +65,7 @@ func (w *world) install(c *membership.Charter, r *relay) {
 	}
 	if p := r.process; r.up() {
 		w.noteOldFile(r, c)
-		p.step(func(now node.Time) []node.Effect { return p.node.Install(now, c) })
+		p.step(func(now node.Time) []host.Effect { return p.node.Install(now, c) })
 	} else {
 		r.start()
 	}

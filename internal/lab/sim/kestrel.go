@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -102,7 +102,7 @@ func (m *meter) bidInBurst(key auction.Key, i int) {
 
 func (m *meter) pollAll(key auction.Key) {
 	winners := map[*bid]bool{}
-	m.poll(everyone, key, func(_ *relay, a node.Answer) { winners[m.ledger.find(a.Bid)] = true })
+	m.poll(everyone, key, func(_ *relay, a host.Answer) { winners[m.ledger.find(a.Bid)] = true })
 	m.after(burstTime, func() { m.split += min(len(winners)-1, 1) })
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
@@ -98,7 +99,7 @@ func (w *world) transmit(from, to *relay, what any, extra time.Duration, arrive 
 	}
 }
 
-func (p *process) send(send node.Send) {
+func (p *process) send(send host.Send) {
 	w, m := p.world, p.world.overTheWire(send.Message)
 	p.overhear(send)
 	for _, id := range send.To {
@@ -107,12 +108,12 @@ func (p *process) send(send node.Send) {
 			continue
 		}
 		w.transmit(p.relay, w.relays[id], m, 0, func(peer *process) {
-			peer.step(func(now node.Time) []node.Effect { return peer.node.Receive(now, p.ID, m) })
+			peer.step(func(now node.Time) []host.Effect { return peer.node.Receive(now, p.ID, m) })
 		})
 	}
 }
 
-func (p *process) ship(ship node.Ship) {
+func (p *process) ship(ship host.SendPayload) {
 	w, bid := p.world, p.payload(ship.Ref)
 	if w.tracing() {
 		w.logf("%v => %v %s with %v", p, w.relays[ship.To], w.describe(ship.Message), bid)
@@ -122,14 +123,14 @@ func (p *process) ship(ship node.Ship) {
 	}
 	m := w.overTheWire(ship.Message)
 	w.transmit(p.relay, w.relays[ship.To], m, bid.transferTime(), func(peer *process) {
-		peer.step(func(now node.Time) []node.Effect {
+		peer.step(func(now node.Time) []host.Effect {
 			return peer.node.Arrived(now, p.ID, m, node.Cargo{Bid: &bid.Bid, NewBytes: peer.load(bid)})
 		})
 	})
 }
 
 // overhear notes what a relay tells its peers, for the checks and for aiming faults.
-func (p *process) overhear(send node.Send) {
+func (p *process) overhear(send host.Send) {
 	w, m := p.world, bare(send.Message)
 	if via, wrapped := m.(*message.Via); wrapped && via.From == p.ID {
 		m = via.Inner

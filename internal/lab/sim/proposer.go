@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -35,12 +36,12 @@ const (
 )
 
 // askHeader asks one relay for an auction's winner, as of a moment if one is given.
-func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done func(node.Answer)) {
+func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done func(host.Answer)) {
 	if !r.up() {
 		return
 	}
 	p := r.process
-	asker := &request{what: "header", answered: func(a node.Answer) {
+	asker := &request{what: "header", answered: func(a host.Answer) {
 		if done != nil || w.trace.Gossip {
 			w.logf("%v serves %s: %v", p, describeKey(key), w.outcome(a))
 		}
@@ -49,7 +50,9 @@ func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done f
 			done(a)
 		}
 	}}
-	p.ask(asker, func(now node.Time, ticket node.Ticket) []node.Effect { return p.node.Header(now, ticket, key, asOf) })
+	p.ask(asker, func(now node.Time, request host.RequestID) []host.Effect {
+		return p.node.Header(now, request, key, asOf)
+	})
 }
 
 // probe asks a relay about every recent auction, only so that the answers are checked.
@@ -63,12 +66,12 @@ func (w *world) probe(r *relay) {
 }
 
 // poll asks a group for one auction's winner as of now, as a proposer does.
-func (w *world) poll(g group, key auction.Key, heard func(*relay, node.Answer)) {
+func (w *world) poll(g group, key auction.Key, heard func(*relay, host.Answer)) {
 	asOf := w.now
-	var first *node.Answer
+	var first *host.Answer
 	for _, r := range w.list(g) {
 		w.after(w.upTo(10*ms), func() {
-			w.askHeader(r, key, &asOf, func(a node.Answer) {
+			w.askHeader(r, key, &asOf, func(a host.Answer) {
 				switch {
 				case a.Refusal != nil || !w.hasLiveVoter(r.Region):
 				case first == nil:
@@ -89,7 +92,7 @@ func (w *world) propose(slot auction.Slot) {
 		does = pick(w.dice, signsTwice, signsTwice, signsTwice, playsBothSides, signsInvalid, altersHeader, inventsBlock, sendsLate)
 	}
 	signing := false
-	w.poll(everyone, w.chain.head[slot], func(r *relay, a node.Answer) {
+	w.poll(everyone, w.chain.head[slot], func(r *relay, a host.Answer) {
 		if a.Bid == nil || signing {
 			return
 		}
@@ -150,7 +153,7 @@ type delivery struct {
 	sentAt  time.Duration
 	// holders had the payload on disk when the request came.
 	holders group
-	answer  *node.Answer
+	answer  *host.Answer
 }
 
 func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
@@ -162,13 +165,13 @@ func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
 	p := r.process
 	signed.firstSentAt = min(signed.firstSentAt, w.now)
 	w.logf("%v is sent block %d for %v", r, numberOf(signed.Root), signed.bid)
-	sender := &request{what: "signed block", answered: func(a node.Answer) {
+	sender := &request{what: "signed block", answered: func(a host.Answer) {
 		w.logf("%v answers block %d: %v", p, numberOf(signed.Root), w.outcome(a))
 		d.answer = &a
 		w.checkDeliveryAnswer(d, a)
 	}}
-	p.ask(sender, func(now node.Time, ticket node.Ticket) []node.Effect {
-		return p.node.Deliver(now, ticket, signed.SignedBlock, reveal, 0)
+	p.ask(sender, func(now node.Time, request host.RequestID) []host.Effect {
+		return p.node.Deliver(now, request, signed.SignedBlock, reveal, 0)
 	})
 	w.expectDelivery(d)
 	return d

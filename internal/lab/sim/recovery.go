@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -65,7 +65,7 @@ func (w *world) demandAuction(core group, slot auction.Slot) {
 		return
 	}
 	w.runUntil(max(best.ackedAt+staleLimit, w.slotStart(slot)))
-	w.poll(core, key, func(r *relay, a node.Answer) {
+	w.poll(core, key, func(r *relay, a host.Answer) {
 		if a.Refusal != nil {
 			w.violate(Progress, "%v, in a healed quorum, refused a header: %v", r, a.Refusal)
 		}
@@ -95,14 +95,14 @@ func (w *world) demandSavedBids(core group) {
 			continue
 		}
 		waiting++
-		w.readBack(b, b.Rank.Builder, pick(w.dice, relays...), func(a node.Answer) {
+		w.readBack(b, b.Rank.Builder, pick(w.dice, relays...), func(a host.Answer) {
 			waiting--
 			if a.Refusal != nil {
 				w.violate(Kept, "%v is on disk, but could not be read back: %v", b, a.Refusal)
 			}
 		})
 		if i == 0 {
-			w.readBack(b, auction.PublicKey{0xff}, pick(w.dice, relays...), func(node.Answer) {})
+			w.readBack(b, auction.PublicKey{0xff}, pick(w.dice, relays...), func(host.Answer) {})
 		}
 	}
 	w.runWhile(func() bool { return waiting > 0 })

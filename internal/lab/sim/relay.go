@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
@@ -74,8 +75,8 @@ type process struct {
 	backlog []func()
 
 	memory     map[*bid]bool
-	requests   map[node.Ticket]*request
-	lastTicket node.Ticket
+	requests   map[host.RequestID]*request
+	lastTicket host.RequestID
 
 	tickAt, ticksSince time.Duration
 	ticks, sent        int
@@ -90,8 +91,8 @@ type process struct {
 type request struct {
 	what string
 	// upload, for a bid, is called if the node asks for the payload.
-	upload   func(node.Ticket)
-	answered func(node.Answer)
+	upload   func(host.RequestID)
+	answered func(host.Answer)
 }
 
 func (r *relay) start() {
@@ -101,7 +102,7 @@ func (r *relay) start() {
 	w := r.world
 	p := &process{
 		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64, diskSlot: r.disk.slot, chainSlot: r.askSlotOnSale(),
-		memory: map[*bid]bool{}, requests: map[node.Ticket]*request{}, view: newFeedView(),
+		memory: map[*bid]bool{}, requests: map[host.RequestID]*request{}, view: newFeedView(),
 	}
 	p.node = p.newLine()
 	r.process = p
@@ -139,7 +140,7 @@ func (p *process) resume() {
 }
 
 // step gives the node one event, and carries out its effects.
-func (p *process) step(event func(node.Time) []node.Effect) {
+func (p *process) step(event func(node.Time) []host.Effect) {
 	if p.killed || p.paused.active() {
 		p.run(func() { p.step(event) })
 		return
@@ -157,11 +158,11 @@ func (p *process) step(event func(node.Time) []node.Effect) {
 	}
 }
 
-func (p *process) stepAfter(wait time.Duration, event func(node.Time) []node.Effect) {
+func (p *process) stepAfter(wait time.Duration, event func(node.Time) []host.Effect) {
 	p.world.after(wait, func() { p.step(event) })
 }
 
-func (p *process) tick(now node.Time) []node.Effect {
+func (p *process) tick(now node.Time) []host.Effect {
 	w := p.world
 	if w.now-p.ticksSince > ms || w.now < p.ticksSince {
 		p.ticksSince, p.ticks = w.now, 0
@@ -175,11 +176,11 @@ func (p *process) tick(now node.Time) []node.Effect {
 	return p.node.Tick(now)
 }
 
-func (p *process) perform(effect node.Effect) {
+func (p *process) perform(effect host.Effect) {
 	switch e := effect.(type) {
-	case node.Send:
+	case host.Send:
 		p.send(e)
-	case node.Ship:
+	case host.SendPayload:
 		p.ship(e)
 	case node.Keep:
 		p.keep(e.Bid)
@@ -194,8 +195,8 @@ func (p *process) perform(effect node.Effect) {
 	case node.Publish:
 		p.publish(e)
 	case node.Validate:
-		p.validate(e.Ticket)
-	case node.Answer:
+		p.validate(e.Request)
+	case host.Answer:
 		p.answer(e)
 	case node.Leading:
 		p.world.noteLeading(p, e.Bid)
@@ -205,31 +206,31 @@ func (p *process) perform(effect node.Effect) {
 }
 
 // ask brings a client's request to the process.
-func (p *process) ask(r *request, event func(node.Time, node.Ticket) []node.Effect) {
-	p.step(func(now node.Time) []node.Effect {
+func (p *process) ask(r *request, event func(node.Time, host.RequestID) []host.Effect) {
+	p.step(func(now node.Time) []host.Effect {
 		p.lastTicket++
 		p.requests[p.lastTicket] = r
 		return event(now, p.lastTicket)
 	})
 }
 
-func (p *process) validate(ticket node.Ticket) {
-	r := p.requests[ticket]
+func (p *process) validate(request host.RequestID) {
+	r := p.requests[request]
 	if r == nil || r.upload == nil {
-		p.world.violate(OneAnswer, "%v asked for a payload that ticket %d does not owe", p, ticket)
+		p.world.violate(OneAnswer, "%v asked for a payload that request %d does not owe", p, request)
 		return
 	}
-	r.upload(ticket)
+	r.upload(request)
 	r.upload = nil
 }
 
-func (p *process) answer(a node.Answer) {
-	w, r := p.world, p.requests[a.Ticket]
+func (p *process) answer(a host.Answer) {
+	w, r := p.world, p.requests[a.Request]
 	if r == nil {
-		w.violate(OneAnswer, "%v answered ticket %d twice", p, a.Ticket)
+		w.violate(OneAnswer, "%v answered request %d twice", p, a.Request)
 		return
 	}
-	delete(p.requests, a.Ticket)
+	delete(p.requests, a.Request)
 	if a.Refusal != nil {
 		w.count(r.what + ": " + string(a.Refusal.Code))
 	} else {
@@ -239,7 +240,7 @@ func (p *process) answer(a node.Answer) {
 }
 
 // outcome puts an answer into words.
-func (w *world) outcome(a node.Answer) any {
+func (w *world) outcome(a host.Answer) any {
 	if a.Refusal != nil {
 		return a.Refusal
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -112,7 +113,7 @@ func (p *process) knows(peer *relay) bool {
 
 func (p *process) saveRosters(save membership.Save) {
 	p.sync(&write{rosters: save.Records}, func(synced bool) {
-		p.step(func(now node.Time) []node.Effect { return p.node.Saved(now, synced) })
+		p.step(func(now node.Time) []host.Effect { return p.node.Saved(now, synced) })
 		if slices.ContainsFunc(save.Records, func(r membership.Record) bool { return r.Pact.Round != paxos.Round{} && r.Pact.Done.To == 0 }) {
 			p.world.reach(moment{kind: pactSaved, relay: p.relay})
 		}

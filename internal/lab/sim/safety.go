@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
 // Property is something that a run checks.
@@ -89,7 +89,7 @@ func (w *world) stored(b *bid) bool {
 	return len(b.syncedAt) > 0 && w.underSomeRoster(func(r *relay) bool { return slices.Contains(b.syncedAt, r) }, most)
 }
 
-func (w *world) checkBidAnswer(p *process, b *bid, a node.Answer) {
+func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	w.logf("%v answers bid %d: %v", p, numberOf(b.ID), w.outcome(a))
 	b.refusal = a.Refusal
 	switch {
@@ -132,7 +132,7 @@ func (w *world) checkReorgRefusal(p *process, key auction.Key, refusal *auction.
 	}
 }
 
-func (w *world) checkHeader(p *process, key auction.Key, a node.Answer) {
+func (w *world) checkHeader(p *process, key auction.Key, a host.Answer) {
 	if a.Refusal != nil {
 		w.checkReorgRefusal(p, key, a.Refusal)
 		w.checkAvailable(p, key, a.Refusal, w.now)
@@ -234,7 +234,7 @@ func (w *world) clockError() time.Duration {
 	return delayedClockError
 }
 
-func (w *world) checkDeliveryAnswer(d *delivery, a node.Answer) {
+func (w *world) checkDeliveryAnswer(d *delivery, a host.Answer) {
 	p := d.process
 	switch {
 	case a.Refusal == nil && !d.broadcast:

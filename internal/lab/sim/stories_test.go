@@ -10,7 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -67,9 +67,9 @@ func (s story) save(key auction.Key, wei uint64, region roster.Region) *bid {
 	return b
 }
 
-func (s story) header(r *relay, key auction.Key) node.Answer {
-	var answer *node.Answer
-	s.askHeader(r, key, nil, func(a node.Answer) { answer = &a })
+func (s story) header(r *relay, key auction.Key) host.Answer {
+	var answer *host.Answer
+	s.askHeader(r, key, nil, func(a host.Answer) { answer = &a })
 	s.runWhile(func() bool { return answer == nil })
 	return *answer
 }

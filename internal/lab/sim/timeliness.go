@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -75,7 +75,7 @@ func (w *world) owesDelivery(d *delivery, voting group) bool {
 }
 
 // checkAgreement compares two answers that were given as of one moment.
-func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second node.Answer) {
+func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second host.Answer) {
 	same := w.ledger.find(first.Bid) == w.ledger.find(second.Bid)
 	if !w.steadySince(asOf - settleTime) {
 		if !same {

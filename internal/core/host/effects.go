@@ -1,0 +1,55 @@
+package host
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Effect is something that the node's caller must do. Those that every part uses
+// are here, and each part declares its own. A list of effects is valid until the node's next event.
+type Effect any
+
+// RequestID names a client's request. Each gets exactly one Answer.
+type RequestID uint64
+
+// Answer ends a client's request. With no refusal, a bid has been saved; a
+// header request gets Bid, or nil for none; and a signed block or a read-back
+// gets the Bid whose payload is now in memory.
+type Answer struct {
+	Request RequestID
+	Bid     *auction.Bid
+	Refusal *auction.Refusal
+}
+
+// Send is a message for other relays, on a best-effort basis.
+type Send struct {
+	To      []roster.RelayID
+	Message message.Message
+}
+
+// SendPayload is a message that travels with a payload from memory or disk, on a
+// best-effort basis. The receiver, which may be this relay, gets it once it has the whole payload.
+type SendPayload struct {
+	To      roster.RelayID
+	Ref     auction.Ref
+	Message message.Message
+	Urgency Urgency
+}
+
+// Urgency orders the payloads that wait to be sent.
+type Urgency uint8
+
+// A waiting proposer comes before a waiting builder.
+const (
+	Urgent Urgency = iota
+	Normal
+)
+
+// Emit adds to the effects of the event in hand.
+func (h *Host) Emit(effect Effect) { h.effects = append(h.effects, effect) }
+
+// Refuse ends a client's request with a refusal.
+func (h *Host) Refuse(request RequestID, refusal *auction.Refusal) {
+	h.Emit(Answer{Request: request, Refusal: refusal})
+}

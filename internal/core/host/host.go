@@ -1,0 +1,116 @@
+// Package host is what every part of a node shares: which relay it is, the time
+// of the event in hand, its timer, and the effects that the event has caused.
+// It holds no rule of the protocol.
+package host
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/peers"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Forever is later than every time.
+const Forever = time.Duration(math.MaxInt64)
+
+// Host is not safe for concurrent use.
+type Host struct {
+	Roster *roster.Roster
+	Self   roster.Member
+	Peers  *peers.View
+	Random *rand.Rand
+	// Boot tells this run of the relay from its others.
+	Boot         uint64
+	SlotDuration time.Duration
+
+	// The clocks at the current event. Now is monotonic, and the others count from genesis.
+	Now, Wall, NetworkTime time.Duration
+
+	effects  []Effect
+	loopback []message.Message
+	wake     time.Duration
+}
+
+// New returns a host whose timer is due at once. The seed must differ from one start to the next.
+func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed uint64, now time.Duration) *Host {
+	self, _ := r.Member(id)
+	return &Host{
+		Roster: r, Self: self, Peers: peers.NewView(r, self), Boot: seed, SlotDuration: slotDuration, Now: now, wake: now,
+		Random: rand.New(rand.NewPCG(seed, uint64(id))), //nolint:gosec // picks peers, and must replay from a seed
+	}
+}
+
+// Begin starts an event, and ends the life of the previous one's effects.
+func (h *Host) Begin(now, wall, networkTime time.Duration) {
+	h.Now, h.Wall, h.NetworkTime = now, wall, networkTime
+	clear(h.effects)
+	h.effects = h.effects[:0]
+}
+
+// Finish hands over the messages that the node sent itself, and returns the event's
+// effects. Leaving those messages until now means that no handler runs in the middle of another.
+func (h *Host) Finish(handle func(Route, message.Message)) []Effect {
+	for i := 0; i < len(h.loopback); i++ { //nolint:intrange // handlers append to it
+		handle(Direct(h.Self.ID), h.loopback[i])
+	}
+	clear(h.loopback)
+	h.loopback = h.loopback[:0]
+	return h.effects
+}
+
+// NextWake returns the monotonic time at which a tick is next due. Any event may move it.
+func (h *Host) NextWake() time.Duration { return h.wake }
+
+// Woke clears the timer at the start of a tick, in which every part sets it again.
+func (h *Host) Woke() { h.wake = Forever }
+
+// WakeAt arranges a tick for no later than a time.
+func (h *Host) WakeAt(at time.Duration) { h.wake = min(h.wake, at) }
+
+// Due reports whether a timer has run out, and otherwise arranges a tick for then.
+func (h *Host) Due(at time.Duration) bool {
+	if h.Now < at {
+		h.WakeAt(at)
+	}
+	return h.Now >= at
+}
+
+// After returns the time at which a new timer runs out, and arranges a tick for then.
+func (h *Host) After(wait time.Duration) time.Duration {
+	h.WakeAt(h.Now + wait)
+	return h.Now + wait
+}
+
+// Stamp dates a question, so that its answer's age is known.
+func (h *Host) Stamp() message.Stamp { return message.Stamp{Boot: h.Boot, At: h.Now} }
+
+// SlotStart returns when a slot starts, counted from genesis.
+func (h *Host) SlotStart(slot auction.Slot) time.Duration {
+	return time.Duration(min(slot, auction.Slot(Forever/h.SlotDuration/2))) * h.SlotDuration
+}
+
+// SlotOnSale returns the slot being auctioned at a wall time: the one after that in progress.
+func (h *Host) SlotOnSale(wall time.Duration) auction.Slot {
+	if wall < 0 {
+		return 0
+	}
+	return auction.Slot(wall/h.SlotDuration) + 1
+}
+
+// TooLate reports whether attesters have voted, so that a new block would be orphaned.
+func (h *Host) TooLate(slot auction.Slot) bool {
+	return h.NetworkTime > h.SlotStart(slot)+h.SlotDuration/3
+}
+
+// Assert stops the relay if one of its own invariants is broken. A crash costs
+// time, and going on could cost a right answer. No input may be able to fail one.
+func Assert(holds bool, invariant string) {
+	if !holds {
+		panic(fmt.Sprintf("broken invariant: %s", invariant))
+	}
+}

@@ -1,0 +1,81 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Route is a way to a peer. Replies go back the way the question came.
+type Route struct {
+	Peer roster.RelayID
+	// Hop is the peer itself, or a relay that forwards messages to it.
+	Hop roster.RelayID
+}
+
+// Direct returns the route over a peer's own link.
+func Direct(peer roster.RelayID) Route { return Route{Peer: peer, Hop: peer} }
+
+// Detour returns a route through a random voter. Retries use it, since a silent
+// peer may be alive behind a dead link.
+func (h *Host) Detour(peer roster.RelayID) Route {
+	voters := h.Roster.AllVoters()
+	for range 4 {
+		hop := voters[h.Random.IntN(len(voters))]
+		if peer != h.Self.ID && hop != h.Self.ID && hop != peer && h.Peers.Able(hop, message.Answers, h.Now) {
+			return Route{Peer: peer, Hop: hop}
+		}
+	}
+	return Direct(peer)
+}
+
+func (h *Host) wrap(to Route, m message.Message) message.Message {
+	if to.Hop == to.Peer {
+		return m
+	}
+	return &message.Via{From: h.Self.ID, To: to.Peer, Inner: m}
+}
+
+// Send sends a message to one relay, which may be this one.
+func (h *Host) Send(to Route, m message.Message) {
+	h.Broadcast([]roster.RelayID{to.Hop}, h.wrap(to, m))
+}
+
+// Broadcast sends a message straight to each of the relays, which may include this one.
+func (h *Host) Broadcast(to []roster.RelayID, m message.Message) {
+	if at := slices.Index(to, h.Self.ID); at >= 0 {
+		h.loopback = append(h.loopback, m)
+		to = slices.Concat(to[:at], to[at+1:])
+	}
+	if len(to) > 0 {
+		h.Emit(Send{To: to, Message: m})
+	}
+}
+
+// Canvass sends a question to the voters that have not answered it. A retry
+// also tries a detour to each.
+func (h *Host) Canvass(m message.Message, answered func(roster.RelayID) bool, retry bool) {
+	silent := slices.DeleteFunc(slices.Clone(h.Roster.AllVoters()), answered)
+	h.Broadcast(silent, m)
+	if !retry {
+		return
+	}
+	for _, voter := range silent {
+		if way := h.Detour(voter); way.Hop != voter {
+			h.Send(way, m)
+		}
+	}
+}
+
+// SendPayload sends a message that the receiver gets once it has a bid's whole payload.
+func (h *Host) SendPayload(to Route, ref auction.Ref, m message.Message, urgency Urgency) {
+	h.Emit(SendPayload{To: to.Hop, Ref: ref, Message: h.wrap(to, m), Urgency: urgency})
+}
+
+// RoundTripTo returns the measured round trip to a relay's region.
+func (h *Host) RoundTripTo(peer roster.RelayID) time.Duration {
+	return h.Peers.RoundTrip(h.Roster.RegionOf(peer))
+}

@@ -1,0 +1,72 @@
+package message
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
+)
+
+// Pull asks a peer for whatever the sender lacks.
+type Pull struct {
+	Asked       Stamp
+	Auctions    []Known
+	TipVersions []int64
+}
+
+// Known is what the sender of a Pull has of one auction.
+type Known struct {
+	Key      auction.Key
+	Opened   bool
+	Register register.Summary
+}
+
+// State answers a Pull. Merged whole, it makes the asker as fresh as the sender.
+type State struct {
+	Asked Stamp
+	// VouchesFrom is the first slot for which the sender remembers all that it
+	// has ever voted for.
+	VouchesFrom auction.Slot
+	// Newest is the highest slot that the sender has heard of, in this run or before.
+	Newest    auction.Slot
+	Openings  []auction.Opening
+	Steps     []Stored
+	Claims    []Claimed
+	Pact      paxos.Pact
+	Tips      []tips.Tip
+	Freshness []freshness.Report
+
+	// The rest are hints, which affect speed but never an answer.
+	Abilities  Abilities
+	Presence   []Presence
+	RoundTrips []time.Duration
+	Wall       time.Duration
+	Network    time.Duration
+}
+
+// Abilities says which jobs a voter can do just now.
+type Abilities uint8
+
+// The jobs of a voter.
+const (
+	Answers Abilities = 1 << iota
+	Holds
+	Publishes
+)
+
+// Presence lists the abilities of one region's voters, in roster order.
+type Presence struct {
+	Voters [roster.MaxVotersPerRegion]Abilities
+	Age    time.Duration
+}
+
+// Stored is a register's step: a bid that most regions hold.
+type Stored struct {
+	Bid     auction.Bid
+	Reveal  time.Duration
+	Holders []roster.RelayID
+}
