@@ -3,26 +3,26 @@ package relay
 import (
 	"context"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 var builderNotAllowed = auction.Refuse(auction.BuilderNotAllowed, "this builder is blocked, or not listed in the roster")
 
-// AllowsBuilder implements api.Backend. With no simulator a bid's value is taken
+// AllowsBuilder implements ingest.Backend. With no simulator a bid's value is taken
 // on trust, so only listed builders may bid.
 func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
 	lists := r.rosterFile.Load()
 	return !lists.Blocks(builder) && (r.simulator != nil || lists.Lists(builder))
 }
 
-// Bid implements api.Backend. A bid gets a goroutine only if it gets a turn.
-func (r *Relay) Bid(ctx context.Context, offers ...*api.Offer) {
+// Bid implements ingest.Backend. A bid gets a goroutine only if it gets a turn.
+func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	r.driver.offer(func(l *membership.Line, now node.Time) {
 		for _, offer := range offers {
 			trace := &offer.Trace
@@ -41,7 +41,7 @@ func (r *Relay) Bid(ctx context.Context, offers ...*api.Offer) {
 
 // listenerFor acts on what the node says of an offer. It does so even if the builder
 // has gone, since the node must be told how a turn went.
-func (r *Relay) listenerFor(ctx context.Context, offer *api.Offer) listener {
+func (r *Relay) listenerFor(ctx context.Context, offer *ingest.Offer) listener {
 	return func(reply host.Effect) {
 		switch reply := reply.(type) {
 		case node.Validate:
@@ -53,7 +53,7 @@ func (r *Relay) listenerFor(ctx context.Context, offer *api.Offer) listener {
 }
 
 // takeTurn carries out a Validate, and tells the node how it went.
-func (r *Relay) takeTurn(ctx context.Context, offer *api.Offer, job node.Validate) {
+func (r *Relay) takeTurn(ctx context.Context, offer *ingest.Offer, job node.Validate) {
 	r.logStep("turn", offer.Trace.BlockHash, "streamed", offer.Authenticated)
 	upload, err := r.validate(ctx, offer, job.Holders)
 	r.logStep("validated", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
@@ -62,7 +62,7 @@ func (r *Relay) takeTurn(ctx context.Context, offer *api.Offer, job node.Validat
 	})
 }
 
-// SavedBid implements api.Backend.
+// SavedBid implements ingest.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
 	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, request host.RequestID) []host.Effect {
 		return l.ReadBack(now, request, slot, blockHash, builder)

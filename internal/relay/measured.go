@@ -4,16 +4,17 @@ import (
 	"context"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-// measured is the relay as an api.Backend whose answers are timed.
+// measured is the relay as a backend whose answers are timed.
 type measured struct{ *Relay }
 
-func (m measured) Bid(ctx context.Context, offers ...*api.Offer) {
+func (m measured) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	start := time.Now()
 	for _, offer := range offers {
 		answer := offer.Answer
@@ -30,7 +31,7 @@ func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.
 	return m.Relay.Header(ctx, key, proposer, asOf)
 }
 
-func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle api.Throttle) (_ payload.Payload, err error) {
+func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (_ payload.Payload, err error) {
 	defer m.metrics.Delivery.Observe(time.Now(), &err)
 	return m.Relay.Unblind(ctx, block, reveal, transit, throttle)
 }

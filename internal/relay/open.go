@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
@@ -93,8 +92,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if err := r.openReporting(); err != nil {
 		return closeAll, err
 	}
-	r.public = api.New(measured{r}, api.Options{Logger: r.log, Ledger: r.ledger})
-	closers = append(closers, r.ledger.Close, func() error { r.public.Close(); return nil })
+	closers = append(closers, r.ledger.Close, r.openPublic())
 	return closeAll, nil
 }
 

@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 const (
@@ -22,13 +23,13 @@ const (
 	termsPoll     = 5 * time.Millisecond
 )
 
-// Network implements api.Backend.
+// Network implements serve.Backend.
 func (r *Relay) Network() *eth.Network { return r.network }
 
-// PublicKey implements api.Backend.
+// PublicKey implements ingest.Backend.
 func (r *Relay) PublicKey() auction.PublicKey { return auction.PublicKey(r.setup.Self.SigningKey) }
 
-// Ready implements api.Backend.
+// Ready implements serve.Backend.
 func (r *Relay) Ready() error {
 	if err := r.whyNotOpen(); err != nil {
 		return err
@@ -38,7 +39,7 @@ func (r *Relay) Ready() error {
 	return asError(refusal)
 }
 
-// Header implements api.Backend.
+// Header implements serve.Backend.
 func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
 	if _, err := r.network.ForkAt(key.Slot); err != nil {
 		return nil, err
@@ -66,8 +67,8 @@ func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*a
 	return answer.Bid, err
 }
 
-// Unblind implements api.Backend.
-func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle api.Throttle) (payload.Payload, error) {
+// Unblind implements serve.Backend.
+func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
 	terms, err := r.awaitTerms(ctx, block.Key())
 	if err != nil {
 		return nil, err
@@ -139,20 +140,20 @@ func (r *Relay) tryPublish(job node.Publish) (auction.Verdict, string) {
 	return r.beacon.Publish(ctx, block.Fork, block.Root, contents)
 }
 
-// Register implements api.Backend.
+// Register implements serve.Backend.
 func (r *Relay) Register(ctx context.Context, registrations []eth.Registration) error {
 	return r.registry.Register(ctx, registrations)
 }
 
-// Registration implements api.Backend.
+// Registration implements ingest.Backend.
 func (r *Relay) Registration(validator auction.PublicKey) (eth.Registration, bool) {
 	return r.registry.Get(validator)
 }
 
-// Duties implements api.Backend.
-func (r *Relay) Duties() (duties []api.Duty) {
+// Duties implements ingest.Backend.
+func (r *Relay) Duties() (duties []ingest.Duty) {
 	for _, duty := range r.beacon.Duties() {
-		duties = append(duties, api.Duty(duty))
+		duties = append(duties, ingest.Duty(duty))
 	}
 	return duties
 }

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
@@ -37,6 +36,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 // Relay is one running relay.
@@ -69,7 +69,7 @@ type Relay struct {
 	calls     *rpc.Endpoint
 	ledger    *ledger.Ledger
 	page      *live.Page
-	public    *api.API
+	public    *web.Mux
 
 	driver   *driver
 	auctions auctions

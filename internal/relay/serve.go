@@ -12,8 +12,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/records/dataapi"
+	"github.com/tollgate-relay/tollgate/internal/serve"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 // finishLimit is enough for a signed block that has just come in to be delivered.
@@ -28,11 +31,20 @@ var (
 // whyNotOpen returns nil unless the relay is starting or stopping.
 func (r *Relay) whyNotOpen() error { return asError(r.phase.Load()) }
 
+// openPublic puts the builders', the proposers' and the data API's endpoints on one listener.
+func (r *Relay) openPublic() (closeAll func() error) {
+	r.public = web.NewMux(r.log)
+	serve.New(r.public, measured{r})
+	dataapi.Route(r.public, r.ledger, r.Registration)
+	builders := ingest.New(r.public, measured{r}, ingest.Limits{})
+	return func() error { builders.Close(); return nil }
+}
+
 // servePublic serves until ctx ends. Then it reports unready while it goes on
 // serving for the drain time, so that load balancers move clients before any is cut off.
 func (r *Relay) servePublic(ctx context.Context) error {
 	settings := r.setup.Relay
-	server := api.NewServer(r.public)
+	server := web.NewServer(r.public)
 	if settings.TLSCert != "" {
 		server.TLSConfig = &tls.Config{
 			MinVersion:     tls.VersionTLS12,
@@ -60,10 +72,10 @@ func (r *Relay) listenAndServe(ctx context.Context, server *http.Server, setting
 	if err != nil {
 		return fmt.Errorf("%w: stop what holds the port, or change %s", err, setting)
 	}
-	if err := api.TuneListener(listener); err != nil {
+	if err := web.TuneListener(listener); err != nil {
 		r.log.Info("BBR is not available, so large replies to distant clients will be slow", "setting", setting, "error", err)
 	}
-	listener = api.LimitConnections(listener, api.DefaultMaxConnections)
+	listener = web.LimitConnections(listener, web.DefaultMaxConnections)
 	server.ErrorLog = log.New(serverErrors{r.log}, "", 0)
 	served := make(chan error, 1)
 	go func() {

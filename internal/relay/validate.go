@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 )
@@ -20,7 +20,7 @@ const (
 )
 
 // validate makes every check of a bid, the cheapest first, and puts its payload in memory.
-func (r *Relay) validate(ctx context.Context, offer *api.Offer, holders transfer.Route) (upload admission.Upload, err error) {
+func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, holders transfer.Route) (upload admission.Upload, err error) {
 	defer r.metrics.Validation.Observe(time.Now(), &err)
 	trace := &offer.Trace
 	if !r.AllowsBuilder(trace.Builder) { // blocked while the bid waited
@@ -81,7 +81,7 @@ func (r *Relay) sendAhead(slot auction.Slot, p payload.Payload, holders transfer
 }
 
 // verifyAndFetch checks the builder's signature and gets the payload.
-func (r *Relay) verifyAndFetch(ctx context.Context, offer *api.Offer) (p payload.Payload, err error) {
+func (r *Relay) verifyAndFetch(ctx context.Context, offer *ingest.Offer) (p payload.Payload, err error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
 	defer cancel()
 	verify := func() error { return offer.Trace.Verify(r.network) }

@@ -11,7 +11,7 @@ type watchers struct {
 	all sync.Map
 }
 
-// WatchTop implements api.Backend.
+// WatchTop implements ingest.Backend.
 func (r *Relay) WatchTop(changed func(*auction.Bid)) (stop func()) {
 	r.watchers.all.Store(&changed, changed)
 	return func() { r.watchers.all.Delete(&changed) }

@@ -9,12 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/api"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/serve"
+	"github.com/tollgate-relay/tollgate/internal/web"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
 // fakeNetwork is one auction in memory, behind the real API of several relays.
@@ -38,7 +41,9 @@ func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]
 		registrations: map[auction.PublicKey]eth.Registration{}, best: map[auction.Key]*auction.Bid{}, payloads: map[auction.Hash]payload.Payload{},
 	}
 	for i := range regions {
-		handler := api.New(n, api.Options{})
+		handler := webtest.NewMux()
+		serve.New(handler, n)
+		builders := ingest.New(handler, n, ingest.Limits{})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if down[i] {
 				w.WriteHeader(http.StatusServiceUnavailable)
@@ -47,7 +52,7 @@ func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]
 			handler.ServeHTTP(w, r)
 		}))
 		t.Cleanup(server.Close)
-		t.Cleanup(handler.Close)
+		t.Cleanup(builders.Close)
 		relays = append(relays, Relay{Name: fmt.Sprint("relay-", i), Region: fmt.Sprint("region-", i), URL: server.URL, Key: n.PublicKey()})
 	}
 	return relays
@@ -57,15 +62,15 @@ func (n *fakeNetwork) Network() *eth.Network              { return n.plan.Networ
 func (*fakeNetwork) PublicKey() auction.PublicKey         { return ethtest.Relay().Public() }
 func (*fakeNetwork) Ready() error                         { return nil }
 func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
-func (*fakeNetwork) Duties() []api.Duty                   { return nil }
+func (*fakeNetwork) Duties() []ingest.Duty                { return nil }
 
-func (n *fakeNetwork) Bid(ctx context.Context, offers ...*api.Offer) {
+func (n *fakeNetwork) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {
 		go func() { offer.Answer(n.judge(ctx, offer)) }()
 	}
 }
 
-func (n *fakeNetwork) judge(ctx context.Context, offer *api.Offer) (err error) {
+func (n *fakeNetwork) judge(ctx context.Context, offer *ingest.Offer) (err error) {
 	trace := offer.Trace
 	if offer.LateSignature != nil {
 		if trace.Signature, err = offer.LateSignature(ctx); err != nil {
@@ -126,7 +131,7 @@ func (n *fakeNetwork) Header(_ context.Context, key auction.Key, _ auction.Publi
 	return eth.SignBid(n.Network(), ethtest.Relay(), best)
 }
 
-func (n *fakeNetwork) Unblind(ctx context.Context, block *eth.BlindedBlock, _ bool, _ time.Duration, _ api.Throttle) (payload.Payload, error) {
+func (n *fakeNetwork) Unblind(ctx context.Context, block *eth.BlindedBlock, _ bool, _ time.Duration, _ web.Throttle) (payload.Payload, error) {
 	proposer := ethtest.Validator(int(block.ProposerIndex)).Public()
 	if _, registered := n.Registration(proposer); !registered {
 		return nil, auction.Refuse(auction.Unregistered, "unknown proposer")

@@ -1,0 +1,74 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// Backend is the relay behind the API. Its methods are called concurrently.
+// A client sees the code and text of an *auction.Refusal; any other error is
+// logged and answered as auction.Unavailable.
+type Backend interface {
+	// Network describes the chain.
+	Network() *eth.Network
+	// PublicKey is the key with which this relay signs headers.
+	PublicKey() auction.PublicKey
+	// AllowsBuilder reports whether the builder may open a stream.
+	AllowsBuilder(auction.PublicKey) bool
+
+	// Bid takes offers in without waiting for their answers. It keeps the
+	// offers, but not the slice.
+	Bid(context.Context, ...*Offer)
+	// SavedBid returns a bid of the given builder, whom the API has
+	// authenticated. Another builder's bid must be refused exactly as a missing
+	// one is, with auction.UnknownBid.
+	SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error)
+	// WatchTop calls changed each time the bid that Header would serve for some
+	// auction changes. changed does not block, so it may be called under a lock.
+	WatchTop(changed func(*auction.Bid)) (stop func())
+
+	// Registration returns a validator's newest registration.
+	Registration(auction.PublicKey) (eth.Registration, bool)
+	// Duties lists the proposers of this epoch and the next, registered or not.
+	Duties() []Duty
+}
+
+// Offer is a bid whose payload has not been read and whose signature has not
+// been checked.
+//
+// LateSignature and Fetch are called at most once each, only when the bid gets
+// a turn, one at a time, and have returned before Answer is called. They return
+// promptly when their context ends, and their errors are *auction.Refusal.
+type Offer struct {
+	Trace eth.SignedTrace
+	// Source names the bidder: the builder's key on an authenticated stream,
+	// otherwise the remote address joined with the key that the bid claims.
+	Source string
+	// Sender is the remote address. Unlike keys, addresses are not free.
+	Sender string
+	// Authenticated is set if the sender has proved that it is the builder.
+	Authenticated bool
+	// Throttle paces the check of the signature. It is nil if Authenticated.
+	Throttle web.Throttle
+	// LateSignature is nil unless the signature lies behind the payload, as it
+	// usually does in JSON. Trace.Signature is then zero, so Trace.ID means
+	// nothing yet. LateSignature reads the whole body to find the signature,
+	// and Fetch then only decodes it.
+	LateSignature func(context.Context) (eth.Signature, error)
+	// Fetch reads the payload from the sender. Every piece's name is its hash.
+	Fetch func(context.Context) (payload.Payload, error)
+	// Answer is called exactly once: with nil if the bid is saved, or else with
+	// the reason. It does not block, so it may be called under a lock.
+	Answer func(error)
+}
+
+// Duty names the proposer of a slot.
+type Duty struct {
+	Slot     auction.Slot
+	Index    uint64
+	Proposer auction.PublicKey
+}

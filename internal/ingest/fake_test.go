@@ -1,0 +1,152 @@
+package ingest_test
+
+import (
+	"context"
+	"math"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
+)
+
+const blocksPath = "/relay/v1/builder/blocks"
+
+var (
+	network    = ethtest.Network(eth.Electra, time.Unix(1_700_000_000, 0), 12*time.Second)
+	attributes = ethtest.Attributes(network, 7, ethtest.Hash("parent", 1), 0)
+	outbid     = auction.Refuse(auction.Outbid, "a better bid is stored")
+)
+
+// fakeBackend has a function for each call that a test cares about.
+type fakeBackend struct {
+	refusal       error // of every bid
+	blocked       auction.PublicKey
+	duties        []ingest.Duty
+	registrations map[auction.PublicKey]eth.Registration
+
+	bid      func(context.Context, ingest.Offer) error
+	savedBid func(auction.Slot, auction.Hash, auction.PublicKey) (payload.Payload, error)
+
+	publishTop func(*auction.Bid)
+}
+
+func (*fakeBackend) Network() *eth.Network                      { return network }
+func (*fakeBackend) PublicKey() auction.PublicKey               { return ethtest.Relay().Public() }
+func (b *fakeBackend) AllowsBuilder(key auction.PublicKey) bool { return key != b.blocked }
+func (b *fakeBackend) Duties() []ingest.Duty                    { return b.duties }
+
+func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
+	for _, offer := range offers {
+		if b.refusal != nil {
+			offer.Answer(b.refusal)
+		} else {
+			go func() { offer.Answer(b.bid(ctx, *offer)) }()
+		}
+	}
+}
+
+func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
+	return b.savedBid(slot, hash, builder)
+}
+
+func (b *fakeBackend) WatchTop(changed func(*auction.Bid)) func() {
+	b.publishTop = changed
+	return func() {}
+}
+
+func (b *fakeBackend) Registration(key auction.PublicKey) (eth.Registration, bool) {
+	registration, ok := b.registrations[key]
+	return registration, ok
+}
+
+// taken is a bid that a fake backend has fetched.
+type taken struct {
+	trace  eth.SignedTrace
+	source string
+	pieces payload.Payload
+}
+
+func take(ctx context.Context, offer ingest.Offer) (bid taken, err error) {
+	bid = taken{trace: offer.Trace, source: offer.Source}
+	if offer.LateSignature != nil {
+		if bid.trace.Signature, err = offer.LateSignature(ctx); err != nil {
+			return bid, err
+		}
+	}
+	bid.pieces, err = offer.Fetch(ctx)
+	return bid, err
+}
+
+// saving returns a backend that fetches and saves every bid.
+func saving() (*fakeBackend, <-chan taken) {
+	saved := make(chan taken, 16)
+	return &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
+		bid, err := take(ctx, offer)
+		if err == nil {
+			saved <- bid
+		}
+		return err
+	}}, saved
+}
+
+// fetching returns a backend that fetches every bid and keeps none.
+func fetching() *fakeBackend {
+	return &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
+		_, err := take(ctx, offer)
+		return err
+	}}
+}
+
+// unmetered lets a benchmark or a fuzzer upload for one slot without end.
+var unmetered = ingest.Limits{BytesPerSlot: math.MaxInt64}
+
+// refusing returns a backend that refuses every bid unread.
+func refusing(err error) *fakeBackend { return &fakeBackend{refusal: err} }
+
+type relay struct {
+	*webtest.Server
+	api *ingest.API
+}
+
+func serve(t testing.TB, backend *fakeBackend, limits ingest.Limits) *relay {
+	t.Helper()
+	return serveWith(t, backend, limits, (*httptest.Server).Start)
+}
+
+func serveWith(t testing.TB, backend *fakeBackend, limits ingest.Limits, start func(*httptest.Server)) *relay {
+	t.Helper()
+	mux := webtest.NewMux()
+	api := ingest.New(mux, backend, limits)
+	server := webtest.Serve(t, mux, start)
+	t.Cleanup(api.Close)
+	return &relay{server, api}
+}
+
+func submission(builder int, value uint64, body ethtest.Body) ethtest.Submission {
+	return ethtest.NewBid(network, attributes, ethtest.Builder(builder), auction.Wei(value)).Submit(body)
+}
+
+func smallBid(builder int, value uint64) ethtest.Submission {
+	return submission(builder, value, ethtest.NewBody(eth.Electra, 1, 8<<10, 0))
+}
+
+// largeBody is well past what net/http would discard by itself.
+func largeBody() ethtest.Body { return ethtest.NewBody(eth.Electra, 2, 400<<10, 1) }
+
+var validator = sync.OnceValue(func() *eth.Validator { return eth.NewValidator(network) })
+
+func validated(t testing.TB, s ethtest.Submission) *auction.Bid {
+	t.Helper()
+	bid, err := validator().Validate(s.Trace, s.Payload, attributes, ethtest.Registration(network, 0, network.GenesisTime))
+	require.NoError(t, err)
+	return bid
+}

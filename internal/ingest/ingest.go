@@ -1,0 +1,64 @@
+// Package ingest is where builders reach a relay: the standard relay API, the
+// top-bid websocket and the stream. A handler decodes a request, calls the
+// Backend and encodes the answer; it holds no rule of the auction.
+package ingest
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// API is the builders' endpoints.
+type API struct {
+	backend Backend
+	mux     *web.Mux
+	top     *topFeed
+	pieces  *pieceCache
+
+	allowance                 *allowance
+	bidsInFlight              *web.Quota
+	bidMemory, savedBidMemory *web.Quota
+	bidChecks, loginChecks    *web.Verifiers
+	readingBack               *web.Share
+
+	// lifetime ends the websockets, which an http.Server no longer tracks.
+	lifetime     context.Context
+	end          context.CancelFunc
+	stopWatching func()
+}
+
+// New adds the builders' endpoints to mux.
+func New(mux *web.Mux, backend Backend, limits Limits) *API {
+	limits = limits.withDefaults()
+	memory := limits.BodyMemory
+	a := &API{
+		backend:        backend,
+		mux:            mux,
+		top:            newTopFeed(),
+		pieces:         newPieceCache(limits.PieceCacheBytes),
+		allowance:      newAllowance(limits.BytesPerSlot),
+		bidsInFlight:   mux.Report("bids_in_flight", web.NewQuota("bids in flight", limits.BidsInFlight, limits.BidsInFlightPerSender)),
+		bidMemory:      mux.Report("bid_memory", web.NewQuota("bytes of bids being read", memory, memory*3/4)),
+		savedBidMemory: mux.Report("saved_bid_memory", web.NewQuota("bytes of saved bids being sent", memory/2, memory*3/8)),
+		bidChecks:      web.NewVerifiers("bids"),
+		loginChecks:    web.NewVerifiers("signatures"),
+		readingBack:    web.NewShare("read-backs from this address", maxReadBacksPerSender),
+	}
+	a.lifetime, a.end = context.WithCancel(context.Background())
+	a.stopWatching = backend.WatchTop(a.top.publish)
+	mux.Route(http.MethodGet, "/relay/v1/builder/validators", a.duties)
+	mux.Route(http.MethodPost, "/relay/v1/builder/blocks", a.submitBlock)
+	mux.Route(http.MethodGet, "/relay/v1/builder/top_bid", a.topBids)
+	mux.Route(http.MethodGet, stream.Path, a.openStream)
+	mux.Route(http.MethodGet, stream.SavedBidPath+"/{slot}/{block_hash}", a.savedBid)
+	return a
+}
+
+// Close ends the websockets. Shutting down the server ends everything else.
+func (a *API) Close() {
+	a.end()
+	a.stopWatching()
+}

@@ -1,0 +1,75 @@
+package ingest
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// duties lists the coming slots whose proposers are registered.
+func (a *API) duties(w http.ResponseWriter, _ *http.Request) error {
+	type row struct {
+		Slot  auction.Slot     `json:"slot,string"`
+		Index uint64           `json:"validator_index,string"`
+		Entry eth.Registration `json:"entry"`
+	}
+	rows := []row{}
+	for _, duty := range a.backend.Duties() {
+		if entry, registered := a.backend.Registration(duty.Proposer); registered {
+			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry})
+		}
+	}
+	return web.WriteJSON(w, rows)
+}
+
+// savedBid gives a builder back its own submission.
+func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
+	slot, blockHash, err := web.SlotAndHashIn(r, "block_hash")
+	if err != nil {
+		return err
+	}
+	builder, err := a.permitHolder(r, slot, blockHash)
+	if err != nil {
+		return err
+	}
+	fork, err := a.backend.Network().ForkAt(slot)
+	if err != nil {
+		return err
+	}
+	var pieces payload.Payload
+	err = a.readingBack.Run(r.Context(), web.SenderOf(r.RemoteAddr), 1, func() (err error) {
+		pieces, err = a.backend.SavedBid(r.Context(), slot, blockHash, builder)
+		return err
+	})
+	if err != nil {
+		if a.mux.RefusalOf(err).Code != auction.UnknownBid {
+			return err
+		}
+		// One wording for every cause, so that it tells nothing of others' bids.
+		web.ErrorReply{Status: http.StatusNotFound, Message: "this builder has no such bid saved", Reason: auction.UnknownBid}.Write(w)
+		return nil
+	}
+	holder, size := builder.String(), pieces.Size()
+	if err := a.savedBidMemory.Take(holder, size); err != nil {
+		return err
+	}
+	defer a.savedBidMemory.GiveBack(holder, size)
+	w.Header().Set("Cache-Control", "no-store")
+	web.WriteVersioned(w, fork, true, eth.JoinSSZ(fork, pieces))
+	return nil
+}
+
+func (a *API) permitHolder(r *http.Request, slot auction.Slot, blockHash auction.Hash) (builder auction.PublicKey, err error) {
+	err = a.loginChecks.Throttle(web.SenderOf(r.RemoteAddr))(r.Context(), func() (err error) {
+		if builder, err = stream.CheckPermit(r.Header.Get("Authorization"), slot, blockHash, time.Now()); err != nil {
+			return auction.Refuse(web.Unauthorized, "%v", err)
+		}
+		return nil
+	})
+	return builder, err
+}

@@ -1,0 +1,83 @@
+package ingest_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
+)
+
+// holding returns a backend whose refusals say more than a stranger may know.
+func holding(bid ethtest.Submission) *fakeBackend {
+	return &fakeBackend{savedBid: func(slot auction.Slot, hash auction.Hash, key auction.PublicKey) (payload.Payload, error) {
+		switch {
+		case slot != bid.Trace.Slot || hash != bid.Trace.BlockHash:
+			return nil, auction.Refuse(auction.UnknownBid, "no such bid")
+		case key != bid.Trace.Builder:
+			return nil, auction.Refuse(auction.UnknownBid, "somebody else's bid")
+		}
+		return bid.Payload, nil
+	}}
+}
+
+func TestOnlyItsBuilderReadsBackABid(t *testing.T) {
+	bid := submission(0, 100, largeBody())
+	relay := serve(t, holding(bid), ingest.Limits{})
+	got, err := relay.dial(t, 0).SavedBid(t.Context(), bid.Trace.Slot, bid.Trace.BlockHash)
+	require.NoError(t, err)
+	require.Equal(t, bid.SSZ(), got)
+
+	_, present := builder.Dialer{}.SavedBid(t.Context(), relay.URL, ethtest.Builder(1), bid.Trace.Slot, bid.Trace.BlockHash)
+	_, absent := builder.Dialer{}.SavedBid(t.Context(), relay.URL, ethtest.Builder(1), bid.Trace.Slot, auction.Hash{1})
+	var refused *builder.RefusedError
+	require.ErrorAs(t, present, &refused)
+	require.Equal(t, builder.UnknownBid, refused.Code)
+	require.Equal(t, absent, present)
+}
+
+func TestReadBackNeedsALivePermitForThatBid(t *testing.T) {
+	bid, key, now := smallBid(0, 100), ethtest.Builder(0), time.Now()
+	slot, hash, soon := bid.Trace.Slot, bid.Trace.BlockHash, now.Add(stream.MaxPermitLife)
+	forged := stream.SignPermit(ethtest.Builder(1), slot, hash, soon)
+	relay := serve(t, holding(bid), ingest.Limits{})
+	for name, permit := range map[string]string{
+		"none":          "",
+		"expired":       stream.SignPermit(key, slot, hash, now.Add(-time.Minute)),
+		"long-lived":    stream.SignPermit(key, slot, hash, now.Add(time.Hour)),
+		"another slot":  stream.SignPermit(key, slot+1, hash, soon),
+		"another block": stream.SignPermit(key, slot, auction.Hash{1}, soon),
+		"another key":   strings.Replace(forged, ethtest.Builder(1).Public().String(), key.Public().String(), 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := fmt.Sprintf("%s/%d/%s", stream.SavedBidPath, slot, hash)
+			relay.Get(t, path, webtest.Headers{"Authorization": permit}).RequireRefusal(t, 401, "unauthorized")
+		})
+	}
+}
+
+func TestDutiesListOnlyRegisteredProposers(t *testing.T) {
+	entry, stranger := ethtest.Registration(network, 0, network.GenesisTime), ethtest.Validator(1).Public()
+	entryJSON, err := json.Marshal(entry)
+	require.NoError(t, err)
+	relay := serve(t, &fakeBackend{
+		duties:        []ingest.Duty{{Slot: 7, Index: 3, Proposer: entry.Validator}, {Slot: 8, Index: 4, Proposer: stranger}},
+		registrations: map[auction.PublicKey]eth.Registration{entry.Validator: entry},
+	}, ingest.Limits{})
+
+	const dutiesPath = "/relay/v1/builder/validators"
+	want := fmt.Sprintf(`[{"slot":"7","validator_index":"3","entry":%s}]`, entryJSON)
+	require.JSONEq(t, want, string(relay.Get(t, dutiesPath, nil).Body))
+	require.Equal(t, "[]", string(serve(t, &fakeBackend{}, ingest.Limits{}).Get(t, dutiesPath, nil).Body))
+}

@@ -1,0 +1,146 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"unique"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+const (
+	// maxQueuedAnswerBytes is how far a builder may fall behind in reading answers
+	// before it is cut off.
+	maxQueuedAnswerBytes = 1 << 20
+	// maxBatch keeps short the time for which one builder has the backend to itself.
+	maxBatch = 64
+)
+
+// session is one authenticated builder's stream. Its bids have no goroutines of their own.
+type session struct {
+	api     *API
+	conn    *stream.Conn
+	builder builderID
+	source  string
+	sender  string
+	end     context.CancelCauseFunc
+	batch   []*Offer // read, and not yet handed over
+
+	mu      sync.Mutex
+	uploads map[uint64]*io.PipeWriter // those asked for, by bid
+}
+
+func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
+	socket, ok := upgrade(w, r, stream.Subprotocol)
+	if !ok {
+		return nil
+	}
+	conn := stream.NewConn(socket, maxQueuedAnswerBytes)
+	defer conn.Close()
+	sender := web.SenderOf(r.RemoteAddr)
+	hello, ok := a.greet(conn, sender)
+	if !ok {
+		return nil
+	}
+	s := &session{
+		api: a, conn: conn, builder: unique.Make(hello.Builder), source: hello.Builder.String(), sender: sender,
+		uploads: make(map[uint64]*io.PipeWriter),
+	}
+	a.mux.Log.Debug("stream ended", "builder", s.source, "cause", s.run(hello.WatchTop))
+	return nil
+}
+
+func (s *session) run(watchTop bool) error {
+	ctx, end := context.WithCancelCause(s.api.lifetime)
+	defer end(nil)
+	s.end = end
+	if watchTop {
+		go func() {
+			_ = s.api.top.follow(ctx, func(frame []byte) error {
+				return s.conn.Write(ctx, stream.Record{Kind: stream.KindTop, Body: frame})
+			})
+		}()
+	}
+	return s.conn.Serve(ctx, func(record stream.Record) error { return s.handle(ctx, record) }, func() { s.handOver(ctx) })
+}
+
+func (s *session) handle(ctx context.Context, record stream.Record) error {
+	switch record.Kind {
+	case stream.KindBid:
+		if err := s.admit(ctx, record); err != nil {
+			s.answer(record.ID, err)
+		}
+	case stream.KindChunk:
+		// Chunks still come for a while after their bid has been answered.
+		if upload := s.upload(record.ID); upload != nil {
+			_, _ = upload.Write(record.Body)
+		}
+	case stream.KindAbort:
+		if upload := s.upload(record.ID); upload != nil {
+			upload.CloseWithError(auction.Refuse(auction.BadPayload, "the builder aborted the upload"))
+		}
+	default:
+		return fmt.Errorf("unexpected record of kind %#02x", record.Kind)
+	}
+	return nil
+}
+
+// admit adds a bid to the batch, which is handed over once it is full or its message has been read.
+func (s *session) admit(ctx context.Context, record stream.Record) error {
+	trace, err := eth.ParseSignedTrace(record.Body)
+	if err != nil {
+		return err
+	}
+	if builder := trace.Builder; builder != s.builder.Value() {
+		return auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the stream is %s's", builder, s.source)
+	}
+	if err := s.api.bidsInFlight.Take(s.source, 1); err != nil {
+		return err
+	}
+	id, slot := record.ID, trace.Slot
+	s.batch = append(s.batch, &Offer{
+		Trace: trace, Source: s.source, Sender: s.sender, Authenticated: true,
+		Fetch: func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) },
+		Answer: func(err error) {
+			s.api.bidsInFlight.GiveBack(s.source, 1)
+			s.answer(id, err)
+		},
+	})
+	if len(s.batch) == maxBatch {
+		s.handOver(ctx)
+	}
+	return nil
+}
+
+func (s *session) handOver(ctx context.Context) {
+	if len(s.batch) > 0 {
+		s.api.backend.Bid(ctx, s.batch...)
+		clear(s.batch)
+		s.batch = s.batch[:0]
+	}
+}
+
+func (s *session) answer(id uint64, err error) {
+	answer := stream.Answer{Code: stream.Saved}
+	if err != nil {
+		answer = stream.Answer(*s.api.mux.RefusalOf(err))
+	}
+	if answer.Code == auction.Outbid {
+		answer.Detail = "" // Nearly every answer is this one, and the code says it all.
+	}
+	s.send(answer.Record(id))
+}
+
+// send never blocks. It cuts off a builder that has stopped reading.
+func (s *session) send(record stream.Record) {
+	if err := s.conn.Queue(record); err != nil {
+		s.end(err)
+	}
+}

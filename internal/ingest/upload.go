@@ -1,0 +1,105 @@
+package ingest
+
+import (
+	"context"
+	"io"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// fetch gets a bid's payload over the stream. It takes one round trip, or two
+// if the builder skips a piece that the cache has dropped.
+func (s *session) fetch(ctx context.Context, id uint64, slot auction.Slot) (payload.Payload, error) {
+	ctx, cancel := context.WithTimeout(ctx, web.BodyTimeout)
+	defer cancel()
+	fork, err := s.api.backend.Network().ForkAt(slot)
+	if err != nil {
+		return nil, err
+	}
+	pieces, err := s.ask(ctx, slot, stream.Record{Kind: stream.KindAsk, ID: id, Body: []byte(fork.String())})
+	if err != nil {
+		return nil, err
+	}
+	if missing := s.api.pieces.complete(s.builder, slot, pieces); missing != nil {
+		if err := s.fetchMissing(ctx, id, slot, pieces, missing); err != nil {
+			return nil, err
+		}
+	}
+	// Naming one piece many times can make a small upload a large payload.
+	if pieces.Size() > maxBidBytes {
+		return nil, web.TooLarge(maxBidBytes)
+	}
+	return pieces, nil
+}
+
+func (s *session) fetchMissing(ctx context.Context, id uint64, slot auction.Slot, pieces payload.Payload, missing []int) error {
+	resent, err := s.ask(ctx, slot, stream.MissingRecord(id, missing))
+	if err != nil {
+		return err
+	}
+	if len(resent) != len(missing) {
+		return auction.Refuse(auction.BadPayload, "asked for %d pieces and got %d", len(missing), len(resent))
+	}
+	s.api.pieces.complete(s.builder, slot, resent)
+	for i, position := range missing {
+		if resent[i].Data == nil || resent[i].Name != pieces[position].Name {
+			return auction.Refuse(auction.BadPayload, "piece %d is not the one that the upload named", position)
+		}
+		pieces[position] = resent[i]
+	}
+	return nil
+}
+
+// ask sends a request and decodes the upload that answers it as its chunks arrive.
+func (s *session) ask(ctx context.Context, slot auction.Slot, request stream.Record) (payload.Payload, error) {
+	if err := s.api.allowance.check(s.source, slot); err != nil {
+		return nil, err
+	}
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	s.expect(request.ID, writer)
+	defer s.forget(request.ID)
+	stop := context.AfterFunc(ctx, func() {
+		writer.CloseWithError(auction.Refuse(auction.UploadTimedOut, "the upload did not arrive in time"))
+	})
+	defer stop()
+
+	s.send(request)
+	received := countingReader{Reader: reader}
+	pieces, err := stream.ReadUpload(&received)
+	s.api.allowance.spend(s.source, slot, received.bytes)
+	return pieces, err
+}
+
+func (s *session) expect(id uint64, upload *io.PipeWriter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uploads[id] = upload
+}
+
+func (s *session) forget(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.uploads, id)
+}
+
+// upload returns where a bid's chunks go, or nil if none are wanted.
+func (s *session) upload(id uint64) *io.PipeWriter {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.uploads[id]
+}
+
+type countingReader struct {
+	io.Reader
+	bytes int64
+}
+
+func (r *countingReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.bytes += int64(n)
+	return n, err
+}

@@ -1,0 +1,157 @@
+// Package dataapi serves the relay data API: what was bid, what was delivered and who is registered.
+package dataapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// Ledger answers the data API's queries.
+type Ledger interface {
+	Find(context.Context, ledger.Query) ([]ledger.Row, error)
+}
+
+// Registry returns a validator's newest registration.
+type Registry func(auction.PublicKey) (eth.Registration, bool)
+
+// Route adds the data API's endpoints to mux.
+func Route(mux *web.Mux, l Ledger, registry Registry) {
+	mux.Route(http.MethodGet, "/relay/v1/data/bidtraces/proposer_payload_delivered", listing(l, ledger.Delivered, asDelivered))
+	mux.Route(http.MethodGet, "/relay/v1/data/bidtraces/builder_blocks_received", listing(l, ledger.Received, asReceived))
+	mux.Route(http.MethodGet, "/relay/v1/data/validator_registration", registry.lookUp)
+}
+
+func (registry Registry) lookUp(w http.ResponseWriter, r *http.Request) error {
+	validator, err := eth.ParsePublicKey(r.URL.Query().Get("pubkey"))
+	if err != nil {
+		return web.Invalid("pubkey", err)
+	}
+	entry, registered := registry(validator)
+	if !registered {
+		return auction.Refuse(auction.Unregistered, "no registration found for validator %s", validator)
+	}
+	return web.WriteJSON(w, entry)
+}
+
+type deliveredRow struct {
+	Slot         auction.Slot `json:"slot,string"`
+	Parent       string       `json:"parent_hash"`
+	BlockHash    string       `json:"block_hash"`
+	Builder      string       `json:"builder_pubkey"`
+	Proposer     string       `json:"proposer_pubkey"`
+	FeeRecipient string       `json:"proposer_fee_recipient"`
+	GasLimit     uint64       `json:"gas_limit,string"`
+	GasUsed      uint64       `json:"gas_used,string"`
+	Value        string       `json:"value"`
+	BlockNumber  uint64       `json:"block_number,string"`
+	NumTx        uint64       `json:"num_tx,string"`
+}
+
+type receivedRow struct {
+	deliveredRow
+	Timestamp   int64 `json:"timestamp,string"`
+	TimestampMs int64 `json:"timestamp_ms,string"`
+	// Optimistic is always false: no bid is stored before it is validated.
+	Optimistic bool `json:"optimistic_submission"`
+}
+
+func asDelivered(row ledger.Row) deliveredRow {
+	return deliveredRow{
+		Slot: row.Key.Slot, Parent: row.Key.Parent.String(), BlockHash: row.Rank.BlockHash.String(),
+		Builder: row.Rank.Builder.String(), Proposer: row.Proposer.String(), FeeRecipient: row.FeeRecipient.String(),
+		GasLimit: row.GasLimit, GasUsed: row.GasUsed, Value: row.Rank.Value.String(), BlockNumber: row.BlockNumber, NumTx: row.NumTx,
+	}
+}
+
+func asReceived(row ledger.Row) receivedRow {
+	return receivedRow{deliveredRow: asDelivered(row), Timestamp: row.ReceivedMs / 1000, TimestampMs: row.ReceivedMs}
+}
+
+// listing returns the handler for one of the ledger's lists.
+func listing[T any](l Ledger, kind ledger.Kind, present func(ledger.Row) T) web.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		q, err := parseQuery(kind, r.URL.Query())
+		if err != nil {
+			return err
+		}
+		rows, err := l.Find(r.Context(), q)
+		if err != nil {
+			return err
+		}
+		body := make([]T, len(rows))
+		for i, row := range rows {
+			body[i] = present(row)
+		}
+		return web.WriteJSON(w, body)
+	}
+}
+
+func parseQuery(kind ledger.Kind, values url.Values) (ledger.Query, error) {
+	p := &parameters{values: values}
+	q := ledger.All(kind)
+	slot, cursor, limit := optional(p, "slot", parseNumber), optional(p, "cursor", parseNumber), optional(p, "limit", parseNumber)
+	q.BlockHash, q.BlockNumber = optional(p, "block_hash", eth.ParseHash), optional(p, "block_number", parseNumber)
+	q.Proposer, q.Builder = optional(p, "proposer_pubkey", eth.ParsePublicKey), optional(p, "builder_pubkey", eth.ParsePublicKey)
+	if order := optional(p, "order_by", parseOrder); order != nil {
+		q.Order = *order
+	}
+	switch {
+	case p.err != nil:
+		return q, p.err
+	case slot != nil && cursor != nil:
+		return q, auction.Refuse(auction.Malformed, "cannot specify both slot and cursor")
+	case limit != nil && *limit > uint64(q.Limit):
+		return q, auction.Refuse(auction.Malformed, "maximum limit is %d", q.Limit)
+	case kind == ledger.Received && slot == nil && q.BlockHash == nil && q.BlockNumber == nil && q.Builder == nil:
+		return q, auction.Refuse(auction.Malformed, "need to query for specific slot or block_hash or block_number or builder_pubkey")
+	case slot != nil:
+		q.Oldest, q.Newest = auction.Slot(*slot), auction.Slot(*slot)
+	case cursor != nil:
+		q.Newest = auction.Slot(*cursor)
+	}
+	if limit != nil {
+		q.Limit = int(*limit)
+	}
+	return q, nil
+}
+
+// parameters reads a query string, and remembers the first mistake in it.
+type parameters struct {
+	values url.Values
+	err    error
+}
+
+func optional[T any](p *parameters, name string, parse func(string) (T, error)) *T {
+	text := p.values.Get(name)
+	if text == "" {
+		return nil
+	}
+	value, err := parse(text)
+	if err != nil && p.err == nil {
+		p.err = web.Invalid(name, err)
+	}
+	return &value
+}
+
+func parseNumber(text string) (uint64, error) {
+	n, err := strconv.ParseUint(text, 10, 64)
+	return n, errors.Unwrap(err)
+}
+
+func parseOrder(text string) (ledger.Order, error) {
+	switch text {
+	case "value":
+		return ledger.LowestFirst, nil
+	case "-value":
+		return ledger.HighestFirst, nil
+	}
+	return 0, errors.New(`it must be "value" or "-value"`)
+}

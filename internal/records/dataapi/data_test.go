@@ -1,0 +1,73 @@
+package dataapi
+
+import (
+	"encoding/json"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
+)
+
+func parseText(kind ledger.Kind, text string) (ledger.Query, error) {
+	values, _ := url.ParseQuery(text)
+	return parseQuery(kind, values)
+}
+
+func TestDataQueriesAreParsed(t *testing.T) {
+	q, err := parseText(ledger.Delivered, "cursor=9&limit=3&order_by=-value&block_number=7&slot=")
+	require.NoError(t, err)
+	require.Equal(t, ledger.Query{Kind: ledger.Delivered, Newest: 9, Limit: 3, Order: ledger.HighestFirst, BlockNumber: new(uint64(7))}, q)
+
+	q, err = parseText(ledger.Received, "slot=4")
+	require.NoError(t, err)
+	require.Equal(t, ledger.Query{Kind: ledger.Received, Oldest: 4, Newest: 4, Limit: 500}, q)
+}
+
+func TestBadDataQueriesNameTheMistake(t *testing.T) {
+	for text, want := range map[string]string{
+		"slot=1&cursor=2":   "both slot and cursor",
+		"limit=201":         "maximum limit is 200",
+		"slot=-1":           "invalid slot",
+		"order_by=slot":     "invalid order_by",
+		"block_hash=0x12":   "invalid block_hash",
+		"builder_pubkey=0x": "invalid builder_pubkey",
+	} {
+		_, err := parseText(ledger.Delivered, text)
+		require.ErrorContains(t, err, want)
+	}
+	_, err := parseText(ledger.Received, "limit=5")
+	require.ErrorContains(t, err, "need to query for specific slot")
+}
+
+func FuzzDataQuery(f *testing.F) {
+	f.Add("cursor=9&limit=3&order_by=value&block_hash=0x" + strings.Repeat("ab", 32))
+	f.Fuzz(func(t *testing.T, text string) {
+		if q, err := parseText(ledger.Delivered, text); err == nil {
+			require.True(t, q.Oldest <= q.Newest && q.Limit >= 0 && q.Limit <= ledger.Delivered.MaxRows())
+		}
+	})
+}
+
+func TestRegistrationLookUp(t *testing.T) {
+	const lookUpPath = "/relay/v1/data/validator_registration?pubkey="
+	network := ethtest.Network(eth.Electra, time.Unix(1_700_000_000, 0), 12*time.Second)
+	entry, stranger := ethtest.Registration(network, 0, network.GenesisTime), ethtest.Validator(1).Public()
+	entryJSON, err := json.Marshal(entry)
+	require.NoError(t, err)
+	mux := webtest.NewMux()
+	Route(mux, nil, func(key auction.PublicKey) (eth.Registration, bool) { return entry, key == entry.Validator })
+	relay := webtest.Serve(t, mux, (*httptest.Server).Start)
+
+	require.JSONEq(t, string(entryJSON), string(relay.Get(t, lookUpPath+entry.Validator.String(), nil).Body))
+	relay.Get(t, lookUpPath+stranger.String(), nil).RequireRefusal(t, 400, auction.Unregistered)
+	relay.Get(t, lookUpPath, nil).RequireRefusal(t, 400, auction.Malformed)
+}

@@ -1,0 +1,55 @@
+package serve_test
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/serve"
+	"github.com/tollgate-relay/tollgate/internal/web"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
+)
+
+var (
+	network    = ethtest.Network(eth.Electra, time.Unix(1_700_000_000, 0), 12*time.Second)
+	attributes = ethtest.Attributes(network, 7, ethtest.Hash("parent", 1), 0)
+)
+
+// fakeBackend has a function for each call that a test cares about.
+type fakeBackend struct {
+	notReady error
+	header   func(auction.Key, auction.PublicKey, time.Time) (*eth.SignedBuilderBid, error)
+	unblind  func(context.Context, *eth.BlindedBlock, bool) (payload.Payload, error)
+	register func([]eth.Registration) error
+}
+
+func (*fakeBackend) Network() *eth.Network { return network }
+func (b *fakeBackend) Ready() error        { return b.notReady }
+
+func (b *fakeBackend) Header(_ context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
+	return b.header(key, proposer, asOf)
+}
+
+func (b *fakeBackend) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, _ time.Duration, _ web.Throttle) (payload.Payload, error) {
+	return b.unblind(ctx, block, reveal)
+}
+
+func (b *fakeBackend) Register(_ context.Context, batch []eth.Registration) error {
+	return b.register(batch)
+}
+
+func start(t *testing.T, backend *fakeBackend) *webtest.Server {
+	t.Helper()
+	mux := webtest.NewMux()
+	serve.New(mux, backend)
+	return webtest.Serve(t, mux, (*httptest.Server).Start)
+}
+
+func smallBid(builder int, value uint64) ethtest.Submission {
+	return ethtest.NewBid(network, attributes, ethtest.Builder(builder), auction.Wei(value)).Submit(ethtest.NewBody(eth.Electra, 1, 8<<10, 0))
+}

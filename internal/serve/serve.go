@@ -1,0 +1,74 @@
+// Package serve is where proposers reach a relay: the standard builder API. A handler
+// decodes a request, calls the Backend and encodes the answer; it holds no rule of the auction.
+package serve
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// Backend is the relay behind the API. Its methods are called concurrently.
+// A client sees the code and text of an *auction.Refusal; any other error is
+// logged and answered as auction.Unavailable.
+type Backend interface {
+	// Network describes the chain.
+	Network() *eth.Network
+	// Ready says why the relay cannot serve, or returns nil.
+	Ready() error
+	// Header returns the best bid as of the given time, or as of now if that is
+	// zero. It returns nil and no error if there is no bid.
+	Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
+	// Unblind publishes a signed block. With reveal it also returns the payload,
+	// which will need transit to reach the proposer. It checks the signature through throttle.
+	Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error)
+	// Register stores a batch whose signatures have not been checked.
+	Register(context.Context, []eth.Registration) error
+}
+
+// Limits on one request, after decompression.
+const (
+	maxBlindedBlockBytes = 4 << 20
+	maxRegistrations     = 100_000
+	maxRegistrationBytes = 48 << 20
+)
+
+const (
+	// maxBatchesPerSender bounds the registrations that one address has under way. Its further batches wait.
+	maxBatchesPerSender = 8
+	// bodyMemory bounds each kind of body, so that no kind can crowd out another.
+	bodyMemory = 64 << 20
+)
+
+// API is the proposers' endpoints.
+type API struct {
+	backend Backend
+	mux     *web.Mux
+
+	registrationMemory, blockMemory *web.Quota
+	blockChecks                     *web.Verifiers
+	registering                     *web.Share
+}
+
+// New adds the proposers' endpoints to mux.
+func New(mux *web.Mux, backend Backend) *API {
+	a := &API{
+		backend:            backend,
+		mux:                mux,
+		registrationMemory: mux.Report("registration_memory", web.NewQuota("bytes of registrations being read", bodyMemory, bodyMemory*7/8)),
+		blockMemory:        mux.Report("block_memory", web.NewQuota("bytes of signed blocks being read", bodyMemory, bodyMemory/8)),
+		blockChecks:        web.NewVerifiers("signed blocks"),
+		registering:        web.NewShare("registrations from this address", maxRegistrations),
+	}
+	mux.Route(http.MethodGet, "/eth/v1/builder/status", a.status)
+	mux.Route(http.MethodPost, "/eth/v1/builder/validators", a.registerValidators)
+	mux.Route(http.MethodGet, "/eth/v1/builder/header/{slot}/{parent_hash}/{pubkey}", a.getHeader)
+	mux.Route(http.MethodPost, "/eth/v1/builder/blinded_blocks", a.revealBlock)
+	mux.Route(http.MethodPost, "/eth/v2/builder/blinded_blocks", a.publishBlock)
+	return a
+}

@@ -1,0 +1,105 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Refusals that only HTTP has.
+const (
+	Unauthorized     auction.Code = "unauthorized"
+	noSuchEndpoint   auction.Code = "no_such_endpoint"
+	wrongMethod      auction.Code = "wrong_method"
+	notAcceptable    auction.Code = "not_acceptable"
+	unsupportedMedia auction.Code = "unsupported_media_type"
+)
+
+// ErrorReply is the specification's error body, with the stable code added.
+type ErrorReply struct {
+	Status  int          `json:"code"`
+	Message string       `json:"message"`
+	Reason  auction.Code `json:"reason"`
+}
+
+func statusOf(code auction.Code) int {
+	switch code {
+	case auction.Outbid:
+		return http.StatusAccepted
+	case Unauthorized:
+		return http.StatusUnauthorized
+	case auction.BuilderNotAllowed:
+		return http.StatusForbidden
+	case noSuchEndpoint:
+		return http.StatusNotFound
+	case wrongMethod:
+		return http.StatusMethodNotAllowed
+	case notAcceptable:
+		return http.StatusNotAcceptable
+	case auction.UploadTimedOut:
+		return http.StatusRequestTimeout
+	case auction.TooLarge:
+		return http.StatusRequestEntityTooLarge
+	case unsupportedMedia:
+		return http.StatusUnsupportedMediaType
+	case auction.Overloaded:
+		return http.StatusTooManyRequests
+	case auction.Unavailable:
+		return http.StatusServiceUnavailable
+	default:
+		return http.StatusBadRequest
+	}
+}
+
+// RefusalOf returns what a client may be told of an error.
+func (m *Mux) RefusalOf(err error) *auction.Refusal {
+	if refusal, ok := errors.AsType[*auction.Refusal](err); ok {
+		return refusal
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return auction.Refuse(auction.Unavailable, "the relay gave up waiting")
+	}
+	m.Log.Error("request failed", "error", err)
+	return auction.Refuse(auction.Unavailable, "internal error")
+}
+
+func (m *Mux) ReplyTo(err error) ErrorReply {
+	refusal := m.RefusalOf(err)
+	return ErrorReply{Status: statusOf(refusal.Code), Message: refusal.Detail, Reason: refusal.Code}
+}
+
+func (e ErrorReply) Write(w http.ResponseWriter) {
+	body, _ := json.Marshal(e) //nolint:errchkjson // Numbers and strings always encode.
+	writeBody(w, e.Status, jsonType, body)
+}
+
+// writeBody sets the length, so that a client knows that the reply is complete
+// even while the handler is still running.
+func writeBody(w http.ResponseWriter, status int, contentType string, body []byte) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
+
+func WriteVersioned(w http.ResponseWriter, fork eth.Fork, isSSZ bool, body []byte) {
+	contentType := jsonType
+	if isSSZ {
+		contentType = sszType
+	}
+	w.Header().Set(versionHeader, fork.String())
+	writeBody(w, http.StatusOK, contentType, body)
+}
+
+func WriteJSON(w http.ResponseWriter, value any) error {
+	body, err := json.Marshal(value)
+	if err == nil {
+		writeBody(w, http.StatusOK, jsonType, body)
+	}
+	return err
+}
