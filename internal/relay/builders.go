@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -9,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -19,6 +21,18 @@ var builderNotAllowed = auction.Refuse(auction.BuilderNotAllowed, "this builder 
 func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
 	lists := r.rosterFile.Load()
 	return !lists.Blocks(builder) && (r.simulator != nil || lists.Lists(builder))
+}
+
+// ListsBuilder reports whether a builder is listed and may bid.
+func (r *Relay) ListsBuilder(builder auction.PublicKey) bool {
+	return r.AllowsBuilder(builder) && r.rosterFile.Load().Lists(builder)
+}
+
+// ConsentsToFirmBids reports whether a builder is listed as accepting that it cannot cancel a bid.
+func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
+	return slices.ContainsFunc(r.rosterFile.Load().Builders, func(b config.Builder) bool {
+		return b.FirmBids && b.Key == config.PublicKey(builder)
+	})
 }
 
 // Bid implements ingest.Backend. A bid gets a goroutine only if it gets a turn.

@@ -95,10 +95,11 @@ func (s *Sources) EndUpload(w *Waiting, refusal *auction.Refusal, now time.Durat
 	switch {
 	case refusal == nil:
 		src.proven, from.lastFailed = true, false
-	case refusal.Code == auction.Unavailable || refusal.Code == auction.Overloaded:
-		// A simulator that is down or busy says nothing about the builder.
-	default:
+	case refusal.Blame() == auction.Sender:
 		src.failed, src.failedAt, from.lastFailed = true, now, true
+	case refusal.Blame() == auction.EitherSide:
+		// One valid bid restores it, so an honest builder loses little and a liar cannot keep taking turns.
+		src.proven = false
 	}
 	s.byName[w.Source], s.senders[w.Sender] = src, from
 }

@@ -53,6 +53,8 @@ type Member struct {
 type Builder struct {
 	Name string    `toml:"name"`
 	Key  PublicKey `toml:"key"`
+	// FirmBids records the builder's consent that no bid of its can be cancelled.
+	FirmBids bool `toml:"firm_bids,omitempty"`
 }
 
 // LoadRoster reads and validates a roster.
