@@ -23,12 +23,14 @@ var buckets = []float64{.001, .005, .02, .05, .1, .15, .2, .3, .4, .7, 1, 2, 4}
 type Metrics struct {
 	http.Handler
 	Bid, Header, Delivery, Registration, Validation, DiskWrite Latency
+
+	steps *prometheus.HistogramVec
 }
 
 // New returns metrics that read the status afresh for each scrape.
 func New(read func() status.Status) *Metrics {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(statusCollector(read), collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
+	registry, steps := prometheus.NewRegistry(), newSteps()
+	registry.MustRegister(steps, statusCollector(read), collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	latency := func(name, help string) Latency {
 		options := prometheus.HistogramOpts{Name: prefix + name + "_seconds", Help: help, Buckets: buckets}
@@ -47,6 +49,7 @@ func New(read func() status.Status) *Metrics {
 		Registration: latency("registration", "Time to save a batch of registrations."),
 		Validation:   latency("validation", "Time to fetch, check and simulate a bid that got a turn."),
 		DiskWrite:    latency("disk_write", "Time to sync a payload to disk."),
+		steps:        steps,
 	}
 }
 
