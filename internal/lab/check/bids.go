@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -81,7 +80,7 @@ func bestAcknowledged(x *evidence.Index, c *Check) {
 			continue
 		}
 		// Whether an answer of outbid was true is another rule's business.
-		if slices.ContainsFunc(a.Copies(best.Rank), decided) {
+		if slices.ContainsFunc(a.Copies(best.Rank), evidence.Decided) {
 			c.pass()
 		} else {
 			c.fail(best.Slot, fmt.Sprintf("the best timely bid ended %q at %s on a healthy network", best.Outcome, best.Relay), best)
@@ -107,27 +106,8 @@ func progress(x *evidence.Index, c *Check) {
 	}
 }
 
-func decided(bid *history.Bid) bool {
-	return bid.Outcome == history.OK || bid.Outcome == history.Outbid
-}
-
-// timely reports whether an honest bid was owed a decision: the auction was still
-// open, as far as a client can tell, and the relay had no excuse.
-func timely(x *evidence.Index, bid *history.Bid) bool {
-	if !bid.Honest() || !x.Owed(&bid.Call, bid.Key) {
-		return false
-	}
-	answered, deliveries := bid.Answered.Add(x.Skew), x.Release(bid.Slot).Deliveries
-	unsigned := len(deliveries) == 0 || answered < deliveries[0].Sent
-	switch auction.Code(bid.Outcome) {
-	case auction.AuctionClosed:
-		return unsigned && answered < x.ClosingTime(bid.Slot)
-	case auction.PastSlot:
-		return unsigned
-	default:
-		return true
-	}
-}
+// timely reports whether a bid was owed a decision.
+func timely(x *evidence.Index, bid *history.Bid) bool { return x.BidExcuse(bid) == evidence.NoExcuse }
 
 func closesOnTime(x *evidence.Index, c *Check) {
 	for _, bid := range x.Bids {

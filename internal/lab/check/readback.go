@@ -2,16 +2,12 @@ package check
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
-
-// anySlot asks about faults regardless of forfeited auctions, which lose no saved bid.
-const anySlot = math.MaxUint64
 
 // savedName is how a builder asks for a bid.
 type savedName struct {
@@ -51,7 +47,6 @@ func judgeReads(x *evidence.Index, c *Check, bid *history.Bid, reads []*history.
 	var unanswered *history.ReadBack
 	intact := false
 	for _, read := range reads {
-		conditions := x.Network.During(anySlot, read.Sent, read.Answered)
 		switch {
 		case read.Outcome == history.BadAnswer || read.Outcome == history.OK && !sameBytes(x, bid, read):
 			c.fail(bid.Slot, read.Relay+" returned other bytes than were acknowledged", bid, read)
@@ -63,7 +58,7 @@ func judgeReads(x *evidence.Index, c *Check, bid *history.Bid, reads []*history.
 			// A relay that cannot be sure must say so, whatever the faults.
 			c.fail(bid.Slot, read.Relay+" denied an acknowledged bid", bid, read)
 			return
-		case conditions.Obliged(read.Relay):
+		case x.ReadBackExcuse(read) == evidence.NoExcuse:
 			unanswered = read
 		}
 	}

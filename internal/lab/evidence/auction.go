@@ -50,6 +50,11 @@ func (a *Auction) Copies(rank history.Rank) []*history.Bid {
 // Acknowledged reports whether a valid bid was answered as saved.
 func Acknowledged(bid *history.Bid) bool { return bid.Outcome == history.OK && bid.Invalid == "" }
 
+// Decided reports whether a bid was acknowledged or outbid.
+func Decided(bid *history.Bid) bool {
+	return bid.Outcome == history.OK || bid.Outcome == history.Outbid
+}
+
 // InDoubt reports whether a bid's fate was left open, so that it may land at any later time.
 func InDoubt(bid *history.Bid) bool {
 	return bid.Outcome == history.NoAnswer || bid.Outcome == history.Outcome(auction.Unavailable)

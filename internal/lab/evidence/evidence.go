@@ -75,18 +75,6 @@ func (x *Index) ClosingTime(slot uint64) history.Time {
 	return x.Run.SlotStart(slot).Add(*x.Run.CloseAt)
 }
 
-// Fair reports whether a request was on time, for a live parent, at a relay on
-// the majority side.
-func (x *Index) Fair(call *history.Call, key history.Key) bool {
-	return call.Sent <= x.Cutoff(key.Slot) && x.Chain.Live(call, key) &&
-		x.Network.During(key.Slot, call.Sent, call.Answered).MajoritySide(call.Relay)
-}
-
-// Owed reports whether a request was fair, and the relay had no excuse to refuse it.
-func (x *Index) Owed(call *history.Call, key history.Key) bool {
-	return x.Fair(call, key) && x.Network.During(key.Slot, call.Sent, call.Answered).Obliged(call.Relay)
-}
-
 // GroupBy splits items by key, keeping their order and the order of first appearance.
 func GroupBy[T any, K comparable](items []T, keyOf func(T) K) [][]T {
 	var groups [][]T

@@ -98,7 +98,7 @@ func (x *Index) Handovers() []Handover {
 	for _, group := range GroupBy(attempts, func(d *history.Delivery) id { return id{d.Block, d.Relay, d.Reveal} }) {
 		for len(group) > 0 {
 			first := group[0]
-			if !x.covered(first) {
+			if x.DeliveryExcuse(first) != NoExcuse {
 				group = group[1:]
 				continue
 			}
@@ -119,14 +119,16 @@ func (x *Index) clockStart(attempt *history.Delivery) history.Time {
 	return max(attempt.Sent, x.Run.SlotStart(attempt.Slot).Add(x.Skew))
 }
 
-// covered applies P4's conditions: one valid block, for a served header, sent on
+// DeliveryExcuse applies P4's conditions: one valid block, for a served header, sent on
 // time to a relay that stays on the majority side.
-func (x *Index) covered(attempt *history.Delivery) bool {
+func (x *Index) DeliveryExcuse(attempt *history.Delivery) Excuse {
 	release := x.Release(attempt.Slot)
 	signing := release.Signed(attempt.Block)
-	if signing == nil || signing.Invalid != "" || signing.At > attempt.Sent.Add(x.Skew) ||
-		!release.served[attempt.BlockHash] || attempt.Sent > x.Cutoff(attempt.Slot) {
-		return false
+	if signing == nil || signing.Invalid != "" || signing.At > attempt.Sent.Add(x.Skew) || !release.served[attempt.BlockHash] {
+		return BadRequest
+	}
+	if attempt.Sent > x.Cutoff(attempt.Slot) {
+		return TooLate
 	}
 	deadline := x.clockStart(attempt).Add(DeliveryLimit)
 	for _, other := range release.Signings {
@@ -134,10 +136,13 @@ func (x *Index) covered(attempt *history.Delivery) bool {
 		wasTheForgery := other.Forged && SameBlock(other.Block, attempt.Block) &&
 			attempt.Outcome == history.Outcome(auction.BadSignature)
 		if signedTwice || wasTheForgery {
-			return false
+			return BadRequest
 		}
 	}
-	return !x.undoneByReorg(signing) && x.Network.During(attempt.Slot, attempt.Sent, deadline).Obliged(attempt.Relay)
+	if x.undoneByReorg(signing) {
+		return DeadParent
+	}
+	return x.Network.During(attempt.Slot, attempt.Sent, deadline).excuse(attempt.Relay)
 }
 
 // undoneByReorg reports whether beacon nodes held a block invalid after its parent

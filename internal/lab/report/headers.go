@@ -89,28 +89,3 @@ func valueShare(x *evidence.Index) ValueShare {
 	share.Mean, share.Uncapped = ratio(capped, float64(share.N)), ratio(uncapped, float64(share.N))
 	return share
 }
-
-// Refusals counts the timely header requests, for a live parent at a
-// majority-side relay, that got no answer.
-type Refusals struct {
-	Asks     int                     `json:"asks"`
-	Refused  int                     `json:"refused"`
-	Fraction *float64                `json:"fraction"`
-	ByCode   map[history.Outcome]int `json:"by_code"`
-}
-
-func refusals(x *evidence.Index) Refusals {
-	r := Refusals{ByCode: make(map[history.Outcome]int)}
-	for _, ask := range x.Asks {
-		if !x.Fair(&ask.Call, ask.Key) {
-			continue
-		}
-		r.Asks++
-		if !evidence.Answered(ask) {
-			r.Refused++
-			r.ByCode[ask.Outcome]++
-		}
-	}
-	r.Fraction = ratio(r.Refused, r.Asks)
-	return r
-}

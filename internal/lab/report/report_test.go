@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	ht "github.com/tollgate-relay/tollgate/internal/lab/history/historytest"
 	"github.com/tollgate-relay/tollgate/internal/lab/report"
@@ -84,6 +85,34 @@ func TestDissentAndRefusalsSpoilRounds(t *testing.T) {
 	require.InDelta(t, 2.0/3, *r.ValueShare.Min, 1e-9)
 	require.Equal(t, 1, r.Refusals.Refused)
 	require.Equal(t, 1, r.GetHeader.Misses)
+}
+
+func TestEveryRefusalIsCountedWithItsExcuse(t *testing.T) {
+	const unavailable = history.Outcome(auction.Unavailable)
+	r := build(
+		ht.Fault(history.Kill, 1000, 1500, "c"),
+		ht.Ask(ht.Call("a", 900, 901, unavailable), history.Probe, 0),
+		ht.Ask(ht.Call("c", 1200, 1201, history.NoAnswer), history.Probe, 0),
+		ht.Ask(ht.Call("c", 1600, 1601, unavailable), history.Probe, 0),
+		ht.Ask(ht.Call("b", 5000, 5001, unavailable), history.Probe, 0),
+		ht.Bid(ht.Call("c", 1600, 1601, unavailable), 6),
+		history.Delivery{Call: ht.Call("c", 1600, 1601, unavailable), Block: ht.Block(30)},
+		history.ReadBack{Call: ht.Call("c", 1600, 1601, unavailable), Slot: ht.Slot},
+	).Refusals
+	once := func(request string, outcome history.Outcome, excuse evidence.Excuse) report.RefusalCount {
+		return report.RefusalCount{Refusal: report.Refusal{Request: request, Outcome: outcome, Excuse: excuse}, Count: 1}
+	}
+	require.Equal(t, []report.RefusalCount{
+		once("header", unavailable, evidence.NoExcuse),
+		once("bid", unavailable, evidence.NoQuorum),
+		once("header", history.NoAnswer, evidence.NoQuorum),
+		once("header", unavailable, evidence.NoQuorum),
+		once("read-back", unavailable, evidence.NoQuorum),
+		once("signed block", unavailable, evidence.NoQuorum),
+		once("header", unavailable, evidence.TooLate),
+	}, r.All)
+	require.Equal(t, 7, r.Total)
+	require.Equal(t, 6, r.Excused)
 }
 
 func TestLateGeneratorVoidsTheRun(t *testing.T) {

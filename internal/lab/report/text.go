@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -19,7 +20,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(text, "VOID: the load generator ran %.1f ms late at p99, and the limit is %d ms.\n",
 			r.GeneratorLateness.P99, voidLateness)
 	}
-	for _, section := range []func(*strings.Builder){r.writeTargets, r.writeLatencies, r.writeSlowest, r.writeDetails} {
+	for _, section := range []func(*strings.Builder){r.writeTargets, r.writeLatencies, r.writeSlowest, r.writeRefusals, r.writeDetails} {
 		text.WriteByte('\n')
 		section(text)
 	}
@@ -75,6 +76,13 @@ func (r *Report) writeSlowest(text *strings.Builder) {
 	}
 }
 
+func (r *Report) writeRefusals(text *strings.Builder) {
+	fmt.Fprintf(text, "Requests refused or unanswered: %d, of which %d are excused\n", r.Refusals.Total, r.Refusals.Excused)
+	for _, c := range r.Refusals.All {
+		writeRow(text, "%9d  %-12s  %-22s  %s", c.Count, c.Request, c.Outcome, cmp.Or(c.Excuse, "NOT EXCUSED"))
+	}
+}
+
 func (r *Report) writeDetails(text *strings.Builder) {
 	a := r.Agreement
 	agreed := func(fraction *float64, kind history.AskKind) string {
@@ -83,7 +91,7 @@ func (r *Report) writeDetails(text *strings.Builder) {
 	fmt.Fprintf(text, "One winner: one date %s, no date %s, 1 ms apart %s, 5 ms apart %s, settled %s\n",
 		agreed(a.InBurst, history.SameDate), agreed(a.NoDate, history.NoDate), agreed(a.Apart1ms, history.Apart1ms),
 		agreed(a.Apart5ms, history.Apart5ms), agreed(a.Settled, history.Settled))
-	fmt.Fprintf(text, "Headers refused: %d of %d (%s). Lowest value served: %s\n",
+	fmt.Fprintf(text, "Headers refused on the majority side: %d of %d (%s). Lowest value served: %s\n",
 		r.Refusals.Refused, r.Refusals.Asks, tally(r.Refusals.ByCode), amount(percent(r.ValueShare.Min), unitPercent))
 	fmt.Fprintf(text, "CPU per bid %s, launches per slot %s, busiest relay's gossip %s, peak memory at halfway %s\n",
 		amount(r.CPUPerBid, unitMillis), amount(r.Launches, ""), amount(r.BusiestGossipRate, unitPerSecond),

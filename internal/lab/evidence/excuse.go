@@ -1,0 +1,94 @@
+package evidence
+
+import (
+	"math"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// Excuse is why a relay was free to refuse a request.
+type Excuse string
+
+// The excuses. A request that has several gets the first.
+const (
+	NoExcuse    Excuse = ""
+	BadRequest  Excuse = "the client misbehaved"
+	TooLate     Excuse = "too late in the slot"
+	DeadParent  Excuse = "the parent was not live"
+	NoQuorum    Excuse = "the relay was down, starting or cut off"
+	Impaired    Excuse = "a bad clock, disk, link or feed"
+	AuctionOver Excuse = "the auction was over"
+)
+
+// AnySlot asks about faults regardless of forfeited auctions, which lose no saved bid.
+const AnySlot = math.MaxUint64
+
+// Excuse returns why a request about an auction was not owed an answer.
+func (x *Index) Excuse(call *history.Call, key history.Key) Excuse {
+	switch {
+	case call.Sent > x.Cutoff(key.Slot):
+		return TooLate
+	case !x.Chain.Live(call, key):
+		return DeadParent
+	default:
+		return x.Network.During(key.Slot, call.Sent, call.Answered).excuse(call.Relay)
+	}
+}
+
+// Fair reports whether a request was on time, for a live parent, at a relay on
+// the majority side.
+func (x *Index) Fair(call *history.Call, key history.Key) bool {
+	excuse := x.Excuse(call, key)
+	return excuse == NoExcuse || excuse == Impaired
+}
+
+// Owed reports whether a request was fair, and the relay had no excuse to refuse it.
+func (x *Index) Owed(call *history.Call, key history.Key) bool {
+	return x.Excuse(call, key) == NoExcuse
+}
+
+// BidExcuse returns why a bid was not owed a decision.
+func (x *Index) BidExcuse(bid *history.Bid) Excuse {
+	switch {
+	case !bid.Honest():
+		return BadRequest
+	case x.trulyOver(bid):
+		return AuctionOver
+	default:
+		return x.Excuse(&bid.Call, bid.Key)
+	}
+}
+
+// trulyOver reports whether a bid was refused as too late, and a client cannot tell that to be false.
+func (x *Index) trulyOver(bid *history.Bid) bool {
+	answered, deliveries := bid.Answered.Add(x.Skew), x.Release(bid.Slot).Deliveries
+	signed := len(deliveries) > 0 && answered >= deliveries[0].Sent
+	switch auction.Code(bid.Outcome) {
+	case auction.AuctionClosed:
+		return signed || answered >= x.ClosingTime(bid.Slot)
+	case auction.PastSlot:
+		return signed
+	default:
+		return false
+	}
+}
+
+// ReadBackExcuse returns why a request for a saved bid was not owed an answer.
+func (x *Index) ReadBackExcuse(read *history.ReadBack) Excuse {
+	if read.Stranger {
+		return BadRequest
+	}
+	return x.Network.During(AnySlot, read.Sent, read.Answered).excuse(read.Relay)
+}
+
+func (c *Conditions) excuse(relay string) Excuse {
+	switch {
+	case !c.MajoritySide(relay):
+		return NoQuorum
+	case !c.Obliged(relay):
+		return Impaired
+	default:
+		return NoExcuse
+	}
+}
