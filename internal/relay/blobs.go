@@ -57,6 +57,6 @@ func (r *Relay) adoptBlob(_ context.Context, _ roster.RelayID, request []byte) (
 }
 
 func (r *Relay) everyVoter(slot auction.Slot) (route transfer.Route) {
-	r.driver.inspect(func(l *membership.Line, now node.Time) { route = l.Holders(now, slot) })
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { route = l.Holders(now, slot) })
 	return route
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -37,14 +36,14 @@ func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
 
 // Bid implements ingest.Backend. A bid gets a goroutine only if it gets a turn.
 func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
-	r.driver.offer(func(l *membership.Line, now node.Time) {
+	r.driver.offer(func(l *membership.Epochs, now node.Time) {
 		for _, offer := range offers {
 			trace := &offer.Trace
 			if !r.AllowsBuilder(trace.Builder) {
 				offer.Answer(builderNotAllowed)
 				continue
 			}
-			r.driver.dispatch(l.Offer(now, admission.Offer{
+			r.driver.dispatch(l.Step(now, node.Offer{
 				Request: r.driver.ticketFor(r.listenerFor(ctx, offer)),
 				Key:     trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender,
 				Listed: offer.Authenticated && r.rosterFile.Load().Lists(trace.Builder),
@@ -71,15 +70,13 @@ func (r *Relay) takeTurn(ctx context.Context, offer *ingest.Offer, job node.Vali
 	r.logStep("turn", offer.Trace.BlockHash, "streamed", offer.Authenticated)
 	upload, err := r.validate(ctx, offer, job.Holders)
 	r.logStep("validated", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect {
-		return l.Validated(now, job.Request, upload, asRefusal(err))
-	})
+	r.driver.step(node.Validated{Request: job.Request, Upload: upload, Refusal: asRefusal(err)})
 }
 
 // SavedBid implements ingest.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
-	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, request host.RequestID) []host.Effect {
-		return l.ReadBack(now, request, slot, blockHash, builder)
+	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
+		return node.ReadBack{Request: request, Slot: slot, BlockHash: blockHash, Builder: builder}
 	})
 	if err != nil {
 		return nil, err

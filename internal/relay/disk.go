@@ -6,8 +6,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -27,7 +25,7 @@ func (r *Relay) keep(bid *auction.Bid) {
 		r.metrics.DiskWrite.Observe(start, &err)
 	}
 	r.logStep("kept", bid.Rank.BlockHash)
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Kept(now, bid.ID, err == nil) })
+	r.driver.step(node.Kept{ID: bid.ID, Synced: err == nil})
 	if err != nil {
 		r.log.Warn("could not store a bid", "slot", bid.Key.Slot, "error", err)
 	}
@@ -35,7 +33,7 @@ func (r *Relay) keep(bid *auction.Bid) {
 
 func (r *Relay) saveSlot(slot auction.Slot) {
 	err := r.store.SetHighestSlot(slot)
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.SlotSaved(now, slot, err == nil) })
+	r.driver.step(node.SlotSaved{Slot: slot, Synced: err == nil})
 	if err != nil {
 		r.log.Warn("not voting until the disk works", "slot", slot, "error", err)
 	}
@@ -47,18 +45,17 @@ func (r *Relay) lookUp(lookup node.Lookup) {
 		r.log.Warn("could not search the disk", "slot", lookup.Seek.Slot, "error", err)
 		return
 	}
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.LookedUp(now, lookup, bids) })
+	r.driver.step(node.LookedUp{Lookup: lookup, OnDisk: bids})
 }
 
 func (r *Relay) diskDamaged() {
-	r.driver.inspect(func(l *membership.Line, _ node.Time) { l.Damaged() })
+	r.driver.step(node.Damaged{})
 }
 
 // tendDisk tells the node whether the disk takes payloads, and applies the retention period.
 func (r *Relay) tendDisk(ctx context.Context) {
 	for range wait.Every(ctx, diskPoll) {
-		writable := r.store.Writable()
-		r.driver.inspect(func(l *membership.Line, _ node.Time) { l.SetWritable(writable) })
+		r.driver.step(node.Writable(r.store.Writable()))
 		r.applyRetention()
 	}
 }

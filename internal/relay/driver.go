@@ -23,7 +23,7 @@ type driver struct {
 	offering sync.Mutex
 
 	mu         sync.Mutex
-	line       *membership.Line
+	line       *membership.Epochs
 	timer      *time.Timer
 	timerAt    time.Duration
 	requests   map[host.RequestID]listener
@@ -34,7 +34,7 @@ type driver struct {
 // Answer. It runs under the lock, so it must not block.
 type listener func(host.Effect)
 
-func newDriver(line *membership.Line, now func() node.Time, perform func(host.Effect)) *driver {
+func newDriver(line *membership.Epochs, now func() node.Time, perform func(host.Effect)) *driver {
 	return &driver{
 		now: now, perform: perform,
 		line: line, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
@@ -54,28 +54,28 @@ func (d *driver) run(ctx context.Context, gather func(func())) {
 }
 
 func (d *driver) tick() {
-	d.step(func(l *membership.Line, now node.Time) []host.Effect {
+	d.inspect(func(l *membership.Epochs, now node.Time) {
 		d.timerAt = 0
-		return l.Tick(now)
+		d.dispatch(l.Step(now, node.Tick{}))
 	})
 }
 
-// step gives the node one event. The clocks are read under the lock, so that
+// step gives the node one event.
+func (d *driver) step(event node.Event) {
+	d.inspect(func(l *membership.Epochs, now node.Time) { d.dispatch(l.Step(now, event)) })
+}
+
+// inspect runs a function under the lock. The clocks are read there too, so that
 // time never runs backwards for the node, and no wait for the lock goes uncounted.
-func (d *driver) step(event func(*membership.Line, node.Time) []host.Effect) {
+func (d *driver) inspect(look func(*membership.Epochs, node.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
-	d.dispatch(event(d.line, now))
+	look(d.line, now)
 	if wake := d.line.NextWake(); wake != d.timerAt {
 		d.timerAt = wake
 		d.timer.Reset(wake - now.Mono)
 	}
-}
-
-// inspect runs a function that reads the node, or changes it and leaves no effects.
-func (d *driver) inspect(look func(*membership.Line, node.Time)) {
-	d.step(func(l *membership.Line, now node.Time) []host.Effect { look(l, now); return nil })
 }
 
 // dispatch carries out effects. Call it under the lock.
@@ -102,7 +102,7 @@ func (d *driver) ticketFor(hear listener) host.RequestID {
 
 // offer runs a function that dispatches a batch of bids. Batches queue for the lock among
 // themselves first, so that gossip and proposers wait behind one of them, and not thousands.
-func (d *driver) offer(batch func(*membership.Line, node.Time)) {
+func (d *driver) offer(batch func(*membership.Epochs, node.Time)) {
 	d.offering.Lock()
 	defer d.offering.Unlock()
 	d.inspect(batch)
@@ -110,10 +110,10 @@ func (d *driver) offer(batch func(*membership.Line, node.Time)) {
 
 // ask makes a request that needs no Validate, and waits for its answer. The node
 // finishes the work even if ctx ends first.
-func (d *driver) ask(ctx context.Context, event func(*membership.Line, node.Time, host.RequestID) []host.Effect) (host.Answer, error) {
+func (d *driver) ask(ctx context.Context, request func(host.RequestID) node.Event) (host.Answer, error) {
 	replies := make(chan host.Effect, 1)
-	d.step(func(l *membership.Line, now node.Time) []host.Effect {
-		return event(l, now, d.ticketFor(func(reply host.Effect) { replies <- reply }))
+	d.inspect(func(l *membership.Epochs, now node.Time) {
+		d.dispatch(l.Step(now, request(d.ticketFor(func(reply host.Effect) { replies <- reply }))))
 	})
 	select {
 	case reply := <-replies:

@@ -27,7 +27,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case membership.Save:
 		go r.saveRosters(e.Records)
 	case membership.Changed:
-		r.rostersChanged(e.Terms)
+		r.rostersChanged(e.Epochs)
 	case node.Lookup:
 		go r.lookUp(e)
 	case node.Publish:

@@ -3,7 +3,6 @@ package relay
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -12,7 +11,7 @@ import (
 
 func (r *Relay) receive(from roster.RelayID, data []byte) {
 	if m := r.decode(from, data); m != nil {
-		r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Receive(now, from, m) })
+		r.driver.step(node.Received{From: from, Message: m})
 	}
 }
 
@@ -21,7 +20,7 @@ func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newB
 	if m := r.decode(from, note); m != nil {
 		r.logStep("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
 		cargo := node.Cargo{Bid: bid, NewBytes: newBytes}
-		r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Arrived(now, from, m, cargo) })
+		r.driver.step(node.Received{From: from, Message: m, Cargo: &cargo})
 	}
 }
 

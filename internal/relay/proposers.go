@@ -35,7 +35,7 @@ func (r *Relay) Ready() error {
 		return err
 	}
 	var refusal *auction.Refusal
-	r.driver.inspect(func(l *membership.Line, now node.Time) { refusal = l.Ready(now) })
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) })
 	return asError(refusal)
 }
 
@@ -61,8 +61,8 @@ func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*a
 	if !asOf.IsZero() {
 		moment = new(asOf.Sub(r.network.GenesisTime))
 	}
-	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, request host.RequestID) []host.Effect {
-		return l.Header(now, request, key, moment)
+	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
+		return node.Header{Request: request, Key: key, Moment: moment}
 	})
 	return answer.Bid, err
 }
@@ -80,8 +80,8 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 		return nil, err
 	}
 	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
-	answer, err := r.driver.ask(ctx, func(l *membership.Line, now node.Time, request host.RequestID) []host.Effect {
-		return l.Deliver(now, request, signed, reveal, transit)
+	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
+		return node.Deliver{Request: request, Block: signed, Reveal: reveal, Transit: transit}
 	})
 	if err != nil || !reveal {
 		return nil, err
@@ -114,7 +114,7 @@ func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error)
 
 func (r *Relay) publish(job node.Publish) {
 	verdict, detail := r.tryPublish(job)
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Published(now, job, verdict, detail) })
+	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if verdict == auction.Broadcast {
 		r.recordDelivery(job.Bid)
 	} else {

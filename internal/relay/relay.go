@@ -22,8 +22,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
@@ -140,7 +138,7 @@ func (r *Relay) now() node.Time {
 
 func (r *Relay) observe(view auction.FeedView) {
 	r.board.Observe(view, r.wallClock())
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Observe(now, view) })
+	r.driver.step(node.Observed{View: view})
 }
 
 // lastClosedSlot returns the last slot for which no more bids or blocks are taken.

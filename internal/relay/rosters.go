@@ -14,7 +14,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -40,7 +39,7 @@ func (r *Relay) home() *config.Roster { return r.rosters.Load().home }
 func (r *Relay) rostersPath() string { return filepath.Join(r.setup.Relay.DataDir, "rosters.json") }
 
 // openLine starts the protocol from the rosters on disk and the one installed.
-func (r *Relay) openLine(chainSlot auction.Slot) (*membership.Line, error) {
+func (r *Relay) openLine(chainSlot auction.Slot) (*membership.Epochs, error) {
 	c := membership.Config{
 		Node: node.Config{
 			Self:                 r.setup.Self.ID,
@@ -50,32 +49,32 @@ func (r *Relay) openLine(chainSlot auction.Slot) (*membership.Line, error) {
 			ChainSlot:            chainSlot,
 			Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
-		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().Charter(), Read: readCharter,
+		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: readRosterFile,
 	}
 	text, err := os.ReadFile(r.rostersPath())
 	if err == nil {
 		err = json.Unmarshal(text, &c.Saved)
 	}
-	var line *membership.Line
+	var line *membership.Epochs
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		line, err = membership.New(c, r.now())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w: install the current roster and delete this file, to fetch it again from peers", r.rostersPath(), err)
 	}
-	r.rosters.Store(r.rostersOf(line.Terms()))
+	r.rosters.Store(r.rostersOf(line.List()))
 	return line, nil
 }
 
-func readCharter(document []byte) (*membership.Charter, error) {
+func readRosterFile(document []byte) (*membership.File, error) {
 	file, err := config.ParseRoster("a saved roster", document)
 	if err != nil {
 		return nil, err
 	}
-	return file.Charter(), nil
+	return file.File(), nil
 }
 
-func (r *Relay) rostersOf(terms []membership.Term) *rosters {
+func (r *Relay) rostersOf(terms []membership.Epoch) *rosters {
 	held := &rosters{all: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
 	for _, t := range terms {
 		file, err := config.ParseRoster("a roster in hand", t.Document)
@@ -94,7 +93,7 @@ func (r *Relay) rostersOf(terms []membership.Term) *rosters {
 	return held
 }
 
-func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.Roster, t membership.Term) {
+func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.Roster, t membership.Epoch) {
 	self, _ := t.Members.Member(r.setup.Self.ID)
 	for _, m := range file.Relays {
 		earlier, listed := peers[m.ID]
@@ -127,7 +126,7 @@ func (r *Relay) regionOf(id roster.RelayID) roster.Region { return r.rosters.Loa
 
 func (held *rosters) peerList() []transport.Peer { return slices.Collect(maps.Values(held.peers)) }
 
-func (r *Relay) rostersChanged(terms []membership.Term) {
+func (r *Relay) rostersChanged(terms []membership.Epoch) {
 	held := r.rostersOf(terms)
 	before := r.rosters.Swap(held)
 	r.transport.SetPeers(held.peerList())
@@ -140,13 +139,13 @@ func (r *Relay) rostersChanged(terms []membership.Term) {
 
 // installRoster offers the protocol the roster file that was last loaded.
 func (r *Relay) installRoster() {
-	charter := r.rosterFile.Load().Charter()
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Install(now, charter) })
+	file := r.rosterFile.Load().File()
+	r.driver.step(membership.Installed{File: file})
 }
 
 func (r *Relay) saveRosters(records []membership.Record) {
 	err := r.writeRosters(records)
-	r.driver.step(func(l *membership.Line, now node.Time) []host.Effect { return l.Saved(now, err == nil) })
+	r.driver.step(membership.Saved{Synced: err == nil})
 	if err != nil {
 		r.log.Warn("could not save the rosters", "error", err)
 	}
@@ -168,6 +167,6 @@ func (r *Relay) writeRosters(records []membership.Record) error {
 }
 
 func (r *Relay) rosterProgress() (progress membership.Progress) {
-	r.driver.inspect(func(l *membership.Line, now node.Time) { progress = l.Progress(now) })
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { progress = l.Progress(now) })
 	return progress
 }

@@ -47,7 +47,7 @@ func (r *Relay) status() status.Status {
 }
 
 func (r *Relay) protocolStatus() (protocol node.Status) {
-	r.driver.inspect(func(l *membership.Line, now node.Time) { protocol = l.Status(now) })
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { protocol = l.Status(now) })
 	return protocol
 }
 

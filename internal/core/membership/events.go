@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -12,56 +11,103 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// The methods in this file are those of node.Node, and mean the same.
-
 var (
 	notYet     = auction.Refuse(auction.Unavailable, "this relay does not know yet which roster serves this slot")
 	notAMember = auction.Refuse(auction.Unavailable, "this relay is not in the roster that serves this slot")
 )
 
-// toAll gives an event to every node.
-func (l *Line) toAll(now node.Time, event func(*node.Node) []host.Effect) []host.Effect {
+// Installed is an event: the operator's roster file, which may have changed.
+type Installed struct{ File *File }
+
+// Saved is an event: it reports how a Save went.
+type Saved struct{ Synced bool }
+
+// Step takes in one of this package's events or one of a node's, and returns what the caller must do about it.
+func (l *Epochs) Step(now node.Time, event node.Event) []host.Effect {
 	l.begin(now)
-	l.each(event)
+	switch e := event.(type) {
+	case Installed:
+		l.install(e.File)
+	case Saved:
+		l.saved(e.Synced)
+	case node.Received:
+		l.receive(e)
+	case node.Request:
+		l.request(e)
+	case node.Result:
+		l.stepNode(l.find(e.AskedBy()), event)
+	default:
+		for _, t := range l.list {
+			l.stepNode(t, event)
+		}
+		l.note(event)
+	}
 	return l.finish()
 }
 
-func (l *Line) each(event func(*node.Node) []host.Effect) {
-	for _, t := range l.terms {
-		if t.node != nil {
-			l.take(t, event(t.node))
+// note keeps what a node that starts later needs to be told.
+func (l *Epochs) note(event node.Event) {
+	switch e := event.(type) {
+	case node.Tick:
+		if l.now.Mono >= l.nextInquiry {
+			l.tend()
+		}
+	case node.Observed:
+		l.observed = e
+	case node.Writable:
+		l.writable = e
+	case node.SlotSaved:
+		if e.Synced {
+			l.config.Node.DiskSlot = max(l.config.Node.DiskSlot, e.Slot)
 		}
 	}
 }
 
-// to gives an event to one roster's node, if that is running.
-func (l *Line) to(now node.Time, t *term, event func(*node.Node) []host.Effect) []host.Effect {
-	l.begin(now)
+// stepNode gives an event to one roster's node, if that is running.
+func (l *Epochs) stepNode(t *epoch, event node.Event) {
 	if t != nil && t.node != nil {
-		l.take(t, event(t.node))
+		l.take(t, t.node.Step(l.now, event))
 	}
-	return l.finish()
 }
 
-// ask gives a client's request to a roster's node, or refuses it. A candidate gets
+// request gives a client's request to a roster's node, or refuses it. A candidate gets
 // none, as it may be dropped at any moment.
-func (l *Line) ask(now node.Time, t *term, request host.RequestID, event func(*node.Node) []host.Effect) []host.Effect {
-	refusal := notAMember
-	if !t.decided() {
-		refusal = notYet
-	} else if t.node != nil {
-		return l.to(now, t, event)
+func (l *Epochs) request(request node.Request) {
+	id, slot := request.Asks()
+	switch t := l.serving(max(slot, l.oldest)); {
+	case !t.decided():
+		l.effects = append(l.effects, host.Answer{Request: id, Refusal: notYet})
+	case t.node == nil:
+		l.effects = append(l.effects, host.Answer{Request: id, Refusal: notAMember})
+	default:
+		l.stepNode(t, request)
 	}
-	return []host.Effect{host.Answer{Request: request, Refusal: refusal}}
+}
+
+func (l *Epochs) receive(received node.Received) {
+	switch m := received.Message.(type) {
+	case *message.Under:
+		t := l.find(m.Roster)
+		if t == nil {
+			l.informants = append(l.informants[:0], received.From)
+		}
+		received.Message = m.Inner
+		l.stepNode(t, received)
+	case *message.WhichRoster:
+		l.onWhichRoster(received.From, m)
+	case *message.InForce:
+		l.onInForce(m)
+	}
 }
 
 // serving returns the roster to ask about a slot. The oldest in hand is asked about
 // the slots before it: it holds their bids, and refuses to auction them.
-func (l *Line) serving(slot auction.Slot) *term { return cmp.Or(l.ownerOf(slot), l.terms[0]) }
+func (l *Epochs) serving(slot auction.Slot) *epoch { return cmp.Or(l.ownerOf(slot), l.list[0]) }
 
-func (l *Line) NextWake() time.Duration {
+// NextWake returns the monotonic time at which a Tick is next due. Any event may move it.
+func (l *Epochs) NextWake() time.Duration {
 	wake := l.nextInquiry
-	for _, t := range l.terms {
+	for _, t := range l.list {
 		if t.node != nil {
 			wake = min(wake, t.node.NextWake())
 		}
@@ -69,106 +115,14 @@ func (l *Line) NextWake() time.Duration {
 	return wake
 }
 
-func (l *Line) Tick(now node.Time) []host.Effect {
-	l.begin(now)
-	l.each(func(n *node.Node) []host.Effect { return n.Tick(now) })
-	if now.Mono >= l.nextInquiry {
-		l.tend()
-	}
-	return l.finish()
-}
-
-func (l *Line) Receive(now node.Time, from roster.RelayID, m message.Message) []host.Effect {
-	if under, ok := m.(*message.Under); ok {
-		t := l.find(under.Roster)
-		if t == nil {
-			l.informants = append(l.informants[:0], from)
-		}
-		return l.to(now, t, func(n *node.Node) []host.Effect { return n.Receive(now, from, under.Inner) })
-	}
-	l.begin(now)
-	switch m := m.(type) {
-	case *message.WhichRoster:
-		l.onWhichRoster(from, m)
-	case *message.InForce:
-		l.onInForce(m)
-	}
-	return l.finish()
-}
-
-func (l *Line) Arrived(now node.Time, from roster.RelayID, m message.Message, cargo node.Cargo) []host.Effect {
-	under, ok := m.(*message.Under)
-	if !ok {
-		return nil
-	}
-	return l.to(now, l.find(under.Roster), func(n *node.Node) []host.Effect { return n.Arrived(now, from, under.Inner, cargo) })
-}
-
-func (l *Line) Observe(now node.Time, view auction.FeedView) []host.Effect {
-	l.view = &view
-	return l.toAll(now, func(n *node.Node) []host.Effect { return n.Observe(now, view) })
-}
-
-func (l *Line) SetWritable(writable bool) {
-	l.writable = writable
-	l.each(func(n *node.Node) []host.Effect { n.SetWritable(writable); return nil })
-}
-
-func (l *Line) Damaged() {
-	l.each(func(n *node.Node) []host.Effect { n.Damaged(); return nil })
-}
-
-func (l *Line) Kept(now node.Time, id auction.Hash, synced bool) []host.Effect {
-	return l.toAll(now, func(n *node.Node) []host.Effect { return n.Kept(now, id, synced) })
-}
-
-func (l *Line) SlotSaved(now node.Time, slot auction.Slot, synced bool) []host.Effect {
-	if synced {
-		l.config.Node.DiskSlot = max(l.config.Node.DiskSlot, slot)
-	}
-	return l.toAll(now, func(n *node.Node) []host.Effect { return n.SlotSaved(now, slot, synced) })
-}
-
-func (l *Line) LookedUp(now node.Time, lookup node.Lookup, onDisk []*auction.Bid) []host.Effect {
-	return l.to(now, l.find(lookup.Roster), func(n *node.Node) []host.Effect { return n.LookedUp(now, lookup, onDisk) })
-}
-
-func (l *Line) Published(now node.Time, publish node.Publish, verdict auction.Verdict, detail string) []host.Effect {
-	return l.to(now, l.find(publish.Roster), func(n *node.Node) []host.Effect { return n.Published(now, publish, verdict, detail) })
-}
-
-func (l *Line) Offer(now node.Time, offer admission.Offer) []host.Effect {
-	return l.ask(now, l.serving(offer.Key.Slot), offer.Request, func(n *node.Node) []host.Effect { return n.Offer(now, offer) })
-}
-
-func (l *Line) Validated(now node.Time, request host.RequestID, upload admission.Upload, refusal *auction.Refusal) []host.Effect {
-	t := l.uploads[request]
-	delete(l.uploads, request)
-	return l.to(now, t, func(n *node.Node) []host.Effect { return n.Validated(now, request, upload, refusal) })
-}
-
-func (l *Line) Header(now node.Time, request host.RequestID, key auction.Key, moment *time.Duration) []host.Effect {
-	return l.ask(now, l.serving(key.Slot), request, func(n *node.Node) []host.Effect { return n.Header(now, request, key, moment) })
-}
-
-func (l *Line) Deliver(now node.Time, request host.RequestID, block node.SignedBlock, reveal bool, transit time.Duration) []host.Effect {
-	return l.ask(now, l.serving(block.Slot), request, func(n *node.Node) []host.Effect { return n.Deliver(now, request, block, reveal, transit) })
-}
-
-func (l *Line) ReadBack(now node.Time, request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []host.Effect {
-	return l.ask(now, l.serving(max(slot, l.oldest)), request, func(n *node.Node) []host.Effect {
-		return n.ReadBack(now, request, slot, blockHash, builder)
-	})
-}
-
-func (l *Line) Holders(now node.Time, slot auction.Slot) [][]roster.RelayID {
+func (l *Epochs) Holders(now node.Time, slot auction.Slot) [][]roster.RelayID {
 	if t := l.serving(slot); t.node != nil {
 		return t.node.Holders(now)
 	}
 	return nil
 }
 
-func (l *Line) Ready(now node.Time) *auction.Refusal {
+func (l *Epochs) Ready(now node.Time) *auction.Refusal {
 	slot := l.newest()
 	switch t := l.serving(slot); {
 	case t.node == nil:
@@ -181,10 +135,10 @@ func (l *Line) Ready(now node.Time) *auction.Refusal {
 }
 
 // Status describes the node that serves the newest auction, with the counts and tasks of them all.
-func (l *Line) Status(now node.Time) (status node.Status) {
+func (l *Epochs) Status(now node.Time) (status node.Status) {
 	serving := l.serving(l.newest())
 	counts, tasks := l.retired, 0
-	for _, t := range l.terms {
+	for _, t := range l.list {
 		if t.node == nil {
 			continue
 		}
@@ -200,8 +154,8 @@ func (l *Line) Status(now node.Time) (status node.Status) {
 }
 
 // newest returns the slot of the newest auction that any node has heard of.
-func (l *Line) newest() (slot auction.Slot) {
-	for _, t := range l.terms {
+func (l *Epochs) newest() (slot auction.Slot) {
+	for _, t := range l.list {
 		if t.node != nil {
 			slot = max(slot, t.node.Newest())
 		}

@@ -19,8 +19,8 @@ const (
 )
 
 // inquire asks peers for rosters that have taken over without this relay's knowing.
-func (l *Line) inquire(ready bool) {
-	latest, last := l.latest(), l.terms[len(l.terms)-1]
+func (l *Epochs) inquire(ready bool) {
+	latest, last := l.latest(), l.list[len(l.list)-1]
 	settled := ready && last.decided() && last.pact.Done.To == 0
 	if settled {
 		l.answeredAt = l.now.Mono
@@ -34,19 +34,19 @@ func (l *Line) inquire(ready bool) {
 	// A relay that is ready would have heard of a change through its roster's gossip,
 	// unless a whole quorum has missed or forgotten it. So voters still ask now and then.
 	if !settled || l.votesIn(last) && l.random.IntN(settledInquiryOdds) == 0 {
-		voters := l.terms[l.random.IntN(len(l.terms))].Members.AllVoters()
+		voters := l.list[l.random.IntN(len(l.list))].Members.AllVoters()
 		peers = append(peers, voters[l.random.IntN(len(voters))])
 	}
 	l.send(peers, &message.WhichRoster{Known: l.decidedRosters()})
 }
 
-func (l *Line) votesIn(t *term) bool {
+func (l *Epochs) votesIn(t *epoch) bool {
 	self, _ := t.Members.Member(l.config.Node.Self)
 	return self.Voter
 }
 
-func (l *Line) decidedRosters() (known []paxos.Handover) {
-	for _, t := range l.terms {
+func (l *Epochs) decidedRosters() (known []paxos.Handover) {
+	for _, t := range l.list {
 		if t.decided() {
 			known = append(known, paxos.Handover{To: t.Fingerprint, From: t.From})
 		}
@@ -54,7 +54,7 @@ func (l *Line) decidedRosters() (known []paxos.Handover) {
 	return known
 }
 
-func (l *Line) send(to []roster.RelayID, m message.Message) {
+func (l *Epochs) send(to []roster.RelayID, m message.Message) {
 	slices.Sort(to)
 	to = slices.DeleteFunc(slices.Compact(to), func(id roster.RelayID) bool { return id == l.config.Node.Self })
 	if len(to) > 0 {
@@ -62,9 +62,9 @@ func (l *Line) send(to []roster.RelayID, m message.Message) {
 	}
 }
 
-func (l *Line) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) {
+func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) {
 	answer := &message.InForce{}
-	for _, t := range l.terms {
+	for _, t := range l.list {
 		knows := func(known paxos.Handover) bool { return known.To == t.Fingerprint && known.From <= t.From }
 		if t.decided() && !slices.ContainsFunc(inquiry.Known, knows) {
 			answer.Rosters = append(answer.Rosters, message.Reign{Document: t.Document, From: t.From})
@@ -73,29 +73,29 @@ func (l *Line) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) 
 	l.send([]roster.RelayID{from}, answer)
 }
 
-func (l *Line) onInForce(answer *message.InForce) {
+func (l *Epochs) onInForce(answer *message.InForce) {
 	l.answeredAt = l.now.Mono
 	for _, reign := range answer.Rosters {
-		if charter, err := l.config.Read(reign.Document); err == nil && !l.superseded(charter.Version) {
-			l.adopt(charter, reign.From)
+		if file, err := l.config.Read(reign.Document); err == nil && !l.superseded(file.Version) {
+			l.adopt(file, reign.From)
 		}
 	}
 }
 
 // adopt takes a peer's word that a roster is in force.
-func (l *Line) adopt(charter *Charter, from auction.Slot) {
-	if t := l.find(charter.Fingerprint); t != nil {
+func (l *Epochs) adopt(file *File, from auction.Slot) {
+	if t := l.find(file.Fingerprint); t != nil {
 		l.decide(t, from)
 		return
 	}
-	if slices.ContainsFunc(l.terms, func(t *term) bool { return t.decided() && t.Version == charter.Version }) {
-		l.stranger, l.strangerAt = charter.Fingerprint, l.now.Mono
+	if slices.ContainsFunc(l.list, func(t *epoch) bool { return t.decided() && t.Version == file.Version }) {
+		l.stranger, l.strangerAt = file.Fingerprint, l.now.Mono
 		return
 	}
-	if rival := l.candidate(); rival != nil && rival.Version <= charter.Version {
+	if rival := l.candidate(); rival != nil && rival.Version <= file.Version {
 		l.remove(rival)
 	}
-	t := l.add(Term{charter, from}, paxos.Pact{})
+	t := l.add(Epoch{file, from}, paxos.Pact{})
 	t.setDoubted(l.votesIn(t) && t.Version < l.installed.Version)
 	l.decide(t, from)
 }

@@ -27,15 +27,15 @@ type Progress struct {
 }
 
 // Progress describes the line. It has no effects.
-func (l *Line) Progress(now node.Time) Progress {
-	progress := Progress{Note: l.note(now)}
+func (l *Epochs) Progress(now node.Time) Progress {
+	progress := Progress{Note: l.explain(now)}
 	if t := l.latest(); t != nil {
 		progress.Version, progress.Fingerprint, progress.From = t.Version, t.Fingerprint, t.From
 	}
 	return progress
 }
 
-func (l *Line) note(now node.Time) string {
+func (l *Epochs) explain(now node.Time) string {
 	latest, file := l.latest(), l.installed
 	switch {
 	case latest != nil && latest.node == nil && l.candidate() == nil:
@@ -54,16 +54,16 @@ func (l *Line) note(now node.Time) string {
 		return fmt.Sprintf("a quorum has yet to promise slot %d to roster %v", latest.pact.Proposed.From, latest.pact.Proposed.To)
 	case l.candidate() != nil:
 		return l.candidateNote(now, latest, l.candidate())
-	case l.terms[0] != latest:
-		return fmt.Sprintf("version %d takes over from slot %d, and version %d finishes the slots before", latest.Version, latest.From, l.terms[0].Version)
+	case l.list[0] != latest:
+		return fmt.Sprintf("version %d takes over from slot %d, and version %d finishes the slots before", latest.Version, latest.From, l.list[0].Version)
 	case file.Fingerprint != latest.Fingerprint:
 		return fmt.Sprintf("the installed file (version %d, %v) is not the roster in force, and is ignored: install a copy of that one, or make its successor with `tollgate roster next`", file.Version, file.Fingerprint)
 	}
 	return ""
 }
 
-func (l *Line) candidateNote(now node.Time, latest, c *term) string {
-	if err := c.CanReplace(latest.Charter); err != nil {
+func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
+	if err := c.CanReplace(latest.File); err != nil {
 		return fmt.Sprintf("version %d cannot take over, as %v", c.Version, err)
 	}
 	if c.node != nil && c.node.Ready(now) != nil {

@@ -26,9 +26,9 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte, from uint8) {
 		now := node.Time{Mono: time.Second}
 		n := node.New(node.Config{Roster: members, SlotDuration: time.Second, LaunchBytesPerSecond: 1 << 20, Seed: 1}, now)
-		n.Observe(now, auction.FeedView{Connected: true, Openings: []auction.Opening{{Key: key}}})
-		n.Header(now, 1, key, nil)
-		n.Deliver(now, 2, node.SignedBlock{Slot: key.Slot}, true, 0)
+		n.Step(now, node.Observed{View: auction.FeedView{Connected: true, Openings: []auction.Opening{{Key: key}}}})
+		n.Step(now, node.Header{Request: 1, Key: key})
+		n.Step(now, node.Deliver{Request: 2, Block: node.SignedBlock{Slot: key.Slot}, Reveal: true})
 		for _, data := range [][]byte{first, second} {
 			m, err := message.Decode(data)
 			if err != nil {
@@ -38,12 +38,12 @@ func FuzzMessages(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, m, again)
 
-			n.Receive(now, roster.RelayID(from), m)
-			n.Arrived(now, roster.RelayID(from), m, node.Cargo{Bid: bid})
-			n.Kept(now, bid.ID, true)
+			n.Step(now, node.Received{From: roster.RelayID(from), Message: m})
+			n.Step(now, node.Received{From: roster.RelayID(from), Message: m, Cargo: &node.Cargo{Bid: bid}})
+			n.Step(now, node.Kept{ID: bid.ID, Synced: true})
 			now.Mono += 100 * time.Millisecond
-			n.Tick(now)
-			n.Receive(now, 1, &message.Pull{})
+			n.Step(now, node.Tick{})
+			n.Step(now, node.Received{From: 1, Message: &message.Pull{}})
 			n.Status(now)
 		}
 	})

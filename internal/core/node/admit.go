@@ -6,7 +6,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
 
@@ -36,9 +35,7 @@ var (
 	everyOffer  = func(*admission.Waiting) bool { return true }
 )
 
-// Offer takes in a builder's bid, of which nothing has been checked yet.
-func (n *Node) Offer(now Time, offer admission.Offer) []host.Effect {
-	n.begin(now)
+func (n *Node) offer(offer admission.Offer) {
 	n.counts.Offers++
 	l := n.findLot(offer.Key)
 	refusal := n.screen(l, &offer)
@@ -59,7 +56,6 @@ func (n *Node) Offer(now Time, offer admission.Offer) []host.Effect {
 		n.early = append(n.early, &admission.Waiting{Offer: offer, Since: n.Now})
 		n.WakeAt(n.Now + earlyLimit)
 	}
-	return n.finish()
 }
 
 // findRoom counts an offer against its source's allowance, unless that or its queue is full.

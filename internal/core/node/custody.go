@@ -95,9 +95,7 @@ func (n *Node) recruit(d *duty, more int) {
 	}
 }
 
-// Kept reports how a Keep went.
-func (n *Node) Kept(now Time, id auction.Hash, synced bool) []host.Effect {
-	n.begin(now)
+func (n *Node) kept(id auction.Hash, synced bool) {
 	held := &message.Held{ID: id, Synced: synced}
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {
 		if d.bid.ID != id || d.lead == n.Self.ID {
@@ -107,7 +105,6 @@ func (n *Node) Kept(now Time, id auction.Hash, synced bool) []host.Effect {
 		return true
 	})
 	n.onHeld(n.Self.ID, held)
-	return n.finish()
 }
 
 // Holders returns the voters that seem able to hold payloads, region by region, nearest first.
@@ -119,9 +116,6 @@ func (n *Node) Holders(now Time) (holders [][]roster.RelayID) {
 	}
 	return holders
 }
-
-// SetWritable says whether the disk has room for payloads, so that peers pick other holders if not.
-func (n *Node) SetWritable(writable bool) { n.writable = writable }
 
 func (n *Node) onHeld(holder roster.RelayID, held *message.Held) {
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {

@@ -79,10 +79,7 @@ func (r deliveryRequest) revealAt(published time.Duration) time.Duration {
 	return min(published+min(max(spare, minHeadStart), headStart), r.at+revealBy)
 }
 
-// Deliver publishes a signed block. If the answer is to reveal the payload, it
-// waits until the block has had a head start, allowing transit for the answer's journey.
-func (n *Node) Deliver(now Time, request host.RequestID, block SignedBlock, reveal bool, transit time.Duration) []host.Effect {
-	n.begin(now)
+func (n *Node) deliver(request host.RequestID, block SignedBlock, reveal bool, transit time.Duration) {
 	untilSlot := min(max(n.SlotStart(block.Slot)-n.NetworkTime, 0), 2*n.config.SlotDuration)
 	waiter := deliveryRequest{request: request, reveal: reveal, at: n.Now + untilSlot, transit: transit}
 	var same *delivery
@@ -107,7 +104,6 @@ func (n *Node) Deliver(now Time, request host.RequestID, block SignedBlock, reve
 	default:
 		n.startDelivery(block, waiter)
 	}
-	return n.finish()
 }
 
 func (n *Node) startDelivery(block SignedBlock, request deliveryRequest) {

@@ -28,7 +28,7 @@ func pullsWhileStale(r *roster.Roster, follower roster.RelayID, span time.Durati
 	n := New(Config{Roster: r, Self: follower, SlotDuration: 12 * time.Second, Seed: 1}, Time{})
 	for now := (Time{}); now.Mono < span; now.Mono = n.NextWake() {
 		var asked []roster.RelayID
-		for _, effect := range n.Tick(now) {
+		for _, effect := range n.Step(now, Tick{}) {
 			if send, ok := effect.(host.Send); ok {
 				asked = append(asked, send.To...)
 			}
@@ -38,7 +38,7 @@ func pullsWhileStale(r *roster.Roster, follower roster.RelayID, span time.Durati
 				pulls++
 			}
 			if answers(peer) {
-				n.Receive(now, peer, &message.State{Asked: n.Stamp(), VouchesFrom: noSlot})
+				n.Step(now, Received{From: peer, Message: &message.State{Asked: n.Stamp(), VouchesFrom: noSlot}})
 			}
 		}
 	}

@@ -63,7 +63,7 @@ func (q *quarrel) step(stormy bool) {
 			q.restart(id)
 		}
 		q.nodes[id].Back(paxos.Handover{To: roster.Fingerprint(1 + q.now.Mono/(2*time.Second)%2)}, true)
-		q.perform(id, q.nodes[id].Tick(q.now))
+		q.perform(id, q.nodes[id].Step(q.now, Tick{}))
 	}
 	for range 2 {
 		q.cut[q.random.IntN(3)][q.random.IntN(3)] = q.random.IntN(2) == 0
@@ -80,7 +80,7 @@ func (q *quarrel) step(stormy bool) {
 			q.inFlight = append(q.inFlight, l)
 			continue
 		}
-		q.perform(l.to, q.nodes[l.to].Receive(q.now, l.from, l.message))
+		q.perform(l.to, q.nodes[l.to].Step(q.now, Received{From: l.from, Message: l.message}))
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package node is one relay's protocol as a pure state machine.
 //
-// A Node has no sockets, files, goroutines or clock. Each exported method is an
-// event: it takes the time, and returns what the caller must send, store and
-// answer. Through package succession, relay drives it for real and sim from a seed.
+// A Node has no sockets, files, goroutines or clock. Step takes an event and the
+// time, and returns what the caller must send, store and answer: see events.go and
+// effects.go. Through package membership, relay drives it for real and sim from a seed.
 //
 // Start with window.go, which holds the state. To follow a bid, read admit.go,
 // turn.go, launch.go, custody.go and vote.go. To follow a proposer, read serve.go,
@@ -100,9 +100,7 @@ func New(config Config, now Time) *Node {
 	return n
 }
 
-// Tick does whatever has fallen due.
-func (n *Node) Tick(now Time) []host.Effect {
-	n.begin(now)
+func (n *Node) tick() {
 	n.Woke()
 	n.Peers.Refresh(n.abilities(), n.Now)
 	n.tickGossip()
@@ -115,21 +113,6 @@ func (n *Node) Tick(now Time) []host.Effect {
 	n.tickSearches()
 	n.tickDeliveries()
 	n.tickRejections()
-	return n.finish()
-}
-
-// Receive handles a message from a peer.
-func (n *Node) Receive(now Time, from roster.RelayID, m message.Message) []host.Effect {
-	n.begin(now)
-	n.unwrap(from, m, nil)
-	return n.finish()
-}
-
-// Arrived handles a message that a peer shipped, now that its payload is in memory.
-func (n *Node) Arrived(now Time, from roster.RelayID, m message.Message, cargo Cargo) []host.Effect {
-	n.begin(now)
-	n.unwrap(from, m, &cargo)
-	return n.finish()
 }
 
 func (n *Node) handle(from host.Route, m message.Message) {

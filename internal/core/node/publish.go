@@ -76,14 +76,11 @@ func (n *Node) askRegionToPublish(d *delivery, region roster.Region) {
 	}
 }
 
-// Published reports how a Publish went.
-func (n *Node) Published(now Time, publish Publish, verdict auction.Verdict, detail string) []host.Effect {
-	n.begin(now)
+func (n *Node) published(publish Publish, verdict auction.Verdict, detail string) {
 	n.noteVerdict(publish.Root, verdict)
 	for _, asker := range publish.askers {
 		n.Send(asker, &message.Published{Root: publish.Root, Verdict: verdict, Detail: detail})
 	}
-	return n.finish()
 }
 
 func (n *Node) onPublished(from roster.RelayID, m *message.Published) {

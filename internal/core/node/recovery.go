@@ -122,9 +122,7 @@ func (n *Node) saveNewestSlot() {
 	}
 }
 
-// SlotSaved reports how a SaveSlot went.
-func (n *Node) SlotSaved(now Time, slot auction.Slot, synced bool) []host.Effect {
-	n.begin(now)
+func (n *Node) slotSaved(slot auction.Slot, synced bool) {
 	r := &n.recovery
 	r.saving = false
 	if synced {
@@ -134,5 +132,4 @@ func (n *Node) SlotSaved(now Time, slot auction.Slot, synced bool) []host.Effect
 	} else {
 		r.retrySave = n.After(saveSlotRetry)
 	}
-	return n.finish()
 }

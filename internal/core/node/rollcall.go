@@ -32,8 +32,7 @@ func newRollCall(config Config) rollCall {
 // way for a successor, and lost that with its disk.
 func (n *Node) SetDoubted(doubted bool) { n.rollCall.strict = doubted }
 
-// Damaged reports that the disk has lost bids during this run.
-func (n *Node) Damaged() { n.rollCall.touched = max(n.rollCall.touched, n.window.newest) }
+func (n *Node) damaged() { n.rollCall.touched = max(n.rollCall.touched, n.window.newest) }
 
 // noteReply takes in the newest slot that a voter has heard of. Only its first reply
 // counts, as later ones tell of slots that opened during this run.

@@ -53,12 +53,10 @@ type holder struct {
 	answered bool
 }
 
-// ReadBack fetches a builder's own bid, from any slot.
-func (n *Node) ReadBack(now Time, request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) []host.Effect {
-	n.begin(now)
+func (n *Node) readBack(request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) {
 	if len(n.searches) >= maxReadBack {
 		n.Refuse(request, manyQueries)
-		return n.finish()
+		return
 	}
 	s := &search{builder: &builder}
 	s.report = func() {
@@ -69,7 +67,6 @@ func (n *Node) ReadBack(now Time, request host.RequestID, slot auction.Slot, blo
 		}
 	}
 	n.startSearch(s, slot, blockHash)
-	return n.finish()
 }
 
 // startSearch goes straight to the holders if gossip has named them, and
@@ -147,9 +144,7 @@ func (n *Node) hunt(s *search) {
 	}
 }
 
-// LookedUp reports the bids that a Lookup found on disk.
-func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []host.Effect {
-	n.begin(now)
+func (n *Node) lookedUp(lookup Lookup, onDisk []*auction.Bid) {
 	found := &message.Found{Seek: lookup.Seek, Sure: n.witnessed(lookup.Seek.Slot)}
 	for _, bid := range onDisk {
 		found.OnDisk = append(found.OnDisk, *bid)
@@ -160,7 +155,6 @@ func (n *Node) LookedUp(now Time, lookup Lookup, onDisk []*auction.Bid) []host.E
 		}
 	}
 	n.Send(lookup.asker, found)
-	return n.finish()
 }
 
 func (n *Node) onFound(from host.Route, found *message.Found) {

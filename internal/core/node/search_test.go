@@ -24,12 +24,12 @@ func TestASlowReadBackAsksFewHolders(t *testing.T) {
 			}
 		}
 	}
-	n.ReadBack(Time{}, 1, bid.Key.Slot, bid.Rank.BlockHash, bid.Rank.Builder)
+	n.Step(Time{}, ReadBack{Request: 1, Slot: bid.Key.Slot, BlockHash: bid.Rank.BlockHash, Builder: bid.Rank.Builder})
 	for _, holder := range r.Voters(1) {
-		count(n.Receive(Time{}, holder, &message.Found{Seek: n.searches[0].seek, OnDisk: []auction.Bid{bid}}))
+		count(n.Step(Time{}, Received{From: holder, Message: &message.Found{Seek: n.searches[0].seek, OnDisk: []auction.Bid{bid}}}))
 	}
 	for now := (Time{}); now.Mono < searchLimit; now.Mono = n.NextWake() {
-		count(n.Tick(now))
+		count(n.Step(now, Tick{}))
 	}
 	require.GreaterOrEqual(t, fetches, 3, "a holder may be dead")
 	require.LessOrEqual(t, fetches, 6, "each sends the whole payload")

@@ -33,10 +33,7 @@ type headerAsk struct {
 	expires time.Duration
 }
 
-// Header asks for an auction's winner. Relays that are given the same moment,
-// a wall time that may be nil for now, name the same winner.
-func (n *Node) Header(now Time, request host.RequestID, key auction.Key, moment *time.Duration) []host.Effect {
-	n.begin(now)
+func (n *Node) header(request host.RequestID, key auction.Key, moment *time.Duration) {
 	n.refreshOwnRegion()
 	ask := headerAsk{request: request, key: key, asOf: n.NetworkTime, expires: n.Now + headerPatience}
 	if moment != nil && *moment >= n.NetworkTime-maxStaleness && *moment <= n.NetworkTime+maxAhead {
@@ -48,7 +45,6 @@ func (n *Node) Header(now Time, request host.RequestID, key auction.Key, moment 
 	if !n.serve(ask) {
 		n.asks = append(n.asks, ask)
 	}
-	return n.finish()
 }
 
 func (n *Node) serve(ask headerAsk) (answered bool) {

@@ -194,17 +194,18 @@ func (n *Node) validate(w *admission.Waiting) {
 	n.Emit(job)
 }
 
-// Validated reports how a Validate went: with an upload, or with a refusal.
-func (n *Node) Validated(now Time, request host.RequestID, upload admission.Upload, refusal *auction.Refusal) []host.Effect {
-	n.begin(now)
+func (n *Node) validated(request host.RequestID, upload admission.Upload, refusal *auction.Refusal) {
 	w := n.uploading[request]
+	if w == nil {
+		return // another roster's node asked
+	}
 	delete(n.uploading, request)
 	n.sources.EndUpload(w, refusal, n.Now)
 	w.Upload = &upload
 	l := n.findLot(w.Key)
 	if l == nil {
 		n.turnAway([]*admission.Waiting{w}, pastSlot)
-		return n.finish()
+		return
 	}
 	l.turns.work = time.Duration(upload.NewBytes) * time.Second / validatedBytesPerSecond
 	switch {
@@ -217,5 +218,4 @@ func (n *Node) Validated(now Time, request host.RequestID, upload admission.Uplo
 		n.requeue(l, w)
 	}
 	n.advanceQueue(l)
-	return n.finish()
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -64,9 +63,7 @@ type record struct {
 	launchedAt, heardAt time.Duration
 }
 
-// Observe takes in a new view from this relay's own beacon nodes.
-func (n *Node) Observe(now Time, view auction.FeedView) []host.Effect {
-	n.begin(now)
+func (n *Node) observe(view auction.FeedView) {
 	n.feedConnected = view.Connected
 	n.tips.Observe(view, n.Wall)
 	for _, opening := range view.Openings {
@@ -76,7 +73,6 @@ func (n *Node) Observe(now Time, view auction.FeedView) []host.Effect {
 		}
 	}
 	n.WakeAt(n.Now)
-	return n.finish()
 }
 
 // open starts an auction. A relay's own feed may correct the attributes; gossip may not.

@@ -107,7 +107,7 @@ type revival struct {
 // pactOn returns what a relay's disk knows of the first roster's handover.
 func (w *world) pactOn(r *relay) (known paxos.Pact) {
 	for _, record := range r.disk.rosters {
-		if c := w.charterOf(record.Document); c.Version == 1 {
+		if c := w.fileOf(record.Document); c.Version == 1 {
 			known = known.Merge(record.Pact)
 		} else if record.From != membership.Undecided {
 			known = known.Merge(paxos.Pact{Done: paxos.Handover{To: c.Fingerprint, From: record.From}})
@@ -131,7 +131,7 @@ func (w *world) lacksPromise(r *relay) bool {
 // doubtsItsDisk reports whether a voter's file shows that its disk has lost something, which another still has.
 func (w *world) doubtsItsDisk(r *relay) bool {
 	trusted := func(record membership.Record) bool {
-		return w.charterOf(record.Document).Version == 1 && !record.Doubted
+		return w.fileOf(record.Document).Version == 1 && !record.Doubted
 	}
 	return r.installed.Version > 1 && !slices.ContainsFunc(r.disk.rosters, trusted) && len(w.remembering(r)) > 0
 }
@@ -144,7 +144,7 @@ func (w *world) allowRevival(r *relay) *revival {
 
 // noteOldFile allows for an operator who tells a voter to run the first roster, whatever it has lost.
 // Its roll call must still find any voter in reach that remembers.
-func (w *world) noteOldFile(r *relay, file *membership.Charter) {
+func (w *world) noteOldFile(r *relay, file *membership.File) {
 	if file.Version == 1 && w.lacksPromise(r) {
 		w.askPeersForPacts(r.process)
 	}

@@ -158,9 +158,9 @@ func TestVotersThatMissedARollCallGiveAProposerNoDenial(t *testing.T) {
 }
 
 // changeBehind4 replaces relay 0 of a small co-op by relay 1 while relay 4 is cut off, and then lets that reach relay 2 alone.
-func (w *world) changeBehind4() (first *membership.Charter) {
+func (w *world) changeBehind4() (first *membership.File) {
 	const slots = 8
-	first, missed := w.latestRoster().Charter, only(w.relays[4])
+	first, missed := w.latestRoster().File, only(w.relays[4])
 	w.partition(missed, slots*w.slotDuration)
 	w.cut(missed, only(w.relays[0], w.relays[1]), never)
 	w.installAt(w.successor(1, 2, 4), 0, 1, 2)

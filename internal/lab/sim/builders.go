@@ -77,10 +77,10 @@ func (w *world) offer(b *bid, r *relay) {
 	bidder := &request{what: "bid"}
 	bidder.upload = func(request host.RequestID) { p.upload(request, b) }
 	bidder.answered = func(a host.Answer) { w.checkBidAnswer(p, b, a) }
-	p.ask(bidder, func(now node.Time, request host.RequestID) []host.Effect {
-		return p.node.Offer(now, admission.Offer{
+	p.ask(bidder, func(request host.RequestID) node.Event {
+		return node.Offer{
 			Request: request, Key: b.Key, Rank: b.Rank, Source: fmt.Sprint(b.builder), Listed: b.builder != unlistedBuilder,
-		})
+		}
 	})
 }
 
@@ -89,11 +89,12 @@ func (p *process) upload(request host.RequestID, b *bid) {
 	if b.flaw == withheld {
 		wait = uploadLimit
 	}
-	p.stepAfter(wait, func(now node.Time) []host.Effect {
-		if b.flaw != nil {
-			return p.node.Validated(now, request, admission.Upload{}, b.flaw)
+	p.world.after(wait, func() {
+		validated := node.Validated{Request: request, Refusal: b.flaw}
+		if b.flaw == nil {
+			validated.Upload = admission.Upload{Bid: &b.Bid, Bytes: payloadBytes, NewBytes: p.load(b)}
 		}
-		return p.node.Validated(now, request, admission.Upload{Bid: &b.Bid, Bytes: payloadBytes, NewBytes: p.load(b)}, nil)
+		p.step(validated)
 	})
 }
 
@@ -157,7 +158,7 @@ func (w *world) readBack(b *bid, builder auction.PublicKey, r *relay, done func(
 		}
 		done(a)
 	}}
-	p.ask(reader, func(now node.Time, request host.RequestID) []host.Effect {
-		return p.node.ReadBack(now, request, b.Key.Slot, b.Rank.BlockHash, builder)
+	p.ask(reader, func(request host.RequestID) node.Event {
+		return node.ReadBack{Request: request, Slot: b.Key.Slot, BlockHash: b.Rank.BlockHash, Builder: builder}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -127,7 +126,7 @@ func (p *process) hear(n news) {
 }
 
 func (p *process) observe() {
-	p.step(func(now node.Time) []host.Effect {
+	p.run(func() {
 		view := auction.FeedView{
 			Connected: !p.feed.stalled.active(),
 			Abandoned: slices.SortedFunc(maps.Keys(p.view.abandonedSince), auction.Key.Compare),
@@ -135,7 +134,7 @@ func (p *process) observe() {
 		for _, key := range p.view.live {
 			view.Openings = append(view.Openings, auction.Opening{Key: key, Attributes: key.Parent[:4]})
 		}
-		return p.node.Observe(now, view)
+		p.step(node.Observed{View: view})
 	})
 }
 
@@ -157,7 +156,7 @@ func (p *process) publish(job node.Publish) {
 		signed.broadcast = true
 	}
 	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
-	p.stepAfter(wait, func(now node.Time) []host.Effect { return p.node.Published(now, job, verdict, "invalid block") })
+	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
 }
 
 // planChain schedules a slot's openings and reorgs, and returns when the first auction opens.

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -47,8 +45,8 @@ func (w *world) drawMembers() (members []roster.Member) {
 	return members
 }
 
-func (w *world) drawSuccessor() *membership.Charter {
-	for before := w.latestRoster().Charter; ; w.rosters.written = w.rosters.written[:len(w.rosters.written)-1] {
+func (w *world) drawSuccessor() *membership.File {
+	for before := w.latestRoster().File; ; w.rosters.written = w.rosters.written[:len(w.rosters.written)-1] {
 		if next := w.writeRoster(w.drawMembers(), before); next.CanReplace(before) == nil {
 			next.NotBefore = w.slotOnSale(w.now) + auction.Slot(w.random.IntN(changeSlots))
 			w.logf("WRITE %s", describeRoster(next))
@@ -58,14 +56,14 @@ func (w *world) drawSuccessor() *membership.Charter {
 }
 
 // install gives a relay a roster file. A relay starts only with a file that lists it.
-func (w *world) install(c *membership.Charter, r *relay) {
+func (w *world) install(c *membership.File, r *relay) {
 	w.logf("INSTALL roster %d at %v", c.Fingerprint, r)
 	if memberOf(c)(r) {
 		r.installed = c
 	}
 	if p := r.process; r.up() {
 		w.noteOldFile(r, c)
-		p.step(func(now node.Time) []host.Effect { return p.node.Install(now, c) })
+		p.step(membership.Installed{File: c})
 	} else {
 		r.start()
 	}
@@ -85,7 +83,7 @@ func (w *world) runChange(calm bool) {
 		w.changeAmidFaults()
 		w.finishChange()
 	}
-	members := memberOf(w.latestRoster().Charter)
+	members := memberOf(w.latestRoster().File)
 	w.killAll(members.others)
 	w.demandSavedBids(only(w.named(w.roster.AllVoters())...))
 	w.runDown()
@@ -97,13 +95,13 @@ func (w *world) changeCalmly() {
 	w.chaos.over = true
 	next := w.drawSuccessor()
 	// Only a quorum of each roster installs the file, with those who join. The rest learn of it from their peers.
-	serving, oldCore, newCore := memberOf(w.latestRoster().Charter), w.pickCore(), w.pickCoreOf(next.Members)
+	serving, oldCore, newCore := memberOf(w.latestRoster().File), w.pickCore(), w.pickCoreOf(next.Members)
 	for _, r := range w.list(func(r *relay) bool { return oldCore(r) || newCore(r) || memberOf(next)(r) && !serving(r) }) {
 		w.at(w.upTo(w.slotDuration), func() { w.install(next, r) })
 	}
-	for slot := auction.Slot(1); slot < settleSlots && w.rosterOf(slot-min(slot, 4)).Charter != next; slot++ {
+	for slot := auction.Slot(1); slot < settleSlots && w.rosterOf(slot-min(slot, 4)).File != next; slot++ {
 		w.runUntil(w.slotStart(slot-1) + w.slotDuration/20)
-		w.demandAuction(memberOf(w.rosterOf(slot).Charter), slot)
+		w.demandAuction(memberOf(w.rosterOf(slot).File), slot)
 	}
 	w.demandInForce(next)
 	w.count("checked: roster changed with no slot missed")
@@ -118,7 +116,7 @@ func (w *world) changeAmidFaults() {
 	for range pick(w.dice, 0, 1, 3, 6) {
 		w.at(w.upTo(end), func() { w.strike(w.someRelays()) })
 	}
-	files := []*membership.Charter{w.drawSuccessor(), w.drawSuccessor()}
+	files := []*membership.File{w.drawSuccessor(), w.drawSuccessor()}
 	w.rosters.rival = files[1]
 	share, rivalry := pick(w.dice, 0.8, 1), pick(w.dice, 0, 0, 0.3)
 	for _, r := range w.relays {
@@ -165,7 +163,7 @@ func (w *world) turnToRival(moment) {
 // rebuild wipes a relay, and puts the network's first roster file back.
 func (w *world) rebuild(r *relay, span time.Duration) {
 	w.stop(r, wipe, span)
-	if first := w.rosters.reigns[0].Charter; memberOf(first)(r) {
+	if first := w.rosters.reigns[0].File; memberOf(first)(r) {
 		r.installed = first
 	}
 }
@@ -191,7 +189,7 @@ func (w *world) finishChange() {
 		w.open(slot)
 		w.runUntil(w.slotStart(slot))
 	}
-	w.demandAuction(memberOf(w.latestRoster().Charter), slot)
+	w.demandAuction(memberOf(w.latestRoster().File), slot)
 	w.count("checked: roster changed amid faults")
 }
 
@@ -201,13 +199,13 @@ func (w *world) putOldFileBack() {
 	for _, r := range w.named(first.Members.AllVoters()) {
 		if r.up() && r.process.terms[0].From == membership.Undecided {
 			w.count("roster: old file put back")
-			w.install(first.Charter, r)
+			w.install(first.File, r)
 		}
 	}
 }
 
 // favourite returns the successor that has taken over or been proposed, or else the first one written.
-func (w *world) favourite() *membership.Charter {
+func (w *world) favourite() *membership.File {
 	var known paxos.Pact
 	for _, r := range w.relays {
 		for _, record := range r.disk.rosters {
@@ -215,8 +213,8 @@ func (w *world) favourite() *membership.Charter {
 		}
 	}
 	// Once every disk has lost a takeover, operators can only go by what the status asks for.
-	if len(w.rosters.reigns) > 1 && (w.anyoneKeeps(w.latestRoster().Charter) || known.Done.To == 0) {
-		return w.latestRoster().Charter
+	if len(w.rosters.reigns) > 1 && (w.anyoneKeeps(w.latestRoster().File) || known.Done.To == 0) {
+		return w.latestRoster().File
 	}
 	return w.rosters.written[cmp.Or(known.Done.To, known.Proposed.To, w.rosters.rival.Fingerprint-1)-1]
 }
@@ -225,13 +223,13 @@ func (w *world) favourite() *membership.Charter {
 func (w *world) settled(slot auction.Slot) bool {
 	latest := w.latestRoster()
 	behind := func(r *relay) bool {
-		return memberOf(latest.Charter)(r) && (!r.up() || r.process.terms[0].Charter != latest.Charter || r.process.node.Ready(r.clocks()) != nil)
+		return memberOf(latest.File)(r) && (!r.up() || r.process.terms[0].File != latest.File || r.process.node.Ready(r.clocks()) != nil)
 	}
 	return latest.Version > 1 && latest.From <= slot && len(w.list(behind)) == 0
 }
 
-func (w *world) demandInForce(next *membership.Charter) {
-	if w.latestRoster().Charter != next || !w.settled(w.slotOnSale(w.now)) {
+func (w *world) demandInForce(next *membership.File) {
+	if w.latestRoster().File != next || !w.settled(w.slotOnSale(w.now)) {
 		w.violate(Progress, "%s is not in force at all of its members", describeRoster(next))
 	}
 }

@@ -43,11 +43,11 @@ func (w *world) followersOnly(ids ...roster.RelayID) []roster.Member {
 	return members
 }
 
-func (w *world) successor(voters ...roster.RelayID) *membership.Charter {
-	return w.writeRoster(w.votersOnly(voters...), w.latestRoster().Charter)
+func (w *world) successor(voters ...roster.RelayID) *membership.File {
+	return w.writeRoster(w.votersOnly(voters...), w.latestRoster().File)
 }
 
-func (w *world) installAt(c *membership.Charter, ids ...roster.RelayID) {
+func (w *world) installAt(c *membership.File, ids ...roster.RelayID) {
 	for _, r := range w.named(ids) {
 		w.install(c, r)
 	}
@@ -58,7 +58,7 @@ func (w *world) holdSlots(count int) {
 	for range count {
 		slot := w.slotOnSale(w.now + w.slotDuration/10)
 		w.runUntil(max(w.now, w.slotStart(slot-1)))
-		w.demandAuction(func(r *relay) bool { return r.up() && memberOf(w.rosterOf(slot).Charter)(r) }, slot)
+		w.demandAuction(func(r *relay) bool { return r.up() && memberOf(w.rosterOf(slot).File)(r) }, slot)
 		w.runUntil(w.slotStart(slot) + w.slotDuration/2)
 	}
 }
@@ -94,7 +94,7 @@ func TestRivalsWaitUntilTheOperatorsAgree(t *testing.T) {
 
 func TestASuccessorThatCannotRunIsNeverPromised(t *testing.T) {
 	w := smallCoop(t)
-	founding := w.latestRoster().Charter
+	founding := w.latestRoster().File
 	next := w.successor(0, 2, 5)
 	w.killAll(only(w.relays[2]))
 	w.installAt(next, 0, 4)
@@ -139,7 +139,7 @@ func TestAQuorumThatForgotTheChangeRejoinsOnceLinksHeal(t *testing.T) {
 
 func TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers(t *testing.T) {
 	w := smallCoop(t)
-	founding, next := w.latestRoster().Charter, w.successor(0, 2, 5)
+	founding, next := w.latestRoster().File, w.successor(0, 2, 5)
 	w.passSlots(1)
 	w.installAt(next, 0, 2)
 	w.stop(w.relays[0], wipe, ms)

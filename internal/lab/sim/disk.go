@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
@@ -134,7 +133,7 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 
 func (p *process) keep(kept *auction.Bid) {
 	report := func(synced bool) {
-		p.stepAfter(0, func(now node.Time) []host.Effect { return p.node.Kept(now, kept.ID, synced) })
+		p.stepAfter(0, node.Kept{ID: kept.ID, Synced: synced})
 	}
 	if b := p.payload(kept.Ref()); b != nil {
 		p.sync(&write{bid: b}, report)
@@ -145,7 +144,7 @@ func (p *process) keep(kept *auction.Bid) {
 
 func (p *process) saveSlot(slot auction.Slot) {
 	p.sync(&write{slot: slot}, func(synced bool) {
-		p.step(func(now node.Time) []host.Effect { return p.node.SlotSaved(now, slot, synced) })
+		p.step(node.SlotSaved{Slot: slot, Synced: synced})
 	})
 }
 
@@ -159,13 +158,12 @@ func (p *process) lookUp(lookup node.Lookup) {
 			found = append(found, &b.Bid)
 		}
 	}
-	p.stepAfter(p.diskTime(ms/4), func(now node.Time) []host.Effect { return p.node.LookedUp(now, lookup, found) })
+	p.stepAfter(p.diskTime(ms/4), node.LookedUp{Lookup: lookup, OnDisk: found})
 }
 
 // checkWritable tells the node of its disk's state, a little late as in real life.
 func (p *process) checkWritable() {
-	p.stepAfter(p.world.upTo(250*ms), func(node.Time) []host.Effect {
-		p.node.SetWritable(!p.disk.failing.active())
-		return nil
+	p.world.after(p.world.upTo(250*ms), func() {
+		p.run(func() { p.step(node.Writable(!p.disk.failing.active())) })
 	})
 }

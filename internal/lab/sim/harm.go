@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
 // harm is one thing that is wrong for a while.
@@ -181,7 +183,7 @@ func (w *world) corrupt(r *relay, _ time.Duration) {
 	w.logf("FAULT corrupt copy of %v at %v", b, r)
 	r.disk.drop(b)
 	r.disk.damaged.flash(w.now)
-	r.process.node.Damaged()
+	r.process.step(node.Damaged{})
 	if repairer := r.process.repairer; repairer != nil {
 		repairer.step(func(time.Duration) { repairer.machine.Damaged() })
 	}

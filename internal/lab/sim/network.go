@@ -108,7 +108,7 @@ func (p *process) send(send host.Send) {
 			continue
 		}
 		w.transmit(p.relay, w.relays[id], m, 0, func(peer *process) {
-			peer.step(func(now node.Time) []host.Effect { return peer.node.Receive(now, p.ID, m) })
+			peer.step(node.Received{From: p.ID, Message: m})
 		})
 	}
 }
@@ -123,9 +123,7 @@ func (p *process) ship(ship host.SendPayload) {
 	}
 	m := w.overTheWire(ship.Message)
 	w.transmit(p.relay, w.relays[ship.To], m, bid.transferTime(), func(peer *process) {
-		peer.step(func(now node.Time) []host.Effect {
-			return peer.node.Arrived(now, p.ID, m, node.Cargo{Bid: &bid.Bid, NewBytes: peer.load(bid)})
-		})
+		peer.step(node.Received{From: p.ID, Message: m, Cargo: &node.Cargo{Bid: &bid.Bid, NewBytes: peer.load(bid)}})
 	})
 }
 

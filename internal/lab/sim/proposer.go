@@ -50,8 +50,8 @@ func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done f
 			done(a)
 		}
 	}}
-	p.ask(asker, func(now node.Time, request host.RequestID) []host.Effect {
-		return p.node.Header(now, request, key, asOf)
+	p.ask(asker, func(request host.RequestID) node.Event {
+		return node.Header{Request: request, Key: key, Moment: asOf}
 	})
 }
 
@@ -170,8 +170,8 @@ func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
 		d.answer = &a
 		w.checkDeliveryAnswer(d, a)
 	}}
-	p.ask(sender, func(now node.Time, request host.RequestID) []host.Effect {
-		return p.node.Deliver(now, request, signed.SignedBlock, reveal, 0)
+	p.ask(sender, func(request host.RequestID) node.Event {
+		return node.Deliver{Request: request, Block: signed.SignedBlock, Reveal: reveal, Transit: 0}
 	})
 	w.expectDelivery(d)
 	return d

@@ -121,7 +121,7 @@ func (w *world) runDown() {
 	for _, r := range w.list((*relay).up) {
 		r.paused.causes = 0
 		r.process.resume()
-		r.process.step(r.process.tick)
+		r.process.run(r.process.tick)
 	}
 	for end := w.now + answerLimit; len(w.list((*relay).up)) > 0 && w.now < end; w.runFor(200 * ms) {
 		for _, r := range w.list((*relay).up) {

@@ -28,7 +28,7 @@ type relay struct {
 	disk    disk
 	feed    feed
 	// installed is its roster file, if it has one.
-	installed *membership.Charter
+	installed *membership.File
 	// lostPact is all that its disks knew of the first roster's handover when they were damaged.
 	lostPact paxos.Pact
 
@@ -62,8 +62,8 @@ func (r *relay) whenMono(reading time.Duration) time.Duration {
 // process is one run of the relay program. It does for a node what package relay does.
 type process struct {
 	*relay
-	node      *membership.Line
-	terms     []membership.Term
+	node      *membership.Epochs
+	terms     []membership.Epoch
 	repairer  *repairer
 	startedAt time.Duration
 	killed    bool
@@ -140,29 +140,29 @@ func (p *process) resume() {
 }
 
 // step gives the node one event, and carries out its effects.
-func (p *process) step(event func(node.Time) []host.Effect) {
+func (p *process) step(event node.Event) {
 	if p.killed || p.paused.active() {
 		p.run(func() { p.step(event) })
 		return
 	}
-	for _, effect := range event(p.clocks()) {
+	for _, effect := range p.node.Step(p.clocks(), event) {
 		p.perform(effect)
 	}
 	if at := max(p.whenMono(p.node.NextWake()), p.world.now); at < p.tickAt {
 		p.tickAt = at
 		p.world.at(at, func() {
 			if p.tickAt == at && !p.world.idle {
-				p.step(p.tick)
+				p.run(p.tick)
 			}
 		})
 	}
 }
 
-func (p *process) stepAfter(wait time.Duration, event func(node.Time) []host.Effect) {
+func (p *process) stepAfter(wait time.Duration, event node.Event) {
 	p.world.after(wait, func() { p.step(event) })
 }
 
-func (p *process) tick(now node.Time) []host.Effect {
+func (p *process) tick() {
 	w := p.world
 	if w.now-p.ticksSince > ms || w.now < p.ticksSince {
 		p.ticksSince, p.ticks = w.now, 0
@@ -170,10 +170,10 @@ func (p *process) tick(now node.Time) []host.Effect {
 	if p.ticks++; p.ticks > maxTicksPerMs {
 		w.violate(NoSpin, "%v ticked %d times in a millisecond", p, p.ticks)
 		p.killed = true
-		return nil
+		return
 	}
 	p.tickAt = never
-	return p.node.Tick(now)
+	p.step(node.Tick{})
 }
 
 func (p *process) perform(effect host.Effect) {
@@ -189,7 +189,7 @@ func (p *process) perform(effect host.Effect) {
 	case membership.Save:
 		p.saveRosters(e)
 	case membership.Changed:
-		p.noteTerms(e.Terms)
+		p.noteTerms(e.Epochs)
 	case node.Lookup:
 		p.lookUp(e)
 	case node.Publish:
@@ -206,11 +206,11 @@ func (p *process) perform(effect host.Effect) {
 }
 
 // ask brings a client's request to the process.
-func (p *process) ask(r *request, event func(node.Time, host.RequestID) []host.Effect) {
-	p.step(func(now node.Time) []host.Effect {
+func (p *process) ask(r *request, event func(host.RequestID) node.Event) {
+	p.run(func() {
 		p.lastTicket++
 		p.requests[p.lastTicket] = r
-		return event(now, p.lastTicket)
+		p.step(event(p.lastTicket))
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -19,13 +18,13 @@ const OneRoster Property = "one-roster"
 // rosters is every roster that has been written, and what has truly become of them.
 type rosters struct {
 	// written is in order of fingerprint, from 1.
-	written []*membership.Charter
+	written []*membership.File
 	// reigns lists those that some relay has taken to be in force, in order of version.
-	reigns []membership.Term
+	reigns []membership.Epoch
 	// worked names the roster under which each slot's bids were acknowledged.
 	worked map[auction.Slot]roster.Fingerprint
 	// rival is the second of two successors to one roster.
-	rival *membership.Charter
+	rival *membership.File
 	// revivals lists the chances that lost disks have given the first roster to revive.
 	revivals []*revival
 	// split is set once two rivals have both taken over.
@@ -35,9 +34,9 @@ type rosters struct {
 }
 
 // writeRoster makes a roster file, to follow another if one is given.
-func (w *world) writeRoster(members []roster.Member, before *membership.Charter) *membership.Charter {
+func (w *world) writeRoster(members []roster.Member, before *membership.File) *membership.File {
 	number := len(w.rosters.written) + 1
-	c := &membership.Charter{Document: []byte{byte(number)}, Fingerprint: roster.Fingerprint(number), Version: 1, Keys: map[roster.RelayID][32]byte{}}
+	c := &membership.File{Document: []byte{byte(number)}, Fingerprint: roster.Fingerprint(number), Version: 1, Keys: map[roster.RelayID][32]byte{}}
 	if before != nil {
 		c.Version, c.Replaces = before.Version+1, before.Fingerprint
 	}
@@ -55,7 +54,7 @@ func (w *world) writeRoster(members []roster.Member, before *membership.Charter)
 // found makes a roster the network's first, and installs it at its members.
 func (w *world) found(members []roster.Member) {
 	first := w.writeRoster(members, nil)
-	w.roster, w.rosters.reigns = first.Members, []membership.Term{{Charter: first}}
+	w.roster, w.rosters.reigns = first.Members, []membership.Epoch{{File: first}}
 	w.rosters.worked = map[auction.Slot]roster.Fingerprint{}
 	for _, r := range w.relays {
 		r.installed = nil
@@ -65,17 +64,17 @@ func (w *world) found(members []roster.Member) {
 	}
 }
 
-func (w *world) charterOf(document []byte) *membership.Charter {
+func (w *world) fileOf(document []byte) *membership.File {
 	return w.rosters.written[document[0]-1]
 }
 
-func memberOf(c *membership.Charter) group {
+func memberOf(c *membership.File) group {
 	return func(r *relay) bool { _, listed := c.Keys[r.ID]; return listed }
 }
 
-func (w *world) latestRoster() membership.Term { return w.rosters.reigns[len(w.rosters.reigns)-1] }
+func (w *world) latestRoster() membership.Epoch { return w.rosters.reigns[len(w.rosters.reigns)-1] }
 
-func (w *world) rosterOf(slot auction.Slot) (owner membership.Term) {
+func (w *world) rosterOf(slot auction.Slot) (owner membership.Epoch) {
 	for _, t := range w.rosters.reigns {
 		if t.From <= slot {
 			owner = t
@@ -86,10 +85,10 @@ func (w *world) rosterOf(slot auction.Slot) (owner membership.Term) {
 
 // underSomeRoster is inMostRegions for any roster that has been in force.
 func (w *world) underSomeRoster(g group, enough func(members, voters int) bool) bool {
-	return slices.ContainsFunc(w.rosters.reigns, func(t membership.Term) bool { return w.inMostRegionsOf(t.Members, g, enough) })
+	return slices.ContainsFunc(w.rosters.reigns, func(t membership.Epoch) bool { return w.inMostRegionsOf(t.Members, g, enough) })
 }
 
-func (p *process) newLine() *membership.Line {
+func (p *process) newLine() *membership.Epochs {
 	w := p.world
 	line, err := membership.New(membership.Config{
 		Node: node.Config{
@@ -97,23 +96,23 @@ func (p *process) newLine() *membership.Line {
 			LaunchBytesPerSecond: launchBytesPerSecond, DiskSlot: p.diskSlot, ChainSlot: p.chainSlot, Seed: w.random.Uint64(),
 		},
 		Installed: p.installed, Saved: p.disk.rosters,
-		Read: func(document []byte) (*membership.Charter, error) { return w.charterOf(document), nil },
+		Read: func(document []byte) (*membership.File, error) { return w.fileOf(document), nil },
 	}, p.clocks())
 	if err != nil {
 		panic(err)
 	}
-	p.terms = line.Terms()
+	p.terms = line.List()
 	return line
 }
 
 // knows reports whether the process would take packets from a relay.
 func (p *process) knows(peer *relay) bool {
-	return slices.ContainsFunc(p.terms, func(t membership.Term) bool { return memberOf(t.Charter)(peer) })
+	return slices.ContainsFunc(p.terms, func(t membership.Epoch) bool { return memberOf(t.File)(peer) })
 }
 
 func (p *process) saveRosters(save membership.Save) {
 	p.sync(&write{rosters: save.Records}, func(synced bool) {
-		p.step(func(now node.Time) []host.Effect { return p.node.Saved(now, synced) })
+		p.step(membership.Saved{Synced: synced})
 		if slices.ContainsFunc(save.Records, func(r membership.Record) bool { return r.Pact.Round != paxos.Round{} && r.Pact.Done.To == 0 }) {
 			p.world.reach(moment{kind: pactSaved, relay: p.relay})
 		}
@@ -121,20 +120,20 @@ func (p *process) saveRosters(save membership.Save) {
 }
 
 // noteTerms checks what a relay takes to be in force against what any other has.
-func (p *process) noteTerms(terms []membership.Term) {
+func (p *process) noteTerms(terms []membership.Epoch) {
 	w := p.world
 	p.terms = terms
 	for _, t := range terms {
-		at := slices.IndexFunc(w.rosters.reigns, func(reign membership.Term) bool { return reign.Version == t.Version })
+		at := slices.IndexFunc(w.rosters.reigns, func(reign membership.Epoch) bool { return reign.Version == t.Version })
 		switch {
 		case t.From == membership.Undecided:
 		case at < 0:
 			w.logf("%v finds that roster %d takes over from slot %d", p, t.Fingerprint, t.From)
 			w.count("roster: taken over")
 			w.roster, w.rosters.reigns = t.Members, append(w.rosters.reigns, t)
-		case w.rosters.reigns[at].Charter != t.Charter:
+		case w.rosters.reigns[at].File != t.File:
 			w.violate(OneRoster, "%v has roster %d in force, and another relay its rival", p, t.Fingerprint)
-			if w.anyoneKeeps(w.rosters.reigns[at].Charter) {
+			if w.anyoneKeeps(w.rosters.reigns[at].File) {
 				w.rosters.split = true
 			} else {
 				w.roster, w.rosters.reigns[at] = t.Members, t // the survivor owes all that the other did
@@ -146,9 +145,9 @@ func (p *process) noteTerms(terms []membership.Term) {
 }
 
 // anyoneKeeps reports whether any relay still knows that a roster has taken over.
-func (w *world) anyoneKeeps(c *membership.Charter) bool {
-	inMemory := func(t membership.Term) bool { return t.Charter == c && t.From != membership.Undecided }
-	onDisk := func(r membership.Record) bool { return w.charterOf(r.Document) == c && r.From != membership.Undecided }
+func (w *world) anyoneKeeps(c *membership.File) bool {
+	inMemory := func(t membership.Epoch) bool { return t.File == c && t.From != membership.Undecided }
+	onDisk := func(r membership.Record) bool { return w.fileOf(r.Document) == c && r.From != membership.Undecided }
 	return slices.ContainsFunc(w.relays, func(r *relay) bool {
 		return r.up() && slices.ContainsFunc(r.process.terms, inMemory) || slices.ContainsFunc(r.disk.rosters, onDisk)
 	})
@@ -176,6 +175,6 @@ func bare(m message.Message) message.Message {
 	return m
 }
 
-func describeRoster(c *membership.Charter) string {
+func describeRoster(c *membership.File) string {
 	return fmt.Sprintf("roster %d (version %d, voters %v)", c.Fingerprint, c.Version, c.Members.AllVoters())
 }

@@ -33,16 +33,16 @@ func (r *Roster) Fingerprint() roster.Fingerprint {
 	return roster.Fingerprint(binary.BigEndian.Uint64(hash.Sum(nil)))
 }
 
-// Charter returns a loaded roster as the protocol sees it. Its document leaves
+// File returns a loaded roster as the protocol sees it. Its document leaves
 // out the builders, whom each operator's own file decides.
-func (r *Roster) Charter() *membership.Charter {
+func (r *Roster) File() *membership.File {
 	shared := *r
 	shared.Builders, shared.Blocked = nil, nil
 	document, err := toml.Marshal(shared)
 	if err != nil {
 		panic(err) // it holds only plain data
 	}
-	c := &membership.Charter{
+	c := &membership.File{
 		Document: document, Fingerprint: r.Fingerprint(), Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
 		Members: r.members, Keys: map[roster.RelayID][32]byte{},
 	}
@@ -75,7 +75,7 @@ func (r *Roster) Next(change Change) (*Roster, error) {
 	if err := next.validate(tomlfile.Unwritten("the new roster")); err != nil {
 		return nil, err
 	}
-	if err := next.Charter().CanReplace(r.Charter()); err != nil {
+	if err := next.File().CanReplace(r.File()); err != nil {
 		return nil, err
 	}
 	return &next, nil
@@ -105,7 +105,7 @@ func (r *Roster) apply(change Change) error {
 // renumber gives a fresh id to each relay whose peer key has changed, so that the
 // holders of the old key and the new can never both speak for one voter.
 func (r *Roster) renumber(before *Roster) {
-	keys := before.Charter().Keys
+	keys := before.File().Keys
 	highest := slices.MaxFunc(slices.Concat(before.Relays, r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }).ID
 	for i, m := range r.Relays {
 		if key, listed := keys[m.ID]; listed && key != m.PeerKey {

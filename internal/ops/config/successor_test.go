@@ -81,7 +81,7 @@ func TestAKeyChangedByHandCannotTakeOver(t *testing.T) {
 	next, err := first.Next(Change{})
 	require.NoError(t, err)
 	next.Relays[0].PeerKey = Key32{9}
-	assert.ErrorContains(t, next.Charter().CanReplace(first.Charter()), "needs a new id")
+	assert.ErrorContains(t, next.File().CanReplace(first.File()), "needs a new id")
 }
 
 func TestFingerprintCoversOnlyWhatQuorumsDependOn(t *testing.T) {

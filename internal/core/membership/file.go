@@ -11,9 +11,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Charter is a roster file, as the protocol sees it.
-type Charter struct {
-	// Document is what is saved and passed to peers. Config.Read makes a Charter of it.
+// File is a roster file, as the protocol sees it.
+type File struct {
+	// Document is what is saved and passed to peers. Config.Read makes a File of it.
 	Document    []byte
 	Fingerprint roster.Fingerprint
 	Version     uint32
@@ -28,7 +28,7 @@ type Charter struct {
 }
 
 // CanReplace returns the reason, if any, why a roster may not take over from another.
-func (c *Charter) CanReplace(before *Charter) error {
+func (c *File) CanReplace(before *File) error {
 	if c.Replaces != before.Fingerprint {
 		return fmt.Errorf("it replaces roster %v, and not %v", c.Replaces, before.Fingerprint)
 	}

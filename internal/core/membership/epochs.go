@@ -1,9 +1,9 @@
 // Package membership lets a relay outlive its roster, as a pure state machine.
 //
-// A Line runs one node for each roster that the relay is in: usually one, and two
-// during a change. It has a node's events, and gives each to the node whose roster
+// A Epochs runs one node for each roster that the relay is in: usually one, and two
+// during a change. It gives each event to the node whose roster
 // or slot it concerns. The outgoing roster's voters decide when the next takes
-// over (see node/handover.go); a Line only follows what they have decided.
+// over (see node/handover.go); a Epochs only follows what they have decided.
 package membership
 
 import (
@@ -31,34 +31,34 @@ type Record struct {
 	Doubted  bool
 }
 
-// Config is what a Line is told when its relay starts.
+// Config is what a Epochs is told when its relay starts.
 type Config struct {
 	// Node is the pattern for each roster's node.
 	Node node.Config
 	// Key is this relay's public peer key.
 	Key [32]byte
 	// Installed is the operator's roster file.
-	Installed *Charter
+	Installed *File
 	// Saved is what the last Save left on disk.
 	Saved []Record
-	Read  func(document []byte) (*Charter, error)
+	Read  func(document []byte) (*File, error)
 }
 
 // Save is an effect: it asks for records to be synced to disk in place of the last ones. Saved follows.
 type Save struct{ Records []Record }
 
 // Changed is an effect: news that the rosters in hand, oldest first, are now these.
-type Changed struct{ Terms []Term }
+type Changed struct{ Epochs []Epoch }
 
-// Term is a roster in hand.
-type Term struct {
-	*Charter
+// Epoch is a roster in hand.
+type Epoch struct {
+	*File
 	// From is its first slot, or Undecided.
 	From auction.Slot
 }
 
-type term struct {
-	Term
+type epoch struct {
+	Epoch
 	pact paxos.Pact
 	// doubted is set at a voter that had a later roster's file before it had this one.
 	// It must have lost its disk during a change, and perhaps its promise to make way.
@@ -67,30 +67,29 @@ type term struct {
 	node *node.Node
 }
 
-func (t *term) decided() bool { return t.From != Undecided }
+func (t *epoch) decided() bool { return t.From != Undecided }
 
-func (t *term) setDoubted(doubted bool) {
+func (t *epoch) setDoubted(doubted bool) {
 	if t.node != nil {
 		t.doubted = doubted
 		t.node.SetDoubted(doubted)
 	}
 }
 
-// Line is not safe for concurrent use.
-type Line struct {
+// Epochs is not safe for concurrent use.
+type Epochs struct {
 	config Config
 	random *rand.Rand
-	// terms is in order of version. Only the last can be undecided.
-	terms     []*term
-	installed *Charter
+	// list is in order of version. Only the last can be undecided.
+	list      []*epoch
+	installed *File
 	// oldest is the first slot that any work is still done for.
 	oldest auction.Slot
 
 	// What a node that starts later needs to be told.
-	view     *auction.FeedView
-	writable bool
+	observed node.Observed
+	writable node.Writable
 
-	uploads map[host.RequestID]*term
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts
 
@@ -102,8 +101,8 @@ type Line struct {
 	strangerAt time.Duration
 	// founded is set once the network is known to have run. Until then its first roster is only a draft.
 	founded, unsaved, changed bool
-	// saving is what the Save under way holds, by term.
-	saving    map[*term]paxos.Pact
+	// saving is what the Save under way holds, by epoch.
+	saving    map[*epoch]paxos.Pact
 	retrySave time.Duration
 
 	now     node.Time
@@ -111,37 +110,37 @@ type Line struct {
 }
 
 // New starts a line. It needs a Tick at once.
-func New(config Config, now node.Time) (*Line, error) {
-	l := &Line{
-		config: config, installed: config.Installed, now: now, writable: true, uploads: map[host.RequestID]*term{},
+func New(config Config, now node.Time) (*Epochs, error) {
+	l := &Epochs{
+		config: config, installed: config.Installed, now: now, writable: true,
 		random:      rand.New(rand.NewPCG(config.Node.Seed, uint64(config.Node.Self))), //nolint:gosec // must replay from a seed
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
 	}
 	for _, record := range config.Saved {
-		charter, err := config.Read(record.Document)
+		file, err := config.Read(record.Document)
 		if err != nil {
 			return nil, err
 		}
-		if charter.Fingerprint == l.installed.Fingerprint {
-			charter = l.installed
+		if file.Fingerprint == l.installed.Fingerprint {
+			file = l.installed
 		}
-		l.add(Term{charter, record.From}, record.Pact).setDoubted(record.Doubted)
+		l.add(Epoch{file, record.From}, record.Pact).setDoubted(record.Doubted)
 	}
 	l.takeUpInstalled()
 	return l, nil
 }
 
-// Terms returns the rosters in hand, oldest first. There is always one.
-func (l *Line) Terms() []Term {
-	terms := make([]Term, len(l.terms))
-	for i, t := range l.terms {
-		terms[i] = t.Term
+// Epochs returns the rosters in hand, oldest first. There is always one.
+func (l *Epochs) List() []Epoch {
+	list := make([]Epoch, len(l.list))
+	for i, t := range l.list {
+		list[i] = t.Epoch
 	}
-	return terms
+	return list
 }
 
-func (l *Line) find(fingerprint roster.Fingerprint) *term {
-	for _, t := range l.terms {
+func (l *Epochs) find(fingerprint roster.Fingerprint) *epoch {
+	for _, t := range l.list {
 		if t.Fingerprint == fingerprint {
 			return t
 		}
@@ -150,12 +149,12 @@ func (l *Line) find(fingerprint roster.Fingerprint) *term {
 }
 
 // latest returns the newest roster that is sure to take over, if any.
-func (l *Line) latest() *term { return l.ownerOf(Undecided - 1) }
+func (l *Epochs) latest() *epoch { return l.ownerOf(Undecided - 1) }
 
 // ownerOf returns the roster that serves a slot as far as this relay knows, if any.
 // Should that be out of date, the roster's own voters are no longer there to help.
-func (l *Line) ownerOf(slot auction.Slot) *term {
-	for _, t := range slices.Backward(l.terms) {
+func (l *Epochs) ownerOf(slot auction.Slot) *epoch {
+	for _, t := range slices.Backward(l.list) {
 		if t.decided() && t.From <= slot {
 			return t
 		}
@@ -164,47 +163,45 @@ func (l *Line) ownerOf(slot auction.Slot) *term {
 }
 
 // candidate returns the roster that is waiting to take over, if any.
-func (l *Line) candidate() *term {
-	if last := len(l.terms) - 1; last >= 0 && !l.terms[last].decided() {
-		return l.terms[last]
+func (l *Epochs) candidate() *epoch {
+	if last := len(l.list) - 1; last >= 0 && !l.list[last].decided() {
+		return l.list[last]
 	}
 	return nil
 }
 
-func (l *Line) add(held Term, saved paxos.Pact) *term {
-	t := &term{Term: held, pact: saved}
+func (l *Epochs) add(held Epoch, saved paxos.Pact) *epoch {
+	t := &epoch{Epoch: held, pact: saved}
 	if key, listed := t.Keys[l.config.Node.Self]; listed && key == l.config.Key {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Pact, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
 		t.node = node.New(config, l.now)
 		t.node.SetFirstSlot(t.From)
-		t.node.SetWritable(l.writable)
 	}
-	at, _ := slices.BinarySearchFunc(l.terms, t.Version, func(t *term, version uint32) int { return int(t.Version) - int(version) })
-	l.terms = slices.Insert(l.terms, at, t)
+	at, _ := slices.BinarySearchFunc(l.list, t.Version, func(t *epoch, version uint32) int { return int(t.Version) - int(version) })
+	l.list = slices.Insert(l.list, at, t)
 	l.changed = true
-	if t.node != nil && l.view != nil {
-		l.take(t, t.node.Observe(l.now, *l.view))
-	}
+	l.stepNode(t, l.writable)
+	l.stepNode(t, l.observed)
 	return t
 }
 
-func (l *Line) remove(t *term) {
+func (l *Epochs) remove(t *epoch) {
 	if t.node != nil {
 		l.retired = l.retired.Plus(t.node.Status(l.now).Counts)
 	}
-	l.terms = slices.DeleteFunc(l.terms, func(other *term) bool { return other == t })
+	l.list = slices.DeleteFunc(l.list, func(other *epoch) bool { return other == t })
 	l.changed, l.unsaved = true, true
 }
 
-func (l *Line) begin(now node.Time) {
+func (l *Epochs) begin(now node.Time) {
 	l.now = now
 	clear(l.effects)
 	l.effects = l.effects[:0]
 }
 
 // take passes a node's effects on, marked with its roster.
-func (l *Line) take(t *term, effects []host.Effect) {
+func (l *Epochs) take(t *epoch, effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
 		case host.Send:
@@ -219,8 +216,6 @@ func (l *Line) take(t *term, effects []host.Effect) {
 		case node.Publish:
 			e.Roster = t.Fingerprint
 			effect = e
-		case node.Validate:
-			l.uploads[e.Request] = t
 		case node.Forget:
 			l.oldest = max(l.oldest, e.Oldest)
 		case node.SavePact:
@@ -232,14 +227,14 @@ func (l *Line) take(t *term, effects []host.Effect) {
 }
 
 // finish acts on whatever the event has changed about the rosters.
-func (l *Line) finish() []host.Effect {
+func (l *Epochs) finish() []host.Effect {
 	if l.unsaved {
 		l.followPacts()
 		l.save()
 	}
 	if l.changed {
 		l.changed = false
-		l.effects = append(l.effects, Changed{Terms: l.Terms()})
+		l.effects = append(l.effects, Changed{Epochs: l.List()})
 	}
 	return l.effects
 }

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Event is one of the types in this file: something that has happened. During a roster
+// change a relay runs two nodes, and an event goes to both unless it is a Request or a Result.
+type Event any
+
+// Request is an event from a client. It goes to the node whose roster serves its slot.
+type Request interface {
+	Asks() (host.RequestID, auction.Slot)
+}
+
+// Result is an event that goes only to the node whose effect it reports on.
+type Result interface {
+	AskedBy() roster.Fingerprint
+}
+
+// Step takes in an event, and returns what the caller must do about it.
+func (n *Node) Step(now Time, event Event) []host.Effect {
+	n.begin(now)
+	switch e := event.(type) {
+	case Tick:
+		n.tick()
+	case Received:
+		n.unwrap(e.From, e.Message, e.Cargo)
+	case Observed:
+		n.observe(e.View)
+
+	case Offer:
+		n.offer(admission.Offer(e))
+	case Validated:
+		n.validated(e.Request, e.Upload, e.Refusal)
+	case Kept:
+		n.kept(e.ID, e.Synced)
+
+	case Header:
+		n.header(e.Request, e.Key, e.Moment)
+
+	case Deliver:
+		n.deliver(e.Request, e.Block, e.Reveal, e.Transit)
+	case ReadBack:
+		n.readBack(e.Request, e.Slot, e.BlockHash, e.Builder)
+	case LookedUp:
+		n.lookedUp(e.Lookup, e.OnDisk)
+	case Published:
+		n.published(e.Publish, e.Verdict, e.Detail)
+
+	case SlotSaved:
+		n.slotSaved(e.Slot, e.Synced)
+	case Writable:
+		n.writable = bool(e)
+	case Damaged:
+		n.damaged()
+	default:
+		panic(fmt.Sprintf("node: %T is not an event", event))
+	}
+	return n.finish()
+}
+
+// Tick says that NextWake has come.
+type Tick struct{}
+
+// Received is a message from a peer.
+type Received struct {
+	From    roster.RelayID
+	Message message.Message
+	// Cargo is the payload that it was shipped with, if any, which is now in memory.
+	Cargo *Cargo
+}
+
+// Observed is a new view from this relay's own beacon nodes.
+type Observed struct{ View auction.FeedView }
+
+// A bid's path.
+
+// Offer is a builder's bid, of which nothing has been checked yet.
+type Offer admission.Offer
+
+func (e Offer) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Key.Slot }
+
+// Validated reports how a Validate went: with an upload, or with a refusal.
+type Validated struct {
+	Request host.RequestID
+	Upload  admission.Upload
+	Refusal *auction.Refusal
+}
+
+// Kept reports how a Keep went.
+type Kept struct {
+	ID     auction.Hash
+	Synced bool
+}
+
+// Headers.
+
+// Header asks for an auction's winner. Relays that are given the same Moment,
+// a wall time that may be nil for now, name the same winner.
+type Header struct {
+	Request host.RequestID
+	Key     auction.Key
+	Moment  *time.Duration
+}
+
+func (e Header) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Key.Slot }
+
+// Delivery.
+
+// Deliver publishes a signed block. If the answer is to reveal the payload, it
+// waits until the block has had a head start, allowing Transit for the answer's journey.
+type Deliver struct {
+	Request host.RequestID
+	Block   SignedBlock
+	Reveal  bool
+	Transit time.Duration
+}
+
+func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Block.Slot }
+
+// ReadBack fetches a builder's own bid, from any slot.
+type ReadBack struct {
+	Request   host.RequestID
+	Slot      auction.Slot
+	BlockHash auction.Hash
+	Builder   auction.PublicKey
+}
+
+func (e ReadBack) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Slot }
+
+// LookedUp reports the bids that a Lookup found on disk.
+type LookedUp struct {
+	Lookup Lookup
+	OnDisk []*auction.Bid
+}
+
+func (e LookedUp) AskedBy() roster.Fingerprint { return e.Lookup.Roster }
+
+// Published reports how a Publish went.
+type Published struct {
+	Publish Publish
+	Verdict auction.Verdict
+	Detail  string
+}
+
+func (e Published) AskedBy() roster.Fingerprint { return e.Publish.Roster }
+
+// The disk.
+
+// SlotSaved reports how a SaveSlot went.
+type SlotSaved struct {
+	Slot   auction.Slot
+	Synced bool
+}
+
+// Writable says whether the disk has room for payloads, so that peers pick other holders if not.
+type Writable bool
+
+// Damaged reports that the disk has lost bids during this run.
+type Damaged struct{}
