@@ -2,6 +2,8 @@ package message
 
 import "github.com/tollgate-relay/tollgate/internal/core/auction"
 
+var _ = kinds.Add(&Seek{}, &Found{}, &Fetch{}, &Parcel{}, &Claim{}, &ClaimVote{}, &PublishFor{}, &Published{})
+
 // Seek asks a voter what it knows of a block.
 type Seek struct {
 	Asked     Stamp

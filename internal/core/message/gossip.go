@@ -11,6 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
 
+var _ = kinds.Add(&Pull{}, &State{}, &Stored{})
+
 // Pull asks a peer for whatever the sender lacks.
 type Pull struct {
 	Asked       Stamp

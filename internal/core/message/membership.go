@@ -6,6 +6,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
+var _ = kinds.Add(&Under{}, &Parley{}, &Pledge{}, &WhichRoster{}, &InForce{})
+
 // Under says which roster a message belongs to. Two run side by side during a change.
 type Under struct {
 	Roster roster.Fingerprint

@@ -8,7 +8,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Message is a pointer to one of the types listed in codec.go.
+var _ = kinds.Add(&Via{})
+
+// Message is a pointer to one of the types that a file of this package adds to kinds.
 type Message any
 
 // Stamp is the moment at which a question was asked, on the asker's monotonic

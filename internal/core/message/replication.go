@@ -6,6 +6,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
+var _ = kinds.Add(&Want{}, &Turn{}, &Launch{}, &Copy{}, &Held{}, &Receipt{}, &Vote{})
+
 // Want tells the region's gate of the best bid waiting at the sender.
 type Want struct {
 	Key  auction.Key

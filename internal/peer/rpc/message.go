@@ -1,55 +1,37 @@
 package rpc
 
 import (
-	"encoding/binary"
-	"math"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 )
 
+type kind uint8
+
 const (
-	kindRequest byte = iota
+	kindRequest kind = iota
 	kindReply
 	kindFailure
 )
 
-const (
-	fixedHeaderSize = 12
-	maxHeaderSize   = fixedHeaderSize + math.MaxUint8
-)
+// maxHeaderSize allows for a method's name of 255 bytes.
+const maxHeaderSize = 300
 
 // message is a request or its answer. Only a request has a timeout and a method.
 type message struct {
-	kind    byte
-	id      uint64
-	timeout time.Duration
-	method  Method
-	body    []byte
+	Kind    kind
+	ID      uint64
+	Timeout time.Duration
+	Method  Method
+	body    []byte // follows the encoded fields
 }
 
 func failure(id uint64, err error) message {
-	return message{kind: kindFailure, id: id, body: []byte(err.Error())}
+	return message{Kind: kindFailure, ID: id, body: []byte(err.Error())}
 }
 
-// header returns all that comes before the body.
-func (m message) header() []byte {
-	dst := binary.BigEndian.AppendUint64([]byte{m.kind}, m.id)
-	dst = binary.BigEndian.AppendUint16(dst, uint16(m.timeout.Milliseconds()))
-	return append(append(dst, byte(len(m.method))), m.method...)
-}
-
-func parseMessage(data []byte) (message, bool) {
-	if len(data) < fixedHeaderSize || data[0] > kindFailure {
-		return message{}, false
-	}
-	end := fixedHeaderSize + int(data[fixedHeaderSize-1])
-	if end > len(data) {
-		return message{}, false
-	}
-	return message{
-		kind:    data[0],
-		id:      binary.BigEndian.Uint64(data[1:]),
-		timeout: time.Duration(binary.BigEndian.Uint16(data[9:])) * time.Millisecond,
-		method:  string(data[fixedHeaderSize:end]),
-		body:    data[end:],
-	}, true
+func parseMessage(data []byte) (m message, ok bool) {
+	body, err := codec.UnmarshalFirst(data, &m)
+	m.body = body
+	return m, err == nil && m.Kind <= kindFailure
 }

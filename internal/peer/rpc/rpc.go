@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
@@ -103,12 +104,12 @@ func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, r
 	defer stop()
 	for retry := firstRetry; ctx.Err() == nil; retry = min(retry*3/2, lastRetry) {
 		wait := retry
-		if e.send(to, message{kind: kindRequest, id: call.id, timeout: timeLeft(ctx), method: method, body: request}, e.urgency(method)) {
+		if e.send(to, message{Kind: kindRequest, ID: call.id, Timeout: timeLeft(ctx), Method: method, body: request}, e.urgency(method)) {
 			wait = bulkRetry
 		}
 		select {
 		case answer := <-answers:
-			if answer.kind == kindFailure {
+			if answer.Kind == kindFailure {
 				return nil, &RemoteError{string(answer.body)}
 			}
 			return answer.body, nil
@@ -140,7 +141,7 @@ func (e *Endpoint) await(call callID) (answers chan message, stop func()) {
 
 // send reports whether the message was large enough to go as bulk.
 func (e *Endpoint) send(to roster.RelayID, m message, urgency transport.Urgency) (bulk bool) {
-	header := m.header()
+	header := codec.Marshal(&m)
 	if len(header)+len(m.body) > transport.MaxControlSize {
 		e.transport.SendBulk(to, transport.Calls, [][]byte{header, m.body}, urgency)
 		return true
@@ -154,10 +155,10 @@ func (e *Endpoint) receive(from roster.RelayID, data []byte) {
 	if !ok {
 		return
 	}
-	call := callID{from, m.id}
+	call := callID{from, m.ID}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if m.kind == kindRequest {
+	if m.Kind == kindRequest {
 		e.admit(call, m)
 	} else if answers, ok := e.waiting[call]; ok {
 		delete(e.waiting, call)
@@ -167,11 +168,11 @@ func (e *Endpoint) receive(from roster.RelayID, data []byte) {
 
 // admit starts a request's handler, or refuses it. The caller holds e.mu.
 func (e *Endpoint) admit(call callID, request message) {
-	handler, known := e.handlers[request.method]
+	handler, known := e.handlers[request.Method]
 	switch _, repeat := e.serving[call]; {
 	case repeat:
 	case !known:
-		e.send(call.peer, failure(call.id, fmt.Errorf("unknown method %q", request.method)), transport.Urgent)
+		e.send(call.peer, failure(call.id, fmt.Errorf("unknown method %q", request.Method)), transport.Urgent)
 	case len(e.serving) >= maxServing:
 		e.send(call.peer, failure(call.id, fmt.Errorf("busy with %d calls", maxServing)), transport.Urgent)
 	default:
@@ -181,13 +182,13 @@ func (e *Endpoint) admit(call callID, request message) {
 }
 
 func (e *Endpoint) serve(call callID, handler Handler, request message) {
-	ctx, cancel := context.WithTimeout(context.Background(), min(request.timeout, maxHandlerTime))
+	ctx, cancel := context.WithTimeout(context.Background(), min(request.Timeout, maxHandlerTime))
 	defer cancel()
 	body, err := handler(ctx, call.peer, request.body)
 	if err == nil && len(body) > maxBodySize {
 		err = fmt.Errorf("the reply of %d bytes is too long", len(body))
 	}
-	answer := message{kind: kindReply, id: call.id, body: body}
+	answer := message{Kind: kindReply, ID: call.id, body: body}
 	if err != nil {
 		answer = failure(call.id, err)
 	}
@@ -196,7 +197,7 @@ func (e *Endpoint) serve(call callID, handler Handler, request message) {
 		defer e.mu.Unlock()
 		delete(e.serving, call)
 	}
-	if e.send(call.peer, answer, e.urgency(request.method)) {
+	if e.send(call.peer, answer, e.urgency(request.Method)) {
 		time.AfterFunc(bulkRetry, finish)
 	} else {
 		finish()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport/transporttest"
@@ -64,7 +65,7 @@ func TestRepeatsOfARunningCallAreIgnored(t *testing.T) {
 		return nil, nil
 	})
 	request := func(id uint8) []byte {
-		return append(message{kind: kindRequest, id: uint64(id), method: "wait"}.header(), id)
+		return append(codec.Marshal(&message{Kind: kindRequest, ID: uint64(id), Method: "wait"}), id)
 	}
 	server.receive(0, request(1))
 	require.EqualValues(t, 1, <-started)
@@ -75,10 +76,23 @@ func TestRepeatsOfARunningCallAreIgnored(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(append(message{kind: kindRequest, id: 1, timeout: time.Second, method: "get"}.header(), "body"...))
+	f.Add(append(codec.Marshal(&message{Kind: kindRequest, ID: 1, Timeout: time.Second, Method: "get"}), "body"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, ok := parseMessage(data); ok {
-			require.Equal(t, data, append(m.header(), m.body...))
+			again, _ := parseMessage(append(codec.Marshal(&m), m.body...))
+			require.Equal(t, m, again)
 		}
 	})
+}
+
+func TestAProcedureMayGainFields(t *testing.T) {
+	type older struct{ A int }
+	type newer struct{ A, B int }
+	caller, server := pair(t, shaper.Link{})
+	Procedure[older, older]("double").Handle(server, func(_ context.Context, _ roster.RelayID, request older) (older, error) {
+		return older{2 * request.A}, nil
+	})
+	reply, err := Procedure[newer, newer]("double").Call(t.Context(), caller, 1, newer{A: 2, B: 3})
+	require.NoError(t, err)
+	require.Equal(t, newer{A: 4}, reply)
 }

@@ -54,8 +54,8 @@ func newBulkSender(t *Transport, bitsPerSecond int64) *bulkSender {
 	}
 }
 
-func (b *bulkSender) enqueue(p *peer, src *source, urgency Urgency) {
-	x := &transfer{source: src, urgency: urgency, advanced: time.Now()}
+func (b *bulkSender) enqueue(ctx context.Context, p *peer, src *source, urgency Urgency) {
+	x := &transfer{wantedBy: ctx, source: src, urgency: urgency, advanced: time.Now()}
 	x.restart()
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -184,6 +184,7 @@ func (b *bulkSender) schedule(now time.Time) (next burst, wakeAt time.Time) {
 
 func (b *bulkSender) expire(now time.Time) {
 	for p := range b.active {
+		p.bulk.remove(func(x *transfer) bool { return x.wantedBy.Err() != nil })
 		b.t.counters.bulkDropped.Add(p.bulk.remove(func(x *transfer) bool { return x.hopeless(now) }))
 		if len(p.bulk.transfers) == 0 {
 			delete(b.active, p)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -107,7 +108,7 @@ func TestAnotherWireVersionIsLoggedOnce(t *testing.T) {
 	require.False(t, b.bob.answerGreeting(hello))
 	require.False(t, b.bob.answerGreeting(hello))
 	require.Equal(t, 1, bytes.Count(b.bobLog.Bytes(), []byte("another wire version")))
-	require.Contains(t, b.bobLog.String(), "ours=1 theirs=2")
+	require.Contains(t, b.bobLog.String(), fmt.Sprintf("ours=%d theirs=%d", WireVersion, WireVersion+1))
 }
 
 func FuzzUnsealedPacket(f *testing.F) {

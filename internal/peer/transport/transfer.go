@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/peer/erasure"
@@ -18,6 +19,7 @@ const (
 // answered. The first round has every data shard, and later ones what the answer asked for.
 type transfer struct {
 	*source
+	wantedBy   context.Context
 	urgency    Urgency
 	order      uint64
 	round      uint8

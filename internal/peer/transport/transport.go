@@ -152,12 +152,17 @@ func (t *Transport) Send(to roster.RelayID, ch Channel, msg []byte) {
 // blocks. The message is repaired until it arrives or has got nowhere for five seconds, and one
 // that needs a repair is overtaken by later ones.
 func (t *Transport) SendBulk(to roster.RelayID, ch Channel, parts [][]byte, urgency Urgency) {
+	t.SendBulkContext(context.Background(), to, ch, parts, urgency)
+}
+
+// SendBulkContext is SendBulk for a message of which no more is sent once ctx ends.
+func (t *Transport) SendBulkContext(ctx context.Context, to roster.RelayID, ch Channel, parts [][]byte, urgency Urgency) {
 	p, src := t.peer(to), newSource(ch, parts)
 	if p == nil || src.size > MaxMessageSize {
 		t.counters.bulkDropped.Add(1)
 		return
 	}
-	t.bulk.enqueue(p, src, urgency)
+	t.bulk.enqueue(ctx, p, src, urgency)
 }
 
 // HasPeer reports whether messages can be addressed to a relay.

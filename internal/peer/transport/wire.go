@@ -7,7 +7,7 @@ import (
 )
 
 // WireVersion changes whenever relays of two releases could not understand each other.
-const WireVersion = 1
+const WireVersion = 2
 
 // MaxPacketSize is the largest UDP payload sent: 1,500 bytes less the IPv6 and UDP headers.
 const MaxPacketSize = 1452
