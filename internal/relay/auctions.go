@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	parentPatience = 50 * time.Millisecond
 )
 
+var unannounced = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
+
 // auctions holds the Ethereum side of the open auctions, which the node treats as opaque.
 type auctions struct {
 	mu    sync.Mutex
@@ -26,6 +29,7 @@ type auctions struct {
 
 // terms is what a block must honour to enter an auction.
 type terms struct {
+	key        auction.Key
 	attributes *eth.Attributes
 	// atOpening is the proposer's registration when the auction opened. It is set,
 	// if there was one, once settled is closed.
@@ -43,7 +47,7 @@ func (r *Relay) opened(opening auction.Opening) {
 		r.log.Error("unreadable payload attributes", "slot", opening.Key.Slot, "error", err)
 		return
 	}
-	t := &terms{attributes: attributes, settled: make(chan struct{}), parentAwaited: make(chan struct{})}
+	t := &terms{key: opening.Key, attributes: attributes, settled: make(chan struct{}), parentAwaited: make(chan struct{})}
 	r.auctions.put(t)
 	r.beacon.Watch(opening.Key, attributes.ParentRoot)
 	go r.lookUpParent(t)
@@ -71,6 +75,23 @@ func (r *Relay) lookUpParent(t *terms) {
 		r.log.Warn("bids' gas limits went unchecked: no beacon node gave the parent block", "slot", t.attributes.Slot, "error", err)
 	}
 	t.parentGasLimit.Store(limit)
+}
+
+// suitedTo returns the attributes, and the proposer's registration under each, that a trace
+// could have been built on. Only its payload can tell them apart.
+func (r *Relay) suitedTo(trace *eth.SignedTrace) (attributes []*eth.Attributes, registrations []eth.Registration, err error) {
+	for _, t := range r.auctions.on(trace.Key()) {
+		registration, unsuited := r.registrationFor(t, trace)
+		if unsuited == nil {
+			attributes, registrations = append(attributes, t.attributes), append(registrations, registration)
+		} else if err == nil || t.attributes.Proposer == trace.Proposer {
+			err = unsuited
+		}
+	}
+	if len(attributes) > 0 {
+		return attributes, registrations, nil
+	}
+	return nil, nil, cmp.Or(err, error(unannounced))
 }
 
 // registrationFor returns the registration that a bid honours. One that changes
@@ -101,13 +122,30 @@ func (a *auctions) put(t *terms) {
 	if a.terms == nil {
 		a.terms = map[auction.Key]*terms{}
 	}
-	a.terms[t.attributes.Key()] = t
+	a.terms[t.key] = t
 }
 
+// get returns an auction's terms, or nil. A bare key gets any for its slot and parent.
 func (a *auctions) get(key auction.Key) *terms {
+	for _, t := range a.on(key) {
+		if key == t.key || key == key.Bare() {
+			return t
+		}
+	}
+	return nil
+}
+
+// on returns the terms of every auction for a key's slot and parent.
+func (a *auctions) on(key auction.Key) (rivals []*terms) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.terms[key]
+	for _, t := range a.terms {
+		if t.key.Bare() == key.Bare() {
+			rivals = append(rivals, t)
+		}
+	}
+	slices.SortFunc(rivals, func(a, b *terms) int { return a.key.Compare(b.key) })
+	return rivals
 }
 
 func (a *auctions) newest() (slot auction.Slot) {

@@ -30,11 +30,7 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, holders trans
 	if err != nil {
 		return upload, err
 	}
-	terms := r.auctions.get(trace.Key())
-	if terms == nil {
-		return upload, auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
-	}
-	registration, err := r.registrationFor(terms, trace)
+	announced, registrations, err := r.suitedTo(trace)
 	if err != nil {
 		return upload, err
 	}
@@ -49,11 +45,13 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, holders trans
 	if listed {
 		r.sendAhead(trace.Slot, p, holders, r.simulator != nil)
 	}
-	bid, err := r.validator.Validate(*trace, p, terms.attributes, registration)
+	builtOn := r.validator.BuiltOn(*trace, p, announced)
+	attributes, registration := announced[builtOn], registrations[builtOn]
+	bid, err := r.validator.Validate(*trace, p, attributes, registration)
 	if err != nil {
 		return upload, err
 	}
-	if err := r.simulate(ctx, fork, p, terms.attributes, registration.GasLimit); err != nil {
+	if err := r.simulate(ctx, fork, p, attributes, registration.GasLimit); err != nil {
 		return upload, err
 	}
 	if !listed {

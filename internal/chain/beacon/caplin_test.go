@@ -28,7 +28,7 @@ func TestCaplinsEventsOpenAuctions(t *testing.T) {
 		view := viewAt(slot.Start)
 		require.NotEmpty(t, slot.Final().Attributes.Withdrawals)
 		require.Contains(t, view.Openings, slot.Final().Attributes.Opening())
-		require.Equal(t, []auction.Key{slot.Parents[0].Key()}, view.Abandoned)
+		require.Equal(t, []auction.Key{slot.Parents[0].Attributes.Opening().Key}, view.Abandoned)
 	})
 }
 

@@ -75,7 +75,7 @@ func (f *feed) announce(a eth.Attributes) {
 	f.forks.onAttributes(a.ParentRoot, a.ParentNumber)
 	a.Proposer = f.keyOf(a.ProposerIndex)
 	f.announced = slices.DeleteFunc(f.announced, func(old eth.Attributes) bool {
-		return old.Key() == a.Key()
+		return old.Key() == a.Key() && old.ParentRoot == a.ParentRoot
 	})
 	f.announced = append(f.announced, a)
 
@@ -138,26 +138,32 @@ func ranked(feeds []*feed) []*feed {
 
 // viewOf merges the feeds. Any of them can open an auction, and the best one
 // that knows of it says whether it is abandoned. If none does, the best of all
-// says so, unless it is stuck in an earlier slot.
+// says so, unless it is stuck in an earlier slot. Of the live attributes for one
+// slot and parent, only the best feed's latest count, so that a node can correct itself.
 func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.FeedView) {
 	var latest auction.Slot
 	for _, f := range feeds {
 		view.Connected = view.Connected || f.connected
 		latest = max(latest, f.latest)
 	}
-	seen := map[auction.Key]bool{}
+	seen, live := map[auction.Key]bool{}, map[auction.Key]bool{}
 	feeds = ranked(feeds)
 	for _, f := range feeds {
-		for _, a := range f.announced {
-			key := a.Key()
-			if seen[key] || a.Slot+openSlots <= latest || a.Proposer == (auction.PublicKey{}) {
+		for _, a := range slices.Backward(f.announced) {
+			opening := a.Opening()
+			if seen[opening.Key] || a.Slot+openSlots <= latest || a.Proposer == (auction.PublicKey{}) {
 				continue
 			}
-			seen[key] = true
-			view.Openings = append(view.Openings, a.Opening())
-			if f.forks.isOrphaned(a.ParentRoot) {
-				view.Abandoned = append(view.Abandoned, key)
+			seen[opening.Key] = true
+			switch {
+			case f.forks.isOrphaned(a.ParentRoot):
+				view.Abandoned = append(view.Abandoned, opening.Key)
+			case live[a.Key()]:
+				continue
+			default:
+				live[a.Key()] = true
 			}
+			view.Openings = append(view.Openings, opening)
 		}
 	}
 	for key, parentRoot := range hearsay {

@@ -150,10 +150,10 @@ func requireViewMatches(t *testing.T, events []*history.ChainEvent, view auction
 		}
 	}
 	for _, opening := range view.Openings {
-		got[opening.Key] = false
+		got[opening.Key.Bare()] = false
 	}
 	for _, key := range view.Abandoned {
-		got[key] = true
+		got[key.Bare()] = true
 	}
 	require.Equal(t, want, got)
 }
@@ -162,7 +162,7 @@ func requireViewHasPlan(t *testing.T, slot *chain.Slot, at time.Time, view aucti
 	for _, parent := range slot.Parents {
 		if !parent.Announced.After(at) {
 			require.Contains(t, view.Openings, parent.Attributes.Opening())
-			require.Equal(t, parent.LiveAt(at), !slices.Contains(view.Abandoned, parent.Key()))
+			require.Equal(t, parent.LiveAt(at), !slices.Contains(view.Abandoned, parent.Attributes.Opening().Key))
 		}
 	}
 }
@@ -176,7 +176,7 @@ func TestSecondNodeCoversForAStalledOne(t *testing.T) {
 		viewAt(plan.Slot(1).Start)
 
 		resume := first.Stall()
-		require.Equal(t, []auction.Key{plan.Slot(3).Parents[0].Key()}, viewAt(plan.Slot(3).Start).Abandoned)
+		require.Equal(t, []auction.Key{plan.Slot(3).Parents[0].Attributes.Opening().Key}, viewAt(plan.Slot(3).Start).Abandoned)
 		require.Contains(t, client.Status()[0].Problem, "no payload attributes")
 		require.True(t, client.Status()[1].Connected)
 

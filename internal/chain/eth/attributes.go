@@ -1,8 +1,10 @@
 package eth
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -31,7 +33,7 @@ type Attributes struct {
 	Withdrawals   []Withdrawal
 }
 
-// Key returns the auction that the attributes open.
+// Key returns the slot and parent of the auction that the attributes open. Opening has its whole key.
 func (a *Attributes) Key() auction.Key { return auction.Key{Slot: a.Slot, Parent: a.ParentHash} }
 
 // packedFields lists the fixed-size fields that an Opening has no place of its own for.
@@ -46,7 +48,9 @@ func (a *Attributes) Opening() auction.Opening {
 	for _, field := range append(a.packedFields(), a.Withdrawals) {
 		packed, _ = binary.Append(packed, binary.LittleEndian, field) // fails only on types of no fixed size
 	}
-	return auction.Opening{Key: a.Key(), Proposer: a.Proposer, Attributes: packed}
+	key := a.Key()
+	key.Attributes = sha256.Sum256(slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(a.Slot)), a.ParentHash[:], a.Proposer[:], packed))
+	return auction.Opening{Key: key, Proposer: a.Proposer, Attributes: packed}
 }
 
 var errBadOpening = errors.New("opening holds malformed payload attributes")

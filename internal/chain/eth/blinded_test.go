@@ -34,7 +34,7 @@ func TestBidBecomesAPublishableBlock(t *testing.T) {
 				require.NoError(t, err)
 				require.NoError(t, block.Verify(f.network, f.attributes.Proposer))
 				require.Equal(t, bid.Seal, block.Seal)
-				require.Equal(t, bid.Key, block.Key())
+				require.Equal(t, bid.Key.Bare(), block.Key())
 				require.Equal(t, signed.SSZ(), block.SSZ())
 
 				contents, err := eth.BlockContents(fork, block, s.Payload)

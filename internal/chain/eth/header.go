@@ -42,7 +42,7 @@ func newOffer(header *deneb.ExecutionPayloadHeader, commitments []deneb.KZGCommi
 }
 
 // newBid summarises a payload that has passed validation.
-func newBid(fork Fork, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
+func newBid(fork Fork, key auction.Key, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
 	header := binary.LittleEndian.AppendUint32([]byte{byte(fork)}, uint32(len(b.Transactions)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.Blobs)))
 	header = frame.Trace.Append(header)
@@ -58,7 +58,7 @@ func newBid(fork Fork, p payload.Payload, b *submission.Body, frame *Frame, tran
 	}
 	return &auction.Bid{
 		ID:     frame.Trace.ID(),
-		Key:    frame.Trace.Key(),
+		Key:    key,
 		Rank:   frame.Trace.Rank(),
 		Root:   p.Root(),
 		Seal:   rootOf(offer),
@@ -116,7 +116,7 @@ func ParseHeader(bid *auction.Bid) (*Header, error) {
 		return nil, fmt.Errorf("bid header: %w", err)
 	}
 	block := h.offer.Header
-	if h.trace.ID() != bid.ID || h.trace.Key() != bid.Key || h.trace.Rank() != bid.Rank || auction.Hash(block.BlockHash) != h.trace.BlockHash {
+	if h.trace.ID() != bid.ID || h.trace.Key() != bid.Key.Bare() || h.trace.Rank() != bid.Rank || auction.Hash(block.BlockHash) != h.trace.BlockHash {
 		return nil, errors.New("bid header belongs to another bid")
 	}
 	h.BlockNumber, h.Timestamp, h.NumBlobs = block.BlockNumber, block.Timestamp, len(h.offer.BlobKZGCommitments)

@@ -63,7 +63,7 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 	if err := v.blobs.check(fork, trace.Slot, b.Blobs, digest.versionedHashes, v.AskElsewhere); err != nil {
 		return nil, err
 	}
-	return newBid(fork, p, b, frame, digest.sszRoot)
+	return newBid(fork, attributes.Opening().Key, p, b, frame, digest.sszRoot)
 }
 
 // Preview returns a payload without its blobs, and whether any of those has yet to be

@@ -41,18 +41,6 @@ func (v Value) Big() *big.Int { return new(big.Int).SetBytes(v[:]) }
 
 func (v Value) String() string { return v.Big().String() }
 
-// Key names one auction: a slot on one fork of the chain.
-type Key struct {
-	_      struct{} `cbor:",toarray"`
-	Slot   Slot
-	Parent Hash
-}
-
-// Compare orders keys by slot, then parent.
-func (k Key) Compare(other Key) int {
-	return cmp.Or(cmp.Compare(k.Slot, other.Slot), k.Parent.Compare(other.Parent))
-}
-
 // Rank is a bid's place in its auction. It holds signed fields only, so every
 // relay orders two bids alike whichever it saw first.
 type Rank struct {

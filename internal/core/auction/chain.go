@@ -14,7 +14,8 @@ type Opening struct {
 type FeedView struct {
 	// Connected is false while no beacon node is reachable and in sync.
 	Connected bool
-	Openings  []Opening
+	// Openings has, for each slot and parent, at most one that is not abandoned.
+	Openings []Opening
 	// Abandoned lists the auctions whose parent a reorg has taken off the
 	// chain. A reorg back removes them from the list.
 	Abandoned []Key

@@ -37,6 +37,7 @@ var (
 
 func (n *Node) offer(offer admission.Offer) {
 	n.counts.Offers++
+	offer.Key = n.place(offer.Key, &offer.Rank)
 	l := n.findLot(offer.Key)
 	refusal := n.screen(l, &offer)
 	if refusal == nil && n.config.CloseAt != nil && n.NetworkTime > n.SlotStart(offer.Key.Slot)+*n.config.CloseAt {
@@ -123,12 +124,27 @@ func (n *Node) turnAway(offers []*admission.Waiting, refusal *auction.Refusal) {
 	}
 }
 
+// evict refuses offers that cannot win an auction, unless they may belong to one of its rivals.
+func (n *Node) evict(l *lot, offers []*admission.Waiting, refusal *auction.Refusal) {
+	for i, w := range offers {
+		if w.Upload == nil {
+			w.Key = n.place(w.Key, &w.Rank)
+		}
+		if rival := n.findLot(w.Key); rival != l && rival.isOpen() {
+			n.requeue(rival, w)
+			n.WakeAt(n.Now)
+		} else {
+			n.turnAway(offers[i:i+1], refusal)
+		}
+	}
+}
+
 func (n *Node) tickAdmission() {
 	n.early = slices.DeleteFunc(n.early, n.settleEarly)
 	for _, l := range n.window.lots {
 		if l.queue.Len() > 0 {
 			if refusal := n.whyShut(l.key); refusal != nil {
-				n.turnAway(l.queue.TakeIf(everyOffer), refusal)
+				n.evict(l, l.queue.TakeIf(everyOffer), refusal)
 			}
 			n.turnAway(l.queue.TakeOlder(n.Now-waitLimit), waitedLong)
 			n.advanceQueue(l)
@@ -139,6 +155,7 @@ func (n *Node) tickAdmission() {
 
 // settleEarly queues or refuses an offer that came before its auction opened, if it can yet.
 func (n *Node) settleEarly(w *admission.Waiting) (settled bool) {
+	w.Key = n.place(w.Key, &w.Rank)
 	l := n.findLot(w.Key)
 	if l.isOpen() {
 		n.requeue(l, w)

@@ -167,7 +167,7 @@ func (n *Node) onState(from host.Route, state *message.State) {
 		return
 	}
 	for _, opening := range state.Openings {
-		n.open(opening, false)
+		n.open(opening)
 	}
 	for i := range state.Steps {
 		n.onStored(&state.Steps[i])

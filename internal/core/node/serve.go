@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	disputed  = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether a reorg has taken this parent off the chain")
+	disputed  = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether this parent is on the chain, or on its payload attributes")
 	forfeited = auction.Refuse(auction.Unavailable, "too many relays restarted during this slot's auction to be sure of its best bid")
 )
 
@@ -48,11 +48,12 @@ func (n *Node) header(request host.RequestID, key auction.Key, moment *time.Dura
 }
 
 func (n *Node) serve(ask headerAsk) (answered bool) {
-	refusal := n.whyNotServe(ask.key)
+	key, standing := n.choose(ask.key)
+	refusal := n.whyNotServe(key, standing)
 	switch {
 	case refusal == nil:
 		answer := host.Answer{Request: ask.request}
-		if l := n.findLot(ask.key); l != nil {
+		if l := n.findLot(key); l != nil {
 			answer.Bid = l.register.Winner(ask.asOf, n.Now)
 		}
 		n.Emit(answer)
@@ -65,8 +66,7 @@ func (n *Node) serve(ask headerAsk) (answered bool) {
 }
 
 // whyNotServe returns the reason, if any, why this relay cannot name an auction's winner.
-func (n *Node) whyNotServe(key auction.Key) *auction.Refusal {
-	standing := n.standing(key)
+func (n *Node) whyNotServe(key auction.Key, standing tips.Standing) *auction.Refusal {
 	switch {
 	case key.Slot < n.window.oldest:
 		return pastSlot
@@ -95,9 +95,11 @@ func (n *Node) inTouch() bool { return n.freshFor(noSlot - 1) }
 func (n *Node) slotToServe() auction.Slot { return max(n.window.newest, 1) }
 
 func (n *Node) standing(key auction.Key) tips.Standing {
-	return n.tips.Judge(key, func(region roster.Region) bool {
-		return n.Now-n.freshness.Region(region, key.Slot) < maxStaleness
-	})
+	return n.tips.Judge(key, n.freshRegions(key.Slot))
+}
+
+func (n *Node) freshRegions(slot auction.Slot) func(roster.Region) bool {
+	return func(region roster.Region) bool { return n.Now-n.freshness.Region(region, slot) < maxStaleness }
 }
 
 func (n *Node) tickServing() {
@@ -112,7 +114,10 @@ func (n *Node) announceLeader(l *lot) {
 	if wait, pending := l.register.NextChange(n.NetworkTime, n.Now); pending {
 		n.WakeAt(n.Now + wait)
 	}
-	if winner := l.register.Winner(n.NetworkTime, n.Now); winner != l.leader && winner != nil && n.whyNotServe(l.key) == nil {
+	key, standing := n.choose(l.key)
+	if key != l.key {
+		l.leader = nil
+	} else if winner := l.register.Winner(n.NetworkTime, n.Now); winner != l.leader && winner != nil && n.whyNotServe(key, standing) == nil {
 		l.leader = winner
 		n.Emit(Leading{Bid: winner})
 	}

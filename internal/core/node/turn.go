@@ -202,6 +202,9 @@ func (n *Node) validated(request host.RequestID, upload admission.Upload, refusa
 	delete(n.uploading, request)
 	n.sources.EndUpload(w, refusal, n.Now)
 	w.Upload = &upload
+	if refusal == nil {
+		w.Key = upload.Bid.Key
+	}
 	l := n.findLot(w.Key)
 	if l == nil {
 		n.turnAway([]*admission.Waiting{w}, pastSlot)

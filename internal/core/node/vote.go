@@ -19,7 +19,7 @@ type owedVote struct {
 
 func (n *Node) onLaunch(from host.Route, launch *message.Launch) {
 	if launch.Opening != nil {
-		n.open(*launch.Opening, false)
+		n.open(*launch.Opening)
 	}
 	l, r := n.learn(&launch.Bid)
 	if l == nil {
@@ -72,7 +72,7 @@ func (n *Node) merge(l *lot, r *record, reveal time.Duration) {
 	// freshness cannot fall due before this deadline.
 	step := register.Step{Bid: r.bid, Reveal: reveal, Deadline: n.freshness.Majority(l.key.Slot) + maxStaleness}
 	if l.register.Merge(step, n.Now) {
-		n.turnAway(l.queue.TakeBelow(&r.bid.Rank), outbid)
+		n.evict(l, l.queue.TakeBelow(&r.bid.Rank), outbid)
 		n.pushDownstream(step)
 		n.payVotes(l)
 		n.announceLeader(l)

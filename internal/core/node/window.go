@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -30,10 +29,11 @@ type window struct {
 
 func newWindow() window { return window{records: map[auction.Hash]*record{}} }
 
-// lot is one auction: a slot and a parent.
+// lot is one auction.
 type lot struct {
 	key      auction.Key
 	opening  *auction.Opening
+	openedAt time.Duration
 	register register.Register
 	records  []*record
 	// leader is the bid last announced as Leading.
@@ -69,22 +69,22 @@ func (n *Node) observe(view auction.FeedView) {
 	for _, opening := range view.Openings {
 		// An opening far ahead would push the real auctions out of every relay's window.
 		if opening.Key.Slot <= n.SlotOnSale(max(n.Wall, n.NetworkTime))+1 {
-			n.open(opening, true)
+			n.open(opening)
 		}
 	}
 	n.WakeAt(n.Now)
 }
 
-// open starts an auction. A relay's own feed may correct the attributes; gossip may not.
-func (n *Node) open(opening auction.Opening, firstHand bool) {
+// open starts an auction that some relay's feed has announced.
+func (n *Node) open(opening auction.Opening) {
 	if n.findLot(opening.Key) == nil && n.parentsOf(opening.Key.Slot) >= maxParents {
 		return
 	}
 	l := n.lot(opening.Key)
-	if l == nil || l.opening != nil && (!firstHand || bytes.Equal(l.opening.Attributes, opening.Attributes)) {
+	if l == nil || l.opening != nil {
 		return
 	}
-	l.opening = &opening
+	l.opening, l.openedAt = &opening, n.Now
 	n.Emit(Opened{Opening: opening})
 	n.WakeAt(n.Now) // offers may be waiting for it
 }

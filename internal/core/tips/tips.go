@@ -1,5 +1,5 @@
-// Package tips decides whether a reorg has abandoned an auction's parent, from
-// what each voter's beacon nodes have seen.
+// Package tips decides, from what each voter's beacon nodes have seen, whether a reorg
+// has abandoned an auction's parent, and which payload attributes a parent is served with.
 package tips
 
 import (
@@ -15,7 +15,12 @@ type Tip struct {
 	Voter     roster.RelayID
 	Version   int64
 	Abandoned []auction.Key
+	// Announced has the attributes' digest of each live auction in the voter's feed.
+	Announced []auction.Hash
 }
+
+func (t *Tip) abandons(key auction.Key) bool  { return slices.Contains(t.Abandoned, key) }
+func (t *Tip) announces(key auction.Key) bool { return slices.Contains(t.Announced, key.Attributes) }
 
 // Standing is what is known of an auction's parent.
 type Standing uint8
@@ -24,7 +29,7 @@ const (
 	// Live means that no quorum can have seen the parent leave the chain.
 	Live Standing = iota
 	// Disputed means that feeds disagree, and too few regions can be heard to
-	// rule out that a quorum has seen a reorg.
+	// rule out that a quorum has seen a reorg, or announces other attributes.
 	Disputed
 	// Abandoned means that this relay's feed or a quorum has seen a reorg.
 	Abandoned
@@ -38,7 +43,7 @@ type Table struct {
 	// inherited is this voter's tip from before it restarted. Event streams do
 	// not replay, so its feed cannot tell it of those reorgs again.
 	inherited []auction.Key
-	own       []auction.Key
+	own       Tip
 	tips      []Tip // in the order of roster.AllVoters
 }
 
@@ -78,14 +83,20 @@ func (t *Table) reviseOwn(wall time.Duration, force bool) {
 	t.inherited = slices.DeleteFunc(t.inherited, func(key auction.Key) bool {
 		return slices.ContainsFunc(t.feed.Openings, func(o auction.Opening) bool { return o.Key == key })
 	})
-	own := slices.Concat(t.feed.Abandoned, t.inherited)
-	if !force && slices.Equal(own, t.own) {
+	own := Tip{Voter: t.self, Abandoned: slices.Concat(t.feed.Abandoned, t.inherited)}
+	for _, opening := range t.feed.Openings {
+		if !own.abandons(opening.Key) {
+			own.Announced = append(own.Announced, opening.Key.Attributes)
+		}
+	}
+	if !force && slices.Equal(own.Abandoned, t.own.Abandoned) && slices.Equal(own.Announced, t.own.Announced) {
 		return
 	}
 	t.own = own
 	if tip := t.tipOf(t.self); tip != nil {
 		// The clock only keeps a restarted voter from reusing a version.
-		*tip = Tip{Voter: t.self, Version: max(tip.Version+1, wall.Microseconds()), Abandoned: own}
+		own.Version = max(tip.Version+1, wall.Microseconds())
+		*tip = own
 	}
 }
 
@@ -115,14 +126,13 @@ func (t *Table) NewerThan(versions []int64) (newer []Tip) {
 
 // Judge says how an auction's parent stands, given which regions' tips are fresh.
 func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing {
-	if slices.Contains(t.own, key) {
+	if t.own.abandons(key) {
 		return Abandoned
 	}
-	abandons := func(tip Tip) bool { return slices.Contains(tip.Abandoned, key) }
-	if !slices.ContainsFunc(t.tips, abandons) {
+	if !slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.abandons(key) }) {
 		return Live
 	}
-	sawReorg := func(voter roster.RelayID) bool { return abandons(*t.tipOf(voter)) }
+	sawReorg := func(voter roster.RelayID) bool { return t.tipOf(voter).abandons(key) }
 	if t.roster.IsQuorum(sawReorg) {
 		return Abandoned
 	}
@@ -133,4 +143,37 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 		return Disputed
 	}
 	return Live
+}
+
+// Announces reports whether this relay's own feed has an auction live.
+func (t *Table) Announces(key auction.Key) bool { return t.own.announces(key) }
+
+// Choose picks the one to serve of several auctions that differ only in their attributes.
+// If it is disputed, the key is only the likeliest.
+func (t *Table) Choose(rivals []auction.Key, fresh func(roster.Region) bool) (auction.Key, Standing) {
+	live := slices.DeleteFunc(slices.Clone(rivals), func(key auction.Key) bool { return t.Judge(key, fresh) == Abandoned })
+	if len(live) == 0 {
+		return rivals[0], Abandoned
+	}
+	favoured := t.favoured(rivals)
+	if len(favoured) == 0 {
+		favoured = live
+	}
+	if len(favoured) == 1 && slices.Contains(live, favoured[0]) {
+		return favoured[0], t.Judge(favoured[0], fresh)
+	}
+	return live[max(0, slices.IndexFunc(live, t.Announces))], Disputed
+}
+
+// favoured returns the auction that a quorum announces, or else all that any feed does.
+func (t *Table) favoured(rivals []auction.Key) (announced []auction.Key) {
+	for _, key := range rivals {
+		if t.roster.IsQuorum(func(voter roster.RelayID) bool { return t.tipOf(voter).announces(key) }) {
+			return []auction.Key{key}
+		}
+		if t.Announces(key) || slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.announces(key) }) {
+			announced = append(announced, key)
+		}
+	}
+	return announced
 }

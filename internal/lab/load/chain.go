@@ -85,7 +85,7 @@ func (f *followed) update(view auction.FeedView, now time.Time) {
 	defer f.mu.Unlock()
 	for _, opening := range view.Openings {
 		slot := opening.Key.Slot
-		known := slices.ContainsFunc(f.slots[slot], func(p *chain.Parent) bool { return p.Key() == opening.Key })
+		known := slices.ContainsFunc(f.slots[slot], func(p *chain.Parent) bool { return p.Attributes.Opening().Key == opening.Key })
 		if attributes, err := eth.ParseAttributes(opening); err == nil && !known {
 			f.slots[slot] = append(slices.Clip(f.slots[slot]), &chain.Parent{Attributes: attributes, Announced: now})
 			maps.DeleteFunc(f.slots, func(old auction.Slot, _ []*chain.Parent) bool { return old+followedSlots < slot })
@@ -94,7 +94,7 @@ func (f *followed) update(view auction.FeedView, now time.Time) {
 	for slot, parents := range f.slots {
 		parents = slices.Clone(parents)
 		for i, p := range parents {
-			if p.LiveAt(now) == slices.Contains(view.Abandoned, p.Key()) {
+			if p.LiveAt(now) == slices.Contains(view.Abandoned, p.Attributes.Opening().Key) {
 				parents[i] = &chain.Parent{Attributes: p.Attributes, Announced: p.Announced, Flips: append(slices.Clip(p.Flips), now)}
 			}
 		}

@@ -95,10 +95,10 @@ func (n *fakeNetwork) judge(ctx context.Context, offer *ingest.Offer) (err error
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if best := n.best[bid.Key]; best != nil && best.Rank.Beats(&bid.Rank) {
+	if best := n.best[bid.Key.Bare()]; best != nil && best.Rank.Beats(&bid.Rank) {
 		return auction.Refuse(auction.Outbid, "a better bid is stored")
 	}
-	n.best[bid.Key], n.payloads[trace.BlockHash] = bid, pieces
+	n.best[bid.Key.Bare()], n.payloads[trace.BlockHash] = bid, pieces
 	for _, changed := range n.watchers {
 		changed(bid)
 	}

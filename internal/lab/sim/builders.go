@@ -79,7 +79,7 @@ func (w *world) offer(b *bid, r *relay) {
 	bidder.answered = func(a host.Answer) { w.checkBidAnswer(p, b, a) }
 	p.ask(bidder, func(request host.RequestID) node.Event {
 		return node.Offer{
-			Request: request, Key: b.Key, Rank: b.Rank, Source: fmt.Sprint(b.builder), Listed: b.builder != unlistedBuilder,
+			Request: request, Key: b.Key.Bare(), Rank: b.Rank, Source: fmt.Sprint(b.builder), Listed: b.builder != unlistedBuilder,
 		}
 	})
 }

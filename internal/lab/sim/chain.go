@@ -64,7 +64,7 @@ func (w *world) newKey(slot auction.Slot) auction.Key {
 	if w.chain.parents == nil {
 		w.chain = chain{parents: map[auction.Slot][]auction.Key{}, head: map[auction.Slot]auction.Key{}}
 	}
-	key := auction.Key{Slot: slot, Parent: hashOf(len(w.chain.parents[slot]) + 1)}
+	key := auction.Key{Slot: slot, Parent: hashOf(len(w.chain.parents[slot]) + 1), Attributes: hashOf(int(slot)<<8 + len(w.chain.parents[slot]) + 1)}
 	w.chain.parents[slot] = append(w.chain.parents[slot], key)
 	return key
 }

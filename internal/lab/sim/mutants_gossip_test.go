@@ -8,7 +8,7 @@ var gossipMutants = []mutant{
 	{
 		"forwarding ignores tips", Fresh, "node/gossip.go",
 		"state.Steps = append(state.Steps, n.describeStep(step))",
-		"if n.whyNotServe(l.key) != abandoned { state.Steps = append(state.Steps, n.describeStep(step)) }",
+		"if n.standing(l.key) != 2 { state.Steps = append(state.Steps, n.describeStep(step)) }",
 	},
 	{
 		"forwarding ignores clocks", Fresh, "node/gossip.go",

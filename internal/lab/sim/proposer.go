@@ -51,7 +51,7 @@ func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done f
 		}
 	}}
 	p.ask(asker, func(request host.RequestID) node.Event {
-		return node.Header{Request: request, Key: key, Moment: asOf}
+		return node.Header{Request: request, Key: key.Bare(), Moment: asOf}
 	})
 }
 

@@ -1,0 +1,30 @@
+package eth
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// BuiltOn returns which of several announced attributes a block was built on. A submission
+// does not name its beacon root, but its block hash commits to it. If none fits,
+// the first is returned, so that Validate can say what is wrong.
+func (v *Validator) BuiltOn(trace SignedTrace, p payload.Payload, announced []*Attributes) int {
+	fork, err := v.network.ForkAt(trace.Slot)
+	if len(announced) == 1 || err != nil {
+		return 0
+	}
+	b, err := submission.Sort(fork, p)
+	if err != nil {
+		return 0
+	}
+	digest, err := v.transactions.digest(trace.Slot, b.Transactions)
+	if err != nil {
+		return 0
+	}
+	return max(0, slices.IndexFunc(announced, func(a *Attributes) bool {
+		frame, err := checkFrame(b, trace, a)
+		return err == nil && frame.BlockHash(digest.trieRoot, a.ParentRoot) == trace.BlockHash
+	}))
+}
