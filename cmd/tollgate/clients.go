@@ -39,7 +39,8 @@ func (c *clientFlags) play(ctx context.Context, clients func(load.Config, load.C
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	config := load.Config{Traffic: s.Traffic, Seed: c.Seed, Slots: cmp.Or(c.Slots, s.Slots), Logger: logger}
+	s.Slots = cmp.Or(c.Slots, s.Slots)
+	config := load.Config{Traffic: s.Traffic, Seed: c.Seed, Slots: s.Slots, Logger: logger}
 	config.Retention = s.Relay.Retention.Duration
 	config.Hooks.OnSlotDone = func(slot auction.Slot) { logger.Info("slot done", "slot", slot) }
 	if config.Relays, err = c.relays(s); err != nil {
@@ -60,7 +61,7 @@ func (c *clientFlags) play(ctx context.Context, clients func(load.Config, load.C
 		return err
 	}
 	defer func() { err = errors.Join(err, config.Recorder.Close()) }()
-	config.Recorder.Record(c.describe(s, config.Relays, followed))
+	config.Recorder.Record(c.describe(s, &config, followed))
 	return clients(config, followed)
 }
 
@@ -97,15 +98,12 @@ func (c *clientFlags) chain(ctx context.Context, s *scenario.Scenario, logger *s
 	return load.Scripted(plan), nil
 }
 
-func (c *clientFlags) describe(s *scenario.Scenario, relays []load.Relay, followed load.Chain) history.Run {
-	network, planned := followed.Network(), s.Network.Relays()
-	run := history.Run{
-		Scenario: s.Name, Seed: c.Seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration,
-		CloseAt: s.Relay.ClosingTime(), ClockUncertainty: c.ClockUncertainty, OutsideChain: c.Beacon != "",
-	}
-	run.BurstStart, run.BurstEnd = s.Traffic.BurstSpan()
-	for _, relay := range relays {
-		follower := slices.ContainsFunc(planned, func(p scenario.Relay) bool { return p.Name == relay.Name && !p.Voter })
+func (c *clientFlags) describe(s *scenario.Scenario, config *load.Config, followed load.Chain) history.Run {
+	run := s.Describe(c.Seed, followed.Network(), config.FirstSlot)
+	planned := run.Relays
+	run.Relays, run.ClockUncertainty, run.OutsideChain = nil, c.ClockUncertainty, c.Beacon != ""
+	for _, relay := range config.Relays {
+		follower := slices.ContainsFunc(planned, func(p history.Relay) bool { return p.Name == relay.Name && !p.Voter })
 		run.Relays = append(run.Relays, history.Relay{Name: relay.Name, Region: relay.Region, Voter: !follower})
 	}
 	return run

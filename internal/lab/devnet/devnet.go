@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/load"
@@ -60,6 +61,8 @@ type Devnet struct {
 	chain    load.Chain
 	network  *eth.Network
 	faultIDs atomic.Int64
+	// first is the first slot for the load, once started.
+	first auction.Slot
 
 	// alive ends when the devnet closes, or with the cause of its failure.
 	alive    context.Context
@@ -177,18 +180,12 @@ func (d *Devnet) startupTime() time.Duration {
 }
 
 func (d *Devnet) recordRun(began history.Time) {
-	run := history.Run{
-		Scenario: d.Scenario.Name,
-		Seed:     d.Seed,
-		Relays: each(d.relays, func(r *Relay) history.Relay {
-			return history.Relay{Name: r.Name, Region: r.RegionName, Voter: r.Voter}
-		}),
-		Genesis:      history.At(d.network.GenesisTime),
-		SlotDuration: d.network.SlotDuration,
-		CloseAt:      d.Scenario.Relay.ClosingTime(),
-		OutsideChain: d.Plan == nil,
+	d.first = 1
+	if d.Plan == nil {
+		d.first = d.network.SlotAt(time.Now().Add(d.startupTime()+prepareTime)) + 2
 	}
-	run.BurstStart, run.BurstEnd = d.Scenario.Traffic.BurstSpan()
+	run := d.Scenario.Describe(d.Seed, d.network, d.first)
+	run.OutsideChain = d.Plan == nil
 	d.Recorder.Record(run)
 	if now := history.Now(); now > run.Genesis {
 		d.Recorder.Record(history.Fault{

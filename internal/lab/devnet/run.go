@@ -37,7 +37,7 @@ func (d *Devnet) Play(ready func() error) error {
 		if err := start(); err != nil {
 			return err
 		}
-		s.first = d.network.SlotAt(time.Now().Add(d.startupTime()+prepareTime)) + 2
+		s.first = d.first
 		fork, err = d.network.ForkAt(s.first)
 	}
 	if err != nil {

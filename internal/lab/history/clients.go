@@ -98,6 +98,13 @@ type Bid struct {
 	Content Hash `json:"content,omitzero"`
 	// WholeBody marks a bid sent to the standard endpoint rather than the stream.
 	WholeBody bool `json:"whole_body,omitempty"`
+	// Client is "header-first", or the encoding of a whole body. Optional.
+	Client string `json:"client,omitempty"`
+	// Bytes is the size of the payload. For a best-so-far bid, NewBytes is the part that
+	// no earlier one of the slot had, and NewBlobs counts the blobs in that part. Optional.
+	Bytes    int `json:"bytes,omitempty"`
+	NewBytes int `json:"new_bytes,omitempty"`
+	NewBlobs int `json:"new_blobs,omitempty"`
 	// Withheld marks a bid whose whole payload never left the builder, so that
 	// this submission cannot have been stored.
 	Withheld bool `json:"withheld,omitempty"`

@@ -14,6 +14,8 @@ type Run struct {
 	// that is bid for: -500 ms and 0 for a burst that ends as the slot begins.
 	BurstStart time.Duration `json:"burst_start_ns"`
 	BurstEnd   time.Duration `json:"burst_end_ns"`
+	// Shapes describes the slots whose traffic was drawn for them alone.
+	Shapes map[uint64]Shape `json:"shapes,omitempty"`
 	// CloseAt is the roster's closing time for bids, from the start of the slot, if it has one.
 	CloseAt *time.Duration `json:"close_at_ns,omitempty"`
 	// ClockUncertainty bounds the difference between any two recorders' clocks.
@@ -30,6 +32,22 @@ type Run struct {
 // SlotStart returns when a slot begins.
 func (r *Run) SlotStart(slot uint64) Time {
 	return r.Genesis.Add(time.Duration(slot) * r.SlotDuration) //nolint:gosec // slots are small
+}
+
+// Burst returns when a slot's burst starts and ends.
+func (r *Run) Burst(slot uint64) (from, to Time) {
+	start := r.BurstStart
+	if shape, drawn := r.Shapes[slot]; drawn {
+		start = shape.BurstStart
+	}
+	return r.SlotStart(slot).Add(start), r.SlotStart(slot).Add(r.BurstEnd)
+}
+
+// Shape is the traffic of one slot.
+type Shape struct {
+	// BurstStart replaces the Run's.
+	BurstStart time.Duration `json:"burst_start_ns"`
+	Summary    string        `json:"summary"`
 }
 
 // Relay is one member of the network.

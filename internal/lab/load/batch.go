@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"math/big"
 	"runtime"
@@ -27,11 +28,18 @@ const (
 type batch struct {
 	slot   auction.Slot
 	offers []*offer
+	// schedule holds every process's bids, until the offers are weighed.
+	schedule []traffic.Bid
 }
 
 // offer is a scheduled bid on its way to being sent.
 type offer struct {
 	traffic.Bid
+	// serial is its place in the schedule.
+	serial int
+	// novel is the part of a best-so-far bid that no earlier one had.
+	novel traffic.Size
+	size  traffic.Size
 	draft *forge.Draft
 	// signed is set ahead if the chain is foreseen.
 	signed *forge.Bid
@@ -41,9 +49,9 @@ type offer struct {
 
 // draft does the heavy work that needs no knowledge of the chain.
 func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew forge.Crew) (*batch, error) {
-	b := &batch{slot: slot}
+	b := &batch{slot: slot, schedule: l.source.Bids(slot)}
 	var orders []forge.Order
-	for serial, bid := range l.source.Bids(slot) {
+	for serial, bid := range b.schedule {
 		bid.Relays = slices.DeleteFunc(slices.Clone(bid.Relays), func(relay int) bool { return !l.config.near(relay) })
 		if len(bid.Relays) == 0 || l.config.shardOf(bid.Builder) != l.config.Shard {
 			continue
@@ -51,7 +59,7 @@ func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew
 		if l.config.StandardOnly && bid.Encoding == "" {
 			bid.Encoding = traffic.SSZ
 		}
-		b.offers = append(b.offers, &offer{Bid: bid})
+		b.offers = append(b.offers, &offer{Bid: bid, serial: serial, size: bid.Size()})
 		orders = append(orders, forge.Order{Serial: serial, Txs: bid.Txs, Blobs: bid.Blobs})
 	}
 	drafts, err := forge.Drafts(ctx, crew, forge.Slot{Seed: l.config.Seed, Number: slot, Fork: fork}, orders)
@@ -75,12 +83,13 @@ func (r *run) ready(ctx, connected context.Context, slot auction.Slot) (*batch, 
 			// A process that plays every region probably shares its cores with the relays.
 			crew.Size = max(runtime.GOMAXPROCS(0)/2, 1)
 		}
-		crew.Rest = func() { waitForCalm(ctx, network, &r.config.Traffic, slot) }
+		crew.Rest = func() { waitForCalm(ctx, network, r.config, slot) }
 		crew.Rest()
 		if b, err = r.draft(ctx, slot, fork, crew); err != nil {
 			return nil, err
 		}
 	}
+	r.weigh(b)
 	for _, o := range b.offers {
 		for _, relay := range o.Relays {
 			if o.Encoding == "" {
@@ -92,6 +101,30 @@ func (r *run) ready(ctx, connected context.Context, slot auction.Slot) (*batch, 
 		return b, nil
 	}
 	return b, r.signAhead(ctx, crew, b)
+}
+
+// weigh works out what each best-so-far bid adds to those before it, whoever sends them.
+func (r *run) weigh(b *batch) {
+	var (
+		parents = r.chain.parents(b.slot)
+		start   = r.chain.Network().SlotStart(b.slot)
+		best    = map[int]auction.Value{}
+		novel   = map[int]traffic.Size{}
+		seen    traffic.Seen
+	)
+	for serial := range b.schedule {
+		bid, place := &b.schedule[serial], 0
+		if r.chain.foreseen() {
+			place = choosePlace(parents, bid, start)
+		}
+		if top := best[place]; place >= 0 && bid.Conduct == traffic.Honest && bytes.Compare(bid.Value[:], top[:]) >= 0 {
+			best[place], novel[serial] = bid.Value, seen.Add(bid)
+		}
+	}
+	for _, o := range b.offers {
+		o.novel = novel[o.serial]
+	}
+	b.schedule = nil
 }
 
 func (r *run) signAhead(ctx context.Context, crew forge.Crew, b *batch) error {

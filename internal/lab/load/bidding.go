@@ -147,6 +147,10 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 		Key:       keyRecord(trace.Key()),
 		Rank:      rankRecord(trace.Rank()),
 		WholeBody: o.Encoding != "",
+		Client:    o.Client(),
+		Bytes:     o.size.Bytes(),
+		NewBytes:  o.novel.Bytes(),
+		NewBlobs:  o.novel.Blobs,
 	}
 	if o.Conduct == traffic.Corrupt {
 		record.Invalid = "corrupt_payload"
@@ -201,7 +205,7 @@ func (b *bidding) giveUp() {
 // recordAcknowledged comes last because a digest needs the whole payload again.
 func (b *bidding) recordAcknowledged(ctx context.Context) {
 	for _, a := range b.acked {
-		waitForCalm(ctx, b.chain.Network(), &b.config.Traffic, 0)
+		waitForCalm(ctx, b.chain.Network(), b.config, 0)
 		if !b.config.StandardOnly {
 			a.record.Digest = digestOf(a.offer.signed.Parts()...)
 			b.saved.add(a)

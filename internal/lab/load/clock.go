@@ -42,14 +42,15 @@ const (
 // machine with the relays that it measures. At least a third of every slot
 // counts as calm, however long the burst. Work that a slot needs does not wait
 // for that slot's own burst, or a later one; pass 0 for other work.
-func waitForCalm(ctx context.Context, network *eth.Network, settings *Traffic, neededBy auction.Slot) {
-	burstStart, _ := settings.BurstSpan()
-	slot := network.SlotDuration
-	aftermath := min(calmAfter, slot/6)
-	busy := min(calmAhead+settings.Burst.Duration()+aftermath, slot*2/3)
-	elapsed := time.Since(network.GenesisTime.Add(burstStart - calmAhead))
-	// Slot 0 has no auction.
-	if elapsed >= slot && (neededBy == 0 || auction.Slot(elapsed/slot) < neededBy) {
-		wait.For(ctx, busy-elapsed%slot)
+func waitForCalm(ctx context.Context, network *eth.Network, config *Config, neededBy auction.Slot) {
+	now, length := time.Now(), network.SlotDuration
+	// Only the last burst to end, and the next, can be near. Slot 0 has no auction.
+	latestEnded := network.SlotAt(now.Add(-config.Traffic.BurstEnd.Duration()))
+	for slot := max(latestEnded, 1); slot <= latestEnded+1 && (neededBy == 0 || slot < neededBy); slot++ {
+		start, end := config.burst(slot)
+		from := network.SlotStart(slot).Add(start - calmAhead)
+		if busy := min(calmAhead+end-start+min(calmAfter, length/6), length*2/3); !now.Before(from) {
+			wait.Until(ctx, from.Add(busy))
+		}
 	}
 }

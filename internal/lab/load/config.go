@@ -87,6 +87,11 @@ func (c Config) checked() (*Config, error) {
 
 func (c *Config) lastSlot() auction.Slot { return c.FirstSlot + auction.Slot(c.Slots) - 1 }
 
+// burst returns when a slot's burst starts and ends, from the start of the slot.
+func (c *Config) burst(slot auction.Slot) (start, end time.Duration) {
+	return c.Traffic.InSlot(c.Seed, slot).BurstSpan()
+}
+
 // expired reports whether the relays may have deleted the bids of a slot that started then.
 func (c *Config) expired(slotStart time.Time) bool {
 	return c.Retention > 0 && time.Since(slotStart) > c.Retention

@@ -70,7 +70,7 @@ func probedRelays(config *Config) (probed []int) {
 // run asks a slot's rounds. The last waits to hear whether the bidding has settled.
 func (p *prober) run(ctx context.Context, slot auction.Slot, settled <-chan bool) {
 	start := p.chain.Network().SlotStart(slot)
-	burstStart, burstEnd := p.config.Traffic.BurstSpan()
+	burstStart, burstEnd := p.config.burst(slot)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { p.warm(ctx, start.Add(burstStart-warmAhead)) })
@@ -98,7 +98,7 @@ func (p *prober) plannedRounds(slot auction.Slot) (rounds []round) {
 	settings := &p.config.Traffic
 	rng := traffic.Rand(p.config.Seed, "rounds", uint64(slot))
 	start := p.chain.Network().SlotStart(slot)
-	burstStart, burstEnd := settings.BurstSpan()
+	burstStart, burstEnd := p.config.burst(slot)
 	for i := range settings.Probes.BurstRounds {
 		share := (burstEnd - burstStart) / time.Duration(settings.Probes.BurstRounds)
 		offset := burstStart + time.Duration(i)*share + traffic.Between(rng, 0, share)
@@ -170,7 +170,7 @@ func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
 	tasks.Wait()
 
 	// Checking a signature for each relay is heavy work, so it too keeps out of bursts.
-	waitForCalm(ctx, p.chain.Network(), &p.config.Traffic, 0)
+	waitForCalm(ctx, p.chain.Network(), p.config, 0)
 	for _, reply := range replies {
 		if reply != nil {
 			reply.check(p.chain.Network())

@@ -33,7 +33,7 @@ func (p *proposer) register(ctx context.Context) {
 	defer calls.Wait()
 	for ok := true; ok; ok = wait.For(ctx, network.SlotDuration/8) {
 		slot := max(p.config.FirstSlot, network.SlotAt(time.Now()))
-		waitForCalm(ctx, network, &p.config.Traffic, 0)
+		waitForCalm(ctx, network, p.config, 0)
 		var batch []eth.Registration
 		for _, index := range p.chain.proposers(slot, min(slot+registerAhead, p.config.lastSlot())) {
 			if !registered[index] {

@@ -100,13 +100,25 @@ func (r *run) playSlots(ctx context.Context) error {
 	}
 
 	slots, ctx := errgroup.WithContext(connected)
-	// A slot is made ready while the one before it is bid for, and no sooner.
+	// Slots are made ready two ahead, so that a heavy one can use the time that a light one leaves.
+	batches := make(chan *batch)
 	slots.Go(func() error {
+		defer close(batches)
 		for slot := r.config.FirstSlot; slot <= r.config.lastSlot(); slot++ {
 			b, err := r.ready(ctx, connected, slot)
 			if err != nil {
 				return err
 			}
+			select {
+			case batches <- b:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	slots.Go(func() error {
+		for b := range batches {
 			if !wait.Until(ctx, r.opening(b)) {
 				return ctx.Err()
 			}
@@ -120,14 +132,14 @@ func (r *run) playSlots(ctx context.Context) error {
 // opening returns a moment shortly before a slot's first request.
 func (r *run) opening(b *batch) time.Time {
 	network := r.chain.Network()
-	burstStart, _ := r.config.Traffic.BurstSpan()
+	burstStart, _ := r.config.burst(b.slot)
 	return network.SlotStart(b.slot).Add(min(-network.SlotDuration, burstStart-collectAhead))
 }
 
 // play runs one slot's builders, probes and proposer.
 func (r *run) play(ctx context.Context, b *batch) {
 	bidding := newBidding(r, b)
-	burstStart, burstEnd := r.config.Traffic.BurstSpan()
+	burstStart, burstEnd := r.config.burst(b.slot)
 	var clients sync.WaitGroup
 	clients.Go(func() { pauseCollector(ctx, bidding.start.Add(burstStart), bidding.start.Add(burstEnd)) })
 	clients.Go(func() { r.prober.run(ctx, b.slot, bidding.settled) })

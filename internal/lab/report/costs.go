@@ -79,7 +79,7 @@ func costs(x *evidence.Index) Costs {
 	from, to := samples[0].At, samples[len(samples)-1].At
 	bids := evidence.Filter(x.Bids, func(b *history.Bid) bool { return from <= b.Sent && b.Sent <= to })
 	busy := evidence.Filter(slotsBidFor(x), func(slot uint64) bool {
-		start, end := burst(&x.Run, slot)
+		start, end := x.Run.Burst(slot)
 		return from <= end && start <= to
 	})
 
@@ -144,7 +144,7 @@ func restarted(before, now *history.Sample) bool {
 // that quiet time cannot water down its rate by much.
 func mostlyInBurst(run *history.Run, slots []uint64, from, to history.Time) bool {
 	return slices.ContainsFunc(slots, func(slot uint64) bool {
-		start, end := burst(run, slot)
+		start, end := run.Burst(slot)
 		return 4*(min(to, end)-max(from, start)) >= 3*(to-from)
 	})
 }

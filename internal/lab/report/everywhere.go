@@ -145,7 +145,10 @@ func everywhere(x *evidence.Index) Everywhere {
 		}
 		return t.summary(&x.Run)
 	}
-	inBurst := func(s spread) bool { return s.bid.Began().Sub(x.Run.SlotStart(s.bid.Slot)) >= x.Run.BurstStart }
+	inBurst := func(s spread) bool {
+		from, _ := x.Run.Burst(s.bid.Slot)
+		return s.bid.Began() >= from
+	}
 	e := Everywhere{
 		Latency:       summarise(all),
 		FinalWinners:  summarise(evidence.Filter(all, func(s spread) bool { return s.final })),

@@ -95,7 +95,7 @@ func auctionOver(bid *history.Bid) bool {
 func headerTimes(x *evidence.Index) (inBurst, proposers Latency) {
 	var probes, own timings
 	for _, ask := range x.Asks {
-		from, to := burst(&x.Run, ask.Slot)
+		from, to := x.Run.Burst(ask.Slot)
 		switch {
 		case !evidence.Answered(ask) && !x.Fair(&ask.Call, ask.Key), ask.Kind == history.Settled:
 		case ask.Kind == history.Proposer:

@@ -101,12 +101,6 @@ func slotsBidFor(x *evidence.Index) []uint64 {
 	return slots
 }
 
-// burst returns when a slot's burst starts and ends.
-func burst(run *history.Run, slot uint64) (from, to history.Time) {
-	start := run.SlotStart(slot)
-	return start.Add(run.BurstStart), start.Add(run.BurstEnd)
-}
-
 // ratio is nil if there is nothing to divide by.
 func ratio[N int | float64](part, whole N) *float64 {
 	if whole == 0 {

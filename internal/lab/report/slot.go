@@ -32,7 +32,7 @@ func SlotLine(h *history.History, slot uint64) string {
 	if slices.ContainsFunc(x.ChainEvents, func(e *history.ChainEvent) bool { return e.Slot == slot && e.Kind == history.Abandoned }) {
 		parts = append(parts, "reorg")
 	}
-	from, to := burst(&x.Run, slot)
+	from, to := x.Run.Burst(slot)
 	if kinds := x.Network.During(slot, from, to.Add(evidence.DeliveryLimit)).Kinds(); len(kinds) > 0 {
 		parts = append(parts, fmt.Sprintf("faults %v", kinds))
 	}

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -31,7 +32,16 @@ type Bid struct {
 	// Encoding is empty for a bid on the streaming API.
 	Encoding Encoding
 	Conduct  Conduct
+
+	// clientNamed keeps a trace's choice of Encoding from being drawn anew.
+	clientNamed bool
 }
+
+// Client names the kind of client that sends the bid: HeaderFirst, or its encoding.
+func (b *Bid) Client() string { return cmp.Or(string(b.Encoding), HeaderFirst) }
+
+// HeaderFirst is the kind of client that uses the streaming API.
+const HeaderFirst = "header-first"
 
 // FollowHead is the parent of a bid that builds on its builder's current head.
 const FollowHead = 0
@@ -70,5 +80,5 @@ func NewSource(settings Settings, relays []Relay, seed uint64, first auction.Slo
 	if settings.Trace != "" {
 		return loadTrace(settings, relays, seed, first)
 	}
-	return &generator{settings: settings, seed: seed, builders: newPopulation(settings, relays, seed)}, nil
+	return &generator{settings: settings, seed: seed, relays: relays}, nil
 }

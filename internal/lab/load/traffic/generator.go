@@ -9,15 +9,27 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+const (
+	// A late winner comes within lateWindow of the burst's end, and beats the rest by one part in lateMargin.
+	lateWindow, lateMargin = 100 * time.Millisecond, 50
+	// uplinkQueue is how far a region's whole-body uploads may run ahead of Settings.WholeBodyMbit.
+	uplinkQueue = 50 * time.Millisecond
+)
+
 // generator draws bids from the settings.
 type generator struct {
 	settings Settings
 	seed     uint64
-	builders *population
+	relays   []Relay
 }
 
 func (g *generator) Bids(slot auction.Slot) []Bid {
-	s := &g.settings
+	s := g.settings.InSlot(g.seed, slot)
+	var placement uint64 // builders stay where they are, unless each slot has its own shape
+	if s.Varies() {
+		placement = uint64(slot)
+	}
+	builders := newPopulation(s, g.relays, Rand(g.seed, "population", placement))
 	rng := Rand(g.seed, "bids", uint64(slot))
 	burstStart, burstEnd := s.BurstSpan()
 	steadyStart := burstStart - s.Steady.Duration()
@@ -29,24 +41,72 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 
 	bids := make([]Bid, len(times))
 	for i, due := range times {
-		builder := g.builders.drawBuilder(rng)
+		builder := builders.drawBuilder(rng)
 		bids[i] = Bid{
 			Due:      due,
 			Builder:  builder,
-			Relays:   g.builders.drawRelays(rng, builder, s.SameBidShare),
+			Relays:   builders.drawRelays(rng, builder, s.SameBidShare),
 			Value:    auction.Wei(prices.offer(due)),
 			Encoding: s.drawEncoding(rng),
 		}
 		bids[i].Txs, bids[i].Blobs = blocks.next(builder, due)
 	}
-	bids = append(bids, g.hostileBids(rng, prices, blocks)...)
+	if s.LateWinner {
+		bids = append(bids, lateWinner(s, rng, builders, prices, blocks))
+	}
+	bids = append(bids, hostileBids(s, rng, builders, prices, blocks)...)
 	sortByDue(bids)
+	g.limitWholeBodies(bids)
 	return bids
 }
 
+// lateWinner is the slot's best bid. It comes from the quietest builder, and shares no byte with another.
+func lateWinner(s *Settings, rng *rand.Rand, builders *population, prices *market, blocks *mempool) Bid {
+	start, end := s.BurstSpan()
+	best := max(prices.bestAt(end), uint64(prices.at(end)))
+	bid := Bid{
+		Due:      Between(rng, max(start, end-lateWindow), end),
+		Builder:  s.Builders - 1,
+		Relays:   builders.homes[s.Builders-1],
+		Value:    auction.Wei(best + best/lateMargin),
+		Encoding: s.drawEncoding(rng),
+	}
+	bid.Txs, bid.Blobs = blocks.unseen()
+	return bid
+}
+
+// limitWholeBodies sends header-first the honest bids that a region's builders
+// have no bandwidth left to send whole.
+func (g *generator) limitWholeBodies(bids []Bid) {
+	if g.settings.WholeBodyMbit == 0 {
+		return
+	}
+	busyUntil := map[string]time.Duration{}
+	for i := range bids {
+		bid := &bids[i]
+		backedUp := func(relay int) bool {
+			until, used := busyUntil[g.relays[relay].Region]
+			return used && until > bid.Due+uplinkQueue
+		}
+		if bid.Encoding == "" || bid.Conduct != Honest {
+			continue
+		} else if slices.ContainsFunc(bid.Relays, backedUp) {
+			bid.Encoding = ""
+			continue
+		}
+		takes := time.Duration(8*bid.Encoding.WireBytes(bid.Size().Bytes())) * time.Microsecond / time.Duration(g.settings.WholeBodyMbit)
+		for _, relay := range bid.Relays {
+			until, used := busyUntil[g.relays[relay].Region]
+			if !used || until < bid.Due {
+				until = bid.Due
+			}
+			busyUntil[g.relays[relay].Region] = until + takes
+		}
+	}
+}
+
 // hostileBids are worth far more than any honest bid, and use both APIs.
-func (g *generator) hostileBids(rng *rand.Rand, prices *market, blocks *mempool) (bids []Bid) {
-	s := &g.settings
+func hostileBids(s *Settings, rng *rand.Rand, builders *population, prices *market, blocks *mempool) (bids []Bid) {
 	conducts := slices.Concat(
 		slices.Repeat([]Conduct{Stall}, s.Hostile.Stall),
 		slices.Repeat([]Conduct{Drip}, s.Hostile.Drip),
@@ -58,7 +118,7 @@ func (g *generator) hostileBids(rng *rand.Rand, prices *market, blocks *mempool)
 			bid := Bid{
 				Due:     due,
 				Builder: builder,
-				Relays:  g.builders.homes[builder],
+				Relays:  builders.homes[builder],
 				Value:   auction.Wei(uint64(10*prices.at(due)) + uint64(n)),
 				Conduct: conduct,
 			}
@@ -82,49 +142,4 @@ func (s *Settings) drawEncoding(rng *rand.Rand) Encoding {
 
 func sortByDue(bids []Bid) {
 	slices.SortStableFunc(bids, func(a, b Bid) int { return cmp.Compare(a.Due, b.Due) })
-}
-
-const (
-	typicalPrice = 5e16 // wei
-	// steadyRise is how far below the burst's opening price the steady phase starts.
-	steadyRise = 0.2
-)
-
-// meanShortfall is how far bids fall below the price.
-var meanShortfall = map[Values]float64{Noisy: 0.05, Tight: 0.005}
-
-// market prices one slot's bids.
-type market struct {
-	settings *Settings
-	rng      *rand.Rand
-	opening  float64 // the price as the burst starts
-	best     uint64
-}
-
-func newMarket(s *Settings, rng *rand.Rand) *market {
-	return &market{settings: s, rng: rng, opening: typicalPrice * (0.5 + rng.Float64())}
-}
-
-// at returns the price, which rises slowly before the burst and fast within it.
-func (m *market) at(due time.Duration) float64 {
-	start, _ := m.settings.BurstSpan()
-	if due < start {
-		return m.opening * (1 - steadyRise*float64(start-due)/float64(m.settings.Steady.Duration()))
-	}
-	return m.opening * (1 + m.settings.Drift*float64(due-start)/float64(m.settings.Burst.Duration()))
-}
-
-// offer returns the value of the next bid. Calls come in order of time.
-func (m *market) offer(due time.Duration) (value uint64) {
-	switch {
-	case m.settings.Values == Rising:
-		value = max(uint64(m.at(due)), m.best+1)
-	case m.best > 0 && m.rng.Float64() < m.settings.TieShare:
-		value = m.best
-	default:
-		shortfall := min(m.rng.ExpFloat64()*meanShortfall[m.settings.Values], 0.9)
-		value = uint64(m.at(due) * (1 - shortfall))
-	}
-	m.best = max(m.best, value)
-	return value
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// mempool fills one slot's blocks. Builders share blobs, but not transactions.
+// mempool fills one slot's blocks. Builders may share blobs, but never transactions.
 type mempool struct {
 	settings *Settings
 	rng      *rand.Rand
@@ -15,6 +15,8 @@ type mempool struct {
 	// blobTimes says when each blob appears, past those that the slot starts with.
 	blobTimes []time.Duration
 	blocks    map[int]*block
+	// privatePools counts the pools of blobs, besides the shared one, that are in use.
+	privatePools int
 }
 
 // block is a builder's latest. Its slices are shared with a bid, so they are
@@ -23,6 +25,8 @@ type block struct {
 	txs       []Tx
 	blobs     []int
 	blobsSeen int
+	// pool is the number of the first blob in its builder's pool.
+	pool int
 }
 
 func newMempool(s *Settings, rng *rand.Rand, start, end time.Duration) *mempool {
@@ -37,16 +41,35 @@ func (m *mempool) next(builder int, due time.Duration) (txs []Tx, blobs []int) {
 	}
 	b := m.blocks[builder]
 	if b == nil {
-		b = &block{txs: m.freshTxs(s.SharedBytes, s.SharedTxBytes), blobs: make([]int, s.Blobs)}
-		for i := range b.blobs {
-			b.blobs[i] = i
-		}
+		b = m.newBlock(s.PrivateBlobs)
 		m.blocks[builder] = b
 	} else {
 		b.txs = m.churn(b.txs)
 	}
 	m.takeNewBlobs(b, due)
 	return b.txs, b.blobs
+}
+
+// unseen returns contents that no other bid has any part of.
+func (m *mempool) unseen() (txs []Tx, blobs []int) {
+	if s := m.settings; s.Payloads == Unique {
+		return m.freshTxs(s.UniqueBytes, s.UniqueTxBytes), nil
+	}
+	b := m.newBlock(true)
+	return b.txs, b.blobs
+}
+
+func (m *mempool) newBlock(privateBlobs bool) *block {
+	s := m.settings
+	b := &block{txs: m.freshTxs(s.SharedBytes, s.SharedTxBytes), blobs: make([]int, s.Blobs)}
+	if privateBlobs {
+		m.privatePools++
+		b.pool = m.privatePools * s.BlobPool
+	}
+	for i := range b.blobs {
+		b.blobs[i] = b.pool + i
+	}
+	return b
 }
 
 // freshTxs returns new transactions that total the given bytes. As on mainnet,
@@ -87,7 +110,7 @@ func (m *mempool) churn(old []Tx) []Tx {
 func (m *mempool) takeNewBlobs(b *block, now time.Duration) {
 	for len(b.blobs) > 0 && b.blobsSeen < len(m.blobTimes) && m.blobTimes[b.blobsSeen] <= now {
 		b.blobs = slices.Clone(b.blobs)
-		b.blobs[m.rng.IntN(len(b.blobs))] = len(b.blobs) + b.blobsSeen
+		b.blobs[m.rng.IntN(len(b.blobs))] = b.pool + len(b.blobs) + b.blobsSeen
 		b.blobsSeen++
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 var errNoRelays = errors.New("traffic: there are no relays to bid at")
 
-// population places the builders, once for a whole run.
+// population places the builders.
 type population struct {
 	// homes lists each builder's relays: one in each region that it bids from.
 	homes    [][]int
@@ -16,13 +16,15 @@ type population struct {
 	tail     lottery
 }
 
-func newPopulation(s Settings, relays []Relay, seed uint64) *population {
-	rng := Rand(seed, "population", 0)
+func newPopulation(s *Settings, relays []Relay, rng *rand.Rand) *population {
 	regions := ByRegion(relays)
 	Shuffle(rng, regions)
 	popularity := make([]lottery, len(regions))
 	for i, members := range regions {
 		Shuffle(rng, members)
+		if s.OneRelay {
+			members = members[:1]
+		}
 		popularity[i] = zipf(len(members))
 	}
 	relayIn := func(region int) int { return regions[region][popularity[region].draw(rng)] }

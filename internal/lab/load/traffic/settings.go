@@ -24,7 +24,13 @@ const (
 	Noisy  Values = "noisy"  // about 5% short of the price
 	Tight  Values = "tight"  // about 0.5% short
 	Rising Values = "rising" // every bid beats all before it
+	// These are tight until the burst.
+	Jumping Values = "jumping" // the price holds, but for a few jumps
+	Falling Values = "falling" // the price drifts down
+	Topping Values = "topping" // each bid tops, by a hair, the best that its builder has seen
 )
+
+var allValues = []Values{Noisy, Tight, Rising, Jumping, Falling, Topping}
 
 // Payloads says how much two bids have in common.
 type Payloads string
@@ -46,6 +52,16 @@ const (
 	JSONGzip Encoding = "json+gzip"
 )
 
+var allEncodings = []Encoding{SSZ, JSON, SSZGzip, JSONGzip}
+
+// WireBytes returns the least that a payload takes in this form. Payloads do not compress, but hex does.
+func (e Encoding) WireBytes(payloadBytes int) int {
+	if e == JSON {
+		return 2 * payloadBytes
+	}
+	return payloadBytes
+}
+
 // IsSSZ reports whether the body, once inflated, is SSZ.
 func (e Encoding) IsSSZ() bool { return e == SSZ || e == SSZGzip }
 
@@ -63,6 +79,8 @@ type Settings struct {
 	BigRegions  int     `toml:"big_regions"`
 	// SameBidShare of a big builder's bids go to all its regions at once.
 	SameBidShare float64 `toml:"same_bid_share"`
+	// OneRelay puts all of a region's builders at one relay.
+	OneRelay bool `toml:"one_relay"`
 
 	// Rates are in bids per second. The steady phase runs up to the burst, and
 	// the burst ends BurstEnd after the start of the slot that is bid for.
@@ -77,6 +95,8 @@ type Settings struct {
 	Drift float64 `toml:"drift"`
 	// TieShare of the bids equal the best so far. Rising values never tie.
 	TieShare float64 `toml:"tie_share"`
+	// LateWinner has the last builder end each burst with a winning bid of all-new bytes.
+	LateWinner bool `toml:"late_winner"`
 
 	Payloads Payloads `toml:"payloads"`
 	// A shared payload has Blobs of the slot's BlobPool and SharedBytes of
@@ -86,6 +106,8 @@ type Settings struct {
 	SharedBytes int     `toml:"shared_bytes"`
 	ChurnMin    float64 `toml:"churn_min"`
 	ChurnMax    float64 `toml:"churn_max"`
+	// PrivateBlobs gives each builder a pool of its own.
+	PrivateBlobs bool `toml:"private_blobs"`
 	// A unique payload has UniqueBytes of transactions and no blobs.
 	UniqueBytes int `toml:"unique_bytes"`
 	// Transactions vary around these mean sizes.
@@ -96,10 +118,14 @@ type Settings struct {
 	// Encodings. The rest use the streaming API.
 	WholeBodyShare float64    `toml:"whole_body_share"`
 	Encodings      []Encoding `toml:"encodings"`
+	// WholeBodyMbit, if set, is the bandwidth that a region's builders have for
+	// whole bodies. Generated bids that do not fit use the streaming API.
+	WholeBodyMbit int `toml:"whole_body_mbit"`
 
 	// Trace names a file of bids to replay in place of the generated ones.
 	Trace string `toml:"trace"`
 
+	Mixed    Mix      `toml:"mixed"`
 	Hostile  Hostile  `toml:"hostile"`
 	Proposer Proposer `toml:"proposer"`
 	Probes   Probes   `toml:"probes"`
@@ -157,6 +183,7 @@ func Kestrel() Settings {
 		Payloads: Shared, Blobs: 9, BlobPool: 24, SharedBytes: 250_000, ChurnMin: 0.02, ChurnMax: 0.10,
 		UniqueBytes: 1_500_000, SharedTxBytes: 1000, UniqueTxBytes: 6000,
 		WholeBodyShare: 0.02, Encodings: []Encoding{SSZ},
+		Mixed:    kestrelMix(),
 		Hostile:  Hostile{Bids: 5},
 		Proposer: Proposer{AskFrom: -250, AskTo: 100, HoldBlock: true, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25},
 		Probes:   Probes{BurstRounds: 8, QuietRounds: 2, RelaysPerRegion: 16, ReadBack: 5000},
@@ -170,6 +197,7 @@ func (s *Settings) AllBuilders() int {
 }
 
 // BurstSpan returns when the burst starts and ends, from the start of the slot.
+// Mixed traffic has a burst of its own in each slot, which InSlot gives.
 func (s *Settings) BurstSpan() (start, end time.Duration) {
 	return (s.BurstEnd - s.Burst).Duration(), s.BurstEnd.Duration()
 }
@@ -179,6 +207,8 @@ const (
 	maxBuilders    = 100_000
 	maxBidsPerSlot = 1_000_000
 	maxBlobs       = 21
+	maxBigRegions  = 100
+	maxPhase       = 60_000 // ms
 	maxTxBytes     = 12 << 20
 	// MinTxBytes is the size of the smallest transaction.
 	MinTxBytes = 128
@@ -189,14 +219,14 @@ func (s *Settings) Validate() error {
 	problems := []error{
 		within("builders", s.Builders, 1, maxBuilders),
 		within("big_builders", s.BigBuilders, 0, maxBuilders),
-		within("big_regions", s.BigRegions, 1, 100),
+		within("big_regions", s.BigRegions, 1, maxBigRegions),
 		within("steady_rate", s.SteadyRate, 0, maxBidsPerSlot),
 		within("burst_rate", s.BurstRate, 0, maxBidsPerSlot),
-		within("steady_ms", s.Steady, 0, 60_000),
-		within("burst_ms", s.Burst, 1, 60_000),
-		within("burst_end_ms", s.BurstEnd, -60_000, 4000),
+		within("steady_ms", s.Steady, 0, maxPhase),
+		within("burst_ms", s.Burst, 1, maxPhase),
+		within("burst_end_ms", s.BurstEnd, -maxPhase, 4000),
 		within("the number of bids in a slot", s.steadyBids()+s.burstBids(), 0, maxBidsPerSlot),
-		oneOf("values", s.Values, Noisy, Tight, Rising),
+		oneOf("values", s.Values, allValues...),
 		oneOf("payloads", s.Payloads, Shared, Unique),
 		within("blobs", s.Blobs, 0, maxBlobs),
 		within("blob_pool", s.BlobPool, s.Blobs, 256),
@@ -206,6 +236,8 @@ func (s *Settings) Validate() error {
 		within("unique_tx_bytes", s.UniqueTxBytes, 2*MinTxBytes, maxTxBytes),
 		within("churn_max", s.ChurnMax, s.ChurnMin, 1),
 		within("the number of encodings", len(s.Encodings), 1, 100),
+		within("whole_body_mbit", s.WholeBodyMbit, 0, 1_000_000),
+		s.Mixed.validate(s),
 		within("hostile.stall", s.Hostile.Stall, 0, 1000),
 		within("hostile.drip", s.Hostile.Drip, 0, 1000),
 		within("hostile.corrupt", s.Hostile.Corrupt, 0, 1000),
@@ -230,7 +262,7 @@ func (s *Settings) Validate() error {
 		share("proposer.late_share", s.Proposer.LateShare),
 	}
 	for _, encoding := range s.Encodings {
-		problems = append(problems, oneOf("encodings", encoding, SSZ, JSON, SSZGzip, JSONGzip))
+		problems = append(problems, oneOf("encodings", encoding, allEncodings...))
 	}
 	return errors.Join(problems...)
 }

@@ -21,10 +21,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// traceColumns are the columns that a trace must have, in any order.
+// traceColumns are the columns that a trace must have, in any order. It may have a clientColumn too.
 var traceColumns = []string{"slot", "time_ms", "builder", "relay", "parent", "value", "items"}
 
 const (
+	clientColumn = "client"
+
 	maxTraceItems = 60_000
 	maxTraceBlobs = 256
 	maxTraceTime  = time.Minute
@@ -50,7 +52,7 @@ func loadTrace(settings Settings, relays []Relay, seed uint64, first auction.Slo
 	return t.startingAt(first, settings, seed), nil
 }
 
-// startingAt moves the trace so that it starts in slot first, and chooses each bid's API.
+// startingAt moves the trace so that it starts in slot first, and chooses the client of each bid that names none.
 func (t trace) startingAt(first auction.Slot, settings Settings, seed uint64) trace {
 	lowest := slices.Min(slices.Collect(maps.Keys(t)))
 	moved := make(trace, len(t))
@@ -58,7 +60,9 @@ func (t trace) startingAt(first auction.Slot, settings Settings, seed uint64) tr
 		sortByDue(bids)
 		rng := Rand(seed, "encodings", uint64(slot))
 		for i := range bids {
-			bids[i].Encoding = settings.drawEncoding(rng)
+			if !bids[i].clientNamed {
+				bids[i].Encoding = settings.drawEncoding(rng)
+			}
 		}
 		moved[slot-lowest+first] = bids
 	}
@@ -138,13 +142,17 @@ func (p *traceParser) addRow(t trace, row []string) error {
 		p.items[slot] = &slotItems{txs: map[string]Tx{}, blobs: map[string]int{}}
 	}
 	var bid Bid
-	var errs [6]error
+	var errs [7]error
 	bid.Due, errs[0] = parseDue(field("time_ms"))
 	bid.Builder, errs[1] = p.builder(field("builder"))
 	bid.Relays, errs[2] = p.relaysNamed(field("relay"))
 	bid.Parent, errs[3] = parseParent(field("parent"))
 	bid.Value, errs[4] = parseValue(field("value"))
 	bid.Txs, bid.Blobs, errs[5] = p.items[slot].parse(field("items"))
+	if slices.Contains(p.header, clientColumn) && field(clientColumn) != "" {
+		bid.clientNamed = true
+		bid.Encoding, errs[6] = parseClient(field(clientColumn))
+	}
 	t[slot] = append(t[slot], bid)
 	return errors.Join(errs[:]...)
 }
@@ -153,8 +161,9 @@ func (p *traceParser) setHeader(row []string) error {
 	for _, name := range row {
 		p.header = append(p.header, strings.ToLower(name))
 	}
-	for _, name := range traceColumns {
+	for _, name := range append(slices.Clip(traceColumns), clientColumn) {
 		switch i := slices.Index(p.header, name); {
+		case i < 0 && name == clientColumn:
 		case i < 0:
 			return fmt.Errorf(`the header lacks the column %q; it needs %s, and any line above it must start with "# "`,
 				name, strings.Join(traceColumns, ","))
@@ -213,6 +222,17 @@ func parseParent(text string) (int, error) {
 		return n, nil
 	}
 	return 0, fmt.Errorf(`parent %q is neither "head" nor a number from 1`, text)
+}
+
+func parseClient(text string) (Encoding, error) {
+	switch encoding := Encoding(strings.ToLower(text)); {
+	case encoding == HeaderFirst:
+		return "", nil
+	case slices.Contains(allEncodings, encoding):
+		return encoding, nil
+	default:
+		return "", fmt.Errorf("client %q is neither %q nor a whole body's encoding, one of %q", text, HeaderFirst, allEncodings)
+	}
 }
 
 func parseValue(text string) (value auction.Value, err error) {

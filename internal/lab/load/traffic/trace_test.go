@@ -89,3 +89,20 @@ func FuzzParseTrace(f *testing.F) {
 		}
 	})
 }
+
+func TestTraceNamesEachBidsClient(t *testing.T) {
+	const rows = "Client," + traceHeader +
+		"header-first,1,0,alice,0,head,1,a:200\n" + "SSZ+gzip,1,1,alice,0,head,2,a:200\n" + ",1,2,alice,0,head,3,a:200\n"
+	s := Kestrel()
+	s.WholeBodyShare, s.Encodings = 1, []Encoding{JSON}
+	parsed, err := parseTrace(strings.NewReader(rows), s, testRelays(1, 1))
+	require.NoError(t, err)
+	var clients []string
+	for _, bid := range parsed.startingAt(1, s, 1).Bids(1) {
+		clients = append(clients, bid.Client())
+	}
+	require.Equal(t, []string{"header-first", "ssz+gzip", "json"}, clients)
+
+	_, err = parseTrace(strings.NewReader(rows+"grpc,1,3,alice,0,head,4,a:200\n"), s, testRelays(1, 1))
+	require.ErrorContains(t, err, `line 5: client "grpc"`)
+}
