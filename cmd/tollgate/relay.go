@@ -7,7 +7,6 @@ import (
 	"runtime/debug"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
-	_ "github.com/tollgate-relay/tollgate/internal/onearena" // keeps memory outside the Go heap from creeping
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )

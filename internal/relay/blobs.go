@@ -2,11 +2,12 @@ package relay
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -31,25 +32,40 @@ func (r *Relay) handOutBlob(slot auction.Slot, position int, blob payload.Piece)
 	if len(route) == 0 {
 		return false
 	}
-	if voter := route[0][0]; voter != r.setup.Self.ID {
-		ctx, cancel := context.WithTimeout(context.Background(), neighbourPatience)
-		defer cancel()
-		_, err := r.calls.Call(ctx, voter, adoptBlobMethod, append(binary.BigEndian.AppendUint64(nil, uint64(slot)), blob.Data...))
-		if err == nil {
+	for _, voter := range route[0] {
+		if voter != r.setup.Self.ID && r.vouches(voter, slot, blob) {
 			r.courier.Shared(slot, blob.Name)
 			return true
+		}
+		// A relay that has just started tries the next voter, as its own check would wait a second.
+		if kzg.Ready() {
+			break
 		}
 	}
 	r.courier.Share(slot, blob, route)
 	return false
 }
 
-func (r *Relay) adoptBlob(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
-	const slotSize = 8
-	if len(request) < slotSize {
-		return nil, errors.New("the request has no slot")
+// blobRequest is followed by the blob's piece.
+type blobRequest struct{ Slot auction.Slot }
+
+func (r *Relay) vouches(voter roster.RelayID, slot auction.Slot, blob payload.Piece) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), neighbourPatience)
+	defer cancel()
+	_, err := r.calls.Call(ctx, voter, adoptBlobMethod, append(codec.Marshal(&blobRequest{slot}), blob.Data...))
+	return err == nil
+}
+
+func (r *Relay) adoptBlob(_ context.Context, _ roster.RelayID, encoded []byte) ([]byte, error) {
+	if !kzg.Ready() {
+		return nil, errors.New("still loading the library that checks blobs")
 	}
-	slot, blob := auction.Slot(binary.BigEndian.Uint64(request)), payload.NewPiece(request[slotSize:])
+	var request blobRequest
+	data, err := codec.UnmarshalFirst(encoded, &request)
+	if err != nil {
+		return nil, err
+	}
+	slot, blob := request.Slot, payload.NewPiece(data)
 	if route := r.everyVoter(slot); len(route) > 0 {
 		r.courier.Share(slot, blob, route.Turned(max(slices.Index(route[0], r.setup.Self.ID), 0)))
 	}

@@ -7,25 +7,19 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/tollgate-relay/tollgate/internal/base/cores"
-	"github.com/tollgate-relay/tollgate/internal/chain/eth/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-const (
-	// rememberedBlobs is far above the few dozen that a slot brings.
-	rememberedBlobs = 4096
-	// maxCoresPerBlob is low because the pairing and other fixed work use only one.
-	maxCoresPerBlob = 2
-)
+// rememberedBlobs is far above the few dozen that a slot brings.
+const rememberedBlobs = 4096
 
 // BlobHelper has a trusted machine run CheckBlob on the blob at a position in a
 // bid. If it returns false for whatever reason, the blob is checked here.
 type BlobHelper func(slot auction.Slot, position int, blob payload.Piece) (valid bool)
 
-type blobVerifier func(fork Fork, piece submission.BlobPiece, cores int) error
+type blobVerifier func(fork Fork, piece submission.BlobPiece) error
 
 // blobChecker verifies each distinct blob once, however many bids wait for it.
 type blobChecker struct {
@@ -59,17 +53,13 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 		}
 	}
 	var group errgroup.Group
-	width := cores.Count()
-	busyCores := make(chan struct{}, width)
 	for _, i := range unknown {
 		group.Go(func() error {
 			if elsewhere != nil && elsewhere(slot, i, blobs[i]) {
 				c.valid.put(blobs[i].Name, slot, slot)
 				return nil
 			}
-			busyCores <- struct{}{}
-			defer func() { <-busyCores }()
-			if err := c.verifyOnce(fork, slot, blobs[i], min(max(width/len(unknown), 1), maxCoresPerBlob)); err != nil {
+			if err := c.verifyOnce(fork, slot, blobs[i]); err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", i, err)
 			}
 			return nil
@@ -78,11 +68,11 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	return group.Wait()
 }
 
-func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piece, cores int) error {
+func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piece) error {
 	_, err, _ := c.inFlight.Do(string(blob.Name[:]), func() (any, error) {
 		// Another bid, or a peer, may have got there while this one queued.
 		if _, known := c.valid.get(blob.Name); !known {
-			if err := c.verify(fork, blob.Data, cores); err != nil {
+			if err := c.verify(fork, blob.Data); err != nil {
 				return nil, err
 			}
 		}
@@ -98,12 +88,4 @@ func VersionedHash(commitment []byte) auction.Hash {
 	hash := sha256.Sum256(commitment)
 	hash[0] = kzgVersion
 	return hash
-}
-
-// verifyBlob checks a blob's proofs, and in Fulu divides its cells among cores.
-func verifyBlob(fork Fork, piece submission.BlobPiece, cores int) error {
-	if fork == Electra {
-		return kzg.VerifyBlobProof(piece.Blob(), piece.Commitment(), piece.Proofs())
-	}
-	return kzg.VerifyCellProofs(piece.Blob(), piece.Commitment(), piece.Proofs(), cores)
 }

@@ -23,7 +23,7 @@ func TestBlobsThatNoHelperVouchesForAreCheckedHere(t *testing.T) {
 		blobs, hashes = append(blobs, payload.NewPiece(data)), append(hashes, common.Hash(VersionedHash(submission.BlobPiece(data).Commitment())))
 	}
 	var checkedHere atomic.Int32
-	checker := newBlobChecker(func(Fork, submission.BlobPiece, int) error {
+	checker := newBlobChecker(func(Fork, submission.BlobPiece) error {
 		checkedHere.Add(1)
 		return errors.New("bad proof")
 	})

@@ -18,7 +18,7 @@ func TestConcurrentBidsShareOneProofCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var checks atomic.Int32
 		finish := make(chan struct{})
-		checker := newBlobChecker(func(Fork, submission.BlobPiece, int) error {
+		checker := newBlobChecker(func(Fork, submission.BlobPiece) error {
 			checks.Add(1)
 			<-finish
 			return nil

@@ -6,6 +6,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -23,9 +24,10 @@ type Validator struct {
 	blobs        *blobChecker
 }
 
-// NewValidator returns a Validator for one network.
+// NewValidator returns a Validator for one network, and starts to load the library that checks blobs.
 func NewValidator(network *Network) *Validator {
-	return &Validator{network: network, transactions: newTransactionChecker(), blobs: newBlobChecker(verifyBlob)}
+	kzg.Load()
+	return &Validator{network: network, transactions: newTransactionChecker(), blobs: newBlobChecker(kzg.Verify)}
 }
 
 // Validate checks that p is the block that trace describes, and that it suits
@@ -89,7 +91,7 @@ func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
 	if len(blob.Data) != fork.BlobPieceSize() {
 		return auction.Refuse(auction.BadPayload, "the blob's piece has %d bytes, not %d", len(blob.Data), fork.BlobPieceSize())
 	}
-	return v.blobs.verifyOnce(fork, slot, blob, maxCoresPerBlob)
+	return v.blobs.verifyOnce(fork, slot, blob)
 }
 
 // Learn notes that a peer has validated bid, so its blobs need no proof check here.

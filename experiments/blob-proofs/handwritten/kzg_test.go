@@ -1,4 +1,4 @@
-package kzg
+package handwritten
 
 import (
 	"bytes"

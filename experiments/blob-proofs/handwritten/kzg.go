@@ -1,9 +1,9 @@
-// Package kzg checks the proofs that come with a whole blob.
+// Package handwritten checks the proofs that come with a whole blob. It is unaudited.
 //
 // The usual libraries also make proofs, and spend seconds of every start on
 // tables for that. Checking needs just 66 points of the ceremony, so a relay that
 // has restarted takes blobs at once. The tests hold it to go-eth-kzg's verdicts.
-package kzg
+package handwritten
 
 import (
 	"crypto/rand"

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package kzg
+
+// inIdleTime starts work. Only Linux gives each thread a priority of its own.
+func inIdleTime(work func()) (hurry func()) {
+	go work()
+	return func() {}
+}
