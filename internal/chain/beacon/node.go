@@ -32,6 +32,10 @@ type node struct {
 	// unsafe lifts checkValidates, and validates is that check's last finding.
 	unsafe    bool
 	validates atomic.Bool
+	// withholds is set for a client that imports blocks which it has not broadcast,
+	// and withheld is the latest block that the node called an equivocation.
+	withholds atomic.Bool
+	withheld  atomic.Pointer[auction.Hash]
 }
 
 func newNode(address string) (*node, error) {
@@ -47,7 +51,7 @@ func newNode(address string) (*node, error) {
 	}, nil
 }
 
-// statusError is a node's answer with a status other than 2xx.
+// statusError is a node's answer with a status other than 200.
 type statusError struct {
 	status  int
 	message string
@@ -55,7 +59,7 @@ type statusError struct {
 
 func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.message) }
 
-// open returns the body of a successful response.
+// open returns the body of a response of 200. Any other status is an error, 202 included.
 func (n *node) open(ctx context.Context, method, path string, header http.Header, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, n.base+path, body)
 	if err != nil {
@@ -68,7 +72,7 @@ func (n *node) open(ctx context.Context, method, path string, header http.Header
 	} else if err != nil {
 		return nil, err
 	}
-	if response.StatusCode/100 == 2 {
+	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
 	}
 	defer response.Body.Close()
@@ -123,6 +127,7 @@ type header struct {
 	slot         auction.Slot
 	// optimistic means that the block's transactions have not been executed yet.
 	optimistic bool
+	canonical  bool
 }
 
 // header takes "head" or a block root.
@@ -130,8 +135,9 @@ func (n *node) header(ctx context.Context, id string) (header, error) {
 	var reply struct {
 		Optimistic bool `json:"execution_optimistic"`
 		Data       struct {
-			Root   phase0.Root
-			Header struct {
+			Root      phase0.Root
+			Canonical bool
+			Header    struct {
 				Message struct {
 					Slot   auction.Slot `json:"slot,string"`
 					Parent phase0.Root  `json:"parent_root"`
@@ -141,7 +147,7 @@ func (n *node) header(ctx context.Context, id string) (header, error) {
 	}
 	err := n.call(ctx, http.MethodGet, "/eth/v1/beacon/headers/"+id, nil, &reply)
 	message := reply.Data.Header.Message
-	return header{auction.Hash(reply.Data.Root), auction.Hash(message.Parent), message.Slot, reply.Optimistic}, err
+	return header{auction.Hash(reply.Data.Root), auction.Hash(message.Parent), message.Slot, reply.Optimistic, reply.Data.Canonical}, err
 }
 
 func (n *node) duties(ctx context.Context, epoch uint64) ([]Duty, error) {

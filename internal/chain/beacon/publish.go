@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -27,20 +28,20 @@ func (c *Client) AllowUnsafePublishing() {
 
 // checkValidates goes by the client's name, since a node that fails a trial has broadcast the trial block.
 func (n *node) checkValidates(ctx context.Context) error {
-	if n.unsafe {
-		return nil
-	}
 	var client struct{ Version string }
 	err := n.get(ctx, "/eth/v1/node/version", &client)
-	if err == nil && strings.HasPrefix(strings.ToLower(client.Version), "caplin") {
+	if n.unsafe {
+		err = nil
+	} else if err == nil && strings.HasPrefix(strings.ToLower(client.Version), "caplin") {
 		err = ErrNoValidation
 	}
+	n.withholds.Store(strings.HasPrefix(strings.ToLower(client.Version), "grandine"))
 	n.validates.Store(err == nil)
 	return err
 }
 
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
-// has broadcast it. The sending outlives ctx. The detail explains any other verdict.
+// proves it valid and public. The sending outlives ctx. The detail explains any other verdict.
 func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
 	type answer struct {
 		verdict auction.Verdict
@@ -82,25 +83,49 @@ func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, co
 		_ = response.Close()
 		return auction.Broadcast, ""
 	}
-	if !hasStatus(err, http.StatusBadRequest) {
+	answer, ok := errors.AsType[*statusError](err)
+	if !ok {
 		return auction.Unreachable, err.Error()
 	}
-	// Some clients answer 400 to a block that another relay gave them first.
-	held, lookupErr := n.header(ctx, root.String())
-	switch {
-	case lookupErr == nil && held.root == root && !held.optimistic:
-		return auction.Broadcast, ""
-	case hasStatus(lookupErr, http.StatusNotFound) && !callsItDuplicate(err):
-		return auction.Rejected, err.Error()
-	default:
-		return auction.Unreachable, err.Error() + ", and it could not say whether it has the block"
-	}
+	return n.judge(ctx, root, answer), err.Error()
 }
 
-// callsItDuplicate spots a node that is still importing another relay's copy.
-func callsItDuplicate(err error) bool {
-	words := strings.ToLower(err.Error())
-	return strings.Contains(words, "duplicate") || strings.Contains(words, "already")
+// The Beacon API has no codes for why a block was refused, so these are the clients' own words.
+var (
+	saysInvalidPayload = regexp.MustCompile(`(?i)RejectedByExecutionEngine|INVALID\w* payload from execution engine|invalid execution payload|execution payload is invalid`)
+	saysEquivocation   = regexp.MustCompile(`(?i)equivoc|slashable|repeat_?proposal|proposer has already been seen`)
+	saysDuplicate      = regexp.MustCompile(`(?i)duplicate|already`)
+	// Prysm calls any second block of a slot an equivocation, even the same one, and does not import it.
+	saysSlotFilled = regexp.MustCompile(`already exists in fork choice`)
+)
+
+// judge reads an answer other than 200. None is proof: 202 may be for a duplicate, for a block that
+// failed validation, or for one that the node has not looked at, and 400 may be for a duplicate too.
+func (n *node) judge(ctx context.Context, root auction.Hash, answer *statusError) auction.Verdict {
+	refused, filled := answer.status == http.StatusBadRequest, saysSlotFilled.MatchString(answer.message)
+	switch {
+	case saysInvalidPayload.MatchString(answer.message):
+		return auction.InvalidPayload
+	case !refused && answer.status != http.StatusAccepted:
+		return auction.Unreachable
+	case saysEquivocation.MatchString(answer.message) && !filled:
+		n.withheld.Store(&root)
+		return auction.Rejected
+	}
+	held, err := n.header(ctx, root.String())
+	switch {
+	case err == nil && held.root == root && n.provesPublic(held):
+		return auction.Broadcast
+	case refused && hasStatus(err, http.StatusNotFound) && (filled || !saysDuplicate.MatchString(answer.message)):
+		return auction.Rejected
+	}
+	return auction.Unproven
+}
+
+// provesPublic reports whether a block that the node holds is valid, and came by gossip or left by it.
+func (n *node) provesPublic(held header) bool {
+	withheld := n.withheld.Load()
+	return held.canonical && !held.optimistic && !n.withholds.Load() && (withheld == nil || *withheld != held.root)
 }
 
 func hasStatus(err error, status int) bool {

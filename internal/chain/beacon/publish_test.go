@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"testing"
@@ -11,52 +12,93 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+var publishedRoot = auction.Hash{1}
+
+// What a node says of a block that it holds.
+const (
+	heldOnChain    = `"execution_optimistic":false,"data":{"canonical":true`
+	heldOffChain   = `"execution_optimistic":false,"data":{"canonical":false`
+	heldUnexecuted = `"execution_optimistic":true,"data":{"canonical":true`
+)
+
+// publisher is how a node answers a block, and then a look-up of it.
+type publisher struct {
+	status              int
+	words, held, client string
+}
+
+func (p *publisher) feed(t *testing.T) *feed {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /eth/v2/beacon/blocks", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("broadcast_validation") != "consensus_and_equivocation" || r.Header.Get("Eth-Consensus-Version") != "fulu" {
+			t.Errorf("wrong request: %s %v", r.URL, r.Header)
+		}
+		w.WriteHeader(p.status)
+		fmt.Fprintf(w, `{"message":"the node's words: %s"}`, p.words)
+	})
+	mux.HandleFunc("GET /eth/v1/beacon/headers/"+publishedRoot.String(), func(w http.ResponseWriter, _ *http.Request) {
+		if p.held == "" {
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
+		fmt.Fprintf(w, `{%s,"root":"%s"}}`, p.held, publishedRoot)
+	})
+	mux.HandleFunc("GET /eth/v1/node/version", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"data":{"version":"%s/v1"}}`, cmp.Or(p.client, "Lighthouse"))
+	})
+	return newFeed((&wire{handler: mux}).node())
+}
+
 func TestPublishVerdicts(t *testing.T) {
-	root := auction.Hash{1}
-	// answering makes a node that gives one status to a block and another to a look-up of it.
-	answering := func(publish, lookup int, optimistic bool, words ...string) *wire {
-		mux := http.NewServeMux()
-		mux.HandleFunc("POST /eth/v2/beacon/blocks", func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Query().Get("broadcast_validation") != "consensus_and_equivocation" || r.Header.Get("Eth-Consensus-Version") != "fulu" {
-				t.Errorf("wrong request: %s %v", r.URL, r.Header)
-			}
-			w.WriteHeader(publish)
-			fmt.Fprintf(w, `{"message":"the node's words %s"}`, words)
-		})
-		mux.HandleFunc("GET /eth/v1/beacon/headers/"+root.String(), func(w http.ResponseWriter, _ *http.Request) {
-			w.WriteHeader(lookup)
-			fmt.Fprintf(w, `{"execution_optimistic":%t,"data":{"root":"%s"}}`, optimistic, root)
-		})
-		mux.HandleFunc("GET /eth/v1/node/version", func(w http.ResponseWriter, _ *http.Request) {
-			fmt.Fprint(w, `{"data":{"version":"Lighthouse/v8.0.0"}}`)
-		})
-		return &wire{handler: mux}
-	}
-	rejecting, syncing := answering(400, 404, false), answering(503, 503, false)
+	const (
+		prysmSlotFilled = "block for slot 7 already exists in fork choice: block is equivocated"
+		prysmBadPayload = "received an INVALID payload from execution engine"
+	)
+	rejecting, syncing, importing := publisher{status: 400}, publisher{status: 503}, publisher{status: 400, words: "duplicate"}
 	for name, c := range map[string]struct {
-		nodes []*wire
+		nodes []publisher
 		want  auction.Verdict
 	}{
-		"imported":                   {[]*wire{answering(200, 404, false)}, auction.Broadcast},
-		"broadcast but not imported": {[]*wire{answering(202, 404, false)}, auction.Broadcast},
-		"refused as a duplicate":     {[]*wire{answering(400, 200, false)}, auction.Broadcast},
-		"held but not yet executed":  {[]*wire{answering(400, 200, true)}, auction.Unreachable},
-		"still importing it":         {[]*wire{answering(400, 404, false, "duplicate")}, auction.Unreachable},
-		"invalid":                    {[]*wire{rejecting}, auction.Rejected},
-		"syncing":                    {[]*wire{syncing}, auction.Unreachable},
-		"one syncing, one rejecting": {[]*wire{syncing, rejecting}, auction.Rejected},
-		"one of three broadcasts it": {[]*wire{syncing, rejecting, answering(200, 404, false)}, auction.Broadcast},
+		"imported":                         {[]publisher{{status: 200}}, auction.Broadcast},
+		"accepted unseen":                  {[]publisher{{status: 202}}, auction.Unproven},
+		"accepted as a duplicate":          {[]publisher{{status: 202, held: heldOnChain}}, auction.Broadcast},
+		"refused as a duplicate":           {[]publisher{{status: 400, held: heldOnChain}}, auction.Broadcast},
+		"held but not yet executed":        {[]publisher{{status: 400, held: heldUnexecuted}}, auction.Unproven},
+		"held behind a rival":              {[]publisher{{status: 400, held: heldOffChain}}, auction.Unproven},
+		"held as an equivocation":          {[]publisher{{status: 400, words: "block exibits equivocation", held: heldOnChain}}, auction.Rejected},
+		"held by a client that withholds":  {[]publisher{{status: 202, held: heldOnChain, client: "Grandine"}}, auction.Unproven},
+		"Prysm has this block in the slot": {[]publisher{{status: 400, words: prysmSlotFilled, held: heldOnChain}}, auction.Broadcast},
+		"Prysm has another in the slot":    {[]publisher{{status: 400, words: prysmSlotFilled}}, auction.Rejected},
+		"still importing it":               {[]publisher{importing}, auction.Unproven},
+		"invalid":                          {[]publisher{{status: 400, words: "Invalid block: StateRootMismatch"}}, auction.Rejected},
+		"the engine refuses the payload":   {[]publisher{{status: 400, words: "ExecutionPayloadError(RejectedByExecutionEngine"}}, auction.InvalidPayload},
+		"Prysm's engine refuses it":        {[]publisher{{status: 500, words: prysmBadPayload}}, auction.InvalidPayload},
+		"the engine is down":               {[]publisher{{status: 400, words: "ExecutionPayloadError(RequestFailed"}}, auction.Rejected},
+		"syncing":                          {[]publisher{syncing}, auction.Unreachable},
+		"one syncing, one rejecting":       {[]publisher{syncing, rejecting}, auction.Rejected},
+		"one importing, one rejecting":     {[]publisher{importing, rejecting}, auction.Unproven},
+		"one of three broadcasts it":       {[]publisher{syncing, rejecting, {status: 200}}, auction.Broadcast},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client := new(Client)
-			for _, w := range c.nodes {
-				client.feeds = append(client.feeds, newFeed(w.node()))
+			for _, node := range c.nodes {
+				client.feeds = append(client.feeds, node.feed(t))
 			}
-			verdict, detail := client.Publish(t.Context(), eth.Fulu, root, []byte("block"))
+			verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
 			require.Equal(t, c.want, verdict)
 			if verdict != auction.Broadcast {
 				require.Contains(t, detail, "the node's words")
 			}
 		})
 	}
+}
+
+func TestAnEquivocationDoesNotBecomeADuplicate(t *testing.T) {
+	node := &publisher{status: 400, words: "equivocation", held: heldOnChain}
+	client := &Client{feeds: []*feed{node.feed(t)}}
+	client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+
+	node.status, node.words = 202, "duplicate block"
+	verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+	require.Equal(t, auction.Unproven, verdict)
 }

@@ -20,15 +20,3 @@ type FeedView struct {
 	// chain. A reorg back removes them from the list.
 	Abandoned []Key
 }
-
-// Verdict is a beacon node's answer to a published block.
-type Verdict uint8
-
-const (
-	// Unreachable means that no beacon node gave an answer.
-	Unreachable Verdict = iota
-	// Rejected means that the block was not broadcast.
-	Rejected
-	// Broadcast means that the block passed validation and is public.
-	Broadcast
-)

@@ -64,6 +64,8 @@ func (s *Server) getVersion(w http.ResponseWriter, _ *http.Request) {
 	version := "Tollgate/scripted"
 	if s.options.Caplin {
 		version = "Caplin/3.5.5 linux/amd64"
+	} else if s.plan.script.Grandine {
+		version = "Grandine/1.0.0"
 	}
 	writeData(w, object{"version": version})
 }
@@ -167,7 +169,7 @@ func (s *Server) getHeader(w http.ResponseWriter, r *http.Request) {
 	if b == nil {
 		return
 	}
-	writeState(w, object{"root": text(b.root), "canonical": head.descendsFrom(b), "header": &phase0.SignedBeaconBlockHeader{
+	writeState(w, object{"root": text(b.root), "canonical": head.descendsFrom(b) || s.extendsChain(b), "header": &phase0.SignedBeaconBlockHeader{
 		Message: &phase0.BeaconBlockHeader{
 			Slot:          phase0.Slot(b.slot),
 			ProposerIndex: phase0.ValidatorIndex(s.plan.Slot(b.slot).Final().Attributes.ProposerIndex),

@@ -21,6 +21,7 @@ type Plan struct {
 	// Servers that share a plan share this work.
 	validators func() *validatorSet
 	checked    checkedBlocks
+	gossiped   gossipedBlocks
 }
 
 // Slot is what happens in the auction for one slot, as a feed without lag or

@@ -4,8 +4,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -13,6 +16,7 @@ import (
 
 var (
 	errDuplicate    = errors.New("duplicate block")
+	errImporting    = errors.New("the block could not be processed")
 	errEquivocation = errors.New("equivocation: the proposer has published another block for this slot")
 )
 
@@ -43,14 +47,14 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err == nil || s.options.Caplin:
 		w.WriteHeader(http.StatusOK)
-	case errors.Is(err, errDuplicate) && !s.options.RefuseDuplicates:
+	case errors.Is(err, errDuplicate) && !s.options.RefuseDuplicates, errors.Is(err, errUnknownParent) && s.plan.script.Grandine:
 		w.WriteHeader(http.StatusAccepted)
 	default:
 		writeError(w, http.StatusBadRequest, err.Error())
 	}
 }
 
-// accept imports a valid block. It never becomes the head, which the script alone sets.
+// accept imports a valid block. It counts as canonical, but never becomes the head, which the script alone sets.
 func (s *Server) accept(c *blockContents, checkEquivocation bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -58,20 +62,59 @@ func (s *Server) accept(c *blockContents, checkEquivocation bool) error {
 	if s.blocks[c.Root] != nil {
 		return errDuplicate
 	}
-	if _, taken := s.proposed[chance]; taken && checkEquivocation {
+	_, taken := s.proposed[chance]
+	if taken && checkEquivocation && !s.plan.script.Grandine {
 		return errEquivocation
+	}
+	var verdict error
+	if taken && checkEquivocation {
+		verdict = errEquivocation
+	} else if importTime := s.plan.script.ImportTime.Duration; importTime > 0 {
+		switch age, known := s.plan.gossiped.age(c.Root); {
+		case known && age < importTime:
+			return errImporting
+		case known:
+			verdict = errDuplicate
+		}
 	}
 	parent, _ := s.plan.Slot(c.Slot).Parent(c.ParentHash)
 	s.proposed[chance] = c.Root
 	s.blocks[c.Root] = &block{root: c.Root, slot: c.Slot, number: parent.block.number + 1, parent: parent.block}
-	return nil
+	return verdict
+}
+
+// extendsChain reports whether a block is the latest that the node has imported for its slot.
+func (s *Server) extendsChain(b *block) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(slices.Collect(maps.Values(s.proposed)), b.root)
+}
+
+// gossipedBlocks has the time at which each recent block was first broadcast.
+type gossipedBlocks struct {
+	mu sync.Mutex
+	at map[auction.Hash]time.Time
+}
+
+// age returns how long ago a block was broadcast. If it has not been, it is now.
+func (g *gossipedBlocks) age(root auction.Hash) (age time.Duration, known bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if at, known := g.at[root]; known {
+		return time.Since(at), true
+	}
+	if g.at == nil || len(g.at) >= keptSlots {
+		g.at = map[auction.Hash]time.Time{}
+	}
+	g.at[root] = time.Now()
+	return 0, false
 }
 
 func (s *Server) recordPublication(arrived history.Time, c *blockContents, verdict error) {
 	publication := history.Publication{At: arrived, Region: s.options.Region, Block: history.Block{
 		Slot: uint64(c.Slot), BlockHash: history.Hash(c.BlockHash), Root: history.Hash(c.Root),
 	}}
-	if verdict != nil && !errors.Is(verdict, errDuplicate) {
+	if verdict != nil && !errors.Is(verdict, errDuplicate) && !errors.Is(verdict, errImporting) {
 		publication.Rejected = verdict.Error()
 	}
 	publication.Content = history.ContentOf(c.Contents.Blobs, c.Contents.KZGProofs)

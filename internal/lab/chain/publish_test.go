@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
 // proposeBlock takes a bid with one blob through a relay's steps, and lets a
@@ -84,4 +86,20 @@ func TestPublishing(t *testing.T) {
 			require.Equal(t, []bool{false, false, false, true, true, false}, broadcast)
 		})
 	}
+}
+
+func TestClientsHabits(t *testing.T) {
+	plan, err := NewPlan(Script{Grandine: true, ImportTime: tomlfile.Duration{Duration: time.Hour}}, 1, testGenesis)
+	require.NoError(t, err)
+	recorder := history.InMemory()
+	first, second := NewServer(plan, ServerOptions{Recorder: recorder}), NewServer(plan, ServerOptions{Recorder: recorder})
+	good, rival := proposeBlock(t, plan, 1, nil), proposeBlock(t, plan, 2, nil)
+	orphan := proposeBlock(t, plan, 1, func(b ethtest.SignedBlock) { b.Message.ParentRoot[0]++ })
+
+	require.Equal(t, http.StatusAccepted, post(first, "fulu", orphan).Code)
+	require.NotEmpty(t, recorder.History().Publications[0].Rejected)
+	require.Equal(t, http.StatusOK, post(first, "fulu", good).Code)
+	require.Equal(t, http.StatusBadRequest, post(second, "fulu", good).Code, "it is importing the block")
+	require.Contains(t, post(first, "fulu", rival).Body.String(), "equivocation")
+	require.Equal(t, http.StatusAccepted, post(first, "fulu", rival).Code, "it imported the rival all the same")
 }

@@ -41,6 +41,12 @@ type Script struct {
 	MissRate float64 `toml:"miss_rate"`
 	// FeedLag delays everything that a region's beacon node says.
 	FeedLag map[string]tomlfile.Duration `toml:"feed_lag"`
+	// Grandine gives the nodes that client's habits. They answer 202 to a block with an
+	// unknown parent, and import an equivocating one before they refuse it. Neither is broadcast.
+	Grandine bool `toml:"grandine"`
+	// ImportTime, if set, has the nodes of one process gossip blocks. Each takes
+	// that long to import another's block, and refuses it with 400 meanwhile.
+	ImportTime tomlfile.Duration `toml:"import_time"`
 	// Events replace the random ones in the slots that they name.
 	Events []Event `toml:"events"`
 }

@@ -25,6 +25,11 @@ import (
 // a beacon node can find, such as a wrong state root.
 const InvalidGraffiti = "invalid"
 
+var (
+	errUnknownParent  = errors.New("unknown parent")
+	errInvalidPayload = errors.New("Invalid block: ExecutionPayloadError(RejectedByExecutionEngine)") //nolint:staticcheck // Lighthouse's words
+)
+
 const (
 	// clockDisparity is how long before its slot a block may arrive.
 	clockDisparity = 500 * time.Millisecond
@@ -71,14 +76,17 @@ func (p *Plan) checkTiming(c *blockContents) error {
 
 func (p *Plan) checkBlock(c *blockContents) error {
 	parent, known := p.Slot(c.Slot).Parent(c.ParentHash)
-	if !known {
-		return errors.New("unknown parent")
+	if !known || parent.Attributes.ParentRoot != c.ParentRoot {
+		return errUnknownParent
 	}
 	if err := c.Check(p.network, parent.Attributes); err != nil {
 		return err
 	}
 	if bytes.HasPrefix(c.body().Graffiti[:], []byte(InvalidGraffiti)) {
 		return errors.New("invalid state root")
+	}
+	if bytes.HasPrefix(c.body().ExecutionPayload.ExtraData, []byte(InvalidExtraData)) {
+		return errInvalidPayload
 	}
 	return c.checkBlobs()
 }

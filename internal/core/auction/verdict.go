@@ -1,0 +1,17 @@
+package auction
+
+// Verdict is what beacon nodes made of a published block. Of several, the highest counts.
+type Verdict uint8
+
+const (
+	// Unreachable means that no beacon node gave an answer.
+	Unreachable Verdict = iota
+	// Rejected means that the block was refused. The node may only be lagging.
+	Rejected
+	// Unproven means that a node knows the block, but has not shown that it is valid and public.
+	Unproven
+	// InvalidPayload means that the execution engine refused the payload, which no proposer can cause.
+	InvalidPayload
+	// Broadcast means that the block passed validation and is public.
+	Broadcast
+)
