@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -32,6 +34,14 @@ func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
 	return slices.ContainsFunc(r.rosterFile.Load().Builders, func(b config.Builder) bool {
 		return b.FirmBids && b.Key == config.PublicKey(builder)
 	})
+}
+
+// checkValue has a block simulated, or else checks as much of its payment as needs no chain state.
+func (r *Relay) checkValue(ctx context.Context, block blocksim.Block) error {
+	if r.simulator == nil {
+		return eth.CheckPayment(block.Fork, block.Payload)
+	}
+	return r.simulator.Validate(ctx, block)
 }
 
 // Bid implements ingest.Backend. A bid gets a goroutine only if it gets a turn.

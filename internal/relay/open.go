@@ -49,8 +49,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.phase.Store(opening)
 	r.network = r.beacon.Network()
 	r.validator = eth.NewValidator(r.network)
-	if settings.Simulator != "" {
-		r.simulator = blocksim.New(settings.Simulator)
+	if len(settings.Simulators) > 0 {
+		r.simulator = blocksim.New(r.log, settings.Simulators...)
 	}
 
 	if r.store, err = r.openStore(ctx); err != nil {

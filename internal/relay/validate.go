@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
@@ -14,10 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 )
 
-const (
-	uploadLimit     = 2 * time.Second
-	simulationLimit = 2 * time.Second
-)
+const uploadLimit = 2 * time.Second
 
 // validate makes every check of a bid, the cheapest first, and puts its payload in memory.
 func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, holders transfer.Route) (upload admission.Upload, err error) {
@@ -51,22 +48,14 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, holders trans
 	if err != nil {
 		return upload, err
 	}
-	if err := r.simulate(ctx, fork, p, attributes, registration.GasLimit); err != nil {
+	block := blocksim.Block{Fork: fork, Payload: p, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: registration.GasLimit, Listed: listed}
+	if err := r.checkValue(ctx, block); err != nil {
 		return upload, err
 	}
 	if !listed {
 		r.sendAhead(trace.Slot, p, holders, false)
 	}
 	return admission.Upload{Bid: bid, Bytes: p.Size(), NewBytes: r.courier.Add(bid, p)}, nil
-}
-
-func (r *Relay) simulate(ctx context.Context, fork eth.Fork, p payload.Payload, attributes *eth.Attributes, gasLimit uint64) error {
-	if r.simulator == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, simulationLimit)
-	defer cancel()
-	return r.simulator.Validate(ctx, fork, p, attributes, gasLimit)
 }
 
 // sendAhead starts a payload on its way, if it is large or has slow checks to come.

@@ -91,43 +91,18 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 	}
 }
 
-// firstAnswer asks the nodes, best first, until one answers. Each has a head start
-// on the next, so that the order of preference holds but a node that hangs costs little.
-func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.Context) (T, error)) (none T, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// firstAnswer asks the nodes, best first, until one answers.
+func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.Context) (T, error)) (T, error) {
 	c.mu.Lock()
 	feeds := ranked(c.feeds)
 	c.mu.Unlock()
-	type answer struct {
-		value T
-		err   error
-	}
-	answers := make(chan answer, len(feeds))
-	var problems []error
-	for asked := 0; len(problems) < len(feeds); {
-		var nextTurn <-chan time.Time
-		if asked < len(feeds) {
-			n := feeds[asked].node
-			asked, nextTurn = asked+1, time.After(retryDelay)
-			go func() {
-				value, err := ask(n, ctx)
-				if err != nil {
-					err = fmt.Errorf("%s: %w", n.name, err)
-				}
-				answers <- answer{value, err}
-			}()
+	return wait.First(ctx, feeds, retryDelay, func(f *feed, ctx context.Context) (T, error) {
+		value, err := ask(f.node, ctx)
+		if err != nil {
+			err = fmt.Errorf("%s: %w", f.node.name, err)
 		}
-		select {
-		case <-nextTurn:
-		case a := <-answers:
-			if a.err == nil {
-				return a.value, nil
-			}
-			problems = append(problems, a.err)
-		}
-	}
-	return none, errors.Join(problems...)
+		return value, err
+	})
 }
 
 // Network returns the chain's constants.

@@ -4,169 +4,121 @@ package blocksim
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
+	"log/slog"
 	"net/http"
-	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 const (
-	// timeout holds if the caller's deadline is later.
-	timeout      = 3 * time.Second
-	maxCalls     = 16
-	maxReplySize = 64 << 10
+	// maxBlocks are simulated at once. Strangers may have maxStrangers of them,
+	// so the rest are always there for listed builders.
+	maxBlocks, maxStrangers = 16, 8
+	// patience is how long a block waits for a place, and then for one node before it is sent to the next.
+	patience = 500 * time.Millisecond
+	// timeout covers all of that and the answer.
+	timeout = 2 * time.Second
 )
 
-var methods = map[eth.Fork]string{
-	eth.Electra: "flashbots_validateBuilderSubmissionV4",
-	eth.Fulu:    "flashbots_validateBuilderSubmissionV5",
+// Block is what a node needs to judge a bid.
+type Block struct {
+	Fork               eth.Fork
+	Payload            payload.Payload
+	ParentRoot         auction.Hash
+	RegisteredGasLimit uint64
+	// Listed is set if a listed builder signed the bid.
+	Listed bool
 }
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
 type Simulator struct {
 	urls []string
-	// current is the node in use, modulo their number. A failure moves it on.
-	current atomic.Uint32
-	calls   chan struct{}
-	http    *http.Client
+	// preferred is the place in urls of the node that last gave a verdict.
+	preferred         atomic.Int32
+	places, strangers *semaphore.Weighted
+	http              *http.Client
+	logger            *slog.Logger
 }
 
-// New returns a simulator that uses the first node until it fails, then the next.
-func New(urls ...string) *Simulator {
-	transport := &http.Transport{MaxIdleConnsPerHost: maxCalls, IdleConnTimeout: time.Minute}
-	return &Simulator{urls: urls, calls: make(chan struct{}, maxCalls), http: &http.Client{Transport: transport}}
-}
-
-// Validate returns nil only if a node ran the block and found it good. A block
-// found bad is refused as SimulationFailed. No answer in time is Unavailable,
-// since builders give up the slot when they read "simulation failed".
-func (s *Simulator) Validate(ctx context.Context, fork eth.Fork, p payload.Payload, attributes *eth.Attributes, registeredGasLimit uint64) error {
-	select {
-	case s.calls <- struct{}{}:
-		defer func() { <-s.calls }()
-	default:
-		return auction.Refuse(auction.Overloaded, "the block simulator is busy")
+// New returns a simulator that uses the first node until another answers in its place.
+func New(logger *slog.Logger, urls ...string) *Simulator {
+	return &Simulator{
+		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
+		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxBlocks, IdleConnTimeout: time.Minute}},
 	}
-	request, err := encodeRequest(fork, p, attributes, registeredGasLimit)
+}
+
+// Validate returns nil only if a node ran the block and found it good. Only a
+// recognised verdict is refused as SimulationFailed, since builders give up the
+// slot at every relay when they read that. Anything else is Unavailable.
+func (s *Simulator) Validate(ctx context.Context, block Block) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	queues := []*semaphore.Weighted{s.strangers, s.places}
+	if block.Listed {
+		queues = queues[1:]
+	}
+	queuing, stopQueuing := context.WithTimeout(ctx, patience)
+	defer stopQueuing()
+	for _, queue := range queues {
+		if queue.Acquire(queuing, 1) != nil {
+			return auction.Refuse(auction.Overloaded, "the block simulator is busy")
+		}
+		defer queue.Release(1)
+	}
+
+	request, err := encodeRequest(block)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-
-	err = errors.New("none is configured")
-	for range s.urls {
-		current := s.current.Load()
-		err = s.call(ctx, s.urls[int(current)%len(s.urls)], request)
-		if _, isVerdict := errors.AsType[*auction.Refusal](err); err == nil || isVerdict {
-			return err
-		}
-		if !errors.Is(ctx.Err(), context.Canceled) {
-			s.current.CompareAndSwap(current, current+1)
-		}
-		if ctx.Err() != nil {
-			break
-		}
+	nodes, headStart := s.attempts()
+	verdict, err := wait.First(ctx, nodes, headStart, func(node int, ctx context.Context) (*rpcError, error) {
+		return s.judge(ctx, node, request)
+	})
+	switch {
+	case err != nil:
+		first, _, _ := strings.Cut(err.Error(), "\n")
+		return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %s", first)
+	case verdict != nil:
+		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message)
 	}
-	return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)
+	return nil
 }
 
-// body is a request that can be read any number of times.
-type body struct {
-	size int
-	open func() io.Reader
-}
-
-func textBody(text string) body {
-	return body{size: len(text), open: func() io.Reader { return strings.NewReader(text) }}
-}
-
-// encodeRequest splices two members into the submission's JSON, which is
-// megabytes of hex and too costly to decode and encode again.
-func encodeRequest(fork eth.Fork, p payload.Payload, attributes *eth.Attributes, gasLimit uint64) (body, error) {
-	submission, err := eth.SubmissionJSON(fork, p)
-	if err != nil {
-		return body{}, err
+// attempts lists each node once, the preferred one first. A lone node gets a second
+// try, and longer for its first, since doubling the work of a slow node makes it slower.
+func (s *Simulator) attempts() (nodes []int, headStart time.Duration) {
+	if len(s.urls) == 1 {
+		return []int{0, 0}, timeout / 2
 	}
-	_, _ = io.CopyN(io.Discard, submission, int64(len("{")))
-	const closing = "]}"
-	opening := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
-		methods[fork], gasLimit, attributes.ParentRoot)
-	return body{size: len(opening) + submission.Len() + len(closing), open: func() io.Reader {
-		return io.MultiReader(strings.NewReader(opening), submission.Clone(), strings.NewReader(closing))
-	}}, nil
+	first := int(s.preferred.Load())
+	for i := range s.urls {
+		nodes = append(nodes, (first+i)%len(s.urls))
+	}
+	return nodes, patience
 }
 
-// call returns a Refusal if the node judged the block bad, and another error
-// if it did not judge it.
-func (s *Simulator) call(ctx context.Context, address string, b body) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, b.open())
-	if err != nil {
-		return errors.New("its URL is malformed")
+// judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.
+func (s *Simulator) judge(ctx context.Context, node int, request body) (verdict *rpcError, err error) {
+	err = s.call(ctx, s.urls[node], request)
+	objection, objected := errors.AsType[*rpcError](err)
+	switch {
+	case err == nil || objected && objection.isVerdict():
+		s.preferred.Store(int32(node))
+		return objection, nil
+	case objected:
+		s.logger.Warn("a simulator's error is no known verdict on the block", "simulator", node+1, "code", objection.Code, "message", objection.Message)
+	case !errors.Is(ctx.Err(), context.Canceled):
+		s.logger.Warn("a simulator gave no verdict", "simulator", node+1, "error", err)
 	}
-	request.ContentLength = int64(b.size)
-	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(b.open()), nil }
-	request.Header.Set("Content-Type", "application/json")
-	response, err := s.http.Do(request)
-	if withURL, ok := errors.AsType[*url.Error](err); ok && withURL.Timeout() {
-		return errors.New("it timed out")
-	} else if err != nil {
-		// Builders read this error, and the details would show them the node's address.
-		return errors.New("it cannot be reached")
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("it answered with status %d", response.StatusCode)
-	}
-	return readVerdict(io.LimitReader(response.Body, maxReplySize))
-}
-
-func readVerdict(body io.Reader) error {
-	var reply struct {
-		Version string          `json:"jsonrpc"`
-		Result  json.RawMessage `json:"result"` // "null" for a valid block
-		Error   *rpcError       `json:"error"`
-	}
-	switch err := json.NewDecoder(body).Decode(&reply); {
-	case err != nil || reply.Version != "2.0" || reply.Result == nil && reply.Error == nil:
-		return errors.New("its answer is not JSON-RPC")
-	case reply.Error == nil:
-		return nil
-	case reply.Error.isNodesFault():
-		return errors.New(reply.Error.Message)
-	default:
-		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", reply.Error.Message)
-	}
-}
-
-type rpcError struct {
-	Code    int    `json:"code"`
-	Message string `json:"message"`
-}
-
-// nodeSymptoms are what geth and reth say when they are behind, busy or broken.
-// Both use the same codes for these as for an invalid block.
-var nodeSymptoms = []string{
-	"unknown ancestor", "missing trie node", "parent block not found", "no state found", "database",
-	"block is too old", "block requires a reorg", "block already known", "timeout", "timed out",
-}
-
-// isNodesFault tells the errors that say nothing about the block.
-func (e *rpcError) isNodesFault() bool {
-	const parseError, invalidRequest, methodNotFound = -32700, -32600, -32601
-	// Servers keep this range for their own limits: too busy, too slow, too large.
-	overLimit := e.Code >= -32099 && e.Code <= -32001
-	message := strings.ToLower(e.Message)
-	return overLimit || e.Code == parseError || e.Code == invalidRequest || e.Code == methodNotFound ||
-		slices.ContainsFunc(nodeSymptoms, func(symptom string) bool { return strings.Contains(message, symptom) })
+	return nil, err
 }

@@ -3,13 +3,18 @@ package blocksim
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -37,51 +42,133 @@ func answering(status int, body string) http.HandlerFunc {
 	}
 }
 
-func validate(ctx context.Context, s *Simulator) auction.Code {
-	if err := s.Validate(ctx, eth.Fulu, bid.Payload, attributes, ethtest.GasLimit); err != nil {
+func objecting(code int, message string) http.HandlerFunc {
+	return answering(200, fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"error":{"code":%d,"message":%q}}`, code, message))
+}
+
+func simulatorOf(t *testing.T, nodes ...http.Handler) *Simulator {
+	var urls []string
+	for _, node := range nodes {
+		urls = append(urls, serve(t, node))
+	}
+	return New(slog.New(slog.DiscardHandler), urls...)
+}
+
+var block = Block{Fork: eth.Fulu, Payload: bid.Payload, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: 30_000_000}
+
+func codeOf(err error) auction.Code {
+	if err != nil {
 		return err.(*auction.Refusal).Code //nolint:errorlint // any other error should fail the test
 	}
 	return ""
 }
 
-func TestOnlyACleanAnswerPasses(t *testing.T) {
+func TestOnlyACleanAnswerPassesAndOnlyAKnownVerdictFails(t *testing.T) {
 	for want, handlers := range map[auction.Code][]http.Handler{
-		"":                       {chain.Simulator{}, answering(200, `{"jsonrpc":"2.0","id":1,"result":{"block_value":"1"}}`)},
-		auction.SimulationFailed: {answering(200, `{"jsonrpc":"2.0","error":{"code":-32000,"message":"nonce too low"}}`)},
+		"": {chain.Simulator{}, answering(200, `{"jsonrpc":"2.0","id":1,"result":{"block_value":"1"}}`)},
+		auction.SimulationFailed: {
+			objecting(-32000, "nonce too low"),
+			objecting(-32000, "invalid merkle root (remote: 01 local: 02) dberr: %!w(<nil>)"),
+			objecting(-32000, "inaccurate payment 1, expected 2"),
+			objecting(-32602, "could not verify proposer payment"),
+			objecting(-32602, "EVM reported invalid transaction (0x01): lack of funds"),
+			objecting(-32603, "mismatched block state root: got 0x01, expected 0x02"),
+		},
 		auction.Unavailable: {
 			answering(200, ``),
 			answering(200, `{}`),
 			answering(200, `{"jsonrpc":"2.0","id":1}`),
 			answering(200, `{"jsonrpc":"2.0","id":1,"error":null}`),
 			answering(502, `{"jsonrpc":"2.0","result":null}`),
-			answering(200, `{"jsonrpc":"2.0","error":{"code":-32000,"message":"unknown ancestor"}}`),
-			answering(200, `{"jsonrpc":"2.0","error":{"code":-32601,"message":"no such method"}}`),
-			answering(200, `{"jsonrpc":"2.0","error":{"code":-32007,"message":"Request is too big"}}`),
-			answering(200, `{"jsonrpc":"2.0","error":{"code":-32603,"message":"missing latest block in database"}}`),
-			answering(200, `{"jsonrpc":"2.0","error":{"code":-32603,"message":"block is too old, outside validation window"}}`),
+			objecting(-32000, "unknown ancestor"),
+			objecting(-32000, "invalid merkle root (remote: 01 local: 02) dberr: missing trie node 03"),
+			objecting(-32601, "no such method"),
+			objecting(-32602, "Invalid params"),
+			objecting(-32007, "Request is too big"),
+			objecting(-32603, "missing latest block in database"),
+			objecting(-32603, "block is too old, outside validation window"),
+			objecting(-32603, "Internal blocking task error"),
+			objecting(-32603, "state at block #7 is pruned"),
+			objecting(-32603, "simulation failed for a reason that nobody has seen yet"),
 		},
 	} {
 		for i, handler := range handlers {
-			require.Equal(t, want, validate(t.Context(), New(serve(t, handler))), "answer %d", i)
+			err := simulatorOf(t, handler).Validate(t.Context(), block)
+			require.Equal(t, want, codeOf(err), "answer %d", i)
+			require.Equal(t, want == auction.SimulationFailed, strings.Contains(fmt.Sprint(err), "simulation failed"), "builders go by these words")
 		}
 	}
-	require.Equal(t, auction.Unavailable, validate(t.Context(), New()))
+	require.Equal(t, auction.Unavailable, codeOf(simulatorOf(t).Validate(t.Context(), block)))
 }
 
-func TestTimeoutIsNoPassAndMovesOnToTheNextNode(t *testing.T) {
-	s := New(serve(t, chain.Simulator{Delay: time.Hour}), serve(t, chain.Simulator{}))
+func TestTimeoutIsNoPass(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
-	require.Equal(t, auction.Unavailable, validate(ctx, s))
-	require.Empty(t, validate(t.Context(), s))
+	require.Equal(t, auction.Unavailable, codeOf(simulatorOf(t, chain.Simulator{Delay: time.Hour}).Validate(ctx, block)))
 }
 
-func TestBrokenNodeIsSkipped(t *testing.T) {
-	require.Empty(t, validate(t.Context(), New(serve(t, answering(503, "")), serve(t, chain.Simulator{}))))
+// counted plays the handlers in turn, and stays with the last.
+func counted(calls *atomic.Int32, handlers ...http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		handlers[min(int(calls.Add(1)), len(handlers))-1].ServeHTTP(w, r)
+	}
+}
+
+var faults = map[string]http.Handler{
+	"down": answering(503, ""), "broken": objecting(-32603, "Internal blocking task error"), "hung": chain.Simulator{Delay: time.Hour},
+}
+
+func TestTheNextNodeTakesOverWithinOneBid(t *testing.T) {
+	for name, fault := range faults {
+		var calls atomic.Int32
+		s := simulatorOf(t, counted(&calls, fault), chain.Simulator{})
+		require.NoError(t, s.Validate(t.Context(), block), name)
+		require.NoError(t, s.Validate(t.Context(), block), name)
+		require.EqualValues(t, 1, calls.Load(), "the next bid goes straight to the node that answered")
+	}
+}
+
+func TestALoneNodeGetsOneRetry(t *testing.T) {
+	for name, fault := range faults {
+		require.NoError(t, simulatorOf(t, counted(new(atomic.Int32), fault, chain.Simulator{})).Validate(t.Context(), block), name)
+	}
+	for want, node := range map[int32]http.Handler{2: faults["broken"], 1: objecting(-32000, "nonce too low")} {
+		var calls atomic.Int32
+		require.Error(t, simulatorOf(t, counted(&calls, node)).Validate(t.Context(), block))
+		require.Equal(t, want, calls.Load(), "a fault is tried twice, and a verdict once")
+	}
+}
+
+func TestStrangersCannotTakeTheListedBuildersPlaces(t *testing.T) {
+	stuck := make(chan struct{}, 1000)
+	s := simulatorOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		text, _ := io.ReadAll(r.Body)
+		if strings.Contains(string(text), `"registered_gas_limit":"1"`) {
+			stuck <- struct{}{}
+			<-r.Context().Done()
+		}
+		_, _ = io.WriteString(w, `{"jsonrpc":"2.0","id":1,"result":null}`)
+	}))
+	strangers, listed := block, block
+	strangers.RegisteredGasLimit, listed.Listed = 1, true
+	ctx, cancel := context.WithCancel(t.Context())
+	var flood, honest sync.WaitGroup
+	for range 4 * maxBlocks {
+		flood.Go(func() { _ = s.Validate(ctx, strangers) })
+	}
+	for range maxStrangers {
+		<-stuck
+	}
+	for range 40 {
+		honest.Go(func() { assert.NoError(t, s.Validate(ctx, listed)) })
+	}
+	honest.Wait()
+	cancel()
+	flood.Wait()
 }
 
 func TestRequestIsTheSubmissionPlusTwoMembers(t *testing.T) {
-	encoded, err := encodeRequest(eth.Fulu, bid.Payload, attributes, 30_000_000)
+	encoded, err := encodeRequest(block)
 	require.NoError(t, err)
 	var want map[string]any
 	require.NoError(t, json.Unmarshal(bid.JSON(), &want))
@@ -100,7 +187,7 @@ func FuzzAnErrorNeverPasses(f *testing.F) {
 	f.Add(`{"code":1,"message":"bad"}`)
 	f.Add(`"bad"`)
 	f.Fuzz(func(t *testing.T, problem string) {
-		err := readVerdict(strings.NewReader(`{"jsonrpc":"2.0","error":` + problem + `}`))
+		err := readReply(strings.NewReader(`{"jsonrpc":"2.0","error":` + problem + `}`))
 		if json.Valid([]byte(problem)) && strings.TrimSpace(problem) != "null" {
 			require.Error(t, err)
 		}

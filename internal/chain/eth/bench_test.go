@@ -49,7 +49,7 @@ func BenchmarkSteps(b *testing.B) {
 	signed := f.signBlock(b, served).SSZ()
 	block, err := eth.ParseBlindedBlock(f.network, signed, true)
 	require.NoError(b, err)
-	registrations, digester := registrations(f.network, 64), ethtest.Digester{}
+	registrations := registrations(f.network, 64)
 
 	for _, step := range []struct {
 		name string
@@ -72,7 +72,7 @@ func BenchmarkSteps(b *testing.B) {
 		{"ethtest/Transactions250KB", func() { ethtest.Transactions(1, 250, 1000) }},
 		{"ethtest/NewBlob", func() { ethtest.NewBlob(f.fork, 1) }},
 		{"ethtest/Digest", func() { f.body.Digest() }},
-		{"ethtest/Digest/seen", func() { digester.Digest(f.body) }},
+		{"CheckPayment", func() { _ = eth.CheckPayment(f.fork, s.Payload) }},
 		{"ethtest/Sign", func() { f.bid.Sign(digest) }},
 	} {
 		b.Run(step.name, func(b *testing.B) {

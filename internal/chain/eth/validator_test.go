@@ -28,7 +28,7 @@ func TestValidateSummarisesTheBid(t *testing.T) {
 		header, err := eth.ParseHeader(bid)
 		require.NoError(t, err)
 		require.Equal(t, s.Trace, header.Trace())
-		require.Equal(t, []any{fork, f.attributes.ParentNumber + 1, 29, 9}, []any{header.Fork, header.BlockNumber, header.NumTx, header.NumBlobs})
+		require.Equal(t, []any{fork, f.attributes.ParentNumber + 1, 30, 9}, []any{header.Fork, header.BlockNumber, header.NumTx, header.NumBlobs})
 
 		fromMemory, _ := f.accept(t, s)
 		require.Equal(t, bid, fromMemory)
@@ -61,7 +61,6 @@ func TestValidateNamesWhatTheBuilderGotWrong(t *testing.T) {
 		{"not registered", auction.Unregistered, func(f *fixture, _ *eth.Attributes) { f.registration = eth.Registration{} }},
 		{"fee recipient", auction.WrongFeeRecipient, func(f *fixture, _ *eth.Attributes) { f.bid.FeeRecipient[0]++ }},
 		{"zero value", auction.BadPayload, func(f *fixture, _ *eth.Attributes) { f.bid.Value = auction.Value{} }},
-		{"no transactions", auction.BadPayload, func(f *fixture, _ *eth.Attributes) { f.body = ethtest.Body{} }},
 		{"limit of 1", auction.BadPayload, func(f *fixture, _ *eth.Attributes) { f.network.MaxBlobsElectra = 1 }},
 		{"transaction 1 is invalid", auction.BadPayload, func(f *fixture, _ *eth.Attributes) { f.body.Transactions[1] = payload.NewPiece(nil) }},
 		{"carries its blobs", auction.BadPayload, func(f *fixture, _ *eth.Attributes) { f.body.Transactions[0] = payload.NewPiece(withSidecar) }},
@@ -107,11 +106,19 @@ func TestValidateChecksEveryProofUnlessAPeerHas(t *testing.T) {
 	})
 }
 
+func TestAnEmptyBlockIsRefused(t *testing.T) {
+	f := newFixture(eth.Fulu, 2000, 0)
+	s := f.submit()
+	s.Payload = s.Payload[:1]
+	_, err := f.validate(s)
+	requireRefusal(t, err, auction.BadPayload, "no transactions")
+}
+
 func TestATracePassesWithOnePieceListOnly(t *testing.T) {
 	f := newFixture(eth.Electra, 2000, 1)
 	s := f.submit()
 	f.accept(t, s)
-	frame, tx0, tx1, blobTx, blob := s.Payload[0], s.Payload[1], s.Payload[2], s.Payload[3], s.Payload[4]
+	frame, tx0, tx1, blobTx, payment, blob := s.Payload[0], s.Payload[1], s.Payload[2], s.Payload[3], s.Payload[4], s.Payload[5]
 
 	// The library skips bytes between the requests' offsets and their first list.
 	requestsAt := int(binary.LittleEndian.Uint32(frame.Data[244:]))
@@ -123,16 +130,16 @@ func TestATracePassesWithOnePieceListOnly(t *testing.T) {
 	others := []payload.Payload{
 		nil,
 		{frame},
-		{frame, tx1, tx0, blobTx, blob},
-		{frame, tx0, tx1, blobTx},
-		{frame, tx0, tx1, blobTx, blob, blob},
-		{frame, payload.NewPiece(slices.Concat(tx0.Data, tx1.Data)), blobTx, blob},
-		{payload.NewPiece(s.SSZ()), tx0, tx1, blobTx, blob},
-		{payload.NewPiece(gap), tx0, tx1, blobTx, blob},
-		{payload.NewPiece(append(slices.Clone(frame.Data), 0)), tx0, tx1, blobTx, blob},
+		{frame, tx1, tx0, blobTx, payment, blob},
+		{frame, tx0, tx1, blobTx, payment},
+		{frame, tx0, tx1, blobTx, payment, blob, blob},
+		{frame, payload.NewPiece(slices.Concat(tx0.Data, tx1.Data)), blobTx, payment, blob},
+		{payload.NewPiece(s.SSZ()), tx0, tx1, blobTx, payment, blob},
+		{payload.NewPiece(gap), tx0, tx1, blobTx, payment, blob},
+		{payload.NewPiece(append(slices.Clone(frame.Data), 0)), tx0, tx1, blobTx, payment, blob},
 	}
 	for at := range frame.Data {
-		others = append(others, payload.Payload{flipBit(frame, at), tx0, tx1, blobTx, blob})
+		others = append(others, payload.Payload{flipBit(frame, at), tx0, tx1, blobTx, payment, blob})
 	}
 	for i, other := range others {
 		_, err := f.validator.Validate(s.Trace, other, f.attributes, f.registration)

@@ -33,8 +33,10 @@ type Relay struct {
 	BeaconNodes []string `toml:"beacon_nodes"`
 	// UnsafePublishing allows beacon nodes that broadcast a block without validating it.
 	UnsafePublishing bool `toml:"unsafe_publishing,omitempty"`
-	// Simulator is the URL of a block validation JSON-RPC server. Without one,
-	// only the roster's builders may bid.
+	// Simulators are the URLs of block validation JSON-RPC servers, in order of
+	// preference. Without one, only listed builders may bid.
+	Simulators []string `toml:"simulators,omitempty"`
+	// Simulator names a single one. Load puts it first in Simulators.
 	Simulator string `toml:"simulator,omitempty"`
 
 	// BulkMbit is the fastest that payloads are sent to other relays, in Mbit/s.
@@ -74,6 +76,9 @@ func Load(path string) (*Relay, error) {
 	if err := f.Err(); err != nil {
 		return nil, err
 	}
+	if r.Simulator != "" {
+		r.Simulators = append([]string{r.Simulator}, r.Simulators...)
+	}
 	f.Resolve(&r.DataDir, &r.Roster, &r.KeyFile, &r.TLSCert, &r.TLSKey)
 	return &r, nil
 }
@@ -94,6 +99,9 @@ func (r *Relay) validate(f *tomlfile.File) {
 	}
 	if r.Simulator != "" {
 		requireURL(f, "simulator", r.Simulator)
+	}
+	for _, node := range r.Simulators {
+		requireURL(f, "simulators", node)
 	}
 	f.Require(r.BulkMbit > 0, "bulk_mbit", "must be above 0: set it a little under this machine's upload rate in Mbit/s")
 	f.Require(r.Drain.Duration >= 0, "drain", `is negative: use a period like "10s"`)

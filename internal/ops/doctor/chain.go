@@ -110,21 +110,22 @@ func (e *exam) checkFork(network *eth.Network) {
 }
 
 func (e *exam) checkSimulator(ctx context.Context, network *eth.Network) {
-	address, listed := e.setup.Relay.Simulator, len(e.setup.Roster.Builders)
+	addresses, listed := e.setup.Relay.Simulators, len(e.setup.Roster.Builders)
 	switch {
-	case address == "" && listed == 0:
-		e.fail("simulator", "there is none and the roster lists no builders, so nobody may bid", "set simulator, or add [[builders]] to the roster")
-	case address == "":
-		e.warn("simulator", fmt.Sprintf("there is none, so only the listed builders (%d) may bid, and their values are taken on trust", listed), "set simulator")
-	default:
-		fork := eth.Fulu
-		if network != nil {
-			if current, err := network.ForkAt(network.SlotAt(time.Now()) + 1); err == nil {
-				fork = current
-			}
+	case len(addresses) == 0 && listed == 0:
+		e.fail("simulator", "there is none and the roster lists no builders, so nobody may bid", "set simulators, or add [[builders]] to the roster")
+	case len(addresses) == 0:
+		e.warn("simulator", fmt.Sprintf("there is none, so only the listed builders (%d) may bid, and their blocks are taken on trust", listed), "set simulators")
+	}
+	fork := eth.Fulu
+	if network != nil {
+		if current, err := network.ForkAt(network.SlotAt(time.Now()) + 1); err == nil {
+			fork = current
 		}
+	}
+	for _, address := range addresses {
 		if err := blocksim.Ping(ctx, address, fork); err != nil {
-			e.fail("simulator", hostOf(address)+": "+err.Error(), "point simulator at an execution node that serves the flashbots JSON-RPC namespace")
+			e.fail("simulator", hostOf(address)+": "+err.Error(), "point simulators at execution nodes that serve the flashbots JSON-RPC namespace")
 		} else {
 			e.pass("simulator", hostOf(address)+" validates "+fork.String()+" blocks")
 		}

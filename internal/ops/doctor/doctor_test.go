@@ -60,7 +60,7 @@ func TestASimulatorMustKnowTheMethodAndObjectToNonsense(t *testing.T) {
 	} {
 		server := httptest.NewServer(node)
 		t.Cleanup(server.Close)
-		require.Regexp(t, want, findings(config.Relay{Simulator: server.URL}, func(e *exam) { e.checkSimulator(t.Context(), nil) }))
+		require.Regexp(t, want, findings(config.Relay{Simulators: []string{server.URL}}, func(e *exam) { e.checkSimulator(t.Context(), nil) }))
 	}
 	require.Contains(t, findings(config.Relay{}, func(e *exam) { e.checkSimulator(t.Context(), nil) }), "nobody may bid")
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
@@ -26,6 +27,8 @@ type Bid struct {
 	Nonce uint64
 	// Requests may be nil.
 	Requests *electra.ExecutionRequests
+	// Payment, if set, ends the block in place of a transfer of Value to FeeRecipient.
+	Payment payload.Piece
 }
 
 // NewBid returns a bid that pays the address of the proposer's Registration.
@@ -34,21 +37,24 @@ func NewBid(network *eth.Network, attributes *eth.Attributes, builder *eth.Secre
 	return Bid{Network: network, Attributes: attributes, Builder: builder, FeeRecipient: feeRecipient, GasLimit: GasLimit, Value: value}
 }
 
-// Signed is a signed bid without its body, in about 1.3 KB.
+// Signed is a signed bid without its body, in about 1.5 KB.
 type Signed struct {
-	Trace eth.SignedTrace
-	Frame payload.Piece
+	Trace          eth.SignedTrace
+	Frame, Payment payload.Piece
 }
 
 // Sign builds and signs the block whose body has the given digest. Nearly all
-// of its cost is one BLS signature.
+// of its cost is two signatures, on the payment and on the trace.
 func (b Bid) Sign(digest Digest) Signed {
 	a := b.Attributes
 	frame := eth.Frame{Execution: b.execution(digest), Requests: b.Requests}
 	if frame.Requests == nil {
 		frame.Requests = &electra.ExecutionRequests{}
 	}
-	blockHash := frame.BlockHash(digest.TransactionsTrie, a.ParentRoot)
+	if b.Payment.Data == nil {
+		b.Payment = Payment(b.FeeRecipient, b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce = uint64(a.Slot) })
+	}
+	blockHash := frame.BlockHash(digest.transactionsTrie(b.Payment), a.ParentRoot)
 	frame.Execution.BlockHash = phase0.Hash32(blockHash)
 	frame.Trace = eth.SignedTrace{
 		Slot:         a.Slot,
@@ -60,7 +66,7 @@ func (b Bid) Sign(digest Digest) Signed {
 		GasUsed:      frame.Execution.GasUsed,
 		Value:        b.Value,
 	}.Signed(b.Network, b.Builder)
-	return Signed{Trace: frame.Trace, Frame: payload.NewPiece(must(frame.SSZ()))}
+	return Signed{Trace: frame.Trace, Frame: payload.NewPiece(must(frame.SSZ())), Payment: b.Payment}
 }
 
 func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
@@ -84,17 +90,17 @@ func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
 		GasUsed:       GasLimit / 2,
 		Timestamp:     a.Timestamp,
 		ExtraData:     []byte("ethtest"),
-		BaseFeePerGas: uint256.NewInt(7),
+		BaseFeePerGas: uint256.NewInt(baseFee),
 		Withdrawals:   withdrawals,
-		BlobGasUsed:   uint64(digest.Blobs) * params.BlobTxBlobGasPerBlob,
+		BlobGasUsed:   uint64(digest.blobs) * params.BlobTxBlobGasPerBlob,
 	}
 }
 
 // Payload lists the bid's pieces, given the body that it was signed for.
 // eth.JoinSSZ and eth.JoinJSON turn them into a request body.
 func (s Signed) Payload(body Body) payload.Payload {
-	pieces := make(payload.Payload, 0, 1+len(body.Transactions)+2*len(body.Blobs))
-	pieces = append(append(pieces, s.Frame), body.allTransactions()...)
+	pieces := make(payload.Payload, 0, 2+len(body.Transactions)+2*len(body.Blobs))
+	pieces = append(append(append(pieces, s.Frame), body.allTransactions()...), s.Payment)
 	for _, blob := range body.Blobs {
 		pieces = append(pieces, blob.Piece)
 	}

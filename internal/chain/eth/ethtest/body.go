@@ -8,7 +8,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -49,7 +48,7 @@ func pieceOf(transaction types.TxData) payload.Piece {
 }
 
 // Body is what a block carries. Each blob brings a transaction of its own,
-// which follows Transactions.
+// which follows Transactions. The bid adds its payment after those.
 type Body struct {
 	Transactions []payload.Piece
 	Blobs        []Blob
@@ -72,30 +71,4 @@ func (b Body) allTransactions() []payload.Piece {
 		all = append(all, blob.Transaction)
 	}
 	return all
-}
-
-// Digest is all that signing needs to know of a Body.
-type Digest struct {
-	TransactionsTrie auction.Hash
-	Blobs            int
-}
-
-// Digest hashes every transaction.
-func (b Body) Digest() Digest { return Digester{}.Digest(b) }
-
-// Digester remembers every transaction that it has hashed, so a body costs only
-// its new ones. Use one per goroutine, for a slot.
-type Digester map[auction.Hash]auction.Hash
-
-// Digest returns what body.Digest would.
-func (d Digester) Digest(body Body) Digest {
-	transactions := body.allTransactions()
-	leaves := make([]auction.Hash, len(transactions))
-	for i, transaction := range transactions {
-		if _, known := d[transaction.Name]; !known {
-			d[transaction.Name] = eth.TrieLeafHash(transaction.Data)
-		}
-		leaves[i] = d[transaction.Name]
-	}
-	return Digest{TransactionsTrie: eth.TransactionsTrie(transactions, leaves), Blobs: len(body.Blobs)}
 }

@@ -81,19 +81,10 @@ func Drafts(ctx context.Context, crew Crew, slot Slot, orders []Order) ([]*Draft
 	return drafts, nil
 }
 
-// hash does without Body.Digest, which tells transactions apart by their names.
 func (d *Draft) hash() {
 	body, release := d.borrowBody()
 	defer release()
-	transactions := body.Transactions
-	for _, blob := range body.Blobs {
-		transactions = append(transactions, blob.Transaction)
-	}
-	leaves := make([]auction.Hash, len(transactions))
-	for i := range transactions {
-		leaves[i] = eth.TrieLeafHash(transactions[i].Data)
-	}
-	d.digest = ethtest.Digest{TransactionsTrie: eth.TransactionsTrie(transactions, leaves), Blobs: len(body.Blobs)}
+	d.digest = body.Digest()
 }
 
 // borrowBody returns the body, valid until release is called. Its transactions have no names.

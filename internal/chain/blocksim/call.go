@@ -1,0 +1,85 @@
+package blocksim
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+)
+
+const maxReplySize = 64 << 10
+
+var methods = map[eth.Fork]string{
+	eth.Electra: "flashbots_validateBuilderSubmissionV4",
+	eth.Fulu:    "flashbots_validateBuilderSubmissionV5",
+}
+
+// body is a request that can be read any number of times.
+type body struct {
+	size int
+	open func() io.Reader
+}
+
+func textBody(text string) body {
+	return body{size: len(text), open: func() io.Reader { return strings.NewReader(text) }}
+}
+
+// encodeRequest splices two members into the submission's JSON, which is
+// megabytes of hex and too costly to decode and encode again.
+func encodeRequest(block Block) (body, error) {
+	submission, err := eth.SubmissionJSON(block.Fork, block.Payload)
+	if err != nil {
+		return body{}, err
+	}
+	_, _ = io.CopyN(io.Discard, submission, int64(len("{")))
+	const closing = "]}"
+	opening := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
+		methods[block.Fork], block.RegisteredGasLimit, block.ParentRoot)
+	return body{size: len(opening) + submission.Len() + len(closing), open: func() io.Reader {
+		return io.MultiReader(strings.NewReader(opening), submission.Clone(), strings.NewReader(closing))
+	}}, nil
+}
+
+// call returns an *rpcError if the node answered with one.
+func (s *Simulator) call(ctx context.Context, address string, b body) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, b.open())
+	if err != nil {
+		return errors.New("its URL is malformed")
+	}
+	request.ContentLength = int64(b.size)
+	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(b.open()), nil }
+	request.Header.Set("Content-Type", "application/json")
+	response, err := s.http.Do(request)
+	if withURL, ok := errors.AsType[*url.Error](err); ok && withURL.Timeout() {
+		return errors.New("it timed out")
+	} else if err != nil {
+		// Builders read this error, and the details would show them the node's address.
+		return errors.New("it cannot be reached")
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answered with status %d", response.StatusCode)
+	}
+	return readReply(io.LimitReader(response.Body, maxReplySize))
+}
+
+func readReply(body io.Reader) error {
+	var reply struct {
+		Version string          `json:"jsonrpc"`
+		Result  json.RawMessage `json:"result"` // "null" for a valid block
+		Error   *rpcError       `json:"error"`
+	}
+	switch err := json.NewDecoder(body).Decode(&reply); {
+	case err != nil || reply.Version != "2.0" || reply.Result == nil && reply.Error == nil:
+		return errors.New("its answer is not JSON-RPC")
+	case reply.Error != nil:
+		return reply.Error
+	}
+	return nil
+}

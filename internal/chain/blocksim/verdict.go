@@ -1,0 +1,45 @@
+package blocksim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const invalidParams = -32602
+
+// rpcError is a node's objection. Its code cannot tell a bad block from a broken
+// node: geth gives -32000 for both, and reth -32603.
+type rpcError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+// Error is read by builders. It leaves out the message, which may name the node's
+// files, or hold the very words on which a builder gives up the slot.
+func (e *rpcError) Error() string { return fmt.Sprintf("it answered with error %d", e.Code) }
+
+// verdicts are what nodes say of a block that they have judged.
+var verdicts = []string{
+	// reth: ValidationApiError, ConsensusError and BlockValidationError.
+	"could not verify proposer payment", "invalid blobs bundle", "blacklisted address",
+	"gas limit mismatch", "gas used mismatch", "block hash mismatch", "mismatched block ", "receipt root mismatch",
+	"bloom filter mismatch", "base fee mismatch", "invalid excess blob gas", "signer recovery error", "block is too large",
+	"is greater than the cap", "exceeds max length", "evm reported invalid transaction", "is more than blocks available gas",
+	// geth, and the Flashbots builder that adds the methods to it.
+	"could not apply tx", "nonce too low", "nonce too high", "insufficient funds", "invalid merkle root", "invalid receipt root",
+	"invalid bloom", "invalid gas used", "invalid requests hash", "root hash mismatch", "invalid basefee", "invalid excessblobgas",
+	"incorrect gas limit set", "incorrect gaslimit", "incorrect gasused", "incorrect blockhash",
+	"inaccurate payment", "malformed proposer payment", "payment tx not", "proposer payment not", "no proposer payment",
+}
+
+// symptoms overrule a verdict. geth reports a failed read of its state inside
+// "invalid merkle root" and "could not apply tx".
+var symptoms = []string{"missing trie node", "unknown ancestor", "database", "pebble", "leveldb", "snapshot stale", "layer stale", "timeout", "timed out"}
+
+// isVerdict reports whether the node is known to be speaking of the block.
+func (e *rpcError) isVerdict() bool {
+	message := strings.ToLower(e.Message)
+	says := func(phrase string) bool { return strings.Contains(message, phrase) }
+	return slices.ContainsFunc(verdicts, says) && !slices.ContainsFunc(symptoms, says)
+}
