@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -19,6 +20,8 @@ type driver struct {
 	now func() node.Time
 	// perform carries out an effect. It runs under the lock, so it must not block.
 	perform func(host.Effect)
+	// publish is given the winners after each event that may have changed them, under the lock too.
+	publish func(*headers.Snapshot, time.Duration)
 
 	offering sync.Mutex
 
@@ -34,9 +37,9 @@ type driver struct {
 // Answer. It runs under the lock, so it must not block.
 type listener func(host.Effect)
 
-func newDriver(line *membership.Epochs, now func() node.Time, perform func(host.Effect)) *driver {
+func newDriver(line *membership.Epochs, now func() node.Time, perform func(host.Effect), publish func(*headers.Snapshot, time.Duration)) *driver {
 	return &driver{
-		now: now, perform: perform,
+		now: now, perform: perform, publish: publish,
 		line: line, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
 	}
 }
@@ -57,12 +60,16 @@ func (d *driver) tick() {
 	d.inspect(func(l *membership.Epochs, now node.Time) {
 		d.timerAt = 0
 		d.dispatch(l.Step(now, node.Tick{}))
+		d.publish(l.Snapshot(), now.Mono)
 	})
 }
 
 // step gives the node one event.
 func (d *driver) step(event node.Event) {
-	d.inspect(func(l *membership.Epochs, now node.Time) { d.dispatch(l.Step(now, event)) })
+	d.inspect(func(l *membership.Epochs, now node.Time) {
+		d.dispatch(l.Step(now, event))
+		d.publish(l.Snapshot(), now.Mono)
+	})
 }
 
 // inspect runs a function under the lock. The clocks are read there too, so that

@@ -3,10 +3,12 @@ package relay
 import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
@@ -32,29 +34,29 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.lookUp(e)
 	case node.Publish:
 		go r.publish(e)
-	case node.Opened:
+	case window.Opened:
 		r.opened(e.Opening)
-	case node.Learned:
+	case window.Learned:
 		r.validator.Learn(e.Bid)
 		r.courier.Shared(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
 		if r.burst.launched(sinceBoot()) {
 			go r.repairer.Yield(3 * burstWindow)
 			r.registry.Yield(3 * burstWindow)
 		}
-	case node.Leading:
-		r.noteLeader(e.Bid)
+	case headers.Leading:
 		r.watchers.tell(e.Bid)
 		r.board.Lead(e.Bid, r.wallClock())
 	case node.Delivered:
 		go r.recordDelivery(e.Bid)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
-	case node.Forget:
+	case window.Forget:
 		go r.forget(e.Oldest)
 	}
 }
 
 func (r *Relay) forget(oldest auction.Slot) {
 	r.auctions.forget(oldest)
+	r.headers.forget(oldest)
 	r.validator.Forget(oldest + 1)
 	r.courier.Forget(oldest + 1)
 }

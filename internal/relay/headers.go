@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,54 +12,108 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
-const (
-	// maxSignedHeaders is more than the steps that are served within one round trip.
-	maxSignedHeaders = 64
-	// Proposers ask once their slot has begun, so an earlier leader is signed only on request.
-	signAheadFrom = 250 * time.Millisecond
-)
+// Proposers ask around the start of their slot, so an earlier leader is signed only on request.
+const signAheadFrom = 600 * time.Millisecond
 
-// headers checks and signs each served bid once, which takes about 2 ms.
-type headers struct {
+// servedHeaders is all that getHeader needs. No bid ever waits for it, nor it for a bid.
+type servedHeaders struct {
+	snapshot atomic.Pointer[headers.Snapshot]
+	// upcoming are the bids to sign ahead, and toSign says that they have changed.
+	upcoming atomic.Pointer[[]*auction.Bid]
+	toSign   wait.Signal
+
 	mu     sync.Mutex
-	signed map[auction.Hash]func() (*eth.SignedBuilderBid, error)
-
-	leader    atomic.Pointer[auction.Bid]
-	newLeader wait.Signal
+	signed map[auction.Ref]func() (*eth.SignedBuilderBid, error)
 }
 
-func (r *Relay) signedHeader(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
-	h := &r.headers
-	h.mu.Lock()
-	once := h.signed[bid.ID]
-	if once == nil {
-		if h.signed == nil || len(h.signed) >= maxSignedHeaders {
-			h.signed = map[auction.Hash]func() (*eth.SignedBuilderBid, error){}
-		}
-		once = sync.OnceValues(func() (*eth.SignedBuilderBid, error) { return eth.SignBid(r.network, r.setup.Keys.SigningKey(), bid) })
-		h.signed[bid.ID] = once
+func newServedHeaders() *servedHeaders {
+	h := &servedHeaders{toSign: wait.NewSignal(), signed: map[auction.Ref]func() (*eth.SignedBuilderBid, error){}}
+	h.upcoming.Store(new([]*auction.Bid))
+	return h
+}
+
+// Header implements serve.Backend.
+func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
+	if _, err := r.network.ForkAt(key.Slot); err != nil {
+		return nil, err
 	}
-	h.mu.Unlock()
-	return once()
+	bid, err := r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true})
+	if err != nil || bid == nil {
+		return nil, err
+	}
+	header, err := r.signedHeader(bid)
+	if err == nil && header.Trace.Proposer != proposer {
+		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
+	}
+	return header, err
 }
 
-func (r *Relay) noteLeader(bid *auction.Bid) {
-	if !cores.Shared() && r.network.SlotStart(bid.Key.Slot).Sub(r.wallClock()) < signAheadFrom {
-		r.headers.leader.Store(bid)
-		r.headers.newLeader.Raise()
+// winner returns an auction's best bid as of a time, or as of now if that is zero.
+func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*auction.Bid, error) {
+	return r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf)})
+}
+
+func (r *Relay) moment(asOf time.Time) *time.Duration {
+	if asOf.IsZero() {
+		return nil
+	}
+	return new(asOf.Sub(r.network.GenesisTime))
+}
+
+func (r *Relay) query(ctx context.Context, q headers.Query) (*auction.Bid, error) {
+	snapshot := r.headers.snapshot.Load()
+	if bid, answered := snapshot.Winner(q, sinceBoot()); answered {
+		return bid, nil
+	}
+	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event { return node.Header{Request: request, Query: q} })
+	return answer.Bid, err
+}
+
+// publish replaces the snapshot. It runs under the driver's lock.
+func (h *servedHeaders) publish(snapshot *headers.Snapshot, now time.Duration) {
+	h.snapshot.Store(snapshot)
+	if upcoming := snapshot.Upcoming(signAheadFrom, now); !cores.Shared() && !slices.Equal(upcoming, *h.upcoming.Load()) {
+		h.upcoming.Store(new(upcoming))
+		h.toSign.Raise()
 	}
 }
 
-// signAhead has the leader's header ready before it is asked for. It skips any that is overtaken meanwhile.
+// signAhead signs and encodes each header between its bid being stored and becoming visible.
 func (r *Relay) signAhead(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.headers.newLeader:
-			_, _ = r.signedHeader(r.headers.leader.Load()) // a request gets the same error
+		case <-r.headers.toSign:
+		}
+		for _, bid := range *r.headers.upcoming.Load() {
+			if header, err := r.signedHeader(bid); err == nil { // a request gets the same error
+				header.JSON()
+			}
 		}
 	}
+}
+
+// signedHeader checks and signs each bid once, which takes about 2 ms.
+func (r *Relay) signedHeader(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
+	h := r.headers
+	h.mu.Lock()
+	once := h.signed[bid.Ref()]
+	if once == nil {
+		once = sync.OnceValues(func() (*eth.SignedBuilderBid, error) { return eth.SignBid(r.network, r.setup.Keys.SigningKey(), bid) })
+		h.signed[bid.Ref()] = once
+	}
+	h.mu.Unlock()
+	return once()
+}
+
+func (h *servedHeaders) forget(oldest auction.Slot) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.signed, func(ref auction.Ref, _ func() (*eth.SignedBuilderBid, error)) bool { return ref.Slot < oldest })
 }

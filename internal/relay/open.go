@@ -87,7 +87,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
 	})
-	r.driver = newDriver(line, r.now, r.perform)
+	r.driver = newDriver(line, r.now, r.perform, r.headers.publish)
 
 	if err := r.openReporting(); err != nil {
 		return closeAll, err

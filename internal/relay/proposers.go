@@ -39,34 +39,6 @@ func (r *Relay) Ready() error {
 	return asError(refusal)
 }
 
-// Header implements serve.Backend.
-func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
-	if _, err := r.network.ForkAt(key.Slot); err != nil {
-		return nil, err
-	}
-	bid, err := r.winner(ctx, key, asOf)
-	if err != nil || bid == nil {
-		return nil, err
-	}
-	header, err := r.signedHeader(bid)
-	if err == nil && header.Trace.Proposer != proposer {
-		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
-	}
-	return header, err
-}
-
-// winner returns an auction's best bid as of a time, or as of now if that is zero.
-func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*auction.Bid, error) {
-	var moment *time.Duration
-	if !asOf.IsZero() {
-		moment = new(asOf.Sub(r.network.GenesisTime))
-	}
-	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
-		return node.Header{Request: request, Key: key, Moment: moment}
-	})
-	return answer.Bid, err
-}
-
 // Unblind implements serve.Backend.
 func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
 	terms, err := r.awaitTerms(ctx, block.Key())

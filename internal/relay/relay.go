@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -71,7 +70,7 @@ type Relay struct {
 
 	driver   *driver
 	auctions auctions
-	headers  headers
+	headers  *servedHeaders
 	watchers watchers
 	burst    burstDetector
 	board    live.Board
@@ -81,7 +80,7 @@ type Relay struct {
 func Run(ctx context.Context, setup *config.Setup, log *slog.Logger) error {
 	settings := setup.Relay
 	r := &Relay{setup: setup, log: slog.New(logging.LimitRepeats(log.Handler()))}
-	r.headers.newLeader = wait.NewSignal()
+	r.headers = newServedHeaders()
 	r.metrics = metrics.New(r.status)
 	r.rosterFile.Store(setup.Roster)
 	r.phase.Store(noBeaconYet)

@@ -80,7 +80,7 @@ func (t *Table) Poll(region roster.Region, replies []Mark) {
 // reply was written after it was asked for, so counting from then is safe.
 func (t *Table) Adopt(reports []Report, askedAt time.Duration) {
 	for _, report := range reports {
-		if report.Region < t.roster.Regions() {
+		if report.Region < t.roster.Regions() && report.Age >= 0 {
 			t.Advance(report.Region, Mark{From: report.From, At: askedAt - report.Age})
 		}
 	}

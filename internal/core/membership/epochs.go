@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // Undecided is the first slot of a roster that is not known to take over.
@@ -216,7 +217,7 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 		case node.Publish:
 			e.Roster = t.Fingerprint
 			effect = e
-		case node.Forget:
+		case window.Forget:
 			l.oldest = max(l.oldest, e.Oldest)
 		case node.SavePact:
 			t.pact, l.unsaved = e.Pact, true

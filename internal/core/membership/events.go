@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -118,6 +119,14 @@ func (l *Epochs) NextWake() time.Duration {
 func (l *Epochs) Holders(now node.Time, slot auction.Slot) [][]roster.RelayID {
 	if t := l.serving(slot); t.node != nil {
 		return t.node.Holders(now)
+	}
+	return nil
+}
+
+// Snapshot returns the winners of the node that serves the newest auction, as of the latest event.
+func (l *Epochs) Snapshot() *headers.Snapshot {
+	if t := l.serving(l.newest()); t.decided() && t.node != nil {
+		return t.node.Snapshot()
 	}
 	return nil
 }

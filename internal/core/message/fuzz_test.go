@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -27,7 +28,7 @@ func FuzzMessages(f *testing.F) {
 		now := node.Time{Mono: time.Second}
 		n := node.New(node.Config{Roster: members, SlotDuration: time.Second, LaunchBytesPerSecond: 1 << 20, Seed: 1}, now)
 		n.Step(now, node.Observed{View: auction.FeedView{Connected: true, Openings: []auction.Opening{{Key: key}}}})
-		n.Step(now, node.Header{Request: 1, Key: key})
+		n.Step(now, node.Header{Request: 1, Query: headers.Query{Key: key}})
 		n.Step(now, node.Deliver{Request: 2, Block: node.SignedBlock{Slot: key.Slot}, Reveal: true})
 		for _, data := range [][]byte{first, second} {
 			m, err := message.Decode(data)

@@ -68,7 +68,7 @@ type Presence struct {
 
 // Stored is a register's step: a bid that most regions hold.
 type Stored struct {
-	Bid     auction.Bid
-	Reveal  time.Duration
-	Holders []roster.RelayID
+	Bid       auction.Bid
+	VisibleAt time.Duration
+	Holders   []roster.RelayID
 }

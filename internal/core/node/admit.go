@@ -37,7 +37,7 @@ var (
 
 func (n *Node) offer(offer admission.Offer) {
 	n.counts.Offers++
-	offer.Key = n.place(offer.Key, &offer.Rank)
+	offer.Key = n.gossip.Place(offer.Key, &offer.Rank)
 	l := n.findLot(offer.Key)
 	refusal := n.screen(l, &offer)
 	if refusal == nil && n.config.CloseAt != nil && n.NetworkTime > n.SlotStart(offer.Key.Slot)+*n.config.CloseAt {
@@ -84,34 +84,29 @@ func (n *Node) screen(l *lot, offer *admission.Offer) *auction.Refusal {
 	if refusal := n.whyShut(offer.Key); refusal != nil {
 		return refusal
 	}
-	if l != nil && l.outbids(&offer.Rank) {
+	if l != nil && l.Outbids(&offer.Rank) {
 		return outbid
 	}
 	return nil
 }
 
-func (l *lot) outbids(rank *auction.Rank) bool {
-	top := l.register.Top()
-	return top != nil && top.Rank.Beats(rank)
-}
-
 // whyShut returns the reason, if any, why an auction takes no bids at all.
 func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 	switch {
-	case key.Slot < n.window.oldest:
+	case key.Slot < n.window.Oldest():
 		return pastSlot
-	case n.TooLate(key.Slot) && !n.inTouch():
+	case n.TooLate(key.Slot) && !n.gossip.InTouch():
 		// Alone, a relay has only its own clock, and builders take pastSlot as true of every relay.
 		return noMajority
 	case n.TooLate(key.Slot):
 		return pastSlot
 	case n.foreign(key.Slot):
 		return otherRoster
-	case n.standing(key) == tips.Abandoned:
+	case n.gossip.Standing(key) == tips.Abandoned:
 		return abandoned
 	case len(n.claimedRoots(key.Slot)) > 0:
 		return slotClaimed
-	case n.Now-n.freshness.Majority(key.Slot) > cutOffLimit:
+	case n.Now-n.gossip.FreshAt(key.Slot) > cutOffLimit:
 		return noMajority
 	}
 	return nil
@@ -128,7 +123,7 @@ func (n *Node) turnAway(offers []*admission.Waiting, refusal *auction.Refusal) {
 func (n *Node) evict(l *lot, offers []*admission.Waiting, refusal *auction.Refusal) {
 	for i, w := range offers {
 		if w.Upload == nil {
-			w.Key = n.place(w.Key, &w.Rank)
+			w.Key = n.gossip.Place(w.Key, &w.Rank)
 		}
 		if rival := n.findLot(w.Key); rival != l && rival.isOpen() {
 			n.requeue(rival, w)
@@ -141,9 +136,9 @@ func (n *Node) evict(l *lot, offers []*admission.Waiting, refusal *auction.Refus
 
 func (n *Node) tickAdmission() {
 	n.early = slices.DeleteFunc(n.early, n.settleEarly)
-	for _, l := range n.window.lots {
+	for _, l := range n.lots {
 		if l.queue.Len() > 0 {
-			if refusal := n.whyShut(l.key); refusal != nil {
+			if refusal := n.whyShut(l.Key); refusal != nil {
 				n.evict(l, l.queue.TakeIf(everyOffer), refusal)
 			}
 			n.turnAway(l.queue.TakeOlder(n.Now-waitLimit), waitedLong)
@@ -155,7 +150,7 @@ func (n *Node) tickAdmission() {
 
 // settleEarly queues or refuses an offer that came before its auction opened, if it can yet.
 func (n *Node) settleEarly(w *admission.Waiting) (settled bool) {
-	w.Key = n.place(w.Key, &w.Rank)
+	w.Key = n.gossip.Place(w.Key, &w.Rank)
 	l := n.findLot(w.Key)
 	if l.isOpen() {
 		n.requeue(l, w)

@@ -21,7 +21,7 @@ type claim struct {
 }
 
 func (n *Node) claimedRoots(slot auction.Slot) []auction.Hash {
-	for _, c := range n.window.claims {
+	for _, c := range n.claimed {
 		if c.slot == slot {
 			return c.roots
 		}
@@ -30,19 +30,18 @@ func (n *Node) claimedRoots(slot auction.Slot) []auction.Hash {
 }
 
 func (n *Node) claims() (claimed []message.Claimed) {
-	for _, c := range n.window.claims {
+	for _, c := range n.claimed {
 		claimed = append(claimed, message.Claimed{Slot: c.slot, Roots: c.roots})
 	}
 	return claimed
 }
 
 func (n *Node) mergeClaim(claimed message.Claimed) {
-	w := &n.window
 	for _, root := range claimed.Roots {
 		roots := n.claimedRoots(claimed.Slot)
-		if claimed.Slot >= w.oldest && len(roots) < 2 && !slices.Contains(roots, root) {
-			w.claims = slices.DeleteFunc(w.claims, func(c claim) bool { return c.slot == claimed.Slot })
-			w.claims = append(w.claims, claim{slot: claimed.Slot, roots: append(slices.Clip(roots), root)})
+		if claimed.Slot >= n.window.Oldest() && len(roots) < 2 && !slices.Contains(roots, root) {
+			n.claimed = slices.DeleteFunc(n.claimed, func(c claim) bool { return c.slot == claimed.Slot })
+			n.claimed = append(n.claimed, claim{slot: claimed.Slot, roots: append(slices.Clip(roots), root)})
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (n *Node) tickDuties() {
 	n.duties = slices.DeleteFunc(n.duties, func(d *duty) bool {
 		l := n.findLot(d.bid.Key)
 		// Those not yet asked are a minority, so they are no use until one of the others has synced.
-		if d.lead == n.Self.ID && n.Due(d.widenAt) && len(d.holding) > 0 && (l == nil || !l.outbids(&d.bid.Rank)) {
+		if d.lead == n.Self.ID && n.Due(d.widenAt) && len(d.holding) > 0 && (l == nil || !l.Outbids(&d.bid.Rank)) {
 			more := n.Roster.Copies(n.Self.Region) - len(d.holding)
 			if l != nil && n.overtaken(l, d.bid) {
 				more = 1 // enough to get round one slow disk

@@ -92,7 +92,7 @@ func (n *Node) deliver(request host.RequestID, block SignedBlock, reveal bool, t
 		}
 	}
 	switch {
-	case block.Slot < n.window.oldest:
+	case block.Slot < n.window.Oldest():
 		n.Refuse(request, signedLate)
 	case block.Slot < n.handover.first:
 		n.Refuse(request, otherRoster)

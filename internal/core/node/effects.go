@@ -52,17 +52,5 @@ type Publish struct {
 	askers []host.Route
 }
 
-// Opened is news of an auction, or of new attributes for one.
-type Opened struct{ Opening auction.Opening }
-
-// Learned is news of a bid that some relay has validated.
-type Learned struct{ Bid *auction.Bid }
-
-// Leading is news that a header request for the bid's auction would now get this bid.
-type Leading struct{ Bid *auction.Bid }
-
 // Delivered is news that a block that a proposer sent here has been published.
 type Delivered struct{ Bid *auction.Bid }
-
-// Forget is news that no more will be done for the slots before Oldest.
-type Forget struct{ Oldest auction.Slot }

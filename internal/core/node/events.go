@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -34,7 +35,8 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Received:
 		n.unwrap(e.From, e.Message, e.Cargo)
 	case Observed:
-		n.observe(e.View)
+		n.feedConnected = e.View.Connected
+		n.gossip.Observe(e.View)
 
 	case Offer:
 		n.offer(admission.Offer(e))
@@ -44,7 +46,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.kept(e.ID, e.Synced)
 
 	case Header:
-		n.header(e.Request, e.Key, e.Moment)
+		n.headers.Ask(e.Request, e.Query)
 
 	case Deliver:
 		n.deliver(e.Request, e.Block, e.Reveal, e.Transit)
@@ -103,12 +105,10 @@ type Kept struct {
 
 // Headers.
 
-// Header asks for an auction's winner. Relays that are given the same Moment,
-// a wall time that may be nil for now, name the same winner.
+// Header is a query that the latest snapshot could not answer.
 type Header struct {
 	Request host.RequestID
-	Key     auction.Key
-	Moment  *time.Duration
+	headers.Query
 }
 
 func (e Header) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Key.Slot }

@@ -119,7 +119,7 @@ func (n *Node) tickHandover() {
 func (n *Node) onParley(from host.Route, parley *message.Parley) {
 	n.mergePact(parley.Pact)
 	if h := &n.handover; n.Self.Voter && !n.catchingUp() {
-		untouched := max(n.window.newest, n.config.DiskSlot) + 1
+		untouched := max(n.window.Newest(), n.config.DiskSlot) + 1
 		n.Send(from, &message.Pledge{Asked: parley.Asked, Pact: h.saved, Backs: h.backs.To, Untouched: untouched})
 	}
 }
@@ -162,7 +162,7 @@ func (n *Node) proposal() paxos.Handover {
 	if !h.viable || !n.quorumPledges(func(p *message.Pledge) bool { return p.Backs == h.backs.To }) {
 		return paxos.Handover{}
 	}
-	return paxos.Handover{To: h.backs.To, From: max(h.backs.From, n.window.newest+noticeSlots)}
+	return paxos.Handover{To: h.backs.To, From: max(h.backs.From, n.window.Newest()+noticeSlots)}
 }
 
 // concludeHandover looks for the first slot that a quorum has promised away and not voted in.

@@ -67,7 +67,7 @@ func (n *Node) attempt(la *launch) {
 	n.noteFlight(la.lot, la.record)
 	ask := &message.Launch{Asked: n.Stamp(), Bid: *la.upload.Bid, Receipts: la.record.receipts}
 	if !la.lot.anySaved {
-		ask.Opening = la.lot.opening
+		ask.Opening = la.lot.Opening
 	}
 	n.Canvass(ask, la.votes.Unexpired(n.Now), la.attempts > 0)
 
@@ -182,7 +182,7 @@ func (n *Node) tickLaunches() {
 }
 
 func (n *Node) superviseLaunch(la *launch) (finished bool) {
-	beaten := la.lot.outbids(&la.upload.Bid.Rank)
+	beaten := la.lot.Outbids(&la.upload.Bid.Rank)
 	switch {
 	case la.warmAt != nil:
 		if beaten || !n.Due(*la.warmAt) {

@@ -4,10 +4,10 @@
 // time, and returns what the caller must send, store and answer: see events.go and
 // effects.go. Through package membership, relay drives it for real and sim from a seed.
 //
-// Start with window.go, which holds the state. To follow a bid, read admit.go,
-// turn.go, launch.go, custody.go and vote.go. To follow a proposer, read serve.go,
+// Start with package window, which holds the auctions. To follow a bid, read admit.go,
+// turn.go, launch.go, custody.go and vote.go. To follow a proposer, read package headers,
 // deliver.go, search.go, claim.go, publish.go and rejection.go. What makes their answers
-// safe is in gossip.go, recovery.go, rollcall.go and handover.go. follow.go has what only followers need.
+// safe is in package gossip, recovery.go, rollcall.go and handover.go.
 package node
 
 import (
@@ -15,13 +15,14 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/core/tips"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // Config is what a Node is told when its relay starts.
@@ -56,14 +57,13 @@ type Node struct {
 	*host.Host
 	config Config
 
-	window    window
-	freshness *freshness.Table
-	tips      *tips.Table
-	clock     *netclock.Clock
-	gossip    gossip
-	recovery  recovery
-	rollCall  rollCall
-	handover  handover
+	window   *window.Window
+	clock    *netclock.Clock
+	gossip   *gossip.Gossip
+	headers  *headers.Server
+	recovery recovery
+	rollCall rollCall
+	handover handover
 	// Whether the disk takes payloads and a beacon node takes blocks.
 	writable, feedConnected bool
 
@@ -72,7 +72,9 @@ type Node struct {
 	uploading  map[host.RequestID]*admission.Waiting
 	launches   []*launch
 	duties     []*duty
-	asks       []headerAsk
+	lots       []*lot
+	records    map[auction.Hash]*record
+	claimed    []claim
 	searches   []*search
 	deliveries []*delivery
 	rejections []*rejection
@@ -85,9 +87,7 @@ func New(config Config, now Time) *Node {
 	n := &Node{
 		config:    config,
 		Host:      h,
-		window:    newWindow(),
-		freshness: freshness.NewTable(config.Roster),
-		tips:      tips.NewTable(config.Roster, config.Self),
+		records:   map[auction.Hash]*record{},
 		clock:     netclock.New(h.Self.Voter),
 		recovery:  newRecovery(config.DiskSlot, now.Mono),
 		rollCall:  newRollCall(config),
@@ -96,20 +96,21 @@ func New(config Config, now Time) *Node {
 		sources:   admission.NewSources(),
 		uploading: map[host.RequestID]*admission.Waiting{},
 	}
-	n.gossip = n.newGossip(now.Mono)
+	n.window = window.New(h, n.windowMoved)
+	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
+	n.headers = headers.New(h, n.window, n.gossip, n.foreign)
 	return n
 }
 
 func (n *Node) tick() {
 	n.Woke()
-	n.Peers.Refresh(n.abilities(), n.Now)
-	n.tickGossip()
+	n.gossip.Tick()
 	n.tickRecovery()
 	n.tickHandover()
 	n.tickAdmission()
 	n.tickLaunches()
 	n.tickDuties()
-	n.tickServing()
+	n.headers.Update()
 	n.tickSearches()
 	n.tickDeliveries()
 	n.tickRejections()
@@ -118,11 +119,12 @@ func (n *Node) tick() {
 func (n *Node) handle(from host.Route, m message.Message) {
 	switch m := m.(type) {
 	case *message.Pull:
-		n.onPull(from, m)
+		n.gossip.OnPull(from, m)
 	case *message.State:
-		n.onState(from, m)
+		n.gossip.OnState(from, m)
+		n.headers.Update()
 	case *message.Stored:
-		n.onStored(m)
+		n.gossip.OnStored(m)
 	case *message.Want:
 		n.onWant(from, m)
 	case *message.Turn:

@@ -53,19 +53,19 @@ func newRecovery(diskSlot auction.Slot, now time.Duration) recovery {
 	}
 }
 
-func (n *Node) vouchesFrom() auction.Slot { return max(n.recovery.floor, n.window.oldest) }
+func (n *Node) vouchesFrom() auction.Slot { return max(n.recovery.floor, n.window.Oldest()) }
 
 func (n *Node) mayVote(slot auction.Slot) bool {
 	return n.vouchesFrom() <= slot && slot <= n.recovery.saved && !n.gavePlace(slot)
 }
 
 func (n *Node) catchingUp() bool {
-	return n.Self.Voter && n.recovery.floor > max(n.window.oldest, 1)
+	return n.Self.Voter && n.recovery.floor > max(n.window.Oldest(), 1)
 }
 
 func (n *Node) tickRecovery() {
 	r := &n.recovery
-	if r.saved < n.window.newest && !r.saving && n.Due(r.retrySave) {
+	if r.saved < n.window.Newest() && !r.saving && n.Due(r.retrySave) {
 		n.saveNewestSlot()
 	}
 	if !n.catchingUp() {
@@ -80,9 +80,9 @@ func (n *Node) tickRecovery() {
 		wait = min(wait, left)
 	}
 	r.nextCatchUp = n.After(wait)
-	n.Canvass(n.newPull(register.TopStep), func(voter roster.RelayID) bool {
+	n.Canvass(n.gossip.NewPull(register.TopStep), func(voter roster.RelayID) bool {
 		from, heard := r.vouched[voter]
-		return voter == n.Self.ID || heard && from <= n.window.oldest
+		return voter == n.Self.ID || heard && from <= n.window.Oldest()
 	}, n.Now > r.startedAt+amnesty+catchUpInterval/2)
 }
 
@@ -116,9 +116,9 @@ func (n *Node) lowerFloor(to auction.Slot) {
 }
 
 func (n *Node) saveNewestSlot() {
-	if r := &n.recovery; n.Self.Voter && !r.saving && r.saved < n.window.newest {
+	if r := &n.recovery; n.Self.Voter && !r.saving && r.saved < n.window.Newest() {
 		r.saving = true
-		n.Emit(SaveSlot{Slot: n.window.newest})
+		n.Emit(SaveSlot{Slot: n.window.Newest()})
 	}
 }
 

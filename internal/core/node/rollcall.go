@@ -32,7 +32,7 @@ func newRollCall(config Config) rollCall {
 // way for a successor, and lost that with its disk.
 func (n *Node) SetDoubted(doubted bool) { n.rollCall.strict = doubted }
 
-func (n *Node) damaged() { n.rollCall.touched = max(n.rollCall.touched, n.window.newest) }
+func (n *Node) damaged() { n.rollCall.touched = max(n.rollCall.touched, n.window.Newest()) }
 
 // noteReply takes in the newest slot that a voter has heard of. Only its first reply
 // counts, as later ones tell of slots that opened during this run.
@@ -42,7 +42,7 @@ func (n *Node) noteReply(peer roster.RelayID, newest auction.Slot) {
 		return
 	}
 	c.replied[peer] = true
-	c.touched = max(c.touched, newest, n.window.newest, n.SlotOnSale(max(n.Wall, n.NetworkTime)))
+	c.touched = max(c.touched, newest, n.window.Newest(), n.SlotOnSale(max(n.Wall, n.NetworkTime)))
 	if c.endsAt == host.Forever && n.Roster.IsQuorum(c.heard) {
 		c.endsAt = n.After(rollCallPatience)
 	}

@@ -75,10 +75,10 @@ func (n *Node) startSearch(s *search, slot auction.Slot, blockHash auction.Hash)
 	s.seek = message.Seek{Asked: n.Stamp(), Slot: slot, BlockHash: blockHash}
 	s.denials, s.nextSeek, s.nextHunt = map[roster.RelayID]bool{}, n.Now, n.Now
 	n.searches = append(n.searches, s)
-	for _, r := range n.recordsOf(slot, blockHash) {
-		if s.accept(r.bid) {
-			for _, id := range r.holders {
-				s.holder(host.Direct(id), r.bid)
+	for _, r := range n.window.RecordsOf(slot, blockHash) {
+		if s.accept(r.Bid) {
+			for _, id := range r.Holders {
+				s.holder(host.Direct(id), r.Bid)
 			}
 			s.nextSeek = n.Now + time.Duration(min(len(s.holders), 1))*fetchSlack
 		}
@@ -150,8 +150,8 @@ func (n *Node) lookedUp(lookup Lookup, onDisk []*auction.Bid) {
 		found.OnDisk = append(found.OnDisk, *bid)
 	}
 	if len(onDisk) == 0 {
-		for _, r := range n.recordsOf(lookup.Seek.Slot, lookup.Seek.BlockHash) {
-			found.HeardOf = append(found.HeardOf, *r.bid)
+		for _, r := range n.window.RecordsOf(lookup.Seek.Slot, lookup.Seek.BlockHash) {
+			found.HeardOf = append(found.HeardOf, *r.Bid)
 		}
 	}
 	n.Send(lookup.asker, found)

@@ -9,10 +9,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 )
 
 func TestASlowReadBackAsksFewHolders(t *testing.T) {
-	r, bid := crowded(t), auction.Bid{Key: auction.Key{Slot: 1}}
+	r, bid := rostertest.Crowded(), auction.Bid{Key: auction.Key{Slot: 1}}
 	n := New(Config{Roster: r, Self: 199, SlotDuration: 12 * time.Second, Seed: 1}, Time{})
 	fetches := 0
 	count := func(effects []host.Effect) {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -29,7 +31,10 @@ func (c Counts) Plus(other Counts) Counts {
 }
 
 // Newest returns the slot of the newest auction heard of.
-func (n *Node) Newest() auction.Slot { return n.window.newest }
+func (n *Node) Newest() auction.Slot { return n.window.Newest() }
+
+// Snapshot returns the winners as of the latest event.
+func (n *Node) Snapshot() *headers.Snapshot { return n.headers.Snapshot() }
 
 // Status is a snapshot for operators.
 type Status struct {
@@ -62,7 +67,7 @@ type RegionStatus struct {
 type AuctionStatus struct {
 	Key      auction.Key
 	Standing tips.Standing
-	// Leader is the bid being served, and Top the best one stored, revealed or not.
+	// Leader is the bid being served, and Top the best one stored, visible or not.
 	Leader, Top *auction.Bid
 	Launched    int
 	Waiting     int
@@ -71,11 +76,10 @@ type AuctionStatus struct {
 // Ready returns the reason, if any, why this relay cannot take its full part in the newest auction.
 func (n *Node) Ready(now Time) *auction.Refusal {
 	n.begin(now)
-	n.refreshOwnRegion()
-	switch slot := n.slotToServe(); {
+	switch slot := n.gossip.SlotToServe(); {
 	case n.Self.Voter && n.recovery.floor > slot:
 		return recovering
-	case !n.freshFor(slot):
+	case !n.gossip.FreshFor(slot):
 		return noMajority
 	}
 	return nil
@@ -83,24 +87,25 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 
 // Status describes the node. It has no effects.
 func (n *Node) Status(now Time) Status {
-	status := Status{Refusal: n.Ready(now), Newest: n.window.newest, Counts: n.counts}
-	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + len(n.asks) +
+	status := Status{Refusal: n.Ready(now), Newest: n.window.Newest(), Counts: n.counts}
+	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + n.headers.Waiting() +
 		len(n.searches) + len(n.deliveries) + len(n.rejections)
-	status.Staleness = n.Now - n.freshness.Majority(n.slotToServe())
+	status.Staleness = n.Now - n.gossip.FreshAt(n.gossip.SlotToServe())
 	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
 	for region := range n.Roster.Regions() {
-		staleness := n.Now - n.freshness.Region(region, n.slotToServe())
+		staleness := n.Now - n.gossip.RegionFreshAt(region, n.gossip.SlotToServe())
 		status.Regions = append(status.Regions, RegionStatus{
-			Fresh:     staleness < maxStaleness,
+			Fresh:     staleness < gossip.MaxStaleness,
 			Staleness: staleness,
 			RoundTrip: n.Peers.RoundTrip(region),
 			VotersUp:  n.Roster.Count(region, func(id roster.RelayID) bool { return n.Peers.Able(id, message.Answers, n.Now) }),
 		})
 	}
-	for _, l := range n.window.lots {
+	for _, a := range n.window.Auctions() {
+		l := n.findLot(a.Key)
 		status.Auctions = append(status.Auctions, AuctionStatus{
-			Key: l.key, Standing: n.standing(l.key), Leader: l.leader, Top: l.register.Top(),
-			Launched: len(l.records), Waiting: l.queue.Len(),
+			Key: l.Key, Standing: n.gossip.Standing(l.Key), Leader: n.headers.Leader(l.Key), Top: l.Register.Top(),
+			Launched: len(l.Records), Waiting: l.queue.Len(),
 		})
 	}
 	return status

@@ -72,7 +72,7 @@ func (n *Node) overtaken(l *lot, bid *auction.Bid) bool {
 // bestSince returns the rank of the best bid that is stored, or was launched after a time.
 func (n *Node) bestSince(l *lot, since time.Duration) *auction.Rank {
 	best := &lowestRank
-	if top := l.register.Top(); top != nil {
+	if top := l.Register.Top(); top != nil {
 		best = &top.Rank
 	}
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(r *record) bool { return n.Now-r.heardAt > overtakenLimit || !r.bid.Rank.Beats(best) })
@@ -109,8 +109,8 @@ func (n *Node) advanceQueue(l *lot) {
 	}
 	if n.Due(t.wantedAt + spacing) {
 		t.wanted, t.wantedAt = best.Rank, n.Now
-		want := &message.Want{Key: l.key, Rank: best.Rank, Restless: n.Now-t.unansweredSince > restlessAfter}
-		n.Send(host.Direct(n.gateFor(l.key.Slot)), want)
+		want := &message.Want{Key: l.Key, Rank: best.Rank, Restless: n.Now-t.unansweredSince > restlessAfter}
+		n.Send(host.Direct(n.gateFor(l.Key.Slot)), want)
 	}
 }
 
@@ -150,7 +150,7 @@ func (n *Node) onWant(from host.Route, want *message.Want) {
 
 func (n *Node) grantTurn(l *lot) {
 	if relay, granted := l.gate.Grant(n.bar(l), n.Now); granted {
-		n.Send(host.Direct(relay), &message.Turn{Key: l.key, Granted: true})
+		n.Send(host.Direct(relay), &message.Turn{Key: l.Key, Granted: true})
 	}
 	if at, wanted := l.gate.OpensAt(n.Now); wanted {
 		n.WakeAt(at)

@@ -2,8 +2,8 @@
 //
 // A plain max-register would keep only the best bid, and relays would disagree
 // for as long as that bid was still on its way to some of them. So each bid
-// carries a reveal time by which every relay should have it, and the register
-// keeps a short staircase: each step is higher than the last, and revealed later.
+// becomes visible at a time by which every relay should have it, and the register
+// keeps a short staircase: each step is higher than the last, and visible later.
 package register
 
 import (
@@ -16,16 +16,16 @@ import (
 // Step is a stored bid and the times at which it starts to be served.
 type Step struct {
 	Bid *auction.Bid
-	// Reveal is network time, and the same at every relay.
-	Reveal time.Duration
+	// VisibleAt is network time, and the same at every relay.
+	VisibleAt time.Duration
 	// Deadline is local monotonic time. Once it has passed the bid is served
-	// whatever Reveal says, so that a wrong clock cannot hide a saved bid.
+	// whatever VisibleAt says, so that a wrong clock cannot hide a saved bid.
 	Deadline time.Duration
 }
 
 // covers reports whether there is no moment at which other would be served over s.
 func (s Step) covers(other Step) bool {
-	return s.Reveal <= other.Reveal && compare(s, other) >= 0
+	return s.VisibleAt <= other.VisibleAt && compare(s, other) >= 0
 }
 
 func compare(a, b Step) int {
@@ -72,7 +72,7 @@ func (r *Register) dropOverdue(now time.Duration) {
 	}
 }
 
-// Top returns the best stored bid, revealed or not, or nil.
+// Top returns the best stored bid, visible or not, or nil.
 func (r *Register) Top() *auction.Bid {
 	if len(r.steps) == 0 {
 		return nil
@@ -83,7 +83,7 @@ func (r *Register) Top() *auction.Bid {
 // Winner returns the bid to serve as of a moment of network time, or nil.
 func (r *Register) Winner(asOf, now time.Duration) *auction.Bid {
 	for _, step := range slices.Backward(r.steps) {
-		if step.Reveal <= asOf || step.Deadline <= now {
+		if step.VisibleAt <= asOf || step.Deadline <= now {
 			return step.Bid
 		}
 	}
@@ -93,7 +93,7 @@ func (r *Register) Winner(asOf, now time.Duration) *auction.Bid {
 // NextChange returns how long it is until Winner moves up a step, if it will.
 func (r *Register) NextChange(asOf, now time.Duration) (wait time.Duration, pending bool) {
 	for _, step := range slices.Backward(r.steps) {
-		due := min(step.Reveal-asOf, step.Deadline-now)
+		due := min(step.VisibleAt-asOf, step.Deadline-now)
 		if due <= 0 {
 			break
 		}
@@ -103,6 +103,9 @@ func (r *Register) NextChange(asOf, now time.Duration) (wait time.Duration, pend
 	}
 	return wait, pending
 }
+
+// Clone returns a copy that shares nothing that changes.
+func (r *Register) Clone() Register { return Register{steps: slices.Clone(r.steps)} }
 
 // Steps returns the staircase, lowest first. It is valid until the next change.
 func (r *Register) Steps() []Step { return r.steps }

@@ -16,7 +16,7 @@ const distant = time.Hour
 
 func step(wei uint64, reveal, deadline time.Duration) Step {
 	bid := &auction.Bid{ID: auction.Hash{byte(wei)}, Rank: auction.Rank{Value: auction.Wei(wei)}}
-	return Step{Bid: bid, Reveal: reveal, Deadline: deadline}
+	return Step{Bid: bid, VisibleAt: reveal, Deadline: deadline}
 }
 
 // randomSteps draws from so few values that every field ties often.
@@ -26,7 +26,7 @@ func randomSteps(random *rand.Rand) []Step {
 		wei, block, builder, trace := byte(random.IntN(4)), byte(random.IntN(2)), byte(random.IntN(2)), byte(random.IntN(2))
 		rank := auction.Rank{Value: auction.Wei(uint64(wei)), BlockHash: auction.Hash{block}, Builder: auction.PublicKey{builder}}
 		bid := &auction.Bid{ID: auction.Hash{wei, block, builder, trace}, Rank: rank}
-		steps[i] = Step{Bid: bid, Reveal: time.Duration(random.IntN(6)), Deadline: distant}
+		steps[i] = Step{Bid: bid, VisibleAt: time.Duration(random.IntN(6)), Deadline: distant}
 	}
 	return steps
 }
@@ -57,7 +57,7 @@ func TestWinnerIsTheBestBidRevealed(t *testing.T) {
 	for range 2000 {
 		steps, asOf := randomSteps(random), time.Duration(random.IntN(6))
 		var want *auction.Bid
-		if revealed := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return s.Reveal > asOf }); len(revealed) > 0 {
+		if revealed := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return s.VisibleAt > asOf }); len(revealed) > 0 {
 			want = slices.MaxFunc(revealed, compare).Bid
 		}
 		require.Equal(t, want, merged(steps).Winner(asOf, 0))

@@ -17,8 +17,8 @@ type Summary struct {
 
 // StepName stands for a step without its header.
 type StepName struct {
-	ID     auction.Hash
-	Reveal time.Duration
+	ID        auction.Hash
+	VisibleAt time.Duration
 }
 
 // Depth says how much of the staircase two relays reconcile.
@@ -46,7 +46,7 @@ func (r *Register) Summarize(depth Depth, now time.Duration) (s Summary) {
 		s.Least = steps[0].Bid.Rank.Value
 	}
 	for _, step := range steps {
-		s.Steps = append(s.Steps, StepName{ID: step.Bid.ID, Reveal: step.Reveal})
+		s.Steps = append(s.Steps, StepName{ID: step.Bid.ID, VisibleAt: step.VisibleAt})
 	}
 	return s
 }
@@ -56,7 +56,7 @@ func (r *Register) MissingFrom(s Summary, depth Depth) (missing []Step) {
 	for _, step := range r.downTo(depth) {
 		tooLow := bytes.Compare(step.Bid.Rank.Value[:], s.Least[:]) < 0
 		held := slices.ContainsFunc(s.Steps, func(name StepName) bool {
-			return name.ID == step.Bid.ID && name.Reveal <= step.Reveal
+			return name.ID == step.Bid.ID && name.VisibleAt <= step.VisibleAt
 		})
 		if !tooLow && !held {
 			missing = append(missing, step)

@@ -148,9 +148,23 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 // Announces reports whether this relay's own feed has an auction live.
 func (t *Table) Announces(key auction.Key) bool { return t.own.announces(key) }
 
-// Choose picks the one to serve of several auctions that differ only in their attributes.
+// QuorumAnnounces reports whether a quorum's feeds have an auction live.
+func (t *Table) QuorumAnnounces(key auction.Key) bool {
+	return t.roster.IsQuorum(func(voter roster.RelayID) bool { return t.tipOf(voter).announces(key) })
+}
+
+// Mentions reports whether any feed has an auction, live or abandoned.
+func (t *Table) Mentions(key auction.Key) bool {
+	mentions := func(tip Tip) bool { return tip.announces(key) || tip.abandons(key) }
+	return mentions(t.own) || slices.ContainsFunc(t.tips, mentions)
+}
+
+// Choose picks the one to serve of the auctions that differ only in their attributes.
 // If it is disputed, the key is only the likeliest.
 func (t *Table) Choose(rivals []auction.Key, fresh func(roster.Region) bool) (auction.Key, Standing) {
+	if len(rivals) == 1 {
+		return rivals[0], t.Judge(rivals[0], fresh)
+	}
 	live := slices.DeleteFunc(slices.Clone(rivals), func(key auction.Key) bool { return t.Judge(key, fresh) == Abandoned })
 	if len(live) == 0 {
 		return rivals[0], Abandoned
@@ -168,7 +182,7 @@ func (t *Table) Choose(rivals []auction.Key, fresh func(roster.Region) bool) (au
 // favoured returns the auction that a quorum announces, or else all that any feed does.
 func (t *Table) favoured(rivals []auction.Key) (announced []auction.Key) {
 	for _, key := range rivals {
-		if t.roster.IsQuorum(func(voter roster.RelayID) bool { return t.tipOf(voter).announces(key) }) {
+		if t.QuorumAnnounces(key) {
 			return []auction.Key{key}
 		}
 		if t.Announces(key) || slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.announces(key) }) {

@@ -35,11 +35,13 @@ type feed struct {
 
 // feedView is what one process has been told. It starts empty, as feeds do not replay.
 type feedView struct {
-	live           []auction.Key
-	abandonedSince map[auction.Key]time.Duration
+	live                      []auction.Key
+	liveSince, abandonedSince map[auction.Key]time.Duration
 }
 
-func newFeedView() feedView { return feedView{abandonedSince: map[auction.Key]time.Duration{}} }
+func newFeedView() feedView {
+	return feedView{liveSince: map[auction.Key]time.Duration{}, abandonedSince: map[auction.Key]time.Duration{}}
+}
 
 func (f *feed) soundSince(at time.Duration) bool {
 	return f.lagging.absentSince(at) && f.stalled.absentSince(at)
@@ -64,9 +66,36 @@ func (w *world) newKey(slot auction.Slot) auction.Key {
 	if w.chain.parents == nil {
 		w.chain = chain{parents: map[auction.Slot][]auction.Key{}, head: map[auction.Slot]auction.Key{}}
 	}
-	key := auction.Key{Slot: slot, Parent: hashOf(len(w.chain.parents[slot]) + 1), Attributes: hashOf(int(slot)<<8 + len(w.chain.parents[slot]) + 1)}
-	w.chain.parents[slot] = append(w.chain.parents[slot], key)
+	return w.rivalOf(auction.Key{Slot: slot, Parent: hashOf(len(w.chain.parents[slot]) + 1)})
+}
+
+// rivalOf returns the key of an auction on the same execution parent, under another beacon root.
+func (w *world) rivalOf(key auction.Key) auction.Key {
+	key.Attributes = hashOf(int(key.Slot)<<8 + len(w.chain.parents[key.Slot]) + 1)
+	w.chain.parents[key.Slot] = append(w.chain.parents[key.Slot], key)
 	return key
+}
+
+// rivals returns every auction for a key's slot and parent.
+func (w *world) rivals(key auction.Key) []auction.Key {
+	return slices.DeleteFunc(slices.Clone(w.chain.parents[key.Slot]), func(other auction.Key) bool { return other.Bare() != key.Bare() })
+}
+
+// mislead has some feeds announce a wrong beacon root for a slot's head. It returns
+// the auction that they open, and a function by which they correct themselves.
+func (w *world) mislead(g group, slot auction.Slot) (wrong auction.Key, correct func()) {
+	right := w.chain.head[slot]
+	wrong = w.rivalOf(right)
+	w.logf("%v announce %s in place of %s", w.list(g), describeKey(wrong), describeKey(right))
+	for _, r := range w.list(g) {
+		r.tell(news{opened: wrong})
+	}
+	return wrong, func() {
+		w.logf("%v correct themselves", w.list(g))
+		for _, r := range w.list(g) {
+			r.tell(news{opened: w.chain.head[slot]})
+		}
+	}
 }
 
 // reorg moves a slot's head to another parent, new or old.
@@ -117,8 +146,16 @@ func (p *process) hear(n news) {
 	old := func(key auction.Key) bool { return key.Slot+2 < n.opened.Slot }
 	maps.DeleteFunc(v.abandonedSince, func(key auction.Key, _ time.Duration) bool { return old(key) })
 	v.live = append(slices.DeleteFunc(v.live, func(key auction.Key) bool {
-		return old(key) || key == n.opened || n.replaced != nil && key == *n.replaced
+		return old(key) || key.Bare() == n.opened.Bare() || n.replaced != nil && key == *n.replaced
 	}), n.opened)
+	maps.DeleteFunc(v.liveSince, func(key auction.Key, _ time.Duration) bool { return !slices.Contains(v.live, key) })
+	if _, known := v.liveSince[n.opened]; !known {
+		v.liveSince[n.opened] = p.world.now
+	}
+	p.world.ledger.announcedAt[n.opened.Bare()] = p.world.now
+	if !slices.Contains(p.world.ledger.announcers[n.opened], p.relay) {
+		p.world.ledger.announcers[n.opened] = append(p.world.ledger.announcers[n.opened], p.relay)
+	}
 	if n.replaced != nil {
 		p.world.logf("%v hears of the reorg to %s", p, describeKey(n.opened))
 	}
@@ -177,6 +214,14 @@ func (w *world) moveTip(slot auction.Slot) {
 	case len(parents) > 1 && w.chance(0.7):
 		w.count("chain: reorg back")
 		w.reorg(pick(w.dice, slices.DeleteFunc(slices.Clone(parents), func(k auction.Key) bool { return k == w.chain.head[slot] })...))
+	case w.chance(0.2):
+		w.count("chain: reorg on the same execution parent")
+		w.reorg(w.rivalOf(w.chain.head[slot]))
+	case w.chance(0.2):
+		w.count("chain: wrong beacon root")
+		region := pick(w.dice, w.relays...).Region
+		_, correct := w.mislead(func(r *relay) bool { return r.Region == region }, slot)
+		w.after(w.upTo(w.slotDuration), correct)
 	case w.chance(0.25):
 		w.count("chain: second live parent")
 		w.open(slot)

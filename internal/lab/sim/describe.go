@@ -34,7 +34,13 @@ func (b *bid) String() string {
 	return fmt.Sprintf("bid %d (%v wei for %s)", numberOf(b.ID), b.Rank.Value, describeKey(b.Key))
 }
 
-func describeKey(key auction.Key) string { return fmt.Sprintf("%d/%d", key.Slot, numberOf(key.Parent)) }
+// describeKey gives the slot, the parent and, unless the key is bare, the attributes.
+func describeKey(key auction.Key) string {
+	if key == key.Bare() {
+		return fmt.Sprintf("%d/%d", key.Slot, numberOf(key.Parent))
+	}
+	return fmt.Sprintf("%d/%d.%d", key.Slot, numberOf(key.Parent), uint8(numberOf(key.Attributes)))
+}
 
 func (w *world) named(ids []roster.RelayID) (relays []*relay) {
 	for _, id := range ids {
@@ -62,7 +68,7 @@ func (w *world) describe(m message.Message) string {
 	case *message.State:
 		return fmt.Sprintf("State vouching from %d, %d steps, tips %v, fresh %v", m.VouchesFrom, len(m.Steps), len(m.Tips), m.Freshness)
 	case *message.Stored:
-		return fmt.Sprintf("Stored bid %d, revealed at %v", numberOf(m.Bid.ID), m.Reveal)
+		return fmt.Sprintf("Stored bid %d, revealed at %v", numberOf(m.Bid.ID), m.VisibleAt)
 	case *message.Launch:
 		return fmt.Sprintf("Launch bid %d with %d receipts", numberOf(m.Bid.ID), len(m.Receipts))
 	case *message.Copy:

@@ -6,32 +6,31 @@ var gossipMutants = []mutant{
 		"most := len(t.roster.Voters(region))/2 + 1", "most := 1",
 	},
 	{
-		"forwarding ignores tips", Fresh, "node/gossip.go",
-		"state.Steps = append(state.Steps, n.describeStep(step))",
-		"if n.standing(l.key) != 2 { state.Steps = append(state.Steps, n.describeStep(step)) }",
+		"forwarding ignores tips", Fresh, "gossip/exchange.go",
+		"state.Steps = append(state.Steps, g.describeStep(step))",
+		"if g.Standing(a.Key) != 2 { state.Steps = append(state.Steps, g.describeStep(step)) }",
 	},
 	{
-		"forwarding ignores clocks", Fresh, "node/gossip.go",
-		"state.Steps = append(state.Steps, n.describeStep(step))",
-		"if step.Reveal <= n.NetworkTime { state.Steps = append(state.Steps, n.describeStep(step)) }",
+		"forwarding ignores clocks", Fresh, "gossip/exchange.go",
+		"state.Steps = append(state.Steps, g.describeStep(step))",
+		"if step.Reveal <= h.NetworkTime { state.Steps = append(state.Steps, g.describeStep(step)) }",
 	},
 	{
-		"a poll counts from when it left", Fresh, "node/gossip.go",
-		"n.recoverFrom(from.Peer, state)",
-		"if at := slices.Index(n.gossip.neighbours, from.Peer); at >= 0 { n.gossip.replies[at].At = n.Now }\nn.recoverFrom(from.Peer, state)",
+		"a poll counts from when it left", Fresh, "gossip/voter.go",
+		"From: state.VouchesFrom, At: state.Asked.At}", "From: state.VouchesFrom, At: v.host.Now}",
 	},
 	{
-		"a pull counts from when it left", Fresh, "node/gossip.go",
-		"n.freshness.Adopt(state.Freshness, state.Asked.At)", "n.freshness.Adopt(state.Freshness, n.Now)",
+		"a pull counts from when it left", Fresh, "gossip/exchange.go",
+		"g.freshness.Adopt(state.Freshness, state.Asked.At)", "g.freshness.Adopt(state.Freshness, h.Now)",
 	},
 	{
-		"a reply carries every register", Fresh, "node/gossip.go",
-		"state.Steps = append(state.Steps, n.describeStep(step))",
-		"if l == n.window.lots[len(n.window.lots)-1] { state.Steps = append(state.Steps, n.describeStep(step)) }",
+		"a reply carries every register", Fresh, "gossip/exchange.go",
+		"state.Steps = append(state.Steps, g.describeStep(step))",
+		"if a == g.window.Auctions()[len(g.window.Auctions())-1] { state.Steps = append(state.Steps, g.describeStep(step)) }",
 	},
 	{
-		"freshness moves only after the merge", Fresh, "node/gossip.go",
-		"for _, opening := range state.Openings {", "n.freshness.Adopt(state.Freshness, state.Asked.At)\nfor _, opening := range state.Openings {",
+		"freshness moves only after the merge", Fresh, "gossip/exchange.go",
+		"for _, tip := range state.Tips {", "g.freshness.Adopt(state.Freshness, state.Asked.At)\nfor _, tip := range state.Tips {",
 	},
 	{
 		"recovery restores claims", OneBlock, "node/gossip.go",
@@ -44,5 +43,17 @@ var gossipMutants = []mutant{
 	{
 		"a parent that may be abandoned is not served", Abandoned, "tips/tips.go",
 		"return Disputed", "return Live",
+	},
+	{
+		"the attributes that a quorum announces are served", Attributes, "tips/tips.go",
+		"if t.QuorumAnnounces(key) {", "if t.Announces(key) {",
+	},
+	{
+		"an unread bid is not outbid by one on other attributes", Truthful, "gossip/chain.go",
+		"return a.IsOpen() && !a.Outbids(rank) &&", "return a.IsOpen() &&",
+	},
+	{
+		"a snapshot expires", Fresh, "headers/snapshot.go",
+		"&& now < a.freshUntil ", "",
 	},
 }

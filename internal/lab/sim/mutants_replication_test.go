@@ -18,8 +18,8 @@ var replicationMutants = []mutant{
 		"return voted && now-at < VoteLifetime", "return voted && at <= now",
 	},
 	{
-		"a deadline outranks the reveal time", Fresh, "node/vote.go",
-		"Deadline: n.freshness.Majority(l.key.Slot) + maxStaleness", "Deadline: host.Forever / 2",
+		"a deadline outranks the time of becoming visible", Fresh, "gossip/gossip.go",
+		"Deadline: g.FreshAt(a.Key.Slot) + MaxStaleness", "Deadline: host.Forever / 2",
 	},
 	{
 		"a step inherits the deadlines of those it replaces", Fresh, "register/register.go",

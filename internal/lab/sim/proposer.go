@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
@@ -35,26 +36,6 @@ const (
 	sendsLate      mischief = "sends late"
 )
 
-// askHeader asks one relay for an auction's winner, as of a moment if one is given.
-func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done func(host.Answer)) {
-	if !r.up() {
-		return
-	}
-	p := r.process
-	asker := &request{what: "header", answered: func(a host.Answer) {
-		if done != nil || w.trace.Gossip {
-			w.logf("%v serves %s: %v", p, describeKey(key), w.outcome(a))
-		}
-		w.checkHeader(p, key, a)
-		if done != nil {
-			done(a)
-		}
-	}}
-	p.ask(asker, func(request host.RequestID) node.Event {
-		return node.Header{Request: request, Key: key.Bare(), Moment: asOf}
-	})
-}
-
 // probe asks a relay about every recent auction, only so that the answers are checked.
 func (w *world) probe(r *relay) {
 	onSale := w.slotOnSale(w.now)
@@ -71,13 +52,13 @@ func (w *world) poll(g group, key auction.Key, heard func(*relay, host.Answer)) 
 	var first *host.Answer
 	for _, r := range w.list(g) {
 		w.after(w.upTo(10*ms), func() {
-			w.askHeader(r, key, &asOf, func(a host.Answer) {
+			w.query(r, headers.Query{Key: key, Moment: &asOf, ToSign: true}, func(a host.Answer) {
 				switch {
 				case a.Refusal != nil || !w.hasLiveVoter(r.Region):
 				case first == nil:
 					first = &a
 				default:
-					w.checkAgreement(r, asOf, *first, a)
+					w.checkAgreement(r, key, asOf, *first, a)
 				}
 				heard(r, a)
 			})

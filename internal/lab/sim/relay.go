@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 const (
@@ -81,7 +83,8 @@ type process struct {
 	tickAt, ticksSince time.Duration
 	ticks, sent        int
 
-	view feedView
+	snapshot *headers.Snapshot
+	view     feedView
 	// vouchesFrom and claimedSlot are what it last told a peer.
 	vouchesFrom, claimedSlot auction.Slot
 	vouchingSince            time.Duration
@@ -145,7 +148,11 @@ func (p *process) step(event node.Event) {
 		p.run(func() { p.step(event) })
 		return
 	}
-	for _, effect := range p.node.Step(p.clocks(), event) {
+	effects := p.node.Step(p.clocks(), event)
+	if _, isRequest := event.(node.Request); !isRequest {
+		p.snapshot = p.node.Snapshot()
+	}
+	for _, effect := range effects {
 		p.perform(effect)
 	}
 	if at := max(p.whenMono(p.node.NextWake()), p.world.now); at < p.tickAt {
@@ -198,9 +205,9 @@ func (p *process) perform(effect host.Effect) {
 		p.validate(e.Request)
 	case host.Answer:
 		p.answer(e)
-	case node.Leading:
+	case headers.Leading:
 		p.world.noteLeading(p, e.Bid)
-	case node.Forget:
+	case window.Forget:
 		maps.DeleteFunc(p.memory, func(b *bid, _ bool) bool { return b.Key.Slot <= e.Oldest })
 	}
 }

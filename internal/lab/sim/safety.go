@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
@@ -19,6 +20,8 @@ const (
 	CutOff     Property = "P2-cut-off"
 	SameParent Property = "P3-parent"
 	Abandoned  Property = "P3-abandoned"
+	Attributes Property = "P3-attributes"
+	InTime     Property = "P4-time-to-sign"
 	Delivered  Property = "P4-delivered"
 	Agreed     Property = "P5-agreed"
 	Secret     Property = "P6-secret"
@@ -51,6 +54,10 @@ type ledger struct {
 	byBlock map[auction.Hash][]*bid
 	acked   []*bid
 	reorged map[auction.Key]bool
+	// announcers has the relays whose feeds have ever announced an auction.
+	announcers map[auction.Key][]*relay
+	// announcedAt is when a feed last had news of a slot and parent.
+	announcedAt map[auction.Key]time.Duration
 	// blind has the runs of voters that may have forgotten a slot without any way to know it.
 	blind map[auction.Slot][]*process
 
@@ -65,7 +72,7 @@ type ledger struct {
 func newLedger() ledger {
 	return ledger{
 		bids: map[auction.Hash]*bid{}, byKey: map[auction.Key][]*bid{}, byBlock: map[auction.Hash][]*bid{},
-		reorged: map[auction.Key]bool{}, blind: map[auction.Slot][]*process{},
+		reorged: map[auction.Key]bool{}, announcers: map[auction.Key][]*relay{}, announcedAt: map[auction.Key]time.Duration{}, blind: map[auction.Slot][]*process{},
 		blocks: map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{},
 	}
 }
@@ -96,15 +103,48 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	case a.Refusal == nil:
 		w.checkAck(p, b)
 	case a.Refusal.Code == auction.Outbid:
-		if !slices.ContainsFunc(w.ledger.byKey[b.Key], func(rival *bid) bool { return w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
-			w.violate(Truthful, "%v called %v outbid, but no better bid is stored", p, b)
-		}
+		w.checkOutbid(p, b)
 	default:
 		w.checkReorgRefusal(p, b.Key, a.Refusal)
 		if b.builder < honestBuilders {
 			w.checkAvailable(p, b.Key, a.Refusal, b.offeredAt)
 		}
 	}
+}
+
+// checkOutbid demands a better bid on the same attributes. An unread bid does not show its own,
+// so any may do if the relay had no cause to expect those: its feed lacks them, and most regions' have.
+func (w *world) checkOutbid(p *process, b *bid) {
+	keys := []auction.Key{b.Key}
+	if _, expected := p.view.liveSince[b.Key]; !expected && !w.settledOn(p, b.Key) || w.ledger.reorged[b.Key] {
+		keys = w.rivals(b.Key)
+	}
+	for _, key := range keys {
+		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool { return w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
+			return
+		}
+	}
+	w.violate(Truthful, "%v called %v outbid, but no better bid is stored", p, b)
+}
+
+// settledOn reports whether a relay must know that a quorum announces an auction, and none ever did a rival.
+func (w *world) settledOn(p *process, key auction.Key) bool {
+	return w.steadySince(w.now-settleTime) && p.runningSince(w.now-settleTime) && w.isTheAuction(key)
+}
+
+// isTheAuction reports whether a quorum's feeds have had an auction live for 400 ms, and no quorum ever had a rival.
+func (w *world) isTheAuction(key auction.Key) bool {
+	members := w.rosterOf(key.Slot).Members
+	announces := func(r *relay) bool {
+		if r.process == nil {
+			return false
+		}
+		since, live := r.process.view.liveSince[key]
+		return live && since <= w.now-staleLimit
+	}
+	return w.inMostRegionsOf(members, announces, most) && !slices.ContainsFunc(w.rivals(key), func(rival auction.Key) bool {
+		return rival != key && w.inMostRegionsOf(members, only(w.ledger.announcers[rival]...), most)
+	})
 }
 
 func (w *world) checkAck(p *process, b *bid) {
@@ -127,12 +167,19 @@ func (w *world) checkAck(p *process, b *bid) {
 }
 
 func (w *world) checkReorgRefusal(p *process, key auction.Key, refusal *auction.Refusal) {
-	if refusal.Code == auction.AbandonedParent && !w.ledger.reorged[key] {
+	if refusal.Code == auction.AbandonedParent && !slices.ContainsFunc(w.rivals(key), func(k auction.Key) bool { return w.ledger.reorged[k] }) {
 		w.violate(Truthful, "%v called %s abandoned, but no reorg has touched it", p, describeKey(key))
 	}
 }
 
-func (w *world) checkHeader(p *process, key auction.Key, a host.Answer) {
+func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
+	key := q.Key
+	if q.ToSign && w.keepsTimeSince(w.now) {
+		left := w.lateAt(key.Slot) - w.now - w.slotDuration/12
+		if a.Bid != nil && left < -w.clockError() || a.Refusal != nil && a.Refusal.Code == auction.TooLate && left > w.clockError() {
+			w.violate(InTime, "%v answered %v with %v left to sign", p, w.outcome(a), w.lateAt(key.Slot)-w.now)
+		}
+	}
 	if a.Refusal != nil {
 		w.checkReorgRefusal(p, key, a.Refusal)
 		w.checkAvailable(p, key, a.Refusal, w.now)
@@ -148,28 +195,44 @@ func (w *world) checkHeader(p *process, key auction.Key, a host.Answer) {
 // noteLeading judges the stream of top bids as it would a header.
 func (w *world) noteLeading(p *process, leader *auction.Bid) {
 	b := w.ledger.find(leader)
-	w.checkServed(p, b.Key, b)
+	w.checkServed(p, b.Key.Bare(), b)
 	if w.ledger.onLeading != nil {
 		w.ledger.onLeading(p, b)
 	}
 }
 
 func (w *world) checkServed(p *process, key auction.Key, served *bid) {
+	// A header names its own attributes. "No bid" is judged by those that had to be served, if any had.
+	rivals := w.rivals(key)
+	owed := rivals[0]
+	if len(rivals) > 1 {
+		owed = key
+		if at := slices.IndexFunc(rivals, w.isTheAuction); at >= 0 {
+			owed = rivals[at]
+			w.count("checked: attributes")
+		}
+	}
+	if served != nil && served.Key.Bare() == key {
+		if owed != key && served.Key != owed {
+			w.violate(Attributes, "%v served %v, though a quorum announces %s", p, served, describeKey(owed))
+		}
+		owed = served.Key
+	}
 	for _, b := range w.ledger.acked {
-		if b.Key == key && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
+		if b.Key == owed && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
 			w.violateUnlessForgotten(key.Slot, b.offeredAt, Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
 		}
 	}
 	if served == nil {
 		return
 	}
-	if served.Key != key {
+	if served.Key.Bare() != key {
 		w.violate(SameParent, "%v served %v for %s", p, served, describeKey(key))
 	}
 	if !w.stored(served) {
 		w.violate(Durable, "%v served %v, which only %v have synced", p, served, served.syncedAt)
 	}
-	if w.ledger.reorged[key] {
+	if w.ledger.reorged[served.Key] {
 		w.checkNotAbandoned(p, served)
 	}
 }

@@ -75,9 +75,9 @@ func (w *world) owesDelivery(d *delivery, voting group) bool {
 }
 
 // checkAgreement compares two answers that were given as of one moment.
-func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second host.Answer) {
+func (w *world) checkAgreement(r *relay, key auction.Key, asOf time.Duration, first, second host.Answer) {
 	same := w.ledger.find(first.Bid) == w.ledger.find(second.Bid)
-	if !w.steadySince(asOf - settleTime) {
+	if changing := len(w.rivals(key)) > 1 && w.ledger.announcedAt[key.Bare()] > asOf-settleTime; changing || !w.steadySince(asOf-settleTime) {
 		if !same {
 			w.count("header: differs amid faults")
 		}
@@ -95,7 +95,7 @@ func (w *world) checkAgreement(r *relay, asOf time.Duration, first, second host.
 // checkAvailable judges a refusal, since refusing everything would keep every other promise.
 func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Refusal, askedAt time.Duration) {
 	since := askedAt - settleTime
-	if refusal.Code != auction.Unavailable || w.ledger.reorged[key] || !w.steadySince(since) || !p.runningSince(since) || w.net.off {
+	if refusal.Code != auction.Unavailable || w.mayBeDisputed(key) || !w.steadySince(since) || !p.runningSince(since) || w.net.off {
 		return
 	}
 	side := w.side(p.relay, since)
@@ -104,6 +104,12 @@ func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Ref
 	}) {
 		w.violate(Available, "%v refused %s with a steady quorum in reach: %v", p, describeKey(key), refusal)
 	}
+}
+
+// mayBeDisputed reports whether feeds may disagree about a slot and parent, with no quorum to settle it.
+func (w *world) mayBeDisputed(key auction.Key) bool {
+	rivals := w.rivals(key)
+	return slices.ContainsFunc(rivals, func(k auction.Key) bool { return w.ledger.reorged[k] }) || len(rivals) > 1 && !slices.ContainsFunc(rivals, w.isTheAuction)
 }
 
 // hasLiveVoter reports whether receipts reach a region. If not, its followers hear of bids too late to agree.

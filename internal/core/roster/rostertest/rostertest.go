@@ -11,9 +11,22 @@ func Voters(perRegion ...int) *roster.Roster {
 			members = append(members, roster.Member{ID: roster.RelayID(len(members)), Region: roster.Region(region), Voter: true})
 		}
 	}
+	return must(members)
+}
+
+func must(members []roster.Member) *roster.Roster {
 	r, err := roster.New(members)
 	if err != nil {
 		panic(err)
 	}
 	return r
+}
+
+// Crowded returns a roster with 7 voters and 193 followers in each of three regions.
+func Crowded() *roster.Roster {
+	var members []roster.Member
+	for id := range roster.RelayID(600) {
+		members = append(members, roster.Member{ID: id, Region: roster.Region(id / 200), Voter: id%200 < 7})
+	}
+	return must(members)
 }

@@ -1,0 +1,96 @@
+package gossip
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func (g *Gossip) pull(from host.Route) { g.host.Send(from, g.NewPull(g.depthFor(from.Peer))) }
+
+func (g *Gossip) depthFor(peer roster.RelayID) register.Depth {
+	if g.host.Roster.RegionOf(peer) == g.host.Self.Region {
+		return register.AllSteps
+	}
+	return register.TopStep
+}
+
+// NewPull describes what this relay has.
+func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
+	auctions := g.window.Auctions()
+	pull := &message.Pull{Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions))}
+	for i, a := range auctions {
+		pull.Auctions[i] = message.Known{Key: a.Key, Opened: a.IsOpen(), Register: a.Register.Summarize(depth, g.host.Now)}
+	}
+	return pull
+}
+
+// OnPull replies with every register's top step that the asker lacks, whatever
+// this relay thinks of its parent: the asker may know of a reorg back.
+func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
+	h := g.host
+	g.subscribe(from)
+	g.countOwnReply()
+	h.Peers.Refresh(g.parts.Abilities(), h.Now)
+	state := &message.State{
+		Asked:       pull.Asked,
+		VouchesFrom: g.parts.VouchesFrom(),
+		Tips:        g.tips.NewerThan(pull.TipVersions),
+		Freshness:   g.freshness.Reports(h.Now),
+		Abilities:   g.parts.Abilities(),
+		Wall:        h.Wall,
+		Network:     h.NetworkTime,
+	}
+	g.parts.Describe(state)
+	h.Peers.Describe(state, h.Now)
+	for _, a := range g.window.Auctions() {
+		var known message.Known
+		if at := slices.IndexFunc(pull.Auctions, func(k message.Known) bool { return k.Key == a.Key }); at >= 0 {
+			known = pull.Auctions[at]
+		}
+		if !known.Opened && g.worthTelling(a) {
+			state.Openings = append(state.Openings, *a.Opening)
+		}
+		for _, step := range a.Register.MissingFrom(known.Register, g.depthFor(from.Peer)) {
+			state.Steps = append(state.Steps, g.describeStep(step))
+		}
+	}
+	h.Send(from, state)
+}
+
+func (g *Gossip) describeStep(step register.Step) message.Stored {
+	return message.Stored{Bid: *step.Bid, VisibleAt: step.VisibleAt, Holders: slices.Clip(g.window.Record(step.Bid.ID).Holders)}
+}
+
+// OnStored merges a step that a peer has sent.
+func (g *Gossip) OnStored(m *message.Stored) { g.Merge(&m.Bid, m.VisibleAt, m.Holders) }
+
+// OnState merges the reply to a pull.
+func (g *Gossip) OnState(from host.Route, state *message.State) {
+	h := g.host
+	if state.Asked.Boot != h.Boot || state.Asked.At > h.Now {
+		return
+	}
+	for _, tip := range state.Tips {
+		g.tips.Merge(tip, h.Wall)
+	}
+	for i := range state.Steps {
+		g.OnStored(&state.Steps[i])
+	}
+	for _, opening := range state.Openings {
+		g.openHearsay(opening)
+	}
+	g.parts.Absorb(from.Peer, state)
+
+	// Only now, with the whole reply merged, is this relay as fresh as the sender.
+	g.freshness.Adopt(state.Freshness, state.Asked.At)
+	h.Peers.Heard(from.Peer, state, from.Hop == from.Peer, h.Now)
+	if g.voter != nil {
+		g.voter.heard(from, state)
+	} else {
+		g.follower.heard(from, state)
+	}
+}

@@ -1,0 +1,131 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/peers"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// upstreamSilence is when a follower looks for another upstream, and an
+	// upstream stops pushing to a follower.
+	upstreamSilence = 100 * time.Millisecond
+	// eagerSearch is how long a follower that has lost its source may look for one at every poll.
+	eagerSearch = MaxStaleness
+	// searchers is how many of a region's followers otherwise look at any one poll.
+	searchers = 24
+)
+
+// follower pulls from its upstream, and turns to a stand-in while that is silent or stale.
+type follower struct {
+	*Gossip
+	nextPoll          time.Duration
+	upstream, standIn source
+}
+
+// source is a relay that a follower pulls from.
+type source struct {
+	id roster.RelayID
+	// heardAt is when it last replied, and freshAt when it was also fresh.
+	heardAt, freshAt time.Duration
+}
+
+func newFollower(g *Gossip) *follower {
+	h := g.host
+	return &follower{
+		Gossip: g, nextPoll: h.Now, standIn: source{freshAt: freshness.Never},
+		upstream: source{id: peers.Upstream(h.Roster, h.Self), heardAt: h.Now, freshAt: h.Now},
+	}
+}
+
+func (f *follower) tick() {
+	h := f.host
+	if !h.Due(f.nextPoll) {
+		return
+	}
+	f.nextPoll = h.After(pollInterval)
+	f.pull(host.Direct(f.upstream.id))
+	if h.Now-f.upstream.freshAt <= upstreamSilence {
+		return
+	}
+	if f.hasStandIn() {
+		f.pull(host.Direct(f.standIn.id))
+	}
+	if f.maySearch() && (!f.hasStandIn() || h.Roster.RegionOf(f.standIn.id) != h.Self.Region) {
+		f.pull(host.Direct(f.anyVoter(h.Self.Region)))
+		f.pull(host.Direct(f.anyVoter(roster.Region(h.Random.IntN(int(h.Roster.Regions()))))))
+	}
+}
+
+// maySearch rations the search for a stand-in. When the voters are overloaded every follower
+// goes stale at once, and a searching crowd would keep them so. Only those that cannot leave
+// it to their upstream are eager, and only while they can still serve.
+func (f *follower) maySearch() bool {
+	h := f.host
+	upstream, _ := h.Roster.Member(f.upstream.id)
+	onItsOwn := upstream.Voter || h.Now-f.upstream.heardAt > upstreamSilence
+	eager := onItsOwn && h.Now-max(f.upstream.freshAt, f.standIn.freshAt) <= eagerSearch
+	return eager || h.Random.IntN(len(h.Roster.Followers(h.Self.Region))) < searchers
+}
+
+func (f *follower) hasStandIn() bool {
+	return f.host.Now-f.standIn.freshAt <= upstreamSilence+f.host.RoundTripTo(f.standIn.id)
+}
+
+// heard keeps the nearest relay that has given a fresh reply as the stand-in.
+func (f *follower) heard(from host.Route, state *message.State) {
+	h, peer := f.host, from.Peer
+	if from.Hop != peer {
+		return
+	}
+	f.clock.Sample(peer, state.Network, state.Asked.At, h.Now)
+	if h.Now-state.Asked.At >= goingStale {
+		return // a reply that sat in a queue says nothing of its sender now
+	}
+	replied := source{id: peer, heardAt: h.Now, freshAt: h.Now}
+	switch fresh := f.freshness.Within(state.Freshness, f.SlotToServe(), goingStale); {
+	case peer == f.upstream.id && fresh:
+		f.upstream = replied
+	case peer == f.upstream.id:
+		f.upstream.heardAt = h.Now
+	case fresh && (peer == f.standIn.id || !f.hasStandIn() || h.RoundTripTo(peer) < h.RoundTripTo(f.standIn.id)):
+		f.standIn = replied
+	}
+}
+
+// subscriber is a follower that pulls from this relay.
+type subscriber struct {
+	id       roster.RelayID
+	pulledAt time.Duration
+}
+
+func (g *Gossip) subscribe(from host.Route) {
+	member, _ := g.host.Roster.Member(from.Peer)
+	if member.Voter || member.Region != g.host.Self.Region {
+		return
+	}
+	if at := slices.IndexFunc(g.downstream, func(s subscriber) bool { return s.id == from.Peer }); at >= 0 {
+		g.downstream[at].pulledAt = g.host.Now
+	} else {
+		g.downstream = append(g.downstream, subscriber{id: from.Peer, pulledAt: g.host.Now})
+	}
+}
+
+// pushDownstream passes a step that raised a register on to this relay's followers.
+func (g *Gossip) pushDownstream(step register.Step) {
+	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return g.host.Now-s.pulledAt > upstreamSilence })
+	if len(g.downstream) == 0 {
+		return
+	}
+	followers := make([]roster.RelayID, len(g.downstream))
+	for i, s := range g.downstream {
+		followers[i] = s.id
+	}
+	g.host.Broadcast(followers, new(g.describeStep(step)))
+}

@@ -1,0 +1,137 @@
+// Package gossip keeps a relay's window up to date, and knows how up to date it is.
+//
+// Bids spread by receipts, and gossip makes good what those miss. A relay pulls from its
+// peers, and each reply, merged whole, makes it as fresh as its sender was: see exchange.go.
+// voter.go and follow.go say who pulls from whom, and when. chain.go says what the
+// voters' beacon nodes, taken together, make of each auction.
+package gossip
+
+import (
+	"math"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/netclock"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	// MaxStaleness is the promised 400 ms, less a margin for the rates of clocks.
+	MaxStaleness = 395 * time.Millisecond
+	// goingStale is when a relay starts to try other ways of staying fresh.
+	goingStale = 320 * time.Millisecond
+	// noSlot is above every slot.
+	noSlot = auction.Slot(math.MaxUint64)
+)
+
+// Parts is what gossip needs of the rest of its node.
+type Parts interface {
+	// VouchesFrom returns the first slot for which this voter remembers all that it has voted for.
+	VouchesFrom() auction.Slot
+	Abilities() message.Abilities
+	// Describe adds the other parts' state to a reply, and Absorb merges a peer's.
+	Describe(*message.State)
+	Absorb(from roster.RelayID, state *message.State)
+	// Stored hears of a bid that most regions hold, and whether that raised its auction's register.
+	Stored(a *window.Auction, r *window.Record, raised bool)
+}
+
+// Gossip is one relay's side of anti-entropy.
+type Gossip struct {
+	host   *host.Host
+	window *window.Window
+	clock  *netclock.Clock
+	parts  Parts
+
+	freshness *freshness.Table
+	tips      *tips.Table
+
+	// One of these is set.
+	voter    *voter
+	follower *follower
+	// downstream are the followers that pull from this relay, and get its news pushed.
+	downstream []subscriber
+}
+
+// New returns a relay's gossip, which is fresh for nothing. It feeds the clock with samples.
+func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Gossip {
+	g := &Gossip{
+		host: h, window: w, clock: clock, parts: parts,
+		freshness: freshness.NewTable(h.Roster), tips: tips.NewTable(h.Roster, h.Self.ID),
+	}
+	if h.Self.Voter {
+		g.voter = newVoter(g)
+	} else {
+		g.follower = newFollower(g)
+	}
+	return g
+}
+
+// Tick sends the pulls that are due.
+func (g *Gossip) Tick() {
+	g.host.Peers.Refresh(g.parts.Abilities(), g.host.Now)
+	if g.voter != nil {
+		g.voter.tick()
+	} else {
+		g.follower.tick()
+	}
+}
+
+// Forget drops what concerns the slots that have left the window.
+func (g *Gossip) Forget() {
+	g.freshness.Forget(g.window.Oldest())
+	g.tips.Forget(g.window.Oldest())
+}
+
+// Merge takes in a bid that most regions hold. It is the only way into a register.
+func (g *Gossip) Merge(bid *auction.Bid, visibleAt time.Duration, holders []roster.RelayID) {
+	a, r := g.window.Learn(bid)
+	if a == nil {
+		return
+	}
+	r.AddHolders(holders)
+	// Had this bid been acknowledged before the instant as of which this relay is
+	// fresh, the relay would have it or a better one already. So the promise of
+	// freshness cannot fall due before this deadline.
+	step := register.Step{Bid: r.Bid, VisibleAt: visibleAt, Deadline: g.FreshAt(a.Key.Slot) + MaxStaleness}
+	raised := a.Register.Merge(step, g.host.Now)
+	host.Assert(!bid.Rank.Beats(&a.Register.Top().Rank), "a register is at least as high as every bid merged into it")
+	if raised {
+		g.pushDownstream(step)
+	}
+	g.parts.Stored(a, r, raised)
+}
+
+// FreshAt returns the instant as of which this relay has every bid acknowledged for a slot, or a better one.
+func (g *Gossip) FreshAt(slot auction.Slot) time.Duration {
+	g.countOwnReply()
+	at := g.freshness.Majority(slot)
+	host.Assert(at <= g.host.Now, "freshness is never in the future")
+	return at
+}
+
+// RegionFreshAt returns the instant as of which this relay has all that most of a region's voters had for a slot.
+func (g *Gossip) RegionFreshAt(region roster.Region, slot auction.Slot) time.Duration {
+	return g.freshness.Region(region, slot)
+}
+
+// FreshFor reports whether a header for a slot would keep the promise of freshness.
+func (g *Gossip) FreshFor(slot auction.Slot) bool { return g.host.Now-g.FreshAt(slot) < MaxStaleness }
+
+// InTouch reports whether most regions answer, whichever slots their voters vouch for.
+func (g *Gossip) InTouch() bool { return g.FreshFor(noSlot - 1) }
+
+// SlotToServe returns the slot by which a relay judges its own health.
+func (g *Gossip) SlotToServe() auction.Slot { return max(g.window.Newest(), 1) }
+
+func (g *Gossip) countOwnReply() {
+	if g.voter != nil {
+		g.voter.countReplies()
+	}
+}

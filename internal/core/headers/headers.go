@@ -1,0 +1,164 @@
+// Package headers names each auction's winner.
+//
+// Most proposers are answered from a Snapshot, which needs no lock. When that cannot
+// answer, the request comes to the Server, which says why, or waits briefly to become fresh.
+package headers
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	// patience is how long a request waits for the relay to become fresh.
+	patience   = 120 * time.Millisecond
+	maxWaiting = 10_000
+)
+
+var (
+	pastSlot    = auction.Refuse(auction.PastSlot, "the slot is over")
+	askedLate   = auction.Refuse(auction.TooLate, "a quarter of the slot has passed, which leaves too little time to sign a header")
+	abandoned   = auction.Refuse(auction.AbandonedParent, "a reorg has taken this parent off the chain")
+	otherRoster = auction.Refuse(auction.Unavailable, "this slot may belong to a roster that this relay does not run")
+	noMajority  = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
+	forfeited   = auction.Refuse(auction.Unavailable, "too many relays restarted during this slot's auction to be sure of its best bid")
+	disputed    = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether this parent is on the chain, or on its payload attributes")
+)
+
+// Query asks for the winner for a slot and parent.
+type Query struct {
+	Key auction.Key
+	// Moment is a wall time, or nil for now. Relays that are given the same one name the same winner.
+	Moment *time.Duration
+	// ToSign is set for a proposer, who is not given a header that it has no time left to sign.
+	ToSign bool
+}
+
+// Leading is an effect: news that a query for the bid's slot and parent would now get this bid.
+type Leading struct{ Bid *auction.Bid }
+
+// Server answers queries from the window, as far as gossip vouches for it.
+type Server struct {
+	host   *host.Host
+	window *window.Window
+	gossip *gossip.Gossip
+	// foreign reports whether a slot may belong to another roster.
+	foreign func(auction.Slot) bool
+
+	waiting []request
+	// leaders has, for each slot and parent, the bid last announced as Leading.
+	leaders map[auction.Key]*auction.Bid
+}
+
+type request struct {
+	id host.RequestID
+	Query
+	asOf, expires time.Duration
+}
+
+// New returns a server with nobody waiting.
+func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.Slot) bool) *Server {
+	return &Server{host: h, window: w, gossip: g, foreign: foreign, leaders: map[auction.Key]*auction.Bid{}}
+}
+
+// Ask answers a query, now or within patience.
+func (s *Server) Ask(id host.RequestID, q Query) {
+	r := request{id: id, Query: q, asOf: q.asOf(s.host.NetworkTime), expires: s.host.Now + patience}
+	if len(s.waiting) >= maxWaiting {
+		r.expires = s.host.Now
+	}
+	if !s.answer(r) {
+		s.waiting = append(s.waiting, r)
+	}
+}
+
+func (s *Server) answer(r request) (answered bool) {
+	h, choice := s.host, s.gossip.Choose(r.Key)
+	refusal := s.whyNotServe(r.Key.Slot, choice)
+	if refusal == nil && r.ToSign && h.NetworkTime > s.lastCall(r.Key.Slot) {
+		refusal = askedLate
+	}
+	switch {
+	case refusal == nil && choice.Auction == nil:
+		h.Emit(host.Answer{Request: r.id})
+	case refusal == nil:
+		h.Emit(host.Answer{Request: r.id, Bid: choice.Auction.Register.Winner(r.asOf, h.Now)})
+	case refusal.Code != auction.Unavailable || h.Due(r.expires):
+		h.Refuse(r.id, refusal)
+	default:
+		return false
+	}
+	return true
+}
+
+// lastCall is the last moment at which a proposer is served. Signed blocks are
+// taken for a third of the slot, so it leaves a twelfth for signing.
+func (s *Server) lastCall(slot auction.Slot) time.Duration {
+	return s.host.SlotStart(slot) + s.host.SlotDuration/3 - s.host.SlotDuration/12
+}
+
+// whyNotServe returns the reason, if any, why this relay cannot name an auction's winner.
+func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.Refusal {
+	switch stale := s.host.Now >= choice.FreshUntil; {
+	case slot < s.window.Oldest():
+		return pastSlot
+	case s.foreign(slot):
+		return otherRoster
+	case choice.Standing == tips.Abandoned:
+		return abandoned
+	case stale && s.gossip.InTouch():
+		return forfeited
+	case stale:
+		return noMajority
+	case choice.Standing == tips.Disputed:
+		return disputed
+	}
+	return nil
+}
+
+// Update answers whoever it now can, and announces new leaders. Call it on each
+// tick, and whenever a register, a standing or freshness may have changed.
+func (s *Server) Update() {
+	s.waiting = slices.DeleteFunc(s.waiting, s.answer)
+	for _, a := range s.window.Auctions() {
+		s.announceLeader(a)
+	}
+}
+
+func (s *Server) announceLeader(a *window.Auction) {
+	h := s.host
+	if wait, pending := a.Register.NextChange(h.NetworkTime, h.Now); pending {
+		h.WakeAt(h.Now + wait)
+	}
+	winner := a.Register.Winner(h.NetworkTime, h.Now)
+	if winner == nil || winner == s.leaders[a.Key.Bare()] {
+		return
+	}
+	if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
+		s.leaders[a.Key.Bare()] = winner
+		h.Emit(Leading{Bid: winner})
+	}
+}
+
+// Leader returns the bid last announced as Leading, if it is in this auction.
+func (s *Server) Leader(key auction.Key) *auction.Bid {
+	if leader := s.leaders[key.Bare()]; leader != nil && leader.Key == key {
+		return leader
+	}
+	return nil
+}
+
+// Waiting returns the number of queries in hand.
+func (s *Server) Waiting() int { return len(s.waiting) }
+
+// Forget drops what concerns the slots that have left the window.
+func (s *Server) Forget() {
+	maps.DeleteFunc(s.leaders, func(key auction.Key, _ *auction.Bid) bool { return key.Slot < s.window.Oldest() })
+}

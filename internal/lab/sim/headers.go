@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+)
+
+// askHeader asks one relay for an auction's winner, as of a moment if one is given, however late it is.
+func (w *world) askHeader(r *relay, key auction.Key, asOf *time.Duration, done func(host.Answer)) {
+	w.query(r, headers.Query{Key: key, Moment: asOf}, done)
+}
+
+// query does as a relay does: it tries the latest snapshot, and then the node.
+func (w *world) query(r *relay, q headers.Query, done func(host.Answer)) {
+	if !r.up() {
+		return
+	}
+	p := r.process
+	q.Key = q.Key.Bare()
+	answered := func(a host.Answer) {
+		if done != nil || w.trace.Gossip {
+			w.logf("%v serves %s: %v", p, describeKey(q.Key), w.outcome(a))
+		}
+		w.checkHeader(p, q, a)
+		if done != nil {
+			done(a)
+		}
+	}
+	p.run(func() {
+		if bid, sure := p.snapshot.Winner(q, p.clocks().Mono); sure {
+			w.count("header: from the snapshot")
+			answered(host.Answer{Bid: bid})
+			return
+		}
+		p.ask(&request{what: "header", answered: answered}, func(id host.RequestID) node.Event { return node.Header{Request: id, Query: q} })
+	})
+}
