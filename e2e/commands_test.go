@@ -23,7 +23,10 @@ type shell struct {
 	dir, temp string
 }
 
-func newShell(t *testing.T) *shell { return &shell{t: t, dir: t.TempDir(), temp: t.TempDir()} }
+func newShell(t *testing.T) *shell {
+	sideBySide(t)
+	return &shell{t: t, dir: t.TempDir(), temp: t.TempDir()}
+}
 
 func (s *shell) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(s.t.Context(), binary, args...)
@@ -73,7 +76,6 @@ func serving(urls []string) (count int) {
 }
 
 func TestInterruptLeavesNothingBehind(t *testing.T) {
-	t.Parallel()
 	sh := newShell(t)
 	cmd, urls := sh.startIdle()
 	require.Equal(t, 5, serving(urls))
@@ -90,7 +92,6 @@ func TestRelaysDieWithAKilledDevnet(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux ties a child's life to its parent's")
 	}
-	t.Parallel()
 	cmd, urls := newShell(t).startIdle()
 	require.Equal(t, 5, serving(urls))
 

@@ -62,6 +62,7 @@ func startNetwork(t *testing.T, overrides ...string) *network {
 
 func startWithSimulator(t *testing.T, simulator string, overrides ...string) *network {
 	t.Helper()
+	sideBySide(t)
 	quiet := []string{"chain.reorg_rate=0", "traffic.blobs=0", fmt.Sprint("chain.validators=", validators)}
 	s, err := scenario.Load("default", append(quiet, overrides...)...)
 	require.NoError(t, err)

@@ -72,6 +72,7 @@ func TestRosterChangesUnderLoadMissNoSlot(t *testing.T) {
 // startUnderLoad starts five relays and their clients. The channel reports the load's end.
 func startUnderLoad(t *testing.T) (*network, <-chan error) {
 	t.Helper()
+	sideBySide(t)
 	s, err := scenario.Load("default", fmt.Sprint("slots=", rosterTestSlots), "chain.slot_length=3s", "chain.reorg_rate=0", "traffic.blobs=0", "traffic.steady_ms=1000")
 	require.NoError(t, err)
 	d, err := devnet.New(t.Context(), devnet.Options{

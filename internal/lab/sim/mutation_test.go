@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"testing"
 	"time"
 
@@ -19,8 +20,13 @@ import (
 // that rests on it breaks. Run it with: go test -tags mutation -run Mutants -v -timeout 1h
 func TestMutantsAreCaught(t *testing.T) {
 	ctx := untilTimeout(t)
+	// A sweep uses every core, but a build does not.
+	running := make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
+			t.Parallel()
+			running <- struct{}{}
+			defer func() { <-running }()
 			dir := t.TempDir()
 			original, mutated := m.apply(t)
 			replacement, overlay, simulate := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "simulate")
