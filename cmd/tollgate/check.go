@@ -10,8 +10,9 @@ import (
 )
 
 type checkCmd struct {
-	Files  []string `arg:"" name:"file" type:"existingfile" help:"History files of one run."`
-	Report string   `placeholder:"FILE" help:"Also write the figures and the verdict there, as JSON."`
+	Files   []string `arg:"" name:"file" type:"existingfile" help:"History files of one run."`
+	Report  string   `placeholder:"FILE" help:"Also write the figures and the verdict there, as JSON."`
+	Slowest uint     `default:"8" placeholder:"N" help:"List this many of the slowest best bids, with what is known of each."`
 }
 
 func (c *checkCmd) Run(context.Context) error {
@@ -23,6 +24,7 @@ func (c *checkCmd) Run(context.Context) error {
 		return errors.New(`the history has no "run" record with the relays and the slot length: add the file that holds it`)
 	}
 	result := report.Build(h)
+	result.ListSlowest(int(c.Slowest))
 	fmt.Print(result)
 	if c.Report != "" {
 		err = result.WriteFile(c.Report)

@@ -22,6 +22,8 @@ type devnetCmd struct {
 	Seed  *uint64 `placeholder:"N" help:"The seed of the chain, traffic and faults. Random by default."`
 
 	Report    string `placeholder:"FILE" help:"Write the figures and the verdict as JSON."`
+	Details   bool   `help:"Print every figure and rule. A scenario with targets, or a violation, does so anyway."`
+	Slowest   uint   `placeholder:"N" help:"Print the details with this many of the slowest best bids."`
 	History   string `placeholder:"FILE" help:"Write every request and answer, for 'tollgate check'."`
 	Endpoints string `placeholder:"FILE" help:"Write the relays' URLs, one a line, once they are ready."`
 	Keep      bool   `help:"Keep the relays' logs and settings even if all goes well."`
@@ -90,8 +92,8 @@ func (c *devnetCmd) run(ctx context.Context, options devnet.Options) (err error)
 		return err
 	}
 	links := d.LinkStats()
-	fmt.Printf("\nThe links carried %d packets, %s late at p99, and dropped %d for want of CPU.\n\n",
-		links.Packets, links.LatenessP99, links.Overflow)
+	fmt.Printf("\nThe links carried %d packets, %s late at p99. They dropped %d at full queues, and %d for want of CPU.\n\n",
+		links.Packets, links.LatenessP99, links.Congested, links.Overflow)
 	return nil
 }
 
@@ -125,7 +127,14 @@ func (c *devnetCmd) announce(d *devnet.Devnet) error {
 
 func (c *devnetCmd) judge(h *history.History) error {
 	figures := report.Build(h)
-	fmt.Println(figures)
+	if c.Slowest > 0 {
+		figures.ListSlowest(int(c.Slowest))
+	}
+	if c.Details || c.Slowest > 0 || len(figures.Targets) > 0 || figures.Violations > 0 {
+		fmt.Print(figures)
+	} else {
+		fmt.Print(figures.Summary())
+	}
 	if c.Report != "" {
 		if err := figures.WriteFile(c.Report); err != nil {
 			return err

@@ -102,6 +102,25 @@ func (v *Verdict) String() string {
 	return text.String()
 }
 
+// Summary gives the verdict in a line.
+func (v *Verdict) Summary() string {
+	byStatus := make(map[Status][]string)
+	for _, promise := range v.Promises {
+		byStatus[promise.Status] = append(byStatus[promise.Status], promise.Name)
+	}
+	if len(byStatus[Held]) == len(v.Promises) {
+		return "PASS: all six promises held."
+	}
+	text := "PASS: no promise was violated."
+	if v.Violations > 0 {
+		text = fmt.Sprintf("FAIL: the run violated %s.", strings.Join(byStatus[Violated], ", "))
+	}
+	if untested := byStatus[NoEvidence]; len(untested) > 0 {
+		text += fmt.Sprintf(" It did not test %s.", strings.Join(untested, ", "))
+	}
+	return text
+}
+
 func (c *Check) describe(text *strings.Builder) {
 	fmt.Fprintf(text, "  %9d judged  %s", c.Judged, c.Claim)
 	if c.Note != "" {

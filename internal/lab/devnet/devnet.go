@@ -89,7 +89,7 @@ func (r *Relay) AdminURL() string { return r.admin.url }
 func New(ctx context.Context, options Options) (*Devnet, error) {
 	d := &Devnet{Options: options}
 	d.alive, d.fail = context.WithCancelCause(ctx)
-	for _, step := range []func() error{d.placeRelays, d.openLinks, d.openFeeds, d.writeFiles} {
+	for _, step := range []func() error{d.placeRelays, d.openLinks, d.openFeeds, d.openSimulator, d.writeFiles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
 		}
@@ -108,7 +108,6 @@ func (d *Devnet) placeRelays() error {
 		}
 		d.relays = append(d.relays, &Relay{
 			Relay:   relay,
-			URL:     "http://" + ports.public,
 			ports:   ports,
 			admin:   NewAdmin(relay.Name, ports.admin),
 			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), cores: d.Scenario.Relay.Cores, crashed: d.fail},
@@ -121,17 +120,23 @@ func (d *Devnet) openLinks() (err error) {
 	ends := each(d.relays, func(r *Relay) shaper.Relay {
 		return shaper.Relay{ID: r.ID, Region: r.Region, Address: r.ports.public}
 	})
-	if d.shaper, err = shaper.Listen(shaper.Config{Relays: ends, Link: d.Scenario.Network.Link, Seed: d.Seed}); err == nil {
-		d.serve(d.shaper.Run)
+	network := &d.Scenario.Network
+	d.shaper, err = shaper.Listen(shaper.Config{Relays: ends, Link: network.Link, InterfaceBitsPerSecond: network.InterfaceMbit * 1e6, Seed: d.Seed})
+	if err != nil {
+		return err
 	}
-	return err
+	d.serve(d.shaper.Run)
+	for _, r := range d.relays {
+		r.URL = "http://" + d.shaper.ClientAddress(r.ID)
+	}
+	return nil
 }
 
 func (d *Devnet) writeFiles() (err error) {
 	sites := each(d.relays, func(r *Relay) site {
 		s := newSite(d.Scenario, r.Relay, d.Dir)
 		s.address = d.shaper.Address(r.ID)
-		if !d.Scenario.HasLinkFaults() {
+		if !d.Scenario.HasLinkFaults() && d.Scenario.Network.InterfaceMbit == 0 {
 			s.localAddress = r.ports.public // the shaper would pass these packets on untouched
 		}
 		s.settings.Listen, s.settings.PeerListen, s.settings.AdminListen = r.ports.public, r.ports.public, r.ports.admin
@@ -173,7 +178,11 @@ func (d *Devnet) Start() error {
 // startupTime is long enough for the relays to be ready before slot 1's auction opens.
 func (d *Devnet) startupTime() time.Duration {
 	// The relays that are already up slow the rest, however many cores there are.
-	const cpuPerRelay, crowdingPerRelay = 500 * time.Millisecond, 25 * time.Millisecond
+	const crowdingPerRelay = 25 * time.Millisecond
+	cpuPerRelay := 500 * time.Millisecond
+	if d.Scenario.HasBlobs() {
+		cpuPerRelay += 1700 * time.Millisecond // to load the KZG set-up
+	}
 	cores := min(runtime.GOMAXPROCS(0), len(d.relays))
 	perRelay := cpuPerRelay/time.Duration(cores) + crowdingPerRelay
 	return 3*time.Second + perRelay*time.Duration(len(d.relays))
@@ -185,7 +194,7 @@ func (d *Devnet) recordRun(began history.Time) {
 		d.first = d.network.SlotAt(time.Now().Add(d.startupTime()+prepareTime)) + 2
 	}
 	run := d.Scenario.Describe(d.Seed, d.network, d.first)
-	run.OutsideChain = d.Plan == nil
+	run.OutsideChain, run.Hardware.OneMachine = d.Plan == nil, true
 	d.Recorder.Record(run)
 	if now := history.Now(); now > run.Genesis {
 		d.Recorder.Record(history.Fault{

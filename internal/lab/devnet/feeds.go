@@ -39,6 +39,21 @@ func (d *Devnet) openFeeds() error {
 	return nil
 }
 
+// openSimulator serves the scenario's mock simulator, unless there is an outside one.
+func (d *Devnet) openSimulator() error {
+	mock := chain.Simulator{Delay: d.Scenario.Relay.SimulatorDelay.Duration}
+	if d.Simulator != "" || mock.Delay == 0 {
+		return nil
+	}
+	listener, err := net.Listen("tcp", loopback(0))
+	if err != nil {
+		return err
+	}
+	d.Simulator = "http://" + listener.Addr().String()
+	d.serve(func(ctx context.Context) error { return mock.Serve(ctx, listener) })
+	return nil
+}
+
 // startChain starts the scripted chain at genesis, or follows the outside one.
 func (d *Devnet) startChain(genesis time.Time) (err error) {
 	if d.Beacon != "" {

@@ -26,10 +26,15 @@ const forever = 100_000_000
 func (d *Devnet) Play(ready func() error) error {
 	s := &saboteur{devnet: d, first: 1}
 	start := sync.OnceValue(func() error {
+		fmt.Fprintln(d.Out, "Waiting for the relays to be ready.")
 		if err := d.Start(); err != nil {
 			return err
 		}
-		return ready()
+		err := ready()
+		last := d.first + auction.Slot(d.Scenario.Slots) - 1
+		fmt.Fprintf(d.Out, "Playing slots %d to %d, of %v each. That takes about %v.\n",
+			d.first, last, d.network.SlotDuration, time.Until(d.network.SlotStart(last+1)).Round(time.Second))
+		return err
 	})
 	// The load takes a while to prepare, so the scripted chain starts after it.
 	fork, err := eth.ParseFork(d.Scenario.Chain.Fork)
@@ -105,7 +110,10 @@ func (d *Devnet) loadConfig(s *saboteur) load.Config {
 			OnSlotDone: func(slot auction.Slot) {
 				fmt.Fprintln(d.Out, report.SlotLine(d.Recorder.History(), uint64(slot)))
 			},
-			OnLastSlotDone: func() { d.sampler().readAll(d.alive, true) },
+			OnLastSlotDone: func() {
+				d.sampler().readAll(d.alive, true)
+				fmt.Fprintln(d.Out, "Reading the saved bids back from other relays.")
+			},
 		},
 	}
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 )
 
-// Sampler records relays' counters at the start and the end of every burst.
+// Sampler records relays' counters at the start and the end of every burst, and
+// their timings in the calm between bursts.
 type Sampler struct {
 	Relays   []*Admin
 	Network  *eth.Network
@@ -23,6 +24,7 @@ type Sampler struct {
 func (s *Sampler) Run(ctx context.Context) {
 	var readings sync.WaitGroup
 	defer readings.Wait()
+	readings.Go(func() { s.followTimings(ctx) })
 	// A frozen relay must not delay the next reading of the others.
 	readings.Go(func() { s.readAll(ctx, false) })
 	for wait.Until(ctx, s.next(time.Now())) {
@@ -37,6 +39,26 @@ func (s *Sampler) readAll(ctx context.Context, afterLastSlot bool) {
 		readings.Go(func() { s.read(context.WithoutCancel(ctx), relay, afterLastSlot) })
 	}
 	readings.Wait()
+}
+
+func (s *Sampler) followTimings(ctx context.Context) {
+	readAll := func() {
+		var readings sync.WaitGroup
+		defer readings.Wait()
+		for _, relay := range s.Relays {
+			readings.Go(func() {
+				if timings, err := relay.timings(context.WithoutCancel(ctx)); err == nil {
+					s.Recorder.Record(timings)
+				}
+			})
+		}
+	}
+	calm := s.Traffic.BurstEnd.Duration() + s.Network.SlotDuration/8
+	readAll()
+	for wait.Until(ctx, s.Network.SlotStart(s.Network.SlotAt(time.Now().Add(-calm))+1).Add(calm)) {
+		readAll()
+	}
+	readAll()
 }
 
 // next returns the first start or end of a burst after now.

@@ -156,6 +156,10 @@ type Ask struct {
 	ServedParent Hash `json:"served_parent,omitzero"`
 }
 
+// Ping is a status request sent beside a header request in the burst. It shows
+// what the machines and the network take when the relay has nothing to do.
+type Ping struct{ Call }
+
 // Top is one frame of a relay's top-bid stream. Watch every relay from inside
 // its region, record every frame, and reconnect at once when a stream breaks.
 type Top struct {

@@ -16,10 +16,12 @@ type History struct {
 	ChainEvents  []*ChainEvent
 	Faults       []*Fault
 	Samples      []*Sample
+	Timings      []*Timings
+	Pings        []*Ping
 }
 
 // Record is a Run, Bid, Ask, Top, Signing, Delivery, ReadBack, Publication,
-// ChainEvent, Fault or Sample, or a pointer to one.
+// ChainEvent, Fault, Sample, Timings or Ping, or a pointer to one.
 type Record interface{ line() Line }
 
 // Line is one line of a history file. Exactly one field is set.
@@ -35,6 +37,8 @@ type Line struct {
 	ChainEvent  *ChainEvent  `json:"chain_event,omitempty"`
 	Fault       *Fault       `json:"fault,omitempty"`
 	Sample      *Sample      `json:"sample,omitempty"`
+	Timings     *Timings     `json:"timings,omitempty"`
+	Ping        *Ping        `json:"ping,omitempty"`
 }
 
 // LineOf returns a copy of the record as it is written in a file.
@@ -51,6 +55,8 @@ func (p Publication) line() Line { return Line{Publication: &p} }
 func (e ChainEvent) line() Line  { return Line{ChainEvent: &e} }
 func (f Fault) line() Line       { return Line{Fault: &f} }
 func (s Sample) line() Line      { return Line{Sample: &s} }
+func (t Timings) line() Line     { return Line{Timings: &t} }
+func (p Ping) line() Line        { return Line{Ping: &p} }
 
 // Add appends copies of the records.
 func (h *History) Add(records ...Record) {
@@ -73,6 +79,8 @@ func (h *History) add(line Line) {
 	appendIfSet(&h.ChainEvents, line.ChainEvent)
 	appendIfSet(&h.Faults, line.Fault)
 	appendIfSet(&h.Samples, line.Sample)
+	appendIfSet(&h.Timings, line.Timings)
+	appendIfSet(&h.Pings, line.Ping)
 }
 
 func (h *History) describe(run *Run) {

@@ -16,6 +16,10 @@ type Run struct {
 	BurstEnd   time.Duration `json:"burst_end_ns"`
 	// Shapes describes the slots whose traffic was drawn for them alone.
 	Shapes map[uint64]Shape `json:"shapes,omitempty"`
+	// Targets names the workload whose targets the run should meet, if any.
+	Targets Workload `json:"targets,omitempty"`
+	// Hardware is optional. The roofline needs it.
+	Hardware *Hardware `json:"hardware,omitempty"`
 	// CloseAt is the roster's closing time for bids, from the start of the slot, if it has one.
 	CloseAt *time.Duration `json:"close_at_ns,omitempty"`
 	// ClockUncertainty bounds the difference between any two recorders' clocks.
@@ -41,6 +45,29 @@ func (r *Run) Burst(slot uint64) (from, to Time) {
 		start = shape.BurstStart
 	}
 	return r.SlotStart(slot).Add(start), r.SlotStart(slot).Add(r.BurstEnd)
+}
+
+// Workload names a case that has targets.
+type Workload string
+
+// The workloads.
+const (
+	Headline Workload = "headline"
+	Worst    Workload = "worst"
+	Mixed    Workload = "mixed"
+)
+
+// Hardware is what the relays ran on. A bandwidth of zero has no limit.
+type Hardware struct {
+	// RoundTrips holds each pair of regions, both ways.
+	RoundTrips map[string]map[string]time.Duration `json:"round_trips_ns"`
+	// InterfaceMbit limits each relay, and LinkMbit each pair of regions.
+	InterfaceMbit  int64         `json:"interface_mbit,omitempty"`
+	LinkMbit       int64         `json:"link_mbit,omitempty"`
+	Cores          int           `json:"cores"`
+	SimulatorDelay time.Duration `json:"simulator_delay_ns,omitempty"`
+	// OneMachine is true for a devnet.
+	OneMachine bool `json:"one_machine,omitempty"`
 }
 
 // Shape is the traffic of one slot.

@@ -30,9 +30,11 @@ func newRelayClient(network *eth.Network) *relayClient {
 
 func (c *relayClient) close() { c.http.CloseIdleConnections() }
 
-// warm opens a connection, so that the next request need not.
-func (c *relayClient) warm(ctx context.Context, relay Relay) {
-	exchange(ctx, c.http, request{relay: relay, path: "/eth/v1/builder/status", timeout: warmAhead}, new(history.Call))
+// ping asks for the status. That also opens a connection, so that the next request need not.
+func (c *relayClient) ping(ctx context.Context, relay Relay, due time.Time) history.Ping {
+	call := history.Call{Due: history.At(due)}
+	exchange(ctx, c.http, request{relay: relay, path: "/eth/v1/builder/status", timeout: warmAhead}, &call, http.StatusOK)
+	return history.Ping{Call: call}
 }
 
 type headerRequest struct {

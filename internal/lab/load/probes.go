@@ -141,7 +141,7 @@ func (p *prober) warm(ctx context.Context, at time.Time) {
 	}
 	var tasks sync.WaitGroup
 	for _, relay := range slices.Repeat(p.relays, warmConnections) {
-		tasks.Go(func() { p.client.warm(ctx, p.config.Relays[relay]) })
+		tasks.Go(func() { p.client.ping(ctx, p.config.Relays[relay], at) })
 	}
 	tasks.Wait()
 }
@@ -162,9 +162,14 @@ func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
 			request := headerRequest{relay: p.config.Relays[relay], parent: r.parent, kind: r.kind, round: r.number}
 			request.due = r.at.Add(time.Duration(relay%2) * spreads[r.kind])
 			request.dated = r.kind == history.SameDate || spreads[r.kind] > 0
-			if wait.Until(ctx, request.due) {
-				replies[i] = p.client.getHeader(ctx, request)
+			if !wait.Until(ctx, request.due) {
+				return
 			}
+			if r.kind == history.NoDate {
+				// Dated rounds go alone, so that the pings cannot spoil their agreement.
+				tasks.Go(func() { p.config.Recorder.Record(p.client.ping(ctx, request.relay, request.due)) })
+			}
+			replies[i] = p.client.getHeader(ctx, request)
 		})
 	}
 	tasks.Wait()

@@ -130,7 +130,7 @@ func (p *proposal) fetchHeader(ctx context.Context, at time.Time) (served *heade
 		return nil, -1
 	}
 	for _, relay := range p.relays[:min(len(p.relays), 1+severalRelays)] {
-		p.calls.Go(func() { p.client.warm(ctx, p.config.Relays[relay]) })
+		p.calls.Go(func() { p.client.ping(ctx, p.config.Relays[relay], time.Now()) })
 	}
 	wait.Until(ctx, at)
 	parent := p.chain.proposerOn(p.slot, at)

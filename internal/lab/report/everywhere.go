@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -9,49 +8,49 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/roofline"
 )
 
 const (
 	// spreadWindow is how long after a bid is due a fault or a reorg excuses its delay.
 	spreadWindow = time.Second
-	slowestKept  = 8
 	never        = history.Time(math.MaxInt64)
 )
 
 // Everywhere is the time from when a best-so-far bid was due until every
 // majority-side relay showed it or a better one.
 type Everywhere struct {
-	Latency
+	Bounded
 	// FinalWinners covers each auction's best bid, which no later bid can flatter.
-	FinalWinners Latency `json:"final_winners"`
+	FinalWinners Bounded `json:"final_winners"`
 	// InBurst leaves out the quiet part of the auction, whose first bids find every cache cold.
-	InBurst       Latency            `json:"in_burst"`
-	ByEntryRegion map[string]Latency `json:"by_entry_region"`
+	InBurst       Bounded            `json:"in_burst"`
+	ByEntryRegion map[string]Bounded `json:"by_entry_region"`
+	ByClient      map[string]Bounded `json:"by_client"`
+	BySlot        map[uint64]Bounded `json:"by_slot"`
 	// Abandoned counts the bids left out because a reorg overtook them.
 	Abandoned int       `json:"left_out_abandoned"`
 	Slowest   []SlowBid `json:"slowest"`
 }
 
-// SlowBid locates one of the slowest bids.
-type SlowBid struct {
-	Slot uint64 `json:"slot"`
-	// InSlot is when the bid was due, in ms from the start of its slot.
-	InSlot  float64           `json:"in_slot_ms"`
-	Relay   string            `json:"relay"`
-	Builder history.PublicKey `json:"builder"`
-	Outcome history.Outcome   `json:"outcome"`
-	// LastRelay was the last to show the bid, or one that never did.
-	LastRelay string `json:"last_relay"`
-	// Took is in ms, and nil for a miss.
-	Took *float64 `json:"ms"`
+// Bounded sets measured times beside the least that the hardware allows the same bids.
+type Bounded struct {
+	Latency
+	Roofline *Latency `json:"roofline,omitempty"`
 }
 
 // spread is one best-so-far bid's way to every relay.
 type spread struct {
-	bid       *history.Bid
-	reached   history.Time
-	lastRelay string
-	final     bool
+	bid *history.Bid
+	// first and reached are when the first and the last relay showed it.
+	first, reached history.Time
+	lastRelay      string
+	final          bool
+
+	// path is its own best case, and earliest is when it or a better bid could
+	// have been everywhere. They are set if the run describes its hardware.
+	path     *roofline.Path
+	earliest history.Time
 }
 
 func (s spread) took() (time.Duration, bool) { return s.reached.Sub(s.bid.Began()), s.reached != never }
@@ -88,12 +87,17 @@ func spreads(x *evidence.Index) (all []spread, abandoned int) {
 	if len(x.Tops) == 0 {
 		return nil, 0
 	}
-	frames, relays := risingFrames(x.Tops), watched(x)
+	frames, relays, model := risingFrames(x.Tops), watched(x), roofline.New(&x.Run)
 	for _, a := range x.Auctions() {
-		ladder := contenders(x, a)
-		for _, step := range ladder {
+		ladder, earliest := contenders(x, a), never
+		for _, step := range slices.Backward(ladder) {
 			s := follow(x, relays, frames, step.Bid)
 			s.final = step.Bid == ladder.Top()
+			if model != nil {
+				s.path = new(model.Path(step.Bid, entryRegions(x, a, step.Bid)...))
+				earliest = min(earliest, step.At.Add(s.path.Visible))
+				s.earliest = earliest
+			}
 			if x.Chain.Disputed(a.Key.Parent, step.At, min(s.reached, step.At.Add(spreadWindow))) {
 				abandoned++
 			} else if s.lastRelay != "" {
@@ -102,6 +106,16 @@ func spreads(x *evidence.Index) (all []spread, abandoned int) {
 		}
 	}
 	return all, abandoned
+}
+
+// entryRegions lists the regions to which a bid was sent at the same moment.
+func entryRegions(x *evidence.Index, a *evidence.Auction, bid *history.Bid) (regions []string) {
+	for _, twin := range a.Copies(bid.Rank) {
+		if twin.Began() == bid.Began() {
+			regions = append(regions, x.Network.Region(twin.Relay))
+		}
+	}
+	return regions
 }
 
 // watched leaves out the relays that no probe looked at, as happens in a large
@@ -119,7 +133,7 @@ func watched(x *evidence.Index) []history.Relay {
 
 // follow finds the last majority-side relay to show the bid or a better one.
 func follow(x *evidence.Index, relays []history.Relay, rising map[stream][]*history.Top, bid *history.Bid) spread {
-	s := spread{bid: bid}
+	s := spread{bid: bid, first: never}
 	conditions := x.Network.During(bid.Slot, bid.Began(), bid.Began().Add(spreadWindow))
 	for _, relay := range relays {
 		if !conditions.MajoritySide(relay.Name) {
@@ -129,6 +143,7 @@ func follow(x *evidence.Index, relays []history.Relay, rising map[stream][]*hist
 		if i := sort.Search(len(frames), func(i int) bool { return frames[i].CompareHeader(&bid.Rank) >= 0 }); i < len(frames) {
 			shown = max(frames[i].At, bid.Began())
 		}
+		s.first = min(s.first, shown)
 		if shown > s.reached {
 			s.reached, s.lastRelay = shown, relay.Name
 		}
@@ -136,48 +151,46 @@ func follow(x *evidence.Index, relays []history.Relay, rising map[stream][]*hist
 	return s
 }
 
-func everywhere(x *evidence.Index) Everywhere {
-	all, abandoned := spreads(x)
-	summarise := func(spreads []spread) Latency {
-		var t timings
-		for _, s := range spreads {
-			t.add(s.took())
-		}
-		return t.summary(&x.Run)
-	}
+func everywhere(x *evidence.Index, all []spread) Everywhere {
 	inBurst := func(s spread) bool {
 		from, _ := x.Run.Burst(s.bid.Slot)
 		return s.bid.Began() >= from
 	}
-	e := Everywhere{
-		Latency:       summarise(all),
-		FinalWinners:  summarise(evidence.Filter(all, func(s spread) bool { return s.final })),
-		InBurst:       summarise(evidence.Filter(all, inBurst)),
-		ByEntryRegion: make(map[string]Latency),
-		Abandoned:     abandoned,
-		Slowest:       slowest(&x.Run, all),
+	entry := func(s spread) string {
+		if len(entryRegions(x, x.Auction(s.bid.Key), s.bid)) > 1 {
+			return "several"
+		}
+		return x.Network.Region(s.bid.Relay)
 	}
-	entry := func(s spread) string { return x.Network.Region(s.bid.Relay) }
-	for _, group := range evidence.GroupBy(all, entry) {
-		e.ByEntryRegion[entry(group[0])] = summarise(group)
+	return Everywhere{
+		Bounded:       summarise(&x.Run, all),
+		FinalWinners:  summarise(&x.Run, evidence.Filter(all, func(s spread) bool { return s.final })),
+		InBurst:       summarise(&x.Run, evidence.Filter(all, inBurst)),
+		ByEntryRegion: summariseBy(&x.Run, all, entry),
+		ByClient:      summariseBy(&x.Run, all, func(s spread) string { return clientOf(s.bid) }),
+		BySlot:        summariseBy(&x.Run, all, func(s spread) uint64 { return s.bid.Slot }),
 	}
-	return e
 }
 
-func slowest(run *history.Run, all []spread) []SlowBid {
-	sorted := slices.SortedStableFunc(slices.Values(all), func(a, b spread) int {
-		return cmp.Compare(b.reached-b.bid.Began(), a.reached-a.bid.Began())
-	})
-	var list []SlowBid
-	for _, s := range sorted[:min(len(sorted), slowestKept)] {
-		slow := SlowBid{
-			Slot: s.bid.Slot, InSlot: milliseconds(s.bid.Began().Sub(run.SlotStart(s.bid.Slot))),
-			Relay: s.bid.Relay, Builder: s.bid.Builder, Outcome: s.bid.Outcome, LastRelay: s.lastRelay,
+func summarise(run *history.Run, spreads []spread) Bounded {
+	var measured, least timings
+	for _, s := range spreads {
+		measured.add(s.took())
+		if s.path != nil {
+			least.add(s.earliest.Sub(s.bid.Began()), true)
 		}
-		if took, finished := s.took(); finished {
-			slow.Took = new(milliseconds(took))
-		}
-		list = append(list, slow)
 	}
-	return list
+	b := Bounded{Latency: measured.summary(run)}
+	if len(least.finished) > 0 {
+		b.Roofline = new(least.summary(run))
+	}
+	return b
+}
+
+func summariseBy[K comparable](run *history.Run, all []spread, keyOf func(spread) K) map[K]Bounded {
+	groups := make(map[K]Bounded)
+	for _, group := range evidence.GroupBy(all, keyOf) {
+		groups[keyOf(group[0])] = summarise(run, group)
+	}
+	return groups
 }

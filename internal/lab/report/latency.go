@@ -14,6 +14,7 @@ import (
 type Latency struct {
 	N   int     `json:"n"`
 	P50 float64 `json:"p50"`
+	P90 float64 `json:"p90"`
 	P99 float64 `json:"p99"`
 	Max float64 `json:"max"`
 	// Misses counts the cases that never finished. They are part of N and rank
@@ -51,7 +52,7 @@ func (t *timings) summary(run *history.Run) Latency {
 		}
 		return milliseconds(missed)
 	}
-	return Latency{N: n, P50: percentile(50), P99: percentile(99), Max: percentile(100), Misses: t.misses}
+	return Latency{N: n, P50: percentile(50), P90: percentile(90), P99: percentile(99), Max: percentile(100), Misses: t.misses}
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
@@ -105,6 +106,16 @@ func headerTimes(x *evidence.Index) (inBurst, proposers Latency) {
 		}
 	}
 	return probes.summary(&x.Run), own.summary(&x.Run)
+}
+
+func pingTimes(x *evidence.Index) Latency {
+	var pings timings
+	for _, ping := range x.Pings {
+		if ping.Outcome == history.OK {
+			pings.add(took(&ping.Call), true)
+		}
+	}
+	return pings.summary(&x.Run)
 }
 
 func deliveryTimes(x *evidence.Index) (payload, publish Latency) {

@@ -15,6 +15,9 @@ import (
 // not face the load that the scenario describes.
 const voidLateness = 20
 
+// SlowestListed is how many of the slowest bids a report lists, unless told otherwise.
+const SlowestListed = 8
+
 // Report holds a run's figures and its verdict. A nil figure was not measured.
 type Report struct {
 	Scenario string `json:"scenario,omitempty"`
@@ -30,14 +33,19 @@ type Report struct {
 	GeneratorLateness Latency `json:"generator_lateness_ms"`
 
 	BidToEverywhere Everywhere `json:"bid_to_everywhere_ms"`
+	Steps           []Step     `json:"steps_ms"`
 	BidAnswer       Latency    `json:"bid_answer_ms"`
 	// BidAcknowledged is BidAnswer for the saved bids alone.
 	BidAcknowledged Latency `json:"bid_acknowledged_ms"`
 	// GetHeader covers requests in the burst, and ProposerHeader the proposer's own.
 	GetHeader      Latency `json:"get_header_ms"`
 	ProposerHeader Latency `json:"proposer_header_ms"`
-	GetPayload     Latency `json:"get_payload_ms"`
-	Publish        Latency `json:"publish_ms"`
+	// Ping covers the status requests sent beside some of those in the burst.
+	Ping Latency `json:"ping_ms"`
+	// PromptHeaders is the fraction of headers that took 1 ms or less inside the relay.
+	PromptHeaders *float64 `json:"headers_within_1ms"`
+	GetPayload    Latency  `json:"get_payload_ms"`
+	Publish       Latency  `json:"publish_ms"`
 
 	Agreement  Agreement  `json:"agreement"`
 	ValueShare ValueShare `json:"value_share"`
@@ -46,22 +54,33 @@ type Report struct {
 
 	Targets []Target       `json:"targets"`
 	Verdict *check.Verdict `json:"verdict"`
+
+	run  *history.Run
+	best []spread
 }
 
 // Build computes the figures and judges the promises.
 func Build(h *history.History) *Report {
 	x := evidence.New(h)
+	best, abandoned := spreads(x)
+	steps, headers := relayTimes(x)
 	r := &Report{
+		run: &h.Run, best: best,
 		Scenario: h.Run.Scenario, Seed: h.Run.Seed, Relays: len(h.Run.Relays),
 		Slots: len(slotsBidFor(x)), Bids: len(h.Bids), BidOutcomes: make(map[history.Outcome]int),
 		GeneratorLateness: lateness(x),
-		BidToEverywhere:   everywhere(x),
+		BidToEverywhere:   everywhere(x, best),
+		Steps:             summariseSteps(&h.Run, steps, best),
+		Ping:              pingTimes(x),
+		PromptHeaders:     ratio(float64(headers.upTo(promptHeader)), float64(headers.total())),
 		Agreement:         agreement(x),
 		ValueShare:        valueShare(x),
 		Refusals:          refusals(x),
 		Costs:             costs(x),
 		Verdict:           check.JudgeIndex(x),
 	}
+	r.BidToEverywhere.Abandoned = abandoned
+	r.ListSlowest(SlowestListed)
 	for _, bid := range h.Bids {
 		r.BidOutcomes[bid.Outcome]++
 	}
@@ -70,9 +89,12 @@ func Build(h *history.History) *Report {
 	r.GetPayload, r.Publish = deliveryTimes(x)
 	r.Violations = r.Verdict.Violations
 	r.Void = r.GeneratorLateness.P99 > voidLateness
-	r.Targets = r.targets()
+	r.Targets = r.targets(x)
 	return r
 }
+
+// ListSlowest sets how many of the slowest bids the report lists.
+func (r *Report) ListSlowest(count int) { r.BidToEverywhere.Slowest = slowest(r.run, r.best, count) }
 
 // WriteFile saves the report as JSON.
 func (r *Report) WriteFile(path string) error {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,13 +24,13 @@ func build(records ...history.Record) *report.Report {
 
 func TestHealthyFigures(t *testing.T) {
 	r := build()
-	require.Equal(t, report.Latency{N: 3, P50: 120, P99: 120, Max: 120}, r.BidToEverywhere.Latency)
+	require.Equal(t, report.Latency{N: 3, P50: 120, P90: 120, P99: 120, Max: 120}, r.BidToEverywhere.Latency)
 	require.Equal(t, 1, r.BidToEverywhere.FinalWinners.N)
 	require.Equal(t, 1, r.BidToEverywhere.ByEntryRegion["b"].N)
-	require.Equal(t, report.Latency{N: 4, P50: 150, P99: 150, Max: 150}, r.BidAnswer)
-	require.Equal(t, report.Latency{N: 3, P50: 2, P99: 2, Max: 2}, r.GetHeader)
-	require.Equal(t, report.Latency{N: 1, P50: 550, P99: 550, Max: 550}, r.GetPayload)
-	require.Equal(t, report.Latency{N: 1, P50: 150, P99: 150, Max: 150}, r.Publish)
+	require.Equal(t, report.Latency{N: 4, P50: 150, P90: 150, P99: 150, Max: 150}, r.BidAnswer)
+	require.Equal(t, report.Latency{N: 3, P50: 2, P90: 2, P99: 2, Max: 2}, r.GetHeader)
+	require.Equal(t, report.Latency{N: 1, P50: 550, P90: 550, P99: 550, Max: 550}, r.GetPayload)
+	require.Equal(t, report.Latency{N: 1, P50: 150, P90: 150, P99: 150, Max: 150}, r.Publish)
 	require.Equal(t, new(1.0), r.Agreement.InBurst)
 	require.Nil(t, r.Agreement.NoDate)
 	require.Equal(t, new(1.0), r.ValueShare.Mean)
@@ -45,13 +46,13 @@ func TestBidThatMissesARelay(t *testing.T) {
 		history.Top{Relay: "b", At: ht.At(1200), Key: ht.Key, Rank: ht.Rank(40)},
 	}
 	r := build(stranded...)
-	require.Equal(t, report.Latency{N: 4, P50: 120, P99: 12000, Max: 12000, Misses: 1}, r.BidToEverywhere.Latency)
+	require.Equal(t, report.Latency{N: 4, P50: 120, P90: 12000, P99: 12000, Max: 12000, Misses: 1}, r.BidToEverywhere.Latency)
 	require.Equal(t, 1, r.BidToEverywhere.FinalWinners.Misses)
 	require.Equal(t, "c", r.BidToEverywhere.Slowest[0].LastRelay)
-	require.Contains(t, r.String(), "MISS")
+	require.Contains(t, r.String(), "never")
 
 	down := build(append(stranded, ht.Fault(history.Kill, 1050, 5000, "c"))...).BidToEverywhere
-	require.Equal(t, report.Latency{N: 4, P50: 120, P99: 200, Max: 200}, down.Latency)
+	require.Equal(t, report.Latency{N: 4, P50: 120, P90: 200, P99: 200, Max: 200}, down.Latency)
 
 	reorged := build(append(stranded, ht.Event(history.Abandoned, "c", 1100))...).BidToEverywhere
 	require.Equal(t, 3, reorged.N)
@@ -64,7 +65,7 @@ func TestRelaysThatNobodyWatchedAreNotMisses(t *testing.T) {
 		ht.Bid(ht.Call("a", 1000, 1150, history.OK), 40),
 		history.Top{Relay: "a", At: ht.At(1100), Key: ht.Key, Rank: ht.Rank(40)},
 	)
-	require.Equal(t, report.Latency{N: 1, P50: 100, P99: 100, Max: 100}, report.Build(h).BidToEverywhere.Latency)
+	require.Equal(t, report.Latency{N: 1, P50: 100, P90: 100, P99: 100, Max: 100}, report.Build(h).BidToEverywhere.Latency)
 
 	h.Add(ht.Ask(ht.Call("b", 1200, 1201, history.NoBid), history.Probe, 0))
 	require.Equal(t, 1, report.Build(h).BidToEverywhere.Misses)
@@ -194,4 +195,49 @@ func BenchmarkBuild(b *testing.B) {
 	for b.Loop() {
 		report.Build(h)
 	}
+}
+
+func TestTargetsFollowTheWorkload(t *testing.T) {
+	limit := func(workload history.Workload, hardware history.Hardware, records ...history.Record) float64 {
+		h := ht.Healthy()
+		h.Run.Targets, h.Run.Hardware = workload, &hardware
+		h.Add(records...)
+		return report.Build(h).Targets[0].Limit
+	}
+	require.Empty(t, build().Targets)
+	require.Equal(t, []float64{200, 175, 200, 320, 280, 240, 300, 200}, []float64{
+		limit(history.Headline, history.Hardware{}),
+		limit(history.Headline, history.Hardware{OneMachine: true}),
+		limit(history.Headline, history.Hardware{OneMachine: true, InterfaceMbit: 500}),
+		limit(history.Worst, history.Hardware{}),
+		limit(history.Mixed, history.Hardware{}),
+		limit(history.Headline, history.Hardware{SimulatorDelay: 100 * time.Millisecond}),
+		limit(history.Headline, history.Hardware{}, ht.Fault(history.Kill, 0, 100, "a")),
+		limit(history.Headline, history.Hardware{}, ht.Fault(history.Kill, -90_000, -80_000, "a")),
+	})
+
+	h := ht.Healthy()
+	h.Run.Targets = history.Worst
+	require.Contains(t, report.Build(h).Summary(), "targets for the worst case")
+	require.NotContains(t, report.Build(h).String(), "MISS")
+	h.Add(ht.Bid(ht.Call("a", 1000, 1150, history.OK), 40))
+	require.Contains(t, report.Build(h).String(), "MISS")
+}
+
+func TestABetterBidLowersTheRoofline(t *testing.T) {
+	h := ht.Healthy()
+	h.Run.Hardware = &history.Hardware{InterfaceMbit: 8}
+	whole := ht.Bid(ht.Call("a", -310, -100, history.Outbid), 25)
+	whole.WholeBody, whole.Client, whole.Bytes, whole.NewBlobs = true, "ssz", 50_000, 1
+	h.Add(whole)
+	r := report.Build(h)
+	// Alone it would take 51 ms, but a bid of 30 wei with no new bytes follows 10 ms later.
+	require.InDelta(t, 11, r.BidToEverywhere.ByClient["ssz"].Roofline.Max, 0)
+	require.InDelta(t, 1, r.BidToEverywhere.ByClient["header-first"].Roofline.Max, 0)
+
+	r.ListSlowest(1)
+	require.Equal(t, []report.SlowBid{{
+		Slot: ht.Slot, InSlot: -310, Relay: "a", Builder: whole.Builder, Client: "ssz", Bytes: 50_000, NewBlobs: 1, Outcome: history.Outbid,
+		Answered: 210, First: new(110.0), Took: new(130.0), Roofline: new(11.0), LastRelay: "c",
+	}}, r.BidToEverywhere.Slowest)
 }

@@ -16,7 +16,8 @@ const weiPerEther = 1e18
 func SlotLine(h *history.History, slot uint64) string {
 	x := evidence.New(onlySlot(h, slot))
 	parts := []string{fmt.Sprintf("slot %d: %d bids, %d saved", slot, len(x.Bids), len(evidence.Filter(x.Bids, evidence.Acknowledged)))}
-	if e := everywhere(x); e.N > 0 {
+	if best, _ := spreads(x); len(best) > 0 {
+		e := summarise(&x.Run, best)
 		parts = append(parts, fmt.Sprintf("everywhere p50 %.0f ms, p99 %.0f ms", e.P50, e.P99))
 		if e.Misses > 0 {
 			parts = append(parts, fmt.Sprintf("%d missed", e.Misses))
@@ -35,6 +36,9 @@ func SlotLine(h *history.History, slot uint64) string {
 	from, to := x.Run.Burst(slot)
 	if kinds := x.Network.During(slot, from, to.Add(evidence.DeliveryLimit)).Kinds(); len(kinds) > 0 {
 		parts = append(parts, fmt.Sprintf("faults %v", kinds))
+	}
+	if shape, drawn := h.Run.Shapes[slot]; drawn {
+		parts = append(parts, shape.Summary)
 	}
 	return strings.Join(parts, " | ")
 }

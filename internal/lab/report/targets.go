@@ -1,5 +1,10 @@
 package report
 
+import (
+	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
 // Units of a Target.
 const (
 	unitMillis    = "ms"
@@ -8,7 +13,7 @@ const (
 	unitPerSecond = "/s"
 )
 
-// Target sets a figure against what the Kestrel workload asks of it.
+// Target sets a figure against what the run's workload asks of it.
 type Target struct {
 	Figure string `json:"figure"`
 	// Value is nil if the run did not measure the figure.
@@ -28,23 +33,77 @@ func atLeast(figure string, value *float64, limit float64, unit string) Target {
 	return Target{Figure: figure, Value: value, Unit: unit, Limit: limit, AtLeast: true, Missed: value != nil && *value < limit}
 }
 
-func (r *Report) targets() []Target {
-	return []Target{
-		atMost("Bid to everywhere p99, as the headline case", r.BidToEverywhere.p99(), 225, unitMillis),
-		atMost("Bid to everywhere p99, as the worst case", r.BidToEverywhere.p99(), 400, unitMillis),
-		atMost("Bid answered p99", r.BidAnswer.p99(), 250, unitMillis),
-		atLeast("Value served, mean", percent(r.ValueShare.Mean), 99.9, unitPercent),
-		atMost("getHeader p99 in the burst", r.GetHeader.p99(), 5, unitMillis),
-		atMost("getHeader refusals", percent(r.Refusals.Fraction), 0.1, unitPercent),
-		atMost("Signed block to published block p99", r.Publish.p99(), 250, unitMillis),
-		atMost("Signed block to payload, slowest", r.GetPayload.ifAny(r.GetPayload.Max), 1000, unitMillis),
-		atLeast("One winner in the burst, with one date", percent(r.Agreement.InBurst), 99, unitPercent),
-		atLeast("One winner once settled", percent(r.Agreement.Settled), 100, unitPercent),
-		atMost("Gossip packets per relay in the burst", r.GossipRate, 3000, unitPerSecond),
-		atMost("Bytes between regions per slot", megabytes(r.CrossRegionBytes), 200, unitMegabytes),
-		atMost("Peak memory per relay", megabytes(r.PeakMemory), 512, unitMegabytes),
-		atMost("Violations", new(float64(r.Violations)), 0, ""),
+// targets returns those that were set for the run's workload, which may be none.
+func (r *Report) targets(x *evidence.Index) []Target {
+	if x.Run.Targets == "" {
+		return nil
 	}
+	faults := faultsUnderLoad(x)
+	agreed := 99.9
+	if faults.Has(history.Partition) || faults.Has(history.Degrade) || r.Relays >= manyRelays {
+		agreed = 99
+	}
+	targets := []Target{
+		atMost("Bid to everywhere p99", r.BidToEverywhere.p99(), everywhereLimit(&x.Run, !faults.Healthy()), unitMillis),
+		atLeast("Value served, mean", percent(r.ValueShare.Mean), 99.9, unitPercent),
+		atLeast("getHeader within 1 ms inside the relay", percent(r.PromptHeaders), 99, unitPercent),
+		atMost("getHeader p99 in the burst, over a status request", r.headerOverPing(), 3, unitMillis),
+		atMost("getHeader refusals", percent(r.Refusals.Fraction), 0.1, unitPercent),
+		atMost("Signed block to payload, slowest", r.GetPayload.ifAny(r.GetPayload.Max), 1000, unitMillis),
+		atLeast("One winner in the burst, with one date", percent(r.Agreement.InBurst), agreed, unitPercent),
+		atLeast("One winner once settled", percent(r.Agreement.Settled), 100, unitPercent),
+		atMost("Gossip packets at the busiest relay", r.BusiestGossipRate, 3000, unitPerSecond),
+		atMost("Peak memory per relay", megabytes(r.PeakMemory), 512, unitMegabytes),
+	}
+	if faults.Healthy() {
+		targets = append(targets, atMost("Signed block to published block p99", r.Publish.p99(), 200, unitMillis))
+	}
+	if x.Run.Targets == history.Headline && faults.Healthy() && r.Relays < manyRelays && !simulated(&x.Run) {
+		targets = append(targets,
+			atMost("Bid answered p99", r.BidAnswer.p99(), 200, unitMillis),
+			atMost("A voter's CPU a slot", r.Voters.CPUPerSlot, 1400, unitMillis),
+			atMost("Bytes between regions a slot", megabytes(r.CrossRegionBytes), 250, unitMegabytes))
+	}
+	return targets
+}
+
+// manyRelays is the size from which a network is allowed a little more.
+const manyRelays = 1000
+
+// everywhereLimit is in ms.
+func everywhereLimit(run *history.Run, faulty bool) float64 {
+	limit := map[history.Workload]float64{history.Headline: 200, history.Worst: 320, history.Mixed: 280}[run.Targets]
+	if h := run.Hardware; run.Targets == history.Headline && h != nil && h.OneMachine && h.InterfaceMbit == 0 {
+		limit = 175
+	}
+	if faulty {
+		limit = max(limit, 300)
+	}
+	if simulated(run) {
+		limit += 40
+	}
+	if len(run.Relays) >= manyRelays {
+		limit *= 1.1
+	}
+	return limit
+}
+
+func simulated(run *history.Run) bool { return run.Hardware != nil && run.Hardware.SimulatorDelay > 0 }
+
+// faultsUnderLoad leaves out a fault that was over before the first bid, such as a late start.
+func faultsUnderLoad(x *evidence.Index) *evidence.Conditions {
+	first := never
+	for _, bid := range x.Bids {
+		first = min(first, bid.Sent)
+	}
+	return x.Network.During(evidence.AnySlot, first, never)
+}
+
+func (r *Report) headerOverPing() *float64 {
+	if r.GetHeader.N == 0 {
+		return nil
+	}
+	return r.Ping.ifAny(r.GetHeader.P99 - r.Ping.P99)
 }
 
 func (l Latency) p99() *float64 { return l.ifAny(l.P99) }

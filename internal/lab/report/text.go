@@ -8,28 +8,54 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"text/tabwriter"
 
+	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
-// String lays out the figures and then the verdict.
+// String lays out every figure and every rule, and ends on the Summary.
 func (r *Report) String() string {
 	text := new(strings.Builder)
-	fmt.Fprintf(text, "%d relays, %d slots, %d bids (%s)\n", r.Relays, r.Slots, r.Bids, tally(r.BidOutcomes))
+	for _, section := range []func(*strings.Builder){
+		r.writeLatencies, r.writeSteps, r.writeShapes, r.writeSlowest, r.writeRefusals, r.writeDetails,
+		func(text *strings.Builder) { text.WriteString(r.Verdict.String()) }, r.writeTargets,
+	} {
+		before := text.Len()
+		if section(text); text.Len() > before {
+			text.WriteByte('\n')
+		}
+	}
+	return text.String() + r.Summary()
+}
+
+// Summary gives the main figures and the verdict in a few lines.
+func (r *Report) Summary() string {
+	text := new(strings.Builder)
+	fmt.Fprintf(text, "%d relays took %d bids in %d slots: %s.\n", r.Relays, r.Bids, r.Slots, tally(r.BidOutcomes))
+	if e := r.BidToEverywhere; e.N > 0 {
+		fmt.Fprintf(text, "A new best bid reached every relay in %.0f ms at the median, and %.0f ms at p99.\n", e.P50, e.P99)
+	}
+	if r.GetPayload.N > 0 {
+		fmt.Fprintf(text, "The slowest signed block was answered in %.0f ms.\n", r.GetPayload.Max)
+	}
+	fmt.Fprintf(text, "Requests refused or unanswered: %d, of which %d are excused.\n", r.Refusals.Total, r.Refusals.Excused)
+	if len(r.Targets) > 0 {
+		met := evidence.Filter(r.Targets, func(t Target) bool { return t.Value != nil && !t.Missed })
+		fmt.Fprintf(text, "The run met %d of the %d targets for the %s case.\n", len(met), len(r.Targets), r.run.Targets)
+	}
 	if r.Void {
-		fmt.Fprintf(text, "VOID: the load generator ran %.1f ms late at p99, and the limit is %d ms.\n",
-			r.GeneratorLateness.P99, voidLateness)
+		fmt.Fprintf(text, "The figures are VOID: the load ran %.1f ms late at p99, and the limit is %d ms.\n", r.GeneratorLateness.P99, voidLateness)
 	}
-	for _, section := range []func(*strings.Builder){r.writeTargets, r.writeLatencies, r.writeSlowest, r.writeRefusals, r.writeDetails} {
-		text.WriteByte('\n')
-		section(text)
-	}
-	return text.String() + "\n" + r.Verdict.String()
+	return text.String() + r.Verdict.Summary() + "\n"
 }
 
 func (r *Report) writeTargets(text *strings.Builder) {
-	const row = "%-44s %12s  %-17s %s"
-	writeRow(text, row, "Figure", "Measured", "Kestrel target", "")
+	if len(r.Targets) == 0 {
+		return
+	}
+	const row = "%-50s %12s  %-17s %s"
+	writeRow(text, row, "Figure", "Measured", "Target", "")
 	for _, t := range r.Targets {
 		bound, mark := "at most ", ""
 		if t.AtLeast {
@@ -43,41 +69,87 @@ func (r *Report) writeTargets(text *strings.Builder) {
 }
 
 func (r *Report) writeLatencies(text *strings.Builder) {
-	writeRow(text, "%-26s %9s %9s %9s %9s %7s", "Time in ms", "n", "p50", "p99", "max", "misses")
-	row := func(name string, l Latency) {
-		if l.N > 0 {
-			writeRow(text, "%-26s %9d %9.1f %9.1f %9.1f %7d", name, l.N, l.P50, l.P99, l.Max, l.Misses)
+	writeRow(text, "%-26s %8s %8s %8s %8s %8s %7s%s", "Time in ms", "n", "p50", "p90", "p99", "max", "misses", rooflineHeading)
+	row := func(name string, b Bounded) {
+		if b.N > 0 {
+			writeRow(text, "%-26s %8d %8.1f %8.1f %8.1f %8.1f %7d%s", name, b.N, b.P50, b.P90, b.P99, b.Max, b.Misses, rooflineCells(b.Roofline))
 		}
 	}
-	row("Bid to everywhere", r.BidToEverywhere.Latency)
-	row("  in the burst", r.BidToEverywhere.InBurst)
-	row("  final winners", r.BidToEverywhere.FinalWinners)
-	for _, region := range slices.Sorted(maps.Keys(r.BidToEverywhere.ByEntryRegion)) {
-		row("  from "+region, r.BidToEverywhere.ByEntryRegion[region])
+	rows := func(prefix string, groups map[string]Bounded) {
+		for _, name := range slices.Sorted(maps.Keys(groups)) {
+			row(prefix+name, groups[name])
+		}
 	}
-	row("Bid answered", r.BidAnswer)
-	row("  acknowledged", r.BidAcknowledged)
-	row("getHeader in the burst", r.GetHeader)
-	row("getHeader by the proposer", r.ProposerHeader)
-	row("Signed block to published", r.Publish)
-	row("Signed block to payload", r.GetPayload)
-	row("Generator lateness", r.GeneratorLateness)
+	e := &r.BidToEverywhere
+	row("Bid to everywhere", e.Bounded)
+	row("  in the burst", e.InBurst)
+	row("  final winners", e.FinalWinners)
+	rows("  from ", e.ByEntryRegion)
+	rows("  sent as ", e.ByClient)
+	row("Bid answered", Bounded{Latency: r.BidAnswer})
+	row("  acknowledged", Bounded{Latency: r.BidAcknowledged})
+	row("getHeader in the burst", Bounded{Latency: r.GetHeader})
+	row("  status request beside it", Bounded{Latency: r.Ping})
+	row("getHeader by the proposer", Bounded{Latency: r.ProposerHeader})
+	row("Signed block to published", Bounded{Latency: r.Publish})
+	row("Signed block to payload", Bounded{Latency: r.GetPayload})
+	row("Generator lateness", Bounded{Latency: r.GeneratorLateness})
+}
+
+const rooflineHeading = "   roofline p50    p90    p99"
+
+func rooflineCells(l *Latency) string {
+	if l == nil {
+		return ""
+	}
+	return fmt.Sprintf(" %14.1f %6.1f %6.1f", l.P50, l.P90, l.P99)
+}
+
+func (r *Report) writeSteps(text *strings.Builder) {
+	if len(r.Steps) > 0 {
+		writeRow(text, "%-26s %8s %8s %8s %8s%s", "Step inside the relays, ms", "n", "p50", "p90", "p99", rooflineHeading)
+	}
+	for _, s := range r.Steps {
+		writeRow(text, "%-26s %8d %8.1f %8.1f %8.1f%s", s.Name, s.N, s.P50, s.P90, s.P99, rooflineCells(s.Roofline))
+	}
+}
+
+func (r *Report) writeShapes(text *strings.Builder) {
+	if len(r.run.Shapes) == 0 {
+		return
+	}
+	writeRow(text, "%4s %6s %8s %8s%s  %s", "Slot", "n", "p50", "p99", rooflineHeading, "Traffic")
+	for _, slot := range slices.Sorted(maps.Keys(r.BidToEverywhere.BySlot)) {
+		b := r.BidToEverywhere.BySlot[slot]
+		writeRow(text, "%4d %6d %8.1f %8.1f%s  %s", slot, b.N, b.P50, b.P99, rooflineCells(b.Roofline), r.run.Shapes[slot].Summary)
+	}
 }
 
 func (r *Report) writeSlowest(text *strings.Builder) {
-	fmt.Fprintf(text, "Slowest bids to everywhere (%d left out for a reorg)\n", r.BidToEverywhere.Abandoned)
-	for _, s := range r.BidToEverywhere.Slowest {
-		took := "never"
-		if s.Took != nil {
-			took = amount(s.Took, unitMillis)
-		}
-		fmt.Fprintf(text, "  %10s  slot %d %+.0f ms, builder %.10s at %s (%s), last at %s\n",
-			took, s.Slot, s.InSlot, s.Builder, s.Relay, s.Outcome, s.LastRelay)
+	if len(r.BidToEverywhere.Slowest) == 0 {
+		return
 	}
+	fmt.Fprintf(text, "Slowest bids to everywhere, in ms from when they were due (%d left out for a reorg)\n", r.BidToEverywhere.Abandoned)
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "took\troofline\tslot\tdue\tbuilder\tentry\tclient\tKB\tnew KB\tnew blobs\tsent\tanswered\tfirst shown\tlast relay")
+	whole := func(ms *float64, otherwise string) string {
+		if ms == nil {
+			return otherwise
+		}
+		return fmt.Sprintf("%.0f", *ms)
+	}
+	for _, s := range r.BidToEverywhere.Slowest {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%+.0f\t%.8s\t%s\t%s\t%d\t%d\t%d\t%.0f\t%.0f %s\t%s\t%s\n",
+			whole(s.Took, "never"), whole(s.Roofline, "-"), s.Slot, s.InSlot, s.Builder, s.Relay, s.Client, s.Bytes/1000, s.NewBytes/1000,
+			s.NewBlobs, s.Sent, s.Answered, s.Outcome, whole(s.First, "never"), s.LastRelay)
+	}
+	_ = table.Flush() // a strings.Builder takes every write
 }
 
 func (r *Report) writeRefusals(text *strings.Builder) {
-	fmt.Fprintf(text, "Requests refused or unanswered: %d, of which %d are excused\n", r.Refusals.Total, r.Refusals.Excused)
+	if r.Refusals.Total > 0 {
+		writeRow(text, "%9s  %-12s  %-22s  %s", "Refused", "Request", "Outcome", "Excuse")
+	}
 	for _, c := range r.Refusals.All {
 		writeRow(text, "%9d  %-12s  %-22s  %s", c.Count, c.Request, c.Outcome, cmp.Or(c.Excuse, "NOT EXCUSED"))
 	}

@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"time"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
@@ -10,7 +13,7 @@ import (
 func (s *Scenario) Describe(seed uint64, network *eth.Network, first auction.Slot) history.Run {
 	run := history.Run{
 		Scenario: s.Name, Seed: seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration,
-		CloseAt: s.Relay.ClosingTime(),
+		CloseAt: s.Relay.ClosingTime(), Targets: s.Targets, Hardware: s.hardware(),
 	}
 	run.BurstStart, run.BurstEnd = s.Traffic.BurstSpan()
 	for _, relay := range s.Network.Relays() {
@@ -25,4 +28,19 @@ func (s *Scenario) Describe(seed uint64, network *eth.Network, first auction.Slo
 		}
 	}
 	return run
+}
+
+func (s *Scenario) hardware() *history.Hardware {
+	n := &s.Network
+	h := &history.Hardware{
+		RoundTrips: make(map[string]map[string]time.Duration), InterfaceMbit: n.InterfaceMbit, LinkMbit: n.Mbit,
+		Cores: s.Relay.Cores, SimulatorDelay: s.Relay.SimulatorDelay.Duration,
+	}
+	for from := range roster.Region(len(n.Regions)) {
+		h.RoundTrips[n.Regions[from]] = make(map[string]time.Duration)
+		for to := range roster.Region(len(n.Regions)) {
+			h.RoundTrips[n.Regions[from]][n.Regions[to]] = n.RoundTrip(from, to)
+		}
+	}
+	return h
 }

@@ -29,6 +29,8 @@ type Network struct {
 	Jitter tomlfile.Duration `toml:"jitter"`
 	Loss   float64           `toml:"loss"`
 	Mbit   int64             `toml:"mbit"`
+	// InterfaceMbit limits all that one relay sends, and all that it receives.
+	InterfaceMbit int64 `toml:"interface_mbit"`
 }
 
 // Relay is one relay of a scenario.
@@ -117,6 +119,7 @@ func (n *Network) validate(files tomlfile.Layers) {
 	files.Require(n.DelayScale >= 0, "network.delay_scale", "must not be negative")
 	files.Require(n.Jitter.Duration >= 0, "network.jitter", "must not be negative")
 	files.Require(n.Mbit >= 0, "network.mbit", "must not be negative")
+	files.Require(n.InterfaceMbit >= 0, "network.interface_mbit", "must not be negative")
 	requireShare(files, "network.loss", n.Loss)
 }
 

@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
@@ -25,6 +27,8 @@ type Scenario struct {
 	// Base names the built-in scenario that supplies the keys left out.
 	Base  string `toml:"base"`
 	Slots int    `toml:"slots"`
+	// Targets names the workload whose targets a run is judged by. Empty means none.
+	Targets history.Workload `toml:"targets"`
 
 	Network      Network          `toml:"network"`
 	Relay        RelaySettings    `toml:"relay"`
@@ -42,6 +46,8 @@ type RelaySettings struct {
 	// Retention and CloseAt are as in a relay's config and in the roster.
 	Retention tomlfile.Duration  `toml:"retention"`
 	CloseAt   *tomlfile.Duration `toml:"close_at,omitempty"`
+	// SimulatorDelay, if set, is the time that a mock simulator takes for each block.
+	SimulatorDelay tomlfile.Duration `toml:"simulator_delay"`
 }
 
 // ClosingTime returns CloseAt, or nil if bids have no closing time.
@@ -153,6 +159,9 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 	files.Require(s.Slots > 0, "slots", "must be at least 1")
 	files.Require(s.Relay.Cores > 0, "relay.cores", "must be at least 1")
 	files.Require(s.Relay.BulkMbit > 0, "relay.bulk_mbit", "must be at least 1")
+	files.Require(s.Relay.SimulatorDelay.Duration >= 0, "relay.simulator_delay", "must not be negative")
+	targets := []history.Workload{history.Headline, history.Worst, history.Mixed, ""}
+	files.Require(slices.Contains(targets, s.Targets), "targets", "must be one of %q", targets)
 	s.Network.validate(files)
 	if err := files.Err(); err != nil {
 		return err

@@ -32,5 +32,8 @@ type Config struct {
 	// Link gives the conditions from one region to another, or inside one. It is asked once for
 	// each pair, and all relays of a pair share its bandwidth cap. Nil means perfect links.
 	Link func(from, to roster.Region) Link
-	Seed uint64
+	// InterfaceBitsPerSecond caps all that a relay sends, and all that it receives: its packets,
+	// and the TCP connections made to its ClientAddress. Zero means no cap.
+	InterfaceBitsPerSecond int64
+	Seed                   uint64
 }

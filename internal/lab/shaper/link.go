@@ -1,6 +1,7 @@
 package shaper
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,18 +23,28 @@ type link struct {
 	free time.Time // when the cap's queue will be empty
 }
 
-// transmit returns when a packet offered at a time has passed the cap, unless the queue is full.
+// transmit returns when bytes offered at a time have passed the cap, unless the queue is full.
 func (l *link) transmit(size int, at time.Time) (passed time.Time, ok bool) {
+	return l.enqueue(size, at, queueDepth)
+}
+
+// await is transmit for a sender that waits however long the queue is.
+func (l *link) await(size int, at time.Time) (passed time.Time) {
+	passed, _ = l.enqueue(size, at, math.MaxInt64)
+	return passed
+}
+
+func (l *link) enqueue(size int, at time.Time, patience time.Duration) (passed time.Time, ok bool) {
 	if l.BitsPerSecond <= 0 {
 		return at, true
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wait := max(l.free.Sub(at), 0)
-	if wait > queueDepth {
+	if wait > patience {
 		return at, false
 	}
-	l.free = at.Add(wait + time.Duration(int64(size+packetOverhead)*8*int64(time.Second)/l.BitsPerSecond))
+	l.free = at.Add(wait + time.Duration(int64(size)*8*int64(time.Second)/l.BitsPerSecond))
 	return l.free, true
 }
 

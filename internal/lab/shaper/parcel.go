@@ -12,6 +12,8 @@ type parcel struct {
 	sequence   uint64
 	data       []byte
 	packetSize int
+	// entered is set once due includes the wait at the receiver's interface.
+	entered bool
 }
 
 // pools holds spare parcels by the bit length of their capacity.
@@ -23,7 +25,7 @@ func newParcel(due time.Time, sequence uint64, packetSize, capacity int) *parcel
 	if !ok {
 		p = &parcel{data: make([]byte, 0, 1<<class)}
 	}
-	*p = parcel{due, sequence, p.data[:0], packetSize}
+	*p = parcel{due: due, sequence: sequence, data: p.data[:0], packetSize: packetSize}
 	return p
 }
 

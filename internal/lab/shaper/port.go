@@ -26,6 +26,8 @@ type port struct {
 	conn   *net.UDPConn
 	alarm  *alarm
 	close  func() error
+	// in and out are the two directions of the relay's interface.
+	in, out link
 
 	mu          sync.Mutex
 	random      *rand.Rand
@@ -98,7 +100,7 @@ func (p *port) admit(run udp.Run, arrived time.Time) {
 		p.stats.CrossRegionBytes += uint64(len(run.Data))
 	}
 	var open bool
-	switch p.links, open = p.shaper.route(p.links[:0], sender.relay, p.relay); {
+	switch p.links, open = p.shaper.route(append(p.links[:0], &sender.out), sender.relay, p.relay); {
 	case !open:
 		p.stats.Cut += packets
 	case run.PacketSize+packetOverhead > mtu:
@@ -147,7 +149,7 @@ func (p *port) drawDelay() (delay time.Duration) {
 // cross returns when a packet is through every cap, unless it is dropped on the way.
 func (p *port) cross(size int, at time.Time) (passed time.Time, ok bool) {
 	for _, l := range p.links {
-		if at, ok = l.transmit(size, at); !ok {
+		if at, ok = l.transmit(size+packetOverhead, at); !ok {
 			p.stats.Congested++
 			return at, false
 		}
@@ -174,6 +176,9 @@ func (p *port) forward() {
 	p.leaving, p.runs = p.leaving[:0], p.runs[:0]
 	for len(p.held) > 0 && !p.held[0].due.After(now) {
 		next, _ := heap.Pop(&p.held).(*parcel)
+		if !p.enter(next) {
+			continue
+		}
 		p.lateness.add(now.Sub(next.due))
 		p.stats.LatenessMax = max(p.stats.LatenessMax, now.Sub(next.due))
 		p.leaving = append(p.leaving, next)
@@ -187,6 +192,24 @@ func (p *port) forward() {
 		p.heldBytes -= len(sent.data)
 		sent.recycle()
 	}
+}
+
+// enter reports whether a parcel is through the relay's interface. One that has only just
+// reached it joins its queue now, and not when it was sent, since other links are shorter.
+func (p *port) enter(arrived *parcel) bool {
+	if arrived.entered || p.in.BitsPerSecond == 0 {
+		return true
+	}
+	packets := packetsIn(udp.Run{Data: arrived.data, PacketSize: arrived.packetSize})
+	arrived.due, arrived.entered = p.in.transmit(len(arrived.data)+int(packets)*packetOverhead, arrived.due)
+	if arrived.entered {
+		heap.Push(&p.held, arrived)
+	} else {
+		p.stats.Congested += packets
+		p.heldBytes -= len(arrived.data)
+		arrived.recycle()
+	}
+	return false
 }
 
 func (p *port) wakeIn(wait time.Duration, now time.Time) {

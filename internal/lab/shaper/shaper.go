@@ -1,4 +1,5 @@
-// Package shaper is a UDP proxy that gives loopback the delay, loss and faults of long links.
+// Package shaper is a proxy that gives loopback the delay, loss and faults of long links,
+// and the bandwidth of a relay's interface.
 //
 // Each relay has a public port here, which the roster names in place of its own. The shaper knows
 // who sent a packet by its source port, and decides the fate of each 1,500-byte packet on its own.
@@ -21,7 +22,8 @@ import (
 // Shaper forwards packets between relays.
 type Shaper struct {
 	ports    map[roster.RelayID]*port
-	bySource map[int]*port // by the number of the relay's real port
+	bySource map[int]*port             // by the number of the relay's real port
+	fronts   map[roster.RelayID]*front // none if interfaces have no cap
 	links    [roster.MaxRegions][roster.MaxRegions]link
 
 	faultsMu sync.Mutex // serialises changes to faults
@@ -30,11 +32,15 @@ type Shaper struct {
 
 // Listen binds a public port for each relay.
 func Listen(config Config) (*Shaper, error) {
-	s := &Shaper{ports: map[roster.RelayID]*port{}, bySource: map[int]*port{}}
+	s := &Shaper{ports: map[roster.RelayID]*port{}, bySource: map[int]*port{}, fronts: map[roster.RelayID]*front{}}
 	s.Heal()
 	regions := map[roster.Region]bool{}
 	for _, relay := range config.Relays {
-		if err := s.addPort(relay, config.Seed); err != nil {
+		err := s.addPort(relay, config.Seed)
+		if err == nil && config.InterfaceBitsPerSecond > 0 {
+			err = s.capInterface(s.ports[relay.ID], config.InterfaceBitsPerSecond)
+		}
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("shaping relay %d: %w", relay.ID, err), s.Close())
 		}
 		regions[relay.Region] = true
@@ -70,6 +76,23 @@ func (s *Shaper) addPort(relay Relay, seed uint64) error {
 	return nil
 }
 
+func (s *Shaper) capInterface(p *port, bitsPerSecond int64) error {
+	p.in.BitsPerSecond, p.out.BitsPerSecond = bitsPerSecond, bitsPerSecond
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: p.target.IP})
+	if err == nil {
+		s.fronts[p.relay.ID] = &front{port: p, listener: listener}
+	}
+	return err
+}
+
+// ClientAddress returns the host:port at which clients should connect to a known relay.
+func (s *Shaper) ClientAddress(id roster.RelayID) string {
+	if f := s.fronts[id]; f != nil {
+		return f.listener.Addr().String()
+	}
+	return s.ports[id].relay.Address
+}
+
 // Address returns the host:port that the roster should name for a relay, or "" for an unknown one.
 func (s *Shaper) Address(id roster.RelayID) string {
 	if p := s.ports[id]; p != nil {
@@ -87,6 +110,9 @@ func (s *Shaper) Run(ctx context.Context) error {
 		group.Go(func() error { return p.receive(batch) })
 		group.Go(func() error { p.forwardOnTime(); return nil })
 	}
+	for _, f := range s.fronts {
+		group.Go(func() error { return f.serve(ctx) })
+	}
 	<-ctx.Done()
 	closeErr := s.Close()
 	return cmp.Or(group.Wait(), closeErr)
@@ -96,6 +122,9 @@ func (s *Shaper) Run(ctx context.Context) error {
 func (s *Shaper) Close() (err error) {
 	for _, p := range s.ports {
 		err = errors.Join(err, p.close())
+	}
+	for _, f := range s.fronts {
+		_ = f.listener.Close() // fails only if it is closed already
 	}
 	return err
 }

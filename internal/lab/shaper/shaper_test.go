@@ -1,9 +1,14 @@
 package shaper
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -25,8 +30,11 @@ type network struct {
 }
 
 func newNetwork(t *testing.T, link Link) *network {
+	return startNetwork(t, Config{Link: func(_, _ roster.Region) Link { return link }})
+}
+
+func startNetwork(t *testing.T, config Config) *network {
 	n := &network{t: t}
-	config := Config{Link: func(_, _ roster.Region) Link { return link }}
 	for i := range 3 {
 		conn, err := udp.Listen("127.0.0.1:0")
 		require.NoError(t, err)
@@ -101,13 +109,13 @@ func TestOnlyPacketsThatFitPass(t *testing.T) {
 func TestACapQueuesAndThenDrops(t *testing.T) {
 	l, start := link{Link: Link{BitsPerSecond: 1_200_000}}, time.Unix(1, 0) // 10 ms a packet
 	for i := range 6 {
-		passed, ok := l.transmit(1472, start)
+		passed, ok := l.transmit(mtu, start)
 		require.True(t, ok)
 		require.Equal(t, time.Duration(i+1)*10*time.Millisecond, passed.Sub(start))
 	}
-	_, ok := l.transmit(1472, start)
+	_, ok := l.transmit(mtu, start)
 	require.False(t, ok)
-	_, ok = l.transmit(1472, start.Add(10*time.Millisecond))
+	_, ok = l.transmit(mtu, start.Add(10*time.Millisecond))
 	require.True(t, ok)
 }
 
@@ -132,4 +140,45 @@ func TestFaultsApplyToTheirOwnLinksUntilHealed(t *testing.T) {
 func TestRelaysMustBeOnLoopback(t *testing.T) {
 	_, err := Listen(Config{Relays: []Relay{{Address: ":1"}}})
 	require.ErrorContains(t, err, "not a port on loopback")
+}
+
+func TestAnInterfaceIsSharedByAllPeers(t *testing.T) {
+	const packets, size, each = 20, mtu - packetOverhead, time.Millisecond
+	for name, flows := range map[string][2][2]roster.RelayID{"in": {{0, 2}, {1, 2}}, "out": {{2, 0}, {2, 1}}} {
+		n, start := startNetwork(t, Config{InterfaceBitsPerSecond: 12e6}), time.Now()
+		for _, flow := range flows {
+			n.send(flow[0], flow[1], packets, size)
+		}
+		for _, flow := range flows {
+			for range packets {
+				n.receive(flow[1])
+			}
+		}
+		require.GreaterOrEqual(t, time.Since(start), 2*packets*each, name)
+	}
+}
+
+func TestUploadsCrossTheSameInterface(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		n, _ := io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, n)
+	}))
+	defer server.Close()
+	s, err := Listen(Config{Relays: []Relay{{Address: server.Listener.Addr().String()}}, InterfaceBitsPerSecond: 80e6})
+	require.NoError(t, err)
+	done := make(chan error)
+	go func(ctx context.Context) { done <- s.Run(ctx) }(t.Context())
+	t.Cleanup(func() { assert.NoError(t, <-done) })
+
+	start := time.Now()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+s.ClientAddress(0), bytes.NewReader(make([]byte, 1e6)))
+	require.NoError(t, err)
+	response, err := server.Client().Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "1000000", string(answer))
+	require.GreaterOrEqual(t, time.Since(start), 100*time.Millisecond)
+	require.GreaterOrEqual(t, s.ports[0].in.await(0, start).Sub(start), 100*time.Millisecond, "packets would have queued behind it")
 }

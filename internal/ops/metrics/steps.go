@@ -6,19 +6,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// StepFamily is the name of the histogram that Step feeds, and StepLabel that of its one label.
-const (
-	StepFamily = prefix + "bid_step_seconds"
-	StepLabel  = "step"
-)
+// StepFamily is the name of the histogram that Step feeds.
+const StepFamily = prefix + "bid_step_seconds"
 
 func newSteps() *prometheus.HistogramVec {
-	const shortest, longest, fourToADoubling = 0.00025, 2.048, 53
+	const shortest, longest, eightToADoubling = 0.00025, 2.048, 105
 	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    StepFamily,
 		Help:    "Time that a bid took to reach each step of its path.",
-		Buckets: prometheus.ExponentialBucketsRange(shortest, longest, fourToADoubling),
-	}, []string{StepLabel})
+		Buckets: prometheus.ExponentialBucketsRange(shortest, longest, eightToADoubling),
+	}, []string{"step"})
 }
 
 // Step records the time that a bid took to reach a step. Each name makes a

@@ -1,0 +1,66 @@
+package devnet
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"net/http"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
+)
+
+// timings reads the relay's histograms from /metrics.
+func (a *Admin) timings(ctx context.Context) (*history.Timings, error) {
+	page, err := a.call(ctx, http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(page))
+	if err != nil {
+		return nil, err
+	}
+	t := &history.Timings{
+		Relay: a.name, At: history.Now(),
+		Steps: byLabel(families[metrics.StepFamily]), Headers: byLabel(families["tollgate_header_seconds"])["ok"],
+	}
+	for _, start := range families["process_start_time_seconds"].GetMetric() {
+		t.Started = history.Time(seconds(start.GetGauge().GetValue()))
+	}
+	return t, nil
+}
+
+// byLabel converts a family of histograms that has one label.
+func byLabel(family *dto.MetricFamily) map[string]history.Histogram {
+	histograms := make(map[string]history.Histogram)
+	for _, series := range family.GetMetric() {
+		for _, label := range series.GetLabel() {
+			histograms[label.GetValue()] = histogramOf(series.GetHistogram())
+		}
+	}
+	return histograms
+}
+
+func histogramOf(cumulative *dto.Histogram) (histogram history.Histogram) {
+	var (
+		span  history.Span
+		below uint64
+	)
+	for _, bucket := range cumulative.GetBucket() {
+		if span.From = span.To; !math.IsInf(bucket.GetUpperBound(), 1) {
+			span.To = seconds(bucket.GetUpperBound())
+		}
+		if count := bucket.GetCumulativeCount(); count > below {
+			histogram, below = append(histogram, history.Bucket{Span: span, Count: count - below}), count
+		}
+	}
+	return histogram
+}
+
+func seconds(s float64) time.Duration { return time.Duration(math.Round(s * float64(time.Second))) }
