@@ -55,7 +55,7 @@ func (p *process) start() error {
 	defer log.Close()
 
 	cmd := exec.Command(p.binary, "relay", "--config", filepath.Join(p.dir, configFile))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.cores))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.cores), "MALLOC_ARENA_MAX=1")
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 	c, started := &child{exited: make(chan struct{})}, make(chan error)
 	go p.supervise(cmd, c, started)

@@ -2,6 +2,7 @@ package ethtest
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
+	"github.com/ethereum/go-ethereum/trie/trienode"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -40,7 +42,7 @@ func Payment(to eth.Address, value auction.Value, changes ...func(*types.Dynamic
 // is not known yet, so it holds a Merkle proof of a placeholder in its position.
 type Digest struct {
 	// proof has the trie's nodes from the placeholder's leaf up to the root.
-	proof [][]byte
+	proof trienode.ProofList
 	blobs int
 }
 
@@ -48,15 +50,40 @@ var placeholder = Hash("placeholder", 0)
 
 // Digest hashes every transaction. They need no names.
 func (b Body) Digest() Digest {
-	digest, sought := Digest{blobs: len(b.Blobs)}, placeholder[:]
-	// A node is reported after its children.
-	stack := trie.NewStackTrie(func(_ []byte, hash common.Hash, node []byte) {
-		if bytes.Contains(node, sought) {
-			digest.proof, sought = append(digest.proof, bytes.Clone(node)), hash.Bytes()
-		}
-	})
-	types.DeriveSha(encodedList(append(b.allTransactions(), payload.Piece{Data: placeholder[:]})), stack)
-	return digest
+	d := NewDigester(len(b.Transactions) + len(b.Blobs))
+	for position, transaction := range b.allTransactions() {
+		d.Set(position, transaction.Data)
+	}
+	return d.Digest(len(b.Blobs))
+}
+
+// Digester follows a body as its transactions are replaced, and hashes only what has changed.
+type Digester struct {
+	trie       *trie.Trie
+	paymentKey []byte
+}
+
+// NewDigester is for bodies of so many transactions, those of blobs included.
+func NewDigester(transactions int) *Digester {
+	d := &Digester{trie: trie.NewEmpty(nil), paymentKey: trieKey(transactions)}
+	d.trie.MustUpdate(d.paymentKey, placeholder[:])
+	return d
+}
+
+func trieKey(position int) []byte { return rlp.AppendUint64(nil, uint64(position)) } //nolint:gosec // not negative
+
+// Set puts a transaction in a position, and keeps its bytes.
+func (d *Digester) Set(position int, transaction []byte) {
+	d.trie.MustUpdate(trieKey(position), transaction)
+}
+
+// Digest returns the digest of the body as it stands.
+func (d *Digester) Digest(blobs int) Digest {
+	d.trie.Hash() // so that Prove finds every node's hash remembered
+	var proof trienode.ProofList
+	_ = d.trie.Prove(d.paymentKey, &proof) // every node is in memory
+	slices.Reverse(proof)
+	return Digest{proof: proof, blobs: blobs}
 }
 
 // transactionsTrie returns the trie's root with the payment in the placeholder's position.
@@ -69,8 +96,3 @@ func (d Digest) transactionsTrie(payment payload.Piece) auction.Hash {
 	}
 	return auction.Hash(crypto.Keccak256Hash(node))
 }
-
-type encodedList []payload.Piece
-
-func (l encodedList) Len() int                           { return len(l) }
-func (l encodedList) EncodeIndex(i int, w *bytes.Buffer) { w.Write(l[i].Data) }

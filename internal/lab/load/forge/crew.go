@@ -29,17 +29,22 @@ func (c Crew) Each(ctx context.Context, count int, work func(i int) error) error
 				if i >= count {
 					return nil
 				}
-				if c.Rest != nil {
-					c.Rest()
-				}
+				c.pause()
 				if err := work(i); err != nil {
 					return err
 				}
-				// Without this, a request that falls due waits up to 10 ms for a core.
-				runtime.Gosched()
 			}
 			return ctx.Err()
 		})
 	}
 	return workers.Wait()
+}
+
+// pause comes between two pieces of work.
+func (c Crew) pause() {
+	// Without this, a request that falls due waits up to 10 ms for a core.
+	runtime.Gosched()
+	if c.Rest != nil {
+		c.Rest()
+	}
 }

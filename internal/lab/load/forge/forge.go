@@ -1,7 +1,7 @@
 // Package forge turns scheduled bids into valid, signed submissions.
 //
-// A slot's payloads would fill gigabytes, so none is kept. Drafts reads each
-// payload once for its digest, Sign needs only that digest, and the bytes are
+// A slot's payloads would fill gigabytes, so none is kept. Drafts hashes what
+// each bid changes for its digest, Sign needs only that digest, and the bytes are
 // made again from their seeds if a relay asks for them.
 package forge
 
@@ -31,15 +31,17 @@ type Slot struct {
 type Order struct {
 	// Serial is the bid's place in the slot's schedule. It keeps block hashes distinct.
 	Serial int
-	Txs    []traffic.Tx
-	Blobs  []int
+	// Builder's successive bids have most of their contents in common.
+	Builder int
+	Txs     []traffic.Tx
+	Blobs   []int
 }
 
 // stock is what all of a slot's bids draw on.
 type stock struct {
 	fork         eth.Fork
 	transactions *mint
-	blobs        []ethtest.Blob
+	blobs        map[int]*ethtest.Blob
 }
 
 // Draft is a block's body, before it has a parent or a value.
@@ -51,49 +53,74 @@ type Draft struct {
 
 // Drafts returns a draft for each order.
 func Drafts(ctx context.Context, crew Crew, slot Slot, orders []Order) ([]*Draft, error) {
-	pool := 0
-	for _, order := range orders {
-		for _, blob := range order.Blobs {
-			pool = max(pool, blob+1)
-		}
-	}
 	s := &stock{
 		fork:         slot.Fork,
 		transactions: newMint(ethtest.Hash(fmt.Sprint("transactions of slot ", slot.Number), slot.Seed)),
-		blobs:        make([]ethtest.Blob, pool),
+		blobs:        map[int]*ethtest.Blob{},
 	}
-	err := crew.Each(ctx, pool, func(i int) error {
-		s.blobs[i] = ethtest.NewBlob(slot.Fork, traffic.Rand(slot.Seed, fmt.Sprint("blob ", i), uint64(slot.Number)).Uint64())
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
+	var blobs []int
 	drafts := make([]*Draft, len(orders))
-	err = crew.Each(ctx, len(orders), func(i int) error {
-		drafts[i] = &Draft{order: orders[i], stock: s}
-		drafts[i].hash()
+	for i, order := range orders {
+		drafts[i] = &Draft{order: order, stock: s}
+		for _, blob := range order.Blobs {
+			if s.blobs[blob] == nil {
+				s.blobs[blob], blobs = new(ethtest.Blob), append(blobs, blob)
+			}
+		}
+	}
+	err := crew.Each(ctx, len(blobs), func(i int) error {
+		*s.blobs[blobs[i]] = ethtest.NewBlob(slot.Fork, traffic.Rand(slot.Seed, fmt.Sprint("blob ", blobs[i]), uint64(slot.Number)).Uint64())
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return drafts, nil
+
+	byBuilder := slices.SortedStableFunc(slices.Values(drafts), func(a, b *Draft) int { return a.order.Builder - b.order.Builder })
+	series := slices.Collect(slices.Chunk(byBuilder, seriesLength))
+	err = crew.Each(ctx, len(series), func(i int) error {
+		var h hasher
+		for _, draft := range series[i] {
+			crew.pause()
+			draft.digest = h.digest(s, draft.order)
+		}
+		return nil
+	})
+	return drafts, err
 }
 
-func (d *Draft) hash() {
-	body, release := d.borrowBody()
-	defer release()
-	d.digest = body.Digest()
+// seriesLength is how many bids one worker hashes in a row. The first costs as much as ten of the rest.
+const seriesLength = 100
+
+// hasher digests a series of orders, each at the cost of its differences from the last.
+type hasher struct {
+	digester *ethtest.Digester
+	last     Order
 }
 
-// borrowBody returns the body, valid until release is called. Its transactions have no names.
-func (d *Draft) borrowBody() (body ethtest.Body, release func()) {
-	body.Transactions, release = d.stock.transactions.borrow(d.order.Txs)
-	for _, blob := range d.order.Blobs {
-		body.Blobs = append(body.Blobs, d.stock.blobs[blob])
+func (h *hasher) digest(s *stock, next Order) ethtest.Digest {
+	if len(next.Txs) != len(h.last.Txs) || len(next.Blobs) != len(h.last.Blobs) {
+		*h = hasher{digester: ethtest.NewDigester(len(next.Txs) + len(next.Blobs))}
 	}
-	return body, release
+	for i, tx := range next.Txs {
+		if h.last.Txs == nil || tx != h.last.Txs[i] {
+			h.digester.Set(i, s.transactions.write(make([]byte, tx.Size), tx.ID))
+		}
+	}
+	for i, blob := range next.Blobs {
+		h.digester.Set(len(next.Txs)+i, s.blobs[blob].Transaction.Data)
+	}
+	h.last = next
+	return h.digester.Digest(len(next.Blobs))
+}
+
+// body makes the body again. Its transactions have no names.
+func (d *Draft) body() ethtest.Body {
+	body := ethtest.Body{Transactions: d.stock.transactions.make(d.order.Txs)}
+	for _, blob := range d.order.Blobs {
+		body.Blobs = append(body.Blobs, *d.stock.blobs[blob])
+	}
+	return body
 }
 
 // Sign makes the draft a bid. It sets the intent's Nonce.
@@ -150,7 +177,7 @@ func (b *Bid) Pieces() payload.Payload {
 func (b *Bid) Parts() [][]byte { return eth.JoinSSZParts(b.Fork(), b.unnamedPieces()) }
 
 func (b *Bid) unnamedPieces() payload.Payload {
-	body, _ := b.draft.borrowBody() // kept by the caller
+	body := b.draft.body()
 	if b.corrupt {
 		data := body.Transactions[0].Data
 		data[len(data)-1] ^= 1

@@ -50,7 +50,7 @@ func TestTransactionsOfEverySizeDecode(t *testing.T) {
 			txs = append(txs, traffic.Tx{ID: size, Size: size})
 		}
 	}
-	pieces, _ := newMint(auction.Hash{}).borrow(txs)
+	pieces := newMint(auction.Hash{}).make(txs)
 	for i, piece := range pieces {
 		require.NoError(t, new(types.Transaction).UnmarshalBinary(piece.Data), txs[i].Size)
 		require.InDelta(t, txs[i].Size, len(piece.Data), roomForLengths)
@@ -105,7 +105,6 @@ func BenchmarkBid(b *testing.B) {
 		bid, attributes := signedBid(b, 1, Order{Txs: scheduled.Txs, Blobs: scheduled.Blobs})
 		intent := ethtest.NewBid(network, attributes, ethtest.Builder(0), auction.Wei(5))
 		for name, work := range map[string]func(){
-			"digest": bid.draft.hash,
 			"sign":   func() { bid.draft.Sign(intent) },
 			"pieces": func() { bid.Pieces() },
 			"parts":  func() { bid.Parts() },
@@ -116,5 +115,47 @@ func BenchmarkBid(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkDrafts times the hashing of a slot's bids, on one core.
+func BenchmarkDrafts(b *testing.B) {
+	for name, change := range map[string]func(*traffic.Settings){
+		"shared":            func(*traffic.Settings) {},
+		"unique":            func(s *traffic.Settings) { s.Payloads = traffic.Unique },
+		"2000 transactions": func(s *traffic.Settings) { s.SharedBytes, s.BigShare = 2_000_000, 1 },
+	} {
+		settings := traffic.Kestrel()
+		settings.BurstRate = 2000
+		change(&settings)
+		orders := ordersOf(b, settings)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, err := Drafts(b.Context(), Crew{Size: 1}, Slot{Fork: eth.Fulu}, orders)
+				require.NoError(b, err)
+			}
+			b.ReportMetric(b.Elapsed().Seconds()*1000/float64(b.N*len(orders)), "ms/bid")
+		})
+	}
+}
+
+func ordersOf(t testing.TB, settings traffic.Settings) (orders []Order) {
+	t.Helper()
+	source, err := traffic.NewSource(settings, make([]traffic.Relay, 1), 1, 1)
+	require.NoError(t, err)
+	for serial, bid := range source.Bids(1) {
+		orders = append(orders, Order{Serial: serial, Builder: bid.Builder, Txs: bid.Txs, Blobs: bid.Blobs})
+	}
+	return orders
+}
+
+func TestHashingTheChangesGivesTheDigestOfTheWhole(t *testing.T) {
+	settings := traffic.Kestrel()
+	settings.Builders, settings.BurstRate, settings.Steady, settings.SharedBytes, settings.Blobs, settings.BlobPool = 4, 300, 0, 150_000, 2, 4
+	drafts, err := Drafts(t.Context(), Crew{}, Slot{Fork: eth.Fulu}, ordersOf(t, settings))
+	require.NoError(t, err)
+	require.Greater(t, len(drafts), seriesLength)
+	for _, draft := range drafts {
+		require.Equal(t, draft.body().Digest(), draft.digest)
 	}
 }

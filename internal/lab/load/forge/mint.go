@@ -5,8 +5,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"math/bits"
-	"slices"
-	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
@@ -23,22 +21,17 @@ func newMint(key auction.Hash) *mint {
 	return &mint{noise: noise}
 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// borrow returns unnamed transactions. Calling release lets their memory be used again.
-func (m *mint) borrow(txs []traffic.Tx) (pieces []payload.Piece, release func()) {
+// make returns unnamed transactions.
+func (m *mint) make(txs []traffic.Tx) []payload.Piece {
 	size := 0
 	for _, tx := range txs {
 		size += int(tx.Size)
 	}
-	buffer := buffers.Get().(*[]byte) //nolint:forcetypeassert // the pool holds nothing else
-	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	clear(*buffer)
-	free, pieces := *buffer, make([]payload.Piece, len(txs))
+	free, pieces := make([]byte, size), make([]payload.Piece, len(txs))
 	for i, tx := range txs {
 		pieces[i].Data, free = m.write(free[:tx.Size:tx.Size], tx.ID), free[tx.Size:]
 	}
-	return pieces, func() { buffers.Put(buffer) }
+	return pieces
 }
 
 // The fixed bytes of an EIP-1559 transaction, around its random ones.
