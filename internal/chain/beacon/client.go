@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -77,9 +78,7 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 			if c.network, err = config.network(); err != nil {
 				return nil, fmt.Errorf("cannot use the beacon node's chain: %w", err)
 			}
-			if epoch := c.network.UnsupportedEpoch; epoch != 0 {
-				logger.Warn("the chain has scheduled a fork that this version cannot serve: upgrade Tollgate before it", "epoch", epoch)
-			}
+			c.warnOfUnsupportedFork()
 			return c, nil
 		}
 		if attempt%40 == 0 {
@@ -96,7 +95,7 @@ func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.
 	c.mu.Lock()
 	feeds := ranked(c.feeds)
 	c.mu.Unlock()
-	return wait.First(ctx, feeds, retryDelay, func(f *feed, ctx context.Context) (T, error) {
+	return hedge.First(ctx, feeds, retryDelay, func(ctx context.Context, f *feed) (T, error) {
 		value, err := ask(f.node, ctx)
 		if err != nil {
 			err = fmt.Errorf("%s: %w", f.node.name, err)
@@ -105,7 +104,7 @@ func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.
 	})
 }
 
-// Network returns the chain's constants.
+// Network returns the chain's constants. Follow keeps their schedule up to date.
 func (c *Client) Network() *eth.Network { return c.network }
 
 // Duties returns the proposers of this epoch and the next, as Follow last heard

@@ -3,7 +3,9 @@ package beacon
 import (
 	"cmp"
 	"encoding/json"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -14,6 +16,8 @@ const (
 	openSlots = 3
 	// maxParents bounds one slot's openings. The one announced longest ago goes.
 	maxParents = 8
+	// lookahead is how many slots past the present one a node may announce.
+	lookahead = 2
 )
 
 // feed is what one node has said. It does no I/O.
@@ -21,6 +25,11 @@ type feed struct {
 	node      *node
 	connected bool
 	problem   string
+
+	// schedule is nil until the node's spec has been read.
+	schedule *eth.Schedule
+	// horizon is the furthest slot that this relay's clock allows to be on sale.
+	horizon auction.Slot
 
 	forks  *forkChoice
 	latest auction.Slot
@@ -31,7 +40,7 @@ type feed struct {
 }
 
 func newFeed(node *node) *feed {
-	return &feed{node: node, forks: newForkChoice(), problem: "not connected yet"}
+	return &feed{node: node, horizon: math.MaxUint64, forks: newForkChoice(), problem: "not connected yet"}
 }
 
 // apply takes in one event.
@@ -54,7 +63,10 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 		if err := json.Unmarshal(data, &e); err != nil {
 			return err
 		}
-		if err := checkFork(network, e.Data.Slot, e.Version); err != nil {
+		if e.Data.Slot > max(f.horizon, f.forks.headSlot()+lookahead) {
+			return nil // both the clock and the node's own head say that it is wrong
+		}
+		if err := f.checkFork(network, e.Data.Slot, e.Version); err != nil {
 			return err
 		}
 		f.announce(e.attributes())
@@ -62,15 +74,32 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 	return nil
 }
 
-func checkFork(network *eth.Network, slot auction.Slot, version string) error {
+// knownLabels are those of the forks up to Fulu, in order.
+var knownLabels = []string{"deneb", eth.Electra.String(), eth.Fulu.String()}
+
+// checkFork lets an event carry an earlier fork's label, since some clients take it from
+// the parent's state. A node that has really missed the fork shows that in its spec.
+func (f *feed) checkFork(network *eth.Network, slot auction.Slot, label string) error {
 	fork, err := network.ForkAt(slot)
-	if err == nil && fork.String() != version {
-		return auction.Refuse(auction.UnknownFork, "slot %d is in fork %q, but the spec read at start-up says %s: upgrade and restart Tollgate", slot, version, fork)
+	if err != nil {
+		return err
 	}
-	return err
+	if !slices.Contains(knownLabels[:slices.Index(knownLabels, fork.String())+1], strings.ToLower(label)) {
+		return auction.Refuse(auction.UnknownFork, "slot %d is in fork %.32q, but the spec says %s: upgrade Tollgate, or the other beacon nodes", slot, label, fork)
+	}
+	if fork == eth.Fulu && f.schedule != nil && network.Epoch(slot) < f.schedule.FuluEpoch {
+		return auction.Refuse(auction.UnknownFork, "its spec does not have slot %d in %s, as the other nodes' do: upgrade it", slot, fork)
+	}
+	return nil
 }
 
+// isAhead reports whether the node is further on than the clock allows. Either may be the one that is wrong.
+func (f *feed) isAhead() bool { return f.latest > f.horizon }
+
 func (f *feed) announce(a eth.Attributes) {
+	if f.isAhead() && a.Slot+openSlots <= f.latest { // it has come back to the present
+		f.latest, f.announced = 0, nil
+	}
 	f.latest = max(f.latest, a.Slot)
 	f.forks.onAttributes(a.ParentRoot, a.ParentNumber)
 	a.Proposer = f.keyOf(a.ProposerIndex)
@@ -124,14 +153,19 @@ func (f *feed) stuckBefore(slot auction.Slot) bool {
 	return f.latest != 0 && f.latest < slot && f.forks.headSlot()+1 < slot
 }
 
-// ranked orders feeds by whom to believe: those connected, then those furthest
-// on, then as configured.
+// ranked orders feeds by whom to believe: those connected, then those that agree with
+// the clock, then those furthest on, then as configured.
 func ranked(feeds []*feed) []*feed {
 	progress := func(f *feed) auction.Slot {
-		if !f.connected {
+		switch {
+		case !f.connected:
 			return 0
+		case f.latest == 0:
+			return 1
+		case f.isAhead():
+			return 2
 		}
-		return f.latest + 1
+		return 3 + f.latest
 	}
 	return slices.SortedStableFunc(slices.Values(feeds), func(a, b *feed) int { return cmp.Compare(progress(b), progress(a)) })
 }
@@ -142,16 +176,18 @@ func ranked(feeds []*feed) []*feed {
 // slot and parent, only the best feed's latest count, so that a node can correct itself.
 func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.FeedView) {
 	var latest auction.Slot
+	feeds = ranked(feeds)
 	for _, f := range feeds {
 		view.Connected = view.Connected || f.connected
-		latest = max(latest, f.latest)
+		if !f.isAhead() || feeds[0].isAhead() {
+			latest = max(latest, f.latest)
+		}
 	}
 	seen, live := map[auction.Key]bool{}, map[auction.Key]bool{}
-	feeds = ranked(feeds)
 	for _, f := range feeds {
 		for _, a := range slices.Backward(f.announced) {
 			opening := a.Opening()
-			if seen[opening.Key] || a.Slot+openSlots <= latest || a.Proposer == (auction.PublicKey{}) {
+			if seen[opening.Key] || a.Slot+openSlots <= latest || a.Slot > latest || a.Proposer == (auction.PublicKey{}) {
 				continue
 			}
 			seen[opening.Key] = true

@@ -22,7 +22,8 @@ import (
 const silentSlots = 2.5
 
 var errSilent = errors.New("it sends no payload attributes: a relay's node needs " +
-	"--always-prepare-payload (Lighthouse), --prepare-all-payloads (Prysm) or --emitPayloadAttributes (Lodestar)")
+	"--always-prepare-payload (Lighthouse), --prepare-all-payloads (Prysm), --emitPayloadAttributes (Lodestar), " +
+	"--Xfork-choice-updated-always-send-payload-attributes (Teku) or the AlwaysPrepareExecutionPayload feature (Grandine)")
 
 // Follow reports each change in what the nodes say, until ctx ends. Calls to
 // report come one at a time and in order, and may use the Client.
@@ -34,6 +35,7 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 		followers.Go(func() { follower.keepListening(ctx) })
 		followers.Go(func() { follower.keepFillingIn(ctx) })
 		followers.Go(func() { follower.keepDuties(ctx) })
+		followers.Go(func() { follower.keepSchedule(ctx) })
 	}
 	var last auction.FeedView
 	for {
@@ -74,6 +76,7 @@ type follower struct {
 
 func (f *follower) update(change func()) {
 	f.mu.Lock()
+	f.feed.horizon = f.network.SlotAt(time.Now()) + lookahead
 	change()
 	f.mu.Unlock()
 	f.changed.Raise()
@@ -144,7 +147,7 @@ func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, error) {
 	if err := node.checkValidates(ctx); err != nil {
 		return nil, err
 	}
-	if err := node.checkChain(ctx, f.network); err != nil {
+	if err := f.refreshSchedule(ctx); err != nil {
 		return nil, err
 	}
 	if err := node.checkSynced(ctx); err != nil {

@@ -59,7 +59,7 @@ func (c *Client) positionOf(ctx context.Context, node *node) (Position, error) {
 		Head     auction.Slot `json:"head_slot,string"`
 		Distance auction.Slot `json:"sync_distance,string"`
 	}
-	err := node.checkChain(ctx, c.network)
+	_, err := node.readSchedule(ctx, c.network)
 	if err == nil {
 		err = node.get(ctx, "/eth/v1/node/syncing", &state)
 	}

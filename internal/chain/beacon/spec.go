@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -58,6 +61,8 @@ type chainConfig struct {
 			MaxBlobs number `json:"MAX_BLOBS_PER_BLOCK"`
 		} `json:"BLOB_SCHEDULE"`
 	}
+	// values is the whole spec, for checkPreset.
+	values   map[string]json.RawMessage
 	schedule []scheduledFork
 }
 
@@ -71,25 +76,73 @@ func (n *node) chainConfig(ctx context.Context) (*chainConfig, error) {
 	if err := n.get(ctx, genesisPath, &config.genesis); err != nil {
 		return nil, err
 	}
-	if err := n.get(ctx, "/eth/v1/config/spec", &config.spec); err != nil {
+	var spec json.RawMessage
+	if err := n.get(ctx, "/eth/v1/config/spec", &spec); err != nil {
 		return nil, err
+	}
+	if err := cmp.Or(json.Unmarshal(spec, &config.spec), json.Unmarshal(spec, &config.values)); err != nil {
+		return nil, fmt.Errorf("its spec: %w", err)
 	}
 	return config, n.get(ctx, "/eth/v1/config/fork_schedule", &config.schedule)
 }
 
+// mainnetPreset has the sizes that shape the SSZ types which a relay decodes and
+// hashes. With any other, a header's roots or a block's signature would be wrong.
+var mainnetPreset = map[string]string{
+	"PRESET_BASE":                            "mainnet",
+	"MAX_WITHDRAWALS_PER_PAYLOAD":            "16",
+	"MAX_TRANSACTIONS_PER_PAYLOAD":           "1048576",
+	"MAX_BYTES_PER_TRANSACTION":              "1073741824",
+	"MAX_BLOB_COMMITMENTS_PER_BLOCK":         "4096",
+	"FIELD_ELEMENTS_PER_BLOB":                "4096",
+	"MAX_DEPOSIT_REQUESTS_PER_PAYLOAD":       "8192",
+	"MAX_WITHDRAWAL_REQUESTS_PER_PAYLOAD":    "16",
+	"MAX_CONSOLIDATION_REQUESTS_PER_PAYLOAD": "2",
+	"MAX_COMMITTEES_PER_SLOT":                "64",
+	"MAX_VALIDATORS_PER_COMMITTEE":           "2048",
+	"SYNC_COMMITTEE_SIZE":                    "512",
+}
+
+// checkPreset goes by the values that the node gives, as not every client gives them all.
+func (c *chainConfig) checkPreset() error {
+	for _, name := range slices.Sorted(maps.Keys(mainnetPreset)) {
+		value, given := c.values[name]
+		if text := string(bytes.Trim(value, `"`)); given && !strings.EqualFold(text, mainnetPreset[name]) {
+			return fmt.Errorf("its %s is %.32s and not %s, and Tollgate supports only the mainnet preset", name, text, mainnetPreset[name])
+		}
+	}
+	return nil
+}
+
 // network fails if the chain is in a fork that this version does not know.
 func (c *chainConfig) network() (*eth.Network, error) {
+	network, err := c.parse()
+	if err != nil {
+		return nil, err
+	}
+	if unknown := c.unknownForkEpoch(); unknown <= network.Epoch(network.SlotAt(time.Now())) {
+		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork after Fulu since epoch %d: upgrade Tollgate", unknown)
+	}
+	return network, nil
+}
+
+func (c *chainConfig) parse() (*eth.Network, error) {
+	if err := c.checkPreset(); err != nil {
+		return nil, err
+	}
 	network := &eth.Network{
 		GenesisTime:           time.Unix(c.genesis.Time, 0),
 		SlotDuration:          cmp.Or(time.Duration(c.spec.SlotMillis)*time.Millisecond, time.Duration(c.spec.SecondsPerSlot)*time.Second),
 		SlotsPerEpoch:         uint64(c.spec.SlotsPerEpoch),
 		GenesisVersion:        eth.Version(c.genesis.Version),
 		GenesisValidatorsRoot: auction.Hash(c.genesis.ValidatorsRoot),
-		ElectraVersion:        eth.Version(c.spec.ElectraVersion),
-		ElectraEpoch:          epochOrNever(c.spec.ElectraEpoch),
-		FuluVersion:           eth.Version(c.spec.FuluVersion),
-		FuluEpoch:             epochOrNever(c.spec.FuluEpoch),
-		MaxBlobsElectra:       int(c.spec.MaxBlobsElectra),
+		Schedule: eth.Schedule{
+			ElectraVersion:  eth.Version(c.spec.ElectraVersion),
+			ElectraEpoch:    epochOrNever(c.spec.ElectraEpoch),
+			FuluVersion:     eth.Version(c.spec.FuluVersion),
+			FuluEpoch:       epochOrNever(c.spec.FuluEpoch),
+			MaxBlobsElectra: int(c.spec.MaxBlobsElectra),
+		},
 	}
 	for _, limit := range c.spec.BlobSchedule {
 		network.BlobSchedule = append(network.BlobSchedule, eth.BlobLimit{Epoch: uint64(limit.Epoch), MaxBlobs: int(limit.MaxBlobs)})
@@ -103,11 +156,7 @@ func (c *chainConfig) network() (*eth.Network, error) {
 	if network.MaxBlobs(network.SlotAt(time.Now())) == 0 {
 		return nil, errors.New("its spec lacks MAX_BLOBS_PER_BLOCK_ELECTRA or BLOB_SCHEDULE")
 	}
-	unknown := c.unknownForkEpoch()
-	if unknown <= network.Epoch(network.SlotAt(time.Now())) {
-		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork after Fulu since epoch %d: upgrade Tollgate", unknown)
-	}
-	if unknown != eth.Never {
+	if unknown := c.unknownForkEpoch(); unknown != eth.Never {
 		network.UnsupportedEpoch = unknown
 	}
 	return network, nil
@@ -136,14 +185,20 @@ func epochOrNever(epoch *number) uint64 {
 	return uint64(*epoch)
 }
 
-// checkChain guards against a list of nodes that mixes networks.
-func (n *node) checkChain(ctx context.Context, network *eth.Network) error {
-	var g genesis
-	if err := n.get(ctx, genesisPath, &g); err != nil {
-		return err
+// readSchedule also guards against a list of nodes that mixes networks.
+func (n *node) readSchedule(ctx context.Context, ours *eth.Network) (*eth.Schedule, error) {
+	config, err := n.chainConfig(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if auction.Hash(g.ValidatorsRoot) != network.GenesisValidatorsRoot || g.Time != network.GenesisTime.Unix() {
-		return fmt.Errorf("it follows another chain, whose genesis is at %d and not %d", g.Time, network.GenesisTime.Unix())
+	theirs, err := config.parse()
+	switch {
+	case err != nil:
+		return nil, err
+	case theirs.GenesisValidatorsRoot != ours.GenesisValidatorsRoot || !theirs.GenesisTime.Equal(ours.GenesisTime):
+		return nil, fmt.Errorf("it follows another chain, whose genesis is at %d and not %d", theirs.GenesisTime.Unix(), ours.GenesisTime.Unix())
+	case theirs.SlotDuration != ours.SlotDuration || theirs.SlotsPerEpoch != ours.SlotsPerEpoch:
+		return nil, fmt.Errorf("its epochs have %d slots of %s, and not %d of %s", theirs.SlotsPerEpoch, theirs.SlotDuration, ours.SlotsPerEpoch, ours.SlotDuration)
 	}
-	return nil
+	return &theirs.Schedule, nil
 }

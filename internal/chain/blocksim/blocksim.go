@@ -7,13 +7,12 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -80,31 +79,30 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 	if err != nil {
 		return err
 	}
-	nodes, headStart := s.attempts()
-	verdict, err := wait.First(ctx, nodes, headStart, func(node int, ctx context.Context) (*rpcError, error) {
-		return s.judge(ctx, node, request)
+	tries, headStart := s.tries()
+	verdict, err := hedge.First(ctx, tries, headStart, func(ctx context.Context, try int) (*rpcError, error) {
+		return s.judge(ctx, try%len(s.urls), request)
 	})
 	switch {
 	case err != nil:
-		first, _, _ := strings.Cut(err.Error(), "\n")
-		return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %s", first)
+		return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)
 	case verdict != nil:
 		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message)
 	}
 	return nil
 }
 
-// attempts lists each node once, the preferred one first. A lone node gets a second
-// try, and longer for its first, since doubling the work of a slow node makes it slower.
-func (s *Simulator) attempts() (nodes []int, headStart time.Duration) {
+// tries lists places in urls, modulo their number: each node once, the preferred one first. A lone
+// node gets a second try, and longer for its first, since doubling a slow node's work makes it slower.
+func (s *Simulator) tries() (places []int, headStart time.Duration) {
 	if len(s.urls) == 1 {
-		return []int{0, 0}, timeout / 2
+		return []int{0, 1}, timeout / 2
 	}
 	first := int(s.preferred.Load())
 	for i := range s.urls {
-		nodes = append(nodes, (first+i)%len(s.urls))
+		places = append(places, first+i)
 	}
-	return nodes, patience
+	return places, patience
 }
 
 // judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.

@@ -6,6 +6,8 @@
 package eth
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -23,7 +25,7 @@ type BlobLimit struct {
 	MaxBlobs int
 }
 
-// Network holds the constants of one chain.
+// Network holds the constants of one chain. Its methods are safe for concurrent use.
 type Network struct {
 	GenesisTime           time.Time
 	SlotDuration          time.Duration
@@ -31,6 +33,13 @@ type Network struct {
 	GenesisVersion        Version
 	GenesisValidatorsRoot auction.Hash
 
+	// Schedule is the first that was known. Current returns the one in force.
+	Schedule
+	revised atomic.Pointer[Schedule]
+}
+
+// Schedule is the part of a chain's spec that grows as its nodes are upgraded.
+type Schedule struct {
 	ElectraVersion Version
 	ElectraEpoch   uint64
 	FuluVersion    Version
@@ -43,17 +52,23 @@ type Network struct {
 	BlobSchedule    []BlobLimit
 }
 
+// Current returns the schedule in force, which must not be modified.
+func (n *Network) Current() *Schedule { return cmp.Or(n.revised.Load(), &n.Schedule) }
+
+// Revise puts another schedule in force.
+func (n *Network) Revise(s *Schedule) { n.revised.Store(s) }
+
 // Epoch returns the epoch that contains slot.
 func (n *Network) Epoch(slot auction.Slot) uint64 { return uint64(slot) / n.SlotsPerEpoch }
 
 // ForkAt returns the fork in force at slot, and refuses unsupported ones.
 func (n *Network) ForkAt(slot auction.Slot) (Fork, error) {
-	switch epoch := n.Epoch(slot); {
-	case n.UnsupportedEpoch != 0 && epoch >= n.UnsupportedEpoch:
+	switch s, epoch := n.Current(), n.Epoch(slot); {
+	case s.UnsupportedEpoch != 0 && epoch >= s.UnsupportedEpoch:
 		return 0, auction.Refuse(auction.UnknownFork, "slot %d belongs to an unsupported fork after Fulu", slot)
-	case epoch >= n.FuluEpoch:
+	case epoch >= s.FuluEpoch:
 		return Fulu, nil
-	case epoch >= n.ElectraEpoch:
+	case epoch >= s.ElectraEpoch:
 		return Electra, nil
 	}
 	return 0, auction.Refuse(auction.UnknownFork, "slot %d belongs to an unsupported fork before Electra", slot)
@@ -71,10 +86,10 @@ func (n *Network) SlotAt(t time.Time) auction.Slot {
 
 // MaxBlobs returns the most blobs that a block at slot may carry.
 func (n *Network) MaxBlobs(slot auction.Slot) int {
-	epoch := n.Epoch(slot)
-	current := BlobLimit{MaxBlobs: n.MaxBlobsElectra}
-	for _, limit := range n.BlobSchedule {
-		if epoch >= n.FuluEpoch && epoch >= limit.Epoch && limit.Epoch >= current.Epoch {
+	s, epoch := n.Current(), n.Epoch(slot)
+	current := BlobLimit{MaxBlobs: s.MaxBlobsElectra}
+	for _, limit := range s.BlobSchedule {
+		if epoch >= s.FuluEpoch && epoch >= limit.Epoch && limit.Epoch >= current.Epoch {
 			current = limit
 		}
 	}
@@ -88,9 +103,10 @@ func (n *Network) BuilderDomain() Domain {
 
 // ProposerDomain is the domain of the block proposed at slot.
 func (n *Network) ProposerDomain(slot auction.Slot) Domain {
-	version := n.ElectraVersion
-	if n.Epoch(slot) >= n.FuluEpoch {
-		version = n.FuluVersion
+	s := n.Current()
+	version := s.ElectraVersion
+	if n.Epoch(slot) >= s.FuluEpoch {
+		version = s.FuluVersion
 	}
 	return newDomain([4]byte{}, version, n.GenesisValidatorsRoot)
 }

@@ -20,8 +20,11 @@ func TestMainnetBuilderDomain(t *testing.T) {
 
 func TestScheduleOfForksAndBlobs(t *testing.T) {
 	network := &eth.Network{
-		SlotsPerEpoch: 10, ElectraEpoch: 1, FuluEpoch: 2, UnsupportedEpoch: 5, FuluVersion: eth.Version{6},
-		MaxBlobsElectra: 9, BlobSchedule: []eth.BlobLimit{{Epoch: 4, MaxBlobs: 21}, {Epoch: 3, MaxBlobs: 15}},
+		SlotsPerEpoch: 10,
+		Schedule: eth.Schedule{
+			ElectraEpoch: 1, FuluEpoch: 2, UnsupportedEpoch: 5, FuluVersion: eth.Version{6},
+			MaxBlobsElectra: 9, BlobSchedule: []eth.BlobLimit{{Epoch: 4, MaxBlobs: 21}, {Epoch: 3, MaxBlobs: 15}},
+		},
 	}
 	for _, want := range []struct {
 		slot  auction.Slot

@@ -160,8 +160,8 @@ func TestSignBidTrustsNoPeer(t *testing.T) {
 		_, err := eth.SignBid(f.network, ethtest.Relay(), &spoiled)
 		require.ErrorContains(t, err, cause)
 	}
-	otherNetwork := *f.network
+	otherNetwork := ethtest.Network(f.fork, genesis, f.network.SlotDuration)
 	otherNetwork.GenesisVersion[0]++
-	_, err := eth.SignBid(&otherNetwork, ethtest.Relay(), bid)
+	_, err := eth.SignBid(otherNetwork, ethtest.Relay(), bid)
 	requireRefusal(t, err, auction.BadSignature, "builder signature")
 }

@@ -32,10 +32,12 @@ func Network(fork eth.Fork, genesis time.Time, slotDuration time.Duration) *eth.
 		SlotsPerEpoch:         32,
 		GenesisVersion:        eth.Version{0x10, 0, 0, 0x38},
 		GenesisValidatorsRoot: Hash("validators", 0),
-		ElectraVersion:        eth.Version{0x60, 0, 0, 0x38},
-		FuluVersion:           eth.Version{0x70, 0, 0, 0x38},
-		MaxBlobsElectra:       9,
-		BlobSchedule:          []eth.BlobLimit{{MaxBlobs: 21}},
+		Schedule: eth.Schedule{
+			ElectraVersion:  eth.Version{0x60, 0, 0, 0x38},
+			FuluVersion:     eth.Version{0x70, 0, 0, 0x38},
+			MaxBlobsElectra: 9,
+			BlobSchedule:    []eth.BlobLimit{{MaxBlobs: 21}},
+		},
 	}
 	if fork == eth.Electra {
 		network.FuluEpoch, network.BlobSchedule = eth.Never, nil

@@ -1,0 +1,72 @@
+package beacon
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+)
+
+// keepSchedule reads the spec again each slot. A node that is upgraded ends its
+// stream and is read as it reconnects, but one behind a proxy may change unseen.
+func (f *follower) keepSchedule(ctx context.Context) {
+	for range wait.Every(ctx, f.network.SlotDuration) {
+		if err := f.refreshSchedule(ctx); err != nil {
+			f.logger.Debug("cannot read the spec", "node", f.feed.node.name, "error", err)
+		}
+	}
+}
+
+func (f *follower) refreshSchedule(ctx context.Context) error {
+	schedule, err := f.feed.node.readSchedule(ctx, f.network)
+	if err != nil {
+		return err
+	}
+	f.update(func() {
+		f.feed.schedule = schedule
+		if agreed := scheduleOf(f.feeds); !reflect.DeepEqual(agreed, f.network.Current()) {
+			f.network.Revise(agreed)
+			f.logger.Info("the chain's schedule has changed", "fulu_epoch", agreed.FuluEpoch, "blob_limits", agreed.BlobSchedule)
+			f.warnOfUnsupportedFork()
+		}
+	})
+	return nil
+}
+
+func (c *Client) warnOfUnsupportedFork() {
+	if epoch := c.network.Current().UnsupportedEpoch; epoch != 0 {
+		c.logger.Warn("the chain has scheduled a fork that this version cannot serve: upgrade Tollgate before it", "epoch", epoch)
+	}
+}
+
+// scheduleOf returns the schedule that most nodes give. Nodes are upgraded one at a time,
+// so a tie goes to the schedule that knows of more changes, and then to the first node's.
+// At least one feed must have a schedule.
+func scheduleOf(feeds []*feed) *eth.Schedule {
+	var given []*eth.Schedule
+	for _, f := range feeds {
+		if f.schedule != nil {
+			given = append(given, f.schedule)
+		}
+	}
+	votes := func(s *eth.Schedule) int {
+		return len(slices.DeleteFunc(slices.Clone(given), func(other *eth.Schedule) bool { return !reflect.DeepEqual(s, other) }))
+	}
+	return slices.MaxFunc(given, func(a, b *eth.Schedule) int {
+		return cmp.Or(cmp.Compare(votes(a), votes(b)), cmp.Compare(changesIn(a), changesIn(b)))
+	})
+}
+
+func changesIn(s *eth.Schedule) int {
+	changes := len(s.BlobSchedule)
+	if s.FuluEpoch != eth.Never {
+		changes++
+	}
+	if s.UnsupportedEpoch != 0 {
+		changes++
+	}
+	return changes
+}

@@ -1,0 +1,124 @@
+package beacon
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+)
+
+type values = map[string]any
+
+// respecified returns a way to a node, and a function that overrides values of its spec.
+func respecified(to *wire) (*wire, func(values)) {
+	var overrides atomic.Pointer[values]
+	overrides.Store(&values{})
+	mux := http.NewServeMux()
+	mux.Handle("/", to.handler)
+	mux.HandleFunc("/eth/v1/config/spec", func(w http.ResponseWriter, r *http.Request) {
+		recorder, spec := httptest.NewRecorder(), map[string]values{}
+		to.handler.ServeHTTP(recorder, r)
+		_ = json.Unmarshal(recorder.Body.Bytes(), &spec)
+		maps.Copy(spec["data"], *overrides.Load())
+		_ = json.NewEncoder(w).Encode(spec)
+	})
+	return &wire{handler: mux}, func(v values) { overrides.Store(&v) }
+}
+
+func TestOnlyTheMainnetPresetIsServed(t *testing.T) {
+	for name, value := range (values{"PRESET_BASE": "minimal", "MAX_WITHDRAWALS_PER_PAYLOAD": "4", "SYNC_COMMITTEE_SIZE": 32}) {
+		synctest.Test(t, func(t *testing.T) {
+			plan := newPlan(t, chain.Script{}, 1)
+			_, good := startNode(t, plan, chain.ServerOptions{})
+			odd, override := respecified(good)
+			override(values{name: value})
+			_, err := connect(t.Context(), []*node{odd.node()}, quiet)
+			require.ErrorContains(t, err, name)
+
+			client, viewAt := follow(t, good, odd)
+			viewAt(plan.Slot(1).Start)
+			require.Contains(t, client.Status()[1].Problem, "only the mainnet preset")
+		})
+	}
+}
+
+func TestAnUpgradedNodesScheduleTakesOverWithinASlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, old := startNode(t, plan, chain.ServerOptions{})
+		upgraded, override := respecified(old)
+		client, viewAt := follow(t, old, upgraded)
+		network := client.Network()
+		viewAt(plan.Slot(1).Start)
+		require.Equal(t, 21, network.MaxBlobs(32))
+
+		override(values{"GLOAS_FORK_EPOCH": "2", "BLOB_SCHEDULE": []values{{"EPOCH": 0, "MAX_BLOBS_PER_BLOCK": 21}, {"EPOCH": 1, "MAX_BLOBS_PER_BLOCK": 48}}})
+		viewAt(plan.Slot(2).Start)
+		require.Equal(t, []int{21, 48}, []int{network.MaxBlobs(31), network.MaxBlobs(32)})
+		_, err := network.ForkAt(64)
+		require.ErrorContains(t, err, "unsupported fork")
+
+		override(values{})
+		viewAt(plan.Slot(3).Start)
+		_, err = network.ForkAt(64)
+		require.NoError(t, err, "the fork was put off")
+	})
+}
+
+func TestOneNodesSpecDoesNotOutvoteTwo(t *testing.T) {
+	usual := eth.Schedule{MaxBlobsElectra: 9}
+	require.Equal(t, &usual, scheduleOf([]*feed{{schedule: &eth.Schedule{UnsupportedEpoch: 1}}, {schedule: &usual}, {}, {schedule: new(usual)}}))
+}
+
+var fulu = ethtest.Network(eth.Fulu, time.Unix(0, 0), 12*time.Second)
+
+func (f *feed) hear(label string, slot auction.Slot) error {
+	defer f.learnKey(0, auction.PublicKey{1})
+	return f.apply(fulu, "payload_attributes", fmt.Appendf(nil, `{"version":%q,"data":{"proposal_slot":"%d"}}`, label, slot))
+}
+
+func slotsOn(feeds ...*feed) (slots []auction.Slot) {
+	for _, opening := range viewOf(feeds, nil).Openings {
+		slots = append(slots, opening.Key.Slot)
+	}
+	return slots
+}
+
+func TestAnEventMayCarryThePreviousForksLabel(t *testing.T) {
+	f := newFeed(nil)
+	f.schedule = &fulu.Schedule
+	require.NoError(t, f.hear("electra", 1))
+	require.NoError(t, f.hear("FULU", 2))
+	require.Equal(t, []auction.Slot{1, 2}, slotsOn(f))
+
+	f.schedule = &eth.Schedule{FuluEpoch: eth.Never}
+	require.ErrorContains(t, f.hear("electra", 3), "upgrade it", "this node has really missed the fork")
+}
+
+func TestAFarFutureEventStopsNothing(t *testing.T) {
+	feedAt := func(horizon, head auction.Slot, announced ...auction.Slot) *feed {
+		f := newFeed(nil)
+		f.connected, f.horizon = true, horizon
+		f.forks.onHead(auction.Hash{1}, head)
+		for _, slot := range announced {
+			require.NoError(t, f.hear("fulu", slot))
+		}
+		return f
+	}
+	require.Equal(t, []auction.Slot{10, 11}, slotsOn(feedAt(12, 9, 10, 9000, 11)), "a stray event")
+	require.Equal(t, []auction.Slot{11}, slotsOn(feedAt(12, 8999, 9000, 11)), "a stray head as well")
+	require.Equal(t, []auction.Slot{11}, slotsOn(feedAt(12, 8999, 9000), feedAt(12, 10, 11)), "one node of two is wrong")
+	require.Equal(t, []auction.Slot{9000}, slotsOn(feedAt(12, 0), feedAt(12, 8999, 9000)), "the clock is behind")
+}
