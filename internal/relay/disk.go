@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -39,10 +40,10 @@ func (r *Relay) saveSlot(slot auction.Slot) {
 	}
 }
 
-func (r *Relay) lookUp(lookup node.Lookup) {
-	bids, err := r.store.Find(lookup.Seek.Slot, lookup.Seek.BlockHash)
+func (r *Relay) lookUp(lookup delivery.Lookup) {
+	bids, err := r.store.Find(lookup.Slot, lookup.BlockHash)
 	if err != nil {
-		r.log.Warn("could not search the disk", "slot", lookup.Seek.Slot, "error", err)
+		r.log.Warn("could not search the disk", "slot", lookup.Slot, "error", err)
 		return
 	}
 	r.driver.step(node.LookedUp{Lookup: lookup, OnDisk: bids})

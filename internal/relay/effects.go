@@ -3,6 +3,7 @@ package relay
 import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -30,9 +31,9 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.saveRosters(e.Records)
 	case membership.Changed:
 		r.rostersChanged(e.Epochs)
-	case node.Lookup:
+	case delivery.Lookup:
 		go r.lookUp(e)
-	case node.Publish:
+	case delivery.Publish:
 		go r.publish(e)
 	case window.Opened:
 		r.opened(e.Opening)
@@ -46,9 +47,11 @@ func (r *Relay) perform(effect host.Effect) {
 	case headers.Leading:
 		r.watchers.tell(e.Bid)
 		r.board.Lead(e.Bid, r.wallClock())
-	case node.Delivered:
+	case delivery.Delivered:
 		go r.recordDelivery(e.Bid)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
+	case delivery.InvalidPayload:
+		go r.log.Error("a quorum's beacon nodes found a payload invalid", "builder", e.Bid.Rank.Builder.String(), "slot", e.Bid.Key.Slot, "reason", e.Detail)
 	case window.Forget:
 		go r.forget(e.Oldest)
 	}

@@ -24,8 +24,9 @@ const signAheadFrom = 600 * time.Millisecond
 type servedHeaders struct {
 	snapshot atomic.Pointer[headers.Snapshot]
 	// upcoming are the bids to sign ahead, and toSign says that they have changed.
-	upcoming atomic.Pointer[[]*auction.Bid]
-	toSign   wait.Signal
+	upcoming   atomic.Pointer[[]*auction.Bid]
+	toSign     wait.Signal
+	lastServed atomic.Pointer[auction.Bid]
 
 	mu     sync.Mutex
 	signed map[auction.Ref]func() (*eth.SignedBuilderBid, error)
@@ -49,6 +50,9 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.Pu
 	header, err := r.signedHeader(bid)
 	if err == nil && header.Trace.Proposer != proposer {
 		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
+	}
+	if h := r.headers; h.lastServed.Swap(bid) != bid {
+		go r.driver.step(node.Served{Bid: bid}) // for the record, should its block be bid again
 	}
 	return header, err
 }

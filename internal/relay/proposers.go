@@ -4,24 +4,19 @@ import (
 	"context"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-const (
-	publishLimit = 3 * time.Second
-	// termsPatience is how long a signed block waits for news of its auction,
-	// which a relay whose feed is behind gets from its peers.
-	termsPatience = 400 * time.Millisecond
-	termsPoll     = 5 * time.Millisecond
-)
+const publishLimit = 3 * time.Second
 
 // Network implements serve.Backend.
 func (r *Relay) Network() *eth.Network { return r.network }
@@ -41,17 +36,11 @@ func (r *Relay) Ready() error {
 
 // Unblind implements serve.Backend.
 func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
-	terms, err := r.awaitTerms(ctx, block.Key())
+	key, err := serve.Authenticate(ctx, r, block, throttle)
 	if err != nil {
 		return nil, err
 	}
-	if want := terms.attributes.ProposerIndex; block.ProposerIndex != want {
-		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent has index %d", block.Slot, want)
-	}
-	if err := throttle(ctx, func() error { return block.Verify(r.network, terms.attributes.Proposer) }); err != nil {
-		return nil, err
-	}
-	signed := node.SignedBlock{Slot: block.Slot, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
+	signed := delivery.SignedBlock{Key: key, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
 	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
 		return node.Deliver{Request: request, Block: signed, Reveal: reveal, Transit: transit}
 	})
@@ -62,39 +51,28 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 	return p, err
 }
 
-// awaitTerms returns the terms of an auction. It never says that there is no such
-// auction while the news may be on its way, since some proposers take that as final.
-func (r *Relay) awaitTerms(ctx context.Context, key auction.Key) (*terms, error) {
-	patience, cancel := context.WithTimeout(ctx, termsPatience)
-	defer cancel()
-	for {
-		if t := r.auctions.get(key); t != nil {
-			return t, nil
-		}
-		if !wait.For(patience, termsPoll) {
-			break
-		}
+// Announced implements serve.Auctions.
+func (r *Relay) Announced(key auction.Key) (attributes []*eth.Attributes) {
+	for _, t := range r.auctions.on(key) {
+		attributes = append(attributes, t.attributes)
 	}
-	// Being ready for a later slot is not enough: a cold start may have forgotten this one.
-	if bid, err := r.winner(ctx, key, time.Time{}); err != nil {
-		return nil, err
-	} else if bid != nil {
-		return nil, auction.Refuse(auction.Unavailable, "this relay has yet to hear who proposes slot %d", key.Slot)
-	}
-	return nil, auction.Refuse(auction.UnknownBid, "no auction is open for slot %d on parent %s", key.Slot, key.Parent)
+	return attributes
 }
 
-func (r *Relay) publish(job node.Publish) {
+// Leader implements serve.Auctions.
+func (r *Relay) Leader(ctx context.Context, key auction.Key) (*auction.Bid, error) {
+	return r.winner(ctx, key, time.Time{})
+}
+
+func (r *Relay) publish(job delivery.Publish) {
 	verdict, detail := r.tryPublish(job)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
-	if verdict == auction.Broadcast {
-		r.recordDelivery(job.Bid)
-	} else {
+	if verdict != auction.Broadcast {
 		r.log.Warn("block not published", "slot", job.Bid.Key.Slot, "root", job.Root.String(), "reason", detail)
 	}
 }
 
-func (r *Relay) tryPublish(job node.Publish) (auction.Verdict, string) {
+func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 	block, err := eth.ParseBlindedBlock(r.network, job.Block, true)
 	if err != nil {
 		return auction.Unreachable, err.Error()

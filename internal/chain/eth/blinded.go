@@ -4,8 +4,11 @@ import (
 	"fmt"
 
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
+	"github.com/attestantio/go-eth2-client/spec/bellatrix"
+	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -71,6 +74,31 @@ func ParseBlindedBlock(network *Network, body []byte, isSSZ bool) (*BlindedBlock
 
 // Key returns the auction whose bid the block takes.
 func (b *BlindedBlock) Key() auction.Key { return auction.Key{Slot: b.Slot, Parent: b.ParentHash} }
+
+// Fits checks the block against all that an auction's attributes say of it. The seal cannot do
+// that, as it leaves out the beacon block's own fields, and some nodes answer 202 to a wrong parent.
+func (b *BlindedBlock) Fits(a *Attributes) error {
+	switch header := b.signed.Message.Body.ExecutionPayloadHeader; {
+	case b.Key() != a.Key() || b.ParentRoot != a.ParentRoot:
+		return auction.Refuse(auction.BlockMismatch, "the block's parent_root is %s, but its bid was built on %s", b.ParentRoot, a.ParentRoot)
+	case b.ProposerIndex != a.ProposerIndex:
+		return auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent has index %d", b.Slot, a.ProposerIndex)
+	case header.Timestamp != a.Timestamp || header.PrevRandao != a.PrevRandao || header.BlockNumber != a.ParentNumber+1 ||
+		header.WithdrawalsRoot != withdrawalsRoot(a.withdrawals()):
+		return auction.Refuse(auction.BlockMismatch, "the block's timestamp, prev_randao, number or withdrawals are not those of its slot and parent")
+	}
+	return nil
+}
+
+func (a *Attributes) withdrawals() (list []*capella.Withdrawal) {
+	for _, w := range a.Withdrawals {
+		list = append(list, &capella.Withdrawal{
+			Index: capella.WithdrawalIndex(w.Index), ValidatorIndex: phase0.ValidatorIndex(w.Validator),
+			Address: bellatrix.ExecutionAddress(w.Address), Amount: phase0.Gwei(w.Amount),
+		})
+	}
+	return list
+}
 
 // Verify checks that proposer signed the block.
 func (b *BlindedBlock) Verify(network *Network, proposer auction.PublicKey) error {

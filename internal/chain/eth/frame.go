@@ -4,6 +4,7 @@ import (
 	"math/big"
 
 	"github.com/attestantio/go-builder-client/api/fulu"
+	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -102,11 +103,6 @@ func flatten[R interface{ MarshalSSZTo([]byte) ([]byte, error) }](requestType by
 // header summarises the execution payload for a proposer.
 func (f *Frame) header(transactionsRoot auction.Hash) *deneb.ExecutionPayloadHeader {
 	e := f.Execution
-	var withdrawalRoots []byte
-	for _, withdrawal := range e.Withdrawals {
-		root := rootOf(withdrawal)
-		withdrawalRoots = append(withdrawalRoots, root[:]...)
-	}
 	return &deneb.ExecutionPayloadHeader{
 		ParentHash:       e.ParentHash,
 		FeeRecipient:     e.FeeRecipient,
@@ -122,8 +118,17 @@ func (f *Frame) header(transactionsRoot auction.Hash) *deneb.ExecutionPayloadHea
 		BaseFeePerGas:    e.BaseFeePerGas,
 		BlockHash:        e.BlockHash,
 		TransactionsRoot: phase0.Root(transactionsRoot),
-		WithdrawalsRoot:  phase0.Root(new(merkleizer).listRoot(withdrawalRoots, withdrawalsDepth, len(e.Withdrawals))),
+		WithdrawalsRoot:  withdrawalsRoot(e.Withdrawals),
 		BlobGasUsed:      e.BlobGasUsed,
 		ExcessBlobGas:    e.ExcessBlobGas,
 	}
+}
+
+func withdrawalsRoot(withdrawals []*capella.Withdrawal) phase0.Root {
+	var roots []byte
+	for _, withdrawal := range withdrawals {
+		root := rootOf(withdrawal)
+		roots = append(roots, root[:]...)
+	}
+	return phase0.Root(new(merkleizer).listRoot(roots, withdrawalsDepth, len(withdrawals)))
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -211,10 +212,10 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 		case host.SendPayload:
 			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
 			effect = e
-		case node.Lookup:
+		case delivery.Lookup:
 			e.Roster = t.Fingerprint
 			effect = e
-		case node.Publish:
+		case delivery.Publish:
 			e.Roster = t.Fingerprint
 			effect = e
 		case window.Forget:

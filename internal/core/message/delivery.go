@@ -2,32 +2,38 @@ package message
 
 import "github.com/tollgate-relay/tollgate/internal/core/auction"
 
-var _ = kinds.Add(&Seek{}, &Found{}, &Fetch{}, &Parcel{}, &Claim{}, &ClaimVote{}, &PublishFor{}, &Published{})
+var _ = kinds.Add(&Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &ClaimVote{}, &PublishFor{}, &Published{})
 
-// Seek asks a voter what it knows of a block.
-type Seek struct {
+// Locate asks a relay what it knows of the bids for a block.
+type Locate struct {
 	Asked     Stamp
 	Slot      auction.Slot
 	BlockHash auction.Hash
 }
 
-// Found answers a Seek.
-type Found struct {
-	Seek Seek
-	// OnDisk are the bids that the sender holds, and HeardOf those it may not.
+// Located answers a Locate.
+type Located struct {
+	Locate Locate
+	// OnDisk are the bids that the sender holds, and HeardOf those it does not.
 	OnDisk, HeardOf []auction.Bid
+	// Served are the IDs of the bids whose headers it gave out before the slot was claimed.
+	Served []auction.Hash
+	// Delivered is the ID of the bid that its records give for the block, if any.
+	Delivered auction.Hash
 	// Sure is set if the sender has run on a sound disk since before the slot
 	// opened, and so cannot have lost a copy.
 	Sure bool
+	// Remembers is set if it has run since before the slot opened, so that HeardOf and Served are whole.
+	Remembers bool
 }
 
-// Fetch asks a holder for a Parcel.
+// Fetch asks a holder for a payload.
 type Fetch struct {
 	Ref auction.Ref
 }
 
-// Parcel travels with a payload that was asked for.
-type Parcel struct{}
+// Fetched travels with a payload that was asked for.
+type Fetched struct{}
 
 // Claim asks a voter to reserve a slot for one signed block.
 type Claim struct {
@@ -43,6 +49,8 @@ type Claim struct {
 type Claimed struct {
 	Slot  auction.Slot
 	Roots []auction.Hash
+	// Published is set once a beacon node has validated and broadcast a block, which is then the only one listed.
+	Published bool
 }
 
 // ClaimVote answers a Claim.
@@ -58,8 +66,9 @@ type PublishFor struct {
 	Block []byte
 }
 
-// Published answers a PublishFor.
+// Published answers a PublishFor. The first success also goes to every voter.
 type Published struct {
+	Slot    auction.Slot
 	Root    auction.Hash
 	Verdict auction.Verdict
 	Detail  string

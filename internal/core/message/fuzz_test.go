@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -29,7 +30,7 @@ func FuzzMessages(f *testing.F) {
 		n := node.New(node.Config{Roster: members, SlotDuration: time.Second, LaunchBytesPerSecond: 1 << 20, Seed: 1}, now)
 		n.Step(now, node.Observed{View: auction.FeedView{Connected: true, Openings: []auction.Opening{{Key: key}}}})
 		n.Step(now, node.Header{Request: 1, Query: headers.Query{Key: key}})
-		n.Step(now, node.Deliver{Request: 2, Block: node.SignedBlock{Slot: key.Slot}, Reveal: true})
+		n.Step(now, node.Deliver{Request: 2, Block: delivery.SignedBlock{Key: key}, Reveal: true})
 		for _, data := range [][]byte{first, second} {
 			m, err := message.Decode(data)
 			if err != nil {

@@ -104,7 +104,7 @@ func (n *Node) whyShut(key auction.Key) *auction.Refusal {
 		return otherRoster
 	case n.gossip.Standing(key) == tips.Abandoned:
 		return abandoned
-	case len(n.claimedRoots(key.Slot)) > 0:
+	case n.delivery.Claimed(key.Slot):
 		return slotClaimed
 	case n.Now-n.gossip.FreshAt(key.Slot) > cutOffLimit:
 		return noMajority

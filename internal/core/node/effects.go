@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -32,25 +31,3 @@ type SaveSlot struct{ Slot auction.Slot }
 
 // SavePact asks for the pact to be synced to disk. PactSaved follows, once the disk works.
 type SavePact struct{ Pact paxos.Pact }
-
-// Lookup asks which bids for a block are on disk. LookedUp follows, unless the disk fails.
-type Lookup struct {
-	Seek message.Seek
-	// Roster is for the caller to note which node asked.
-	Roster roster.Fingerprint
-	asker  host.Route
-}
-
-// Publish asks for a signed block, with the payload in memory, to be sent to
-// this relay's beacon nodes. Published follows.
-type Publish struct {
-	Bid   *auction.Bid
-	Root  auction.Hash
-	Block []byte
-	// Roster is for the caller to note which node asked.
-	Roster roster.Fingerprint
-	askers []host.Route
-}
-
-// Delivered is news that a block that a proposer sent here has been published.
-type Delivered struct{ Bid *auction.Bid }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -48,14 +49,16 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Header:
 		n.headers.Ask(e.Request, e.Query)
 
+	case Served:
+		n.delivery.Served(e.Bid)
 	case Deliver:
-		n.deliver(e.Request, e.Block, e.Reveal, e.Transit)
+		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
 	case ReadBack:
-		n.readBack(e.Request, e.Slot, e.BlockHash, e.Builder)
+		n.delivery.ReadBack(e.Request, e.Slot, e.BlockHash, e.Builder)
 	case LookedUp:
-		n.lookedUp(e.Lookup, e.OnDisk)
+		n.delivery.LookedUp(e.Lookup, e.OnDisk, e.Delivered)
 	case Published:
-		n.published(e.Publish, e.Verdict, e.Detail)
+		n.delivery.Published(e.Publish, e.Verdict, e.Detail)
 
 	case SlotSaved:
 		n.slotSaved(e.Slot, e.Synced)
@@ -115,16 +118,19 @@ func (e Header) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Key.
 
 // Delivery.
 
+// Served says that a bid's header has been given out.
+type Served struct{ Bid *auction.Bid }
+
 // Deliver publishes a signed block. If the answer is to reveal the payload, it
 // waits until the block has had a head start, allowing Transit for the answer's journey.
 type Deliver struct {
 	Request host.RequestID
-	Block   SignedBlock
+	Block   delivery.SignedBlock
 	Reveal  bool
 	Transit time.Duration
 }
 
-func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Block.Slot }
+func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Block.Key.Slot }
 
 // ReadBack fetches a builder's own bid, from any slot.
 type ReadBack struct {
@@ -138,15 +144,17 @@ func (e ReadBack) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Sl
 
 // LookedUp reports the bids that a Lookup found on disk.
 type LookedUp struct {
-	Lookup Lookup
+	Lookup delivery.Lookup
 	OnDisk []*auction.Bid
+	// Delivered is the ID of the bid that the records give for the block, if any.
+	Delivered auction.Hash
 }
 
 func (e LookedUp) AskedBy() roster.Fingerprint { return e.Lookup.Roster }
 
 // Published reports how a Publish went.
 type Published struct {
-	Publish Publish
+	Publish delivery.Publish
 	Verdict auction.Verdict
 	Detail  string
 }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -27,13 +25,13 @@ func (n gossiped) Abilities() message.Abilities {
 
 func (n gossiped) Describe(state *message.State) {
 	state.Newest = max(n.window.Newest(), n.config.DiskSlot)
-	state.Claims = n.claims()
+	state.Claims = n.delivery.Claims()
 	state.Pact = n.handover.pact
 }
 
 func (n gossiped) Absorb(from roster.RelayID, state *message.State) {
 	for _, claimed := range state.Claims {
-		n.mergeClaim(claimed)
+		n.delivery.MergeClaim(claimed)
 	}
 	n.mergePact(state.Pact)
 	n.recoverFrom(from, state)
@@ -51,6 +49,6 @@ func (n *Node) windowMoved() {
 	n.gossip.Forget()
 	n.headers.Forget()
 	n.forgetLots()
-	n.claimed = slices.DeleteFunc(n.claimed, func(c claim) bool { return c.slot < n.window.Oldest() })
+	n.delivery.Forget()
 	n.saveNewestSlot()
 }

@@ -5,8 +5,8 @@
 // effects.go. Through package membership, relay drives it for real and sim from a seed.
 //
 // Start with package window, which holds the auctions. To follow a bid, read admit.go,
-// turn.go, launch.go, custody.go and vote.go. To follow a proposer, read package headers,
-// deliver.go, search.go, claim.go, publish.go and rejection.go. What makes their answers
+// turn.go, launch.go, custody.go and vote.go. To follow a proposer, read packages headers
+// and delivery. What makes their answers
 // safe is in package gossip, recovery.go, rollcall.go and handover.go.
 package node
 
@@ -15,6 +15,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -67,18 +68,15 @@ type Node struct {
 	// Whether the disk takes payloads and a beacon node takes blocks.
 	writable, feedConnected bool
 
-	sources    *admission.Sources
-	early      []*admission.Waiting
-	uploading  map[host.RequestID]*admission.Waiting
-	launches   []*launch
-	duties     []*duty
-	lots       []*lot
-	records    map[auction.Hash]*record
-	claimed    []claim
-	searches   []*search
-	deliveries []*delivery
-	rejections []*rejection
-	counts     Counts
+	sources   *admission.Sources
+	early     []*admission.Waiting
+	uploading map[host.RequestID]*admission.Waiting
+	launches  []*launch
+	duties    []*duty
+	lots      []*lot
+	records   map[auction.Hash]*record
+	delivery  *delivery.Deliverer
+	counts    Counts
 }
 
 // New starts a node. It needs a Tick at once.
@@ -99,6 +97,7 @@ func New(config Config, now Time) *Node {
 	n.window = window.New(h, n.windowMoved)
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign)
+	n.delivery = delivery.New(h, n.window, forDelivery{n})
 	return n
 }
 
@@ -111,9 +110,7 @@ func (n *Node) tick() {
 	n.tickLaunches()
 	n.tickDuties()
 	n.headers.Update()
-	n.tickSearches()
-	n.tickDeliveries()
-	n.tickRejections()
+	n.delivery.Tick()
 }
 
 func (n *Node) handle(from host.Route, m message.Message) {
@@ -137,22 +134,12 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.onReceipt(m)
 	case *message.Vote:
 		n.onVote(from, m)
-	case *message.Seek:
-		n.Emit(Lookup{Seek: *m, asker: from})
-	case *message.Found:
-		n.onFound(from, m)
-	case *message.Fetch:
-		n.SendPayload(from, m.Ref, &message.Parcel{}, host.Urgent)
-	case *message.Claim:
-		n.onClaim(from, m)
-	case *message.ClaimVote:
-		n.onClaimVote(from, m)
-	case *message.Published:
-		n.onPublished(from.Peer, m)
 	case *message.Parley:
 		n.onParley(from, m)
 	case *message.Pledge:
 		n.onPledge(from, m)
+	default:
+		n.delivery.Receive(from, m)
 	}
 }
 
@@ -160,10 +147,8 @@ func (n *Node) handleCargo(from host.Route, m message.Message, cargo Cargo) {
 	switch m := m.(type) {
 	case *message.Copy:
 		n.onCopy(from, m, cargo)
-	case *message.Parcel:
-		n.onParcel(cargo.Bid)
-	case *message.PublishFor:
-		n.submit(from, cargo.Bid, m.Root, m.Block)
+	default:
+		n.delivery.ReceivePayload(from, m, cargo.Bid)
 	}
 }
 

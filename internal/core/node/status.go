@@ -88,8 +88,7 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 // Status describes the node. It has no effects.
 func (n *Node) Status(now Time) Status {
 	status := Status{Refusal: n.Ready(now), Newest: n.window.Newest(), Counts: n.counts}
-	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + n.headers.Waiting() +
-		len(n.searches) + len(n.deliveries) + len(n.rejections)
+	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + n.headers.Waiting() + n.delivery.Tasks()
 	status.Staleness = n.Now - n.gossip.FreshAt(n.gossip.SlotToServe())
 	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
 	for region := range n.Roster.Regions() {

@@ -38,6 +38,8 @@ type bid struct {
 	// ackedAt is the first acknowledgement, or never.
 	ackedAt time.Duration
 	refusal *auction.Refusal
+	// served is set once a proposer has been given its header.
+	served bool
 }
 
 func (b *bid) acked() bool { return b.ackedAt != never }
@@ -128,6 +130,9 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 	b := w.newBid(key, wei, builder)
 	b.flaw, b.newBytes = flaw, pick(w.dice, sharedBytes, sharedBytes, payloadBytes)
 	w.offer(b, pick(w.dice, w.relays...))
+	if flaw == nil && w.chance(0.1) {
+		w.rebidAtRandom(b)
+	}
 	if flaw == nil && w.chance(0.2) {
 		again := b
 		if w.chance(0.3) {

@@ -175,27 +175,6 @@ func (p *process) observe() {
 	})
 }
 
-// publish hands a block to the relay's beacon node, which here does not catch equivocations.
-func (p *process) publish(job node.Publish) {
-	w := p.world
-	signed := w.ledger.blocks[job.Root]
-	w.checkRelease(p, signed, job.Bid)
-	signed.publications++
-	verdict, wait := auction.Broadcast, w.between(2*ms, 30*ms)
-	switch {
-	case p.payload(job.Bid.Ref()) == nil:
-		verdict = auction.Unreachable
-	case p.feed.stalled.active():
-		verdict, wait = auction.Unreachable, pick(w.dice, wait, 3*time.Second)
-	case signed.invalid || p.feed.lagging.active() && w.chance(p.feed.rejects):
-		verdict = auction.Rejected
-	default:
-		signed.broadcast = true
-	}
-	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
-	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
-}
-
 // planChain schedules a slot's openings and reorgs, and returns when the first auction opens.
 func (w *world) planChain(slot auction.Slot) (opensAt time.Duration) {
 	opensAt = w.slotStart(slot-1) + w.between(w.slotDuration/20, w.slotDuration/3)

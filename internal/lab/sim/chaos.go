@@ -102,7 +102,7 @@ func (w *world) pickyWeather() weather {
 	for range 2 {
 		sky.kinds = append(sky.kinds, reflect.TypeOf(pick[any](w.dice,
 			&message.Receipt{}, &message.Receipt{}, &message.Launch{}, &message.Vote{}, &message.State{}, &message.Copy{},
-			&message.Held{}, &message.Turn{}, &message.Claim{}, &message.ClaimVote{}, &message.Found{}, &message.Parcel{},
+			&message.Held{}, &message.Turn{}, &message.Claim{}, &message.ClaimVote{}, &message.Located{}, &message.Fetched{},
 		)))
 	}
 	return sky

@@ -79,8 +79,8 @@ func (w *world) describe(m message.Message) string {
 		return fmt.Sprintf("Receipt for bid %d at %v, everywhere by %v", numberOf(m.ID), w.named(m.Receipt.Holders), m.Receipt.Everywhere)
 	case *message.Vote:
 		return fmt.Sprintf("Vote for bid %d", numberOf(m.ID))
-	case *message.Found:
-		return fmt.Sprintf("Found %d on disk, %d heard of, sure: %t", len(m.OnDisk), len(m.HeardOf), m.Sure)
+	case *message.Located:
+		return fmt.Sprintf("Located %d on disk, %d heard of, sure: %t", len(m.OnDisk), len(m.HeardOf), m.Sure)
 	case *message.Claim:
 		return fmt.Sprintf("Claim slot %d for block %d, probe: %t", m.Slot, numberOf(m.Root), m.Probe)
 	case *message.ClaimVote:

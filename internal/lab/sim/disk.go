@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
@@ -148,13 +149,13 @@ func (p *process) saveSlot(slot auction.Slot) {
 	})
 }
 
-func (p *process) lookUp(lookup node.Lookup) {
+func (p *process) lookUp(lookup delivery.Lookup) {
 	if p.disk.failing.active() && p.world.chance(0.5) {
 		return
 	}
 	var found []*auction.Bid
-	for _, b := range p.world.ledger.byBlock[lookup.Seek.BlockHash] {
-		if b.Key.Slot == lookup.Seek.Slot && p.disk.holds(b) {
+	for _, b := range p.world.ledger.byBlock[lookup.BlockHash] {
+		if b.Key.Slot == lookup.Slot && p.disk.holds(b) {
 			found = append(found, &b.Bid)
 		}
 	}

@@ -2,20 +2,43 @@ package sim
 
 var deliveryMutants = []mutant{
 	{
-		"a denial needs word from every voter", Denied, "node/search.go",
-		"len(s.denials) < len(n.Roster.AllVoters())",
-		"!n.Roster.IsQuorum(func(voter roster.RelayID) bool { _, denied := s.denials[voter]; return denied })",
+		"a denial needs word from every voter", Denied, "delivery/locate.go",
+		"len(s.bids) == 0 && !silent", "len(s.bids) == 0 && (!silent || d.Roster.IsQuorum(s.replied))",
 	},
 	{
-		"a release needs a claim", OneBlock, "node/deliver.go",
-		"case !d.claimed:", "case !d.claimed && d.late:",
+		"a release needs a claim", OneBlock, "delivery/block.go",
+		"if claimed && b.fetch.bid", "if (claimed || !b.ballot.late) && b.fetch.bid",
 	},
 	{
-		"a claim needs a quorum", OneBlock, "node/deliver.go",
-		"d.claimed = n.Roster.IsQuorum(d.votes.Unexpired(n.Now))", "d.claimed = len(d.votes) > 1",
+		"a claim needs a quorum", OneBlock, "delivery/claim.go",
+		"v.won = d.Roster.IsQuorum(v.votes.Unexpired(d.Now))", "v.won = len(v.votes) > 1",
 	},
 	{
-		"a recovering voter grants no claim", OneBlock, "node/claim.go",
-		"if !n.mayVote(m.Slot) {", "if m.Slot < n.window.oldest {",
+		"a recovering voter grants no claim", OneBlock, "delivery/claim.go",
+		"if !d.node.Vote(m.Slot) {", "if !d.node.Vote(m.Slot) && m.Slot < d.window.Oldest() {",
+	},
+	{
+		"a block unlocks only the bids of its own auction", Secret, "delivery/block.go",
+		"bid.Key == b.Key && ", "",
+	},
+	{
+		"only a broadcast is proof", Secret, "delivery/submit.go",
+		"	if known {", "	if known || verdict == auction.Unproven {",
+	},
+	{
+		"a rejection waits for news of a publication", Truthful, "delivery/publish.go",
+		"rejectAfter = time.Second", "rejectAfter = 0",
+	},
+	{
+		"blame needs a quorum", Blameless, "delivery/publish.go",
+		"if d.Roster.IsQuorum(p.blames) {", "if p.gravest == auction.InvalidPayload {",
+	},
+	{
+		"the record is the bid that was served", Recorded, "delivery/record.go",
+		"return cmp.Or(served, best)", "return cmp.Or(best, served)",
+	},
+	{
+		"a silent relay may have served the best bid", Recorded, "delivery/record.go",
+		"s.question.Slot < d.window.Oldest():\n\t\treturn best", "s.question.Slot < d.window.Oldest():\n\t\treturn cmp.Or(served, s.bids[len(s.bids)-1])",
 	},
 }

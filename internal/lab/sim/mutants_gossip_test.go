@@ -34,7 +34,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"recovery restores claims", OneBlock, "node/gossip.go",
-		"n.mergeClaim(claimed)", "_ = claimed",
+		"n.delivery.MergeClaim(claimed)", "_ = claimed",
 	},
 	{
 		"gossip carries the pact", Fresh, "node/gossip.go",

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -11,14 +12,25 @@ import (
 
 // block is a signed block, and what has truly become of it.
 type block struct {
-	node.SignedBlock
-	bid *bid
+	delivery.SignedBlock
+	Slot auction.Slot
+	bid  *bid
 	// invalid is set if beacon nodes will reject it.
 	invalid bool
+	// badPayload is set if they will blame its payload.
+	badPayload bool
 	// unserved is set if no relay gave the proposer this bid, which may never have been stored.
 	unserved    bool
 	firstSentAt time.Duration
 	broadcast   bool
+	// publisher is the run whose beacon node first broadcast it.
+	publisher   *process
+	broadcastAt time.Duration
+	// importTime is how long other nodes then refuse it, and unprovable is set if they never vouch for it.
+	importTime time.Duration
+	unprovable bool
+	// blamedBy lists the relays whose nodes have blamed its payload.
+	blamedBy []*relay
 	// publications counts the times that it went to a beacon node.
 	publications int
 }
@@ -81,6 +93,9 @@ func (w *world) propose(slot auction.Slot) {
 		served := w.ledger.find(a.Bid)
 		w.count("proposer " + string(does))
 		w.logf("the proposer takes %v from %v, and %s", served, r, does)
+		if w.chance(0.2) {
+			w.rebidAtRandom(served)
+		}
 		w.reach(moment{kind: headerServed, relay: r, bid: served})
 		w.after(w.between(2*ms, 50*ms), func() { w.signAndSend(served, does) })
 	})
@@ -88,6 +103,9 @@ func (w *world) propose(slot auction.Slot) {
 
 func (w *world) signAndSend(served *bid, does mischief) {
 	signed, wait := w.sign(served), time.Duration(0)
+	if w.chance(0.3) {
+		signed.importTime, signed.unprovable = w.upTo(700*ms), w.chance(0.3)
+	}
 	switch does {
 	case honest:
 	case signsTwice:
@@ -98,9 +116,9 @@ func (w *world) signAndSend(served *bid, does mischief) {
 		w.playBothSides(signed, w.sign(served))
 		return
 	case signsInvalid:
-		signed.invalid = true
+		signed.invalid, signed.badPayload = true, w.chance(0.5)
 	case altersHeader:
-		signed.Seal = auction.Hash{}
+		*pick(w.dice, &signed.Seal, &signed.Key.Attributes) = auction.Hash{}
 	case inventsBlock:
 		signed.BlockHash = auction.Hash{}
 	case sendsLate:
@@ -113,8 +131,8 @@ func (w *world) lateAt(slot auction.Slot) time.Duration { return w.slotStart(slo
 
 func (w *world) sign(b *bid) *block {
 	root := hashOf(len(w.ledger.blocks) + 1)
-	signed := &block{bid: b, firstSentAt: never}
-	signed.SignedBlock = node.SignedBlock{Slot: b.Key.Slot, BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
+	signed := &block{Slot: b.Key.Slot, bid: b, firstSentAt: never}
+	signed.SignedBlock = delivery.SignedBlock{Key: b.Key, BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
 	w.ledger.blocks[root] = signed
 	w.ledger.signed[signed.Slot]++
 	return signed
@@ -127,8 +145,8 @@ func (w *world) scatter(signed *block, wait time.Duration) {
 	}
 }
 
-// delivery is one request to unblind a block.
-type delivery struct {
+// attempt is one request to unblind a block.
+type attempt struct {
 	*block
 	process *process
 	sentAt  time.Duration
@@ -137,8 +155,8 @@ type delivery struct {
 	answer  *host.Answer
 }
 
-func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
-	d := &delivery{block: signed, process: r.process, sentAt: w.now}
+func (w *world) deliver(signed *block, r *relay, reveal bool) *attempt {
+	d := &attempt{block: signed, process: r.process, sentAt: w.now}
 	d.holders = only(w.list(func(r *relay) bool { return r.disk.holds(signed.bid) })...)
 	if !r.up() {
 		return d
@@ -150,6 +168,7 @@ func (w *world) deliver(signed *block, r *relay, reveal bool) *delivery {
 		w.logf("%v answers block %d: %v", p, numberOf(signed.Root), w.outcome(a))
 		d.answer = &a
 		w.checkDeliveryAnswer(d, a)
+		w.checkRejection(d, a.Refusal)
 	}}
 	p.ask(sender, func(request host.RequestID) node.Event {
 		return node.Deliver{Request: request, Block: signed.SignedBlock, Reveal: reveal, Transit: 0}

@@ -26,13 +26,13 @@ func (s story) rejectAt(g group) {
 	}
 }
 
-func (s story) awaitDelivery(d *delivery) {
+func (s story) awaitDelivery(d *attempt) {
 	s.runFor(deliveryLimit)
 	require.NotNil(s.t, d.answer)
 	require.Nil(s.t, d.answer.Refusal)
 }
 
-func (s story) awaitRejection(d *delivery) {
+func (s story) awaitRejection(d *attempt) {
 	s.runWhile(func() bool { return d.answer == nil })
 	require.NotNil(s.t, d.answer.Refusal)
 	require.Equal(s.t, auction.BlockRejected, d.answer.Refusal.Code)
@@ -45,7 +45,7 @@ func TestRequestsForARejectedBlockShareItsPublications(t *testing.T) {
 		signed := s.blockToSend()
 		signed.invalid = true
 		for range tries {
-			var sent []*delivery
+			var sent []*attempt
 			for _, r := range s.relays {
 				sent = append(sent, s.deliver(signed, r, true))
 			}

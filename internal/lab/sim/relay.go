@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -197,10 +198,14 @@ func (p *process) perform(effect host.Effect) {
 		p.saveRosters(e)
 	case membership.Changed:
 		p.noteTerms(e.Epochs)
-	case node.Lookup:
+	case delivery.Lookup:
 		p.lookUp(e)
-	case node.Publish:
+	case delivery.Publish:
 		p.publish(e)
+	case delivery.Delivered:
+		p.world.checkRecord(p, e.Bid)
+	case delivery.InvalidPayload:
+		p.world.checkBlame(p, e.Bid)
 	case node.Validate:
 		p.validate(e.Request)
 	case host.Answer:

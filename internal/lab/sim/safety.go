@@ -64,6 +64,7 @@ type ledger struct {
 	blocks   map[auction.Hash]*block
 	signed   map[auction.Slot]int
 	released map[auction.Slot]*block
+	recorded []*bid
 
 	// onLeading, if set, hears of each change in what a relay would serve.
 	onLeading func(*process, *bid)
@@ -279,7 +280,7 @@ func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
 	w.ledger.released[signed.Slot] = signed
 	w.reach(moment{kind: blockReleased, relay: p.relay, slot: signed.Slot})
 	switch {
-	case payload.Seal != signed.Seal || payload.Rank.BlockHash != signed.BlockHash:
+	case payload.Key != signed.Key || payload.Seal != signed.Seal || payload.Rank.BlockHash != signed.BlockHash:
 		w.violate(Secret, "%v released %v for a block that does not match it", p, w.ledger.find(payload))
 	case !w.keepsTimeSince(signed.firstSentAt):
 	case w.now < w.slotStart(signed.Slot)-w.clockError():
@@ -297,7 +298,7 @@ func (w *world) clockError() time.Duration {
 	return delayedClockError
 }
 
-func (w *world) checkDeliveryAnswer(d *delivery, a host.Answer) {
+func (w *world) checkDeliveryAnswer(d *attempt, a host.Answer) {
 	p := d.process
 	switch {
 	case a.Refusal == nil && !d.broadcast:
@@ -307,7 +308,7 @@ func (w *world) checkDeliveryAnswer(d *delivery, a host.Answer) {
 	case a.Refusal == nil:
 	case a.Refusal.Code == auction.Equivocation && w.ledger.signed[d.Slot] < 2:
 		w.violate(Truthful, "%v accused an honest proposer of equivocation", p)
-	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal:
+	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal && d.Key == d.bid.Key:
 		w.violate(Truthful, "%v found a mismatch in a faithful block", p)
 	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && !d.unserved && w.survives(d.bid, d.holders):
 		w.violate(Denied, "%v said that nobody holds %v, which it was served", p, d.bid)

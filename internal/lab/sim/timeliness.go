@@ -36,7 +36,7 @@ func (w *world) voting(slot auction.Slot) group {
 }
 
 // expectDelivery demands the payload in a second, if the promise applies until then.
-func (w *world) expectDelivery(d *delivery) {
+func (w *world) expectDelivery(d *attempt) {
 	voting := w.voting(d.Slot)
 	w.at(max(w.now, w.slotStart(d.Slot))+deliveryLimit, func() {
 		if !w.owesDelivery(d, voting) {
@@ -54,15 +54,18 @@ func (w *world) expectDelivery(d *delivery) {
 	})
 }
 
-func (w *world) owesDelivery(d *delivery, voting group) bool {
+func (w *world) owesDelivery(d *attempt, voting group) bool {
 	r, since := d.process.relay, d.sentAt
-	faithful := !d.invalid && d.Seal == d.bid.Seal && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
+	faithful := !d.invalid && d.Seal == d.bid.Seal && d.Key == d.bid.Key && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
 	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.keepsTimeSince(since)
 	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing {
 		return false
 	}
 	side := w.side(r, since)
 	if !side(r) || !w.isQuorum(func(v *relay) bool { return side(v) && voting(v) }) {
+		return false
+	}
+	if !w.provable(d) {
 		return false
 	}
 	// A bid's holders are a quorum, so any quorum whose disks are intact has a copy.

@@ -1,0 +1,155 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+)
+
+const (
+	// headStart is how long a published block travels before the proposer sees
+	// its payload, and could race it with a second block.
+	headStart = 400 * time.Millisecond
+	// A distant proposer gets a shorter one, so that the payload can arrive by
+	// arriveBy. But it can feign distance, so it always gives minHeadStart.
+	minHeadStart = 100 * time.Millisecond
+	arriveBy     = time.Second
+	// revealBy ends any head start, when publishing was slow.
+	revealBy = 700 * time.Millisecond
+	// deliveryLimit is how long a block is tried once its slot has started.
+	deliveryLimit = 3 * time.Second
+	// Only a slot's own proposer can make new blocks, so these bounds starve nobody else.
+	maxBlocksPerSlot    = 8
+	maxRequestsPerBlock = 256
+)
+
+var (
+	mismatch    = auction.Refuse(auction.BlockMismatch, "the signed block does not match the bid's parent, header, commitments and execution requests")
+	undelivered = auction.Refuse(auction.Unavailable, "the block could not be claimed and shown to be published in time")
+	otherRoster = auction.Refuse(auction.Unavailable, "this slot belongs to another roster")
+	manyBlocks  = auction.Refuse(auction.Overloaded, "too many signed blocks are waiting for this slot")
+)
+
+// SignedBlock is a blinded block that bears the signature of its auction's proposer.
+type SignedBlock struct {
+	// Key is the auction whose attributes the block has, its beacon parent and proposer among them.
+	Key       auction.Key
+	BlockHash auction.Hash
+	Seal      auction.Hash
+	// Root identifies the beacon block. Two blocks may wrap the same payload.
+	Root auction.Hash
+	// Bytes is the block itself, for Publish.
+	Bytes []byte
+}
+
+// unlocks reports whether the block may have a bid's payload.
+func (b *SignedBlock) unlocks(bid *auction.Bid) bool {
+	return bid.Key == b.Key && bid.Rank.BlockHash == b.BlockHash && bid.Seal == b.Seal
+}
+
+// block is a signed block on its way to being published.
+type block struct {
+	SignedBlock
+	requests []request
+	giveUpAt time.Duration
+
+	search      *search
+	fetch       fetch
+	ballot      ballot
+	publication publication
+}
+
+type request struct {
+	id     host.RequestID
+	reveal bool
+	// at is when the request came or its slot starts, whichever is later.
+	at      time.Duration
+	transit time.Duration
+}
+
+// revealAt returns when the head start of a block published at a time ends.
+func (r request) revealAt(published time.Duration) time.Duration {
+	spare := r.at + arriveBy - r.transit - published
+	return min(published+min(max(spare, minHeadStart), headStart), r.at+revealBy)
+}
+
+// Deliver publishes a signed block. If the answer is to reveal the payload, it
+// waits until the block has had a head start, allowing transit for the answer's journey.
+func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, transit time.Duration) {
+	slot := signed.Key.Slot
+	r := request{id: id, reveal: reveal, at: d.Now + min(max(d.untilStart(slot), 0), 2*d.SlotDuration), transit: transit}
+	var same *block
+	rivals := 0
+	for _, b := range d.blocks {
+		if b.Root == signed.Root && b.Key == signed.Key {
+			same = b
+		} else if b.Key.Slot == slot {
+			rivals++
+		}
+	}
+	switch {
+	case slot < d.window.Oldest():
+		d.Refuse(id, signedLate)
+	case d.node.Inherited(slot):
+		d.Refuse(id, otherRoster)
+	case same != nil && len(same.requests) < maxRequestsPerBlock:
+		same.requests = append(same.requests, r)
+	case same != nil || rivals >= maxBlocksPerSlot:
+		d.Refuse(id, manyBlocks)
+	default:
+		d.blocks = append(d.blocks, &block{
+			SignedBlock: signed, requests: []request{r}, giveUpAt: r.at + deliveryLimit,
+			search: d.newSearch(slot, signed.BlockHash, signed.unlocks), ballot: d.newBallot(signed),
+		})
+	}
+	d.Tick()
+}
+
+func (d *Deliverer) untilStart(slot auction.Slot) time.Duration {
+	return d.SlotStart(slot) - d.NetworkTime
+}
+
+func (d *Deliverer) advanceBlock(b *block) (finished bool) {
+	refusal := d.release(b)
+	b.requests = slices.DeleteFunc(b.requests, func(r request) bool {
+		switch p := &b.publication; {
+		case refusal != nil:
+			d.Refuse(r.id, refusal)
+		case p.done && (!r.reveal || d.Due(r.revealAt(p.doneAt))):
+			d.Emit(host.Answer{Request: r.id, Bid: b.fetch.bid})
+		default:
+			return false
+		}
+		return true
+	})
+	return len(b.requests) == 0
+}
+
+// release takes a block toward being published, or says why it will not be.
+func (d *Deliverer) release(b *block) *auction.Refusal {
+	if b.publication.done {
+		return nil
+	}
+	s := b.search
+	if b.fetch.bid == nil {
+		d.askVoters(s, s.denies)
+		d.fetchPayload(&b.fetch, s, b.unlocks)
+	}
+	switch {
+	case d.Due(b.giveUpAt):
+		return undelivered
+	case len(s.bids) == 0 && s.others && d.Roster.IsQuorum(s.replied):
+		return mismatch
+	case len(s.bids) == 0 && !s.others && d.deniedByAll(s) && d.Roster.IsQuorum(s.sure):
+		return unknownBid
+	case len(s.bids) == 0:
+		return nil // claiming now would let a block that another relay won close this auction
+	}
+	claimed, refusal := d.claimSlot(b)
+	if claimed && b.fetch.bid != nil && d.Due(d.Now+d.untilStart(b.Key.Slot)) {
+		return d.publish(b)
+	}
+	return refusal
+}

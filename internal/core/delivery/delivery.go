@@ -1,0 +1,121 @@
+// Package delivery turns a proposer's signed block into a published one, and reads saved bids back.
+//
+// A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
+// claimed from a quorum (claim.go) while the payload is fetched (fetch.go). Beacon nodes publish
+// the block (publish.go, submit.go). The proposer is answered, and the bid recorded (record.go).
+package delivery
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+// Node is what delivery needs of the other parts.
+type Node interface {
+	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
+	Vote(auction.Slot) bool
+	// Witnessed reports whether this voter still has every copy that it took in a slot.
+	Witnessed(auction.Slot) bool
+	// Inherited reports whether a slot belongs to an earlier roster, and Fenced whether it may belong to a later one.
+	Inherited(auction.Slot) bool
+	Fenced(auction.Slot) bool
+	// FeedConnected reports whether one of this relay's beacon nodes is up.
+	FeedConnected() bool
+}
+
+// Deliverer is one relay's part in delivery: for its own clients, and as its peers' voter, holder and publisher.
+type Deliverer struct {
+	*host.Host
+	window    *window.Window
+	node      Node
+	startedAt time.Duration
+
+	slots map[auction.Slot]*slotState
+
+	blocks      []*block
+	readBacks   []*readBack
+	recordings  []*recording
+	submissions []*submission
+}
+
+// slotState is what a relay remembers of a slot while that is in the window.
+type slotState struct {
+	claim claim
+	// served has the bids whose headers were given out here, by block hash.
+	served map[auction.Hash][]auction.Hash
+	// recorded is set once this relay has set about recording the published block's bid.
+	recorded bool
+}
+
+// New returns a Deliverer that remembers nothing.
+func New(h *host.Host, w *window.Window, node Node) *Deliverer {
+	return &Deliverer{Host: h, window: w, node: node, startedAt: h.Now, slots: map[auction.Slot]*slotState{}}
+}
+
+// slot returns a slot's state for changing. Changes to a slot that has left the window are lost.
+func (d *Deliverer) slot(slot auction.Slot) *slotState {
+	s := d.slots[slot]
+	if s == nil {
+		s = &slotState{served: map[auction.Hash][]auction.Hash{}}
+		if slot >= d.window.Oldest() {
+			d.slots[slot] = s
+		}
+	}
+	return s
+}
+
+// Forget drops the slots that have left the window.
+func (d *Deliverer) Forget() {
+	maps.DeleteFunc(d.slots, func(slot auction.Slot, _ *slotState) bool { return slot < d.window.Oldest() })
+}
+
+// Tasks counts the work in hand.
+func (d *Deliverer) Tasks() int {
+	return len(d.blocks) + len(d.readBacks) + len(d.recordings) + len(d.submissions)
+}
+
+// Tick takes every task as far as it can go. Each event that bears on one ends with it.
+func (d *Deliverer) Tick() {
+	d.blocks = slices.DeleteFunc(d.blocks, d.advanceBlock)
+	d.readBacks = slices.DeleteFunc(d.readBacks, d.advanceReadBack)
+	d.recordings = slices.DeleteFunc(d.recordings, d.advanceRecording)
+	d.submissions = slices.DeleteFunc(d.submissions, d.advanceSubmission)
+}
+
+// Receive handles a peer's message, if it is one of delivery's.
+func (d *Deliverer) Receive(from host.Route, m message.Message) {
+	switch m := m.(type) {
+	case *message.Locate:
+		d.Emit(Lookup{Locate: *m, asker: from})
+	case *message.Fetch:
+		d.SendPayload(from, m.Ref, &message.Fetched{}, host.Urgent)
+	case *message.Claim:
+		d.onClaim(from, m)
+	case *message.Located:
+		d.onLocated(from, m)
+		d.Tick()
+	case *message.ClaimVote:
+		d.onClaimVote(from.Peer, m)
+		d.Tick()
+	case *message.Published:
+		d.onPublished(from.Peer, m)
+		d.Tick()
+	}
+}
+
+// ReceivePayload handles a message that came with a bid's payload, if it is one of delivery's.
+func (d *Deliverer) ReceivePayload(from host.Route, m message.Message, bid *auction.Bid) {
+	switch m := m.(type) {
+	case *message.Fetched:
+		d.onFetched(bid)
+		d.Tick()
+	case *message.PublishFor:
+		d.submit(from, Publish{Bid: bid, Root: m.Root, Block: m.Block})
+	}
+}

@@ -1,0 +1,199 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	ms           = time.Millisecond
+	slotDuration = 12 * time.Second
+)
+
+var key = auction.Key{Slot: 2, Attributes: auction.Hash{1}}
+
+// bidOf returns a bid for the one block that these tests have.
+func bidOf(wei byte) *auction.Bid {
+	return &auction.Bid{ID: auction.Hash{wei}, Key: key, Rank: auction.Rank{Value: auction.Wei(uint64(wei))}}
+}
+
+// soundNode may always vote.
+type soundNode struct{}
+
+func (soundNode) Vote(auction.Slot) bool      { return true }
+func (soundNode) Witnessed(auction.Slot) bool { return true }
+func (soundNode) Inherited(auction.Slot) bool { return false }
+func (soundNode) Fenced(auction.Slot) bool    { return false }
+func (soundNode) FeedConnected() bool         { return true }
+
+// bench is one follower as its slot starts. The test plays every other relay.
+type bench struct {
+	*Deliverer
+	effects []host.Effect
+}
+
+func newBench() *bench {
+	members := []roster.Member{{ID: 9}}
+	for id := range roster.RelayID(9) {
+		members = append(members, roster.Member{ID: id, Region: roster.Region(id / 3), Voter: true})
+	}
+	r, err := roster.New(members)
+	if err != nil {
+		panic(err)
+	}
+	h := host.New(r, r.Followers(0)[0], slotDuration, 1, 0)
+	b := &bench{Deliverer: New(h, window.New(h, func() {}), soundNode{})}
+	b.Now = b.SlotStart(key.Slot)
+	return b
+}
+
+func (b *bench) step(event func()) {
+	b.Begin(b.Now, b.Now, b.Now)
+	event()
+	b.effects = append(b.effects, b.Finish(b.Receive)...)
+}
+
+func (b *bench) runFor(span time.Duration) {
+	end := b.Now + span
+	for b.NextWake() <= end {
+		b.Now = max(b.Now, b.NextWake())
+		b.step(func() { b.Woke(); b.Tick() })
+	}
+	b.Now = end
+}
+
+func (b *bench) fromVoters(m message.Message) {
+	for _, id := range b.Roster.AllVoters() {
+		b.step(func() { b.Receive(host.Direct(id), m) })
+	}
+}
+
+func (b *bench) votersHold(reply message.Located, bids ...*auction.Bid) {
+	reply.Locate = *sent[*message.Locate](b)[0]
+	for _, bid := range bids {
+		reply.OnDisk = append(reply.OnDisk, *bid)
+	}
+	b.fromVoters(&reply)
+}
+
+// claimAndFetch brings a signed block to the point of being published.
+func (b *bench) claimAndFetch(bid *auction.Bid) Publish {
+	signed := SignedBlock{Key: key, Root: auction.Hash{9}}
+	b.step(func() { b.Deliver(1, signed, true, 0) })
+	b.votersHold(message.Located{Remembers: true}, bid)
+	b.fromVoters(&message.ClaimVote{Asked: b.Stamp(), Claimed: message.Claimed{Slot: key.Slot, Roots: []auction.Hash{signed.Root}}})
+	b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bid) })
+	return emitted[Publish](b)[0]
+}
+
+func emitted[E any](b *bench) (found []E) {
+	for _, effect := range b.effects {
+		if e, ok := effect.(E); ok {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func sent[M message.Message](b *bench) (found []M) {
+	for _, send := range emitted[host.Send](b) {
+		if m, ok := send.Message.(M); ok {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+func TestTheHeadStartLeavesTimeForTheReply(t *testing.T) {
+	for name, c := range map[string]struct{ published, transit, want time.Duration }{
+		"nearby":            {100 * ms, 10 * ms, 500 * ms},
+		"a region away":     {100 * ms, 600 * ms, 400 * ms},
+		"feigning distance": {100 * ms, time.Hour, 200 * ms},
+		"published slowly":  {650 * ms, 600 * ms, 700 * ms},
+	} {
+		r := request{at: time.Minute, transit: c.transit}
+		require.Equal(t, r.at+c.want, r.revealAt(r.at+c.published), name)
+	}
+}
+
+func TestABlockOfOtherAttributesClaimsNothing(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.Deliver(1, SignedBlock{Key: key.Bare()}, true, 0) })
+	b.votersHold(message.Located{}, bidOf(1))
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: mismatch}}, emitted[host.Answer](b))
+	require.Empty(t, sent[*message.Claim](b))
+	require.Empty(t, sent[*message.Fetch](b))
+}
+
+func TestVerdicts(t *testing.T) {
+	for verdict, want := range map[auction.Verdict]struct {
+		code   auction.Code
+		blames int
+	}{
+		auction.Unreachable:    {auction.Unavailable, 0},
+		auction.Unproven:       {auction.Unavailable, 0},
+		auction.Rejected:       {auction.BlockRejected, 0},
+		auction.InvalidPayload: {auction.BlockRejected, 1},
+	} {
+		b := newBench()
+		job := b.claimAndFetch(bidOf(1))
+		b.step(func() { b.Published(job, verdict, "") })
+		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
+		b.runFor(deliveryLimit)
+		require.Equal(t, want.code, emitted[host.Answer](b)[0].Refusal.Code)
+		require.Len(t, emitted[InvalidPayload](b), want.blames)
+		require.Empty(t, emitted[Delivered](b))
+	}
+}
+
+func TestNewsOfAPublicationOutranksAQuorumsRejection(t *testing.T) {
+	b := newBench()
+	job := b.claimAndFetch(bidOf(1))
+	b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: auction.Rejected})
+	b.runFor(rejectAfter - ms)
+	b.step(func() {
+		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{job.Root}, Published: true})
+	})
+	b.runFor(ms)
+	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
+	require.Equal(t, []Delivered{{bidOf(1)}}, emitted[Delivered](b))
+}
+
+func TestClaimsMergeInAnyOrder(t *testing.T) {
+	one, other := message.Claimed{Roots: []auction.Hash{{1}}}, message.Claimed{Roots: []auction.Hash{{2}}}
+	published := message.Claimed{Roots: one.Roots, Published: true}
+	for _, order := range [][]message.Claimed{{one, other, published}, {other, published, one}, {published, one, other}} {
+		b := newBench()
+		for _, claim := range order {
+			b.MergeClaim(claim)
+		}
+		require.Equal(t, []message.Claimed{published}, b.Claims())
+	}
+}
+
+func TestAReadBackIsTheDeliveredBidOrElseTheBest(t *testing.T) {
+	for delivered, want := range map[auction.Hash]*auction.Bid{{}: bidOf(3), bidOf(2).ID: bidOf(2)} {
+		b := newBench()
+		b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}) })
+		b.votersHold(message.Located{Delivered: delivered}, bidOf(1), bidOf(3), bidOf(2))
+		require.Equal(t, []*message.Fetch{{Ref: want.Ref()}}, sent[*message.Fetch](b))
+	}
+}
+
+func TestASlowReadBackAsksFewHolders(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}) })
+	b.votersHold(message.Located{}, bidOf(1))
+	b.runFor(readBackLimit)
+	require.GreaterOrEqual(t, len(sent[*message.Fetch](b)), 3, "a holder may be dead")
+	require.LessOrEqual(t, len(sent[*message.Fetch](b)), 6, "each sends the whole payload")
+	require.Zero(t, b.Tasks())
+}

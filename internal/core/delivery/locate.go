@@ -1,0 +1,161 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const locateRetry = 200 * time.Millisecond
+
+var unknownBid = auction.Refuse(auction.UnknownBid, "no relay holds a bid for this block")
+
+// search gathers what relays know of the bids for one block. There can be several, at different
+// values or from different builders, and a served one need never have come to this relay.
+type search struct {
+	question  message.Locate
+	wants     func(*auction.Bid) bool
+	rounds    int
+	nextRound time.Duration
+
+	// bids are the wanted ones, best first, and others is set if any that is not wanted has turned up.
+	bids   []*auction.Bid
+	others bool
+	// hints are the copies that gossip has named, and copies those that their holders have confirmed.
+	hints, copies []replica
+	replies       map[roster.RelayID]*message.Located
+}
+
+// replica is a bid on one relay's disk.
+type replica struct {
+	holder host.Route
+	bid    *auction.Bid
+}
+
+func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, wants func(*auction.Bid) bool) *search {
+	s := &search{
+		question: message.Locate{Asked: d.Stamp(), Slot: slot, BlockHash: blockHash},
+		wants:    wants, nextRound: d.Now, replies: map[roster.RelayID]*message.Located{},
+	}
+	for _, r := range d.window.RecordsOf(slot, blockHash) {
+		bid := s.add(r.Bid)
+		if bid == nil {
+			continue
+		}
+		for _, id := range r.Holders {
+			if id == d.Self.ID || d.Peers.Able(id, message.Answers, d.Now) {
+				s.hints = append(s.hints, replica{host.Direct(id), bid})
+			}
+		}
+	}
+	return s
+}
+
+// add files a bid, and returns the search's one copy of it. It returns nil for a bid that is not wanted.
+func (s *search) add(bid *auction.Bid) *auction.Bid {
+	if !s.wants(bid) {
+		s.others = true
+		return nil
+	}
+	at, known := slices.BinarySearchFunc(s.bids, bid, func(a, b *auction.Bid) int {
+		return cmp.Or(b.Rank.Compare(&a.Rank), b.ID.Compare(a.ID))
+	})
+	if !known {
+		s.bids = slices.Insert(s.bids, at, bid)
+	}
+	return s.bids[at]
+}
+
+// best returns the best bid that passes a test, or nil.
+func (s *search) best(passes func(*auction.Bid) bool) *auction.Bid {
+	if at := slices.IndexFunc(s.bids, passes); at >= 0 {
+		return s.bids[at]
+	}
+	return nil
+}
+
+// anyReply reports whether some relay's reply passes a test.
+func (s *search) anyReply(passes func(*message.Located) bool) bool {
+	for _, reply := range s.replies {
+		if passes(reply) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *search) replied(id roster.RelayID) bool   { return s.replies[id] != nil }
+func (s *search) sure(id roster.RelayID) bool      { return s.replied(id) && s.replies[id].Sure }
+func (s *search) remembers(id roster.RelayID) bool { return s.replied(id) && s.replies[id].Remembers }
+
+// denies reports whether a voter is sure that it has no wanted bid, while none is known.
+func (s *search) denies(id roster.RelayID) bool { return len(s.bids) == 0 && s.sure(id) }
+
+// askVoters puts the question, as each round falls due, to the voters that have not settled it.
+func (d *Deliverer) askVoters(s *search, settled func(roster.RelayID) bool) (asked bool) {
+	if !d.Due(s.nextRound) {
+		return false
+	}
+	d.Canvass(&s.question, settled, s.rounds > 0)
+	s.rounds, s.nextRound = s.rounds+1, d.After(locateRetry)
+	return true
+}
+
+// deniedByAll reports whether the replies rule out a stored bid. It has a holder in every
+// quorum, but lost disks can leave its last copy anywhere, so every voter must deny it.
+func (d *Deliverer) deniedByAll(s *search) bool {
+	silent := slices.ContainsFunc(d.Roster.AllVoters(), func(id roster.RelayID) bool { return !s.replied(id) })
+	return len(s.bids) == 0 && !silent && !d.node.Fenced(s.question.Slot)
+}
+
+// LookedUp reports the bids that a Lookup found on disk, and the one recorded as delivered, if any.
+func (d *Deliverer) LookedUp(lookup Lookup, onDisk []*auction.Bid, delivered auction.Hash) {
+	slot := lookup.Slot
+	reply := &message.Located{Locate: lookup.Locate, Delivered: delivered, Sure: d.node.Witnessed(slot)}
+	// Bidding for a slot starts during the one before.
+	reply.Remembers = slot >= d.window.Oldest() && d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)
+	if s := d.slots[slot]; s != nil {
+		reply.Served = s.served[lookup.BlockHash]
+	}
+	for _, bid := range onDisk {
+		reply.OnDisk = append(reply.OnDisk, *bid)
+	}
+	for _, r := range d.window.RecordsOf(slot, lookup.BlockHash) {
+		if !slices.ContainsFunc(onDisk, func(held *auction.Bid) bool { return held.ID == r.Bid.ID }) {
+			reply.HeardOf = append(reply.HeardOf, *r.Bid)
+		}
+	}
+	d.Send(lookup.asker, reply)
+}
+
+func (d *Deliverer) onLocated(from host.Route, reply *message.Located) {
+	for _, b := range d.blocks {
+		b.search.take(from, reply)
+	}
+	for _, r := range d.readBacks {
+		r.search.take(from, reply)
+	}
+	for _, r := range d.recordings {
+		r.search.take(from, reply)
+	}
+}
+
+func (s *search) take(from host.Route, reply *message.Located) {
+	if reply.Locate != s.question {
+		return
+	}
+	s.replies[from.Peer] = reply
+	for i := range reply.HeardOf {
+		s.add(&reply.HeardOf[i])
+	}
+	for i := range reply.OnDisk {
+		if held := (replica{from, s.add(&reply.OnDisk[i])}); held.bid != nil && !slices.Contains(s.copies, held) {
+			s.copies = append(s.copies, held)
+		}
+	}
+}

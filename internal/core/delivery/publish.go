@@ -1,0 +1,143 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// publishPatience is how long beacon nodes have before more are tried.
+	publishPatience = 250 * time.Millisecond
+	// rejectAfter is how long a block is tried whatever the verdicts. Nodes refuse a block while
+	// they import another relay's copy, and in this time that ends or the relay's news comes.
+	rejectAfter = time.Second
+)
+
+// publication gets a claimed block broadcast. This relay's own beacon nodes go
+// first. If they are slow, down, or reject it, perhaps because they lag, a peer
+// in each region tries its own. Those may lag too, so it takes a quorum to refuse.
+type publication struct {
+	rounds               int
+	startedAt, nextRound time.Duration
+	// verdicts has what each relay's beacon nodes last said.
+	verdicts map[roster.RelayID]auction.Verdict
+	// gravest is the worst that a peer's nodes have said of the block, and reason gives some node's words.
+	gravest auction.Verdict
+	reason  string
+	// awaited lists the relays that have yet to answer.
+	awaited []roster.RelayID
+
+	done   bool
+	doneAt time.Duration
+}
+
+func (p *publication) blames(id roster.RelayID) bool { return p.verdicts[id] == auction.InvalidPayload }
+
+func (p *publication) rejects(id roster.RelayID) bool {
+	return p.verdicts[id] == auction.Rejected || p.blames(id)
+}
+
+// publish tries beacon nodes until one has broadcast the block, or a quorum's have rejected it.
+func (d *Deliverer) publish(b *block) *auction.Refusal {
+	host.Assert(b.unlocks(b.fetch.bid), "a payload is released only to its own signed block")
+	p, claim := &b.publication, d.claimOf(b.Key.Slot)
+	if p.rounds == 0 {
+		// Even a published block goes to this relay's nodes, from which it spreads the faster.
+		p.startedAt, p.verdicts = d.Now, map[roster.RelayID]auction.Verdict{}
+		d.startRound(b)
+	}
+	if claim.isPublished(b.Root) {
+		p.done, p.doneAt = true, claim.publishedAt
+		d.record(b.fetch.bid, b.search)
+		return nil
+	}
+	rejected := d.Roster.IsQuorum(p.rejects)
+	if rejected {
+		p.nextRound = max(p.nextRound, p.startedAt+rejectAfter-publishPatience) // one last look
+	}
+	roundOver := d.Due(p.nextRound)
+	if rejected && d.Due(p.startedAt+rejectAfter) && (roundOver || len(p.awaited) == 0) {
+		if d.Roster.IsQuorum(p.blames) {
+			for _, bid := range b.search.bids {
+				d.Emit(InvalidPayload{Bid: bid, Detail: p.reason})
+			}
+		}
+		return auction.Refuse(auction.BlockRejected, "beacon nodes rejected the block: %s", p.reason)
+	}
+	if roundOver {
+		d.startRound(b)
+	}
+	return nil
+}
+
+func (d *Deliverer) startRound(b *block) {
+	p := &b.publication
+	p.rounds, p.nextRound = p.rounds+1, d.After(publishPatience)
+	if !slices.Contains(p.awaited, d.Self.ID) {
+		p.awaited = append(p.awaited, d.Self.ID)
+		d.submit(host.Direct(d.Self.ID), Publish{Bid: b.fetch.bid, Root: b.Root, Block: b.Bytes})
+	}
+	needsPeers := p.rounds > 1 || !d.node.FeedConnected() || d.submissionOf(b.Root).rejected
+	if needsPeers && !d.claimOf(b.Key.Slot).published {
+		for _, region := range d.Peers.Nearest(d.Now) {
+			d.askRegion(b, region)
+		}
+	}
+}
+
+// askRegion asks the next of a region's voters. Once a peer has rejected the block it asks enough to
+// make a majority. If the payload is in doubt it asks all, since not every client names the fault.
+func (d *Deliverer) askRegion(b *block, region roster.Region) {
+	p, voters := &b.publication, d.Roster.Voters(region)
+	able := slices.DeleteFunc(slices.Clone(voters), func(id roster.RelayID) bool {
+		return id == d.Self.ID || p.rejects(id) || !d.Peers.Able(id, message.Publishes, d.Now)
+	})
+	wanted := 1
+	switch p.gravest {
+	case auction.Rejected:
+		wanted = len(voters)/2 + 1 - d.Roster.Count(region, p.rejects)
+	case auction.InvalidPayload:
+		wanted = len(voters)
+	}
+	for i := range min(wanted, len(able)) {
+		publisher := host.Direct(able[(p.rounds+i)%len(able)])
+		if p.rounds > 3 && p.rounds%2 == 0 {
+			publisher = d.Detour(publisher.Peer)
+		}
+		p.awaited = append(p.awaited, publisher.Peer)
+		d.SendPayload(publisher, b.fetch.bid.Ref(), &message.PublishFor{Root: b.Root, Block: b.Bytes}, host.Urgent)
+	}
+}
+
+func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
+	if m.Verdict == auction.Broadcast {
+		d.MergeClaim(message.Claimed{Slot: m.Slot, Roots: []auction.Hash{m.Root}, Published: true})
+		return
+	}
+	for _, b := range d.blocks {
+		if b.Root == m.Root && b.publication.rounds > 0 {
+			d.takeVerdict(&b.publication, from, m)
+		}
+	}
+}
+
+func (d *Deliverer) takeVerdict(p *publication, from roster.RelayID, m *message.Published) {
+	p.awaited = slices.DeleteFunc(p.awaited, func(id roster.RelayID) bool { return id == from })
+	if m.Verdict != auction.Unreachable && !p.blames(from) {
+		p.verdicts[from] = m.Verdict
+	}
+	if p.rejects(from) && m.Verdict >= p.gravest && m.Verdict == p.verdicts[from] {
+		p.reason = m.Detail
+		if from != d.Self.ID && m.Verdict > p.gravest {
+			p.gravest, p.nextRound = m.Verdict, d.Now
+		}
+	}
+	if p.rounds == 1 && from == d.Self.ID && d.node.FeedConnected() {
+		p.nextRound = d.Now
+	}
+}

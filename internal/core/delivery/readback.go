@@ -1,0 +1,89 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+const (
+	readBackLimit = 3 * time.Second
+	// choosePatience is how long a quorum is waited for. A relay without one still gives back what it can reach.
+	choosePatience = 500 * time.Millisecond
+	maxReadBacks   = 64
+)
+
+var (
+	notLocated    = auction.Refuse(auction.Unavailable, "no relay that holds this block's payload could be reached")
+	manyReadBacks = auction.Refuse(auction.Overloaded, "too many payloads are being fetched")
+)
+
+// readBack returns a saved bid to its builder. Of several for one block
+// it is the one that was delivered, or else the best.
+type readBack struct {
+	request host.RequestID
+	search  *search
+	chosen  *auction.Bid
+	fetch   fetch
+}
+
+func (r *readBack) isChosen(bid *auction.Bid) bool { return r.chosen != nil && bid.ID == r.chosen.ID }
+
+// ReadBack fetches a builder's own bid, from any slot.
+func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) {
+	if len(d.readBacks) >= maxReadBacks {
+		d.Refuse(request, manyReadBacks)
+		return
+	}
+	r := &readBack{request: request, search: d.newSearch(slot, blockHash, func(bid *auction.Bid) bool { return bid.Rank.Builder == builder })}
+	r.search.hints = nil // holders will have answered by the time that a bid is chosen
+	// Read-backs come in numbers, and each holder that is asked sends the whole
+	// payload. On a full link, hedging briskly would only make every one later.
+	r.fetch.holders.BackOff = true
+	d.readBacks = append(d.readBacks, r)
+	d.Tick()
+}
+
+func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
+	switch s := r.search; {
+	case r.fetch.bid != nil:
+		d.Emit(host.Answer{Request: r.request, Bid: r.fetch.bid})
+	case d.deniedByAll(s):
+		// Voters that have restarted are never sure of old slots, so a read-back takes
+		// their word. A proposer must not: it would give up its slot.
+		d.Refuse(r.request, unknownBid)
+	case d.Due(s.question.Asked.At + readBackLimit):
+		d.Refuse(r.request, notLocated)
+	default:
+		d.askVoters(s, s.denies)
+		if r.chosen == nil {
+			r.chosen = d.choose(s)
+		}
+		d.fetchPayload(&r.fetch, s, r.isChosen)
+		return false
+	}
+	return true
+}
+
+// choose returns the bid to read back, or nil if it is too soon to say.
+func (d *Deliverer) choose(s *search) *auction.Bid {
+	if !d.Roster.IsQuorum(s.replied) && !d.Due(s.question.Asked.At+choosePatience) {
+		return nil
+	}
+	held := func(bid *auction.Bid) bool {
+		return slices.ContainsFunc(s.copies, func(r replica) bool { return r.bid == bid })
+	}
+	delivered := func(bid *auction.Bid) bool {
+		return held(bid) && s.anyReply(func(reply *message.Located) bool { return reply.Delivered == bid.ID })
+	}
+	// Records that differ are about to be merged, and the lowest will stay.
+	for _, bid := range slices.Backward(s.bids) {
+		if delivered(bid) {
+			return bid
+		}
+	}
+	return s.best(held)
+}

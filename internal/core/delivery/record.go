@@ -1,0 +1,87 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// recordPatience is how long every relay is waited for. After that a quorum will do.
+const recordPatience = time.Second
+
+// recording finds out which bid a published block was signed for. The block does not say:
+// it has no value in it, and may have been bid at several. But a proposer takes the best
+// header that it is offered, so the bid is the best that any relay served.
+//
+// A relay that is silent or has restarted may have served any of them, and then the best is
+// recorded. So a record is never below what the proposer signed, and of two the lower is truer.
+type recording struct {
+	search   *search
+	patience time.Duration
+}
+
+// Served notes that a bid's header has been given out. Those after a claim came too late to be signed.
+func (d *Deliverer) Served(bid *auction.Bid) {
+	if s := d.slot(bid.Key.Slot); !d.Claimed(bid.Key.Slot) && !slices.Contains(s.served[bid.Rank.BlockHash], bid.ID) {
+		s.served[bid.Rank.BlockHash] = append(s.served[bid.Rank.BlockHash], bid.ID)
+	}
+}
+
+// record starts a slot's one recording. It carries on the search for the block, if there was one.
+func (d *Deliverer) record(bid *auction.Bid, s *search) {
+	state := d.slot(bid.Key.Slot)
+	if state.recorded {
+		return
+	}
+	state.recorded = true
+	if s == nil {
+		signed := SignedBlock{Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal}
+		s = d.newSearch(bid.Key.Slot, bid.Rank.BlockHash, signed.unlocks)
+		s.add(bid)
+	}
+	s.nextRound = d.After(0)
+	d.recordings = append(d.recordings, &recording{search: s, patience: d.Now + recordPatience})
+}
+
+func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
+	s := r.search
+	if bid := d.signedFor(r); bid != nil {
+		d.Emit(Delivered{Bid: bid})
+		return true
+	}
+	if d.askVoters(s, s.replied) && len(s.bids) > 1 && !d.Due(r.patience) {
+		d.Broadcast(slices.DeleteFunc(d.followers(), s.replied), &s.question)
+	}
+	return false
+}
+
+// signedFor returns the bid to record, or nil if it is too soon to say.
+func (d *Deliverer) signedFor(r *recording) *auction.Bid {
+	s := r.search
+	best := s.bids[0]
+	served := s.best(func(bid *auction.Bid) bool {
+		return s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Served, bid.ID) })
+	})
+	unaccounted := func(id roster.RelayID) bool { return !s.remembers(id) }
+	switch {
+	// A served bid is on a quorum's disks, so any quorum knows of them all.
+	case d.Roster.IsQuorum(s.remembers) && (len(s.bids) == 1 || served == best):
+		return best
+	case !slices.ContainsFunc(d.Roster.AllVoters(), unaccounted) && !slices.ContainsFunc(d.followers(), unaccounted):
+		return cmp.Or(served, best)
+	case d.Due(r.patience) && d.Roster.IsQuorum(s.replied), s.question.Slot < d.window.Oldest():
+		return best
+	}
+	return nil
+}
+
+func (d *Deliverer) followers() (all []roster.RelayID) {
+	for region := range d.Roster.Regions() {
+		all = append(all, d.Roster.Followers(region)...)
+	}
+	return all
+}

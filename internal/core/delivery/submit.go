@@ -1,0 +1,83 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// submitPause is how long beacon nodes are spared a block that they are working on, or have rejected.
+const submitPause = 500 * time.Millisecond
+
+// submission paces one block's attempts at this relay's beacon nodes. All who ask share the next
+// verdict. An old rejection is never given again, since the nodes may only have been lagging.
+//
+// Only a claimed block is published, so there is at most one for each slot.
+type submission struct {
+	job       Publish
+	askers    []host.Route
+	notBefore time.Duration
+	// wanted is set if somebody has asked since the latest attempt began, and still waits.
+	wanted   bool
+	underWay int
+	rejected bool
+}
+
+func (d *Deliverer) submissionOf(root auction.Hash) *submission {
+	if at := slices.IndexFunc(d.submissions, func(s *submission) bool { return s.job.Root == root }); at >= 0 {
+		return d.submissions[at]
+	}
+	return nil
+}
+
+// submit hands a block to this relay's beacon nodes, now or after their pause.
+func (d *Deliverer) submit(asker host.Route, job Publish) {
+	s := d.submissionOf(job.Root)
+	if s == nil {
+		s = &submission{notBefore: d.Now}
+		d.submissions = append(d.submissions, s)
+	}
+	s.askers = slices.DeleteFunc(s.askers, func(other host.Route) bool { return other.Peer == asker.Peer })
+	s.job, s.askers, s.wanted = job, append(s.askers, asker), true
+	d.advanceSubmission(s)
+}
+
+func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
+	if !d.Due(s.notBefore) {
+		return false
+	}
+	if s.wanted {
+		d.Emit(s.job)
+		s.wanted, s.underWay, s.notBefore = false, s.underWay+1, d.After(submitPause)
+	}
+	return s.underWay <= 0
+}
+
+// Published reports how a Publish went.
+func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail string) {
+	slot := job.Bid.Key.Slot
+	known := d.claimOf(slot).isPublished(job.Root)
+	if known {
+		verdict, detail = auction.Broadcast, "" // nodes that say otherwise are importing it, or lagging
+	}
+	news := &message.Published{Slot: slot, Root: job.Root, Verdict: verdict, Detail: detail}
+	if s := d.submissionOf(job.Root); s != nil {
+		for _, asker := range s.askers {
+			d.Send(asker, news)
+		}
+		s.askers, s.wanted, s.underWay = nil, false, s.underWay-1
+		s.rejected, s.notBefore = verdict == auction.Rejected || verdict == auction.InvalidPayload, d.After(0)
+		if s.rejected {
+			s.notBefore = d.After(submitPause)
+		}
+	}
+	if verdict == auction.Broadcast && !known {
+		d.Broadcast(d.Roster.AllVoters(), news)
+		d.onPublished(d.Self.ID, news)
+		d.Tick()               // a block of this relay's own has a search to record from
+		d.record(job.Bid, nil) // if not, the relay that asked may yet crash
+	}
+}

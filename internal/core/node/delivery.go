@@ -1,0 +1,21 @@
+package node
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// forDelivery implements delivery.Node.
+type forDelivery struct{ n *Node }
+
+func (v forDelivery) Vote(slot auction.Slot) bool {
+	if !v.n.mayVote(slot) {
+		return false
+	}
+	v.n.noteVote(slot)
+	return true
+}
+
+func (v forDelivery) Witnessed(slot auction.Slot) bool { return v.n.witnessed(slot) }
+func (v forDelivery) Inherited(slot auction.Slot) bool { return slot < v.n.handover.first }
+func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.fenced(slot) }
+func (v forDelivery) FeedConnected() bool              { return v.n.feedConnected }

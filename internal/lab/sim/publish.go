@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+)
+
+// What must hold of a delivery's consequences.
+const (
+	Blameless Property = "true-blame"
+	Recorded  Property = "true-record"
+)
+
+// newsTime is how long a relay that has published a block may take to tell the others.
+const newsTime = 300 * ms
+
+// publish hands a block to the relay's beacon node, which here does not catch equivocations.
+func (p *process) publish(job delivery.Publish) {
+	w := p.world
+	signed := w.ledger.blocks[job.Root]
+	w.checkRelease(p, signed, job.Bid)
+	signed.publications++
+	verdict, wait := p.judge(signed, job.Bid), w.between(2*ms, 30*ms)
+	switch {
+	case p.feed.stalled.active():
+		wait = pick(w.dice, wait, 3*time.Second)
+	case verdict == auction.InvalidPayload:
+		signed.blamedBy = append(signed.blamedBy, p.relay)
+	case verdict == auction.Broadcast && !signed.broadcast:
+		signed.broadcast, signed.publisher, signed.broadcastAt = true, p, w.now
+	}
+	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
+	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
+}
+
+// judge gives a beacon node's verdict, with the habits of real clients.
+func (p *process) judge(signed *block, payload *auction.Bid) auction.Verdict {
+	switch w := p.world; {
+	case p.payload(payload.Ref()) == nil || p.feed.stalled.active():
+		return auction.Unreachable
+	case signed.badPayload:
+		return auction.InvalidPayload
+	case p.feed.lagging.active() && p.feed.rejects < 1 && w.chance(p.feed.rejects):
+		return pick(w.dice, auction.Rejected, auction.Rejected, auction.Unproven, auction.InvalidPayload)
+	case signed.invalid || p.feed.lagging.active() && p.feed.rejects == 1:
+		return auction.Rejected
+	case signed.broadcast && w.now < signed.broadcastAt+signed.importTime:
+		return auction.Rejected
+	case signed.broadcast && signed.unprovable:
+		return auction.Unproven
+	}
+	return auction.Broadcast
+}
+
+// hearsPublisher reports whether a relay has been in touch with the one that broadcast its block.
+func (w *world) hearsPublisher(d *attempt) bool {
+	side := w.side(d.process.relay, d.broadcastAt)
+	return !d.publisher.killed && side(d.publisher.relay) && side(d.process.relay) && w.net.stormy.absentSince(d.broadcastAt) && !w.net.off
+}
+
+// provable reports whether a relay can learn in time that its block is public. If
+// other beacon nodes will not say so, only the relay that published it can.
+func (w *world) provable(d *attempt) bool {
+	return !d.broadcast || d.importTime == 0 || w.hearsPublisher(d)
+}
+
+func (w *world) checkRejection(d *attempt, refusal *auction.Refusal) {
+	if refusal != nil && refusal.Code == auction.BlockRejected && d.broadcast && d.broadcastAt < w.now-newsTime && w.hearsPublisher(d) {
+		w.violate(Truthful, "%v called a block rejected that %v published %v ago", d.process, d.publisher, w.now-d.broadcastAt)
+	}
+}
+
+func (w *world) checkBlame(p *process, blamed *auction.Bid) {
+	w.count("checked: blame")
+	for _, signed := range w.ledger.blocks {
+		if signed.BlockHash == blamed.Rank.BlockHash && w.underSomeRoster(only(signed.blamedBy...), most) {
+			return
+		}
+	}
+	w.violate(Blameless, "%v blamed %v, whose payload no quorum has refused", p, w.ledger.find(blamed))
+}
+
+// rebid makes another bid for the very same block.
+func (w *world) rebid(original *bid, wei uint64, builder int) *bid {
+	b := w.copyBid(original)
+	b.builder, b.Rank.Builder, b.Rank.Value = builder, builderKey(builder), auction.Wei(wei)
+	return b
+}
+
+// rebidAtRandom has a block bid again for a little more, by a builder that has not bid it.
+func (w *world) rebidAtRandom(b *bid) {
+	if len(w.ledger.byBlock[b.Rank.BlockHash]) == 1 && b.builder < honestBuilders {
+		again := w.rebid(b, b.Rank.Value.Big().Uint64()+1, (b.builder+2)%honestBuilders)
+		w.offer(again, pick(w.dice, w.relays...))
+	}
+}
+
+func (w *world) noteServed(p *process, served *auction.Bid) {
+	if served != nil {
+		w.ledger.find(served).served = true
+		p.stepAfter(0, node.Served{Bid: served})
+	}
+}
+
+// checkRecord judges the bid that a relay records for a published block.
+func (w *world) checkRecord(p *process, named *auction.Bid) {
+	signed, recorded := w.ledger.released[named.Key.Slot], w.ledger.find(named)
+	w.logf("%v records %v", p, recorded)
+	w.ledger.recorded = append(w.ledger.recorded, recorded)
+	if w.ledger.signed[signed.Slot] > 1 {
+		return
+	}
+	since := signed.firstSentAt
+	side := w.side(p.relay, since)
+	intact := func(r *relay) bool { return side(r) && r.disk.damaged.absentSince(signed.bid.offeredAt) }
+	present := func(r *relay) bool { return side(r) && r.runningSince(w.slotStart(signed.Slot-1)-clockError) }
+	switch {
+	case !signed.broadcast || recorded.Rank.BlockHash != signed.BlockHash:
+		w.violate(Recorded, "%v recorded %v, which was not published", p, recorded)
+	case !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing:
+	case signed.bid.Rank.Beats(&recorded.Rank) && w.isQuorum(intact):
+		w.violate(Recorded, "%v recorded %v, but the proposer signed %v", p, recorded, signed.bid)
+	case !recorded.served && signed.bid.served && w.steadySince(since-settleTime) && !slices.ContainsFunc(w.relays, func(r *relay) bool { return !present(r) }):
+		w.violate(Recorded, "%v recorded %v, which no relay served", p, recorded)
+	case len(w.ledger.byBlock[signed.BlockHash]) > 1:
+		w.count("checked: record of a block bid twice")
+	}
+}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// raise has a bid's builder bid the same block again, and waits until every relay would serve that.
+func (s story) raise(b *bid, wei uint64, region roster.Region) *bid {
+	again := s.rebid(b, wei, b.builder)
+	s.offer(again, s.follower(region))
+	s.runWhile(func() bool { return !again.acked() })
+	s.runFor(staleLimit)
+	return again
+}
+
+func (s story) records(b *bid) {
+	s.runUntil(s.slotStart(b.Key.Slot))
+	s.delivers(s.follower(tokyo), b, deliveryLimit)
+	s.runFor(time.Second)
+	require.Equal(s.t, []*bid{b}, s.ledger.recorded)
+}
+
+func (s story) bidEarly() *bid {
+	s.runUntil(s.slotStart(1))
+	key := s.open(2)
+	s.runFor(100 * ms)
+	return s.save(key, 1000, usEast)
+}
+
+func TestTheRecordIsTheSignedValueThoughTheServingRelayDies(t *testing.T) {
+	tell(t, func(s story) {
+		best := s.raise(s.raise(s.bidEarly(), 2000, euWest), 3000, usWest)
+		s.serves(s.follower(euNorth), best)
+		s.follower(euNorth).process.killed = true
+		s.records(best)
+
+		var read host.Answer
+		s.readBack(best, best.Rank.Builder, s.follower(usEast), func(a host.Answer) { read = a })
+		s.runFor(time.Second)
+		require.Same(t, best, s.ledger.find(read.Bid))
+	})
+}
+
+func TestTheRecordIsNotAValueBidAfterTheHeaderWasServed(t *testing.T) {
+	tell(t, func(s story) {
+		first := s.bidEarly()
+		s.runFor(staleLimit)
+		s.serves(s.follower(euNorth), first)
+		s.raise(first, 3000, usWest)
+		s.records(first)
+	})
+}
+
+func TestABlockThatOtherNodesAreImportingIsDeliveredEverywhere(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		signed.importTime = time.Hour
+		s.awaitDelivery(s.deliver(signed, s.follower(usEast), false))
+		s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
+	})
+}

@@ -1,0 +1,72 @@
+package serve
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+const (
+	// auctionPatience is how long a signed block waits for news of its auction,
+	// which a relay whose feed is behind gets from its peers.
+	auctionPatience = 400 * time.Millisecond
+	auctionPoll     = 5 * time.Millisecond
+)
+
+// Auctions is what a relay knows of the open auctions.
+type Auctions interface {
+	Network() *eth.Network
+	// Announced returns the attributes of every auction for a key's slot and parent.
+	Announced(auction.Key) []*eth.Attributes
+	// Leader returns the bid that would now be served for a key's slot and parent.
+	Leader(context.Context, auction.Key) (*auction.Bid, error)
+}
+
+// Authenticate returns the auction whose attributes a block has, and whose proposer signed it.
+// It checks signatures through throttle.
+func Authenticate(ctx context.Context, auctions Auctions, block *eth.BlindedBlock, throttle web.Throttle) (auction.Key, error) {
+	patience, cancel := context.WithTimeout(ctx, auctionPatience)
+	defer cancel()
+	misfits := func(a *eth.Attributes) bool { return block.Fits(a) != nil }
+	for {
+		var err error
+		for _, a := range slices.DeleteFunc(auctions.Announced(block.Key()), misfits) {
+			if err = throttle(ctx, func() error { return block.Verify(auctions.Network(), a.Proposer) }); err == nil {
+				return a.Opening().Key, nil
+			}
+		}
+		if err != nil {
+			return auction.Key{}, err
+		}
+		if !wait.For(patience, auctionPoll) {
+			return auction.Key{}, whyNoAuction(ctx, auctions, block)
+		}
+	}
+}
+
+// whyNoAuction gives no final refusal while the news may be on its way, since some proposers would not try again.
+func whyNoAuction(ctx context.Context, auctions Auctions, block *eth.BlindedBlock) error {
+	// Being ready for a later slot is not enough: a cold start may have forgotten this one.
+	winner, err := auctions.Leader(ctx, block.Key())
+	if err != nil {
+		return err
+	}
+	err = auction.Refuse(auction.UnknownBid, "no auction is open for slot %d on parent %s", block.Slot, block.ParentHash)
+	behind := winner != nil
+	for _, a := range auctions.Announced(block.Key()) {
+		if err = block.Fits(a); err == nil {
+			behind = true // it has only just come
+			break
+		}
+		behind = behind && winner.Key != a.Opening().Key
+	}
+	if behind {
+		return auction.Refuse(auction.Unavailable, "this relay has yet to hear who proposes slot %d", block.Slot)
+	}
+	return err
+}
