@@ -31,7 +31,7 @@ func dialScripted(t *testing.T, script func(*stream.Conn, stream.Record) error) 
 		if !assert.NoError(t, err) {
 			return
 		}
-		ctx, conn := t.Context(), stream.NewConn(socket, 1<<20)
+		ctx, conn := t.Context(), stream.NewConn(socket)
 		assert.NoError(t, conn.Write(ctx, stream.Challenge{}.Record()))
 		_, err = conn.Expect(ctx, stream.KindHello)
 		assert.NoError(t, err)

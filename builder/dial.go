@@ -68,7 +68,8 @@ func (d Dialer) open(ctx context.Context, relay endpoint) (*stream.Conn, error) 
 		}
 		return nil, err
 	}
-	conn := stream.NewConn(socket, maxQueuedBytes)
+	conn := stream.NewConn(socket)
+	conn.LimitBacklog(maxQueuedBytes)
 	conn.Over(wire)
 	return conn, nil
 }

@@ -10,11 +10,15 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 // UnknownBid is the code of the error from SavedBid when the builder has no
 // such bid saved.
 const UnknownBid = auction.UnknownBid
+
+// maxSavedBytes bounds a stored payload's pieces, with an SSZ offset for each.
+const maxSavedBytes = payload.MaxBytes + 4*payload.MaxPieces
 
 // RefusedError is a relay's refusal of a connection or of a request for a
 // saved bid.
@@ -54,7 +58,7 @@ func (d Dialer) SavedBid(ctx context.Context, relayURL string, key *SecretKey, s
 	if response.StatusCode != http.StatusOK {
 		return nil, refusalIn(response)
 	}
-	return io.ReadAll(http.MaxBytesReader(nil, response.Body, stream.MaxSubmissionBytes))
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxSavedBytes))
 }
 
 func refusalIn(response *http.Response) error {

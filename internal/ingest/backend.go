@@ -19,6 +19,10 @@ type Backend interface {
 	PublicKey() auction.PublicKey
 	// AllowsBuilder reports whether the builder may open a stream.
 	AllowsBuilder(auction.PublicKey) bool
+	// ListsBuilder reports whether the builder has a place in the share kept for listed builders.
+	ListsBuilder(auction.PublicKey) bool
+	// ConsentsToFirmBids reports whether the builder is listed as accepting that it cannot cancel.
+	ConsentsToFirmBids(auction.PublicKey) bool
 
 	// Bid takes offers in without waiting for their answers. It keeps the
 	// offers, but not the slice.
@@ -56,8 +60,8 @@ type Offer struct {
 	Throttle web.Throttle
 	// LateSignature is nil unless the signature lies behind the payload, as it
 	// usually does in JSON. Trace.Signature is then zero, so Trace.ID means
-	// nothing yet. LateSignature reads the whole body to find the signature,
-	// and Fetch then only decodes it.
+	// nothing yet. LateSignature reads the whole body, and Fetch then only
+	// hands over its pieces.
 	LateSignature func(context.Context) (eth.Signature, error)
 	// Fetch reads the payload from the sender. Every piece's name is its hash.
 	Fetch func(context.Context) (payload.Payload, error)

@@ -49,12 +49,10 @@ func BenchmarkWholeBody(b *testing.B) {
 	}{{"beaten", refusing(outbid), 202}, {"fetched", fetching(), 200}} {
 		for _, name := range slices.Sorted(maps.Keys(encodings)) {
 			b.Run(outcome.name+"/"+name, func(b *testing.B) {
-				e, client := encodings[name], dialRaw(b, serve(b, outcome.backend, unmetered))
+				e, relay := encodings[name], serve(b, outcome.backend, unmetered)
 				defer reportCPU(b)()
 				for b.Loop() {
-					client.begin(b, e.Headers, len(e.Body))
-					client.send(b, e.Body)
-					require.Equal(b, outcome.status, client.reply(b).Status)
+					require.Equal(b, outcome.status, relay.Post(b, blocksPath, e.Headers, e.Body).Status)
 				}
 			})
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ var (
 type fakeBackend struct {
 	refusal       error // of every bid
 	blocked       auction.PublicKey
+	consenting    auction.PublicKey
+	unlisted      atomic.Bool // every builder
 	duties        []ingest.Duty
 	registrations map[auction.PublicKey]eth.Registration
 
@@ -43,6 +46,10 @@ func (*fakeBackend) Network() *eth.Network                      { return network
 func (*fakeBackend) PublicKey() auction.PublicKey               { return ethtest.Relay().Public() }
 func (b *fakeBackend) AllowsBuilder(key auction.PublicKey) bool { return key != b.blocked }
 func (b *fakeBackend) Duties() []ingest.Duty                    { return b.duties }
+
+func (b *fakeBackend) ListsBuilder(auction.PublicKey) bool { return !b.unlisted.Load() }
+
+func (b *fakeBackend) ConsentsToFirmBids(key auction.PublicKey) bool { return key == b.consenting }
 
 func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {

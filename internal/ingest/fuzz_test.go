@@ -14,15 +14,14 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
-// FuzzSubmitBlock checks that a bad body is always the client's fault, and
-// that it leaves nothing held: the limits have room for one bid only.
+// FuzzSubmitBlock checks that a bad body is always the client's fault.
 func FuzzSubmitBlock(f *testing.F) {
 	bid := submission(0, 100, ethtest.NewBody(eth.Electra, 1, 1000, 0))
 	for _, e := range webtest.EncodingsOf(f, bid.SSZ(), bid.JSON()) {
 		f.Add(e.Headers["Content-Type"], e.Headers["Content-Encoding"], e.Body)
 	}
 	handler := webtest.NewMux()
-	f.Cleanup(ingest.New(handler, fetching(), ingest.Limits{BidsInFlight: 1, BytesPerSlot: unmetered.BytesPerSlot}).Close)
+	f.Cleanup(ingest.New(handler, fetching(), unmetered).Close)
 	f.Fuzz(func(t *testing.T, contentType, contentEncoding string, body []byte) {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, blocksPath, bytes.NewReader(body))
 		request.Header.Set("Content-Type", contentType)

@@ -17,12 +17,7 @@ type API struct {
 	mux     *web.Mux
 	top     *topFeed
 	pieces  *pieceCache
-
-	allowance                 *allowance
-	bidsInFlight              *web.Quota
-	bidMemory, savedBidMemory *web.Quota
-	bidChecks, loginChecks    *web.Verifiers
-	readingBack               *web.Share
+	limiters
 
 	// lifetime ends the websockets, which an http.Server no longer tracks.
 	lifetime     context.Context
@@ -33,20 +28,7 @@ type API struct {
 // New adds the builders' endpoints to mux.
 func New(mux *web.Mux, backend Backend, limits Limits) *API {
 	limits = limits.withDefaults()
-	memory := limits.BodyMemory
-	a := &API{
-		backend:        backend,
-		mux:            mux,
-		top:            newTopFeed(),
-		pieces:         newPieceCache(limits.PieceCacheBytes),
-		allowance:      newAllowance(limits.BytesPerSlot),
-		bidsInFlight:   mux.Report("bids_in_flight", web.NewQuota("bids in flight", limits.BidsInFlight, limits.BidsInFlightPerSender)),
-		bidMemory:      mux.Report("bid_memory", web.NewQuota("bytes of bids being read", memory, memory*3/4)),
-		savedBidMemory: mux.Report("saved_bid_memory", web.NewQuota("bytes of saved bids being sent", memory/2, memory*3/8)),
-		bidChecks:      web.NewVerifiers("bids"),
-		loginChecks:    web.NewVerifiers("signatures"),
-		readingBack:    web.NewShare("read-backs from this address", maxReadBacksPerSender),
-	}
+	a := &API{backend: backend, mux: mux, top: newTopFeed(), pieces: newPieceCache(limits.PieceCacheBytes), limiters: newLimiters(mux, limits)}
 	a.lifetime, a.end = context.WithCancel(context.Background())
 	a.stopWatching = backend.WatchTop(a.top.publish)
 	mux.Route(http.MethodGet, "/relay/v1/builder/validators", a.duties)

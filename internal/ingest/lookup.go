@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/json"
 	"net/http"
 	"time"
 
@@ -12,19 +13,27 @@ import (
 )
 
 // duties lists the coming slots whose proposers are registered.
-func (a *API) duties(w http.ResponseWriter, _ *http.Request) error {
+func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	type row struct {
 		Slot  auction.Slot     `json:"slot,string"`
 		Index uint64           `json:"validator_index,string"`
 		Entry eth.Registration `json:"entry"`
 	}
-	rows := []row{}
-	for _, duty := range a.backend.Duties() {
-		if entry, registered := a.backend.Registration(duty.Proposer); registered {
-			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry})
+	var list []byte
+	err := a.mux.Strangers.Run(r.Context(), web.SenderOf(r.RemoteAddr), 1, func() (err error) {
+		rows := []row{}
+		for _, duty := range a.backend.Duties() {
+			if entry, registered := a.backend.Registration(duty.Proposer); registered {
+				rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry})
+			}
 		}
+		list, err = json.Marshal(rows)
+		return err
+	})
+	if err == nil {
+		web.WriteEncodedJSON(w, list)
 	}
-	return web.WriteJSON(w, rows)
+	return err
 }
 
 // savedBid gives a builder back its own submission.
@@ -54,18 +63,18 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 		web.ErrorReply{Status: http.StatusNotFound, Message: "this builder has no such bid saved", Reason: auction.UnknownBid}.Write(w)
 		return nil
 	}
-	holder, size := builder.String(), pieces.Size()
-	if err := a.savedBidMemory.Take(holder, size); err != nil {
+	memory, err := a.savedBidMemory.Take(r.Context(), builder.String(), pieces.Size(), nil)
+	if err != nil {
 		return err
 	}
-	defer a.savedBidMemory.GiveBack(holder, size)
+	defer memory.Release()
 	w.Header().Set("Cache-Control", "no-store")
 	web.WriteVersioned(w, fork, true, eth.JoinSSZ(fork, pieces))
 	return nil
 }
 
 func (a *API) permitHolder(r *http.Request, slot auction.Slot, blockHash auction.Hash) (builder auction.PublicKey, err error) {
-	err = a.loginChecks.Throttle(web.SenderOf(r.RemoteAddr))(r.Context(), func() (err error) {
+	err = a.mux.Throttle(web.SenderOf(r.RemoteAddr))(r.Context(), func() (err error) {
 		if builder, err = stream.CheckPermit(r.Header.Get("Authorization"), slot, blockHash, time.Now()); err != nil {
 			return auction.Refuse(web.Unauthorized, "%v", err)
 		}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"unique"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -15,13 +14,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-const (
-	// maxQueuedAnswerBytes is how far a builder may fall behind in reading answers
-	// before it is cut off.
-	maxQueuedAnswerBytes = 1 << 20
-	// maxBatch keeps short the time for which one builder has the backend to itself.
-	maxBatch = 64
-)
+// maxBatch keeps short the time for which one builder has the backend to itself.
+const maxBatch = 64
 
 // session is one authenticated builder's stream. Its bids have no goroutines of their own.
 type session struct {
@@ -30,6 +24,10 @@ type session struct {
 	builder builderID
 	source  string
 	sender  string
+	listed  bool
+	share   share
+	account string // the key to the share
+	place   *web.Claim
 	end     context.CancelCauseFunc
 	batch   []*Offer // read, and not yet handed over
 
@@ -42,28 +40,28 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return nil
 	}
-	conn := stream.NewConn(socket, maxQueuedAnswerBytes)
-	defer conn.Close()
-	sender := web.SenderOf(r.RemoteAddr)
-	hello, ok := a.greet(conn, sender)
-	if !ok {
-		return nil
+	ctx, end := context.WithCancelCause(a.lifetime)
+	defer end(nil)
+	s := &session{api: a, conn: stream.NewConn(socket), sender: web.SenderOf(r.RemoteAddr), end: end, uploads: make(map[uint64]*io.PipeWriter)}
+	defer s.conn.Close()
+	hello, err := s.greet(ctx)
+	if s.place != nil {
+		defer s.place.Release()
 	}
-	s := &session{
-		api: a, conn: conn, builder: unique.Make(hello.Builder), source: hello.Builder.String(), sender: sender,
-		uploads: make(map[uint64]*io.PipeWriter),
+	if err == nil {
+		if s.listed {
+			defer web.Reserve(r)()
+		}
+		a.mux.Log.Debug("stream ended", "builder", s.source, "cause", s.run(ctx, hello.WatchTop))
 	}
-	a.mux.Log.Debug("stream ended", "builder", s.source, "cause", s.run(hello.WatchTop))
 	return nil
 }
 
-func (s *session) run(watchTop bool) error {
-	ctx, end := context.WithCancelCause(s.api.lifetime)
-	defer end(nil)
-	s.end = end
+func (s *session) run(ctx context.Context, watchTop bool) error {
+	s.conn.LimitBacklog(s.share.backlog)
 	if watchTop {
 		go func() {
-			_ = s.api.top.follow(ctx, func(frame []byte) error {
+			_ = s.api.top.follow(ctx, s.listed, func(frame []byte) error {
 				return s.conn.Write(ctx, stream.Record{Kind: stream.KindTop, Body: frame})
 			})
 		}()
@@ -101,7 +99,8 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	if builder := trace.Builder; builder != s.builder.Value() {
 		return auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the stream is %s's", builder, s.source)
 	}
-	if err := s.api.bidsInFlight.Take(s.source, 1); err != nil {
+	inFlight, err := s.share.bidsInFlight.Take(ctx, s.account, 1, nil)
+	if err != nil {
 		return err
 	}
 	id, slot := record.ID, trace.Slot
@@ -109,7 +108,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 		Trace: trace, Source: s.source, Sender: s.sender, Authenticated: true,
 		Fetch: func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) },
 		Answer: func(err error) {
-			s.api.bidsInFlight.GiveBack(s.source, 1)
+			inFlight.Release()
 			s.answer(id, err)
 		},
 	})

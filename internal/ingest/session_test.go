@@ -87,7 +87,7 @@ func (r *relay) openSocket(t *testing.T, path string) *websocket.Conn {
 
 func (r *relay) openRaw(t *testing.T) rawStream {
 	t.Helper()
-	raw := rawStream{Conn: stream.NewConn(r.openSocket(t, stream.Path), 0)}
+	raw := rawStream{Conn: stream.NewConn(r.openSocket(t, stream.Path))}
 	var err error
 	raw.challenge, err = stream.ParseChallenge(raw.expect(t, stream.KindChallenge))
 	require.NoError(t, err)
@@ -299,7 +299,7 @@ func TestEveryBidOfALongMessageReachesTheBackend(t *testing.T) {
 		offered <- struct{}{}
 		return outbid
 	}}, ingest.Limits{}).openSocket(t, stream.Path)
-	raw := rawStream{Conn: stream.NewConn(socket, 0)}
+	raw := rawStream{Conn: stream.NewConn(socket)}
 	challenge, err := stream.ParseChallenge(raw.expect(t, stream.KindChallenge))
 	require.NoError(t, err)
 	raw.send(t, challenge.Sign(ethtest.Builder(0)).Record())
@@ -321,13 +321,13 @@ func TestEveryBidOfALongMessageReachesTheBackend(t *testing.T) {
 
 func TestReplayedBidsCannotSpendAStreamsAllowance(t *testing.T) {
 	backend, _ := saving()
-	relay, bid := serve(t, backend, ingest.Limits{BytesPerSlot: 4 << 10}), smallBid(0, 100)
+	relay, bid := serve(t, backend, ingest.Limits{BytesPerSlot: 12 << 10}), smallBid(0, 100)
 	require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendSSZ, bid.SSZ()).Status)
 	relay.Post(t, blocksPath, webtest.SendSSZ, bid.SSZ()).RequireRefusal(t, 429, auction.Overloaded)
 
 	client := relay.dial(t, 0)
 	client.requireAnswer(t, builder.Saved, bid)
-	client.requireAnswer(t, builder.Overloaded, bid)
+	client.requireAnswer(t, builder.Overloaded, submission(0, 101, ethtest.NewBody(eth.Electra, 2, 8<<10, 0)))
 	bid.Trace.Slot++
 	answer, err := client.SubmitBid(t.Context(), lazy(bid))
 	require.NoError(t, err)
@@ -359,4 +359,38 @@ func TestTopBidReachesBothKindsOfWatcher(t *testing.T) {
 	requireTop(bids[1].Trace)
 	backend.publishTop(validated(t, bids[2]))
 	requireTop(bids[2].Trace)
+}
+
+func TestStrangersCannotSpendListedBuildersShare(t *testing.T) {
+	parked := &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
+		if offer.Trace.Builder != ethtest.Builder(9).Public() {
+			<-ctx.Done()
+		}
+		return outbid
+	}}
+	parked.unlisted.Store(true)
+	relay := serve(t, parked, ingest.Limits{BidsInFlightPerSender: 1})
+	first := relay.dial(t, 0)
+	require.NoError(t, first.Send(lazy(smallBid(0, 100)), func(builder.Answer, error) {}))
+	first.requireAnswer(t, builder.Overloaded, smallBid(0, 101))
+	relay.dial(t, 1).requireAnswer(t, builder.Overloaded, smallBid(1, 100))
+
+	parked.unlisted.Store(false)
+	relay.dial(t, 9).requireAnswer(t, builder.Outbid, smallBid(9, 100))
+}
+
+func TestANewSubscriberTakesTheOldestOnesPlace(t *testing.T) {
+	backend := &fakeBackend{}
+	relay := serve(t, backend, ingest.Limits{Subscribers: 2})
+	backend.publishTop(validated(t, smallBid(0, 100)))
+	subscribe := func() *websocket.Conn {
+		socket := relay.openSocket(t, "/relay/v1/builder/top_bid")
+		_, _, err := socket.Read(t.Context())
+		require.NoError(t, err)
+		return socket
+	}
+	oldest := subscribe()
+	subscribe()
+	_, _, err := oldest.Read(t.Context())
+	require.Error(t, err)
 }

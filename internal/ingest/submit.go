@@ -1,154 +1,142 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-const noCancellations auction.Code = "cancellations_disabled"
-
 // jsonPrefixBytes covers a JSON submission's message, even when indented.
 const jsonPrefixBytes = 2 << 10
+
+// rbuilder always asks for cancellations, and of the headers that it sends only this kind can be set.
+const (
+	consentHeader = "X-Api-Token"
+	consentValue  = "firm-bids"
+)
+
+var errNoCancellations = auction.Refuse("cancellations_disabled",
+	"cancellations are disabled: a saved bid stands until it is beaten. To bid on those terms, leave out ?cancellations=1, "+
+		"or send the header %[1]s: %[2]s (in rbuilder, api_token_header = %[2]q), or ask the co-op to set firm_bids in your roster entry",
+	consentHeader, consentValue)
 
 // submitBlock serves whole-body bids. Most are beaten, and are answered from
 // their first bytes.
 func (a *API) submitBlock(w http.ResponseWriter, r *http.Request) error {
-	if err := a.submit(w, r); err != nil {
-		web.ReplyEarly(w, r, forBuilder(a.mux.ReplyTo(err)))
+	bid := &wholeBody{api: a, body: web.NewBody(w, r, a.bidMemory)}
+	defer bid.body.Release()
+	if err := bid.submit(r); err != nil {
+		a.mux.Refuse(bid.body, forBuilder(a.mux.ReplyTo(err)))
 	}
 	return nil
 }
 
-func (a *API) submit(w http.ResponseWriter, r *http.Request) error {
-	if wish := r.URL.Query().Get("cancellations"); wish != "" && wish != "0" && wish != "false" {
-		return auction.Refuse(noCancellations, "cancellations are disabled")
-	}
-	isSSZ, err := web.SendsSSZ(r)
-	if err != nil {
-		return err
-	}
-	sender := web.SenderOf(r.RemoteAddr)
-	if err := a.bidsInFlight.Take(sender, 1); err != nil {
-		return err
-	}
-	defer a.bidsInFlight.GiveBack(sender, 1)
+// wholeBody is a bid on the standard endpoint.
+type wholeBody struct {
+	Offer
+	api    *API
+	body   *web.Body
+	fork   eth.Fork
+	text   []byte          // JSON that was read to its end in search of the trace
+	pieces payload.Payload // nil until read
+}
 
-	limit := maxJSONBidBytes
-	if isSSZ {
-		limit = maxBidBytes
-	}
-	body, err := web.OpenBody(w, r, limit, a.bidMemory)
-	if err != nil {
+func (b *wholeBody) submit(r *http.Request) (err error) {
+	if err := b.body.Open(maxBidBytes, maxJSONBidBytes); err != nil {
 		return err
 	}
-	defer body.Release()
-	s := &submission{allowance: a.allowance, body: body, isSSZ: isSSZ}
-	s.Sender, s.Throttle = sender, a.bidChecks.Throttle(sender)
-	if err := s.screen(r.Context()); err != nil {
+	if err := b.readTrace(); err != nil {
 		return err
 	}
-	if s.fork, err = a.backend.Network().ForkAt(s.Trace.Slot); err != nil {
+	if expectsCancellations(r) && !b.api.backend.ConsentsToFirmBids(b.Trace.Builder) {
+		return errNoCancellations
+	}
+	if b.fork, err = b.api.backend.Network().ForkAt(b.Trace.Slot); err != nil {
 		return err
 	}
-	if err := web.CheckVersion(r, s.fork); err != nil {
+	if err := web.CheckVersion(r, b.fork); err != nil {
 		return err
 	}
 	answer := make(chan error, 1)
-	s.Answer = func(err error) { answer <- err }
-	a.backend.Bid(r.Context(), &s.Offer)
+	b.Sender, b.Throttle = b.body.Sender, b.api.mux.Throttle(b.body.Sender)
+	// Anyone can replay a signed trace, so the address is part of the name.
+	b.Source = b.Sender + " " + b.Trace.Builder.String()
+	b.Fetch, b.Answer = b.fetch, func(err error) { answer <- err }
+	b.api.backend.Bid(r.Context(), &b.Offer)
 	return <-answer
 }
 
-// submission is a whole-body bid on its way to becoming an Offer.
-type submission struct {
-	Offer
-	allowance *allowance
-	body      *web.Body
-	isSSZ     bool
-	fork      eth.Fork
-	counted   bool
+// expectsCancellations reports whether a request's sender may think that a later bid will replace this one.
+func expectsCancellations(r *http.Request) bool {
+	wish := r.URL.Query().Get("cancellations")
+	return wish != "" && wish != "0" && wish != "false" && r.Header.Get(consentHeader) != consentValue
 }
 
-// screen fills in the Offer, reading as little as it can.
-func (s *submission) screen(ctx context.Context) (err error) {
-	if s.isSSZ {
-		err = s.screenSSZ()
-	} else {
-		err = s.screenJSON(ctx)
+// readTrace reads as little of the body as it can.
+func (b *wholeBody) readTrace() error {
+	if b.body.IsSSZ {
+		prefix, err := b.body.Peek(eth.PrefixSize)
+		if err == nil {
+			b.Trace, err = eth.TraceFromPrefix(prefix)
+		}
+		return err
 	}
-	// Anyone can replay a signed trace, so the address is part of the name.
-	s.Source = s.Sender + " " + s.Trace.Builder.String()
-	s.Fetch = s.fetch
-	return err
-}
-
-func (s *submission) screenSSZ() error {
-	prefix, err := s.body.Prefix(eth.PrefixSize)
+	prefix, err := b.body.Peek(jsonPrefixBytes)
 	if err != nil {
 		return err
 	}
-	s.Trace, err = eth.TraceFromPrefix(prefix)
-	return err
-}
-
-func (s *submission) screenJSON(ctx context.Context) error {
-	prefix, err := s.body.Prefix(jsonPrefixBytes)
-	if err != nil {
-		return err
-	}
-	if s.Trace, err = eth.MessageFromJSON(prefix); err == nil {
-		s.LateSignature = s.lateSignature
+	if b.Trace, err = eth.MessageFromJSON(prefix); err == nil {
+		b.LateSignature = b.lateSignature
 		return nil
 	}
 	// JSON promises no order, so the message may be anywhere.
-	whole, err := s.body.All(ctx)
-	if err != nil {
+	return b.body.Decode(b.api.decoding, func(text []byte) (err error) {
+		b.text = text
+		b.Trace, err = eth.TraceFromJSON(text)
 		return err
-	}
-	s.Trace, err = eth.TraceFromJSON(whole)
-	return err
+	})
 }
 
-func (s *submission) lateSignature(ctx context.Context) (eth.Signature, error) {
-	whole, err := s.read(ctx)
-	if err != nil {
+func (b *wholeBody) lateSignature(ctx context.Context) (eth.Signature, error) {
+	if err := b.readPieces(ctx); err != nil {
 		return eth.Signature{}, err
 	}
-	trace, err := eth.TraceFromJSON(whole)
+	trace, err := eth.TraceFromPrefix(b.pieces[0].Data)
 	return trace.Signature, err
 }
 
-func (s *submission) fetch(ctx context.Context) (payload.Payload, error) {
+func (b *wholeBody) fetch(ctx context.Context) (pieces payload.Payload, err error) {
 	// Once fetched, the payload is the backend's to bound.
-	defer s.body.Release()
-	whole, err := s.read(ctx)
-	if err != nil {
-		return nil, err
+	defer b.body.Release()
+	if b.pieces == nil {
+		err = b.readPieces(ctx)
 	}
-	if s.isSSZ {
-		return eth.SplitSSZ(s.fork, whole)
-	}
-	return eth.SplitJSON(s.fork, whole)
+	pieces, b.pieces, b.text = b.pieces, nil, nil
+	return pieces, err
 }
 
-// read returns the whole body, and counts it against the source the first time.
-func (s *submission) read(ctx context.Context) ([]byte, error) {
-	if s.counted {
-		return s.body.All(ctx)
+// readPieces cuts the body into pieces as it arrives.
+func (b *wholeBody) readPieces(ctx context.Context) error {
+	read := eth.ReadJSON
+	if b.body.IsSSZ {
+		read = submission.ReadSSZ
 	}
-	s.counted = true
-	if err := s.allowance.check(s.Source, s.Trace.Slot); err != nil {
-		return nil, err
+	cut := func(from io.Reader) (err error) {
+		b.pieces, err = read(b.fork, b.api.claimForSlot(b.api.uploaded, b.Source, b.Trace.Slot).Meter(ctx, from))
+		return err
 	}
-	whole, err := s.body.All(ctx)
-	s.allowance.spend(s.Source, s.Trace.Slot, int64(len(whole)))
-	return whole, err
+	if b.text != nil {
+		return cut(bytes.NewReader(b.text))
+	}
+	return b.body.Stream(ctx, cut)
 }
 
 // forBuilder words a reply as builders expect. rbuilder goes by the text, and

@@ -1,10 +1,8 @@
 package ingest_test
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,52 +13,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
-
-// rawClient sends requests in parts over one connection.
-type rawClient struct {
-	net.Conn
-	replies *bufio.Reader
-}
-
-func dialRaw(t testing.TB, r *relay) rawClient {
-	t.Helper()
-	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", r.Listener.Addr().String())
-	require.NoError(t, err)
-	if r.TLS != nil {
-		conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The server is the test's own.
-	}
-	t.Cleanup(func() { _ = conn.Close() })
-	return rawClient{conn, bufio.NewReader(conn)}
-}
-
-func (c rawClient) begin(t testing.TB, sent webtest.Headers, length int) {
-	t.Helper()
-	head := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: relay\r\nContent-Length: %d\r\n", blocksPath, length)
-	for name, value := range sent {
-		head = fmt.Appendf(head, "%s: %s\r\n", name, value)
-	}
-	c.send(t, append(head, "\r\n"...))
-}
-
-func (c rawClient) send(t testing.TB, data []byte) {
-	t.Helper()
-	_, err := c.Write(data)
-	require.NoError(t, err)
-}
-
-func (c rawClient) reply(t testing.TB) webtest.Reply {
-	t.Helper()
-	response, err := http.ReadResponse(c.replies, nil)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	return webtest.ReplyIn(t, response)
-}
 
 func TestEveryEncodingGivesTheSameBid(t *testing.T) {
 	bid := submission(0, 100, largeBody())
@@ -84,21 +44,30 @@ func TestEveryEncodingGivesTheSameBid(t *testing.T) {
 }
 
 func TestBeatenBidIsAnsweredFromItsFirstBytes(t *testing.T) {
-	const firstBytes = 70 << 10 // One deflate block, which is inflated whole.
+	const firstBytes = 4 << 10
 	bid := submission(0, 100, largeBody())
 	relay := serve(t, refusing(outbid), ingest.Limits{})
-	client := dialRaw(t, relay)
-	for _, e := range webtest.EncodingsOf(t, bid.SSZ(), bid.JSON()) {
-		client.begin(t, e.Headers, len(e.Body))
-		client.send(t, e.Body[:firstBytes])
-		client.reply(t).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
-		client.send(t, e.Body[firstBytes:])
+	for name, e := range webtest.EncodingsOf(t, bid.SSZ(), bid.JSON()) {
+		client := relay.Dial(t, 1)
+		client.Begin(t, blocksPath, e.Headers, len(e.Body))
+		client.Send(t, e.Body[:firstBytes])
+		reply := client.Reply(t)
+		reply.RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+		require.True(t, reply.Closing, "%s: the next bid must not queue behind this one", name)
 	}
-	require.EqualValues(t, 1, relay.Connections.Load())
 }
 
-func TestDiscardingSparesTheNextRequest(t *testing.T) {
-	beaten, winner := submission(0, 99, largeBody()), submission(0, 100, largeBody())
+func TestAClientThatSendsAllBeforeReadingGetsItsAnswer(t *testing.T) {
+	body := typicalBid().SSZ()
+	client := serve(t, refusing(outbid), ingest.Limits{}).Dial(t, 1)
+	require.NoError(t, client.Conn.(*net.TCPConn).SetWriteBuffer(32<<10))
+	client.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+	client.Send(t, body)
+	client.Reply(t).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+}
+
+func TestDiscardingASmallBodySparesTheNextRequest(t *testing.T) {
+	beaten, winner := submission(0, 99, ethtest.NewBody(eth.Electra, 1, 100<<10, 0)), submission(0, 100, largeBody())
 	saved := make(chan payload.Payload, 1)
 	backend := &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
 		if offer.Trace == beaten.Trace {
@@ -112,22 +81,79 @@ func TestDiscardingSparesTheNextRequest(t *testing.T) {
 		"plain": serve(t, backend, ingest.Limits{}),
 		"TLS":   serveWith(t, backend, ingest.Limits{}, (*httptest.Server).StartTLS),
 	} {
-		for _, chunked := range []bool{false, true} {
-			var wire bytes.Buffer
-			for _, bid := range []ethtest.Submission{beaten, beaten, winner} {
-				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, blocksPath, bytes.NewReader(bid.SSZ()))
-				request.Header.Set("Content-Type", webtest.SSZType)
-				if chunked {
-					request.TransferEncoding = []string{"chunked"}
-				}
-				require.NoError(t, request.Write(&wire))
-			}
-			client := dialRaw(t, relay)
-			client.send(t, wire.Bytes())
-			for _, status := range []int{202, 202, 200} {
-				require.Equal(t, status, client.reply(t).Status, name)
-			}
-			require.Equal(t, winner.Payload, <-saved, name)
+		client := relay.Dial(t, 1)
+		for _, bid := range []ethtest.Submission{beaten, beaten, winner} {
+			client.Begin(t, blocksPath, webtest.SendSSZ, len(bid.SSZ()))
+			client.Send(t, bid.SSZ())
+		}
+		for _, status := range []int{202, 202, 200} {
+			require.Equal(t, status, client.Reply(t).Status, name)
+		}
+		require.Equal(t, winner.Payload, <-saved, name)
+	}
+}
+
+func TestABuilderThatAsksForCancellationsMustConsentToFirmBids(t *testing.T) {
+	const path = blocksPath + "?cancellations=1"
+	backend, saved := saving()
+	backend.consenting = ethtest.Builder(1).Public()
+	relay := serve(t, backend, ingest.Limits{})
+	with := func(token string) webtest.Headers {
+		return webtest.Headers{"Content-Type": webtest.SSZType, "X-Api-Token": token}
+	}
+
+	message := relay.Post(t, path, with("some-other-relays-token"), smallBid(0, 100).SSZ()).RequireRefusal(t, 400, "cancellations_disabled")
+	require.Contains(t, message, `api_token_header = "firm-bids"`)
+	require.Contains(t, message, "firm_bids in your roster entry")
+	require.Empty(t, saved)
+
+	require.Equal(t, http.StatusOK, relay.Post(t, path, with("firm-bids"), smallBid(0, 100).SSZ()).Status)
+	require.Equal(t, http.StatusOK, relay.Post(t, path, webtest.SendSSZ, smallBid(1, 100).SSZ()).Status)
+}
+
+// bidOfSize returns a bid whose submission has exactly that many bytes in SSZ.
+func bidOfSize(size int) ethtest.Submission {
+	bid := smallBid(0, 100)
+	const offsetSize = 4
+	bid.Payload = append(bid.Payload, payload.NewPiece(make([]byte, size-len(bid.SSZ())-offsetSize)))
+	return bid
+}
+
+func TestTheSizeLimitIsTheSameInEveryEncoding(t *testing.T) {
+	largest, over := bidOfSize(payload.MaxBytes), bidOfSize(payload.MaxBytes+1)
+	require.Len(t, over.SSZ(), payload.MaxBytes+1)
+	backend := holding(largest)
+	backend.bid = fetching().bid
+	relay := serve(t, backend, ingest.Limits{})
+	client := relay.dial(t, 0)
+
+	relay.Post(t, blocksPath, webtest.SendJSON, over.JSON()).RequireRefusal(t, 413, auction.TooLarge)
+	relay.Post(t, blocksPath, webtest.SendGzipSSZ, webtest.Gzipped(t, over.SSZ())).RequireRefusal(t, 413, auction.TooLarge)
+	answer, err := client.SubmitBid(t.Context(), lazy(over))
+	require.NoError(t, err)
+	require.Equal(t, auction.TooLarge, answer.Code)
+
+	require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendJSON, largest.JSON()).Status)
+	require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendSSZ, largest.SSZ()).Status)
+	client.requireAnswer(t, builder.Saved, largest)
+	for _, stored := range []ethtest.Submission{largest, over} { // An earlier release may have saved the second.
+		got, err := serve(t, holding(stored), ingest.Limits{}).dial(t, 0).SavedBid(t.Context(), stored.Trace.Slot, stored.Trace.BlockHash)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(stored.SSZ(), got))
+	}
+}
+
+func TestStalledBodiesKeepNoBidOut(t *testing.T) {
+	const size = 2 << 20
+	prefix := smallBid(1, 100).SSZ()[:eth.PrefixSize]
+	for name, part := range map[string][]byte{"announced": prefix, "all but sent": bidOfSize(size + 1).SSZ()[:size]} {
+		for _, addresses := range []int{1, 8} {
+			t.Run(fmt.Sprint(name, " from ", addresses), func(t *testing.T) {
+				relay := serve(t, fetching(), ingest.Limits{BodyMemory: 8 * size})
+				relay.Stall(t, blocksPath, 16, addresses, size, part)
+				got := relay.Post(t, blocksPath, webtest.SendSSZ, typicalBid().SSZ())
+				require.Equal(t, http.StatusOK, got.Status, "%s", got.Body)
+			})
 		}
 	}
 }
@@ -200,9 +226,9 @@ func TestBadSubmissions(t *testing.T) {
 }
 
 func TestOversizedBidIsRefusedUnread(t *testing.T) {
-	client := dialRaw(t, serve(t, &fakeBackend{}, ingest.Limits{}))
-	client.begin(t, webtest.SendSSZ, payload.MaxBytes+1)
-	client.reply(t).RequireRefusal(t, 413, auction.TooLarge)
+	client := serve(t, &fakeBackend{}, ingest.Limits{}).Dial(t, 1)
+	client.Begin(t, blocksPath, webtest.SendSSZ, payload.MaxBytes+1)
+	client.Reply(t).RequireRefusal(t, 413, auction.TooLarge)
 }
 
 func TestStalledBodyEndsWithItsTurn(t *testing.T) {
@@ -213,10 +239,10 @@ func TestStalledBodyEndsWithItsTurn(t *testing.T) {
 		_, err := offer.Fetch(turn)
 		return err
 	}}
-	client := dialRaw(t, serve(t, backend, ingest.Limits{}))
-	client.begin(t, webtest.SendSSZ, len(body))
-	client.send(t, body[:1000])
-	client.reply(t).RequireRefusal(t, 408, auction.UploadTimedOut)
+	client := serve(t, backend, ingest.Limits{}).Dial(t, 1)
+	client.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+	client.Send(t, body[:1000])
+	client.Reply(t).RequireRefusal(t, 408, auction.UploadTimedOut)
 }
 
 func TestBodyMemoryIsBoundedAndGivenBack(t *testing.T) {

@@ -8,18 +8,26 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 // maxTopAuctions is well above the parents that two slots ever have.
 const maxTopAuctions = 32
 
+// framesPerSecond is what all subscribers but listed builders' streams are sent together: a few
+// percent of a core. The more of them there are, the more states each one skips.
+const framesPerSecond = 2000
+
 // topFeed holds the latest top bid of each live auction. Followers read it at
 // their own pace, so a slow one skips states and queues nothing.
 type topFeed struct {
+	pace *rate.Limiter
+
 	mu      sync.Mutex
 	latest  []topChange // oldest first; replaced, never modified
 	version uint64
@@ -32,7 +40,9 @@ type topChange struct {
 	frame   func() ([]byte, error)
 }
 
-func newTopFeed() *topFeed { return &topFeed{changed: make(chan struct{})} }
+func newTopFeed() *topFeed {
+	return &topFeed{pace: rate.NewLimiter(framesPerSecond, framesPerSecond/20), changed: make(chan struct{})}
+}
 
 // publish runs under the backend's lock, so it leaves the encoding and the
 // waking of thousands of followers to other goroutines.
@@ -54,9 +64,14 @@ func (f *topFeed) publish(bid *auction.Bid) {
 
 // follow sends the current top bids and then each change, until ctx ends or
 // send fails.
-func (f *topFeed) follow(ctx context.Context, send func(frame []byte) error) error {
+func (f *topFeed) follow(ctx context.Context, listed bool, send func(frame []byte) error) error {
 	var seen uint64
 	for {
+		if !listed {
+			if err := f.pace.Wait(ctx); err != nil {
+				return err
+			}
+		}
 		f.mu.Lock()
 		latest, changed := f.latest, f.changed
 		f.mu.Unlock()
@@ -108,11 +123,16 @@ func (a *API) topBids(w http.ResponseWriter, r *http.Request) error {
 	defer func() { _ = socket.CloseNow() }()
 	ctx, cancel := context.WithCancel(socket.CloseRead(a.lifetime))
 	defer cancel()
+	place, err := a.subscribers.Take(ctx, web.SenderOf(r.RemoteAddr), 1, func(error) { cancel() })
+	if err != nil {
+		return nil //nolint:nilerr // The socket has been upgraded, so closing it is the only answer.
+	}
+	defer place.Release()
 	go func() {
 		_ = stream.KeepAlive(ctx, socket)
 		cancel()
 	}()
-	_ = a.top.follow(ctx, func(frame []byte) error { return socket.Write(ctx, websocket.MessageBinary, frame) })
+	_ = a.top.follow(ctx, false, func(frame []byte) error { return socket.Write(ctx, websocket.MessageBinary, frame) })
 	return nil
 }
 

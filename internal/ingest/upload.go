@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -29,10 +30,7 @@ func (s *session) fetch(ctx context.Context, id uint64, slot auction.Slot) (payl
 		}
 	}
 	// Naming one piece many times can make a small upload a large payload.
-	if pieces.Size() > maxBidBytes {
-		return nil, web.TooLarge(maxBidBytes)
-	}
-	return pieces, nil
+	return pieces, submission.CheckSize(pieces)
 }
 
 func (s *session) fetchMissing(ctx context.Context, id uint64, slot auction.Slot, pieces payload.Payload, missing []int) error {
@@ -55,9 +53,6 @@ func (s *session) fetchMissing(ctx context.Context, id uint64, slot auction.Slot
 
 // ask sends a request and decodes the upload that answers it as its chunks arrive.
 func (s *session) ask(ctx context.Context, slot auction.Slot, request stream.Record) (payload.Payload, error) {
-	if err := s.api.allowance.check(s.source, slot); err != nil {
-		return nil, err
-	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	s.expect(request.ID, writer)
@@ -67,11 +62,14 @@ func (s *session) ask(ctx context.Context, slot auction.Slot, request stream.Rec
 	})
 	defer stop()
 
+	from := s.api.claimForSlot(s.api.uploaded, s.source, slot).Meter(ctx, reader)
+	if !s.listed {
+		memory := s.api.bidMemory.Claim(s.sender, func(refusal error) { writer.CloseWithError(refusal) })
+		defer memory.Release()
+		from = memory.Meter(ctx, from)
+	}
 	s.send(request)
-	received := countingReader{Reader: reader}
-	pieces, err := stream.ReadUpload(&received)
-	s.api.allowance.spend(s.source, slot, received.bytes)
-	return pieces, err
+	return stream.ReadUpload(from)
 }
 
 func (s *session) expect(id uint64, upload *io.PipeWriter) {
@@ -91,15 +89,4 @@ func (s *session) upload(id uint64) *io.PipeWriter {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.uploads[id]
-}
-
-type countingReader struct {
-	io.Reader
-	bytes int64
-}
-
-func (r *countingReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	r.bytes += int64(n)
-	return n, err
 }

@@ -75,7 +75,7 @@ func (r *Relay) listenAndServe(ctx context.Context, server *http.Server, setting
 	if err := web.TuneListener(listener); err != nil {
 		r.log.Info("BBR is not available, so large replies to distant clients will be slow", "setting", setting, "error", err)
 	}
-	listener = web.LimitConnections(listener, web.DefaultMaxConnections)
+	listener = web.LimitConnections(listener, web.MaxConnections)
 	server.ErrorLog = log.New(serverErrors{r.log}, "", 0)
 	served := make(chan error, 1)
 	go func() {

@@ -4,9 +4,11 @@ package serve
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -49,22 +51,23 @@ const (
 type API struct {
 	backend Backend
 	mux     *web.Mux
+	replies payloadReplies
 
-	registrationMemory, blockMemory *web.Quota
-	blockChecks                     *web.Verifiers
-	registering                     *web.Share
+	blockMemory, blockCores                            *web.Limiter
+	registrationMemory, registrationCores, registering *web.Limiter
 }
 
 // New adds the proposers' endpoints to mux.
 func New(mux *web.Mux, backend Backend) *API {
-	a := &API{
-		backend:            backend,
-		mux:                mux,
-		registrationMemory: mux.Report("registration_memory", web.NewQuota("bytes of registrations being read", bodyMemory, bodyMemory*7/8)),
-		blockMemory:        mux.Report("block_memory", web.NewQuota("bytes of signed blocks being read", bodyMemory, bodyMemory/8)),
-		blockChecks:        web.NewVerifiers("signed blocks"),
-		registering:        web.NewShare("registrations from this address", maxRegistrations),
-	}
+	a := &API{backend: backend, mux: mux}
+	a.blockMemory = mux.Report("block_memory", &web.Limiter{What: "bytes of signed blocks being read", Total: bodyMemory, PerKey: bodyMemory / 2})
+	// A signed block that is refused loses its slot, so it may have every core and waits to the end.
+	a.blockCores = mux.Report("cores", &web.Limiter{What: "signed blocks being checked", Total: cores.Count(), PerKey: max(cores.Count()/2, 1), Patience: unblindTimeout})
+	a.registrationMemory = mux.Report("registration_memory", &web.Limiter{
+		What: "bytes of registrations being read", Total: bodyMemory, PerKey: bodyMemory * 7 / 8, Patience: web.Patience,
+	})
+	a.registrationCores = mux.Report("cores", &web.Limiter{What: "batches being decoded", Total: max(cores.Count()/2, 2), PerKey: 1, Patience: web.Patience})
+	a.registering = &web.Limiter{What: "registrations being checked", Total: math.MaxInt, PerKey: maxRegistrations, Patience: web.Patience}
 	mux.Route(http.MethodGet, "/eth/v1/builder/status", a.status)
 	mux.Route(http.MethodPost, "/eth/v1/builder/validators", a.registerValidators)
 	mux.Route(http.MethodGet, "/eth/v1/builder/header/{slot}/{parent_hash}/{pubkey}", a.getHeader)

@@ -1,6 +1,8 @@
 package web
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -16,189 +18,233 @@ import (
 )
 
 const (
-	// trustedBodyBytes is the most that is allocated on a sender's word,
-	// before the bytes arrive.
-	trustedBodyBytes = 2 << 20
-	// minBufferBytes is where the buffer for a body of unknown length starts.
-	minBufferBytes = 64 << 10
-	// inflaterBytes is roughly the memory of one gzip reader.
-	inflaterBytes = 48 << 10
+	// minClaimBytes stands for the memory of a request, however little of it has come.
+	minClaimBytes = 4 << 10
+	// readBytes is how much an inflater takes from the socket at a time.
+	readBytes = 64 << 10
+	// maxPeekBytes is far more than any compressor writes before a body's first bytes.
+	maxPeekBytes = 64 << 10
+	// bytesPerCost is about how much of a body is decoded in the time of a signature check.
+	bytesPerCost = 32 << 10
 )
 
 var inflaters = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-// Body reads as much of a request's body as is wanted, decompressed, within a
-// size limit and a memory quota.
+// Body is a request's body, decompressed and within a size limit. It claims memory
+// only for bytes that have arrived, and newer bodies may evict it.
 type Body struct {
-	writer http.ResponseWriter
-	limit  int
-	length int // after decompression; -1 if unknown
+	// Sender is the client's address.
+	Sender string
+	// IsSSZ tells the body from JSON. Open sets it.
+	IsSSZ bool
 
-	wire     io.Reader
-	plain    io.Reader
-	inflater *gzip.Reader
-	data     []byte
-	ended    bool
+	writer  http.ResponseWriter
+	request *http.Request
+	limit   int
+	gzipped bool
 
-	memory *Quota
-	sender string
+	ctx    context.Context //nolint:containedctx // Read takes none.
+	cancel context.CancelCauseFunc
+	memory *Claim
 	held   int
+
+	wire  counter
+	ahead []byte // from the wire, and not yet read
 }
 
-// OpenBody prepares to read a body. Call release unless it fails.
-func OpenBody(w http.ResponseWriter, r *http.Request, limit int, memory *Quota) (*Body, error) {
-	if r.ContentLength > int64(limit) {
-		return nil, TooLarge(limit)
-	}
-	b := &Body{writer: w, limit: limit, length: int(r.ContentLength), memory: memory, sender: SenderOf(r.RemoteAddr)}
-	b.wire = http.MaxBytesReader(w, r.Body, int64(limit))
-	b.plain = b.wire
-	switch encoding := r.Header.Get("Content-Encoding"); strings.ToLower(encoding) {
-	case "", "identity":
-	case "gzip":
-		if err := b.inflate(); err != nil {
-			b.Release()
-			return nil, err
-		}
-	default:
-		return nil, auction.Refuse(unsupportedMedia, "Content-Encoding %q is not gzip", encoding)
-	}
-	return b, nil
+// NewBody prepares to read a request's body. Call Open next, and Release in any case.
+func NewBody(w http.ResponseWriter, r *http.Request, memory *Limiter) *Body {
+	b := &Body{Sender: SenderOf(r.RemoteAddr), writer: w, request: r}
+	b.wire = counter{body: b, from: r.Body}
+	b.ctx, b.cancel = context.WithCancelCause(context.WithoutCancel(r.Context()))
+	b.memory = memory.Claim(b.Sender, b.interrupt)
+	return b
 }
 
-// WithBody reads a whole body, and counts it against memory while use runs.
-func WithBody(w http.ResponseWriter, r *http.Request, limit int, memory *Quota, use func(data []byte, isSSZ bool) error) error {
-	isSSZ, err := SendsSSZ(r)
-	if err != nil {
+// Open checks the request's headers. The limits hold both before and after decompression.
+func (b *Body) Open(sszLimit, jsonLimit int) (err error) {
+	if b.IsSSZ, err = sendsSSZ(b.request); err != nil {
 		return err
 	}
-	b, err := OpenBody(w, r, limit, memory)
-	if err != nil {
-		return err
+	if b.limit = jsonLimit; b.IsSSZ {
+		b.limit = sszLimit
 	}
-	defer b.Release()
-	if err := b.readToEnd(); err != nil {
-		return err
-	}
-	return use(b.data, isSSZ)
-}
-
-func (b *Body) inflate() error {
-	if err := b.reserve(inflaterBytes); err != nil {
-		return err
-	}
-	b.inflater, _ = inflaters.Get().(*gzip.Reader)
-	b.plain, b.length = b.inflater, -1
-	return b.explain(b.inflater.Reset(b.wire))
-}
-
-// Prefix returns the first size bytes, or all of a shorter body.
-func (b *Body) Prefix(size int) ([]byte, error) {
-	b.data = make([]byte, 0, size)
-	err := b.fill()
-	return b.data, err
-}
-
-// All returns the whole body. If ctx ends first, the read is cut short.
-func (b *Body) All(ctx context.Context) ([]byte, error) {
-	if b.ended {
-		return b.data, nil
-	}
-	interrupted := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		b.setDeadline(time.Now())
-		close(interrupted)
-	})
-	err := b.readToEnd()
-	if !stop() {
-		<-interrupted
-		err = b.explain(os.ErrDeadlineExceeded)
-	}
-	return b.data, err
-}
-
-func (b *Body) readToEnd() error {
-	for !b.ended && len(b.data) <= b.limit {
-		if err := b.grow(); err != nil {
-			return err
-		}
-		if err := b.fill(); err != nil {
-			return err
-		}
-	}
-	if len(b.data) > b.limit {
+	if b.request.ContentLength > int64(b.limit) {
 		return TooLarge(b.limit)
 	}
-	return nil
+	switch encoding := b.request.Header.Get("Content-Encoding"); strings.ToLower(encoding) {
+	case "", "identity":
+	case "gzip":
+		b.gzipped = true
+	default:
+		return auction.Refuse(unsupportedMedia, "Content-Encoding %q is not gzip", encoding)
+	}
+	return b.hold(minClaimBytes)
 }
 
-// grow makes room, at most for one byte past the end, so that the end is seen.
-func (b *Body) grow() error {
-	size := min(max(2*len(b.data), minBufferBytes), b.limit+1)
-	if b.length >= 0 {
-		size = min(max(size, trustedBodyBytes), b.length+1)
-	}
-	if err := b.reserve(size - len(b.data)); err != nil {
-		return err
-	}
-	b.data = append(make([]byte, 0, size), b.data...)
-	return nil
-}
+// Context ends if the body is evicted, but not if the client hangs up.
+func (b *Body) Context() context.Context { return b.ctx }
 
-// fill reads until the buffer is full or the body ends.
-func (b *Body) fill() error {
-	for len(b.data) < cap(b.data) {
-		n, err := b.plain.Read(b.data[len(b.data):cap(b.data)])
-		b.data = b.data[:len(b.data)+n]
-		if b.ended = errors.Is(err, io.EOF); b.ended {
-			return nil
-		}
-		if err != nil {
-			return b.explain(err)
-		}
-	}
-	return nil
-}
-
-func (b *Body) reserve(bytes int) error {
-	err := b.memory.Take(b.sender, bytes)
-	if err == nil {
-		b.held += bytes
-	}
-	return err
-}
+// Keep stops the body from being evicted.
+func (b *Body) Keep() { b.memory.Keep() }
 
 // Release gives back the memory. It does nothing the second time.
 func (b *Body) Release() {
-	if b.held > 0 {
-		b.memory.GiveBack(b.sender, b.held)
+	b.memory.Release()
+	b.ahead = nil
+	if b.ctx.Err() != nil {
+		// net/http cancels every later request on a connection whose read was interrupted.
+		b.writer.Header().Set("Connection", "close")
 	}
-	if b.inflater != nil {
-		inflaters.Put(b.inflater)
-	}
-	b.held, b.inflater, b.plain, b.data = 0, nil, nil, nil
 }
 
-func (b *Body) setDeadline(deadline time.Time) {
-	_ = http.NewResponseController(b.writer).SetReadDeadline(deadline)
+// Peek returns the first size bytes, or all of a shorter body, without consuming them.
+func (b *Body) Peek(size int) ([]byte, error) {
+	if !b.gzipped {
+		err := b.readAhead(size)
+		return b.ahead[:min(size, len(b.ahead))], err
+	}
+	// Given only a little input, an inflater does little work, and is never kept by a stalled sender.
+	const gzipOverhead = 512
+	for wanted := size + gzipOverhead; ; wanted *= 2 {
+		if err := b.readAhead(wanted); err != nil {
+			return nil, err
+		}
+		prefix, err := inflateAtMost(b.ahead, size)
+		if !errors.Is(err, io.ErrUnexpectedEOF) || b.wire.ended || wanted > maxPeekBytes {
+			return prefix, b.explain(err)
+		}
+	}
 }
+
+// Stream passes the body to read as it arrives. If ctx ends first, the read is cut short.
+func (b *Body) Stream(ctx context.Context, read func(io.Reader) error) (err error) {
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		b.interrupt(errTimedOut)
+		close(interrupted)
+	})
+	defer func() {
+		if !stop() {
+			<-interrupted
+			err = context.Cause(b.ctx)
+		}
+	}()
+	plain := io.MultiReader(bytes.NewReader(b.ahead), &b.wire)
+	if !b.gzipped {
+		return read(plain)
+	}
+	inflater, _ := inflaters.Get().(*gzip.Reader)
+	defer inflaters.Put(inflater)
+	if err := inflater.Reset(bufio.NewReaderSize(plain, readBytes)); err != nil {
+		return b.explain(err)
+	}
+	return read(&counter{body: b, from: inflater})
+}
+
+// Decode waits for the whole body, and then for the sender's turn on cores, in which it
+// calls decode. Inflating only then keeps a small body from evicting others as a large one.
+func (b *Body) Decode(cores *Limiter, decode func([]byte) error) error {
+	if err := b.readAhead(b.limit + 1); err != nil {
+		return err
+	}
+	data, size := b.ahead, len(b.ahead)
+	if b.gzipped {
+		size = b.limit
+	}
+	b.ahead = nil
+	err := cores.Run(b.ctx, b.Sender, 1+size/bytesPerCost, func() (err error) {
+		if b.gzipped {
+			data, err = inflateAtMost(data, b.limit+1)
+		}
+		switch {
+		case err != nil:
+			return b.explain(err)
+		case len(data) > b.limit:
+			return TooLarge(b.limit)
+		}
+		return decode(data)
+	})
+	if err != nil {
+		return err
+	}
+	return b.hold(len(data))
+}
+
+// readAhead takes bytes off the wire until it has size of them or the body ends.
+func (b *Body) readAhead(size int) (err error) {
+	b.ahead, err = io.ReadAll(io.MultiReader(bytes.NewReader(b.ahead), io.LimitReader(&b.wire, int64(size-len(b.ahead)))))
+	return err
+}
+
+func inflateAtMost(packed []byte, size int) ([]byte, error) {
+	inflater, _ := inflaters.Get().(*gzip.Reader)
+	defer inflaters.Put(inflater)
+	if err := inflater.Reset(bytes.NewReader(packed)); err != nil {
+		return nil, err
+	}
+	plain, err := io.ReadAll(io.LimitReader(inflater, int64(size)))
+	if len(plain) == size {
+		return plain, nil
+	}
+	return plain, err
+}
+
+// counter holds the bytes that pass through it against its body's limit and memory.
+type counter struct {
+	body  *Body
+	from  io.Reader
+	bytes int
+	ended bool
+}
+
+func (c *counter) Read(p []byte) (int, error) {
+	n, err := c.from.Read(p)
+	c.bytes += n
+	if c.ended = errors.Is(err, io.EOF); err != nil && !c.ended {
+		return n, c.body.explain(err)
+	}
+	if refusal := c.body.hold(c.bytes); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
+}
+
+// hold makes the body's claim at least size bytes.
+func (b *Body) hold(size int) error {
+	if size > b.limit {
+		return TooLarge(b.limit)
+	}
+	if size > b.held {
+		if err := b.memory.Grow(b.ctx, size-b.held); err != nil {
+			return err
+		}
+		b.held = size
+	}
+	return nil
+}
+
+// interrupt ends the read under way, and every later one.
+func (b *Body) interrupt(cause error) {
+	b.cancel(cause)
+	_ = http.NewResponseController(b.writer).SetReadDeadline(time.Now())
+}
+
+var errTimedOut = auction.Refuse(auction.UploadTimedOut, "the body did not arrive in time")
 
 // explain turns a failed read into a refusal.
 func (b *Body) explain(err error) error {
-	if err == nil {
-		return nil
-	}
-	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return TooLarge(b.limit)
+	if _, explained := errors.AsType[*auction.Refusal](err); explained || err == nil {
+		return err
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		// net/http cancels every later request on a connection whose read failed.
-		b.writer.Header().Set("Connection", "close")
-		return auction.Refuse(auction.UploadTimedOut, "the body did not arrive in time")
+		b.cancel(errTimedOut)
+		return context.Cause(b.ctx)
 	}
 	return auction.Refuse(auction.Malformed, "cannot read the body: %v", err)
 }
 
+// TooLarge refuses a body that is over its limit.
 func TooLarge(limit int) error {
 	return auction.Refuse(auction.TooLarge, "the body is over the limit of %d bytes", limit)
 }

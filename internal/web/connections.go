@@ -6,27 +6,20 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"sync"
-	"sync/atomic"
 )
 
-// DefaultMaxConnections is a limit for LimitConnections that is well above real use.
-const DefaultMaxConnections = 16_384
+// MaxConnections is a limit for LimitConnections that is well above real use.
+const MaxConnections = 8192
 
-// LimitConnections closes, as soon as it arrives, a connection that would make
-// more than limit in all, or more than a quarter of that from one address.
-// Loopback may use the whole limit, since a proxy there speaks for many.
+// LimitConnections keeps at most limit connections open, and half of that from one
+// address. A new one past either takes the place of the one longest without a request.
 func LimitConnections(listener net.Listener, limit int) net.Listener {
-	return &limitedListener{
-		Listener: listener,
-		all:      NewQuota("connections", limit, limit),
-		remote:   NewQuota("connections", limit, max(limit/4, 1)),
-	}
+	return &limitedListener{Listener: listener, open: &Limiter{What: "connections", Total: limit, PerKey: limit / 2}}
 }
 
 type limitedListener struct {
 	net.Listener
-	all, remote *Quota
+	open *Limiter
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -35,49 +28,34 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if release, admitted := l.admit(SenderOf(conn.RemoteAddr().String())); admitted {
-			return &countedConn{Conn: conn, release: sync.OnceFunc(release)}, nil
+		hangUp := func(error) { _ = conn.Close() }
+		claim, err := l.open.Take(context.Background(), SenderOf(conn.RemoteAddr().String()), 1, hangUp)
+		if err == nil {
+			return &countedConn{Conn: conn, claim: claim}, nil
 		}
-		_ = conn.Close()
+		hangUp(err)
 	}
-}
-
-func (l *limitedListener) admit(sender string) (release func(), admitted bool) {
-	if l.all.Take(sender, 1) != nil {
-		return nil, false
-	}
-	if sender == loopback {
-		return func() { l.all.GiveBack(sender, 1) }, true
-	}
-	if l.remote.Take(sender, 1) != nil {
-		l.all.GiveBack(sender, 1)
-		return nil, false
-	}
-	return func() {
-		l.all.GiveBack(sender, 1)
-		l.remote.GiveBack(sender, 1)
-	}, true
 }
 
 type countedConn struct {
 	net.Conn
-	release func()
-	// bin, while set, is a buffer whose contents nobody will look at.
-	bin atomic.Pointer[byte]
-}
-
-// Read has the kernel drop, without copying them, the bytes that are bound for the bin.
-// Going by the buffer leaves net/http to say where a body ends, and spares what TLS must read.
-func (c *countedConn) Read(p []byte) (int, error) {
-	if len(p) > 0 && &p[0] == c.bin.Load() {
-		return skip(c.Conn, p)
-	}
-	return c.Conn.Read(p)
+	claim *Claim
 }
 
 func (c *countedConn) Close() error {
-	c.release()
+	c.claim.Release()
 	return c.Conn.Close()
+}
+
+// Reserve keeps a request's connection from being evicted until end is called. It is for
+// clients that have proved to be the slot's proposer or a listed builder.
+func Reserve(r *http.Request) (end func()) {
+	conn := connOf(r)
+	if conn == nil {
+		return func() {}
+	}
+	conn.claim.Keep()
+	return conn.claim.Renew
 }
 
 // CloseWrite lets net/http finish sending a refusal before it hangs up on a
@@ -105,8 +83,6 @@ func connOf(r *http.Request) *countedConn {
 	return conn
 }
 
-const loopback = "127.0.0.1"
-
 // SenderOf names whoever is behind a remote address. One IPv6 customer has a
 // whole /64.
 func SenderOf(remoteAddress string) string {
@@ -114,12 +90,9 @@ func SenderOf(remoteAddress string) string {
 	if err != nil {
 		return remoteAddress
 	}
-	switch address := parsed.Addr().Unmap(); {
-	case address == netip.IPv6Loopback():
-		return loopback
-	case address.Is6():
+	address := parsed.Addr().Unmap()
+	if address.Is6() {
 		return netip.PrefixFrom(address, 64).Masked().String()
-	default:
-		return address.String()
 	}
+	return address.String()
 }

@@ -1,64 +1,82 @@
 package web
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"golang.org/x/time/rate"
 )
 
+// A refused body is usually a beaten bid, and there are enough of those to fill a relay's
+// link many times over. Left unread, one stops at TCP's window, but its connection is lost.
 const (
-	// discardBytes is large because the cost of discarding is mostly per read.
-	discardBytes = 512 << 10
+	// windowBytes is about what arrives on a new connection whether or not it is read.
+	windowBytes = 128 << 10
+	// farRoundTrip is where opening a new connection's window takes longer than a body does.
+	farRoundTrip = 5 * time.Millisecond
+	// discardRate, in bytes a second, is a fifteenth of a 500 Mbit/s link.
+	discardRate = 4 << 20
 	// maxDiscardBytes covers the largest body that any endpoint takes.
 	maxDiscardBytes = 48 << 20
-	// maxLargeDiscards keeps slow senders from each holding a buffer that large.
-	maxLargeDiscards = 64
 )
 
-var (
-	discardBuffers = sync.Pool{New: func() any { return new([discardBytes]byte) }}
-	largeDiscards  = semaphore.NewWeighted(maxLargeDiscards)
-)
+// discarder spends a fixed share of the link on bodies that nobody wants.
+type discarder struct {
+	// far keeps distant senders' connections open.
+	far *rate.Limiter
+	// trickle is held while a body is read for a client that may not look at its reply before then.
+	trickle sync.Mutex
+}
 
-// ReplyEarly sends a reply at once, then throws away what is left of the
-// request. Otherwise net/http would close the connection on a large unread
-// body, and a sender that is still writing might never see the reply.
-func ReplyEarly(w http.ResponseWriter, r *http.Request, reply ErrorReply) {
-	controller := http.NewResponseController(w)
-	_ = controller.EnableFullDuplex()
-	if reply.Reason == auction.TooLarge {
-		w.Header().Set("Connection", "close")
+// Refuse sends a reply at once, although the sender may still be writing the body.
+func (m *Mux) Refuse(b *Body, reply ErrorReply) {
+	b.Release()
+	intact := b.ctx.Err() == nil
+	keep := intact && m.discarder.isWorthKeeping(b)
+	if !keep {
+		b.writer.Header().Set("Connection", "close")
 	}
-	reply.Write(w)
+	controller := http.NewResponseController(b.writer)
+	_ = controller.EnableFullDuplex()
+	reply.Write(b.writer)
 	_ = controller.Flush()
-	_ = controller.SetReadDeadline(time.Now().Add(BodyTimeout))
-	if !discard(connOf(r), http.MaxBytesReader(w, r.Body, maxDiscardBytes)) {
-		// Hang up, or the rest of the body would be taken for a new request.
-		panic(http.ErrAbortHandler)
+	if keep {
+		if _, err := io.Copy(io.Discard, b.request.Body); err != nil {
+			// Hang up, or the rest of the body would be taken for a new request.
+			panic(http.ErrAbortHandler)
+		}
+	} else if intact {
+		m.discarder.readSlowly(b.request.Body)
 	}
 }
 
-func discard(conn *countedConn, body io.Reader) (reachedEnd bool) {
-	if !largeDiscards.TryAcquire(1) {
-		_, err := io.Copy(io.Discard, body)
-		return err == nil
+func (d *discarder) isWorthKeeping(b *Body) bool {
+	unread := b.request.ContentLength - int64(b.wire.bytes)
+	switch {
+	case b.wire.ended:
+		return true
+	case unread < 0 || unread > maxDiscardBytes:
+		return false
+	default:
+		return unread <= windowBytes || RoundTrip(b.request) >= farRoundTrip && d.far.AllowN(time.Now(), int(unread))
 	}
-	defer largeDiscards.Release(1)
-	buffer, _ := discardBuffers.Get().(*[discardBytes]byte)
-	defer discardBuffers.Put(buffer)
-	if conn != nil {
-		conn.bin.Store(&buffer[0])
-		defer conn.bin.Store(nil)
+}
+
+// readSlowly serves one body at a time. net/http gives the others' senders half a second to see their replies.
+func (d *discarder) readSlowly(body io.Reader) {
+	if !d.trickle.TryLock() {
+		return
 	}
-	for {
-		if _, err := body.Read(buffer[:]); err != nil {
-			return errors.Is(err, io.EOF)
+	defer d.trickle.Unlock()
+	const step = 32 << 10
+	pace := time.NewTicker(time.Second * step / discardRate)
+	defer pace.Stop()
+	for range maxDiscardBytes / step {
+		if _, err := io.CopyN(io.Discard, body, step); err != nil {
+			return
 		}
+		<-pace.C
 	}
 }

@@ -17,8 +17,8 @@ const (
 	versionHeader = "Eth-Consensus-Version"
 )
 
-// SendsSSZ reports whether a request's body is SSZ rather than JSON.
-func SendsSSZ(r *http.Request) (bool, error) {
+// sendsSSZ reports whether a request's body is SSZ rather than JSON.
+func sendsSSZ(r *http.Request) (bool, error) {
 	contentType := r.Header.Get("Content-Type")
 	switch mediaType, _, _ := strings.Cut(contentType, ";"); strings.ToLower(strings.TrimSpace(mediaType)) {
 	case sszType:
@@ -48,6 +48,11 @@ func AcceptsSSZ(r *http.Request) (bool, error) {
 	default:
 		return ssz.position < json.position, nil
 	}
+}
+
+// AcceptsGzip reports whether the reply may be compressed.
+func AcceptsGzip(r *http.Request) bool {
+	return preferenceFor("gzip", strings.Join(r.Header.Values("Accept-Encoding"), ",")).quality > 0
 }
 
 // preference is the most precise range of an Accept header that covers a type.
@@ -94,6 +99,7 @@ func SlotAndHashIn(r *http.Request, hashName string) (auction.Slot, auction.Hash
 	return auction.Slot(slot), hash, nil
 }
 
+// Invalid refuses a request for one of its parts.
 func Invalid(what string, cause error) error {
 	return auction.Refuse(auction.Malformed, "invalid %s: %v", what, cause)
 }

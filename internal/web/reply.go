@@ -11,7 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// Refusals that only HTTP has.
+// Refusals that only HTTP has. Unauthorized is for a bad Authorization header.
 const (
 	Unauthorized     auction.Code = "unauthorized"
 	noSuchEndpoint   auction.Code = "no_such_endpoint"
@@ -68,6 +68,7 @@ func (m *Mux) RefusalOf(err error) *auction.Refusal {
 	return auction.Refuse(auction.Unavailable, "internal error")
 }
 
+// ReplyTo returns the reply for an error.
 func (m *Mux) ReplyTo(err error) ErrorReply {
 	refusal := m.RefusalOf(err)
 	return ErrorReply{Status: statusOf(refusal.Code), Message: refusal.Detail, Reason: refusal.Code}
@@ -87,6 +88,7 @@ func writeBody(w http.ResponseWriter, status int, contentType string, body []byt
 	_, _ = w.Write(body)
 }
 
+// WriteVersioned sends a body whose format depends on the fork.
 func WriteVersioned(w http.ResponseWriter, fork eth.Fork, isSSZ bool, body []byte) {
 	contentType := jsonType
 	if isSSZ {
@@ -96,10 +98,16 @@ func WriteVersioned(w http.ResponseWriter, fork eth.Fork, isSSZ bool, body []byt
 	writeBody(w, http.StatusOK, contentType, body)
 }
 
+// WriteJSON sends a value, or returns an error and writes nothing.
 func WriteJSON(w http.ResponseWriter, value any) error {
 	body, err := json.Marshal(value)
 	if err == nil {
-		writeBody(w, http.StatusOK, jsonType, body)
+		WriteEncodedJSON(w, body)
 	}
 	return err
+}
+
+// WriteEncodedJSON sends JSON text.
+func WriteEncodedJSON(w http.ResponseWriter, body []byte) {
+	writeBody(w, http.StatusOK, jsonType, body)
 }

@@ -1,10 +1,6 @@
 package web
 
 import (
-	"cmp"
-	"errors"
-	"io"
-	"net"
 	"syscall"
 	"time"
 
@@ -28,33 +24,4 @@ func shortestRoundTrip(socket syscall.RawConn) (roundTrip time.Duration) {
 		}
 	})
 	return roundTrip
-}
-
-// skip is conn.Read, except that it need not fill p. The sender must owe at least
-// len(p) bytes: rather than wake for each packet, skip sleeps until they have all come.
-func skip(conn net.Conn, p []byte) (n int, err error) {
-	socket, err := socketOf(conn)
-	if err != nil {
-		return conn.Read(p)
-	}
-	slept := false
-	sleepErr := socket.Read(func(fd uintptr) (done bool) {
-		if n, _, err = unix.Recvfrom(int(fd), p, unix.MSG_TRUNC); !errors.Is(err, unix.EAGAIN) {
-			return true
-		}
-		slept = true
-		wakeAfter(fd, len(p))
-		return false
-	})
-	if slept {
-		_ = socket.Control(func(fd uintptr) { wakeAfter(fd, 1) })
-	}
-	if err = cmp.Or(sleepErr, err); err == nil && n == 0 {
-		err = io.EOF
-	}
-	return max(n, 0), err
-}
-
-func wakeAfter(fd uintptr, bytes int) {
-	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
 }

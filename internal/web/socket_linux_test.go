@@ -13,9 +13,9 @@ import (
 func TestTheRoundTripIsKnownWithAndWithoutTLS(t *testing.T) {
 	for _, start := range []func(*httptest.Server){(*httptest.Server).Start, (*httptest.Server).StartTLS} {
 		server := httptest.NewUnstartedServer(nil)
-		server.Listener = LimitConnections(server.Listener, 1)
+		server.Listener = LimitConnections(server.Listener, 2)
 		server.Config = NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_, _ = io.WriteString(w, PayloadTransit(r).String())
+			_, _ = io.WriteString(w, RoundTrip(r).String())
 		}))
 		start(server)
 		t.Cleanup(server.Close)
@@ -24,8 +24,8 @@ func TestTheRoundTripIsKnownWithAndWithoutTLS(t *testing.T) {
 		text, err := io.ReadAll(reply.Body)
 		require.NoError(t, err)
 		require.NoError(t, reply.Body.Close())
-		transit, err := time.ParseDuration(string(text))
+		roundTrip, err := time.ParseDuration(string(text))
 		require.NoError(t, err)
-		require.Positive(t, transit)
+		require.Positive(t, roundTrip)
 	}
 }

@@ -4,7 +4,6 @@ package web
 
 import (
 	"errors"
-	"net"
 	"syscall"
 	"time"
 )
@@ -12,5 +11,3 @@ import (
 func useBBR(syscall.RawConn) error { return errors.ErrUnsupported }
 
 func shortestRoundTrip(syscall.RawConn) time.Duration { return 0 }
-
-func skip(conn net.Conn, p []byte) (int, error) { return conn.Read(p) }

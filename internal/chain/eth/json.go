@@ -1,8 +1,10 @@
 package eth
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/hex"
+	"io"
 	"slices"
 
 	builderv1 "github.com/attestantio/go-builder-client/api/v1"
@@ -64,15 +66,34 @@ func recast[To, From ~[]byte](list []From) []To {
 // tiny values would take many times its size to decode.
 const maxJSONValues = 2 * payload.MaxPieces
 
+// jsonReadBytes spares the decoder, whose buffer starts small, many short reads.
+const jsonReadBytes = 64 << 10
+
+// valueCounter fails a read past maxJSONValues.
+type valueCounter struct {
+	io.Reader
+	values int
+}
+
+func (c *valueCounter) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	if c.values += bytes.Count(p[:n], []byte(",")); c.values > maxJSONValues {
+		return 0, submission.ErrTooManyPieces
+	}
+	return n, err
+}
+
 // SplitJSON cuts a JSON submission into the pieces that SplitSSZ gives for the same submission.
 func SplitJSON(fork Fork, body []byte) (payload.Payload, error) {
-	if bytes.Count(body, []byte(",")) > maxJSONValues {
-		return nil, submission.ErrTooManyPieces
-	}
+	return ReadJSON(fork, bytes.NewReader(body))
+}
+
+// ReadJSON is SplitJSON for a submission that is still arriving.
+func ReadJSON(fork Fork, from io.Reader) (payload.Payload, error) {
 	var s submissionJSON
 	var frame []byte
 	err := guarded(func() (err error) {
-		if err = json.Unmarshal(body, &s); err == nil {
+		if err = json.UnmarshalRead(bufio.NewReaderSize(&valueCounter{Reader: from}, jsonReadBytes), &s); err == nil {
 			frame, err = s.frame()
 		}
 		return err

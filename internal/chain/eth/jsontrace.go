@@ -3,12 +3,12 @@ package eth
 import (
 	"bytes"
 	"errors"
-	"regexp"
 
 	builderv1 "github.com/attestantio/go-builder-client/api/v1"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 )
 
@@ -22,17 +22,11 @@ func MessageFromJSON(prefix []byte) (SignedTrace, error) {
 	return traceOf(&message, phase0.BLSSignature{}), nil
 }
 
-var closingSignature = regexp.MustCompile(`,\s*("signature"\s*:\s*"0x[0-9a-fA-F]{192}"\s*}\s*)$`)
-
-// TraceFromJSON reads the signed trace of a JSON submission. In the usual order,
-// message first and signature last, it looks at nothing in between.
+// TraceFromJSON reads the signed trace of a JSON submission, wherever it is.
 func TraceFromJSON(body []byte) (SignedTrace, error) {
 	trace, err := MessageFromJSON(body)
 	if err != nil {
 		return SignedTrace{}, err
-	}
-	if tail := closingSignature.FindSubmatch(body[max(0, len(body)-256):]); tail != nil {
-		body = append([]byte("{"), tail[1]...)
 	}
 	err = readMember(body, "signature", (*phase0.BLSSignature)(&trace.Signature))
 	return trace, err

@@ -76,8 +76,6 @@ func TestTraceIsReadFromEveryEncoding(t *testing.T) {
 	same(eth.TraceFromPrefix(s.Payload[0].Data))
 	same(eth.TraceFromJSON(s.JSON()))
 	same(eth.TraceFromJSON(alphabetical))
-	// What lies between a leading message and a closing signature is never read.
-	same(eth.TraceFromJSON(bytes.Replace(s.JSON(), []byte(`"transactions"`), []byte("}}} garbage"), 1)))
 
 	unsigned, err := eth.MessageFromJSON(s.JSON()[:1024])
 	require.NoError(t, err)

@@ -3,7 +3,6 @@
 package submission
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -105,54 +104,12 @@ func JoinBundle(pieces []payload.Piece) Rope {
 	return Container(commitments, proofs, blobs)
 }
 
-// SplitSSZ cuts an SSZ submission into pieces. They may point into body, which
-// must not change afterwards.
-func SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
-	s, err := CutSections(body)
-	if err != nil {
-		return nil, err
-	}
-	columns, err := allVariable(3).cut(s.bundle)
-	if err != nil {
-		return nil, Malformed("blobs bundle", err)
-	}
-	blobs, err := BlobRows(fork, columns[0], columns[1], slices.Collect(slices.Chunk(columns[2], blobSize)))
-	if err != nil {
-		return nil, err
-	}
-	if len(blobs) > 0 {
-		// The blobs were copied. One cached transaction must not keep their originals alive.
-		s.transactions = bytes.Clone(s.transactions)
-	}
-	transactions, err := cutTransactions(s.transactions)
-	if err != nil {
-		return nil, err
-	}
-	return Assemble(s.joinSubmission(nil, nil).Bytes(), transactions, blobs)
-}
-
-func cutTransactions(list []byte) ([][]byte, error) {
-	count := 0
-	if len(list) >= offsetSize {
-		count = min(readOffset(list), len(list)) / offsetSize
-	}
-	if count >= payload.MaxPieces {
-		return nil, ErrTooManyPieces
-	}
-	transactions, err := allVariable(count).cut(list)
-	if err != nil {
-		return nil, Malformed("transactions", err)
-	}
-	return transactions, nil
-}
-
 // BlobRows gathers each blob's commitment, proofs and data.
 func BlobRows(fork Fork, commitments, proofs []byte, blobs [][]byte) ([][]byte, error) {
-	proofBytes := fork.proofsPerBlob() * PointSize
-	if len(commitments) != len(blobs)*PointSize || len(proofs) != len(blobs)*proofBytes {
-		return nil, auction.Refuse(auction.Malformed, "blobs bundle has %d commitments and %d proofs for %d blobs, but %s wants 1 and %d for each",
-			len(commitments)/PointSize, len(proofs)/PointSize, len(blobs), fork, fork.proofsPerBlob())
+	if err := checkBundle(fork, len(commitments), len(proofs), len(blobs)); err != nil {
+		return nil, err
 	}
+	proofBytes := fork.proofsPerBlob() * PointSize
 	rows := make([][]byte, len(blobs))
 	for i, blob := range blobs {
 		if len(blob) != blobSize {
@@ -163,23 +120,45 @@ func BlobRows(fork Fork, commitments, proofs []byte, blobs [][]byte) ([][]byte, 
 	return rows, nil
 }
 
+func checkBundle(fork Fork, commitmentBytes, proofBytes, blobs int) error {
+	if commitmentBytes != blobs*PointSize || proofBytes != blobs*fork.proofsPerBlob()*PointSize {
+		return auction.Refuse(auction.Malformed, "blobs bundle has %d commitments and %d proofs for %d blobs, but %s wants 1 and %d for each",
+			commitmentBytes/PointSize, proofBytes/PointSize, blobs, fork, fork.proofsPerBlob())
+	}
+	return nil
+}
+
 // ErrTooManyPieces refuses a payload that is over either limit.
 var ErrTooManyPieces = auction.Refuse(auction.TooLarge, "payload exceeds %d pieces or %d bytes", payload.MaxPieces, payload.MaxBytes)
 
 // Assemble names the pieces of a submission.
 func Assemble(frame []byte, transactions, blobs [][]byte) (payload.Payload, error) {
-	if want := blobsPaidFor(frame); want != uint64(len(blobs)) {
-		return nil, auction.Refuse(auction.BadPayload, "blob_gas_used pays for %d blobs, but the bundle has %d", want, len(blobs))
+	var pieces payload.Payload
+	for _, data := range slices.Concat(Rope{frame}, transactions, blobs) {
+		pieces = append(pieces, payload.NewPiece(data))
 	}
-	parts := slices.Concat(Rope{frame}, transactions, blobs)
-	if len(parts) > payload.MaxPieces || parts.Size() > payload.MaxBytes {
-		return nil, ErrTooManyPieces
+	return checked(pieces, len(blobs))
+}
+
+// checked returns pieces that end in so many blobs, if the frame agrees and they are within the limits.
+func checked(p payload.Payload, blobs int) (payload.Payload, error) {
+	if want := blobsPaidFor(p[0].Data); want != uint64(blobs) {
+		return nil, auction.Refuse(auction.BadPayload, "blob_gas_used pays for %d blobs, but the bundle has %d", want, blobs)
 	}
-	pieces := make(payload.Payload, len(parts))
-	for i, data := range parts {
-		pieces[i] = payload.NewPiece(data)
+	return p, CheckSize(p)
+}
+
+// CheckSize holds a new payload to the limits. Its size is that of its submission
+// in SSZ, where each transaction has an offset besides its bytes.
+func CheckSize(p payload.Payload) error {
+	transactions := max(len(p)-1, 0)
+	if transactions > 0 && len(p[0].Data) >= blobGasUsedAt+8 {
+		transactions -= int(min(blobsPaidFor(p[0].Data), uint64(transactions)))
 	}
-	return pieces, nil
+	if len(p) > payload.MaxPieces || p.Size()+transactions*offsetSize > payload.MaxBytes {
+		return ErrTooManyPieces
+	}
+	return nil
 }
 
 func blobsPaidFor(frame []byte) uint64 {

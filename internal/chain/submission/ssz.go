@@ -40,25 +40,35 @@ func allVariable(n int) layout {
 
 func readOffset(b []byte) int { return int(binary.LittleEndian.Uint32(b)) }
 
-// cut returns the variable fields of b. It allows no gaps and no overlaps, so
-// joining them again gives b.
-func (l layout) cut(b []byte) ([][]byte, error) {
-	if len(b) < l.fixedSize {
+// sizes returns the sizes of the variable fields of a container of total bytes, from its
+// fixed part. It allows no gaps and no overlaps, so joining the fields again gives the container.
+func (l layout) sizes(fixed []byte, total int) ([]int, error) {
+	if min(len(fixed), total) < l.fixedSize {
 		return nil, errBadOffset
 	}
-	fields := make([][]byte, len(l.offsetsAt))
-	end := len(b)
+	sizes, end := make([]int, len(l.offsetsAt)), total
 	for i, at := range slices.Backward(l.offsetsAt) {
-		start := readOffset(b[at:])
+		start := readOffset(fixed[at:])
 		if start < l.fixedSize || start > end {
 			return nil, errBadOffset
 		}
-		fields[i], end = b[start:end:end], start
+		sizes[i], end = end-start, start
 	}
 	if end != l.fixedSize {
 		return nil, errBadOffset
 	}
-	return fields, nil
+	return sizes, nil
+}
+
+// cut returns the variable fields of b.
+func (l layout) cut(b []byte) ([][]byte, error) {
+	sizes, err := l.sizes(b, len(b))
+	fields, start := make([][]byte, len(sizes)), l.fixedSize
+	for i, size := range sizes {
+		fields[i] = b[start:][:size:size]
+		start += size
+	}
+	return fields, err
 }
 
 // join encodes a container from its variable fields. The rest of the fixed
@@ -92,6 +102,10 @@ func (r Rope) Size() (size int) {
 func (r Rope) Bytes() []byte { return bytes.Join(r, nil) }
 
 // Malformed refuses input that does not decode. Decoders quote their input, so the cause is cut short.
+// A cause that is a refusal already, as from the input's reader, stands.
 func Malformed(what string, cause error) error {
+	if refusal, ok := errors.AsType[*auction.Refusal](cause); ok {
+		return refusal
+	}
 	return &auction.Refusal{Code: auction.Malformed, Detail: fmt.Sprintf("malformed %s: %.200s", what, cause)}
 }

@@ -49,11 +49,14 @@ type Conn struct {
 	queued []*bytes.Buffer
 }
 
-// NewConn takes over a websocket. About queueBytes may wait for a slow peer.
-func NewConn(socket *websocket.Conn, queueBytes int) *Conn {
+// NewConn takes over a websocket.
+func NewConn(socket *websocket.Conn) *Conn {
 	socket.SetReadLimit(maxHandshakeBytes)
-	return &Conn{socket: socket, maxBatches: max(queueBytes/batchBytes, 1), wake: wait.NewSignal()}
+	return &Conn{socket: socket, maxBatches: 1, wake: wait.NewSignal()}
 }
+
+// LimitBacklog sets about how many bytes may wait for a slow peer. Call it before Queue.
+func (c *Conn) LimitBacklog(bytes int) { c.maxBatches = max(bytes/batchBytes, 1) }
 
 // Over tells a client's Conn which Wire it runs over. Call it before any write.
 func (c *Conn) Over(wire *Wire) { c.wire = wire }

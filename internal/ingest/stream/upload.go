@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -19,13 +20,6 @@ const skipped = math.MaxUint32
 
 // ChunkBytes is the most of an upload that a bid's header waits behind.
 const ChunkBytes = 64 << 10
-
-// MaxSubmissionBytes bounds a submission in SSZ.
-const MaxSubmissionBytes = payload.MaxBytes
-
-// trustedPieceBytes is the most that is allocated on a sender's word, before
-// the bytes arrive. It covers a blob with its proofs.
-const trustedPieceBytes = 256 << 10
 
 // readAheadBytes spares small pieces a read each. Large ones bypass it.
 const readAheadBytes = 16 << 10
@@ -115,21 +109,8 @@ func readPiece(r *bufio.Reader, room int) (piece payload.Piece, err error) {
 	if int64(size) > int64(room) {
 		return piece, auction.Refuse(auction.TooLarge, "upload is over the limit of %d bytes", payload.MaxBytes)
 	}
-	data, err := readData(r, int(size))
+	data, err := submission.ReadBytes(r, int(size))
 	return payload.NewPiece(data), err
-}
-
-func readData(r io.Reader, size int) ([]byte, error) {
-	if size <= trustedPieceBytes {
-		data := make([]byte, size)
-		_, err := io.ReadFull(r, data)
-		return data, err
-	}
-	data, err := io.ReadAll(io.LimitReader(r, int64(size)))
-	if err == nil && len(data) < size {
-		err = io.ErrUnexpectedEOF
-	}
-	return data, err
 }
 
 func readNumber(r *bufio.Reader) (uint32, error) {

@@ -58,11 +58,13 @@ func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]
 	return relays
 }
 
-func (n *fakeNetwork) Network() *eth.Network              { return n.plan.Network() }
-func (*fakeNetwork) PublicKey() auction.PublicKey         { return ethtest.Relay().Public() }
-func (*fakeNetwork) Ready() error                         { return nil }
-func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
-func (*fakeNetwork) Duties() []ingest.Duty                { return nil }
+func (n *fakeNetwork) Network() *eth.Network                   { return n.plan.Network() }
+func (*fakeNetwork) PublicKey() auction.PublicKey              { return ethtest.Relay().Public() }
+func (*fakeNetwork) Ready() error                              { return nil }
+func (*fakeNetwork) ListsBuilder(auction.PublicKey) bool       { return true }
+func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }
+func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool      { return true }
+func (*fakeNetwork) Duties() []ingest.Duty                     { return nil }
 
 func (n *fakeNetwork) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {

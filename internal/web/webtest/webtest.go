@@ -2,15 +2,20 @@
 package webtest
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +43,7 @@ func NewMux() *web.Mux { return web.NewMux(slog.New(slog.DiscardHandler)) }
 func Serve(t testing.TB, mux *web.Mux, start func(*httptest.Server)) *Server {
 	t.Helper()
 	s := &Server{Server: httptest.NewUnstartedServer(nil)}
-	s.Listener = web.LimitConnections(s.Listener, web.DefaultMaxConnections)
+	s.Listener = web.LimitConnections(s.Listener, web.MaxConnections)
 	s.Config = web.NewServer(mux)
 	s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
@@ -65,6 +70,8 @@ type Reply struct {
 	Status int
 	Header http.Header
 	Body   []byte
+	// Closing is set if the server will take no more requests on the connection.
+	Closing bool
 }
 
 func (s *Server) Get(t testing.TB, path string, sent Headers) Reply {
@@ -95,7 +102,7 @@ func ReplyIn(t testing.TB, response *http.Response) Reply {
 	t.Helper()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	return Reply{response.StatusCode, response.Header, body}
+	return Reply{response.StatusCode, response.Header, body, response.Close}
 }
 
 // RequireRefusal checks the form of an error reply, and returns its message.
@@ -142,4 +149,65 @@ func Gzipped(t testing.TB, data []byte) []byte {
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
 	return packed.Bytes()
+}
+
+// Raw is a connection on which a test sends requests in parts.
+type Raw struct {
+	net.Conn
+	replies *bufio.Reader
+}
+
+// Dial connects from the loopback address that ends in the given number.
+func (s *Server) Dial(t testing.TB, address byte) Raw {
+	t.Helper()
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, address)}}
+	conn, err := dialer.DialContext(t.Context(), "tcp", s.Listener.Addr().String())
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		t.Skip("this system has only one loopback address")
+	}
+	require.NoError(t, err)
+	if s.TLS != nil {
+		conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The server is the test's own.
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	return Raw{conn, bufio.NewReader(conn)}
+}
+
+// Begin sends the head of a POST.
+func (c Raw) Begin(t testing.TB, path string, sent Headers, length int) {
+	t.Helper()
+	head := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: relay\r\nContent-Length: %d\r\n", path, length)
+	for name, value := range sent {
+		head = fmt.Appendf(head, "%s: %s\r\n", name, value)
+	}
+	c.Send(t, append(head, "\r\n"...))
+}
+
+// Send writes the next part of a request.
+func (c Raw) Send(t testing.TB, data []byte) {
+	t.Helper()
+	_, err := c.Write(data)
+	require.NoError(t, err)
+}
+
+// Reply reads the next response.
+func (c Raw) Reply(t testing.TB) Reply {
+	t.Helper()
+	response, err := http.ReadResponse(c.replies, nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return ReplyIn(t, response)
+}
+
+// Stall opens connections from several addresses that each announce a body one byte longer than
+// size, send the given part of it and stop. It returns once the server is waiting for the rest.
+func (s *Server) Stall(t testing.TB, path string, connections, addresses, size int, part []byte) {
+	t.Helper()
+	for i := range connections {
+		c := s.Dial(t, byte(1+i%addresses))
+		c.Begin(t, path, Headers{"Content-Type": SSZType, "Expect": "100-continue"}, size+1)
+		if c.Reply(t).Status == http.StatusContinue {
+			_, _ = c.Write(part) // The server may refuse it halfway.
+		}
+	}
 }

@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// asRbuilder sends a bid with the request line and headers of rbuilder at 4f2ed9e, set to
+// use_ssz_for_submit and use_gzip_for_submit. token is its api_token_header, or empty.
+func (n *network) asRbuilder(t *testing.T, relay, sequence int, token string, bid ethtest.Submission) answer {
+	t.Helper()
+	var body bytes.Buffer
+	packer := gzip.NewWriter(&body)
+	_, err := packer.Write(bid.SSZ())
+	require.NoError(t, errors.Join(err, packer.Close()))
+
+	host := strings.TrimPrefix(n.Relays()[relay].URL, "http://")
+	head := fmt.Sprintf("POST %s?cancellations=1 HTTP/1.1\r\nx-sequence: %d\r\n", bidsPath, sequence)
+	if token != "" {
+		head += "x-api-token: " + token + "\r\n"
+	}
+	head += fmt.Sprintf("content-type: %s\r\ncontent-encoding: gzip\r\naccept: */*\r\nhost: %s\r\ncontent-length: %d\r\n\r\n", sszType, host, body.Len())
+
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", host)
+	require.NoError(t, err)
+	defer conn.Close()
+	go func() { _, _ = conn.Write(append([]byte(head), body.Bytes()...)) }()
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return answer{response.StatusCode, text}
+}
+
+func TestAnUnmodifiedBuilderWinsASlot(t *testing.T) {
+	n := startNetwork(t, "traffic.blobs=1", "chain.slot_length=6s")
+	n.registerThrough(t, n.library(t, tokyo, jsonType))
+	slot := n.nextAuction()
+	parent, body := slot.Final(), n.body(slot.Number, 2)
+	bid := func(wei uint64) ethtest.Submission { return n.newBid(parent, wei).Submit(body) }
+
+	unaware := n.asRbuilder(t, usEast, 1, "", bid(300))
+	unaware.requireRefusal(t, "cancellations_disabled")
+	require.Contains(t, string(unaware.body), "api_token_header")
+
+	winner := bid(200)
+	saved := n.asRbuilder(t, usEast, 2, "firm-bids", winner)
+	saved.require(t, http.StatusOK)
+	require.Empty(t, saved.body, "rbuilder takes no other body for success")
+
+	lower := n.asRbuilder(t, usEast, 3, "firm-bids", bid(100))
+	lower.requireRefusal(t, auction.Outbid)
+	require.Contains(t, string(lower.body), `"message":"accepted bid below floor, skipped validation"`)
+
+	time.Sleep(settleTime)
+	header := n.headerThrough(t, n.library(t, euWest, sszType), parent)
+	require.Equal(t, winner.Trace.BlockHash, header.BlockHash())
+	require.EqualValues(t, 200, header.Message.Value.Uint64())
+
+	// Stalled blocks at the proposer's own address must not keep its block out.
+	for range 32 {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(n.Relays()[usWest].URL, "http://"))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: relay\r\nContent-Length: %d\r\n\r\n", blocksV1, 2<<20-1)
+		require.NoError(t, err)
+	}
+	sleepUntil(slot.Start)
+	n.unblindThrough(t, n.library(t, usWest, sszType), header.SignBlock(n.eth, parent.Attributes))
+	n.requirePublished(t, header.BlockHash())
+}

@@ -1,0 +1,127 @@
+package submission
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+const (
+	// trustedBytes is the most that is allocated on a sender's word, before
+	// the bytes arrive. It covers a blob with its proofs.
+	trustedBytes = 256 << 10
+	// readAheadBytes spares small pieces a read each. Large ones bypass it.
+	readAheadBytes = 32 << 10
+)
+
+// SplitSSZ cuts an SSZ submission into pieces.
+func SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
+	return ReadSSZ(fork, bytes.NewReader(body))
+}
+
+// ReadSSZ cuts an SSZ submission into pieces, and hashes each while the next is arriving.
+func ReadSSZ(fork Fork, from io.Reader) (payload.Payload, error) {
+	r := &reader{from: bufio.NewReaderSize(from, readAheadBytes), pieces: make(payload.Payload, 1)}
+	// The requests come last, so their size is not known until the input ends.
+	outerFixed, outer := r.open("submission", submissionLayout, math.MaxInt)
+	if r.err == nil && outer[0]+outer[1] > payload.MaxBytes {
+		return nil, ErrTooManyPieces
+	}
+	innerFixed, inner := r.open("execution payload", executionLayout, outer[0])
+	frame := Sections{Whole: outerFixed, execution: innerFixed, extraData: r.take(inner[0])}
+	r.transactions(inner[1])
+	frame.withdrawals = r.take(inner[2])
+	blobs := r.blobs(fork, outer[1])
+	if r.err == nil {
+		frame.requests, r.err = io.ReadAll(io.LimitReader(r.from, payload.MaxBytes))
+	}
+	if errors.Is(r.err, io.EOF) || errors.Is(r.err, io.ErrUnexpectedEOF) {
+		r.err = errBadOffset
+	}
+	if r.err != nil {
+		return nil, Malformed("submission", r.err)
+	}
+	r.pieces[0] = payload.NewPiece(frame.joinSubmission(nil, nil).Bytes())
+	return checked(r.pieces, blobs)
+}
+
+// reader takes a submission apart in the order of its bytes. After an error it reads nothing more.
+type reader struct {
+	from   *bufio.Reader
+	pieces payload.Payload
+	err    error
+}
+
+// open reads the fixed part of a container of total bytes, and returns its variable fields' sizes.
+func (r *reader) open(what string, l layout, total int) (fixed []byte, sizes []int) {
+	if fixed = r.take(l.fixedSize); r.err == nil {
+		if sizes, r.err = l.sizes(fixed, total); r.err != nil {
+			r.err = Malformed(what, r.err)
+		}
+	}
+	if r.err != nil {
+		return nil, make([]int, len(l.offsetsAt))
+	}
+	return fixed, sizes
+}
+
+func (r *reader) take(size int) (data []byte) {
+	if r.err == nil {
+		data, r.err = ReadBytes(r.from, size)
+	}
+	return data
+}
+
+func (r *reader) transactions(size int) {
+	count := 0
+	if first, err := r.from.Peek(min(size, offsetSize)); err != nil {
+		r.err = cmp.Or(r.err, err)
+	} else if len(first) == offsetSize {
+		count = min(readOffset(first), size) / offsetSize
+	}
+	if count >= payload.MaxPieces {
+		r.err = ErrTooManyPieces
+		return
+	}
+	_, sizes := r.open("transactions", allVariable(count), size)
+	for _, size := range sizes {
+		r.pieces = append(r.pieces, payload.NewPiece(r.take(size)))
+	}
+}
+
+// blobs reads a blobs bundle, each blob straight into its piece.
+func (r *reader) blobs(fork Fork, size int) (count int) {
+	_, sizes := r.open("blobs bundle", allVariable(3), size)
+	if count = sizes[2] / blobSize; sizes[2]%blobSize != 0 {
+		r.err = errors.New("the last blob is cut short")
+	}
+	r.err = cmp.Or(r.err, checkBundle(fork, sizes[0], sizes[1], count))
+	commitments, proofs := bytes.NewReader(r.take(sizes[0])), bytes.NewReader(r.take(sizes[1]))
+	for i := 0; i < count && r.err == nil; i++ {
+		piece := make(BlobPiece, fork.BlobPieceSize())
+		_, _ = commitments.Read(piece.Commitment())
+		_, _ = proofs.Read(piece.Proofs())
+		_, r.err = io.ReadFull(r.from, piece.Blob())
+		r.pieces = append(r.pieces, payload.NewPiece(piece))
+	}
+	return count
+}
+
+// ReadBytes reads exactly size bytes from a sender that may never send them.
+func ReadBytes(from io.Reader, size int) ([]byte, error) {
+	if size <= trustedBytes {
+		data := make([]byte, size)
+		_, err := io.ReadFull(from, data)
+		return data, err
+	}
+	data, err := io.ReadAll(io.LimitReader(from, int64(size)))
+	if err == nil && len(data) < size {
+		err = io.ErrUnexpectedEOF
+	}
+	return data, err
+}

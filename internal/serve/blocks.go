@@ -1,0 +1,106 @@
+package serve
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// unblindTimeout is a backstop for a block whose client has hung up.
+const unblindTimeout = 12 * time.Second
+
+// payloadRoundTrips is about how many round trips a payload takes on a connection
+// that has carried nothing large: two to connect and ask, seven to open the
+// window, and three for losses.
+const payloadRoundTrips = 12
+
+// revealBlock serves v1 blinded blocks, which return the payload.
+func (a *API) revealBlock(w http.ResponseWriter, r *http.Request) error {
+	wantsSSZ, err := web.AcceptsSSZ(r)
+	if err != nil {
+		return err
+	}
+	block, pieces, ok := a.unblind(w, r, true)
+	if !ok {
+		return nil
+	}
+	form := replyForm{root: block.Root, isSSZ: wantsSSZ, gzipped: !wantsSSZ && web.AcceptsGzip(r)}
+	reply, err := a.replies.get(form, block.Fork, pieces)
+	if err != nil {
+		return err
+	}
+	if form.gzipped {
+		w.Header().Set("Content-Encoding", "gzip")
+	}
+	web.WriteVersioned(w, block.Fork, wantsSSZ, reply)
+	return nil
+}
+
+// publishBlock serves v2 blinded blocks, which leave publishing to the relay.
+func (a *API) publishBlock(w http.ResponseWriter, r *http.Request) error {
+	if _, _, ok := a.unblind(w, r, false); ok {
+		w.WriteHeader(http.StatusAccepted)
+	}
+	return nil
+}
+
+// unblind has the request's block published, or answers with the reason why not.
+func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (block *eth.BlindedBlock, pieces payload.Payload, ok bool) {
+	body := web.NewBody(w, r, a.blockMemory)
+	defer body.Release()
+	block, err := a.readBlock(r, body)
+	if err == nil {
+		pieces, err = a.deliver(r, body, block, reveal)
+	}
+	if err != nil {
+		a.mux.Refuse(body, forSignedBlock(a.mux.ReplyTo(err)))
+	}
+	return block, pieces, err == nil
+}
+
+func (a *API) readBlock(r *http.Request, body *web.Body) (block *eth.BlindedBlock, err error) {
+	if err := body.Open(maxBlindedBlockBytes, maxBlindedBlockBytes); err != nil {
+		return nil, err
+	}
+	err = body.Decode(a.blockCores, func(data []byte) (err error) {
+		block, err = eth.ParseBlindedBlock(a.backend.Network(), data, body.IsSSZ)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return block, web.CheckVersion(r, block.Fork)
+}
+
+// deliver hands a block to the backend. Once its signature has passed, nothing can evict it.
+func (a *API) deliver(r *http.Request, body *web.Body, block *eth.BlindedBlock, reveal bool) (payload.Payload, error) {
+	// mev-boost hangs up on every other relay once one has answered, and that
+	// must not stop the block from being published.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), unblindTimeout)
+	defer cancel()
+	unreserve := func() {}
+	defer func() { unreserve() }()
+	throttle := func(_ context.Context, check func() error) error {
+		err := a.blockCores.Run(body.Context(), body.Sender, 1, check)
+		if err == nil {
+			body.Release()
+			unreserve = web.Reserve(r)
+		}
+		return err
+	}
+	return a.backend.Unblind(ctx, block, reveal, payloadRoundTrips*web.RoundTrip(r), throttle)
+}
+
+// forSignedBlock turns each passing fault into the one status on which every
+// proposer client tries again. A proposer that gives up here loses its slot.
+func forSignedBlock(e web.ErrorReply) web.ErrorReply {
+	if e.Reason == auction.Overloaded || e.Reason == auction.UploadTimedOut {
+		e.Status = http.StatusServiceUnavailable
+	}
+	return e
+}
