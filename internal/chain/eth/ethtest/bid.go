@@ -1,6 +1,8 @@
 package ethtest
 
 import (
+	"cmp"
+
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
@@ -25,6 +27,8 @@ type Bid struct {
 	Value        auction.Value
 	// Nonce gives another block hash to an otherwise equal bid. So do Builder and Value.
 	Nonce uint64
+	// ExtraData, if set, replaces the usual.
+	ExtraData string
 	// Requests may be nil.
 	Requests *electra.ExecutionRequests
 	// Payment, if set, ends the block in place of a transfer of Value to FeeRecipient.
@@ -89,7 +93,7 @@ func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
 		GasLimit:      b.GasLimit,
 		GasUsed:       GasLimit / 2,
 		Timestamp:     a.Timestamp,
-		ExtraData:     []byte("ethtest"),
+		ExtraData:     []byte(cmp.Or(b.ExtraData, "ethtest")),
 		BaseFeePerGas: uint256.NewInt(baseFee),
 		Withdrawals:   withdrawals,
 		BlobGasUsed:   uint64(digest.blobs) * params.BlobTxBlobGasPerBlob,

@@ -1,0 +1,87 @@
+package serve_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/serve"
+)
+
+// announced is a relay whose auctions are announced at a time.
+type announced struct {
+	network    *eth.Network
+	attributes []*eth.Attributes
+	at         time.Time
+	leader     *auction.Bid
+}
+
+func (a announced) Network() *eth.Network { return a.network }
+
+func (a announced) Announced(auction.Key) []*eth.Attributes {
+	if time.Now().Before(a.at) {
+		return nil
+	}
+	return append([]*eth.Attributes{}, a.attributes...)
+}
+
+func (a announced) Leader(context.Context, auction.Key) (*auction.Bid, error) { return a.leader, nil }
+
+func TestAuthenticate(t *testing.T) {
+	network := ethtest.Network(eth.Fulu, time.Now(), 12*time.Second)
+	right := ethtest.Attributes(network, 1, auction.Hash{1}, 0)
+	submitted := ethtest.NewBid(network, right, ethtest.Builder(0), auction.Wei(1)).Submit(ethtest.NewBody(eth.Fulu, 1, 2000, 0))
+	bid, err := eth.NewValidator(network).Validate(submitted.Trace, submitted.Payload, right, ethtest.Registration(network, int(right.ProposerIndex), time.Now()))
+	require.NoError(t, err)
+	served, err := eth.SignBid(network, ethtest.Relay(), bid)
+	require.NoError(t, err)
+	header, err := ethtest.ParseHeader(served.SSZ(), true)
+	require.NoError(t, err)
+	block, err := eth.ParseBlindedBlock(network, header.SignBlock(network, right).SSZ(), true)
+	require.NoError(t, err)
+
+	but := func(change func(*eth.Attributes)) []*eth.Attributes {
+		other := *right
+		change(&other)
+		return []*eth.Attributes{&other}
+	}
+	otherRoot := but(func(a *eth.Attributes) { a.ParentRoot[0]++ })
+	otherKey := but(func(a *eth.Attributes) { a.Proposer = ethtest.Builder(0).Public() })
+	for name, c := range map[string]struct {
+		attributes []*eth.Attributes
+		after      time.Duration
+		leader     *auction.Bid
+		want       auction.Code
+	}{
+		"among rivals":        {attributes: []*eth.Attributes{otherRoot[0], otherKey[0], right}},
+		"announced late":      {attributes: []*eth.Attributes{right}, after: 300 * time.Millisecond},
+		"never announced":     {want: auction.UnknownBid},
+		"known only by a bid": {attributes: otherRoot, leader: bid, want: auction.Unavailable},
+		"another beacon root": {attributes: otherRoot, want: auction.BlockMismatch},
+		"another prev_randao": {attributes: but(func(a *eth.Attributes) { a.PrevRandao[0]++ }), want: auction.BlockMismatch},
+		"other withdrawals":   {attributes: but(func(a *eth.Attributes) { a.Withdrawals = append(a.Withdrawals, eth.Withdrawal{}) }), want: auction.BlockMismatch},
+		"another proposer":    {attributes: but(func(a *eth.Attributes) { a.ProposerIndex++ }), want: auction.WrongProposer},
+		"another's signature": {attributes: otherKey, want: auction.BadSignature},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				relay := announced{network, c.attributes, time.Now().Add(c.after), c.leader}
+				key, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
+				if c.want == "" {
+					require.NoError(t, err)
+					require.Equal(t, bid.Key, key)
+					return
+				}
+				var refusal *auction.Refusal
+				require.ErrorAs(t, err, &refusal)
+				require.Equal(t, c.want, refusal.Code)
+			})
+		})
+	}
+}
