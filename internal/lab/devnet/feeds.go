@@ -78,3 +78,6 @@ func (d *Devnet) startScript(genesis time.Time) (err error) {
 	d.chain = load.Scripted(d.Plan)
 	return nil
 }
+
+// Feed returns a region's scripted beacon node.
+func (d *Devnet) Feed(region int) *chain.Server { return d.feeds[region].server }
