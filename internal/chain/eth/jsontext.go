@@ -2,13 +2,12 @@ package eth
 
 import (
 	"bytes"
-	"encoding/binary"
-	"encoding/hex"
 	"io"
 	"slices"
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/go-json-experiment/json"
+	hex "github.com/tmthrgd/go-hex"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -16,13 +15,14 @@ import (
 
 // JSONText is a JSON document whose transactions and blobs become hex only as
 // they are read, so that sending one needs no buffer of its size.
-type JSONText struct{ spans []span }
-
-// span is text as it stands, or bytes to be written as hex digits.
-type span struct {
-	data  []byte
-	isHex bool
+type JSONText struct {
+	// next is what is left of the span that is being read. The rest never change.
+	next span
+	rest []span
 }
+
+// span is text as it stands, and then bytes to be written as hex digits.
+type span struct{ text, hex []byte }
 
 // SubmissionJSON returns the submission that was split into p.
 func SubmissionJSON(fork Fork, p payload.Payload) (*JSONText, error) {
@@ -78,46 +78,43 @@ func fillOutline(outline []byte, b *submission.Body) *JSONText {
 	}
 	commitments, proofs, blobs := submission.BlobColumns(b.Blobs)
 
-	text := new(JSONText)
+	var proofList submission.Rope
+	for _, run := range proofs {
+		proofList = slices.AppendSeq(proofList, slices.Chunk(run, submission.PointSize))
+	}
+
+	const punctuation = 9 // at most two spans for each list, and one for the end
+	spans := make([]span, 0, len(transactions)+len(commitments)+len(proofList)+len(blobs)+punctuation)
+	first, between := []byte(`"0x`), []byte(`","0x`)
 	fill := func(opening string, items submission.Rope) {
 		end := bytes.Index(outline, []byte(opening)) + len(opening)
-		text.spans = append(text.spans, span{data: outline[:end]})
-		text.appendItems(items)
-		outline = outline[end:]
+		spans, outline = append(spans, span{text: outline[:end]}), outline[end:]
+		before := first
+		for _, item := range items {
+			spans, before = append(spans, span{before, item}), between
+		}
+		if len(items) > 0 {
+			spans = append(spans, span{text: []byte(`"`)})
+		}
 	}
 	fill(`"transactions":[`, transactions)
 	fill(`"commitments":[`, commitments)
-	fill(`"proofs":[`, slices.Collect(slices.Chunk(proofs.Bytes(), submission.PointSize)))
+	fill(`"proofs":[`, proofList)
 	fill(`"blobs":[`, blobs)
-	text.spans = append(text.spans, span{data: outline})
-	return text
-}
-
-func (t *JSONText) appendItems(items submission.Rope) {
-	if len(items) == 0 {
-		return
-	}
-	before, between := []byte(`"0x`), []byte(`","0x`)
-	t.spans = slices.Grow(t.spans, 2*len(items)+1)
-	for _, item := range items {
-		t.spans = append(t.spans, span{data: before}, span{data: item, isHex: true})
-		before = between
-	}
-	t.spans = append(t.spans, span{data: []byte(`"`)})
+	return &JSONText{rest: append(spans, span{text: outline})}
 }
 
 // Len returns the number of bytes that are still to be read.
-func (t *JSONText) Len() (n int) {
-	for _, s := range t.spans {
-		if n += len(s.data); s.isHex {
-			n += len(s.data)
-		}
+func (t *JSONText) Len() int {
+	n := len(t.next.text) + 2*len(t.next.hex)
+	for _, s := range t.rest {
+		n += len(s.text) + 2*len(s.hex)
 	}
 	return n
 }
 
 // Clone returns a text that is read apart from t.
-func (t *JSONText) Clone() *JSONText { return &JSONText{slices.Clone(t.spans)} }
+func (t *JSONText) Clone() *JSONText { return new(*t) }
 
 func (t *JSONText) bytes() []byte {
 	whole := make([]byte, t.Len())
@@ -127,41 +124,23 @@ func (t *JSONText) bytes() []byte {
 
 // Read fills p, unless the text ends first.
 func (t *JSONText) Read(p []byte) (n int, err error) {
-	if len(t.spans) == 0 {
-		return 0, io.EOF
-	}
-	for n < len(p) && len(t.spans) > 0 {
-		switch s, room := &t.spans[0], p[n:]; {
-		case len(s.data) == 0:
-			t.spans = t.spans[1:]
-		case !s.isHex:
-			taken := copy(room, s.data)
-			n, s.data = n+taken, s.data[taken:]
-		case len(room) > 1:
-			taken := min(len(s.data), len(room)/2)
-			encodeHex(room, s.data[:taken])
-			n, s.data = n+2*taken, s.data[taken:]
+	for s := &t.next; n < len(p); {
+		switch room := p[n:]; {
+		case len(s.text) > 0:
+			taken := copy(room, s.text)
+			n, s.text = n+taken, s.text[taken:]
+		case len(s.hex) > 0 && len(room) > 1:
+			taken := min(len(s.hex), len(room)/2)
+			n, s.hex = n+hex.Encode(room, s.hex[:taken]), s.hex[taken:]
+		case len(s.hex) > 0: // p ends between a byte's two digits
+			s.text, s.hex = []byte(hex.EncodeToString(s.hex[:1])), s.hex[1:]
+		case len(t.rest) > 0:
+			*s, t.rest = t.rest[0], t.rest[1:]
+		case n == 0:
+			return 0, io.EOF
 		default:
-			// p ends between a byte's two digits.
-			digits := span{data: hex.AppendEncode(nil, s.data[:1])}
-			s.data = s.data[1:]
-			t.spans = slices.Insert(t.spans, 0, digits)
+			return n, nil
 		}
 	}
 	return n, nil
-}
-
-var digitPairs = func() (pairs [256]uint64) {
-	for b := range pairs {
-		pairs[b] = uint64(binary.LittleEndian.Uint16(hex.AppendEncode(nil, []byte{byte(b)})))
-	}
-	return pairs
-}()
-
-// encodeHex is hex.Encode, four bytes at a time.
-func encodeHex(dst, src []byte) {
-	for ; len(src) >= 4 && len(dst) >= 8; src, dst = src[4:], dst[8:] {
-		binary.LittleEndian.PutUint64(dst, digitPairs[src[0]]|digitPairs[src[1]]<<16|digitPairs[src[2]]<<32|digitPairs[src[3]]<<48)
-	}
-	hex.Encode(dst, src)
 }
