@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
@@ -25,13 +27,14 @@ var (
 
 // Client is one connection to one relay. It is safe for concurrent use.
 type Client struct {
-	conn     *stream.Conn
-	dialer   Dialer
-	relayURL string
-	key      *SecretKey
-	uploads  *uploader
-	stop     context.CancelCauseFunc
-	done     chan struct{}
+	conn       *stream.Conn
+	dialer     Dialer
+	relayURL   string
+	key        *SecretKey
+	uploads    *uploader
+	stop       context.CancelCauseFunc
+	done       chan struct{}
+	takesBlobs bool
 
 	mu         sync.Mutex
 	lastID     uint64
@@ -39,11 +42,12 @@ type Client struct {
 	err        error
 }
 
-func start(conn *stream.Conn, dialer Dialer, relayURL string, key *SecretKey) *Client {
+func start(conn *stream.Conn, welcome stream.Answer, dialer Dialer, relayURL string, key *SecretKey) *Client {
 	ctx, stop := context.WithCancelCause(context.Background())
 	c := &Client{
 		conn: conn, dialer: dialer, relayURL: relayURL, key: key,
 		uploads: newUploader(conn), stop: stop, done: make(chan struct{}),
+		takesBlobs: slices.Contains(strings.Fields(welcome.Detail), stream.TakesBlobs),
 		unanswered: make(map[uint64]*offer),
 	}
 	go c.uploads.run(ctx)
@@ -75,7 +79,7 @@ func (c *Client) SubmitBid(ctx context.Context, bid Bid) (Answer, error) {
 // goroutine that reads the connection, so it must not block.
 func (c *Client) Send(bid Bid, answered func(Answer, error)) error {
 	pieces := bid.Pieces
-	return c.send(&bid.Trace, func(string) ([]Piece, error) { return pieces() }, answered)
+	return c.sendBid(&bid.Trace, func(string) ([]Piece, error) { return pieces() }, answered)
 }
 
 // Done is closed once the connection has ended and every bid has had its
@@ -101,7 +105,7 @@ func (c *Client) await(ctx context.Context, trace *SignedTrace, produce producer
 		err    error
 	}
 	ended := make(chan outcome, 1)
-	if err := c.send(trace, produce, func(answer Answer, err error) { ended <- outcome{answer, err} }); err != nil {
+	if err := c.sendBid(trace, produce, func(answer Answer, err error) { ended <- outcome{answer, err} }); err != nil {
 		return Answer{}, err
 	}
 	select {
@@ -112,7 +116,12 @@ func (c *Client) await(ctx context.Context, trace *SignedTrace, produce producer
 	}
 }
 
-func (c *Client) send(trace *SignedTrace, produce producer, answered func(Answer, error)) error {
+func (c *Client) sendBid(trace *SignedTrace, produce producer, answered func(Answer, error)) error {
+	return c.send(stream.Record{Kind: stream.KindBid, Body: trace[:]}, trace.Slot(), produce, answered)
+}
+
+// send numbers a bid or a blob, and queues it.
+func (c *Client) send(record stream.Record, slot Slot, produce producer, answered func(Answer, error)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.err != nil {
@@ -122,10 +131,11 @@ func (c *Client) send(trace *SignedTrace, produce producer, answered func(Answer
 		return ErrBacklog
 	}
 	c.lastID++
-	if err := c.conn.Queue(stream.Record{Kind: stream.KindBid, ID: c.lastID, Body: trace[:]}); err != nil {
+	record.ID = c.lastID
+	if err := c.conn.Queue(record); err != nil {
 		return err
 	}
-	c.unanswered[c.lastID] = &offer{id: c.lastID, slot: trace.Slot(), produce: produce, answered: answered}
+	c.unanswered[c.lastID] = &offer{id: c.lastID, slot: slot, produce: produce, answered: answered}
 	return nil
 }
 

@@ -47,11 +47,12 @@ func (d Dialer) Dial(ctx context.Context, relayURL string, key *SecretKey) (*Cli
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", relay.base, err)
 	}
-	if err := d.authenticate(ctx, conn, relay, key); err != nil {
+	welcome, err := d.authenticate(ctx, conn, relay, key)
+	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("authenticate to %s: %w", relay.base, err)
 	}
-	return start(conn, d, relayURL, key), nil
+	return start(conn, welcome, d, relayURL, key), nil
 }
 
 func (d Dialer) open(ctx context.Context, relay endpoint) (*stream.Conn, error) {
@@ -74,34 +75,33 @@ func (d Dialer) open(ctx context.Context, relay endpoint) (*stream.Conn, error) 
 	return conn, nil
 }
 
-func (d Dialer) authenticate(ctx context.Context, conn *stream.Conn, relay endpoint, key *SecretKey) error {
+func (d Dialer) authenticate(ctx context.Context, conn *stream.Conn, relay endpoint, key *SecretKey) (welcome stream.Answer, err error) {
 	body, err := conn.Expect(ctx, stream.KindChallenge)
 	if err != nil {
-		return err
+		return welcome, err
 	}
 	challenge, err := stream.ParseChallenge(body)
 	if err != nil {
-		return err
+		return welcome, err
 	}
 	if relay.key != "" && !strings.EqualFold(relay.key, challenge.Relay.String()) {
-		return fmt.Errorf("the relay's key is %s, not the %s in the URL", challenge.Relay, relay.key)
+		return welcome, fmt.Errorf("the relay's key is %s, not the %s in the URL", challenge.Relay, relay.key)
 	}
 	hello := challenge.Sign(key)
 	hello.WatchTop = d.OnTopBid != nil
 	if err := conn.Write(ctx, hello.Record()); err != nil {
-		return err
+		return welcome, err
 	}
 	if body, err = conn.Expect(ctx, stream.KindAnswer); err != nil {
-		return err
+		return welcome, err
 	}
-	answer, err := stream.ParseAnswer(body)
-	if err != nil {
-		return err
+	if welcome, err = stream.ParseAnswer(body); err != nil {
+		return welcome, err
 	}
-	if answer.Code != stream.Welcome {
-		return &RefusedError{Code: answer.Code, Detail: answer.Detail}
+	if welcome.Code != stream.Welcome {
+		return welcome, &RefusedError{Code: welcome.Code, Detail: welcome.Detail}
 	}
-	return nil
+	return welcome, nil
 }
 
 // httpClient returns a client that leaves no idle connection behind and sends

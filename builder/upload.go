@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
 const (
-	// maxRequests is far above the one upload at a time that a relay asks for.
+	// maxRequests is far above the one bid and the slot's blobs that a relay asks for at a time.
 	maxRequests = 256
 	// maxRemembered bounds the names of sent pieces. Forgetting costs a resend.
 	maxRemembered = 1 << 18
@@ -21,7 +22,7 @@ var errAnswered = errors.New("the bid has been answered")
 // producer returns a bid's pieces, given the name of its slot's fork.
 type producer func(fork string) ([]Piece, error)
 
-// offer is a bid that awaits its answer.
+// offer is a bid or a blob that awaits its answer.
 type offer struct {
 	id       uint64
 	slot     Slot
@@ -64,12 +65,41 @@ type request struct {
 type uploader struct {
 	conn     *stream.Conn
 	requests chan request
-	slot     Slot
-	sent     map[Hash]struct{} // in that slot
+	sent     sentPieces
+}
+
+// sentPieces has the latest slot for which the relay has had each piece.
+type sentPieces struct {
+	mu     sync.Mutex
+	newest Slot
+	slots  map[Hash]Slot
+}
+
+func (s *sentPieces) add(slot Slot, pieces ...Piece) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.slots == nil || len(s.slots) > maxRemembered {
+		s.slots = make(map[Hash]Slot)
+	}
+	if slot > s.newest {
+		s.newest = slot
+		// Blobs for the next slot may be sent while bids for this one still are.
+		maps.DeleteFunc(s.slots, func(_ Hash, sentFor Slot) bool { return sentFor+1 < slot })
+	}
+	for i := range pieces {
+		s.slots[pieces[i].Name] = slot
+	}
+}
+
+func (s *sentPieces) has(slot Slot, name Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sentFor, sent := s.slots[name]
+	return sent && sentFor == slot
 }
 
 func newUploader(conn *stream.Conn) *uploader {
-	return &uploader{conn: conn, requests: make(chan request, maxRequests), sent: make(map[Hash]struct{})}
+	return &uploader{conn: conn, requests: make(chan request, maxRequests)}
 }
 
 func (u *uploader) enqueue(wanted request) {
@@ -113,19 +143,11 @@ func (u *uploader) upload(ctx context.Context, wanted request) {
 		u.abort(wanted.bid, err)
 		return
 	}
-	if wanted.bid.slot != u.slot || len(u.sent) > maxRemembered {
-		u.slot, u.sent = wanted.bid.slot, make(map[Hash]struct{})
-	}
-	skip := func(name Hash) bool {
-		_, sent := u.sent[name]
-		return sent && wanted.missing == nil
-	}
+	skip := func(name Hash) bool { return wanted.missing == nil && u.sent.has(wanted.bid.slot, name) }
 	// An upload fails only if its bid was answered or the connection ended,
 	// and the reading goroutine reports both.
 	if stream.WriteUpload(chunkWriter{ctx, u.conn, wanted.bid}, pieces, skip) == nil {
-		for i := range pieces {
-			u.sent[pieces[i].Name] = struct{}{}
-		}
+		u.sent.add(wanted.bid.slot, pieces...)
 	}
 }
 

@@ -39,6 +39,7 @@ type fakeBackend struct {
 	bid      func(context.Context, ingest.Offer) error
 	savedBid func(auction.Slot, auction.Hash, auction.PublicKey) (payload.Payload, error)
 
+	blobs      chan payload.Piece
 	publishTop func(*auction.Bid)
 }
 
@@ -59,6 +60,10 @@ func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
 			go func() { offer.Answer(b.bid(ctx, *offer)) }()
 		}
 	}
+}
+
+func (b *fakeBackend) Blob(_ context.Context, _ auction.PublicKey, _ auction.Slot, blob payload.Piece) {
+	b.blobs <- blob
 }
 
 func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {

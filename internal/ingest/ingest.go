@@ -7,6 +7,8 @@ import (
 	"context"
 	"net/http"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -18,6 +20,7 @@ type API struct {
 	top     *topFeed
 	pieces  *pieceCache
 	limiters
+	blobUploads singleflight.Group
 
 	// lifetime ends the websockets, which an http.Server no longer tracks.
 	lifetime     context.Context

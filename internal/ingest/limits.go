@@ -53,7 +53,7 @@ type limiters struct {
 
 	uploaded, bidMemory, decoding *web.Limiter
 	readingBack, savedBidMemory   *web.Limiter
-	subscribers                   *web.Limiter
+	subscribers, blobs            *web.Limiter
 }
 
 // share is what one class of builders has for its streams.
@@ -80,6 +80,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		decoding:       mux.Report("cores", &web.Limiter{What: "bodies being searched", Total: max(cores.Count()/2, 1), PerKey: 1, Patience: web.Patience}),
 		readingBack:    &web.Limiter{What: "read-backs", Total: math.MaxInt, PerKey: 32, Patience: web.Patience},
 		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: memory / 2, PerKey: memory * 3 / 8}),
+		blobs:          mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", Total: maxBlobs, PerKey: maxBlobsPerBuilder}),
 		subscribers:    mux.Report("subscribers", &web.Limiter{What: "top-bid subscribers", Total: l.Subscribers, PerKey: l.Subscribers / 2}),
 	}
 }

@@ -23,6 +23,8 @@ func (s *session) greet(ctx context.Context) (hello stream.Hello, err error) {
 	answer := stream.Answer{Code: stream.Welcome}
 	if err != nil {
 		answer = stream.Answer(*s.api.mux.RefusalOf(err))
+	} else if s.listed {
+		answer.Detail = stream.TakesBlobs
 	}
 	return hello, cmp.Or(s.conn.Write(ctx, answer.Record(0)), err)
 }

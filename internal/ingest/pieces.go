@@ -7,6 +7,7 @@ import (
 	"unique"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -22,6 +23,7 @@ type builderID = unique.Handle[auction.PublicKey]
 // pieceCache holds the pieces that builders have streamed lately. Equal pieces
 // share their bytes, but a builder may skip only what it has sent itself:
 // anything else would let it borrow, or test for, another's transactions.
+// The exception is a blob sent ahead, which its sender has chosen to share.
 type pieceCache struct {
 	capacity int
 
@@ -35,6 +37,8 @@ type cachedPiece struct {
 	payload.Piece
 	slot    auction.Slot
 	senders []builderID
+	// aheadOf is the slot, if any, for which a builder sent the piece ahead of its bids.
+	aheadOf *auction.Slot
 }
 
 func (p *cachedPiece) cost() int {
@@ -61,6 +65,27 @@ func (c *pieceCache) complete(builder builderID, slot auction.Slot, pieces paylo
 	}
 	c.evict(slot)
 	return missing
+}
+
+// share lets listed builders skip a blob that one of them has sent ahead.
+func (c *pieceCache) share(blob stream.BlobOffer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if element := c.byName[blob.Name]; element != nil {
+		pieceIn(element).aheadOf = &blob.Slot
+	}
+}
+
+// lend counts a shared blob as sent by builder, and reports whether there is one.
+func (c *pieceCache) lend(builder builderID, blob stream.BlobOffer) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	element := c.byName[blob.Name]
+	if element == nil || pieceIn(element).aheadOf == nil || *pieceIn(element).aheadOf != blob.Slot {
+		return false
+	}
+	c.add(builder, pieceIn(element).Piece)
+	return true
 }
 
 func (c *pieceCache) add(builder builderID, piece payload.Piece) {

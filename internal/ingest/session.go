@@ -73,7 +73,11 @@ func (s *session) handle(ctx context.Context, record stream.Record) error {
 	switch record.Kind {
 	case stream.KindBid:
 		if err := s.admit(ctx, record); err != nil {
-			s.answer(record.ID, err)
+			s.answer(record.ID, stream.Saved, err)
+		}
+	case stream.KindBlob:
+		if err := s.offerBlob(ctx, record); err != nil {
+			s.answer(record.ID, stream.Taken, err)
 		}
 	case stream.KindChunk:
 		// Chunks still come for a while after their bid has been answered.
@@ -109,7 +113,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 		Fetch: func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) },
 		Answer: func(err error) {
 			inFlight.Release()
-			s.answer(id, err)
+			s.answer(id, stream.Saved, err)
 		},
 	})
 	if len(s.batch) == maxBatch {
@@ -126,8 +130,8 @@ func (s *session) handOver(ctx context.Context) {
 	}
 }
 
-func (s *session) answer(id uint64, err error) {
-	answer := stream.Answer{Code: stream.Saved}
+func (s *session) answer(id uint64, success auction.Code, err error) {
+	answer := stream.Answer{Code: success}
 	if err != nil {
 		answer = stream.Answer(*s.api.mux.RefusalOf(err))
 	}

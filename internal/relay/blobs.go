@@ -23,6 +23,13 @@ const (
 	neighbourPatience = 90 * time.Millisecond
 )
 
+// Blob implements ingest.Backend.
+func (r *Relay) Blob(_ context.Context, builder auction.PublicKey, slot auction.Slot, blob payload.Piece) {
+	if err := r.validator.CheckAhead(slot, blob); err != nil {
+		r.log.Warn("a builder sent an invalid blob", "builder", builder.String(), "slot", slot, "error", err)
+	}
+}
+
 // handOutBlob gives a blob that is new to a slot to one of the region's voters,
 // which checks its proofs and meanwhile shares it with every other voter. A slot's
 // first bid would otherwise spend longer on its blobs than on crossing an ocean.

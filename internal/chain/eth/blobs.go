@@ -55,17 +55,25 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	var group errgroup.Group
 	for _, i := range unknown {
 		group.Go(func() error {
-			if elsewhere != nil && elsewhere(slot, i, blobs[i]) {
-				c.valid.put(blobs[i].Name, slot, slot)
-				return nil
-			}
-			if err := c.verifyOnce(fork, slot, blobs[i]); err != nil {
+			if err := c.checkNew(fork, slot, i, blobs[i], elsewhere); err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", i, err)
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// checkNew has a blob checked elsewhere or else here, once however many bids and builders bring it.
+func (c *blobChecker) checkNew(fork Fork, slot auction.Slot, position int, blob payload.Piece, elsewhere BlobHelper) error {
+	_, err, _ := c.inFlight.Do("new "+string(blob.Name[:]), func() (any, error) {
+		if c.isNew(slot, blob) && (elsewhere == nil || !elsewhere(slot, position, blob)) {
+			return nil, c.verifyOnce(fork, slot, blob)
+		}
+		c.valid.put(blob.Name, slot, slot)
+		return nil, nil
+	})
+	return err
 }
 
 func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piece) error {

@@ -94,6 +94,16 @@ func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
 	return v.blobs.verifyOnce(fork, slot, blob)
 }
 
+// CheckAhead treats a blob's piece of the right size as Validate would, before any bid carries it.
+func (v *Validator) CheckAhead(slot auction.Slot, blob payload.Piece) error {
+	fork, err := v.network.ForkAt(slot)
+	if err != nil {
+		return err
+	}
+	// The name stands in for a position, so that every relay asks the same voter.
+	return v.blobs.checkNew(fork, slot, int(blob.Name[0]), blob, v.AskElsewhere)
+}
+
 // Learn notes that a peer has validated bid, so its blobs need no proof check here.
 func (v *Validator) Learn(bid *auction.Bid) {
 	for _, name := range BlobNames(bid) {

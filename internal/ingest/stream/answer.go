@@ -13,6 +13,8 @@ const (
 	Welcome auction.Code = "welcome"
 	// Saved acknowledges a bid.
 	Saved auction.Code = "saved"
+	// Taken says that the builder's uploads may skip a blob.
+	Taken auction.Code = "taken"
 )
 
 const maxDetailBytes = 1 << 10

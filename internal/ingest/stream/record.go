@@ -42,6 +42,9 @@ const (
 	KindChunk Kind = 0x83
 	// KindAbort says that an upload which was asked for will not come.
 	KindAbort Kind = 0x84
+	// KindBlob offers a blob ahead of any bid. Its body is a BlobOffer. Like a
+	// bid, it may be asked for, and gets one answer.
+	KindBlob Kind = 0x85
 )
 
 // recordHeaderSize covers a record's kind, ID and body length.
@@ -52,7 +55,7 @@ var order = binary.LittleEndian
 // Record is the unit of the stream. A websocket message holds one or more.
 type Record struct {
 	Kind Kind
-	// ID is the builder's number for a bid, or 0 if the record concerns none.
+	// ID is the builder's number for a bid or a blob, or 0 if the record concerns none.
 	ID   uint64
 	Body []byte
 }

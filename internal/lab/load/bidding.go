@@ -131,6 +131,9 @@ func (b *bidding) send(ctx context.Context, o *offer) {
 			go func() { b.end(a, b.upload(ctx, a)) }()
 			continue
 		}
+		if o.Conduct == traffic.Honest {
+			o.links[i].offerBlobs(b.slot, o)
+		}
 		o.links[i].send(a.streamedBid(ctx), func(answer builder.Answer, err error) {
 			if err == nil && answer.Code != builder.Saved {
 				err = &auction.Refusal{Code: answer.Code, Detail: answer.Detail}

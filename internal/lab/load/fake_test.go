@@ -66,6 +66,8 @@ func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }
 func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool      { return true }
 func (*fakeNetwork) Duties() []ingest.Duty                     { return nil }
 
+func (*fakeNetwork) Blob(context.Context, auction.PublicKey, auction.Slot, payload.Piece) {}
+
 func (n *fakeNetwork) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {
 		go func() { offer.Answer(n.judge(ctx, offer)) }()

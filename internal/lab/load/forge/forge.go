@@ -163,6 +163,9 @@ func (b *Bid) Content() history.Hash {
 	return history.ContentOf(blobs, proofs)
 }
 
+// Blob returns the piece of the blob with the given number in the slot's pool. The bid must carry it.
+func (b *Bid) Blob(number int) payload.Piece { return b.draft.stock.blobs[number].Piece }
+
 // Pieces makes the payload for the streaming API.
 func (b *Bid) Pieces() payload.Payload {
 	pieces := b.unnamedPieces()

@@ -9,14 +9,17 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 // asRbuilder sends a bid with the request line and headers of rbuilder at 4f2ed9e, set to
@@ -83,4 +86,39 @@ func TestAnUnmodifiedBuilderWinsASlot(t *testing.T) {
 	sleepUntil(slot.Start)
 	n.unblindThrough(t, n.library(t, usWest, sszType), header.SignBlock(n.eth, parent.Attributes))
 	n.requirePublished(t, header.BlockHash())
+}
+
+func TestBlobsSentAheadAreCopiedBeforeAnyBidAndStillChecked(t *testing.T) {
+	n := startRegistered(t, "traffic.blobs=1", "chain.slot_length=6s")
+	client, err := builder.Dial(t.Context(), n.Relays()[usEast].URL, ethtest.Builder(0))
+	require.NoError(t, err)
+	defer client.Close()
+	slot := n.nextAuction()
+	parent, good, bad := slot.Final(), n.body(slot.Number, 2), n.body(slot.Number+1, 1)
+	spoiled := slices.Clone(bad.Blobs[0].Piece.Data)
+	spoiled[len(spoiled)-1] ^= 1
+	bad.Blobs[0].Piece = payload.NewPiece(spoiled)
+
+	before := n.crossRegionBytes(t, usEast)
+	for _, blob := range slices.Concat(good.Blobs, bad.Blobs) {
+		code := make(chan builder.Code, 1)
+		require.NoError(t, client.SendBlob(slot.Number, blob.Piece, func(answer builder.Answer, _ error) { code <- answer.Code }))
+		require.Equal(t, builder.Taken, <-code)
+	}
+	for deadline := time.Now().Add(patience); n.crossRegionBytes(t, usEast)-before < uint64(2*len(spoiled)); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the blobs did not leave the region")
+	}
+
+	winner := n.newBid(parent, 100).Submit(good)
+	answer, err := client.Submit(t.Context(), winner.SSZ())
+	require.NoError(t, err)
+	require.Equal(t, builder.Saved, answer.Code, answer.Detail)
+	answer, err = client.Submit(t.Context(), n.newBid(parent, 200).Submit(bad).SSZ())
+	require.NoError(t, err)
+	require.Equal(t, auction.BadPayload, answer.Code, answer.Detail)
+
+	time.Sleep(settleTime)
+	header := n.header(t, tokyo, parent)
+	require.Equal(t, winner.Trace.BlockHash, header.BlockHash())
+	n.propose(t, tokyo, parent, header)
 }

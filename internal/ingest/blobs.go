@@ -1,0 +1,83 @@
+package ingest
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+)
+
+const (
+	// maxBlobsPerBuilder bounds the new blobs that one builder sends ahead for a slot. A block has room for a third of it.
+	maxBlobsPerBuilder = 64
+	// maxBlobs bounds those of all builders over the last two slots.
+	maxBlobs = 256
+	// blobTimeout is how long one builder can keep others waiting to send the same blob.
+	blobTimeout = time.Second
+)
+
+// offerBlob starts to take a blob ahead of the bids that will carry it.
+func (s *session) offerBlob(ctx context.Context, record stream.Record) error {
+	offer, err := stream.ParseBlobOffer(record.Body)
+	if err != nil {
+		return auction.Refuse(auction.Malformed, "%v", err)
+	}
+	if !s.listed || !s.api.backend.ListsBuilder(s.builder.Value()) {
+		return auction.Refuse(auction.BuilderNotAllowed, "only listed builders may send blobs ahead")
+	}
+	switch now := s.api.backend.Network().SlotAt(time.Now()); {
+	case offer.Slot < now:
+		return auction.Refuse(auction.PastSlot, "slot %d is over", offer.Slot)
+	case offer.Slot > now+1:
+		return auction.Refuse(auction.UnknownParent, "blobs are taken for slots %d and %d", now, now+1)
+	}
+	inFlight, err := s.share.bidsInFlight.Take(ctx, s.account, 1, nil)
+	if err != nil {
+		return err
+	}
+	go func() {
+		defer inFlight.Release()
+		s.answer(record.ID, stream.Taken, s.takeBlob(ctx, record.ID, offer))
+	}()
+	return nil
+}
+
+// takeBlob asks for a blob unless another builder has sent it ahead. Most blobs are
+// public, so every builder offers them at once, and each copy would take 2 ms of the link.
+func (s *session) takeBlob(ctx context.Context, id uint64, offer stream.BlobOffer) error {
+	for {
+		ours := false
+		_, err, _ := s.api.blobUploads.Do(string(offer.Bytes()), func() (any, error) {
+			if ours = true; s.api.pieces.lend(s.builder, offer) {
+				return nil, nil
+			}
+			return nil, s.fetchBlob(ctx, id, offer)
+		})
+		if ours {
+			return err
+		}
+	}
+}
+
+func (s *session) fetchBlob(ctx context.Context, id uint64, offer stream.BlobOffer) error {
+	fork, err := s.api.backend.Network().ForkAt(offer.Slot)
+	if err != nil {
+		return err
+	}
+	if err := s.api.claimForSlot(s.api.blobs, s.source, offer.Slot).Grow(ctx, 1); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, blobTimeout)
+	defer cancel()
+	pieces, err := s.fetch(ctx, id, offer.Slot)
+	if err != nil {
+		return err
+	}
+	if len(pieces) != 1 || pieces[0].Name != offer.Name || len(pieces[0].Data) != fork.BlobPieceSize() {
+		return auction.Refuse(auction.BadPayload, "the upload must be the one piece that was offered, of %d bytes in %s", fork.BlobPieceSize(), fork)
+	}
+	s.api.pieces.share(offer)
+	go s.api.backend.Blob(s.api.lifetime, s.builder.Value(), offer.Slot, pieces[0])
+	return nil
+}
