@@ -15,6 +15,7 @@ type commands struct {
 	Relay    relayCmd    `cmd:"" help:"Run a relay."`
 	Status   statusCmd   `cmd:"" help:"Say how a running relay is, and why it is refusing."`
 	Doctor   doctorCmd   `cmd:"" help:"Check a set-up, and name the fix for what is wrong."`
+	Recover  recoverCmd  `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
 	Keys     keysCmd     `cmd:"" help:"Make a relay's keys, and print their public half."`
 	Roster   rosterCmd   `cmd:"" help:"Assemble or validate a roster."`
 	Load     loadCmd     `cmd:"" help:"Play the builders and probes of a scenario against running relays."`

@@ -16,7 +16,7 @@ const (
 	liveSlots = 3
 )
 
-// keep, saveSlot and lookUp each carry out an effect, and give the node the outcome.
+// keep and lookUp each carry out an effect, and give the node the outcome.
 
 func (r *Relay) keep(bid *auction.Bid) {
 	_, p, err := r.courier.Payload(bid.Ref())
@@ -29,14 +29,6 @@ func (r *Relay) keep(bid *auction.Bid) {
 	r.driver.step(node.Kept{ID: bid.ID, Synced: err == nil})
 	if err != nil {
 		r.log.Warn("could not store a bid", "slot", bid.Key.Slot, "error", err)
-	}
-}
-
-func (r *Relay) saveSlot(slot auction.Slot) {
-	err := r.store.SetHighestSlot(slot)
-	r.driver.step(node.SlotSaved{Slot: slot, Synced: err == nil})
-	if err != nil {
-		r.log.Warn("not voting until the disk works", "slot", slot, "error", err)
 	}
 }
 

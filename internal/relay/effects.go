@@ -25,8 +25,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.ship(e)
 	case node.Keep:
 		go r.keep(e.Bid)
-	case node.SaveSlot:
-		go r.saveSlot(e.Slot)
+	case membership.Checkpoint:
+		r.dataDir.Checkpoint(e.Checkpoint)
 	case membership.Save:
 		go r.saveRosters(e.Records)
 	case membership.Changed:

@@ -58,10 +58,11 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.store.Close)
 
-	line, err := r.openLine(r.noteSlotOnSale(position))
+	line, err := r.openEpochs(position)
 	if err != nil {
 		return closeAll, err
 	}
+	closers = append(closers, r.dataDir.Close)
 	members := r.home().Members()
 	if r.transport, err = transport.Listen(r.transportConfig(r.rosters.Load())); err != nil {
 		return closeAll, err
@@ -126,20 +127,4 @@ func (r *Relay) transportConfig(held *rosters) transport.Config {
 		BulkBitsPerSecond: int64(r.setup.Relay.BulkMbit) * 1_000_000,
 		Logger:            r.log,
 	}
-}
-
-// noteSlotOnSale returns the slot that the beacon nodes say is being auctioned. That bounds
-// the slots that this relay may have voted in, even if its disk is lost and its clock behind.
-// The disk records only the slot after the chain's head: the current slot comes from a beacon
-// node's clock, and a wrong one would stay on disk after that clock was mended.
-func (r *Relay) noteSlotOnSale(chain beacon.Position) auction.Slot {
-	if chain.Head > 0 {
-		if err := r.store.SetHighestSlot(chain.Head + 1); err != nil {
-			r.log.Warn("could not record the chain's head", "error", err)
-		}
-	}
-	if chain.Current == 0 {
-		return 0 // the chain may not have begun
-	}
-	return chain.Current + 1
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -59,6 +60,7 @@ type Relay struct {
 	simulator *blocksim.Simulator
 	validator *eth.Validator
 	store     *store.Store
+	dataDir   *datadir.Dir
 	transport *transport.Transport
 	courier   *transfer.Courier
 	registry  *registry.Registry

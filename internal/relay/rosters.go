@@ -1,24 +1,18 @@
 package relay
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 // copiesPerLaunch is how many times a gate usually sends a payload on.
@@ -36,34 +30,36 @@ type rosters struct {
 
 func (r *Relay) home() *config.Roster { return r.rosters.Load().home }
 
-func (r *Relay) rostersPath() string { return filepath.Join(r.setup.Relay.DataDir, "rosters.json") }
-
-// openLine starts the protocol from the rosters on disk and the one installed.
-func (r *Relay) openLine(chainSlot auction.Slot) (*membership.Epochs, error) {
+// openEpochs starts the protocol from the data folder and the roster that is installed.
+func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
+	dir, found, err := datadir.Open(r.setup.Relay.DataDir, datadir.SharedMemory, r.setup.Self.PeerKey[:])
+	if err != nil {
+		return nil, err
+	}
+	r.dataDir = dir
+	if found.Doubt != "" && r.setup.Self.Voter {
+		r.log.Warn("this voter does not trust its data folder, and recovers from its peers", "because", found.Doubt)
+	}
 	c := membership.Config{
 		Node: node.Config{
 			Self:                 r.setup.Self.ID,
 			SlotDuration:         r.network.SlotDuration,
 			LaunchBytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / copiesPerLaunch,
-			DiskSlot:             r.store.HighestSlot(),
-			ChainSlot:            chainSlot,
+			DiskCurrent:          found.Current,
 			Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
 		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: readRosterFile,
+		Saved: found.Records, Checkpoint: found.Checkpoint,
 	}
-	text, err := os.ReadFile(r.rostersPath())
-	if err == nil {
-		err = json.Unmarshal(text, &c.Saved)
+	if chain.Current > 0 { // or else the chain may not have begun
+		c.Node.ChainSlot = chain.Current + 1
 	}
-	var line *membership.Epochs
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		line, err = membership.New(c, r.now())
-	}
+	epochs, err := membership.New(c, r.now())
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w: install the current roster and delete this file, to fetch it again from peers", r.rostersPath(), err)
+		return nil, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
 	}
-	r.rosters.Store(r.rostersOf(line.List()))
-	return line, nil
+	r.rosters.Store(r.rostersOf(epochs.List()))
+	return epochs, nil
 }
 
 func readRosterFile(document []byte) (*membership.File, error) {
@@ -74,9 +70,9 @@ func readRosterFile(document []byte) (*membership.File, error) {
 	return file.File(), nil
 }
 
-func (r *Relay) rostersOf(terms []membership.Epoch) *rosters {
+func (r *Relay) rostersOf(epochs []membership.Epoch) *rosters {
 	held := &rosters{all: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
-	for _, t := range terms {
+	for _, t := range epochs {
 		file, err := config.ParseRoster("a roster in hand", t.Document)
 		if err != nil {
 			panic(err) // every document is made from a roster that was valid
@@ -88,7 +84,7 @@ func (r *Relay) rostersOf(terms []membership.Epoch) *rosters {
 		r.addPeers(held.peers, file, t)
 	}
 	if held.home == nil {
-		held.home = held.all[terms[len(terms)-1].Fingerprint]
+		held.home = held.all[epochs[len(epochs)-1].Fingerprint]
 	}
 	return held
 }
@@ -126,8 +122,8 @@ func (r *Relay) regionOf(id roster.RelayID) roster.Region { return r.rosters.Loa
 
 func (held *rosters) peerList() []transport.Peer { return slices.Collect(maps.Values(held.peers)) }
 
-func (r *Relay) rostersChanged(terms []membership.Epoch) {
-	held := r.rostersOf(terms)
+func (r *Relay) rostersChanged(epochs []membership.Epoch) {
+	held := r.rostersOf(epochs)
 	before := r.rosters.Swap(held)
 	r.transport.SetPeers(held.peerList())
 	if held.home.Fingerprint() != before.home.Fingerprint() {
@@ -144,26 +140,14 @@ func (r *Relay) installRoster() {
 }
 
 func (r *Relay) saveRosters(records []membership.Record) {
-	err := r.writeRosters(records)
+	err := r.faults.disk()
+	if err == nil {
+		err = r.dataDir.Save(records)
+	}
 	r.driver.step(membership.Saved{Synced: err == nil})
 	if err != nil {
-		r.log.Warn("could not save the rosters", "error", err)
+		r.log.Warn("not voting in new slots until the disk works", "error", err)
 	}
-}
-
-func (r *Relay) writeRosters(records []membership.Record) error {
-	text, err := json.Marshal(records)
-	if err = errors.Join(err, r.faults.disk()); err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(r.rostersPath(), text, 0o600, renameio.WithTempDir(r.setup.Relay.DataDir)); err != nil {
-		return err
-	}
-	folder, err := os.Open(r.setup.Relay.DataDir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 func (r *Relay) rosterProgress() (progress membership.Progress) {

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -24,13 +25,21 @@ const (
 func (g *Gossip) Observe(view auction.FeedView) {
 	h := g.host
 	g.tips.Observe(view, h.Wall)
-	for _, opening := range view.Openings {
-		// An opening far ahead would push the real auctions out of every relay's window.
-		if slot := opening.Key.Slot; slot <= h.SlotOnSale(max(h.Wall, h.NetworkTime))+1 && len(g.window.InSlot(slot)) < maxAuctions {
+	g.early = slices.Clone(view.Openings)
+	g.openDue()
+	h.WakeAt(h.Now)
+}
+
+// openDue holds back an opening far ahead, which would push the real auctions out of every relay's
+// window. This machine's clock cannot allow that alone, since its beacon node may go by the same one.
+func (g *Gossip) openDue() {
+	g.early = slices.DeleteFunc(g.early, func(opening auction.Opening) bool {
+		due := opening.Key.Slot <= g.host.SlotOnSale(g.clock.Corroborated(g.host.Now))+1
+		if due && len(g.window.InSlot(opening.Key.Slot)) < maxAuctions {
 			g.window.Open(opening)
 		}
-	}
-	h.WakeAt(h.Now)
+		return due
+	})
 }
 
 func (g *Gossip) openHearsay(opening auction.Opening) {

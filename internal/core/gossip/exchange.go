@@ -31,8 +31,12 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 // OnPull replies with every register's top step that the asker lacks, whatever
 // this relay thinks of its parent: the asker may know of a reorg back.
 func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
-	h := g.host
 	g.subscribe(from)
+	g.host.Send(from, g.describe(pull, from.Peer, g.depthFor(from.Peer)))
+}
+
+func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.Depth) *message.State {
+	h := g.host
 	g.countOwnReply()
 	h.Peers.Refresh(g.parts.Abilities(), h.Now)
 	state := &message.State{
@@ -44,7 +48,7 @@ func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 		Wall:        h.Wall,
 		Network:     h.NetworkTime,
 	}
-	g.parts.Describe(state)
+	g.parts.Describe(to, state)
 	h.Peers.Describe(state, h.Now)
 	for _, a := range g.window.Auctions() {
 		var known message.Known
@@ -54,11 +58,11 @@ func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 		if !known.Opened && g.worthTelling(a) {
 			state.Openings = append(state.Openings, *a.Opening)
 		}
-		for _, step := range a.Register.MissingFrom(known.Register, g.depthFor(from.Peer)) {
+		for _, step := range a.Register.MissingFrom(known.Register, depth) {
 			state.Steps = append(state.Steps, g.describeStep(step))
 		}
 	}
-	h.Send(from, state)
+	return state
 }
 
 func (g *Gossip) describeStep(step register.Step) message.Stored {
@@ -74,16 +78,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	if state.Asked.Boot != h.Boot || state.Asked.At > h.Now {
 		return
 	}
-	for _, tip := range state.Tips {
-		g.tips.Merge(tip, h.Wall)
-	}
-	for i := range state.Steps {
-		g.OnStored(&state.Steps[i])
-	}
-	for _, opening := range state.Openings {
-		g.openHearsay(opening)
-	}
-	g.parts.Absorb(from.Peer, state)
+	g.mergeState(from.Peer, state)
 
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
 	g.freshness.Adopt(state.Freshness, state.Asked.At)
@@ -93,4 +88,17 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	} else {
 		g.follower.heard(from, state)
 	}
+}
+
+func (g *Gossip) mergeState(from roster.RelayID, state *message.State) {
+	for _, tip := range state.Tips {
+		g.tips.Merge(tip, g.host.Wall)
+	}
+	for i := range state.Steps {
+		g.OnStored(&state.Steps[i])
+	}
+	for _, opening := range state.Openings {
+		g.openHearsay(opening)
+	}
+	g.parts.Absorb(from, state)
 }

@@ -36,7 +36,7 @@ type Parts interface {
 	VouchesFrom() auction.Slot
 	Abilities() message.Abilities
 	// Describe adds the other parts' state to a reply, and Absorb merges a peer's.
-	Describe(*message.State)
+	Describe(to roster.RelayID, state *message.State)
 	Absorb(from roster.RelayID, state *message.State)
 	// Stored hears of a bid that most regions hold, and whether that raised its auction's register.
 	Stored(a *window.Auction, r *window.Record, raised bool)
@@ -51,6 +51,9 @@ type Gossip struct {
 
 	freshness *freshness.Table
 	tips      *tips.Table
+
+	// early has the openings of this relay's feed that the peers' clocks do not allow yet.
+	early []auction.Opening
 
 	// One of these is set.
 	voter    *voter
@@ -76,6 +79,7 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 // Tick sends the pulls that are due.
 func (g *Gossip) Tick() {
 	g.host.Peers.Refresh(g.parts.Abilities(), g.host.Now)
+	g.openDue()
 	if g.voter != nil {
 		g.voter.tick()
 	} else {

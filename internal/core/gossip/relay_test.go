@@ -22,7 +22,7 @@ func newRelay(r *roster.Roster, id roster.RelayID) *relay {
 
 func (*relay) VouchesFrom() auction.Slot                    { return 0 }
 func (*relay) Abilities() message.Abilities                 { return message.Answers }
-func (*relay) Describe(*message.State)                      {}
+func (*relay) Describe(roster.RelayID, *message.State)      {}
 func (*relay) Absorb(roster.RelayID, *message.State)        {}
 func (*relay) Stored(*window.Auction, *window.Record, bool) {}
 

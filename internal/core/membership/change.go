@@ -2,14 +2,11 @@ package membership
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 )
-
-const saveRetry = 250 * time.Millisecond
 
 func (l *Epochs) install(file *File) {
 	l.installed = file
@@ -25,8 +22,8 @@ func (l *Epochs) install(file *File) {
 func (l *Epochs) takeUpInstalled() {
 	file := l.installed
 	if c := l.candidate(); c != nil && c.Fingerprint != file.Fingerprint {
-		// A proposal may be promised yet, and this may be the last copy of its roster.
-		if slices.ContainsFunc(l.list, func(t *epoch) bool { return t.pact.Proposed.To == c.Fingerprint }) {
+		// An accepted handover may be chosen yet, and this may be the last copy of its roster.
+		if slices.ContainsFunc(l.list, func(t *epoch) bool { return t.Paxos.Accepted.To == c.Fingerprint }) {
 			return
 		}
 		l.remove(c)
@@ -34,9 +31,9 @@ func (l *Epochs) takeUpInstalled() {
 	switch latest := l.latest(); {
 	case l.find(file.Fingerprint) != nil:
 	case file.Replaces == 0 && latest == nil:
-		l.add(Epoch{file, 0}, paxos.Pact{})
+		l.add(Epoch{file, 0}, node.Durable{})
 	case file.Replaces != 0 && (latest == nil || file.Version > latest.Version):
-		l.add(Epoch{file, Undecided}, paxos.Pact{})
+		l.add(Epoch{file, Undecided}, node.Durable{})
 		l.unsaved = true
 	}
 }
@@ -47,7 +44,7 @@ func (l *Epochs) tend() {
 	l.retire()
 	l.takeUpInstalled()
 	l.back()
-	l.settleDoubts()
+	l.clearCandidate()
 	ready := l.Ready(l.now) == nil
 	if ready && !l.founded {
 		l.founded, l.unsaved = true, true
@@ -55,14 +52,15 @@ func (l *Epochs) tend() {
 	l.inquire(ready)
 }
 
-// settleDoubts trusts a roster again once its voters have told all that they know,
-// or the operator has put its file back.
-func (l *Epochs) settleDoubts() {
-	for _, t := range l.list {
-		if t.doubted && (t.node.Ready(l.now) == nil || l.installed.Version <= t.Version) {
-			t.setDoubted(false)
-			l.unsaved = true
-		}
+// clearCandidate spares the candidate's voters a recovery. Had it taken over, a quorum
+// of its predecessor would have accepted that, and a relay that is fresh would know.
+func (l *Epochs) clearCandidate() {
+	c := l.candidate()
+	if c == nil {
+		return
+	}
+	if before := l.find(c.Replaces); before != nil && before.node != nil && before.Paxos.Accepted.To != c.Fingerprint && before.Paxos.Chosen.To == 0 {
+		l.stepNode(c, node.NotInForce{At: before.node.HeardQuorumAt(l.now)})
 	}
 }
 
@@ -71,22 +69,21 @@ func (l *Epochs) back() {
 	c := l.candidate()
 	for _, t := range l.list {
 		switch {
-		case t.node == nil:
 		case c == nil || c.Fingerprint != l.installed.Fingerprint || c.CanReplace(t.File) != nil:
-			t.node.Back(paxos.Handover{}, false)
+			l.stepNode(t, node.Backed{})
 		default:
 			// To hand over to a roster that cannot form a quorum would stop the network.
 			viable := c.node != nil && c.node.Ready(l.now) == nil
-			t.node.Back(paxos.Handover{To: c.Fingerprint, From: c.NotBefore}, viable)
+			l.stepNode(t, node.Backed{Successor: paxos.Handover{To: c.Fingerprint, From: c.NotBefore}, Viable: viable})
 		}
 	}
 }
 
-// followPacts lets a roster take over once its predecessor has made way.
-func (l *Epochs) followPacts() {
+// followHandovers lets a roster take over once its predecessor has made way.
+func (l *Epochs) followHandovers() {
 	for _, t := range l.list {
-		if next := l.find(t.pact.Done.To); next != nil && t.pact.Done.From < next.From {
-			l.decide(next, t.pact.Done.From)
+		if next := l.find(t.Paxos.Chosen.To); next != nil && t.Paxos.Chosen.From < next.From {
+			l.decide(next, t.Paxos.Chosen.From)
 		}
 	}
 }
@@ -94,12 +91,10 @@ func (l *Epochs) followPacts() {
 // decide records a roster's first slot, and fences the rosters before it.
 func (l *Epochs) decide(t *epoch, from auction.Slot) {
 	t.From, l.changed, l.unsaved = min(t.From, from), true, true
-	if t.node != nil {
-		t.node.SetFirstSlot(t.From)
-	}
+	l.stepNode(t, node.TakesOver{From: t.From})
 	for i := 1; i < len(l.list); i++ {
-		if before, next := l.list[i-1], l.list[i]; before.node != nil && next.decided() {
-			l.take(before, before.node.LearnPact(l.now, paxos.Pact{Done: paxos.Handover{To: next.Fingerprint, From: next.From}}))
+		if before, next := l.list[i-1], l.list[i]; next.decided() {
+			l.stepNode(before, node.Replaced{By: paxos.Handover{To: next.Fingerprint, From: next.From}})
 		}
 	}
 }
@@ -119,29 +114,4 @@ func (l *Epochs) retire() {
 
 func isIdle(status node.Status) bool {
 	return status.Tasks == 0 && !slices.ContainsFunc(status.Auctions, func(a node.AuctionStatus) bool { return a.Waiting > 0 })
-}
-
-func (l *Epochs) save() {
-	if l.saving != nil || l.now.Mono < l.retrySave {
-		return
-	}
-	var save Save
-	l.saving, l.unsaved = map[*epoch]paxos.Pact{}, false
-	for _, t := range l.list {
-		l.saving[t] = t.pact
-		save.Records = append(save.Records, Record{Document: t.Document, From: t.From, Pact: t.pact, Doubted: t.doubted})
-	}
-	l.effects = append(l.effects, save)
-}
-
-func (l *Epochs) saved(synced bool) {
-	for t, saved := range l.saving {
-		if synced && t.node != nil {
-			t.node.PactSaved(saved)
-		}
-	}
-	l.saving = nil
-	if !synced {
-		l.unsaved, l.retrySave = true, l.now.Mono+saveRetry
-	}
 }

@@ -1,9 +1,9 @@
 // Package membership lets a relay outlive its roster, as a pure state machine.
 //
-// A Epochs runs one node for each roster that the relay is in: usually one, and two
+// Epochs runs one node for each roster that the relay is in: usually one, and two
 // during a change. It gives each event to the node whose roster
 // or slot it concerns. The outgoing roster's voters decide when the next takes
-// over (see node/handover.go); a Epochs only follows what they have decided.
+// over (see package handover); Epochs only follows what they have decided.
 package membership
 
 import (
@@ -15,9 +15,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/membership/handover"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -29,11 +31,12 @@ const Undecided = auction.Slot(math.MaxUint64)
 type Record struct {
 	Document []byte
 	From     auction.Slot
-	Pact     paxos.Pact
-	Doubted  bool
+	Paxos    paxos.State `json:"Pact"`
+	// Recovery changes every slot, and so is kept apart from rosters.json.
+	Recovery recovery.Record `json:"-"`
 }
 
-// Config is what a Epochs is told when its relay starts.
+// Config is what Epochs is told when its relay starts.
 type Config struct {
 	// Node is the pattern for each roster's node.
 	Node node.Config
@@ -43,11 +46,17 @@ type Config struct {
 	Installed *File
 	// Saved is what the last Save left on disk.
 	Saved []Record
-	Read  func(document []byte) (*File, error)
+	// Checkpoint is the last run's last, if it is on hand and the disk is as that run left it.
+	Checkpoint *message.Checkpoint
+	Read       func(document []byte) (*File, error)
 }
 
 // Save is an effect: it asks for records to be synced to disk in place of the last ones. Saved follows.
 type Save struct{ Records []Record }
+
+// Checkpoint is an effect: it must be put where it outlives the process, or else the one before
+// must be erased, before any later effect is carried out. It need not outlive the machine.
+type Checkpoint struct{ *message.Checkpoint }
 
 // Changed is an effect: news that the rosters in hand, oldest first, are now these.
 type Changed struct{ Epochs []Epoch }
@@ -61,22 +70,13 @@ type Epoch struct {
 
 type epoch struct {
 	Epoch
-	pact paxos.Pact
-	// doubted is set at a voter that had a later roster's file before it had this one.
-	// It must have lost its disk during a change, and perhaps its promise to make way.
-	doubted bool
+	// Durable is what the node wants on disk.
+	node.Durable
 	// node is nil if this relay is not a member.
 	node *node.Node
 }
 
 func (t *epoch) decided() bool { return t.From != Undecided }
-
-func (t *epoch) setDoubted(doubted bool) {
-	if t.node != nil {
-		t.doubted = doubted
-		t.node.SetDoubted(doubted)
-	}
-}
 
 // Epochs is not safe for concurrent use.
 type Epochs struct {
@@ -103,15 +103,17 @@ type Epochs struct {
 	strangerAt time.Duration
 	// founded is set once the network is known to have run. Until then its first roster is only a draft.
 	founded, unsaved, changed bool
+	// voted is set if the event in hand has outdated the checkpoint.
+	voted bool
 	// saving is what the Save under way holds, by epoch.
-	saving    map[*epoch]paxos.Pact
+	saving    map[*epoch]node.Durable
 	retrySave time.Duration
 
 	now     node.Time
 	effects []host.Effect
 }
 
-// New starts a line. It needs a Tick at once.
+// New starts a node for each roster that lists this relay. It needs a Tick at once.
 func New(config Config, now node.Time) (*Epochs, error) {
 	l := &Epochs{
 		config: config, installed: config.Installed, now: now, writable: true,
@@ -126,8 +128,9 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		if file.Fingerprint == l.installed.Fingerprint {
 			file = l.installed
 		}
-		l.add(Epoch{file, record.From}, record.Pact).setDoubted(record.Doubted)
+		l.add(Epoch{file, record.From}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery})
 	}
+	l.config.Checkpoint = nil // a roster that is dropped and taken up again has moved on from it
 	l.takeUpInstalled()
 	return l, nil
 }
@@ -172,17 +175,20 @@ func (l *Epochs) candidate() *epoch {
 	return nil
 }
 
-func (l *Epochs) add(held Epoch, saved paxos.Pact) *epoch {
-	t := &epoch{Epoch: held, pact: saved}
+func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
+	t := &epoch{Epoch: held, Durable: saved}
 	if key, listed := t.Keys[l.config.Node.Self]; listed && key == l.config.Key {
 		config := l.config.Node
-		config.Roster, config.CloseAt, config.Pact, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
+		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
 		t.node = node.New(config, l.now)
-		t.node.SetFirstSlot(t.From)
 	}
 	at, _ := slices.BinarySearchFunc(l.list, t.Version, func(t *epoch, version uint32) int { return int(t.Version) - int(version) })
 	l.list = slices.Insert(l.list, at, t)
 	l.changed = true
+	if c := l.config.Checkpoint; c != nil && slices.Contains(c.Rosters, t.Fingerprint) {
+		l.stepNode(t, node.Resume{Checkpoint: c.States[slices.Index(c.Rosters, t.Fingerprint)]})
+	}
+	l.stepNode(t, node.TakesOver{From: t.From})
 	l.stepNode(t, l.writable)
 	l.stepNode(t, l.observed)
 	return t
@@ -194,12 +200,6 @@ func (l *Epochs) remove(t *epoch) {
 	}
 	l.list = slices.DeleteFunc(l.list, func(other *epoch) bool { return other == t })
 	l.changed, l.unsaved = true, true
-}
-
-func (l *Epochs) begin(now node.Time) {
-	l.now = now
-	clear(l.effects)
-	l.effects = l.effects[:0]
 }
 
 // take passes a node's effects on, marked with its roster.
@@ -220,8 +220,14 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 			effect = e
 		case window.Forget:
 			l.oldest = max(l.oldest, e.Oldest)
-		case node.SavePact:
-			t.pact, l.unsaved = e.Pact, true
+		case handover.Save:
+			t.Paxos, l.unsaved = e.State, true
+			continue
+		case recovery.Save:
+			t.Recovery, l.unsaved = e.Record, true
+			continue
+		case node.Voted:
+			l.voted = true
 			continue
 		}
 		l.effects = append(l.effects, effect)
@@ -231,12 +237,18 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 // finish acts on whatever the event has changed about the rosters.
 func (l *Epochs) finish() []host.Effect {
 	if l.unsaved {
-		l.followPacts()
+		l.followHandovers()
 		l.save()
 	}
 	if l.changed {
 		l.changed = false
 		l.effects = append(l.effects, Changed{Epochs: l.List()})
 	}
-	return l.effects
+	if l.voted {
+		l.voted = false
+		l.effects = slices.Insert(l.effects, 0, host.Effect(l.checkpoint()))
+	}
+	effects := l.effects
+	l.effects = l.effects[:0]
+	return effects
 }

@@ -25,7 +25,7 @@ type Saved struct{ Synced bool }
 
 // Step takes in one of this package's events or one of a node's, and returns what the caller must do about it.
 func (l *Epochs) Step(now node.Time, event node.Event) []host.Effect {
-	l.begin(now)
+	l.now = now
 	switch e := event.(type) {
 	case Installed:
 		l.install(e.File)
@@ -57,10 +57,6 @@ func (l *Epochs) note(event node.Event) {
 		l.observed = e
 	case node.Writable:
 		l.writable = e
-	case node.SlotSaved:
-		if e.Synced {
-			l.config.Node.DiskSlot = max(l.config.Node.DiskSlot, e.Slot)
-		}
 	}
 }
 
@@ -136,7 +132,7 @@ func (l *Epochs) Ready(now node.Time) *auction.Refusal {
 	switch t := l.serving(slot); {
 	case t.node == nil:
 		return notAMember
-	case slot < t.From || slot >= t.pact.Fence():
+	case slot < t.From || slot >= t.Paxos.Fence():
 		return notYet
 	default:
 		return t.node.Ready(now)

@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -24,6 +26,7 @@ type File struct {
 	Members   *roster.Roster
 	// Keys holds each member's peer key. An id stands for one key, for good.
 	Keys    map[roster.RelayID][32]byte
+	Names   map[roster.RelayID]string
 	CloseAt *time.Duration
 }
 
@@ -42,4 +45,12 @@ func (c *File) CanReplace(before *File) error {
 		return errors.New("the voters that leave could be the only holders of a saved bid: make the change in smaller steps")
 	}
 	return nil
+}
+
+func (c *File) namesOf(relays []roster.RelayID) string {
+	names := make([]string, len(relays))
+	for i, id := range relays {
+		names[i] = cmp.Or(c.Names[id], fmt.Sprint("relay ", id))
+	}
+	return strings.Join(names, ", ")
 }

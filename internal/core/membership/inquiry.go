@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -21,14 +22,14 @@ const (
 // inquire asks peers for rosters that have taken over without this relay's knowing.
 func (l *Epochs) inquire(ready bool) {
 	latest, last := l.latest(), l.list[len(l.list)-1]
-	settled := ready && last.decided() && last.pact.Done.To == 0
+	settled := ready && last.decided() && last.Paxos.Chosen.To == 0
 	if settled {
 		l.answeredAt = l.now.Mono
 	}
 	peers := l.informants
 	l.informants = nil
 	if !ready && latest != nil && l.votesIn(latest) {
-		// Voters that have left the roster behind no longer answer its roll call.
+		// Voters that have left the roster behind no longer answer its recovery probe.
 		peers = append(peers, latest.Members.AllVoters()...)
 	}
 	// A relay that is ready would have heard of a change through its roster's gossip,
@@ -67,7 +68,7 @@ func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster
 	for _, t := range l.list {
 		knows := func(known paxos.Handover) bool { return known.To == t.Fingerprint && known.From <= t.From }
 		if t.decided() && !slices.ContainsFunc(inquiry.Known, knows) {
-			answer.Rosters = append(answer.Rosters, message.Reign{Document: t.Document, From: t.From})
+			answer.Rosters = append(answer.Rosters, message.Epoch{Document: t.Document, From: t.From})
 		}
 	}
 	l.send([]roster.RelayID{from}, answer)
@@ -75,9 +76,9 @@ func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster
 
 func (l *Epochs) onInForce(answer *message.InForce) {
 	l.answeredAt = l.now.Mono
-	for _, reign := range answer.Rosters {
-		if file, err := l.config.Read(reign.Document); err == nil && !l.superseded(file.Version) {
-			l.adopt(file, reign.From)
+	for _, told := range answer.Rosters {
+		if file, err := l.config.Read(told.Document); err == nil && !l.superseded(file.Version) {
+			l.adopt(file, told.From)
 		}
 	}
 }
@@ -95,7 +96,5 @@ func (l *Epochs) adopt(file *File, from auction.Slot) {
 	if rival := l.candidate(); rival != nil && rival.Version <= file.Version {
 		l.remove(rival)
 	}
-	t := l.add(Epoch{file, from}, paxos.Pact{})
-	t.setDoubted(l.votesIn(t) && t.Version < l.installed.Version)
-	l.decide(t, from)
+	l.decide(l.add(Epoch{file, from}, node.Durable{}), from)
 }

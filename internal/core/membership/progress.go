@@ -1,7 +1,9 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -26,7 +28,7 @@ type Progress struct {
 	Note string `json:"note,omitempty"`
 }
 
-// Progress describes the line. It has no effects.
+// Progress describes the rosters. It has no effects.
 func (l *Epochs) Progress(now node.Time) Progress {
 	progress := Progress{Note: l.explain(now)}
 	if t := l.latest(); t != nil {
@@ -40,18 +42,19 @@ func (l *Epochs) explain(now node.Time) string {
 	switch {
 	case latest != nil && latest.node == nil && l.candidate() == nil:
 		return fmt.Sprintf("this relay is not in version %d: switch it off once the others have finished repair, or restart it with its new keys", latest.Version)
+	case latest != nil && latest.node != nil && len(latest.node.WaitsFor()) > 0:
+		return fmt.Sprintf("this voter's disk is empty or a copy, so it waits to hear from %s: start them, or if they are gone for good, see `tollgate recover --help`",
+			latest.namesOf(latest.node.WaitsFor()))
 	case now.Mono-l.answeredAt > strandedAfter:
 		return "no voter answers: check the links, and ask another member whether this relay is in the current roster"
 	case l.stranger != 0 && now.Mono-l.strangerAt < strangerMemory:
 		return fmt.Sprintf("another relay runs roster %v, with the same version as this one: the network may be split, so see docs/roster-changes.md at once", l.stranger)
 	case latest == nil:
 		return fmt.Sprintf("version %d waits for word from a relay of the roster that it replaces", file.Version)
-	case latest.pact.Done.To != 0:
-		return fmt.Sprintf("roster %v takes over from slot %d: fetching it, or install its file", latest.pact.Done.To, latest.pact.Done.From)
-	case latest.doubted:
-		return fmt.Sprintf("this relay may have lost a promise with its disk, and waits for more voters of version %d", latest.Version)
-	case latest.pact.Proposed.To != 0:
-		return fmt.Sprintf("a quorum has yet to promise slot %d to roster %v", latest.pact.Proposed.From, latest.pact.Proposed.To)
+	case latest.Paxos.Chosen.To != 0:
+		return fmt.Sprintf("roster %v takes over from slot %d: fetching it, or install its file", latest.Paxos.Chosen.To, latest.Paxos.Chosen.From)
+	case latest.Paxos.Accepted.To != 0:
+		return fmt.Sprintf("a quorum has yet to promise slot %d to roster %v", latest.Paxos.Accepted.From, latest.Paxos.Accepted.To)
 	case l.candidate() != nil:
 		return l.candidateNote(now, latest, l.candidate())
 	case l.list[0] != latest:
@@ -70,4 +73,26 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 		return fmt.Sprintf("version %d (%v) waits for a quorum of its own voters to run it", c.Version, c.Fingerprint)
 	}
 	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to install it", c.Version, c.Fingerprint)
+}
+
+// Waiver returns the event by which an operator has the voters go on without some
+// that are gone for good, or the reason why that cannot help.
+func (l *Epochs) Waiver(gone []string) (node.Event, error) {
+	latest := l.latest()
+	if latest == nil || latest.node == nil || !l.votesIn(latest) {
+		return nil, errors.New("this relay is not a voter of a roster in force: run the command at one that is")
+	}
+	var waived node.Waived
+	for _, name := range gone {
+		voters := latest.Members.AllVoters()
+		at := slices.IndexFunc(voters, func(id roster.RelayID) bool { return latest.Names[id] == name })
+		if at < 0 || voters[at] == l.config.Node.Self {
+			return nil, fmt.Errorf("%q is not one of the other voters", name)
+		}
+		waived.Gone = append(waived.Gone, voters[at])
+	}
+	if !latest.Members.IsQuorum(func(voter roster.RelayID) bool { return !slices.Contains(waived.Gone, voter) }) {
+		return nil, errors.New("the voters that remain are not a quorum: found the network again, as docs/roster-changes.md describes")
+	}
+	return waived, nil
 }

@@ -33,14 +33,13 @@ type State struct {
 	// VouchesFrom is the first slot for which the sender remembers all that it
 	// has ever voted for.
 	VouchesFrom auction.Slot
-	// Newest is the highest slot that the sender has heard of, in this run or before.
-	Newest    auction.Slot
-	Openings  []auction.Opening
-	Steps     []Stored
-	Claims    []Claimed
-	Pact      paxos.Pact
-	Tips      []tips.Tip
-	Freshness []freshness.Report
+	Recovery    Recovery
+	Openings    []auction.Opening
+	Steps       []Stored
+	Claims      []Claimed
+	Paxos       paxos.State
+	Tips        []tips.Tip
+	Freshness   []freshness.Report
 
 	// The rest are hints, which affect speed but never an answer.
 	Abilities  Abilities

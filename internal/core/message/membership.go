@@ -6,7 +6,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var _ = kinds.Add(&Under{}, &Parley{}, &Pledge{}, &WhichRoster{}, &InForce{})
+var _ = kinds.Add(&Under{}, &Prepare{}, &Promise{}, &WhichRoster{}, &InForce{})
 
 // Under says which roster a message belongs to. Two run side by side during a change.
 type Under struct {
@@ -14,17 +14,18 @@ type Under struct {
 	Inner  Message
 }
 
-// Parley tells a voter of the sender's pact, and asks for a Pledge.
-type Parley struct {
+// Prepare tells a voter of the sender's Paxos state, and asks for a Promise. As
+// the state merges, it is Paxos's accept request too.
+type Prepare struct {
 	Asked Stamp
-	Pact  paxos.Pact
+	Paxos paxos.State
 }
 
-// Pledge answers a Parley.
-type Pledge struct {
+// Promise answers a Prepare.
+type Promise struct {
 	Asked Stamp
-	// Pact is what the sender has synced to disk.
-	Pact paxos.Pact
+	// Paxos is what the sender has synced to disk.
+	Paxos paxos.State
 	// Backs is the successor that the sender's operator has installed, if any.
 	Backs roster.Fingerprint
 	// Untouched is a slot from which on the sender has not voted.
@@ -38,11 +39,11 @@ type WhichRoster struct {
 
 // InForce answers a WhichRoster.
 type InForce struct {
-	Rosters []Reign
+	Rosters []Epoch
 }
 
-// Reign is a roster that has taken over, or is sure to.
-type Reign struct {
+// Epoch is a roster that has taken over, or is sure to.
+type Epoch struct {
 	From     auction.Slot
 	Document []byte
 }

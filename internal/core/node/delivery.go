@@ -16,6 +16,6 @@ func (v forDelivery) Vote(slot auction.Slot) bool {
 }
 
 func (v forDelivery) Witnessed(slot auction.Slot) bool { return v.n.witnessed(slot) }
-func (v forDelivery) Inherited(slot auction.Slot) bool { return slot < v.n.handover.first }
-func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.fenced(slot) }
+func (v forDelivery) Inherited(slot auction.Slot) bool { return v.n.handover.Earlier(slot) }
+func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.handover.Fenced(slot) }
 func (v forDelivery) FeedConnected() bool              { return v.n.feedConnected }

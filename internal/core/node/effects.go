@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -25,9 +24,3 @@ type Validate struct {
 
 // Keep asks for a payload in memory to be synced to disk. Kept follows.
 type Keep struct{ Bid *auction.Bid }
-
-// SaveSlot asks for a slot number to be synced to disk. SlotSaved follows.
-type SaveSlot struct{ Slot auction.Slot }
-
-// SavePact asks for the pact to be synced to disk. PactSaved follows, once the disk works.
-type SavePact struct{ Pact paxos.Pact }

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -38,6 +39,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Observed:
 		n.feedConnected = e.View.Connected
 		n.gossip.Observe(e.View)
+		n.outdateCheckpoint()
 
 	case Offer:
 		n.offer(admission.Offer(e))
@@ -60,12 +62,27 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Published:
 		n.delivery.Published(e.Publish, e.Verdict, e.Detail)
 
-	case SlotSaved:
-		n.slotSaved(e.Slot, e.Synced)
+	case Resume:
+		n.gossip.Resume(e.Checkpoint)
+		n.recovery.Resume(e.Checkpoint.VouchesFrom, n.config.DiskCurrent)
+	case Waived:
+		n.recovery.Waive(e.Gone)
+	case NotInForce:
+		n.recovery.NotInForceAt(e.At)
+	case TakesOver:
+		n.handover.SetFirst(e.From)
+	case Backed:
+		n.handover.Back(e.Successor, e.Viable)
+	case Replaced:
+		n.handover.Merge(paxos.State{Chosen: e.By})
+
+	case Saved:
+		n.handover.Saved(e.Paxos)
+		n.recovery.Saved(e.Recovery)
 	case Writable:
 		n.writable = bool(e)
 	case Damaged:
-		n.damaged()
+		n.recovery.Damaged()
 	default:
 		panic(fmt.Sprintf("node: %T is not an event", event))
 	}
@@ -161,13 +178,33 @@ type Published struct {
 
 func (e Published) AskedBy() roster.Fingerprint { return e.Publish.Roster }
 
+// Recovery and membership.
+
+// Resume is the last checkpoint of the run before. It comes before any other event.
+type Resume struct{ Checkpoint *message.State }
+
+// Waived is an operator's word that some voters are gone for good.
+type Waived struct{ Gone []roster.RelayID }
+
+// NotInForce is proof that the node's roster had not taken over at a monotonic time.
+type NotInForce struct{ At time.Duration }
+
+// TakesOver says from which slot on bids are stored under the node's roster.
+type TakesOver struct{ From auction.Slot }
+
+// Backed says which successor the operator wants, if any, and whether a quorum of it is running.
+type Backed struct {
+	Successor paxos.Handover
+	Viable    bool
+}
+
+// Replaced is news of a chosen handover that did not come by this roster's gossip.
+type Replaced struct{ By paxos.Handover }
+
 // The disk.
 
-// SlotSaved reports how a SaveSlot went.
-type SlotSaved struct {
-	Slot   auction.Slot
-	Synced bool
-}
+// Saved reports that what recovery and the handover asked to have saved is synced.
+type Saved Durable
 
 // Writable says whether the disk has room for payloads, so that peers pick other holders if not.
 type Writable bool

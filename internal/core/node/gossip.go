@@ -10,7 +10,7 @@ import (
 // gossiped connects gossip to the other parts, whose state it carries.
 type gossiped struct{ *Node }
 
-func (n gossiped) VouchesFrom() auction.Slot { return n.vouchesFrom() }
+func (n gossiped) VouchesFrom() auction.Slot { return n.recovery.Floor() }
 
 func (n gossiped) Abilities() message.Abilities {
 	abilities := message.Answers
@@ -23,18 +23,18 @@ func (n gossiped) Abilities() message.Abilities {
 	return abilities
 }
 
-func (n gossiped) Describe(state *message.State) {
-	state.Newest = max(n.window.Newest(), n.config.DiskSlot)
+func (n gossiped) Describe(to roster.RelayID, state *message.State) {
+	state.Recovery = n.recovery.Report(to)
 	state.Claims = n.delivery.Claims()
-	state.Pact = n.handover.pact
+	state.Paxos = n.handover.State()
 }
 
 func (n gossiped) Absorb(from roster.RelayID, state *message.State) {
 	for _, claimed := range state.Claims {
 		n.delivery.MergeClaim(claimed)
 	}
-	n.mergePact(state.Pact)
-	n.recoverFrom(from, state)
+	n.handover.Merge(state.Paxos)
+	n.recovery.Heard(from, state)
 }
 
 func (n gossiped) Stored(a *window.Auction, r *window.Record, raised bool) {
@@ -50,5 +50,5 @@ func (n *Node) windowMoved() {
 	n.headers.Forget()
 	n.forgetLots()
 	n.delivery.Forget()
-	n.saveNewestSlot()
+	n.recovery.Save()
 }

@@ -7,7 +7,7 @@
 // Start with package window, which holds the auctions. To follow a bid, read admit.go,
 // turn.go, launch.go, custody.go and vote.go. To follow a proposer, read packages headers
 // and delivery. What makes their answers
-// safe is in package gossip, recovery.go, rollcall.go and handover.go.
+// safe is in packages gossip, recovery and handover.
 package node
 
 import (
@@ -19,9 +19,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/membership/handover"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
-	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -35,12 +36,11 @@ type Config struct {
 	CloseAt *time.Duration
 	// LaunchBytesPerSecond paces the new payload bytes that a region launches.
 	LaunchBytesPerSecond int
-	// DiskSlot is the slot last saved by SaveSlot, as the disk has it now.
-	DiskSlot auction.Slot
 	// ChainSlot is the slot that the beacon nodes said was on sale.
 	ChainSlot auction.Slot
-	// Pact is the one last saved by SavePact, as the disk has it now.
-	Pact paxos.Pact
+	// Saved is what the disk holds. DiskCurrent is set if the machine's memory confirms that it has not been put back.
+	Saved       Durable
+	DiskCurrent bool
 	// Seed must differ from one start to the next.
 	Seed uint64
 }
@@ -62,9 +62,8 @@ type Node struct {
 	clock    *netclock.Clock
 	gossip   *gossip.Gossip
 	headers  *headers.Server
-	recovery recovery
-	rollCall rollCall
-	handover handover
+	recovery *recovery.Recovery
+	handover *handover.Handover
 	// Whether the disk takes payloads and a beacon node takes blocks.
 	writable, feedConnected bool
 
@@ -87,13 +86,15 @@ func New(config Config, now Time) *Node {
 		Host:      h,
 		records:   map[auction.Hash]*record{},
 		clock:     netclock.New(h.Self.Voter),
-		recovery:  newRecovery(config.DiskSlot, now.Mono),
-		rollCall:  newRollCall(config),
-		handover:  newHandover(config.Pact),
 		writable:  true,
 		sources:   admission.NewSources(),
 		uploading: map[host.RequestID]*admission.Waiting{},
 	}
+	if slot := config.ChainSlot; slot > 0 {
+		n.clock.Expect(now.Mono, min(max(now.Wall, h.SlotStart(slot-1)), h.SlotStart(slot)))
+	}
+	n.recovery = recovery.New(h, recovering{n}, config.Saved.Recovery, config.ChainSlot)
+	n.handover = handover.New(h, n.recovery, config.Saved.Paxos)
 	n.window = window.New(h, n.windowMoved)
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign)
@@ -104,8 +105,8 @@ func New(config Config, now Time) *Node {
 func (n *Node) tick() {
 	n.Woke()
 	n.gossip.Tick()
-	n.tickRecovery()
-	n.tickHandover()
+	n.recovery.Tick()
+	n.handover.Tick()
 	n.tickAdmission()
 	n.tickLaunches()
 	n.tickDuties()
@@ -134,10 +135,10 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.onReceipt(m)
 	case *message.Vote:
 		n.onVote(from, m)
-	case *message.Parley:
-		n.onParley(from, m)
-	case *message.Pledge:
-		n.onPledge(from, m)
+	case *message.Prepare:
+		n.handover.OnPrepare(from, m)
+	case *message.Promise:
+		n.handover.OnPromise(from, m)
 	default:
 		n.delivery.Receive(from, m)
 	}

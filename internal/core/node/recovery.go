@@ -1,135 +1,70 @@
 package node
 
 import (
-	"maps"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-const (
-	// noSlot is above every slot.
-	noSlot = auction.Slot(math.MaxUint64)
-	// amnesty is how long a voter's votes from before a restart may still be
-	// counted, with a margin for the rates of two clocks.
-	amnesty         = host.VoteLifetime + host.VoteLifetime/20
-	catchUpInterval = 250 * time.Millisecond
-	saveSlotRetry   = 250 * time.Millisecond
-)
+var otherRoster = auction.Refuse(auction.Unavailable, "this slot may belong to a roster that this relay does not run")
 
-// recovery is how a voter earns back the right to vote. It cannot tell an intact
-// disk from an old or empty one, so it starts out vouching for nothing, and lowers
-// its floor in two ways:
-//
-//   - to the first slot that was not yet on sale when it started, once a roll
-//     call has established which that is. It cannot have voted there.
-//   - to what a quorum without it vouches for, once its old votes have expired.
-//     Whatever they helped to decide is known to a member of that quorum.
-type recovery struct {
-	startedAt time.Duration
-	// floor is the first slot for which this voter votes and counts in polls.
-	floor auction.Slot
-	// vouched is the voters' replies since the amnesty.
-	vouched     map[roster.RelayID]auction.Slot
-	nextCatchUp time.Duration
-
-	// saved is the highest slot synced to disk, and so the highest voted for.
-	// It is what bounds the next roll call when every clock is wrong.
-	saved     auction.Slot
-	saving    bool
-	retrySave time.Duration
+// Durable is what a node keeps on disk, apart from bids.
+type Durable struct {
+	Paxos    paxos.State
+	Recovery recovery.Record
 }
 
-func newRecovery(diskSlot auction.Slot, now time.Duration) recovery {
-	return recovery{
-		startedAt: now, floor: noSlot, nextCatchUp: now, saved: diskSlot, retrySave: now,
-		vouched: map[roster.RelayID]auction.Slot{},
-	}
-}
+// Voted is an effect: the last Checkpoint must be replaced before any effect of this event is carried out.
+type Voted struct{}
 
-func (n *Node) vouchesFrom() auction.Slot { return max(n.recovery.floor, n.window.Oldest()) }
+// Checkpoint returns all that this voter's votes rest on.
+func (n *Node) Checkpoint() *message.State { return n.gossip.Checkpoint() }
+
+// WaitsFor returns the voters that keep this one from voting, if its disk is empty or a copy.
+func (n *Node) WaitsFor() []roster.RelayID { return n.recovery.WaitsFor() }
+
+// HeardQuorumAt returns the instant as of which this relay knows all that a quorum had accepted of a handover.
+func (n *Node) HeardQuorumAt(now Time) time.Duration {
+	n.begin(now)
+	return n.gossip.FreshAt(recovery.NoFloor - 1)
+}
 
 func (n *Node) mayVote(slot auction.Slot) bool {
-	return n.vouchesFrom() <= slot && slot <= n.recovery.saved && !n.gavePlace(slot)
+	return n.recovery.MayVote(slot) && n.handover.MayVote(slot)
 }
 
-func (n *Node) catchingUp() bool {
-	return n.Self.Voter && n.recovery.floor > max(n.window.Oldest(), 1)
+// noteVote must be called in the same event as any vote that a quorum may count.
+func (n *Node) noteVote(slot auction.Slot) {
+	n.handover.Voted(slot)
+	n.outdateCheckpoint()
 }
 
-func (n *Node) tickRecovery() {
-	r := &n.recovery
-	if r.saved < n.window.Newest() && !r.saving && n.Due(r.retrySave) {
-		n.saveNewestSlot()
-	}
-	if !n.catchingUp() {
-		return
-	}
-	n.lowerFloorToUntouched()
-	if !n.Due(r.nextCatchUp) {
-		return
-	}
-	wait := catchUpInterval
-	if left := r.startedAt + amnesty - n.Now; left > 0 {
-		wait = min(wait, left)
-	}
-	r.nextCatchUp = n.After(wait)
-	n.Canvass(n.gossip.NewPull(register.TopStep), func(voter roster.RelayID) bool {
-		from, heard := r.vouched[voter]
-		return voter == n.Self.ID || heard && from <= n.window.Oldest()
-	}, n.Now > r.startedAt+amnesty+catchUpInterval/2)
-}
-
-// recoverFrom counts a voter's State, which has been merged, toward lowering the floor.
-func (n *Node) recoverFrom(peer roster.RelayID, state *message.State) {
+func (n *Node) outdateCheckpoint() {
 	if n.Self.Voter {
-		n.noteReply(peer, state.Newest)
-	}
-	if r := &n.recovery; n.catchingUp() && state.Asked.At >= r.startedAt+amnesty {
-		r.vouched[peer] = state.VouchesFrom
-		if state.VouchesFrom < r.floor {
-			n.lowerFloorToVouched()
-		}
+		n.Emit(Voted{})
 	}
 }
 
-func (n *Node) lowerFloorToVouched() {
-	r := &n.recovery
-	for _, slot := range slices.Compact(slices.Sorted(maps.Values(r.vouched))) {
-		vouches := func(voter roster.RelayID) bool { from, ok := r.vouched[voter]; return ok && from <= slot }
-		if slot < r.floor && n.Roster.IsQuorum(vouches) {
-			n.lowerFloor(slot)
-			return
-		}
-	}
+func (n *Node) foreign(slot auction.Slot) bool { return n.handover.Foreign(slot) }
+
+// witnessed reports whether this voter still has every copy that it took in a slot, and the slot is this roster's.
+func (n *Node) witnessed(slot auction.Slot) bool { return n.recovery.KeptAll(slot) && !n.foreign(slot) }
+
+// recovering connects recovery to the other parts.
+type recovering struct{ *Node }
+
+func (n recovering) Slots() (oldest, newest auction.Slot) {
+	return n.window.Oldest(), n.window.Newest()
 }
 
-func (n *Node) lowerFloor(to auction.Slot) {
-	n.recovery.floor = to
+func (n recovering) NewProbe() message.Message { return n.gossip.NewPull(register.TopStep) }
+
+func (n recovering) Recovered() {
+	n.outdateCheckpoint()
 	n.payOwedVotes()
-}
-
-func (n *Node) saveNewestSlot() {
-	if r := &n.recovery; n.Self.Voter && !r.saving && r.saved < n.window.Newest() {
-		r.saving = true
-		n.Emit(SaveSlot{Slot: n.window.Newest()})
-	}
-}
-
-func (n *Node) slotSaved(slot auction.Slot, synced bool) {
-	r := &n.recovery
-	r.saving = false
-	if synced {
-		r.saved = max(r.saved, slot)
-		n.payOwedVotes()
-		n.saveNewestSlot()
-	} else {
-		r.retrySave = n.After(saveSlotRetry)
-	}
 }

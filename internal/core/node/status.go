@@ -15,7 +15,10 @@ import (
 // skewLimit is the clock error worth telling an operator about.
 const skewLimit = 4 * time.Millisecond
 
-var recovering = auction.Refuse(auction.Unavailable, "this relay has just started, and is catching up with a quorum")
+var (
+	catchingUp = auction.Refuse(auction.Unavailable, "this relay has just started, and is catching up with a quorum")
+	noWitness  = auction.Refuse(auction.Unavailable, "this voter's disk is empty or a copy, and it waits to hear from other voters")
+)
 
 // Counts are totals since the node started.
 type Counts struct {
@@ -77,8 +80,10 @@ type AuctionStatus struct {
 func (n *Node) Ready(now Time) *auction.Refusal {
 	n.begin(now)
 	switch slot := n.gossip.SlotToServe(); {
-	case n.Self.Voter && n.recovery.floor > slot:
-		return recovering
+	case len(n.recovery.WaitsFor()) > 0:
+		return noWitness
+	case n.Self.Voter && n.recovery.Floor() > slot:
+		return catchingUp
 	case !n.gossip.FreshFor(slot):
 		return noMajority
 	}

@@ -1,8 +1,10 @@
 // Package paxos is what a roster's voters have agreed about its successor.
 //
 // It is the state of single-decree Paxos in a form that merges, so it spreads by
-// gossip and a restarted voter recovers it as it does claims. Merging another
-// voter's pact is the same as having received the messages that shaped it.
+// gossip and a voter that has lost its disk recovers it as it does claims. Merging
+// another voter's state is the same as having received the messages that shaped it.
+//
+// The JSON names are those of rosters.json.
 package paxos
 
 import (
@@ -13,19 +15,19 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Round is one voter's attempt to get a handover promised.
-type Round struct {
+// Ballot is one voter's attempt to get a handover chosen.
+type Ballot struct {
 	Number uint64
-	// Leader and Boot keep any two attempts from having the same round.
+	// Leader and Boot keep any two attempts from having the same ballot.
 	Leader roster.RelayID
 	Boot   uint64
 }
 
-func (r Round) after(other Round) bool {
-	return cmp.Or(cmp.Compare(r.Number, other.Number), cmp.Compare(r.Leader, other.Leader), cmp.Compare(r.Boot, other.Boot)) > 0
+func (b Ballot) after(other Ballot) bool {
+	return cmp.Or(cmp.Compare(b.Number, other.Number), cmp.Compare(b.Leader, other.Leader), cmp.Compare(b.Boot, other.Boot)) > 0
 }
 
-// Handover names a successor and its first slot. The zero value is no handover.
+// Handover is the value to be chosen: a successor and its first slot. The zero value is no handover.
 type Handover struct {
 	To   roster.Fingerprint
 	From auction.Slot
@@ -38,35 +40,35 @@ func (h Handover) firstSlot() auction.Slot {
 	return h.From
 }
 
-// Pact is one relay's knowledge of the agreement. The zero value is that of a
+// State is one relay's knowledge of the agreement. The zero value is that of a
 // roster that nobody has tried to change.
-type Pact struct {
-	// Round is the latest that has begun.
-	Round Round
-	// Proposed is the latest handover put to the voters, and ProposedIn its round.
-	Proposed   Handover
-	ProposedIn Round
-	// Done is a handover that a quorum has promised. It is final.
-	Done Handover
+type State struct {
+	// Promised is the latest ballot that has begun.
+	Promised Ballot `json:"Round"`
+	// Accepted is the latest handover put to the voters, and AcceptedIn its ballot.
+	Accepted   Handover `json:"Proposed"`
+	AcceptedIn Ballot   `json:"ProposedIn"`
+	// Chosen is a handover that a quorum has accepted. It is final.
+	Chosen Handover `json:"Done"`
 }
 
-// Merge returns what both pacts know.
-func (p Pact) Merge(other Pact) Pact {
-	if other.Round.after(p.Round) {
-		p.Round = other.Round
+// Merge returns what both states know.
+func (s State) Merge(other State) State {
+	if other.Promised.after(s.Promised) {
+		s.Promised = other.Promised
 	}
-	if other.ProposedIn.after(p.ProposedIn) {
-		p.Proposed, p.ProposedIn = other.Proposed, other.ProposedIn
+	if other.AcceptedIn.after(s.AcceptedIn) {
+		s.Accepted, s.AcceptedIn = other.Accepted, other.AcceptedIn
 	}
-	if other.Done.firstSlot() < p.Done.firstSlot() {
-		p.Done = other.Done
+	if other.Chosen.firstSlot() < s.Chosen.firstSlot() {
+		s.Chosen = other.Chosen
 	}
-	return p
+	return s
 }
 
-// Promises reports whether the pact counts toward its proposal. It does not once
-// a later round has begun, whose leader may have found no proposal and made another.
-func (p Pact) Promises() bool { return p.Proposed.To != 0 && p.ProposedIn == p.Round }
+// Accepts reports whether the state counts toward its handover. It does not once a
+// later ballot has begun, whose leader may have found none accepted and proposed another.
+func (s State) Accepts() bool { return s.Accepted.To != 0 && s.AcceptedIn == s.Promised }
 
 // Fence returns the first slot that may belong to a successor.
-func (p Pact) Fence() auction.Slot { return min(p.Proposed.firstSlot(), p.Done.firstSlot()) }
+func (s State) Fence() auction.Slot { return min(s.Accepted.firstSlot(), s.Chosen.firstSlot()) }

@@ -62,7 +62,6 @@ func (w *world) install(c *membership.File, r *relay) {
 		r.installed = c
 	}
 	if p := r.process; r.up() {
-		w.noteOldFile(r, c)
 		p.step(membership.Installed{File: c})
 	} else {
 		r.start()
@@ -87,7 +86,6 @@ func (w *world) runChange(calm bool) {
 	w.killAll(members.others)
 	w.demandSavedBids(only(w.named(w.roster.AllVoters())...))
 	w.runDown()
-	w.excuseRevival()
 }
 
 // changeCalmly demands every slot's auction of every member.
@@ -110,6 +108,7 @@ func (w *world) changeCalmly() {
 // changeAmidFaults has operators install rival files, and change their minds, while faults strike.
 func (w *world) changeAmidFaults() {
 	c, end := &w.chaos, w.slotStart(changeSlots)
+	c.sparesLastRecord, c.rewinds = true, w.chance(0.5)
 	c.faults = shuffled(w.dice, allFaults())[:pick(w.dice, 1, 2, 5)]
 	c.faults = append(c.faults, fault{"wiped with the old roster", toEach((*world).rebuild)})
 	c.plots, c.plotsLeft = shuffled(w.dice, changePlots())[:pick(w.dice, 1, 2)], 4
@@ -139,16 +138,16 @@ func (w *world) changeAmidFaults() {
 
 func changePlots() []plot {
 	return []plot{
-		{"fault after a pledge", pactSaved, 0.2, (*world).strikeActor},
-		{"a bare quorum promises", pactSaved, 0.3, func(w *world, _ moment) { w.partition(w.pickCore(), w.between(time.Second, 2*changeSlots*time.Second)) }},
-		{"voters forget a promise", pactSaved, 0.1, func(w *world, _ moment) { w.restartSome((*relay).hasProposal) }},
-		{"everyone restarts", pactSaved, 0.1, func(w *world, _ moment) { stopping(powerLoss).strike(w, everyone, w.someSpan()) }},
-		{"operators turn to a rival", pactSaved, 0.3, (*world).turnToRival},
+		{"fault after a promise", promiseSaved, 0.2, (*world).strikeActor},
+		{"a bare quorum promises", promiseSaved, 0.3, func(w *world, _ moment) { w.partition(w.pickCore(), w.between(time.Second, 2*changeSlots*time.Second)) }},
+		{"voters forget a promise", promiseSaved, 0.1, func(w *world, _ moment) { w.restartSome((*relay).hasProposal) }},
+		{"everyone restarts", promiseSaved, 0.1, func(w *world, _ moment) { stopping(powerLoss).strike(w, everyone, w.someSpan()) }},
+		{"operators turn to a rival", promiseSaved, 0.3, (*world).turnToRival},
 	}
 }
 
 func (r *relay) hasProposal() bool {
-	return slices.ContainsFunc(r.disk.rosters, func(record membership.Record) bool { return record.Pact.Proposed.To != 0 })
+	return slices.ContainsFunc(r.disk.rosters, func(record membership.Record) bool { return record.Paxos.Accepted.To != 0 })
 }
 
 // turnToRival hides a proposal, and has everyone else try for another roster.
@@ -163,7 +162,7 @@ func (w *world) turnToRival(moment) {
 // rebuild wipes a relay, and puts the network's first roster file back.
 func (w *world) rebuild(r *relay, span time.Duration) {
 	w.stop(r, wipe, span)
-	if first := w.rosters.reigns[0].File; memberOf(first)(r) {
+	if first := w.rosters.epochs[0].File; memberOf(first)(r) {
 		r.installed = first
 	}
 }
@@ -177,7 +176,7 @@ func (w *world) finishChange() {
 		w.open(slot)
 		w.runUntil(w.slotStart(slot))
 		// A relay that knows nobody who is still in the network needs the file too.
-		for _, r := range w.list(func(r *relay) bool { return len(w.rosters.reigns) == 1 || !r.up() || slot > end-settleSlots/2 }) {
+		for _, r := range w.list(func(r *relay) bool { return len(w.rosters.epochs) == 1 || !r.up() || slot > end-settleSlots/2 }) {
 			w.install(w.favourite(), r)
 		}
 		if slot == end-settleSlots*3/4 {
@@ -195,7 +194,7 @@ func (w *world) finishChange() {
 
 // putOldFileBack helps the old voters that have lost their disks and have only the new file.
 func (w *world) putOldFileBack() {
-	first := w.rosters.reigns[0]
+	first := w.rosters.epochs[0]
 	for _, r := range w.named(first.Members.AllVoters()) {
 		if r.up() && r.process.terms[0].From == membership.Undecided {
 			w.count("roster: old file put back")
@@ -206,17 +205,16 @@ func (w *world) putOldFileBack() {
 
 // favourite returns the successor that has taken over or been proposed, or else the first one written.
 func (w *world) favourite() *membership.File {
-	var known paxos.Pact
+	var known paxos.State
 	for _, r := range w.relays {
 		for _, record := range r.disk.rosters {
-			known = known.Merge(record.Pact)
+			known = known.Merge(record.Paxos)
 		}
 	}
-	// Once every disk has lost a takeover, operators can only go by what the status asks for.
-	if len(w.rosters.reigns) > 1 && (w.anyoneKeeps(w.latestRoster().File) || known.Done.To == 0) {
+	if len(w.rosters.epochs) > 1 {
 		return w.latestRoster().File
 	}
-	return w.rosters.written[cmp.Or(known.Done.To, known.Proposed.To, w.rosters.rival.Fingerprint-1)-1]
+	return w.rosters.written[cmp.Or(known.Chosen.To, known.Accepted.To, w.rosters.rival.Fingerprint-1)-1]
 }
 
 // settled reports whether a successor has taken over at all of its members.

@@ -83,7 +83,7 @@ func TestRivalsWaitUntilTheOperatorsAgree(t *testing.T) {
 	w.installAt(first, 0, 5)
 	w.installAt(second, 3, 4)
 	w.holdSlots(6)
-	require.Len(t, w.rosters.reigns, 1)
+	require.Len(t, w.rosters.epochs, 1)
 	assert.Contains(t, w.progress(0).Note, "waits for a quorum of the present voters")
 
 	w.installAt(first, 2)
@@ -99,7 +99,7 @@ func TestASuccessorThatCannotRunIsNeverPromised(t *testing.T) {
 	w.killAll(only(w.relays[2]))
 	w.installAt(next, 0, 4)
 	w.holdSlots(6)
-	require.Len(t, w.rosters.reigns, 1)
+	require.Len(t, w.rosters.epochs, 1)
 	assert.Contains(t, w.progress(0).Note, "waits for a quorum of its own voters")
 
 	w.installAt(founding, 0, 4)
@@ -116,20 +116,20 @@ func TestAnEditedFirstRosterIsIgnored(t *testing.T) {
 	assert.Contains(t, w.progress(0).Note, "is ignored")
 }
 
-func TestAQuorumThatForgotTheChangeRejoinsOnceLinksHeal(t *testing.T) {
+func TestAQuorumThatForgotTheChangeWaitsUntilLinksHeal(t *testing.T) {
 	w := smallCoop(t)
 	missed, forgot := w.relays[4], w.relays[2]
 	w.partition(only(missed), 8*w.slotDuration)
 	w.installAt(w.successor(0, 2, 5), 0, 2, 5)
 	w.passSlots(8)
-	require.Len(t, w.rosters.reigns, 2)
+	require.Len(t, w.rosters.epochs, 2)
 
 	w.partition(only(missed, forgot), 3*w.slotDuration)
 	w.rebuild(forgot, ms)
 	w.passSlots(3)
-	// This is the exception that the manual states.
 	require.EqualValues(t, 1, w.progress(forgot.ID).Version)
-	require.Nil(t, forgot.process.node.Ready(forgot.clocks()))
+	require.NotNil(t, forgot.process.node.Ready(forgot.clocks()))
+	require.Contains(t, w.progress(forgot.ID).Note, "waits to hear from relay 0:")
 
 	w.passSlots(10)
 	assert.EqualValues(t, 2, w.progress(forgot.ID).Version)

@@ -26,6 +26,9 @@ type chaos struct {
 	// hunted lists the bids that a plot means to strike again once they are acknowledged.
 	hunted []*bid
 
+	// Random faults spare the last record of an event: see lastcopy.go. A run that rewinds may turn clocks back.
+	sparesLastRecord, rewinds bool
+
 	harms []*harm
 	over  bool
 
@@ -58,7 +61,7 @@ func storming(name string, forecast func(*world) weather) fault {
 
 func allFaults() []fault {
 	return []fault{
-		stopping(crash), stopping(powerLoss), stopping(wipe), stopping(rollBack),
+		stopping(crash), stopping(powerLoss), stopping(wipe), stopping(rollBack), stopping(snapshot), stopping(reboot),
 		{"pause", toEach((*world).pause)},
 		{"slow disk", toEach((*world).slowDisk)},
 		{"failing disk", toEach((*world).failDisk)},
@@ -147,6 +150,7 @@ func (w *world) strike(victims group) {
 // runChaos holds auctions while faults strike, at random and at the worst moments.
 func (w *world) runChaos() {
 	c := &w.chaos
+	c.sparesLastRecord, c.rewinds = true, w.chance(0.7)
 	c.faults = shuffled(w.dice, allFaults())[:pick(w.dice, 1, 1, 2, 3, 5, 10)]
 	c.plots, c.plotsLeft = shuffled(w.dice, allPlots())[:pick(w.dice, 0, 1, 1, 2)], 4
 	for range pick(w.dice, 0, 1, 2, 4, 8) {

@@ -61,8 +61,8 @@ func isGossip(m message.Message) bool {
 
 func (w *world) describe(m message.Message) string {
 	switch m := bare(m).(type) {
-	case *message.Pledge:
-		return fmt.Sprintf("Pledge %v, backing %d, untouched from %d", m.Pact, m.Backs, m.Untouched)
+	case *message.Promise:
+		return fmt.Sprintf("Promise %v, backing %d, untouched from %d", m.Paxos, m.Backs, m.Untouched)
 	case *message.Via:
 		return fmt.Sprintf("%s, from %v for %v", w.describe(m.Inner), w.relays[m.From], w.relays[m.To])
 	case *message.State:

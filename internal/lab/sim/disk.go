@@ -18,38 +18,32 @@ type disk struct {
 	bids    map[*bid]bool
 	slot    auction.Slot
 	rosters []membership.Record
-	// highestEver is the highest that slot has been.
-	highestEver auction.Slot
-	// reachedAt is when slot last rose to each value.
-	reachedAt map[auction.Slot]time.Duration
+
+	// restored is set while rosters is as a snapshot left it.
+	restored bool
 
 	slow, failing trouble
 	// damaged is set when synced writes are lost.
 	damaged trouble
 }
 
-// write is a bid, a slot number or the rosters in hand.
+// write is a bid or the rosters in hand.
 type write struct {
 	bid     *bid
-	slot    auction.Slot
 	rosters []membership.Record
 }
 
-func newDisk() disk { return disk{bids: map[*bid]bool{}, reachedAt: map[auction.Slot]time.Duration{}} }
+func newDisk() disk { return disk{bids: map[*bid]bool{}} }
 
 func (d *disk) holds(b *bid) bool { return d.bids[b] }
 
-// knownSince reports whether the disk has named a slot, or a later one, ever since a time.
-func (d *disk) knownSince(slot auction.Slot, at time.Duration) bool {
-	return d.slot >= slot && d.reachedAt[slot] < at
-}
-
 func (d *disk) apply(wr *write) {
 	d.log = append(d.log, wr)
-	d.slot = max(d.slot, wr.slot)
-	d.highestEver = max(d.highestEver, d.slot)
 	if wr.rosters != nil {
-		d.rosters = wr.rosters
+		d.rosters, d.restored = wr.rosters, false
+		for _, record := range wr.rosters {
+			d.slot = max(d.slot, record.Recovery.Slot)
+		}
 	}
 	if wr.bid != nil {
 		d.bids[wr.bid] = true
@@ -63,6 +57,36 @@ func (d *disk) rollBack(keep int) {
 	for _, wr := range kept {
 		d.apply(wr)
 	}
+}
+
+// rostersAfter returns the records that the first writes add up to.
+func (d *disk) rostersAfter(writes int) []membership.Record {
+	for _, wr := range slices.Backward(d.log[:writes]) {
+		if wr.rosters != nil {
+			return wr.rosters
+		}
+	}
+	return nil
+}
+
+// noticeCopy does what package datadir does on finding that the files are a copy.
+func (d *disk) noticeCopy() {
+	if records := slices.Clone(d.rosters); records != nil {
+		for i := range records {
+			records[i].Recovery.Witness = false
+		}
+		d.apply(&write{rosters: records})
+	}
+}
+
+// endSave has a crash decide a save of the rosters that is under way, as no later run can overtake one.
+func (d *disk) endSave(lands bool) {
+	d.unsynced = slices.DeleteFunc(d.unsynced, func(wr *write) bool {
+		if wr.rosters != nil && lands {
+			d.apply(wr)
+		}
+		return wr.rosters != nil
+	})
 }
 
 func (d *disk) drop(b *bid) {
@@ -120,9 +144,6 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 		}
 		d.unsynced = slices.Delete(d.unsynced, at, at+1)
 		if !d.failing.active() {
-			for slot := d.slot + 1; slot <= wr.slot; slot++ {
-				d.reachedAt[slot] = r.world.now
-			}
 			d.apply(wr)
 			if wr.bid != nil && !slices.Contains(wr.bid.syncedAt, r) {
 				wr.bid.syncedAt = append(wr.bid.syncedAt, r)
@@ -141,12 +162,6 @@ func (p *process) keep(kept *auction.Bid) {
 	} else {
 		report(false)
 	}
-}
-
-func (p *process) saveSlot(slot auction.Slot) {
-	p.sync(&write{slot: slot}, func(synced bool) {
-		p.step(node.SlotSaved{Slot: slot, Synced: synced})
-	})
 }
 
 func (p *process) lookUp(lookup delivery.Lookup) {

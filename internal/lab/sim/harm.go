@@ -57,10 +57,28 @@ const (
 	crash     damage = "crash"
 	powerLoss damage = "power loss"
 	wipe      damage = "wiped disk"
-	rollBack  damage = "rolled-back disk"
+	// A copy of the files is put back by a rollBack, and a copy of the disk's blocks by a snapshot.
+	rollBack damage = "rolled-back disk"
+	snapshot damage = "restored snapshot"
+	// A reboot is a clean stop that loses the machine's memory.
+	reboot damage = "reboot"
 )
 
 func (w *world) stop(r *relay, how damage, span time.Duration) {
+	keep := 0
+	if how == rollBack || how == snapshot {
+		keep = w.random.IntN(len(r.disk.log) + 1)
+	}
+	w.stopAndKeep(r, how, keep, span)
+}
+
+// stopAndKeep is stop with the number of writes that a disk which is put back keeps.
+func (w *world) stopAndKeep(r *relay, how damage, keep int, span time.Duration) {
+	putBack := how == wipe || how == rollBack || how == snapshot
+	if putBack && !w.mayLose(r, r.disk.rostersAfter(keep), how) {
+		w.count("spared: the last record, from a " + string(how))
+		how, putBack = powerLoss, false
+	}
 	w.logf("FAULT %s at %v, for %v", how, r, span)
 	if r.up() {
 		r.stoppedAt = w.now
@@ -68,18 +86,18 @@ func (w *world) stop(r *relay, how damage, span time.Duration) {
 	if r.process != nil {
 		r.process.killed = true
 	}
-	switch how {
-	case crash:
-	case powerLoss:
-		r.disk.unsynced = nil
-	case wipe, rollBack:
-		keep := 0
-		if how == rollBack {
-			keep = w.random.IntN(len(r.disk.log) + 1)
-		}
-		r.lostPact = r.lostPact.Merge(w.pactOn(r))
+	r.disk.endSave(how != powerLoss && w.chance(0.5))
+	r.memoryIntact = r.memoryIntact && how == crash
+	if how != crash && how != reboot {
+		r.disk.unsynced, r.checkpoint = nil, nil
+	}
+	if putBack {
 		r.disk.rollBack(keep)
+		r.disk.restored = how == snapshot
 		r.disk.damaged.flash(w.now)
+	}
+	if how == rollBack {
+		r.disk.noticeCopy()
 	}
 	w.inflict(span, &r.down, r.start, r)
 }
@@ -149,10 +167,12 @@ func (w *world) storm(sky weather, span time.Duration) {
 }
 
 func (w *world) stepClock(r *relay, by, span time.Duration) {
+	if w.chaos.sparesLastRecord && !w.chaos.rewinds {
+		by = by.Abs()
+	}
 	w.logf("FAULT clock of %v steps by %v, for %v", r, by, span)
 	r.skew += by
-	w.noteBlindSpot(r)
-	w.inflict(span, &r.skewed, func() { r.skew -= by; w.noteBlindSpot(r) })
+	w.inflict(span, &r.skewed, func() { r.skew -= by })
 	w.inflict(span, &w.chaos.skewed, nil)
 	w.chaos.furthestAhead += max(r.skew-w.chaos.furthestAhead, 0)
 }

@@ -37,8 +37,8 @@ var gossipMutants = []mutant{
 		"n.delivery.MergeClaim(claimed)", "_ = claimed",
 	},
 	{
-		"gossip carries the pact", Fresh, "node/gossip.go",
-		"n.mergePact(state.Pact)", "",
+		"gossip carries the handover", Fresh, "node/gossip.go",
+		"n.handover.Merge(state.Paxos)", "",
 	},
 	{
 		"a parent that may be abandoned is not served", Abandoned, "tips/tips.go",

@@ -2,23 +2,31 @@ package sim
 
 var recoveryMutants = []mutant{
 	{
-		"every start is a recovery", Fresh, "node/recovery.go",
-		"startedAt: now, floor: noSlot,", "startedAt: now, floor: 0,",
+		"every start is a recovery", Fresh, "recovery/recovery.go",
+		"floor: NoFloor,", "floor: 0,",
 	},
 	{
-		"recovery waits out old votes", Fresh, "node/recovery.go",
+		"recovery waits out old votes", Fresh, "recovery/recovery.go",
 		"= host.VoteLifetime + host.VoteLifetime/20", "= 0",
 	},
 	{
-		"a cold start waits for every voter in reach", Fresh, "node/rollcall.go",
-		"rollCallPatience = 500 * time.Millisecond", "rollCallPatience = 0",
+		"a voter that is no witness hears every voter", Fresh, "recovery/probe.go",
+		"return !r.replied(voter) && !slices.Contains(p.gone, voter)", "return false",
 	},
 	{
-		"a roster refuses the slots that it may have handed over", Fresh, "node/handover.go",
-		"return slot < n.handover.first || n.fenced(slot)", "return slot < n.handover.first",
+		"a vote outdates the checkpoint", Fresh, "node/recovery.go",
+		"n.handover.Voted(slot)\n\tn.outdateCheckpoint()", "n.handover.Voted(slot)",
 	},
 	{
-		"a handover needs a quorum of pledges", OneRoster, "node/handover.go",
-		"return p.Pact.ProposedIn == h.pact.Round && p.Untouched <= slot", "return true",
+		"a voter that resumes merges its checkpoint", OneBlock, "node/events.go",
+		"n.gossip.Resume(e.Checkpoint)", "",
+	},
+	{
+		"a roster refuses the slots that it may have handed over", Fresh, "membership/handover/handover.go",
+		"return h.Earlier(slot) || h.Fenced(slot)", "return h.Earlier(slot)",
+	},
+	{
+		"a handover needs a quorum of promises", OneRoster, "membership/handover/handover.go",
+		"return p.Paxos.AcceptedIn == h.state.Promised && p.Untouched <= slot", "return true",
 	},
 }

@@ -25,7 +25,7 @@ const (
 	headerServed
 	claimGranted
 	blockReleased
-	pactSaved
+	promiseSaved
 )
 
 // plot is a set of faults aimed at a moment, by an adversary who sees inside every relay.
@@ -49,6 +49,8 @@ func allPlots() []plot {
 		{"voters forget an acknowledged bid", bidAcked, 0.4, (*world).forgetBid},
 		{"voters forget a claim", blockReleased, 0.8, (*world).forgetClaim},
 		{"holders lost after a header", headerServed, 0.9, (*world).strandPayload},
+		{"blackout after a header", headerServed, 0.8, (*world).blackout},
+		{"restart, then crash", headerServed, 0.8, (*world).restartThenCrash},
 		{"clocks step back after a vote", voteCast, 0.2, (*world).rewindClocks},
 		{"a quorum forgets the slot", bidAcked, 0.3, (*world).forgetSlot},
 	}
@@ -74,6 +76,20 @@ func (w *world) reach(m moment) {
 }
 
 func (w *world) strikeActor(m moment) { w.strike(only(m.relay)) }
+
+// blackout stops every relay for a moment, with its disk and its machine's memory intact.
+func (w *world) blackout(moment) { stopping(crash).strike(w, everyone, w.upTo(20*ms)) }
+
+// restartThenCrash leaves a bare quorum, of which one voter has only just restarted.
+func (w *world) restartThenCrash(moment) {
+	core, span := w.pickCore(), w.upTo(10*ms)
+	w.stop(pick(w.dice, slices.DeleteFunc(w.named(w.roster.AllVoters()), core.others)...), crash, span)
+	w.after(span, func() {
+		if !w.chaos.over {
+			stopping(crash).strike(w, core.others, w.between(1200*ms, longestFault))
+		}
+	})
+}
 
 // knowing returns the relays whose registers are now at least as high as a bid.
 func (w *world) knowing(b *bid) group {
@@ -118,7 +134,7 @@ func (w *world) forgetVotes(m moment) {
 
 func (w *world) forgetBid(m moment) { w.restartSome(w.knowing(m.bid)) }
 
-// forgetSlot waits until a bid must be served, and takes from a quorum every witness
+// forgetSlot waits until a bid must be served, and takes from a quorum every record
 // of its slot: their disks, their clocks and their feeds.
 func (w *world) forgetSlot(m moment) {
 	witness := only(pick(w.dice, w.named(w.roster.AllVoters())...))
@@ -187,7 +203,9 @@ func (w *world) playBothSides(first, second *block) {
 	})
 }
 
-func (w *world) someDamage() damage { return pick(w.dice, crash, powerLoss, wipe, rollBack) }
+func (w *world) someDamage() damage {
+	return pick(w.dice, crash, crash, reboot, powerLoss, wipe, rollBack, snapshot)
+}
 
 // strandPayload cuts off as many holding regions as it can, and kills the serving relay or a remaining holder.
 func (w *world) strandPayload(m moment) {

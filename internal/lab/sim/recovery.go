@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -36,6 +38,7 @@ func (w *world) runRecovery() {
 		w.killAll(core.others)
 	}
 	w.heal(core)
+	w.waiveIfNeeded(core)
 
 	// Voters that restarted together give up the auctions that any clock said had opened.
 	slot := w.slotOnSale(w.now+max(w.chaos.furthestAhead+clockError, settleTime)) + 1
@@ -48,6 +51,22 @@ func (w *world) runRecovery() {
 	if w.repairs {
 		w.demandRepair(core)
 	}
+}
+
+// waiveIfNeeded is the operator's command. A quorum of witnesses must do without it.
+func (w *world) waiveIfNeeded(core group) {
+	voters := slices.DeleteFunc(w.named(w.roster.AllVoters()), core.others)
+	if !slices.ContainsFunc(voters, func(r *relay) bool { return !r.isWitness() }) {
+		w.count("checked: a bare quorum needs no operator")
+		return
+	}
+	// The command binds only the runs that had begun a round trip before.
+	w.after(300*ms, func() { w.waive(pick(w.dice, voters...), core.others) })
+}
+
+func (w *world) waive(at *relay, gone group) {
+	w.logf("RECOVER at %v without %v", at, w.list(gone))
+	at.process.step(node.Waived{Gone: slices.DeleteFunc(slices.Clone(w.roster.AllVoters()), func(id roster.RelayID) bool { return !gone(w.relays[id]) })})
 }
 
 func (w *world) demandAuction(core group, slot auction.Slot) {

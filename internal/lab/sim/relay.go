@@ -10,8 +10,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -32,8 +32,9 @@ type relay struct {
 	feed    feed
 	// installed is its roster file, if it has one.
 	installed *membership.File
-	// lostPact is all that its disks knew of the first roster's handover when they were damaged.
-	lostPact paxos.Pact
+	// checkpoint is the latest that its next run would find, and memoryIntact whether the machine has stayed up since.
+	checkpoint   *message.Checkpoint
+	memoryIntact bool
 
 	// The monotonic clock reads origin + rate × true time, and the wall clock is skew ahead.
 	origin, skew time.Duration
@@ -71,9 +72,6 @@ type process struct {
 	startedAt time.Duration
 	killed    bool
 	hasServed bool
-	// diskSlot and chainSlot are what its disk and its feed said as it started, and
-	// peerSlot the newest slot known to the voters that were then in reach.
-	diskSlot, chainSlot, peerSlot auction.Slot
 	// backlog is what came up during a pause.
 	backlog []func()
 
@@ -105,13 +103,16 @@ func (r *relay) start() {
 	}
 	w := r.world
 	p := &process{
-		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64, diskSlot: r.disk.slot, chainSlot: r.askSlotOnSale(),
+		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64,
 		memory: map[*bid]bool{}, requests: map[host.RequestID]*request{}, view: newFeedView(),
 	}
-	p.node = p.newLine()
-	r.process = p
+	if r.memoryIntact && r.isWitness() {
+		// It must resume, so the checks of speed count on it as they did before.
+		p.vouchesFrom, p.vouchingSince = r.process.vouchesFrom, w.now
+	}
+	p.node = p.newEpochs()
+	r.process, r.checkpoint, r.memoryIntact = p, nil, true
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
-	w.noteAmnesia(p)
 	p.observe()
 	p.checkWritable()
 	if w.repairs && r.Voter {
@@ -192,8 +193,8 @@ func (p *process) perform(effect host.Effect) {
 		p.ship(e)
 	case node.Keep:
 		p.keep(e.Bid)
-	case node.SaveSlot:
-		p.saveSlot(e.Slot)
+	case membership.Checkpoint:
+		p.checkpoint = e.Checkpoint
 	case membership.Save:
 		p.saveRosters(e)
 	case membership.Changed:

@@ -19,16 +19,12 @@ const OneRoster Property = "one-roster"
 type rosters struct {
 	// written is in order of fingerprint, from 1.
 	written []*membership.File
-	// reigns lists those that some relay has taken to be in force, in order of version.
-	reigns []membership.Epoch
+	// epochs lists those that some relay has taken to be in force, in order of version.
+	epochs []membership.Epoch
 	// worked names the roster under which each slot's bids were acknowledged.
 	worked map[auction.Slot]roster.Fingerprint
 	// rival is the second of two successors to one roster.
 	rival *membership.File
-	// revivals lists the chances that lost disks have given the first roster to revive.
-	revivals []*revival
-	// split is set once two rivals have both taken over.
-	split bool
 	// changing suspends the checks of speed, which know of only one roster.
 	changing bool
 }
@@ -54,7 +50,7 @@ func (w *world) writeRoster(members []roster.Member, before *membership.File) *m
 // found makes a roster the network's first, and installs it at its members.
 func (w *world) found(members []roster.Member) {
 	first := w.writeRoster(members, nil)
-	w.roster, w.rosters.reigns = first.Members, []membership.Epoch{{File: first}}
+	w.roster, w.rosters.epochs = first.Members, []membership.Epoch{{File: first}}
 	w.rosters.worked = map[auction.Slot]roster.Fingerprint{}
 	for _, r := range w.relays {
 		r.installed = nil
@@ -72,10 +68,10 @@ func memberOf(c *membership.File) group {
 	return func(r *relay) bool { _, listed := c.Keys[r.ID]; return listed }
 }
 
-func (w *world) latestRoster() membership.Epoch { return w.rosters.reigns[len(w.rosters.reigns)-1] }
+func (w *world) latestRoster() membership.Epoch { return w.rosters.epochs[len(w.rosters.epochs)-1] }
 
 func (w *world) rosterOf(slot auction.Slot) (owner membership.Epoch) {
-	for _, t := range w.rosters.reigns {
+	for _, t := range w.rosters.epochs {
 		if t.From <= slot {
 			owner = t
 		}
@@ -85,17 +81,17 @@ func (w *world) rosterOf(slot auction.Slot) (owner membership.Epoch) {
 
 // underSomeRoster is inMostRegions for any roster that has been in force.
 func (w *world) underSomeRoster(g group, enough func(members, voters int) bool) bool {
-	return slices.ContainsFunc(w.rosters.reigns, func(t membership.Epoch) bool { return w.inMostRegionsOf(t.Members, g, enough) })
+	return slices.ContainsFunc(w.rosters.epochs, func(t membership.Epoch) bool { return w.inMostRegionsOf(t.Members, g, enough) })
 }
 
-func (p *process) newLine() *membership.Epochs {
+func (p *process) newEpochs() *membership.Epochs {
 	w := p.world
 	line, err := membership.New(membership.Config{
 		Node: node.Config{
 			Self: p.ID, SlotDuration: w.slotDuration,
-			LaunchBytesPerSecond: launchBytesPerSecond, DiskSlot: p.diskSlot, ChainSlot: p.chainSlot, Seed: w.random.Uint64(),
+			LaunchBytesPerSecond: launchBytesPerSecond, DiskCurrent: p.memoryIntact, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(),
 		},
-		Installed: p.installed, Saved: p.disk.rosters,
+		Installed: p.installed, Saved: p.disk.rosters, Checkpoint: p.checkpoint,
 		Read: func(document []byte) (*membership.File, error) { return w.fileOf(document), nil },
 	}, p.clocks())
 	if err != nil {
@@ -103,6 +99,11 @@ func (p *process) newLine() *membership.Epochs {
 	}
 	p.terms = line.List()
 	return line
+}
+
+// isWitness reports whether a relay's disk would let it restart by itself.
+func (r *relay) isWitness() bool {
+	return !r.disk.restored && r.recordOf(r.world.latestRoster().File).Recovery.Witness
 }
 
 // knows reports whether the process would take packets from a relay.
@@ -113,8 +114,8 @@ func (p *process) knows(peer *relay) bool {
 func (p *process) saveRosters(save membership.Save) {
 	p.sync(&write{rosters: save.Records}, func(synced bool) {
 		p.step(membership.Saved{Synced: synced})
-		if slices.ContainsFunc(save.Records, func(r membership.Record) bool { return r.Pact.Round != paxos.Round{} && r.Pact.Done.To == 0 }) {
-			p.world.reach(moment{kind: pactSaved, relay: p.relay})
+		if slices.ContainsFunc(save.Records, func(r membership.Record) bool { return r.Paxos.Promised != paxos.Ballot{} && r.Paxos.Chosen.To == 0 }) {
+			p.world.reach(moment{kind: promiseSaved, relay: p.relay})
 		}
 	})
 }
@@ -124,33 +125,19 @@ func (p *process) noteTerms(terms []membership.Epoch) {
 	w := p.world
 	p.terms = terms
 	for _, t := range terms {
-		at := slices.IndexFunc(w.rosters.reigns, func(reign membership.Epoch) bool { return reign.Version == t.Version })
+		at := slices.IndexFunc(w.rosters.epochs, func(known membership.Epoch) bool { return known.Version == t.Version })
 		switch {
 		case t.From == membership.Undecided:
 		case at < 0:
 			w.logf("%v finds that roster %d takes over from slot %d", p, t.Fingerprint, t.From)
 			w.count("roster: taken over")
-			w.roster, w.rosters.reigns = t.Members, append(w.rosters.reigns, t)
-		case w.rosters.reigns[at].File != t.File:
+			w.roster, w.rosters.epochs = t.Members, append(w.rosters.epochs, t)
+		case w.rosters.epochs[at].File != t.File:
 			w.violate(OneRoster, "%v has roster %d in force, and another relay its rival", p, t.Fingerprint)
-			if w.anyoneKeeps(w.rosters.reigns[at].File) {
-				w.rosters.split = true
-			} else {
-				w.roster, w.rosters.reigns[at] = t.Members, t // the survivor owes all that the other did
-			}
 		default:
-			w.rosters.reigns[at].From = min(w.rosters.reigns[at].From, t.From)
+			w.rosters.epochs[at].From = min(w.rosters.epochs[at].From, t.From)
 		}
 	}
-}
-
-// anyoneKeeps reports whether any relay still knows that a roster has taken over.
-func (w *world) anyoneKeeps(c *membership.File) bool {
-	inMemory := func(t membership.Epoch) bool { return t.File == c && t.From != membership.Undecided }
-	onDisk := func(r membership.Record) bool { return w.fileOf(r.Document) == c && r.From != membership.Undecided }
-	return slices.ContainsFunc(w.relays, func(r *relay) bool {
-		return r.up() && slices.ContainsFunc(r.process.terms, inMemory) || slices.ContainsFunc(r.disk.rosters, onDisk)
-	})
 }
 
 // noteWork checks that a slot's bids are acknowledged under one roster.

@@ -58,8 +58,6 @@ type ledger struct {
 	announcers map[auction.Key][]*relay
 	// announcedAt is when a feed last had news of a slot and parent.
 	announcedAt map[auction.Key]time.Duration
-	// blind has the runs of voters that may have forgotten a slot without any way to know it.
-	blind map[auction.Slot][]*process
 
 	blocks   map[auction.Hash]*block
 	signed   map[auction.Slot]int
@@ -73,7 +71,7 @@ type ledger struct {
 func newLedger() ledger {
 	return ledger{
 		bids: map[auction.Hash]*bid{}, byKey: map[auction.Key][]*bid{}, byBlock: map[auction.Hash][]*bid{},
-		reorged: map[auction.Key]bool{}, announcers: map[auction.Key][]*relay{}, announcedAt: map[auction.Key]time.Duration{}, blind: map[auction.Slot][]*process{},
+		reorged: map[auction.Key]bool{}, announcers: map[auction.Key][]*relay{}, announcedAt: map[auction.Key]time.Duration{},
 		blocks: map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{},
 	}
 }
@@ -221,7 +219,7 @@ func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 	}
 	for _, b := range w.ledger.acked {
 		if b.Key == owed && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
-			w.violateUnlessForgotten(key.Slot, b.offeredAt, Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
+			w.violate(Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
 		}
 	}
 	if served == nil {
@@ -275,7 +273,7 @@ func (w *world) hearsQuorum(r *relay) bool {
 // checkRelease judges a relay's decision to hand a payload to a beacon node.
 func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
 	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed {
-		w.violateUnlessForgotten(signed.Slot, earlier.firstSentAt, OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
+		w.violate(OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
 	}
 	w.ledger.released[signed.Slot] = signed
 	w.reach(moment{kind: blockReleased, relay: p.relay, slot: signed.Slot})

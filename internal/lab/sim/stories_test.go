@@ -266,10 +266,10 @@ func TestVoterStaysFreshThroughTheLinksThatWork(t *testing.T) {
 	regions := []region{{site: int(euNorth), voters: 1}, {site: int(tokyo), voters: 7}, {site: int(usEast), voters: 1}}
 	w := newWorld(shape{slotDuration: 2 * time.Second, linkPercent: 100, regions: regions}, newDice(1), Trace{})
 	lone := w.relays[0]
-	w.killAll(in(2))
-	w.cut(only(lone), only(w.relays[1:4]...), never)
 	w.startAll()
 	w.runUntil(0)
+	w.killAll(in(2))
+	w.cut(only(lone), only(w.relays[1:4]...), never)
 	w.open(1)
 	w.runFor(settleTime)
 	for range 500 {

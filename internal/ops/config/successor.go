@@ -44,10 +44,10 @@ func (r *Roster) File() *membership.File {
 	}
 	c := &membership.File{
 		Document: document, Fingerprint: r.Fingerprint(), Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
-		Members: r.members, Keys: map[roster.RelayID][32]byte{},
+		Members: r.members, Keys: map[roster.RelayID][32]byte{}, Names: map[roster.RelayID]string{},
 	}
 	for _, m := range r.Relays {
-		c.Keys[m.ID] = m.PeerKey
+		c.Keys[m.ID], c.Names[m.ID] = m.PeerKey, m.Name
 	}
 	if r.CloseAt != nil {
 		c.CloseAt = &r.CloseAt.Duration

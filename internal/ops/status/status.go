@@ -2,10 +2,12 @@
 package status
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -127,21 +129,37 @@ const (
 
 // Fetch reads a JSON document from the admin listener at "host:port" or a URL.
 func Fetch(ctx context.Context, admin, path string, into any) error {
+	reply, err := call(ctx, http.MethodGet, baseURL(admin)+path, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(reply, into)
+}
+
+// Post gives a command to a relay's admin listener, with the token that allows it.
+func Post(ctx context.Context, admin, path, token string) error {
+	_, err := call(ctx, http.MethodPost, baseURL(admin)+path, http.Header{"Authorization": {"Bearer " + token}})
+	return err
+}
+
+func call(ctx context.Context, method, url string, header http.Header) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL(admin)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered %s", request.URL, response.Status)
+	reply, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answered %s: %.200s", request.URL, response.Status, bytes.TrimSpace(reply))
 	}
-	return json.NewDecoder(io.LimitReader(response.Body, maxReplySize)).Decode(into)
+	return reply, err
 }
 
 func baseURL(admin string) string {

@@ -138,8 +138,8 @@ func TestRostersOpenWhole(t *testing.T) {
 		files = append(files, file)
 	}
 	require.Equal(t, auction.Slot(100), saved[1].From)
-	require.Equal(t, saved[1].From, saved[0].Pact.Done.From)
-	require.Equal(t, files[1].Fingerprint(), saved[0].Pact.Done.To, "a roster keeps its fingerprint")
+	require.Equal(t, saved[1].From, saved[0].Paxos.Chosen.From)
+	require.Equal(t, files[1].Fingerprint(), saved[0].Paxos.Chosen.To, "a roster keeps its fingerprint")
 }
 
 func threeVoters(t *testing.T) *roster.Roster {

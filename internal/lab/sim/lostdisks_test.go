@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // sendBlock returns the code with which a signed block is refused, if it is.
@@ -53,7 +56,9 @@ func TestABidThatNeverExistedIsUnknown(t *testing.T) {
 func TestAStrayCopyIsFound(t *testing.T) {
 	tell(t, func(s story) {
 		b := s.save(s.open(1), 1, usEast)
-		s.blindToSlot(everyone, 1, never)
+		for _, r := range s.relays {
+			s.stop(r, wipe, s.upTo(20*ms))
+		}
 		s.runFor(settleTime)
 		s.voters(tokyo)[0].disk.bids[b] = true
 		require.Empty(t, s.askBack(b, s.follower(euWest)))
@@ -95,13 +100,14 @@ func TestBeaconNodesRemindAWipedNetworkOfASlot(t *testing.T) {
 	})
 }
 
-// A quorum with no witness at all takes the slot for new. It once denied the slot's bids as well.
+// A quorum with no witness at all once took the slot for new.
 func TestAQuorumThatForgotASlotDeniesNoneOfItsBids(t *testing.T) {
 	tell(t, func(s story) {
 		b, forgetful := s.save(s.open(1), 1, usEast), in(usWest, euWest, euNorth)
 		s.partition(forgetful, never)
 		s.blindToSlot(forgetful, 1, never)
 		s.runFor(settleTime)
+		s.refuses(s.follower(euWest), b.Key, auction.Unavailable)
 		require.Equal(t, auction.Unavailable, s.askBack(b, s.follower(euWest)))
 		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(b), s.follower(euWest)))
 	})
@@ -139,7 +145,7 @@ func TestVotersThatDroppedTheirCopiesGiveAProposerNoDenial(t *testing.T) {
 	})
 }
 
-func TestVotersThatMissedARollCallGiveAProposerNoDenial(t *testing.T) {
+func TestVotersThatMissedARecoveryProbeGiveAProposerNoDenial(t *testing.T) {
 	tell(t, func(s story) {
 		asked, far := s.follower(euWest), in(euNorth, tokyo)
 		near := group(func(r *relay) bool { return !far(r) && r != asked })
@@ -192,7 +198,7 @@ func TestOneVoterInReachKeepsTheOldRosterFromReviving(t *testing.T) {
 	}
 }
 
-func TestAWipedVoterWithTheNewFileRevivesTheOldRosterOnlyIfTold(t *testing.T) {
+func TestAWipedVoterRevivesTheOldRosterOnlyIfTold(t *testing.T) {
 	w := smallCoop(t)
 	first, forgot := w.changeBehind4(), w.relays[2]
 	w.partition(only(forgot, w.relays[4]), never)
@@ -200,10 +206,128 @@ func TestAWipedVoterWithTheNewFileRevivesTheOldRosterOnlyIfTold(t *testing.T) {
 	assert.False(t, w.servesFirstRoster(forgot))
 	w.stop(forgot, powerLoss, ms)
 	assert.False(t, w.servesFirstRoster(forgot), "the doubt must outlast a restart")
-	assert.Contains(t, w.progress(forgot.ID).Note, "may have lost a promise")
-
 	w.install(first, forgot)
+	assert.False(t, w.servesFirstRoster(forgot), "and the old file")
+	assert.Contains(t, w.progress(forgot.ID).Note, "waits to hear from relay 0:")
+
+	w.relays[4].process.step(node.Waived{Gone: []roster.RelayID{0}})
 	assert.True(t, w.servesFirstRoster(forgot))
+}
+
+// Two folders from a backup once ran the old roster beside the new one, with both sides ready.
+func TestFoldersRestoredAfterAChangeDoNotReviveTheOldRoster(t *testing.T) {
+	for _, how := range []damage{rollBack, snapshot} {
+		w := smallCoop(t)
+		w.passSlots(2)
+		first, restored := w.latestRoster().File, w.relays[2]
+		backup := len(restored.disk.log)
+		w.passSlots(3)
+		w.changeBehind4()
+		w.partition(only(restored, w.relays[4]), never)
+		w.stopAndKeep(restored, how, backup, ms)
+		restored.installed = first
+		if how == rollBack {
+			w.stopAndKeep(w.relays[4], how, backup, ms)
+		}
+		assert.False(t, w.servesFirstRoster(restored), how)
+		assert.Contains(t, w.progress(restored.ID).Note, "waits to hear from relay 0:", how)
+	}
+}
+
+func TestABareQuorumWithIntactDisksRestartsByItself(t *testing.T) {
+	tell(t, func(s story) {
+		s.save(s.open(1), 1, usEast)
+		core := s.pickCore()
+		s.killAll(core.others)
+		for _, r := range s.list(core) {
+			s.stop(r, powerLoss, 100*ms)
+		}
+		s.runUntil(s.slotStart(1))
+		s.demandAuction(core, 2)
+	})
+}
+
+func TestABareQuorumWithOneEmptyDiskWaitsForTheOperator(t *testing.T) {
+	tell(t, func(s story) {
+		s.save(s.open(1), 1, usEast)
+		core := s.pickCore()
+		voters := slices.DeleteFunc(s.named(s.roster.AllVoters()), core.others)
+		s.killAll(core.others)
+		s.waive(voters[1], core.others)
+		s.stop(voters[0], wipe, 10*ms)
+		s.passSlots(4)
+		require.NotNil(t, voters[0].process.node.Ready(voters[0].clocks()), "a command binds no later run")
+		s.waive(voters[1], core.others)
+		s.passSlots(1)
+		s.demandAuction(core, 6)
+	})
+}
+
+func TestABlackoutCostsNoAuction(t *testing.T) {
+	for _, how := range []damage{crash, reboot} {
+		tell(t, func(s story) {
+			b := s.save(s.open(1), 1, usEast)
+			s.runUntil(s.slotStart(1) - 600*ms)
+			for _, r := range s.relays {
+				s.stop(r, how, 200*ms)
+			}
+			s.runUntil(s.slotStart(1) + 300*ms)
+			s.serves(s.follower(tokyo), b)
+			s.delivers(s.follower(euWest), b, deliveryLimit)
+		})
+	}
+}
+
+func TestAVoterThatHasJustRestartedMakesUpABareQuorum(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.open(1)
+		s.killAll(in(usEast, usWest))
+		s.runFor(settleTime)
+		b := s.save(key, 1, euWest)
+		for _, r := range s.voters(euWest) {
+			s.stop(r, crash, 50*ms)
+		}
+		s.runUntil(s.slotStart(1))
+		s.serves(s.follower(tokyo), b)
+		s.delivers(s.follower(euNorth), b, deliveryLimit)
+	})
+}
+
+// One voter of three once booted a minute ahead, and all refused for that minute.
+func TestOneFastClockAtBootCostsNoOtherVoterASlot(t *testing.T) {
+	for _, how := range []damage{powerLoss, wipe} {
+		w := smallCoop(t)
+		w.passSlots(1)
+		w.stepClock(w.relays[2], time.Minute, 2*time.Second)
+		for _, r := range w.named(w.roster.AllVoters()) {
+			w.stop(r, how, ms)
+		}
+		w.passSlots(1)
+		w.holdSlots(2)
+	}
+}
+
+// With one voter of three down, the faster of the other two clocks once set the time.
+func TestAClockThatStepsDoesNotWinATie(t *testing.T) {
+	for _, by := range []time.Duration{time.Second, -time.Minute} {
+		w := smallCoop(t)
+		w.killAll(only(w.relays[4]))
+		w.holdSlots(1)
+		w.stepClock(w.relays[2], by, never)
+		w.holdSlots(3)
+	}
+}
+
+func TestOneMachineWithAFastClockAndFeedMovesNobodysWindow(t *testing.T) {
+	w := smallCoop(t)
+	w.passSlots(1)
+	fast := w.relays[2]
+	w.stepClock(fast, time.Minute, 2*time.Second)
+	w.stop(fast, powerLoss, 0)
+	w.runFor(ms)
+	fast.tell(news{opened: w.newKey(w.slotOnSale(w.now + time.Minute))})
+	w.passSlots(1)
+	w.holdSlots(2)
 }
 
 // With all its voters wiped, the old roster once ran on beside the new one, and denied its bids.
@@ -211,7 +335,7 @@ func TestWipedVotersLearnOfAChangeFromAnyMember(t *testing.T) {
 	w := smallCoop(t, 1)
 	w.installAt(w.successor(1, 2, 4), 0, 1, 2, 4)
 	w.passSlots(8)
-	for _, r := range w.named(w.rosters.reigns[0].Members.AllVoters()) {
+	for _, r := range w.named(w.rosters.epochs[0].Members.AllVoters()) {
 		w.rebuild(r, ms)
 	}
 	w.runFor(settleTime)

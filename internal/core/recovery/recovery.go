@@ -1,0 +1,237 @@
+// Package recovery is how a voter that starts earns back its vote.
+//
+// Quorums prove things because they overlap, and an overlap in a voter that has
+// forgotten something proves nothing. So a voter votes, and counts toward freshness,
+// only from its floor: the first slot of which it remembers all that it ever did.
+// It starts with no floor, and takes the lowest that any of these gives it:
+//
+//   - its checkpoint, if the last run left one. Nothing was forgotten.
+//   - the first slot that it cannot have voted in, once the recovery probe has found
+//     which that is: see probe.go.
+//   - what a quorum without it vouches for, once its old votes have expired.
+//     Whatever they helped to decide is known to a member of that quorum.
+//   - the first of all slots, if its roster had not yet taken over when it started.
+//
+// A voter is a witness if its disk has every promise that it made, and a slot above
+// which it has not voted. One whose disk is empty or a copy is none until it has a floor.
+package recovery
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// NoFloor is above every slot.
+const NoFloor = auction.Slot(math.MaxUint64)
+
+const (
+	// voteExpiry is how long a voter's votes from before a restart may still be
+	// counted, with a margin for the rates of two clocks.
+	voteExpiry    = host.VoteLifetime + host.VoteLifetime/20
+	probeInterval = 250 * time.Millisecond
+)
+
+// Record is what a voter keeps on disk.
+type Record struct {
+	// Witness must be cleared by whoever reads the record from a disk that is a copy.
+	Witness bool
+	// Slot is the highest that the voter may vote in.
+	Slot auction.Slot
+	// Peers has the highest Slot that each voter has reported, in roster order.
+	Peers []auction.Slot
+}
+
+// Save is an effect: it asks for a record to be synced to disk. Saved follows, once the disk works.
+type Save struct{ Record Record }
+
+// Node is what recovery needs of the rest of the node.
+type Node interface {
+	// Slots returns the first and last slots in memory.
+	Slots() (oldest, newest auction.Slot)
+	// NewProbe returns a question that a voter answers with its State.
+	NewProbe() message.Message
+	// Recovered is called whenever the voter may vote in more slots than before.
+	Recovered()
+}
+
+// Recovery is one relay's recovery. A follower's never has a floor.
+type Recovery struct {
+	host *host.Host
+	node Node
+	// chainSlot is the slot that the beacon nodes said was on sale at the start.
+	chainSlot auction.Slot
+	startedAt time.Duration
+
+	floor auction.Slot
+	// resumes is the floor of the last run's checkpoint, while the disk is believed.
+	resumes auction.Slot
+	// record is what the voter knows, and saved what its disk does.
+	record, saved Record
+
+	probe     probe
+	nextProbe time.Duration
+	// vouched has the floors that voters have reported since the old votes expired.
+	vouched map[roster.RelayID]auction.Slot
+	// notInForceAt is the latest instant at which the roster is known not to have taken over.
+	notInForceAt time.Duration
+}
+
+// New starts a recovery.
+func New(h *host.Host, node Node, saved Record, chainSlot auction.Slot) *Recovery {
+	r := &Recovery{
+		host: h, node: node, chainSlot: chainSlot, startedAt: h.Now, floor: NoFloor, resumes: NoFloor, record: saved, saved: saved,
+		probe: newProbe(), nextProbe: h.Now, vouched: map[roster.RelayID]auction.Slot{}, notInForceAt: never,
+	}
+	r.record.Peers = make([]auction.Slot, len(h.Roster.AllVoters()))
+	copy(r.record.Peers, saved.Peers)
+	return r
+}
+
+// Resume takes the floor of the last run's checkpoint, which has been merged. Unless
+// the disk is known to be current, that waits until the peers have had their say.
+func (r *Recovery) Resume(floor auction.Slot, current bool) {
+	if r.record.Witness {
+		r.resumes = floor
+	}
+	if current {
+		r.lowerFloor(r.resumes)
+	}
+}
+
+// Floor returns the first slot of which this voter remembers all that it did, and is still in memory.
+func (r *Recovery) Floor() auction.Slot {
+	oldest, _ := r.node.Slots()
+	return max(r.floor, oldest)
+}
+
+// MayVote reports whether a vote in a slot would build on all earlier ones, and be known of after a power loss.
+func (r *Recovery) MayVote(slot auction.Slot) bool {
+	return r.Floor() <= slot && slot <= r.saved.Slot && r.saved.Witness
+}
+
+// Untouched returns a slot from which on this voter has never voted, once it has a floor.
+func (r *Recovery) Untouched() (slot auction.Slot, known bool) {
+	return max(r.newest()+1, r.floor), r.floor != NoFloor
+}
+
+func (r *Recovery) newest() auction.Slot {
+	_, newest := r.node.Slots()
+	return max(newest, r.record.Slot)
+}
+
+func (r *Recovery) catchingUp() bool {
+	oldest, _ := r.node.Slots()
+	return r.floor > max(oldest, 1)
+}
+
+// Tick records the newest slot, and probes the voters for as long as their replies could lower the floor.
+func (r *Recovery) Tick() {
+	if !r.host.Self.Voter {
+		return
+	}
+	r.concludeProbe()
+	r.Save()
+	first := r.nextProbe == r.startedAt
+	if !first && !r.catchingUp() || !r.host.Due(r.nextProbe) {
+		return
+	}
+	wait := probeInterval
+	if left := r.startedAt + voteExpiry - r.host.Now; left > 0 {
+		wait = min(wait, left)
+	}
+	r.nextProbe = r.host.After(wait)
+	oldest, _ := r.node.Slots()
+	r.host.Canvass(r.node.NewProbe(), func(voter roster.RelayID) bool {
+		floor, heard := r.vouched[voter]
+		return voter == r.host.Self.ID || heard && floor <= oldest
+	}, r.host.Now > r.startedAt+voteExpiry+probeInterval/2)
+}
+
+// Report returns this relay's part of a State for a peer.
+func (r *Recovery) Report(to roster.RelayID) message.Recovery {
+	report := message.Recovery{
+		Witness: r.record.Witness, Saved: r.saved.Slot, Newest: r.newest(), OnSale: r.onSale(),
+		NotInForce: r.ageOf(r.notInForceAt), Waived: r.ageOf(r.probe.waivedAt),
+	}
+	if report.Waived != nil {
+		report.Gone = r.probe.gone
+	}
+	if seat := slices.Index(r.host.Roster.AllVoters(), to); seat >= 0 {
+		report.YouSaved = r.record.Peers[seat]
+	}
+	return report
+}
+
+// Heard takes in a peer's State, all the rest of which has been merged.
+func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
+	seat := slices.Index(r.host.Roster.AllVoters(), peer)
+	if !r.host.Self.Voter || seat < 0 || peer == r.host.Self.ID {
+		return
+	}
+	report := &state.Recovery
+	r.record.Peers[seat] = max(r.record.Peers[seat], report.Saved)
+	if r.floor == NoFloor && report.YouSaved > r.saved.Slot {
+		r.record.Witness, r.resumes = false, NoFloor // the disk was put back in a way that it could not tell
+	}
+	r.NotInForceAt(instantOf(report.NotInForce, state.Asked))
+	r.waiveAt(instantOf(report.Waived, state.Asked), report.Gone)
+	r.noteReply(peer, report)
+	if r.catchingUp() && state.Asked.At >= r.startedAt+voteExpiry {
+		r.noteVouched(peer, state.VouchesFrom)
+	}
+	r.Save()
+}
+
+func (r *Recovery) noteVouched(peer roster.RelayID, floor auction.Slot) {
+	if r.vouched[peer] = floor; floor >= r.floor {
+		return
+	}
+	for _, slot := range slices.Compact(slices.Sorted(maps.Values(r.vouched))) {
+		if r.host.Roster.IsQuorum(func(voter roster.RelayID) bool { from, ok := r.vouched[voter]; return ok && from <= slot }) {
+			r.lowerFloor(slot)
+			return
+		}
+	}
+}
+
+// NotInForceAt takes in proof that the roster had not taken over at an instant. If this
+// run had begun by then, no earlier run can have done anything under the roster.
+func (r *Recovery) NotInForceAt(at time.Duration) {
+	r.notInForceAt = max(r.notInForceAt, at)
+	if at >= r.startedAt && r.host.Self.Voter {
+		r.lowerFloor(0)
+	}
+}
+
+func (r *Recovery) lowerFloor(to auction.Slot) {
+	if to < r.floor {
+		r.floor = to
+		r.node.Recovered()
+	}
+}
+
+// Save brings the disk up to the newest slot. That waits for a floor, so that a disk
+// which was put back stays behind what peers remember until they have been asked.
+// A floor ahead of the chain may rest on wrong clocks, and so makes no witness yet.
+func (r *Recovery) Save() {
+	if newest := r.newest(); r.floor != NoFloor && (newest > r.record.Slot || !r.record.Witness && r.floor <= newest+1) {
+		r.record.Slot, r.record.Witness = newest, r.record.Witness || r.floor <= newest+1
+		record := r.record
+		record.Peers = slices.Clone(record.Peers)
+		r.host.Emit(Save{Record: record})
+	}
+}
+
+// Saved reports that a record is synced to disk.
+func (r *Recovery) Saved(record Record) {
+	host.Assert(r.saved.Slot <= record.Slot && record.Slot <= r.record.Slot, "the slot on disk only rises, and only when asked")
+	r.saved = record
+	r.node.Recovered()
+}

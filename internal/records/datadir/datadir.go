@@ -1,0 +1,269 @@
+// Package datadir keeps what a voter must never forget, and tells whether it has.
+//
+// rosters.json holds the rosters in hand, with this voter's promises about their successors.
+// voter.json holds the highest slot that it may have voted in, and seals both files: it has a
+// digest of rosters.json, and the change time of an empty stamp file that is made anew for
+// each save. The kernel sets a change time and no program can, so no copy of the files has
+// the same one, whether it was made by cp, rsync, tar or hard links.
+//
+// A block-level snapshot keeps change times. The machine's memory shows one until the next
+// reboot (see memory.go), and after that only peers can (see package recovery).
+package datadir
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+)
+
+const (
+	rostersFile = "rosters.json"
+	sealFile    = "voter.json"
+	stampPrefix = "voter.stamp."
+)
+
+// seal is the content of voter.json.
+type seal struct {
+	// Run is random, and new at each start.
+	Run string
+	// Generation counts the saves, and names the stamp.
+	Generation uint64
+	StampedAt  int64
+	// Versions describes rosters.json. It has a second entry while that file is being replaced.
+	Versions []version
+	// Checkpoint is left by a clean stop.
+	Checkpoint []byte `json:",omitempty"`
+}
+
+// version is one content of rosters.json, and the voter's record under each roster in it.
+type version struct {
+	Digest  string
+	Records []recovery.Record
+}
+
+// Contents is what a relay finds in its folder as it starts.
+type Contents struct {
+	// Records claim no witness unless the folder is as the last run left it.
+	Records []membership.Record
+	// Doubt says why a folder that has rosters is not trusted, if it is not.
+	Doubt string
+	// Checkpoint is the last that the last run made, if any is on hand.
+	Checkpoint *message.Checkpoint
+	// Current is set if the machine's memory confirms that the folder has not been put back.
+	Current bool
+}
+
+// Dir is an open data folder. Its caller must hold a lock that keeps other processes out.
+type Dir struct {
+	path   string
+	run    string
+	memory *memory
+
+	mu         sync.Mutex
+	generation uint64
+	version    version
+}
+
+// Open reads a folder, and seals it for a new run. The owner tells apart relays that
+// have the same path. Checkpoints are kept under volatile: see SharedMemory.
+func Open(path, volatile string, owner []byte) (*Dir, Contents, error) {
+	d := &Dir{path: path, run: rand.Text()}
+	var found Contents
+	rosters, err := readJSON(filepath.Join(path, rostersFile), &found.Records)
+	if err != nil {
+		return nil, found, fmt.Errorf("%w: install the current roster and delete this file, to fetch it again from peers", err)
+	}
+	var last seal
+	if _, err := readJSON(filepath.Join(path, sealFile), &last); err != nil {
+		last = seal{} // as good as none
+	}
+	var remembered image
+	d.memory, remembered = openMemory(volatile, path, owner)
+
+	d.version.Digest = digest(rosters)
+	at := slices.IndexFunc(last.Versions, func(v version) bool { return v.Digest == d.version.Digest && len(v.Records) == len(found.Records) })
+	doubt := d.doubt(&last, at >= 0, remembered)
+	for i := range found.Records {
+		if at >= 0 {
+			found.Records[i].Recovery = last.Versions[at].Records[i]
+		}
+		if doubt != "" {
+			found.Records[i].Recovery.Witness, found.Doubt = false, doubt
+		}
+		d.version.Records = append(d.version.Records, found.Records[i].Recovery)
+	}
+	if found.Current = doubt == "" && remembered.Run == last.Run; found.Current {
+		found.Checkpoint = decodeCheckpoint(remembered.Checkpoint)
+	} else if doubt == "" {
+		found.Checkpoint = decodeCheckpoint(last.Checkpoint)
+	}
+	d.generation = max(last.Generation, remembered.Generation)
+	if err := d.seal(nil, d.version); err != nil {
+		return nil, found, errors.Join(err, d.memory.close())
+	}
+	return d, found, nil
+}
+
+func (d *Dir) doubt(last *seal, rostersMatch bool, remembered image) string {
+	stampedAt, err := changeTime(d.stamp(last.Generation))
+	switch {
+	case last.Run == "":
+		return sealFile + " is missing or unreadable, as in a folder of an earlier release"
+	case err != nil || stampedAt != last.StampedAt:
+		return "its files have been copied, or their owner or mode has been changed"
+	case !rostersMatch:
+		return rostersFile + " has been replaced"
+	case remembered.Generation > last.Generation || remembered.Generation == last.Generation && remembered.Run != last.Run:
+		return "it is older than the one that this machine last ran on"
+	}
+	return ""
+}
+
+// Save syncs records in place of the last ones. After a crash the folder has all of one or the other.
+func (d *Dir) Save(records []membership.Record) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	rosters, err := json.Marshal(records)
+	if err != nil {
+		return err
+	}
+	next := version{Digest: digest(rosters)}
+	for _, record := range records {
+		next.Records = append(next.Records, record.Recovery)
+	}
+	if next.Digest != d.version.Digest {
+		if err := d.seal(nil, d.version, next); err != nil {
+			return err
+		}
+		if err := d.replace(rostersFile, rosters); err != nil {
+			return err
+		}
+		d.version = next
+		if err := d.syncNames(); err != nil {
+			return err
+		}
+	}
+	d.version = next
+	return d.seal(nil, next)
+}
+
+// Checkpoint replaces the last checkpoint. It touches only memory, so it never waits for the disk.
+func (d *Dir) Checkpoint(checkpoint *message.Checkpoint) {
+	d.memory.setCheckpoint(codec.Marshal(checkpoint))
+}
+
+func decodeCheckpoint(data []byte) *message.Checkpoint {
+	var checkpoint message.Checkpoint
+	if codec.Unmarshal(data, &checkpoint) != nil {
+		return nil
+	}
+	return &checkpoint
+}
+
+// Close moves the last checkpoint to the disk, for a next run that lacks this machine's
+// memory. The relay must have stopped voting.
+func (d *Dir) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return errors.Join(d.seal(d.memory.checkpoint(), d.version), d.memory.close())
+}
+
+// Run returns a secret that only those who can read the folder know, and that lasts for this run.
+func (d *Dir) Run() string { return d.run }
+
+// ReadRun returns Run for the relay that is running on a folder.
+func ReadRun(path string) (string, error) {
+	var last seal
+	_, err := readJSON(filepath.Join(path, sealFile), &last)
+	if err == nil && last.Run == "" {
+		err = fmt.Errorf("no relay has run on %s", path)
+	}
+	return last.Run, err
+}
+
+// seal writes voter.json with a new stamp. The old stamps are gone by the time that it
+// returns, so that putting back only the files that differ cannot revive an older seal.
+func (d *Dir) seal(checkpoint []byte, versions ...version) error {
+	d.generation++
+	stamp := d.stamp(d.generation)
+	if err := os.WriteFile(stamp, nil, 0o600); err != nil {
+		return err
+	}
+	stampedAt, err := changeTime(stamp)
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(seal{Run: d.run, Generation: d.generation, StampedAt: stampedAt, Versions: versions, Checkpoint: checkpoint})
+	if err == nil {
+		err = d.replace(sealFile, text)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(stamp))
+	}
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		if old := filepath.Join(d.path, entry.Name()); strings.HasPrefix(entry.Name(), stampPrefix) && old != stamp {
+			err = cmp.Or(err, os.Remove(old))
+		}
+	}
+	if err = cmp.Or(err, d.syncNames()); err == nil {
+		d.memory.setSeal(d.run, d.generation)
+	}
+	return err
+}
+
+func (d *Dir) stamp(generation uint64) string {
+	return filepath.Join(d.path, fmt.Sprint(stampPrefix, generation))
+}
+
+func (d *Dir) replace(name string, text []byte) error {
+	return renameio.WriteFile(filepath.Join(d.path, name), text, 0o600, renameio.WithTempDir(d.path))
+}
+
+func (d *Dir) syncNames() error {
+	folder, err := os.Open(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// readJSON takes a missing file for an empty one.
+func readJSON(path string, into any) (text []byte, err error) {
+	if text, err = os.ReadFile(path); err == nil {
+		err = json.Unmarshal(text, into)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return text, nil
+}
+
+func changeTime(path string) (int64, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return stat.Ctim.Nano(), err
+}
+
+func digest(text []byte) string {
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:])
+}
