@@ -3,10 +3,15 @@
 package ingest_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
@@ -56,6 +62,64 @@ func BenchmarkWholeBody(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkBestBodyAmongBeaten times a winning body while beaten ones keep coming.
+// It means something only on a slow link: docs/builders.md says how to make one.
+func BenchmarkBestBodyAmongBeaten(b *testing.B) {
+	best, beaten := typicalBid(), submission(1, 99, ethtest.NewBody(eth.Electra, 1, 320_000, 9)).SSZ()
+	backend := &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
+		if offer.Trace.Builder != best.Trace.Builder {
+			time.Sleep(50 * time.Millisecond) // parked behind a bid that is on its way
+			return outbid
+		}
+		_, err := take(ctx, offer)
+		return err
+	}}
+	run := func(b *testing.B, e webtest.Encoding, perSecond int) {
+		relay := serve(b, backend, unmetered)
+		ctx, stop := context.WithCancel(b.Context())
+		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}}
+		var flood sync.WaitGroup
+		var unanswered atomic.Int64
+		send := func() {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, relay.URL+blocksPath, bytes.NewReader(beaten))
+			request.Header.Set("Content-Type", webtest.SSZType)
+			if response, err := client.Do(request); err == nil {
+				_, _ = io.Copy(io.Discard, response.Body)
+				_ = response.Body.Close()
+			} else if ctx.Err() == nil {
+				unanswered.Add(1)
+			}
+		}
+		flood.Go(func() {
+			for due := time.Now(); perSecond > 0 && wait.Until(ctx, due); due = due.Add(time.Second / time.Duration(perSecond)) {
+				flood.Go(send)
+			}
+		})
+		var took []time.Duration
+		for b.Loop() {
+			start := time.Now()
+			require.Equal(b, http.StatusOK, relay.Post(b, blocksPath, e.Headers, e.Body).Status)
+			took = append(took, time.Since(start))
+			time.Sleep(70 * time.Millisecond)
+		}
+		stop()
+		flood.Wait()
+		relay.CloseClientConnections()
+		slices.Sort(took)
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(took[len(took)/2].Seconds()*1000, "p50-ms")
+		b.ReportMetric(took[len(took)-1].Seconds()*1000, "max-ms")
+		b.ReportMetric(float64(unanswered.Load()), "unanswered")
+	}
+	encodings := webtest.EncodingsOf(b, best.SSZ(), best.JSON())
+	for _, name := range slices.Sorted(maps.Keys(encodings)) {
+		b.Run("alone/"+name, func(b *testing.B) { run(b, encodings[name], 0) })
+	}
+	for _, perSecond := range []int{30, 170} {
+		b.Run(fmt.Sprint(perSecond, " a second"), func(b *testing.B) { run(b, encodings["ssz"], perSecond) })
 	}
 }
 
