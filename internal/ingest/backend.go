@@ -68,7 +68,9 @@ type Offer struct {
 	// hands over its pieces.
 	LateSignature func(context.Context) (eth.Signature, error)
 	// Fetch reads the payload from the sender. Every piece's name is its hash.
-	Fetch func(context.Context) (payload.Payload, error)
+	// Unless arrived is nil, Fetch gives it each piece that is sent, as soon as it has been
+	// hashed and in any order. It leaves out those that a stream skips, and all of a JSON body's.
+	Fetch func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error)
 	// Answer is called exactly once: with nil if the bid is saved, or else with
 	// the reason. It does not block, so it may be called under a lock.
 	Answer func(error)

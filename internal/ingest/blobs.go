@@ -70,7 +70,7 @@ func (s *session) fetchBlob(ctx context.Context, id uint64, offer stream.BlobOff
 	}
 	ctx, cancel := context.WithTimeout(ctx, blobTimeout)
 	defer cancel()
-	pieces, err := s.fetch(ctx, id, offer.Slot)
+	pieces, err := s.fetch(ctx, id, offer.Slot, nil)
 	if err != nil {
 		return err
 	}

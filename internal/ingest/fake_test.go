@@ -94,7 +94,7 @@ func take(ctx context.Context, offer ingest.Offer) (bid taken, err error) {
 			return bid, err
 		}
 	}
-	bid.pieces, err = offer.Fetch(ctx)
+	bid.pieces, err = offer.Fetch(ctx, nil)
 	return bid, err
 }
 

@@ -110,7 +110,9 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	id, slot := record.ID, trace.Slot
 	s.batch = append(s.batch, &Offer{
 		Trace: trace, Source: s.source, Sender: s.sender, Authenticated: true,
-		Fetch: func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, slot) },
+		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
+			return s.fetch(ctx, id, slot, arrived)
+		},
 		Answer: func(err error) {
 			inFlight.Release()
 			s.answer(id, stream.Saved, err)

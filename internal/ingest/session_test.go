@@ -246,7 +246,7 @@ func TestStalledUploadDelaysNoOtherBid(t *testing.T) {
 		if offer.Trace != stalled.Trace {
 			return outbid
 		}
-		_, err := offer.Fetch(turn)
+		_, err := offer.Fetch(turn, nil)
 		return err
 	}}, ingest.Limits{}).offerRaw(t, 0, stalled)
 	raw.send(t, stream.Record{Kind: stream.KindChunk, ID: 1, Body: []byte{9, 0, 0, 0, 200}})

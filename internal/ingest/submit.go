@@ -106,31 +106,32 @@ func (b *wholeBody) readTrace() error {
 }
 
 func (b *wholeBody) lateSignature(ctx context.Context) (eth.Signature, error) {
-	if err := b.readPieces(ctx); err != nil {
+	if err := b.readPieces(ctx, nil); err != nil {
 		return eth.Signature{}, err
 	}
 	trace, err := eth.TraceFromPrefix(b.pieces[0].Data)
 	return trace.Signature, err
 }
 
-func (b *wholeBody) fetch(ctx context.Context) (pieces payload.Payload, err error) {
+func (b *wholeBody) fetch(ctx context.Context, arrived func(payload.Piece)) (pieces payload.Payload, err error) {
 	// Once fetched, the payload is the backend's to bound.
 	defer b.body.Release()
 	if b.pieces == nil {
-		err = b.readPieces(ctx)
+		err = b.readPieces(ctx, arrived)
 	}
 	pieces, b.pieces, b.text = b.pieces, nil, nil
 	return pieces, err
 }
 
 // readPieces cuts the body into pieces as it arrives.
-func (b *wholeBody) readPieces(ctx context.Context) error {
-	read := eth.ReadJSON
-	if b.body.IsSSZ {
-		read = submission.ReadSSZ
-	}
+func (b *wholeBody) readPieces(ctx context.Context, arrived func(payload.Piece)) error {
 	cut := func(from io.Reader) (err error) {
-		b.pieces, err = read(b.fork, b.api.claimForSlot(b.api.uploaded, b.Source, b.Trace.Slot).Meter(ctx, from))
+		from = b.api.claimForSlot(b.api.uploaded, b.Source, b.Trace.Slot).Meter(ctx, from)
+		if b.body.IsSSZ {
+			b.pieces, err = submission.ReadSSZ(b.fork, from, arrived)
+		} else {
+			b.pieces, err = eth.ReadJSON(b.fork, from)
+		}
 		return err
 	}
 	if b.text != nil {

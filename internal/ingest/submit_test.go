@@ -73,7 +73,7 @@ func TestDiscardingASmallBodySparesTheNextRequest(t *testing.T) {
 		if offer.Trace == beaten.Trace {
 			return outbid
 		}
-		pieces, err := offer.Fetch(ctx)
+		pieces, err := offer.Fetch(ctx, nil)
 		saved <- pieces
 		return err
 	}}
@@ -236,7 +236,7 @@ func TestStalledBodyEndsWithItsTurn(t *testing.T) {
 	backend := &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
 		turn, end := context.WithCancel(ctx)
 		go end()
-		_, err := offer.Fetch(turn)
+		_, err := offer.Fetch(turn, nil)
 		return err
 	}}
 	client := serve(t, backend, ingest.Limits{}).Dial(t, 1)
@@ -260,4 +260,34 @@ func TestUnknownRoutesGetJSONErrors(t *testing.T) {
 	relay := serve(t, &fakeBackend{}, ingest.Limits{})
 	relay.Get(t, "/eth/v9/nothing", nil).RequireRefusal(t, 404, "no_such_endpoint")
 	relay.Get(t, blocksPath, nil).RequireRefusal(t, 405, "wrong_method")
+}
+
+func TestPiecesAreHandedOverAsTheyArrive(t *testing.T) {
+	bid := submission(0, 100, largeBody())
+	arrived := make(chan payload.Piece, len(bid.Payload))
+	relay := serve(t, &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
+		_, err := offer.Fetch(ctx, func(piece payload.Piece) { arrived <- piece })
+		return err
+	}}, ingest.Limits{})
+	requireArrival := func(pieces ...payload.Piece) {
+		for _, want := range pieces {
+			require.Equal(t, want, <-arrived)
+		}
+	}
+	for _, e := range []webtest.Encoding{{Headers: webtest.SendSSZ, Body: bid.SSZ()}, {Headers: webtest.SendGzipSSZ, Body: webtest.Gzipped(t, bid.SSZ())}} {
+		client, half := relay.Dial(t, 1), len(e.Body)/2
+		client.Begin(t, blocksPath, e.Headers, len(e.Body))
+		client.Send(t, e.Body[:half])
+		requireArrival(bid.Payload[1])
+		client.Send(t, e.Body[half:])
+		requireArrival(bid.Payload[2:]...)
+		requireArrival(bid.Payload[0])
+		require.Equal(t, http.StatusOK, client.Reply(t).Status)
+	}
+
+	client := relay.dial(t, 0)
+	client.requireAnswer(t, builder.Saved, bid)
+	requireArrival(bid.Payload...)
+	client.requireAnswer(t, builder.Saved, bid)
+	require.Empty(t, arrived, "skipped pieces do not arrive")
 }

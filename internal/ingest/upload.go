@@ -13,19 +13,19 @@ import (
 
 // fetch gets a bid's payload over the stream. It takes one round trip, or two
 // if the builder skips a piece that the cache has dropped.
-func (s *session) fetch(ctx context.Context, id uint64, slot auction.Slot) (payload.Payload, error) {
+func (s *session) fetch(ctx context.Context, id uint64, slot auction.Slot, arrived func(payload.Piece)) (payload.Payload, error) {
 	ctx, cancel := context.WithTimeout(ctx, web.BodyTimeout)
 	defer cancel()
 	fork, err := s.api.backend.Network().ForkAt(slot)
 	if err != nil {
 		return nil, err
 	}
-	pieces, err := s.ask(ctx, slot, stream.Record{Kind: stream.KindAsk, ID: id, Body: []byte(fork.String())})
+	pieces, err := s.ask(ctx, slot, stream.Record{Kind: stream.KindAsk, ID: id, Body: []byte(fork.String())}, arrived)
 	if err != nil {
 		return nil, err
 	}
 	if missing := s.api.pieces.complete(s.builder, slot, pieces); missing != nil {
-		if err := s.fetchMissing(ctx, id, slot, pieces, missing); err != nil {
+		if err := s.fetchMissing(ctx, id, slot, pieces, missing, arrived); err != nil {
 			return nil, err
 		}
 	}
@@ -33,8 +33,8 @@ func (s *session) fetch(ctx context.Context, id uint64, slot auction.Slot) (payl
 	return pieces, submission.CheckSize(pieces)
 }
 
-func (s *session) fetchMissing(ctx context.Context, id uint64, slot auction.Slot, pieces payload.Payload, missing []int) error {
-	resent, err := s.ask(ctx, slot, stream.MissingRecord(id, missing))
+func (s *session) fetchMissing(ctx context.Context, id uint64, slot auction.Slot, pieces payload.Payload, missing []int, arrived func(payload.Piece)) error {
+	resent, err := s.ask(ctx, slot, stream.MissingRecord(id, missing), arrived)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (s *session) fetchMissing(ctx context.Context, id uint64, slot auction.Slot
 }
 
 // ask sends a request and decodes the upload that answers it as its chunks arrive.
-func (s *session) ask(ctx context.Context, slot auction.Slot, request stream.Record) (payload.Payload, error) {
+func (s *session) ask(ctx context.Context, slot auction.Slot, request stream.Record, arrived func(payload.Piece)) (payload.Payload, error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	s.expect(request.ID, writer)
@@ -69,7 +69,7 @@ func (s *session) ask(ctx context.Context, slot auction.Slot, request stream.Rec
 		from = memory.Meter(ctx, from)
 	}
 	s.send(request)
-	return stream.ReadUpload(from)
+	return stream.ReadUpload(from, arrived)
 }
 
 func (s *session) expect(id uint64, upload *io.PipeWriter) {

@@ -76,7 +76,7 @@ func (r *Relay) verifyAndFetch(ctx context.Context, offer *ingest.Offer) (p payl
 		// The sender is the builder, so its upload need not wait for the check.
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(verify)
-		group.Go(func() (err error) { p, err = offer.Fetch(ctx); return err })
+		group.Go(func() (err error) { p, err = offer.Fetch(ctx, nil); return err })
 		err = group.Wait()
 		return p, err
 	}
@@ -88,5 +88,5 @@ func (r *Relay) verifyAndFetch(ctx context.Context, offer *ingest.Offer) (p payl
 	if err := offer.Throttle(ctx, verify); err != nil {
 		return nil, err
 	}
-	return offer.Fetch(ctx)
+	return offer.Fetch(ctx, nil)
 }

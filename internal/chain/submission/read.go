@@ -21,12 +21,13 @@ const (
 
 // SplitSSZ cuts an SSZ submission into pieces.
 func SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
-	return ReadSSZ(fork, bytes.NewReader(body))
+	return ReadSSZ(fork, bytes.NewReader(body), nil)
 }
 
 // ReadSSZ cuts an SSZ submission into pieces, and hashes each while the next is arriving.
-func ReadSSZ(fork Fork, from io.Reader) (payload.Payload, error) {
-	r := &reader{from: bufio.NewReaderSize(from, readAheadBytes), pieces: make(payload.Payload, 1)}
+// arrived, unless nil, is given each piece at once. The frame comes last.
+func ReadSSZ(fork Fork, from io.Reader, arrived func(payload.Piece)) (payload.Payload, error) {
+	r := &reader{from: bufio.NewReaderSize(from, readAheadBytes), pieces: make(payload.Payload, 1), arrived: arrived}
 	// The requests come last, so their size is not known until the input ends.
 	outerFixed, outer := r.open("submission", submissionLayout, math.MaxInt)
 	if r.err == nil && outer[0]+outer[1] > payload.MaxBytes {
@@ -46,15 +47,24 @@ func ReadSSZ(fork Fork, from io.Reader) (payload.Payload, error) {
 	if r.err != nil {
 		return nil, Malformed("submission", r.err)
 	}
-	r.pieces[0] = payload.NewPiece(frame.joinSubmission(nil, nil).Bytes())
+	r.pieces[0] = r.piece(frame.joinSubmission(nil, nil).Bytes())
 	return checked(r.pieces, blobs)
 }
 
 // reader takes a submission apart in the order of its bytes. After an error it reads nothing more.
 type reader struct {
-	from   *bufio.Reader
-	pieces payload.Payload
-	err    error
+	from    *bufio.Reader
+	pieces  payload.Payload
+	arrived func(payload.Piece)
+	err     error
+}
+
+func (r *reader) piece(data []byte) payload.Piece {
+	piece := payload.NewPiece(data)
+	if r.err == nil && r.arrived != nil {
+		r.arrived(piece)
+	}
+	return piece
 }
 
 // open reads the fixed part of a container of total bytes, and returns its variable fields' sizes.
@@ -90,7 +100,7 @@ func (r *reader) transactions(size int) {
 	}
 	_, sizes := r.open("transactions", allVariable(count), size)
 	for _, size := range sizes {
-		r.pieces = append(r.pieces, payload.NewPiece(r.take(size)))
+		r.pieces = append(r.pieces, r.piece(r.take(size)))
 	}
 }
 
@@ -107,7 +117,7 @@ func (r *reader) blobs(fork Fork, size int) (count int) {
 		_, _ = commitments.Read(piece.Commitment())
 		_, _ = proofs.Read(piece.Proofs())
 		_, r.err = io.ReadFull(r.from, piece.Blob())
-		r.pieces = append(r.pieces, payload.NewPiece(piece))
+		r.pieces = append(r.pieces, r.piece(piece))
 	}
 	return count
 }

@@ -53,12 +53,12 @@ func TestUploadIsChunkedAndSkipsByName(t *testing.T) {
 	}
 
 	upload := slices.Concat(chunks...)
-	got, err := stream.ReadUpload(bytes.NewReader(upload))
+	got, err := stream.ReadUpload(bytes.NewReader(upload), nil)
 	require.NoError(t, err)
 	pieces[1].Data = nil
 	require.Equal(t, pieces, got)
 
-	_, err = stream.ReadUpload(bytes.NewReader(upload[:len(upload)/2]))
+	_, err = stream.ReadUpload(bytes.NewReader(upload[:len(upload)/2]), nil)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
@@ -66,7 +66,7 @@ func TestUploadIsNamedByItsBytesNotByItsSender(t *testing.T) {
 	var upload bytes.Buffer
 	lie := payload.Payload{{Name: auction.Hash{1}, Data: []byte("truth")}}
 	require.NoError(t, stream.WriteUpload(&upload, lie, func(auction.Hash) bool { return false }))
-	got, err := stream.ReadUpload(&upload)
+	got, err := stream.ReadUpload(&upload, nil)
 	require.NoError(t, err)
 	require.Equal(t, payload.Payload{payload.NewPiece([]byte("truth"))}, got)
 }
@@ -75,7 +75,7 @@ func TestOversizedUploadIsRefusedBeforeItArrives(t *testing.T) {
 	for _, numbers := range [][]uint32{{payload.MaxPieces + 1}, {1, payload.MaxBytes + 1}} {
 		upload, err := binary.Append(nil, binary.LittleEndian, numbers)
 		require.NoError(t, err)
-		_, err = stream.ReadUpload(bytes.NewReader(upload))
+		_, err = stream.ReadUpload(bytes.NewReader(upload), nil)
 		var refusal *auction.Refusal
 		require.ErrorAs(t, err, &refusal)
 		require.Equal(t, auction.TooLarge, refusal.Code)
@@ -137,7 +137,7 @@ func FuzzUpload(f *testing.F) {
 	f.Add(append([]byte("\x02\x00\x00\x00"+"\x00\x00\x00\x00"+"\xff\xff\xff\xff"), make([]byte, 32)...))
 	f.Add([]byte("\x01\x00\x00\x00" + "\x00\x00\xe0\x00 cut short"))
 	f.Fuzz(func(t *testing.T, upload []byte) {
-		pieces, err := stream.ReadUpload(bytes.NewReader(upload))
+		pieces, err := stream.ReadUpload(bytes.NewReader(upload), nil)
 		if err != nil {
 			return
 		}

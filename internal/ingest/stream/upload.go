@@ -75,7 +75,8 @@ func (c *chunker) flush() error {
 
 // ReadUpload decodes an upload and hashes the pieces in it. Skipped pieces have
 // a name and nil Data. An upload past the limits gets an *auction.Refusal.
-func ReadUpload(from io.Reader) (pieces payload.Payload, err error) {
+// arrived, unless nil, is given each piece that was sent as soon as it has been read.
+func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Payload, err error) {
 	r := bufio.NewReaderSize(from, readAheadBytes)
 	count, err := readNumber(r)
 	if err != nil {
@@ -89,6 +90,9 @@ func ReadUpload(from io.Reader) (pieces payload.Payload, err error) {
 		piece, err := readPiece(r, room)
 		if err != nil {
 			return nil, err
+		}
+		if piece.Data != nil && arrived != nil {
+			arrived(piece)
 		}
 		room -= len(piece.Data)
 		pieces = append(pieces, piece)

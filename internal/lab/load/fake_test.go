@@ -88,7 +88,7 @@ func (n *fakeNetwork) judge(ctx context.Context, offer *ingest.Offer) (err error
 	if err := trace.Verify(n.Network()); err != nil {
 		return err
 	}
-	pieces, err := offer.Fetch(ctx)
+	pieces, err := offer.Fetch(ctx, nil)
 	if err != nil {
 		return err
 	}
