@@ -73,7 +73,9 @@ func TestRosterChangesUnderLoadMissNoSlot(t *testing.T) {
 func startUnderLoad(t *testing.T) (*network, <-chan error) {
 	t.Helper()
 	sideBySide(t)
-	s, err := scenario.Load("default", fmt.Sprint("slots=", rosterTestSlots), "chain.slot_length=3s", "chain.reorg_rate=0", "traffic.blobs=0", "traffic.steady_ms=1000")
+	// The burst ends early, so that the bidding settles while headers are still served.
+	s, err := scenario.Load("default", fmt.Sprint("slots=", rosterTestSlots), "chain.slot_length=3s", "chain.reorg_rate=0",
+		"traffic.blobs=0", "traffic.steady_ms=1000", "traffic.burst_end_ms=0")
 	require.NoError(t, err)
 	d, err := devnet.New(t.Context(), devnet.Options{
 		Scenario: s, Seed: 1, Binary: binary, Dir: t.TempDir(), Recorder: history.InMemory(), Out: t.Output(),

@@ -31,6 +31,7 @@ type devnetCmd struct {
 	NoLoad    bool               `help:"Run no builders or proposer, and stay up for outside clients."`
 	Beacon    string             `placeholder:"URL" help:"Use this beacon node in place of the scripted chain."`
 	Simulator string             `placeholder:"URL" help:"Have this block simulator validate bids."`
+	Relay     string             `type:"existingfile" placeholder:"FILE" help:"Run the relays from this tollgate program, such as another version."`
 	Builder   []config.PublicKey `placeholder:"KEY" help:"Also list this builder in the roster. May be repeated."`
 }
 
@@ -73,7 +74,9 @@ func (c *devnetCmd) options() (o devnet.Options, err error) {
 		return o, err
 	}
 	o.Scenario.Slots = cmp.Or(int(c.Slots), o.Scenario.Slots)
-	o.Binary, err = os.Executable()
+	if o.Binary = c.Relay; o.Binary == "" {
+		o.Binary, err = os.Executable()
+	}
 	return o, err
 }
 

@@ -43,8 +43,36 @@ func mayDisagree(x *evidence.Index, round evidence.Round) bool {
 		len(copies) > 0 && x.Network.During(highest.Slot, copies[0].Sent, to).Has(history.ClockOffset)
 }
 
+// burstAgreement compares the answers to requests with one date. Refusals are for other rules to judge.
+func burstAgreement(x *evidence.Index, c *Check) {
+	var healthy, faulty []evidence.Round
+	for _, round := range x.Rounds(history.SameDate) {
+		round = evidence.Filter(round, func(ask *history.Ask) bool { return evidence.Answered(ask) && x.AskExcuse(ask) == evidence.NoExcuse })
+		if len(round) < 2 || round[0].Outcome == history.NoBid && round.Dissenter() == nil {
+			continue
+		}
+		if from, to := round.Span(); x.Network.During(round[0].Slot, from, to).Healthy() {
+			healthy = append(healthy, round)
+		} else {
+			faulty = append(faulty, round)
+		}
+	}
+	allowSplits(c, healthy, 1000, "on a healthy network")
+	allowSplits(c, faulty, 100, "during faults")
+	c.Judged = len(healthy) + len(faulty)
+}
+
+// allowSplits lets one round in so many, or in part of so many, have two winners.
+func allowSplits(c *Check, rounds []evidence.Round, oneIn int, when string) {
+	split := evidence.Filter(rounds, func(round evidence.Round) bool { return round.Dissenter() != nil })
+	if len(split) > (len(rounds)+oneIn-1)/oneIn {
+		c.fail(split[0][0].Slot, fmt.Sprintf("relays named different winners for one date in %d of %d rounds %s", len(split), len(rounds), when),
+			split[0][0], split[0].Dissenter())
+	}
+}
+
 func answered(x *evidence.Index, c *Check) {
-	owed := evidence.Filter(x.Asks, func(ask *history.Ask) bool { return x.Owed(&ask.Call, ask.Key) })
+	owed := evidence.Filter(x.Asks, func(ask *history.Ask) bool { return x.Owed(ask) })
 	failed := evidence.Filter(owed, func(ask *history.Ask) bool {
 		return !evidence.Answered(ask) || ask.Answered.Sub(ask.Sent) > headerLimit
 	})

@@ -9,7 +9,7 @@ import (
 )
 
 // fewestForProgress is how many bids must fail before the majority side counts as
-// stuck. Fewer may all have been on their way through a relay that died.
+// stuck. Fewer may all have been beaten by one whose relay died.
 const fewestForProgress = 5
 
 func durable(x *evidence.Index, c *Check) {
@@ -67,32 +67,12 @@ func outbidTrue(x *evidence.Index, c *Check) {
 	}
 }
 
-func bestAcknowledged(x *evidence.Index, c *Check) {
-	for _, a := range x.Auctions() {
-		var best *history.Bid
-		for _, bid := range slices.Backward(a.Bids) {
-			if (best == nil || bid.Compare(&best.Rank) > 0) && timely(x, bid) &&
-				x.Network.During(bid.Slot, bid.Sent, bid.Answered).Healthy() {
-				best = bid
-			}
-		}
-		if best == nil {
-			continue
-		}
-		// Whether an answer of outbid was true is another rule's business.
-		if slices.ContainsFunc(a.Copies(best.Rank), evidence.Decided) {
-			c.pass()
-		} else {
-			c.fail(best.Slot, fmt.Sprintf("the best timely bid ended %q at %s on a healthy network", best.Outcome, best.Relay), best)
-		}
-	}
-}
-
+// progress catches relays that answer outbid for a bid which they never acknowledge.
 func progress(x *evidence.Index, c *Check) {
 	for _, a := range x.Auctions() {
 		var owed []history.Record
 		for _, bid := range a.Bids {
-			if len(owed) < fewestForProgress && timely(x, bid) {
+			if len(owed) < fewestForProgress && x.BidExcuse(bid) == evidence.NoExcuse {
 				owed = append(owed, bid)
 			}
 		}
@@ -105,9 +85,6 @@ func progress(x *evidence.Index, c *Check) {
 		}
 	}
 }
-
-// timely reports whether a bid was owed a decision.
-func timely(x *evidence.Index, bid *history.Bid) bool { return x.BidExcuse(bid) == evidence.NoExcuse }
 
 func closesOnTime(x *evidence.Index, c *Check) {
 	for _, bid := range x.Bids {

@@ -25,7 +25,7 @@ var promises = []struct {
 		{"durable", "no acknowledgement without a majority of regions", durable},
 		{"invalid_refused", "invalid bids are never acknowledged", invalidRefused},
 		{"outbid_true", "an outbid bid had a better one ahead of it", outbidTrue},
-		{"best_acknowledged", "a healthy network takes each auction's best timely bid", bestAcknowledged},
+		{"best_acknowledged", "a relay with a working quorum takes its best timely bid", bestAcknowledged},
 		{"progress", "the majority side keeps taking bids", progress},
 	}},
 	{"P2", "a header is never stale", []rule{
@@ -43,6 +43,8 @@ var promises = []struct {
 	}},
 	{"P5", "every relay names the same winner, promptly", []rule{
 		{"settled_agreement", "one winner 400 ms after the last bid was answered", settledAgreement},
+		{"burst_agreement", "one winner in the burst, in 99.9% of rounds, or 99% with faults", burstAgreement},
+		{"keeps_serving", "a relay with a working quorum does not go on refusing", keepsServing},
 		{"answered", "99% of header requests are answered within 200 ms", answered},
 		{"back_in_service", "a restarted relay answers within 3 s", backInService},
 		{"closes_on_time", "no bid is taken after the closing time", closesOnTime},

@@ -85,6 +85,30 @@ func splitWinner(outcome history.Outcome) edit {
 	return add(bid("a", -200, outcome, 40), ht.Ask(ht.Call("a", 600, 602, ok), history.Settled, 40))
 }
 
+// splitRounds has relay b name a newer winner than relay a, in some more rounds of the burst.
+func splitRounds(count int) edit {
+	return func(h *history.History) {
+		for round := range count {
+			a, b := ht.Ask(ht.Call("a", -200, -198, ok), history.SameDate, 20), ht.Ask(ht.Call("b", -200, -198, ok), history.SameDate, 30)
+			a.Round, b.Round = 1+round, 1+round
+			h.Add(a, b)
+		}
+	}
+}
+
+func slowed(kind history.FaultKind, delay time.Duration, relays ...string) edit {
+	fault := ht.Fault(kind, -3000, 3000, relays...)
+	fault.Delay = delay
+	return add(fault)
+}
+
+var (
+	// bridged leaves relay c a way to a only through b.
+	bridged      = add(history.Fault{Kind: history.Partition, Relays: []string{"c"}, Others: []string{"a"}, Start: ht.At(-3000)})
+	bidFailsAtC  = add(bid("c", -100, unavailable, 40))
+	refusedTwice = add(probe("c", 700, unavailable, 0), probe("c", 800, unavailable, 0))
+)
+
 var convictions = []struct {
 	name, rule string
 	doctor     edit
@@ -107,6 +131,14 @@ var convictions = []struct {
 	{"closed with no closing time", "best_acknowledged", add(bid("a", -150, closed, 40))},
 	{"closed early", "best_acknowledged", both(closeAt(0), add(bid("a", -150, closed, 40)))},
 	{"best bid dropped", "best_acknowledged", add(bid("a", -100, unavailable, 40))},
+	{"a detour is no excuse", "best_acknowledged", both(bridged, bidFailsAtC)},
+	{"nor are slow disks", "best_acknowledged", both(slowed(history.SlowDisk, time.Second, "a", "b"), bidFailsAtC)},
+	{"nor is a slow link", "best_acknowledged", both(slowed(history.Degrade, 50*time.Millisecond, "c"), bidFailsAtC)},
+	{"nor a better bid elsewhere", "best_acknowledged", add(bid("a", -100, history.NoAnswer, 15))},
+	{"one relay goes on refusing", "keeps_serving", both(bridged, refusedTwice)},
+	{"it refuses for slow disks", "keeps_serving", both(slowed(history.SlowDisk, time.Second, "a", "b"), refusedTwice)},
+	{"two rounds split", "burst_agreement", splitRounds(2)},
+	{"two rounds split by a cut link", "burst_agreement", both(bridged, splitRounds(2))},
 	{"every bid refused", "progress", refuseAll},
 	{"stale header", "fresh", staleAtA},
 	{"no bid despite a saved one", "fresh", add(probe("a", -500, history.NoBid, 0))},
@@ -150,8 +182,12 @@ var convictions = []struct {
 // acquittals lie just on the right side of a rule.
 var acquittals = map[string]edit{
 	"stale within 400 ms":           add(probe("a", 249, ok, 20)),
+	"one round split":               splitRounds(1),
+	"disks too slow to work":        both(slowed(history.SlowDisk, 2*time.Second, "a", "b"), both(bidFailsAtC, refusedTwice)),
+	"link too slow to work":         both(slowed(history.Degrade, time.Second, "c"), both(bidFailsAtC, refusedTwice)),
+	"no time left to sign":          add(probe("c", 2950, history.Outcome(auction.TooLate), 0), probe("c", 3000, history.Outcome(auction.TooLate), 0)),
 	"stale within clock error":      both(staleAtA, func(h *history.History) { h.Run.ClockUncertainty = 2 * time.Millisecond }),
-	"outbid by a bid in doubt":      add(bid("a", -800, unavailable, 26), bid("a", -700, history.Outbid, 25)),
+	"outbid by a bid in doubt":      add(ht.Fault(history.ClockOffset, -800, -700, "a"), bid("a", -800, unavailable, 26), bid("a", -700, history.Outbid, 25)),
 	"tie lost on block hash":        tie(history.Outbid, func(b *history.Bid) { b.BlockHash[0]++ }),
 	"tie lost on builder key":       tie(history.Outbid, func(b *history.Bid) { b.Builder[0]++ }),
 	"corrupt twin of a saved bid":   add(invalid(bid("a", -700, ok, 20))),
@@ -169,7 +205,7 @@ var acquittals = map[string]edit{
 	"undelivered when cut off":      both(failedAtC, add(ht.Fault(history.Partition, 500, 5000, "c"))),
 	"undelivered while restarting":  both(failedAtC, add(ht.Fault(history.Kill, -5000, -2900, "c"))),
 	"cold start forfeits the slot":  both(refuseAll, add(ht.Fault(history.Kill, -11000, -10000, "a", "b"))),
-	"winner in doubt":               both(splitWinner(unavailable), add(ht.Fault(history.SlowDisk, -200, 600, "b"))),
+	"winner in doubt":               both(splitWinner(unavailable), add(ht.Fault(history.SlowDisk, -200, 600, "b", "c"))),
 	"stranger read a public block":  add(byStranger(read(2000, ok, 30))),
 }
 

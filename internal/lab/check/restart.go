@@ -14,7 +14,7 @@ func backInService(x *evidence.Index, c *Check) {
 	asks := evidence.InOrder(x.Asks, func(a *history.Ask) history.Time { return a.Sent })
 	for _, restart := range x.Network.Restarts() {
 		first := slices.IndexFunc(asks, func(ask *history.Ask) bool {
-			return ask.Sent > restart.Fault.End && ask.Relay == restart.Relay && x.Owed(&ask.Call, ask.Key)
+			return ask.Sent > restart.Fault.End && ask.Relay == restart.Relay && x.Owed(ask)
 		})
 		switch {
 		case first < 0:

@@ -41,11 +41,11 @@ func (d *Devnet) breakWith(ctx context.Context, f *scenario.Fault, c cast) (Heal
 	case scenario.Freeze:
 		return d.freeze(relays)
 	case scenario.SlowDisk:
-		return d.inject(ctx, history.SlowDisk, relays, func(i *injected, sign int64) { i.DiskDelayMs += sign * f.By.Milliseconds() })
+		return d.inject(ctx, history.Fault{Kind: history.SlowDisk, Delay: f.By.Duration}, relays, func(i *injected, sign int64) { i.DiskDelayMs += sign * f.By.Milliseconds() })
 	case scenario.FailingDisk:
-		return d.inject(ctx, history.FailingDisk, relays, func(i *injected, sign int64) { i.DiskFails = sign > 0 })
+		return d.inject(ctx, history.Fault{Kind: history.FailingDisk}, relays, func(i *injected, sign int64) { i.DiskFails = sign > 0 })
 	case scenario.ClockOffset:
-		return d.inject(ctx, history.ClockOffset, relays, func(i *injected, sign int64) { i.ClockOffsetMs += sign * f.By.Milliseconds() })
+		return d.inject(ctx, history.Fault{Kind: history.ClockOffset}, relays, func(i *injected, sign int64) { i.ClockOffsetMs += sign * f.By.Milliseconds() })
 	case scenario.FeedStall:
 		return d.stallFeeds(relays)
 	case scenario.Cut, scenario.CutOneWay, scenario.Degrade:
@@ -163,13 +163,14 @@ func (d *Devnet) freeze(relays group) (Heal, error) {
 
 // inject has the relays fake a fault themselves. The change is made with a sign
 // of 1, and undone with -1.
-func (d *Devnet) inject(ctx context.Context, kind history.FaultKind, relays group, change func(i *injected, sign int64)) (Heal, error) {
+func (d *Devnet) inject(ctx context.Context, record history.Fault, relays group, change func(i *injected, sign int64)) (Heal, error) {
 	set := func(sign int64) error {
 		return relays.together(func(r *Relay) error {
 			return r.admin.setFaults(ctx, func(i *injected) { change(i, sign) })
 		})
 	}
-	return d.recorded(history.Fault{Kind: kind, Relays: relays.names()}, func() (Heal, error) {
+	record.Relays = relays.names()
+	return d.recorded(record, func() (Heal, error) {
 		return func() error { return set(-1) }, set(1)
 	})
 }
@@ -194,7 +195,7 @@ func (d *Devnet) breakLinks(f *scenario.Fault, relays, others group) (Heal, erro
 	case scenario.CutOneWay:
 		apply = d.shaper.CutOneWay
 	case scenario.Degrade:
-		record.Kind = history.Degrade
+		record.Kind, record.Delay, record.Loss, record.Mbit = history.Degrade, f.By.Duration, f.Loss, f.Mbit
 		apply = func(a, b []roster.RelayID) func() {
 			return d.shaper.Degrade(a, b, shaper.Link{Delay: f.By.Duration, Loss: f.Loss, BitsPerSecond: f.Mbit * 1e6})
 		}

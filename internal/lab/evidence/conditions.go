@@ -3,8 +3,16 @@ package evidence
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// A disk or a link still works while its faults add up to no more than this.
+const (
+	workingSync  = time.Second
+	workingDelay = 50 * time.Millisecond
+	workingLoss  = 0.03
 )
 
 // Conditions is the network under a fixed set of faults.
@@ -23,9 +31,10 @@ type standing struct {
 	// peers are the running relays with which it can exchange messages, through
 	// other relays if need be. They include itself.
 	peers map[int]bool
-	// quorate: its peers include a quorum. obliged: that holds even without
-	// degraded links and bad disks, and one of those peers has a beacon node.
-	quorate, obliged bool
+	// quorate: its peers include a quorum. working: that holds with only the links and
+	// disks that work, and one of those peers has a beacon node. obliged: it holds
+	// even without those that are merely slow or lossy.
+	quorate, working, obliged bool
 }
 
 func newConditions(n *Network, faults []*fault) *Conditions {
@@ -69,11 +78,17 @@ func (c *Conditions) MajoritySide(relay string) bool {
 	return c.Healthy() || known && !c.down[i] && c.standing(i).quorate
 }
 
+// Working reports whether a relay has no excuse to refuse, though it may be slow: its
+// clock is right, and it reaches a quorum of working disks by some path of working links.
+func (c *Conditions) Working(relay string) bool {
+	i := c.network.numbers[relay]
+	return c.Healthy() || c.MajoritySide(relay) && c.standing(i).working && !c.suffering[history.ClockOffset][i]
+}
+
 // Obliged reports whether a relay is on the majority side with no excuse to be
 // slow or to refuse: its clock is right, and it has a quorum with sound links and disks.
 func (c *Conditions) Obliged(relay string) bool {
-	i := c.network.numbers[relay]
-	return c.Healthy() || c.MajoritySide(relay) && c.standing(i).obliged && !c.suffering[history.ClockOffset][i]
+	return c.Healthy() || c.Working(relay) && c.standing(c.network.numbers[relay]).obliged
 }
 
 // CutOff reports whether a known relay is out of touch with every quorum.
@@ -111,29 +126,48 @@ func (c *Conditions) standing(relay int) *standing {
 	if s := c.standings[relay]; s != nil {
 		return s
 	}
-	s := &standing{peers: c.inTouch(relay, history.Partition)}
+	cuts := Filter(c.faults, func(f *fault) bool { return f.Kind == history.Partition })
+	s := &standing{peers: c.inTouch(relay, cuts)}
 	s.quorate = c.network.quorum(func(peer int) bool { return s.peers[peer] })
-
-	sound, fed := c.inTouch(relay, history.Partition, history.Degrade), false
-	for peer := range sound {
-		fed = fed || c.hearsFeed(peer)
-	}
-	s.obliged = fed && c.network.quorum(func(peer int) bool {
-		return sound[peer] && !c.suffering[history.SlowDisk][peer] && !c.suffering[history.FailingDisk][peer]
-	})
+	s.working = c.reachesQuorum(relay, Filter(c.faults, func(f *fault) bool { return !c.bearable(f) }))
+	s.obliged = c.reachesQuorum(relay, c.faults)
 	c.standings[relay] = s
 	return s
 }
 
-// inTouch finds the relays that origin can both reach and be reached by, when
-// the faults of the given kinds break links.
-func (c *Conditions) inTouch(origin int, kinds ...history.FaultKind) map[int]bool {
-	size := len(c.network.relays)
-	broken := make([]bool, size*size)
-	for _, f := range c.faults {
-		if !slices.Contains(kinds, f.Kind) {
+// bearable reports whether a fault leaves its disks or links working, even on top of the others of its kind.
+func (c *Conditions) bearable(f *fault) bool {
+	var total history.Fault
+	for _, other := range c.faults {
+		if other.Kind != f.Kind || f.Kind == history.SlowDisk && !slices.ContainsFunc(other.relays, f.afflicts) {
 			continue
 		}
+		if other.Mbit != 0 || other.Delay == 0 && other.Loss == 0 {
+			return false
+		}
+		total.Delay, total.Loss = total.Delay+other.Delay, total.Loss+other.Loss
+	}
+	return f.Kind == history.SlowDisk && total.Delay <= workingSync ||
+		f.Kind == history.Degrade && total.Delay <= workingDelay && total.Loss <= workingLoss
+}
+
+func (f *fault) afflicts(relay int) bool { return slices.Contains(f.relays, relay) }
+
+// reachesQuorum reports whether a relay reaches a quorum and a beacon node, without
+// the links and the disks that some faults touch.
+func (c *Conditions) reachesQuorum(relay int, avoided []*fault) bool {
+	disks := Filter(avoided, func(f *fault) bool { return f.Kind == history.SlowDisk || f.Kind == history.FailingDisk })
+	peers := c.inTouch(relay, Filter(avoided, func(f *fault) bool { return f.Kind == history.Partition || f.Kind == history.Degrade }))
+	return slices.ContainsFunc(slices.Collect(maps.Keys(peers)), c.hearsFeed) && c.network.quorum(func(peer int) bool {
+		return peers[peer] && !slices.ContainsFunc(disks, func(f *fault) bool { return f.afflicts(peer) })
+	})
+}
+
+// inTouch finds the relays that origin can both reach and be reached by, when some faults break their links.
+func (c *Conditions) inTouch(origin int, cuts []*fault) map[int]bool {
+	size := len(c.network.relays)
+	broken := make([]bool, size*size)
+	for _, f := range cuts {
 		for _, near := range f.relays {
 			for _, far := range f.others {
 				broken[near*size+far] = true

@@ -24,10 +24,10 @@ const (
 // AnySlot asks about faults regardless of forfeited auctions, which lose no saved bid.
 const AnySlot = math.MaxUint64
 
-// Excuse returns why a request about an auction was not owed an answer.
-func (x *Index) Excuse(call *history.Call, key history.Key) Excuse {
+// excuse returns why a request about an auction was not owed an answer.
+func (x *Index) excuse(call *history.Call, key history.Key, cutoff history.Time) Excuse {
 	switch {
-	case call.Sent > x.Cutoff(key.Slot):
+	case call.Sent > cutoff:
 		return TooLate
 	case !x.Chain.Live(call, key):
 		return DeadParent
@@ -36,16 +36,19 @@ func (x *Index) Excuse(call *history.Call, key history.Key) Excuse {
 	}
 }
 
-// Fair reports whether a request was on time, for a live parent, at a relay on
-// the majority side.
-func (x *Index) Fair(call *history.Call, key history.Key) bool {
-	excuse := x.Excuse(call, key)
-	return excuse == NoExcuse || excuse == Impaired
+// Fair reports whether a request with this excuse was on time, for a live
+// parent, at a relay on the majority side.
+func (e Excuse) Fair() bool { return e == NoExcuse || e == Impaired }
+
+// AskExcuse returns why a header request was not owed an answer. Headers stop a
+// twelfth of a slot before signed blocks do, which leaves time to sign.
+func (x *Index) AskExcuse(ask *history.Ask) Excuse {
+	return x.excuse(&ask.Call, ask.Key, x.Cutoff(ask.Slot).Add(-x.Run.SlotDuration/12))
 }
 
-// Owed reports whether a request was fair, and the relay had no excuse to refuse it.
-func (x *Index) Owed(call *history.Call, key history.Key) bool {
-	return x.Excuse(call, key) == NoExcuse
+// Owed reports whether a header request was owed an answer, and a prompt one.
+func (x *Index) Owed(ask *history.Ask) bool {
+	return x.AskExcuse(ask) == NoExcuse && x.Network.During(ask.Slot, ask.Sent, ask.Answered).Obliged(ask.Relay)
 }
 
 // BidExcuse returns why a bid was not owed a decision.
@@ -56,7 +59,7 @@ func (x *Index) BidExcuse(bid *history.Bid) Excuse {
 	case x.trulyOver(bid):
 		return AuctionOver
 	default:
-		return x.Excuse(&bid.Call, bid.Key)
+		return x.excuse(&bid.Call, bid.Key, x.Cutoff(bid.Slot))
 	}
 }
 
@@ -86,7 +89,7 @@ func (c *Conditions) excuse(relay string) Excuse {
 	switch {
 	case !c.MajoritySide(relay):
 		return NoQuorum
-	case !c.Obliged(relay):
+	case !c.Working(relay):
 		return Impaired
 	default:
 		return NoExcuse

@@ -142,7 +142,11 @@ func (x *Index) DeliveryExcuse(attempt *history.Delivery) Excuse {
 	if x.undoneByReorg(signing) {
 		return DeadParent
 	}
-	return x.Network.During(attempt.Slot, attempt.Sent, deadline).excuse(attempt.Relay)
+	conditions := x.Network.During(attempt.Slot, attempt.Sent, deadline)
+	if conditions.Working(attempt.Relay) && !conditions.Obliged(attempt.Relay) {
+		return Impaired // the promise is one of speed
+	}
+	return conditions.excuse(attempt.Relay)
 }
 
 // undoneByReorg reports whether beacon nodes held a block invalid after its parent

@@ -168,6 +168,11 @@ type Fault struct {
 	Applied Time   `json:"applied,omitzero"`
 	Lifting Time   `json:"lifting,omitzero"`
 	Detail  string `json:"detail,omitempty"`
+	// Delay is what a slow disk or a degraded link adds. Loss and Mbit are a degraded link's.
+	// If all are zero, the checker assumes the worst.
+	Delay time.Duration `json:"delay_ns,omitempty"`
+	Loss  float64       `json:"loss,omitempty"`
+	Mbit  int64         `json:"mbit,omitempty"`
 }
 
 // Sample is a reading of a relay's counters, which count from its last start.

@@ -157,7 +157,7 @@ func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey
 		return nil
 	}
 	intent := ethtest.NewBid(network, parents[place].Attributes, r.keys[o.Builder], o.Value)
-	if r.config.Traffic.Trace == "" {
+	if !r.config.Traffic.Replays() {
 		intent.Value = discounted(o.Value, place)
 	}
 	if recipient, listed := recipients[intent.Attributes.Proposer]; listed {

@@ -49,7 +49,7 @@ func agreement(x *evidence.Index) Agreement {
 func contested(x *evidence.Index, round evidence.Round) evidence.Round {
 	round = evidence.Filter(round, func(ask *history.Ask) bool {
 		onMajoritySide := x.Network.During(ask.Slot, ask.Sent, ask.Answered).MajoritySide(ask.Relay)
-		return onMajoritySide && (evidence.Answered(ask) || x.Fair(&ask.Call, ask.Key))
+		return onMajoritySide && (evidence.Answered(ask) || x.AskExcuse(ask).Fair())
 	})
 	if len(round) < 2 || !slices.ContainsFunc(round, func(ask *history.Ask) bool { return ask.Outcome != history.NoBid }) {
 		return nil

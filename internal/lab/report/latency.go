@@ -81,7 +81,7 @@ func bidAnswers(x *evidence.Index) (answered, acknowledged Latency) {
 			saved.add(took(&bid.Call), true)
 		case bid.Outcome == history.Outbid:
 			all.add(took(&bid.Call), true)
-		case x.Fair(&bid.Call, bid.Key):
+		case x.BidExcuse(bid).Fair():
 			all.add(0, false)
 		}
 	}
@@ -98,7 +98,7 @@ func headerTimes(x *evidence.Index) (inBurst, proposers Latency) {
 	for _, ask := range x.Asks {
 		from, to := x.Run.Burst(ask.Slot)
 		switch {
-		case !evidence.Answered(ask) && !x.Fair(&ask.Call, ask.Key), ask.Kind == history.Settled:
+		case !evidence.Answered(ask) && !x.AskExcuse(ask).Fair(), ask.Kind == history.Settled:
 		case ask.Kind == history.Proposer:
 			own.add(took(&ask.Call), evidence.Answered(ask))
 		case ask.Kind != history.Probe || (from <= ask.Began() && ask.Began() <= to):

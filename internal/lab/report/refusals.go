@@ -41,7 +41,7 @@ type RefusalCount struct {
 func refusals(x *evidence.Index) Refusals {
 	r := Refusals{ByCode: make(map[history.Outcome]int)}
 	for _, ask := range x.Asks {
-		if !x.Fair(&ask.Call, ask.Key) {
+		if !x.AskExcuse(ask).Fair() {
 			continue
 		}
 		r.Asks++
@@ -72,7 +72,7 @@ func countRefusals(x *evidence.Index) map[Refusal]int {
 	}
 	for _, ask := range x.Asks {
 		if !evidence.Answered(ask) {
-			counts[Refusal{"header", ask.Outcome, x.Excuse(&ask.Call, ask.Key)}]++
+			counts[Refusal{"header", ask.Outcome, x.AskExcuse(ask)}]++
 		}
 	}
 	for _, delivery := range x.Deliveries {

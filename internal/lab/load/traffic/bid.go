@@ -77,7 +77,7 @@ func NewSource(settings Settings, relays []Relay, seed uint64, first auction.Slo
 	if len(relays) == 0 {
 		return nil, errNoRelays
 	}
-	if settings.Trace != "" {
+	if settings.Replays() {
 		return loadTrace(settings, relays, seed, first)
 	}
 	return &generator{settings: settings, seed: seed, relays: relays}, nil

@@ -45,7 +45,7 @@ func kestrelMix() Mix {
 }
 
 // Varies reports whether each slot draws settings of its own.
-func (s *Settings) Varies() bool { return s.Mixed.Enabled && s.Trace == "" }
+func (s *Settings) Varies() bool { return s.Mixed.Enabled && !s.Replays() }
 
 // InSlot returns the settings that hold in one slot of a run.
 func (s *Settings) InSlot(seed uint64, slot auction.Slot) *Settings {

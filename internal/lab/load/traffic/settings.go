@@ -123,7 +123,9 @@ type Settings struct {
 	WholeBodyMbit int `toml:"whole_body_mbit"`
 
 	// Trace names a file of bids to replay in place of the generated ones.
-	Trace string `toml:"trace"`
+	// Without it, TraceText may hold what such a file would.
+	Trace     string `toml:"trace"`
+	TraceText string `toml:"trace_text"`
 
 	Mixed    Mix      `toml:"mixed"`
 	Hostile  Hostile  `toml:"hostile"`
@@ -195,6 +197,9 @@ func Kestrel() Settings {
 func (s *Settings) AllBuilders() int {
 	return s.Builders + s.Hostile.Stall + s.Hostile.Drip + s.Hostile.Corrupt
 }
+
+// Replays reports whether the bids come from a trace.
+func (s *Settings) Replays() bool { return s.Trace != "" || s.TraceText != "" }
 
 // BurstSpan returns when the burst starts and ends, from the start of the slot.
 // Mixed traffic has a burst of its own in each slot, which InSlot gives.

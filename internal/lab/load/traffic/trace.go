@@ -1,6 +1,8 @@
 package traffic
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -40,14 +42,16 @@ type trace map[auction.Slot][]Bid
 func (t trace) Bids(slot auction.Slot) []Bid { return t[slot] }
 
 func loadTrace(settings Settings, relays []Relay, seed uint64, first auction.Slot) (Source, error) {
-	file, err := os.Open(settings.Trace)
-	if err != nil {
-		return nil, fmt.Errorf("read the bid trace: %w", err)
+	text := []byte(settings.TraceText)
+	if settings.Trace != "" {
+		var err error
+		if text, err = os.ReadFile(settings.Trace); err != nil {
+			return nil, fmt.Errorf("read the bid trace: %w", err)
+		}
 	}
-	defer func() { _ = file.Close() }()
-	t, err := parseTrace(file, settings, relays)
+	t, err := parseTrace(bytes.NewReader(text), settings, relays)
 	if err != nil {
-		return nil, fmt.Errorf("bid trace %s: %w", settings.Trace, err)
+		return nil, fmt.Errorf("bid trace %s: %w", cmp.Or(settings.Trace, "in trace_text"), err)
 	}
 	return t.startingAt(first, settings, seed), nil
 }
