@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A small request is repeated before its answer can be late, so a loss costs little.
+	// Parity sees a small request and its answer through, so it is repeated only once the answer is late.
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 500 * time.Millisecond
 	// The transport repairs large messages itself, so they are repeated only in case it gave up.
@@ -103,7 +103,7 @@ func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, r
 	answers, stop := e.await(call)
 	defer stop()
 	for retry := firstRetry; ctx.Err() == nil; retry = min(retry*3/2, lastRetry) {
-		wait := retry
+		wait := retry + e.transport.RoundTrip(to)
 		if e.send(to, message{Kind: kindRequest, ID: call.id, Timeout: timeLeft(ctx), Method: method, body: request}, e.urgency(method)) {
 			wait = bulkRetry
 		}
@@ -146,7 +146,7 @@ func (e *Endpoint) send(to roster.RelayID, m message, urgency transport.Urgency)
 		e.transport.SendBulk(to, transport.Calls, [][]byte{header, m.body}, urgency)
 		return true
 	}
-	e.transport.Send(to, transport.Calls, append(header, m.body...))
+	e.transport.SendUrgent(to, transport.Calls, append(header, m.body...))
 	return false
 }
 

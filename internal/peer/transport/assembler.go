@@ -14,7 +14,7 @@ type assemblyLimits struct {
 }
 
 var laneLimits = [laneCount]assemblyLimits{
-	controlLane: {messageSize: MaxControlSize, bytes: 8 << 20, overhead: 4 << 10, patience: 250 * time.Millisecond},
+	controlLane: {messageSize: maxBatchSize, bytes: 8 << 20, overhead: 4 << 10, patience: 250 * time.Millisecond},
 	bulkLane:    {messageSize: MaxMessageSize, bytes: 96 << 20, overhead: 32 << 10, patience: 2 * time.Second},
 }
 
@@ -30,7 +30,7 @@ type assembler struct {
 
 	mu    sync.Mutex
 	open  map[assemblyKey]*assembly
-	bytes int // of open messages, and of whole ones not yet released
+	bytes int
 	swept time.Time
 }
 
@@ -38,39 +38,41 @@ func newAssembler(l lane) *assembler {
 	return &assembler{lane: l, limits: laneLimits[l], open: map[assemblyKey]*assembly{}}
 }
 
-// add takes a shard. If that completes a message it returns it, and the caller must release it.
-func (r *assembler) add(from *inbox, h shardHeader, shard []byte, now time.Time) (msg []byte, whole bool) {
+// progress is what a packet finds, or makes, of its message.
+type progress uint8
+
+const (
+	unfinished progress = iota
+	nowWhole
+	wasWhole
+)
+
+// add takes a shard or a probe. It returns the message if that is now whole.
+func (r *assembler) add(from *inbox, h shardHeader, shard []byte, now time.Time) ([]byte, progress) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a, _ := r.find(from, h.envelope, now)
-	if a == nil || !a.add(h.shardID, shard) {
-		return nil, false
+	a, done := r.find(from, h.envelope, now)
+	if done {
+		return nil, wasWhole
+	}
+	if a == nil || h.kind == frameProbe || !a.add(h.shardID, shard) {
+		return nil, unfinished
 	}
 	delete(r.open, assemblyKey{from, h.id})
-	done := &from.messages[r.lane]
-	done.add(done.widen(h.id))
-	return a.data[:a.size:a.size], true
+	r.bytes -= r.cost(a.size)
+	finished := &from.messages[r.lane]
+	finished.add(finished.widen(h.id))
+	return a.data[:a.size:a.size], nowWhole
 }
 
-// status answers a probe.
-func (r *assembler) status(from *inbox, e envelope, now time.Time) (progress, []gap) {
+// appendGaps adds what a message lacks. It adds nothing for one that there was no room for.
+func (r *assembler) appendGaps(gaps []gap, from *inbox, id uint32) []gap {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch a, done := r.find(from, e, now); {
-	case done:
-		return complete, nil
-	case a == nil:
-		return lacking, nil
-	default:
-		return lacking, a.gaps()
+	if a := r.open[assemblyKey{from, id}]; a != nil {
+		return a.appendGaps(gaps)
 	}
-}
-
-// release gives a whole message's share of the budget back.
-func (r *assembler) release(size int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.bytes -= r.cost(size)
+	return gaps
 }
 
 func (r *assembler) cost(size int) int { return size + r.limits.overhead }

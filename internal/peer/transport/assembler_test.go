@@ -24,9 +24,9 @@ func TestShardsMayComeInAnyOrderAndTwice(t *testing.T) {
 		var cutter sharder
 		r, from, arrivals := newAssembler(bulkLane), new(inbox), 0
 		for _, id := range ids {
-			h, shard, ok := parseShard(cutter.appendFrame(nil, x.source, id, 0))
+			h, shard, ok := parseShard(cutter.appendFrame(nil, frameShard, x.source, id, 0))
 			require.True(t, ok)
-			if got, whole := r.add(from, h, shard, time.Time{}); whole {
+			if got, progress := r.add(from, h, shard, time.Time{}); progress == nowWhole {
 				require.True(t, bytes.Equal(msg, got))
 				arrivals++
 			}
@@ -38,8 +38,8 @@ func TestShardsMayComeInAnyOrderAndTwice(t *testing.T) {
 func TestAFullAssemblerMakesSendersWaitUntilAbandonedMessagesExpire(t *testing.T) {
 	r, from, now := newAssembler(bulkLane), new(inbox), time.Unix(1, 0)
 	admitted := func(id uint32) bool {
-		_, gaps := r.status(from, envelope{id: id, size: MaxMessageSize}, now)
-		return len(gaps) > 0
+		r.add(from, shardHeader{kind: frameProbe, envelope: envelope{id: id, size: MaxMessageSize}}, nil, now)
+		return len(r.appendGaps(nil, from, id)) > 0
 	}
 	for id := range uint32(5) {
 		require.True(t, admitted(id))

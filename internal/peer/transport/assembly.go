@@ -37,10 +37,10 @@ func (a *assembly) add(id shardID, shard []byte) bool {
 	return a.unfinished == 0
 }
 
-func (a *assembly) gaps() (gaps []gap) {
+func (a *assembly) appendGaps(gaps []gap) []gap {
 	for i := range a.blocks {
 		if b := &a.blocks[i]; !b.full() && len(gaps) < maxGaps {
-			gaps = append(gaps, gap{uint8(i), b.vacancies()})
+			gaps = append(gaps, gap{a.id, uint8(i), b.vacancies()})
 		}
 	}
 	return gaps

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,19 +13,19 @@ import (
 const (
 	// maxQueuedBytes counts a payload once for each peer that it is going to, though they share its memory.
 	maxQueuedBytes = 256 << 20
-	maxBurstShards = udp.MaxRun/MaxPacketSize - 1 // leaves room for a probe
+	maxBurstShards = udp.MaxRun / MaxPacketSize
 	burstTime      = time.Millisecond
 	expiryInterval = 250 * time.Millisecond
 )
 
-// burst is what one system call sends: shards of one message, a probe, or both.
+// burst is what one system call sends: shards of one message, or with none a probe.
 type burst struct {
 	peer    *peer
 	session *session
 	source  *source
 	shards  []shardID
-	probe   bool
-	round   uint8
+	last    bool // of the message's round
+	sent    stamp
 }
 
 // bulkSender sends bulk messages one after another, by urgency and then by age. A peer whose own
@@ -33,6 +34,7 @@ type bulkSender struct {
 	t       *Transport
 	ceiling float64 // bytes a second
 	wake    wait.Signal
+	timer   *time.Timer // set under mu
 
 	mu     sync.Mutex // never held while coding, sealing or writing
 	active map[*peer]struct{}
@@ -40,15 +42,16 @@ type bulkSender struct {
 	pacer  pacer
 
 	// Used only by run.
-	writer  *udp.Writer
+	writer  packetWriter
 	buffer  []byte
 	shards  []shardID
+	runs    []udp.Run
 	sharder sharder
 }
 
 func newBulkSender(t *Transport, bitsPerSecond int64) *bulkSender {
 	return &bulkSender{
-		t: t, ceiling: float64(bitsPerSecond) / 8, wake: wait.NewSignal(), active: map[*peer]struct{}{},
+		t: t, ceiling: float64(bitsPerSecond) / 8, wake: wait.NewSignal(), timer: time.NewTimer(0), active: map[*peer]struct{}{},
 		writer: udp.NewWriter(t.sockets[bulkLane]),
 		buffer: make([]byte, 0, udp.MaxRun), shards: make([]shardID, 0, maxBurstShards),
 	}
@@ -96,14 +99,16 @@ func (b *bulkSender) resume(p *peer, restarted bool) {
 	b.wake.Raise()
 }
 
-func (b *bulkSender) expectedLoss(p *peer) float64 {
+// pathTo returns a copy of what is known of the link to a peer.
+func (b *bulkSender) pathTo(p *peer) path {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return p.bulk.path.loss()
+	p.bulk.path.lossPrior = p.inboundLoss()
+	return p.bulk.path
 }
 
-func (b *bulkSender) onReport(p *peer, r report, now time.Time) {
-	roundTrip := time.Duration(max(int32(b.t.stamp(now)-r.echo), 1)) * time.Microsecond
+func (b *bulkSender) onReport(p *peer, r *report, now time.Time) {
+	roundTrip := max(b.t.stamp(now).since(r.Echo+r.Held), time.Microsecond)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	q := &p.bulk
@@ -111,52 +116,46 @@ func (b *bulkSender) onReport(p *peer, r report, now time.Time) {
 		b.wake.Raise()
 	}
 	q.unanswered = time.Time{}
-	q.path.observe(r.tally, roundTrip, now, b.ceiling)
-	switch r.progress {
-	case complete:
-		b.t.counters.bulkDelivered.Add(q.remove(func(x *transfer) bool { return x.id == r.id }))
-	case lacking:
-		for _, x := range q.transfers {
-			if x.id == r.id && x.repair(r, now) {
-				b.t.counters.bulkRepairs.Add(1)
-				b.wake.Raise()
-			}
+	q.path.observe(r.Tally, roundTrip, now, b.ceiling)
+	b.t.counters.bulkDelivered.Add(q.remove(func(x *transfer) bool { return slices.Contains(r.Done, x.id) }))
+	for _, x := range q.transfers {
+		if x.repair(r, now) {
+			b.t.counters.bulkRepairs.Add(1)
+			b.wake.Raise()
 		}
-	case arriving:
+	}
+	if len(q.transfers) == 0 {
+		delete(b.active, p)
+	}
+	if len(b.active) == 0 {
+		b.timer.Stop()
 	}
 }
 
 func (b *bulkSender) run(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for ctx.Err() == nil {
-		next, wakeAt := b.schedule(time.Now())
-		if next.peer != nil {
+		if next := b.schedule(time.Now()); next.peer != nil {
 			b.send(next)
 			continue
-		}
-		if wakeAt.IsZero() {
-			timer.Stop()
-		} else {
-			timer.Reset(time.Until(wakeAt))
 		}
 		select {
 		case <-ctx.Done():
 		case <-b.wake:
-		case <-timer.C:
+		case <-b.timer.C:
 		}
 	}
 }
 
-// schedule returns a burst to send now, or else when to ask again, which is zero when idle.
-func (b *bulkSender) schedule(now time.Time) (next burst, wakeAt time.Time) {
+// schedule returns a burst to send now, or else sets the timer, unless there is nothing to wait for.
+func (b *bulkSender) schedule(now time.Time) (next burst) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.expire(now)
 	if len(b.active) == 0 {
-		return burst{}, time.Time{}
+		b.timer.Stop()
+		return burst{}
 	}
-	wakeAt = now.Add(expiryInterval)
+	wakeAt := now.Add(expiryInterval)
 	ready := func(at time.Time) bool {
 		wakeAt = earlier(wakeAt, at)
 		return !at.After(now)
@@ -170,7 +169,7 @@ func (b *bulkSender) schedule(now time.Time) (next burst, wakeAt time.Time) {
 		send, probe := p.bulk.next(now)
 		if probe != nil && ready(probe.probeAt) {
 			probe.probed(now)
-			return burst{peer: p, session: s, source: probe.source, probe: true, round: probe.round}, now
+			return burst{peer: p, session: s, source: probe.source, sent: b.t.stamp(now)}
 		}
 		if send != nil && ready(later(b.pacer.next, p.bulk.pacer.next)) && (first == nil || send.before(first)) {
 			first, next = send, burst{peer: p, session: s}
@@ -178,8 +177,10 @@ func (b *bulkSender) schedule(now time.Time) (next burst, wakeAt time.Time) {
 	}
 	if first != nil {
 		b.fill(&next, first, now)
+	} else {
+		b.timer.Reset(wakeAt.Sub(now))
 	}
-	return next, wakeAt
+	return next
 }
 
 func (b *bulkSender) expire(now time.Time) {
@@ -197,11 +198,11 @@ func (b *bulkSender) fill(next *burst, x *transfer, now time.Time) {
 	q := &next.peer.bulk
 	rate := q.path.rate(now, b.ceiling)
 	limit := min(max(int(rate*burstTime.Seconds())/MaxPacketSize, 1), maxBurstShards)
-	next.source, next.round = x.source, x.round
+	q.path.lossPrior = next.peer.inboundLoss()
 	next.shards = x.take(b.shards[:0], limit, q.path.loss(), now)
-	if next.probe = !x.sending(); next.probe {
-		x.probed(now)
-	}
+	next.source, next.last, next.sent = x.source, !x.sending(), b.t.stamp(now)
+	x.lastPacket, x.lastSent = uint32(next.peer.counters[bulkLane].Load())+uint32(len(next.shards)), next.sent
+	x.probeAt = now.Add(q.path.roundTrip*5/4 + 2*reportDelay)
 	bytes := len(next.shards) * x.packetSize()
 	q.pacer.spend(bytes, rate, now)
 	b.pacer.spend(bytes, b.ceiling, now)
@@ -211,21 +212,31 @@ func (b *bulkSender) fill(next *burst, x *transfer, now time.Time) {
 }
 
 func (b *bulkSender) send(next burst) {
-	p, s, sent := next.peer, next.session, b.t.stamp(time.Now())
-	buffer, packets := b.buffer[:0], len(next.shards)
-	for _, id := range next.shards {
-		start := len(buffer)
+	p, s, buffer := next.peer, next.session, b.buffer[:0]
+	for i, id := range next.shards {
+		start, kind := len(buffer), frameShard
+		if next.last && i == len(next.shards)-1 {
+			kind = frameLastShard
+		}
 		buffer = b.t.beginPacket(buffer, p, s, bulkLane)
-		buffer = s.seal(b.sharder.appendFrame(buffer, next.source, id, sent), start)
+		buffer = s.seal(b.sharder.appendFrame(buffer, kind, next.source, id, next.sent), start)
 	}
-	if next.probe {
-		start := len(buffer)
-		probe := shardHeader{kind: frameProbe, envelope: next.source.envelope, shardID: shardID{index: next.round}, sent: sent}
-		buffer = s.seal(probe.append(b.t.beginPacket(buffer, p, s, bulkLane)), start)
-		packets++
+	if len(next.shards) == 0 {
+		probe := shardHeader{kind: frameProbe, envelope: next.source.envelope, sent: next.sent}
+		buffer = s.seal(probe.append(b.t.beginPacket(buffer, p, s, bulkLane)), 0)
 	}
-	b.t.counters.bulkPacketsSent.Add(uint64(packets))
+	b.t.counters.bulkPacketsSent.Add(uint64(max(len(next.shards), 1)))
 	b.t.counters.sent(p, len(buffer))
-	refused := b.writer.Write(udp.Run{Data: buffer, PacketSize: next.source.packetSize(), Addr: p.addr.Load()})
-	b.t.counters.sendErrors.Add(uint64(refused))
+
+	// A queue on this machine drops a run whole, which is more than parity makes good.
+	// So only inside a region, where a repair is quick, do packets cross the kernel as one.
+	size, runSize := next.source.packetSize(), len(buffer)
+	if p.far {
+		runSize = size
+	}
+	b.runs = b.runs[:0]
+	for run := range slices.Chunk(buffer, runSize) {
+		b.runs = append(b.runs, udp.Run{Data: run, PacketSize: size, Addr: p.addr.Load()})
+	}
+	b.t.counters.sendErrors.Add(uint64(b.writer.Write(b.runs...)))
 }

@@ -19,6 +19,8 @@ const (
 	Repair
 	Calls
 	channelCount
+	// reportChannel is the transport's own.
+	reportChannel = channelCount
 )
 
 // Urgency orders bulk messages: all of a more urgent one leaves before any of a less urgent one.

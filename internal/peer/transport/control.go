@@ -18,14 +18,16 @@ const (
 	maxControlBytes    = 1 << 20
 	maxHeldMessages    = 64 // queued for a peer with no session
 	maxHeldAge         = 2 * time.Second
-	controlRisk        = 0.006 // accepted chance of losing a message of several packets
-	controlBatch       = 40    // full packets per system call, which fit in one run
+	maxBatchSize       = MaxControlSize + messageHeaderSize
+	// The accepted chances of losing a batch of several packets, and one with an urgent message.
+	controlRisk, urgentRisk = 0.006, 0.002
+	packetsPerWrite         = 40 // which fit in one run
 )
 
 type controlMessage struct {
-	channel Channel
-	data    []byte
-	queued  time.Time
+	data   []byte // with its header
+	urgent bool
+	queued time.Time
 }
 
 // controlQueue is the control messages waiting for one peer.
@@ -59,16 +61,17 @@ type controlSender struct {
 
 	sending sync.Mutex // guards the rest
 	peers   []*peer
-	writer  *udp.Writer
+	writer  packetWriter
 	buffer  []byte
 	runs    []udp.Run
+	batch   []byte
 	sharder sharder
 }
 
 func newControlSender(t *Transport) *controlSender {
 	return &controlSender{
 		t: t, wake: wait.NewSignal(), writer: udp.NewWriter(t.sockets[controlLane]),
-		buffer: make([]byte, 0, controlBatch*MaxPacketSize),
+		buffer: make([]byte, 0, packetsPerWrite*MaxPacketSize),
 	}
 }
 
@@ -85,7 +88,7 @@ func (c *controlSender) enqueue(p *peer, m controlMessage) {
 func (c *controlSender) resume(p *peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !p.control.listed && len(p.control.messages) > 0 {
+	if !p.control.listed {
 		p.control.listed = true
 		c.ready = append(c.ready, p)
 		if c.gathering == 0 {
@@ -130,9 +133,14 @@ func (c *controlSender) sendQueued() {
 	c.mu.Unlock()
 	now := time.Now()
 	for _, p := range c.peers {
-		if s, messages := c.take(p, now); s != nil {
-			c.send(p, s, messages)
+		s, messages := c.take(p, now)
+		if s == nil {
+			continue
 		}
+		if report := c.t.takeReport(p, len(messages) > 0, now); report != nil {
+			messages = append(messages, controlMessage{data: appendMessage(nil, reportChannel, report)})
+		}
+		c.send(p, s, messages)
 	}
 	c.flush()
 }
@@ -154,39 +162,43 @@ func (c *controlSender) take(p *peer, now time.Time) (*session, []controlMessage
 	return s, messages
 }
 
+// send joins the messages into as few batches as it can.
 func (c *controlSender) send(p *peer, s *session, messages []controlMessage) {
 	for len(messages) > 0 {
-		if m := messages[0]; len(m.data) > maxWholeMessage {
-			c.sendShards(p, s, m)
-			messages = messages[1:]
-			continue
+		urgent := false
+		for c.batch = c.batch[:0]; len(messages) > 0 && len(c.batch)+len(messages[0].data) <= maxBatchSize; messages = messages[1:] {
+			c.batch, urgent = append(c.batch, messages[0].data...), urgent || messages[0].urgent
 		}
-		c.addPacket(p, s, func(dst []byte) []byte {
-			limit := len(dst) + maxFrameSize
-			dst = append(dst, frameMessages)
-			for len(messages) > 0 && len(dst)+messageHeaderSize+len(messages[0].data) <= limit {
-				dst = appendMessage(dst, messages[0].channel, messages[0].data)
-				messages = messages[1:]
-			}
-			return dst
-		})
+		fits, parity := len(c.batch) < maxFrameSize, 0
+		if urgent || !fits {
+			parity = c.parityFor(p, layoutOf(len(c.batch)).shards, urgent)
+		}
+		if fits && parity == 0 {
+			c.addPacket(p, s, func(dst []byte) []byte { return append(append(dst, frameMessages), c.batch...) })
+		} else {
+			c.sendShards(p, s, parity)
+		}
 	}
 }
 
-// sendShards sends a message of several packets, with parity in place of any repair.
-func (c *controlSender) sendShards(p *peer, s *session, m controlMessage) {
-	src := newSource(m.channel, [][]byte{m.data})
-	src.id = p.messageIDs[controlLane].Add(1)
-	parity := erasure.ParityFor(src.shards, c.t.bulk.expectedLoss(p), controlRisk)
-	if p.far {
-		parity = max(parity, 1)
+func (c *controlSender) parityFor(p *peer, shards int, urgent bool) int {
+	path, risk := c.t.bulk.pathTo(p), controlRisk
+	if urgent {
+		risk = urgentRisk
 	}
+	return erasure.ParityFor(shards, path.loss(), risk)
+}
+
+// sendShards sends the batch with parity in place of any repair.
+func (c *controlSender) sendShards(p *peer, s *session, parity int) {
+	src := newSource(0, [][]byte{c.batch})
+	src.id = p.messageIDs[controlLane].Add(1)
 	for i := range src.shards + parity {
 		id := shardID{index: uint8(i)}
 		if i >= src.shards {
 			id = parityShard(0, i-src.shards)
 		}
-		c.addPacket(p, s, func(dst []byte) []byte { return c.sharder.appendFrame(dst, src, id, 0) })
+		c.addPacket(p, s, func(dst []byte) []byte { return c.sharder.appendFrame(dst, frameShard, src, id, 0) })
 	}
 }
 
@@ -199,9 +211,9 @@ func (c *controlSender) addPacket(p *peer, s *session, appendFrame func([]byte) 
 	packet := c.buffer[start:]
 	c.t.counters.controlPacketsSent.Add(1)
 	c.t.counters.sent(p, len(packet))
-	// The shards of a message are of one size, so they cross the kernel together.
+	// The shards of a batch are of one size, so inside a region they cross the kernel together, as bulk does.
 	addr := p.addr.Load()
-	if last := len(c.runs) - 1; last >= 0 && c.runs[last].Addr == addr && c.runs[last].PacketSize == len(packet) {
+	if last := len(c.runs) - 1; last >= 0 && !p.far && c.runs[last].Addr == addr && c.runs[last].PacketSize == len(packet) {
 		c.runs[last].Data = c.buffer[start-len(c.runs[last].Data):]
 	} else {
 		c.runs = append(c.runs, udp.Run{Data: packet, PacketSize: len(packet), Addr: addr})

@@ -3,22 +3,20 @@ package transport
 import (
 	"encoding/binary"
 	"math/bits"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/peer/erasure"
 )
 
 // A sealed packet holds one frame, whose first byte is its kind.
 const (
-	frameMessages byte = iota // whole control messages; with none, a ping
-	frameShard                // a share of a message too large for one packet
-	frameProbe                // asks what a bulk message still lacks
-	frameReport               // answers shards and probes
+	frameMessages  byte = iota // whole control messages; with none, a ping
+	frameShard                 // a share of a bulk message, or of several control messages
+	frameLastShard             // the last that is sent of a bulk message, unless it needs a repair
+	frameProbe                 // asks for a report on a bulk message
 )
 
-const (
-	messageHeaderSize = 3
-	maxWholeMessage   = maxFrameSize - 1 - messageHeaderSize
-)
+const messageHeaderSize = 3
 
 func appendMessage(frame []byte, ch Channel, msg []byte) []byte {
 	frame = append(frame, byte(ch))
@@ -31,7 +29,7 @@ func cutMessage(body []byte) (ch Channel, msg, rest []byte, ok bool) {
 		return 0, nil, nil, false
 	}
 	end := messageHeaderSize + int(binary.BigEndian.Uint16(body[1:]))
-	if ch = Channel(body[0]); ch >= channelCount || end > len(body) {
+	if ch = Channel(body[0]); ch > reportChannel || end > len(body) {
 		return 0, nil, nil, false
 	}
 	return ch, body[messageHeaderSize:end], body[end:], true
@@ -39,6 +37,10 @@ func cutMessage(body []byte) (ch Channel, msg, rest []byte, ok bool) {
 
 // stamp is a time in microseconds on the sender's clock. It wraps, so only differences matter.
 type stamp uint32
+
+func (s stamp) since(earlier stamp) time.Duration {
+	return time.Duration(int32(s-earlier)) * time.Microsecond
+}
 
 // envelope describes a sharded message. Every shard repeats it, so any may arrive first.
 type envelope struct {
@@ -60,7 +62,7 @@ func (s shardID) parityRow() (row int, ok bool) {
 
 const shardHeaderSize = 16
 
-// shardHeader begins a shard frame, and is all of a probe frame, where index counts rounds of repair.
+// shardHeader begins a shard frame, and is all of a probe frame.
 type shardHeader struct {
 	kind byte
 	envelope
@@ -93,7 +95,7 @@ func parseShard(frame []byte) (h shardHeader, shard []byte, ok bool) {
 		return h, nil, len(shard) == 0
 	}
 	l := layoutOf(h.size)
-	return h, shard, h.kind == frameShard && len(shard) == l.shardSize && l.has(h.shardID)
+	return h, shard, (h.kind == frameShard || h.kind == frameLastShard) && len(shard) == l.shardSize && l.has(h.shardID)
 }
 
 // shardSet is a set of one block's data shards.
@@ -102,69 +104,3 @@ type shardSet [erasure.MaxShards / 64]uint64
 func (s *shardSet) add(i int)      { s[i/64] |= 1 << (i % 64) }
 func (s *shardSet) has(i int) bool { return s[i/64]&(1<<(i%64)) != 0 }
 func (s *shardSet) count() int     { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
-
-// gap names data shards that would complete a block.
-type gap struct {
-	block  uint8
-	shards shardSet
-}
-
-// tally is a receiver's running totals for a peer's bulk lane. They wrap.
-type tally struct {
-	sent     uint32 // the highest packet counter seen
-	received uint32
-	bytes    uint32
-	busy     uint32 // microseconds between shards of one message
-}
-
-// progress is what a report says about a message.
-type progress uint8
-
-const (
-	arriving progress = iota // nothing yet: the report is sent for its tally
-	lacking                  // the answer to a probe; with no gaps, the receiver has no room for now
-	complete
-)
-
-const (
-	reportHeaderSize = 27
-	gapSize          = 17
-	maxGaps          = (maxFrameSize - reportHeaderSize) / gapSize
-)
-
-type report struct {
-	progress progress
-	round    uint8
-	id       uint32
-	echo     stamp // of the packet that prompted the report
-	tally    tally
-	gaps     []gap
-}
-
-func (r report) append(dst []byte) []byte {
-	dst = append(dst, frameReport, byte(r.progress), r.round)
-	for _, word := range [...]uint32{r.id, uint32(r.echo), r.tally.sent, r.tally.received, r.tally.bytes, r.tally.busy} {
-		dst = binary.BigEndian.AppendUint32(dst, word)
-	}
-	for _, g := range r.gaps {
-		dst = append(dst, g.block)
-		dst = binary.BigEndian.AppendUint64(dst, g.shards[0])
-		dst = binary.BigEndian.AppendUint64(dst, g.shards[1])
-	}
-	return dst
-}
-
-func parseReport(frame []byte) (report, bool) {
-	if len(frame) < reportHeaderSize || frame[0] != frameReport || (len(frame)-reportHeaderSize)%gapSize != 0 {
-		return report{}, false
-	}
-	word := func(i int) uint32 { return binary.BigEndian.Uint32(frame[3+4*i:]) }
-	r := report{
-		progress: progress(frame[1]), round: frame[2], id: word(0), echo: stamp(word(1)),
-		tally: tally{sent: word(2), received: word(3), bytes: word(4), busy: word(5)},
-	}
-	for rest := frame[reportHeaderSize:]; len(rest) > 0; rest = rest[gapSize:] {
-		r.gaps = append(r.gaps, gap{rest[0], shardSet{binary.BigEndian.Uint64(rest[1:]), binary.BigEndian.Uint64(rest[9:])}})
-	}
-	return r, r.progress <= complete
-}

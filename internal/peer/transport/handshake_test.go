@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -130,9 +131,9 @@ func FuzzSealedFrame(f *testing.F) {
 	src := newSource(Protocol, [][]byte{make([]byte, 3000)})
 	for _, bulk := range []bool{false, true} {
 		f.Add(bulk, appendMessage([]byte{frameMessages}, Protocol, []byte("hello")))
-		f.Add(bulk, new(sharder).appendFrame(nil, src, parityShard(0, 3), 0))
+		f.Add(bulk, new(sharder).appendFrame(nil, frameShard, src, parityShard(0, 3), 0))
 		f.Add(bulk, shardHeader{kind: frameProbe, envelope: src.envelope}.append(nil))
-		f.Add(bulk, report{progress: lacking, id: 1, round: 1, gaps: []gap{{0, shardSet{5}}}}.append(nil))
+		f.Add(bulk, appendMessage([]byte{frameMessages}, reportChannel, codec.Marshal(&report{Done: []uint32{1}, Gaps: []gap{{2, 0, shardSet{5}}}})))
 	}
 	f.Fuzz(func(t *testing.T, bulk bool, frame []byte) {
 		l := controlLane
@@ -141,13 +142,7 @@ func FuzzSealedFrame(f *testing.F) {
 		}
 		b.bobGot = nil
 		b.deliver(b.sealFrame(s, l, frame))
-		for len(b.bob.deliveries) > 0 {
-			b.bob.assemblers[bulkLane].release(len((<-b.bob.deliveries).msg))
-		}
 		require.LessOrEqual(t, b.bob.assemblers[l].bytes, laneLimits[l].bytes)
-		if r, ok := parseReport(frame); ok {
-			require.Equal(t, frame, r.append(nil))
-		}
 		if h, shard, ok := parseShard(frame); ok {
 			require.Equal(t, frame, append(h.append(nil), shard...))
 		}

@@ -9,7 +9,7 @@ import (
 
 const (
 	maxShardSize = maxFrameSize - shardHeaderSize
-	shardAlign   = 64 // the coder's vector width; maxShardSize is a multiple of it
+	shardAlign   = 16 // the coder's narrowest vectors; maxShardSize is a multiple of it
 )
 
 // layout is how a message is cut into equal shards, and those into near-equal blocks.
@@ -75,8 +75,8 @@ type sharder struct {
 	data   []byte
 }
 
-func (c *sharder) appendFrame(dst []byte, s *source, id shardID, sent stamp) []byte {
-	dst = shardHeader{kind: frameShard, envelope: s.envelope, shardID: id, sent: sent}.append(dst)
+func (c *sharder) appendFrame(dst []byte, kind byte, s *source, id shardID, sent stamp) []byte {
+	dst = shardHeader{kind: kind, envelope: s.envelope, shardID: id, sent: sent}.append(dst)
 	start := len(dst)
 	dst = slices.Grow(dst, s.shardSize)[:start+s.shardSize]
 	if row, ok := id.parityRow(); ok {

@@ -10,9 +10,11 @@ const (
 
 	// A link to another region is taken to lose this much until it is measured, and never less than the floor.
 	farLossPrior, farLossFloor = 0.03, 0.005
-	lossPriorWeight            = 200  // packets
-	lossMemory                 = 4000 // packets
-	minSample                  = 32   // packets
+	// Inside a region, repairs are cheaper than parity for less loss than this.
+	nearLossFloor   = 0.003
+	lossPriorWeight = 200  // packets
+	lossMemory      = 4000 // packets
+	minSample       = 32   // packets
 
 	// Loss is congestion when it comes with a queue or a rising rate, or is too heavy to be anything else.
 	shortQueue   = 20 * time.Millisecond
@@ -29,22 +31,23 @@ const (
 // path is a sender's knowledge of the link to one peer: its round trip, its random loss, which
 // parity makes up for, and its congestion, which only a lower rate does. It reads no clock.
 type path struct {
-	far         bool
-	roundTrip   time.Duration
-	baseTrip    time.Duration // the shortest since the last cut; zero when there is none yet
-	lost, total float64       // recent packets, congestion aside
-	last        tally         // where the next sample starts
-	tallied     bool
-	delivery    float64 // bytes a second, when packets last kept coming
-	cutRate     float64
-	cutAt       time.Time
+	far       bool
+	roundTrip time.Duration
+	baseTrip  time.Duration // the shortest since the last cut; zero when there is none yet
+	scattered lossCount     // recent packets, congestion and bursts aside
+	lossPrior float64       // what the way back loses
+	last      tally         // where the next sample starts
+	tallied   bool
+	delivery  float64 // bytes a second, when packets last kept coming
+	cutRate   float64
+	cutAt     time.Time
 }
 
 func newPath(far bool) path {
 	if far {
-		return path{far: true, roundTrip: farRoundTrip, lost: farLossPrior * lossPriorWeight, total: lossPriorWeight}
+		return path{far: true, roundTrip: farRoundTrip, lossPrior: farLossPrior}
 	}
-	return path{roundTrip: nearRoundTrip, total: lossPriorWeight}
+	return path{roundTrip: nearRoundTrip}
 }
 
 // rate returns the bytes a second to send at. A path that was never congested gets the ceiling.
@@ -58,14 +61,11 @@ func (p *path) rate(now time.Time, ceiling float64) float64 {
 
 // loss returns the share of packets to expect to lose, erring high when few were counted.
 func (p *path) loss() float64 {
-	share := min((p.lost+math.Sqrt(p.lost))/p.total, heavyLoss)
-	switch {
-	case p.far:
-		return max(share, farLossFloor)
-	case p.lost < 1:
+	share := p.scattered.share(p.lossPrior)
+	if !p.far && share < nearLossFloor {
 		return 0
 	}
-	return share
+	return min(max(share+math.Sqrt(share/(p.scattered.total+lossPriorWeight)), farLossFloor), heavyLoss)
 }
 
 // observe takes a report's tally, and the round trip of the packet that prompted it.
@@ -81,21 +81,21 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 	if p.baseTrip == 0 || roundTrip < p.baseTrip {
 		p.baseTrip = roundTrip
 	}
-	if int32(t.sent-p.last.sent) < minSample {
+	if int32(t.Sent-p.last.Sent) < minSample {
 		return
 	}
-	sent, received := float64(t.sent-p.last.sent), float64(t.received-p.last.received)
-	if busy := t.busy - p.last.busy; busy > 0 && received >= minSample/4 {
-		p.delivery = float64(t.bytes-p.last.bytes) / float64(busy) * 1e6
+	sent, received := float64(t.Sent-p.last.Sent), float64(t.Received-p.last.Received)
+	if busy := t.Busy - p.last.Busy; busy > 0 && received >= minSample/4 {
+		p.delivery = float64(t.Bytes-p.last.Bytes) / float64(busy) * 1e6
 	}
+	lost, inBursts := max(sent-received, 0), float64(t.InBursts-p.last.InBursts)
 	p.last = t
-	lost := max(sent-received, 0)
 	// While the rate climbs past what a link has shown it can carry, new loss is put down to the climb.
 	climbing := now.Sub(p.cutAt) > recoveryTime/3 && p.rate(now, ceiling) < ceiling
 	if p.congested(lost, sent, roundTrip-p.baseTrip, climbing) {
 		p.cut(now, ceiling)
 	} else if !climbing {
-		p.countLoss(lost, sent)
+		p.countLoss(max(lost-inBursts, 0), max(sent-inBursts, 0))
 	}
 }
 
@@ -128,8 +128,20 @@ func (p *path) countLoss(lost, sent float64) {
 	if p.surprising(lost, sent) {
 		memory = lossPriorWeight // the link has changed
 	}
-	keep := min(memory/p.total, 1)
-	p.lost, p.total = p.lost*keep+lost, p.total*keep+sent
+	p.scattered.add(lost, sent, memory)
+}
+
+// lossCount is how many of the last few packets were lost.
+type lossCount struct{ lost, total float64 }
+
+func (c *lossCount) add(lost, sent, memory float64) {
+	keep := min(memory/c.total, 1)
+	c.lost, c.total = c.lost*keep+lost, c.total*keep+sent
+}
+
+// share leans on prior while few packets have been counted.
+func (c *lossCount) share(prior float64) float64 {
+	return (c.lost + prior*lossPriorWeight) / (c.total + lossPriorWeight)
 }
 
 // pacerBurst is how much unused time a pacer may catch up on. It covers a late timer.

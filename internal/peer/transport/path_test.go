@@ -20,13 +20,14 @@ type modelLink struct {
 
 // modelFlow is a sender that always has something to send, and its receiver.
 type modelFlow struct {
-	path    path
-	meter   meter
-	now     time.Time
-	free    time.Time // when the bottleneck's queue empties
-	counter uint64
-	reports []modelReport
-	random  *rand.Rand
+	path     path
+	meter    meter
+	now      time.Time
+	free     time.Time // when the bottleneck's queue empties
+	counter  uint64
+	reported time.Time
+	reports  []modelReport
+	random   *rand.Rand
 }
 
 type modelReport struct {
@@ -55,7 +56,7 @@ func (f *modelFlow) run(link modelLink, duration time.Duration) (sent, arrived f
 			continue
 		}
 		arrived += MaxPacketSize / duration.Seconds()
-		if f.meter.count(f.counter, shardHeader{kind: frameShard}, MaxPacketSize, f.free) {
+		if f.meter.count(f.counter, shardHeader{kind: frameShard}, MaxPacketSize, f.free); due(&f.reported, f.free, reportDelay) {
 			f.reports = append(f.reports, modelReport{f.meter.tally, f.now, f.free.Add(link.delay)})
 		}
 	}
@@ -100,17 +101,32 @@ func TestARouteThatGrowsLongerAndLossierIsNotCongestion(t *testing.T) {
 
 func TestAStallOnAQuietPathDoesNotCutItToTheLittleThatWasSent(t *testing.T) {
 	var m meter
+	var reported time.Time
 	p, now := newPath(true), time.Unix(1, 0)
 	for counter := range uint64(200) {
 		if counter%20 == 0 {
 			now = now.Add(8 * time.Millisecond)
 		}
 		now = now.Add(6 * time.Microsecond)
-		if m.count(counter, shardHeader{kind: frameShard, envelope: envelope{id: uint32(counter / 20)}}, MaxPacketSize, now) {
+		if m.count(counter, shardHeader{kind: frameShard, envelope: envelope{id: uint32(counter / 20)}}, MaxPacketSize, now); due(&reported, now, reportDelay) {
 			p.observe(m.tally, 70*time.Millisecond, now, testCeiling)
 		}
 	}
 	m.count(300, shardHeader{kind: frameProbe}, 0, now)
 	p.observe(m.tally, time.Second, now, testCeiling)
 	require.InEpsilon(t, backOff*testCeiling, p.rate(now, testCeiling), 0.1)
+}
+
+func TestABurstOfLossRaisesNoParity(t *testing.T) {
+	var m meter
+	p, now := newPath(false), time.Unix(1, 0)
+	for counter := range uint64(1000) {
+		if counter >= 300 && counter < 340 {
+			continue
+		}
+		if m.count(counter, shardHeader{kind: frameShard}, MaxPacketSize, now); counter%200 == 0 {
+			p.observe(m.tally, time.Millisecond, now, testCeiling)
+		}
+	}
+	require.Zero(t, p.loss())
 }

@@ -31,6 +31,7 @@ type peer struct {
 	inbox      *inbox       // for that epoch
 	candidates []*candidate // welcomed, and not yet heard on
 	attempt    *attempt     // our handshake in progress
+	inbound    lossCount    // of the peer's control packets
 	heard      time.Time
 	nudged     time.Time
 	complained time.Time
@@ -56,8 +57,18 @@ type session struct {
 // inbox is what has been received from one epoch of a peer, on any session.
 type inbox struct {
 	packets  [laneCount]window // guarded by peer.mu
-	meter    meter             // guarded by peer.mu
+	reporter reporter          // guarded by peer.mu
 	messages [laneCount]window // each guarded by its lane's assembler
+}
+
+// inboundLoss returns the share of the peer's control packets that are lost.
+func (p *peer) inboundLoss() float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.far {
+		return p.inbound.share(farLossPrior)
+	}
+	return p.inbound.share(0)
 }
 
 // current returns the session to send on, or nil.

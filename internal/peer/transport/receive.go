@@ -2,9 +2,10 @@ package transport
 
 import (
 	"bytes"
-	"context"
+	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/udp"
 )
@@ -17,13 +18,6 @@ type arrival struct {
 	header
 	frame []byte
 	at    time.Time
-}
-
-// delivery is a whole bulk message waiting for its handler.
-type delivery struct {
-	from    roster.RelayID
-	channel Channel
-	msg     []byte
 }
 
 func (t *Transport) receiveRuns(runs []udp.Run) {
@@ -96,87 +90,53 @@ func (p *peer) admit(a *arrival) (fresh, confirmed, restarted bool) {
 		confirmed, restarted = true, p.adopt(s)
 	}
 	a.inbox = p.inbox
-	if !a.inbox.packets[a.lane].add(a.counter) {
+	seen := &a.inbox.packets[a.lane]
+	ahead := a.counter - seen.highest // huge for a late packet
+	if !seen.add(a.counter) {
 		return false, confirmed, restarted
+	}
+	if a.lane == controlLane && ahead <= longGap {
+		p.inbound.add(float64(ahead-1), float64(ahead), lossMemory)
 	}
 	p.heard = a.at
 	return true, confirmed, restarted
 }
 
 func (t *Transport) receiveFrame(a *arrival) bool {
-	switch {
-	case a.lane == bulkLane:
-		return t.receiveBulk(a)
-	case a.frame[0] == frameMessages:
-		return t.receiveMessages(a)
-	case a.frame[0] == frameShard:
-		return t.receiveControlShard(a)
+	if a.lane == controlLane && a.frame[0] == frameMessages {
+		return t.receiveMessages(a, bytes.Clone(a.frame[1:]))
 	}
-	r, ok := parseReport(a.frame)
-	if ok {
-		t.bulk.onReport(a.peer, r, a.at)
-	}
-	return ok
-}
-
-func (t *Transport) receiveMessages(a *arrival) bool {
-	for body := a.frame[1:]; len(body) > 0; {
-		ch, msg, rest, ok := cutMessage(body)
-		if !ok {
-			return false
-		}
-		t.handle(a.peer.ID, ch, bytes.Clone(msg))
-		body = rest
-	}
-	return true
-}
-
-func (t *Transport) receiveControlShard(a *arrival) bool {
 	h, shard, ok := parseShard(a.frame)
 	if !ok {
 		return false
 	}
-	if msg, whole := t.assemblers[controlLane].add(a.inbox, h, shard, a.at); whole {
-		t.assemblers[controlLane].release(len(msg))
+	msg, progress := t.assemblers[a.lane].add(a.inbox, h, shard, a.at)
+	if a.lane == controlLane {
+		return t.receiveMessages(a, msg)
+	}
+	if t.oweReport(a, h, progress); progress == nowWhole {
 		t.handle(a.peer.ID, h.channel, msg)
 	}
 	return true
 }
 
-func (t *Transport) receiveBulk(a *arrival) bool {
-	h, shard, ok := parseShard(a.frame)
-	if !ok {
-		return false
-	}
-	a.peer.mu.Lock()
-	reportDue := a.inbox.meter.count(a.counter, h, len(a.frame)+sealOverhead, a.at)
-	r := report{id: h.id, echo: h.sent, tally: a.inbox.meter.tally}
-	a.peer.mu.Unlock()
-	if h.kind == frameProbe {
-		r.round = h.index
-		r.progress, r.gaps = t.assemblers[bulkLane].status(a.inbox, h.envelope, a.at)
-	} else if msg, whole := t.assemblers[bulkLane].add(a.inbox, h, shard, a.at); whole {
-		r.progress = complete
-		t.deliveries <- delivery{a.peer.ID, h.channel, msg} // has room for all that the assembler admits
-	}
-	if r.progress != arriving || reportDue {
-		t.counters.bulkPacketsSent.Add(1)
-		t.sendFrameNow(a.peer, a.session, r.append(nil))
+func (t *Transport) receiveMessages(a *arrival, batch []byte) bool {
+	for len(batch) > 0 {
+		ch, msg, rest, ok := cutMessage(batch)
+		if !ok {
+			return false
+		}
+		if batch = rest; ch != reportChannel {
+			t.handle(a.peer.ID, ch, slices.Clip(msg))
+			continue
+		}
+		var r report
+		if codec.Unmarshal(msg, &r) != nil {
+			return false
+		}
+		t.bulk.onReport(a.peer, &r, a.at)
 	}
 	return true
-}
-
-// deliverBulk runs the handlers of bulk messages, so that a slow one holds up no packet.
-func (t *Transport) deliverBulk(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case d := <-t.deliveries:
-			t.handle(d.from, d.channel, d.msg)
-			t.assemblers[bulkLane].release(len(d.msg))
-		}
-	}
 }
 
 func (t *Transport) handle(from roster.RelayID, ch Channel, msg []byte) {

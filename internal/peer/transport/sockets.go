@@ -19,6 +19,11 @@ const (
 // sockets is a socket for each lane, on one port. Where a port cannot be split they are the same.
 type sockets [laneCount]*net.UDPConn
 
+// packetWriter is a udp.Writer, or a test's link.
+type packetWriter interface {
+	Write(runs ...udp.Run) (refused int)
+}
+
 func openSockets(address string, log *slog.Logger) (sockets, error) {
 	control, err := udp.Listen(address)
 	if err != nil {
@@ -41,14 +46,6 @@ func openSockets(address string, log *slog.Logger) (sockets, error) {
 }
 
 func (s sockets) split() bool { return s[controlLane] != s[bulkLane] }
-
-func (s sockets) readers() []*udp.Reader {
-	readers := []*udp.Reader{udp.NewReader(s[bulkLane], 8, udp.MaxRun)}
-	if s.split() {
-		readers = append(readers, udp.NewReader(s[controlLane], 32, MaxPacketSize))
-	}
-	return readers
-}
 
 func (s sockets) close() error {
 	err := s[controlLane].Close()

@@ -4,8 +4,8 @@ import "sync/atomic"
 
 // Stats counts what a transport has done since it started. Bytes are UDP payload bytes.
 type Stats struct {
-	ControlPacketsSent   uint64 // datagrams that carried control messages or their parity
-	BulkPacketsSent      uint64 // data, parity, repairs and reports
+	ControlPacketsSent   uint64 // datagrams that carried control messages, reports or their parity
+	BulkPacketsSent      uint64 // data, parity, repairs and probes
 	BytesSent            uint64
 	CrossRegionBytesSent uint64
 	PacketsReceived      uint64

@@ -8,24 +8,30 @@ import (
 )
 
 const (
-	bulkRisk     = 0.001 // accepted chance that a message needs a round of repair
+	// The accepted chance of a repair grows with a message's size, so that a payload
+	// runs about the same risk, 0.1% for 1.5 MB, in many messages as in one.
+	riskPerShard, leastRisk = 1e-6, 5e-5
+
 	bulkPatience = 5 * time.Second
 	maxRounds    = 32
 	firstReprobe = 10 * time.Millisecond
 	lastReprobe  = 200 * time.Millisecond
 )
 
-// transfer is one bulk message on its way. It goes in rounds: shards, then probes until one is
-// answered. The first round has every data shard, and later ones what the answer asked for.
+// transfer is one bulk message on its way. It goes in rounds: the first has every data shard,
+// and later ones what a report asked for. It is probed if no report confirms it in time.
 type transfer struct {
 	*source
 	wantedBy   context.Context
 	urgency    Urgency
 	order      uint64
-	round      uint8
+	round      int
 	wanted     []gap     // blocks of this round that are not yet in shards
 	shards     []shardID // of the block being sent
 	parityUsed []int     // rows of each block
+	// The counter and the time of the last packet sent.
+	lastPacket uint32
+	lastSent   stamp
 	probeAt    time.Time
 	probeGap   time.Duration
 	advanced   time.Time // when it last got anywhere
@@ -35,9 +41,9 @@ type transfer struct {
 func (x *transfer) restart() {
 	x.wanted, x.shards, x.parityUsed = make([]gap, x.blocks), nil, make([]int, x.blocks)
 	for block := range x.wanted {
-		x.wanted[block].block = uint8(block)
+		x.wanted[block].Block = uint8(block)
 		for i := range x.shardsIn(block) {
-			x.wanted[block].shards.add(i)
+			x.wanted[block].Shards.add(i)
 		}
 	}
 	x.round++
@@ -65,20 +71,20 @@ func (x *transfer) take(dst []shardID, limit int, loss float64, now time.Time) [
 		n := min(limit-len(dst), len(x.shards))
 		dst, x.shards = append(dst, x.shards[:n]...), x.shards[n:]
 	}
-	x.advanced, x.probeAt, x.probeGap = now, now, firstReprobe
+	x.advanced, x.probeGap = now, firstReprobe
 	return dst
 }
 
 // planBlock lists the next block's wanted shards, and enough unused parity to see them through.
 func (x *transfer) planBlock(loss float64) {
 	g := x.wanted[0]
-	block := int(g.block)
+	block := int(g.Block)
 	x.wanted = x.wanted[1:]
-	parity := erasure.ParityFor(g.shards.count(), loss, bulkRisk/float64(x.blocks))
-	x.shards = make([]shardID, 0, g.shards.count()+parity)
+	parity := erasure.ParityFor(g.Shards.count(), loss, max(riskPerShard*float64(g.Shards.count()), leastRisk))
+	x.shards = make([]shardID, 0, g.Shards.count()+parity)
 	for i := range x.shardsIn(block) {
-		if g.shards.has(i) {
-			x.shards = append(x.shards, shardID{g.block, uint8(i)})
+		if g.Shards.has(i) {
+			x.shards = append(x.shards, shardID{g.Block, uint8(i)})
 		}
 	}
 	for range parity {
@@ -93,13 +99,15 @@ func (x *transfer) probed(now time.Time) {
 	x.probeAt, x.probeGap = now.Add(x.probeGap), min(4*x.probeGap, lastReprobe)
 }
 
-// repair begins the round that a report asks for, unless that was already done.
-func (x *transfer) repair(r report, now time.Time) bool {
-	if x.sending() || r.round != x.round {
+// repair begins the round that a report asks for, unless the shards may still have been on their way.
+func (x *transfer) repair(r *report, now time.Time) bool {
+	overtaken := int32(r.Tally.Sent-x.lastPacket) >= 0
+	overdue := (r.Echo + r.Held).since(x.lastSent) >= reportDelay
+	if x.sending() || !overtaken && !overdue {
 		return false
 	}
-	for _, g := range r.gaps {
-		if int(g.block) < x.blocks {
+	for _, g := range r.Gaps {
+		if g.Message == x.id && int(g.Block) < x.blocks {
 			x.wanted = append(x.wanted, g)
 		}
 	}

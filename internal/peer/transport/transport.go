@@ -42,7 +42,6 @@ type Transport struct {
 	bulk       *bulkSender
 	assemblers [laneCount]*assembler
 	greetings  chan greeting
-	deliveries chan delivery
 	counters   counters
 }
 
@@ -60,7 +59,6 @@ func Listen(config Config) (*Transport, error) {
 		born:         time.Now(),
 		assemblers:   [laneCount]*assembler{newAssembler(controlLane), newAssembler(bulkLane)},
 		greetings:    make(chan greeting, greetingBacklog),
-		deliveries:   make(chan delivery, laneLimits[bulkLane].bytes/laneLimits[bulkLane].overhead),
 	}
 	var err error
 	if t.sockets, err = openSockets(config.Listen, t.log); err != nil {
@@ -79,9 +77,8 @@ func (t *Transport) Addr() netip.AddrPort {
 	return addr.AddrPort()
 }
 
-// Handle sets a channel's handler, before Run. The message belongs to the handler. Control messages
-// are handled on the goroutines that read packets, so their handlers must be quick. Bulk messages
-// are handled one at a time on another goroutine, so calls may overlap.
+// Handle sets a channel's handler, before Run. The message belongs to the handler. Handlers run on
+// the two goroutines that read packets, one for control and one for bulk, so they must not wait.
 func (t *Transport) Handle(ch Channel, handler func(from roster.RelayID, msg []byte)) {
 	t.handlers[ch] = handler
 }
@@ -92,12 +89,13 @@ func (t *Transport) HandleRestart(handler func(roster.RelayID)) { t.onRestart = 
 // Run sends and receives until ctx ends, then closes the port and returns nil.
 func (t *Transport) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, reader := range t.sockets.readers() {
-		group.Go(func() error {
-			return reader.Each(func(runs []udp.Run) { t.Gather(func() { t.receiveRuns(runs) }) })
-		})
+	// Replies to a batch of control packets share packets. Bulk never holds them back like that.
+	gathered := func(runs []udp.Run) { t.Gather(func() { t.receiveRuns(runs) }) }
+	group.Go(func() error { return udp.NewReader(t.sockets[bulkLane], 8, udp.MaxRun).Each(t.receiveRuns) })
+	if t.sockets.split() {
+		group.Go(func() error { return udp.NewReader(t.sockets[controlLane], 32, MaxPacketSize).Each(gathered) })
 	}
-	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.answerGreetings, t.deliverBulk, t.keepWarm} {
+	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.answerGreetings, t.keepWarm} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 
@@ -137,14 +135,20 @@ func (t *Transport) SetPeers(peers []Peer) {
 // Send queues a copy of a control message. It never blocks. The message arrives once or not at
 // all, in any order. One over MaxControlSize goes as urgent bulk. One for a relay that is not a
 // peer, such as this one, is dropped.
-func (t *Transport) Send(to roster.RelayID, ch Channel, msg []byte) {
+func (t *Transport) Send(to roster.RelayID, ch Channel, msg []byte) { t.send(to, ch, msg, false) }
+
+// SendUrgent is Send for a message whose loss would cost a round trip. On a link
+// that loses packets it goes with parity, however small it is.
+func (t *Transport) SendUrgent(to roster.RelayID, ch Channel, msg []byte) { t.send(to, ch, msg, true) }
+
+func (t *Transport) send(to roster.RelayID, ch Channel, msg []byte, urgent bool) {
 	switch p := t.peer(to); {
 	case p == nil:
 		t.counters.controlDropped.Add(1)
 	case len(msg) > MaxControlSize:
 		t.SendBulk(to, ch, [][]byte{bytes.Clone(msg)}, Urgent)
 	default:
-		t.control.enqueue(p, controlMessage{ch, bytes.Clone(msg), time.Now()})
+		t.control.enqueue(p, controlMessage{appendMessage(make([]byte, 0, messageHeaderSize+len(msg)), ch, msg), urgent, time.Now()})
 	}
 }
 
@@ -163,6 +167,14 @@ func (t *Transport) SendBulkContext(ctx context.Context, to roster.RelayID, ch C
 		return
 	}
 	t.bulk.enqueue(ctx, p, src, urgency)
+}
+
+// RoundTrip returns the time to a peer and back, which is a cautious guess until bulk has gone there.
+func (t *Transport) RoundTrip(to roster.RelayID) time.Duration {
+	if p := t.peer(to); p != nil {
+		return t.bulk.pathTo(p).roundTrip
+	}
+	return 0
 }
 
 // HasPeer reports whether messages can be addressed to a relay.

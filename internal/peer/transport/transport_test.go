@@ -63,7 +63,7 @@ func sendBulk(from *transport.Transport, to roster.RelayID, msg []byte, urgency 
 
 func TestControlMessagesOfEverySizeArriveIntact(t *testing.T) {
 	n, inbox := pair(t, shaper.Link{})
-	for _, size := range []int{0, 1, 1420, 1421, 2048, transport.MaxControlSize, transport.MaxControlSize + 1} {
+	for _, size := range []int{0, 1, 1340, 1341, 2048, transport.MaxControlSize, transport.MaxControlSize + 1} {
 		msg := randomBytes(size)
 		n.Relays[0].Send(1, transport.Courier, msg)
 		require.Equal(t, msg, next(t, inbox))
@@ -88,7 +88,7 @@ func TestMessagesHeldForAHandshakeKeepTheNewestAndShareAPacket(t *testing.T) {
 
 func TestBulkMessagesArriveIntactOnceDespiteLoss(t *testing.T) {
 	n, inbox := pair(t, shaper.Link{Delay: time.Millisecond, Jitter: time.Millisecond, Loss: 0.15})
-	sizes := []int{0, 1, 1408, 1409, 128 * 1408, 128*1408 + 1, 1_500_000}
+	sizes := []int{0, 1, 1328, 1329, 128 * 1328, 128*1328 + 1, 1_500_000}
 	for _, size := range sizes {
 		msg := randomBytes(size)
 		parts := append([][]byte{nil}, slices.Collect(slices.Chunk(msg, 777))...)

@@ -9,8 +9,9 @@ import (
 // WireVersion changes whenever relays of two releases could not understand each other.
 const WireVersion = 2
 
-// MaxPacketSize is the largest UDP payload sent: 1,500 bytes less the IPv6 and UDP headers.
-const MaxPacketSize = 1452
+// MaxPacketSize is the largest UDP payload sent. It fits the usual tunnels: an MTU of
+// 1,400 bytes over IPv4, and WireGuard's 1,420 over IPv6.
+const MaxPacketSize = 1372
 
 // packetType is the first byte of a packet.
 type packetType uint8
