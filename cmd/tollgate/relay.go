@@ -22,7 +22,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	limitMemory()
-	cores.AddSpareThreads()
+	cores.Claim(setup.RelaysOnMachine())
 	return relay.Run(ctx, setup, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
 }
 

@@ -5,6 +5,7 @@ package kzg
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	ckzg "github.com/ethereum/c-kzg-4844/v2/bindings/go"
 
@@ -14,13 +15,13 @@ import (
 
 var errMismatch = errors.New("the proof does not match the blob and its commitment")
 
-var busyCores = make(chan struct{}, max(cores.Count()-1, 1))
+var busyCores = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(cores.Count()-1, 1)) })
 
 // Verify checks a piece that has its fork's length. It waits until the library is Ready.
 func Verify(fork submission.Fork, piece submission.BlobPiece) error {
 	awaitLoaded()
-	busyCores <- struct{}{}
-	defer func() { <-busyCores }()
+	busyCores() <- struct{}{}
+	defer func() { <-busyCores() }()
 
 	verify := verifyCells
 	if fork == submission.Electra {
