@@ -27,7 +27,6 @@ func (w *world) query(r *relay, q headers.Query, done func(host.Answer)) {
 		}
 		w.checkHeader(p, q, a)
 		if done != nil {
-			w.noteServed(p, a.Bid)
 			done(a)
 		}
 	}

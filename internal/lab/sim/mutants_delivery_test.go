@@ -26,7 +26,7 @@ var deliveryMutants = []mutant{
 		"	if known {", "	if known || verdict == auction.Unproven {",
 	},
 	{
-		"a rejection waits for news of a publication", Truthful, "delivery/publish.go",
+		"a rejection waits for news of a publication", Rejection, "delivery/publish.go",
 		"rejectAfter = time.Second", "rejectAfter = 0",
 	},
 	{

@@ -84,8 +84,12 @@ func (w *world) propose(slot auction.Slot) {
 	if w.chance(w.mischiefRate) {
 		does = pick(w.dice, signsTwice, signsTwice, signsTwice, playsBothSides, signsInvalid, altersHeader, inventsBlock, sendsLate)
 	}
-	signing := false
+	// Most proposers know only a few relays. The other answers are then only checked.
+	signing, asksAll := false, w.chance(0.3)
 	w.poll(everyone, w.chain.head[slot], func(r *relay, a host.Answer) {
+		if asksAll || !signing {
+			w.noteServed(r.process, a.Bid)
+		}
 		if a.Bid == nil || signing {
 			return
 		}

@@ -12,11 +12,12 @@ import (
 // What must hold of a delivery's consequences.
 const (
 	Blameless Property = "true-blame"
+	Rejection Property = "true-rejection"
 	Recorded  Property = "true-record"
 )
 
-// newsTime is how long a relay that has published a block may take to tell the others.
-const newsTime = 300 * ms
+// A relay tries a block for a second. One that is broadcast early in that second, or newsTime before its end, is known to be.
+const newsTime = 700 * ms
 
 // publish hands a block to the relay's beacon node, which here does not catch equivocations.
 func (p *process) publish(job delivery.Publish) {
@@ -32,6 +33,7 @@ func (p *process) publish(job delivery.Publish) {
 		signed.blamedBy = append(signed.blamedBy, p.relay)
 	case verdict == auction.Broadcast && !signed.broadcast:
 		signed.broadcast, signed.publisher, signed.broadcastAt = true, p, w.now
+		wait += signed.importTime / 2 // it too imports the block before it answers
 	}
 	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
 	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
@@ -42,7 +44,7 @@ func (p *process) judge(signed *block, payload *auction.Bid) auction.Verdict {
 	switch w := p.world; {
 	case p.payload(payload.Ref()) == nil || p.feed.stalled.active():
 		return auction.Unreachable
-	case signed.badPayload:
+	case signed.badPayload, signed.invalid && signed.importTime > 0 && w.chance(0.1):
 		return auction.InvalidPayload
 	case p.feed.lagging.active() && p.feed.rejects < 1 && w.chance(p.feed.rejects):
 		return pick(w.dice, auction.Rejected, auction.Rejected, auction.Unproven, auction.InvalidPayload)
@@ -69,8 +71,9 @@ func (w *world) provable(d *attempt) bool {
 }
 
 func (w *world) checkRejection(d *attempt, refusal *auction.Refusal) {
-	if refusal != nil && refusal.Code == auction.BlockRejected && d.broadcast && d.broadcastAt < w.now-newsTime && w.hearsPublisher(d) {
-		w.violate(Truthful, "%v called a block rejected that %v published %v ago", d.process, d.publisher, w.now-d.broadcastAt)
+	known := d.broadcast && d.broadcastAt < max(w.now, d.firstSentAt+time.Second)-newsTime && w.hearsPublisher(d)
+	if known && refusal != nil && refusal.Code == auction.BlockRejected {
+		w.violate(Rejection, "%v called a block rejected that %v published %v ago", d.process, d.publisher, w.now-d.broadcastAt)
 	}
 }
 

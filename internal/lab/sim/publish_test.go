@@ -19,6 +19,11 @@ func (s story) raise(b *bid, wei uint64, region roster.Region) *bid {
 	return again
 }
 
+func (s story) offersProposer(r *relay, b *bid) {
+	s.serves(r, b)
+	s.noteServed(r.process, &b.Bid)
+}
+
 func (s story) records(b *bid) {
 	s.runUntil(s.slotStart(b.Key.Slot))
 	s.delivers(s.follower(tokyo), b, deliveryLimit)
@@ -36,7 +41,7 @@ func (s story) bidEarly() *bid {
 func TestTheRecordIsTheSignedValueThoughTheServingRelayDies(t *testing.T) {
 	tell(t, func(s story) {
 		best := s.raise(s.raise(s.bidEarly(), 2000, euWest), 3000, usWest)
-		s.serves(s.follower(euNorth), best)
+		s.offersProposer(s.follower(euNorth), best)
 		s.follower(euNorth).process.killed = true
 		s.records(best)
 
@@ -51,7 +56,7 @@ func TestTheRecordIsNotAValueBidAfterTheHeaderWasServed(t *testing.T) {
 	tell(t, func(s story) {
 		first := s.bidEarly()
 		s.runFor(staleLimit)
-		s.serves(s.follower(euNorth), first)
+		s.offersProposer(s.follower(euNorth), first)
 		s.raise(first, 3000, usWest)
 		s.records(first)
 	})
@@ -60,8 +65,8 @@ func TestTheRecordIsNotAValueBidAfterTheHeaderWasServed(t *testing.T) {
 func TestABlockThatOtherNodesAreImportingIsDeliveredEverywhere(t *testing.T) {
 	tell(t, func(s story) {
 		signed := s.blockToSend()
-		signed.importTime = time.Hour
 		s.awaitDelivery(s.deliver(signed, s.follower(usEast), false))
+		signed.importTime = time.Hour
 		s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
 	})
 }
