@@ -10,8 +10,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-// registerTimeout is a backstop for a batch whose client has hung up.
-const registerTimeout = time.Minute
+const (
+	// registerPatience is how long a client is kept waiting. Its batch carries on afterwards, and
+	// if it hangs up, since one that needs longer must not start from nothing each epoch.
+	registerPatience = 10 * time.Second
+	// registerTimeout is several times what one core needs for the largest batch.
+	registerTimeout = 5 * time.Minute
+)
 
 func (a *API) registerValidators(w http.ResponseWriter, r *http.Request) error {
 	body := web.NewBody(w, r, a.registrationMemory)
@@ -23,7 +28,7 @@ func (a *API) registerValidators(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) register(body *web.Body) error {
-	if err := body.Open(maxRegistrationBytes, maxRegistrationBytes); err != nil {
+	if err := body.Open(eth.MaxRegistrations*eth.RegistrationSize, maxRegistrationBytes); err != nil {
 		return err
 	}
 	var batch []eth.Registration
@@ -34,17 +39,22 @@ func (a *API) register(body *web.Body) error {
 	if err != nil {
 		return err
 	}
-	if len(batch) > maxRegistrations {
-		return auction.Refuse(auction.TooLarge, "the batch has %d registrations, the limit is %d", len(batch), maxRegistrations)
-	}
-	turn, err := a.registering.Take(body.Context(), body.Sender, max(len(batch), maxRegistrations/maxBatchesPerSender), nil)
+	turn, err := a.registering.Take(body.Context(), body.Sender, max(len(batch), eth.MaxRegistrations/maxBatchesPerSender), nil)
 	if err != nil {
 		return err
 	}
-	defer turn.Release()
 	body.Keep()
-	// Clients give up after 3 s. A batch that needs longer must not start from nothing each epoch.
-	ctx, cancel := context.WithTimeout(body.Context(), registerTimeout)
-	defer cancel()
-	return a.backend.Register(ctx, batch)
+	outcome := make(chan error, 1)
+	go func() {
+		defer turn.Release()
+		ctx, cancel := context.WithTimeout(context.Background(), registerTimeout)
+		defer cancel()
+		outcome <- a.backend.Register(ctx, batch)
+	}()
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(registerPatience):
+		return auction.Refuse(auction.Unavailable, "still checking and saving these %d registrations: send them again in a minute to see the outcome", len(batch))
+	}
 }

@@ -36,7 +36,6 @@ type Backend interface {
 // Limits on one request, after decompression.
 const (
 	maxBlindedBlockBytes = 4 << 20
-	maxRegistrations     = 100_000
 	maxRegistrationBytes = 48 << 20
 )
 
@@ -67,7 +66,7 @@ func New(mux *web.Mux, backend Backend) *API {
 		What: "bytes of registrations being read", Total: bodyMemory, PerKey: bodyMemory * 7 / 8, Patience: web.Patience,
 	})
 	a.registrationCores = mux.Report("cores", &web.Limiter{What: "batches being decoded", Total: max(cores.Count()/2, 2), PerKey: 1, Patience: web.Patience})
-	a.registering = &web.Limiter{What: "registrations being checked", Total: math.MaxInt, PerKey: maxRegistrations, Patience: web.Patience}
+	a.registering = &web.Limiter{What: "registrations being checked", Total: math.MaxInt, PerKey: eth.MaxRegistrations, Patience: web.Patience}
 	mux.Route(http.MethodGet, "/eth/v1/builder/status", a.status)
 	mux.Route(http.MethodPost, "/eth/v1/builder/validators", a.registerValidators)
 	mux.Route(http.MethodGet, "/eth/v1/builder/header/{slot}/{parent_hash}/{pubkey}", a.getHeader)

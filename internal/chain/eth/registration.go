@@ -1,11 +1,16 @@
 package eth
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/bls"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -25,22 +30,67 @@ type Registration struct {
 	Signature Signature
 }
 
+// Limits on a list of registrations.
+const (
+	MaxRegistrations = 100_000
+	// maxRegistrationJSON leaves room for indentation and unknown fields.
+	maxRegistrationJSON = 8 << 10
+)
+
+var errTooManyRegistrations = auction.Refuse(auction.TooLarge, "the batch is over the limit of %d registrations", MaxRegistrations)
+
 // ParseRegistrations reads a list of registrations without checking signatures.
+// It stops at the first entry that is malformed or past the limit.
 func ParseRegistrations(body []byte, isSSZ bool) ([]Registration, error) {
-	var list []Registration
 	if !isSSZ {
-		if err := json.Unmarshal(body, &list); err != nil {
+		list, err := registrationsFromJSON(body)
+		if err != nil && !errors.Is(err, errTooManyRegistrations) {
 			return nil, submission.Malformed("registrations", err)
 		}
-		return list, nil
+		return list, err
 	}
-	list = make([]Registration, 0, len(body)/RegistrationSize)
+	if len(body) > MaxRegistrations*RegistrationSize {
+		return nil, errTooManyRegistrations
+	}
+	list := make([]Registration, 0, len(body)/RegistrationSize)
 	for record := range slices.Chunk(body, RegistrationSize) {
 		registration, err := ParseRegistration(record)
 		if err != nil {
 			return nil, err
 		}
 		list = append(list, registration)
+	}
+	return list, nil
+}
+
+func registrationsFromJSON(body []byte) (list []Registration, err error) {
+	// Remembering an object's names is dear, so that waits until the entry is known to be small.
+	in := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true))
+	if first, err := in.ReadToken(); err != nil || first.Kind() != '[' && first.Kind() != 'n' {
+		return nil, errors.New("not a list")
+	}
+	for in.StackDepth() > 0 {
+		if in.PeekKind() == ']' {
+			_, _ = in.ReadToken() // it has been seen
+			break
+		}
+		if len(list) == MaxRegistrations {
+			return nil, errTooManyRegistrations
+		}
+		var r Registration
+		text, err := in.ReadValue()
+		if len(text) > maxRegistrationJSON {
+			err = errors.New("too long")
+		} else if err == nil {
+			err = r.UnmarshalJSON(text)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", len(list), err)
+		}
+		list = append(list, r)
+	}
+	if _, err := in.ReadToken(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("more follows the list")
 	}
 	return list, nil
 }
