@@ -26,7 +26,7 @@ func TestDataAPIAnswersAlikeEverywhere(t *testing.T) {
 	loser := n.bid(t, usWest, parent, 100)
 	winner := n.bid(t, euNorth, parent, 200)
 	bySlot := fmt.Sprint(receivedPath, "?slot=", slot.Number)
-	require.Empty(t, n.valuesAt(t, bySlot, usEast), "the auction is still open")
+	require.Equal(t, []string{"200", "100"}, n.valuesAt(t, bySlot, usEast), "while the auction is open")
 
 	time.Sleep(settleTime)
 	n.propose(t, tokyo, parent, n.header(t, tokyo, parent))

@@ -1,8 +1,5 @@
-// Package kv runs Pebble so that a failing or corrupt disk gives errors, where
-// Pebble alone would end the process.
-//
-// A DB is for data that can be had again from peers: the registrations and the
-// ledger. The index of bids is too costly to start afresh, so it uses only the Fuse.
+// Package kv runs Pebble so that a failing or corrupt disk gives errors and then heals, where
+// Pebble alone would end the process. It is for data that can be had again from peers.
 package kv
 
 import (
@@ -19,11 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 )
 
-const (
-	formatKey = "format"
-	// damagedMark is a file that asks for the database to be emptied when it is next opened.
-	damagedMark = "DAMAGED"
-)
+const formatKey = "format"
 
 // Errors of a database that is sound.
 var (
@@ -36,13 +29,18 @@ type Config struct {
 	// Name is what the log calls it.
 	Name string
 	Dir  string
-	// Format is stored under the key "format". Open refuses a database that has another.
+	// Format, if set, is stored under the key "format". Open refuses a database that has another.
 	Format string
 	// Options tunes Pebble. Its FS, if set, replaces the operating system's files.
 	Options *pebble.Options
+	// Separable says that the keys do not depend on each other, so that a corrupt table
+	// costs only its own range. Otherwise the whole database starts afresh.
+	Separable bool
 	// Opened, if set, runs each time that the database has been opened, before any other use.
 	Opened func(*pebble.DB) error
-	Logger *slog.Logger
+	// Damaged, if set, is called after corrupt data has been given up. It must not use the database.
+	Damaged func()
+	Logger  *slog.Logger
 }
 
 // DB is a Pebble database that outlives its disk's faults. After a failed write it
@@ -50,20 +48,26 @@ type Config struct {
 type DB struct {
 	config Config
 	files  vfs.FS
+	log    *slog.Logger
 
 	mu   sync.RWMutex // held for writing only to replace db
 	db   *pebble.DB   // nil once closed, and after a failure to reopen
-	fuse *Fuse
+	lock *pebble.Lock
+	fuse *fuse
 
-	failed wait.Signal
-	stop   context.CancelFunc
-	healer sync.WaitGroup
+	failed  wait.Signal
+	corrupt chan pebble.KeyRange // the keys of a table that Pebble could not read
+	stop    context.CancelFunc
+	healer  sync.WaitGroup
 }
 
-// Open opens a database, and creates it if there is none. It empties one that is corrupt.
+// Open opens a database, and creates it if there is none. It sets aside what is corrupt.
 func Open(config Config) (*DB, error) {
-	d := &DB{config: config, files: cmp.Or(config.Options.FS, vfs.Default), failed: wait.NewSignal()}
-	if err := d.reopen(); err != nil {
+	d := &DB{
+		config: config, files: cmp.Or(config.Options.FS, vfs.Default), log: config.Logger.With("database", config.Name),
+		failed: wait.NewSignal(), corrupt: make(chan pebble.KeyRange, 1),
+	}
+	if err := d.reopen(nil); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -92,109 +96,93 @@ func (d *DB) Read(work func(*pebble.DB) error) error {
 }
 
 // Write runs work, and returns nil only if all that has been committed with pebble.Sync is on the disk.
+// The database is not reopened meanwhile.
 func (d *DB) Write(work func(*pebble.DB) error) error {
-	return d.Read(func(db *pebble.DB) error { return d.fuse.Checked(func() error { return work(db) }) })
-}
-
-func (d *DB) healLoop(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-d.failed:
-			d.heal(ctx)
-		}
-	}
-}
-
-// heal keeps a failed database for its readers until a probe succeeds, and then opens it again.
-func (d *DB) heal(ctx context.Context) {
-	cause := d.Write(func(*pebble.DB) error { return nil })
-	if cause == nil {
-		return // the signal came from an attempt to reopen it
-	}
-	d.config.Logger.Error("a write to the "+d.config.Name+" failed; refusing more until the disk works again", "error", cause)
-	for wait.For(ctx, ProbeInterval) {
-		if d.files.MkdirAll(d.config.Dir, 0o755) == nil && Probe(d.files, d.config.Dir) == nil && d.reopen() == nil {
-			d.config.Logger.Info("the " + d.config.Name + " takes writes again")
-			return
-		}
-	}
-}
-
-// reopen closes the database if it is open, and recovers it from the disk.
-func (d *DB) reopen() error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	_ = d.closeLocked() // it has failed already
-	if _, err := d.files.Stat(d.markPath()); err != nil {
-		if err := d.openLocked(); !IsCorruption(err) {
+	return d.Read(func(db *pebble.DB) error {
+		if err := d.fuse.blown(); err != nil {
 			return err
 		}
-	}
-	d.config.Logger.Warn("rebuilding a corrupt "+d.config.Name, "dir", d.config.Dir)
-	if err := d.files.RemoveAll(d.config.Dir); err != nil {
-		return err
-	}
-	return d.openLocked()
+		return cmp.Or(work(db), d.fuse.blown())
+	})
 }
 
-func (d *DB) openLocked() error {
-	fuse := &Fuse{FS: d.files, OnBlown: d.failed.Raise}
-	options := d.config.Options.Clone()
-	options.FS, options.Logger = fuse, Logger{Log: d.config.Logger, ErrorsAt: slog.LevelError}
-	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { d.noteCorruption(fuse) }}
-	db, err := pebble.Open(d.config.Dir, options)
-	if err == nil {
-		err = d.checkFormat(db)
+// Failure returns the reason why writes are refused, if they are.
+func (d *DB) Failure() error { return d.Write(func(*pebble.DB) error { return nil }) }
+
+// Fail refuses writes until the disk works again, as after a failed write of the database's own.
+// It is for files that are kept beside the database, and may be called only by the work of a Write.
+func (d *DB) Fail(cause error) { d.fuse.blow(cause) }
+
+// Commit applies the changes that fill makes to a batch, all or none.
+func Commit(db *pebble.DB, durability *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	if err := fill(batch); err != nil || batch.Empty() {
+		return err
 	}
-	if err == nil && d.config.Opened != nil {
-		err = d.config.Opened(db)
+	return batch.Commit(durability)
+}
+
+// Get returns a copy of a key's value, or nil if there is none.
+func Get(db *pebble.DB, key []byte) ([]byte, error) {
+	value, held, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	// Once the fuse has blown, what looks like corruption is only a discarded write.
-	if err = cmp.Or(fuse.Blown(), err); err != nil {
-		if db != nil {
-			_ = db.Close() // the first error says more
+	defer held.Close()
+	return append([]byte{}, value...), nil
+}
+
+// Order is the direction of a Scan.
+type Order bool
+
+// The orders of keys.
+const (
+	Ascending  Order = false
+	Descending Order = true
+)
+
+// Stop ends a Scan early, and is no error of the Scan's.
+var Stop = errors.New("stop") //nolint:errname,staticcheck // a signal, like fs.SkipAll
+
+// Scan visits the keys from lower up to but not including upper. The bytes last only for the visit.
+func Scan(db *pebble.DB, lower, upper []byte, order Order, visit func(key, value []byte) error) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	first, next := it.First, it.Next
+	if order == Descending {
+		first, next = it.Last, it.Prev
+	}
+	for ok := first(); ok && err == nil; ok = next() {
+		var value []byte
+		if value, err = it.ValueAndErr(); err == nil {
+			err = visit(it.Key(), value)
 		}
-		return err
 	}
-	d.db, d.fuse = db, fuse
-	return nil
-}
-
-func (d *DB) closeLocked() error {
-	db := d.db
-	if d.db = nil; db == nil {
-		return nil
+	if errors.Is(err, Stop) {
+		err = nil
 	}
-	return db.Close()
+	return errors.Join(err, it.Close())
 }
 
 func (d *DB) checkFormat(db *pebble.DB) error {
-	format, held, err := db.Get([]byte(formatKey))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return db.Set([]byte(formatKey), []byte(d.config.Format), pebble.Sync)
-	} else if err != nil {
+	format, err := Get(db, []byte(formatKey))
+	switch {
+	case err != nil || string(format) == d.config.Format:
 		return err
+	case format == nil:
+		return db.Set([]byte(formatKey), []byte(d.config.Format), pebble.Sync)
 	}
-	defer held.Close()
-	if string(format) != d.config.Format {
-		return fmt.Errorf("the folder is in format %s, but this version of Tollgate reads format %s: upgrade, or remove the folder to refill it from peers", format, d.config.Format)
-	}
-	return nil
+	return fmt.Errorf("the folder is in format %s, but this version of Tollgate reads format %s: upgrade, or remove the folder to refill it from peers", format, d.config.Format)
 }
 
-func (d *DB) markPath() string { return d.files.PathJoin(d.config.Dir, damagedMark) }
+// pebbleLog takes in Pebble's lines. Behind a fuse, only its broken invariants are fatal.
+type pebbleLog struct{ *slog.Logger }
 
-func (d *DB) noteCorruption(fuse *Fuse) {
-	if fuse.Blown() != nil {
-		return // the table's writes were discarded, and reopening forgets it
-	}
-	mark, err := d.files.Create(d.markPath(), vfs.WriteCategoryUnspecified)
-	d.config.Logger.Error("the "+d.config.Name+" is corrupt: restart this relay to rebuild it", "marked", err == nil && mark.Close() == nil)
-}
-
-// IsCorruption reports whether Pebble blames an error on the contents of its files.
-func IsCorruption(err error) bool {
-	return errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
-}
+func (l pebbleLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.Warn(fmt.Sprintf(format, args...)) }
+func (pebbleLog) Fatalf(format string, args ...any)   { panic(fmt.Sprintf(format, args...)) }

@@ -145,11 +145,13 @@ func (d *Devnet) rollBack(relays group) (Heal, error) {
 // damagePayloads changes a byte in the middle of every pack, and tears off its end.
 func damagePayloads(dataDir string) error {
 	packs, err := filepath.Glob(filepath.Join(dataDir, "bids", "packs", "*", "*.pack"))
+	open, _ := filepath.Glob(filepath.Join(dataDir, "bids", "open", "*.pack")) // fails only as the first does
+	packs = append(packs, open...)
 	for _, pack := range packs {
 		data, readErr := os.ReadFile(pack)
 		if err = errors.Join(err, readErr); len(data) > 0 {
 			data[len(data)/2] ^= 1
-			err = errors.Join(err, os.WriteFile(pack, data[:len(data)-1], 0o600))
+			err = errors.Join(err, os.WriteFile(pack, data[:max(len(data)-4097, 0)], 0o600)) // more than its padding
 		}
 	}
 	return err

@@ -121,8 +121,6 @@ func TestADiskThatFailsAtAnyWriteGivesErrorsAndRecovers(t *testing.T) {
 			}
 			assert.False(t, s.Writable())
 			require.Error(t, s.Put(refused.Bid, refused.Payload, noon))
-			require.Error(t, s.SetHighestSlot(7))
-			assert.Zero(t, s.HighestSlot())
 
 			disk.armed.Store(false)
 			eventually(t, s.Writable)
@@ -144,7 +142,7 @@ func TestAFailureWhileDeletingCostsNoKeptBid(t *testing.T) {
 			err := s.DeleteBefore(8)
 			disk.armed.Store(false)
 			assert.Equal(t, err == nil, s.KeepsFrom() == 8)
-			eventually(t, func() bool { return s.SetHighestSlot(9) == nil && s.DeleteBefore(8) == nil })
+			eventually(t, func() bool { return s.Writable() && s.DeleteBefore(8) == nil })
 			requireHeld(t, s, kept)
 			requireSound(t, s)
 			assert.Empty(t, s.Damaged())

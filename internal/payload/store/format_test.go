@@ -32,11 +32,11 @@ func FuzzParseEntry(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, value []byte) {
-		e, err := parseEntry(value)
+		e, err := parseEntry(bidPrefix, value)
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
 		}
-		require.LessOrEqual(t, e.Place.End-e.Place.Manifest, uint32(payload.MaxBytes+maxManifestSize))
+		require.LessOrEqual(t, e.Place.End-e.Place.Manifest, uint32(maxPlaceSize))
 	})
 }

@@ -5,15 +5,9 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	"github.com/tollgate-relay/tollgate/internal/base/kv"
 )
 
-const (
-	day = 24 * time.Hour
-	// entryOverhead is about what an index entry takes besides the bid's header.
-	entryOverhead = 400
-)
+const day = 24 * time.Hour
 
 // Space says how full the disk is.
 type Space struct {
@@ -32,7 +26,7 @@ const Forever = time.Duration(math.MaxInt64)
 // Space estimates how long the disk will last.
 func (s *Store) Space() Space {
 	space := Space{BytesPerDay: s.growth.perDay(), Lasts: Forever}
-	usage, err := s.fs.GetDiskUsage(s.dir)
+	usage, err := s.files.GetDiskUsage(s.files.dir)
 	if err != nil {
 		return space
 	}
@@ -49,60 +43,22 @@ func (s *Store) Space() Space {
 func (s *Store) Writable() bool { return s.refusal() == nil }
 
 func (s *Store) refusal() error {
-	if cause := s.failure.Load(); cause != nil {
-		return fmt.Errorf("the disk is failing: %w", *cause)
+	if cause := s.index.Failure(); cause != nil {
+		return fmt.Errorf("the disk is failing: %w", cause)
 	}
-	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil && usage.AvailBytes <= s.reserve {
+	if usage, err := s.files.GetDiskUsage(s.files.dir); err == nil && usage.AvailBytes <= s.reserve {
 		return ErrFull
 	}
 	return nil
 }
 
-// watch passes on the result of a write. After a failure, Put refuses until the disk works again.
-func (s *Store) watch(err error) error {
-	if err != nil && s.failure.CompareAndSwap(nil, &err) {
-		s.log.Error("a write failed; refusing bids until the disk works again", "error", err)
-		s.failed.Raise()
+// failOn passes on the result of a write to a pack, from within a write to the index. After a
+// failure nothing says which bytes reached the disk, so both wait for it to work, and are then recovered.
+func (s *Store) failOn(err error) error {
+	if err != nil {
+		s.index.Fail(err)
 	}
 	return err
-}
-
-func (s *Store) healLoop() {
-	for {
-		select {
-		case <-s.closing:
-			return
-		case keys := <-s.index.corrupt:
-			if s.watch(s.index.dropCorrupt(keys)) == nil {
-				s.restoreHighestSlot()
-			}
-		case <-s.failed:
-			s.awaitDisk()
-		}
-	}
-}
-
-// restoreHighestSlot writes the highest slot again, in case it was dropped with a corrupt table.
-func (s *Store) restoreHighestSlot() {
-	s.raising.Lock()
-	defer s.raising.Unlock()
-	_ = s.watch(s.index.setHighestSlot(s.HighestSlot()))
-}
-
-func (s *Store) awaitDisk() {
-	for {
-		select {
-		case <-s.closing:
-			return
-		case <-time.After(kv.ProbeInterval):
-		}
-		// The failed index still serves reads, so it is kept until a probe succeeds.
-		if kv.Probe(s.fs, s.dir) == nil && (s.index.failure() == nil || s.index.reopen() == nil) {
-			s.failure.Store(nil)
-			s.log.Info("the disk works again")
-			return
-		}
-	}
 }
 
 // growth averages the rate of writing over the last day or two.

@@ -4,10 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"log/slog"
-	"sync"
+	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
@@ -15,149 +16,171 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// index maps bids to their places in the packs.
-type index struct {
-	fs      vfs.FS
-	dir     string
-	log     *slog.Logger
-	damaged func()
-	// corrupt carries the keys of a table that Pebble could not read.
-	corrupt chan pebble.KeyRange
+// The index holds:
+//
+//	'b' slot block-hash id    a valid bid's entry
+//	'o' pack                  an open pack's slot, and how much of it is in the index
+//	's' slot block-hash id    a staged bid's entry, which stays beside the valid one
+//
+// Bids sort by slot and all else sorts after them, so new tables overlap only the newest old ones.
+const (
+	bidPrefix      = 'b'
+	progressPrefix = 'o'
+	stagedPrefix   = 's'
+	bidKeySize     = 1 + 8 + 32 + 32
+)
 
-	mu   sync.RWMutex // held for writing only to replace db
-	db   *pebble.DB
-	fuse *kv.Fuse
-	lock *pebble.Lock
-}
-
-func newIndex(files vfs.FS, dir string, log *slog.Logger, damaged func()) *index {
-	return &index{fs: files, dir: dir, log: log, damaged: damaged, corrupt: make(chan pebble.KeyRange, 1)}
-}
-
-func (x *index) use(action func(*pebble.DB) error) error {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if x.db == nil {
-		return ErrClosed
+func indexOptions(files vfs.FS) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 files,
+		FormatMajorVersion: pebble.FormatValueSeparation, // pinned: part of the store's format
+		CacheSize:          12 << 20,                     // memtables are charged to it too
+		MemTableSize:       2 << 20,
+		MaxOpenFiles:       128,
+		// Start-up replays the manifest, so it is kept short.
+		MaxManifestFileSize: 1 << 20,
+		DisableTableStats:   true,
 	}
-	return action(x.db)
+	options.Experimental.FileCacheShards = 1
+	// Entries are mostly hashes and signatures.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[0].BlockSize = 16 << 10
+	options.TargetFileSizes[0] = 16 << 20
+	return options
 }
 
-// change returns nil only if all that action wrote reached the disk.
-func (x *index) change(action func(*pebble.DB) error) error {
-	return x.use(func(db *pebble.DB) error { return x.fuse.Checked(func() error { return action(db) }) })
-}
-
-func (x *index) commit(fill func(*pebble.Batch) error) error {
-	return x.change(func(db *pebble.DB) error {
-		batch := db.NewBatch()
-		defer batch.Close()
-		if err := fill(batch); err != nil {
-			return err
-		}
-		return batch.Commit(pebble.Sync)
-	})
-}
-
-func (x *index) add(entries []*entry) error {
-	return x.commit(func(batch *pebble.Batch) error {
-		for _, e := range entries {
-			value, err := cbor.Marshal(e)
-			if err != nil {
-				return err
-			}
-			if err := batch.Set(bidKey(e.Bid.Ref()), value, nil); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (x *index) delete(ref auction.Ref) error {
-	return x.commit(func(batch *pebble.Batch) error { return batch.Delete(bidKey(ref), nil) })
-}
-
-func (x *index) deleteBefore(slot auction.Slot) error {
-	return x.excise(pebble.KeyRange{Start: slotPrefix(0), End: slotPrefix(slot)})
-}
-
-// excise drops whole tables at once, where a range tombstone would have to be compacted through them.
-func (x *index) excise(keys pebble.KeyRange) error {
-	return x.change(func(db *pebble.DB) error { return db.Excise(context.Background(), keys) })
-}
-
-func (x *index) setHighestSlot(slot auction.Slot) error {
-	return x.commit(func(batch *pebble.Batch) error {
-		return batch.Set([]byte(highestSlotKey), binary.BigEndian.AppendUint64(nil, uint64(slot)), nil)
-	})
-}
-
-func (x *index) highestSlot() (slot auction.Slot, err error) {
-	err = x.read([]byte(highestSlotKey), func(value []byte) error {
-		_, err := binary.Decode(value, binary.BigEndian, &slot)
-		return err
-	})
-	if errors.Is(err, ErrNotFound) {
-		return 0, nil
+// keyOf builds a key, or the start that many keys share.
+func keyOf(prefix byte, slot auction.Slot, hashes ...auction.Hash) []byte {
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, bidKeySize), prefix), uint64(slot))
+	for i := range hashes {
+		key = append(key, hashes[i][:]...)
 	}
-	return slot, err
+	return key
 }
 
-func (x *index) get(ref auction.Ref) (e *entry, err error) {
-	err = x.read(bidKey(ref), func(value []byte) (err error) {
-		e, err = parseEntry(value)
+func bidKey(ref auction.Ref) []byte { return keyOf(bidPrefix, ref.Slot, ref.BlockHash, ref.ID) }
+
+func stagedKey(ref auction.Ref) []byte { return keyOf(stagedPrefix, ref.Slot, ref.BlockHash, ref.ID) }
+
+func parseBidKey(key []byte) (ref auction.Ref, ok bool) {
+	if len(key) != bidKeySize {
+		return ref, false
+	}
+	ref.Slot = auction.Slot(binary.BigEndian.Uint64(key[1:]))
+	ref.BlockHash, ref.ID = auction.Hash(key[9:41]), auction.Hash(key[41:])
+	return ref, true
+}
+
+// afterPrefix returns a key above all keys that start with prefix, and below all later ones.
+func afterPrefix(prefix []byte) []byte {
+	return slices.Concat(prefix, slices.Repeat([]byte{0xff}, bidKeySize+1-len(prefix)))
+}
+
+// entry is what the index knows of a bid.
+type entry struct {
+	_          struct{} `cbor:",toarray"`
+	Bid        auction.Bid
+	ReceivedAt int64 // Unix nanoseconds
+	Place      place
+
+	staged bool
+}
+
+// place locates what one bid appended to a pack, which ends with its new pieces and its manifest.
+type place struct {
+	_        struct{} `cbor:",toarray"`
+	Pack     uint64
+	Start    uint32
+	Manifest uint32
+	End      uint32
+	Checksum uint32 // CRC-32C of the bytes from Start to End
+}
+
+func (e *entry) key() []byte {
+	if e.staged {
+		return stagedKey(e.Bid.Ref())
+	}
+	return bidKey(e.Bid.Ref())
+}
+
+func (e *entry) value() []byte {
+	encoded, _ := cbor.Marshal(e) // numbers and bytes always encode
+	return encoded
+}
+
+func parseEntry(prefix byte, value []byte) (*entry, error) {
+	e := &entry{staged: prefix == stagedPrefix}
+	if err := cbor.Unmarshal(value, e); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if p := e.Place; p.Start > p.Manifest || p.Manifest > p.End || p.End-p.Start > maxPlaceSize {
+		return nil, fmt.Errorf("%w: impossible place in its pack", ErrCorrupt)
+	}
+	return e, nil
+}
+
+func getEntry(db *pebble.DB, key []byte) (*entry, error) {
+	value, err := kv.Get(db, key)
+	if err != nil {
+		return nil, err
+	} else if value == nil {
+		return nil, ErrNotFound
+	}
+	return parseEntry(key[0], value)
+}
+
+// findEntry returns a bid's valid entry, or else its staged one.
+func findEntry(db *pebble.DB, ref auction.Ref) (*entry, error) {
+	if e, err := getEntry(db, bidKey(ref)); !errors.Is(err, ErrNotFound) {
+		return e, err
+	}
+	return getEntry(db, stagedKey(ref))
+}
+
+func (s *Store) entry(key []byte) (e *entry, err error) {
+	err = s.index.Read(func(db *pebble.DB) error {
+		e, err = getEntry(db, key)
 		return err
 	})
 	return e, err
 }
 
-func (x *index) read(key []byte, parse func(value []byte) error) error {
-	return x.use(func(db *pebble.DB) error {
-		value, held, err := db.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			return ErrNotFound
-		} else if err != nil {
-			return err
-		}
-		defer held.Close()
-		return parse(value)
-	})
-}
-
-// list returns the entries whose keys start with prefix.
-func (x *index) list(prefix []byte) (entries []*entry, err error) {
-	err = x.iterate(prefix, afterPrefix(prefix), func(it *pebble.Iterator) error {
-		for ok := it.First(); ok; ok = it.Next() {
-			e, err := parseEntry(it.Value())
-			if err != nil {
+// entries returns those whose keys start with each prefix in turn.
+func (s *Store) entries(prefixes ...[]byte) (entries []*entry, err error) {
+	err = s.index.Read(func(db *pebble.DB) (err error) {
+		for _, prefix := range prefixes {
+			err = errors.Join(err, kv.Scan(db, prefix, afterPrefix(prefix), kv.Ascending, func(key, value []byte) error {
+				e, err := parseEntry(key[0], value)
+				if err == nil {
+					entries = append(entries, e)
+				}
 				return err
-			}
-			entries = append(entries, e)
+			}))
 		}
-		return nil
+		return err
 	})
 	return entries, err
 }
 
-// descend visits the bids of a range of slots, from the last, until visit returns false.
-func (x *index) descend(first, last auction.Slot, visit func(auction.Ref) bool) error {
-	return x.iterate(slotPrefix(first), afterPrefix(slotPrefix(last)), func(it *pebble.Iterator) error {
-		for ok := it.Last(); ok; ok = it.Prev() {
-			if ref, isBid := parseBidKey(it.Key()); isBid && !visit(ref) {
-				break
-			}
-		}
-		return nil
-	})
+func progressKey(pack uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{progressPrefix}, pack)
 }
 
-func (x *index) iterate(lower, upper []byte, walk func(*pebble.Iterator) error) error {
-	return x.use(func(db *pebble.DB) error {
-		it, err := db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-		if err != nil {
-			return err
-		}
-		return errors.Join(walk(it), it.Close())
-	})
+func writeProgress(batch *pebble.Batch, p *pack) error {
+	return batch.Set(progressKey(p.id), binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(p.slot)), p.size), nil)
+}
+
+// readProgress leaves a pack of which the index cannot tell to be replayed from its start.
+func readProgress(db *pebble.DB, p *pack) {
+	if value, _ := kv.Get(db, progressKey(p.id)); len(value) == 8+4 {
+		p.slot, p.size = auction.Slot(binary.BigEndian.Uint64(value)), binary.BigEndian.Uint32(value[8:])
+	}
+}
+
+// deleteEntriesBefore drops whole tables at once, where a range tombstone would have to be compacted through them.
+func deleteEntriesBefore(db *pebble.DB, slot auction.Slot) error {
+	return errors.Join(
+		db.DeleteRange(keyOf(stagedPrefix, 0), keyOf(stagedPrefix, slot), pebble.Sync),
+		db.Excise(context.Background(), pebble.KeyRange{Start: keyOf(bidPrefix, 0), End: keyOf(bidPrefix, slot)}),
+	)
 }

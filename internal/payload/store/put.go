@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -17,21 +19,34 @@ const (
 	slowCommit = 250 * time.Millisecond
 )
 
-// put is one call of Put that waits for the writer.
+// put is one bid that waits to be written.
 type put struct {
-	entry   entry
-	payload payload.Payload
-	done    chan error
+	entry    entry
+	payload  payload.Payload
+	conflict bool
+	done     chan error
 }
 
-// Put stores a bid, and returns nil only once it and all its pieces are synced.
-// Storing a bid again changes nothing. The caller vouches for the pieces' names.
+// Put stores a valid bid, and returns nil only once it and all its pieces are synced. Storing
+// it again changes nothing. The caller vouches for the pieces' names.
 func (s *Store) Put(bid *auction.Bid, p payload.Payload, receivedAt time.Time) error {
+	return s.put(entry{Bid: *bid, ReceivedAt: receivedAt.UnixNano()}, p)
+}
+
+// Stage is Put for a bid that may yet prove invalid. Only Get, Pieces and FindWithStaged see it, so it is not
+// listed, read back or repaired. Put makes it an ordinary bid, with one sync that writes no piece again.
+func (s *Store) Stage(bid *auction.Bid, p payload.Payload, receivedAt time.Time) error {
+	return s.put(entry{Bid: *bid, ReceivedAt: receivedAt.UnixNano(), staged: true}, p)
+}
+
+// put commits in groups: all that arrive during one sync share the next. Whoever finds no writer
+// becomes it, as handing a bid to another goroutine and back would cost two waits for a core.
+func (s *Store) put(e entry, p payload.Payload) error {
 	size := p.Size()
-	if len(p) > payload.MaxPieces || size > payload.MaxBytes {
-		return errors.New("the payload is over the size limit")
+	if len(p) > payload.MaxPieces || size > payload.MaxBytes || len(e.Bid.Header) > maxEntrySize/2 {
+		return errors.New("the bid is over the size limit")
 	}
-	if p.Root() != bid.Root {
+	if p.Root() != e.Bid.Root {
 		return errors.New("the payload does not belong to the bid")
 	}
 	if err := s.refusal(); err != nil {
@@ -41,82 +56,80 @@ func (s *Store) Put(bid *auction.Bid, p payload.Payload, receivedAt time.Time) e
 		return ErrBusy
 	}
 	defer s.waitingBytes.Release(int64(size))
-	request := &put{entry{Bid: *bid, ReceivedAt: receivedAt.UnixNano()}, p, make(chan error, 1)}
+	request := &put{entry: e, payload: p, done: make(chan error, 1)}
 	select {
-	case s.puts <- request:
+	case s.waiting <- request:
 	default:
 		return ErrBusy
 	}
 	select {
 	case err := <-request.done:
 		return err
-	case <-s.closing:
-		return ErrClosed
+	case s.writer <- struct{}{}:
 	}
+	if len(request.done) == 0 {
+		s.commitWaiting()
+	}
+	<-s.writer
+	return <-request.done
 }
 
-// writeLoop commits puts in groups: all that arrive during one group's syncs
-// share the next one's. With a single writer, a piece that a put finds in a
-// pack was either synced by an earlier group or will be by its own.
-func (s *Store) writeLoop() {
-	for {
-		select {
-		case <-s.closing:
-			return
-		case first := <-s.puts:
-			group := []*put{first}
-			for range len(s.puts) {
-				group = append(group, <-s.puts)
-			}
-			start := time.Now()
-			s.commit(group)
-			if took := time.Since(start); took > slowCommit {
-				s.log.Warn("the disk is slow", "took", took.Round(time.Millisecond).String(), "bids", len(group))
-			}
-		}
+func (s *Store) commitWaiting() {
+	var group []*put
+	for range len(s.waiting) {
+		group = append(group, <-s.waiting)
 	}
-}
-
-func (s *Store) commit(group []*put) {
-	var fresh, accepted []*put
-	roots := map[auction.Ref]auction.Hash{}
+	start := time.Now()
+	err := s.index.Write(func(db *pebble.DB) error { return s.failOn(s.commit(db, group)) })
+	if took := time.Since(start); took > slowCommit {
+		s.logger.Warn("the disk is slow", "took", took.Round(time.Millisecond).String(), "bids", len(group))
+	}
 	for _, p := range group {
-		bid := &p.entry.Bid
-		root, held := roots[bid.Ref()]
-		if !held {
-			if e, err := s.index.get(bid.Ref()); err == nil {
-				root = e.Bid.Root
-			} else {
-				root, fresh = bid.Root, append(fresh, p)
-			}
-			roots[bid.Ref()] = root
-		}
-		if root == bid.Root {
-			accepted = append(accepted, p)
-		} else {
+		if p.conflict {
 			p.done <- ErrConflict
+		} else {
+			p.done <- err
 		}
 	}
-	err := s.watch(s.write(fresh))
-	for _, p := range accepted {
-		p.done <- err
-	}
+	s.written.Raise()
 }
 
-func (s *Store) write(puts []*put) error {
-	// A failed index shows entries that were never synced, so even a repeat must check.
-	if err := s.index.failure(); err != nil || len(puts) == 0 {
+// commit syncs the group's records, and only then enters them in the index. That needs no sync of its own.
+func (s *Store) commit(db *pebble.DB, group []*put) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	for slot, puts := range unrecorded(db, group) {
+		p, written, err := s.log.append(slot, puts, func(e *entry, value []byte) {
+			_ = batch.Set(e.key(), value, nil) // only an indexed batch can fail
+		})
+		if err != nil {
+			return fmt.Errorf("write payloads: %w", err)
+		}
+		s.growth.add(written)
+		_ = writeProgress(batch, p) // likewise
+	}
+	s.growth.add(batch.Len())
+	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	written, err := s.packs.write(puts)
-	if err != nil {
-		return fmt.Errorf("write payloads: %w", err)
+	s.log.trim(0)
+	return nil
+}
+
+// unrecorded returns the puts that need a record, and marks the conflicts. An entry that cannot be read counts as absent.
+func unrecorded(db *pebble.DB, group []*put) map[auction.Slot][]*put {
+	bySlot, added := map[auction.Slot][]*put{}, map[auction.Ref]*entry{}
+	for _, p := range group {
+		ref := p.entry.Bid.Ref()
+		held := added[ref]
+		if held == nil {
+			held, _ = findEntry(db, ref)
+		}
+		if held != nil && held.Bid.Root != p.entry.Bid.Root {
+			p.conflict = true
+		} else if held == nil || held.staged && !p.entry.staged {
+			added[ref], bySlot[ref.Slot] = &p.entry, append(bySlot[ref.Slot], p)
+		}
 	}
-	entries := make([]*entry, len(puts))
-	for i, p := range puts {
-		entries[i] = &p.entry
-		written += entryOverhead + len(p.entry.Bid.Header)
-	}
-	s.growth.add(written)
-	return s.index.add(entries)
+	return bySlot
 }

@@ -3,8 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -17,76 +21,72 @@ type Record struct {
 
 func (e *entry) record() Record { return Record{&e.Bid, time.Unix(0, e.ReceivedAt)} }
 
-// Get reads a bid and verifies its payload. It drops one that is corrupt.
+// Get reads a bid, valid or staged, and verifies its payload. It drops one that is corrupt.
 func (s *Store) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
-	e, err := s.index.get(ref)
+	var e *entry
+	err := s.index.Read(func(db *pebble.DB) (err error) {
+		e, err = findEntry(db, ref)
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	p, err := s.readPayload(e)
-	if errors.Is(err, ErrCorrupt) {
-		s.drop(e, err)
-	}
+	p, err := s.payloadOf(e)
 	if err != nil {
 		return nil, nil, err
 	}
 	return &e.Bid, p, nil
 }
 
-func (s *Store) readPayload(e *entry) (payload.Payload, error) {
-	slot, at := e.Bid.Key.Slot, e.Place
-	manifest, err := s.packs.read(slot, at.Pack, extent{at.Manifest, at.End - at.Manifest})
-	if err != nil {
-		return nil, err
-	}
-	extents, ok := parseManifest(manifest[0])
-	if !ok {
-		return nil, fmt.Errorf("%w: its manifest does not parse", ErrCorrupt)
-	}
-	p, err := s.readPieces(slot, at.Pack, extents)
-	if err == nil && p.Root() != e.Bid.Root {
-		return nil, fmt.Errorf("%w: its pieces do not match its root", ErrCorrupt)
+func (s *Store) payloadOf(e *entry) (p payload.Payload, err error) {
+	err = s.files.reading(e.Bid.Key.Slot, e.Place.Pack, func(pack reader) error {
+		manifest, err := pack.read(extent{e.Place.Manifest, e.Place.End - e.Place.Manifest})
+		if err != nil {
+			return err
+		}
+		extents, ok := parseManifest(manifest)
+		if !ok {
+			return fmt.Errorf("%w: its manifest does not parse", ErrCorrupt)
+		}
+		if p, err = pack.pieces(extents); err == nil && p.Root() != e.Bid.Root {
+			return fmt.Errorf("%w: its pieces do not match its root", ErrCorrupt)
+		}
+		return err
+	})
+	if errors.Is(err, ErrCorrupt) {
+		s.drop(e, err)
 	}
 	return p, err
 }
 
-// readPieces names each piece by the bytes that it read.
-func (s *Store) readPieces(slot auction.Slot, pack uint64, extents []extent) (payload.Payload, error) {
-	parts, err := s.packs.read(slot, pack, extents...)
-	pieces := make(payload.Payload, len(parts))
-	for i, data := range parts {
-		pieces[i] = payload.NewPiece(data)
-	}
-	return pieces, err
-}
-
 // drop forgets a corrupt bid, so that repair sees it as missing.
 func (s *Store) drop(e *entry, cause error) {
-	ref := e.Bid.Ref()
-	s.packs.retire(func(p *pack) bool { return p.id == e.Place.Pack })
-	if now, err := s.index.get(ref); err != nil || now.Place != e.Place {
+	s.log.spoil(e.Place.Pack)
+	if now, err := s.entry(e.key()); err != nil || now.Place != e.Place {
 		return // deleted or replaced while it was being read
 	}
-	s.log.Error("dropping a corrupt bid", "slot", ref.Slot, "block_hash", ref.BlockHash, "error", cause)
-	if s.watch(s.index.delete(ref)) == nil {
+	s.logger.Error("dropping a corrupt bid", "slot", e.Bid.Key.Slot, "block_hash", e.Bid.Rank.BlockHash, "error", cause)
+	if s.index.Write(func(db *pebble.DB) error { return db.Delete(e.key(), pebble.NoSync) }) == nil {
+		s.written.Raise()
 		s.damaged.Raise()
 	}
 }
 
 // Pieces returns those of the named pieces that it can find at no cost: the
 // ones lately written for the slot. Each is named by the bytes that were read.
-func (s *Store) Pieces(slot auction.Slot, names []auction.Hash) []payload.Piece {
-	pack, extents := s.packs.locate(slot, names)
-	if len(extents) == 0 {
-		return nil
+func (s *Store) Pieces(slot auction.Slot, names []auction.Hash) (pieces []payload.Piece) {
+	if id, extents := s.log.locate(slot, names); len(extents) > 0 {
+		_ = s.files.reading(slot, id, func(pack reader) (err error) { // unreadable is as good as absent
+			pieces, err = pack.pieces(extents)
+			return err
+		})
 	}
-	pieces, _ := s.readPieces(slot, pack, extents) // unreadable is as good as absent
 	return pieces
 }
 
 // Record looks a bid up without reading its payload.
 func (s *Store) Record(ref auction.Ref) (Record, error) {
-	e, err := s.index.get(ref)
+	e, err := s.entry(bidKey(ref))
 	if err != nil {
 		return Record{}, err
 	}
@@ -94,17 +94,28 @@ func (s *Store) Record(ref auction.Ref) (Record, error) {
 }
 
 // Find returns the bids for a block, without reading their payloads.
-func (s *Store) Find(slot auction.Slot, blockHash auction.Hash) (bids []*auction.Bid, err error) {
-	entries, err := s.index.list(blockPrefix(slot, blockHash))
+func (s *Store) Find(slot auction.Slot, blockHash auction.Hash) ([]*auction.Bid, error) {
+	return s.bids(keyOf(bidPrefix, slot, blockHash))
+}
+
+// FindWithStaged is Find for a signed block, whose header was served and so had passed every check.
+func (s *Store) FindWithStaged(slot auction.Slot, blockHash auction.Hash) ([]*auction.Bid, error) {
+	return s.bids(keyOf(bidPrefix, slot, blockHash), keyOf(stagedPrefix, slot, blockHash))
+}
+
+func (s *Store) bids(prefixes ...[]byte) (bids []*auction.Bid, err error) {
+	entries, err := s.entries(prefixes...)
 	for _, e := range entries {
-		bids = append(bids, &e.Bid)
+		if !slices.ContainsFunc(bids, func(listed *auction.Bid) bool { return listed.ID == e.Bid.ID }) {
+			bids = append(bids, &e.Bid)
+		}
 	}
 	return bids, err
 }
 
 // Bids returns a slot's bids in order of block hash, without reading their payloads.
 func (s *Store) Bids(slot auction.Slot) (records []Record, err error) {
-	entries, err := s.index.list(slotPrefix(slot))
+	entries, err := s.entries(keyOf(bidPrefix, slot))
 	for _, e := range entries {
 		records = append(records, e.record())
 	}
@@ -118,13 +129,17 @@ func (s *Store) Refs(first, last auction.Slot, enough int) (refs []auction.Ref, 
 	if first > last {
 		return nil, floor, nil
 	}
-	err = s.index.descend(first, last, func(ref auction.Ref) bool {
-		if n := len(refs); n >= max(enough, 1) && ref.Slot != refs[n-1].Slot {
-			floor = ref.Slot + 1
-			return false
-		}
-		refs = append(refs, ref)
-		return true
+	err = s.index.Read(func(db *pebble.DB) error {
+		return kv.Scan(db, keyOf(bidPrefix, first), afterPrefix(keyOf(bidPrefix, last)), kv.Descending, func(key, _ []byte) error {
+			ref, isBid := parseBidKey(key)
+			if n := len(refs); isBid && n >= max(enough, 1) && ref.Slot != refs[n-1].Slot {
+				floor = ref.Slot + 1
+				return kv.Stop
+			} else if isBid {
+				refs = append(refs, ref)
+			}
+			return nil
+		})
 	})
 	return refs, floor, err
 }

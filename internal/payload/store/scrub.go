@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"hash/crc32"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -10,7 +9,7 @@ import (
 // Scrub checks the bytes of a slot against their checksums, and drops the bids
 // that are corrupt. It calls pace after each read, and stops if that returns false.
 func (s *Store) Scrub(slot auction.Slot, pace func(bytes int) bool) error {
-	entries, err := s.index.list(slotPrefix(slot))
+	entries, err := s.entries(keyOf(bidPrefix, slot), keyOf(stagedPrefix, slot))
 	if err != nil {
 		return err
 	}
@@ -18,8 +17,7 @@ func (s *Store) Scrub(slot auction.Slot, pace func(bytes int) bool) error {
 	suspect := packsWithGaps(entries)
 	for _, e := range entries {
 		at := e.Place
-		own, err := s.packs.read(slot, at.Pack, extent{at.Start, at.End - at.Start})
-		if err != nil || crc32.Checksum(own[0], castagnoli) != at.Checksum {
+		if s.files.reading(slot, at.Pack, func(pack reader) error { return pack.check(at) }) != nil {
 			suspect[at.Pack] = true
 		}
 		if !pace(int(at.End - at.Start)) {
@@ -30,8 +28,8 @@ func (s *Store) Scrub(slot auction.Slot, pace func(bytes int) bool) error {
 		if !suspect[e.Place.Pack] {
 			continue
 		}
-		_, p, err := s.Get(e.Bid.Ref())
-		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
+		p, err := s.payloadOf(e)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
 		if !pace(p.Size()) {

@@ -1,12 +1,13 @@
 // Package store keeps bids and their payloads on disk.
 //
-// Bids live in a Pebble index. Payload bytes, which are written once and never
-// updated, are appended to pack files beside it, so no compaction ever copies
-// them. A bid enters the index only after its pieces are synced.
+// A bid is appended to its slot's pack file, as one checksummed record with one sync. Packs are
+// written once and never compacted. A Pebble index says where each bid lies. It is synced only
+// now and then, since the packs that are still open can be replayed into it.
 package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
@@ -32,7 +34,7 @@ var (
 	ErrConflict = errors.New("the bid is already stored with another payload")
 	ErrFull     = errors.New("the disk is nearly full: free some space or set a retention period")
 	ErrBusy     = errors.New("too many writes are waiting for the disk")
-	ErrClosed   = errors.New("the store is closed")
+	ErrClosed   = kv.ErrClosed
 )
 
 // Options tune a Store. The zero value is ready to use.
@@ -44,104 +46,110 @@ type Options struct {
 	Fault func() error
 	// Reserve is the free space, in bytes, that Put leaves for other writes.
 	Reserve uint64
+	// KeepFrom has Open begin with DeleteBefore, in a way that works on a disk with no byte free.
+	KeepFrom auction.Slot
 	// FS replaces the operating system's files.
 	FS vfs.FS
 }
 
-// Store is one relay's bids. It is safe for concurrent use.
+// checkpointDelay is how long a change to the index may stay unsynced.
+const checkpointDelay = time.Second
+
+// Store is one relay's bids. It is safe for concurrent use, and no read waits for a write.
 type Store struct {
-	dir     string
-	fs      vfs.FS
-	log     *slog.Logger
+	files   files
+	logger  *slog.Logger
 	reserve uint64
 
-	index  *index
-	packs  *packs
+	log    *log
+	index  *kv.DB
 	growth growth
 
-	puts         chan *put
+	waiting      chan *put
 	waitingBytes *semaphore.Weighted
+	writer       chan struct{} // full while somebody is the log's writer
+
+	sealing sync.Mutex
+	// unsealed is the packs that were replayed when the index was last opened.
+	unsealed []*pack
 
 	keepsFrom atomic.Uint64
-	highest   atomic.Uint64
-	raising   sync.Mutex // orders writes of the highest slot
 
-	failure atomic.Pointer[error] // set from a failed write until the disk works again
-	failed  wait.Signal
-	damaged wait.Signal
-
-	closing   chan struct{}
-	closeOnce sync.Once
-	workers   sync.WaitGroup
+	written, damaged wait.Signal
+	stop             context.CancelFunc
+	checkpoints      sync.WaitGroup
 }
 
 // Open opens the store in dir, and creates it if there is none. Corrupt data
 // does not stop it: what cannot be read is set aside and reported by Damaged.
 func Open(dir string, options Options) (*Store, error) {
+	if options.Fault == nil {
+		options.Fault = func() error { return nil }
+	}
 	s := &Store{
-		dir:          dir,
-		fs:           withFault(cmp.Or(options.FS, vfs.Default), options.Fault),
-		log:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		files:        files{withFault(cmp.Or(options.FS, vfs.Default), options.Fault), dir},
+		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		reserve:      cmp.Or(options.Reserve, DefaultReserve),
 		growth:       growth{since: time.Now()},
-		puts:         make(chan *put, maxWaitingPuts),
+		waiting:      make(chan *put, maxWaitingPuts),
 		waitingBytes: semaphore.NewWeighted(maxWaitingBytes),
-		failed:       wait.NewSignal(),
+		writer:       make(chan struct{}, 1),
+		written:      wait.NewSignal(),
 		damaged:      wait.NewSignal(),
-		closing:      make(chan struct{}),
 	}
-	if err := s.open(options.Network); err != nil {
+	s.log = &log{files: s.files, out: newAppender(options.Fault)}
+	if err := s.open(options); err != nil {
+		s.log.abandon()
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
-	s.workers.Go(s.writeLoop)
-	s.workers.Go(s.healLoop)
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.checkpoints.Go(func() { s.checkpointLoop(ctx) })
 	return s, nil
 }
 
-func (s *Store) open(network [32]byte) error {
-	if err := checkIdentity(s.fs, s.dir, network); err != nil {
+func (s *Store) open(options Options) error {
+	names, err := s.files.checkMarkers(options.Network)
+	if err != nil {
 		return err
 	}
-	s.packs = &packs{fs: s.fs, dir: s.fs.PathJoin(s.dir, "packs")}
-	if err := makeDirSynced(s.fs, s.packs.dir); err != nil {
+	if options.KeepFrom > 0 {
+		_ = s.files.deleteBefore(options.KeepFrom) // DeleteBefore reports what is left
+	}
+	if err := s.files.layOut(options.Network, names); err != nil {
 		return err
 	}
-	s.index = newIndex(s.fs, s.fs.PathJoin(s.dir, "index"), s.log, s.damaged.Raise)
-	if err := s.index.reopen(); err != nil {
+	s.index, err = kv.Open(kv.Config{
+		Name: "bids", Dir: s.files.PathJoin(s.files.dir, "index"), Options: indexOptions(s.files.FS),
+		Separable: true, Opened: s.recover, Damaged: s.damaged.Raise, Logger: s.logger,
+	})
+	if err != nil {
 		return err
 	}
-	highest, err := s.index.highestSlot()
-	if err != nil && !kv.IsCorruption(err) {
-		return errors.Join(err, s.index.close())
+	if err := s.DeleteBefore(options.KeepFrom); err != nil {
+		s.logger.Warn("could not delete old bids", "error", err)
 	}
-	s.highest.Store(uint64(highest))
 	return nil
+}
+
+// checkpointLoop ignores failures, since the index logs them and heals.
+func (s *Store) checkpointLoop(ctx context.Context) {
+	for open := true; open; _ = s.checkpoint() {
+		select {
+		case <-ctx.Done():
+			open = false
+		case <-s.written:
+			open = wait.For(ctx, checkpointDelay)
+		}
+	}
 }
 
 // Close waits for the write in progress and releases the files.
 func (s *Store) Close() error {
-	s.closeOnce.Do(func() { close(s.closing) })
-	s.workers.Wait()
-	s.packs.closeAll()
-	return s.index.close()
-}
-
-// HighestSlot returns the highest slot ever given to SetHighestSlot.
-func (s *Store) HighestSlot() auction.Slot { return auction.Slot(s.highest.Load()) }
-
-// SetHighestSlot raises the highest slot, and returns once that is synced. It
-// does not queue behind payloads, and may use the space that Put leaves.
-func (s *Store) SetHighestSlot(slot auction.Slot) error {
-	s.raising.Lock()
-	defer s.raising.Unlock()
-	if slot <= s.HighestSlot() {
-		return nil
-	}
-	if err := s.watch(s.index.setHighestSlot(slot)); err != nil {
-		return err
-	}
-	s.highest.Store(uint64(slot))
-	return nil
+	s.stop()
+	s.checkpoints.Wait()
+	defer s.log.abandon()
+	return s.index.Close()
 }
 
 // DeleteBefore deletes every bid of an earlier slot.
@@ -149,10 +157,12 @@ func (s *Store) DeleteBefore(slot auction.Slot) error {
 	if slot <= s.KeepsFrom() {
 		return nil
 	}
-	if err := s.watch(s.index.deleteBefore(slot)); err != nil {
-		return err
-	}
-	if err := s.packs.deleteBefore(slot); err != nil {
+	s.writer <- struct{}{}
+	s.log.trim(slot)
+	<-s.writer
+	// The packs go even if the index takes no writes, since a full disk may be why.
+	err := s.index.Write(func(db *pebble.DB) error { return deleteEntriesBefore(db, slot) })
+	if err := errors.Join(err, s.checkpoint(), s.files.deleteBefore(slot)); err != nil {
 		return err
 	}
 	s.keepsFrom.Store(uint64(slot))

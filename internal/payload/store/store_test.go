@@ -76,8 +76,6 @@ func TestBidsSurviveARestartOnRealFiles(t *testing.T) {
 	s, err := store.Open(dir, store.Options{Reserve: 1})
 	require.NoError(t, err)
 	put(t, s, a, b)
-	require.NoError(t, s.SetHighestSlot(9))
-	require.NoError(t, s.SetHighestSlot(8))
 	_, err = store.Open(dir, store.Options{})
 	require.ErrorContains(t, err, "another relay")
 	require.NoError(t, s.Close())
@@ -87,16 +85,15 @@ func TestBidsSurviveARestartOnRealFiles(t *testing.T) {
 	require.NoError(t, err)
 	defer s.Close()
 	requireHeld(t, s, a, b)
-	assert.EqualValues(t, 9, s.HighestSlot())
 	assert.Empty(t, s.Damaged())
 }
 
 func TestAnotherFormatIsRefused(t *testing.T) {
 	files := vfs.NewMem()
 	require.NoError(t, storetest.Open(t, store.Options{FS: files}).Close())
-	require.NoError(t, files.Rename(storetest.Dir+"/format-1", storetest.Dir+"/format-2"))
+	require.NoError(t, files.Rename(storetest.Dir+"/format-2", storetest.Dir+"/format-3"))
 	_, err := store.Open(storetest.Dir, store.Options{FS: files})
-	require.ErrorContains(t, err, "format-2")
+	require.ErrorContains(t, err, "format-3")
 }
 
 func TestAnotherChainIsRefused(t *testing.T) {
@@ -114,7 +111,7 @@ func TestABidCostsItsNewBytes(t *testing.T) {
 	put(t, s, first)
 	before := packBytes(t, files)
 	put(t, s, second, second, first)
-	assert.InDelta(t, 25*500+600, packBytes(t, files)-before, 2000)
+	assert.EqualValues(t, 5*4096, packBytes(t, files)-before, "13,100 new bytes, a manifest and the header, in whole blocks")
 	requireHeld(t, s, first, second)
 	assert.EqualValues(t, blobs[:1], s.Pieces(7, []auction.Hash{{1}, blobs[0].Name}))
 }
@@ -160,19 +157,17 @@ func TestDeleteBefore(t *testing.T) {
 	s := storetest.Open(t, store.Options{FS: files})
 	ancient, old, kept := builder.Block(3), builder.Block(19_999), builder.Block(20_000)
 	put(t, s, ancient, old, kept)
-	require.NoError(t, s.SetHighestSlot(20_000))
 	require.NoError(t, s.DeleteBefore(20_000))
 	assert.EqualValues(t, 20_000, s.KeepsFrom())
 	require.NoError(t, s.Close())
 
 	s = storetest.Open(t, store.Options{FS: files})
-	assert.EqualValues(t, 20_000, s.HighestSlot())
 	for _, b := range []storetest.Block{ancient, old} {
 		_, _, err := s.Get(b.Ref())
 		require.ErrorIs(t, err, store.ErrNotFound)
 	}
 	requireHeld(t, s, kept)
-	assert.Len(t, filesOf(t, files, ".pack"), 1)
+	assert.EqualValues(t, 4096, packBytes(t, files))
 	_, err := files.Stat(storetest.Dir + "/packs/0")
 	assert.ErrorIs(t, err, fs.ErrNotExist)
 }
@@ -230,14 +225,13 @@ func TestAStalledDiskKeepsFewPayloadsWaitingAndSaysSo(t *testing.T) {
 	})
 }
 
-func TestAFullDiskRefusesBidsAndKeepsRoomForTheHighestSlot(t *testing.T) {
+func TestAFullDiskRefusesBids(t *testing.T) {
 	files, b := vfs.NewMem(), storetest.NewBuilder(1).Block(7)
 	s := storetest.Open(t, store.Options{FS: files})
 	files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: store.DefaultReserve - 1, TotalBytes: 1 << 40})
 	require.ErrorIs(t, s.Put(b.Bid, b.Payload, noon), store.ErrFull)
 	assert.False(t, s.Writable())
 	assert.Zero(t, s.Space().Lasts)
-	require.NoError(t, s.SetHighestSlot(7))
 
 	files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
 	put(t, s, b)

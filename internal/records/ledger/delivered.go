@@ -1,98 +1,107 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"math"
-	"math/rand/v2"
+	"errors"
 	"slices"
-	"sync"
-	"time"
 
-	"github.com/fxamacker/cbor/v2"
+	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-const (
-	methodDelivered = "ledger/1/delivered"
-	callTimeout     = 3 * time.Second
-	// maxPagesPerSlot lets a wiped relay copy a month of mainnet in a quarter of an hour.
-	maxPagesPerSlot = 16
-)
+// The delivered blocks are a replicated table of rows, keyed by slot and block hash.
 
-// Deliver records a published block here and on every voter that it can reach, and
-// returns when they have answered or timed out. The rest catch up through Run.
-// Calling followers too would cost a handshake with each, just as the payload is due.
+// Deliver records a published block, and returns once a quorum has synced its row.
 func (l *Ledger) Deliver(bid *auction.Bid) error {
 	row, err := rowOf(bid)
-	if err != nil {
-		return err
-	}
-	request, err := cbor.Marshal(row)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for _, id := range l.members.Load().AllVoters() {
-		if id != l.config.Self {
-			calls.Go(func() { _, _ = l.config.Peers.Call(ctx, id, methodDelivered, request) })
-		}
-	}
-	return l.table.add(Delivered, []Row{row})
-}
-
-func (l *Ledger) handleDelivered(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
-	var row Row
-	if err := cbor.Unmarshal(request, &row); err != nil {
-		return nil, err
-	}
-	return nil, l.table.add(Delivered, []Row{row})
-}
-
-// copyDelivered compares the newest page of delivered blocks with a voter's,
-// then carries on a sweep of the older pages for as long as they bring news.
-func (l *Ledger) copyDelivered(ctx context.Context) error {
-	members := l.members.Load()
-	voters := members.AllVoters()
-	if self, listed := members.Member(l.config.Self); listed && !self.Voter {
-		voters = members.Voters(self.Region)
-	}
-	from := voters[rand.N(len(voters))] //nolint:gosec // only spreads the load
-	if from == l.config.Self {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	_, _, err := l.copyPage(ctx, from, math.MaxUint64)
-	for pages, news := 0, true; err == nil && news && pages < maxPagesPerSlot; pages++ {
-		var next auction.Slot
-		if next, news, err = l.copyPage(ctx, from, l.copyFrom); err == nil {
-			l.copyFrom = next
-		}
+	if err == nil {
+		_, err = l.delivered.Put(context.Background(), [][]byte{row.encode()})
 	}
 	return err
 }
 
-// copyPage returns where the page after starts, which is the top again after the last.
-func (l *Ledger) copyPage(ctx context.Context, from roster.RelayID, newest auction.Slot) (next auction.Slot, news bool, err error) {
+// DeliveredID names the bid under which this relay knows a block to be delivered. It is zero if there is none.
+func (l *Ledger) DeliveredID(slot auction.Slot, blockHash auction.Hash) (auction.Hash, error) {
+	record, err := l.delivered.Get(blockKey(slot, blockHash))
+	if record == nil {
+		return auction.Hash{}, err
+	}
+	row, err := decodeRow(record)
+	return row.ID, err
+}
+
+func blockKey(slot auction.Slot, blockHash auction.Hash) []byte {
+	return append(bigEndian(uint64(slot)), blockHash[:]...)
+}
+
+func deliveredKey(record []byte) ([]byte, bool) {
+	row, err := decodeRow(record)
+	return blockKey(row.Key.Slot, row.Rank.BlockHash), err == nil
+}
+
+// lowerBid chooses between two bids for one block. Each relay reports the most
+// that the proposer can have been served, so the lowest report is the truest.
+func lowerBid(a, b []byte) []byte {
+	first, _ := decodeRow(a) // the table holds only rows that decode
+	second, _ := decodeRow(b)
+	if cmp.Or(first.Rank.Compare(&second.Rank), bytes.Compare(a, b)) > 0 {
+		return b
+	}
+	return a
+}
+
+func indexDelivered(batch *pebble.Batch, before, after []byte) (err error) {
+	if replaced, absent := decodeRow(before); absent == nil {
+		err = removeRow(batch, Delivered, &replaced)
+	}
+	row, undecodable := decodeRow(after)
+	return errors.Join(err, undecodable, addRow(batch, Delivered, &row))
+}
+
+// adoptedKey marks a ledger whose delivered rows are all in the replicated table.
+var adoptedKey = []byte("ADOPTED")
+
+// adoptRows takes in the delivered rows of an earlier release, which kept them in
+// the indexes alone, and could keep several for one block. It may be interrupted.
+func (l *Ledger) adoptRows() error {
+	var adopted []byte
+	err := l.table.db.Read(func(db *pebble.DB) (err error) {
+		adopted, err = kv.Get(db, adoptedKey)
+		return err
+	})
+	if err != nil || adopted != nil {
+		return err
+	}
 	q := All(Delivered)
-	q.Newest = newest
-	own, err := l.table.find(q)
-	if err != nil {
-		return 0, false, err
+	for q.Limit = maxScan / 2; ; {
+		rows, err := l.table.find(q)
+		if err == nil {
+			err = l.adopt(rows)
+		}
+		if err != nil {
+			return err
+		}
+		if len(rows) < q.Limit {
+			return l.table.db.Write(func(db *pebble.DB) error { return db.Set(adoptedKey, nil, pebble.Sync) })
+		}
+		q.Newest = rows[len(rows)-1].Key.Slot
 	}
-	theirs, _, err := l.ask(ctx, from, q, own)
-	if err != nil {
-		return 0, false, err
+}
+
+func (l *Ledger) adopt(rows []Row) error {
+	var records [][]byte
+	for _, row := range rows {
+		records = append(records, row.encode())
 	}
-	next = math.MaxUint64
-	if len(theirs) == q.Limit {
-		next = theirs[len(theirs)-1].Key.Slot - 1
+	if err := l.delivered.Absorb(records); err != nil {
+		return err
 	}
-	missing := slices.DeleteFunc(slices.Clone(theirs), func(row Row) bool { return slices.Contains(own, row) })
-	return next, len(missing) > 0, l.table.add(Delivered, missing)
+	return l.table.change(Delivered, removeRow, slices.DeleteFunc(slices.Clone(rows), func(row Row) bool {
+		id, err := l.DeliveredID(row.Key.Slot, row.Rank.BlockHash)
+		return err != nil || id == row.ID
+	}))
 }

@@ -11,7 +11,6 @@ import (
 // one scan. A key is:
 //
 //	the kind, 's' or 'v' for the order, the filter's tag and value, the row's place
-const formatVersion = "1"
 
 // index names one ordered run of rows.
 type index struct {

@@ -8,7 +8,6 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 // Config is what a Ledger works with.
@@ -39,9 +39,9 @@ type Config struct {
 
 // Ledger is one relay's part of the record. It is safe for concurrent use.
 type Ledger struct {
-	config  Config
-	members atomic.Pointer[roster.Roster]
-	table   *table
+	config    Config
+	delivered *replicated.Table
+	table     table
 
 	// asking and answering hold a place for each query under way.
 	asking, answering chan struct{}
@@ -49,34 +49,37 @@ type Ledger struct {
 	budget  *rate.Limiter
 	refused atomic.Uint64
 
-	// The slots from which the sweeps of history go on downwards. Only Run uses them.
-	indexFrom, copyFrom auction.Slot
+	// indexFrom is the slot from which the sweep of the store goes on downwards. Only Run uses it.
+	indexFrom auction.Slot
 }
 
 // Open opens the ledger and sets its handlers on config.Peers.
 func Open(config Config) (*Ledger, error) {
-	t, err := openTable(config.Dir, config.Store.Writable, config.Logger)
+	delivered, err := replicated.Open(replicated.Config{
+		Name: "ledger", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers,
+		Key: deliveredKey, Merge: lowerBid, Index: indexDelivered, Writable: config.Store.Writable, Logger: config.Logger,
+	})
 	if err != nil {
-		return nil, fmt.Errorf("open the ledger in %s: %w", config.Dir, err)
+		return nil, err
 	}
 	l := &Ledger{
-		config: config, table: t,
+		config: config, delivered: delivered, table: table{delivered.DB()},
 		asking: make(chan struct{}, maxAsking), answering: make(chan struct{}, 1),
-		budget:    rate.NewLimiter(budgetPerSecond, budgetBurst),
-		indexFrom: math.MaxUint64, copyFrom: math.MaxUint64,
+		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64,
 	}
-	l.members.Store(config.Roster)
-	config.Peers.Handle(methodDelivered, l.handleDelivered)
-	config.Peers.Handle(methodQuery, l.handleQuery)
-	config.Peers.SetUrgency(methodQuery, transport.Background)
+	if err := l.adoptRows(); err != nil {
+		config.Logger.Warn("could not share the ledger's older rows; they are still listed, and the next start tries again", "error", err)
+	}
+	queryCall.Handle(config.Peers, l.handleQuery)
+	config.Peers.SetUrgency(rpc.Method(queryCall), transport.Background)
 	return l, nil
 }
 
 // Close releases the files.
-func (l *Ledger) Close() error { return l.table.db.Close() }
+func (l *Ledger) Close() error { return l.delivered.Close() }
 
 // SetRoster changes the relays with which the record is shared.
-func (l *Ledger) SetRoster(members *roster.Roster) { l.members.Store(members) }
+func (l *Ledger) SetRoster(members *roster.Roster) { l.delivered.SetRoster(members) }
 
 // Refused counts the queries that were over this relay's limits.
 func (l *Ledger) Refused() uint64 { return l.refused.Load() }

@@ -2,24 +2,22 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"os"
-	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
-	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
-	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
 const closedSlot = 1000
@@ -29,24 +27,15 @@ var chain = ethtest.Network(eth.Electra, time.Unix(1_700_000_000, 0), 12*time.Se
 // network is three regions of one voter each, and a follower.
 type network struct {
 	testing.TB
-	members *roster.Roster
-	relays  [4]*relay
+	links  *replicatedtest.Network
+	relays [4]*Ledger
 }
 
 const follower = 3
 
-type relay struct {
-	*Ledger
-	id       roster.RelayID
-	network  *network
-	handlers map[rpc.Method]rpc.Handler
-	down     bool
-}
-
 func newNetwork(tb testing.TB) *network {
-	members, err := roster.New([]roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}, {ID: follower}})
-	require.NoError(tb, err)
-	n := &network{TB: tb, members: members}
+	members := []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}, {ID: follower}}
+	n := &network{TB: tb, links: replicatedtest.New(tb, members)}
 	for id := range roster.RelayID(len(n.relays)) {
 		n.start(id, tb.TempDir())
 	}
@@ -54,25 +43,13 @@ func newNetwork(tb testing.TB) *network {
 }
 
 func (n *network) start(id roster.RelayID, dir string) {
-	r := &relay{id: id, network: n, handlers: map[rpc.Method]rpc.Handler{}}
-	var err error
-	r.Ledger, err = Open(Config{
-		Dir: dir, Self: id, Roster: n.members, Peers: r, Store: storetest.Open(n, store.Options{}),
+	l, err := Open(Config{
+		Dir: dir, Self: id, Roster: n.links.Roster, Peers: n.links.Ports[id], Store: storetest.Open(n, store.Options{}),
 		Closed: func() auction.Slot { return closedSlot }, AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(n, err)
-	n.Cleanup(func() { require.NoError(n, r.Close()) })
-	n.relays[id] = r
-}
-
-func (r *relay) Handle(method rpc.Method, handler rpc.Handler) { r.handlers[method] = handler }
-func (*relay) SetUrgency(rpc.Method, transport.Urgency)        {}
-
-func (r *relay) Call(ctx context.Context, to roster.RelayID, method rpc.Method, request []byte) ([]byte, error) {
-	if peer := r.network.relays[to]; !peer.down {
-		return peer.handlers[method](ctx, r.id, request)
-	}
-	return nil, errors.New("down")
+	n.Cleanup(func() { require.NoError(n, l.Close()) })
+	n.relays[id] = l
 }
 
 // bid makes a valid bid, and stores it on each holder a second later than on the one before.
@@ -94,8 +71,8 @@ func (n *network) find(kind Kind, narrow func(*Query)) (values []int64) {
 	narrow(&q)
 	want, err := n.relays[follower].Find(n.Context(), q)
 	require.NoError(n, err)
-	for _, r := range n.relays {
-		if !r.down {
+	for id, r := range n.relays {
+		if !n.links.Ports[id].Down.Load() {
 			got, err := r.Find(n.Context(), q)
 			require.NoError(n, err)
 			require.Equal(n, want, got)
@@ -157,20 +134,21 @@ func TestReceivedBidsMergeFromTheirHolders(t *testing.T) {
 	n.bid(closedSlot+1, 0, 99, 0, 1, 2)
 
 	require.Equal(t, []int64{20, 10}, n.find(Received, inSlot(5)))
-	require.Empty(t, n.find(Received, inSlot(closedSlot+1)), "an open auction's bids are not listed")
+	require.Equal(t, []int64{99}, n.find(Received, inSlot(closedSlot+1)), "an open auction's bids are listed")
+	n.bid(closedSlot+1, 0, 100, 1, 2)
 	for _, r := range n.relays {
-		r.tend(t.Context(), closedSlot)
+		r.tend(closedSlot)
 	}
-	require.Equal(t, []int64{5, 10}, n.find(Received, byBuilder(0)))
+	require.Equal(t, []int64{100, 99, 5, 10}, n.find(Received, byBuilder(0)))
 	rows, err := n.relays[1].Find(t.Context(), All(Received))
 	require.NoError(t, err)
 	for _, row := range rows {
 		require.EqualValues(t, 100_000, row.ReceivedMs, "the earliest holder's time")
 	}
 
-	n.relays[1].down = true
+	n.links.SetDown(true, 1)
 	require.Equal(t, []int64{20, 10}, n.find(Received, inSlot(5)))
-	n.relays[2].down = true
+	n.links.SetDown(true, 2)
 	_, err = n.relays[0].Find(t.Context(), All(Received))
 	requireRefusal(t, err, auction.Unavailable)
 }
@@ -180,36 +158,60 @@ func TestRetentionRemovesReceivedRowsOnly(t *testing.T) {
 	r := n.relays[0]
 	require.NoError(t, r.Deliver(n.bid(5, 0, 10, 0)))
 	n.bid(6, 0, 20, 0)
-	r.tend(t.Context(), closedSlot)
+	r.tend(closedSlot)
 	require.NoError(t, r.config.Store.DeleteBefore(6))
-	r.tend(t.Context(), closedSlot)
+	r.tend(closedSlot)
 	require.Equal(t, []int64{20}, n.find(Received, byBuilder(0)))
 	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
 }
 
-func TestACorruptLedgerIsRefilledFromPeers(t *testing.T) {
-	n := newNetwork(t)
-	rows := make([]Row, 2*Delivered.MaxRows()+50)
-	for i := range rows {
-		rows[i] = Row{ID: ethtest.Hash("id", uint64(i)), Key: auction.Key{Slot: auction.Slot(i + 1)}}
+// oneBlock returns rows of one block at several values, each under a bid of its own.
+func oneBlock(slot auction.Slot, values ...uint64) (rows []Row) {
+	for _, wei := range values {
+		rank := auction.Rank{Value: auction.Wei(wei), BlockHash: ethtest.Hash("block", uint64(slot))}
+		rows = append(rows, Row{ID: ethtest.Hash("id", uint64(slot)<<16|wei), Key: auction.Key{Slot: slot}, Rank: rank})
 	}
-	for _, r := range n.relays {
-		require.NoError(t, r.table.add(Delivered, rows))
-	}
-	dir := n.relays[follower].config.Dir
-	require.NoError(t, n.relays[follower].Close())
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "DAMAGED"), nil, 0o600))
-	n.start(follower, dir)
-	r := n.relays[follower]
-	held, err := r.Recent(maxScan)
-	require.NoError(t, err)
-	require.Empty(t, held)
+	return rows
+}
 
-	r.tend(t.Context(), closedSlot)
-	r.tend(t.Context(), closedSlot)
-	held, err = r.Recent(maxScan)
+func TestABlockIsDeliveredOnceAtTheLowestValueReported(t *testing.T) {
+	n, rows := newNetwork(t), oneBlock(5, 30, 10, 20)
+	for voter, row := range rows {
+		require.NoError(t, n.relays[voter].delivered.Absorb([][]byte{row.encode()}))
+	}
+	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
+
+	r := n.relays[0]
+	for _, peer := range []roster.RelayID{1, 2} {
+		require.NoError(t, r.delivered.Pull(t.Context(), peer))
+	}
+	held, err := r.Recent(10)
 	require.NoError(t, err)
-	require.Len(t, held, len(rows))
+	require.Equal(t, rows[1:2], held)
+	id, err := r.DeliveredID(5, rows[0].Rank.BlockHash)
+	require.NoError(t, err)
+	require.Equal(t, rows[1].ID, id)
+}
+
+func TestAnEarlierReleasesRowsReachAWipedRelay(t *testing.T) {
+	n := newNetwork(t)
+	var written, want []Row
+	for slot := auction.Slot(maxScan/4 + 100); slot > 0; slot-- {
+		rows := oneBlock(slot, 20, 10)
+		written, want = append(written, rows...), append(want, rows[1])
+	}
+	old := n.relays[0]
+	require.NoError(t, old.table.change(Delivered, addRow, written))
+	require.NoError(t, old.table.db.Write(func(db *pebble.DB) error { return db.Delete(adoptedKey, pebble.Sync) }))
+	require.NoError(t, old.Close())
+	n.start(0, old.config.Dir)
+
+	require.NoError(t, n.relays[follower].delivered.Pull(t.Context(), 0))
+	for _, id := range []int{0, follower} {
+		held, err := n.relays[id].Recent(maxScan)
+		require.NoError(t, err)
+		require.True(t, slices.Equal(want, held))
+	}
 }
 
 func TestQueriesPastTheBudgetAreRefused(t *testing.T) {
@@ -222,34 +224,29 @@ func TestQueriesPastTheBudgetAreRefused(t *testing.T) {
 	require.EqualValues(t, 1, r.Refused())
 }
 
-func FuzzPeerMessages(f *testing.F) {
-	for _, seed := range []any{request{Query: All(Delivered)}, request{Query: All(Received)}, Row{}, []Row{{}}} {
-		encoded, err := cbor.Marshal(seed)
-		require.NoError(f, err)
-		f.Add(encoded)
+func FuzzPeerQueries(f *testing.F) {
+	for _, kind := range []Kind{Delivered, Received} {
+		f.Add(codec.Marshal(&request{Query: All(kind)}))
 	}
-	r := newNetwork(f).relays[0]
+	n := newNetwork(f)
+	require.NoError(f, n.relays[0].Deliver(n.bid(1, 0, 30, 0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, handler := range r.handlers {
-			_, _ = handler(t.Context(), 1, data)
-		}
-		q := All(Delivered)
-		if rows, err := decodeRows(data, q); err == nil {
-			require.LessOrEqual(t, len(merge(q, rows)), len(rows))
+		var r request
+		if codec.Unmarshal(data, &r) == nil {
+			if answer, err := n.relays[0].handleQuery(t.Context(), 1, r); err == nil {
+				require.LessOrEqual(t, len(answer.Rows), r.Query.Limit)
+			}
 		}
 	})
 }
 
-func TestFollowersAreNotCalledAsABlockIsDelivered(t *testing.T) {
+// Calling followers too would cost a handshake with each, just as the payload is due.
+func TestTheDeliveringRelayCallsOneVoterARegion(t *testing.T) {
 	n := newNetwork(t)
-	require.NoError(t, n.relays[0].Deliver(n.bid(1, 0, 30)))
-	r := n.relays[follower]
-	held, err := r.Recent(1)
-	require.NoError(t, err)
-	require.Empty(t, held)
-
-	r.tend(t.Context(), closedSlot)
-	held, err = r.Recent(1)
-	require.NoError(t, err)
-	require.Len(t, held, 1)
+	require.NoError(t, n.relays[1].Deliver(n.bid(1, 0, 30)))
+	require.Eventually(t, func() bool {
+		held, _ := n.relays[follower].Recent(1)
+		return len(held) == 1
+	}, time.Minute, 5*time.Millisecond)
+	require.LessOrEqual(t, n.links.Ports[1].Calls.Load(), int64(2))
 }

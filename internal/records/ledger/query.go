@@ -12,7 +12,7 @@ type Kind uint8
 const (
 	// Delivered lists the blocks that the network has published.
 	Delivered Kind = iota + 1
-	// Received lists the bids that were stored, once their auction is over.
+	// Received lists the bids that are stored and valid.
 	Received
 )
 
@@ -36,7 +36,6 @@ const (
 
 // Query asks for the first Limit rows that pass every filter that is set.
 type Query struct {
-	_    struct{} `cbor:",toarray"`
 	Kind Kind
 	// Oldest and Newest bound the slot, and are included.
 	Oldest, Newest auction.Slot

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
@@ -11,9 +12,10 @@ import (
 // sweepBids is about how many older bids are checked for a row in each slot.
 const sweepBids = 2048
 
-// indexSlot gives a row to each of a slot's bids in this relay's store.
-func (l *Ledger) indexSlot(slot auction.Slot) error {
-	_, err := l.indexBids(slot, slot, 1)
+// indexLatest gives a row to the bids that a query may want and Run may not have seen:
+// those of its newest slot, and of any slot that has only just closed or is still open.
+func (l *Ledger) indexLatest(q Query) error {
+	_, err := l.indexBids(max(q.Oldest, min(q.Newest, l.config.Closed())), q.Newest, sweepBids)
 	return err
 }
 
@@ -56,7 +58,10 @@ func (l *Ledger) indexBids(oldest, newest auction.Slot, enough int) (floor aucti
 			return floor, err
 		}
 	}
-	return floor, l.table.add(Received, rows)
+	if len(rows) > 0 && !l.config.Store.Writable() {
+		return floor, kv.ErrUnwritable // what room is left is for the relay's votes
+	}
+	return floor, l.table.change(Received, addRow, rows)
 }
 
 func (l *Ledger) rowFromStore(ref auction.Ref) (Row, error) {
@@ -79,5 +84,5 @@ func (l *Ledger) prune() error {
 	if err != nil {
 		return err
 	}
-	return l.table.remove(Received, rows)
+	return l.table.change(Received, removeRow, rows)
 }

@@ -2,8 +2,12 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -39,6 +43,16 @@ func rowOf(bid *auction.Bid) (Row, error) {
 	}, nil
 }
 
+func (r *Row) encode() []byte {
+	encoded, _ := cbor.Marshal(r) // numbers and bytes always encode
+	return encoded
+}
+
+func decodeRow(encoded []byte) (row Row, err error) {
+	err = cbor.Unmarshal(encoded, &row)
+	return row, err
+}
+
 // place returns bytes that sort as the row does, by value or else by slot.
 func (r *Row) place(byValue bool) []byte {
 	slot := bigEndian(uint64(r.Key.Slot))
@@ -53,16 +67,19 @@ func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 // merge combines the answers of several relays. The result depends only on the
 // set of rows, and not on who gave which.
 func merge(q Query, rows []Row) []Row {
-	earliest := map[auction.Hash]Row{}
+	// A received bid keeps its earliest time, and a delivered block its lowest bid.
+	kept := map[auction.Ref]Row{}
 	for _, row := range rows {
-		if held, seen := earliest[row.ID]; !seen || row.ReceivedMs < held.ReceivedMs {
-			earliest[row.ID] = row
+		name := auction.Ref{Slot: row.Key.Slot, BlockHash: row.Rank.BlockHash}
+		if q.Kind == Received {
+			name.ID = row.ID
+		}
+		held, seen := kept[name]
+		if !seen || cmp.Or(row.Rank.Compare(&held.Rank), cmp.Compare(row.ReceivedMs, held.ReceivedMs), row.ID.Compare(held.ID)) < 0 {
+			kept[name] = row
 		}
 	}
-	merged := make([]Row, 0, len(earliest))
-	for _, row := range earliest {
-		merged = append(merged, row)
-	}
+	merged := slices.Collect(maps.Values(kept))
 	byValue := q.Order != NewestFirst
 	slices.SortFunc(merged, func(a, b Row) int { return bytes.Compare(b.place(byValue), a.place(byValue)) })
 	if q.Order == LowestFirst {

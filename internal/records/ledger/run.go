@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -11,23 +12,24 @@ import (
 
 const closePoll = 500 * time.Millisecond
 
-// Run keeps the ledger up to date until ctx ends. It works once a slot, just
+// Run keeps the ledger up to date until ctx ends. It indexes once a slot, just
 // after the auction closes, when the relay has least to do.
 func (l *Ledger) Run(ctx context.Context) {
+	var syncing sync.WaitGroup
+	defer syncing.Wait()
+	syncing.Go(func() { _ = l.delivered.Run(ctx) }) // ends only with ctx
 	var tended auction.Slot
 	for range wait.Every(ctx, closePoll) {
 		if closed := l.config.Closed(); closed != tended {
 			tended = closed
-			l.tend(ctx, closed)
+			l.tend(closed)
 		}
 	}
 }
 
-func (l *Ledger) tend(ctx context.Context, closed auction.Slot) {
-	if err := errors.Join(l.indexSlot(closed), l.sweepStore(closed), l.prune()); err != nil {
+func (l *Ledger) tend(closed auction.Slot) {
+	_, err := l.indexBids(closed, closed, 1)
+	if err := errors.Join(err, l.sweepStore(closed), l.prune()); err != nil {
 		l.config.Logger.Warn("could not update the ledger", "error", err)
-	}
-	if err := l.copyDelivered(ctx); err != nil {
-		l.config.Logger.Debug("could not compare ledgers", "error", err)
 	}
 }

@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"errors"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -16,91 +14,61 @@ const maxScan = 20_000
 
 var errTooBroad = auction.Refuse(auction.TooLarge, "the query would scan over %d rows: leave out order_by, or add a narrower filter", maxScan)
 
-// table is the rows on this relay's disk. Each can be had again from the store or from peers.
-type table struct {
-	db       *kv.DB
-	writable func() bool
-}
+// table is the indexes of rows on this relay's disk. Each can be had again from the store or from peers.
+type table struct{ db *kv.DB }
 
-func openTable(dir string, writable func() bool, log *slog.Logger) (*table, error) {
-	db, err := kv.Open(kv.Config{
-		Name: "ledger", Dir: dir, Format: formatVersion, Logger: log,
-		Options: &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64},
-	})
-	return &table{db: db, writable: writable}, err
-}
-
-// change returns once the batch is synced.
-func (t *table) change(rows []Row, edit func(*pebble.Batch, *Row) error) error {
+// change edits rows, and returns once that is synced.
+func (t *table) change(kind Kind, edit func(*pebble.Batch, Kind, *Row) error, rows []Row) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	if !t.writable() {
-		return kv.ErrUnwritable
-	}
 	return t.db.Write(func(db *pebble.DB) error {
-		batch := db.NewBatch()
-		defer batch.Close()
-		for i := range rows {
-			if err := edit(batch, &rows[i]); err != nil {
-				return err
+		return kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) (err error) {
+			for i := range rows {
+				err = errors.Join(err, edit(batch, kind, &rows[i]))
 			}
-		}
-		return batch.Commit(pebble.Sync)
+			return err
+		})
 	})
 }
 
-func (t *table) add(kind Kind, rows []Row) error {
-	return t.change(rows, func(batch *pebble.Batch, row *Row) error {
-		value, err := cbor.Marshal(row)
-		for _, key := range keysOf(kind, row) {
-			err = errors.Join(err, batch.Set(key, value, nil))
-		}
-		return err
-	})
+func addRow(batch *pebble.Batch, kind Kind, row *Row) (err error) {
+	value := row.encode()
+	for _, key := range keysOf(kind, row) {
+		err = errors.Join(err, batch.Set(key, value, nil))
+	}
+	return err
 }
 
-func (t *table) remove(kind Kind, rows []Row) error {
-	return t.change(rows, func(batch *pebble.Batch, row *Row) (err error) {
-		for _, key := range keysOf(kind, row) {
-			err = errors.Join(err, batch.Delete(key, nil))
-		}
-		return err
-	})
+func removeRow(batch *pebble.Batch, kind Kind, row *Row) (err error) {
+	for _, key := range keysOf(kind, row) {
+		err = errors.Join(err, batch.Delete(key, nil))
+	}
+	return err
 }
 
 func (t *table) find(q Query) (rows []Row, err error) {
-	if q.Oldest > q.Newest {
+	if q.Oldest > q.Newest || q.Limit == 0 {
 		return nil, nil
 	}
+	lower, upper := q.index().bounds(q.Oldest, q.Newest)
+	order, seen := kv.Descending, 0
+	if q.Order == LowestFirst {
+		order = kv.Ascending
+	}
 	err = t.db.Read(func(db *pebble.DB) error {
-		lower, upper := q.index().bounds(q.Oldest, q.Newest)
-		it, err := db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-		if err != nil {
+		return kv.Scan(db, lower, upper, order, func(_, value []byte) error {
+			if seen++; seen > maxScan {
+				return errTooBroad
+			}
+			row, err := decodeRow(value)
+			if err == nil && q.matches(&row) {
+				if rows = append(rows, row); len(rows) == q.Limit {
+					return kv.Stop
+				}
+			}
 			return err
-		}
-		rows, err = scan(it, q)
-		return errors.Join(err, it.Close())
+		})
 	})
 	return rows, err
-}
-
-func scan(it *pebble.Iterator, q Query) (rows []Row, err error) {
-	first, next := it.Last, it.Prev
-	if q.Order == LowestFirst {
-		first, next = it.First, it.Next
-	}
-	for ok, seen := first(), 0; ok && len(rows) < q.Limit; ok, seen = next(), seen+1 {
-		if seen == maxScan {
-			return nil, errTooBroad
-		}
-		var row Row
-		if err := cbor.Unmarshal(it.Value(), &row); err != nil {
-			return nil, err
-		}
-		if q.matches(&row) {
-			rows = append(rows, row)
-		}
-	}
-	return rows, nil
 }

@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -10,6 +12,15 @@ import (
 )
 
 const million = 1_000_000
+
+func fill(b *testing.B, r *Registry, count int) {
+	random := rand.NewChaCha8([32]byte{})
+	for ; count > 0; count -= stageSize {
+		records := make([]byte, min(count, stageSize)*eth.RegistrationSize)
+		_, _ = random.Read(records) // never fails
+		require.NoError(b, r.table.Absorb(slices.Collect(slices.Chunk(records, eth.RegistrationSize))))
+	}
+}
 
 func signMany(first, count int) []eth.Registration {
 	list := make([]eth.Registration, count)
@@ -45,17 +56,20 @@ func BenchmarkTenThousand(b *testing.B) {
 			register(b)
 		}
 	})
-	b.Run("unchanged after a restart", func(b *testing.B) {
-		for b.Loop() {
-			clear(r.durable.rows)
-			register(b)
-		}
-	})
 	b.Run("read from disk", func(b *testing.B) {
 		for b.Loop() {
 			for i := range list {
 				r.Get(list[i].Validator)
 			}
+		}
+	})
+	b.Run("unchanged after a restart", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			require.NoError(b, r.Close())
+			r = open(b, c.Network, 0, r.config.Dir)
+			b.StartTimer()
+			register(b)
 		}
 	})
 }
@@ -81,8 +95,8 @@ func BenchmarkMillion(b *testing.B) {
 	fill(b, c.relays[0], million)
 	b.Run("refill", func(b *testing.B) {
 		for b.Loop() {
-			wiped := open(b, follower, c.ports[follower], b.TempDir())
-			require.NoError(b, wiped.reconcile(b.Context(), 0))
+			wiped := open(b, c.Network, follower, b.TempDir())
+			require.NoError(b, wiped.table.Pull(b.Context(), 0))
 			require.Equal(b, million, wiped.Count())
 			require.NoError(b, wiped.Close())
 		}
@@ -90,7 +104,7 @@ func BenchmarkMillion(b *testing.B) {
 	require.NoError(b, c.relays[0].Close())
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
-			require.NoError(b, newTable(b, c.relays[0].config.Dir).close())
+			require.NoError(b, open(b, c.Network, 0, c.relays[0].config.Dir).Close())
 		}
 	})
 }

@@ -3,11 +3,9 @@ package registry
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
+	"testing/quick"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,21 +14,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
-	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
-	"github.com/tollgate-relay/tollgate/internal/peer/transport"
-	"github.com/tollgate-relay/tollgate/internal/peer/transport/transporttest"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
 var network = ethtest.Network(eth.Fulu, time.Unix(1_700_000_000, 0), 12*time.Second)
 
-// members has three voters and a follower in region 0, and one voter in each other.
-var members = []roster.Member{
-	{ID: 0, Voter: true}, {ID: 1, Voter: true}, {ID: 2, Voter: true}, {ID: follower},
-	{ID: 4, Region: 1, Voter: true}, {ID: 5, Region: 2, Voter: true},
-}
-
-const follower = 3
+const follower = replicatedtest.Follower
 
 // stranger is the one key that is not a validator's.
 var stranger = ethtest.Builder(0)
@@ -41,11 +30,9 @@ func registration(validator int, second int, feeRecipient byte) eth.Registration
 	}.Signed(network, ethtest.Validator(validator))
 }
 
-func open(t testing.TB, self roster.RelayID, peers rpc.Peers, dir string) *Registry {
-	all, err := roster.New(members)
-	require.NoError(t, err)
+func open(t testing.TB, n *replicatedtest.Network, self roster.RelayID, dir string) *Registry {
 	r, err := New(Config{
-		Dir: dir, Self: self, Roster: all, Network: network, Peers: peers,
+		Dir: dir, Self: self, Roster: n.Roster, Network: network, Peers: n.Ports[self],
 		Validators: func(_ context.Context, keys []auction.PublicKey) (known []bool, _ error) {
 			for _, key := range keys {
 				known = append(known, key != stranger.Public())
@@ -58,64 +45,21 @@ func open(t testing.TB, self roster.RelayID, peers rpc.Peers, dir string) *Regis
 	return r
 }
 
-// cluster joins relays by function calls.
 type cluster struct {
+	*replicatedtest.Network
 	relays []*Registry
-	ports  []*port
-}
-
-type port struct {
-	*cluster
-	handlers sync.Map
-	// A relay that is down fails its calls, and one that is frozen sits on them.
-	down, frozen atomic.Bool
-	calls        atomic.Int64
-}
-
-func (p *port) Handle(method rpc.Method, handler rpc.Handler) { p.handlers.Store(method, handler) }
-
-func (*port) SetUrgency(rpc.Method, transport.Urgency) {}
-
-func (p *port) Call(ctx context.Context, to roster.RelayID, method rpc.Method, request []byte) ([]byte, error) {
-	p.calls.Add(1)
-	peer := p.ports[to]
-	if peer.frozen.Load() {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	if peer.down.Load() {
-		return nil, errors.New("down")
-	}
-	handler, _ := peer.handlers.Load(method)
-	return handler.(rpc.Handler)(ctx, 0, request)
 }
 
 func newCluster(t testing.TB) *cluster {
-	c := new(cluster)
-	for _, m := range members {
-		c.ports = append(c.ports, &port{cluster: c})
-		c.relays = append(c.relays, open(t, m.ID, c.ports[m.ID], t.TempDir()))
+	c := &cluster{Network: replicatedtest.New(t, replicatedtest.Members)}
+	for _, m := range replicatedtest.Members {
+		c.relays = append(c.relays, open(t, c.Network, m.ID, t.TempDir()))
 	}
 	return c
 }
 
-func (c *cluster) setDown(down bool, ids ...int) {
-	for _, id := range ids {
-		c.ports[id].down.Store(down)
-	}
-}
-
-// settle waits for the pushes that outlive their request.
-func (c *cluster) settle(t testing.TB) {
-	require.Eventually(t, func() bool {
-		return !slices.ContainsFunc(c.relays, func(r *Registry) bool {
-			idle := r.calls.TryAcquire(maxCalls)
-			if idle {
-				r.calls.Release(maxCalls)
-			}
-			return !idle
-		})
-	}, time.Minute, 5*time.Millisecond)
+func (c *cluster) register(t *testing.T, relay int, list ...eth.Registration) error {
+	return c.relays[relay].Register(t.Context(), list)
 }
 
 func holds(r *Registry, want eth.Registration) bool {
@@ -135,41 +79,23 @@ func requireRefusal(t *testing.T, code auction.Code, err error) {
 	require.Equal(t, code, refusal.Code)
 }
 
-func TestPushReachesEveryRelayAndAResendCostsNoCalls(t *testing.T) {
-	c, list := newCluster(t), []eth.Registration{registration(0, 1, 'a')}
-	require.NoError(t, c.relays[5].Register(t.Context(), list))
-	requireEventuallyHeld(t, list[0], c.relays...)
-
-	before := c.ports[5].calls.Load()
-	require.NoError(t, c.relays[5].Register(t.Context(), list))
-	require.Equal(t, before, c.ports[5].calls.Load())
+func TestMergeRuleIsCommutativeAssociativeAndIdempotent(t *testing.T) {
+	// Few timestamps and recipients make ties common.
+	from := func(x uint8) []byte {
+		return eth.Registration{Timestamp: uint64(x%3)<<8 | uint64(x/3%2), FeeRecipient: eth.Address{x / 6 % 3}}.SSZ()
+	}
+	require.NoError(t, quick.Check(func(x, y, z uint8) bool {
+		a, b, c := from(x), from(y), from(z)
+		winner := newer(a, b)
+		return slices.Equal(winner, newer(b, a)) && slices.Equal(newer(winner, c), newer(a, newer(b, c))) &&
+			slices.Equal(newer(winner, a), winner) && timestampOf(winner) == max(timestampOf(a), timestampOf(b))
+	}, &quick.Config{MaxCount: 5000}))
 }
 
-func TestNoSuccessWithoutAMajorityEvenOnARetry(t *testing.T) {
-	c, list := newCluster(t), []eth.Registration{registration(0, 1, 'a')}
-	// One voter of three does not make region 0 count.
-	c.setDown(true, 1, 2, 4)
-	requireRefusal(t, auction.Unavailable, c.relays[5].Register(t.Context(), list))
-	requireRefusal(t, auction.Unavailable, c.relays[5].Register(t.Context(), list))
-
-	c.setDown(false, 2)
-	require.NoError(t, c.relays[5].Register(t.Context(), list))
-	require.True(t, holds(c.relays[0], list[0]) && holds(c.relays[2], list[0]))
-}
-
-func TestFrozenVoterIsPassedOver(t *testing.T) {
+func TestWithoutAQuorumTheAnswerIsUnavailable(t *testing.T) {
 	c := newCluster(t)
-	c.setDown(true, 4)
-	c.relays[5].answering[0].Store(0)
-	c.ports[0].frozen.Store(true)
-	require.NoError(t, c.relays[5].Register(t.Context(), []eth.Registration{registration(0, 1, 'a')}))
-}
-
-func TestFullDiskIsNoCopy(t *testing.T) {
-	c := newCluster(t)
-	c.relays[4].table.writable = func() bool { return false }
-	c.setDown(true, 5)
-	requireRefusal(t, auction.Unavailable, c.relays[0].Register(t.Context(), []eth.Registration{registration(0, 1, 'a')}))
+	c.SetDown(true, 1, 2, 4)
+	requireRefusal(t, auction.Unavailable, c.register(t, 5, registration(0, 1, 'a')))
 }
 
 func TestBadEntriesAreNamedAndTheRestKept(t *testing.T) {
@@ -206,103 +132,66 @@ func TestChangedAndChangedBackEndsOnTheNewest(t *testing.T) {
 	first, changed, changedBack := registration(0, 1, 'a'), registration(0, 2, 'b'), registration(0, 3, 'a')
 	require.NoError(t, c.relays[5].Register(t.Context(), []eth.Registration{first}))
 	// Relay 5 misses the change, so to it the change back looks like a repeat.
-	c.setDown(true, 5)
+	c.SetDown(true, 5)
 	require.NoError(t, c.relays[0].Register(t.Context(), []eth.Registration{changed}))
 	require.NoError(t, c.relays[5].Register(t.Context(), []eth.Registration{changedBack}))
-	c.setDown(false, 5)
+	c.SetDown(false, 5)
 	require.NoError(t, c.relays[4].Register(t.Context(), []eth.Registration{changed}))
 	requireEventuallyHeld(t, changedBack, c.relays...)
 }
 
-func fill(t testing.TB, r *Registry, count int) {
-	random := rand.NewChaCha8([32]byte{})
-	for ; count > 0; count -= stageSize {
-		records := make([]record, min(count, stageSize))
-		for i := range records {
-			_, _ = random.Read(records[i][:]) // never fails
-		}
-		_, err := r.table.merge(records)
-		require.NoError(t, err)
+func TestAChangeWithTheSameTimestampIsRefusedAndNeverDropped(t *testing.T) {
+	c, first := newCluster(t), registration(0, 1, 'm')
+	c.SetDown(true, 5)
+	require.NoError(t, c.register(t, 0, first))
+	for _, feeRecipient := range []byte{'a', 'z'} {
+		err := c.register(t, 0, registration(0, 1, feeRecipient))
+		requireRefusal(t, auction.Malformed, err)
+		require.ErrorContains(t, err, "sign the change with a later one")
+	}
+	// Relay 5 has not heard of the first, and learns of it from the quorum.
+	requireRefusal(t, auction.Malformed, c.register(t, 5, registration(0, 1, 'a')))
+	requireEventuallyHeld(t, first, c.relays...)
+
+	err := c.register(t, 0, registration(1, 1, 'z'), registration(1, 1, 'a'))
+	require.ErrorContains(t, err, "saved 1 of 2 registrations, and refused entry 1")
+	require.NoError(t, c.register(t, 0, registration(0, 2, 'a')))
+}
+
+func TestARegistrationFromBeforeGenesisGetsOneAnswerEverywhere(t *testing.T) {
+	c, early := newCluster(t), registration(0, -60, 'a')
+	c.relays[0].config.Network = ethtest.Network(eth.Fulu, time.Now(), 12*time.Second)
+	require.NoError(t, c.register(t, 0, early))
+	requireEventuallyHeld(t, early, c.relays...)
+
+	c.relays[0].config.Network = network // the chain is now old
+	for relay := range c.relays {
+		require.NoError(t, c.register(t, relay, early))
+		requireRefusal(t, auction.Malformed, c.register(t, relay, registration(1, -60, 'a')))
 	}
 }
 
-func TestReconcilingRefillsAWipedRelayAndThenCostsOneCall(t *testing.T) {
-	c := newCluster(t)
-	fill(t, c.relays[0], 500)
-	require.NoError(t, c.relays[follower].reconcile(t.Context(), 0))
-	require.Equal(t, c.relays[0].table.snapshot(), c.relays[follower].table.snapshot())
-
-	before := c.ports[follower].calls.Load()
-	require.NoError(t, c.relays[follower].reconcile(t.Context(), 0))
-	require.Equal(t, before+1, c.ports[follower].calls.Load())
-}
-
-func TestFollowersPullOnlyFromTheirOwnRegion(t *testing.T) {
-	c := newCluster(t)
-	require.Equal(t, []roster.RelayID{0, 1, 2}, c.relays[follower].nearbyVoters())
-	require.Empty(t, c.relays[follower].distantVoters())
-	require.Equal(t, []roster.RelayID{4, 5}, c.relays[0].distantVoters())
+func TestUnsignedRegistrationsCostNoLookUpAndFewChecks(t *testing.T) {
+	r := newCluster(t).relays[0]
+	r.verifiers = newVerifiers(1)
+	r.config.Validators = func(context.Context, []auction.PublicKey) ([]bool, error) {
+		t.Error("the beacon node was asked")
+		return nil, errors.ErrUnsupported
+	}
+	unsigned := registration(0, 1, 'a')
+	unsigned.Signature = eth.Signature{}
+	// The valid one at the end shows that the checks stopped.
+	list := append(slices.Repeat([]eth.Registration{unsigned}, 2*maxForged), registration(1, 1, 'a'))
+	requireRefusal(t, auction.BadSignature, r.Register(t.Context(), list))
+	require.Zero(t, r.Count())
 }
 
 func TestPrefetchFindsWhatOnlyOtherRegionsHold(t *testing.T) {
 	c, want := newCluster(t), registration(0, 1, 'a')
-	c.setDown(true, 0, 1, 2, follower)
-	require.NoError(t, c.relays[4].Register(t.Context(), []eth.Registration{want, registration(1, 1, 'a')}))
-	c.settle(t)
-	c.setDown(false, 0, 1, 2, follower)
-
+	for _, voter := range c.relays[4:] {
+		require.NoError(t, voter.table.Absorb([][]byte{want.SSZ(), registration(1, 1, 'a').SSZ()}))
+	}
 	require.NoError(t, c.relays[follower].Prefetch(t.Context(), []auction.PublicKey{want.Validator, stranger.Public()}))
 	require.True(t, holds(c.relays[follower], want))
 	require.Equal(t, 1, c.relays[follower].Count())
-}
-
-func TestFollowerPrefetchesThroughItsRegionOrElseByItself(t *testing.T) {
-	c, first, second := newCluster(t), registration(0, 1, 'a'), registration(1, 1, 'a')
-	for _, voter := range c.relays[4:] {
-		require.NoError(t, voter.hold([]record{recordOf(&first), recordOf(&second)}))
-	}
-	require.NoError(t, c.relays[follower].Prefetch(t.Context(), []auction.PublicKey{first.Validator}))
-	require.True(t, holds(c.relays[follower], first))
-	require.LessOrEqual(t, c.ports[follower].calls.Load(), int64(2))
-
-	for _, voter := range c.ports[:follower] {
-		voter.frozen.Store(true)
-	}
-	require.NoError(t, c.relays[follower].Prefetch(t.Context(), []auction.PublicKey{second.Validator}))
-	require.True(t, holds(c.relays[follower], second))
-}
-
-func TestOverLossyLinks(t *testing.T) {
-	links := transporttest.New(t, shaper.Link{Delay: 5 * time.Millisecond, Loss: 0.03}, 0, 0, 0, 0, 1, 2)
-	var relays []*Registry
-	for _, m := range members {
-		relays = append(relays, open(t, m.ID, rpc.New(links.Relays[m.ID]), t.TempDir()))
-		links.Start(m.ID)
-	}
-	pushed, pulled := registration(0, 1, 'a'), registration(1, 1, 'a')
-	require.NoError(t, relays[follower].Register(t.Context(), []eth.Registration{pushed}))
-	requireEventuallyHeld(t, pushed, relays...)
-
-	for _, r := range relays[:5] {
-		require.NoError(t, r.absorb(pulled.SSZ()))
-	}
-	transporttest.Background(t, relays[5].Run)
-	requireEventuallyHeld(t, pulled, relays[5])
-}
-
-func FuzzPeerRequests(f *testing.F) {
-	r := newCluster(f).relays[follower]
-	for _, size := range []int{0, bucketSize, digestSize, lookupSize, recordSize} {
-		f.Add(make([]byte, size))
-	}
-	f.Fuzz(func(t *testing.T, request []byte) {
-		for _, handle := range []rpc.Handler{r.handleHold, r.handleBuckets, r.handleLookup} {
-			if reply, err := handle(t.Context(), 0, request); err == nil {
-				_, err = decodeRecords(reply)
-				require.NoError(t, err)
-			}
-		}
-		reply, _ := r.handleDigests(t.Context(), 0, request)
-		require.Contains(t, []int{0, buckets * digestSize}, len(reply))
-	})
 }

@@ -64,7 +64,6 @@ func TestBidsOpenWhole(t *testing.T) {
 	for range 2 { // the second time, the folder is as this version leaves it
 		bids, err := store.Open(filepath.Join(f.dir, "bids"), options)
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, bids.HighestSlot(), auction.Slot(5))
 		refs, _, err := bids.Refs(0, math.MaxUint64, math.MaxInt)
 		require.NoError(t, err)
 		found := map[string]string{}

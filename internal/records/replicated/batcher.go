@@ -1,18 +1,18 @@
-package registry
+package replicated
 
 import (
 	"context"
 	"sync"
 )
 
-// fullBatch is below stageSize, so that a stage with a few bad entries is still full.
-const fullBatch = stageSize / 2
+// fullBatch is so many records that sharing their calls with more would save nothing.
+const fullBatch = 1024
 
 // batcher lets requests share work whose cost is in calls to peers. Records that
 // come while a batch is under way go together in the next, each only once. So the
 // number of calls depends on the time that passes, and not on how many ask.
 type batcher struct {
-	work func([]record) error
+	work func(records [][]byte) ([][]byte, error)
 
 	mu      sync.Mutex
 	running int
@@ -20,33 +20,34 @@ type batcher struct {
 }
 
 type batch struct {
-	records []record
-	has     map[record]bool
+	records [][]byte
+	has     map[string]bool
 	done    chan struct{}
+	result  [][]byte
 	err     error
 }
 
 // do returns the outcome of a batch that has the records in it.
-func (b *batcher) do(ctx context.Context, records []record) error {
+func (b *batcher) do(ctx context.Context, records [][]byte) ([][]byte, error) {
 	joined := b.add(records)
 	select {
 	case <-joined.done:
-		return joined.err
+		return joined.result, joined.err
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
-func (b *batcher) add(records []record) *batch {
+func (b *batcher) add(records [][]byte) *batch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.next == nil {
-		b.next = &batch{has: map[record]bool{}, done: make(chan struct{})}
+		b.next = &batch{has: map[string]bool{}, done: make(chan struct{})}
 	}
 	joined := b.next
 	for _, r := range records {
-		if !joined.has[r] {
-			joined.has[r], joined.records = true, append(joined.records, r)
+		if !joined.has[string(r)] {
+			joined.has[string(r)], joined.records = true, append(joined.records, r)
 		}
 	}
 	b.startNext()
@@ -62,7 +63,7 @@ func (b *batcher) startNext() {
 	b.next = nil
 	b.running++
 	go func() {
-		next.err = b.work(next.records)
+		next.result, next.err = b.work(next.records)
 		close(next.done)
 		b.mu.Lock()
 		defer b.mu.Unlock()

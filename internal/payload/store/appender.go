@@ -1,0 +1,66 @@
+package store
+
+import (
+	"cmp"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// blockSize aligns every record, so that no write touches a block that holds an acknowledged bid.
+	blockSize = 4096
+	// bufferSize lets nearly every group of bids go in one write.
+	bufferSize = 2 << 20
+)
+
+// appender gathers what a group of bids adds to one file. Its errors show at the sync.
+type appender struct {
+	fault  func() error
+	buffer []byte
+
+	file    vfs.File
+	offset  int64 // of the buffer in the file
+	spilled bool
+	err     error
+}
+
+func newAppender(fault func() error) *appender {
+	memory := make([]byte, bufferSize+blockSize)
+	skip := -uintptr(unsafe.Pointer(&memory[0])) % blockSize //nolint:gosec // a direct write needs aligned memory
+	return &appender{fault: fault, buffer: memory[skip : skip : skip+bufferSize]}
+}
+
+func (a *appender) start(file vfs.File, offset uint32) {
+	*a = appender{fault: a.fault, buffer: a.buffer[:0], file: file, offset: int64(offset)}
+}
+
+func (a *appender) write(data []byte) {
+	for len(data) > 0 {
+		if len(a.buffer) == bufferSize {
+			a.spill()
+		}
+		n := min(len(data), bufferSize-len(a.buffer))
+		a.buffer, data = append(a.buffer, data[:n]...), data[n:]
+	}
+}
+
+func (a *appender) spill() {
+	if a.err == nil {
+		_, a.err = a.file.WriteAt(a.buffer, a.offset)
+	}
+	a.offset, a.buffer, a.spilled = a.offset+int64(len(a.buffer)), a.buffer[:0], true
+}
+
+// sync makes all that was written durable.
+func (a *appender) sync() error {
+	if !a.spilled {
+		if done, err := writeSynced(a.file, a.buffer, a.offset); done {
+			return cmp.Or(err, a.fault())
+		}
+	}
+	if a.spill(); a.err != nil {
+		return a.err
+	}
+	return a.file.SyncData()
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// bypassCache has writes go straight to the disk, where the file system allows that. Most
+// payloads are never read again, and copying them into the page cache costs more than all the rest.
+func bypassCache(file vfs.File) {
+	var stat unix.Statx_t
+	fd := file.Fd()
+	if fd == vfs.InvalidFd || unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat) != nil {
+		return
+	}
+	if max(stat.Dio_mem_align, stat.Dio_offset_align) <= blockSize {
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
+	}
+}
+
+// evict drops a file from the page cache, which may hold bytes whose sync has failed.
+func evict(file vfs.File) {
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) // only advice
+	}
+}
+
+// writeSynced writes and syncs in one system call, so that a busy relay
+// waits for a core only once. It returns false if the file cannot do that.
+func writeSynced(file vfs.File, data []byte, offset int64) (done bool, err error) {
+	fd := file.Fd()
+	if fd == vfs.InvalidFd {
+		return false, nil
+	}
+	n, err := unix.Pwritev2(int(fd), [][]byte{data}, offset, unix.RWF_DSYNC)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EINTR) || err == nil && n < len(data) {
+		return false, nil
+	}
+	return true, err
+}

@@ -1,0 +1,99 @@
+package replicated
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
+)
+
+func openAt(t *testing.T, files vfs.FS, dir string) *Table {
+	return open(t, replicatedtest.New(t, replicatedtest.Members), 0, func(c *Config) { c.Dir, c.Options = dir, &pebble.Options{FS: files} })
+}
+
+func TestTablesEndAlikeInAnyOrderAndSurviveARestart(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var records [][]byte
+	for range 300 {
+		records = append(records, record(random.Uint32N(20)*1024, byte(random.UintN(12))))
+	}
+	var want []summary
+	for _, batchSize := range []int{300, 40, 7} {
+		disk := vfs.NewMem()
+		table := openAt(t, disk, "/table")
+		random.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+		for batch := range slices.Chunk(records, batchSize) {
+			require.NoError(t, table.Absorb(batch))
+		}
+		require.NoError(t, table.Close())
+
+		table = openAt(t, disk, "/table")
+		if want == nil {
+			want = table.summaries.all[:]
+		}
+		require.Equal(t, want, table.summaries.all[:])
+		require.Equal(t, 20, table.Count())
+		changed, _, err := table.merge(records)
+		require.NoError(t, err)
+		require.Empty(t, changed)
+	}
+}
+
+func TestAFailedSyncIsNoCopyUntilTheDiskWorksAgain(t *testing.T) {
+	var failing atomic.Bool
+	disk := vfs.NewCrashableMem()
+	table := openAt(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), "/table")
+	early, late := record(1, 1), record(2, 1)
+	require.NoError(t, table.Absorb(list(early)))
+
+	failing.Store(true)
+	for range 2 { // the second finds the record in memory
+		require.ErrorIs(t, table.Absorb(list(late)), errorfs.ErrInjected)
+	}
+	require.True(t, holds(table, early))
+
+	failing.Store(false)
+	require.Eventually(t, func() bool { return table.Absorb(list(late)) == nil }, time.Minute, 10*time.Millisecond)
+	require.Equal(t, 2, table.Count())
+	require.Equal(t, table.summaries.total(), openAt(t, disk.CrashClone(vfs.CrashCloneCfg{}), "/table").summaries.total())
+}
+
+func TestACorruptTableGivesErrorsAndThenStartsAfresh(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "table")
+	var records [][]byte
+	for key := range uint32(5000) {
+		records = append(records, record(key*buckets, 1))
+	}
+	table := openAt(t, nil, dir)
+	require.NoError(t, table.Absorb(records))
+	require.NoError(t, table.Close())
+	require.NoError(t, openAt(t, nil, dir).Close()) // turns the log into a table
+	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
+	require.NoError(t, err)
+	require.Len(t, tables, 1)
+	contents, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	contents[len(contents)/2] ^= 1
+	require.NoError(t, os.WriteFile(tables[0], contents, 0o600))
+
+	table = openAt(t, nil, dir)
+	require.Error(t, table.Absorb(records))
+	require.Eventually(t, func() bool { return table.Count() == 0 }, time.Minute, 5*time.Millisecond)
+	require.NoError(t, table.Absorb(records))
+	require.Equal(t, len(records), table.Count())
+}

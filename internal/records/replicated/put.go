@@ -1,0 +1,122 @@
+package replicated
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/quorum"
+)
+
+// Records cross to each region once. The voter that gets them there is their coordinator: it
+// passes them to the other voters, and each voter to its share of the followers. The reply
+// to either method is the records that are held in place of those offered.
+const (
+	methodCoordinate = "coordinate"
+	methodHold       = "hold"
+)
+
+// pushInterval spaces a voter's pushes to its followers, of which it may have dozens.
+const pushInterval = 100 * time.Millisecond
+
+// Put returns once the records are merged and synced here and on a quorum. Wherever
+// that gave something other than the record offered, it returns what is held instead.
+func (t *Table) Put(ctx context.Context, records [][]byte) (instead [][]byte, err error) {
+	offered, err := t.byKey(records)
+	if err != nil || len(offered) == 0 {
+		return nil, err
+	}
+	differing, err := t.replicating.do(ctx, records)
+	// The batch may have had other callers' records.
+	for _, held := range differing {
+		key, _ := t.config.Key(held)
+		if slices.ContainsFunc(offered[string(key)], func(record []byte) bool { return !bytes.Equal(record, held) }) {
+			instead = append(instead, held)
+		}
+	}
+	return instead, err
+}
+
+// replicate writes here and elsewhere at once, so that the records outlive this relay and its disk.
+func (t *Table) replicate(records [][]byte) (differing [][]byte, err error) {
+	// The batch before may have had the same ones.
+	if records = slices.DeleteFunc(records, t.IsDurable); len(records) == 0 {
+		return nil, nil
+	}
+	var here [][]byte
+	held := make(chan error)
+	go func() {
+		var err error
+		here, err = t.hold(t.life, records)
+		held <- err
+	}()
+	elsewhere, err := t.callMostRegions(methodCoordinate, records)
+	if err != nil {
+		err = fmt.Errorf("no majority of regions took them: %w", err)
+	}
+	if err := errors.Join(err, <-held); err != nil {
+		return nil, err
+	}
+	if _, err := t.hold(t.life, elsewhere); err != nil {
+		return nil, err
+	}
+	others, err := t.byKey(append(here, elsewhere...))
+	for _, record := range records {
+		if key, _ := t.config.Key(record); others[string(key)] == nil {
+			t.remember(record)
+		}
+	}
+	for _, group := range others {
+		joined, _ := t.join(nil, group)
+		differing = append(differing, joined)
+	}
+	return differing, err
+}
+
+// coordinate returns once most of this region's voters have synced the records.
+func (t *Table) coordinate(records [][]byte) ([][]byte, error) {
+	members := t.Roster()
+	region := members.RegionOf(t.config.Self)
+	mostVoters := func(in func(roster.RelayID) bool) bool { return members.MostVoters(region, in) }
+	replies, err := quorum.Call(t.life, members.Voters(region), mostVoters, 0, func(voter roster.RelayID) ([][]byte, error) {
+		return t.call(t.life, voter, methodHold, records)
+	})
+	return slices.Concat(replies...), err
+}
+
+// hold syncs records and has the new ones passed on to this voter's followers.
+func (t *Table) hold(_ context.Context, records [][]byte) ([][]byte, error) {
+	changed, differing, err := t.merge(records)
+	if len(changed) > 0 && len(t.followers()) > 0 {
+		t.pushing.add(changed)
+	}
+	return differing, err
+}
+
+// push waits for no follower: one that misses it catches up by itself.
+func (t *Table) push(records [][]byte) ([][]byte, error) {
+	for _, follower := range t.followers() {
+		go t.call(t.life, follower, methodHold, records) //nolint:errcheck // as above
+	}
+	wait.For(t.life, pushInterval)
+	return nil, nil
+}
+
+// followers returns this relay's share of its region's followers, if it votes.
+func (t *Table) followers() (share []roster.RelayID) {
+	members := t.Roster()
+	region := members.RegionOf(t.config.Self)
+	voters := members.Voters(region)
+	place := slices.Index(voters, t.config.Self)
+	for i, follower := range members.Followers(region) {
+		if i%len(voters) == place {
+			share = append(share, follower)
+		}
+	}
+	return share
+}

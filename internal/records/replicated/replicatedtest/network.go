@@ -1,0 +1,91 @@
+// Package replicatedtest joins relays by function calls, for tests of what they replicate.
+package replicatedtest
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+// Follower is the one relay of Members that does not vote.
+const Follower = 3
+
+// Members has three voters and a follower in region 0, and one voter in each other.
+var Members = []roster.Member{
+	{ID: 0, Voter: true}, {ID: 1, Voter: true}, {ID: 2, Voter: true}, {ID: Follower},
+	{ID: 4, Region: 1, Voter: true}, {ID: 5, Region: 2, Voter: true},
+}
+
+// Network has a port for each member, whose ids count from zero.
+type Network struct {
+	Roster   *roster.Roster
+	Ports    []*Port
+	underWay atomic.Int64
+}
+
+// Port is one relay's rpc.Peers.
+type Port struct {
+	// A relay that is Down fails the calls to it, and one that is Frozen sits on them.
+	Down, Frozen atomic.Bool
+	// Calls counts those that this relay has made.
+	Calls atomic.Int64
+
+	id       roster.RelayID
+	network  *Network
+	handlers sync.Map
+}
+
+// New returns a network on which everyone is up.
+func New(t testing.TB, members []roster.Member) *Network {
+	all, err := roster.New(members)
+	require.NoError(t, err)
+	n := &Network{Roster: all}
+	for _, m := range members {
+		n.Ports = append(n.Ports, &Port{id: m.ID, network: n})
+	}
+	return n
+}
+
+// SetDown takes relays down, or brings them back.
+func (n *Network) SetDown(down bool, ids ...int) {
+	for _, id := range ids {
+		n.Ports[id].Down.Store(down)
+	}
+}
+
+// Settle waits for the calls that outlive their request.
+func (n *Network) Settle(t testing.TB) {
+	require.Eventually(t, func() bool { return n.underWay.Load() == 0 }, time.Minute, 20*time.Millisecond)
+}
+
+// Handle implements rpc.Peers.
+func (p *Port) Handle(method rpc.Method, handler rpc.Handler) { p.handlers.Store(method, handler) }
+
+// SetUrgency implements rpc.Peers.
+func (*Port) SetUrgency(rpc.Method, transport.Urgency) {}
+
+// Call implements rpc.Peers.
+func (p *Port) Call(ctx context.Context, to roster.RelayID, method rpc.Method, request []byte) ([]byte, error) {
+	p.Calls.Add(1)
+	p.network.underWay.Add(1)
+	defer p.network.underWay.Add(-1)
+	peer := p.network.Ports[to]
+	if peer.Frozen.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	stored, _ := peer.handlers.Load(method)
+	if handler, ok := stored.(rpc.Handler); ok && !peer.Down.Load() {
+		return handler(ctx, p.id, request)
+	}
+	return nil, errors.New("down")
+}

@@ -1,0 +1,122 @@
+// Package replicated keeps a table on every relay's disk, and the copies in step.
+//
+// Each key's record only ever merges with another, so copies converge in any order. A write is
+// synced on a quorum and pushed to everyone, and each relay keeps comparing digests with a voter
+// to fetch whatever it has missed. Peers are trusted: records are checked before Put.
+package replicated
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+// Config describes a table.
+type Config struct {
+	// Name tells the table's calls and log lines from other tables'.
+	Name string
+	// Dir is a directory of the table's own.
+	Dir    string
+	Self   roster.RelayID
+	Roster *roster.Roster
+	Peers  rpc.Peers
+
+	// Key returns a record's key, or false if the record is malformed. A key has
+	// two bytes at least, and its last two should be evenly spread.
+	Key func(record []byte) (key []byte, ok bool)
+	// Merge joins two records of one key. It must be commutative, associative and idempotent, byte for byte.
+	Merge func(held, incoming []byte) []byte
+
+	// The rest is optional.
+
+	// Index adds keys of the owner's own to the batch that changes a record. Before is nil for a new key.
+	Index func(batch *pebble.Batch, before, after []byte) error
+	// Changed is called once a change is synced, in the order of the changes. It may read the table.
+	Changed func(before, after []byte)
+	// Remember is how many records IsDurable should be able to vouch for.
+	Remember int
+	// Writable stops all writes while it returns false.
+	Writable func() bool
+	Options  *pebble.Options
+	Logger   *slog.Logger
+}
+
+// Table is one relay's copy. It is safe for concurrent use.
+type Table struct {
+	config   Config
+	members  atomic.Pointer[roster.Roster]
+	handlers map[string]handler
+
+	db *kv.DB
+	// writing is held until a write is synced, so that a record which the next writer finds in place is durable.
+	writing   sync.Mutex
+	summaries summaries
+	durable   durableSet
+
+	// Each step of a record's way out is done in batches.
+	replicating, coordinating, pushing batcher
+	lookups                            singleflight.Group
+	// answering is, for each region, the place among its voters of the last to answer.
+	answering [roster.MaxRegions]atomic.Uint32
+
+	// life ends with Close, and with it the calls that outlive their request.
+	life  context.Context
+	close context.CancelFunc
+}
+
+// Open opens the table and sets its handlers on config.Peers.
+func Open(config Config) (t *Table, err error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	t = &Table{config: config, durable: newDurableSet(config.Remember)}
+	t.db, err = kv.Open(kv.Config{
+		Name: config.Name, Dir: config.Dir, Format: formatVersion, Opened: t.summaries.load, Logger: config.Logger,
+		Options: cmp.Or(config.Options, &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64}),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the %s in %s: %w", config.Name, config.Dir, err)
+	}
+	t.replicating.work, t.coordinating.work, t.pushing.work = t.replicate, t.coordinate, t.push
+	t.life, t.close = context.WithCancel(context.Background())
+	t.SetRoster(config.Roster)
+	for region := range t.answering {
+		t.answering[region].Store(uint32(config.Self))
+	}
+	t.handlers = map[string]handler{
+		methodCoordinate: t.coordinating.do, methodHold: t.hold,
+		methodDigests: t.compareDigests, methodBuckets: t.readBuckets,
+		methodLookup: t.lookUp, methodRefresh: t.refreshForPeer,
+	}
+	for method, handle := range t.handlers {
+		t.procedure(method).Handle(config.Peers, handle.serve)
+		config.Peers.SetUrgency(rpc.Method(t.procedure(method)), transport.Normal) // bids go first
+	}
+	config.Peers.SetUrgency(rpc.Method(t.procedure(methodBuckets)), transport.Background)
+	return t, nil
+}
+
+// SetRoster changes the relays with which the table is shared.
+func (t *Table) SetRoster(members *roster.Roster) { t.members.Store(members) }
+
+// Roster returns the relays with which the table is shared.
+func (t *Table) Roster() *roster.Roster { return t.members.Load() }
+
+// DB is where the owner finds the keys that Config.Index wrote. It may keep others there,
+// if they start with a byte below 'a' and can be made again.
+func (t *Table) DB() *kv.DB { return t.db }
+
+// Close ends the calls under way and closes the database.
+func (t *Table) Close() error {
+	t.close()
+	return t.db.Close()
+}
