@@ -141,13 +141,9 @@ func (d *Dir) doubt(last *seal, rostersMatch bool, remembered image) string {
 func (d *Dir) Save(records []membership.Record) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	rosters, err := json.Marshal(records)
+	rosters, next, err := versionOf(records)
 	if err != nil {
 		return err
-	}
-	next := version{Digest: digest(rosters)}
-	for _, record := range records {
-		next.Records = append(next.Records, record.Recovery)
 	}
 	if next.Digest != d.version.Digest {
 		if err := d.seal(nil, d.version, next); err != nil {
@@ -163,6 +159,15 @@ func (d *Dir) Save(records []membership.Record) error {
 	}
 	d.version = next
 	return d.seal(nil, next)
+}
+
+func versionOf(records []membership.Record) (rosters []byte, v version, err error) {
+	rosters, err = json.Marshal(records)
+	v.Digest = digest(rosters)
+	for _, record := range records {
+		v.Records = append(v.Records, record.Recovery)
+	}
+	return rosters, v, err
 }
 
 // Checkpoint replaces the last checkpoint. It touches only memory, so it never waits for the disk.

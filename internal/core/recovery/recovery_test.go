@@ -1,0 +1,198 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+)
+
+const (
+	slotDuration = 12 * time.Second
+	onSale       = auction.Slot(10)
+	startedAt    = time.Hour
+)
+
+var (
+	intact = Record{Witness: true, Slot: onSale}
+	copied = Record{Slot: onSale - 3}
+)
+
+// voter is the first of five, one a region. It starts while slot 10 is on sale, and its disk syncs at once.
+type voter struct {
+	*Recovery
+	now, wall time.Duration
+	disk      Record
+}
+
+func (*voter) Slots() (oldest, newest auction.Slot) { return onSale - 2, onSale }
+func (*voter) NewProbe() message.Message            { return &message.Pull{} }
+func (*voter) Recovered()                           {}
+
+func start(disk Record) *voter {
+	v := &voter{now: startedAt, wall: time.Duration(onSale-1) * slotDuration, disk: disk}
+	v.Recovery = New(host.New(rostertest.Voters(1, 1, 1, 1, 1), 0, slotDuration, 1, v.now), v, disk, 0)
+	return v
+}
+
+func (v *voter) step(event func()) {
+	v.host.Begin(v.now, v.wall, v.wall)
+	event()
+	for _, effect := range v.host.Finish(nil) {
+		if save, ok := effect.(Save); ok {
+			v.disk = save.Record
+			v.Saved(save.Record)
+		}
+	}
+}
+
+func (v *voter) wait(span time.Duration) {
+	v.now += span
+	v.step(v.Tick)
+}
+
+// hear gives the voter replies from witnesses that vouch for every slot, unless edited.
+func (v *voter) hear(edit func(*message.State), peers ...roster.RelayID) {
+	for _, peer := range peers {
+		state := &message.State{Asked: message.Stamp{At: v.now}, Recovery: message.Recovery{Witness: true, Newest: onSale, OnSale: onSale}}
+		if edit != nil {
+			edit(state)
+		}
+		v.step(func() { v.Heard(peer, state) })
+	}
+}
+
+func recovering(s *message.State) { s.VouchesFrom, s.Recovery.Witness = NoFloor, false }
+
+func TestAWitnessNeedsOnlyAQuorumOfWitnesses(t *testing.T) {
+	v := start(intact)
+	v.hear(nil, 1)
+	v.hear(recovering, 2)
+	v.wait(probePatience)
+	require.Equal(t, NoFloor, v.Floor())
+	assert.Empty(t, v.WaitsFor())
+
+	v.hear(func(s *message.State) { s.VouchesFrom = NoFloor }, 2)
+	require.Equal(t, NoFloor, v.Floor(), "the others may yet reply")
+	v.wait(probePatience)
+	assert.Equal(t, onSale+1, v.Floor())
+}
+
+func TestACopyNeedsEveryVoter(t *testing.T) {
+	v := start(copied)
+	v.hear(recovering, 1, 2, 3)
+	v.wait(time.Hour)
+	require.Equal(t, NoFloor, v.Floor())
+	assert.Equal(t, []roster.RelayID{4}, v.WaitsFor())
+	assert.Equal(t, copied, v.disk)
+
+	v.hear(func(s *message.State) { recovering(s); s.Recovery.Newest = onSale + 5 }, 4)
+	assert.Equal(t, onSale+6, v.Floor(), "one voter's memory is proof")
+	assert.False(t, v.disk.Witness, "the chain has yet to reach that floor")
+}
+
+func TestAQuorumVouchesForACopyOnceItsVotesHaveExpired(t *testing.T) {
+	v := start(copied)
+	v.hear(nil, 1, 2, 3)
+	require.False(t, v.MayVote(onSale))
+	v.wait(voteExpiry)
+	v.hear(nil, 1, 2)
+	require.False(t, v.MayVote(onSale), "it is no part of that quorum")
+	v.hear(nil, 3)
+	assert.True(t, v.MayVote(onSale))
+	assert.False(t, v.MayVote(onSale+1), "that slot is not on disk")
+	assert.True(t, v.disk.Witness)
+}
+
+func TestACheckpointIsResumedAtOnceOnlyFromACurrentDisk(t *testing.T) {
+	for _, c := range []struct {
+		disk                    Record
+		current, atOnce, inTime bool
+	}{{intact, true, true, true}, {intact, false, false, true}, {copied, true, false, false}} {
+		v := start(c.disk)
+		v.step(func() { v.Resume(1, c.current) })
+		assert.Equal(t, c.atOnce, v.MayVote(onSale), "%+v", c)
+		v.hear(nil, 1, 2, 3, 4)
+		assert.Equal(t, c.inTime, v.MayVote(onSale), "%+v", c)
+	}
+}
+
+func TestOnePeerThatRemembersALaterSlotUnmasksASnapshot(t *testing.T) {
+	snapshot := Record{Witness: true, Slot: onSale - 3}
+	v := start(snapshot)
+	v.step(func() { v.Resume(1, false) })
+	v.hear(nil, 1, 2)
+	v.hear(func(s *message.State) { s.Recovery.YouSaved = onSale - 2 }, 3)
+	v.wait(probePatience)
+	assert.Equal(t, []roster.RelayID{4}, v.WaitsFor())
+	assert.Equal(t, snapshot, v.disk, "a later run must be found out too")
+	v.hear(nil, 4)
+	assert.Equal(t, onSale+1, v.Floor())
+}
+
+func TestAVoterRemembersItsPeersSlotsAcrossARestart(t *testing.T) {
+	v := start(copied)
+	v.hear(func(s *message.State) { s.Recovery.Saved = onSale }, 1, 2, 3, 4)
+	assert.Equal(t, onSale, start(v.disk).Report(3).YouSaved)
+}
+
+func TestOneClockSetsNoFloor(t *testing.T) {
+	fast := func(s *message.State) { s.Recovery.OnSale = onSale + 5 }
+	for name, c := range map[string]struct {
+		own   bool
+		peers int
+		floor auction.Slot
+	}{
+		"its own":           {own: true, floor: onSale + 1},
+		"two of the others": {peers: 2, floor: onSale + 1},
+		"its own and one":   {own: true, peers: 1, floor: onSale + 6},
+		"most":              {peers: 3, floor: onSale + 6},
+	} {
+		v, peers := start(Record{}), []roster.RelayID{1, 2, 3, 4}
+		if c.own {
+			v.wall += 5 * slotDuration
+		}
+		v.hear(fast, peers[:c.peers]...)
+		v.hear(nil, peers[c.peers:]...)
+		assert.Equal(t, c.floor, v.Floor(), name)
+	}
+}
+
+func TestAWaiverBindsOnlyTheRunsThatHadBegun(t *testing.T) {
+	waived := func(ago time.Duration) func(*message.State) {
+		return func(s *message.State) {
+			recovering(s)
+			s.Recovery.Waived, s.Recovery.Gone = &ago, []roster.RelayID{3, 4}
+		}
+	}
+	v := start(copied)
+	v.wait(time.Second)
+	v.hear(waived(2*time.Second), 1, 2)
+	require.Equal(t, NoFloor, v.Floor())
+	v.hear(waived(time.Second/2), 1)
+	assert.Equal(t, onSale+1, v.Floor())
+	assert.False(t, v.KeptAll(onSale+1), "a voter that is gone may have had a bid")
+}
+
+func TestAWaiverCannotStandInForAQuorum(t *testing.T) {
+	v := start(copied)
+	v.step(func() { v.Waive([]roster.RelayID{2, 3, 4}) })
+	v.hear(recovering, 1)
+	assert.Equal(t, NoFloor, v.Floor())
+}
+
+func TestARosterThatHadNotTakenOverHasNoPast(t *testing.T) {
+	v := start(Record{})
+	v.step(func() { v.NotInForceAt(startedAt - time.Millisecond) })
+	require.Equal(t, NoFloor, v.Floor())
+	v.wait(time.Second)
+	v.hear(func(s *message.State) { recovering(s); s.Recovery.NotInForce = new(time.Second / 2) }, 1)
+	assert.True(t, v.MayVote(onSale))
+}

@@ -1,0 +1,201 @@
+package datadir
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// machine has a folder named data, and shared memory. A run that is not closed has crashed.
+type machine struct {
+	t            testing.TB
+	root, memory string
+}
+
+func newMachine(t testing.TB) *machine {
+	t.Helper()
+	m := &machine{t: t, root: t.TempDir(), memory: t.TempDir()}
+	require.NoError(t, os.Mkdir(m.data(), 0o700))
+	return m
+}
+
+func (m *machine) data() string { return filepath.Join(m.root, "data") }
+
+func (m *machine) reboot() { m.memory = m.t.TempDir() }
+
+func (m *machine) start() (*Dir, Contents) {
+	d, found, err := Open(m.data(), m.memory, []byte("relay"))
+	require.NoError(m.t, err)
+	return d, found
+}
+
+// shell leaves time for the kernel's coarse clock to move first.
+func (m *machine) shell(script string) {
+	time.Sleep(20 * time.Millisecond)
+	command := exec.CommandContext(m.t.Context(), "sh", "-ec", script)
+	command.Dir = m.root
+	output, err := command.CombinedOutput()
+	require.NoError(m.t, err, "%s", output)
+}
+
+func witnessOf(document string, slot auction.Slot) []membership.Record {
+	return []membership.Record{{Document: []byte(document), Recovery: recovery.Record{Witness: true, Slot: slot}}}
+}
+
+func checkpointOf(floor auction.Slot) *message.Checkpoint {
+	return &message.Checkpoint{Rosters: []roster.Fingerprint{1}, States: []*message.State{{VouchesFrom: floor}}}
+}
+
+func TestWhatEachKindOfStopLeaves(t *testing.T) {
+	for name, c := range map[string]struct{ clean, reboot, resumes bool }{
+		"a crash":                   {resumes: true},
+		"a power loss":              {reboot: true},
+		"a clean stop":              {clean: true, resumes: true},
+		"a clean stop and a reboot": {clean: true, reboot: true, resumes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			d, _ := m.start()
+			d.Checkpoint(checkpointOf(1))
+			require.NoError(t, d.Save(witnessOf("first", 7)))
+			d.Checkpoint(checkpointOf(2))
+			if c.clean {
+				require.NoError(t, d.Close())
+			}
+			if c.reboot {
+				m.reboot()
+			}
+			_, found := m.start()
+			assert.Equal(t, witnessOf("first", 7), found.Records)
+			assert.Equal(t, !c.reboot, found.Current)
+			require.Equal(t, c.resumes, found.Checkpoint != nil)
+			if c.resumes {
+				assert.EqualValues(t, 2, found.Checkpoint.States[0].VouchesFrom)
+			}
+
+			_, found = m.start()
+			assert.Equal(t, witnessOf("first", 7), found.Records)
+			assert.Nil(t, found.Checkpoint, "a checkpoint serves only the next run")
+		})
+	}
+}
+
+func TestAFolderThatWasPutBackIsNoWitness(t *testing.T) {
+	for name, c := range map[string]struct {
+		backUp, restore string
+		// needsMemory is set if the files themselves cannot show it.
+		needsMemory bool
+	}{
+		"by cp":               {backUp: "cp -R data backup", restore: "rm -r data; cp -R backup data"},
+		"with its times":      {backUp: "cp -a data backup", restore: "rm -r data; mv backup data"},
+		"by tar":              {backUp: "tar cf backup data", restore: "rm -r data; tar xf backup"},
+		"over the live files": {backUp: "cp -a data backup", restore: "cp -a backup/. data"},
+		"from hard links":     {backUp: "mkdir backup; ln data/* backup", restore: "rm -r data; mv backup data"},
+		"only its rosters":    {backUp: "cp -a data backup", restore: "cp -a backup/rosters.json data"},
+		"only its seal":       {backUp: "cp -a data backup", restore: "cp -a backup/voter.json data"},
+		"without its seal":    {backUp: "true", restore: "rm data/voter.*"},
+		"with a torn seal":    {backUp: "true", restore: "echo { > data/voter.json"},
+		"by moving it back":   {backUp: "mv data backup; cp -a backup data", restore: "rm -r data; mv backup data", needsMemory: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			d, _ := m.start()
+			d.Checkpoint(checkpointOf(1))
+			require.NoError(t, d.Save(witnessOf("first", 7)))
+			m.shell(c.backUp)
+			require.NoError(t, d.Save(witnessOf("second", 8)))
+			require.NoError(t, d.Close())
+			m.shell(c.restore)
+			if !c.needsMemory {
+				m.reboot()
+			}
+			for start := range 2 {
+				_, found := m.start()
+				require.Len(t, found.Records, 1)
+				assert.False(t, found.Records[0].Recovery.Witness, "start %d", start)
+				assert.Nil(t, found.Checkpoint)
+				assert.Equal(t, start == 0, found.Doubt != "")
+			}
+		})
+	}
+}
+
+func TestTakingABackupChangesNothing(t *testing.T) {
+	m := newMachine(t)
+	d, _ := m.start()
+	require.NoError(t, d.Save(witnessOf("first", 7)))
+	m.shell("cp -a data backup; tar cf backup.tar data")
+	_, found := m.start()
+	assert.Equal(t, witnessOf("first", 7), found.Records)
+}
+
+func TestACrashWhileTheRostersAreReplacedLeavesAWitness(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		m := newMachine(t)
+		d, _ := m.start()
+		want := witnessOf("first", 7)
+		require.NoError(t, d.Save(want))
+		rosters, next, err := versionOf(witnessOf("second", 8))
+		require.NoError(t, err)
+		require.NoError(t, d.seal(nil, d.version, next))
+		if replaced {
+			require.NoError(t, d.replace(rostersFile, rosters))
+			want = witnessOf("second", 8)
+		}
+		_, found := m.start()
+		assert.Equal(t, want, found.Records)
+	}
+}
+
+func TestATornCheckpointIsNotResumedFrom(t *testing.T) {
+	m := newMachine(t)
+	d, _ := m.start()
+	require.NoError(t, d.Save(witnessOf("first", 7)))
+	d.Checkpoint(checkpointOf(1))
+	_, err := d.memory.file.WriteAt([]byte{0xff}, int64(len(d.memory.buffer)-1))
+	require.NoError(t, err)
+	_, found := m.start()
+	assert.Nil(t, found.Checkpoint)
+	assert.Equal(t, witnessOf("first", 7), found.Records)
+}
+
+func TestMemoryThatOthersCouldWriteIsNotUsed(t *testing.T) {
+	m := newMachine(t)
+	d, _ := m.start()
+	d.Checkpoint(checkpointOf(1))
+	require.NoError(t, os.Chmod(filepath.Dir(d.memory.path), 0o777))
+	_, found := m.start()
+	assert.Nil(t, found.Checkpoint)
+}
+
+// BenchmarkCheckpoint compares what each vote costs with what it would if the checkpoint were synced, as Raft's state is.
+func BenchmarkCheckpoint(b *testing.B) {
+	checkpoint := checkpointOf(1)
+	for range 3 {
+		checkpoint.States[0].Openings = append(checkpoint.States[0].Openings, auction.Opening{Attributes: make([]byte, 3000)})
+	}
+	for name, volatile := range map[string]string{"shared memory": SharedMemory, "synced": b.TempDir()} {
+		b.Run(name, func(b *testing.B) {
+			m := newMachine(b)
+			m.memory = volatile
+			d, _ := m.start()
+			for b.Loop() {
+				if d.Checkpoint(checkpoint); volatile != SharedMemory {
+					require.NoError(b, d.memory.file.Sync())
+				}
+			}
+			require.NoError(b, os.Remove(d.memory.path))
+		})
+	}
+}
