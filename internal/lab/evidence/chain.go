@@ -144,7 +144,7 @@ func (c *Chain) seenBy(relay int, key history.Key, window span) *history.ChainEv
 	window.to = window.to.Add(c.skew)
 	for _, a := range c.absences[key.Parent] {
 		if a.Region == region && a.Slot == key.Slot && (span{a.At, a.until}).covers(window) &&
-			c.network.During(key.Slot, a.At, window.to).hearsFeed(relay) && !c.leftBehind(region, key.Slot, window.to) {
+			c.network.listened(relay, span{a.At, window.to}) && !c.leftBehind(region, key.Slot, window.to) {
 			return a.ChainEvent
 		}
 	}

@@ -33,13 +33,11 @@ type fault struct {
 	// certain is when the fault was surely in force. possible is when it may
 	// have been, or its relays may still have been recovering.
 	certain, possible span
-	// resumesAt is the first slot that the relays must serve after restarting
+	// backAt is when each relay that it restarted first answered, if that was within the limit.
+	backAt map[int]history.Time
+	// resumesAt is the first slot that the relays must serve after losing their disks
 	// with no quorum to catch up from. It is zero if they had one.
 	resumesAt uint64
-}
-
-func (f *fault) restarts() bool {
-	return f.Kind == history.Kill || f.Kind == history.Wipe || f.Kind == history.Rollback || f.Kind == history.Corrupt
 }
 
 func newNetwork(h *history.History) *Network {
@@ -66,6 +64,7 @@ func newNetwork(h *history.History) *Network {
 			n.faults = append(n.faults, n.newFault(record, h.Run.ClockUncertainty))
 		}
 	}
+	n.findReturns(h)
 	n.findColdStarts(&h.Run)
 	return n
 }
@@ -102,37 +101,6 @@ func (n *Network) resolve(names []string) []int {
 		}
 	}
 	return relays
-}
-
-// Restart is one relay being started again at the end of a fault.
-type Restart struct {
-	Relay string
-	Fault *history.Fault
-}
-
-// Restarts lists every restart on record.
-func (n *Network) Restarts() (restarts []Restart) {
-	for _, f := range Filter(n.faults, func(f *fault) bool { return f.restarts() && f.End != 0 }) {
-		for _, relay := range f.relays {
-			restarts = append(restarts, Restart{n.relays[relay].Name, f.Fault})
-		}
-	}
-	return restarts
-}
-
-// findColdStarts marks the restarts that may have found no quorum. Such a relay
-// forfeits the open auctions and serves from two slots on.
-func (n *Network) findColdStarts(run *history.Run) {
-	for _, f := range n.faults {
-		if !f.restarts() || f.End == 0 || f.End < run.Genesis || run.SlotDuration <= 0 {
-			continue
-		}
-		slot := uint64(f.possible.to.Sub(run.Genesis) / run.SlotDuration) //nolint:gosec // after genesis
-		around := n.During(slot, f.End, f.possible.to)
-		if slices.ContainsFunc(f.relays, func(relay int) bool { return !around.canCatchUp(relay) }) {
-			f.resumesAt = slot + 2
-		}
-	}
 }
 
 // During returns the worst that the network may have been for a slot's requests

@@ -1,0 +1,89 @@
+package evidence
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+func (f *fault) restarts() bool {
+	return f.Kind == history.Kill || f.Kind == history.Corrupt || f.losesDisk()
+}
+
+func (f *fault) losesDisk() bool { return f.Kind == history.Wipe || f.Kind == history.Rollback }
+
+// Restart is one relay being started again at the end of a fault.
+type Restart struct {
+	Relay string
+	Fault *history.Fault
+}
+
+// Restarts lists every restart on record.
+func (n *Network) Restarts() (restarts []Restart) {
+	for _, f := range n.restarted() {
+		for _, relay := range f.relays {
+			restarts = append(restarts, Restart{n.relays[relay].Name, f.Fault})
+		}
+	}
+	return restarts
+}
+
+func (n *Network) restarted() []*fault {
+	return Filter(n.faults, func(f *fault) bool { return f.restarts() && f.End != 0 })
+}
+
+// findReturns ends a restart's excuse at the relay's first header. The limit is for refusing,
+// and a relay that answers is bound like any other. On its own disk it also votes at once.
+func (n *Network) findReturns(h *history.History) {
+	for _, f := range n.restarted() {
+		f.backAt = map[int]history.Time{}
+		for _, ask := range h.Asks {
+			relay, known := n.numbers[ask.Relay]
+			if known && ask.Sent > f.End && ask.Answered < cmp.Or(f.backAt[relay], f.possible.to) && Answered(ask) {
+				f.backAt[relay] = ask.Answered
+			}
+		}
+		if !f.losesDisk() {
+			last := f.End
+			for _, relay := range f.relays {
+				last = max(last, cmp.Or(f.backAt[relay], f.possible.to))
+			}
+			f.possible.to = last
+		}
+	}
+}
+
+// listened reports whether a relay was running and connected to its beacon node for a whole span.
+func (n *Network) listened(relay int, during span) bool {
+	return !slices.ContainsFunc(n.faults, func(f *fault) bool {
+		deafens := f.restarts() || f.Kind == history.Freeze || f.Kind == history.FeedStall
+		return deafens && during.overlaps(span{f.possible.from, cmp.Or(f.backAt[relay], f.possible.to)}) && slices.Contains(f.relays, relay)
+	})
+}
+
+// findColdStarts marks the relays that lost their disks, and may have found no quorum to vouch for
+// them. Such a relay waits for every voter, forfeits the open auctions and serves from two slots on.
+func (n *Network) findColdStarts(run *history.Run) {
+	for _, f := range n.restarted() {
+		if !f.losesDisk() || f.End < run.Genesis || run.SlotDuration <= 0 {
+			continue
+		}
+		slotAt := func(t history.Time) uint64 { return uint64(t.Sub(run.Genesis) / run.SlotDuration) } //nolint:gosec // after genesis
+		around := n.During(slotAt(f.possible.to), f.End, f.possible.to)
+		if !slices.ContainsFunc(f.relays, func(relay int) bool { return !around.canCatchUp(relay) }) {
+			continue
+		}
+		for _, other := range n.faults { // in order of their start
+			silences := other.restarts() || other.Kind == history.Freeze || other.Kind == history.Partition
+			switch {
+			case !silences || other.Start > f.possible.to:
+			case other.End == 0:
+				f.possible.to = forever
+			default:
+				f.possible.to = max(f.possible.to, other.End.Add(RestartLimit+run.ClockUncertainty))
+			}
+		}
+		f.resumesAt = slotAt(f.possible.to) + 2
+	}
+}
