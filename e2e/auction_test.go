@@ -84,7 +84,7 @@ func TestAColdStartDoesNotDenyAServedBid(t *testing.T) {
 	time.Sleep(settleTime)
 	block := n.header(t, euNorth, parent).SignBlock(n.eth, parent.Attributes)
 
-	require.NoError(t, n.breakNow(t, scenario.Kill, "us-east-1", "us-west-1", "eu-west-1", "eu-north-1", "tokyo-1")())
+	require.NoError(t, n.breakNow(t, scenario.Wipe, "us-east-1", "us-west-1", "eu-west-1", "eu-north-1", "tokyo-1")())
 	n.awaitReady(t, tokyo)
 	answer := n.call(t, tokyo, blocksV1, sszType, block.SSZ())
 	require.NotEqual(t, http.StatusOK, answer.status)

@@ -96,3 +96,30 @@ func TestAFollowerDropsTheTimeOfASourceThatItHasLeft(t *testing.T) {
 	c.Sample(2, 598*ms, 596*ms, 600*ms)
 	assert.Equal(t, 600*ms, c.Now(600*ms, 600*ms))
 }
+
+func TestATieGoesToTheClockThatKeptTime(t *testing.T) {
+	for _, by := range []time.Duration{2 * time.Second, -2 * time.Second} {
+		const later = now + time.Second
+		peerSteps, ownSteps := hearing(true, 0), hearing(true, 0)
+		peerSteps.Now(now, now)
+		peerSteps.Sample(0, later+by, later, later)
+		assert.Equal(t, later, peerSteps.Now(later, later))
+
+		ownSteps.Now(now, now)
+		assert.Equal(t, later, ownSteps.Now(later, later+by))
+	}
+}
+
+func TestAtTheStartATieGoesToTheClockNearerTheChain(t *testing.T) {
+	c := hearing(true, 0)
+	c.Expect(now, now+5*time.Second)
+	assert.Equal(t, now, c.Now(now, now+time.Minute))
+}
+
+func TestOwnClockAloneCorroboratesNothing(t *testing.T) {
+	corroborated := func(c *Clock, own time.Duration) time.Duration { c.Now(now, now+own); return c.Corroborated(now) }
+	assert.Zero(t, corroborated(New(true), time.Minute))
+	assert.Equal(t, now, corroborated(hearing(true, 0), time.Minute))
+	assert.Equal(t, now, corroborated(hearing(true, 0, 0, time.Minute), 0))
+	assert.Equal(t, now, corroborated(hearing(true, 0, -time.Minute, -time.Minute), 0))
+}

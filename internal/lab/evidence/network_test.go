@@ -59,7 +59,13 @@ func TestEndOfAFaultReplacesItsStart(t *testing.T) {
 }
 
 func TestColdStartResumesTwoSlotsOn(t *testing.T) {
-	n := network(ht.Fault(history.Kill, 0, 1000, "a0", "a1", "b0", "b1"))
+	n := network(ht.Fault(history.Wipe, 0, 1000, "a0", "a1", "b0", "b1"))
 	require.False(t, n.During(ht.Slot+1, ht.At(11000), ht.At(11001)).MajoritySide("c0"))
 	require.True(t, n.During(ht.Slot+2, ht.At(14000), ht.At(14001)).MajoritySide("c0"))
+}
+
+func TestALostDiskWithNoQuorumWaitsForEveryVoter(t *testing.T) {
+	n := network(ht.Fault(history.Kill, 0, 60_000, "c", "a0"), ht.Fault(history.Wipe, 0, 1000, "a1"))
+	require.False(t, n.During(ht.Slot+4, ht.At(50_000), ht.At(50_001)).MajoritySide("b0"))
+	require.True(t, n.During(ht.Slot+7, ht.At(80_000), ht.At(80_001)).MajoritySide("a1"))
 }

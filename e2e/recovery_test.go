@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// Two regions are down, and the other three are killed between a header and its signed block.
+func TestABareQuorumResumesTheOpenAuction(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=8s")
+	n.breakNow(t, scenario.Kill, "us-west-1", "tokyo-1")
+	parent := n.nextAuction().Final()
+	winner := n.bid(t, euNorth, parent, 100)
+	time.Sleep(settleTime)
+	header := n.header(t, euNorth, parent)
+
+	require.NoError(t, n.breakNow(t, scenario.Kill, "us-east-1", "eu-west-1", "eu-north-1")())
+	for _, relay := range []int{usEast, euWest, euNorth} {
+		n.awaitReady(t, relay)
+		assert.Equal(t, winner, n.header(t, relay, parent).BlockHash())
+	}
+	n.propose(t, usEast, parent, header)
+}
+
+func TestRestoredFoldersWaitForEveryVoterOrTheOperator(t *testing.T) {
+	n := startRegistered(t)
+	n.nextAuction()
+	restore := n.breakNow(t, scenario.Rollback, "us-east-1", "eu-west-1")
+	n.breakNow(t, scenario.Kill, "us-west-1", "tokyo-1")
+	parent := n.nextAuction().Final()
+	n.bid(t, euNorth, parent, 100)
+	require.NoError(t, restore())
+
+	waits := func(s status.Status) bool {
+		return strings.Contains(s.Roster.Note, "waits to hear from us-west-1, tokyo-1:")
+	}
+	n.awaitStatus(t, usEast, waits)
+	n.nextAuction()
+	n.nextAuction()
+	assert.False(t, n.awaitStatus(t, euWest, waits).Ready)
+
+	response, err := http.Post(n.Relays()[euNorth].AdminURL()+"/recover", jsonType, strings.NewReader(`["us-west-1","tokyo-1"]`))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	assert.Contains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, response.StatusCode)
+	sh := &shell{t: t, dir: filepath.Join(n.Dir, "eu-north-1"), temp: t.TempDir()}
+	refusal, err := sh.command("recover", "--config", "relay.toml", "--without", "us-east-1,us-west-1,tokyo-1").CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(refusal), "not a quorum")
+
+	sh.run("recover --config relay.toml --without us-west-1,tokyo-1")
+	n.awaitReady(t, usEast)
+	n.awaitReady(t, euWest)
+	parent = n.nextAuction().Final()
+	n.bid(t, usEast, parent, 100)
+	time.Sleep(settleTime)
+	n.propose(t, euWest, parent, n.header(t, euNorth, parent))
+}

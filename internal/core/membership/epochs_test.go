@@ -1,0 +1,112 @@
+package membership
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+)
+
+// fileOf returns a version of a roster of three voters. Its fingerprint and its document are that number too.
+func fileOf(version byte) *File {
+	return &File{
+		Document: []byte{version}, Fingerprint: roster.Fingerprint(version), Version: uint32(version), Replaces: roster.Fingerprint(version - 1),
+		Members: rostertest.Voters(1, 1, 1), Keys: map[roster.RelayID][32]byte{0: {}, 1: {}, 2: {}},
+		Names: map[roster.RelayID]string{0: "ada", 1: "bo", 2: "cy"},
+	}
+}
+
+// start starts relay 0.
+func start(t *testing.T, config Config) *Epochs {
+	t.Helper()
+	config.Node.SlotDuration, config.Node.Seed = time.Second, 1
+	config.Read = func(document []byte) (*File, error) { return fileOf(document[0]), nil }
+	l, err := New(config, node.Time{})
+	require.NoError(t, err)
+	return l
+}
+
+func find[E any](effects []host.Effect) (found E, at int) {
+	at = slices.IndexFunc(effects, func(effect host.Effect) (is bool) { found, is = effect.(E); return is })
+	return found, at
+}
+
+func TestARequestGoesToTheRosterOfItsSlot(t *testing.T) {
+	removed := fileOf(2)
+	delete(removed.Keys, 0)
+	l := start(t, Config{Installed: removed, Saved: []Record{{Document: []byte{1}}, {Document: []byte{2}, From: 10}}})
+	refusalOf := func(slot auction.Slot) *auction.Refusal {
+		answer, _ := find[host.Answer](l.Step(node.Time{}, node.Header{Query: headers.Query{Key: auction.Key{Slot: slot}}}))
+		return answer.Refusal
+	}
+	assert.NotEqual(t, notAMember, refusalOf(9))
+	assert.Equal(t, notAMember, refusalOf(10))
+
+	l = start(t, Config{Installed: fileOf(2)})
+	assert.Equal(t, notYet, refusalOf(10), "a candidate serves nothing")
+}
+
+func TestTheCheckpointIsReplacedBeforeAVoteLeaves(t *testing.T) {
+	l := start(t, Config{
+		Node: node.Config{DiskCurrent: true}, Installed: fileOf(1),
+		Saved:      []Record{{Document: []byte{1}, Recovery: recovery.Record{Witness: true, Slot: 1}}},
+		Checkpoint: &message.Checkpoint{Rosters: []roster.Fingerprint{1}, States: []*message.State{{}}},
+	})
+	l.Step(node.Time{}, node.Tick{})
+	claim := &message.Claim{Slot: 1, Root: auction.Hash{7}}
+	effects := l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 1, Inner: claim}})
+	checkpoint, written := find[Checkpoint](effects)
+	_, sent := find[host.Send](effects)
+	require.Equal(t, 0, written)
+	assert.Positive(t, sent)
+	assert.Equal(t, []auction.Hash{claim.Root}, checkpoint.States[0].Claims[0].Roots)
+}
+
+func TestAFailedSaveIsTriedAgain(t *testing.T) {
+	l := start(t, Config{Installed: fileOf(1)})
+	first, at := find[Save](l.Step(node.Time{}, Installed{File: fileOf(2)}))
+	require.GreaterOrEqual(t, at, 0)
+	_, at = find[Save](l.Step(node.Time{}, Saved{Synced: false}))
+	require.Equal(t, -1, at)
+	again, _ := find[Save](l.Step(node.Time{Mono: saveRetry}, node.Tick{}))
+	assert.Equal(t, first, again)
+}
+
+func TestAnEmptyDiskSaysForWhomItWaits(t *testing.T) {
+	assert.Contains(t, start(t, Config{Installed: fileOf(1)}).Progress(node.Time{}).Note, "waits to hear from bo, cy:")
+}
+
+func TestAWaiverNamesOtherVotersAndLeavesAQuorum(t *testing.T) {
+	l := start(t, Config{Installed: fileOf(1)})
+	waiver, err := l.Waiver([]string{"cy"})
+	require.NoError(t, err)
+	assert.Equal(t, node.Waived{Gone: []roster.RelayID{2}}, waiver)
+	for _, gone := range [][]string{{"ada"}, {"dee"}, {"bo", "cy"}} {
+		_, err = l.Waiver(gone)
+		assert.Error(t, err, gone)
+	}
+}
+
+func TestARecordKeepsItsFormat(t *testing.T) {
+	const text = `{"Document":"AQ==","From":3,"Pact":{"Round":{"Number":2,"Leader":1,"Boot":9},"Proposed":{"To":"0000000000000002","From":7},` +
+		`"ProposedIn":{"Number":1,"Leader":0,"Boot":8},"Done":{"To":"0000000000000002","From":8}}}`
+	written, err := json.Marshal(Record{Document: []byte{1}, From: 3, Recovery: recovery.Record{Slot: 5}, Paxos: paxos.State{
+		Promised: paxos.Ballot{Number: 2, Leader: 1, Boot: 9}, Accepted: paxos.Handover{To: 2, From: 7},
+		AcceptedIn: paxos.Ballot{Number: 1, Boot: 8}, Chosen: paxos.Handover{To: 2, From: 8},
+	}})
+	require.NoError(t, err)
+	assert.JSONEq(t, text, string(written))
+}
