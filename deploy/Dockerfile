@@ -1,6 +1,7 @@
 # From the repository's root:
 #   docker build -f deploy/Dockerfile -t tollgate .
-#   docker run --network host -v /etc/tollgate:/etc/tollgate:ro -v tollgate:/var/lib/tollgate tollgate
+#   docker run --network host --ipc=host -v /etc/tollgate:/etc/tollgate:ro -v tollgate:/var/lib/tollgate tollgate
+# --ipc=host keeps the checkpoint from which a voter resumes after a crash: see docs/recovery.md.
 # The relay runs as user 9062, who must be able to read keys.toml.
 
 FROM golang:1.26-bookworm AS build

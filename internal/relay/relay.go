@@ -1,4 +1,4 @@
-// Package relay is the relay process. It drives the protocol in package succession with
+// Package relay is the relay process. It drives the protocol in package membership with
 // a real clock, network, disk and beacon node, and holds no rule of its own.
 //
 // Clients come in through builders.go and proposers.go, and other relays through
