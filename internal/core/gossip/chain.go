@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
@@ -24,7 +25,10 @@ const (
 // Observe takes in a new view from this relay's own beacon nodes.
 func (g *Gossip) Observe(view auction.FeedView) {
 	h := g.host
-	g.tips.Observe(view, h.Wall)
+	if tip := g.tips.Observe(view, h.Wall); tip != nil {
+		// Pulls would bring it too, but a parent that is back on the chain is refused until they do.
+		h.Broadcast(h.Roster.AllVoters(), &message.Reorg{Tip: *tip})
+	}
 	g.early = slices.Clone(view.Openings)
 	g.openDue()
 	h.WakeAt(h.Now)
@@ -41,6 +45,9 @@ func (g *Gossip) openDue() {
 		return due
 	})
 }
+
+// OnReorg merges a tip that a voter has pushed.
+func (g *Gossip) OnReorg(m *message.Reorg) { g.tips.Merge(m.Tip, g.host.Wall) }
 
 func (g *Gossip) openHearsay(opening auction.Opening) {
 	if key := opening.Key; len(g.window.InSlot(key.Slot)) < maxHearsay || g.window.Find(key) != nil || g.tips.QuorumAnnounces(key) {
@@ -62,9 +69,21 @@ func (g *Gossip) freshUntil(region roster.Region, slot auction.Slot) time.Durati
 	return g.freshness.Region(region, slot) + MaxStaleness
 }
 
+// rivals returns the keys for a slot and parent, whether or not the window has opened them yet.
+// The list is valid until the next call.
+func (g *Gossip) rivals(key auction.Key) []auction.Key {
+	g.keys = g.keys[:0]
+	for _, a := range g.window.Rivals(key) {
+		g.keys = append(g.keys, a.Key)
+	}
+	g.keys = g.tips.AppendAnnounced(g.keys, key.Bare())
+	return g.keys
+}
+
 // Choice is the auction to serve for a slot and parent.
 type Choice struct {
-	// Auction is nil if there is none.
+	Key auction.Key
+	// Auction is nil if the window has none for the key.
 	Auction  *window.Auction
 	Standing tips.Standing
 	// FreshUntil is when the relay's knowledge of the auction, or of its standing, becomes too old to serve.
@@ -73,48 +92,43 @@ type Choice struct {
 
 // Choose picks, of the auctions for a key's slot and parent, the one whose attributes most regions announce.
 func (g *Gossip) Choose(key auction.Key) Choice {
-	c := Choice{FreshUntil: g.FreshAt(key.Slot) + MaxStaleness}
-	rivals := g.window.Rivals(key)
+	c := Choice{Key: key.Bare(), FreshUntil: g.FreshAt(key.Slot) + MaxStaleness}
+	rivals := g.rivals(key)
 	if len(rivals) == 0 {
 		return c
 	}
-	keys := make([]auction.Key, len(rivals))
-	for i, a := range rivals {
-		keys[i] = a.Key
-	}
-	key, c.Standing = g.tips.Choose(keys, func(region roster.Region) bool {
+	c.Key, c.Standing = g.tips.Choose(rivals, func(region roster.Region) bool {
 		until := g.freshUntil(region, key.Slot)
 		if g.host.Now < until {
 			c.FreshUntil = min(c.FreshUntil, until)
 		}
 		return g.host.Now < until
 	})
-	c.Auction = g.window.Find(key)
+	c.Auction = g.window.Find(c.Key)
 	return c
 }
 
 // Place returns the auction in which a bid waits to be validated, which alone shows what attributes
 // it was built on. The bid is beaten only if it is in each auction that it may belong to.
-// With none open, the key is bare.
+// The auction may not be open yet, and if no feed has announced one, the key is bare.
 func (g *Gossip) Place(key auction.Key, rank *auction.Rank) auction.Key {
-	rivals := g.window.Rivals(key)
-	switch len(rivals) {
-	case 0:
-		return key.Bare()
-	case 1:
-		return rivals[0].Key
+	if rivals := g.rivals(key); len(rivals) == 1 {
+		return rivals[0]
 	}
-	couldWin := func(a *window.Auction) bool {
-		return a.IsOpen() && !a.Outbids(rank) && g.Standing(a.Key) != tips.Abandoned
+	couldWin := func(key auction.Key) bool {
+		a := g.window.Find(key)
+		return (a == nil || !a.Outbids(rank)) && g.Standing(key) != tips.Abandoned
 	}
 	served := g.Choose(key)
-	if couldWin(served.Auction) {
-		return served.Auction.Key
+	if couldWin(served.Key) {
+		return served.Key
 	}
-	for _, a := range rivals {
-		if contends := served.Standing != tips.Live || g.host.Now-a.OpenedAt < feedLag || g.tips.Announces(a.Key); contends && couldWin(a) {
-			return a.Key
+	for _, rival := range g.rivals(key) {
+		a := g.window.Find(rival)
+		isNew := a.IsOpen() && g.host.Now-a.OpenedAt < feedLag
+		if (isNew || served.Standing != tips.Live || g.tips.Announces(rival)) && couldWin(rival) {
+			return rival
 		}
 	}
-	return served.Auction.Key
+	return served.Key
 }

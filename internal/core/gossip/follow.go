@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// upstreamSilence is when a follower looks for another upstream, and an
-	// upstream stops pushing to a follower.
+	// upstreamSilence is when a follower looks for another upstream.
 	upstreamSilence = 100 * time.Millisecond
+	// subscription is how long after its last pull a follower is pushed to.
+	subscription = 3 * calmPoll
 	// eagerSearch is how long a follower that has lost its source may look for one at every poll.
 	eagerSearch = MaxStaleness
 	// searchers is how many of a region's followers otherwise look at any one poll.
@@ -49,7 +50,7 @@ func (f *follower) tick() {
 	if !h.Due(f.nextPoll) {
 		return
 	}
-	f.nextPoll = h.After(pollInterval)
+	f.nextPoll = h.After(f.pace(calmPoll))
 	f.pull(host.Direct(f.upstream.id))
 	if h.Now-f.upstream.freshAt <= upstreamSilence {
 		return
@@ -61,6 +62,11 @@ func (f *follower) tick() {
 		f.pull(host.Direct(f.anyVoter(h.Self.Region)))
 		f.pull(host.Direct(f.anyVoter(roster.Region(h.Random.IntN(int(h.Roster.Regions()))))))
 	}
+}
+
+func (f *follower) anyVoter(region roster.Region) roster.RelayID {
+	voters := f.votersUp(region)
+	return voters[f.host.Random.IntN(len(voters))]
 }
 
 // maySearch rations the search for a stand-in. When the voters are overloaded every follower
@@ -117,15 +123,20 @@ func (g *Gossip) subscribe(from host.Route) {
 	}
 }
 
-// pushDownstream passes a step that raised a register on to this relay's followers.
-func (g *Gossip) pushDownstream(step register.Step) {
-	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return g.host.Now-s.pulledAt > upstreamSilence })
-	if len(g.downstream) == 0 {
-		return
+// push passes a step that raised a register on to this relay's followers, and to the next voter of its region.
+// So one voter that has all of a bid's receipts makes good the losses of the rest at once.
+func (g *Gossip) push(step register.Step) {
+	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return g.host.Now-s.pulledAt > subscription })
+	var to []roster.RelayID
+	for _, s := range g.downstream {
+		to = append(to, s.id)
 	}
-	followers := make([]roster.RelayID, len(g.downstream))
-	for i, s := range g.downstream {
-		followers[i] = s.id
+	if g.voter != nil {
+		if next, found := g.voter.successor(); found {
+			to = append(to, next)
+		}
 	}
-	g.host.Broadcast(followers, new(g.describeStep(step)))
+	if len(to) > 0 {
+		g.host.Broadcast(to, new(g.describeStep(step)))
+	}
 }

@@ -55,17 +55,22 @@ type Gossip struct {
 	// early has the openings of this relay's feed that the peers' clocks do not allow yet.
 	early []auction.Opening
 
+	// keys saves an allocation for each bid.
+	keys []auction.Key
+
 	// One of these is set.
 	voter    *voter
 	follower *follower
 	// downstream are the followers that pull from this relay, and get its news pushed.
 	downstream []subscriber
+	// raisedAt is when a register last rose.
+	raisedAt, burstUntil time.Duration
 }
 
 // New returns a relay's gossip, which is fresh for nothing. It feeds the clock with samples.
 func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Gossip {
 	g := &Gossip{
-		host: h, window: w, clock: clock, parts: parts,
+		host: h, window: w, clock: clock, parts: parts, raisedAt: freshness.Never, burstUntil: freshness.Never,
 		freshness: freshness.NewTable(h.Roster), tips: tips.NewTable(h.Roster, h.Self.ID),
 	}
 	if h.Self.Voter {
@@ -107,7 +112,8 @@ func (g *Gossip) Merge(bid *auction.Bid, visibleAt time.Duration, holders []rost
 	raised := a.Register.Merge(step, g.host.Now)
 	host.Assert(!bid.Rank.Beats(&a.Register.Top().Rank), "a register is at least as high as every bid merged into it")
 	if raised {
-		g.pushDownstream(step)
+		g.noteRaise()
+		g.push(step)
 	}
 	g.parts.Stored(a, r, raised)
 }

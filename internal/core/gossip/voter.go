@@ -12,103 +12,185 @@ import (
 )
 
 const (
-	// pollInterval is how often a voter asks each voter of its region, and a
-	// follower its upstream. A voter spaces its polls evenly, so a lost receipt
-	// is made good by a neighbour within a few milliseconds.
-	pollInterval = 30 * time.Millisecond
-	// Voters share what they pull from other regions, so the more of them
-	// there are, the less often each needs to.
-	pullIntervalPerVoter = 10 * time.Millisecond
+	// pollsPerRound and the voter itself are a majority of the largest region. Polling them
+	// together makes the region's freshness new, and wakes the voter once.
+	pollsPerRound = roster.MaxVotersPerRegion / 2
+	// silence is how long a neighbour's polls go unanswered before it is presumed dead.
+	silence = 100 * time.Millisecond
 )
 
-// voter polls the voters of its own region, and pulls from one in each of the others.
+// voter polls voters of its own region in each round, and pulls from the other regions in turn.
 type voter struct {
 	*Gossip
-	nextPoll, nextPull time.Duration
-	polls, pulls       int
-	// neighbours are the other voters of its region.
-	neighbours []roster.RelayID
-	// replies holds each neighbour's latest reply, and last of all this voter's own.
-	replies []freshness.Mark
-	// repliers holds the voter of each region that last replied over a direct link.
-	repliers map[roster.Region]roster.RelayID
+	nextRound     time.Duration
+	rounds, polls int
+	// neighbours are the other voters of its region, from the next in the roster onward.
+	neighbours []neighbour
+	// partners has an entry for each region.
+	partners []partner
+}
+
+type neighbour struct {
+	id roster.RelayID
+	// reply is its latest by any route, which came at heardAt.
+	reply   freshness.Mark
+	heardAt time.Duration
+	// unansweredSince is the first poll since its last direct reply, or Forever.
+	unansweredSince time.Duration
+}
+
+// partner is whom a voter pulls from in another region.
+type partner struct {
+	turn int
+	// repliers have replied over a direct link since their last turn, the latest last.
+	repliers []roster.RelayID
 }
 
 func newVoter(g *Gossip) *voter {
 	h := g.host
-	v := &voter{Gossip: g, nextPoll: h.Now, nextPull: h.Now, repliers: map[roster.Region]roster.RelayID{}}
-	for _, id := range h.Roster.Voters(h.Self.Region) {
-		if id != h.Self.ID {
-			v.neighbours = append(v.neighbours, id)
-		}
-		v.replies = append(v.replies, freshness.Mark{From: noSlot, At: freshness.Never})
+	voters := h.Roster.Voters(h.Self.Region)
+	seat := slices.Index(voters, h.Self.ID)
+	v := &voter{Gossip: g, nextRound: h.Now, rounds: seat, partners: make([]partner, h.Roster.Regions())}
+	for _, id := range slices.Concat(voters[seat+1:], voters[:seat]) {
+		v.neighbours = append(v.neighbours, neighbour{
+			id: id, reply: freshness.Mark{From: noSlot, At: freshness.Never}, heardAt: freshness.Never, unansweredSince: freshness.Never,
+		})
 	}
 	return v
 }
 
 func (v *voter) tick() {
 	h := v.host
-	if len(v.neighbours) > 0 && h.Due(v.nextPoll) {
-		v.nextPoll = h.After(pollInterval / time.Duration(len(v.neighbours)))
-		v.pollNeighbour()
+	if !h.Due(v.nextRound) {
+		return
 	}
-	if h.Due(v.nextPull) {
-		// The jitter keeps a region's voters from falling into step.
-		interval := pollInterval + pullIntervalPerVoter*time.Duration(len(v.replies))
-		v.nextPull = h.After(interval*3/4 + time.Duration(h.Random.Int64N(int64(interval/2))))
-		v.pulls++
-		for region := range h.Roster.Regions() {
-			if region != h.Self.Region {
-				v.pull(host.Direct(v.partnerIn(region)))
-			}
+	// The jitter keeps a region's voters from falling into step.
+	interval := v.pace(calmRound)
+	v.nextRound = h.After(interval*7/8 + time.Duration(h.Random.Int64N(int64(interval/4))))
+	v.rounds++
+	v.pollNeighbours()
+	// Voters share what they pull, so the more of them there are, the less often each needs to.
+	cycle, regions := (len(v.neighbours)+4)/3, int(h.Roster.Regions())
+	for region := range h.Roster.Regions() {
+		if region != h.Self.Region && (v.rounds+int(region)*cycle/regions)%cycle == 0 {
+			v.pullFrom(region)
 		}
 	}
 }
 
-func (v *voter) pollNeighbour() {
+func (v *voter) linked(n *neighbour) bool { return v.host.Now-n.unansweredSince <= silence }
+
+// pollNeighbours polls the next neighbours that are up, the silent ones among them, and any whose reply is overdue.
+func (v *voter) pollNeighbours() {
 	h := v.host
-	v.polls++
-	neighbour := v.neighbours[v.polls%len(v.neighbours)]
-	v.pull(host.Direct(neighbour))
-	if h.Now-v.freshness.Region(h.Self.Region, v.SlotToServe()) > goingStale && h.Random.IntN(4) == 0 {
-		v.pull(h.Detour(neighbour))
+	var room [roster.MaxVotersPerRegion]bool
+	due := room[:len(v.neighbours)]
+	for passed, up := 0, 0; passed < len(due) && up < pollsPerRound; passed++ {
+		v.polls = (v.polls + 1) % len(due)
+		if due[v.polls] = true; v.linked(&v.neighbours[v.polls]) {
+			up++
+		}
+	}
+	var silent []roster.RelayID
+	for i := range v.neighbours {
+		n := &v.neighbours[i]
+		if due[i] || v.linked(n) && n.unansweredSince != host.Forever {
+			n.unansweredSince = min(n.unansweredSince, h.Now)
+			v.pull(host.Direct(n.id))
+		}
+		if !v.linked(n) {
+			silent = append(silent, n.id)
+			if n.heardAt <= n.unansweredSince || h.Now-n.heardAt > MaxStaleness {
+				h.Peers.Lost(n.id)
+			}
+		}
+	}
+	// Short of a majority, a silent neighbour is needed, and may be alive behind a dead link.
+	if 2*len(silent) > len(v.neighbours) {
+		if way := v.detour(silent); way.Hop != way.Peer {
+			v.pull(way)
+		}
 	}
 }
 
-// partnerIn picks the voter to pull from. Every other time it is one whose link has
-// just worked, since a voter that is up may still be out of this one's reach.
-func (v *voter) partnerIn(region roster.Region) roster.RelayID {
-	if last, known := v.repliers[region]; known && v.pulls%2 == 0 && v.host.Peers.Able(last, message.Answers, v.host.Now) {
-		return last
+// detour goes to one of the silent neighbours, mostly by the nearest region that has a voter to forward it.
+func (v *voter) detour(silent []roster.RelayID) host.Route {
+	h := v.host
+	peer := silent[h.Random.IntN(len(silent))]
+	if v.rounds%3 == 0 {
+		return h.Detour(peer)
 	}
-	return v.anyVoter(region)
+	for _, region := range h.Peers.Nearest(h.Now) {
+		hops := slices.DeleteFunc(h.Peers.Lineup(region, peers.Lane{}, message.Answers, h.Now), func(id roster.RelayID) bool {
+			return id == h.Self.ID || slices.Contains(silent, id)
+		})
+		if len(hops) > 0 {
+			return host.Route{Peer: peer, Hop: hops[h.Random.IntN(len(hops))]}
+		}
+	}
+	return host.Direct(peer)
 }
 
-// anyVoter picks one of a region's voters, preferring one that is up. If most
-// seem down, that may be only the word of one that is cut off from the rest.
-func (g *Gossip) anyVoter(region roster.Region) roster.RelayID {
+// successor returns the next voter of the region that this one has a link to.
+func (v *voter) successor() (roster.RelayID, bool) {
+	for i := range v.neighbours {
+		if n := &v.neighbours[i]; v.linked(n) {
+			return n.id, true
+		}
+	}
+	return 0, false
+}
+
+// pullFrom takes a region's voters in turn, so that the clock has a recent sample of each. One that
+// is up may still be out of reach, so if it did not answer last time, the last to answer is asked too.
+func (v *voter) pullFrom(region roster.Region) {
+	p, voters := &v.partners[region], v.votersUp(region)
+	p.turn++
+	next := voters[(p.turn+int(v.host.Self.ID))%len(voters)]
+	v.pull(host.Direct(next))
+	if at := slices.Index(p.repliers, next); at >= 0 {
+		p.repliers = slices.Delete(p.repliers, at, at+1)
+	} else if len(p.repliers) > 0 {
+		v.pull(host.Direct(p.repliers[len(p.repliers)-1]))
+	}
+}
+
+// votersUp returns a region's voters that seem up. If most seem down it returns them
+// all, as that may be only the word of one that is cut off from the rest.
+func (g *Gossip) votersUp(region roster.Region) []roster.RelayID {
 	h := g.host
-	voters := h.Peers.Lineup(region, peers.Lane{}, message.Answers, h.Now)
-	if 2*len(voters) < len(h.Roster.Voters(region)) {
-		voters = h.Roster.Voters(region)
+	if voters := h.Peers.Lineup(region, peers.Lane{}, message.Answers, h.Now); 2*len(voters) > len(h.Roster.Voters(region)) {
+		return voters
 	}
-	return voters[h.Random.IntN(len(voters))]
+	return h.Roster.Voters(region)
 }
 
 // heard counts a reply that has been merged.
 func (v *voter) heard(from host.Route, state *message.State) {
-	if at := slices.Index(v.neighbours, from.Peer); at >= 0 && state.Asked.At > v.replies[at].At {
-		v.replies[at] = freshness.Mark{From: state.VouchesFrom, At: state.Asked.At}
+	h, direct := v.host, from.Hop == from.Peer
+	if at := slices.IndexFunc(v.neighbours, func(n neighbour) bool { return n.id == from.Peer }); at >= 0 {
+		n := &v.neighbours[at]
+		if n.heardAt = h.Now; state.Asked.At > n.reply.At {
+			n.reply = freshness.Mark{From: state.VouchesFrom, At: state.Asked.At}
+		}
+		if direct {
+			n.unansweredSince = host.Forever
+		}
 	}
 	v.countReplies()
-	if from.Hop == from.Peer {
-		v.repliers[v.host.Roster.RegionOf(from.Peer)] = from.Peer
-		v.clock.Sample(from.Peer, state.Wall, state.Asked.At, v.host.Now)
+	if direct {
+		p := &v.partners[h.Roster.RegionOf(from.Peer)]
+		p.repliers = append(slices.DeleteFunc(p.repliers, func(id roster.RelayID) bool { return id == from.Peer }), from.Peer)
+		v.clock.Sample(from.Peer, state.Wall, state.Asked.At, h.Now)
 	}
 }
 
 // countReplies advances the own region's freshness. This voter's own reply is always current.
 func (v *voter) countReplies() {
-	v.replies[len(v.replies)-1] = freshness.Mark{From: v.parts.VouchesFrom(), At: v.host.Now}
-	v.freshness.Poll(v.host.Self.Region, v.replies)
+	var room [roster.MaxVotersPerRegion]freshness.Mark
+	replies := append(room[:0], freshness.Mark{From: v.parts.VouchesFrom(), At: v.host.Now})
+	for i := range v.neighbours {
+		replies = append(replies, v.neighbours[i].reply)
+	}
+	v.freshness.Poll(v.host.Self.Region, replies)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
 
-var _ = kinds.Add(&Pull{}, &State{}, &Stored{})
+var _ = kinds.Add(&Pull{}, &State{}, &Stored{}, &Reorg{})
 
 // Pull asks a peer for whatever the sender lacks.
 type Pull struct {
@@ -71,3 +71,6 @@ type Stored struct {
 	VisibleAt time.Duration
 	Holders   []roster.RelayID
 }
+
+// Reorg says that the sender's beacon nodes have seen a parent leave the chain, or come back.
+type Reorg struct{ Tip tips.Tip }

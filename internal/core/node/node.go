@@ -121,6 +121,9 @@ func (n *Node) handle(from host.Route, m message.Message) {
 	case *message.State:
 		n.gossip.OnState(from, m)
 		n.headers.Update()
+	case *message.Reorg:
+		n.gossip.OnReorg(m)
+		n.headers.Update()
 	case *message.Stored:
 		n.gossip.OnStored(m)
 	case *message.Want:

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// A voter of this region is presumed dead after four unanswered polls.
-	voterSilence = 125 * time.Millisecond
 	// regionSilence allows for news that has crossed the longest link twice.
 	regionSilence = 600 * time.Millisecond
 	// unmeasured stands in for the round trip to a region that has never replied.
@@ -36,7 +34,6 @@ type View struct {
 	roster     *roster.Roster
 	self       roster.Member
 	regions    []presence
-	heardAt    [roster.MaxVotersPerRegion]time.Duration
 	roundTrips []time.Duration
 }
 
@@ -66,7 +63,7 @@ func (v *View) Heard(from roster.RelayID, state *message.State, direct bool, now
 	}
 	if region == v.self.Region {
 		if v.self.Voter && seat >= 0 {
-			v.regions[region].voters[seat], v.heardAt[seat] = state.Abilities, now
+			v.regions[region].voters[seat] = state.Abilities
 		} else if !v.self.Voter && len(state.RoundTrips) == len(v.roundTrips) {
 			copy(v.roundTrips, state.RoundTrips)
 		}
@@ -95,6 +92,12 @@ func (v *View) supersedes(region roster.Region, news presence) bool {
 	return news.at > held.at-regionSilence/2
 }
 
+// Lost notes that a voter of this relay's own region has stopped answering.
+func (v *View) Lost(neighbour roster.RelayID) {
+	region, seat := v.seat(neighbour)
+	v.regions[region].voters[seat] = 0
+}
+
 // Refresh updates a voter's first-hand view of its own region.
 func (v *View) Refresh(own message.Abilities, now time.Duration) {
 	region, ownSeat := v.seat(v.self.ID)
@@ -102,11 +105,6 @@ func (v *View) Refresh(own message.Abilities, now time.Duration) {
 		return
 	}
 	p := &v.regions[region]
-	for seat := range p.voters {
-		if now-v.heardAt[seat] > voterSilence {
-			p.voters[seat] = 0
-		}
-	}
 	p.voters[ownSeat], p.at = own, now
 }
 

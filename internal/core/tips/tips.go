@@ -15,12 +15,12 @@ type Tip struct {
 	Voter     roster.RelayID
 	Version   int64
 	Abandoned []auction.Key
-	// Announced has the attributes' digest of each live auction in the voter's feed.
-	Announced []auction.Hash
+	// Announced has the live auctions in the voter's feed.
+	Announced []auction.Key
 }
 
 func (t *Tip) abandons(key auction.Key) bool  { return slices.Contains(t.Abandoned, key) }
-func (t *Tip) announces(key auction.Key) bool { return slices.Contains(t.Announced, key.Attributes) }
+func (t *Tip) announces(key auction.Key) bool { return slices.Contains(t.Announced, key) }
 
 // Standing is what is known of an auction's parent.
 type Standing uint8
@@ -44,7 +44,11 @@ type Table struct {
 	// not replay, so its feed cannot tell it of those reorgs again.
 	inherited []auction.Key
 	own       Tip
-	tips      []Tip // in the order of roster.AllVoters
+	// announced has, once each, the auctions that any feed announces.
+	announced []auction.Key
+	// revived are the auctions that this relay's feed has abandoned and then announced again.
+	revived []auction.Key
+	tips    []Tip // in the order of roster.AllVoters
 }
 
 // NewTable returns a table in which no parent is abandoned.
@@ -59,10 +63,15 @@ func (t *Table) tipOf(voter roster.RelayID) *Tip {
 	return nil
 }
 
-// Observe takes in a new view from this relay's own feed.
-func (t *Table) Observe(view auction.FeedView, wall time.Duration) {
+// Observe takes in a new view from this relay's own feed. It returns this voter's tip if a reorg has changed it.
+func (t *Table) Observe(view auction.FeedView, wall time.Duration) (reorged *Tip) {
+	before := t.own.Abandoned
 	t.feed = view
 	t.reviseOwn(wall, false)
+	if tip := t.tipOf(t.self); tip != nil && !slices.Equal(before, tip.Abandoned) {
+		return new(*tip)
+	}
+	return nil
 }
 
 // Merge takes in a tip from a peer and reports whether it was news.
@@ -72,6 +81,7 @@ func (t *Table) Merge(tip Tip, wall time.Duration) bool {
 		return false
 	}
 	*held = tip
+	defer t.index()
 	if tip.Voter == t.self {
 		t.inherited = slices.Clone(tip.Abandoned)
 		t.reviseOwn(wall, true)
@@ -86,17 +96,30 @@ func (t *Table) reviseOwn(wall time.Duration, force bool) {
 	own := Tip{Voter: t.self, Abandoned: slices.Concat(t.feed.Abandoned, t.inherited)}
 	for _, opening := range t.feed.Openings {
 		if !own.abandons(opening.Key) {
-			own.Announced = append(own.Announced, opening.Key.Attributes)
+			own.Announced = append(own.Announced, opening.Key)
 		}
 	}
 	if !force && slices.Equal(own.Abandoned, t.own.Abandoned) && slices.Equal(own.Announced, t.own.Announced) {
 		return
 	}
+	t.revived = slices.DeleteFunc(slices.Concat(t.revived, t.own.Abandoned), func(key auction.Key) bool { return !own.announces(key) })
 	t.own = own
+	defer t.index()
 	if tip := t.tipOf(t.self); tip != nil {
 		// The clock only keeps a restarted voter from reusing a version.
 		own.Version = max(tip.Version+1, wall.Microseconds())
 		*tip = own
+	}
+}
+
+func (t *Table) index() {
+	t.announced = append(t.announced[:0], t.own.Announced...)
+	for _, tip := range t.tips {
+		for _, key := range tip.Announced {
+			if !slices.Contains(t.announced, key) {
+				t.announced = append(t.announced, key)
+			}
+		}
 	}
 }
 
@@ -133,7 +156,8 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 		return Live
 	}
 	sawReorg := func(voter roster.RelayID) bool { return t.tipOf(voter).abandons(key) }
-	if t.roster.IsQuorum(sawReorg) {
+	// A feed that has seen the parent leave and come back is probably ahead of the rest.
+	if t.roster.IsQuorum(sawReorg) && !slices.Contains(t.revived, key) {
 		return Abandoned
 	}
 	// Freshness vouches for most of a region's voters, not all. So one witness
@@ -155,12 +179,21 @@ func (t *Table) QuorumAnnounces(key auction.Key) bool {
 
 // Mentions reports whether any feed has an auction, live or abandoned.
 func (t *Table) Mentions(key auction.Key) bool {
-	mentions := func(tip Tip) bool { return tip.announces(key) || tip.abandons(key) }
-	return mentions(t.own) || slices.ContainsFunc(t.tips, mentions)
+	return slices.Contains(t.announced, key) || t.own.abandons(key) || slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.abandons(key) })
 }
 
-// Choose picks the one to serve of the auctions that differ only in their attributes.
-// If it is disputed, the key is only the likeliest.
+// AppendAnnounced adds to a set of keys those that any feed announces for a slot and parent.
+func (t *Table) AppendAnnounced(keys []auction.Key, bare auction.Key) []auction.Key {
+	for _, key := range t.announced {
+		if key.Bare() == bare && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// Choose picks the one to serve of some auctions that differ only in their attributes.
+// If they are disputed, the choice is only the likeliest.
 func (t *Table) Choose(rivals []auction.Key, fresh func(roster.Region) bool) (auction.Key, Standing) {
 	if len(rivals) == 1 {
 		return rivals[0], t.Judge(rivals[0], fresh)
@@ -185,7 +218,7 @@ func (t *Table) favoured(rivals []auction.Key) (announced []auction.Key) {
 		if t.QuorumAnnounces(key) {
 			return []auction.Key{key}
 		}
-		if t.Announces(key) || slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.announces(key) }) {
+		if slices.Contains(t.announced, key) {
 			announced = append(announced, key)
 		}
 	}

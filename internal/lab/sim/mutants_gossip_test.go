@@ -50,7 +50,11 @@ var gossipMutants = []mutant{
 	},
 	{
 		"an unread bid is not outbid by one on other attributes", Truthful, "gossip/chain.go",
-		"return a.IsOpen() && !a.Outbids(rank) &&", "return a.IsOpen() &&",
+		"(a == nil || !a.Outbids(rank))", "(a == nil || a.IsOpen())",
+	},
+	{
+		"a header leaves time to sign", InTime, "headers/headers.go",
+		" - s.host.SlotDuration/12", " + s.host.SlotDuration/12",
 	},
 	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",

@@ -53,18 +53,23 @@ func (w *world) probe(r *relay) {
 	onSale := w.slotOnSale(w.now)
 	for slot := onSale - min(onSale, 2); slot <= onSale; slot++ {
 		for _, key := range w.chain.parents[slot] {
-			w.askHeader(r, key, nil, nil)
+			w.query(r, headers.Query{Key: key, ToSign: w.chance(0.2)}, nil)
 		}
 	}
 }
 
-// poll asks a group for one auction's winner as of now, as a proposer does.
+// poll asks a group for one auction's winner as of now, however late it is.
 func (w *world) poll(g group, key auction.Key, heard func(*relay, host.Answer)) {
-	asOf := w.now
+	w.pollWith(g, headers.Query{Key: key}, heard)
+}
+
+func (w *world) pollWith(g group, q headers.Query, heard func(*relay, host.Answer)) {
+	key, asOf := q.Key, w.now
+	q.Moment = &asOf
 	var first *host.Answer
 	for _, r := range w.list(g) {
 		w.after(w.upTo(10*ms), func() {
-			w.query(r, headers.Query{Key: key, Moment: &asOf, ToSign: true}, func(a host.Answer) {
+			w.query(r, q, func(a host.Answer) {
 				switch {
 				case a.Refusal != nil || !w.hasLiveVoter(r.Region):
 				case first == nil:
@@ -86,7 +91,7 @@ func (w *world) propose(slot auction.Slot) {
 	}
 	// Most proposers know only a few relays. The other answers are then only checked.
 	signing, asksAll := false, w.chance(0.3)
-	w.poll(everyone, w.chain.head[slot], func(r *relay, a host.Answer) {
+	w.pollWith(everyone, headers.Query{Key: w.chain.head[slot], ToSign: true}, func(r *relay, a host.Answer) {
 		if asksAll || !signing {
 			w.noteServed(r.process, a.Bid)
 		}

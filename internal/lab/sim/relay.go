@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -150,7 +151,7 @@ func (p *process) step(event node.Event) {
 		p.run(func() { p.step(event) })
 		return
 	}
-	effects := p.node.Step(p.clocks(), event)
+	effects := slices.Clone(p.node.Step(p.clocks(), event)) // a client may react to one with another event
 	if _, isRequest := event.(node.Request); !isRequest {
 		p.snapshot = p.node.Snapshot()
 	}

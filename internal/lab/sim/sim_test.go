@@ -10,7 +10,7 @@ import (
 )
 
 func TestFixedSeeds(t *testing.T) {
-	const seeds = 100
+	const seeds = 250
 	counts := map[string]int{}
 	Sweep(t.Context(), 0, seeds, 1, runtime.GOMAXPROCS(0), func(result Result) {
 		assert.Empty(t, result.Violations, "go run ./internal/lab/sim/cmd/simulate replay %d", result.Seed)
