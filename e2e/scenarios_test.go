@@ -51,6 +51,7 @@ func TestDefaultScenarioWritesItsReport(t *testing.T) {
 	var report map[string]any
 	require.NoError(t, json.Unmarshal(text, &report))
 	assert.EqualValues(t, 0, report["violations"])
+	assert.NotEmpty(t, report["steps_ms"], "the relays timed no step of a bid")
 	for _, figure := range []string{"bid_to_everywhere_ms", "bid_answer_ms", "get_header_ms", "get_payload_ms"} {
 		for _, statistic := range []string{"p50", "p99", "max"} {
 			assert.Contains(t, report[figure], statistic, figure)

@@ -20,6 +20,9 @@ func (m measured) Bid(ctx context.Context, offers ...*ingest.Offer) {
 		answer := offer.Answer
 		offer.Answer = func(err error) {
 			m.metrics.Bid.Observe(start, &err)
+			if err == nil {
+				m.metrics.Step("saved", time.Since(start))
+			}
 			answer(err)
 		}
 	}

@@ -105,6 +105,7 @@ func slowed(kind history.FaultKind, delay time.Duration, relays ...string) edit 
 var (
 	// bridged leaves relay c a way to a only through b.
 	bridged      = add(history.Fault{Kind: history.Partition, Relays: []string{"c"}, Others: []string{"a"}, Start: ht.At(-3000)})
+	backAtC      = add(ht.Fault(history.Kill, -140, -100, "c"), probe("c", 0, ok, 30))
 	bidFailsAtC  = add(bid("c", -100, unavailable, 40))
 	refusedTwice = add(probe("c", 700, unavailable, 0), probe("c", 800, unavailable, 0))
 )
@@ -135,6 +136,7 @@ var convictions = []struct {
 	{"nor are slow disks", "best_acknowledged", both(slowed(history.SlowDisk, time.Second, "a", "b"), bidFailsAtC)},
 	{"nor is a slow link", "best_acknowledged", both(slowed(history.Degrade, 50*time.Millisecond, "c"), bidFailsAtC)},
 	{"nor a better bid elsewhere", "best_acknowledged", add(bid("a", -100, history.NoAnswer, 15))},
+	{"bid refused after a restart", "best_acknowledged", both(backAtC, add(bid("c", 100, unavailable, 40)))},
 	{"one relay goes on refusing", "keeps_serving", both(bridged, refusedTwice)},
 	{"it refuses for slow disks", "keeps_serving", both(slowed(history.SlowDisk, time.Second, "a", "b"), refusedTwice)},
 	{"two rounds split", "burst_agreement", splitRounds(2)},
@@ -186,6 +188,7 @@ var convictions = []struct {
 // acquittals lie just on the right side of a rule.
 var acquittals = map[string]edit{
 	"stale within 400 ms":           add(probe("a", 249, ok, 20)),
+	"builder yet to reconnect":      both(backAtC, add(bid("c", 100, history.NoAnswer, 40))),
 	"one round split":               splitRounds(1),
 	"disks too slow to work":        both(slowed(history.SlowDisk, 2*time.Second, "a", "b"), both(bidFailsAtC, refusedTwice)),
 	"link too slow to work":         both(slowed(history.Degrade, time.Second, "c"), both(bidFailsAtC, refusedTwice)),

@@ -58,6 +58,8 @@ func (x *Index) BidExcuse(bid *history.Bid) Excuse {
 		return BadRequest
 	case x.trulyOver(bid):
 		return AuctionOver
+	case bid.Outcome == history.NoAnswer && !x.Network.During(bid.Slot, bid.Sent.Add(-Grace), bid.Sent).MajoritySide(bid.Relay):
+		return NoQuorum // The builder's stream may not have been opened again yet.
 	default:
 		return x.excuse(&bid.Call, bid.Key, x.Cutoff(bid.Slot))
 	}
