@@ -49,6 +49,7 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 		defer s.place.Release()
 	}
 	if err == nil {
+		web.Widen(r)
 		if s.listed {
 			defer web.Reserve(r)()
 		}

@@ -67,7 +67,7 @@ func TestAClientThatSendsAllBeforeReadingGetsItsAnswer(t *testing.T) {
 }
 
 func TestDiscardingASmallBodySparesTheNextRequest(t *testing.T) {
-	beaten, winner := submission(0, 99, ethtest.NewBody(eth.Electra, 1, 100<<10, 0)), submission(0, 100, largeBody())
+	beaten, winner := submission(0, 99, ethtest.NewBody(eth.Electra, 1, 50<<10, 0)), submission(0, 100, largeBody())
 	saved := make(chan payload.Payload, 1)
 	backend := &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
 		if offer.Trace == beaten.Trace {

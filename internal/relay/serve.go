@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -68,14 +67,10 @@ func (r *Relay) serveAdmin(ctx context.Context) error {
 
 // listenAndServe runs a server until ctx ends, then lets open requests finish.
 func (r *Relay) listenAndServe(ctx context.Context, server *http.Server, setting, address string) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	listener, err := web.Listen(ctx, address, r.log)
 	if err != nil {
 		return fmt.Errorf("%w: stop what holds the port, or change %s", err, setting)
 	}
-	if err := web.TuneListener(listener); err != nil {
-		r.log.Info("BBR is not available, so large replies to distant clients will be slow", "setting", setting, "error", err)
-	}
-	listener = web.LimitConnections(listener, web.MaxConnections)
 	server.ErrorLog = log.New(serverErrors{r.log}, "", 0)
 	served := make(chan error, 1)
 	go func() {

@@ -119,6 +119,7 @@ func (b *Body) Peek(size int) ([]byte, error) {
 
 // Stream passes the body to read as it arrives. If ctx ends first, the read is cut short.
 func (b *Body) Stream(ctx context.Context, read func(io.Reader) error) (err error) {
+	Widen(b.request)
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		b.interrupt(errTimedOut)
@@ -145,6 +146,7 @@ func (b *Body) Stream(ctx context.Context, read func(io.Reader) error) (err erro
 // Decode waits for the whole body, and then for the sender's turn on cores, in which it
 // calls decode. Inflating only then keeps a small body from evicting others as a large one.
 func (b *Body) Decode(cores *Limiter, decode func([]byte) error) error {
+	Widen(b.request)
 	if err := b.readAhead(b.limit + 1); err != nil {
 		return err
 	}

@@ -6,20 +6,23 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 )
 
-// MaxConnections is a limit for LimitConnections that is well above real use.
+// MaxConnections is well above real use.
 const MaxConnections = 8192
 
-// LimitConnections keeps at most limit connections open, and half of that from one
+// limitConnections keeps at most limit connections open, and half of that from one
 // address. A new one past either takes the place of the one longest without a request.
-func LimitConnections(listener net.Listener, limit int) net.Listener {
+func limitConnections(listener net.Listener, limit int) *limitedListener {
 	return &limitedListener{Listener: listener, open: &Limiter{What: "connections", Total: limit, PerKey: limit / 2}}
 }
 
 type limitedListener struct {
 	net.Listener
-	open *Limiter
+	open   *Limiter
+	narrow bool // see startNarrow
+	near   nearSenders
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -29,17 +32,25 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		hangUp := func(error) { _ = conn.Close() }
-		claim, err := l.open.Take(context.Background(), SenderOf(conn.RemoteAddr().String()), 1, hangUp)
-		if err == nil {
-			return &countedConn{Conn: conn, claim: claim}, nil
+		sender := SenderOf(conn.RemoteAddr().String())
+		claim, err := l.open.Take(context.Background(), sender, 1, hangUp)
+		if err != nil {
+			hangUp(err)
+			continue
 		}
-		hangUp(err)
+		counted := &countedConn{Conn: conn, claim: claim, far: !l.near.includes(sender, shortestRoundTrip(conn))}
+		if l.narrow {
+			counted.sizeWindow()
+		}
+		return counted, nil
 	}
 }
 
 type countedConn struct {
 	net.Conn
-	claim *Claim
+	claim  *Claim
+	far    bool
+	narrow atomic.Bool
 }
 
 func (c *countedConn) Close() error {
@@ -77,7 +88,7 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// connOf returns nil if the request did not come through LimitConnections.
+// connOf returns nil if the request did not come through Listen.
 func connOf(r *http.Request) *countedConn {
 	conn, _ := r.Context().Value(connKey{}).(*countedConn)
 	return conn

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,7 +23,7 @@ func TestIdleConnectionsMakeRoomButReservedOnesStay(t *testing.T) {
 		return nil
 	})
 	server := httptest.NewUnstartedServer(nil)
-	server.Listener, server.Config = LimitConnections(server.Listener, 4), NewServer(mux)
+	server.Listener, server.Config = limitConnections(server.Listener, 4), NewServer(mux)
 	server.Start()
 	defer server.Close()
 	send := func(request string) net.Conn {
@@ -53,4 +54,11 @@ func TestAnIPv6SenderIsItsNetwork(t *testing.T) {
 	require.Equal(t, SenderOf("[2001:db8::1]:1000"), SenderOf("[2001:db8::2]:1001"))
 	require.Equal(t, SenderOf("192.0.2.1:1000"), SenderOf("[::ffff:192.0.2.1]:1001"))
 	require.NotEqual(t, SenderOf("192.0.2.1:1000"), SenderOf("192.0.2.2:1000"))
+}
+
+func TestASlowHandshakeDoesNotMakeANearSenderFar(t *testing.T) {
+	var near nearSenders
+	require.True(t, near.includes("builder", time.Millisecond))
+	require.True(t, near.includes("builder", 20*time.Millisecond))
+	require.False(t, near.includes("proposer", 20*time.Millisecond))
 }

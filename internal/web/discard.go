@@ -12,10 +12,8 @@ import (
 // A refused body is usually a beaten bid, and there are enough of those to fill a relay's
 // link many times over. Left unread, one stops at TCP's window, but its connection is lost.
 const (
-	// windowBytes is about what arrives on a new connection whether or not it is read.
-	windowBytes = 128 << 10
-	// farRoundTrip is where opening a new connection's window takes longer than a body does.
-	farRoundTrip = 5 * time.Millisecond
+	// smallBytes is little more than arrives whether or not it is read.
+	smallBytes = 64 << 10
 	// discardRate, in bytes a second, is a fifteenth of a 500 Mbit/s link.
 	discardRate = 4 << 20
 	// maxDiscardBytes covers the largest body that any endpoint takes.
@@ -59,8 +57,11 @@ func (d *discarder) isWorthKeeping(b *Body) bool {
 		return true
 	case unread < 0 || unread > maxDiscardBytes:
 		return false
+	case unread <= smallBytes:
+		return true
 	default:
-		return unread <= windowBytes || RoundTrip(b.request) >= farRoundTrip && d.far.AllowN(time.Now(), int(unread))
+		conn := connOf(b.request)
+		return conn != nil && conn.far && d.far.AllowN(time.Now(), int(unread))
 	}
 }
 

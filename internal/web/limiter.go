@@ -16,7 +16,7 @@ import (
 // Patience is as long as most clients wait for an answer.
 const Patience = 3 * time.Second
 
-// maxRemembered bounds the keys whose past use counts against them.
+// maxRemembered bounds each table of senders' past behaviour.
 const maxRemembered = 1 << 16
 
 // Limiter shares out connections, bytes or cores among keys, which are addresses

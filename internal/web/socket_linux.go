@@ -1,27 +1,66 @@
 package web
 
 import (
+	"cmp"
+	"errors"
+	"net"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// useBBR has a listener's connections ignore stray losses, which the usual
-// congestion control takes for a full link. It fails if the kernel does not offer BBR.
-func useBBR(socket syscall.RawConn) (err error) {
-	_ = socket.Control(func(fd uintptr) {
-		err = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-	})
-	return err
+func control(connOrListener any, set func(fd int) error) error {
+	conn, ok := connOrListener.(syscall.Conn)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := socket.Control(func(fd uintptr) { err = set(int(fd)) })
+	return cmp.Or(controlErr, err)
 }
 
+// useBBR has a listener's connections ignore stray losses, which the usual
+// congestion control takes for a full link. It fails if the kernel does not offer BBR.
+func useBBR(listener net.Listener) error {
+	return control(listener, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+}
+
+// startNarrow has a listener offer a narrow window in its handshakes, since an offer cannot be
+// taken back. Unless the buffer is then unlocked, which needs Linux 5.15, no window could ever widen.
+func startNarrow(listener net.Listener) error {
+	return control(listener, func(fd int) error {
+		if err := unlockBuffers(fd); err != nil {
+			return err
+		}
+		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, narrowBuffer), unlockBuffers(fd))
+	})
+}
+
+func setReceiveBuffer(conn net.Conn, bytes int, mayGrow bool) {
+	_ = control(conn, func(fd int) error {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bytes)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, 2*bytes)
+		if mayGrow {
+			return unlockBuffers(fd)
+		}
+		return nil
+	})
+}
+
+func unlockBuffers(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) }
+
 // shortestRoundTrip returns the kernel's measure of a connection, or zero.
-func shortestRoundTrip(socket syscall.RawConn) (roundTrip time.Duration) {
-	_ = socket.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > 0 {
+func shortestRoundTrip(conn net.Conn) (roundTrip time.Duration) {
+	_ = control(conn, func(fd int) error {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Rtt > 0 {
 			roundTrip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 		}
+		return err
 	})
 	return roundTrip
 }

@@ -4,10 +4,14 @@ package web
 
 import (
 	"errors"
-	"syscall"
+	"net"
 	"time"
 )
 
-func useBBR(syscall.RawConn) error { return errors.ErrUnsupported }
+func useBBR(net.Listener) error { return errors.ErrUnsupported }
 
-func shortestRoundTrip(syscall.RawConn) time.Duration { return 0 }
+func startNarrow(net.Listener) error { return errors.ErrUnsupported }
+
+func setReceiveBuffer(net.Conn, int, bool) {}
+
+func shortestRoundTrip(net.Conn) time.Duration { return 0 }
