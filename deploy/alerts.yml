@@ -81,6 +81,17 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} keeps dropping work at {{ $labels.queue }}" }
 
+      - alert: TollgateBuilderSuspended
+        expr: max(tollgate_builders_suspended) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A builder's winning block was invalid, and it is suspended: see `tollgate builders`" }
+
+      - alert: TollgateBuilderListsDiffer
+        expr: max(tollgate_builders_digest) != min(tollgate_builders_digest)
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Relays disagree on which builders may bid: see `tollgate builders`" }
+
       - alert: TollgateRosterNotReloaded
         expr: tollgate_roster_reload_failed == 1
         for: 5m

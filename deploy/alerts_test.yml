@@ -27,7 +27,10 @@ tests:
       - {series: 'tollgate_clock_ahead_seconds{instance="a"}', values: '0x100 -1x200'}
       - {series: 'tollgate_dropped_total{instance="a",queue="courier"}', values: '0x100 0+1x200'}
       - {series: 'tollgate_roster_reload_failed{instance="a"}', values: '0x100 1x200'}
+      - {series: 'tollgate_builders_suspended{instance="a"}', values: '0x100 1x200'}
+      - {series: 'tollgate_builders_digest{instance="a"}', values: '7x300'}
+      - {series: 'tollgate_builders_digest{instance="b"}', values: '7x100 9x200'}
     promql_expr_test:
       - {expr: 'count(ALERTS)', eval_time: 99m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 14}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 16}]}
       - {expr: 'ALERTS{alertstate="pending"}', eval_time: 165m, exp_samples: []}

@@ -18,6 +18,7 @@ type commands struct {
 	Recover  recoverCmd  `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
 	Keys     keysCmd     `cmd:"" help:"Make a relay's keys, and print their public half."`
 	Roster   rosterCmd   `cmd:"" help:"Assemble or validate a roster."`
+	Builders buildersCmd `cmd:"" help:"Show, list, block or reinstate builders across the network."`
 	Load     loadCmd     `cmd:"" help:"Play the builders and probes of a scenario against running relays."`
 	Proposer proposerCmd `cmd:"" help:"Play the proposer of a scenario against running relays."`
 	Devnet   devnetCmd   `cmd:"" help:"Run a whole network on this machine, under load, and judge it."`

@@ -3,11 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/url"
 
-	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
-	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 type recoverCmd struct {
@@ -24,15 +21,7 @@ First make sure that the named voters are switched off, and ask every member whe
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {
-	settings, err := config.Load(c.Config)
-	if err != nil {
-		return err
-	}
-	run, err := datadir.ReadRun(settings.DataDir)
-	if err != nil {
-		return fmt.Errorf("%w\nRun this command as the relay's user", err)
-	}
-	if err := status.Post(ctx, settings.AdminListen, "/recover?"+url.Values{"without": c.Without}.Encode(), run); err != nil {
+	if err := status.Change(ctx, c.Config, "/recover", c.Without, &struct{}{}); err != nil {
 		return err
 	}
 	fmt.Println("The voters go on once all the others have replied. Watch `tollgate status`.")

@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"crypto/subtle"
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/pprof"
@@ -26,7 +26,13 @@ func (r *Relay) adminHandler() http.Handler {
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
 		writeJSON(w, status.Probe(request.Context(), r.calls, r.wallClock, r.setup.Self.ID, r.home().Relays))
 	}))
-	mux.Handle("POST /recover", r.onceStarted(r.waive))
+	mux.Handle("POST /recover", changeHandler(r, r.waive))
+	mux.Handle("GET /builders", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
+		writeJSON(w, status.ReportBuilders(request.Context(), r.builders, r.setup.Self.ID, r.home().Relays))
+	}))
+	mux.Handle("POST /builders", changeHandler(r, func(ctx context.Context, c status.BuilderCommand) (status.BuilderRow, error) {
+		return c.Run(ctx, r.builders, r.setup.Self.Name)
+	}))
 	mux.Handle("GET /", live.Files())
 	mux.Handle("GET /live", r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.page.ServeHTTP(w, request) }))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -38,22 +44,15 @@ func (r *Relay) adminHandler() http.Handler {
 	return mux
 }
 
-// waive serves `tollgate recover`. Monitoring may reach this listener, so the caller must show that it can read the data folder.
-func (r *Relay) waive(w http.ResponseWriter, request *http.Request) {
-	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+r.dataDir.Run())) != 1 {
-		http.Error(w, "run `tollgate recover` on this relay's machine, with its config file", http.StatusForbidden)
-		return
-	}
-	gone := request.URL.Query()["without"]
+// waive serves `tollgate recover`.
+func (r *Relay) waive(_ context.Context, gone []string) (_ struct{}, err error) {
 	var waiver node.Event
-	var err error
 	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { waiver, err = l.Waiver(gone) })
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
+	if err == nil {
+		r.driver.step(waiver)
+		r.log.Warn("an operator says to go on without voters that are gone", "voters", gone)
 	}
-	r.driver.step(waiver)
-	r.log.Warn("an operator says to go on without voters that are gone", "voters", gone)
+	return struct{}{}, err
 }
 
 func (r *Relay) onceStarted(handle http.HandlerFunc) http.HandlerFunc {

@@ -60,7 +60,7 @@ func (r *Relay) applyRetention() {
 	if retention == 0 {
 		return
 	}
-	newest := r.auctions.newest()
+	newest := r.auctions.Newest()
 	keepFrom := newest - min(newest, auction.Slot(retention/r.network.SlotDuration)+liveSlots)
 	if keepFrom > r.store.KeepsFrom() {
 		if err := r.store.DeleteBefore(keepFrom); err != nil {

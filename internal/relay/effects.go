@@ -36,7 +36,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case delivery.Publish:
 		go r.publish(e)
 	case window.Opened:
-		r.opened(e.Opening)
+		r.auctions.Open(e.Opening)
 	case window.Learned:
 		r.validator.Learn(e.Bid)
 		r.courier.Shared(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
@@ -51,14 +51,14 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.recordDelivery(e.Bid)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
 	case delivery.InvalidPayload:
-		go r.log.Error("a quorum's beacon nodes found a payload invalid", "builder", e.Bid.Rank.Builder.String(), "slot", e.Bid.Key.Slot, "reason", e.Detail)
+		go r.suspendBuilder(e.Bid.Rank.Builder, e.Bid.Key.Slot, e.Detail)
 	case window.Forget:
 		go r.forget(e.Oldest)
 	}
 }
 
 func (r *Relay) forget(oldest auction.Slot) {
-	r.auctions.forget(oldest)
+	r.auctions.Forget(oldest)
 	r.headers.forget(oldest)
 	r.validator.Forget(oldest + 1)
 	r.courier.Forget(oldest + 1)

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -84,6 +85,11 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.registry.Close)
+	r.auctions = terms.New(r.beacon, r.registry, r.log)
+	if err := r.openBuilders(); err != nil {
+		return closeAll, err
+	}
+	closers = append(closers, r.builders.Close)
 
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,

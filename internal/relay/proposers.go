@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -31,7 +32,7 @@ func (r *Relay) Ready() error {
 	}
 	var refusal *auction.Refusal
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) })
-	return asError(refusal)
+	return cmp.Or(asError(refusal), r.builders.Ready())
 }
 
 // Unblind implements serve.Backend.
@@ -52,12 +53,7 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 }
 
 // Announced implements serve.Auctions.
-func (r *Relay) Announced(key auction.Key) (attributes []*eth.Attributes) {
-	for _, t := range r.auctions.on(key) {
-		attributes = append(attributes, t.attributes)
-	}
-	return attributes
-}
+func (r *Relay) Announced(key auction.Key) []*eth.Attributes { return r.auctions.Attributes(key) }
 
 // Leader implements serve.Auctions.
 func (r *Relay) Leader(ctx context.Context, key auction.Key) (*auction.Bid, error) {

@@ -1,7 +1,7 @@
 // Package relay is the relay process. It drives the protocol in package membership with
 // a real clock, network, disk and beacon node, and holds no rule of its own.
 //
-// Clients come in through builders.go and proposers.go, and other relays through
+// Clients come in through bids.go and proposers.go, and other relays through
 // peers.go. driver.go gives their events to the protocol, and effects.go carries
 // out what it asks for, most of it in validate.go, peers.go and disk.go. open.go
 // builds the parts.
@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
@@ -31,6 +32,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/builders"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
@@ -42,8 +44,7 @@ type Relay struct {
 	setup   *config.Setup
 	log     *slog.Logger
 	network *eth.Network
-	// rosterFile is the one last loaded. Its lists of builders are in force at
-	// once, and its relays only once they are among rosters.
+	// rosterFile is the one last loaded. Its relays are in force only once they are among rosters.
 	rosterFile atomic.Pointer[config.Roster]
 	rosters    atomic.Pointer[rosters]
 	// rosterProblem says why the roster file was not reloaded, if it was not.
@@ -64,6 +65,7 @@ type Relay struct {
 	transport *transport.Transport
 	courier   *transfer.Courier
 	registry  *registry.Registry
+	builders  *builders.List
 	repairer  *repairer.Repairer
 	calls     *rpc.Endpoint
 	ledger    *ledger.Ledger
@@ -71,7 +73,7 @@ type Relay struct {
 	public    *web.Mux
 
 	driver   *driver
-	auctions auctions
+	auctions *terms.Auctions
 	headers  *servedHeaders
 	watchers watchers
 	burst    burstDetector
@@ -120,6 +122,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { defer stopBackground(); return r.servePublic(failed) })
 	group.Go(func() error { return r.transport.Run(background) })
 	group.Go(func() error { return r.registry.Run(background) })
+	group.Go(func() error { return r.builders.Run(background) })
 	group.Go(func() error { return r.repairer.Run(background) })
 	group.Go(func() error { r.driver.run(background, r.transport.Gather); return nil })
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
@@ -25,10 +24,10 @@ func (r *Relay) openReporting() (err error) {
 	r.page = live.New(live.Config{
 		Self: r.setup.Self.ID, Network: r.network, Peers: r.calls, Board: &r.board, Ledger: r.ledger,
 		Closed: r.lastClosedSlot, Winner: r.winner,
-		Roster:   r.home,
-		Builders: func() []config.Builder { return r.rosterFile.Load().Builders },
-		Now:      func() time.Time { return r.wallClock().Add(-r.protocolStatus().ClockAhead) },
-		Regions:  func() []status.Region { return r.regionsOf(r.protocolStatus()) },
+		Roster:      r.home,
+		BuilderName: func(key auction.PublicKey) string { return r.builders.Standing(key).Name },
+		Now:         func() time.Time { return r.wallClock().Add(-r.protocolStatus().ClockAhead) },
+		Regions:     func() []status.Region { return r.regionsOf(r.protocolStatus()) },
 	})
 	status.AnswerProbes(r.calls, r.wallClock)
 	return nil

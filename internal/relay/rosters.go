@@ -128,6 +128,7 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	r.transport.SetPeers(held.peerList())
 	if held.home.Fingerprint() != before.home.Fingerprint() {
 		r.registry.SetRoster(held.home.Members())
+		r.builders.SetRoster(held.home.Members())
 		r.repairer.SetRoster(held.home.Members())
 		r.ledger.SetRoster(held.home.Members())
 	}
@@ -135,6 +136,7 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 
 // installRoster offers the protocol the roster file that was last loaded.
 func (r *Relay) installRoster() {
+	r.builders.SetFile(r.rosterFile.Load().BuildersAt(r.setup.Self.Name))
 	file := r.rosterFile.Load().File()
 	r.driver.step(membership.Installed{File: file})
 }

@@ -17,11 +17,10 @@ import (
 
 // status may be called before the relay has started.
 func (r *Relay) status() status.Status {
-	self, lists := r.setup.Self, r.rosterFile.Load()
+	self := r.setup.Self
 	s := status.Status{
 		Name: self.Name, Network: r.setup.Roster.Name, Region: self.Region, Voter: self.Voter,
 		Started: r.started.Load(), Ready: true, Process: processStatus(),
-		Builders: status.Builders{Listed: len(lists.Builders), Blocked: len(lists.Blocked)},
 	}
 	if problem := r.rosterProblem.Load(); problem != nil {
 		s.Builders.ReloadProblem = *problem
@@ -36,6 +35,7 @@ func (r *Relay) status() status.Status {
 	s.Voter, s.Roster = member.Voter, r.rosterProgress()
 	protocol := r.protocolStatus()
 	s.Slot, s.Staleness, s.Regions = protocol.Newest, age(protocol.Staleness), r.regionsOf(protocol)
+	s.Builders.Summary = r.builders.Summary()
 	s.Sessions = r.transport.Connected()
 	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
 	for _, skew := range protocol.Skewed {

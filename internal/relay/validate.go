@@ -20,14 +20,15 @@ const uploadLimit = 2 * time.Second
 func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, holders transfer.Route) (upload admission.Upload, err error) {
 	defer r.metrics.Validation.Observe(time.Now(), &err)
 	trace := &offer.Trace
-	if !r.AllowsBuilder(trace.Builder) { // blocked while the bid waited
-		return upload, builderNotAllowed
+	listed, refusal := r.builders.Admit(trace.Builder, trace.Value)
+	if refusal != nil { // banned while the bid waited
+		return upload, refusal
 	}
 	fork, err := r.network.ForkAt(trace.Slot)
 	if err != nil {
 		return upload, err
 	}
-	announced, registrations, err := r.suitedTo(trace)
+	announced, registrations, err := r.auctions.SuitedTo(trace)
 	if err != nil {
 		return upload, err
 	}
@@ -38,7 +39,6 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, holders trans
 	r.logStep("uploaded", trace.BlockHash)
 	// Only a listed builder's pieces leave before they are known to be valid. Refused bids are
 	// not paced, so a stranger with endless keys could flood the holders with them.
-	listed := r.rosterFile.Load().Lists(trace.Builder)
 	if listed {
 		r.sendAhead(trace.Slot, p, holders, r.simulator != nil)
 	}

@@ -45,8 +45,6 @@ type Relay struct {
 	Retention tomlfile.Duration `toml:"retention"`
 	// Drain is how long a relay that is stopping goes on serving while it reports unready.
 	Drain tomlfile.Duration `toml:"drain"`
-	// LazyKZG has no effect, and is here so that files which set it still load.
-	LazyKZG bool `toml:"lazy_kzg,omitempty"`
 	// FaultInjection lets the admin listener skew the clock and break the disk.
 	FaultInjection bool `toml:"fault_injection,omitempty"`
 }

@@ -29,8 +29,7 @@ type Roster struct {
 	// Builders may bid even at a relay that has no simulator.
 	Builders []Builder `toml:"builders,omitempty"`
 
-	members         *roster.Roster
-	listed, blocked map[PublicKey]bool
+	members *roster.Roster
 }
 
 // Member is a relay's entry in the roster.
@@ -47,14 +46,6 @@ type Member struct {
 	PeerKey Key32 `toml:"peer_key"`
 	// SigningKey is the key that proposers check its headers against.
 	SigningKey PublicKey `toml:"signing_key"`
-}
-
-// Builder is a builder that the network trusts.
-type Builder struct {
-	Name string    `toml:"name"`
-	Key  PublicKey `toml:"key"`
-	// FirmBids records the builder's consent that no bid of its can be cancelled.
-	FirmBids bool `toml:"firm_bids,omitempty"`
 }
 
 // LoadRoster reads and validates a roster.
@@ -87,39 +78,20 @@ func (r *Roster) RegionOf(m Member) roster.Region {
 	return roster.Region(slices.Index(r.Regions, m.Region))
 }
 
-// Lists reports whether a builder is among the roster's builders.
-func (r *Roster) Lists(builder auction.PublicKey) bool {
-	return r.listed[PublicKey(builder)]
-}
-
-// Blocks reports whether a builder is blocked.
-func (r *Roster) Blocks(builder auction.PublicKey) bool {
-	return r.blocked[PublicKey(builder)]
-}
-
 func (r *Roster) validate(f *tomlfile.File) error {
 	f.Require(r.Name != "", "name", "missing: give the network a name")
 	r.validateSuccession(f)
 	r.validateRegions(f)
 	r.validateRelays(f)
-	for i, b := range r.Builders {
-		f.Require(b.Key != PublicKey{}, fmt.Sprintf("builders.%d.key", i), "missing: add the builder's public key")
-	}
+	r.validateBuilders(f)
 	if err := f.Err(); err != nil {
 		return err
 	}
 	return r.index()
 }
 
-// index builds the look-ups that every bid uses.
+// index builds the membership.
 func (r *Roster) index() (err error) {
-	r.listed, r.blocked = map[PublicKey]bool{}, map[PublicKey]bool{}
-	for _, b := range r.Builders {
-		r.listed[b.Key] = true
-	}
-	for _, key := range r.Blocked {
-		r.blocked[key] = true
-	}
 	members := make([]roster.Member, len(r.Relays))
 	for i, m := range r.Relays {
 		members[i] = roster.Member{ID: m.ID, Region: r.RegionOf(m), Voter: m.Voter}

@@ -34,7 +34,7 @@ func (r *Roster) Fingerprint() roster.Fingerprint {
 }
 
 // File returns a loaded roster as the protocol sees it. Its document leaves
-// out the builders, whom each operator's own file decides.
+// out the builders, which replicate apart from rosters.
 func (r *Roster) File() *membership.File {
 	shared := *r
 	shared.Builders, shared.Blocked = nil, nil

@@ -2,6 +2,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
@@ -35,13 +36,13 @@ func Files() http.Handler {
 
 // Config is what the page is drawn from.
 type Config struct {
-	Self     roster.RelayID
-	Roster   func() *config.Roster
-	Builders func() []config.Builder
-	Network  *eth.Network
-	Peers    *rpc.Endpoint
-	Board    *Board
-	Ledger   *ledger.Ledger
+	Self        roster.RelayID
+	Roster      func() *config.Roster
+	BuilderName func(auction.PublicKey) string
+	Network     *eth.Network
+	Peers       *rpc.Endpoint
+	Board       *Board
+	Ledger      *ledger.Ledger
 	// Now returns the time as most voters have it.
 	Now func() time.Time
 	// Closed returns the last slot whose auction is over.
@@ -103,10 +104,5 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (p *Page) builderName(key auction.PublicKey) string {
-	for _, builder := range p.config.Builders() {
-		if auction.PublicKey(builder.Key) == key && builder.Name != "" {
-			return builder.Name
-		}
-	}
-	return key.String()[:12] + "…"
+	return cmp.Or(p.config.BuilderName(key), key.String()[:12]+"…")
 }

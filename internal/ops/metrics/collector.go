@@ -27,6 +27,8 @@ func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("skewed_clocks", "Peers whose clocks are out.", float64(len(s.SkewedClocks)), nil)
 	out.gauge("repair_pending", "Copies and audits that await repair.", float64(s.RepairPending), nil)
 	out.gauge("validators", "Registered validators.", float64(s.Validators), nil)
+	out.gauge("builders_suspended", "Builders that are suspended for an invalid block.", float64(s.Builders.Suspended), nil)
+	out.gauge("builders_digest", "The same at relays that know the same decisions about builders.", float64(s.Builders.Digest), nil)
 	out.disk(s.Disk)
 	for _, region := range s.Regions {
 		out.region(region)

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -16,6 +15,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/records/builders"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 // Status is the body of GET /status.
@@ -108,8 +110,7 @@ type Disk struct {
 
 // Builders sums up the lists in force.
 type Builders struct {
-	Listed  int `json:"listed"`
-	Blocked int `json:"blocked"`
+	builders.Summary
 	// ReloadProblem says why the roster file is not the one in force, if it is not.
 	ReloadProblem string `json:"reload_problem,omitempty"`
 }
@@ -129,37 +130,47 @@ const (
 
 // Fetch reads a JSON document from the admin listener at "host:port" or a URL.
 func Fetch(ctx context.Context, admin, path string, into any) error {
-	reply, err := call(ctx, http.MethodGet, baseURL(admin)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL(admin)+path, nil)
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(reply, into)
+	return exchange(request, into)
 }
 
-// Post gives a command to a relay's admin listener, with the token that allows it.
-func Post(ctx context.Context, admin, path, token string) error {
-	_, err := call(ctx, http.MethodPost, baseURL(admin)+path, http.Header{"Authorization": {"Bearer " + token}})
-	return err
-}
-
-func call(ctx context.Context, method, url string, header http.Header) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+// Change posts an operator's command to the running relay that a config file describes.
+func Change(ctx context.Context, configPath, path string, command, reply any) error {
+	settings, err := config.Load(configPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	maps.Copy(request.Header, header)
-	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
+	secret, err := datadir.ReadRun(settings.DataDir)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%w\nRun this command as the relay's user", err)
+	}
+	body, err := json.Marshal(command)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL(settings.AdminListen)+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+secret)
+	return exchange(request, reply)
+}
+
+func exchange(request *http.Request, into any) error {
+	response, err := (&http.Client{Timeout: fetchTimeout, Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
+	if err != nil {
+		return err
 	}
 	defer response.Body.Close()
-	reply, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s answered %s: %.200s", request.URL, response.Status, bytes.TrimSpace(reply))
+	body := io.LimitReader(response.Body, maxReplySize)
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(body)
+		return fmt.Errorf("%s answered %s: %.300s", request.URL, response.Status, bytes.TrimSpace(reason))
 	}
-	return reply, err
+	return json.NewDecoder(body).Decode(into)
 }
 
 func baseURL(admin string) string {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
 
 func TestTextNamesEachTrouble(t *testing.T) {
@@ -18,7 +19,7 @@ func TestTextNamesEachTrouble(t *testing.T) {
 		},
 		ClockAhead: -20, SkewedClocks: []Skew{{"bo", 300}},
 		BeaconNodes:   []beacon.NodeStatus{{URL: "http://node", Problem: "it is still syncing"}},
-		RepairPending: 2, Validators: 9, Builders: Builders{Listed: 1, ReloadProblem: "roster.toml:3: bad key"},
+		RepairPending: 2, Validators: 9, Builders: Builders{Summary: builders.Summary{Listed: 1}, ReloadProblem: "roster.toml:3: bad key"},
 		Disk: Disk{Writable: true, FreeBytes: 30e9, BytesPerDay: 10e9, LastsSeconds: new(3 * 86400.0)},
 	}
 	var text strings.Builder
@@ -30,7 +31,7 @@ Beacon node  http://node is DOWN: it is still syncing
 Clocks       OUT: ada is 20 ms behind, bo is 300 ms ahead
 Repair       2 copies or audits pending
 Disk         30.0 GB free, growing by 10.0 GB a day, full in 3 days
-Clients      9 validators, 1 builders listed, 0 blocked
+Clients      9 validators, 1 builders listed, 0 blocked, 0 suspended
 Roster       NOT RELOADED: roster.toml:3: bad key
 
 REGION  STATE        VOTERS UP  ROUND TRIP  IN STEP

@@ -36,7 +36,10 @@ func (s *Status) Write(out io.Writer) error {
 	fmt.Fprintf(w, "Clocks\t%s\n", s.clocks())
 	fmt.Fprintf(w, "Repair\t%d copies or audits pending\n", s.RepairPending)
 	fmt.Fprintf(w, "Disk\t%s\n", s.Disk)
-	fmt.Fprintf(w, "Clients\t%d validators, %d builders listed, %d blocked\n", s.Validators, s.Builders.Listed, s.Builders.Blocked)
+	fmt.Fprintf(w, "Clients\t%d validators, %d builders listed, %d blocked, %d suspended\n", s.Validators, s.Builders.Listed, s.Builders.Blocked, s.Builders.Suspended)
+	if n := len(s.Builders.Differences); n > 0 {
+		fmt.Fprintf(w, "Builders\tNOTE: %s (1 of %d: see `tollgate builders`)\n", s.Builders.Differences[0], n)
+	}
 	if r := s.Roster; r.Version > 0 {
 		fmt.Fprintf(w, "Roster\tversion %d (%v), from slot %d\n", r.Version, r.Fingerprint, r.From)
 	}

@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// builders runs `tollgate builders` at a relay.
+func (n *network) builders(t *testing.T, relay int, line string, args ...any) string {
+	t.Helper()
+	sh := &shell{t: t, dir: filepath.Join(n.Dir, n.Relays()[relay].Name), temp: t.TempDir()}
+	return sh.run("builders --config relay.toml " + fmt.Sprintf(line, args...))
+}
+
+func TestAnUnsimulatedBuilderMustPayAndStayUnderItsCap(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=4s")
+	stranger := ethtest.Builder(9999)
+	offer := func(wei uint64, change func(*ethtest.Bid)) answer {
+		parent := n.nextAuction().Final()
+		bid := n.newBid(parent, wei)
+		change(&bid)
+		return n.insist(t, usEast, bidsPath, sszType, bid.Submit(n.body(parent.Attributes.Slot, 0)).SSZ())
+	}
+	offer(1e18, func(b *ethtest.Bid) { b.Payment = ethtest.Transaction(1, 200) }).requireRefusal(t, auction.BadPayload)
+	offer(1e18+1, func(*ethtest.Bid) {}).requireRefusal(t, auction.BuilderNotAllowed)
+
+	listed := n.awaitStatus(t, usEast, func(status.Status) bool { return true }).Builders.Listed
+	require.Contains(t, n.builders(t, tokyo, "add %s --name acme --max-bid-eth 2.5", stranger.Public()), "up to 2.5 ETH")
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Listed == listed+1 })
+	offer(2.5e18, func(b *ethtest.Bid) { b.Builder = stranger }).require(t, http.StatusOK)
+}
+
+func TestABlockReachesEveryRelayAndOutlivesAStaleRoster(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=3s")
+	sh := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
+	stale := sh.run("roster next")
+	offerAt := func(relay int) answer {
+		return n.insist(t, relay, bidsPath, sszType, n.submission(n.nextAuction().Final(), 100).SSZ())
+	}
+
+	// One relay is away while the others' files block the builder.
+	startTokyo := n.breakNow(t, scenario.Kill, "tokyo-1")
+	n.rewriteRoster(t, func(r *config.Roster) { r.Blocked = []config.PublicKey{config.PublicKey(firstBuilder.Public())} })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 1 })
+	require.Contains(t, n.builders(t, usEast, "show"), "NO ANSWER from: tokyo-1")
+
+	require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "roster.toml"), []byte(stale), 0o600))
+	require.NoError(t, startTokyo())
+	n.awaitRoster(t, 2, usEast, tokyo)
+	n.awaitReady(t, tokyo)
+	offerAt(tokyo).requireRefusal(t, auction.BuilderNotAllowed)
+	require.Contains(t, n.builders(t, tokyo, "show"), "has a block in force that this relay's roster file lacks")
+
+	command := fmt.Sprintf(`{"action":"unblock","builder":{"key":"%s"}}`, firstBuilder.Public())
+	response, err := http.Post(n.Relays()[usWest].AdminURL()+"/builders", jsonType, strings.NewReader(command))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusForbidden, response.StatusCode, "reaching the admin listener is not enough")
+
+	n.builders(t, usWest, "unblock %s", firstBuilder.Public())
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Builders.Blocked == 0 && len(s.Builders.Differences) == 0 })
+	offerAt(tokyo).require(t, http.StatusOK)
+}
+
+func TestAnInvalidWinningBlockSuspendsItsBuilderEverywhere(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=6s")
+	parent := n.nextAuction().Final()
+	bid := n.newBid(parent, 100)
+	bid.ExtraData = chain.InvalidExtraData
+	n.insist(t, usEast, bidsPath, sszType, bid.Submit(n.body(parent.Attributes.Slot, 0)).SSZ()).require(t, http.StatusOK)
+	sleepUntil(n.eth.SlotStart(parent.Attributes.Slot))
+	signed := n.header(t, usWest, parent).SignBlock(n.eth, parent.Attributes)
+	n.insist(t, usWest, blocksV1, sszType, signed.SSZ()).requireRefusal(t, auction.BlockRejected)
+
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Builders.Suspended == 1 })
+	require.NoError(t, n.breakNow(t, scenario.Wipe, "tokyo-1")())
+	n.awaitReady(t, tokyo)
+	n.insist(t, tokyo, bidsPath, sszType, n.submission(n.nextAuction().Final(), 100).SSZ()).requireRefusal(t, auction.BuilderNotAllowed)
+	require.Contains(t, n.builders(t, euWest, "show"), fmt.Sprintf("SUSPENDED: its block for slot %d was invalid", parent.Attributes.Slot))
+
+	n.builders(t, euWest, "reinstate %s", firstBuilder.Public())
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Builders.Suspended == 0 })
+	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}

@@ -1,0 +1,181 @@
+// Package terms holds the Ethereum side of the open auctions, which the core treats
+// as opaque: what a block must honour to enter each of them.
+package terms
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	prefetchLimit = 2 * time.Second
+	// parentPatience is how long an auction's first bids wait for the parent's gas limit.
+	parentPatience = 50 * time.Millisecond
+)
+
+// Chain is a relay's beacon nodes.
+type Chain interface {
+	Network() *eth.Network
+	Watch(key auction.Key, parentRoot auction.Hash)
+	ParentGasLimit(context.Context, *eth.Attributes) (uint64, error)
+}
+
+// Registry is a relay's copy of the validators' registrations.
+type Registry interface {
+	Get(auction.PublicKey) (eth.Registration, bool)
+	Prefetch(context.Context, []auction.PublicKey) error
+}
+
+// Auctions are the open auctions' terms. They are safe for concurrent use.
+type Auctions struct {
+	chain    Chain
+	registry Registry
+	logger   *slog.Logger
+
+	mu   sync.Mutex
+	open map[auction.Key]*terms
+}
+
+type terms struct {
+	key        auction.Key
+	attributes *eth.Attributes
+	// atOpening is the proposer's registration when the auction opened. It is set,
+	// if there was one, once settled is closed.
+	atOpening *eth.Registration
+	settled   chan struct{}
+	// parentGasLimit is zero until a beacon node has given it. Bids wait for it
+	// only until parentAwaited is closed.
+	parentGasLimit atomic.Uint64
+	parentAwaited  chan struct{}
+}
+
+// New returns an empty set of auctions.
+func New(chain Chain, registry Registry, logger *slog.Logger) *Auctions {
+	return &Auctions{chain: chain, registry: registry, logger: logger, open: map[auction.Key]*terms{}}
+}
+
+// Open adds an auction, and looks up in the background what its attributes leave out.
+func (a *Auctions) Open(opening auction.Opening) {
+	attributes, err := eth.ParseAttributes(opening)
+	if err != nil {
+		a.logger.Error("unreadable payload attributes", "slot", opening.Key.Slot, "error", err)
+		return
+	}
+	t := &terms{key: opening.Key, attributes: attributes, settled: make(chan struct{}), parentAwaited: make(chan struct{})}
+	a.mu.Lock()
+	a.open[t.key] = t
+	a.mu.Unlock()
+	a.chain.Watch(opening.Key, attributes.ParentRoot)
+	go a.lookUpParent(t)
+	go a.lookUpRegistration(t)
+}
+
+func (a *Auctions) lookUpParent(t *terms) {
+	stopWaiting := sync.OnceFunc(func() { close(t.parentAwaited) })
+	defer stopWaiting()
+	time.AfterFunc(parentPatience, stopWaiting)
+	ctx, cancel := context.WithTimeout(context.Background(), a.chain.Network().SlotDuration)
+	defer cancel()
+	limit, err := a.chain.ParentGasLimit(ctx, t.attributes)
+	if err != nil {
+		a.logger.Warn("bids' gas limits went unchecked: no beacon node gave the parent block", "slot", t.attributes.Slot, "error", err)
+	}
+	t.parentGasLimit.Store(limit)
+}
+
+func (a *Auctions) lookUpRegistration(t *terms) {
+	defer close(t.settled)
+	ctx, cancel := context.WithTimeout(context.Background(), prefetchLimit)
+	defer cancel()
+	if err := a.registry.Prefetch(ctx, []auction.PublicKey{t.attributes.Proposer}); err != nil {
+		a.logger.Debug("could not refresh the proposer's registration", "slot", t.attributes.Slot, "error", err)
+	}
+	if registration, ok := a.registry.Get(t.attributes.Proposer); ok {
+		t.atOpening = &registration
+	}
+}
+
+// SuitedTo returns the attributes, and the proposer's registration under each, that a trace
+// could have been built on. Only its payload can tell them apart.
+func (a *Auctions) SuitedTo(trace *eth.SignedTrace) (attributes []*eth.Attributes, registrations []eth.Registration, err error) {
+	for _, t := range a.on(trace.Key()) {
+		registration, unsuited := a.registrationFor(t, trace)
+		if unsuited == nil {
+			attributes, registrations = append(attributes, t.attributes), append(registrations, registration)
+		} else if err == nil || t.attributes.Proposer == trace.Proposer {
+			err = unsuited
+		}
+	}
+	if len(attributes) > 0 {
+		return attributes, registrations, nil
+	}
+	return nil, nil, cmp.Or[error](err, auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent"))
+}
+
+// registrationFor returns the registration that a bid honours. One that changes
+// during an auction is binding from the next, so either is accepted until then.
+func (a *Auctions) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
+	<-t.parentAwaited
+	if newest, ok := a.registry.Get(t.attributes.Proposer); ok && t.check(trace, newest) == nil {
+		return newest, nil
+	}
+	<-t.settled
+	if t.atOpening != nil && t.check(trace, *t.atOpening) == nil {
+		return *t.atOpening, nil
+	}
+	newest, registered := a.registry.Get(t.attributes.Proposer)
+	if !registered {
+		return newest, auction.Refuse(auction.Unregistered, "the proposer of slot %d has not registered", trace.Slot)
+	}
+	return newest, t.check(trace, newest)
+}
+
+func (t *terms) check(trace *eth.SignedTrace, registration eth.Registration) error {
+	return cmp.Or(trace.Suits(t.attributes, registration), trace.CheckGasLimit(t.parentGasLimit.Load(), registration))
+}
+
+// Attributes returns those of every auction for a key's slot and parent.
+func (a *Auctions) Attributes(key auction.Key) (attributes []*eth.Attributes) {
+	for _, t := range a.on(key) {
+		attributes = append(attributes, t.attributes)
+	}
+	return attributes
+}
+
+func (a *Auctions) on(key auction.Key) (rivals []*terms) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, t := range a.open {
+		if t.key.Bare() == key.Bare() {
+			rivals = append(rivals, t)
+		}
+	}
+	slices.SortFunc(rivals, func(a, b *terms) int { return a.key.Compare(b.key) })
+	return rivals
+}
+
+// Newest returns the latest slot with an auction, or zero.
+func (a *Auctions) Newest() (slot auction.Slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key := range a.open {
+		slot = max(slot, key.Slot)
+	}
+	return slot
+}
+
+// Forget drops the auctions of earlier slots.
+func (a *Auctions) Forget(oldest auction.Slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.open, func(key auction.Key, _ *terms) bool { return key.Slot < oldest })
+}

@@ -1,0 +1,126 @@
+package terms
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+var (
+	network    = ethtest.Network(eth.Fulu, time.Unix(0, 0), 12*time.Second)
+	attributes = ethtest.Attributes(network, 10, auction.Hash{1}, 0)
+	registered = ethtest.Registration(network, 0, time.Unix(1, 0))
+)
+
+// world is a chain and a registry that answer after a delay.
+type world struct {
+	delay       time.Duration
+	here, peers atomic.Pointer[eth.Registration]
+}
+
+func (*world) Network() *eth.Network           { return network }
+func (*world) Watch(auction.Key, auction.Hash) {}
+
+func (w *world) ParentGasLimit(context.Context, *eth.Attributes) (uint64, error) {
+	time.Sleep(w.delay)
+	return ethtest.GasLimit, nil
+}
+
+func (w *world) Prefetch(context.Context, []auction.PublicKey) error {
+	time.Sleep(w.delay)
+	w.here.CompareAndSwap(nil, w.peers.Load())
+	return nil
+}
+
+func (w *world) Get(validator auction.PublicKey) (eth.Registration, bool) {
+	if r := w.here.Load(); r != nil && r.Validator == validator {
+		return *r, true
+	}
+	return eth.Registration{}, false
+}
+
+func inAuction(t *testing.T, w *world, test func(*testing.T, *Auctions)) {
+	synctest.Test(t, func(t *testing.T) {
+		a := New(w, w, slog.New(slog.DiscardHandler))
+		a.Open(attributes.Opening())
+		test(t, a)
+		time.Sleep(w.delay)
+	})
+}
+
+func traceFor(a *eth.Attributes, r eth.Registration) *eth.SignedTrace {
+	return &eth.SignedTrace{Slot: a.Slot, Parent: a.ParentHash, Proposer: a.Proposer, FeeRecipient: r.FeeRecipient, GasLimit: r.GasLimit, Value: auction.Wei(1)}
+}
+
+func refusalOf(a *Auctions, trace *eth.SignedTrace) auction.Code {
+	if _, _, err := a.SuitedTo(trace); err != nil {
+		return err.(*auction.Refusal).Code //nolint:errorlint // any other error should fail the test
+	}
+	return ""
+}
+
+func TestABidWaitsForARegistrationThatOnlyPeersHave(t *testing.T) {
+	w := &world{delay: time.Second}
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		require.Equal(t, auction.Unregistered, refusalOf(a, traceFor(attributes, registered)))
+	})
+	w.peers.Store(&registered)
+	inAuction(t, w, func(t *testing.T, a *Auctions) { require.Empty(t, refusalOf(a, traceFor(attributes, registered))) })
+}
+
+func TestARegistrationThatChangesBindsFromTheNextAuction(t *testing.T) {
+	w, changed := &world{}, registered
+	changed.FeeRecipient[0]++
+	w.here.Store(&registered)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		synctest.Wait()
+		w.here.Store(&changed)
+		require.Empty(t, refusalOf(a, traceFor(attributes, registered)))
+		require.Empty(t, refusalOf(a, traceFor(attributes, changed)))
+
+		next := ethtest.Attributes(network, 11, auction.Hash{2}, 0)
+		a.Open(next.Opening())
+		require.Equal(t, auction.WrongFeeRecipient, refusalOf(a, traceFor(next, registered)))
+
+		a.Forget(a.Newest())
+		require.Equal(t, auction.UnknownParent, refusalOf(a, traceFor(attributes, changed)))
+		require.Empty(t, refusalOf(a, traceFor(next, changed)))
+	})
+}
+
+func TestASlowBeaconNodeHoldsBidsOnlyBriefly(t *testing.T) {
+	w, trace := &world{delay: time.Second}, traceFor(attributes, registered)
+	w.here.Store(&registered)
+	trace.GasLimit++
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		start := time.Now()
+		require.Empty(t, refusalOf(a, trace))
+		require.Equal(t, parentPatience, time.Since(start))
+		time.Sleep(w.delay)
+		require.Equal(t, auction.WrongAttributes, refusalOf(a, trace), "once the parent's gas limit is known")
+	})
+}
+
+func TestATraceSuitsEveryAuctionOfItsParentAndProposer(t *testing.T) {
+	w, otherRoot := &world{}, *attributes
+	w.here.Store(&registered)
+	otherRoot.ParentRoot[0]++
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		a.Open(otherRoot.Opening())
+		a.Open(ethtest.Attributes(network, 10, attributes.ParentHash, 1).Opening())
+		require.Len(t, a.Attributes(attributes.Key()), 3)
+		suited, _, err := a.SuitedTo(traceFor(attributes, registered))
+		require.NoError(t, err)
+		require.ElementsMatch(t, []*eth.Attributes{attributes, &otherRoot}, suited)
+		require.Equal(t, auction.WrongFeeRecipient, refusalOf(a, traceFor(attributes, eth.Registration{})), "the refusal is that of its own proposer's auction")
+	})
+}

@@ -1,0 +1,218 @@
+// Package trust says which builders may bid, and how much.
+//
+// Operators and relays take decisions about builders at any relay and in any
+// order. Each decision has a version that is odd while it is in force, and copies
+// merge by taking the higher version (a causal-length set). A decision can be
+// withdrawn only by someone who has seen it, so no stale copy and no wrong clock
+// undoes one. Where decisions disagree, the strictest holds.
+package trust
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// DefaultMaxBid is 1 ETH: the most that a proposer is offered on a builder's word alone.
+var DefaultMaxBid = auction.Wei(1e18)
+
+// Kind is what a decision does.
+type Kind string
+
+// The kinds of decision.
+const (
+	// Listing lets a builder bid where there is no simulator.
+	Listing Kind = "listing"
+	// Block is an operator's ban.
+	Block Kind = "block"
+	// Suspension is a relay's ban, for a block that won and was invalid.
+	Suspension Kind = "suspension"
+)
+
+// Terms are those of a listing.
+type Terms struct {
+	Name string `cbor:"name,omitzero"`
+	// MaxBid caps a bid that is not simulated. Zero stands for DefaultMaxBid.
+	MaxBid auction.Value `cbor:"max_bid,omitzero"`
+	// FirmBids is the builder's consent that no bid of its can be cancelled.
+	FirmBids bool `cbor:"firm_bids,omitzero"`
+}
+
+// Decision is one statement about a builder. Equal decisions are the same decision.
+// Its encoding is stored and names it, so a new field must be left out when it is zero.
+type Decision struct {
+	Builder auction.PublicKey `cbor:"builder"`
+	Kind    Kind              `cbor:"kind"`
+	Terms   Terms             `cbor:"terms,omitzero"`
+	// Note says who took the decision, and why.
+	Note string `cbor:"note,omitzero"`
+	// FromFile marks a decision that was read from a roster file.
+	FromFile bool `cbor:"from_file,omitzero"`
+}
+
+// Entry is a decision at one version.
+type Entry struct {
+	Decision
+	Version uint32
+}
+
+// InForce reports whether the decision stands at this version.
+func (e Entry) InForce() bool { return e.Version%2 == 1 }
+
+// Standing is what the decisions in force add up to.
+type Standing struct {
+	Listed, Blocked, Suspended bool
+	// Terms are the strictest of the listings', with MaxBid filled in.
+	Terms
+}
+
+// Banned reports whether the builder may bid nowhere.
+func (s Standing) Banned() bool { return s.Blocked || s.Suspended }
+
+// Admit says why a bid may not enter, if it may not.
+func (s Standing) Admit(value auction.Value, simulated bool) *auction.Refusal {
+	switch {
+	case s.Blocked:
+		return auction.Refuse(auction.BuilderNotAllowed, "this builder is blocked")
+	case s.Suspended:
+		return auction.Refuse(auction.BuilderNotAllowed, "this builder is suspended, as a block of its won and was invalid: ask an operator to reinstate it")
+	case simulated:
+		return nil
+	case !s.Listed:
+		return auction.Refuse(auction.BuilderNotAllowed, "this builder is not listed, and this relay has no simulator: ask an operator to list it")
+	case bytes.Compare(value[:], s.MaxBid[:]) > 0:
+		return auction.Refuse(auction.BuilderNotAllowed,
+			"this relay has no simulator, and takes at most %s wei on this builder's word: ask an operator to raise its max_bid_eth", s.MaxBid)
+	}
+	return nil
+}
+
+// Book is one relay's copy of every decision. The zero value is empty.
+//
+// Its methods that return entries change nothing: the caller merges what they return.
+type Book struct{ pages map[auction.PublicKey]*page }
+
+type page struct {
+	versions map[Decision]uint32
+	standing Standing
+}
+
+// Merge takes in entries, and returns those that were news.
+func (b *Book) Merge(entries ...Entry) (news []Entry) {
+	for _, e := range entries {
+		if e.Version <= b.versions(e.Builder)[e.Decision] {
+			continue
+		}
+		if b.pages == nil {
+			b.pages = map[auction.PublicKey]*page{}
+		}
+		if b.pages[e.Builder] == nil {
+			b.pages[e.Builder] = &page{versions: map[Decision]uint32{}}
+		}
+		p := b.pages[e.Builder]
+		p.versions[e.Decision] = e.Version
+		p.standing, news = standingOf(p.versions), append(news, e)
+	}
+	return news
+}
+
+func standingOf(versions map[Decision]uint32) (s Standing) {
+	for d, version := range versions {
+		switch {
+		case !(Entry{d, version}).InForce():
+		case d.Kind == Block:
+			s.Blocked = true
+		case d.Kind == Suspension:
+			s.Suspended = true
+		case d.Kind == Listing && s.Listed:
+			s.Terms = strictest(s.Terms, d.Terms.filledIn())
+		case d.Kind == Listing:
+			s.Listed, s.Terms = true, d.Terms.filledIn()
+		}
+	}
+	return s
+}
+
+func (t Terms) filledIn() Terms {
+	t.MaxBid = cmp.Or(t.MaxBid, DefaultMaxBid)
+	return t
+}
+
+func strictest(a, b Terms) Terms {
+	if bytes.Compare(b.MaxBid[:], a.MaxBid[:]) < 0 {
+		a.MaxBid = b.MaxBid
+	}
+	return Terms{Name: max(a.Name, b.Name), MaxBid: a.MaxBid, FirmBids: a.FirmBids && b.FirmBids}
+}
+
+func (b *Book) versions(builder auction.PublicKey) map[Decision]uint32 {
+	if p := b.pages[builder]; p != nil {
+		return p.versions
+	}
+	return nil
+}
+
+// Standing returns a builder's standing. A stranger's is zero.
+func (b *Book) Standing(builder auction.PublicKey) Standing {
+	if p := b.pages[builder]; p != nil {
+		return p.standing
+	}
+	return Standing{}
+}
+
+// Builders returns everyone about whom a decision is in force, in order of key.
+func (b *Book) Builders() []auction.PublicKey {
+	keys := slices.SortedFunc(maps.Keys(b.pages), func(x, y auction.PublicKey) int { return bytes.Compare(x[:], y[:]) })
+	return slices.DeleteFunc(keys, func(key auction.PublicKey) bool { return b.Standing(key) == Standing{} })
+}
+
+// Entries returns the whole book, in no order.
+func (b *Book) Entries() (entries []Entry) {
+	for _, p := range b.pages {
+		for d, version := range p.versions {
+			entries = append(entries, Entry{d, version})
+		}
+	}
+	return entries
+}
+
+// InForce returns a builder's decisions of one kind that stand, in no order.
+func (b *Book) InForce(builder auction.PublicKey, kind Kind) (entries []Entry) {
+	for d, version := range b.versions(builder) {
+		if e := (Entry{d, version}); d.Kind == kind && e.InForce() {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// Enact puts a decision in force. A listing replaces the listings before it.
+func (b *Book) Enact(d Decision) (entries []Entry) {
+	if d.Kind == Listing {
+		entries = slices.DeleteFunc(b.Withdraw(d.Builder, Listing), func(e Entry) bool { return e.Decision == d })
+	}
+	return append(entries, Entry{d, b.versions(d.Builder)[d] | 1})
+}
+
+// Withdraw ends all of a builder's decisions of one kind that this copy knows of.
+// It repeats earlier withdrawals, so that an operator can retry one that reached no quorum.
+func (b *Book) Withdraw(builder auction.PublicKey, kind Kind) (entries []Entry) {
+	for d := range b.versions(builder) {
+		if d.Kind == kind {
+			entries = append(entries, b.withdrawn(d))
+		}
+	}
+	return entries
+}
+
+func (b *Book) withdrawn(d Decision) Entry { return Entry{d, (b.versions(d.Builder)[d] + 1) &^ 1} }
+
+// Suspend returns the entry for a builder's invalid block. Any number of relays may
+// report one block, and a report that comes after the builder's reinstatement does nothing.
+func Suspend(builder auction.PublicKey, slot auction.Slot) Entry {
+	return Entry{Decision{Builder: builder, Kind: Suspension, Note: fmt.Sprintf("its block for slot %d was invalid", slot)}, 1}
+}

@@ -1,0 +1,98 @@
+package trust
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// File is what one relay's roster file says of builders.
+type File struct {
+	Roster    roster.Fingerprint `cbor:"roster"`
+	Decisions []Decision         `cbor:"decisions"`
+}
+
+// List adds a listing. It is the same decision in every relay's file.
+func (f *File) List(builder auction.PublicKey, terms Terms) {
+	f.Decisions = append(f.Decisions, Decision{Builder: builder, Kind: Listing, Terms: terms, FromFile: true})
+}
+
+// Block adds a block. It belongs to the relay whose file this is, so that no other member's file can lift it.
+func (f *File) Block(builder auction.PublicKey, relay string) {
+	f.Decisions = append(f.Decisions, Decision{Builder: builder, Kind: Block, Note: "in the roster file of " + relay, FromFile: true})
+}
+
+// Import returns the entries that follow from a relay's file having changed.
+//
+// A change within one roster version is an operator's edit, and means what it says.
+// Any other file may have been made from a stale copy, so it can only add what
+// nobody has decided otherwise.
+func (b *Book) Import(before, after File) (entries []Entry) {
+	if before.Roster != after.Roster {
+		for _, d := range after.Decisions {
+			if b.isUndecided(d) {
+				entries = append(entries, Entry{d, 1})
+			}
+		}
+		return entries
+	}
+	for _, d := range before.Decisions {
+		switch {
+		case after.mentions(d.Builder, d.Kind):
+		case d.Kind == Listing:
+			entries = append(entries, b.Withdraw(d.Builder, Listing)...)
+		default:
+			entries = append(entries, b.withdrawn(d))
+		}
+	}
+	for _, d := range after.Decisions {
+		if !slices.Contains(before.Decisions, d) {
+			entries = append(entries, b.Enact(d)...)
+		}
+	}
+	return entries
+}
+
+func (b *Book) isUndecided(d Decision) bool {
+	if d.Kind == Block && b.Standing(d.Builder).Blocked {
+		return b.versions(d.Builder)[d] == 0
+	}
+	for other := range b.versions(d.Builder) {
+		if other.Kind == d.Kind {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *File) mentions(builder auction.PublicKey, kind Kind) bool {
+	return slices.ContainsFunc(f.Decisions, func(d Decision) bool { return d.Builder == builder && d.Kind == kind })
+}
+
+// Differences says where a relay's file is not what is in force: what it says in
+// vain, and what it lacks that other files have said.
+func (b *Book) Differences(f File) (differences []string) {
+	note := func(builder auction.PublicKey, text string) {
+		differences = append(differences, fmt.Sprintf("builder %s %s", builder, text))
+	}
+	for _, d := range f.Decisions {
+		switch s := b.Standing(d.Builder); {
+		case d.Kind == Block && !s.Blocked:
+			note(d.Builder, "has been unblocked, but this relay's roster file blocks it")
+		case d.Kind == Listing && !s.Listed:
+			note(d.Builder, "has been removed, but this relay's roster file lists it")
+		case d.Kind == Listing && s.Terms != d.Terms.filledIn():
+			note(d.Builder, "is listed on other terms than this relay's roster file gives")
+		}
+	}
+	for _, builder := range b.Builders() {
+		for _, kind := range []Kind{Listing, Block} {
+			if !f.mentions(builder, kind) && slices.ContainsFunc(b.InForce(builder, kind), func(e Entry) bool { return e.FromFile }) {
+				note(builder, fmt.Sprintf("has a %s in force that this relay's roster file lacks", kind))
+			}
+		}
+	}
+	return differences
+}

@@ -1,0 +1,135 @@
+package trust
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+var acme = auction.PublicKey{1}
+
+func listing(terms Terms) Decision { return Decision{Builder: acme, Kind: Listing, Terms: terms} }
+func block(note string) Decision   { return Decision{Builder: acme, Kind: Block, Note: note} }
+
+// file lists acme, and blocks it if a relay is named.
+func file(version roster.Fingerprint, blockedAt string) File {
+	f := File{Roster: version}
+	f.List(acme, Terms{Name: "acme"})
+	if blockedAt != "" {
+		f.Block(acme, blockedAt)
+	}
+	return f
+}
+
+func (b *Book) load(before, after File) Standing {
+	b.Merge(b.Import(before, after)...)
+	return b.Standing(acme)
+}
+
+func TestWhoMayBidHowMuch(t *testing.T) {
+	var b Book
+	everything := auction.Value(bytes.Repeat([]byte{0xff}, 32))
+	admits := func(value auction.Value, simulated bool) bool { return b.Standing(acme).Admit(value, simulated) == nil }
+	assert.False(t, admits(auction.Wei(1), false), "a stranger's word is worth nothing")
+	assert.True(t, admits(everything, true))
+
+	b.Merge(b.Enact(listing(Terms{}))...)
+	assert.True(t, admits(auction.Wei(1e18), false))
+	assert.False(t, admits(auction.Wei(1e18+1), false))
+	assert.False(t, admits(everything, false))
+	assert.True(t, admits(everything, true), "the cap is for bids that are not simulated")
+
+	b.Merge(b.Enact(listing(Terms{MaxBid: auction.Wei(5e18)}))...)
+	assert.True(t, admits(auction.Wei(5e18), false))
+
+	for _, ban := range []Entry{{block("rude"), 1}, Suspend(acme, 7)} {
+		b.Merge(ban)
+		assert.False(t, admits(auction.Wei(1), true) || admits(auction.Wei(1), false))
+		b.Merge(b.Withdraw(acme, ban.Kind)...)
+		assert.True(t, admits(auction.Wei(1), false))
+	}
+}
+
+func TestOnlyReinstatementEndsASuspension(t *testing.T) {
+	var b Book
+	b.Merge(Suspend(acme, 7))
+	b.Merge(b.Enact(listing(Terms{}))...)
+	b.Merge(b.Withdraw(acme, Block)...)
+	require.True(t, b.load(file(1, ""), file(2, "")).Suspended)
+
+	b.Merge(b.Withdraw(acme, Suspension)...)
+	b.Merge(Suspend(acme, 7))
+	require.False(t, b.Standing(acme).Suspended, "a late report of the same block")
+	b.Merge(Suspend(acme, 8))
+	require.True(t, b.Standing(acme).Suspended)
+}
+
+func TestTheStrictestOfConcurrentDecisionsHolds(t *testing.T) {
+	var here, there Book
+	here.Merge(Entry{block("first"), 1})
+	there.Merge(Entry{block("first"), 1})
+	fromHere := append(here.Withdraw(acme, Block), here.Enact(listing(Terms{MaxBid: auction.Wei(9), FirmBids: true}))...)
+	fromThere := append(there.Enact(block("second")), there.Enact(listing(Terms{MaxBid: auction.Wei(5)}))...)
+	here.Merge(append(fromHere, fromThere...)...)
+	assert.Equal(t, Standing{Listed: true, Blocked: true, Terms: Terms{MaxBid: auction.Wei(5)}}, here.Standing(acme))
+}
+
+func TestAStaleRosterUndoesNothing(t *testing.T) {
+	var b Book
+	b.load(File{}, file(1, ""))
+	require.True(t, b.load(file(1, ""), file(1, "ada")).Blocked)
+	require.Empty(t, b.Differences(file(1, "ada")))
+
+	stale := File{Roster: 2}
+	require.Equal(t, b.Standing(acme), b.load(file(1, "ada"), stale), "it lacks both the listing and the block")
+	require.Len(t, b.Differences(stale), 2)
+
+	b.Merge(append(b.Withdraw(acme, Block), b.Withdraw(acme, Listing)...)...)
+	require.Zero(t, b.load(stale, file(3, "ada")), "it has both, after they were withdrawn")
+	require.Zero(t, b.load(File{}, file(3, "a new relay")))
+	require.Len(t, b.Differences(file(3, "ada")), 2)
+}
+
+func TestEditsToTheFileMeanWhatTheySay(t *testing.T) {
+	var b Book
+	b.load(File{}, file(1, "ada"))
+	b.load(File{}, file(1, "bob"))
+	require.True(t, b.load(file(1, "ada"), file(1, "")).Blocked, "one member cannot lift another's block")
+	require.False(t, b.load(file(1, "bob"), file(1, "")).Blocked)
+	require.True(t, b.load(file(1, ""), file(1, "bob")).Blocked)
+
+	empty, raised := File{Roster: 1}, File{Roster: 1}
+	raised.List(acme, Terms{MaxBid: auction.Wei(3e18)})
+	require.Equal(t, auction.Wei(3e18), b.load(file(1, ""), raised).MaxBid)
+	require.False(t, b.load(raised, empty).Listed)
+	require.Equal(t, DefaultMaxBid, b.load(empty, file(1, "")).MaxBid)
+	require.Empty(t, b.Import(file(1, ""), file(1, "")), "a restart is no edit")
+}
+
+func TestCopiesAgreeInAnyOrder(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		copies, all := make([]Book, 3), []Entry{}
+		for range 30 {
+			b := &copies[random.IntN(len(copies))]
+			entries := [][]Entry{
+				b.Enact(listing(Terms{Name: string(rune('a' + random.IntN(3))), MaxBid: auction.Wei(random.Uint64N(3)), FirmBids: random.IntN(2) == 0})),
+				b.Enact(block("")), {Suspend(acme, auction.Slot(random.IntN(3)))},
+				b.Withdraw(acme, Listing), b.Withdraw(acme, Block), b.Withdraw(acme, Suspension),
+				all[:random.IntN(len(all)+1)],
+			}[random.IntN(7)]
+			all = append(all, b.Merge(entries...)...)
+		}
+		for i := range copies {
+			random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+			copies[i].Merge(all...)
+			require.Equal(t, copies[0], copies[i], "seed %d", seed)
+		}
+	}
+}

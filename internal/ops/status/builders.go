@@ -1,0 +1,113 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/records/builders"
+)
+
+// BuilderCommand is the body of POST /builders.
+type BuilderCommand struct {
+	// Action is add, remove, block, unblock or reinstate.
+	Action string `json:"action"`
+	// Builder needs only its key, except to be added.
+	Builder config.Builder `json:"builder"`
+	Reason  string         `json:"reason,omitempty"`
+}
+
+const maxText = 200
+
+// Run carries out the command at a relay, and returns the builder's standing once a quorum has stored it.
+func (c BuilderCommand) Run(ctx context.Context, list *builders.List, relay string) (row BuilderRow, err error) {
+	// The tag keeps this decision apart from an equal one that was withdrawn unknown to this relay.
+	note := fmt.Sprintf("%s (at %s, %s, %.6s)", cmp.Or(c.Reason, "no reason given"), relay, time.Now().UTC().Format(time.DateOnly), rand.Text())
+	d := trust.Decision{Builder: auction.PublicKey(c.Builder.Key), Note: note}
+	choose := func(book *trust.Book) []trust.Entry { return book.Withdraw(d.Builder, d.Kind) }
+	enact := func(book *trust.Book) []trust.Entry { return book.Enact(d) }
+	switch c.Action {
+	case "add":
+		d.Kind, d.Terms, choose = trust.Listing, c.Builder.Terms(), enact
+	case "block":
+		d.Kind, choose = trust.Block, enact
+	case "remove":
+		d.Kind = trust.Listing
+	case "unblock":
+		d.Kind = trust.Block
+	case "reinstate":
+		d.Kind = trust.Suspension
+	}
+	if d.Kind == "" || d.Builder == (auction.PublicKey{}) || len(c.Builder.Name) > maxText || len(c.Reason) > maxText {
+		return row, fmt.Errorf("a command needs a known action and the builder's key, and takes a name and a reason of up to %d bytes", maxText)
+	}
+	err = list.Decide(ctx, choose)
+	list.Read(func(book *trust.Book) { row = rowOf(book, d.Builder) })
+	return row, err
+}
+
+// BuilderReport is the body of GET /builders.
+type BuilderReport struct {
+	Builders []BuilderRow `json:"builders"`
+	// Differences are those between this relay's roster file and what is in force.
+	Differences []string `json:"differences"`
+	// Differing and Silent name the relays whose lists are not known to be the same as this one's.
+	Differing []string `json:"differing_relays"`
+	Silent    []string `json:"silent_relays"`
+}
+
+// BuilderRow is one builder's standing.
+type BuilderRow struct {
+	config.Builder
+	Listed bool `json:"listed"`
+	// Blocks and Suspensions say why the builder is banned.
+	Blocks      []string `json:"blocks,omitempty"`
+	Suspensions []string `json:"suspensions,omitempty"`
+}
+
+// ReportBuilders describes every builder, and compares a relay's list with every other's.
+func ReportBuilders(ctx context.Context, list *builders.List, self roster.RelayID, relays []config.Member) BuilderReport {
+	report, names := BuilderReport{Differences: list.Summary().Differences}, map[roster.RelayID]string{}
+	for _, m := range relays {
+		names[m.ID] = m.Name
+	}
+	delete(names, self)
+	differing, silent := list.Compare(ctx, slices.Sorted(maps.Keys(names)))
+	for _, id := range differing {
+		report.Differing = append(report.Differing, names[id])
+	}
+	for _, id := range silent {
+		report.Silent = append(report.Silent, names[id])
+	}
+	list.Read(func(book *trust.Book) {
+		for _, key := range book.Builders() {
+			report.Builders = append(report.Builders, rowOf(book, key))
+		}
+	})
+	return report
+}
+
+func rowOf(book *trust.Book, key auction.PublicKey) BuilderRow {
+	notes := func(kind trust.Kind) (notes []string) {
+		for _, e := range book.InForce(key, kind) {
+			notes = append(notes, e.Note)
+		}
+		slices.Sort(notes)
+		return notes
+	}
+	s := book.Standing(key)
+	row := BuilderRow{Listed: s.Listed, Blocks: notes(trust.Block), Suspensions: notes(trust.Suspension)}
+	row.Builder = config.Builder{Name: s.Name, Key: config.PublicKey(key), FirmBids: s.FirmBids}
+	if s.Listed {
+		row.MaxBid = new(config.Ether(s.MaxBid))
+	}
+	return row
+}

@@ -1,0 +1,147 @@
+package builders
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
+)
+
+var acme = auction.PublicKey{1}
+
+func listing() trust.File {
+	f := trust.File{Roster: 1}
+	f.List(acme, trust.Terms{})
+	return f
+}
+
+func block(book *trust.Book) []trust.Entry {
+	return book.Enact(trust.Decision{Builder: acme, Kind: trust.Block})
+}
+
+type relay struct {
+	*List
+	dir        string
+	diskBroken atomic.Bool
+	stop       func()
+}
+
+type network struct {
+	*replicatedtest.Network
+	relays []*relay
+}
+
+func start(t *testing.T) *network {
+	n := &network{Network: replicatedtest.New(t, replicatedtest.Members)}
+	for id := range n.Ports {
+		n.relays = append(n.relays, &relay{dir: t.TempDir()})
+		n.start(t, id, listing())
+	}
+	n.awaitAll(t, "")
+	return n
+}
+
+func (n *network) start(t *testing.T, id int, file trust.File) {
+	r := n.relays[id]
+	list, err := Open(Config{
+		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id],
+		Writable: func() bool { return !r.diskBroken.Load() }, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	list.SetFile(file)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = list.Run(ctx) })
+	r.List, r.stop = list, sync.OnceFunc(func() {
+		cancel()
+		running.Wait()
+		require.NoError(t, list.Close())
+	})
+	t.Cleanup(r.stop)
+}
+
+func (r *relay) answer() auction.Code {
+	if _, refusal := r.Admit(acme, auction.Wei(1)); refusal != nil {
+		return refusal.Code
+	}
+	return ""
+}
+
+func (n *network) awaitAll(t *testing.T, want auction.Code) {
+	t.Helper()
+	for id, r := range n.relays {
+		require.Eventually(t, func() bool { return r.answer() == want }, time.Minute, 5*time.Millisecond, "relay %d", id)
+	}
+}
+
+func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
+	n := start(t)
+	n.SetDown(true, 0, 1, 2, 4, 5)
+	follower := n.relays[replicatedtest.Follower]
+	follower.Suspend(acme, 7)
+	require.Equal(t, auction.BuilderNotAllowed, follower.answer())
+	require.ErrorContains(t, follower.Decide(t.Context(), block), "no quorum")
+
+	differing, silent := follower.Compare(t.Context(), []roster.RelayID{0})
+	require.Equal(t, [][]roster.RelayID{nil, {0}}, [][]roster.RelayID{differing, silent})
+
+	n.SetDown(false, 0, 1, 2, 4, 5)
+	n.awaitAll(t, auction.BuilderNotAllowed)
+}
+
+func TestARelayWithABrokenDiskStillObeys(t *testing.T) {
+	n := start(t)
+	n.relays[5].diskBroken.Store(true)
+	require.NoError(t, n.relays[0].Decide(t.Context(), block))
+	n.awaitAll(t, auction.BuilderNotAllowed)
+}
+
+func TestARelayThatMissedABlockTakesNoBidBeforeItHasHeard(t *testing.T) {
+	n := start(t)
+	n.SetDown(true, 5)
+	n.relays[5].stop()
+	require.NoError(t, n.relays[0].Decide(t.Context(), block))
+	n.Settle(t)
+
+	n.SetDown(true, 0, 1, 2, 4)
+	n.start(t, 5, listing())
+	n.SetDown(false, 5)
+	require.Never(t, func() bool { return n.relays[5].answer() != auction.Unavailable }, 3*retryDelay, time.Millisecond)
+	differing, _ := n.relays[0].Compare(t.Context(), []roster.RelayID{5})
+	require.Equal(t, []roster.RelayID{5}, differing)
+
+	n.SetDown(false, 4)
+	require.Eventually(t, func() bool { return n.relays[5].Ready() == nil }, time.Minute, time.Millisecond)
+	require.Equal(t, auction.BuilderNotAllowed, n.relays[5].answer())
+}
+
+func TestDecisionsOutliveARestartOfEveryRelay(t *testing.T) {
+	n := start(t)
+	require.NoError(t, n.relays[0].Decide(t.Context(), block))
+	n.Settle(t)
+	for _, r := range n.relays {
+		r.stop()
+	}
+	n.Network = replicatedtest.New(t, replicatedtest.Members)
+	for id := range n.relays {
+		n.start(t, id, listing())
+	}
+	n.awaitAll(t, auction.BuilderNotAllowed)
+}
+
+func TestAnEditMadeWhileTheRelayWasStoppedCounts(t *testing.T) {
+	n := start(t)
+	n.relays[4].stop()
+	n.start(t, 4, trust.File{Roster: 1})
+	n.awaitAll(t, auction.BuilderNotAllowed)
+	require.Len(t, n.relays[0].Summary().Differences, 1)
+}

@@ -1,0 +1,98 @@
+package builders
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/records/quorum"
+)
+
+const (
+	// catchUpPatience is how long a relay waits for a quorum's copies before it makes do with any.
+	catchUpPatience = time.Second
+	retryDelay      = 100 * time.Millisecond
+)
+
+// readAll fetches a peer's whole list in one round trip.
+const readAll rpc.Procedure[struct{}, contents] = "builders.all"
+
+type contents struct{ Records [][]byte }
+
+// Run keeps the list in step with the peers' and with the roster file, until ctx ends.
+func (l *List) Run(ctx context.Context) error {
+	for l.catchUp(ctx) != nil {
+		if !wait.For(ctx, retryDelay) {
+			return nil
+		}
+	}
+	var syncing sync.WaitGroup
+	defer syncing.Wait()
+	syncing.Go(func() { _ = l.table.Run(ctx) }) // it ends only with ctx
+	for imports := l.newImporter(); ; {
+		err := errors.Join(imports.run(), l.save(ctx))
+		if err != nil && ctx.Err() == nil {
+			l.config.Logger.Warn("could not save a decision about a builder, and will try again", "error", err)
+			time.AfterFunc(10*retryDelay, l.work.Raise)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-l.work:
+		}
+	}
+}
+
+// catchUp reads a copy from most regions. A relay that reaches fewer may still be
+// able to save bids by way of them, so it makes do with what they have.
+func (l *List) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+	defer cancel()
+	members := l.table.Roster()
+	var regions []roster.Region
+	for region := range members.Regions() {
+		regions = append(regions, region)
+	}
+	var heard atomic.Bool
+	_, err := quorum.Call(ctx, regions, members.MostRegions, 0, func(region roster.Region) (reply contents, err error) {
+		voters := slices.DeleteFunc(slices.Clone(members.Voters(region)), func(id roster.RelayID) bool { return id == l.config.Self })
+		if len(voters) == 0 {
+			return reply, nil
+		}
+		rand.Shuffle(len(voters), reflect.Swapper(voters))
+		reply, err = hedge.First(ctx, voters, catchUpPatience/4, func(ctx context.Context, voter roster.RelayID) (contents, error) {
+			return readAll.Call(ctx, l.config.Peers, voter, struct{}{})
+		})
+		for _, record := range reply.Records {
+			l.heed(record) // the table fetches its own copy
+		}
+		heard.CompareAndSwap(false, err == nil)
+		return reply, err
+	})
+	if heard.Load() {
+		return nil
+	}
+	return err
+}
+
+func (l *List) save(ctx context.Context) error {
+	l.mu.RLock()
+	entries := l.unsaved
+	l.mu.RUnlock()
+	if _, err := l.table.Put(ctx, encode(entries)); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unsaved = l.unsaved[len(entries):]
+	return nil
+}
