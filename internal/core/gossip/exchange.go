@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-func (g *Gossip) pull(from host.Route) { g.host.Send(from, g.NewPull(g.depthFor(from.Peer))) }
+func (g *Gossip) pull(from host.Route) { g.host.SendExactly(from, g.NewPull(g.depthFor(from.Peer))) }
 
 func (g *Gossip) depthFor(peer roster.RelayID) register.Depth {
 	if g.host.Roster.RegionOf(peer) == g.host.Self.Region {

@@ -146,6 +146,7 @@ func (v *voter) successor() (roster.RelayID, bool) {
 func (v *voter) pullFrom(region roster.Region) {
 	p, voters := &v.partners[region], v.votersUp(region)
 	p.turn++
+	v.host.Peers.Pulled(region, v.host.Now)
 	next := voters[(p.turn+int(v.host.Self.ID))%len(voters)]
 	v.pull(host.Direct(next))
 	if at := slices.Index(p.repliers, next); at >= 0 {
@@ -175,6 +176,8 @@ func (v *voter) heard(from host.Route, state *message.State) {
 		}
 		if direct {
 			n.unansweredSince = host.Forever
+		} else if !v.linked(n) {
+			h.Peers.Detoured(n.id, from.Hop, h.Now)
 		}
 	}
 	v.countReplies()

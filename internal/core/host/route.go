@@ -16,7 +16,7 @@ type Route struct {
 	Hop roster.RelayID
 }
 
-// Direct returns the route over a peer's own link.
+// Direct returns the route over a peer's own link. What is sent on it goes round if that is known to be cut.
 func Direct(peer roster.RelayID) Route { return Route{Peer: peer, Hop: peer} }
 
 // Detour returns a route through a random voter. Retries use it, since a silent
@@ -39,19 +39,38 @@ func (h *Host) wrap(to Route, m message.Message) message.Message {
 	return &message.Via{From: h.Self.ID, To: to.Peer, Inner: m}
 }
 
-// Send sends a message to one relay, which may be this one.
-func (h *Host) Send(to Route, m message.Message) {
-	h.Broadcast([]roster.RelayID{to.Hop}, h.wrap(to, m))
+// reroute leaves alone a message that is being forwarded, so that none takes more than one hop.
+func (h *Host) reroute(to Route, m message.Message) Route {
+	if _, forwarded := m.(*message.Via); !forwarded && to.Hop == to.Peer {
+		to.Hop = h.Peers.Hop(to.Peer)
+	}
+	return to
 }
 
-// Broadcast sends a message straight to each of the relays, which may include this one.
-func (h *Host) Broadcast(to []roster.RelayID, m message.Message) {
-	if at := slices.Index(to, h.Self.ID); at >= 0 {
+// Send sends a message to one relay, which may be this one.
+func (h *Host) Send(to Route, m message.Message) { h.SendExactly(h.reroute(to, m), m) }
+
+// SendExactly keeps to a route even if it seems cut, which is how a relay learns that it has healed.
+func (h *Host) SendExactly(to Route, m message.Message) {
+	if to.Peer == h.Self.ID {
 		h.loopback = append(h.loopback, m)
-		to = slices.Concat(to[:at], to[at+1:])
+	} else {
+		h.Emit(Send{To: []roster.RelayID{to.Hop}, Message: h.wrap(to, m)})
 	}
-	if len(to) > 0 {
-		h.Emit(Send{To: to, Message: m})
+}
+
+// Broadcast sends a message to each of the relays, which may include this one.
+func (h *Host) Broadcast(to []roster.RelayID, m message.Message) {
+	linked := make([]roster.RelayID, 0, len(to))
+	for _, peer := range to {
+		if way := h.reroute(Direct(peer), m); peer == h.Self.ID || way.Hop != peer {
+			h.SendExactly(way, m)
+		} else {
+			linked = append(linked, peer)
+		}
+	}
+	if len(linked) > 0 {
+		h.Emit(Send{To: linked, Message: m})
 	}
 }
 
@@ -72,6 +91,7 @@ func (h *Host) Canvass(m message.Message, answered func(roster.RelayID) bool, re
 
 // SendPayload sends a message that the receiver gets once it has a bid's whole payload.
 func (h *Host) SendPayload(to Route, ref auction.Ref, m message.Message, urgency Urgency) {
+	to = h.reroute(to, m)
 	h.Emit(SendPayload{To: to.Hop, Ref: ref, Message: h.wrap(to, m), Urgency: urgency})
 }
 

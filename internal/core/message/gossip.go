@@ -42,11 +42,19 @@ type State struct {
 	Freshness   []freshness.Report
 
 	// The rest are hints, which affect speed but never an answer.
-	Abilities  Abilities
-	Presence   []Presence
-	RoundTrips []time.Duration
-	Wall       time.Duration
-	Network    time.Duration
+	Abilities Abilities
+	Presence  []Presence
+	Paths     []Path
+	Wall      time.Duration
+	Network   time.Duration
+}
+
+// Path is how a relay reaches one region.
+type Path struct {
+	RoundTrip time.Duration
+	// Cut says that the direct link gives no replies. Hop is then a voter that forwards, if one is known.
+	Cut bool
+	Hop *roster.RelayID
 }
 
 // Abilities says which jobs a voter can do just now.

@@ -14,15 +14,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-const (
-	// regionSilence allows for news that has crossed the longest link twice.
-	regionSilence = 600 * time.Millisecond
-	// unmeasured stands in for the round trip to a region that has never replied.
-	unmeasured = 200 * time.Millisecond
-	// No relay could stay fresh over a longer link than this, so more is a queue. An estimate
-	// that kept it would slow every retry for as long as the region gave no direct reply.
-	longestRoundTrip = 400 * time.Millisecond
-)
+// regionSilence allows for news that has crossed the longest link twice.
+const regionSilence = 600 * time.Millisecond
 
 type presence struct {
 	voters [roster.MaxVotersPerRegion]message.Abilities
@@ -31,10 +24,14 @@ type presence struct {
 
 // View is one relay's picture of the network.
 type View struct {
-	roster     *roster.Roster
-	self       roster.Member
-	regions    []presence
-	roundTrips []time.Duration
+	roster  *roster.Roster
+	self    roster.Member
+	regions []presence
+	// paths has the way to each region. A voter works it out from links, and a follower takes its upstream's.
+	paths []message.Path
+	links []link
+	// neighbours has the detours to the voters of this relay's own region, by seat.
+	neighbours [roster.MaxVotersPerRegion]link
 }
 
 // NewView returns a view in which nobody has been heard from.
@@ -42,9 +39,9 @@ func NewView(r *roster.Roster, self roster.Member) *View {
 	v := &View{roster: r, self: self}
 	for range r.Regions() {
 		v.regions = append(v.regions, presence{at: freshness.Never})
-		v.roundTrips = append(v.roundTrips, unmeasured)
+		v.paths, v.links = append(v.paths, message.Path{RoundTrip: unmeasured}), append(v.links, newLink())
 	}
-	v.roundTrips[self.Region] = 0
+	v.paths[self.Region].RoundTrip, v.links[self.Region].roundTrip = 0, 0
 	return v
 }
 
@@ -56,17 +53,17 @@ func (v *View) seat(voter roster.RelayID) (roster.Region, int) {
 // Heard takes in the hints of a State. Its round trip counts only if it came directly.
 func (v *View) Heard(from roster.RelayID, state *message.State, direct bool, now time.Duration) {
 	region, seat := v.seat(from)
-	if region != v.self.Region && direct {
-		// Quick to fall and slow to rise, so that a queue does not pass for distance.
-		sample, held := min(now-state.Asked.At, longestRoundTrip), v.roundTrips[region]
-		v.roundTrips[region] = min(sample, held+(min(sample, 2*held+time.Millisecond)-held)/8)
-	}
-	if region == v.self.Region {
-		if v.self.Voter && seat >= 0 {
-			v.regions[region].voters[seat] = state.Abilities
-		} else if !v.self.Voter && len(state.RoundTrips) == len(v.roundTrips) {
-			copy(v.roundTrips, state.RoundTrips)
+	switch {
+	case region != v.self.Region && direct:
+		v.measure(from, state, now)
+	case region != v.self.Region:
+	case v.self.Voter && seat >= 0:
+		v.regions[region].voters[seat] = state.Abilities
+		if direct {
+			v.neighbours[seat] = link{}
 		}
+	case !v.self.Voter && len(state.Paths) == len(v.paths):
+		copy(v.paths, state.Paths)
 	}
 	for r, p := range state.Presence[:min(len(state.Presence), len(v.regions))] {
 		firstHand := v.self.Voter && roster.Region(r) == v.self.Region
@@ -95,10 +92,10 @@ func (v *View) supersedes(region roster.Region, news presence) bool {
 // Lost notes that a voter of this relay's own region has stopped answering.
 func (v *View) Lost(neighbour roster.RelayID) {
 	region, seat := v.seat(neighbour)
-	v.regions[region].voters[seat] = 0
+	v.regions[region].voters[seat], v.neighbours[seat] = 0, link{}
 }
 
-// Refresh updates a voter's first-hand view of its own region.
+// Refresh updates a voter's first-hand view of its own region, and of its links.
 func (v *View) Refresh(own message.Abilities, now time.Duration) {
 	region, ownSeat := v.seat(v.self.ID)
 	if ownSeat < 0 {
@@ -106,11 +103,14 @@ func (v *View) Refresh(own message.Abilities, now time.Duration) {
 	}
 	p := &v.regions[region]
 	p.voters[ownSeat], p.at = own, now
+	for region := range v.links {
+		v.paths[region] = v.links[region].path(now)
+	}
 }
 
 // Describe fills in the hints of a State.
 func (v *View) Describe(state *message.State, now time.Duration) {
-	state.RoundTrips = slices.Clone(v.roundTrips)
+	state.Paths = slices.Clone(v.paths)
 	state.Presence = make([]message.Presence, len(v.regions))
 	for r, p := range v.regions {
 		state.Presence[r] = message.Presence{Voters: p.voters, Age: now - p.at}
@@ -128,9 +128,6 @@ func (v *View) Reachable(region roster.Region, now time.Duration) bool {
 	return now-v.regions[region].at <= regionSilence
 }
 
-// RoundTrip returns the measured round trip to a region.
-func (v *View) RoundTrip(region roster.Region) time.Duration { return v.roundTrips[region] }
-
 // Nearest returns the reachable regions, nearest first.
 func (v *View) Nearest(now time.Duration) (regions []roster.Region) {
 	for region := range v.roster.Regions() {
@@ -138,7 +135,7 @@ func (v *View) Nearest(now time.Duration) (regions []roster.Region) {
 			regions = append(regions, region)
 		}
 	}
-	slices.SortStableFunc(regions, func(a, b roster.Region) int { return cmp.Compare(v.roundTrips[a], v.roundTrips[b]) })
+	slices.SortStableFunc(regions, func(a, b roster.Region) int { return cmp.Compare(v.RoundTrip(a), v.RoundTrip(b)) })
 	return regions
 }
 
@@ -148,14 +145,14 @@ func (v *View) MajorityRoundTrip(now time.Duration) time.Duration {
 	if len(regions) < v.roster.Majority() {
 		return unmeasured
 	}
-	return v.roundTrips[regions[v.roster.Majority()-1]]
+	return v.RoundTrip(regions[v.roster.Majority()-1])
 }
 
 // Reach returns how long a packet takes to the farthest reachable region.
 func (v *View) Reach(now time.Duration) (oneWay time.Duration) {
 	for region := range v.roster.Regions() {
 		if v.Reachable(region, now) {
-			oneWay = max(oneWay, v.roundTrips[region]/2)
+			oneWay = max(oneWay, v.RoundTrip(region)/2)
 		}
 	}
 	return oneWay

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+)
+
+func (s story) cutBothWays(a, b group) {
+	s.cut(a, b, time.Hour)
+	s.cut(b, a, time.Hour)
+}
+
+// bidAndAgree requires a burst's best bid to be saved in time, and every relay to name one winner throughout.
+func (s story) bidAndAgree(entries ...*relay) {
+	s.runUntil(s.slotStart(s.slotOnSale(s.now)))
+	key := s.open(s.slotOnSale(s.now))
+	s.runFor(settleTime)
+	var best *bid
+	for i := range 30 {
+		best = s.newBid(key, uint64(1+i), 1)
+		s.offer(best, entries[i%len(entries)])
+		winners := map[*bid]bool{}
+		s.poll(everyone, key, func(_ *relay, a host.Answer) {
+			require.Nil(s.t, a.Refusal)
+			winners[s.ledger.find(a.Bid)] = true
+		})
+		s.runFor(20 * ms)
+		require.Len(s.t, winners, 1, "in round %d", i)
+	}
+	s.runFor(400 * ms)
+	require.True(s.t, best.acked())
+}
+
+func TestRelaysAgreeThoughARegionHasLostTwoLinks(t *testing.T) {
+	tell(t, func(s story) {
+		s.cutBothWays(in(tokyo), in(usEast, euWest))
+		s.runFor(settleTime)
+		s.bidAndAgree(s.follower(usEast), s.follower(tokyo), s.follower(euWest), s.follower(euNorth))
+	})
+}
+
+func TestARegionSavesBidsThroughItsOnlyLink(t *testing.T) {
+	tell(t, func(s story) {
+		s.cutBothWays(in(tokyo), in(usEast, euWest, euNorth))
+		s.runFor(settleTime)
+		s.bidAndAgree(s.follower(tokyo))
+	})
+}
+
+func TestABareQuorumOutlivesACutInsideARegion(t *testing.T) {
+	tell(t, func(s story) {
+		voters := s.voters(usEast)
+		s.killAll(in(tokyo, euNorth))
+		s.killAll(only(voters[2]))
+		s.cutBothWays(only(voters[0]), only(voters[1]))
+		s.runUntil(s.slotStart(1))
+		key := s.open(2)
+		b := s.save(key, 1, euWest)
+		s.runFor(staleLimit)
+		for range 50 {
+			for _, r := range s.list((*relay).up) {
+				s.serves(r, b)
+			}
+			s.runFor(20 * ms)
+		}
+	})
+}
