@@ -4,12 +4,14 @@
 package main
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"io/fs"
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -37,23 +39,35 @@ var layouts = map[string]func(dir string) (layout, error){
 type traffic struct{ bids, perSecond, txs, newTxs, blobs int }
 
 var traffics = map[string]traffic{
-	"shared": {bids: 100, perSecond: 200, txs: 500, newTxs: 100, blobs: 9},
-	"unique": {bids: 100, perSecond: 200, txs: 3000, newTxs: 3000},
-	"large":  {bids: 10, perSecond: 20, txs: 20_000, newTxs: 20_000},
+	"shared":  {bids: 100, perSecond: 200, txs: 500, newTxs: 100, blobs: 9},
+	"kestrel": {bids: 100, perSecond: 200, txs: 500, newTxs: 440, blobs: 9},
+	"unique":  {bids: 100, perSecond: 200, txs: 3000, newTxs: 3000},
+	"large":   {bids: 10, perSecond: 20, txs: 20_000, newTxs: 20_000},
 }
 
 func main() {
 	layoutName := flag.String("layout", "store", "store, key-per-piece, pack-per-bid or pack-separated")
-	trafficName := flag.String("traffic", "shared", "shared, unique or large")
+	trafficName := flag.String("traffic", "shared", "shared, kestrel, unique or large")
 	slots := flag.Int("slots", 6, "bursts, each followed by a second's rest")
+	busy := flag.Int("busy", 0, "goroutines that compete for the cores, as a relay's other work does in a burst")
 	flag.Parse()
 	if layouts[*layoutName] == nil || traffics[*trafficName].bids == 0 || *slots < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}
+	for range *busy {
+		go compete()
+	}
 	fmt.Printf("%-15s %-7s ", *layoutName, *trafficName)
 	if err := measure(layouts[*layoutName], traffics[*trafficName].blocks(), traffics[*trafficName].perSecond, *slots); err != nil {
 		log.Fatal(err)
+	}
+}
+
+// compete works for about 200 µs at a time, and then goes to the back of the queue.
+func compete() {
+	for data := make([]byte, 300_000); ; runtime.Gosched() {
+		data[0] = sha256.Sum256(data)[0]
 	}
 }
 
@@ -90,12 +104,12 @@ func measure(open func(string) (layout, error), blocks []storetest.Block, perSec
 	cpu, written := usage()
 	slices.Sort(latencies)
 	n := len(latencies)
-	fmt.Printf("p50 %6.1f ms  p99 %6.1f ms  cpu %5.2f ms/bid  written %5d KB/bid  kept %5d KB/bid\n",
-		ms(latencies[n/2]), ms(latencies[n*99/100]), ms(cpu-cpuBefore)/float64(n), (written-writtenBefore)/int64(n)/1000, sizeOf(dir)/int64(n)/1000)
+	fmt.Printf("p50 %6.2f ms  p90 %6.2f ms  p99 %6.2f ms  cpu %5.2f ms/bid  written %5d KB/bid  kept %5d KB/bid\n",
+		ms(latencies[n/2]), ms(latencies[n*9/10]), ms(latencies[n*99/100]), ms(cpu-cpuBefore)/float64(n), (written-writtenBefore)/int64(n)/1000, sizeOf(dir)/int64(n)/1000)
 	return nil
 }
 
-// burst is open loop: each latency counts from when its Put was due.
+// burst is open loop. Each latency is that of the call, without the timer's lateness.
 func burst(db layout, slot auction.Slot, blocks []storetest.Block, gap time.Duration) []time.Duration {
 	latencies, start := make([]time.Duration, len(blocks)), time.Now()
 	var puts sync.WaitGroup
@@ -104,10 +118,11 @@ func burst(db layout, slot auction.Slot, blocks []storetest.Block, gap time.Dura
 		bid.Key.Slot = slot
 		time.Sleep(time.Until(due))
 		puts.Go(func() {
+			called := time.Now()
 			if err := db.Put(&bid, b.Payload, due); err != nil {
 				log.Print(err)
 			}
-			latencies[i] = time.Since(due)
+			latencies[i] = time.Since(called)
 		})
 	}
 	puts.Wait()

@@ -40,6 +40,9 @@ type pack struct {
 type log struct {
 	files files
 	out   *appender
+	// fresh and extents are the writer's scratch space.
+	fresh   payload.Payload
+	extents []extent
 
 	mu     sync.RWMutex // never held across a call to the disk
 	open   []*pack      // least recently used first
@@ -55,8 +58,9 @@ func (l *log) append(slot auction.Slot, puts []*put, placed func(e *entry, value
 	start := p.size
 	l.out.start(p.file, start)
 	for _, put := range puts {
-		fresh, extents := l.share(p, put.payload)
-		placed(&put.entry, p.appendRecord(l.out, &put.entry, fresh, extents))
+		l.share(p, put.payload)
+		placed(&put.entry, p.appendRecord(l.out, &put.entry, l.fresh, l.extents))
+		clear(l.fresh)
 	}
 	if err := l.out.sync(); err != nil {
 		return nil, 0, err
@@ -67,19 +71,20 @@ func (l *log) append(slot auction.Slot, puts []*put, placed func(e *entry, value
 	return p, int(p.size - start), nil
 }
 
-// share gives each piece its place in the pack, and returns the pieces that are new to it.
-func (l *log) share(p *pack, pieces payload.Payload) (fresh payload.Payload, extents []extent) {
+// share sets extents to each piece's place in the pack, and fresh to the pieces that are new to it.
+func (l *log) share(p *pack, pieces payload.Payload) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	extents, next := make([]extent, len(pieces)), p.size+lengthSize
-	for i, piece := range pieces {
-		var known bool
-		if extents[i], known = p.known[piece.Name]; !known {
-			extents[i] = extent{next, uint32(len(piece.Data))}
-			p.known[piece.Name], fresh, next = extents[i], append(fresh, piece), extents[i].end()
+	l.fresh, l.extents = l.fresh[:0], l.extents[:0]
+	next := p.size + lengthSize
+	for _, piece := range pieces {
+		at, known := p.known[piece.Name]
+		if !known {
+			at = extent{next, uint32(len(piece.Data))}
+			p.known[piece.Name], l.fresh, next = at, append(l.fresh, piece), at.end()
 		}
+		l.extents = append(l.extents, at)
 	}
-	return fresh, extents
 }
 
 // packFor returns the slot's open pack, or starts one.

@@ -41,7 +41,7 @@ func (p *pack) appendRecord(out *appender, e *entry, fresh payload.Payload, exte
 		p.checksum = crc32.Update(p.checksum, castagnoli, data)
 		p.size += uint32(len(data))
 	}
-	manifest := appendManifest(nil, extents)
+	manifest := appendManifest(make([]byte, 0, 4*len(extents)), extents)
 	add(binary.BigEndian.AppendUint32(nil, uint32(fresh.Size()+len(manifest))))
 	for _, piece := range fresh {
 		add(piece.Data)
