@@ -1,7 +1,5 @@
 // Package auction is the vocabulary that every layer shares: slots, bids and
 // the reasons for refusing a request. It knows nothing of Ethereum's forks.
-//
-// The types that are tagged for CBOR are part of the format on disk, field for field.
 package auction
 
 import (
@@ -44,7 +42,6 @@ func (v Value) String() string { return v.Big().String() }
 // Rank is a bid's place in its auction. It holds signed fields only, so every
 // relay orders two bids alike whichever it saw first.
 type Rank struct {
-	_         struct{} `cbor:",toarray"`
 	Value     Value
 	BlockHash Hash
 	Builder   PublicKey
@@ -64,7 +61,6 @@ func (r *Rank) Beats(other *Rank) bool { return r.Compare(other) > 0 }
 
 // Bid is a validated bid without its payload. It is never modified once made.
 type Bid struct {
-	_ struct{} `cbor:",toarray"`
 	// ID is the hash of the builder's signed trace.
 	ID   Hash
 	Key  Key
@@ -83,7 +79,6 @@ func (b *Bid) Ref() Ref { return Ref{Slot: b.Key.Slot, BlockHash: b.Rank.BlockHa
 
 // Ref locates a bid on a disk.
 type Ref struct {
-	_         struct{} `cbor:",toarray"`
 	Slot      Slot
 	BlockHash Hash
 	ID        Hash

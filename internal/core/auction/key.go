@@ -1,10 +1,6 @@
 package auction
 
-import (
-	"cmp"
-
-	"github.com/fxamacker/cbor/v2"
-)
+import "cmp"
 
 // Key names one auction: a slot on one fork of the chain. Bids compete only
 // with bids that have the same key.
@@ -25,42 +21,4 @@ func (k Key) Bare() Key { return Key{Slot: k.Slot, Parent: k.Parent} }
 // Compare orders keys by slot, then parent, then attributes.
 func (k Key) Compare(other Key) int {
 	return cmp.Or(cmp.Compare(k.Slot, other.Slot), k.Parent.Compare(other.Parent), k.Attributes.Compare(other.Attributes))
-}
-
-// On disk a key is an array. A bare one has two items, as every key had before bids were tied to attributes.
-type (
-	storedBareKey struct {
-		_      struct{} `cbor:",toarray"`
-		Slot   Slot
-		Parent Hash
-	}
-	storedKey struct {
-		_                  struct{} `cbor:",toarray"`
-		Slot               Slot
-		Parent, Attributes Hash
-	}
-)
-
-const arrayOfTwo = 0x82
-
-// MarshalCBOR implements cbor.Marshaler.
-func (k Key) MarshalCBOR() ([]byte, error) {
-	if k == k.Bare() {
-		return cbor.Marshal(storedBareKey{Slot: k.Slot, Parent: k.Parent})
-	}
-	return cbor.Marshal(storedKey{Slot: k.Slot, Parent: k.Parent, Attributes: k.Attributes})
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (k *Key) UnmarshalCBOR(data []byte) error {
-	if len(data) > 0 && data[0] == arrayOfTwo {
-		var bare storedBareKey
-		err := cbor.Unmarshal(data, &bare)
-		*k = Key{Slot: bare.Slot, Parent: bare.Parent}
-		return err
-	}
-	var whole storedKey
-	err := cbor.Unmarshal(data, &whole)
-	*k = Key{Slot: whole.Slot, Parent: whole.Parent, Attributes: whole.Attributes}
-	return err
 }

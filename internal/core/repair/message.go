@@ -10,30 +10,27 @@ const InventorySize = 1024
 
 // Message passes between voters. One field is set. Any message may be lost, repeated or late.
 type Message struct {
-	Hello     *Hello     `cbor:"1,keyasint,omitempty"`
-	Query     *Query     `cbor:"2,keyasint,omitempty"`
-	Inventory *Inventory `cbor:"3,keyasint,omitempty"`
-	Order     *Order     `cbor:"4,keyasint,omitempty"`
-	Stored    *Stored    `cbor:"5,keyasint,omitempty"`
+	Hello     *Hello
+	Query     *Query
+	Inventory *Inventory
+	Order     *Order
+	Stored    *Stored
 }
 
 // Hello says that its sender is alive.
 type Hello struct {
-	_ struct{} `cbor:",toarray"`
 	// HearsYou is false if the link is down in the other direction.
 	HearsYou bool
 }
 
 // Query asks a voter which bids of some slots are on its disk.
 type Query struct {
-	_     struct{} `cbor:",toarray"`
 	Round uint64
 	Slots Span
 }
 
 // Inventory answers a Query, starting from its last slot.
 type Inventory struct {
-	_     struct{} `cbor:",toarray"`
 	Round uint64
 	Refs  []auction.Ref
 	// Floor is the lowest slot that Refs covers.
@@ -46,14 +43,12 @@ type Inventory struct {
 
 // Order tells a holder to ship a bid to another voter.
 type Order struct {
-	_   struct{} `cbor:",toarray"`
 	Ref auction.Ref
 	To  roster.RelayID
 }
 
 // Stored tells an auditor that its sender has synced an ordered copy.
 type Stored struct {
-	_   struct{} `cbor:",toarray"`
 	Ref auction.Ref
 	// Bytes is how much of the payload had to be sent.
 	Bytes uint32

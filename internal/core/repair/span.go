@@ -10,7 +10,6 @@ import (
 
 // Span is the slots from First to Last, both included.
 type Span struct {
-	_           struct{} `cbor:",toarray"`
 	First, Last auction.Slot
 }
 

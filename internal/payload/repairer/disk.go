@@ -5,8 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
@@ -36,7 +35,6 @@ func (r *Repairer) list(request repair.List) {
 
 // note travels with a copy.
 type note struct {
-	_          struct{} `cbor:",toarray"`
 	Auditor    roster.RelayID
 	ReceivedAt int64 // Unix nanoseconds
 }
@@ -46,7 +44,7 @@ func (r *Repairer) ship(order repair.Ship) {
 	if err != nil {
 		return // the auditor's next look will show that this voter lacks it
 	}
-	r.courier.Ship(order.To, order.Ref, encode(note{Auditor: order.Auditor, ReceivedAt: record.ReceivedAt.UnixNano()}), transport.Background)
+	r.courier.Ship(order.To, order.Ref, codec.Marshal(&note{Auditor: order.Auditor, ReceivedAt: record.ReceivedAt.UnixNano()}), transport.Background)
 }
 
 type arrivedCopy struct {
@@ -59,7 +57,7 @@ type arrivedCopy struct {
 // arrived waits for a writer, so that a slow disk holds further copies back.
 func (r *Repairer) arrived(_ roster.RelayID, bid *auction.Bid, rawNote []byte, newBytes int) {
 	c := arrivedCopy{newBytes: newBytes}
-	if c.bid, c.payload = r.courier.Cached(bid.Ref()); c.bid == nil || cbor.Unmarshal(rawNote, &c.note) != nil {
+	if c.bid, c.payload = r.courier.Cached(bid.Ref()); c.bid == nil || codec.Unmarshal(rawNote, &c.note) != nil {
 		return
 	}
 	select {

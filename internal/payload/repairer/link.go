@@ -3,8 +3,7 @@ package repairer
 import (
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
@@ -36,13 +35,13 @@ func (l *link) receive(from roster.RelayID, msg []byte) {
 	case len(msg) == 0:
 	case msg[0] == forCourier:
 		l.toCourier(from, msg[1:])
-	case msg[0] == forMachine && cbor.Unmarshal(msg[1:], &decoded) == nil:
+	case msg[0] == forMachine && codec.Unmarshal(msg[1:], &decoded) == nil:
 		l.toMachine(from, decoded)
 	}
 }
 
 func (l *link) send(to roster.RelayID, msg repair.Message) {
-	encoded := append([]byte{forMachine}, encode(msg)...)
+	encoded := codec.Append([]byte{forMachine}, &msg)
 	if msg.Inventory != nil && len(msg.Inventory.Refs) > 0 {
 		l.network.SendBulk(to, transport.Repair, [][]byte{encoded}, transport.Background)
 	} else {
@@ -60,12 +59,4 @@ func (l *link) Send(to roster.RelayID, _ transport.Channel, msg []byte) {
 
 func (l *link) SendBulk(to roster.RelayID, _ transport.Channel, parts [][]byte, urgency transport.Urgency) {
 	l.network.SendBulk(to, transport.Repair, slices.Concat([][]byte{{forCourier}}, parts), urgency)
-}
-
-func encode(value any) []byte {
-	encoded, err := cbor.Marshal(value)
-	if err != nil {
-		panic(err) // only plain data is encoded
-	}
-	return encoded
 }

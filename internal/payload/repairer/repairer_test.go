@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -155,7 +156,7 @@ func FuzzMessages(f *testing.F) {
 		{Order: &repair.Order{To: 2}},
 		{Stored: &repair.Stored{Bytes: 1}},
 	} {
-		f.Add(append([]byte{forMachine}, encode(msg)...))
+		f.Add(append([]byte{forMachine}, codec.Marshal(&msg)...))
 	}
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		synctest.Test(t, func(t *testing.T) {

@@ -3,7 +3,6 @@ package store
 import (
 	"testing"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -28,9 +27,7 @@ func FuzzParseManifest(f *testing.F) {
 }
 
 func FuzzParseEntry(f *testing.F) {
-	seed, err := cbor.Marshal(entry{Place: place{Pack: 1, Start: 2, Manifest: 3, End: 4}})
-	require.NoError(f, err)
-	f.Add(seed)
+	f.Add((&entry{Place: place{Pack: 1, Start: 2, Manifest: 3, End: 4}}).value())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		e, err := parseEntry(bidPrefix, value)
 		if err != nil {

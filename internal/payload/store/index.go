@@ -4,13 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -78,22 +76,10 @@ func afterPrefix(prefix []byte) []byte {
 
 // entry is what the index knows of a bid.
 type entry struct {
-	_          struct{} `cbor:",toarray"`
 	Bid        auction.Bid
 	ReceivedAt int64 // Unix nanoseconds
 	Place      place
-
-	staged bool
-}
-
-// place locates what one bid appended to a pack, which ends with its new pieces and its manifest.
-type place struct {
-	_        struct{} `cbor:",toarray"`
-	Pack     uint64
-	Start    uint32
-	Manifest uint32
-	End      uint32
-	Checksum uint32 // CRC-32C of the bytes from Start to End
+	staged     bool
 }
 
 func (e *entry) key() []byte {
@@ -101,22 +87,6 @@ func (e *entry) key() []byte {
 		return stagedKey(e.Bid.Ref())
 	}
 	return bidKey(e.Bid.Ref())
-}
-
-func (e *entry) value() []byte {
-	encoded, _ := cbor.Marshal(e) // numbers and bytes always encode
-	return encoded
-}
-
-func parseEntry(prefix byte, value []byte) (*entry, error) {
-	e := &entry{staged: prefix == stagedPrefix}
-	if err := cbor.Unmarshal(value, e); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	if p := e.Place; p.Start > p.Manifest || p.Manifest > p.End || p.End-p.Start > maxPlaceSize {
-		return nil, fmt.Errorf("%w: impossible place in its pack", ErrCorrupt)
-	}
-	return e, nil
 }
 
 func getEntry(db *pebble.DB, key []byte) (*entry, error) {

@@ -11,12 +11,12 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
 // Row is what the public may know of a bid. It leaves out the builder's
 // signature, with which anyone could submit the bid again.
 type Row struct {
-	_            struct{} `cbor:",toarray"`
 	ID           auction.Hash
 	Key          auction.Key
 	Rank         auction.Rank
@@ -43,14 +43,30 @@ func rowOf(bid *auction.Bid) (Row, error) {
 	}, nil
 }
 
+// storedRow is a Row's form on disk, field for field.
+type storedRow struct {
+	_                                     struct{} `cbor:",toarray"`
+	ID                                    auction.Hash
+	Key                                   store.StoredKey
+	Rank                                  store.StoredRank
+	Proposer                              auction.PublicKey
+	FeeRecipient                          eth.Address
+	GasLimit, GasUsed, BlockNumber, NumTx uint64
+	ReceivedMs                            int64
+}
+
 func (r *Row) encode() []byte {
-	encoded, _ := cbor.Marshal(r) // numbers and bytes always encode
+	encoded, _ := cbor.Marshal(&storedRow{ // numbers and bytes always encode
+		ID: r.ID, Key: store.StoredKey(r.Key), Rank: store.StoreRank(r.Rank), Proposer: r.Proposer, FeeRecipient: r.FeeRecipient,
+		GasLimit: r.GasLimit, GasUsed: r.GasUsed, BlockNumber: r.BlockNumber, NumTx: r.NumTx, ReceivedMs: r.ReceivedMs,
+	})
 	return encoded
 }
 
-func decodeRow(encoded []byte) (row Row, err error) {
-	err = cbor.Unmarshal(encoded, &row)
-	return row, err
+func decodeRow(encoded []byte) (Row, error) {
+	var r storedRow
+	err := cbor.Unmarshal(encoded, &r)
+	return Row{r.ID, auction.Key(r.Key), r.Rank.Rank(), r.Proposer, r.FeeRecipient, r.GasLimit, r.GasUsed, r.BlockNumber, r.NumTx, r.ReceivedMs}, err
 }
 
 // place returns bytes that sort as the row does, by value or else by slot.
