@@ -7,26 +7,34 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 )
 
 func BenchmarkValidate(b *testing.B) {
+	require.NoError(b, kzg.Verify(eth.Electra, ethtest.NewBlob(eth.Electra, 1).Piece.Data)) // waits out the loading
 	for _, c := range []struct {
 		name                    string
 		fork                    eth.Fork
 		transactionBytes, blobs int
 		seenBefore              bool
+		transactions            int // if not of 1 KB each
 	}{
-		{"250KB+9blobs/new/electra", eth.Electra, 250_000, 9, false},
-		{"250KB+9blobs/new", eth.Fulu, 250_000, 9, false},
-		{"250KB+1blob/new", eth.Fulu, 250_000, 1, false},
-		{"250KB+9blobs/seen", eth.Fulu, 250_000, 9, true},
-		{"1.5MB/new", eth.Fulu, 1_500_000, 0, false},
-		{"1.5MB/seen", eth.Fulu, 1_500_000, 0, true},
-		{"10MB/new", eth.Fulu, 10_000_000, 0, false},
-		{"10MB/seen", eth.Fulu, 10_000_000, 0, true},
+		{"250KB+9blobs/new/electra", eth.Electra, 250_000, 9, false, 0},
+		{"250KB+9blobs/new", eth.Fulu, 250_000, 9, false, 0},
+		{"250KB+1blob/new", eth.Fulu, 250_000, 1, false, 0},
+		{"250KB+9blobs/seen", eth.Fulu, 250_000, 9, true, 0},
+		{"1.5MB/new", eth.Fulu, 1_500_000, 0, false, 0},
+		{"1.5MB/seen", eth.Fulu, 1_500_000, 0, true, 0},
+		{"2000small/new", eth.Fulu, 300_000, 0, false, 2000},
+		{"2000small/seen", eth.Fulu, 300_000, 0, true, 2000},
+		{"10MB/new", eth.Fulu, 10_000_000, 0, false, 0},
+		{"10MB/seen", eth.Fulu, 10_000_000, 0, true, 0},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			f := newFixture(c.fork, c.transactionBytes, c.blobs)
+			if c.transactions > 0 {
+				f.body.Transactions = ethtest.Transactions(1, c.transactions, c.transactionBytes/c.transactions)
+			}
 			s := f.submit()
 			f.accept(b, s)
 			b.ReportAllocs()

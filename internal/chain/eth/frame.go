@@ -130,5 +130,5 @@ func withdrawalsRoot(withdrawals []*capella.Withdrawal) phase0.Root {
 		root := rootOf(withdrawal)
 		roots = append(roots, root[:]...)
 	}
-	return phase0.Root(new(merkleizer).listRoot(roots, withdrawalsDepth, len(withdrawals)))
+	return phase0.Root(rootOfRoots(roots, withdrawalsDepth))
 }

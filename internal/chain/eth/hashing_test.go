@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/trie"
 	ssz "github.com/ferranbt/fastssz"
 	"github.com/stretchr/testify/require"
@@ -23,12 +24,13 @@ func TestTrieAgreesWithGoEthereum(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	// Values on both sides of 32 bytes, below which a node is embedded in its parent.
 	for _, longest := range []uint64{3, 70} {
-		transactions, leaves := make([]payload.Piece, payload.MaxPieces), make([]auction.Hash, payload.MaxPieces)
+		transactions, encoded := make([]payload.Piece, payload.MaxPieces), make([][]byte, payload.MaxPieces)
 		for i := range transactions {
 			transactions[i].Data = make([]byte, 1+random.Uint64()%longest)
 			_, _ = random.Read(transactions[i].Data)
-			leaves[i] = TrieLeafHash(transactions[i].Data)
+			encoded[i] = transactions[i].Data
 		}
+		leaves := trieLeaves(encoded)
 		// The shape changes where keys gain a nibble or a byte.
 		counts := []int{511, 512, 513, 4095, 4096, 4097, payload.MaxPieces}
 		for count := range 300 {
@@ -41,16 +43,37 @@ func TestTrieAgreesWithGoEthereum(t *testing.T) {
 	}
 }
 
-func TestMerkleizerAgreesWithFastSSZ(t *testing.T) {
+func TestListRootsAgreeWithFastSSZ(t *testing.T) {
 	data := make([]byte, 1<<20+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	var m merkleizer
+	var lists [][]byte
 	for _, size := range []int{len(data), 0, 1, 31, 32, 33, 64, 65, 96, 1000, 1024, 1025, 70_000} {
+		lists = append(lists, data[:size])
+	}
+	roots := listRoots(lists, transactionDepth, 1)
+	for i, list := range lists {
+		size := len(list)
 		theirs := ssz.NewHasher()
 		theirs.AppendBytes32(data[:size])
 		theirs.MerkleizeWithMixin(0, uint64(size), 1<<transactionDepth)
 		want, err := theirs.HashRoot()
 		require.NoError(t, err)
-		require.Equal(t, auction.Hash(want), m.listRoot(data[:size], transactionDepth, size), "%d bytes", size)
+		require.Equal(t, want[:], roots[i*chunkSize:][:chunkSize], "%d bytes", size)
+	}
+}
+
+func TestKeccakAgreesWithGoEthereum(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	messages := [][]byte{make([]byte, 100_000)}
+	for _, size := range rand.New(source).Perm(4 * keccakRate) {
+		messages = append(messages, make([]byte, size))
+	}
+	for _, message := range messages {
+		_, _ = source.Read(message)
+	}
+	for _, count := range []int{0, 1, 3, 4, 5, len(messages)} {
+		for i, hash := range keccakAll(messages[:count]) {
+			require.Equal(t, auction.Hash(crypto.Keccak256Hash(messages[i])), hash, "%d bytes", len(messages[i]))
+		}
 	}
 }

@@ -160,7 +160,7 @@ func (r Registration) root() auction.Hash {
 	copy(feeRecipient[:], r.FeeRecipient[:])
 	binary.LittleEndian.PutUint64(gasLimit[:], r.GasLimit)
 	binary.LittleEndian.PutUint64(timestamp[:], r.Timestamp)
-	validator := new(merkleizer).root(r.Validator[:], 1)
+	validator := auction.Hash(merkleRoots([][]byte{r.Validator[:]}, 1))
 	return hashPair(hashPair(feeRecipient, gasLimit), hashPair(timestamp, validator))
 }
 

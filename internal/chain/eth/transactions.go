@@ -16,8 +16,8 @@ import (
 const (
 	// rememberedTransactions keeps the memo near 10 MB.
 	rememberedTransactions = 50_000
-	// transactionsPerTask is enough work to be worth a goroutine.
-	transactionsPerTask = 32
+	// transactionsPerTask is enough to fill the hashes' vector lanes, and usually fits a core's cache.
+	transactionsPerTask = 64
 )
 
 // transactionFacts is all that validation needs to know of one transaction.
@@ -45,13 +45,13 @@ func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Pi
 		return nil, err
 	}
 	var digest transactionsDigest
-	sszRoots, trieLeaves := make([]byte, 0, len(all)*chunkSize), make([]auction.Hash, len(all))
+	sszRoots, leaves := make([]byte, 0, len(all)*chunkSize), make([]auction.Hash, len(all))
 	for i, facts := range all {
-		sszRoots, trieLeaves[i] = append(sszRoots, facts.sszRoot[:]...), facts.trieLeaf
+		sszRoots, leaves[i] = append(sszRoots, facts.sszRoot[:]...), facts.trieLeaf
 		digest.versionedHashes = append(digest.versionedHashes, facts.versionedHashes...)
 	}
-	digest.sszRoot = new(merkleizer).listRoot(sszRoots, transactionsDepth, len(all))
-	digest.trieRoot = TransactionsTrie(transactions, trieLeaves)
+	digest.sszRoot = rootOfRoots(sszRoots, transactionsDepth)
+	digest.trieRoot = TransactionsTrie(transactions, leaves)
 	return &digest, nil
 }
 
@@ -67,16 +67,9 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 	}
 	var group errgroup.Group
 	group.SetLimit(cores.Count())
-	for task := range slices.Chunk(unknown, max(transactionsPerTask, len(unknown)/(4*cores.Count()))) {
-		group.Go(func() (err error) {
-			var m merkleizer
-			for _, i := range task {
-				if all[i], err = examine(transactions[i].Data, &m); err != nil {
-					return auction.Refuse(auction.BadPayload, "transaction %d is invalid: %v", i, err)
-				}
-			}
-			return nil
-		})
+	tasks := max(len(unknown)/transactionsPerTask, min(len(unknown)/4, cores.Count()), 1)
+	for task := range slices.Chunk(unknown, len(unknown)/tasks+1) {
+		group.Go(func() error { return examine(transactions, task, all) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -90,17 +83,24 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 	return all, nil
 }
 
-func examine(transaction []byte, m *merkleizer) (transactionFacts, error) {
-	var decoded types.Transaction
-	if err := decoded.UnmarshalBinary(transaction); err != nil {
-		return transactionFacts{}, err
+// examine fills in the facts of the transactions at some positions.
+func examine(transactions []payload.Piece, positions []int, facts []transactionFacts) error {
+	encoded := make([][]byte, len(positions))
+	for n, i := range positions {
+		encoded[n] = transactions[i].Data
+		var decoded types.Transaction
+		err := decoded.UnmarshalBinary(encoded[n])
+		if err == nil && decoded.BlobTxSidecar() != nil {
+			err = errors.New("it carries its blobs, as it would in a mempool")
+		}
+		if err != nil {
+			return auction.Refuse(auction.BadPayload, "transaction %d is invalid: %v", i, err)
+		}
+		facts[i].versionedHashes = decoded.BlobHashes()
 	}
-	if decoded.BlobTxSidecar() != nil {
-		return transactionFacts{}, errors.New("it carries its blobs, as it would in a mempool")
+	roots, leaves := listRoots(encoded, transactionDepth, 1), trieLeaves(encoded)
+	for n, i := range positions {
+		facts[i].sszRoot, facts[i].trieLeaf = auction.Hash(roots[n*chunkSize:]), leaves[n]
 	}
-	return transactionFacts{
-		sszRoot:         m.listRoot(transaction, transactionDepth, len(transaction)),
-		trieLeaf:        TrieLeafHash(transaction),
-		versionedHashes: decoded.BlobHashes(),
-	}, nil
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -17,14 +18,28 @@ import (
 // takes those hashes as given, which go-ethereum's trie cannot, so that they
 // can be computed in parallel and remembered.
 
-// TrieLeafHash is the part of the work on the trie that depends on one transaction alone.
-func TrieLeafHash(transaction []byte) auction.Hash {
-	hasher := crypto.NewKeccakState()
-	_ = rlp.Encode(hasher, [][]byte{compactPath(nil, leafFlag), transaction}) // a hasher takes every write
-	return auction.Hash(hasher.Sum(nil))
+// trieLeaves is the part of the work on the trie that depends on each transaction alone.
+func trieLeaves(transactions [][]byte) []auction.Hash {
+	const mostOverhead = 11
+	path, leaves := compactPath(nil, leafFlag), make([][]byte, len(transactions))
+	room := borrow(submission.Rope(transactions).Size() + mostOverhead*len(transactions))
+	defer scratch.Put(room)
+	encoded, encoder := *room, rlp.NewEncoderBuffer(nil)
+	for i, transaction := range transactions {
+		encoder.Reset(nil)
+		list := encoder.List()
+		encoder.WriteBytes(path)
+		encoder.WriteBytes(transaction)
+		encoder.ListEnd(list)
+		start := len(encoded)
+		encoded = encoder.AppendToBytes(encoded)
+		leaves[i] = encoded[start:]
+	}
+	_ = encoder.Flush() // with no writer, it only gives the buffer back
+	return keccakAll(leaves)
 }
 
-// TransactionsTrie returns the root of the trie, given each transaction's TrieLeafHash.
+// TransactionsTrie returns the root of the trie, given the transactions' trieLeaves.
 func TransactionsTrie(transactions []payload.Piece, leafHashes []auction.Hash) auction.Hash {
 	entries := make([]trieEntry, len(transactions))
 	for i := range entries {
