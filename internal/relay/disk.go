@@ -38,7 +38,8 @@ func (r *Relay) lookUp(lookup delivery.Lookup) {
 		r.log.Warn("could not search the disk", "slot", lookup.Slot, "error", err)
 		return
 	}
-	r.driver.step(node.LookedUp{Lookup: lookup, OnDisk: bids})
+	delivered, _ := r.ledger.DeliveredID(lookup.Slot, lookup.BlockHash) // if this record fails, other voters have it
+	r.driver.step(node.LookedUp{Lookup: lookup, OnDisk: bids, Delivered: delivered})
 }
 
 func (r *Relay) diskDamaged() {

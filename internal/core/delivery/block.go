@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 const (
@@ -33,16 +34,7 @@ var (
 )
 
 // SignedBlock is a blinded block that bears the signature of its auction's proposer.
-type SignedBlock struct {
-	// Key is the auction whose attributes the block has, its beacon parent and proposer among them.
-	Key       auction.Key
-	BlockHash auction.Hash
-	Seal      auction.Hash
-	// Root identifies the beacon block. Two blocks may wrap the same payload.
-	Root auction.Hash
-	// Bytes is the block itself, for Publish.
-	Bytes []byte
-}
+type SignedBlock message.SignedBlock
 
 // unlocks reports whether the block may have a bid's payload.
 func (b *SignedBlock) unlocks(bid *auction.Bid) bool {
@@ -78,8 +70,17 @@ func (r request) revealAt(published time.Duration) time.Duration {
 // Deliver publishes a signed block. If the answer is to reveal the payload, it
 // waits until the block has had a head start, allowing transit for the answer's journey.
 func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, transit time.Duration) {
+	if b, refusal := d.admit(signed); refusal != nil {
+		d.Refuse(id, refusal)
+	} else {
+		b.requests = append(b.requests, request{id: id, reveal: reveal, at: d.startOf(signed.Key.Slot), transit: transit})
+		d.Tick()
+	}
+}
+
+// admit finds or starts a block's delivery.
+func (d *Deliverer) admit(signed SignedBlock) (*block, *auction.Refusal) {
 	slot := signed.Key.Slot
-	r := request{id: id, reveal: reveal, at: d.Now + min(max(d.untilStart(slot), 0), 2*d.SlotDuration), transit: transit}
 	var same *block
 	rivals := 0
 	for _, b := range d.blocks {
@@ -91,20 +92,25 @@ func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, 
 	}
 	switch {
 	case slot < d.window.Oldest():
-		d.Refuse(id, signedLate)
+		return nil, signedLate
 	case d.node.Inherited(slot):
-		d.Refuse(id, otherRoster)
+		return nil, otherRoster
 	case same != nil && len(same.requests) < maxRequestsPerBlock:
-		same.requests = append(same.requests, r)
+		return same, nil
 	case same != nil || rivals >= maxBlocksPerSlot:
-		d.Refuse(id, manyBlocks)
-	default:
-		d.blocks = append(d.blocks, &block{
-			SignedBlock: signed, requests: []request{r}, giveUpAt: r.at + deliveryLimit,
-			search: d.newSearch(slot, signed.BlockHash, signed.unlocks), ballot: d.newBallot(signed),
-		})
+		return nil, manyBlocks
 	}
-	d.Tick()
+	b := &block{
+		SignedBlock: signed, giveUpAt: d.startOf(slot) + deliveryLimit,
+		search: d.newSearch(slot, signed.BlockHash, signed.unlocks), ballot: d.newBallot(signed),
+	}
+	d.blocks = append(d.blocks, b)
+	return b, nil
+}
+
+// startOf returns when a slot starts on the monotonic clock, or now if it has.
+func (d *Deliverer) startOf(slot auction.Slot) time.Duration {
+	return d.Now + min(max(d.untilStart(slot), 0), 2*d.SlotDuration)
 }
 
 func (d *Deliverer) untilStart(slot auction.Slot) time.Duration {
@@ -124,7 +130,7 @@ func (d *Deliverer) advanceBlock(b *block) (finished bool) {
 		}
 		return true
 	})
-	return len(b.requests) == 0
+	return len(b.requests) == 0 && (refusal != nil || b.publication.done)
 }
 
 // release takes a block toward being published, or says why it will not be.
@@ -135,7 +141,9 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 	s := b.search
 	if b.fetch.bid == nil {
 		d.askVoters(s, s.denies)
-		d.fetchPayload(&b.fetch, s, b.unlocks)
+		if holder, asked := d.fetchPayload(&b.fetch, s, b.unlocks); asked {
+			d.forward(b, holder)
+		}
 	}
 	switch {
 	case d.Due(b.giveUpAt):
@@ -152,4 +160,12 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		return d.publish(b)
 	}
 	return refusal
+}
+
+// forward has the first holder deliver a proposer's block as well, if it is in another region.
+// It need not wait for the payload to cross, and is often nearer to a quorum.
+func (d *Deliverer) forward(b *block, holder host.Route) {
+	if b.fetch.holders.Tries() == 1 && len(b.requests) > 0 && d.Roster.RegionOf(holder.Peer) != d.Self.Region {
+		d.Send(holder, new(message.SignedBlock(b.SignedBlock)))
+	}
 }

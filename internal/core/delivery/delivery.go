@@ -97,6 +97,9 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 		d.SendPayload(from, m.Ref, &message.Fetched{}, host.Urgent)
 	case *message.Claim:
 		d.onClaim(from, m)
+	case *message.SignedBlock:
+		_, _ = d.admit(SignedBlock(*m)) // the sender answers the proposer
+		d.Tick()
 	case *message.Located:
 		d.onLocated(from, m)
 		d.Tick()

@@ -197,3 +197,28 @@ func TestASlowReadBackAsksFewHolders(t *testing.T) {
 	require.LessOrEqual(t, len(sent[*message.Fetch](b)), 6, "each sends the whole payload")
 	require.Zero(t, b.Tasks())
 }
+
+func TestOnlyAHolderInAnotherRegionIsForwardedTheBlock(t *testing.T) {
+	for holder, forwards := range map[roster.RelayID]int{0: 0, 3: 1} {
+		b := newBench()
+		b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
+		b.step(func() {
+			b.Receive(host.Direct(holder), &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}})
+		})
+		b.runFor(time.Second)
+		require.Len(t, sent[*message.SignedBlock](b), forwards)
+	}
+}
+
+func TestAForwardedBlockIsClaimedAndGoesNoFurther(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.Receive(host.Direct(0), &message.SignedBlock{Key: key}) })
+	b.step(func() {
+		b.Receive(host.Direct(3), &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}})
+	})
+	require.NotEmpty(t, sent[*message.Claim](b))
+	b.runFor(deliveryLimit)
+	require.Empty(t, sent[*message.SignedBlock](b))
+	require.Empty(t, emitted[host.Answer](b))
+	require.Zero(t, b.Tasks())
+}

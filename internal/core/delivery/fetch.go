@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -21,7 +22,7 @@ type fetch struct {
 
 // fetchPayload asks the next holder of a wanted bid, if that is due. Only the first try rests
 // on gossip, which may name holders that were cut off too lately for anyone to have noticed.
-func (d *Deliverer) fetchPayload(f *fetch, s *search, wants func(*auction.Bid) bool) {
+func (d *Deliverer) fetchPayload(f *fetch, s *search, wants func(*auction.Bid) bool) (holder host.Route, asked bool) {
 	hints := s.hints
 	if f.holders.Tries() > 0 {
 		hints = nil
@@ -43,6 +44,7 @@ func (d *Deliverer) fetchPayload(f *fetch, s *search, wants func(*auction.Bid) b
 	if at, waiting := f.holders.LateAt(); waiting {
 		d.WakeAt(at)
 	}
+	return next.holder, due
 }
 
 func (d *Deliverer) patience(r replica) time.Duration {

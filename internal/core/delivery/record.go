@@ -10,8 +10,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// recordPatience is how long every relay is waited for. After that a quorum will do.
-const recordPatience = time.Second
+const (
+	// recordPatience is how long every relay is waited for. After that a quorum will do.
+	recordPatience = time.Second
+	// recordLimit is when a relay with no quorum records the best bid that it knows, rather than none.
+	recordLimit = 10 * time.Second
+)
 
 // recording finds out which bid a published block was signed for. The block does not say:
 // it has no value in it, and may have been bid at several. But a proposer takes the best
@@ -20,8 +24,8 @@ const recordPatience = time.Second
 // A relay that is silent or has restarted may have served any of them, and then the best is
 // recorded. So a record is never below what the proposer signed, and of two the lower is truer.
 type recording struct {
-	search   *search
-	patience time.Duration
+	search    *search
+	startedAt time.Duration
 }
 
 // Served notes that a bid's header has been given out. Those after a claim came too late to be signed.
@@ -44,7 +48,7 @@ func (d *Deliverer) record(bid *auction.Bid, s *search) {
 		s.add(bid)
 	}
 	s.nextRound = d.After(0)
-	d.recordings = append(d.recordings, &recording{search: s, patience: d.Now + recordPatience})
+	d.recordings = append(d.recordings, &recording{search: s, startedAt: d.Now})
 }
 
 func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
@@ -53,7 +57,7 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 		d.Emit(Delivered{Bid: bid})
 		return true
 	}
-	if d.askVoters(s, s.replied) && len(s.bids) > 1 && !d.Due(r.patience) {
+	if d.askVoters(s, s.replied) && len(s.bids) > 1 && !d.Due(r.startedAt+recordPatience) {
 		d.Broadcast(slices.DeleteFunc(d.followers(), s.replied), &s.question)
 	}
 	return false
@@ -73,7 +77,7 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 		return best
 	case !slices.ContainsFunc(d.Roster.AllVoters(), unaccounted) && !slices.ContainsFunc(d.followers(), unaccounted):
 		return cmp.Or(served, best)
-	case d.Due(r.patience) && d.Roster.IsQuorum(s.replied), s.question.Slot < d.window.Oldest():
+	case d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied), d.Due(r.startedAt + recordLimit):
 		return best
 	}
 	return nil

@@ -2,7 +2,20 @@ package message
 
 import "github.com/tollgate-relay/tollgate/internal/core/auction"
 
-var _ = kinds.Add(&Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &ClaimVote{}, &PublishFor{}, &Published{})
+var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &ClaimVote{}, &PublishFor{}, &Published{})
+
+// SignedBlock is a blinded block that bears the signature of its auction's proposer.
+// As a message, it asks a holder of the payload to deliver the block too.
+type SignedBlock struct {
+	// Key is the auction whose attributes the block has, its beacon parent and proposer among them.
+	Key       auction.Key
+	BlockHash auction.Hash
+	Seal      auction.Hash
+	// Root identifies the beacon block. Two blocks may wrap the same payload.
+	Root auction.Hash
+	// Bytes is the block itself, for beacon nodes.
+	Bytes []byte
+}
 
 // Locate asks a relay what it knows of the bids for a block.
 type Locate struct {

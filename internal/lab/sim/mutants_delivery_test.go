@@ -39,6 +39,6 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a silent relay may have served the best bid", Recorded, "delivery/record.go",
-		"s.question.Slot < d.window.Oldest():\n\t\treturn best", "s.question.Slot < d.window.Oldest():\n\t\treturn cmp.Or(served, s.bids[len(s.bids)-1])",
+		"d.Due(r.startedAt + recordLimit):\n\t\treturn best", "d.Due(r.startedAt + recordLimit):\n\t\treturn cmp.Or(served, s.bids[len(s.bids)-1])",
 	},
 }

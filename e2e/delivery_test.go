@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+func TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=6s", "chain.grandine=true", "chain.import_time=10s")
+	slot := n.nextAuction()
+	parent := slot.Final()
+	n.bid(t, usEast, parent, 100)
+	sleepUntil(slot.Start)
+	header := n.header(t, euWest, parent)
+
+	orphan := header.SignBlock(n.eth, parent.Attributes)
+	orphan.Message.ParentRoot[0]++
+	orphan.Sign(n.eth, ethtest.Validator(int(parent.Attributes.ProposerIndex)))
+	n.insist(t, euWest, blocksV1, sszType, orphan.SSZ()).requireRefusal(t, auction.BlockMismatch)
+	require.Empty(t, n.Recorder.History().Publications)
+
+	n.propose(t, euWest, parent, header)
+	n.propose(t, tokyo, parent, header) // whose node refuses the block while it imports it
+}
+
+// valuedAt returns the same block, bid at another value.
+func (n *network) valuedAt(t *testing.T, s ethtest.Submission, wei uint64) ethtest.Submission {
+	t.Helper()
+	frame, err := eth.ParseFrame(s.Payload[0].Data)
+	require.NoError(t, err)
+	s.Trace.Value = auction.Wei(wei)
+	s.Trace = s.Trace.Signed(n.eth, firstBuilder)
+	frame.Trace = s.Trace
+	encoded, err := frame.SSZ()
+	require.NoError(t, err)
+	s.Payload = append(payload.Payload{payload.NewPiece(encoded)}, s.Payload[1:]...)
+	return s
+}
+
+func TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=6s")
+	slot := n.nextAuction()
+	parent := slot.Final()
+	block := n.submission(parent, 4000)
+	bid := func(relay int, wei uint64) {
+		n.insist(t, relay, bidsPath, sszType, n.valuedAt(t, block, wei).SSZ()).require(t, http.StatusOK)
+	}
+	bid(usEast, 1000)
+	bid(euWest, 2000)
+	bid(usWest, 3000)
+	time.Sleep(settleTime)
+	header := n.header(t, euNorth, parent)
+	require.Equal(t, auction.Wei(3000), header.Value())
+	bid(usEast, 4000)
+	n.propose(t, tokyo, parent, header)
+
+	path := fmt.Sprint(deliveredPath, "?slot=", slot.Number)
+	require.Equal(t, []string{"3000"}, n.valuesAt(t, path, usEast, tokyo))
+	saved, err := builder.Dialer{}.SavedBid(t.Context(), n.Relays()[usWest].URL, firstBuilder, slot.Number, header.BlockHash())
+	require.NoError(t, err)
+	require.Equal(t, n.valuedAt(t, block, 3000).SSZ(), saved)
+}
