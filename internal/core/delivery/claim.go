@@ -65,7 +65,7 @@ func (d *Deliverer) Claims() (claims []message.Claimed) {
 func (d *Deliverer) MergeClaim(news message.Claimed) {
 	for _, root := range news.Roots {
 		switch c := &d.slot(news.Slot).claim; {
-		case c.published:
+		case c.published || news.Slot < d.window.Oldest():
 		case news.Published:
 			*c = claim{roots: []auction.Hash{root}, published: true, publishedAt: d.Now}
 			d.WakeAt(d.Now)

@@ -222,3 +222,13 @@ func TestAForwardedBlockIsClaimedAndGoesNoFurther(t *testing.T) {
 	require.Empty(t, emitted[host.Answer](b))
 	require.Zero(t, b.Tasks())
 }
+
+// A peer whose window lags repeats such a claim in every reply.
+func TestAClaimFromBeforeTheWindowWakesNothing(t *testing.T) {
+	b := newBench()
+	b.window.Ensure(auction.Key{Slot: 9})
+	b.Woke()
+	b.MergeClaim(message.Claimed{Slot: 1, Roots: []auction.Hash{{1}}, Published: true})
+	require.Empty(t, b.Claims())
+	require.Equal(t, host.Forever, b.NextWake())
+}
