@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -24,4 +25,21 @@ func TestAReorgAbandonsAnAuctionThatOnlyPeersAnnounced(t *testing.T) {
 		f.forks.onReorg(parent, rival, c.head)
 		require.Equal(t, c.want, viewOf([]*feed{f}, map[auction.Key]auction.Hash{key: parent}).Abandoned, name)
 	}
+}
+
+func TestANodeAnnouncesOneBeaconRootForAParent(t *testing.T) {
+	first := eth.Attributes{Slot: 10, ParentHash: auction.Hash{1}, ParentRoot: auction.Hash{2}, ProposerIndex: 7}
+	second := first
+	second.ParentRoot = auction.Hash{3}
+	f := newFeed(nil)
+	f.duties = []Duty{{Index: 7, Proposer: auction.PublicKey{7}}}
+	f.announce(first)
+	f.announce(second)
+	first.Proposer, second.Proposer = auction.PublicKey{7}, auction.PublicKey{7}
+	require.Equal(t, auction.FeedView{Openings: []auction.Opening{second.Opening()}}, viewOf([]*feed{f}, nil), "a correction")
+
+	f.forks.onReorg(second.ParentRoot, first.ParentRoot, 9)
+	view := viewOf([]*feed{f}, nil)
+	require.Equal(t, []auction.Key{second.Opening().Key}, view.Abandoned)
+	require.Contains(t, view.Openings, first.Opening(), "a reorg back that is not announced again")
 }

@@ -47,7 +47,11 @@ func (g *Gossip) openDue() {
 }
 
 // OnReorg merges a tip that a voter has pushed.
-func (g *Gossip) OnReorg(m *message.Reorg) { g.tips.Merge(m.Tip, g.host.Wall) }
+func (g *Gossip) OnReorg(m *message.Reorg) {
+	if g.tips.Merge(m.Tip, g.host.Wall) {
+		g.host.WakeAt(g.host.Now) // requests may be waiting for it
+	}
+}
 
 func (g *Gossip) openHearsay(opening auction.Opening) {
 	if key := opening.Key; len(g.window.InSlot(key.Slot)) < maxHearsay || g.window.Find(key) != nil || g.tips.QuorumAnnounces(key) {
@@ -104,14 +108,27 @@ func (g *Gossip) Choose(key auction.Key) Choice {
 		}
 		return g.host.Now < until
 	})
+	if c.Standing == tips.Abandoned && g.tips.Revived(c.Key) {
+		c.Standing = tips.Disputed // the other feeds are likely to follow soon
+	}
 	c.Auction = g.window.Find(c.Key)
 	return c
 }
 
 // Place returns the auction in which a bid waits to be validated, which alone shows what attributes
 // it was built on. The bid is beaten only if it is in each auction that it may belong to.
-// The auction may not be open yet, and if no feed has announced one, the key is bare.
+//
+// The key is bare if the bid should wait for news: no feed has announced its parent,
+// or this relay's has seen it come back, and a quorum's have yet to.
 func (g *Gossip) Place(key auction.Key, rank *auction.Rank) auction.Key {
+	key = g.likeliest(key, rank)
+	if g.tips.Revived(key) && g.Standing(key) == tips.Abandoned {
+		return key.Bare()
+	}
+	return key
+}
+
+func (g *Gossip) likeliest(key auction.Key, rank *auction.Rank) auction.Key {
 	if rivals := g.rivals(key); len(rivals) == 1 {
 		return rivals[0]
 	}

@@ -123,7 +123,6 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.headers.Update()
 	case *message.Reorg:
 		n.gossip.OnReorg(m)
-		n.headers.Update()
 	case *message.Stored:
 		n.gossip.OnStored(m)
 	case *message.Want:

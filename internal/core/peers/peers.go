@@ -148,12 +148,15 @@ func (v *View) MajorityRoundTrip(now time.Duration) time.Duration {
 	return v.RoundTrip(regions[v.roster.Majority()-1])
 }
 
-// Reach returns how long a packet takes to the farthest reachable region.
+// Reach returns how long a packet takes to the farthest voter in reach.
 func (v *View) Reach(now time.Duration) (oneWay time.Duration) {
 	for region := range v.roster.Regions() {
 		if v.Reachable(region, now) {
 			oneWay = max(oneWay, v.RoundTrip(region)/2)
 		}
+	}
+	for _, l := range v.neighbours {
+		oneWay = max(oneWay, l.detour.RoundTrip) // out to the hop's region, and back
 	}
 	return oneWay
 }

@@ -156,8 +156,7 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 		return Live
 	}
 	sawReorg := func(voter roster.RelayID) bool { return t.tipOf(voter).abandons(key) }
-	// A feed that has seen the parent leave and come back is probably ahead of the rest.
-	if t.roster.IsQuorum(sawReorg) && !slices.Contains(t.revived, key) {
+	if t.roster.IsQuorum(sawReorg) {
 		return Abandoned
 	}
 	// Freshness vouches for most of a region's voters, not all. So one witness
@@ -171,6 +170,9 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 
 // Announces reports whether this relay's own feed has an auction live.
 func (t *Table) Announces(key auction.Key) bool { return t.own.announces(key) }
+
+// Revived reports whether this relay's own feed has seen an auction's parent leave the chain and come back.
+func (t *Table) Revived(key auction.Key) bool { return slices.Contains(t.revived, key) }
 
 // QuorumAnnounces reports whether a quorum's feeds have an auction live.
 func (t *Table) QuorumAnnounces(key auction.Key) bool {

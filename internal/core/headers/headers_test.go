@@ -1,0 +1,131 @@
+package headers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/netclock"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	ms    = time.Millisecond
+	start = 12 * time.Second
+)
+
+var key = auction.Key{Slot: 1, Parent: auction.Hash{1}, Attributes: auction.Hash{2}}
+
+// relay is a server and its gossip, in one of three regions. All its clocks agree.
+type relay struct{ *Server }
+
+func (relay) VouchesFrom() auction.Slot                    { return 0 }
+func (relay) Abilities() message.Abilities                 { return message.Answers }
+func (relay) Describe(roster.RelayID, *message.State)      {}
+func (relay) Absorb(roster.RelayID, *message.State)        {}
+func (relay) Stored(*window.Auction, *window.Record, bool) {}
+
+func newRelay() relay {
+	h := host.New(rostertest.Voters(1, 1, 1), 0, start, 1, 0)
+	w := window.New(h, func() {})
+	w.Open(auction.Opening{Key: key})
+	return relay{New(h, w, gossip.New(h, w, netclock.New(true), relay{}), func(auction.Slot) bool { return false })}
+}
+
+func (r relay) at(now time.Duration) relay { r.host.Begin(now, now, now); return r }
+
+// refresh makes the relay fresh as of now.
+func (r relay) refresh() relay {
+	r.gossip.OnState(host.Direct(1), &message.State{Asked: r.host.Stamp(), Freshness: []freshness.Report{{Region: 1}}})
+	r.Update()
+	return r
+}
+
+func (r relay) store(wei uint64, visibleAt time.Duration) *auction.Bid {
+	bid := &auction.Bid{ID: auction.Hash{byte(wei)}, Key: key, Rank: auction.Rank{Value: auction.Wei(wei)}}
+	r.gossip.Merge(bid, visibleAt, nil)
+	return bid
+}
+
+func (r relay) answers() (answers []host.Answer) {
+	for _, effect := range r.host.Finish(nil) {
+		if answer, ok := effect.(host.Answer); ok {
+			answers = append(answers, answer)
+		}
+	}
+	return answers
+}
+
+func TestASnapshotMovesUpByItselfAndThenExpires(t *testing.T) {
+	r := newRelay().at(start).refresh()
+	low, high := r.store(1, start), r.store(2, start+50*ms)
+	snapshot := r.Snapshot()
+	r.store(3, start)
+	require.Equal(t, []*auction.Bid{high, low}, snapshot.Upcoming(0, start))
+
+	for _, c := range []struct {
+		now    time.Duration
+		moment *time.Duration
+		want   *auction.Bid
+	}{
+		{start, nil, low},
+		{start + 50*ms, nil, high},
+		{start + 60*ms, new(start + 40*ms), low},
+		{start + 60*ms, new(time.Duration(0)), high},
+		{start + gossip.MaxStaleness, nil, nil},
+	} {
+		bid, answered := snapshot.Winner(Query{Key: key.Bare(), Moment: c.moment}, c.now)
+		require.Equal(t, c.want, bid, "at %v", c.now)
+		require.Equal(t, c.want != nil, answered)
+	}
+}
+
+func TestAProposerIsLeftATwelfthOfTheSlotToSign(t *testing.T) {
+	const lastCall = start + 3*time.Second
+	r := newRelay().at(lastCall).refresh()
+	bid, snapshot, query := r.store(1, 0), r.Snapshot(), Query{Key: key.Bare(), ToSign: true}
+	served, _ := snapshot.Winner(query, lastCall)
+	require.Equal(t, bid, served)
+
+	_, answered := snapshot.Winner(query, lastCall+ms)
+	require.False(t, answered)
+	r.at(lastCall+ms).Ask(1, query)
+	r.Ask(2, Query{Key: key.Bare()})
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: askedLate}, {Request: 2, Bid: bid}}, r.answers())
+}
+
+func TestAStaleRelayWaitsBrieflyBeforeItRefuses(t *testing.T) {
+	r := newRelay().at(start)
+	r.Ask(1, Query{Key: key})
+	r.at(start+100*ms).Ask(2, Query{Key: key})
+	require.Empty(t, r.answers())
+	r.at(start + patience).Update()
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: noMajority}}, r.answers())
+	require.Equal(t, []host.Answer{{Request: 2}}, r.at(start+150*ms).refresh().answers())
+}
+
+func BenchmarkSnapshot(b *testing.B) {
+	r := newRelay().at(start).refresh()
+	for i := range 8 {
+		r.store(uint64(i+1), start+time.Duration(i)*10*ms)
+	}
+	b.Run("take", func(b *testing.B) {
+		for b.Loop() {
+			r.Snapshot()
+		}
+	})
+	b.Run("read", func(b *testing.B) {
+		snapshot := r.Snapshot()
+		for b.Loop() {
+			snapshot.Winner(Query{Key: key}, start)
+		}
+	})
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func (s story) allServe(b *bid) {
+	s.runFor(staleLimit)
+	for _, r := range s.relays {
+		s.serves(r, b)
+	}
+}
+
+func TestAReorgThatKeepsTheExecutionParentDropsItsBids(t *testing.T) {
+	tell(t, func(s story) {
+		before := s.open(1)
+		high := s.save(before, 9, usEast)
+		after := s.rivalOf(before)
+		s.reorg(after)
+		s.runFor(50 * ms)
+		s.allServe(s.save(after, 5, tokyo))
+		s.reorg(before)
+		s.allServe(high)
+	})
+}
+
+func TestOneRegionsWrongBeaconRootWinsNothing(t *testing.T) {
+	tell(t, func(s story) {
+		right := s.open(1)
+		wrong, correct := s.mislead(in(tokyo), 1)
+		s.save(wrong, 9, tokyo)
+		s.allServe(s.save(right, 5, usEast))
+		s.allServe(s.save(right, 6, tokyo))
+		correct()
+		s.allServe(s.save(right, 7, euWest))
+	})
+}
+
+func TestAnEvenSplitOverAttributesIsRefusedUntilAQuorumSettlesIt(t *testing.T) {
+	tell(t, func(s story) {
+		right := s.open(1)
+		s.killAll(in(usWest))
+		b := s.save(right, 5, usEast)
+		_, correct := s.mislead(in(tokyo, euNorth), 1)
+		s.runFor(staleLimit)
+		s.refuses(s.follower(usEast), right, auction.Unavailable)
+		correct()
+		s.runFor(staleLimit)
+		s.serves(s.follower(tokyo), b)
+	})
+}
+
+// A slot's seventeenth parent was once ignored.
+func TestTheLiveParentIsServedAfterManyReorgs(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.open(1)
+		for range 40 {
+			key = s.newKey(1)
+			s.reorg(key)
+			s.runFor(10 * ms)
+		}
+		s.allServe(s.save(key, 1, euNorth))
+	})
+}
+
+func TestABidOutwaitsFeedsThatAreLateToSeeAReorgBack(t *testing.T) {
+	tell(t, func(s story) {
+		first, second := s.open(1), s.newKey(1)
+		s.reorg(second)
+		s.runFor(staleLimit)
+		back := news{opened: first, replaced: &second}
+		for _, r := range s.relays {
+			if r.Region == usEast {
+				r.tell(back)
+			} else {
+				s.after(300*ms, func() { r.tell(back) })
+			}
+		}
+		s.ledger.reorged[second] = true
+		s.runFor(50 * ms)
+		b := s.newBid(first, 1, 1)
+		s.offer(b, s.voters(usEast)[0])
+		s.refuses(s.voters(usEast)[0], first, auction.Unavailable)
+		s.runFor(staleLimit + 100*ms)
+		require.True(t, b.acked(), "%v", b.refusal)
+		s.allServe(b)
+	})
+}
