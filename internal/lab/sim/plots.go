@@ -51,6 +51,7 @@ func allPlots() []plot {
 		{"holders lost after a header", headerServed, 0.9, (*world).strandPayload},
 		{"blackout after a header", headerServed, 0.8, (*world).blackout},
 		{"restart, then crash", headerServed, 0.8, (*world).restartThenCrash},
+		{"one machine far ahead", bidAcked, 0.3, (*world).runAhead},
 		{"clocks step back after a vote", voteCast, 0.2, (*world).rewindClocks},
 		{"a quorum forgets the slot", bidAcked, 0.3, (*world).forgetSlot},
 	}
@@ -232,6 +233,25 @@ func (w *world) stopSpareHolders(b *bid, spared group, span time.Duration) {
 			w.stop(holder, w.someDamage(), span)
 		}
 	}
+}
+
+// runAhead sets one machine's clock, and with it its beacon node, a minute ahead, and restarts some relays
+// meanwhile. No later auction is given up for it, which is why it happens only once.
+func (w *world) runAhead(moment) {
+	w.chaos.plotsLeft = 0
+	r, span := pick(w.dice, w.relays...), w.between(100*ms, longestFault)
+	excused := w.chaos.furthestAhead
+	w.stepClock(r, time.Minute, span)
+	w.chaos.furthestAhead = excused
+	for _, restarted := range w.list(pick(w.dice, only(r), everyone, w.someRelays())) {
+		w.stop(restarted, w.someDamage(), w.upTo(50*ms))
+	}
+	w.after(w.upTo(span), func() {
+		if r.up() && r.skewed.active() {
+			r.process.view.live = append(r.process.view.live, w.newKey(w.slotOnSale(w.now+time.Minute)))
+			r.process.observe()
+		}
+	})
 }
 
 // rewindClocks puts the reveal times that have been stamped far into the future.
