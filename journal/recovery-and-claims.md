@@ -1,6 +1,7 @@
 # Where recovery and claims depart from the first plan
 
-These were decided by reasoning, and then checked by the [simulator](simulator.md).
+These were decided by reasoning, and then checked by the [simulator](simulator.md). Disks are now trusted when they can be:
+see [witnesses](witnesses.md).
 
 ## Claims are not synced
 

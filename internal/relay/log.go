@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -82,7 +83,7 @@ func (r *Relay) logStep(step string, block auction.Hash, attributes ...any) {
 // logRosterProgress writes a line for each step of a change.
 func (r *Relay) logRosterProgress(ctx context.Context) {
 	var logged membership.Progress
-	for range wait.Every(ctx, filePoll) {
+	for range wait.Every(ctx, filewatch.Poll) {
 		if p := r.rosterProgress(); p != logged {
 			logged = p
 			r.log.Info("roster", "version", p.Version, "fingerprint", p.Fingerprint, "from_slot", p.From, "note", p.Note)

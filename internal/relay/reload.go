@@ -7,42 +7,16 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
-const filePoll = 500 * time.Millisecond
-
-// watchFiles calls reload on SIGHUP, and when a file has changed and then stayed
-// the same for one poll, so that none is read half written.
+// watchFiles calls reload on SIGHUP, and when a file has changed.
 func watchFiles(ctx context.Context, reload func(), paths ...string) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP) // never undone, or SIGHUP would kill a relay that is closing its files
-	loaded := stampOf(paths)
-	for seen, polls := loaded, time.Tick(filePoll); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-hangups:
-		case <-polls:
-			before := seen
-			if seen = stampOf(paths); seen == loaded || seen != before {
-				continue
-			}
-		}
-		loaded = stampOf(paths)
-		reload()
-	}
-}
-
-func stampOf(paths []string) (stamp string) {
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil {
-			stamp += fmt.Sprintln(path, info.ModTime().UnixNano(), info.Size(), info.Mode())
-		}
-	}
-	return stamp
+	filewatch.Watch(ctx, hangups, reload, paths...)
 }
 
 // reloadRoster puts the roster file's lists of builders in force and offers its

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,13 +39,13 @@ func (l *Epochs) Progress(now node.Time) Progress {
 }
 
 func (l *Epochs) explain(now node.Time) string {
-	latest, file := l.latest(), l.installed
+	latest, waiting, file := l.latest(), l.waiting(), l.installed
 	switch {
 	case latest != nil && latest.node == nil && l.candidate() == nil:
 		return fmt.Sprintf("this relay is not in version %d: switch it off once the others have finished repair, or restart it with its new keys", latest.Version)
-	case latest != nil && latest.node != nil && len(latest.node.WaitsFor()) > 0:
+	case waiting != nil:
 		return fmt.Sprintf("this voter's disk is empty or a copy, so it waits to hear from %s: start them, or if they are gone for good, see `tollgate recover --help`",
-			latest.namesOf(latest.node.WaitsFor()))
+			waiting.namesOf(waiting.node.WaitsFor()))
 	case now.Mono-l.answeredAt > strandedAfter:
 		return "no voter answers: check the links, and ask another member whether this relay is in the current roster"
 	case l.stranger != 0 && now.Mono-l.strangerAt < strangerMemory:
@@ -75,23 +76,33 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to install it", c.Version, c.Fingerprint)
 }
 
+// waiting returns the oldest roster in force under which this voter waits for others, if any.
+func (l *Epochs) waiting() *epoch {
+	for _, t := range l.list {
+		if t.decided() && t.node != nil && len(t.node.WaitsFor()) > 0 {
+			return t
+		}
+	}
+	return nil
+}
+
 // Waiver returns the event by which an operator has the voters go on without some
 // that are gone for good, or the reason why that cannot help.
 func (l *Epochs) Waiver(gone []string) (node.Event, error) {
-	latest := l.latest()
-	if latest == nil || latest.node == nil || !l.votesIn(latest) {
+	t := cmp.Or(l.waiting(), l.latest())
+	if t == nil || t.node == nil || !l.votesIn(t) {
 		return nil, errors.New("this relay is not a voter of a roster in force: run the command at one that is")
 	}
 	var waived node.Waived
 	for _, name := range gone {
-		voters := latest.Members.AllVoters()
-		at := slices.IndexFunc(voters, func(id roster.RelayID) bool { return latest.Names[id] == name })
+		voters := t.Members.AllVoters()
+		at := slices.IndexFunc(voters, func(id roster.RelayID) bool { return t.Names[id] == name })
 		if at < 0 || voters[at] == l.config.Node.Self {
 			return nil, fmt.Errorf("%q is not one of the other voters", name)
 		}
 		waived.Gone = append(waived.Gone, voters[at])
 	}
-	if !latest.Members.IsQuorum(func(voter roster.RelayID) bool { return !slices.Contains(waived.Gone, voter) }) {
+	if !t.Members.IsQuorum(func(voter roster.RelayID) bool { return !slices.Contains(waived.Gone, voter) }) {
 		return nil, errors.New("the voters that remain are not a quorum: found the network again, as docs/roster-changes.md describes")
 	}
 	return waived, nil

@@ -24,6 +24,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 // readyLimit is how long after genesis the relays have to become ready.
@@ -214,6 +215,11 @@ func (d *Devnet) Close() error {
 		r.process.stop(syscall.SIGKILL)
 		return r.ports.lock.Close()
 	})
+	if d.Roster != nil {
+		for i, r := range d.relays {
+			datadir.Forget(r.process.dataPath(), d.Roster.Relays[i].PeerKey[:])
+		}
+	}
 	d.fail(nil)
 	d.services.Wait()
 	for _, f := range d.feeds {

@@ -46,17 +46,29 @@ type memory struct {
 
 // openMemory also returns what the last run left, or else the zero image.
 func openMemory(volatile, dataDir string, owner []byte) (*memory, image) {
-	folder := filepath.Join(volatile, fmt.Sprint("tollgate-", os.Getuid()))
+	path, err := memoryPath(volatile, dataDir, owner)
+	folder := filepath.Dir(path)
 	_ = os.Mkdir(folder, 0o700) // it usually exists
-	dataDir, err := filepath.Abs(dataDir)
 	var stat unix.Stat_t
 	if err != nil || unix.Lstat(folder, &stat) != nil || int(stat.Uid) != os.Getuid() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
 		return &memory{}, image{}
 	}
-	m := &memory{path: filepath.Join(folder, digest(append([]byte(dataDir), owner...)))}
+	m := &memory{path: path}
 	m.deleteAbandoned()
 	data, _ := os.ReadFile(m.path) // there is none after a reboot
 	return m, decodeImage(data)
+}
+
+func memoryPath(volatile, dataDir string, owner []byte) (string, error) {
+	dataDir, err := filepath.Abs(dataDir)
+	return filepath.Join(volatile, fmt.Sprint("tollgate-", os.Getuid()), digest(append([]byte(dataDir), owner...))), err
+}
+
+// Forget deletes what shared memory holds for a relay that will not run again.
+func Forget(dataDir string, owner []byte) {
+	if path, err := memoryPath(SharedMemory, dataDir, owner); err == nil {
+		_ = os.Remove(path) // a follower has none
+	}
 }
 
 func (m *memory) deleteAbandoned() {

@@ -21,13 +21,13 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
 )
@@ -126,9 +126,12 @@ func TestLedgerOpensWhole(t *testing.T) {
 }
 
 func TestRostersOpenWhole(t *testing.T) {
-	var saved []membership.Record
-	readJSON(t, filepath.Join(fixture, "data", "rosters.json"), &saved)
+	dir, found, err := datadir.Open(newFolder(t).dir, t.TempDir(), nil)
+	require.NoError(t, err)
+	require.NoError(t, dir.Close())
+	saved := found.Records
 	require.Len(t, saved, 2)
+	require.False(t, saved[0].Recovery.Witness, "nothing shows that the folder is not a backup")
 	var files []*config.Roster
 	for i, relays := range []int{5, 4} {
 		file, err := config.ParseRoster("a saved roster", saved[i].Document)
