@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +97,26 @@ func TestAnInvalidWinningBlockSuspendsItsBuilderEverywhere(t *testing.T) {
 	n.builders(t, euWest, "reinstate %s", firstBuilder.Public())
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Builders.Suspended == 0 })
 	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}
+
+func TestASimulatorsOwnFaultCostsABuilderNothing(t *testing.T) {
+	var faults atomic.Int32
+	simulator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if faults.Add(-1) < 0 {
+			chain.Simulator{}.ServeHTTP(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, `{"jsonrpc":"2.0","id":1,"error":{"code":-32603,"message":"Internal blocking task error"}}`)
+	}))
+	t.Cleanup(simulator.Close)
+	n := startWithSimulator(t, simulator.URL, "chain.slot_length=6s")
+	n.registerAll(t)
+	parent := n.nextAuction().Final()
+	n.bid(t, usEast, parent, 1)
+
+	faults.Store(2)
+	n.call(t, usEast, bidsPath, sszType, n.submission(parent, 2).SSZ()).requireRefusal(t, auction.Unavailable)
+	faults.Store(1)
+	n.call(t, usEast, bidsPath, sszType, n.submission(parent, 2e18).SSZ()).require(t, http.StatusOK)
 }

@@ -55,7 +55,11 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, extra []confi
 		r.Relays = append(r.Relays, member)
 	}
 	for i := range s.Traffic.AllBuilders() {
-		r.Builders = append(r.Builders, config.Builder{Name: fmt.Sprint("test-", i), Key: config.PublicKey(ethtest.Builder(i).Public())})
+		builder := config.Builder{Name: fmt.Sprint("test-", i), Key: config.PublicKey(ethtest.Builder(i).Public())}
+		if s.Traffic.Replays() { // a trace may hold bids above the default cap
+			builder.MaxBid = &config.Ether{20: 1} // 2^88 wei, more than there is
+		}
+		r.Builders = append(r.Builders, builder)
 	}
 	for i, key := range extra {
 		r.Builders = append(r.Builders, config.Builder{Name: fmt.Sprint("guest-", i), Key: key})

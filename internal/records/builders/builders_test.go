@@ -98,6 +98,17 @@ func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
 	n.awaitAll(t, auction.BuilderNotAllowed)
 }
 
+func TestAFollowerSendsWhatItDecidedBeforeItStopped(t *testing.T) {
+	n := start(t)
+	n.SetDown(true, 0, 1, 2, 4, 5)
+	require.Error(t, n.relays[replicatedtest.Follower].Decide(t.Context(), block))
+	n.relays[replicatedtest.Follower].stop()
+	n.Settle(t)
+	n.SetDown(false, 0, 1, 2, 4, 5)
+	n.start(t, replicatedtest.Follower, listing())
+	n.awaitAll(t, auction.BuilderNotAllowed)
+}
+
 func TestARelayWithABrokenDiskStillObeys(t *testing.T) {
 	n := start(t)
 	n.relays[5].diskBroken.Store(true)

@@ -1,6 +1,7 @@
 package builders
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/records/quorum"
 )
@@ -63,6 +65,7 @@ func (l *List) catchUp(ctx context.Context) error {
 		regions = append(regions, region)
 	}
 	var heard atomic.Bool
+	var theirs trust.Book // guarded by l.mu
 	_, err := quorum.Call(ctx, regions, members.MostRegions, 0, func(region roster.Region) (reply contents, err error) {
 		voters := slices.DeleteFunc(slices.Clone(members.Voters(region)), func(id roster.RelayID) bool { return id == l.config.Self })
 		if len(voters) == 0 {
@@ -72,16 +75,25 @@ func (l *List) catchUp(ctx context.Context) error {
 		reply, err = hedge.First(ctx, voters, catchUpPatience/4, func(ctx context.Context, voter roster.RelayID) (contents, error) {
 			return readAll.Call(ctx, l.config.Peers, voter, struct{}{})
 		})
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		for _, record := range reply.Records {
-			l.heed(record) // the table fetches its own copy
+			if entry, _, ok := decode(record); ok {
+				theirs.Merge(entry)
+			}
 		}
 		heard.CompareAndSwap(false, err == nil)
 		return reply, err
 	})
-	if heard.Load() {
-		return nil
+	if !heard.Load() {
+		return cmp.Or(err, hedge.ErrNoPeers)
 	}
-	return err
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.book.Merge(theirs.Entries()...) // the table fetches its own copy
+	// Nobody pulls from a follower, so it must send what it decided just before it stopped.
+	l.unsaved = append(l.unsaved, theirs.Merge(l.book.Entries()...)...)
+	return nil
 }
 
 func (l *List) save(ctx context.Context) error {
