@@ -32,7 +32,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 // this relay thinks of its parent: the asker may know of a reorg back.
 func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 	g.subscribe(from)
-	g.host.Send(from, g.describe(pull, from.Peer, g.depthFor(from.Peer)))
+	g.host.SendExactly(from, g.describe(pull, from.Peer, g.depthFor(from.Peer)))
 }
 
 func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.Depth) *message.State {

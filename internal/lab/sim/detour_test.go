@@ -69,3 +69,17 @@ func TestABareQuorumOutlivesACutInsideARegion(t *testing.T) {
 		}
 	})
 }
+
+// Each end once sent its replies round the cut, so neither learned that it had healed.
+func TestAHealedLinkIsUsedAgain(t *testing.T) {
+	tell(t, func(s story) {
+		voter := s.voters(tokyo)[0]
+		roundTrip := func() time.Duration { return voter.process.node.Status(voter.clocks()).Regions[usEast].RoundTrip }
+		s.cut(in(tokyo), in(usEast), 2*time.Second)
+		s.cut(in(usEast), in(tokyo), 2*time.Second)
+		s.runFor(2 * time.Second)
+		require.Greater(t, roundTrip(), 165*ms)
+		s.runFor(500 * ms)
+		require.Less(t, roundTrip(), 155*ms)
+	})
+}
