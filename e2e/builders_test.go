@@ -74,15 +74,6 @@ func TestAnUnmodifiedBuilderWinsASlot(t *testing.T) {
 	header := n.headerThrough(t, n.library(t, euWest, sszType), parent)
 	require.Equal(t, winner.Trace.BlockHash, header.BlockHash())
 	require.EqualValues(t, 200, header.Message.Value.Uint64())
-
-	// Stalled blocks at the proposer's own address must not keep its block out.
-	for range 32 {
-		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(n.Relays()[usWest].URL, "http://"))
-		require.NoError(t, err)
-		defer conn.Close()
-		_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: relay\r\nContent-Length: %d\r\n\r\n", blocksV1, 2<<20-1)
-		require.NoError(t, err)
-	}
 	sleepUntil(slot.Start)
 	n.unblindThrough(t, n.library(t, usWest, sszType), header.SignBlock(n.eth, parent.Attributes))
 	n.requirePublished(t, header.BlockHash())

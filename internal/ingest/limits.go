@@ -53,7 +53,7 @@ type limiters struct {
 
 	uploaded, bidMemory, decoding *web.Limiter
 	readingBack, savedBidMemory   *web.Limiter
-	subscribers, blobs            *web.Limiter
+	subscribers, polling, blobs   *web.Limiter
 }
 
 // share is what one class of builders has for its streams.
@@ -81,6 +81,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		readingBack:    &web.Limiter{What: "read-backs", Total: math.MaxInt, PerKey: 32, Patience: web.Patience},
 		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: memory / 2, PerKey: memory * 3 / 8}),
 		blobs:          mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", Total: maxBlobs, PerKey: maxBlobsPerBuilder}),
+		polling:        mux.Report("duties", &web.Limiter{What: "requests for the duties", Total: 4, PerKey: 2, Patience: web.Patience}),
 		subscribers:    mux.Report("subscribers", &web.Limiter{What: "top-bid subscribers", Total: l.Subscribers, PerKey: l.Subscribers / 2}),
 	}
 }

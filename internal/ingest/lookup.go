@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"encoding/json"
 	"net/http"
 	"time"
 
@@ -12,6 +11,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
+// pollPause is how long a request for the duties holds its turn, which bounds their rate.
+const pollPause = 10 * time.Millisecond
+
 // duties lists the coming slots whose proposers are registered.
 func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	type row struct {
@@ -19,21 +21,18 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 		Index uint64           `json:"validator_index,string"`
 		Entry eth.Registration `json:"entry"`
 	}
-	var list []byte
-	err := a.mux.Strangers.Run(r.Context(), web.SenderOf(r.RemoteAddr), 1, func() (err error) {
-		rows := []row{}
-		for _, duty := range a.backend.Duties() {
-			if entry, registered := a.backend.Registration(duty.Proposer); registered {
-				rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry})
-			}
-		}
-		list, err = json.Marshal(rows)
+	turn, err := a.polling.Take(r.Context(), web.SenderOf(r.RemoteAddr), 1, nil)
+	if err != nil {
 		return err
-	})
-	if err == nil {
-		web.WriteEncodedJSON(w, list)
 	}
-	return err
+	time.AfterFunc(pollPause, turn.Release)
+	rows := []row{}
+	for _, duty := range a.backend.Duties() {
+		if entry, registered := a.backend.Registration(duty.Proposer); registered {
+			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry})
+		}
+	}
+	return web.WriteJSON(w, rows)
 }
 
 // savedBid gives a builder back its own submission.

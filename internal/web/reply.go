@@ -102,12 +102,7 @@ func WriteVersioned(w http.ResponseWriter, fork eth.Fork, isSSZ bool, body []byt
 func WriteJSON(w http.ResponseWriter, value any) error {
 	body, err := json.Marshal(value)
 	if err == nil {
-		WriteEncodedJSON(w, body)
+		writeBody(w, http.StatusOK, jsonType, body)
 	}
 	return err
-}
-
-// WriteEncodedJSON sends JSON text.
-func WriteEncodedJSON(w http.ResponseWriter, body []byte) {
-	writeBody(w, http.StatusOK, jsonType, body)
 }
