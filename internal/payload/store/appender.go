@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,50 +15,43 @@ const (
 
 // appender gathers what a group of bids adds to one file. Its errors show at the sync.
 type appender struct {
-	fault  func() error
 	buffer []byte
 
-	file    vfs.File
-	offset  int64 // of the buffer in the file
-	spilled bool
-	err     error
+	file   vfs.File
+	offset int64 // of the buffer in the file
+	err    error
 }
 
-func newAppender(fault func() error) *appender {
+func newAppender() *appender {
 	memory := make([]byte, bufferSize+blockSize)
 	skip := -uintptr(unsafe.Pointer(&memory[0])) % blockSize //nolint:gosec // a direct write needs aligned memory
-	return &appender{fault: fault, buffer: memory[skip : skip : skip+bufferSize]}
+	return &appender{buffer: memory[skip : skip : skip+bufferSize]}
 }
 
 func (a *appender) start(file vfs.File, offset uint32) {
-	*a = appender{fault: a.fault, buffer: a.buffer[:0], file: file, offset: int64(offset)}
+	*a = appender{buffer: a.buffer[:0], file: file, offset: int64(offset)}
 }
 
 func (a *appender) write(data []byte) {
 	for len(data) > 0 {
 		if len(a.buffer) == bufferSize {
-			a.spill()
+			a.flush()
 		}
 		n := min(len(data), bufferSize-len(a.buffer))
 		a.buffer, data = append(a.buffer, data[:n]...), data[n:]
 	}
 }
 
-func (a *appender) spill() {
+func (a *appender) flush() {
 	if a.err == nil {
 		_, a.err = a.file.WriteAt(a.buffer, a.offset)
 	}
-	a.offset, a.buffer, a.spilled = a.offset+int64(len(a.buffer)), a.buffer[:0], true
+	a.offset, a.buffer = a.offset+int64(len(a.buffer)), a.buffer[:0]
 }
 
 // sync makes all that was written durable.
 func (a *appender) sync() error {
-	if !a.spilled {
-		if done, err := writeSynced(a.file, a.buffer, a.offset); done {
-			return cmp.Or(err, a.fault())
-		}
-	}
-	if a.spill(); a.err != nil {
+	if a.flush(); a.err != nil {
 		return a.err
 	}
 	return a.file.SyncData()

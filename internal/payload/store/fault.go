@@ -7,6 +7,9 @@ import (
 
 // withFault calls fault before each sync of a file or directory.
 func withFault(files vfs.FS, fault func() error) vfs.FS {
+	if fault == nil {
+		return files
+	}
 	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			return fault()

@@ -1,14 +1,12 @@
 package store
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
 // bypassCache has writes go straight to the disk, where the file system allows that. Most
-// payloads are never read again, and copying them into the page cache costs more than all the rest.
+// payloads are never read again, so copying them into the page cache would be wasted.
 func bypassCache(file vfs.File) {
 	var stat unix.Statx_t
 	fd := file.Fd()
@@ -25,18 +23,4 @@ func evict(file vfs.File) {
 	if fd := file.Fd(); fd != vfs.InvalidFd {
 		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) // only advice
 	}
-}
-
-// writeSynced writes and syncs in one system call, so that a busy relay
-// waits for a core only once. It returns false if the file cannot do that.
-func writeSynced(file vfs.File, data []byte, offset int64) (done bool, err error) {
-	fd := file.Fd()
-	if fd == vfs.InvalidFd {
-		return false, nil
-	}
-	n, err := unix.Pwritev2(int(fd), [][]byte{data}, offset, unix.RWF_DSYNC)
-	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EINTR) || err == nil && n < len(data) {
-		return false, nil
-	}
-	return true, err
 }

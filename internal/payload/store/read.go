@@ -122,6 +122,18 @@ func (s *Store) Bids(slot auction.Slot) (records []Record, err error) {
 	return records, err
 }
 
+// OldestSlot returns the first slot of which there is a bid, if there is any.
+func (s *Store) OldestSlot() (slot auction.Slot, found bool, err error) {
+	err = s.index.Read(func(db *pebble.DB) error {
+		return kv.Scan(db, keyOf(bidPrefix, 0), afterPrefix([]byte{bidPrefix}), kv.Ascending, func(key, _ []byte) error {
+			ref, isBid := parseBidKey(key)
+			slot, found = ref.Slot, isBid
+			return kv.Stop
+		})
+	})
+	return slot, found, err
+}
+
 // Refs lists the bids of slots first to last, newest slot first. Once it has
 // enough, it stops at the end of a slot. The list is complete from slot floor up.
 func (s *Store) Refs(first, last auction.Slot, enough int) (refs []auction.Ref, floor auction.Slot, err error) {

@@ -83,9 +83,6 @@ type Store struct {
 // Open opens the store in dir, and creates it if there is none. Corrupt data
 // does not stop it: what cannot be read is set aside and reported by Damaged.
 func Open(dir string, options Options) (*Store, error) {
-	if options.Fault == nil {
-		options.Fault = func() error { return nil }
-	}
 	s := &Store{
 		files:        files{withFault(cmp.Or(options.FS, vfs.Default), options.Fault), dir},
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
@@ -97,7 +94,7 @@ func Open(dir string, options Options) (*Store, error) {
 		written:      wait.NewSignal(),
 		damaged:      wait.NewSignal(),
 	}
-	s.log = &log{files: s.files, out: newAppender(options.Fault)}
+	s.log = &log{files: s.files, out: newAppender()}
 	if err := s.open(options); err != nil {
 		s.log.abandon()
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)

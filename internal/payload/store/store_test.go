@@ -137,6 +137,10 @@ func TestListing(t *testing.T) {
 	require.NoError(t, err)
 	assert.ElementsMatch(t, []*auction.Bid{a.Bid, twin.Bid}, found)
 
+	oldest, _, err := s.OldestSlot()
+	require.NoError(t, err)
+	assert.EqualValues(t, 5, oldest)
+
 	records, err := s.Bids(8)
 	require.NoError(t, err)
 	assert.ElementsMatch(t, []store.Record{{Bid: b.Bid, ReceivedAt: noon}, {Bid: c.Bid, ReceivedAt: noon}}, records)
