@@ -35,6 +35,8 @@ func (r *Relay) openPublic() (closeAll func() error) {
 	r.public = web.NewMux(r.log)
 	serve.New(r.public, measured{r})
 	dataapi.Route(r.public, r.ledger, r.Registration)
+	self := r.setup.Self
+	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey)})
 	builders := ingest.New(r.public, measured{r}, ingest.Limits{})
 	return func() error { builders.Close(); return nil }
 }

@@ -56,6 +56,19 @@ func (m *Mux) Route(method, path string, handle Handler) {
 	})
 }
 
+// RoutePublic adds a GET endpoint that pages of any origin may read.
+func (m *Mux) RoutePublic(path string, handle Handler) {
+	m.Route(http.MethodGet, path, func(w http.ResponseWriter, r *http.Request) error {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		return handle(w, r)
+	})
+	m.routes.HandleFunc(http.MethodOptions+" "+path, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "*")
+		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
 func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if conn := connOf(r); conn != nil {
 		conn.claim.Renew()

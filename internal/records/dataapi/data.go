@@ -24,9 +24,9 @@ type Registry func(auction.PublicKey) (eth.Registration, bool)
 
 // Route adds the data API's endpoints to mux.
 func Route(mux *web.Mux, l Ledger, registry Registry) {
-	mux.Route(http.MethodGet, "/relay/v1/data/bidtraces/proposer_payload_delivered", listing(l, ledger.Delivered, asDelivered))
-	mux.Route(http.MethodGet, "/relay/v1/data/bidtraces/builder_blocks_received", listing(l, ledger.Received, asReceived))
-	mux.Route(http.MethodGet, "/relay/v1/data/validator_registration", registry.lookUp)
+	mux.RoutePublic("/relay/v1/data/bidtraces/proposer_payload_delivered", listing(l, ledger.Delivered, asDelivered))
+	mux.RoutePublic("/relay/v1/data/bidtraces/builder_blocks_received", listing(l, ledger.Received, asReceived))
+	mux.RoutePublic("/relay/v1/data/validator_registration", registry.lookUp)
 }
 
 func (registry Registry) lookUp(w http.ResponseWriter, r *http.Request) error {
@@ -59,7 +59,7 @@ type receivedRow struct {
 	deliveredRow
 	Timestamp   int64 `json:"timestamp,string"`
 	TimestampMs int64 `json:"timestamp_ms,string"`
-	// Optimistic is always false: no bid is stored before it is validated.
+	// Optimistic is always false: no bid is listed before it is validated.
 	Optimistic bool `json:"optimistic_submission"`
 }
 

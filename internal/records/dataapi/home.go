@@ -1,0 +1,35 @@
+package dataapi
+
+import (
+	_ "embed"
+	"html/template"
+	"net/http"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+//go:embed home.html
+var homeHTML string
+
+var homePage = template.Must(template.New("home").Parse(homeHTML))
+
+// About is what the home page says of a relay.
+type About struct {
+	Network, Relay, Region string
+	SigningKey             auction.PublicKey
+}
+
+// RouteHome adds a page at / that tells a visitor how to use the relay.
+func RouteHome(mux *web.Mux, about About) {
+	mux.Route(http.MethodGet, "/{$}", func(w http.ResponseWriter, r *http.Request) error {
+		scheme := "http"
+		if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+			scheme = "https"
+		}
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+		_ = homePage.Execute(w, map[string]any{"About": about, "Scheme": scheme, "Host": r.Host}) // fails only if the client has gone
+		return nil
+	})
+}
