@@ -16,7 +16,7 @@ import (
 const (
 	signatureCheck = 850 * time.Microsecond
 	// hashPerByte covers decoding a transaction and hashing it twice.
-	hashPerByte = 12 * time.Nanosecond
+	hashPerByte = 6 * time.Nanosecond
 	blobProofs  = 14 * time.Millisecond
 	syncLatency = time.Millisecond
 	syncPerByte = time.Nanosecond
