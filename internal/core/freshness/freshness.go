@@ -40,11 +40,17 @@ type Table struct {
 	// marks has more than one entry for a region only while restarted voters
 	// can vouch for new slots but not for old ones.
 	marks [][]Mark
+	// replies has each voter's latest, by region and seat.
+	replies [][]Mark
 }
 
 // NewTable returns a table that is fresh for nothing.
 func NewTable(r *roster.Roster) *Table {
-	return &Table{roster: r, marks: make([][]Mark, r.Regions())}
+	t := &Table{roster: r, marks: make([][]Mark, r.Regions())}
+	for region := range r.Regions() {
+		t.replies = append(t.replies, slices.Repeat([]Mark{{From: math.MaxUint64, At: Never}}, len(r.Voters(region))))
+	}
+	return t
 }
 
 // Advance merges a mark into a region's freshness.
@@ -58,11 +64,25 @@ func (t *Table) Advance(region roster.Region, mark Mark) {
 	}), mark)
 }
 
+// Replied counts a relay's reply, which has been merged, if it is a voter's. Replies
+// from most of a region's voters make it fresh, even if they cannot hear each other.
+func (t *Table) Replied(from roster.RelayID, reply Mark) {
+	region := t.roster.RegionOf(from)
+	seat := slices.Index(t.roster.Voters(region), from)
+	if replies := t.replies[region]; seat >= 0 && reply.At >= replies[seat].At && reply != replies[seat] {
+		replies[seat] = reply
+		t.Poll(region, replies)
+	}
+}
+
 // Poll advances a region's freshness from the latest replies of its voters,
 // each marked with the time at which it was asked for.
 func (t *Table) Poll(region roster.Region, replies []Mark) {
 	most := len(t.roster.Voters(region))/2 + 1
-	for _, candidate := range replies {
+	for i, candidate := range replies {
+		if slices.ContainsFunc(replies[:i], func(m Mark) bool { return m.From == candidate.From }) {
+			continue
+		}
 		var room [roster.MaxVotersPerRegion]time.Duration
 		times := room[:0]
 		for _, reply := range replies {

@@ -3,6 +3,7 @@ package gossip
 import (
 	"slices"
 
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
@@ -82,6 +83,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
 	g.freshness.Adopt(state.Freshness, state.Asked.At)
+	g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.Asked.At})
 	h.Peers.Heard(from.Peer, state, from.Hop == from.Peer, h.Now)
 	if g.voter != nil {
 		g.voter.heard(from, state)

@@ -140,8 +140,7 @@ func (g *Gossip) InTouch() bool { return g.FreshFor(noSlot - 1) }
 // SlotToServe returns the slot by which a relay judges its own health.
 func (g *Gossip) SlotToServe() auction.Slot { return max(g.window.Newest(), 1) }
 
+// countOwnReply counts a voter toward its own region's freshness. Its own knowledge is always current.
 func (g *Gossip) countOwnReply() {
-	if g.voter != nil {
-		g.voter.countReplies()
-	}
+	g.freshness.Replied(g.host.Self.ID, freshness.Mark{From: g.parts.VouchesFrom(), At: g.host.Now})
 }

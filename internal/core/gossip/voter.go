@@ -32,8 +32,7 @@ type voter struct {
 
 type neighbour struct {
 	id roster.RelayID
-	// reply is its latest by any route, which came at heardAt.
-	reply   freshness.Mark
+	// heardAt is its latest reply by any route.
 	heardAt time.Duration
 	// unansweredSince is the first poll since its last direct reply, or Forever.
 	unansweredSince time.Duration
@@ -52,9 +51,7 @@ func newVoter(g *Gossip) *voter {
 	seat := slices.Index(voters, h.Self.ID)
 	v := &voter{Gossip: g, nextRound: h.Now, rounds: seat, partners: make([]partner, h.Roster.Regions())}
 	for _, id := range slices.Concat(voters[seat+1:], voters[:seat]) {
-		v.neighbours = append(v.neighbours, neighbour{
-			id: id, reply: freshness.Mark{From: noSlot, At: freshness.Never}, heardAt: freshness.Never, unansweredSince: freshness.Never,
-		})
+		v.neighbours = append(v.neighbours, neighbour{id: id, heardAt: freshness.Never, unansweredSince: freshness.Never})
 	}
 	return v
 }
@@ -171,29 +168,16 @@ func (v *voter) heard(from host.Route, state *message.State) {
 	h, direct := v.host, from.Hop == from.Peer
 	if at := slices.IndexFunc(v.neighbours, func(n neighbour) bool { return n.id == from.Peer }); at >= 0 {
 		n := &v.neighbours[at]
-		if n.heardAt = h.Now; state.Asked.At > n.reply.At {
-			n.reply = freshness.Mark{From: state.VouchesFrom, At: state.Asked.At}
-		}
+		n.heardAt = h.Now
 		if direct {
 			n.unansweredSince = host.Forever
 		} else if !v.linked(n) {
 			h.Peers.Detoured(n.id, from.Hop, h.Now)
 		}
 	}
-	v.countReplies()
 	if direct {
 		p := &v.partners[h.Roster.RegionOf(from.Peer)]
 		p.repliers = append(slices.DeleteFunc(p.repliers, func(id roster.RelayID) bool { return id == from.Peer }), from.Peer)
 		v.clock.Sample(from.Peer, state.Wall, state.Asked.At, h.Now)
 	}
-}
-
-// countReplies advances the own region's freshness. This voter's own reply is always current.
-func (v *voter) countReplies() {
-	var room [roster.MaxVotersPerRegion]freshness.Mark
-	replies := append(room[:0], freshness.Mark{From: v.parts.VouchesFrom(), At: v.host.Now})
-	for i := range v.neighbours {
-		replies = append(replies, v.neighbours[i].reply)
-	}
-	v.freshness.Poll(v.host.Self.Region, replies)
 }

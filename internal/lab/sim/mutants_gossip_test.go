@@ -16,8 +16,8 @@ var gossipMutants = []mutant{
 		"if step.Reveal <= h.NetworkTime { state.Steps = append(state.Steps, g.describeStep(step)) }",
 	},
 	{
-		"a poll counts from when it left", Fresh, "gossip/voter.go",
-		"From: state.VouchesFrom, At: state.Asked.At}", "From: state.VouchesFrom, At: v.host.Now}",
+		"a poll counts from when it left", Fresh, "gossip/exchange.go",
+		"From: state.VouchesFrom, At: state.Asked.At}", "From: state.VouchesFrom, At: h.Now}",
 	},
 	{
 		"a pull counts from when it left", Fresh, "gossip/exchange.go",
