@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -33,7 +34,15 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 // this relay thinks of its parent: the asker may know of a reorg back.
 func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 	g.subscribe(from)
-	g.host.SendExactly(from, g.describe(pull, from.Peer, g.depthFor(from.Peer)))
+	if !pull.Patient || g.voter == nil || !g.voter.hold(from, pull) {
+		g.reply(from, pull, 0)
+	}
+}
+
+func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
+	state := g.describe(pull, to.Peer, g.depthFor(to.Peer))
+	state.Held = held
+	g.host.SendExactly(to, state)
 }
 
 func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.Depth) *message.State {
@@ -76,14 +85,14 @@ func (g *Gossip) OnStored(m *message.Stored) { g.Merge(&m.Bid, m.VisibleAt, m.Ho
 // OnState merges the reply to a pull.
 func (g *Gossip) OnState(from host.Route, state *message.State) {
 	h := g.host
-	if state.Asked.Boot != h.Boot || state.Asked.At > h.Now {
+	if state.Asked.Boot != h.Boot || state.WrittenAfter() > h.Now {
 		return
 	}
 	g.mergeState(from.Peer, state)
 
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
-	g.freshness.Adopt(state.Freshness, state.Asked.At)
-	g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.Asked.At})
+	g.freshness.Adopt(state.Freshness, state.WrittenAfter())
+	g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.WrittenAfter()})
 	h.Peers.Heard(from.Peer, state, from.Hop == from.Peer, h.Now)
 	if g.voter != nil {
 		g.voter.heard(from, state)

@@ -16,7 +16,7 @@ const (
 	// upstreamSilence is when a follower looks for another upstream.
 	upstreamSilence = 100 * time.Millisecond
 	// subscription is how long after its last pull a follower is pushed to.
-	subscription = 3 * calmPoll
+	subscription = 2 * upstreamSilence
 	// eagerSearch is how long a follower that has lost its source may look for one at every poll.
 	eagerSearch = MaxStaleness
 	// searchers is how many of a region's followers otherwise look at any one poll.
@@ -50,7 +50,7 @@ func (f *follower) tick() {
 	if !h.Due(f.nextPoll) {
 		return
 	}
-	f.nextPoll = h.After(f.pace(calmPoll))
+	f.nextPoll = h.After(pollInterval)
 	f.pull(host.Direct(f.upstream.id))
 	if h.Now-f.upstream.freshAt <= upstreamSilence {
 		return

@@ -34,7 +34,7 @@ func pullsWhileStale(r *roster.Roster, follower roster.RelayID, span time.Durati
 }
 
 func TestStaleCrowdDoesNotSwampItsVoters(t *testing.T) {
-	const seconds, whenFresh = 3, int(8 * time.Second / (calmPoll / 2))
+	const seconds, whenFresh = 3, int(8 * time.Second / pollInterval)
 	for _, answering := range []bool{true, false} {
 		r, pulls := rostertest.Crowded(), 0
 		for _, follower := range r.Followers(0) {
@@ -48,5 +48,5 @@ func TestFollowerOfADeadFollowerSearchesAtEveryPoll(t *testing.T) {
 	r := rostertest.Crowded()
 	last, _ := r.Member(199)
 	pulls := pullsWhileStale(r, last.ID, MaxStaleness, func(peer roster.RelayID) bool { return peer != peers.Upstream(r, last) })
-	require.GreaterOrEqual(t, pulls, 2*int((MaxStaleness-upstreamSilence)/(calmPoll/2)))
+	require.GreaterOrEqual(t, pulls, 2*int((MaxStaleness-upstreamSilence)/pollInterval))
 }

@@ -3,27 +3,32 @@ package gossip
 import "time"
 
 // A packet costs tens of microseconds of a core, so relays pull only as often as freshness needs.
+//
+// It needs more than the promised 400 ms would suggest. A stored bid is served before its time if the
+// relay could otherwise break that promise, and then relays disagree. That time may be 105 ms away.
 const (
-	// calmRound is how often a voter polls its neighbours, and calmPoll how often a follower polls its upstream.
-	calmRound = 70 * time.Millisecond
-	calmPoll  = 60 * time.Millisecond
-	// A relay that is staler than hurryAt pulls twice as often. The rest of MaxStaleness
-	// is for its followers, lost packets, and the wait until a bid is visible.
-	hurryAt = 260 * time.Millisecond
-	// Bids that are stored within burstGap of each other make a burst, in which a relay hurries too:
-	// a dead neighbour is then worth noticing sooner.
+	// agreeWithin is the staleness that a relay keeps within, if its links allow.
+	agreeWithin = 290 * time.Millisecond
+	// A voter's rounds are as far apart as that allows, between these.
+	shortestRound = 30 * time.Millisecond
+	longestRound  = 70 * time.Millisecond
+	// pollInterval is how often a follower polls its upstream.
+	pollInterval = 30 * time.Millisecond
+	// Bids that are stored within burstGap of each other make a burst. A voter hurries in one, as
+	// it does when going stale, since a dead neighbour is then worth noticing sooner.
 	burstGap = 40 * time.Millisecond
 )
 
-// pace returns the time until the next pull, given what it is in calm times.
-func (g *Gossip) pace(calm time.Duration) time.Duration {
-	if g.host.Now < g.burstUntil || g.lagging() {
-		return calm / 2
+// round returns the time until a voter's next round. News of a region takes a round trip,
+// up to two rounds and a half to be pulled and reach every voter, and a poll to reach a follower.
+func (g *Gossip) round() time.Duration {
+	h := g.host
+	round := min((agreeWithin-pollInterval-h.Peers.MajorityRoundTrip(h.Now))*2/5, longestRound)
+	if h.Now < g.burstUntil || h.Now-g.FreshAt(g.SlotToServe()) > agreeWithin-pollInterval {
+		round /= 2
 	}
-	return calm
+	return max(round, shortestRound)
 }
-
-func (g *Gossip) lagging() bool { return g.host.Now-g.FreshAt(g.SlotToServe()) > hurryAt }
 
 func (g *Gossip) noteRaise() {
 	now := g.host.Now

@@ -28,6 +28,9 @@ type voter struct {
 	neighbours []neighbour
 	// partners has an entry for each region.
 	partners []partner
+	// held are the pulls that wait for the poll at polledAt, or for the next.
+	held     []heldPull
+	polledAt time.Duration
 }
 
 type neighbour struct {
@@ -62,9 +65,11 @@ func (v *voter) tick() {
 		return
 	}
 	// The jitter keeps a region's voters from falling into step.
-	interval := v.pace(calmRound)
+	interval := v.round()
 	v.nextRound = h.After(interval*7/8 + time.Duration(h.Random.Int64N(int64(interval/4))))
 	v.rounds++
+	v.release(v.polledAt) // their poll has failed
+	v.polledAt = h.Now
 	v.pollNeighbours()
 	// Voters share what they pull, so the more of them there are, the less often each needs to.
 	cycle, regions := (len(v.neighbours)+4)/3, int(h.Roster.Regions())
@@ -145,11 +150,11 @@ func (v *voter) pullFrom(region roster.Region) {
 	p.turn++
 	v.host.Peers.Pulled(region, v.host.Now)
 	next := voters[(p.turn+int(v.host.Self.ID))%len(voters)]
-	v.pull(host.Direct(next))
+	v.pullPatiently(next)
 	if at := slices.Index(p.repliers, next); at >= 0 {
 		p.repliers = slices.Delete(p.repliers, at, at+1)
 	} else if len(p.repliers) > 0 {
-		v.pull(host.Direct(p.repliers[len(p.repliers)-1]))
+		v.pullPatiently(p.repliers[len(p.repliers)-1])
 	}
 }
 
@@ -169,6 +174,7 @@ func (v *voter) heard(from host.Route, state *message.State) {
 	if at := slices.IndexFunc(v.neighbours, func(n neighbour) bool { return n.id == from.Peer }); at >= 0 {
 		n := &v.neighbours[at]
 		n.heardAt = h.Now
+		defer v.releaseIfPolled()
 		if direct {
 			n.unansweredSince = host.Forever
 		} else if !v.linked(n) {
@@ -178,6 +184,6 @@ func (v *voter) heard(from host.Route, state *message.State) {
 	if direct {
 		p := &v.partners[h.Roster.RegionOf(from.Peer)]
 		p.repliers = append(slices.DeleteFunc(p.repliers, func(id roster.RelayID) bool { return id == from.Peer }), from.Peer)
-		v.clock.Sample(from.Peer, state.Wall, state.Asked.At, h.Now)
+		v.clock.Sample(from.Peer, state.Wall, h.Now-state.RoundTrip(h.Now), h.Now)
 	}
 }

@@ -16,6 +16,8 @@ var _ = kinds.Add(&Pull{}, &State{}, &Stored{}, &Reorg{})
 // Pull asks a peer for whatever the sender lacks.
 type Pull struct {
 	Asked       Stamp
+	// Patient lets a voter put off its reply until it has next polled its region.
+	Patient bool
 	Auctions    []Known
 	TipVersions []int64
 }
@@ -30,6 +32,8 @@ type Known struct {
 // State answers a Pull. Merged whole, it makes the asker as fresh as the sender.
 type State struct {
 	Asked Stamp
+	// Held is how long the sender put off the reply.
+	Held time.Duration
 	// VouchesFrom is the first slot for which the sender remembers all that it
 	// has ever voted for.
 	VouchesFrom auction.Slot
@@ -56,6 +60,13 @@ type Path struct {
 	Cut bool
 	Hop *roster.RelayID
 }
+
+// WrittenAfter returns a time on the asker's clock before which the reply cannot have been written.
+// It allows for each clock being 1% off the true rate.
+func (s *State) WrittenAfter() time.Duration { return s.Asked.At + s.Held - s.Held/50 }
+
+// RoundTrip returns the time that the pull and its reply spent on the way.
+func (s *State) RoundTrip(now time.Duration) time.Duration { return max(now-s.Asked.At-s.Held, 0) }
 
 // Abilities says which jobs a voter can do just now.
 type Abilities uint8

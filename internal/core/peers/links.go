@@ -16,7 +16,7 @@ const (
 	longestRoundTrip = 400 * time.Millisecond
 	// linkSilence is how late a region's reply may be before its link counts as cut. It spans
 	// three pulls, so that loss does not pass for a cut. A detour is forgotten as soon.
-	linkSilence = 450 * time.Millisecond
+	linkSilence = 500 * time.Millisecond
 )
 
 // link is what a voter has measured of the way to another region.
@@ -52,7 +52,7 @@ func (v *View) measure(from roster.RelayID, state *message.State, now time.Durat
 	region := v.roster.RegionOf(from)
 	l := &v.links[region]
 	// Quick to fall and slow to rise, so that a queue does not pass for distance.
-	sample := min(now-state.Asked.At, longestRoundTrip)
+	sample := min(state.RoundTrip(now), longestRoundTrip)
 	l.roundTrip = min(sample, l.roundTrip+(min(sample, 2*l.roundTrip+time.Millisecond)-l.roundTrip)/8)
 	l.unansweredSince = nil
 	v.paths[region] = l.path(now)

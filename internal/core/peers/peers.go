@@ -67,7 +67,7 @@ func (v *View) Heard(from roster.RelayID, state *message.State, direct bool, now
 	}
 	for r, p := range state.Presence[:min(len(state.Presence), len(v.regions))] {
 		firstHand := v.self.Voter && roster.Region(r) == v.self.Region
-		if news := (presence{voters: p.Voters, at: state.Asked.At - p.Age}); !firstHand && v.supersedes(roster.Region(r), news) {
+		if news := (presence{voters: p.Voters, at: state.WrittenAfter() - p.Age}); !firstHand && v.supersedes(roster.Region(r), news) {
 			v.regions[r] = news
 		}
 	}

@@ -18,6 +18,7 @@ func (s story) allServe(b *bid) {
 func TestAReorgThatKeepsTheExecutionParentDropsItsBids(t *testing.T) {
 	tell(t, func(s story) {
 		before := s.open(1)
+		s.runFor(50 * ms)
 		high := s.save(before, 9, usEast)
 		after := s.rivalOf(before)
 		s.reorg(after)
@@ -32,6 +33,7 @@ func TestOneRegionsWrongBeaconRootWinsNothing(t *testing.T) {
 	tell(t, func(s story) {
 		right := s.open(1)
 		wrong, correct := s.mislead(in(tokyo), 1)
+		s.runFor(50 * ms)
 		s.save(wrong, 9, tokyo)
 		s.allServe(s.save(right, 5, usEast))
 		s.allServe(s.save(right, 6, tokyo))

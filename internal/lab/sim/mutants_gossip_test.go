@@ -17,11 +17,11 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a poll counts from when it left", Fresh, "gossip/exchange.go",
-		"From: state.VouchesFrom, At: state.Asked.At}", "From: state.VouchesFrom, At: h.Now}",
+		"From: state.VouchesFrom, At: state.WrittenAfter()}", "From: state.VouchesFrom, At: h.Now}",
 	},
 	{
 		"a pull counts from when it left", Fresh, "gossip/exchange.go",
-		"g.freshness.Adopt(state.Freshness, state.Asked.At)", "g.freshness.Adopt(state.Freshness, h.Now)",
+		"g.freshness.Adopt(state.Freshness, state.WrittenAfter())", "g.freshness.Adopt(state.Freshness, h.Now)",
 	},
 	{
 		"a reply carries every register", Fresh, "gossip/exchange.go",
@@ -30,7 +30,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"freshness moves only after the merge", Fresh, "gossip/exchange.go",
-		"for _, tip := range state.Tips {", "g.freshness.Adopt(state.Freshness, state.Asked.At)\nfor _, tip := range state.Tips {",
+		"for _, tip := range state.Tips {", "g.freshness.Adopt(state.Freshness, state.WrittenAfter())\nfor _, tip := range state.Tips {",
 	},
 	{
 		"recovery restores claims", OneBlock, "node/gossip.go",

@@ -1,0 +1,55 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// A voter's freshness for its own region is new just after a poll, and a whole round old just before
+// the next. So it answers other regions' pulls just after. That costs no packets, and takes
+// up to a round off their staleness.
+
+// maxHeld is far more than one round's pulls from every other region.
+const maxHeld = 256
+
+type heldPull struct {
+	from host.Route
+	pull *message.Pull
+	at   time.Duration
+}
+
+func (v *voter) pullPatiently(from roster.RelayID) {
+	pull := v.NewPull(register.TopStep)
+	pull.Patient = true
+	v.host.SendExactly(host.Direct(from), pull)
+}
+
+// hold keeps a pull for the next poll, unless there will be nobody to poll.
+func (v *voter) hold(from host.Route, pull *message.Pull) bool {
+	if _, linked := v.successor(); !linked || len(v.held) >= maxHeld {
+		return false
+	}
+	v.held = append(v.held, heldPull{from: from, pull: pull, at: v.host.Now})
+	return true
+}
+
+func (v *voter) releaseIfPolled() {
+	if v.countOwnReply(); v.freshness.Region(v.host.Self.Region, noSlot-1) >= v.polledAt {
+		v.release(v.polledAt)
+	}
+}
+
+// release answers the pulls that came by a time.
+func (v *voter) release(by time.Duration) {
+	v.held = slices.DeleteFunc(v.held, func(p heldPull) bool {
+		if p.at <= by {
+			v.reply(p.from, p.pull, v.host.Now-p.at)
+		}
+		return p.at <= by
+	})
+}
