@@ -65,16 +65,19 @@ func BenchmarkWholeBody(b *testing.B) {
 	}
 }
 
-// BenchmarkBestBodyAmongBeaten times a winning body while beaten ones keep coming.
+// BenchmarkBestBodyAmongBeaten times a winning body on a new connection, from its grant to its last piece, while beaten ones keep coming.
 // It means something only on a slow link: docs/builders.md says how to make one.
 func BenchmarkBestBodyAmongBeaten(b *testing.B) {
 	best, beaten := typicalBid(), submission(1, 99, ethtest.NewBody(eth.Electra, 1, 320_000, 9)).SSZ()
+	uploads := make(chan time.Duration, 1)
 	backend := &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
+		time.Sleep(50 * time.Millisecond) // parked behind a bid that is on its way
 		if offer.Trace.Builder != best.Trace.Builder {
-			time.Sleep(50 * time.Millisecond) // parked behind a bid that is on its way
 			return outbid
 		}
+		start := time.Now()
 		_, err := take(ctx, offer)
+		uploads <- time.Since(start)
 		return err
 	}}
 	run := func(b *testing.B, e webtest.Encoding, perSecond int) {
@@ -100,10 +103,10 @@ func BenchmarkBestBodyAmongBeaten(b *testing.B) {
 		})
 		var took []time.Duration
 		for b.Loop() {
-			start := time.Now()
+			relay.Client().CloseIdleConnections()
 			require.Equal(b, http.StatusOK, relay.Post(b, blocksPath, e.Headers, e.Body).Status)
-			took = append(took, time.Since(start))
-			time.Sleep(70 * time.Millisecond)
+			took = append(took, <-uploads)
+			time.Sleep(20 * time.Millisecond)
 		}
 		stop()
 		flood.Wait()

@@ -11,8 +11,10 @@ import (
 const (
 	// maxBlobsPerBuilder bounds the new blobs that one builder sends ahead for a slot. A block has room for a third of it.
 	maxBlobsPerBuilder = 64
-	// maxBlobs bounds those of all builders over the last two slots.
+	// maxBlobs bounds those of all builders.
 	maxBlobs = 256
+	// maxBlobUploads leaves most of the link to a bid when many blobs are offered at once.
+	maxBlobUploads = 2
 	// blobTimeout is how long one builder can keep others waiting to send the same blob.
 	blobTimeout = time.Second
 )
@@ -31,6 +33,11 @@ func (s *session) offerBlob(ctx context.Context, record stream.Record) error {
 		return auction.Refuse(auction.PastSlot, "slot %d is over", offer.Slot)
 	case offer.Slot > now+1:
 		return auction.Refuse(auction.UnknownParent, "blobs are taken for slots %d and %d", now, now+1)
+	}
+	// Answering here puts the answer before any ask for a bid that follows, whose upload can then skip the blob.
+	if s.api.pieces.lend(s.builder, offer) {
+		s.answer(record.ID, stream.Taken, nil)
+		return nil
 	}
 	inFlight, err := s.share.bidsInFlight.Take(ctx, s.account, 1, nil)
 	if err != nil {
@@ -65,9 +72,17 @@ func (s *session) fetchBlob(ctx context.Context, id uint64, offer stream.BlobOff
 	if err != nil {
 		return err
 	}
-	if err := s.api.claimForSlot(s.api.blobs, s.source, offer.Slot).Grow(ctx, 1); err != nil {
+	if err := s.api.claimForSlot(s.api.buildersBlobs, s.source, offer.Slot).Grow(ctx, 1); err != nil {
 		return err
 	}
+	if err := s.api.claimForSlot(s.api.allBlobs, "", offer.Slot).Grow(ctx, 1); err != nil {
+		return auction.Refuse(auction.Overloaded, "the relay has taken its %d blobs for slot %d", maxBlobs, offer.Slot)
+	}
+	turn, err := s.api.blobTurns.Take(ctx, s.source, 1, nil)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
 	ctx, cancel := context.WithTimeout(ctx, blobTimeout)
 	defer cancel()
 	pieces, err := s.fetch(ctx, id, offer.Slot, nil)

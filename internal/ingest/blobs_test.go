@@ -98,3 +98,20 @@ func TestBlobsAheadHaveLimits(t *testing.T) {
 	require.Equal(t, auction.BuilderNotAllowed, other.offerBlob(t, slot, junkBlob(0)))
 	require.ErrorIs(t, relay.dial(t, 2).SendBlob(slot, junkBlob(0), nil), builder.ErrNoBlobs)
 }
+
+func TestAFirstUploadSkipsBlobsOfferedJustBeforeIt(t *testing.T) {
+	backend := fetching()
+	backend.blobs = make(chan payload.Piece, 1)
+	relay, slot, body := serve(t, backend, ingest.Limits{}), nextSlot(), ethtest.NewBody(eth.Electra, 1, 8<<10, 1)
+	blob := body.Blobs[0].Piece
+	require.Equal(t, builder.Taken, relay.dial(t, 0).offerBlob(t, slot, blob))
+	for i := 1; i <= 20; i++ {
+		client, bid := relay.dial(t, i), submission(i, 100, body)
+		bid.Trace.Slot = slot
+		require.NoError(t, client.SendBlob(slot, blob, func(builder.Answer, error) {}))
+		answer, err := client.SubmitBid(t.Context(), lazy(bid))
+		require.NoError(t, err)
+		require.Equal(t, builder.Saved, answer.Code)
+		require.Less(t, int(client.sent.Load()), len(blob.Data))
+	}
+}

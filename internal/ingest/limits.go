@@ -51,9 +51,10 @@ type limiters struct {
 	// Keys are free, so listed builders have a share that strangers cannot touch.
 	listed, strangers share
 
-	uploaded, bidMemory, decoding *web.Limiter
-	readingBack, savedBidMemory   *web.Limiter
-	subscribers, polling, blobs   *web.Limiter
+	uploaded, bidMemory, decoding      *web.Limiter
+	readingBack, savedBidMemory        *web.Limiter
+	subscribers, polling               *web.Limiter
+	buildersBlobs, allBlobs, blobTurns *web.Limiter
 }
 
 // share is what one class of builders has for its streams.
@@ -80,7 +81,9 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		decoding:       mux.Report("cores", &web.Limiter{What: "bodies being searched", Total: max(cores.Count()/2, 1), PerKey: 1, Patience: web.Patience}),
 		readingBack:    &web.Limiter{What: "read-backs", Total: math.MaxInt, PerKey: 32, Patience: web.Patience},
 		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: memory / 2, PerKey: memory * 3 / 8}),
-		blobs:          mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", Total: maxBlobs, PerKey: maxBlobsPerBuilder}),
+		buildersBlobs:  mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", Total: math.MaxInt, PerKey: maxBlobsPerBuilder}),
+		allBlobs:       mux.Report("blobs_ahead", &web.Limiter{Total: math.MaxInt, PerKey: maxBlobs}),
+		blobTurns:      mux.Report("blobs_ahead", &web.Limiter{What: "blobs being uploaded", Total: maxBlobUploads, PerKey: 1, Patience: web.Patience}),
 		polling:        mux.Report("duties", &web.Limiter{What: "requests for the duties", Total: 4, PerKey: 2, Patience: web.Patience}),
 		subscribers:    mux.Report("subscribers", &web.Limiter{What: "top-bid subscribers", Total: l.Subscribers, PerKey: l.Subscribers / 2}),
 	}

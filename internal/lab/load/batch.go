@@ -28,6 +28,7 @@ const (
 type batch struct {
 	slot   auction.Slot
 	offers []*offer
+	blobs  []blobOffer
 	// schedule holds every process's bids, until the offers are weighed.
 	schedule []traffic.Bid
 }
@@ -97,6 +98,7 @@ func (r *run) ready(ctx, connected context.Context, slot auction.Slot) (*batch, 
 			}
 		}
 	}
+	b.blobs = scheduleBlobs(b.offers, network.SlotDuration)
 	if !r.chain.foreseen() {
 		return b, nil
 	}

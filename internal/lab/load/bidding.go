@@ -97,6 +97,7 @@ func (b *bidding) sendAll(ctx context.Context) {
 	recipients := sync.OnceValue(func() map[auction.PublicKey]eth.Address { return b.prober.client.feeRecipients(ctx, b.config) })
 	var senders sync.WaitGroup
 	defer senders.Wait()
+	senders.Go(func() { b.sendBlobs(ctx) })
 	for lane := range lanes {
 		senders.Go(func() {
 			for _, o := range b.offers {
@@ -130,9 +131,6 @@ func (b *bidding) send(ctx context.Context, o *offer) {
 		if o.Encoding != "" {
 			go func() { b.end(a, b.upload(ctx, a)) }()
 			continue
-		}
-		if o.Conduct == traffic.Honest {
-			o.links[i].offerBlobs(b.slot, o)
 		}
 		o.links[i].send(a.streamedBid(ctx), func(answer builder.Answer, err error) {
 			if err == nil && answer.Code != builder.Saved {

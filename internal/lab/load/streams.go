@@ -10,7 +10,6 @@ import (
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 const (
@@ -34,13 +33,7 @@ type streams struct {
 type route struct{ builder, relay int }
 
 // link is a connection that outlives the relay's restarts.
-type link struct {
-	state atomic.Pointer[linkState]
-
-	mu      sync.Mutex
-	slot    auction.Slot
-	offered map[int]bool // that slot's blobs
-}
+type link struct{ state atomic.Pointer[linkState] }
 
 // linkState has a client, or the reason why there is none.
 type linkState struct {
@@ -77,27 +70,6 @@ func (l *link) connect(ctx context.Context, url string, builderIndex int) error 
 	l.state.Store(&linkState{client: client})
 	<-client.Done()
 	return client.Err()
-}
-
-// offerBlobs sends ahead those of a bid's blobs that are new to the link. A builder thus
-// learns of a blob no sooner than its schedule shows, and gains time only while it is outbid.
-func (l *link) offerBlobs(slot auction.Slot, o *offer) {
-	client := l.state.Load().client
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if client == nil || slot < l.slot {
-		return
-	}
-	if slot > l.slot || l.offered == nil {
-		l.slot, l.offered = slot, map[int]bool{}
-	}
-	for _, blob := range o.Blobs {
-		if !l.offered[blob] {
-			l.offered[blob] = true
-			// A blob that is not taken goes with its bid.
-			_ = client.SendBlob(slot, o.signed.Blob(blob), func(builder.Answer, error) {})
-		}
-	}
 }
 
 // send offers a bid without waiting. It calls answered exactly once.

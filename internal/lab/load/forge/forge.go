@@ -123,6 +123,9 @@ func (d *Draft) body() ethtest.Body {
 	return body
 }
 
+// Blob returns the piece of the blob with the given number in the slot's pool. The draft must carry it.
+func (d *Draft) Blob(number int) payload.Piece { return d.stock.blobs[number].Piece }
+
 // Sign makes the draft a bid. It sets the intent's Nonce.
 func (d *Draft) Sign(intent ethtest.Bid) *Bid {
 	intent.Nonce = uint64(d.order.Serial)
@@ -162,9 +165,6 @@ func (b *Bid) Content() history.Hash {
 	}
 	return history.ContentOf(blobs, proofs)
 }
-
-// Blob returns the piece of the blob with the given number in the slot's pool. The bid must carry it.
-func (b *Bid) Blob(number int) payload.Piece { return b.draft.stock.blobs[number].Piece }
 
 // Pieces makes the payload for the streaming API.
 func (b *Bid) Pieces() payload.Payload {

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -29,6 +30,8 @@ type Bid struct {
 	Txs    []Tx
 	// Blobs names blobs by their number in the slot's pool.
 	Blobs []int
+	// appeared says when each blob of a pool does. It is nil if blobs appear with the bid.
+	appeared []time.Duration
 	// Encoding is empty for a bid on the streaming API.
 	Encoding Encoding
 	Conduct  Conduct
@@ -36,6 +39,18 @@ type Bid struct {
 	// clientNamed keeps a trace's choice of Encoding from being drawn anew.
 	clientNamed bool
 }
+
+// KnownAt says when the bid's builder learns of one of its blobs. It is
+// AtOpening for those that are waiting when the auction opens.
+func (b *Bid) KnownAt(blob int) time.Duration {
+	if b.appeared == nil {
+		return b.Due
+	}
+	return b.appeared[blob%len(b.appeared)]
+}
+
+// AtOpening is earlier than any bid.
+const AtOpening time.Duration = math.MinInt64
 
 // Client names the kind of client that sends the bid: HeaderFirst, or its encoding.
 func (b *Bid) Client() string { return cmp.Or(string(b.Encoding), HeaderFirst) }

@@ -38,6 +38,7 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 		arrivals(rng, s.burstBids(), burstStart, burstEnd))
 	prices := newMarket(s, rng)
 	blocks := newMempool(s, rng, steadyStart, burstEnd)
+	appeared := append(slices.Repeat([]time.Duration{AtOpening}, s.Blobs), blocks.blobTimes...)
 
 	bids := make([]Bid, len(times))
 	for i, due := range times {
@@ -48,6 +49,7 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 			Relays:   builders.drawRelays(rng, builder, s.SameBidShare),
 			Value:    auction.Wei(prices.offer(due)),
 			Encoding: s.drawEncoding(rng),
+			appeared: appeared,
 		}
 		bids[i].Txs, bids[i].Blobs = blocks.next(builder, due)
 	}
