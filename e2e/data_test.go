@@ -74,3 +74,17 @@ func (n *network) valuesAt(t *testing.T, path string, relays ...int) (values []s
 	}
 	return values
 }
+
+func TestARegistrationChangesOnlyWithALaterTimestamp(t *testing.T) {
+	n, signed := startNetwork(t), time.Now()
+	first := ethtest.Registration(n.eth, 0, signed)
+	n.insist(t, usEast, registerPath, sszType, first.SSZ()).require(t, http.StatusOK)
+	changed := first
+	clear(changed.FeeRecipient[:])
+	n.insist(t, tokyo, registerPath, sszType, changed.Signed(n.eth, ethtest.Validator(0)).SSZ()).requireRefusal(t, auction.Malformed)
+
+	changed.Timestamp++
+	n.insist(t, tokyo, registerPath, sszType, changed.Signed(n.eth, ethtest.Validator(0)).SSZ()).require(t, http.StatusOK)
+	held := n.call(t, tokyo, "/relay/v1/data/validator_registration?pubkey="+first.Validator.String(), jsonType, nil)
+	require.Contains(t, string(held.body), changed.FeeRecipient.String())
+}

@@ -144,8 +144,8 @@ const (
 	Descending Order = true
 )
 
-// Stop ends a Scan early, and is no error of the Scan's.
-var Stop = errors.New("stop") //nolint:errname,staticcheck // a signal, like fs.SkipAll
+// ErrStop ends a Scan early, and is no error of the Scan's.
+var ErrStop = errors.New("stop")
 
 // Scan visits the keys from lower up to but not including upper. The bytes last only for the visit.
 func Scan(db *pebble.DB, lower, upper []byte, order Order, visit func(key, value []byte) error) error {
@@ -163,7 +163,7 @@ func Scan(db *pebble.DB, lower, upper []byte, order Order, visit func(key, value
 			err = visit(it.Key(), value)
 		}
 	}
-	if errors.Is(err, Stop) {
+	if errors.Is(err, ErrStop) {
 		err = nil
 	}
 	return errors.Join(err, it.Close())

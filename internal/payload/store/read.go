@@ -19,8 +19,6 @@ type Record struct {
 	ReceivedAt time.Time
 }
 
-func (e *entry) record() Record { return Record{&e.Bid, time.Unix(0, e.ReceivedAt)} }
-
 // Get reads a bid, valid or staged, and verifies its payload. It drops one that is corrupt.
 func (s *Store) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	var e *entry
@@ -90,7 +88,7 @@ func (s *Store) Record(ref auction.Ref) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return e.record(), nil
+	return Record{&e.Bid, time.Unix(0, e.ReceivedAt)}, nil
 }
 
 // Find returns the bids for a block, without reading their payloads.
@@ -113,22 +111,13 @@ func (s *Store) bids(prefixes ...[]byte) (bids []*auction.Bid, err error) {
 	return bids, err
 }
 
-// Bids returns a slot's bids in order of block hash, without reading their payloads.
-func (s *Store) Bids(slot auction.Slot) (records []Record, err error) {
-	entries, err := s.entries(keyOf(bidPrefix, slot))
-	for _, e := range entries {
-		records = append(records, e.record())
-	}
-	return records, err
-}
-
 // OldestSlot returns the first slot of which there is a bid, if there is any.
 func (s *Store) OldestSlot() (slot auction.Slot, found bool, err error) {
 	err = s.index.Read(func(db *pebble.DB) error {
 		return kv.Scan(db, keyOf(bidPrefix, 0), afterPrefix([]byte{bidPrefix}), kv.Ascending, func(key, _ []byte) error {
 			ref, isBid := parseBidKey(key)
 			slot, found = ref.Slot, isBid
-			return kv.Stop
+			return kv.ErrStop
 		})
 	})
 	return slot, found, err
@@ -146,7 +135,7 @@ func (s *Store) Refs(first, last auction.Slot, enough int) (refs []auction.Ref, 
 			ref, isBid := parseBidKey(key)
 			if n := len(refs); isBid && n >= max(enough, 1) && ref.Slot != refs[n-1].Slot {
 				floor = ref.Slot + 1
-				return kv.Stop
+				return kv.ErrStop
 			} else if isBid {
 				refs = append(refs, ref)
 			}

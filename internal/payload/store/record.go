@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -50,7 +51,7 @@ func (p *pack) appendRecord(out *appender, e *entry, fresh payload.Payload, exte
 	e.Place = place{Pack: p.id, Start: p.placed, Manifest: p.size - uint32(len(manifest)), End: p.size, Checksum: p.checksum}
 	p.placed, p.checksum = p.size, 0
 
-	tagged := append(e.key()[:1], e.value()...)
+	tagged := slices.Concat(e.key()[:1], e.value())
 	add(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(tagged))), crc32.Checksum(tagged, castagnoli)))
 	add(tagged)
 	add(zeros[:wholeBlocks(p.size)-p.size])

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -68,7 +69,7 @@ func (s *Store) checkpoint() error {
 	defer s.sealing.Unlock()
 	var packs []*pack
 	err := s.index.Write(func(db *pebble.DB) error {
-		packs, s.unsealed = append(s.unsealed, s.log.takeClosed()...), nil
+		packs, s.unsealed = slices.Concat(s.unsealed, s.log.takeClosed()), nil
 		return s.failOn(errors.Join(s.log.prepareSpare(), db.LogData(nil, pebble.Sync)))
 	})
 	if err != nil || len(packs) == 0 {

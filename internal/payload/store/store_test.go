@@ -141,9 +141,9 @@ func TestListing(t *testing.T) {
 	require.NoError(t, err)
 	assert.EqualValues(t, 5, oldest)
 
-	records, err := s.Bids(8)
+	record, err := s.Record(b.Ref())
 	require.NoError(t, err)
-	assert.ElementsMatch(t, []store.Record{{Bid: b.Bid, ReceivedAt: noon}, {Bid: c.Bid, ReceivedAt: noon}}, records)
+	assert.Equal(t, store.Record{Bid: b.Bid, ReceivedAt: noon}, record)
 
 	refs, floor, err := s.Refs(0, math.MaxUint64, 1)
 	require.NoError(t, err)

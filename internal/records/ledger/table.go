@@ -64,7 +64,7 @@ func (t *table) find(q Query) (rows []Row, err error) {
 			row, err := decodeRow(value)
 			if err == nil && q.matches(&row) {
 				if rows = append(rows, row); len(rows) == q.Limit {
-					return kv.Stop
+					return kv.ErrStop
 				}
 			}
 			return err

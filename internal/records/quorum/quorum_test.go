@@ -11,12 +11,14 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/quorum"
 )
 
+func seconds(n int) time.Duration { return time.Duration(n) * time.Second }
+
 func TestCallWaitsNoLongerThanItMust(t *testing.T) {
 	errDown := errors.New("down")
 	// Each target answers after that many seconds, or fails then if it is negative. Two are enough.
 	for name, c := range map[string]struct {
 		targets, replies []int
-		linger, took     time.Duration
+		linger, took     int
 	}{
 		"the slowest is not awaited":     {targets: []int{1, 2, 9}, replies: []int{1, 2}, took: 2},
 		"a failure is made good":         {targets: []int{-1, 2, 9}, replies: []int{2, 9}, took: 9},
@@ -31,15 +33,15 @@ func TestCallWaitsNoLongerThanItMust(t *testing.T) {
 					return a && b || a && c || b && c
 				}
 				start := time.Now()
-				replies, err := quorum.Call(t.Context(), c.targets, two, c.linger*time.Second, func(target int) (int, error) {
-					if time.Sleep((time.Duration(target) * time.Second).Abs()); target < 0 {
+				replies, err := quorum.Call(t.Context(), c.targets, two, seconds(c.linger), func(target int) (int, error) {
+					if time.Sleep(seconds(target).Abs()); target < 0 {
 						return 0, errDown
 					}
 					return target, nil
 				})
 				require.Equal(t, c.replies, replies)
 				require.Equal(t, c.replies == nil, errors.Is(err, errDown))
-				require.Equal(t, c.took*time.Second, time.Since(start))
+				require.Equal(t, seconds(c.took), time.Since(start))
 				time.Sleep(time.Minute) // for the calls that carry on
 			})
 		})

@@ -174,9 +174,6 @@ func (t *Table) merge(records [][]byte) (changed, differing [][]byte, err error)
 		if c.before != nil {
 			t.forget(c.before)
 		}
-		if t.config.Changed != nil {
-			t.config.Changed(c.before, c.after)
-		}
 	}
 	return changed, differing, nil
 }

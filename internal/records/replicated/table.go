@@ -42,8 +42,6 @@ type Config struct {
 
 	// Index adds keys of the owner's own to the batch that changes a record. Before is nil for a new key.
 	Index func(batch *pebble.Batch, before, after []byte) error
-	// Changed is called once a change is synced, in the order of the changes. It may read the table.
-	Changed func(before, after []byte)
 	// Remember is how many records IsDurable should be able to vouch for.
 	Remember int
 	// Writable stops all writes while it returns false.
