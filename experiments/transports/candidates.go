@@ -38,7 +38,7 @@ func tollgatePipe(ctx context.Context, link shaper.Link) pipe {
 		end.SetPeers(peers[:])
 		go func() { _ = end.Run(ctx) }()
 	}
-	p.send = func(msg []byte) { ends[0].Send(1, transport.Courier, msg) }
+	p.send = func(msg []byte) { ends[0].SendUrgent(1, transport.Courier, msg) }
 	return p
 }
 

@@ -5,6 +5,6 @@ cd "$(dirname "$0")"
 source=$(cd ../../internal/peer/transport && pwd)/transfer.go
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
-sed -E 's/^(	bulkRisk +=) [0-9.]+/\1 1000/' "$source" >"$scratch/transfer.go"
+sed -E 's/^(	riskPerShard, leastRisk =) [^,]+/\1 1000/' "$source" >"$scratch/transfer.go"
 printf '{"Replace": {"%s": "%s"}}' "$source" "$scratch/transfer.go" >"$scratch/overlay.json"
 go run -overlay "$scratch/overlay.json" . -candidates tollgate "$@"
