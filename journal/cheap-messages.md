@@ -43,6 +43,7 @@ The last two rows include the shaper's CPU.
 - **One report for a peer,** which waits 10 ms to ride on a control packet. A lone message with no reply now pays for a timer in an
   idle process, and costs more than it did. A copy that is answered within 10 ms pays for neither timer nor packet.
 - **No probe unless a report is late.** A round's last shard says that it is the last, which draws an early report only if shards are lacking.
+  The receiver also names what an idle message lacks, and says if its own reader is behind, since a stall would otherwise look like loss and draw more load.
 - **Packets of 1,372 bytes.** The machines' tunnels have an MTU of 1,400, so every run was refused, and sent again as fragmented single packets.
 - **Bulk handlers run on the reader,** and the reader no longer holds back other goroutines' control messages while it decrypts.
 - **The risk of a repair is set for each shard.** At 0.1% a message, a payload in 48 chunks would have needed a repair once in 21 times at worst.
@@ -56,4 +57,15 @@ it would stop reading while it sends.
 
 ## Runs between regions
 
-RUNS
+A run of packets that crosses the kernel as one is dropped as one by a queue on the sending machine, and by link emulators that sit there.
+Parity of five shards cannot make good a run of 47. At 0.5% loss, one 1.5 MB payload in eight would wait a round trip.
+
+| Option | Cost |
+|---|---|
+| Whole runs | The least CPU, and repairs wherever runs are lost whole |
+| Runs of 4, with parity counted in runs | Not built. By calculation, 12% parity for 128 KB at 0.5% loss, where single packets need 5% |
+| Runs until a long gap shows, then single packets | Not built. Every relay would pay for one repair after each start |
+| **Single packets, 47 to a system call** | Chosen. About 5 µs a packet on loopback, which is the rise in the table's last two rows. At 2 Gbit/s, 1.5 MB takes 5 ms longer |
+
+A voter sends about 6 MB a slot to other regions, so that is some 25 ms of its CPU. This machine's kernel has no netem, so the loss of
+whole runs was not reproduced here. The choice is the cautious one.

@@ -20,6 +20,12 @@ type arrival struct {
 	at    time.Time
 }
 
+func (t *Transport) receiveBulkRuns(runs []udp.Run) {
+	t.readingBulk.Store(true)
+	defer t.readingBulk.Store(false)
+	t.receiveRuns(runs)
+}
+
 func (t *Transport) receiveRuns(runs []udp.Run) {
 	var received, rejected uint64
 	for _, run := range runs {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/peer/udp"
 )
 
 const (
@@ -27,6 +28,8 @@ type report struct {
 	// Done has the messages that became whole since the last report.
 	Done []uint32
 	Gaps []gap
+	// Behind is set if packets have come that were not yet read, so that silence shows no loss.
+	Behind bool
 }
 
 // tally is a receiver's running totals for a peer's bulk lane. They wrap.
@@ -156,6 +159,7 @@ func (t *Transport) takeReport(p *peer, ride bool, now time.Time) []byte {
 		r.timer.Stop()
 	}
 	p.mu.Unlock()
+	out.Behind = len(unfinished) > 0 && (udp.HasUnread(t.sockets[bulkLane]) || t.readingBulk.Load())
 	// The gaps are read last, so that they name no shard which the tally has counted.
 	for _, h := range unfinished {
 		out.Gaps = t.assemblers[bulkLane].appendGaps(out.Gaps, from, h.message)

@@ -182,3 +182,19 @@ func TestNoMoreOfACancelledSeriesIsSent(t *testing.T) {
 		require.Equal(t, before+1, w.ends[0].Stats().BulkPacketsSent)
 	})
 }
+
+func TestABusyReceiverIsSentNothingTwice(t *testing.T) {
+	onWire(t, nearDelay, func(t *testing.T, w *wire) {
+		w.lose = func(from, nth int) bool {
+			if from == 0 && nth == 20 {
+				w.ends[1].readingBulk.Store(true)
+				time.Sleep(5 * reportDelay)
+				w.ends[1].readingBulk.Store(false)
+			}
+			return false
+		}
+		w.cross(t, 40)
+		settle()
+		require.Zero(t, w.ends[0].Stats().BulkRepairs)
+	})
+}

@@ -102,7 +102,7 @@ func (x *transfer) probed(now time.Time) {
 // repair begins the round that a report asks for, unless the shards may still have been on their way.
 func (x *transfer) repair(r *report, now time.Time) bool {
 	overtaken := int32(r.Tally.Sent-x.lastPacket) >= 0
-	overdue := (r.Echo + r.Held).since(x.lastSent) >= reportDelay
+	overdue := !r.Behind && (r.Echo+r.Held).since(x.lastSent) >= reportDelay
 	if x.sending() || !overtaken && !overdue {
 		return false
 	}

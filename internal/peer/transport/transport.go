@@ -43,6 +43,8 @@ type Transport struct {
 	assemblers [laneCount]*assembler
 	greetings  chan greeting
 	counters   counters
+	// readingBulk is set while a batch of bulk packets is being handled.
+	readingBulk atomic.Bool
 }
 
 // Listen binds the port. Nothing is sent or received until Run.
@@ -91,7 +93,7 @@ func (t *Transport) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// Replies to a batch of control packets share packets. Bulk never holds them back like that.
 	gathered := func(runs []udp.Run) { t.Gather(func() { t.receiveRuns(runs) }) }
-	group.Go(func() error { return udp.NewReader(t.sockets[bulkLane], 8, udp.MaxRun).Each(t.receiveRuns) })
+	group.Go(func() error { return udp.NewReader(t.sockets[bulkLane], 8, udp.MaxRun).Each(t.receiveBulkRuns) })
 	if t.sockets.split() {
 		group.Go(func() error { return udp.NewReader(t.sockets[controlLane], 32, MaxPacketSize).Each(gathered) })
 	}

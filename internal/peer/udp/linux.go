@@ -38,6 +38,16 @@ func ReceiveBuffer(conn *net.UDPConn) (size int) {
 	return size / 2 // the kernel reports double, to allow for its own overhead
 }
 
+// HasUnread reports whether a packet is waiting in the socket's buffer.
+func HasUnread(conn *net.UDPConn) bool {
+	size := 0
+	_ = control(conn, func(fd int) (err error) {
+		size, err = unix.IoctlGetInt(fd, unix.SIOCINQ)
+		return err
+	})
+	return size > 0
+}
+
 // Split opens a second socket on conn's port, which receives the packets that begin with first.
 // The two have separate kernel queues, so a flood on one neither delays nor overflows the other.
 func Split(conn *net.UDPConn, first byte) (*net.UDPConn, error) {

@@ -26,6 +26,9 @@ func Prioritize(*net.UDPConn) {}
 // ReceiveBuffer returns zero: the size is unknown on this system.
 func ReceiveBuffer(*net.UDPConn) int { return 0 }
 
+// HasUnread returns false: that is unknown on this system.
+func HasUnread(*net.UDPConn) bool { return false }
+
 // Split is not supported on this system.
 func Split(*net.UDPConn, byte) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 
