@@ -5,6 +5,11 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 const day = 24 * time.Hour
@@ -21,6 +26,14 @@ type Space struct {
 	// Lasts is how long it will take at that rate until Put refuses. It is
 	// Forever while nothing is being written.
 	Lasts time.Duration
+	// Oldest is the first slot of which there is a bid.
+	Oldest auction.Slot
+}
+
+// FillsWithin reports whether the disk will be full within a period. It will not be if
+// the oldest bid, whose age is given, reaches the retention period before that.
+func (s Space) FillsWithin(period, retention, age time.Duration) bool {
+	return s.Lasts < period && (retention == 0 || age+s.Lasts < retention)
 }
 
 // Forever is the life of a disk that is not filling.
@@ -29,6 +42,13 @@ const Forever = time.Duration(math.MaxInt64)
 // Space estimates how long the disk will last.
 func (s *Store) Space() Space {
 	space := Space{BytesPerDay: s.growth.perDay(), Lasts: Forever}
+	_ = s.index.Read(func(db *pebble.DB) error { // an estimate can do without
+		return kv.Scan(db, []byte{bidPrefix}, []byte{bidPrefix + 1}, kv.Ascending, func(key, _ []byte) error {
+			oldest, _ := parseBidKey(key)
+			space.Oldest = oldest.Slot
+			return kv.ErrStop
+		})
+	})
 	usage, err := s.files.GetDiskUsage(s.files.dir)
 	if err != nil {
 		return space

@@ -111,18 +111,6 @@ func (s *Store) bids(prefixes ...[]byte) (bids []*auction.Bid, err error) {
 	return bids, err
 }
 
-// OldestSlot returns the first slot of which there is a bid, if there is any.
-func (s *Store) OldestSlot() (slot auction.Slot, found bool, err error) {
-	err = s.index.Read(func(db *pebble.DB) error {
-		return kv.Scan(db, keyOf(bidPrefix, 0), afterPrefix([]byte{bidPrefix}), kv.Ascending, func(key, _ []byte) error {
-			ref, isBid := parseBidKey(key)
-			slot, found = ref.Slot, isBid
-			return kv.ErrStop
-		})
-	})
-	return slot, found, err
-}
-
 // Refs lists the bids of slots first to last, newest slot first. Once it has
 // enough, it stops at the end of a slot. The list is complete from slot floor up.
 func (s *Store) Refs(first, last auction.Slot, enough int) (refs []auction.Ref, floor auction.Slot, err error) {

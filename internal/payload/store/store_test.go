@@ -137,10 +137,6 @@ func TestListing(t *testing.T) {
 	require.NoError(t, err)
 	assert.ElementsMatch(t, []*auction.Bid{a.Bid, twin.Bid}, found)
 
-	oldest, _, err := s.OldestSlot()
-	require.NoError(t, err)
-	assert.EqualValues(t, 5, oldest)
-
 	record, err := s.Record(b.Ref())
 	require.NoError(t, err)
 	assert.Equal(t, store.Record{Bid: b.Bid, ReceivedAt: noon}, record)
@@ -250,5 +246,9 @@ func TestSpaceSaysHowLongTheDiskWillLast(t *testing.T) {
 		put(t, s, builder.Block(7, builder.Pieces(1, 1<<20)))
 		time.Sleep(time.Hour)
 		assert.InEpsilon(t, 10, s.Space().Lasts.Hours(), 0.01)
+		assert.EqualValues(t, 7, s.Space().Oldest)
+		for retention, fills := range map[time.Duration]bool{0: true, 12 * time.Hour: true, 10 * time.Hour: false} {
+			assert.Equal(t, fills, s.Space().FillsWithin(24*time.Hour, retention, time.Hour), retention)
+		}
 	})
 }
