@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,6 +59,10 @@ func TestABlockReachesEveryRelayAndOutlivesAStaleRoster(t *testing.T) {
 	startTokyo := n.breakNow(t, scenario.Kill, "tokyo-1")
 	n.rewriteRoster(t, func(r *config.Roster) { r.Blocked = []config.PublicKey{config.PublicKey(firstBuilder.Public())} })
 	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 1 })
+	require.Eventually(t, func() bool { // each relay reloads its file in its own time
+		var report status.BuilderReport
+		return status.Fetch(t.Context(), n.Relays()[usEast].AdminURL(), "/builders", &report) == nil && len(report.Differing) == 0
+	}, 10*time.Second, 100*time.Millisecond)
 	require.Contains(t, n.builders(t, usEast, "show"), "NO ANSWER from: tokyo-1")
 
 	require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "roster.toml"), []byte(stale), 0o600))

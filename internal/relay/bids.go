@@ -2,17 +2,24 @@ package relay
 
 import (
 	"context"
+	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/validation"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-// Bid implements ingest.Backend. A bid gets a goroutine only if it gets a turn.
+// Bid implements ingest.Backend. A bid gets a goroutine only if it is to be uploaded.
 func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
+	arrived := time.Now()
 	r.driver.offer(func(l *membership.Epochs, now node.Time) {
 		for _, offer := range offers {
 			trace := &offer.Trace
@@ -22,33 +29,76 @@ func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
 				continue
 			}
 			r.driver.dispatch(l.Step(now, node.Offer{
-				Request: r.driver.ticketFor(r.listenerFor(ctx, offer)),
+				Request: r.driver.newRequest(r.listenerFor(ctx, offer, arrived)),
 				Key:     trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender,
-				Listed: offer.Authenticated && listed,
+				Listed: offer.Authenticated && listed, Stranger: !listed,
 			}))
 		}
 	})
 }
 
 // listenerFor acts on what the node says of an offer. It does so even if the builder
-// has gone, since the node must be told how a turn went.
-func (r *Relay) listenerFor(ctx context.Context, offer *ingest.Offer) listener {
+// has gone, since the node must be told how a validation went.
+func (r *Relay) listenerFor(ctx context.Context, offer *ingest.Offer, arrived time.Time) listener {
 	return func(reply host.Effect) {
 		switch reply := reply.(type) {
-		case node.Validate:
-			go r.takeTurn(ctx, offer, reply)
+		case admission.Validate:
+			go r.validate(ctx, offer, reply, arrived)
 		case host.Answer:
 			offer.Answer(asError(reply.Refusal))
 		}
 	}
 }
 
-// takeTurn carries out a Validate, and tells the node how it went.
-func (r *Relay) takeTurn(ctx context.Context, offer *ingest.Offer, job node.Validate) {
-	r.logStep("turn", offer.Trace.BlockHash, "streamed", offer.Authenticated)
-	upload, err := r.validate(ctx, offer, job.Holders)
-	r.logStep("validated", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "error", err)
+func (r *Relay) newValidation() *validation.Pipeline {
+	region := func(slot auction.Slot) (holders placement.Placement, voters []roster.RelayID) {
+		r.driver.inspect(func(l *membership.Epochs, now node.Time) { holders, voters = l.Ahead(now, slot) })
+		return holders, voters
+	}
+	p := &validation.Pipeline{
+		Network: r.network, Validator: r.validator, Payloads: r.payloads, Admit: r.builders.Admit, SuitedTo: r.auctions.SuitedTo,
+		Blobs: validation.NewBlobs(r.setup.Self.ID, r.validator, r.payloads, r.calls, region),
+	}
+	if r.simulator != nil {
+		p.Simulate = r.simulator.Validate
+	}
+	return p
+}
+
+// validate carries out a Validate, and tells the node how it went.
+func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission.Validate, arrived time.Time) {
+	start := time.Now()
+	reached := func(step string) {
+		r.metrics.Step(step, time.Since(arrived))
+		r.logStep(step, offer.Trace.BlockHash)
+	}
+	reached("granted")
+	upload, err := r.validation.Run(ctx, validation.Job{
+		Offer: offer, Holders: job.Holders, Received: func() { reached("received") },
+		Simulating: func(upload replication.Upload) { r.driver.step(node.Simulating{Request: job.Request, Upload: upload}) },
+	})
+	r.metrics.Validation.Observe(start, &err)
+	if err == nil {
+		reached("valid")
+		r.logStep("sized", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "streamed", offer.Authenticated, "waited", start.Sub(arrived).Seconds()*1000)
+		r.driver.inspect(func(*membership.Epochs, node.Time) { r.arrivals[upload.Bid.Ref()] = arrived })
+	}
 	r.driver.step(node.Validated{Request: job.Request, Upload: upload, Refusal: asRefusal(err)})
+}
+
+// timeVisible times the last step of a bid that entered here. Call it under the driver's lock.
+func (r *Relay) timeVisible(bid *auction.Bid) {
+	if arrived, entered := r.arrivals[bid.Ref()]; entered {
+		r.metrics.Step("visible", time.Since(arrived))
+		delete(r.arrivals, bid.Ref())
+	}
+}
+
+// Blob implements ingest.Backend.
+func (r *Relay) Blob(_ context.Context, builder auction.PublicKey, slot auction.Slot, blob payload.Piece) {
+	if err := r.validation.Blobs.Ahead(slot, blob); err != nil {
+		r.log.Warn("a builder sent an invalid blob", "builder", builder.String(), "slot", slot, "error", err)
+	}
 }
 
 // SavedBid implements ingest.Backend.
@@ -59,6 +109,6 @@ func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash aucti
 	if err != nil {
 		return nil, err
 	}
-	_, p, err := r.courier.Payload(answer.Bid.Ref())
+	_, p, err := r.payloads.Payload(answer.Bid.Ref())
 	return p, err
 }

@@ -1,11 +1,8 @@
 package relay
 
 import (
-	"context"
 	"path/filepath"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
@@ -38,12 +35,4 @@ func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
 func (r *Relay) suspendBuilder(builder auction.PublicKey, slot auction.Slot, reason string) {
 	r.log.Error("suspending a builder whose block was invalid", "builder", builder.String(), "slot", slot, "reason", reason)
 	r.builders.Suspend(builder, slot)
-}
-
-// checkValue has a block simulated, or else checks as much of its payment as needs no chain state.
-func (r *Relay) checkValue(ctx context.Context, block blocksim.Block) error {
-	if r.simulator == nil {
-		return eth.CheckPayment(block.Fork, block.Payload)
-	}
-	return r.simulator.Validate(ctx, block)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
 const (
@@ -16,24 +17,32 @@ const (
 	liveSlots = 3
 )
 
-// keep and lookUp each carry out an effect, and give the node the outcome.
+// persist and lookUp each carry out an effect, and give the node the outcome.
 
-func (r *Relay) keep(bid *auction.Bid) {
-	_, p, err := r.courier.Payload(bid.Ref())
+func (r *Relay) persist(job replication.Persist) {
+	write := r.store.Put
+	if job.Staged {
+		write = r.store.Stage
+	}
+	_, p, err := r.payloads.Payload(job.Bid.Ref())
 	if err == nil {
 		start := time.Now()
-		err = r.store.Put(bid, p, r.wallClock())
+		err = write(job.Bid, p, r.wallClock())
 		r.metrics.DiskWrite.Observe(start, &err)
 	}
-	r.logStep("kept", bid.Rank.BlockHash)
-	r.driver.step(node.Kept{ID: bid.ID, Synced: err == nil})
+	r.logStep("persisted", job.Bid.Rank.BlockHash)
+	r.driver.step(node.Persisted{Persist: job, Synced: err == nil})
 	if err != nil {
-		r.log.Warn("could not store a bid", "slot", bid.Key.Slot, "error", err)
+		r.log.Warn("could not store a bid", "slot", job.Bid.Key.Slot, "error", err)
 	}
 }
 
 func (r *Relay) lookUp(lookup delivery.Lookup) {
-	bids, err := r.store.Find(lookup.Slot, lookup.BlockHash)
+	find := r.store.Find
+	if lookup.Signed {
+		find = r.store.FindWithStaged
+	}
+	bids, err := find(lookup.Slot, lookup.BlockHash)
 	if err != nil {
 		r.log.Warn("could not search the disk", "slot", lookup.Slot, "error", err)
 		return

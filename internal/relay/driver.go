@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -23,35 +24,38 @@ type driver struct {
 	// publish is given the winners after each event that may have changed them, under the lock too.
 	publish func(*headers.Snapshot, time.Duration)
 
+	// gather runs a function, and then sends the messages that it queued, with no hand-off to another thread.
+	gather func(func())
+
 	offering sync.Mutex
 
-	mu         sync.Mutex
-	line       *membership.Epochs
-	timer      *time.Timer
-	timerAt    time.Duration
-	requests   map[host.RequestID]listener
-	lastTicket host.RequestID
+	mu          sync.Mutex
+	line        *membership.Epochs
+	timer       *time.Timer
+	timerAt     time.Duration
+	requests    map[host.RequestID]listener
+	lastRequest host.RequestID
 }
 
 // listener hears from the node about one request: at most one Validate, then one
 // Answer. It runs under the lock, so it must not block.
 type listener func(host.Effect)
 
-func newDriver(line *membership.Epochs, now func() node.Time, perform func(host.Effect), publish func(*headers.Snapshot, time.Duration)) *driver {
+func newDriver(line *membership.Epochs, now func() node.Time, perform func(host.Effect), publish func(*headers.Snapshot, time.Duration), gather func(func())) *driver {
 	return &driver{
-		now: now, perform: perform, publish: publish,
+		now: now, perform: perform, publish: publish, gather: gather,
 		line: line, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
 	}
 }
 
-// run ticks the node until ctx ends. Each tick runs inside gather, which sends its messages.
-func (d *driver) run(ctx context.Context, gather func(func())) {
+// run ticks the node until ctx ends.
+func (d *driver) run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.timer.C:
-			gather(d.tick)
+			d.gather(d.tick)
 		}
 	}
 }
@@ -64,8 +68,10 @@ func (d *driver) tick() {
 	})
 }
 
-// step gives the node one event.
-func (d *driver) step(event node.Event) {
+// step gives the node one event, and sends the messages that come of it.
+func (d *driver) step(event node.Event) { d.gather(func() { d.apply(event) }) }
+
+func (d *driver) apply(event node.Event) {
 	d.inspect(func(l *membership.Epochs, now node.Time) {
 		d.dispatch(l.Step(now, event))
 		d.publish(l.Snapshot(), now.Mono)
@@ -89,7 +95,7 @@ func (d *driver) inspect(look func(*membership.Epochs, node.Time)) {
 func (d *driver) dispatch(effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
-		case node.Validate:
+		case admission.Validate:
 			d.requests[e.Request](effect)
 		case host.Answer:
 			d.requests[e.Request](effect)
@@ -100,11 +106,11 @@ func (d *driver) dispatch(effects []host.Effect) {
 	}
 }
 
-// ticketFor starts a client's request. Call it under the lock.
-func (d *driver) ticketFor(hear listener) host.RequestID {
-	d.lastTicket++
-	d.requests[d.lastTicket] = hear
-	return d.lastTicket
+// newRequest starts a client's request. Call it under the lock.
+func (d *driver) newRequest(hear listener) host.RequestID {
+	d.lastRequest++
+	d.requests[d.lastRequest] = hear
+	return d.lastRequest
 }
 
 // offer runs a function that dispatches a batch of bids. Batches queue for the lock among
@@ -112,7 +118,7 @@ func (d *driver) ticketFor(hear listener) host.RequestID {
 func (d *driver) offer(batch func(*membership.Epochs, node.Time)) {
 	d.offering.Lock()
 	defer d.offering.Unlock()
-	d.inspect(batch)
+	d.gather(func() { d.inspect(batch) })
 }
 
 // ask makes a request that needs no Validate, and waits for its answer. The node
@@ -120,7 +126,7 @@ func (d *driver) offer(batch func(*membership.Epochs, node.Time)) {
 func (d *driver) ask(ctx context.Context, request func(host.RequestID) node.Event) (host.Answer, error) {
 	replies := make(chan host.Effect, 1)
 	d.inspect(func(l *membership.Epochs, now node.Time) {
-		d.dispatch(l.Step(now, request(d.ticketFor(func(reply host.Effect) { replies <- reply }))))
+		d.dispatch(l.Step(now, request(d.newRequest(func(reply host.Effect) { replies <- reply }))))
 	})
 	select {
 	case reply := <-replies:

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
@@ -22,9 +22,11 @@ func (r *Relay) perform(effect host.Effect) {
 			r.transport.Send(to, transport.Protocol, encoded)
 		}
 	case host.SendPayload:
-		r.ship(e)
-	case node.Keep:
-		go r.keep(e.Bid)
+		r.sendPayload(e)
+	case replication.Persist:
+		go r.persist(e)
+	case replication.Placed:
+		r.payloads.Placed(e.Bid.Key.Slot, e.At, eth.BlobNames(e.Bid)...)
 	case membership.Checkpoint:
 		r.dataDir.Checkpoint(e.Checkpoint)
 	case membership.Save:
@@ -39,12 +41,12 @@ func (r *Relay) perform(effect host.Effect) {
 		r.auctions.Open(e.Opening)
 	case window.Learned:
 		r.validator.Learn(e.Bid)
-		r.courier.Shared(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
-		if r.burst.launched(sinceBoot()) {
+		if r.burst.count(sinceBoot()) {
 			go r.repairer.Yield(3 * burstWindow)
 			r.registry.Yield(3 * burstWindow)
 		}
 	case headers.Leading:
+		r.timeVisible(e.Bid)
 		r.watchers.tell(e.Bid)
 		r.board.Lead(e.Bid, r.wallClock())
 	case delivery.Delivered:
@@ -53,6 +55,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case delivery.InvalidPayload:
 		go r.suspendBuilder(e.Bid.Rank.Builder, e.Bid.Key.Slot, e.Detail)
 	case window.Forget:
+		clear(r.arrivals)
 		go r.forget(e.Oldest)
 	}
 }
@@ -61,5 +64,5 @@ func (r *Relay) forget(oldest auction.Slot) {
 	r.auctions.Forget(oldest)
 	r.headers.forget(oldest)
 	r.validator.Forget(oldest + 1)
-	r.courier.Forget(oldest + 1)
+	r.payloads.Forget(oldest + 1)
 }

@@ -69,14 +69,12 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.transport.Close)
-	r.courier = transfer.New(r.transport, r.store, r.regionOf, self, r.arrived)
-	closers = append(closers, func() error { r.courier.Close(); return nil })
-	r.transport.HandleRestart(r.courier.PeerRestarted)
+	r.payloads = transfer.New(r.transport, r.store, self, r.arrived)
+	closers = append(closers, func() error { r.payloads.Close(); return nil })
+	r.transport.HandleRestart(r.payloads.PeerRestarted)
 	r.transport.Handle(transport.Protocol, r.receive)
 
 	r.calls = rpc.New(r.transport)
-	r.calls.Handle(adoptBlobMethod, r.adoptBlob)
-	r.validator.AskElsewhere = r.handOutBlob
 	r.registry, err = registry.New(registry.Config{
 		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
 		Peers: r.calls, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
@@ -94,7 +92,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
 	})
-	r.driver = newDriver(line, r.now, r.perform, r.headers.publish)
+	r.driver = newDriver(line, r.now, r.perform, r.headers.publish, r.transport.Gather)
+	r.validation = r.newValidation()
 
 	if err := r.openReporting(); err != nil {
 		return closeAll, err

@@ -11,16 +11,15 @@ import (
 
 func (r *Relay) receive(from roster.RelayID, data []byte) {
 	if m := r.decode(from, data); m != nil {
-		r.driver.step(node.Received{From: from, Message: m})
+		r.driver.apply(node.Received{From: from, Message: m}) // the transport sends the replies to a batch together
 	}
 }
 
-// arrived takes a message that travelled with a payload, once the courier has all of that.
-func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, newBytes int) {
+// arrived takes a message that travelled with a payload, once all of that is here.
+func (r *Relay) arrived(from roster.RelayID, bid *auction.Bid, note []byte, _ int) {
 	if m := r.decode(from, note); m != nil {
-		r.logStep("arrived", bid.Rank.BlockHash, "from", from, "new_bytes", newBytes)
-		cargo := node.Cargo{Bid: bid, NewBytes: newBytes}
-		r.driver.step(node.Received{From: from, Message: m, Cargo: &cargo})
+		r.logStep("arrived", bid.Rank.BlockHash, "from", from)
+		r.driver.step(node.Received{From: from, Message: m, Payload: bid})
 	}
 }
 
@@ -32,21 +31,10 @@ func (r *Relay) decode(from roster.RelayID, data []byte) message.Message {
 	return m
 }
 
-// ship has the courier send a payload. One that is for this relay comes from its own memory or disk.
-func (r *Relay) ship(e host.SendPayload) {
-	note := message.Encode(e.Message)
-	if e.To == r.setup.Self.ID {
-		go func() {
-			if bid, p, err := r.courier.Payload(e.Ref); err == nil {
-				r.courier.Add(bid, p)
-				r.arrived(e.To, bid, note, 0)
-			}
-		}()
-		return
-	}
+func (r *Relay) sendPayload(e host.SendPayload) {
 	urgency := transport.Normal
 	if e.Urgency == host.Urgent {
 		urgency = transport.Urgent
 	}
-	r.courier.Ship(e.To, e.Ref, note, urgency)
+	r.payloads.Send(e.To, e.Ref, message.Encode(e.Message), urgency)
 }

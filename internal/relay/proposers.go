@@ -48,7 +48,7 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal boo
 	if err != nil || !reveal {
 		return nil, err
 	}
-	_, p, err := r.courier.Payload(answer.Bid.Ref())
+	_, p, err := r.payloads.Payload(answer.Bid.Ref())
 	return p, err
 }
 
@@ -73,7 +73,7 @@ func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 	if err != nil {
 		return auction.Unreachable, err.Error()
 	}
-	_, p, err := r.courier.Payload(job.Bid.Ref())
+	_, p, err := r.payloads.Payload(job.Bid.Ref())
 	if err != nil {
 		return auction.Unreachable, err.Error()
 	}

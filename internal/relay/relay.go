@@ -23,6 +23,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/ingest/validation"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/logging"
@@ -57,25 +58,28 @@ type Relay struct {
 	// started is set once the parts below are built.
 	started atomic.Bool
 
-	beacon    *beacon.Client
-	simulator *blocksim.Simulator
-	validator *eth.Validator
-	store     *store.Store
-	dataDir   *datadir.Dir
-	transport *transport.Transport
-	courier   *transfer.Courier
-	registry  *registry.Registry
-	builders  *builders.List
-	repairer  *repairer.Repairer
-	calls     *rpc.Endpoint
-	ledger    *ledger.Ledger
-	page      *live.Page
-	public    *web.Mux
+	beacon     *beacon.Client
+	simulator  *blocksim.Simulator
+	validator  *eth.Validator
+	store      *store.Store
+	dataDir    *datadir.Dir
+	transport  *transport.Transport
+	payloads   *transfer.Endpoint
+	validation *validation.Pipeline
+	registry   *registry.Registry
+	builders   *builders.List
+	repairer   *repairer.Repairer
+	calls      *rpc.Endpoint
+	ledger     *ledger.Ledger
+	page       *live.Page
+	public     *web.Mux
 
 	driver   *driver
 	auctions *terms.Auctions
 	headers  *servedHeaders
 	watchers watchers
+	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.
+	arrivals map[auction.Ref]time.Time
 	burst    burstDetector
 	board    live.Board
 }
@@ -83,7 +87,7 @@ type Relay struct {
 // Run runs a relay until ctx ends.
 func Run(ctx context.Context, setup *config.Setup, log *slog.Logger) error {
 	settings := setup.Relay
-	r := &Relay{setup: setup, log: slog.New(logging.LimitRepeats(log.Handler()))}
+	r := &Relay{setup: setup, arrivals: map[auction.Ref]time.Time{}, log: slog.New(logging.LimitRepeats(log.Handler()))}
 	r.headers = newServedHeaders()
 	r.metrics = metrics.New(r.status)
 	r.rosterFile.Store(setup.Roster)
@@ -124,7 +128,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { return r.registry.Run(background) })
 	group.Go(func() error { return r.builders.Run(background) })
 	group.Go(func() error { return r.repairer.Run(background) })
-	group.Go(func() error { r.driver.run(background, r.transport.Gather); return nil })
+	group.Go(func() error { r.driver.run(background); return nil })
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
 	group.Go(func() error { r.signAhead(background); return nil })
 	group.Go(func() error { r.tendDisk(background); return nil })

@@ -15,8 +15,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
-// copiesPerLaunch is how many times a gate usually sends a payload on.
-const copiesPerLaunch = 3
+// bulkShare is how much of the bulk rate one payload can count on, as several travel at once.
+const bulkShare = 3
 
 // rosters is the relay's rosters in hand, as files. It is never modified once made.
 type rosters struct {
@@ -42,11 +42,11 @@ func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
 	}
 	c := membership.Config{
 		Node: node.Config{
-			Self:                 r.setup.Self.ID,
-			SlotDuration:         r.network.SlotDuration,
-			LaunchBytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / copiesPerLaunch,
-			DiskCurrent:          found.Current,
-			Seed:                 rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
+			Self:           r.setup.Self.ID,
+			SlotDuration:   r.network.SlotDuration,
+			BytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
+			DiskCurrent:    found.Current,
+			Seed:           rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
 		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: readRosterFile,
 		Saved: found.Records, Checkpoint: found.Checkpoint,
@@ -104,7 +104,7 @@ func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.R
 	}
 }
 
-// Rosters may number their regions differently. The transport and the courier
+// Rosters may number their regions differently. The transport
 // need only know which relays are in this one's.
 const (
 	nearby roster.Region = iota
@@ -117,8 +117,6 @@ func (r *Relay) distanceTo(m config.Member) roster.Region {
 	}
 	return distant
 }
-
-func (r *Relay) regionOf(id roster.RelayID) roster.Region { return r.rosters.Load().peers[id].Region }
 
 func (held *rosters) peerList() []transport.Peer { return slices.Collect(maps.Values(held.peers)) }
 

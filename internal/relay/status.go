@@ -96,7 +96,7 @@ func (r *Relay) diskStatus() status.Disk {
 }
 
 func (r *Relay) counters(counts node.Counts) map[string]uint64 {
-	links, shipments := r.transport.Stats(), r.courier.Stats()
+	links, transfers := r.transport.Stats(), r.payloads.Stats()
 	return map[string]uint64{
 		"offers":                  counts.Offers,
 		"uploads":                 counts.Uploads,
@@ -107,7 +107,7 @@ func (r *Relay) counters(counts node.Counts) map[string]uint64 {
 		"cross_region_bytes_sent": links.CrossRegionBytesSent,
 		"packets_rejected":        links.PacketsRejected,
 		"bulk_repairs":            links.BulkRepairs,
-		"piece_asks":              shipments.Asks,
+		"piece_asks":              transfers.Refetches,
 	}
 }
 
@@ -117,7 +117,7 @@ func (r *Relay) drops() map[string]uint64 {
 		"peer_control": links.ControlDropped,
 		"peer_bulk":    links.BulkDropped,
 		"peer_socket":  links.SendErrors,
-		"courier":      r.courier.Stats().Dropped,
+		"courier":      r.payloads.Stats().Dropped,
 		"data_queries": r.ledger.Refused(),
 	}
 	maps.Copy(drops, r.public.Refused())

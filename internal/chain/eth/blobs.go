@@ -15,9 +15,8 @@ import (
 // rememberedBlobs is far above the few dozen that a slot brings.
 const rememberedBlobs = 4096
 
-// BlobHelper has a trusted machine run CheckBlob on the blob at a position in a
-// bid. If it returns false for whatever reason, the blob is checked here.
-type BlobHelper func(slot auction.Slot, position int, blob payload.Piece) (valid bool)
+// BlobHelper has a trusted machine run CheckBlob. If it returns false for whatever reason, the blob is checked here.
+type BlobHelper func(slot auction.Slot, blob payload.Piece) (valid bool)
 
 type blobVerifier func(fork Fork, piece submission.BlobPiece) error
 
@@ -55,7 +54,7 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 	var group errgroup.Group
 	for _, i := range unknown {
 		group.Go(func() error {
-			if err := c.checkNew(fork, slot, i, blobs[i], elsewhere); err != nil {
+			if err := c.checkNew(fork, slot, blobs[i], elsewhere); err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", i, err)
 			}
 			return nil
@@ -65,9 +64,9 @@ func (c *blobChecker) check(fork Fork, slot auction.Slot, blobs []payload.Piece,
 }
 
 // checkNew has a blob checked elsewhere or else here, once however many bids and builders bring it.
-func (c *blobChecker) checkNew(fork Fork, slot auction.Slot, position int, blob payload.Piece, elsewhere BlobHelper) error {
+func (c *blobChecker) checkNew(fork Fork, slot auction.Slot, blob payload.Piece, elsewhere BlobHelper) error {
 	_, err, _ := c.inFlight.Do("new "+string(blob.Name[:]), func() (any, error) {
-		if c.isNew(slot, blob) && (elsewhere == nil || !elsewhere(slot, position, blob)) {
+		if c.isNew(slot, blob) && (elsewhere == nil || !elsewhere(slot, blob)) {
 			return nil, c.verifyOnce(fork, slot, blob)
 		}
 		c.valid.put(blob.Name, slot, slot)

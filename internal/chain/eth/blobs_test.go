@@ -27,7 +27,7 @@ func TestBlobsThatNoHelperVouchesForAreCheckedHere(t *testing.T) {
 		checkedHere.Add(1)
 		return errors.New("bad proof")
 	})
-	allButSecond := func(_ auction.Slot, position int, _ payload.Piece) bool { return position != 1 }
+	allButSecond := func(_ auction.Slot, blob payload.Piece) bool { return blob.Name != blobs[1].Name }
 
 	require.ErrorContains(t, checker.check(Fulu, 1, blobs, hashes, allButSecond), "blob 1: bad proof")
 	require.EqualValues(t, 1, checkedHere.Load())

@@ -68,18 +68,9 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 	return newBid(fork, attributes.Opening().Key, p, b, frame, digest.sszRoot)
 }
 
-// Preview returns a payload without its blobs, and whether any of those has yet to be
-// checked. It returns nothing for pieces that are not a submission's.
-func (v *Validator) Preview(slot auction.Slot, p payload.Payload) (rest payload.Payload, newBlobs bool) {
-	fork, err := v.network.ForkAt(slot)
-	if err != nil {
-		return nil, false
-	}
-	b, err := submission.Sort(fork, p)
-	if err != nil {
-		return nil, false
-	}
-	return p[:len(p)-len(b.Blobs)], slices.ContainsFunc(b.Blobs, func(blob payload.Piece) bool { return v.blobs.isNew(slot, blob) })
+// IsNewBlob reports whether a blob's piece has yet to be checked in a slot.
+func (v *Validator) IsNewBlob(slot auction.Slot, blob payload.Piece) bool {
+	return v.blobs.isNew(slot, blob)
 }
 
 // CheckBlob verifies the proofs in one blob's piece, for another relay's bid.
@@ -95,13 +86,12 @@ func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
 }
 
 // CheckAhead treats a blob's piece of the right size as Validate would, before any bid carries it.
-func (v *Validator) CheckAhead(slot auction.Slot, blob payload.Piece) error {
+func (v *Validator) CheckAhead(slot auction.Slot, blob payload.Piece, elsewhere BlobHelper) error {
 	fork, err := v.network.ForkAt(slot)
 	if err != nil {
 		return err
 	}
-	// The name stands in for a position, so that every relay asks the same voter.
-	return v.blobs.checkNew(fork, slot, int(blob.Name[0]), blob, v.AskElsewhere)
+	return v.blobs.checkNew(fork, slot, blob, elsewhere)
 }
 
 // Learn notes that a peer has validated bid, so its blobs need no proof check here.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 const now = time.Hour
@@ -17,7 +16,7 @@ const now = time.Hour
 func rank(wei uint64) *auction.Rank { return &auction.Rank{Value: auction.Wei(wei)} }
 
 func offer(wei uint64, source string, listed bool) *Waiting {
-	return &Waiting{Offer: Offer{Rank: *rank(wei), Source: source, Listed: listed}, Since: now}
+	return &Waiting{Offer: Offer{Rank: *rank(wei), Source: source, Listed: listed, Stranger: !listed}, Since: now}
 }
 
 func TestQueueSplitsAtARank(t *testing.T) {
@@ -31,33 +30,8 @@ func TestQueueSplitsAtARank(t *testing.T) {
 	q.Remove(twin)
 	assert.Same(t, otherTwin, q.Unparked(rank(2))[0])
 	assert.Equal(t, []*Waiting{low}, q.TakeBelow(rank(2)), "nor outbid itself")
-	assert.Equal(t, []*Waiting{high}, q.TakeIf(func(w *Waiting) bool { return w == high }))
-	assert.Equal(t, 1, q.Len())
-}
-
-func TestGateGrantsTheBestWantOncePerInterval(t *testing.T) {
-	var g Gate
-	g.Want(1, *rank(5), now)
-	g.Want(2, *rank(9), now)
-	relay, granted := g.Grant(rank(0), now)
-	require.True(t, granted)
-	assert.Equal(t, roster.RelayID(2), relay)
-
-	_, granted = g.Grant(rank(0), now+TurnInterval-1)
-	assert.False(t, granted)
-	relay, _ = g.Grant(rank(0), now+TurnInterval)
-	assert.Equal(t, roster.RelayID(1), relay)
-}
-
-func TestGateStaysShutWhileAPayloadTravels(t *testing.T) {
-	var g Gate
-	g.Want(1, *rank(5), now)
-	g.Grant(rank(0), now)
-	g.Launched(Passage{ID: auction.Hash{1}, Transfer: 3 * TurnInterval, Due: now})
-	g.Want(2, *rank(6), now)
-	at, wanted := g.OpensAt(now)
-	assert.Equal(t, now+3*TurnInterval, at)
-	assert.True(t, wanted)
+	assert.Equal(t, []*Waiting{otherTwin, high}, q.TakeAll())
+	assert.Zero(t, q.Len())
 }
 
 func TestQueueGivesUpEachOfferAtItsOwnAge(t *testing.T) {
@@ -72,131 +46,89 @@ func TestQueueGivesUpEachOfferAtItsOwnAge(t *testing.T) {
 	assert.Equal(t, []*Waiting{second}, q.TakeOlder(21))
 }
 
-func TestPaceSlowsForAQueueButNotForOneLateLaunch(t *testing.T) {
-	var p Pace
-	storeLate := func(id byte, late time.Duration) {
-		p.Launched(Passage{ID: auction.Hash{id}, Due: now - late})
-		p.Stored(auction.Hash{id}, now)
-	}
-	storeLate(1, 200*time.Millisecond)
-	assert.Equal(t, TurnInterval, p.Interval(now))
-	storeLate(2, 200*time.Millisecond)
-	assert.Equal(t, 100*time.Millisecond, p.Interval(now))
-	storeLate(3, 0)
-	storeLate(4, 0)
-	assert.Equal(t, TurnInterval, p.Interval(now), "the queue has drained")
-
-	p.Launched(Passage{ID: auction.Hash{5}, Due: now})
-	assert.Equal(t, TurnInterval, p.Interval(now+120*time.Millisecond))
-	p.Launched(Passage{ID: auction.Hash{6}, Due: now})
-	assert.Equal(t, 60*time.Millisecond, p.Interval(now+120*time.Millisecond), "two are overdue")
-}
-
-func TestPaceIsThriftyWithARunOfNewPayloadsButNotTheFirstFew(t *testing.T) {
-	var p Pace
-	for id, launch := range []struct {
-		newBytes int
-		interval time.Duration
-	}{
-		{1_500_000, TurnInterval},
-		{900_000, TurnInterval},
-		{10_000_000, 90 * time.Millisecond},
-		{10_000_000, 90 * time.Millisecond},
-		{10_000_000, longestThrift},
-		{30_000, TurnInterval},
-	} {
-		p.Launched(Passage{ID: auction.Hash{byte(id)}, NewBytes: launch.newBytes, Due: now})
-		assert.Equal(t, launch.interval, p.Interval(now), "after launch %d", id)
-	}
-}
-
-func TestOnlyLargePayloadsThatAreOverdueShutTheGate(t *testing.T) {
-	const later = now + time.Second
-	overdue := func(launches byte, newBytes int) *Pace {
-		var p Pace
-		for id := range launches {
-			p.Launched(Passage{ID: auction.Hash{id}, NewBytes: newBytes, Due: now})
-		}
-		return &p
-	}
-	assert.Equal(t, longestSpacing, overdue(5, 30_000).Interval(later))
-	assert.Equal(t, TurnInterval, overdue(1, 1_500_000).Interval(later), "one may just be lost")
-	assert.Equal(t, 600*time.Millisecond, overdue(2, 1_500_000).Interval(later))
-
-	p := overdue(5, 1_500_000)
-	assert.Equal(t, longestShutdown, p.Interval(later))
-	p.Stored(auction.Hash{4}, later)
-	assert.Equal(t, longestThrift, p.Interval(later), "those that it passed were lost, not queued")
-}
-
-func TestGateDropsBeatenAndSilentWants(t *testing.T) {
-	var g Gate
-	g.Want(1, *rank(9), now-wantLife-1)
-	g.Want(2, *rank(5), now)
-	_, granted := g.Grant(rank(6), now)
-	assert.False(t, granted)
-}
-
-func TestHugeValueBuysAStrangerNoTurn(t *testing.T) {
+func TestHugeValueBuysAStrangerNoGrant(t *testing.T) {
 	s, known, stranger := NewSources(), offer(1, "known", true), offer(1000, "stranger", false)
 	offers := []*Waiting{known, stranger}
-	assert.Same(t, known, s.ForTurn(offers, now))
-	assert.Same(t, stranger, s.ForSideTurn(offers, now))
+	assert.Same(t, known, s.ForGrant(offers, now))
+	assert.Same(t, stranger, s.ForPrevalidation(offers, now))
 
 	s.BeginUpload(stranger, now)
-	assert.Nil(t, s.ForSideTurn(offers, now), "one upload at a time")
-	s.EndUpload(stranger, nil, now)
-	assert.Same(t, stranger, s.ForTurn(offers, now), "until it has delivered")
+	assert.Nil(t, s.ForPrevalidation(offers, now), "one upload at a time")
+	endUpload(s, stranger, nil, now)
+	assert.Same(t, stranger, s.ForGrant(offers, now), "until it has delivered")
 }
 
 func TestFailedUploadMeansProbation(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "known", true)}
 	s.BeginUpload(offers[0], now)
-	s.EndUpload(offers[0], corrupt, now)
-	assert.Nil(t, s.ForTurn(offers, now+probation))
-	assert.NotNil(t, s.ForTurn(offers, now+probation+1))
+	endUpload(s, offers[0], corrupt, now)
+	assert.Nil(t, s.ForGrant(offers, now+probation))
+	assert.NotNil(t, s.ForGrant(offers, now+probation+1))
 
 	s.Forget(now + probation + 1)
 	assert.Empty(t, s.byName)
 	assert.Empty(t, s.senders)
 }
 
-func TestSideTurnsRotate(t *testing.T) {
+func TestPrevalidationsRotate(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "a", false), offer(2, "b", false)}
 	var order []string
 	for turn := range time.Duration(4) {
-		w := s.ForSideTurn(offers, now+turn)
+		w := s.ForPrevalidation(offers, now+turn)
 		s.BeginUpload(w, now+turn)
-		s.EndUpload(w, corrupt, now+turn)
+		endUpload(s, w, corrupt, now+turn)
 		order = append(order, w.Source)
 	}
 	assert.Equal(t, []string{"b", "a", "b", "a"}, order)
 }
 
-func TestMadeUpKeysBuyNoMoreSideTurns(t *testing.T) {
+func TestMadeUpKeysBuyNoMorePrevalidations(t *testing.T) {
 	s, honest := NewSources(), offer(1, "honest", false)
 	honest.Sender = "elsewhere"
 	offers := []*Waiting{honest}
 	for key := range 100 {
 		offers = append(offers, offer(1000, strconv.Itoa(key), false))
 	}
-	s.BeginUpload(s.ForSideTurn(offers, now), now)
-	require.Same(t, honest, s.ForSideTurn(offers, now))
+	s.BeginUpload(s.ForPrevalidation(offers, now), now)
+	require.Same(t, honest, s.ForPrevalidation(offers, now))
 
 	for range maxUploadsPerSender - 1 {
-		s.BeginUpload(s.ForSideTurn(offers[1:], now), now)
+		s.BeginUpload(s.ForPrevalidation(offers[1:], now), now)
 	}
-	assert.Nil(t, s.ForSideTurn(offers[1:], now), "nor can withheld uploads fill every place")
+	assert.Nil(t, s.ForPrevalidation(offers[1:], now), "nor can withheld uploads fill every place")
 }
 
 func TestForgeriesInABuildersNameCannotBuryItsBid(t *testing.T) {
 	s, honest, forged := NewSources(), offer(1, "shared", false), offer(1000, "shared", false)
 	forged.Since++
 	offers := []*Waiting{honest, forged}
-	require.Same(t, forged, s.ForSideTurn(offers, now))
+	require.Same(t, forged, s.ForPrevalidation(offers, now))
 	s.BeginUpload(forged, now)
-	s.EndUpload(forged, corrupt, now)
-	assert.Same(t, honest, s.ForSideTurn(offers, now))
+	endUpload(s, forged, corrupt, now)
+	assert.Same(t, honest, s.ForPrevalidation(offers, now))
+}
+
+// One address once proved 200 keys with tiny bids, and then took every grant with huge ones that it never uploaded.
+func TestProvenKeysOfOneAddressWasteOneGrantBetweenThem(t *testing.T) {
+	s, offers := NewSources(), []*Waiting{offer(1, "honest", true)}
+	for key := range 200 {
+		w := offer(1000, strconv.Itoa(key), false)
+		s.BeginUpload(w, now)
+		endUpload(s, w, nil, now)
+		offers = append(offers, w)
+	}
+	withheld := s.ForGrant(offers, now)
+	require.NotSame(t, offers[0], withheld)
+	withheld.Granted = true
+	s.BeginUpload(withheld, now)
+	assert.Same(t, offers[0], s.ForGrant(offers, now))
+	endUpload(s, withheld, corrupt, now)
+	assert.Same(t, offers[0], s.ForGrant(offers, now+probation))
+}
+
+func endUpload(s *Sources, w *Waiting, refusal *auction.Refusal, at time.Duration) {
+	s.EndUpload(w)
+	s.Judge(w, refusal, at)
 }
 
 var corrupt = auction.Refuse(auction.BadPayload, "corrupt")
@@ -204,8 +136,8 @@ var corrupt = auction.Refuse(auction.BadPayload, "corrupt")
 func TestSilentSimulatorProvesNobody(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "stranger", false)}
 	s.BeginUpload(offers[0], now)
-	s.EndUpload(offers[0], auction.Refuse(auction.Unavailable, "no answer"), now)
-	assert.Nil(t, s.ForTurn(offers, now))
+	endUpload(s, offers[0], auction.Refuse(auction.Unavailable, "no answer"), now)
+	assert.Nil(t, s.ForGrant(offers, now))
 }
 
 func TestOneSourceCannotFillTheQueue(t *testing.T) {

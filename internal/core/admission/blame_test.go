@@ -26,9 +26,9 @@ func TestOnlyABuildersOwnFaultMeansProbation(t *testing.T) {
 			s, offers := NewSources(), []*Waiting{offer(1, "builder", listed)}
 			for _, refusal := range []*auction.Refusal{nil, {Code: code}} {
 				s.BeginUpload(offers[0], now)
-				s.EndUpload(offers[0], refusal, now)
+				endUpload(s, offers[0], refusal, now)
 			}
-			assert.Equal(t, competes, s.ForTurn(offers, now) != nil, "%s, listed: %t", code, listed)
+			assert.Equal(t, competes, s.ForGrant(offers, now) != nil, "%s, listed: %t", code, listed)
 		}
 	}
 }

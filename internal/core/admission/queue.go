@@ -1,8 +1,3 @@
-// Package admission chooses which bids are worth a payload upload.
-//
-// Bids wait in a Queue at the relay that took them. The region's Gate hands out
-// turns at a bounded rate, best bid first. Most bids never get one: they are
-// outbid while they wait, having cost neither a signature check nor a byte of payload.
 package admission
 
 import (
@@ -12,6 +7,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
 // Offer is a bid of which only the signed trace has been read, and none of it checked.
@@ -23,25 +20,22 @@ type Offer struct {
 	Source string
 	// Sender is the address that the offer came from, which may speak for many sources.
 	Sender string
-	// Listed is set for a builder that the co-op knows.
-	Listed bool
+	// Listed is set if the sender has proved that it is a builder that the co-op
+	// knows, and Stranger if the bid is not even in the name of one.
+	Listed, Stranger bool
 }
 
 // Waiting is an offer in a queue.
 type Waiting struct {
 	Offer
 	Since time.Duration
-	// HadTurn is set once the gate has let the offer through.
-	HadTurn bool
 	// Upload is set once the offer has been validated.
-	Upload *Upload
-}
-
-// Upload is the outcome of a turn: a valid bid whose payload is in memory.
-type Upload struct {
-	Bid *auction.Bid
-	// Bytes is the size of the payload, and NewBytes the part not seen before.
-	Bytes, NewBytes int
+	Upload *replication.Upload
+	// Granted is set once the scheduler has let the offer through, to these holders.
+	Granted bool
+	holders placement.Placement
+	// staged is set if they were sent it while it was simulated.
+	staged bool
 }
 
 // Queue holds the offers waiting for one auction, lowest first.
@@ -73,29 +67,27 @@ func (q *Queue) TakeBelow(rank *auction.Rank) []*Waiting {
 	return taken
 }
 
-// TakeIf removes and returns the offers that match.
-func (q *Queue) TakeIf(match func(*Waiting) bool) (taken []*Waiting) {
-	q.waiting = slices.DeleteFunc(q.waiting, func(w *Waiting) bool {
-		if !match(w) {
-			return false
-		}
-		taken = append(taken, w)
-		return true
-	})
+// TakeAll empties the queue, and returns what it held.
+func (q *Queue) TakeAll() (taken []*Waiting) {
+	taken, q.waiting = q.waiting, nil
 	return taken
 }
 
 // TakeOlder removes and returns the offers that came before a time. It is called
 // on every tick, so it scans the queue only if there may be one.
-func (q *Queue) TakeOlder(before time.Duration) []*Waiting {
+func (q *Queue) TakeOlder(before time.Duration) (taken []*Waiting) {
 	if q.earliest >= before {
 		return nil
 	}
-	taken := q.TakeIf(func(w *Waiting) bool { return w.Since < before })
 	q.earliest = math.MaxInt64
-	for _, w := range q.waiting {
-		q.earliest = min(q.earliest, w.Since)
-	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(w *Waiting) bool {
+		if w.Since < before {
+			taken = append(taken, w)
+		} else {
+			q.earliest = min(q.earliest, w.Since)
+		}
+		return w.Since < before
+	})
 	return taken
 }
 

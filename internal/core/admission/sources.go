@@ -11,9 +11,9 @@ import (
 const (
 	// MaxWaitingPerSource is half a second of the whole network's burst.
 	MaxWaitingPerSource = 5_000
-	// maxUploadsPerSender leaves side turns to others while one address withholds under many keys.
+	// maxUploadsPerSender leaves pre-validations to others while one address withholds under many keys.
 	maxUploadsPerSender = 16
-	// probation is how long a failed upload keeps a source out of the region's turns.
+	// probation is how long a failed upload keeps a source out of the region's grants.
 	probation = 5 * time.Minute
 )
 
@@ -21,21 +21,24 @@ type source struct {
 	waiting   int
 	uploading bool
 	proven    bool
-	failed    bool
-	failedAt  time.Duration
-	lastTurn  time.Duration
+	// trustedFrom is when its probation ends.
+	trustedFrom time.Duration
+	askedAt     time.Duration
 }
 
 type sender struct {
-	lastFailed       bool
-	strangersWaiting int
-	uploads          int
-	lastTurn         time.Duration
+	lastFailed      bool
+	unlistedWaiting int
+	uploads         int
+	// Keys are free, so the strangers at one address use one grant at a time, and share a probation for wasting it.
+	usingGrant  bool
+	trustedFrom time.Duration
+	askedAt     time.Duration
 }
 
 // Sources remembers how senders have behaved. An offer's value is only a claim
 // until its payload has been validated, so only senders in good standing compete
-// by value for the region's turns. The others share side turns in rotation, where
+// by value for the region's grants. The others share pre-validations in rotation, where
 // a huge value buys nothing.
 type Sources struct {
 	byName  map[string]source
@@ -48,9 +51,9 @@ func NewSources() *Sources {
 }
 
 // Enter counts an offer against its source's allowance, if there is room.
-// Strangers at one address share one allowance.
+// All at one address that have not logged in as a listed builder share one allowance.
 func (s *Sources) Enter(offer *Offer) bool {
-	if s.byName[offer.Source].waiting >= MaxWaitingPerSource || !offer.Listed && s.senders[offer.Sender].strangersWaiting >= MaxWaitingPerSource {
+	if s.byName[offer.Source].waiting >= MaxWaitingPerSource || !offer.Listed && s.senders[offer.Sender].unlistedWaiting >= MaxWaitingPerSource {
 		return false
 	}
 	s.count(offer, 1)
@@ -64,7 +67,7 @@ func (s *Sources) count(offer *Offer, change int) {
 	src, from := s.byName[offer.Source], s.senders[offer.Sender]
 	src.waiting += change
 	if !offer.Listed {
-		from.strangersWaiting += change
+		from.unlistedWaiting += change
 	}
 	keep(s.byName, offer.Source, src)
 	keep(s.senders, offer.Sender, from)
@@ -83,22 +86,33 @@ func keep[T comparable](records map[string]T, name string, record T) {
 // BeginUpload records that a source has been asked for a payload.
 func (s *Sources) BeginUpload(w *Waiting, now time.Duration) {
 	src, from := s.byName[w.Source], s.senders[w.Sender]
-	src.uploading, src.lastTurn = true, now
-	from.uploads, from.lastTurn = from.uploads+1, now
+	src.uploading, src.askedAt = true, now
+	from.uploads, from.askedAt = from.uploads+1, now
+	from.usingGrant = from.usingGrant || w.Granted && w.Stranger
 	s.byName[w.Source], s.senders[w.Sender] = src, from
 }
 
-// EndUpload records how an upload went: refused, or else valid.
-func (s *Sources) EndUpload(w *Waiting, refusal *auction.Refusal, now time.Duration) {
+// EndUpload undoes BeginUpload.
+func (s *Sources) EndUpload(w *Waiting) {
 	src, from := s.byName[w.Source], s.senders[w.Sender]
 	src.uploading, from.uploads = false, from.uploads-1
+	from.usingGrant = from.usingGrant && (!w.Granted || !w.Stranger)
+	s.byName[w.Source], s.senders[w.Sender] = src, from
+}
+
+// Judge records what became of an upload: it was refused, or else valid.
+func (s *Sources) Judge(w *Waiting, refusal *auction.Refusal, now time.Duration) {
+	src, from := s.byName[w.Source], s.senders[w.Sender]
 	switch {
 	case refusal == nil:
 		src.proven, from.lastFailed = true, false
 	case refusal.Blame() == auction.Sender:
-		src.failed, src.failedAt, from.lastFailed = true, now, true
+		src.trustedFrom, from.lastFailed = now+probation, true
+		if w.Granted && w.Stranger {
+			from.trustedFrom = now + probation
+		}
 	case refusal.Blame() == auction.EitherSide:
-		// One valid bid restores it, so an honest builder loses little and a liar cannot keep taking turns.
+		// One valid bid restores it, so an honest builder loses little and a liar cannot keep taking grants.
 		src.proven = false
 	}
 	s.byName[w.Source], s.senders[w.Sender] = src, from
@@ -107,49 +121,53 @@ func (s *Sources) EndUpload(w *Waiting, refusal *auction.Refusal, now time.Durat
 // Forget drops the sources that have been quiet for longer than a probation.
 func (s *Sources) Forget(now time.Duration) {
 	maps.DeleteFunc(s.byName, func(_ string, src source) bool {
-		return src.waiting == 0 && !src.uploading && now-max(src.lastTurn, src.failedAt) > probation
+		return src.waiting == 0 && !src.uploading && now > max(src.askedAt+probation, src.trustedFrom)
 	})
 	maps.DeleteFunc(s.senders, func(_ string, from sender) bool {
-		return from.strangersWaiting == 0 && from.uploads == 0 && now-from.lastTurn > probation
+		return from.unlistedWaiting == 0 && from.uploads == 0 && now > max(from.askedAt+probation, from.trustedFrom)
 	})
 }
 
-// competes reports whether an offer's value can be believed enough to win a turn.
-func (src source) competes(w *Waiting, now time.Duration) bool {
-	if w.Upload != nil {
-		return true
-	}
-	return !src.uploading && (w.Listed || src.proven) && (!src.failed || now-src.failedAt > probation)
+// trusted reports whether an offer's value can be believed enough to compete for a grant.
+func (s *Sources) trusted(w *Waiting, now time.Duration) bool {
+	src := s.byName[w.Source]
+	onProbation := now <= src.trustedFrom || w.Stranger && now <= s.senders[w.Sender].trustedFrom
+	return w.Upload != nil || (w.Listed || src.proven) && !onProbation
 }
 
-// ForTurn picks the best offer that is validated, or from a source in good
+// busy reports whether an offer must wait for another's upload to end.
+func (s *Sources) busy(w *Waiting) bool {
+	return w.Upload == nil && (s.byName[w.Source].uploading || w.Stranger && s.senders[w.Sender].usingGrant)
+}
+
+// ForGrant picks the best offer that is validated, or from a source in good
 // standing that is not already uploading, or nil. Offers are given lowest first.
-func (s *Sources) ForTurn(offers []*Waiting, now time.Duration) *Waiting {
+func (s *Sources) ForGrant(offers []*Waiting, now time.Duration) *Waiting {
 	for i := len(offers) - 1; i >= 0; i-- {
-		if s.byName[offers[i].Source].competes(offers[i], now) {
+		if !s.busy(offers[i]) && s.trusted(offers[i], now) {
 			return offers[i]
 		}
 	}
 	return nil
 }
 
-// ForSideTurn picks, of the offers that do not compete for turns, the best of
+// ForPrevalidation picks, of the offers that do not compete for grants, the best of
 // the sender and then the source that has gone longest without one, or nil.
 // Senders come first because one can make up any number of sources.
 //
 // After a failed upload a sender's oldest offer goes next, not its best: a forger
 // behind the builder's own proxy could otherwise outbid it for ever.
-func (s *Sources) ForSideTurn(offers []*Waiting, now time.Duration) (pick *Waiting) {
-	var senderTurn, sourceTurn time.Duration
+func (s *Sources) ForPrevalidation(offers []*Waiting, now time.Duration) (pick *Waiting) {
+	var senderAsked, sourceAsked time.Duration
 	for i := len(offers) - 1; i >= 0; i-- {
 		w := offers[i]
 		src, from := s.byName[w.Source], s.senders[w.Sender]
-		if src.uploading || src.competes(w, now) || from.uploads >= maxUploadsPerSender {
+		if src.uploading || s.trusted(w, now) || from.uploads >= maxUploadsPerSender {
 			continue
 		}
-		order := cmp.Or(cmp.Compare(from.lastTurn, senderTurn), cmp.Compare(src.lastTurn, sourceTurn))
+		order := cmp.Or(cmp.Compare(from.askedAt, senderAsked), cmp.Compare(src.askedAt, sourceAsked))
 		if pick == nil || order < 0 || order == 0 && from.lastFailed && w.Since < pick.Since {
-			pick, senderTurn, sourceTurn = w, from.lastTurn, src.lastTurn
+			pick, senderAsked, sourceAsked = w, from.askedAt, src.askedAt
 		}
 	}
 	return pick

@@ -102,7 +102,7 @@ func (d *Deliverer) admit(signed SignedBlock) (*block, *auction.Refusal) {
 	}
 	b := &block{
 		SignedBlock: signed, giveUpAt: d.startOf(slot) + deliveryLimit,
-		search: d.newSearch(slot, signed.BlockHash, signed.unlocks), ballot: d.newBallot(signed),
+		search: d.newSearch(slot, signed.BlockHash, true, signed.unlocks), ballot: d.newBallot(signed),
 	}
 	d.blocks = append(d.blocks, b)
 	return b, nil

@@ -37,9 +37,9 @@ type replica struct {
 	bid    *auction.Bid
 }
 
-func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, wants func(*auction.Bid) bool) *search {
+func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, signed bool, wants func(*auction.Bid) bool) *search {
 	s := &search{
-		question: message.Locate{Asked: d.Stamp(), Slot: slot, BlockHash: blockHash},
+		question: message.Locate{Asked: d.Stamp(), Slot: slot, BlockHash: blockHash, Signed: signed},
 		wants:    wants, nextRound: d.Now, replies: map[roster.RelayID]*message.Located{},
 	}
 	for _, r := range d.window.RecordsOf(slot, blockHash) {

@@ -44,7 +44,7 @@ func (d *Deliverer) record(bid *auction.Bid, s *search) {
 	state.recorded = true
 	if s == nil {
 		signed := SignedBlock{Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal}
-		s = d.newSearch(bid.Key.Slot, bid.Rank.BlockHash, signed.unlocks)
+		s = d.newSearch(bid.Key.Slot, bid.Rank.BlockHash, true, signed.unlocks)
 		s.add(bid)
 	}
 	s.nextRound = d.After(0)

@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -29,9 +30,9 @@ type Send struct {
 }
 
 // SendPayload is a message that travels with a payload from memory or disk, on a
-// best-effort basis. The receiver, which may be this relay, gets it once it has the whole payload.
+// best-effort basis. Each receiver, of which this relay may be one, gets it once it has the whole payload.
 type SendPayload struct {
-	To      roster.RelayID
+	To      placement.Placement
 	Ref     auction.Ref
 	Message message.Message
 	Urgency Urgency

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -92,7 +93,7 @@ func (h *Host) Canvass(m message.Message, answered func(roster.RelayID) bool, re
 // SendPayload sends a message that the receiver gets once it has a bid's whole payload.
 func (h *Host) SendPayload(to Route, ref auction.Ref, m message.Message, urgency Urgency) {
 	to = h.reroute(to, m)
-	h.Emit(SendPayload{To: to.Hop, Ref: ref, Message: h.wrap(to, m), Urgency: urgency})
+	h.Emit(SendPayload{To: placement.At(to.Hop), Ref: ref, Message: h.wrap(to, m), Urgency: urgency})
 }
 
 // RoundTripTo returns the measured round trip to a relay's region.

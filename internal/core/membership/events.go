@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -112,11 +113,12 @@ func (l *Epochs) NextWake() time.Duration {
 	return wake
 }
 
-func (l *Epochs) Holders(now node.Time, slot auction.Slot) [][]roster.RelayID {
+// Ahead asks the node that serves a slot where its pieces go.
+func (l *Epochs) Ahead(now node.Time, slot auction.Slot) (holders placement.Placement, neighbours []roster.RelayID) {
 	if t := l.serving(slot); t.node != nil {
-		return t.node.Holders(now)
+		return t.node.Ahead(now, slot)
 	}
-	return nil
+	return nil, nil
 }
 
 // Snapshot returns the winners of the node that serves the newest auction, as of the latest event.

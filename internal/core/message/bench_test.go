@@ -9,7 +9,7 @@ import (
 func BenchmarkRoundTrip(b *testing.B) {
 	for _, m := range Samples() {
 		switch m.(type) {
-		case *Pull, *State, *Launch, *Receipt, *Vote:
+		case *Pull, *State, *Valid, *Receipt, *Vote:
 			b.Run(reflect.TypeOf(m).Elem().Name(), func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {

@@ -22,6 +22,8 @@ type Locate struct {
 	Asked     Stamp
 	Slot      auction.Slot
 	BlockHash auction.Hash
+	// Signed is set for a signed block, whose bid may be visible and yet still staged on disk.
+	Signed bool
 }
 
 // Located answers a Locate.

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 )
@@ -27,7 +28,7 @@ func FuzzMessages(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, first, second []byte, from uint8) {
 		now := node.Time{Mono: time.Second}
-		n := node.New(node.Config{Roster: members, SlotDuration: time.Second, LaunchBytesPerSecond: 1 << 20, Seed: 1}, now)
+		n := node.New(node.Config{Roster: members, SlotDuration: time.Second, BytesPerSecond: 1 << 20, Seed: 1}, now)
 		n.Step(now, node.Observed{View: auction.FeedView{Connected: true, Openings: []auction.Opening{{Key: key}}}})
 		n.Step(now, node.Header{Request: 1, Query: headers.Query{Key: key}})
 		n.Step(now, node.Deliver{Request: 2, Block: delivery.SignedBlock{Key: key}, Reveal: true})
@@ -41,8 +42,8 @@ func FuzzMessages(f *testing.F) {
 			require.Equal(t, m, again)
 
 			n.Step(now, node.Received{From: roster.RelayID(from), Message: m})
-			n.Step(now, node.Received{From: roster.RelayID(from), Message: m, Cargo: &node.Cargo{Bid: bid}})
-			n.Step(now, node.Kept{ID: bid.ID, Synced: true})
+			n.Step(now, node.Received{From: roster.RelayID(from), Message: m, Payload: bid})
+			n.Step(now, node.Persisted{Persist: replication.Persist{Bid: bid}, Synced: true})
 			now.Mono += 100 * time.Millisecond
 			n.Step(now, node.Tick{})
 			n.Step(now, node.Received{From: 1, Message: &message.Pull{}})

@@ -15,9 +15,9 @@ var _ = kinds.Add(&Pull{}, &State{}, &Stored{}, &Reorg{})
 
 // Pull asks a peer for whatever the sender lacks.
 type Pull struct {
-	Asked       Stamp
+	Asked Stamp
 	// Patient lets a voter put off its reply until it has next polled its region.
-	Patient bool
+	Patient     bool
 	Auctions    []Known
 	TipVersions []int64
 }

@@ -7,14 +7,7 @@ import (
 // forDelivery implements delivery.Node.
 type forDelivery struct{ n *Node }
 
-func (v forDelivery) Vote(slot auction.Slot) bool {
-	if !v.n.mayVote(slot) {
-		return false
-	}
-	v.n.noteVote(slot)
-	return true
-}
-
+func (v forDelivery) Vote(slot auction.Slot) bool      { return v.n.vote(slot) }
 func (v forDelivery) Witnessed(slot auction.Slot) bool { return v.n.witnessed(slot) }
 func (v forDelivery) Inherited(slot auction.Slot) bool { return v.n.handover.Earlier(slot) }
 func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.handover.Fenced(slot) }

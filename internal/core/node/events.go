@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -35,18 +36,20 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Tick:
 		n.tick()
 	case Received:
-		n.unwrap(e.From, e.Message, e.Cargo)
+		n.unwrap(e.From, e.Message, e.Payload)
 	case Observed:
 		n.feedConnected = e.View.Connected
 		n.gossip.Observe(e.View)
 		n.outdateCheckpoint()
 
 	case Offer:
-		n.offer(admission.Offer(e))
+		n.admission.Offer(admission.Offer(e))
+	case Simulating:
+		n.admission.Simulating(e.Request, e.Upload)
 	case Validated:
-		n.validated(e.Request, e.Upload, e.Refusal)
-	case Kept:
-		n.kept(e.ID, e.Synced)
+		n.admission.Validated(e.Request, e.Upload, e.Refusal)
+	case Persisted:
+		n.replication.Persisted(e.Persist, e.Synced)
 
 	case Header:
 		n.headers.Ask(e.Request, e.Query)
@@ -96,8 +99,8 @@ type Tick struct{}
 type Received struct {
 	From    roster.RelayID
 	Message message.Message
-	// Cargo is the payload that it was shipped with, if any, which is now in memory.
-	Cargo *Cargo
+	// Payload is the bid whose payload came with it, if any, and is now in memory.
+	Payload *auction.Bid
 }
 
 // Observed is a new view from this relay's own beacon nodes.
@@ -110,17 +113,23 @@ type Offer admission.Offer
 
 func (e Offer) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Key.Slot }
 
+// Simulating says that a Validate has only the simulator's verdict to wait for, and that the bid may be stored meanwhile.
+type Simulating struct {
+	Request host.RequestID
+	Upload  replication.Upload
+}
+
 // Validated reports how a Validate went: with an upload, or with a refusal.
 type Validated struct {
 	Request host.RequestID
-	Upload  admission.Upload
+	Upload  replication.Upload
 	Refusal *auction.Refusal
 }
 
-// Kept reports how a Keep went.
-type Kept struct {
-	ID     auction.Hash
-	Synced bool
+// Persisted reports how a Persist went.
+type Persisted struct {
+	Persist replication.Persist
+	Synced  bool
 }
 
 // Headers.

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -37,9 +38,13 @@ func (n gossiped) Absorb(from roster.RelayID, state *message.State) {
 	n.recovery.Heard(from, state)
 }
 
-func (n gossiped) Stored(a *window.Auction, r *window.Record, raised bool) {
-	n.stored(n.lot(a.Key), n.record(a.Key.Slot, r.Bid.ID), r.Bid, raised)
+func (n gossiped) Stored(_ *window.Auction, r *window.Record, raised bool) {
+	if !n.Self.Voter {
+		n.Emit(replication.Placed{Bid: r.Bid, At: r.Holders}) // a voter has heard this from the entry relay
+	}
 	if raised {
+		n.admission.Stored(r.Bid)
+		n.replication.PayVotes()
 		n.headers.Update()
 	}
 }
@@ -48,7 +53,8 @@ func (n gossiped) Stored(a *window.Auction, r *window.Record, raised bool) {
 func (n *Node) windowMoved() {
 	n.gossip.Forget()
 	n.headers.Forget()
-	n.forgetLots()
+	n.admission.Forget()
+	n.replication.Forget()
 	n.delivery.Forget()
 	n.recovery.Save()
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -34,8 +35,8 @@ type Config struct {
 	SlotDuration time.Duration
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
-	// LaunchBytesPerSecond paces the new payload bytes that a region launches.
-	LaunchBytesPerSecond int
+	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.
+	BytesPerSecond int
 	// ChainSlot is the slot that the beacon nodes said was on sale.
 	ChainSlot auction.Slot
 	// Saved is what the disk holds. DiskCurrent is set if the machine's memory confirms that it has not been put back.
@@ -58,38 +59,23 @@ type Node struct {
 	*host.Host
 	config Config
 
-	window   *window.Window
-	clock    *netclock.Clock
-	gossip   *gossip.Gossip
-	headers  *headers.Server
-	recovery *recovery.Recovery
-	handover *handover.Handover
+	window      *window.Window
+	clock       *netclock.Clock
+	admission   *admission.Admission
+	replication *replication.Replicator
+	gossip      *gossip.Gossip
+	headers     *headers.Server
+	delivery    *delivery.Deliverer
+	recovery    *recovery.Recovery
+	handover    *handover.Handover
 	// Whether the disk takes payloads and a beacon node takes blocks.
 	writable, feedConnected bool
-
-	sources   *admission.Sources
-	early     []*admission.Waiting
-	uploading map[host.RequestID]*admission.Waiting
-	launches  []*launch
-	duties    []*duty
-	lots      []*lot
-	records   map[auction.Hash]*record
-	delivery  *delivery.Deliverer
-	counts    Counts
 }
 
 // New starts a node. It needs a Tick at once.
 func New(config Config, now Time) *Node {
 	h := host.New(config.Roster, config.Self, config.SlotDuration, config.Seed, now.Mono)
-	n := &Node{
-		config:    config,
-		Host:      h,
-		records:   map[auction.Hash]*record{},
-		clock:     netclock.New(h.Self.Voter),
-		writable:  true,
-		sources:   admission.NewSources(),
-		uploading: map[host.RequestID]*admission.Waiting{},
-	}
+	n := &Node{Host: h, config: config, clock: netclock.New(h.Self.Voter), writable: true}
 	if slot := config.ChainSlot; slot > 0 {
 		n.clock.Expect(now.Mono, min(max(now.Wall, h.SlotStart(slot-1)), h.SlotStart(slot)))
 	}
@@ -99,6 +85,10 @@ func New(config Config, now Time) *Node {
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign)
 	n.delivery = delivery.New(h, n.window, forDelivery{n})
+	n.replication = replication.New(h, n.window, forReplication{n}, config.BytesPerSecond)
+	n.admission = admission.New(h, admission.Config{
+		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
+	})
 	return n
 }
 
@@ -107,9 +97,8 @@ func (n *Node) tick() {
 	n.gossip.Tick()
 	n.recovery.Tick()
 	n.handover.Tick()
-	n.tickAdmission()
-	n.tickLaunches()
-	n.tickDuties()
+	n.admission.Tick()
+	n.replication.Tick()
 	n.headers.Update()
 	n.delivery.Tick()
 }
@@ -125,33 +114,23 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.gossip.OnReorg(m)
 	case *message.Stored:
 		n.gossip.OnStored(m)
-	case *message.Want:
-		n.onWant(from, m)
-	case *message.Turn:
-		n.onTurn(m)
-	case *message.Launch:
-		n.onLaunch(from, m)
-	case *message.Held:
-		n.onHeld(from.Peer, m)
-	case *message.Receipt:
-		n.onReceipt(m)
-	case *message.Vote:
-		n.onVote(from, m)
 	case *message.Prepare:
 		n.handover.OnPrepare(from, m)
 	case *message.Promise:
 		n.handover.OnPromise(from, m)
 	default:
+		n.replication.Receive(from, m)
+		n.admission.Receive(from, m)
 		n.delivery.Receive(from, m)
 	}
 }
 
-func (n *Node) handleCargo(from host.Route, m message.Message, cargo Cargo) {
+func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bid) {
 	switch m := m.(type) {
 	case *message.Copy:
-		n.onCopy(from, m, cargo)
+		n.replication.OnCopy(m, bid)
 	default:
-		n.delivery.ReceivePayload(from, m, cargo.Bid)
+		n.delivery.ReceivePayload(from, m, bid)
 	}
 }
 

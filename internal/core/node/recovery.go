@@ -11,8 +11,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var otherRoster = auction.Refuse(auction.Unavailable, "this slot may belong to a roster that this relay does not run")
-
 // Durable is what a node keeps on disk, apart from bids.
 type Durable struct {
 	Paxos    paxos.State
@@ -34,14 +32,14 @@ func (n *Node) HeardQuorumAt(now Time) time.Duration {
 	return n.gossip.FreshAt(recovery.NoFloor - 1)
 }
 
-func (n *Node) mayVote(slot auction.Slot) bool {
-	return n.recovery.MayVote(slot) && n.handover.MayVote(slot)
-}
-
-// noteVote must be called in the same event as any vote that a quorum may count.
-func (n *Node) noteVote(slot auction.Slot) {
+// vote reports whether this relay may vote in a slot, and if so notes that it has.
+func (n *Node) vote(slot auction.Slot) bool {
+	if !n.recovery.MayVote(slot) || !n.handover.MayVote(slot) {
+		return false
+	}
 	n.handover.Voted(slot)
 	n.outdateCheckpoint()
+	return true
 }
 
 func (n *Node) outdateCheckpoint() {
@@ -66,5 +64,5 @@ func (n recovering) NewProbe() message.Message { return n.gossip.NewPull(registe
 
 func (n recovering) Recovered() {
 	n.outdateCheckpoint()
-	n.payOwedVotes()
+	n.replication.PayVotes()
 }

@@ -1,13 +1,14 @@
 package node
 
 import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // unwrap handles a message that is for this relay, and passes on one that is not.
-func (n *Node) unwrap(hop roster.RelayID, m message.Message, cargo *Cargo) {
+func (n *Node) unwrap(hop roster.RelayID, m message.Message, payload *auction.Bid) {
 	from, to := host.Direct(hop), n.Self.ID
 	via, wrapped := m.(*message.Via)
 	if wrapped {
@@ -17,13 +18,13 @@ func (n *Node) unwrap(hop roster.RelayID, m message.Message, cargo *Cargo) {
 		return
 	}
 	switch {
-	case to == n.Self.ID && cargo == nil:
+	case to == n.Self.ID && payload == nil:
 		n.handle(from, m)
 	case to == n.Self.ID:
-		n.handleCargo(from, m, *cargo)
-	case cargo == nil:
+		n.handlePayload(from, m, payload)
+	case payload == nil:
 		n.Send(host.Direct(to), via)
 	default:
-		n.SendPayload(host.Direct(to), cargo.Bid.Ref(), via, host.Urgent)
+		n.SendPayload(host.Direct(to), payload.Ref(), via, host.Urgent)
 	}
 }

@@ -20,6 +20,8 @@ var (
 	noWitness  = auction.Refuse(auction.Unavailable, "this voter's disk is empty or a copy, and it waits to hear from other voters")
 )
 
+var noMajority = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
+
 // Counts are totals since the node started.
 type Counts struct {
 	Offers, Uploads, Launches, Retries, Saved uint64
@@ -31,6 +33,11 @@ func (c Counts) Plus(other Counts) Counts {
 		Offers: c.Offers + other.Offers, Uploads: c.Uploads + other.Uploads, Launches: c.Launches + other.Launches,
 		Retries: c.Retries + other.Retries, Saved: c.Saved + other.Saved,
 	}
+}
+
+func (n *Node) counts() Counts {
+	admitted, replicated := n.admission.Counts, n.replication.Counts
+	return Counts{Offers: admitted.Offers, Uploads: admitted.Uploads, Launches: replicated.Started, Retries: replicated.Retries, Saved: replicated.Saved}
 }
 
 // Newest returns the slot of the newest auction heard of.
@@ -92,8 +99,8 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 
 // Status describes the node. It has no effects.
 func (n *Node) Status(now Time) Status {
-	status := Status{Refusal: n.Ready(now), Newest: n.window.Newest(), Counts: n.counts}
-	status.Tasks = len(n.early) + len(n.uploading) + len(n.launches) + len(n.duties) + n.headers.Waiting() + n.delivery.Tasks()
+	status := Status{Refusal: n.Ready(now), Newest: n.window.Newest(), Counts: n.counts()}
+	status.Tasks = n.admission.Tasks() + n.replication.Tasks() + n.headers.Waiting() + n.delivery.Tasks()
 	status.Staleness = n.Now - n.gossip.FreshAt(n.gossip.SlotToServe())
 	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
 	for region := range n.Roster.Regions() {
@@ -106,10 +113,9 @@ func (n *Node) Status(now Time) Status {
 		})
 	}
 	for _, a := range n.window.Auctions() {
-		l := n.findLot(a.Key)
 		status.Auctions = append(status.Auctions, AuctionStatus{
-			Key: l.Key, Standing: n.gossip.Standing(l.Key), Leader: n.headers.Leader(l.Key), Top: l.Register.Top(),
-			Launched: len(l.Records), Waiting: l.queue.Len(),
+			Key: a.Key, Standing: n.gossip.Standing(a.Key), Leader: n.headers.Leader(a.Key), Top: a.Register.Top(),
+			Launched: len(a.Records), Waiting: n.admission.Waiting(a.Key),
 		})
 	}
 	return status

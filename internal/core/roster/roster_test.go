@@ -16,7 +16,7 @@ func voters(perRegion ...int) (members []Member) {
 	return members
 }
 
-func bits(set int) func(RelayID) bool { return func(id RelayID) bool { return set>>id&1 == 1 } }
+func seats(set int) func(RelayID) bool { return func(id RelayID) bool { return set>>id&1 == 1 } }
 
 // A superset of a quorum is a quorum, so two are disjoint only if a set and its complement both qualify.
 func TestAnyTwoQuorumsIntersect(t *testing.T) {
@@ -24,13 +24,13 @@ func TestAnyTwoQuorumsIntersect(t *testing.T) {
 		r, err := New(voters(sizes...))
 		require.NoError(t, err)
 		count := len(r.AllVoters())
-		require.True(t, r.IsQuorum(bits(-1)))
+		require.True(t, r.IsQuorum(seats(-1)))
 		for set := range 1 << count {
-			if !r.IsQuorum(bits(set)) {
+			if !r.IsQuorum(seats(set)) {
 				continue
 			}
-			require.False(t, r.IsQuorum(bits(^set)), "%v: %b and the rest", sizes, set)
-			require.True(t, r.IsQuorum(bits(set|1<<(set%count))), "%v: %b and one more", sizes, set)
+			require.False(t, r.IsQuorum(seats(^set)), "%v: %b and the rest", sizes, set)
+			require.True(t, r.IsQuorum(seats(set|1<<(set%count))), "%v: %b and one more", sizes, set)
 		}
 	}
 }
@@ -38,10 +38,10 @@ func TestAnyTwoQuorumsIntersect(t *testing.T) {
 func TestQuorumNeedsMostVotersOfMostRegions(t *testing.T) {
 	r, err := New(append(voters(3, 3, 3), Member{ID: 9}, Member{ID: 10}))
 	require.NoError(t, err)
-	assert.True(t, r.IsQuorum(bits(0b000_011_011)))
-	assert.False(t, r.IsQuorum(bits(0b001_001_001)), "one voter in each region")
-	assert.False(t, r.IsQuorum(bits(0b001_001_111)), "most of the voters, but of one region only")
-	assert.False(t, r.IsQuorum(bits(0b11_000_011_001)), "followers do not count")
+	assert.True(t, r.IsQuorum(seats(0b000_011_011)))
+	assert.False(t, r.IsQuorum(seats(0b001_001_001)), "one voter in each region")
+	assert.False(t, r.IsQuorum(seats(0b001_001_111)), "most of the voters, but of one region only")
+	assert.False(t, r.IsQuorum(seats(0b11_000_011_001)), "followers do not count")
 }
 
 func TestMostOfARegionsVotersHoldACopy(t *testing.T) {

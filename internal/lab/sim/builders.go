@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
 const (
@@ -21,6 +21,7 @@ const (
 var (
 	withheld = auction.Refuse(auction.UploadTimedOut, "the builder withheld the payload")
 	corrupt  = auction.Refuse(auction.BadPayload, "the payload is corrupt")
+	reverts  = auction.Refuse(auction.SimulationFailed, "the block does not pay")
 )
 
 // bid is a builder's bid, and what has truly become of it.
@@ -33,8 +34,8 @@ type bid struct {
 
 	offeredAt time.Duration
 	entry     *relay
-	// syncedAt lists the relays whose disks have ever had it.
-	syncedAt []*relay
+	// syncedAt lists the relays whose disks have ever had it, and durableAt those that had it as a valid bid.
+	syncedAt, durableAt []*relay
 	// ackedAt is the first acknowledgement, or never.
 	ackedAt time.Duration
 	refusal *auction.Refusal
@@ -44,8 +45,17 @@ type bid struct {
 
 func (b *bid) acked() bool { return b.ackedAt != never }
 
+func (b *bid) noteSynced(r *relay, staged bool) {
+	if !slices.Contains(b.syncedAt, r) {
+		b.syncedAt = append(b.syncedAt, r)
+	}
+	if !staged && !slices.Contains(b.durableAt, r) {
+		b.durableAt = append(b.durableAt, r)
+	}
+}
+
 func (b *bid) transferTime() time.Duration {
-	return time.Duration(b.newBytes) * time.Second / (4 * launchBytesPerSecond)
+	return time.Duration(b.newBytes) * time.Second / (4 * bytesPerSecond)
 }
 
 func (w *world) newBid(key auction.Key, wei uint64, builder int) *bid {
@@ -81,7 +91,7 @@ func (w *world) offer(b *bid, r *relay) {
 	bidder.answered = func(a host.Answer) { w.checkBidAnswer(p, b, a) }
 	p.ask(bidder, func(request host.RequestID) node.Event {
 		return node.Offer{
-			Request: request, Key: b.Key.Bare(), Rank: b.Rank, Source: fmt.Sprint(b.builder), Listed: b.builder != unlistedBuilder,
+			Request: request, Key: b.Key.Bare(), Rank: b.Rank, Source: fmt.Sprint(b.builder), Listed: b.builder != unlistedBuilder, Stranger: b.builder == unlistedBuilder,
 		}
 	})
 }
@@ -91,12 +101,17 @@ func (p *process) upload(request host.RequestID, b *bid) {
 	if b.flaw == withheld {
 		wait = uploadLimit
 	}
-	p.world.after(wait, func() {
-		validated := node.Validated{Request: request, Refusal: b.flaw}
-		if b.flaw == nil {
-			validated.Upload = admission.Upload{Bid: &b.Bid, Bytes: payloadBytes, NewBytes: p.load(b)}
+	w, upload := p.world, replication.Upload{Bid: &b.Bid}
+	w.after(wait, func() {
+		if b.flaw == withheld || b.flaw == corrupt {
+			p.step(node.Validated{Request: request, Refusal: b.flaw})
+			return
 		}
-		p.step(validated)
+		upload.NewBytes = p.load(b)
+		if w.simulation > 0 && b.builder != unlistedBuilder {
+			p.step(node.Simulating{Request: request, Upload: upload})
+		}
+		p.stepAfter(w.between(w.simulation/2, w.simulation), node.Validated{Request: request, Upload: upload, Refusal: b.flaw})
 	})
 }
 
@@ -125,7 +140,7 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 	wei := uint64((w.now-w.slotStart(slot-1)+w.upTo(100*ms))/(20*ms)) + 1
 	builder, flaw := w.random.IntN(honestBuilders), (*auction.Refusal)(nil)
 	if w.chance(w.junkRate) {
-		wei, builder, flaw = wei*1000, honestBuilders+w.random.IntN(2), pick(w.dice, withheld, corrupt)
+		wei, builder, flaw = wei*1000, honestBuilders+w.random.IntN(2), pick(w.dice, withheld, corrupt, reverts)
 	}
 	b := w.newBid(key, wei, builder)
 	b.flaw, b.newBytes = flaw, pick(w.dice, sharedBytes, sharedBytes, payloadBytes)

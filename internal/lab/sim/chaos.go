@@ -104,8 +104,8 @@ func (w *world) pickyWeather() weather {
 	sky := pick(w.dice, weather{loss: 0.6}, weather{loss: 0.9}, weather{delay: 0.7, longestDelay: 2 * time.Second})
 	for range 2 {
 		sky.kinds = append(sky.kinds, reflect.TypeOf(pick[any](w.dice,
-			&message.Receipt{}, &message.Receipt{}, &message.Launch{}, &message.Vote{}, &message.State{}, &message.Copy{},
-			&message.Held{}, &message.Turn{}, &message.Claim{}, &message.ClaimVote{}, &message.Located{}, &message.Fetched{},
+			&message.Receipt{}, &message.Receipt{}, &message.Valid{}, &message.Vote{}, &message.State{}, &message.Copy{},
+			&message.Persisted{}, &message.Grant{}, &message.Claim{}, &message.ClaimVote{}, &message.Located{}, &message.Fetched{},
 		)))
 	}
 	return sky

@@ -68,15 +68,15 @@ func (w *world) describe(m message.Message) string {
 	case *message.State:
 		return fmt.Sprintf("State vouching from %d, %d steps, tips %v, fresh %v", m.VouchesFrom, len(m.Steps), len(m.Tips), m.Freshness)
 	case *message.Stored:
-		return fmt.Sprintf("Stored bid %d, revealed at %v", numberOf(m.Bid.ID), m.VisibleAt)
-	case *message.Launch:
-		return fmt.Sprintf("Launch bid %d with %d receipts", numberOf(m.Bid.ID), len(m.Receipts))
+		return fmt.Sprintf("Stored bid %d, visible at %v", numberOf(m.Bid.ID), m.VisibleAt)
+	case *message.Valid:
+		return fmt.Sprintf("Valid bid %d with %d receipts", numberOf(m.Bid.ID), len(m.Receipts))
 	case *message.Copy:
-		return fmt.Sprintf("Copy for leads %v", w.named(m.Leads))
-	case *message.Held:
-		return fmt.Sprintf("Held bid %d: %t", numberOf(m.ID), m.Synced)
+		return fmt.Sprintf("Copy for %v, staged: %t", w.named(m.Holders.Relays()), m.Staged)
+	case *message.Persisted:
+		return fmt.Sprintf("Persisted bid %d: %t", numberOf(m.Write.ID), m.Synced)
 	case *message.Receipt:
-		return fmt.Sprintf("Receipt for bid %d at %v, everywhere by %v", numberOf(m.ID), w.named(m.Receipt.Holders), m.Receipt.Everywhere)
+		return fmt.Sprintf("Receipt for bid %d at %v, everywhere by %v", numberOf(m.Write.ID), w.named(m.Receipt.Holders), m.Receipt.Everywhere)
 	case *message.Vote:
 		return fmt.Sprintf("Vote for bid %d", numberOf(m.ID))
 	case *message.Located:

@@ -8,16 +8,17 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
 // disk is a log of synced writes, and the writes that are waiting for a sync.
 type disk struct {
 	log      []*write
 	unsynced []*write
-	// bids, slot and rosters are what the log adds up to.
-	bids    map[*bid]bool
-	slot    auction.Slot
-	rosters []membership.Record
+	// bids, staged, slot and rosters are what the log adds up to.
+	bids, staged map[*bid]bool
+	slot         auction.Slot
+	rosters      []membership.Record
 
 	// restored is set while rosters is as a snapshot left it.
 	restored bool
@@ -30,12 +31,15 @@ type disk struct {
 // write is a bid or the rosters in hand.
 type write struct {
 	bid     *bid
+	staged  bool
 	rosters []membership.Record
 }
 
-func newDisk() disk { return disk{bids: map[*bid]bool{}} }
+func newDisk() disk { return disk{bids: map[*bid]bool{}, staged: map[*bid]bool{}} }
 
+// holds reports whether a bid is on the disk as a valid one, and has whether it is there at all.
 func (d *disk) holds(b *bid) bool { return d.bids[b] }
+func (d *disk) has(b *bid) bool   { return d.bids[b] || d.staged[b] }
 
 func (d *disk) apply(wr *write) {
 	d.log = append(d.log, wr)
@@ -45,7 +49,9 @@ func (d *disk) apply(wr *write) {
 			d.slot = max(d.slot, record.Recovery.Slot)
 		}
 	}
-	if wr.bid != nil {
+	if wr.staged {
+		d.staged[wr.bid] = true
+	} else if wr.bid != nil {
 		d.bids[wr.bid] = true
 	}
 }
@@ -54,6 +60,7 @@ func (d *disk) apply(wr *write) {
 func (d *disk) rollBack(keep int) {
 	kept := d.log[:keep]
 	d.log, d.unsynced, d.bids, d.slot, d.rosters = nil, nil, map[*bid]bool{}, 0, nil
+	clear(d.staged)
 	for _, wr := range kept {
 		d.apply(wr)
 	}
@@ -92,6 +99,7 @@ func (d *disk) endSave(lands bool) {
 func (d *disk) drop(b *bid) {
 	d.log = slices.DeleteFunc(d.log, func(wr *write) bool { return wr.bid == b })
 	delete(d.bids, b)
+	delete(d.staged, b)
 }
 
 func (d *disk) soundSince(at time.Duration) bool {
@@ -125,7 +133,7 @@ func (v *volume) queue(bytes int, now time.Duration) time.Duration {
 
 // cost returns the bytes that a write adds. A repeated bid adds none.
 func (d *disk) cost(wr *write) int {
-	if wr.bid == nil || d.holds(wr.bid) || slices.ContainsFunc(d.unsynced, func(other *write) bool { return other.bid == wr.bid }) {
+	if wr.bid == nil || d.has(wr.bid) || slices.ContainsFunc(d.unsynced, func(other *write) bool { return other.bid == wr.bid }) {
 		return 0
 	}
 	return wr.bid.newBytes
@@ -145,20 +153,21 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 		d.unsynced = slices.Delete(d.unsynced, at, at+1)
 		if !d.failing.active() {
 			d.apply(wr)
-			if wr.bid != nil && !slices.Contains(wr.bid.syncedAt, r) {
-				wr.bid.syncedAt = append(wr.bid.syncedAt, r)
+			if wr.bid != nil {
+				wr.bid.noteSynced(r, wr.staged)
 			}
 		}
 		done(!d.failing.active())
 	})
 }
 
-func (p *process) keep(kept *auction.Bid) {
-	report := func(synced bool) {
-		p.stepAfter(0, node.Kept{ID: kept.ID, Synced: synced})
-	}
-	if b := p.payload(kept.Ref()); b != nil {
-		p.sync(&write{bid: b}, report)
+func (p *process) persist(job replication.Persist) {
+	report := func(synced bool) { p.stepAfter(0, node.Persisted{Persist: job, Synced: synced}) }
+	if b := p.payload(job.Bid.Ref()); b != nil {
+		if b.flaw != nil && !job.Staged {
+			p.world.violate(Truthful, "%v stored %v as a valid bid", p, b)
+		}
+		p.sync(&write{bid: b, staged: job.Staged}, report)
 	} else {
 		report(false)
 	}
@@ -170,7 +179,7 @@ func (p *process) lookUp(lookup delivery.Lookup) {
 	}
 	var found []*auction.Bid
 	for _, b := range p.world.ledger.byBlock[lookup.BlockHash] {
-		if b.Key.Slot == lookup.Slot && p.disk.holds(b) {
+		if b.Key.Slot == lookup.Slot && (p.disk.holds(b) || lookup.Signed && p.disk.has(b)) {
 			found = append(found, &b.Bid)
 		}
 	}

@@ -6,12 +6,24 @@ var replicationMutants = []mutant{
 		"return r.Count(region, in) > len(r.voters[region])/2", "return r.Count(region, in) > 0",
 	},
 	{
-		"an acknowledgement needs a quorum of votes", Fresh, "node/launch.go",
-		"la.record.stored && n.Roster.IsQuorum(la.votes.Unexpired(n.Now))", "la.record.stored",
+		"an acknowledgement needs a quorum of votes", Fresh, "replication/entry.go",
+		" && r.Roster.IsQuorum(x.votes.Unexpired(r.Now))", "",
 	},
 	{
-		"an acknowledgement needs most regions to hold the bid", Durable, "node/launch.go",
-		"la.record.stored && n.Roster.IsQuorum(la.votes.Unexpired(n.Now))", "n.Roster.IsQuorum(la.votes.Unexpired(n.Now))",
+		"an acknowledgement needs most regions to hold the bid", Durable, "replication/entry.go",
+		"!x.saved && r.durable(x)", "!x.saved",
+	},
+	{
+		"a staged copy does not count toward an acknowledgement", Durable, "replication/voter.go",
+		"if !m.Write.Staged {", "{",
+	},
+	{
+		"a bid is served only once most regions hold it", Durable, "replication/voter.go",
+		"f.receipts.Stored(r.Roster.Majority())", "f.receipts.Stored(1)",
+	},
+	{
+		"a staged bid is not yet valid", Truthful, "replication/entry.go",
+		"r.copyTo(upload, holders, true)", "r.copyTo(upload, holders, true)\nr.learn(upload.Bid, r.everywhere())",
 	},
 	{
 		"a vote expires", Fresh, "host/votes.go",

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -113,20 +112,6 @@ func (p *process) send(send host.Send) {
 	}
 }
 
-func (p *process) ship(ship host.SendPayload) {
-	w, bid := p.world, p.payload(ship.Ref)
-	if w.tracing() {
-		w.logf("%v => %v %s with %v", p, w.relays[ship.To], w.describe(ship.Message), bid)
-	}
-	if bid == nil {
-		return
-	}
-	m := w.overTheWire(ship.Message)
-	w.transmit(p.relay, w.relays[ship.To], m, bid.transferTime(), func(peer *process) {
-		peer.step(node.Received{From: p.ID, Message: m, Cargo: &node.Cargo{Bid: &bid.Bid, NewBytes: peer.load(bid)}})
-	})
-}
-
 // overhear notes what a relay tells its peers, for the checks and for aiming faults.
 func (p *process) overhear(send host.Send) {
 	w, m := p.world, bare(send.Message)
@@ -143,7 +128,7 @@ func (p *process) overhear(send host.Send) {
 		}
 		p.vouchesFrom = m.VouchesFrom
 	case *message.Receipt:
-		w.reach(moment{kind: receiptIssued, relay: p.relay, bid: w.ledger.bids[m.ID]})
+		w.reach(moment{kind: receiptIssued, relay: p.relay, bid: w.ledger.bids[m.Write.ID]})
 	case *message.Vote:
 		w.reach(moment{kind: voteCast, relay: p.relay, bid: w.ledger.bids[m.ID]})
 	case *message.ClaimVote:
@@ -161,21 +146,4 @@ func (w *world) overTheWire(m message.Message) message.Message {
 		panic(err)
 	}
 	return decoded
-}
-
-// payload finds a bid's payload in memory or on disk.
-func (p *process) payload(ref auction.Ref) *bid {
-	if b := p.world.ledger.bids[ref.ID]; p.memory[b] || p.disk.holds(b) {
-		return b
-	}
-	return nil
-}
-
-// load puts a payload in memory, and returns how much of it was new.
-func (p *process) load(b *bid) (newBytes int) {
-	if p.memory[b] {
-		return 0
-	}
-	p.memory[b] = true
-	return b.newBytes
 }

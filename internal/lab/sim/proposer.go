@@ -166,7 +166,7 @@ type attempt struct {
 
 func (w *world) deliver(signed *block, r *relay, reveal bool) *attempt {
 	d := &attempt{block: signed, process: r.process, sentAt: w.now}
-	d.holders = only(w.list(func(r *relay) bool { return r.disk.holds(signed.bid) })...)
+	d.holders = only(w.list(func(r *relay) bool { return r.disk.has(signed.bid) })...)
 	if !r.up() {
 		return d
 	}

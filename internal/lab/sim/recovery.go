@@ -94,7 +94,7 @@ func (w *world) demandAuction(core group, slot auction.Slot) {
 	if w.now < w.lateAt(slot)-clockError {
 		d := w.deliver(w.sign(best), pick(w.dice, relays...), true)
 		w.runWhile(func() bool { return d.answer == nil })
-		if w.survives(best, core) && (d.answer == nil || d.answer.Refusal != nil) {
+		if w.deliverable(best, core) && (d.answer == nil || d.answer.Refusal != nil) {
 			w.violate(Progress, "%v, in a healed quorum, did not deliver %v", d.process, best)
 		}
 		w.runUntil(d.sentAt + deliveryLimit)

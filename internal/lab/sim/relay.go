@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
@@ -13,12 +14,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 const (
-	launchBytesPerSecond = 1_000_000_000 / 8 / 4
+	bytesPerSecond = 1_000_000_000 / 8 / 4
 	// A process that ticks more often than this in a millisecond is spinning.
 	maxTicksPerMs = 50
 )
@@ -78,7 +80,7 @@ type process struct {
 
 	memory     map[*bid]bool
 	requests   map[host.RequestID]*request
-	lastTicket host.RequestID
+	lastRequest host.RequestID
 
 	tickAt, ticksSince time.Duration
 	ticks, sent        int
@@ -191,9 +193,9 @@ func (p *process) perform(effect host.Effect) {
 	case host.Send:
 		p.send(e)
 	case host.SendPayload:
-		p.ship(e)
-	case node.Keep:
-		p.keep(e.Bid)
+		p.sendPayload(e)
+	case replication.Persist:
+		p.persist(e)
 	case membership.Checkpoint:
 		p.checkpoint = e.Checkpoint
 	case membership.Save:
@@ -208,7 +210,7 @@ func (p *process) perform(effect host.Effect) {
 		p.world.checkRecord(p, e.Bid)
 	case delivery.InvalidPayload:
 		p.world.checkBlame(p, e.Bid)
-	case node.Validate:
+	case admission.Validate:
 		p.validate(e.Request)
 	case host.Answer:
 		p.answer(e)
@@ -222,9 +224,9 @@ func (p *process) perform(effect host.Effect) {
 // ask brings a client's request to the process.
 func (p *process) ask(r *request, event func(host.RequestID) node.Event) {
 	p.run(func() {
-		p.lastTicket++
-		p.requests[p.lastTicket] = r
-		p.step(event(p.lastTicket))
+		p.lastRequest++
+		p.requests[p.lastRequest] = r
+		p.step(event(p.lastRequest))
 	})
 }
 

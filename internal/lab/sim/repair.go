@@ -90,7 +90,7 @@ func (p *process) inventory(query repair.Query) *repair.Inventory {
 	inventory := &repair.Inventory{Round: query.Round, Floor: query.Slots.First, Writable: !p.disk.failing.active()}
 	listed := map[*bid]bool{nil: true}
 	for _, wr := range p.disk.log {
-		if !listed[wr.bid] && query.Slots.First <= wr.bid.Key.Slot && wr.bid.Key.Slot <= query.Slots.Last {
+		if !listed[wr.bid] && !wr.staged && query.Slots.First <= wr.bid.Key.Slot && wr.bid.Key.Slot <= query.Slots.Last {
 			listed[wr.bid] = true
 			inventory.Refs = append(inventory.Refs, wr.bid.Ref())
 		}

@@ -148,8 +148,8 @@ func (w *world) isTheAuction(key auction.Key) bool {
 
 func (w *world) checkAck(p *process, b *bid) {
 	p.noteWork(b.Key.Slot)
-	if !w.stored(b) {
-		w.violate(Durable, "%v acknowledged %v, which only %v have synced", p, b, b.syncedAt)
+	if !w.underSomeRoster(only(b.durableAt...), most) {
+		w.violate(Durable, "%v acknowledged %v, which only %v have synced as valid", p, b, b.durableAt)
 	}
 	if b.acked() {
 		return
@@ -227,6 +227,9 @@ func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 	}
 	if served.Key.Bare() != key {
 		w.violate(SameParent, "%v served %v for %s", p, served, describeKey(key))
+	}
+	if served.flaw != nil {
+		w.violate(Truthful, "%v served %v, which is invalid", p, served)
 	}
 	if !w.stored(served) {
 		w.violate(Durable, "%v served %v, which only %v have synced", p, served, served.syncedAt)
@@ -308,12 +311,17 @@ func (w *world) checkDeliveryAnswer(d *attempt, a host.Answer) {
 		w.violate(Truthful, "%v accused an honest proposer of equivocation", p)
 	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal && d.Key == d.bid.Key:
 		w.violate(Truthful, "%v found a mismatch in a faithful block", p)
-	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && !d.unserved && w.survives(d.bid, d.holders):
+	case a.Refusal.Code == auction.UnknownBid && d.BlockHash == d.bid.Rank.BlockHash && !d.unserved && w.deliverable(d.bid, d.holders):
 		w.violate(Denied, "%v said that nobody holds %v, which it was served", p, d.bid)
 	}
 }
 
-// survives reports whether a disk in the group has a bid.
+// deliverable reports whether a disk in the group has a bid, even if it is only staged there.
+func (w *world) deliverable(b *bid, g group) bool {
+	return slices.ContainsFunc(b.syncedAt, func(r *relay) bool { return g(r) && r.disk.has(b) })
+}
+
+// survives reports whether a disk in the group holds a bid as a valid one.
 func (w *world) survives(b *bid, g group) bool {
 	return slices.ContainsFunc(b.syncedAt, func(r *relay) bool { return g(r) && r.disk.holds(b) })
 }

@@ -33,6 +33,8 @@ type shape struct {
 
 	// How often an auction has a reorg, a bid is junk, and a proposer misbehaves.
 	reorgRate, junkRate, mischiefRate float64
+	// simulation is the longest that a block simulator takes, or zero if there is none.
+	simulation time.Duration
 }
 
 type region struct {
@@ -50,6 +52,7 @@ func randomShape(d dice) shape {
 		encodes:      d.chance(0.02),
 		repairs:      d.chance(0.2),
 		reorgRate:    pick(d, 0, 0.3, 0.9),
+		simulation:   pick(d, 0, 0, 30*ms, 100*ms),
 		junkRate:     pick(d, 0, 0, 0.3),
 		mischiefRate: pick(d, 0, 0.3, 0.9),
 	}

@@ -237,7 +237,7 @@ func TestStalledDisksDoNotMakeEveryLaunchTryAgain(t *testing.T) {
 		const bids = 8
 		for wei := range uint64(bids) {
 			s.offer(s.newBid(key, 2+wei, 1), entry)
-			s.runFor(admission.TurnInterval + 10*ms)
+			s.runFor(50 * ms)
 		}
 		s.runFor(2 * time.Second)
 		counts := entry.process.node.Status(entry.clocks()).Counts

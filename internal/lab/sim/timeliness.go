@@ -70,7 +70,7 @@ func (w *world) owesDelivery(d *attempt, voting group) bool {
 	}
 	// A bid's holders are a quorum, so any quorum whose disks are intact has a copy.
 	intact := func(v *relay) bool { return side(v) && v.disk.damaged.absentSince(d.bid.offeredAt) }
-	if !w.isQuorum(intact) && !w.survives(d.bid, side) {
+	if !w.isQuorum(intact) && !w.deliverable(d.bid, side) {
 		return false
 	}
 	publishes := func(v *relay) bool { return side(v) && v.feed.soundSince(since-settleTime) }

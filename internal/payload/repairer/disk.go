@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -44,7 +45,7 @@ func (r *Repairer) ship(order repair.Ship) {
 	if err != nil {
 		return // the auditor's next look will show that this voter lacks it
 	}
-	r.courier.Ship(order.To, order.Ref, codec.Marshal(&note{Auditor: order.Auditor, ReceivedAt: record.ReceivedAt.UnixNano()}), transport.Background)
+	r.courier.Send(placement.At(order.To), order.Ref, codec.Marshal(&note{Auditor: order.Auditor, ReceivedAt: record.ReceivedAt.UnixNano()}), transport.Background)
 }
 
 type arrivedCopy struct {

@@ -45,7 +45,7 @@ type Repairer struct {
 	start  time.Time
 	link   *link
 	// courier is repair's own, so that old payloads never evict those of the auction.
-	courier *transfer.Courier
+	courier *transfer.Endpoint
 
 	lists  chan repair.List
 	ships  chan repair.Ship
@@ -75,7 +75,7 @@ func New(config Config) *Repairer {
 	r.link = newLink(config.Network, func(from roster.RelayID, msg repair.Message) {
 		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
 	})
-	r.courier = transfer.New(r.link, config.Store, r.regionOf, config.Self, r.arrived, transfer.WithCacheBytes(cacheBytes))
+	r.courier = transfer.New(r.link, config.Store, config.Self, r.arrived, transfer.WithCacheBytes(cacheBytes))
 	r.SetRoster(config.Roster)
 	return r
 }
@@ -203,10 +203,4 @@ func (r *Repairer) apply(event func(m *repair.Machine, now time.Duration)) {
 	for _, ship := range effects.Ships {
 		offer(r.ships, ship)
 	}
-}
-
-func (r *Repairer) regionOf(id roster.RelayID) roster.Region {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.roster.RegionOf(id)
 }

@@ -8,33 +8,37 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
 )
 
-// wire hands whatever is sent straight to the last handler set.
-type wire struct {
+// shortCircuit hands whatever is sent straight to the last handler set.
+type shortCircuit struct {
 	receive func(roster.RelayID, []byte)
 	bytes   int
 }
 
-func (w *wire) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) { w.receive = handler }
-func (w *wire) Send(roster.RelayID, transport.Channel, []byte)                   { panic("nothing is lost") }
+func (w *shortCircuit) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) {
+	w.receive = handler
+}
+func (w *shortCircuit) Send(roster.RelayID, transport.Channel, []byte) { panic("nothing is lost") }
 
-func (w *wire) SendBulk(_ roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency) {
+func (w *shortCircuit) SendBulk(_ roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency) {
 	msg := bytes.Join(parts, nil)
 	w.bytes += len(msg)
-	w.receive(gate, msg)
+	w.receive(neighbour, msg)
 }
 
-// BenchmarkShip times a 1.5 MB bid from Add at one courier to Arrived at a far one.
-func BenchmarkShip(b *testing.B) {
+// BenchmarkSend times a 1.5 MB bid from Add at one relay to Arrived at a far one.
+func BenchmarkSend(b *testing.B) {
 	for _, c := range []struct {
 		name               string
 		txs, newTxs, blobs int
 	}{{"shared", 500, 25, 9}, {"unique", 3000, 3000, 0}} {
 		b.Run(c.name, func(b *testing.B) {
-			link, arrived, builder := &wire{}, make(chan bool), storetest.NewBuilder(1)
-			from := New(link, nil, regionOf, gate, nil)
-			New(link, nil, regionOf, holder, func(roster.RelayID, *auction.Bid, []byte, int) { arrived <- true })
+			link, arrived, builder := &shortCircuit{}, make(chan bool), storetest.NewBuilder(1)
+			from := New(link, nil, neighbour, nil)
+			New(link, nil, holder, func(roster.RelayID, *auction.Bid, []byte, int) { arrived <- true })
 			txs, blobs := builder.Pieces(c.txs, 500), builder.Pieces(c.blobs, blobSize)
 			for b.Loop() {
 				b.StopTimer()
@@ -42,7 +46,7 @@ func BenchmarkShip(b *testing.B) {
 				block := builder.Block(7, txs, blobs)
 				b.StartTimer()
 				from.Add(block.Bid, block.Payload)
-				from.Ship(holder, block.Ref(), nil, transport.Urgent)
+				from.Send(placement.At(holder), block.Ref(), nil, transport.Urgent)
 				<-arrived
 			}
 			b.ReportMetric(float64(link.bytes)/float64(b.N), "sent-B/op")

@@ -4,203 +4,152 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 const (
 	messageOverhead = 256
-	maxSenders      = 64 // shipments that may wait for one payload
-	maxIncomplete   = 256
+	maxAssemblies   = 256
+	// grace is how long a manifest waits with no more of its pieces coming, as they take other ways.
+	grace = 25 * time.Millisecond
+	// patience is the first wait for the answer to a refetch. It doubles with each.
+	patience     = 200 * time.Millisecond
+	maxRefetches = 4
 )
 
-// assembly is the state of a payload that is being received.
+// assembly is a manifest that is waiting for its pieces.
 type assembly struct {
-	hints    []hint
-	base     auction.Ref // the one that the hints refer to
-	senders  []sender
-	verified bool
-	// advanced is set when a piece turns up in the cache, and cleared when a wait begins.
-	advanced bool
-	asks     int
-	timer    *time.Timer
-}
-
-// sender is a shipment that has yet to be announced.
-type sender struct {
-	id      roster.RelayID
-	near    bool
-	note    []byte
+	*manifest
 	urgency transport.Urgency
+	// missing are the positions of the pieces that have yet to come, and missed how many there were a wait ago.
+	missing   []int
+	missed    int
+	refetches int
 }
 
-// arrival is a call of Arrived, to be made once the lock is released.
-type arrival struct {
-	sender
-	bid      *auction.Bid
-	newBytes int
-}
-
-func (c *Courier) handle(from roster.RelayID, msg []byte) {
-	m, data, err := decode(msg)
-	switch weight := len(msg) + messageOverhead; {
+func (e *Endpoint) handle(from roster.RelayID, msg []byte) {
+	switch m, data, err := decode(msg); {
 	case err != nil:
-		c.dropped.Add(1)
-	case m.Want != nil:
-		c.answer(from, m.Want)
-	case m.Shipment != nil:
-		c.enqueue(c.receiving, weight, func() { c.receiveShipment(from, m.Shipment, data) })
-	case m.Supply != nil:
-		c.enqueue(c.receiving, weight, func() { c.receiveSupply(m.Supply, data) })
-	case m.Bundle != nil:
-		c.enqueue(c.receiving, weight, func() { c.receiveBundle(from, m.Bundle, data) })
+		e.dropped.Add(1)
+	case m.Refetch != nil:
+		e.answer(from, m)
+	default:
+		e.enqueue(e.receiving, len(msg)+messageOverhead, func() { e.receive(m, data) })
 	}
 }
 
-func (c *Courier) receiveShipment(from roster.RelayID, s *shipment, data []byte) {
-	items, err := parseManifest(s.Manifest, data)
-	if err != nil || !c.accept(sender{from, c.isNear(from), s.Note, s.Urgency}, s, items) {
-		c.dropped.Add(1)
+func (e *Endpoint) receive(m message, data []byte) {
+	c := m.Chunk
+	pieces, err := c.pieces(data)
+	if err != nil || c.Route.Head() != e.self {
+		e.dropped.Add(1)
 		return
 	}
-	c.settle(s.Bid.Key.Slot)
+	e.forward(m, *c, c.Route.Next(e.self), e.own(m.Slot, pieces))
+	if c.Manifest == nil {
+		e.assemble()
+		return
+	}
+	if len(e.assemblies) == maxAssemblies {
+		e.giveUp(e.assemblies[0])
+	}
+	a := &assembly{manifest: c.Manifest, urgency: m.Urgency}
+	e.assemblies = append(e.assemblies, a)
+	if e.assemble(); len(a.missing) > 0 {
+		e.refetchAfter(a, grace)
+	}
 }
 
-// accept merges a shipment into its bid's entry, which other shipments may have begun.
-func (c *Courier) accept(from sender, s *shipment, items []item) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e, isNew := c.cache.open(s.Bid, len(items))
-	if e == nil {
-		return false
-	}
-	if e.assembly == nil {
-		c.cache.beginAssembly(e)
-		e.assembly.verified = !isNew
-	}
-	a := e.assembly
-	if len(a.senders) == maxSenders {
-		return false
-	}
-	a.senders = append(a.senders, from)
-	if !a.verified {
-		c.merge(e, s.Base, items)
-	}
-	if len(e.slot.incomplete) > maxIncomplete && e.slot.incomplete[0] != e {
-		c.giveUp(e.slot.incomplete[0])
-	}
-	c.cache.trim(e)
-	return true
-}
-
-func (c *Courier) merge(e *entry, base *auction.Ref, items []item) {
-	a := e.assembly
-	// A repeat, which is its own base, says nothing that an earlier shipment did not.
-	usable := base != nil && (len(a.senders) == 1 || *base != e.bid.Ref())
-	if usable {
-		a.base = *base
-	}
-	for i, item := range items {
+// assemble announces every payload whose pieces have all come.
+func (e *Endpoint) assemble() {
+	e.assemblies = slices.DeleteFunc(e.assemblies, func(a *assembly) bool {
+		whole := e.collect(a)
 		switch {
-		case e.pieces[i] != nil:
-		case item.source == carried:
-			c.cache.set(e, i, item.piece())
-		case item.source == named, usable && a.hints[i].source != named:
-			a.hints[i] = item.hint
+		case len(a.missing) > 0:
+			return false
+		case whole.Root() != a.Bid.Root:
+			e.dropped.Add(1)
+		default:
+			e.announce(a.manifest, e.keep(a.manifest, whole))
 		}
-	}
+		return true
+	})
 }
 
-func (c *Courier) receiveSupply(s *supply, data []byte) {
-	items, err := parseManifest(s.Manifest, data)
-	if err != nil {
-		c.dropped.Add(1)
-		return
-	}
-	c.mu.Lock()
-	if e := c.cache.find(s.Ref); e != nil && !e.isWhole() {
-		wanted := slices.Collect(s.Positions.below(len(e.pieces)))
-		for i, item := range items[:min(len(items), len(wanted))] {
-			c.cache.set(e, wanted[i], item.piece())
-		}
-		c.cache.trim(e)
-	}
-	c.mu.Unlock()
-	c.settle(s.Ref.Slot)
-}
-
-// settle announces every payload of a slot that can now be completed.
-func (c *Courier) settle(slot auction.Slot) {
-	for _, a := range c.collect(slot) {
-		c.arrivals.Add(1)
-		c.arrived(a.id, a.bid, a.note, a.newBytes)
-	}
-}
-
-func (c *Courier) collect(slot auction.Slot) (arrivals []arrival) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	s := c.cache.slots[slot]
-	if s == nil {
+// collect returns an assembly's payload, or else notes which pieces are missing.
+func (e *Endpoint) collect(a *assembly) payload.Payload {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.cache.slot(a.Bid.Key.Slot)
+	if a.missing = slices.DeleteFunc(a.missing, func(i int) bool { return s.pieces[a.Pieces[i]].isHere() }); len(a.missing) > 0 {
 		return nil
 	}
-	// One payload can be the base of another that came before it.
-	for progress := true; progress; {
-		progress = false
-		for _, e := range slices.Clone(s.incomplete) {
-			if c.fill(e) {
-				arrivals, progress = append(arrivals, c.finish(e)...), true
-			}
+	whole := make(payload.Payload, len(a.Pieces))
+	for i, k := range a.Pieces {
+		if p := s.pieces[k]; p.isHere() {
+			whole[i] = p.Piece
+		} else {
+			a.missing = append(a.missing, i)
 		}
 	}
-	for _, e := range s.incomplete {
-		if e.assembly.timer == nil {
-			c.chaseAfter(e, e.assembly.grace())
-		}
-	}
-	return arrivals
+	return whole
 }
 
-// fill takes what it can from the cache, and reports whether no piece is missing.
-func (c *Courier) fill(e *entry) bool {
-	base, full := e.slot.entries[e.assembly.base], true
-	for i, hint := range e.assembly.hints {
-		if e.pieces[i] != nil {
-			continue
-		}
-		var found *piece
-		if hint.source == named {
-			found = e.slot.pieces[hint.name]
-		} else if hint.source == fromBase && base != nil && int(hint.inBase) < len(base.pieces) {
-			found = base.pieces[hint.inBase]
-		}
-		if found == nil {
-			full = false
-			continue
-		}
-		c.cache.set(e, i, found.Piece)
-		e.assembly.advanced = true
-	}
-	return full
+func (e *Endpoint) keep(m *manifest, whole payload.Payload) (newBytes int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.cache.addPayload(new(m.Bid), whole)
 }
 
-func (c *Courier) finish(e *entry) (arrivals []arrival) {
-	a := e.assembly
-	if !a.verified && e.payload().Root() != e.bid.Root {
-		c.giveUp(e)
-		return nil
-	}
-	c.cache.endAssembly(e)
-	c.cache.touch(e)
-	for _, from := range a.senders {
-		e.heldBy(e.slot.peer(from.id))
-		arrivals = append(arrivals, arrival{from, e.bid, e.countNew()})
-	}
-	return arrivals
+func (e *Endpoint) announce(m *manifest, newBytes int) {
+	e.arrivals.Add(1)
+	e.arrived(m.Origin, new(m.Bid), m.Note, newBytes)
 }
 
-func (c *Courier) giveUp(e *entry) {
-	c.cache.remove(e)
-	c.dropped.Add(1)
+func (e *Endpoint) refetchAfter(a *assembly, wait time.Duration) {
+	a.missed = len(a.missing)
+	// With no weight the job cannot be refused. There is one at most for each assembly.
+	time.AfterFunc(wait, func() { e.receiving.push(0, func() { e.refetch(a) }) })
+}
+
+// refetch asks a payload's origin for the pieces that have not come.
+func (e *Endpoint) refetch(a *assembly) {
+	switch e.assemble(); {
+	case !slices.Contains(e.assemblies, a):
+	case len(a.missing) < a.missed:
+		// They are still coming, and asking would only add to the queue that they are in.
+		e.refetchAfter(a, grace)
+	case a.refetches == maxRefetches:
+		e.giveUp(a)
+	default:
+		if ask := (&refetch{Ref: a.Bid.Ref(), Positions: e.unasked(a)}); len(ask.Positions) > 0 {
+			e.refetches.Add(1)
+			e.network.Send(a.Origin, transport.Courier, message{Slot: ask.Ref.Slot, Urgency: a.urgency, Refetch: ask}.encode(nil)[0])
+		}
+		e.refetchAfter(a, patience<<a.refetches)
+		a.refetches++
+	}
+}
+
+// unasked leaves out, the first time, the pieces that another payload has just asked the same
+// origin for. Without that, every bid sent after a lost blob would ask for it.
+func (e *Endpoint) unasked(a *assembly) (positions []int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.cache.slot(a.Bid.Key.Slot)
+	for _, i := range a.missing {
+		p := e.cache.piece(s, a.Pieces[i])
+		if other := p.askedBy; a.refetches > 0 || other == nil || other.refetches != 1 || other.Origin != a.Origin || other.urgency > a.urgency {
+			p.askedBy, positions = a, append(positions, i)
+		}
+	}
+	e.cache.trim()
+	return positions
+}
+
+func (e *Endpoint) giveUp(a *assembly) {
+	e.assemblies = slices.DeleteFunc(e.assemblies, func(other *assembly) bool { return other == a })
+	e.dropped.Add(1)
 }

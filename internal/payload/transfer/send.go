@@ -1,114 +1,164 @@
 package transfer
 
 import (
+	"slices"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
-// largePiece is the size from which a piece is always named, so that losing
-// the base does not cost it again.
-const largePiece = 16 << 10
+// chunkBytes takes a millisecond at 500 Mbit/s, which is what each hop then adds.
+const chunkBytes = 64 << 10
 
-// Ship sends a payload and a note to a peer, whose Arrived is then called. It
-// never blocks, and is best effort. The caller must not change the note afterwards.
-func (c *Courier) Ship(to roster.RelayID, ref auction.Ref, note []byte, urgency transport.Urgency) {
-	c.sendFrom(ref, to, urgency, func(e *entry, near bool) [][]byte {
-		c.shipped.Add(1)
-		return c.cache.describe(e, e.slot.peer(to), near, &shipment{Bid: e.bid, Note: note, Urgency: urgency})
-	})
-}
-
-func (c *Courier) answer(to roster.RelayID, w *want) {
-	c.sendFrom(w.Ref, to, w.Urgency, func(e *entry, _ bool) [][]byte {
-		var writer manifestWriter
-		for i := range w.Positions.below(len(e.pieces)) {
-			writer.carry(e.pieces[i].Data)
+// Send sends a payload and a note to relays, which may include this one, and each has its Arrived
+// called. It never blocks, and is best effort. The caller must not change the note afterwards.
+func (e *Endpoint) Send(to placement.Placement, ref auction.Ref, note []byte, urgency transport.Urgency) {
+	e.withPayload(ref, func(bid *auction.Bid, p payload.Payload) {
+		e.sent.Add(1)
+		last := &manifest{Origin: e.self, Bid: *bid, Note: note, Pieces: make([]key, len(p))}
+		for i := range p {
+			last.Pieces[i] = keyOf(p[i].Name)
 		}
-		return writer.parts(message{Supply: &supply{Ref: w.Ref, Positions: w.Positions, Manifest: writer.manifest()}})
+		stream := e.stream(ref.Slot, to, urgency)
+		stream.Write(p...)
+		stream.flush(last)
+		if to.GroupOf(e.self) != nil {
+			e.enqueue(e.receiving, messageOverhead, func() { e.announce(last, 0) })
+		}
 	})
 }
 
-// sendFrom sends a message composed from a payload. One that is only on disk
+// withPayload has a payload used once it is in the cache. One that is only on disk
 // is read in a queue of its own, so that it delays no other.
-func (c *Courier) sendFrom(ref auction.Ref, to roster.RelayID, urgency transport.Urgency, compose func(e *entry, near bool) [][]byte) {
-	send := func(find func() *entry) bool {
-		near := c.isNear(to)
-		c.mu.Lock()
-		e := find()
-		if e == nil {
-			c.mu.Unlock()
-			return false
-		}
-		parts := compose(e, near)
-		c.mu.Unlock()
-		c.network.SendBulk(to, transport.Courier, parts, urgency)
-		return true
-	}
+func (e *Endpoint) withPayload(ref auction.Ref, use func(*auction.Bid, payload.Payload)) {
 	fromDisk := func() {
-		bid, p, err := c.disk.Get(ref)
-		if err != nil || !send(func() *entry { return c.cache.add(bid, p) }) {
-			c.dropped.Add(1)
+		bid, p, err := e.disk.Get(ref)
+		if err != nil {
+			e.dropped.Add(1)
+			return
 		}
+		e.Add(bid, p)
+		use(bid, p)
 	}
-	c.enqueue(c.sending, 1, func() {
-		if !send(func() *entry { return c.cache.whole(ref) }) {
-			c.enqueue(c.reading, 1, fromDisk)
+	e.enqueue(e.sending, 1, func() {
+		if bid, p := e.Cached(ref); bid != nil {
+			use(bid, p)
+		} else {
+			e.enqueue(e.reading, 1, fromDisk)
 		}
 	})
 }
 
-// describe completes a shipment for a peer, which is believed to have the payload from then on.
-func (c *cache) describe(e *entry, peer peerSet, near bool, s *shipment) [][]byte {
-	base := baseFor(e, peer)
-	inBase := smallPieces(base)
-	// Only voters have the common pieces, and an urgent shipment may be for a follower.
-	omitCommon := s.Urgency == transport.Normal || near
-	var writer manifestWriter
-	for _, p := range e.pieces {
-		if position, ok := inBase[p]; ok {
-			writer.copyBase(position)
-		} else if p.peers&peer != 0 || omitCommon && c.isCommon(e.bid.Key.Slot, p.Name) {
-			writer.name(p.Name)
-		} else {
-			writer.carry(p.Data)
-		}
-	}
-	if s.Manifest = writer.manifest(); writer.usesBase {
-		s.Base = new(base.bid.Ref())
-	}
-	e.heldBy(peer)
-	return writer.parts(message{Shipment: s})
+// Stream sends pieces to the relays of a placement that lack them. It is not safe for concurrent use.
+type Stream struct {
+	endpoint *Endpoint
+	head     message
+	to       placement.Placement
+	reaches  []roster.RelayID
+
+	pending      []payload.Piece
+	pendingBytes int
 }
 
-// baseFor picks, of the bids that a peer has, the one most like e: itself, or
-// its builder's newest, or the newest of all.
-func baseFor(e *entry, peer peerSet) (base *entry) {
-	if e.peers&peer != 0 {
-		return e
-	}
-	sameBuilder := func(other *entry) bool { return other.bid.Rank.Builder == e.bid.Rank.Builder }
-	for _, other := range e.slot.entries {
-		switch {
-		case other.peers&peer == 0:
-		case base == nil, sameBuilder(other) && !sameBuilder(base):
-			base = other
-		case sameBuilder(other) == sameBuilder(base) && other.serial > base.serial:
-			base = other
-		}
-	}
-	return base
+// Ahead returns a stream for the pieces of a payload that a Send will later complete.
+func (e *Endpoint) Ahead(slot auction.Slot, to placement.Placement) *Stream {
+	return e.stream(slot, to, transport.Normal)
 }
 
-func smallPieces(e *entry) map[*piece]int {
-	if e == nil {
-		return nil
-	}
-	positions := make(map[*piece]int, len(e.pieces))
-	for i, p := range e.pieces {
-		if len(p.Data) < largePiece {
-			positions[p] = i
+func (e *Endpoint) stream(slot auction.Slot, to placement.Placement, urgency transport.Urgency) *Stream {
+	return &Stream{endpoint: e, head: message{Slot: slot, Urgency: urgency}, to: to, reaches: to.Without(e.self).Relays()}
+}
+
+// Write sends the pieces as they fill chunks, and never blocks. Their bytes must not change before the next Flush.
+func (s *Stream) Write(pieces ...payload.Piece) {
+	for _, p := range s.endpoint.lacking(s.head.Slot, s.reaches, pieces) {
+		s.pending, s.pendingBytes = append(s.pending, p), s.pendingBytes+len(p.Data)
+		if s.pendingBytes >= chunkBytes {
+			s.Flush()
 		}
 	}
-	return positions
+}
+
+// Pending returns the bytes that are waiting for their chunk to fill.
+func (s *Stream) Pending() int { return s.pendingBytes }
+
+// Flush sends whatever is waiting for its chunk to fill.
+func (s *Stream) Flush() { s.flush(nil) }
+
+func (s *Stream) flush(last *manifest) {
+	e := s.endpoint
+	if len(s.reaches) > 0 && (len(s.pending) > 0 || last != nil) {
+		stripe := s.to.Stripe(int(e.stripes.Add(1) % 1024))
+		c := chunk{Reaches: append(slices.Clip(s.reaches), e.self), Manifest: last}
+		e.forward(s.head, c, stripe.From(e.self), e.own(s.head.Slot, s.pending))
+	}
+	s.pending, s.pendingBytes = nil, 0
+}
+
+// Fan sends one piece to a placement on behalf of a neighbour, from this relay's own interface.
+func (e *Endpoint) Fan(slot auction.Slot, piece payload.Piece, neighbour roster.RelayID, to placement.Placement) {
+	route := to.Stripe(int(e.stripes.Add(1) % 1024))
+	route[0] = slices.DeleteFunc(slices.Clone(to[0]), func(id roster.RelayID) bool { return id == e.self || id == neighbour })
+	route[0] = slices.Insert(route[0], 0, e.self)
+	c := chunk{Reaches: append(route.Relays(), neighbour)}
+	e.forward(message{Slot: slot, Urgency: transport.Normal}, c, route.Next(e.self), e.own(slot, []payload.Piece{piece}))
+	e.enqueue(e.receiving, messageOverhead, e.assemble)
+}
+
+// Fanned notes that a neighbour has run Fan for this relay.
+func (e *Endpoint) Fanned(slot auction.Slot, to placement.Placement, name auction.Hash) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.cache.slot(slot)
+	e.cache.piece(s, keyOf(name)).peers |= s.setOf(to.Relays())
+	e.cache.trim()
+}
+
+// forward sends each branch the pieces that any of its relays lacks, and keeps them.
+func (e *Endpoint) forward(head message, c chunk, branches []placement.Placement, pieces []payload.Piece) {
+	for _, branch := range branches {
+		if lacking := e.lacking(head.Slot, branch.Relays(), pieces); len(lacking) > 0 || c.Manifest != nil {
+			head.Chunk = &chunk{Route: branch, Reaches: c.Reaches, Manifest: c.Manifest}
+			e.network.SendBulk(branch.Head(), transport.Courier, head.encode(lacking), head.Urgency)
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.cache.slot(head.Slot)
+	reached := s.setOf(c.Reaches)
+	for _, p := range pieces {
+		e.cache.add(s, p).peers |= reached
+	}
+	e.cache.trim()
+}
+
+// lacking returns the pieces that are not believed to be at every one of some peers.
+func (e *Endpoint) lacking(slot auction.Slot, peers []roster.RelayID, pieces []payload.Piece) (lacking []payload.Piece) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.cache.slot(slot)
+	everyone := s.setOf(peers)
+	for _, p := range pieces {
+		if !s.pieces[keyOf(p.Name)].isAt(everyone) {
+			lacking = append(lacking, p)
+		}
+	}
+	return lacking
+}
+
+// answer sends a peer the pieces that it has asked for, whatever it was believed to have.
+func (e *Endpoint) answer(to roster.RelayID, head message) {
+	e.withPayload(head.Refetch.Ref, func(_ *auction.Bid, p payload.Payload) {
+		var wanted []payload.Piece
+		for _, position := range head.Refetch.Positions[:min(len(head.Refetch.Positions), len(p))] {
+			if 0 <= position && position < len(p) {
+				wanted = append(wanted, p[position])
+			}
+		}
+		reply := message{Slot: head.Slot, Urgency: head.Urgency, Chunk: &chunk{Route: placement.At(to), Reaches: []roster.RelayID{e.self}}}
+		e.network.SendBulk(to, transport.Courier, reply.encode(wanted), head.Urgency)
+	})
 }

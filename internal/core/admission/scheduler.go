@@ -1,0 +1,84 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+const (
+	// wantRefresh is how often a relay repeats itself to the scheduler, which forgets one that falls silent.
+	wantRefresh = 30 * time.Millisecond
+	wantLife    = 3 * wantRefresh
+)
+
+type want struct {
+	message.Want
+	from host.Route
+	at   time.Duration
+}
+
+// scheduler paces one region's bids. Any voter can be the scheduler, and two at
+// once cost only bandwidth, so relays need not agree on which it is.
+type scheduler struct {
+	*host.Host
+	bar func(auction.Key) *auction.Rank
+	// wants has the auction that has waited longest first.
+	wants     []want
+	grantedAt time.Duration
+	inFlight  inFlight
+}
+
+func newScheduler(h *host.Host, bar func(auction.Key) *auction.Rank, transferTime func(bytes int) time.Duration) scheduler {
+	return scheduler{Host: h, bar: bar, grantedAt: freshness.Never, inFlight: inFlight{Host: h, transferTime: transferTime}}
+}
+
+func (s *scheduler) onWant(from host.Route, m *message.Want) {
+	if m.Probe {
+		s.Send(from, &message.Grant{Key: m.Key, Late: s.inFlight.lateRegions()})
+	}
+	latest := want{Want: *m, from: from, at: s.Now}
+	if at := slices.IndexFunc(s.wants, func(w want) bool { return w.from.Peer == from.Peer && w.Key == m.Key }); at >= 0 {
+		s.wants[at] = latest
+	} else {
+		s.wants = append(s.wants, latest)
+	}
+	s.grant()
+}
+
+func (s *scheduler) onReceipt(m *message.Receipt) {
+	if s.inFlight.receipt(m.Write.ID, m.Receipt.Region) {
+		s.grant()
+	}
+}
+
+// grant lets the relay with an auction's best bid go ahead, if there is room. Auctions take turns.
+func (s *scheduler) grant() {
+	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
+	if len(s.wants) == 0 || !s.Due(s.inFlight.roomAt(s.grantedAt)) {
+		return
+	}
+	var best want
+	var others, beaten []want
+	for i, w := range s.wants {
+		switch {
+		case i == 0:
+			best = w
+		case w.Key != best.Key:
+			others = append(others, w)
+		case w.Rank.Beats(&best.Rank):
+			best, beaten = w, append(beaten, best)
+		default:
+			beaten = append(beaten, w)
+		}
+	}
+	s.wants, s.grantedAt = append(others, beaten...), s.Now
+	s.Send(best.from, &message.Grant{Key: best.Key, Granted: true, Late: s.inFlight.lateRegions()})
+	if len(s.wants) > 0 {
+		s.WakeAt(s.inFlight.roomAt(s.grantedAt))
+	}
+}

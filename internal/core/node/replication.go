@@ -1,0 +1,26 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/peers"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// forReplication implements replication.Node.
+type forReplication struct{ n *Node }
+
+func (v forReplication) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
+
+func (v forReplication) Merge(bid *auction.Bid, visibleAt time.Duration) {
+	v.n.gossip.Merge(bid, visibleAt, nil)
+}
+
+// Ahead returns where a piece goes that a bid for a slot is expected to have, and the region's voters that seem to be up.
+func (n *Node) Ahead(now Time, slot auction.Slot) (holders placement.Placement, neighbours []roster.RelayID) {
+	n.begin(now)
+	return n.admission.HoldersAhead(slot), n.Peers.Lineup(n.Self.Region, peers.Lane{}, message.Answers, n.Now)
+}

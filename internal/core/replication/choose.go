@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/peers"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Choose picks the holders for a bid that enters here: enough voters in each of the nearest
+// majority of regions, as farther ones would not get it stored any sooner. A region that has
+// been late gets its copy, and so its chance to recover, but is raced by the next.
+func (r *Replicator) Choose(slot auction.Slot, late roster.Regions) (holders placement.Placement) {
+	prompt := 0
+	for _, region := range r.Peers.Nearest(r.Now) {
+		able, copies := r.candidates(region, slot, r.Self.Region), r.Roster.Copies(region)
+		if len(able) < copies || prompt == r.Roster.Majority() {
+			continue
+		}
+		holders = append(holders, able[:copies])
+		if !late.Has(region) {
+			prompt++
+		}
+	}
+	return holders
+}
+
+// candidates returns a region's voters that seem able to hold a payload, in the order in which
+// they are asked. All the bids that enter one region during a slot go to the same voters,
+// which therefore have most of each payload already. Other regions' bids go to others.
+func (r *Replicator) candidates(region roster.Region, slot auction.Slot, entry roster.Region) []roster.RelayID {
+	return r.Peers.Lineup(region, peers.Lane{Slot: slot, Entry: entry}, message.Holds, r.Now)
+}
+
+// Striped reports whether a payload can go to all its holders as one transfer: the
+// first group is in this relay's region, and no link to any holder is known to be cut.
+func (r *Replicator) Striped(holders placement.Placement) bool {
+	return len(holders) > 0 && r.Roster.RegionOf(holders.Head()) == r.Self.Region && r.linkedTo(holders.Relays())
+}
+
+func (r *Replicator) linkedTo(relays []roster.RelayID) bool {
+	return !slices.ContainsFunc(relays, func(id roster.RelayID) bool { return r.Peers.Hop(id) != id })
+}
+
+// coordinatorFor picks the voter to ask for a region's receipt on a retry, each in turn. A region
+// that seems short of holders is passed over, but only at first: that may be the word of
+// a voter that is cut off from its neighbours.
+func (r *Replicator) coordinatorFor(region roster.Region, slot auction.Slot, retry int) (_ roster.RelayID, found bool) {
+	voters := r.candidates(region, slot, r.Self.Region)
+	if len(voters) < r.Roster.Copies(region) {
+		if retry == 0 {
+			return 0, false
+		}
+		voters = r.Roster.Voters(region)
+	}
+	return voters[retry%len(voters)], true
+}

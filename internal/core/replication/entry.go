@@ -1,0 +1,192 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	// retrySlack is how much longer than the links explain an attempt may take.
+	retrySlack = 60 * time.Millisecond
+	// spreadAfter is how long a saved bid must stay on top to be worth copying to the remaining regions.
+	spreadAfter = 200 * time.Millisecond
+)
+
+var notSaved = auction.Refuse(auction.Unavailable, "a majority of regions did not confirm the bid in time")
+
+// Outbid is the refusal of a bid that a stored one beats. It is made once, so that such a bid allocates nothing.
+var Outbid = auction.Refuse(auction.Outbid, "a better bid is already stored")
+
+// replication is an entry relay's work of getting one valid bid stored and voted for.
+type replication struct {
+	Upload
+	request host.RequestID
+	auction *window.Auction
+	facts   *facts
+	votes   host.Votes
+	started time.Duration
+
+	retries int
+	saved   bool
+	// nextAt is when to try again or, once it is saved, to spread it.
+	nextAt time.Duration
+	// votesDue is when the votes that follow the latest attempt's receipts should be in.
+	votesDue time.Duration
+	// relying lists the relays without which the latest attempt cannot succeed.
+	relying []roster.RelayID
+}
+
+// Stage has a bid stored while it is simulated. Nothing comes of that unless Start follows.
+func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
+	r.copyTo(upload, holders, true)
+}
+
+// Start replicates a valid bid of an auction in the window, and answers the request when that is done.
+func (r *Replicator) Start(request host.RequestID, upload Upload, holders placement.Placement) {
+	a, f := r.learn(upload.Bid, r.everywhere())
+	host.Assert(a != nil, "only a bid in the window is replicated")
+	r.Counts.Started++
+	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, started: r.Now}
+	r.replications = append(r.replications, x)
+	r.copyTo(upload, holders, false)
+	r.attempted(x, holders)
+}
+
+func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged bool) {
+	if r.Striped(holders) {
+		r.Emit(host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, staged), Urgency: host.Normal})
+		return
+	}
+	for _, group := range slices.Backward(holders) {
+		r.SendPayload(host.Direct(group[0]), upload.Bid.Ref(), r.order(upload, placement.At(group[0]), staged), host.Normal)
+	}
+}
+
+func (r *Replicator) order(upload Upload, holders placement.Placement, staged bool) *message.Copy {
+	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged}
+}
+
+// attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.
+func (r *Replicator) attempted(x *replication, holders placement.Placement) {
+	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Everywhere: x.facts.everywhere, Receipts: x.facts.receipts}
+	if x.retries == 0 {
+		ask.SentTo = holders.Relays()
+	}
+	if r.savedIn != x.Bid.Key {
+		ask.Opening = x.auction.Opening
+	}
+	// A vote also tells of receipts, so while any is missing even those who have voted are asked.
+	voted, durable := x.votes.Unexpired(r.Now), r.durable(x)
+	r.Canvass(ask, func(voter roster.RelayID) bool { return durable && voted(voter) }, x.retries > 0)
+	r.noteInFlight(x.facts)
+
+	wait := r.Peers.MajorityRoundTrip(r.Now)
+	for _, group := range holders {
+		wait = max(wait, r.RoundTripTo(group[0]))
+	}
+	x.nextAt = r.After(wait + 2*r.TransferTime(x.NewBytes) + retrySlack)
+	x.votesDue = x.nextAt + r.Peers.Reach(r.Now)
+	x.relying = slices.DeleteFunc(holders.Relays(), r.seemsDead)
+}
+
+// copyToTheRest asks one coordinator in each region that has given no receipt. Every other
+// retry goes by a detour, and none relies on forwarders.
+func (r *Replicator) copyToTheRest(x *replication, retry int) (asked placement.Placement) {
+	for _, region := range r.Peers.Nearest(r.Now) {
+		coordinator, found := r.coordinatorFor(region, x.Bid.Key.Slot, retry)
+		if !found || x.facts.durable.Has(region) {
+			continue
+		}
+		route := host.Direct(coordinator)
+		if retry%2 == 1 {
+			route = r.Detour(coordinator)
+		}
+		r.SendPayload(route, x.Bid.Ref(), r.order(x.Upload, placement.At(coordinator), false), host.Normal)
+		asked = append(asked, []roster.RelayID{coordinator})
+	}
+	return asked
+}
+
+func (r *Replicator) onVote(voter roster.RelayID, vote *message.Vote) {
+	if vote.Asked.Boot != r.Boot {
+		return
+	}
+	for _, x := range r.replications {
+		if x.Bid.ID == vote.ID {
+			x.votes.Add(voter, vote.Asked)
+			x.facts.durable |= vote.Durable
+		}
+	}
+	r.acknowledgeIfSaved(vote.ID)
+}
+
+func (r *Replicator) durable(x *replication) bool { return r.Roster.MostRegions(x.facts.durable.Has) }
+
+// acknowledgeIfSaved answers the builder once the bid is durable and a quorum has
+// it or better. Being durable is not enough: were this relay to die, a reader
+// could be fresh for most regions and still not have heard of the bid.
+func (r *Replicator) acknowledgeIfSaved(id auction.Hash) {
+	for _, x := range r.replications {
+		if x.Bid.ID == id && !x.saved && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
+			x.saved, x.nextAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
+			r.Counts.Saved++
+			r.Emit(host.Answer{Request: x.request, Bid: x.Bid})
+		}
+	}
+}
+
+func (r *Replicator) tickReplications() {
+	r.replications = slices.DeleteFunc(r.replications, r.supervise)
+}
+
+func (r *Replicator) supervise(x *replication) (finished bool) {
+	beaten, durable := x.auction.Outbids(&x.Bid.Rank), r.durable(x)
+	switch {
+	case x.saved && beaten:
+		return true
+	case !r.Due(x.nextAt) && (durable || !r.reliesOnTheDead(x)):
+		return false
+	case x.saved:
+		r.copyToTheRest(x, 0)
+		return true
+	case durable && !r.Due(x.votesDue):
+		return false
+	case beaten && !durable:
+		// More copies of a loser would only add to whatever is slowing things down.
+		r.Refuse(x.request, Outbid)
+		return true
+	case r.Now-x.started > limit:
+		r.Refuse(x.request, notSaved)
+		return true
+	case !durable && r.overtaken(x.Bid):
+		// Likewise while a better bid is still being tried. Were all to try again at
+		// once, a stall of the disks or links would turn into a flood.
+		x.nextAt, x.relying = r.After(retrySlack), nil
+		return false
+	}
+	var asked placement.Placement
+	if !durable {
+		asked = r.copyToTheRest(x, x.retries)
+	}
+	r.Counts.Retries++
+	x.retries++
+	r.attempted(x, asked)
+	return false
+}
+
+func (r *Replicator) reliesOnTheDead(x *replication) bool {
+	return slices.ContainsFunc(x.relying, func(id roster.RelayID) bool {
+		return r.seemsDead(id) && !x.facts.durable.Has(r.Roster.RegionOf(id))
+	})
+}
+
+func (r *Replicator) seemsDead(id roster.RelayID) bool {
+	return id != r.Self.ID && !r.Peers.Able(id, message.Answers, r.Now)
+}

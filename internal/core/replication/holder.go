@@ -1,0 +1,148 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// holderSlack is how long a holder may take before another is asked as well.
+const holderSlack = 50 * time.Millisecond
+
+// syncing is a copy on its way to this relay's disk.
+type syncing struct {
+	write       message.Write
+	coordinator roster.RelayID
+	started     time.Duration
+}
+
+// write is a coordinator's work of getting most of its region's voters to sync one copy.
+type write struct {
+	message.Write
+	// bid is nil until the coordinator's own copy has come. Other holders may report before that.
+	bid      *auction.Bid
+	newBytes int
+	// asked lists the holders that have been asked, and of those, failed could not sync and holding have.
+	asked, failed, holding []roster.RelayID
+	started, hedgeAt       time.Duration
+}
+
+// OnCopy takes a payload that has arrived, and is in memory.
+func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
+	group := order.Holders.GroupOf(r.Self.ID)
+	if group == nil || !r.Self.Voter {
+		return
+	}
+	name := message.Write{Slot: bid.Key.Slot, ID: bid.ID, Entry: order.Entry, Staged: order.Staged}
+	if group[0] == r.Self.ID {
+		w := r.write(name)
+		if w.bid != nil {
+			return
+		}
+		w.bid, w.newBytes, w.asked = bid, order.NewBytes, slices.Clone(group)
+		r.recruit(w, r.lacking(w))
+	}
+	r.syncing = append(r.syncing, syncing{write: name, coordinator: group[0], started: r.Now})
+	r.Emit(Persist{Bid: bid, Staged: order.Staged})
+}
+
+// Persisted takes the outcome of a Persist.
+func (r *Replicator) Persisted(job Persist, synced bool) {
+	r.syncing = slices.DeleteFunc(r.syncing, func(s syncing) bool {
+		if s.write.ID != job.Bid.ID || s.write.Staged != job.Staged {
+			return false
+		}
+		r.Send(host.Direct(s.coordinator), &message.Persisted{Write: s.write, Synced: synced})
+		return true
+	})
+}
+
+func (r *Replicator) write(name message.Write) *write {
+	for _, w := range r.writes {
+		if w.Write == name {
+			return w
+		}
+	}
+	w := &write{Write: name, started: r.Now, hedgeAt: host.Forever}
+	r.writes = append(r.writes, w)
+	r.WakeAt(r.Now + limit)
+	return w
+}
+
+// lacking returns how many more holders must be asked, even if all that have not failed sync.
+func (r *Replicator) lacking(w *write) int {
+	return r.Roster.Copies(r.Self.Region) - len(w.asked) + len(w.failed)
+}
+
+// recruit asks more of the region's voters to hold a payload.
+func (r *Replicator) recruit(w *write, more int) {
+	w.hedgeAt = r.After(holderSlack + r.TransferTime(w.newBytes))
+	for _, voter := range r.candidates(r.Self.Region, w.Slot, r.Roster.RegionOf(w.Entry)) {
+		if more > 0 && !slices.Contains(w.asked, voter) {
+			more, w.asked = more-1, append(w.asked, voter)
+			order := &message.Copy{Entry: w.Entry, Holders: placement.Placement{{r.Self.ID, voter}}, NewBytes: w.newBytes, Staged: w.Staged}
+			r.SendPayload(host.Direct(voter), w.bid.Ref(), order, host.Normal)
+		}
+	}
+}
+
+func (r *Replicator) onPersisted(holder roster.RelayID, m *message.Persisted) {
+	if !slices.Contains(r.Roster.Voters(r.Self.Region), holder) {
+		return
+	}
+	w := r.write(m.Write)
+	switch {
+	case slices.Contains(w.holding, holder):
+	case m.Synced:
+		w.holding = append(w.holding, holder)
+		r.issueIfHeld(w)
+	case !slices.Contains(w.failed, holder):
+		if w.failed = append(w.failed, holder); w.bid != nil {
+			r.recruit(w, r.lacking(w))
+		}
+	}
+}
+
+func (r *Replicator) issueIfHeld(w *write) {
+	if len(w.holding) < r.Roster.Copies(r.Self.Region) {
+		// A holder is slow only beside the others. If all are, more copies make it worse.
+		if took := r.Now - w.started; r.Now+took > w.hedgeAt {
+			w.hedgeAt = r.After(took)
+		}
+		return
+	}
+	r.writes = slices.DeleteFunc(r.writes, func(other *write) bool { return other == w })
+	receipt := &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region, Holders: w.holding, Everywhere: r.everywhere()}}
+	r.Broadcast(r.Roster.AllVoters(), receipt)
+	if entry, known := r.Roster.Member(w.Entry); known && !entry.Voter {
+		r.Send(host.Direct(entry.ID), receipt)
+	}
+}
+
+func (r *Replicator) tickWrites() {
+	r.syncing = slices.DeleteFunc(r.syncing, func(s syncing) bool { return r.Due(s.started + limit) })
+	r.writes = slices.DeleteFunc(r.writes, func(w *write) bool {
+		// Those not yet asked are a minority, so they are no use until one of the others has synced.
+		if w.bid != nil && r.Due(w.hedgeAt) && len(w.holding) > 0 {
+			r.hedge(w)
+		}
+		return r.Due(w.started + limit)
+	})
+}
+
+// hedge races the holders that are late, if the bid can still win.
+func (r *Replicator) hedge(w *write) {
+	switch a := r.window.Find(w.bid.Key); {
+	case a != nil && a.Outbids(&w.bid.Rank):
+	case r.overtaken(w.bid):
+		r.recruit(w, 1) // enough to get round one slow disk
+	default:
+		r.recruit(w, r.Roster.Copies(r.Self.Region)-len(w.holding))
+	}
+}

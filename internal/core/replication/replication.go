@@ -1,0 +1,126 @@
+// Package replication gets a bid onto the disks of most regions, into every voter's
+// register, and acknowledged.
+//
+// Two facts about a bid travel apart, and merge in any order: that it is valid, which
+// its entry relay tells every voter, and that a region holds it, which that region's
+// receipt tells them. With the first and most regions' receipts it enters the register.
+//
+// A relay plays three roles. As a bid's entry relay it chooses holders (choose.go) and
+// sees the bid through (entry.go). As a holder it syncs a copy, and may coordinate its
+// region's receipt (holder.go). As a voter it merges the facts, and votes (voter.go).
+package replication
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	// margin is how much longer than its link news may take to reach the last relay:
+	// jitter, a queue at an interface, and a hop or two inside the region.
+	margin = 10 * time.Millisecond
+	// maxReach keeps one distant region from delaying a bid for the rest.
+	maxReach = 150 * time.Millisecond
+	// limit is when a replication is given up, and with it the writes that it asked for.
+	limit = 3 * time.Second
+)
+
+// Persist is an effect: a payload in memory must be synced to disk. Persisted follows.
+type Persist struct {
+	Bid *auction.Bid
+	// Staged hides the bid from all but a signed block, until it is persisted again without.
+	Staged bool
+}
+
+// Placed is an effect: news that relays have a bid's payload, or soon will.
+type Placed struct {
+	Bid *auction.Bid
+	At  []roster.RelayID
+}
+
+// Upload is a bid whose payload is in memory, and has passed every check that needs no simulator.
+type Upload struct {
+	Bid *auction.Bid
+	// NewBytes is how much of the payload no earlier bid had.
+	NewBytes int
+}
+
+// Node is what replication needs of the rest of its node.
+type Node interface {
+	// Merge puts a bid in its auction's register.
+	Merge(bid *auction.Bid, visibleAt time.Duration)
+	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
+	Vote(auction.Slot) bool
+}
+
+// Counts are totals of the bids that entered at this relay.
+type Counts struct{ Started, Retries, Saved uint64 }
+
+// Replicator is one relay's share of replication.
+type Replicator struct {
+	*host.Host
+	window         *window.Window
+	node           Node
+	bytesPerSecond int
+	Counts         Counts
+
+	// As an entry relay. savedIn is the auction of the last bid that it acknowledged.
+	replications []*replication
+	savedIn      auction.Key
+	// As a holder, and as a coordinator.
+	syncing []syncing
+	writes  []*write
+	// As a voter.
+	facts    map[auction.Hash]*facts
+	inFlight []*facts
+	owed     []owedVote
+}
+
+// New returns a replicator, which expects payloads to travel at the given rate.
+func New(h *host.Host, w *window.Window, node Node, bytesPerSecond int) *Replicator {
+	return &Replicator{Host: h, window: w, node: node, bytesPerSecond: bytesPerSecond, facts: map[auction.Hash]*facts{}}
+}
+
+// Receive handles a message that is replication's, and ignores any other.
+func (r *Replicator) Receive(from host.Route, m message.Message) {
+	switch m := m.(type) {
+	case *message.Persisted:
+		r.onPersisted(from.Peer, m)
+	case *message.Receipt:
+		r.onReceipt(m)
+	case *message.Valid:
+		r.onValid(from, m)
+	case *message.Vote:
+		r.onVote(from.Peer, m)
+	}
+}
+
+// Tick tries again whatever is late.
+func (r *Replicator) Tick() {
+	r.tickReplications()
+	r.tickWrites()
+}
+
+// Forget drops what concerns the slots that have left the window.
+func (r *Replicator) Forget() {
+	maps.DeleteFunc(r.facts, func(_ auction.Hash, f *facts) bool { return f.slot < r.window.Oldest() })
+}
+
+// Tasks counts the replications and writes in hand.
+func (r *Replicator) Tasks() int { return len(r.replications) + len(r.syncing) + len(r.writes) }
+
+// TransferTime returns how long bytes should take to leave an interface.
+func (r *Replicator) TransferTime(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / time.Duration(r.bytesPerSecond)
+}
+
+// everywhere returns the network time by which a message sent now should have reached every relay.
+func (r *Replicator) everywhere() time.Duration {
+	return r.NetworkTime + min(r.Peers.Reach(r.Now), maxReach) + margin
+}

@@ -1,0 +1,167 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const ms = time.Millisecond
+
+// Voters 0 to 2 are in the entry relay's region, and each later three are farther away.
+var (
+	members = rostertest.Voters(3, 3, 3, 3, 3)
+	bid     = &auction.Bid{ID: auction.Hash{1}, Key: auction.Key{Slot: 3}, Rank: auction.Rank{Value: auction.Wei(5)}}
+	upload  = Upload{Bid: bid, NewBytes: 1000}
+)
+
+// relay is a replicator with no other parts, which believes every voter to be up.
+type relay struct {
+	*Replicator
+	visibleAt []time.Duration
+}
+
+func newRelay(id roster.RelayID) *relay {
+	r, h := &relay{}, host.New(members, id, 12*time.Second, 1, 0)
+	r.Replicator = New(h, window.New(h, func() {}), r, 50_000_000)
+	return r
+}
+
+func (*relay) Vote(auction.Slot) bool { return true }
+
+func (r *relay) Merge(bid *auction.Bid, visibleAt time.Duration) {
+	r.visibleAt = append(r.visibleAt, visibleAt)
+	r.window.Find(bid.Key).Register.Merge(register.Step{Bid: bid, VisibleAt: visibleAt, Deadline: host.Forever}, r.Now)
+	r.PayVotes()
+}
+
+func (r *relay) step(now time.Duration, event func()) []host.Effect {
+	const able = message.Answers | message.Holds
+	state := &message.State{Abilities: able, Presence: slices.Repeat([]message.Presence{{Voters: [7]message.Abilities{able, able, able}}}, 5)}
+	for _, voter := range members.AllVoters() {
+		state.Asked.At = now - time.Duration(members.RegionOf(voter))*20*ms
+		r.Peers.Heard(voter, state, true, now)
+	}
+	r.Peers.Refresh(able, now)
+	r.Begin(now, now, now)
+	event()
+	return slices.Clone(r.Finish(r.Receive))
+}
+
+func (r *relay) hear(now time.Duration, from roster.RelayID, m message.Message) []host.Effect {
+	return r.step(now, func() { r.Receive(host.Direct(from), m) })
+}
+
+func effectsOf[E any](effects []host.Effect) (found []E) {
+	for _, effect := range effects {
+		if send, ok := effect.(host.Send); ok {
+			effect = send.Message
+		}
+		if e, ok := effect.(E); ok {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func receipt(region roster.Region, everywhere time.Duration, staged bool) *message.Receipt {
+	return &message.Receipt{
+		Write:   message.Write{Slot: bid.Key.Slot, ID: bid.ID, Staged: staged},
+		Receipt: register.Receipt{Region: region, Everywhere: everywhere},
+	}
+}
+
+func regionsOf(holders placement.Placement) (regions []roster.Region) {
+	for _, group := range holders {
+		regions = append(regions, members.RegionOf(group[0]))
+	}
+	return regions
+}
+
+func TestALateRegionIsRacedByTheNextNearest(t *testing.T) {
+	r := newRelay(0)
+	r.step(time.Second, func() {
+		assert.Equal(t, []roster.Region{0, 1, 2}, regionsOf(r.Choose(3, 0)))
+		assert.Len(t, r.Choose(3, 0).Relays(), 6)
+		assert.Equal(t, []roster.Region{0, 1, 2, 3}, regionsOf(r.Choose(3, roster.Regions(0).With(1))))
+	})
+}
+
+func TestABidBecomesVisibleAtOneTimeInWhateverOrderItsFactsCome(t *testing.T) {
+	for _, validEverywhere := range []time.Duration{50 * ms, 400 * ms} {
+		facts := []message.Message{
+			&message.Valid{Bid: *bid, Everywhere: validEverywhere},
+			receipt(0, 100*ms, true), receipt(1, 300*ms, true), receipt(2, 200*ms, true),
+		}
+		for first := range facts {
+			r := newRelay(4)
+			var effects []host.Effect
+			for _, fact := range slices.Concat(facts[first:], facts[:first]) {
+				require.Empty(t, r.visibleAt, "it needs them all")
+				effects = r.hear(time.Second, 0, fact)
+			}
+			assert.Equal(t, []time.Duration{max(300*ms, validEverywhere)}, r.visibleAt)
+			assert.Len(t, effectsOf[*message.Vote](effects), 1)
+		}
+	}
+}
+
+func TestStagedCopiesAndVotesAreNotEnoughToAcknowledge(t *testing.T) {
+	r := newRelay(0)
+	valid := effectsOf[*message.Valid](r.step(time.Second, func() { r.Start(9, upload, r.Choose(3, 0)) }))[0]
+	var effects []host.Effect
+	for _, voter := range members.AllVoters() {
+		effects = append(effects, r.hear(time.Second, voter, receipt(members.RegionOf(voter), 0, true))...)
+		effects = append(effects, r.hear(time.Second, voter, &message.Vote{Asked: valid.Asked, ID: bid.ID})...)
+	}
+	effects = append(effects, r.hear(time.Second, 0, receipt(0, 0, false))...)
+	effects = append(effects, r.hear(time.Second, 3, receipt(1, 0, false))...)
+	require.Empty(t, effectsOf[host.Answer](effects))
+	assert.Equal(t, []host.Answer{{Request: 9, Bid: bid}}, effectsOf[host.Answer](r.hear(time.Second, 6, receipt(2, 0, false))))
+}
+
+func TestARetryGoesToEveryRegionWithNoReceipt(t *testing.T) {
+	r := newRelay(0)
+	r.step(time.Second, func() { r.Start(9, upload, r.Choose(3, 0)) })
+	r.hear(time.Second, 0, receipt(0, 0, false))
+	require.Empty(t, r.step(time.Second+40*ms+retrySlack, r.Tick))
+	var regions []roster.Region
+	for _, send := range effectsOf[host.SendPayload](r.step(time.Second+41*ms+retrySlack, r.Tick)) {
+		regions = append(regions, regionsOf(send.To)...)
+	}
+	assert.Equal(t, []roster.Region{1, 2, 3, 4}, regions)
+}
+
+func TestACoordinatorCountsEachVoterOnceAndRacesOneThatIsLate(t *testing.T) {
+	r, write := newRelay(3), message.Write{Slot: bid.Key.Slot, ID: bid.ID}
+	job := effectsOf[Persist](r.step(time.Second, func() { r.OnCopy(&message.Copy{Holders: placement.Placement{{3, 4}}}, bid) }))[0]
+	require.Empty(t, r.step(time.Second, func() { r.Persisted(job, true) }))
+	require.Empty(t, r.hear(time.Second, 3, &message.Persisted{Write: write, Synced: true}))
+	require.Empty(t, r.hear(time.Second, 9, &message.Persisted{Write: write, Synced: true}), "that is another region's")
+
+	raced := effectsOf[host.SendPayload](r.step(time.Second+holderSlack, r.Tick))
+	require.Len(t, raced, 1)
+	assert.Equal(t, placement.At(5), raced[0].To)
+	receipts := effectsOf[*message.Receipt](r.hear(time.Second+holderSlack, 5, &message.Persisted{Write: write, Synced: true}))
+	require.Len(t, receipts, 1)
+	assert.Equal(t, []roster.RelayID{3, 5}, receipts[0].Receipt.Holders)
+}
+
+func TestAHolderMayReportBeforeItsCoordinatorHasTheCopy(t *testing.T) {
+	r := newRelay(3)
+	r.hear(time.Second, 4, &message.Persisted{Write: message.Write{Slot: bid.Key.Slot, ID: bid.ID}, Synced: true})
+	job := effectsOf[Persist](r.step(time.Second, func() { r.OnCopy(&message.Copy{Holders: placement.Placement{{3, 4}}}, bid) }))[0]
+	assert.Len(t, effectsOf[*message.Receipt](r.step(time.Second, func() { r.Persisted(job, true) })), 1)
+}

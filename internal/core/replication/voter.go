@@ -1,0 +1,163 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	// parkLimit is how long a valid bid holds lower ones back, and overtakenLimit
+	// how long each attempt to store it keeps lower ones from being tried again.
+	parkLimit      = 250 * time.Millisecond
+	overtakenLimit = 600 * time.Millisecond
+)
+
+var lowestRank = auction.Rank{BlockHash: auction.Hash(slices.Repeat([]byte{0xff}, len(auction.Hash{})))}
+
+// facts is what a relay has heard of one bid.
+type facts struct {
+	slot auction.Slot
+	// bid is nil until it is known to be valid, and everywhere is when all should know that.
+	bid        *auction.Bid
+	everywhere time.Duration
+	receipts   register.Receipts
+	// durable are the regions with a receipt for a copy that is not staged.
+	durable roster.Regions
+	// firstAt is when the first attempt to store it was heard of, and latestAt the latest.
+	firstAt, latestAt time.Duration
+}
+
+// owedVote is a Valid that this voter cannot vote for yet.
+type owedVote struct {
+	to      host.Route
+	asked   message.Stamp
+	facts   *facts
+	heardAt time.Duration
+}
+
+func (r *Replicator) factsOf(slot auction.Slot, id auction.Hash) *facts {
+	if r.facts[id] == nil {
+		r.facts[id] = &facts{slot: slot}
+	}
+	return r.facts[id]
+}
+
+// learn notes that a bid is valid. It returns nils for a slot that has left the window.
+func (r *Replicator) learn(bid *auction.Bid, everywhere time.Duration) (*window.Auction, *facts) {
+	a, record := r.window.Learn(bid)
+	if a == nil {
+		return nil, nil
+	}
+	f := r.factsOf(bid.Key.Slot, bid.ID)
+	if f.bid == nil {
+		f.bid, f.everywhere, f.firstAt = record.Bid, everywhere, r.Now
+	}
+	f.everywhere = min(f.everywhere, everywhere)
+	return a, f
+}
+
+func (r *Replicator) onValid(from host.Route, m *message.Valid) {
+	if m.Opening != nil {
+		r.window.Open(*m.Opening)
+	}
+	a, f := r.learn(&m.Bid, m.Everywhere)
+	if a == nil {
+		return
+	}
+	r.Emit(Placed{Bid: f.bid, At: m.SentTo})
+	r.noteInFlight(f)
+	r.owed = slices.DeleteFunc(r.owed, func(owed owedVote) bool { return owed.to == from && owed.facts == f })
+	r.owed = append(r.owed, owedVote{to: from, asked: m.Asked, facts: f, heardAt: r.Now})
+	for _, receipt := range m.Receipts {
+		f.receipts = f.receipts.Add(receipt)
+	}
+	r.mergeIfStored(f)
+	r.PayVotes()
+}
+
+func (r *Replicator) onReceipt(m *message.Receipt) {
+	if m.Write.Slot < r.window.Oldest() {
+		return
+	}
+	f := r.factsOf(m.Write.Slot, m.Write.ID)
+	f.receipts = f.receipts.Add(m.Receipt)
+	if !m.Write.Staged {
+		f.durable = f.durable.With(m.Receipt.Region)
+	}
+	r.mergeIfStored(f)
+	r.acknowledgeIfSaved(m.Write.ID)
+}
+
+// mergeIfStored lets a bid into the register once it is valid and most regions hold it. So
+// whatever is served can be delivered, and a bid that fails or never lands beats nothing.
+// It becomes visible when all should know both, which every relay works out alike.
+func (r *Replicator) mergeIfStored(f *facts) {
+	if f.bid == nil {
+		return
+	}
+	record := r.window.Record(f.bid.ID)
+	if record == nil {
+		return
+	}
+	for _, receipt := range f.receipts {
+		record.AddHolders(receipt.Holders)
+	}
+	if heldEverywhere, stored := f.receipts.Stored(r.Roster.Majority()); stored {
+		r.node.Merge(f.bid, max(heldEverywhere, f.everywhere))
+	}
+}
+
+// PayVotes votes for each bid that its register has caught up with.
+func (r *Replicator) PayVotes() {
+	r.owed = slices.DeleteFunc(r.owed, func(owed owedVote) bool {
+		bid := owed.facts.bid
+		if bid.Rank.Beats(r.storedRank(bid.Key)) || !r.node.Vote(bid.Key.Slot) {
+			return r.Now-owed.heardAt > host.VoteLifetime
+		}
+		r.Send(owed.to, &message.Vote{Asked: owed.asked, ID: bid.ID, Durable: owed.facts.durable})
+		return true
+	})
+}
+
+func (r *Replicator) storedRank(key auction.Key) *auction.Rank {
+	if a := r.window.Find(key); a != nil && a.Register.Top() != nil {
+		return &a.Register.Top().Rank
+	}
+	return &lowestRank
+}
+
+// noteInFlight parks lower bids behind one that is being stored. Trying it again does not renew that.
+func (r *Replicator) noteInFlight(f *facts) {
+	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *facts) bool {
+		return other == f || r.Now-other.latestAt > overtakenLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key))
+	})
+	f.latestAt, r.inFlight = r.Now, append(r.inFlight, f)
+}
+
+// Bar returns the rank that a bid must reach to be worth replicating.
+func (r *Replicator) Bar(key auction.Key) *auction.Rank {
+	return r.best(key, func(f *facts) bool { return r.Now-f.firstAt < parkLimit })
+}
+
+// overtaken reports whether a better bid is stored, or still being tried.
+func (r *Replicator) overtaken(bid *auction.Bid) bool {
+	return r.best(bid.Key, func(f *facts) bool { return r.Now-f.latestAt <= overtakenLimit }).Beats(&bid.Rank)
+}
+
+// best returns the rank of an auction's best bid that is stored, or is in flight and still counts.
+func (r *Replicator) best(key auction.Key, counts func(*facts) bool) *auction.Rank {
+	best := r.storedRank(key)
+	for _, f := range r.inFlight {
+		if counts(f) && f.bid.Rank.Beats(best) && f.bid.Key == key {
+			best = &f.bid.Rank
+		}
+	}
+	return best
+}

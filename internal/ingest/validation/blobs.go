@@ -1,0 +1,154 @@
+package validation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+)
+
+const (
+	checkBlob rpc.Method = "blob/check"
+	// neighbourPatience is about the time in which this relay could check a bid's blobs itself.
+	neighbourPatience = 150 * time.Millisecond
+)
+
+var errLoading = errors.New("still loading the library that checks blobs")
+
+// Region returns where the pieces of a slot's bids go from this region, and its voters that seem to be up.
+type Region func(auction.Slot) (holders placement.Placement, voters []roster.RelayID)
+
+// Blobs spreads the work on new blobs over a region's voters. Each blob goes to one,
+// which checks its proofs and meanwhile sends it to the holders. A bid with new blobs
+// would otherwise spend longer on them than on crossing an ocean.
+type Blobs struct {
+	self      roster.RelayID
+	validator *eth.Validator
+	payloads  *transfer.Endpoint
+	peers     rpc.Peers
+	region    Region
+
+	mu sync.Mutex
+	// checking counts the blobs that each voter is checking for this relay.
+	checking map[roster.RelayID]int
+}
+
+// blobRequest is followed by the blob's piece.
+type blobRequest struct {
+	Slot    auction.Slot
+	Holders placement.Placement
+}
+
+// NewBlobs has a validator's new blobs checked by neighbours, and checks theirs.
+func NewBlobs(self roster.RelayID, validator *eth.Validator, payloads *transfer.Endpoint, peers rpc.Peers, region Region) *Blobs {
+	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, checking: map[roster.RelayID]int{}}
+	validator.AskElsewhere = b.neighbourSendingTo(nil)
+	peers.Handle(checkBlob, b.checkForNeighbour)
+	return b
+}
+
+// Ahead does for a blob, before any bid has it, all that such a bid would wait for.
+func (b *Blobs) Ahead(slot auction.Slot, blob payload.Piece) error {
+	holders, _ := b.region(slot)
+	if err := b.Check(slot, blob, holders); err != nil || holders == nil {
+		return err
+	}
+	// If it needed no check then no neighbour has sent it.
+	stream := b.payloads.Ahead(slot, holders)
+	stream.Write(blob)
+	stream.Flush()
+	b.payloads.Placed(slot, holders.Relays(), blob.Name)
+	return nil
+}
+
+// Check has a blob's proofs checked, unless that has been done, and the blob sent to its holders meanwhile.
+func (b *Blobs) Check(slot auction.Slot, blob payload.Piece, holders placement.Placement) error {
+	return b.validator.CheckAhead(slot, blob, b.neighbourSendingTo(holders))
+}
+
+func (b *Blobs) neighbourSendingTo(holders placement.Placement) eth.BlobHelper {
+	return func(slot auction.Slot, blob payload.Piece) (valid bool) {
+		_, voters := b.region(slot)
+		if holders != nil {
+			// The region's other voters will want it too: for other regions' bids, or as spare holders.
+			holders = slices.Concat(placement.Placement{union(holders[0], voters)}, holders[1:])
+		}
+		if !kzg.Ready() { // its own check would wait a second
+			voters = slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == b.self })
+		}
+		for len(voters) > 0 {
+			voter := b.leastBusy(voters, blob)
+			err := b.ask(voter, blobRequest{slot, holders}, blob)
+			b.done(voter)
+			if err == nil || kzg.Ready() {
+				return err == nil
+			}
+			voters = slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == voter })
+		}
+		return false
+	}
+}
+
+func union(first, rest []roster.RelayID) []roster.RelayID {
+	return append(slices.Clip(first), slices.DeleteFunc(slices.Clone(rest), func(id roster.RelayID) bool { return slices.Contains(first, id) })...)
+}
+
+// leastBusy starts from a voter that the blob's name picks, so that relays which get
+// the same blob ask the same voter, and it is checked once.
+func (b *Blobs) leastBusy(voters []roster.RelayID, blob payload.Piece) roster.RelayID {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	first := int(blob.Name[0]) % len(voters)
+	voter := slices.MinFunc(slices.Concat(voters[first:], voters[:first]), func(x, y roster.RelayID) int { return b.checking[x] - b.checking[y] })
+	b.checking[voter]++
+	return voter
+}
+
+func (b *Blobs) done(voter roster.RelayID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.checking[voter]--
+}
+
+func (b *Blobs) ask(voter roster.RelayID, request blobRequest, blob payload.Piece) error {
+	if voter == b.self {
+		return b.sendAndCheck(b.self, request, blob)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), neighbourPatience)
+	defer cancel()
+	_, err := b.peers.Call(ctx, voter, checkBlob, append(codec.Marshal(&request), blob.Data...))
+	if err == nil && request.Holders != nil {
+		b.payloads.Fanned(request.Slot, request.Holders, blob.Name)
+	}
+	return err
+}
+
+func (b *Blobs) checkForNeighbour(_ context.Context, from roster.RelayID, encoded []byte) ([]byte, error) {
+	if !kzg.Ready() {
+		return nil, errLoading
+	}
+	var request blobRequest
+	data, err := codec.UnmarshalFirst(encoded, &request)
+	if err != nil {
+		return nil, err
+	}
+	return nil, b.sendAndCheck(from, request, payload.NewPiece(data))
+}
+
+func (b *Blobs) sendAndCheck(from roster.RelayID, request blobRequest, blob payload.Piece) error {
+	if request.Holders.WellFormed() {
+		b.payloads.Fan(request.Slot, blob, from, request.Holders)
+	}
+	return b.validator.CheckBlob(request.Slot, blob)
+}

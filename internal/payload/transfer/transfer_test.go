@@ -1,0 +1,205 @@
+package transfer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+func TestAFarPeerGetsOnlyNewPiecesWithNoRoundTrip(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, blocks := w.start(neighbour), w.start(holder), successive(3)
+		from.send(holder, blocks[0], "first")
+		w.run(oneWay)
+		from.send(holder, blocks[1], "second")
+		assert.Less(t, w.run(oneWay), 25*500+503*len(key{})+3500)
+		from.send(holder, blocks[1], "again")
+		assert.Less(t, w.run(oneWay), 503*len(key{})+2500)
+		assert.Equal(t, []string{"first", "second", "again"}, to.arrivals())
+
+		to.send(neighbour, blocks[2], "back")
+		assert.Less(t, w.run(oneWay), 25*500+503*len(key{})+3500, "what came from a peer is not sent back")
+		assert.Equal(t, []string{"back"}, from.arrivals())
+	})
+}
+
+func TestAPeerAsksForTheBlobsThatItWasWronglyBelievedToHave(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, builder := w.start(entryRelay), w.start(neighbour), storetest.NewBuilder(1)
+		w.fate = func([]byte) (time.Duration, bool) { return time.Millisecond, false }
+		blobs := builder.Pieces(9, blobSize)
+		earlier := builder.Block(7, blobs[1:])
+		to.Add(earlier.Bid, earlier.Payload)
+		for _, blob := range blobs {
+			from.Placed(7, []roster.RelayID{neighbour}, blob.Name)
+		}
+		from.send(neighbour, builder.Block(7, blobs), "bid")
+		assert.InDelta(t, blobSize, w.run(grace+3*time.Millisecond), 4000)
+		assert.Equal(t, []string{"bid"}, to.arrivals())
+	})
+}
+
+func TestManifestsThatOvertakeWaitForTheirPieces(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, blocks := w.start(neighbour), w.start(holder), successive(2)
+		w.next(func([]byte) (time.Duration, bool) { return oneWay + grace/2, false })
+		from.send(holder, blocks[0], "first")
+		from.send(holder, blocks[0], "again")
+		from.send(holder, blocks[1], "second")
+		w.run(time.Second)
+		assert.ElementsMatch(t, []string{"first", "again", "second"}, to.arrivals())
+		assert.Zero(t, to.Stats().Refetches)
+	})
+}
+
+func TestALostPayloadCostsOneRoundTripAndOneCopyOfItsPieces(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, blocks := w.start(neighbour), w.start(holder), successive(6)
+		w.fate = lose
+		from.send(holder, blocks[0], "lost")
+		w.fate = nil
+		w.run(0)
+		sent := 0
+		for _, b := range blocks[1:] {
+			from.send(holder, b, "later")
+			sent += w.run(10 * time.Millisecond)
+		}
+		sent += w.run(2*oneWay + grace)
+		assert.Len(t, to.arrivals(), 5)
+		assert.Less(t, sent, blocks[0].Payload.Size()+5*503*len(key{})+100_000)
+	})
+}
+
+func TestARestartedPeerRecovers(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, blocks := w.start(neighbour), successive(3)
+		w.start(holder)
+		from.send(holder, blocks[0], "before")
+		w.run(oneWay)
+
+		to := w.start(holder)
+		from.send(holder, blocks[1], "by asking")
+		w.next(lose)
+		w.run(time.Second)
+		assert.Equal(t, []string{"by asking"}, to.arrivals())
+		assert.EqualValues(t, 2, to.Stats().Refetches)
+
+		to = w.start(holder)
+		from.PeerRestarted(holder)
+		from.send(holder, blocks[2], "at once")
+		w.run(oneWay)
+		assert.Equal(t, []string{"at once"}, to.arrivals())
+	})
+}
+
+func TestAPayloadThatIsOnlyOnDiskIsSent(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, b := w.start(neighbour), w.start(holder), successive(1)[0]
+		require.NoError(t, from.disk.Put(b.Bid, b.Payload, time.Now()))
+		from.Send(placement.Placement{{neighbour, holder}}, b.Ref(), []byte("from disk"), transport.Normal)
+		w.run(time.Minute)
+		assert.Equal(t, []string{"from disk"}, from.arrivals())
+		assert.Equal(t, []string{"from disk"}, to.arrivals())
+		to.Forget(8)
+		assert.Zero(t, to.Stats().CacheBytes)
+	})
+}
+
+func TestAPieceThatWasAlteredOnTheWayIsFetchedAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to := w.start(neighbour), w.start(holder)
+		w.next(func(msg []byte) (time.Duration, bool) {
+			msg[len(msg)-1] ^= 1
+			return oneWay, false
+		})
+		from.send(holder, successive(1)[0], "altered")
+		w.run(time.Minute)
+		assert.Equal(t, []string{"altered"}, to.arrivals())
+		assert.EqualValues(t, 1, to.Stats().Refetches)
+	})
+}
+
+func TestAWrongPayloadIsNeverAnnounced(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, b := w.start(neighbour), w.start(holder), successive(1)[0]
+		// This name finds the piece in a cache, but is not its hash.
+		b.Payload[0].Name[len(key{})] ^= 1
+		b.Bid.Root = b.Payload.Root()
+		from.send(holder, b, "misnamed")
+		w.run(time.Minute)
+		assert.Empty(t, to.arrivals())
+		assert.EqualValues(t, 1, to.Stats().Dropped)
+		_, _, err := to.Payload(b.Ref())
+		assert.ErrorIs(t, err, store.ErrNotFound)
+	})
+}
+
+func TestAReceiverGivesUpOnADeadSender(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to := w.start(entryRelay), w.start(neighbour)
+		orphan := successive(1)[0]
+		from.Placed(7, []roster.RelayID{neighbour}, orphan.Payload[0].Name)
+		from.send(neighbour, orphan, "orphan")
+		from.Close()
+		w.run(time.Minute)
+		to.Forget(8)
+		assert.Equal(t, Stats{Refetches: maxRefetches, Dropped: 1}, to.Stats())
+	})
+}
+
+func TestTheCacheKeepsTheNewestWithinItsLimit(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		r, builder := w.start(neighbour, WithCacheBytes(1<<20)), storetest.NewBuilder(1)
+		shared := builder.Pieces(4, blobSize)
+		var cached []bool
+		var blocks []storetest.Block
+		for range 6 {
+			b := builder.Block(7, shared, builder.Pieces(1, blobSize))
+			r.Add(b.Bid, b.Payload)
+			assert.LessOrEqual(t, r.Stats().CacheBytes, 1<<20)
+			blocks = append(blocks, b)
+		}
+		for _, b := range blocks {
+			bid, _ := r.Cached(b.Ref())
+			cached = append(cached, bid != nil)
+		}
+		assert.Equal(t, []bool{false, false, false, true, true, true}, cached)
+	})
+}
+
+func TestEveryManifestThatIsNotLostArrivesDespiteChaos(t *testing.T) {
+	blocks := successive(20)
+	for seed := range uint64(5) {
+		inWorld(t, func(t *testing.T, w *world) {
+			random, lost := rand.New(rand.NewPCG(seed, 0)), 0
+			w.fate = func(msg []byte) (time.Duration, bool) {
+				m, _, _ := decode(msg)
+				isLost := m.Chunk != nil && len(m.Chunk.Reaches) > 1 && random.IntN(5) == 0 // all but refetched pieces
+				if isLost && m.Chunk.Manifest != nil {
+					lost++
+				}
+				return time.Duration(random.Int64N(int64(2 * oneWay))), isLost
+			}
+			to, senders := w.start(neighbour), []*relay{w.start(entryRelay), w.start(holder)}
+			for i, b := range slices.Concat(blocks, blocks) {
+				senders[i%3%2].send(neighbour, b, "note")
+				w.run(5 * time.Millisecond)
+			}
+			w.run(time.Minute)
+			assert.Len(t, to.arrivals(), 2*len(blocks)-lost)
+			to.Forget(8)
+			assert.Zero(t, to.Stats().CacheBytes)
+		})
+	}
+}
