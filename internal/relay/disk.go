@@ -63,18 +63,18 @@ func (r *Relay) tendDisk(ctx context.Context) {
 	}
 }
 
-// applyRetention counts from the newest slot that the chain has opened, so that
-// a clock far ahead cannot delete bids early.
 func (r *Relay) applyRetention() {
+	if err := r.store.DeleteBefore(r.keepFrom(r.auctions.Newest())); err != nil {
+		r.log.Warn("could not delete old bids", "error", err)
+	}
+}
+
+// keepFrom returns the first slot that retention keeps. Newest must be one that the
+// chain has reached, so that a clock far ahead cannot delete bids early.
+func (r *Relay) keepFrom(newest auction.Slot) auction.Slot {
 	retention := r.setup.Relay.Retention.Duration
 	if retention == 0 {
-		return
+		return 0
 	}
-	newest := r.auctions.Newest()
-	keepFrom := newest - min(newest, auction.Slot(retention/r.network.SlotDuration)+liveSlots)
-	if keepFrom > r.store.KeepsFrom() {
-		if err := r.store.DeleteBefore(keepFrom); err != nil {
-			r.log.Warn("could not delete old bids", "error", err)
-		}
-	}
+	return newest - min(newest, auction.Slot(retention/r.network.SlotDuration)+liveSlots)
 }

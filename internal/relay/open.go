@@ -54,7 +54,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		r.simulator = blocksim.New(r.log, settings.Simulators...)
 	}
 
-	if r.store, err = r.openStore(ctx); err != nil {
+	if r.store, err = r.openStore(ctx, position.Head); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.store.Close)
@@ -103,7 +103,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 }
 
 // openStore waits out a disk that is full or failing, as a running relay would.
-func (r *Relay) openStore(ctx context.Context) (*store.Store, error) {
+func (r *Relay) openStore(ctx context.Context, head auction.Slot) (*store.Store, error) {
 	chain := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot))
 	options := store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}
 	for {
@@ -111,6 +111,8 @@ func (r *Relay) openStore(ctx context.Context) (*store.Store, error) {
 		if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
 			return bids, err
 		}
+		// Retention may be what frees it. The chain and the clock must both have passed a slot.
+		options.KeepFrom = r.keepFrom(min(head, r.network.SlotAt(r.wallClock())))
 		r.phase.Store(auction.Refuse(auction.Unavailable, "waiting for the disk to take writes"))
 		r.log.Error("the disk takes no writes", "error", err)
 		if !wait.For(ctx, diskRetry) {
