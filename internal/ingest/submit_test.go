@@ -59,9 +59,16 @@ func TestBeatenBidIsAnsweredFromItsFirstBytes(t *testing.T) {
 
 func TestAClientThatSendsAllBeforeReadingGetsItsAnswer(t *testing.T) {
 	body := typicalBid().SSZ()
-	client := serve(t, refusing(outbid), ingest.Limits{}).Dial(t, 1)
+	relay := serve(t, refusing(outbid), ingest.Limits{})
+	gone := relay.Dial(t, 2)
+	gone.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+	go func() { _, _ = gone.Write(body) }()
+	gone.Reply(t)
+
+	// Python's urllib sends this header, with which net/http would hang up at once.
+	client := relay.Dial(t, 1)
 	require.NoError(t, client.Conn.(*net.TCPConn).SetWriteBuffer(32<<10))
-	client.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+	client.Begin(t, blocksPath, webtest.Headers{"Content-Type": webtest.SSZType, "Connection": "close"}, len(body))
 	client.Send(t, body)
 	client.Reply(t).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
 }

@@ -3,10 +3,11 @@ package web
 import (
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // A refused body is usually a beaten bid, and there are enough of those to fill a relay's
@@ -16,6 +17,8 @@ const (
 	smallBytes = 64 << 10
 	// discardRate, in bytes a second, is a fifteenth of a 500 Mbit/s link.
 	discardRate = 4 << 20
+	// linger is how long a body stays unread before its connection is reset.
+	linger = 2 * time.Second
 	// maxDiscardBytes covers the largest body that any endpoint takes.
 	maxDiscardBytes = 48 << 20
 )
@@ -25,7 +28,11 @@ type discarder struct {
 	// far keeps distant senders' connections open.
 	far *rate.Limiter
 	// trickle is held while a body is read for a client that may not look at its reply before then.
-	trickle sync.Mutex
+	trickle *Limiter
+}
+
+func newDiscarder() discarder {
+	return discarder{far: rate.NewLimiter(discardRate, discardRate), trickle: &Limiter{Total: 1, PerKey: 1, Patience: linger}}
 }
 
 // Refuse sends a reply at once, although the sender may still be writing the body.
@@ -46,7 +53,8 @@ func (m *Mux) Refuse(b *Body, reply ErrorReply) {
 			panic(http.ErrAbortHandler)
 		}
 	} else if intact {
-		m.discarder.readSlowly(b.request.Body)
+		// An oversized body is a rare mistake, whose sender should hear of it soon.
+		m.discarder.readInTurn(b, reply.Reason != auction.TooLarge)
 	}
 }
 
@@ -65,19 +73,22 @@ func (d *discarder) isWorthKeeping(b *Body) bool {
 	}
 }
 
-// readSlowly serves one body at a time. net/http gives the others' senders half a second to see their replies.
-func (d *discarder) readSlowly(body io.Reader) {
-	if !d.trickle.TryLock() {
+// readInTurn serves one body at a time, taking addresses in turn.
+func (d *discarder) readInTurn(b *Body, paced bool) {
+	turn, err := d.trickle.Take(b.request.Context(), b.Sender, 1, nil)
+	if err != nil {
 		return
 	}
-	defer d.trickle.Unlock()
+	defer turn.Release()
 	const step = 32 << 10
 	pace := time.NewTicker(time.Second * step / discardRate)
 	defer pace.Stop()
 	for range maxDiscardBytes / step {
-		if _, err := io.CopyN(io.Discard, body, step); err != nil {
+		if _, err := io.CopyN(io.Discard, b.request.Body, step); err != nil {
 			return
 		}
-		<-pace.C
+		if paced {
+			<-pace.C
+		}
 	}
 }

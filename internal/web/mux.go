@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -34,9 +32,8 @@ type Mux struct {
 
 // NewMux returns a Mux with no endpoints.
 func NewMux(log *slog.Logger) *Mux {
-	m := &Mux{Log: log, reported: make(map[*Limiter]string)}
+	m := &Mux{Log: log, reported: make(map[*Limiter]string), discarder: newDiscarder()}
 	m.Strangers = m.Report("cores", &Limiter{What: "requests being checked", Total: max(cores.Count()/2, 1), PerKey: 1, Patience: Patience})
-	m.discarder.far = rate.NewLimiter(discardRate, discardRate)
 	m.routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		m.ReplyTo(auction.Refuse(noSuchEndpoint, "no such endpoint")).Write(w)
 	})
