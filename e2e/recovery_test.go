@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -64,4 +65,30 @@ func TestRestoredFoldersWaitForEveryVoterOrTheOperator(t *testing.T) {
 	n.bid(t, usEast, parent, 100)
 	time.Sleep(settleTime)
 	n.propose(t, euWest, parent, n.header(t, euNorth, parent))
+}
+
+// The two restored relays, and a removed one that missed the change, are a quorum of the old roster.
+func TestFoldersRestoredAfterARosterChangeDoNotReviveTheOldRoster(t *testing.T) {
+	n := startNetwork(t, "chain.slot_length=2s")
+	sh := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
+	first, err := os.ReadFile(filepath.Join(n.Dir, "roster.toml"))
+	require.NoError(t, err)
+	restore := n.breakNow(t, scenario.Rollback, "us-east-1", "us-west-1")
+	startTokyo := n.breakNow(t, scenario.Kill, "tokyo-1")
+	sh.write("roster.toml", sh.run("roster next --remove tokyo-1"))
+	n.awaitRoster(t, 2, usEast, usWest, euWest, euNorth)
+
+	heal := n.breakNow(t, scenario.Cut, "us-east", "us-west", "tokyo")
+	sh.write("roster.toml", string(first))
+	require.NoError(t, restore())
+	require.NoError(t, startTokyo())
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return strings.Contains(s.Roster.Note, "from eu-west-1, eu-north-1:") })
+	for range 3 {
+		n.nextAuction()
+		for _, relay := range []int{usEast, usWest, tokyo} {
+			require.False(t, n.awaitStatus(t, relay, func(status.Status) bool { return true }).Ready)
+		}
+	}
+	require.NoError(t, heal())
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready && s.Roster.Version == 2 })
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
@@ -121,16 +122,16 @@ func (r *Relay) openStore(ctx context.Context, head auction.Slot) (*store.Store,
 	}
 }
 
-func (r *Relay) transportConfig(held *rosters) transport.Config {
+func (r *Relay) transportConfig(held *directory.Directory) transport.Config {
 	// Relays that follow different chains must not take each other's word.
 	identity := fmt.Sprintf("%s %d %s", r.setup.Roster.Name, r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot)
 	return transport.Config{
 		Self:              r.setup.Self.ID,
-		Region:            nearby,
+		Region:            directory.Nearby,
 		PrivateKey:        r.setup.Keys.Peer,
 		Listen:            r.setup.Relay.PeerListen,
 		Network:           sha256.Sum256([]byte(identity)),
-		Peers:             held.peerList(),
+		Peers:             held.Peers(),
 		BulkBitsPerSecond: int64(r.setup.Relay.BulkMbit) * 1_000_000,
 		Logger:            r.log,
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
@@ -17,7 +18,7 @@ import (
 // key, for long enough to measure the links to its peers.
 func ProbeLinks(ctx context.Context, setup *config.Setup, network *eth.Network) ([]status.Link, error) {
 	r := &Relay{setup: setup, network: network, log: slog.New(slog.DiscardHandler)}
-	held := r.rostersOf([]membership.Epoch{{File: setup.Roster.File()}})
+	held := directory.New(setup.Self, []membership.Epoch{{File: setup.Roster.File()}})
 	port, err := transport.Listen(r.transportConfig(held))
 	if err != nil {
 		return nil, err

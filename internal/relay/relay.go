@@ -25,6 +25,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ingest/validation"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/logging"
 	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
@@ -47,7 +48,7 @@ type Relay struct {
 	network *eth.Network
 	// rosterFile is the one last loaded. Its relays are in force only once they are among rosters.
 	rosterFile atomic.Pointer[config.Roster]
-	rosters    atomic.Pointer[rosters]
+	rosters    atomic.Pointer[directory.Directory]
 	// rosterProblem says why the roster file was not reloaded, if it was not.
 	rosterProblem atomic.Pointer[string]
 	certificate   atomic.Pointer[tls.Certificate]

@@ -2,33 +2,20 @@ package relay
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
-	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 // bulkShare is how much of the bulk rate one payload can count on, as several travel at once.
 const bulkShare = 3
 
-// rosters is the relay's rosters in hand, as files. It is never modified once made.
-type rosters struct {
-	all map[roster.Fingerprint]*config.Roster
-	// home is the oldest that lists this relay. Repair, registrations and the
-	// ledger go by it, and so move on once the last slot before a change is over.
-	home *config.Roster
-	// peers holds everyone in any of them.
-	peers map[roster.RelayID]transport.Peer
-}
-
-func (r *Relay) home() *config.Roster { return r.rosters.Load().home }
+func (r *Relay) home() *config.Roster { return r.rosters.Load().Home }
 
 // openEpochs starts the protocol from the data folder and the roster that is installed.
 func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
@@ -48,7 +35,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
 			DiskCurrent:    found.Current,
 			Seed:           rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
-		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: readRosterFile,
+		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: directory.Read,
 		Saved: found.Records, Checkpoint: found.Checkpoint,
 	}
 	if chain.Current > 0 { // or else the chain may not have begun
@@ -58,77 +45,19 @@ func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
 	if err != nil {
 		return nil, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
 	}
-	r.rosters.Store(r.rostersOf(epochs.List()))
+	r.rosters.Store(directory.New(r.setup.Self, epochs.List()))
 	return epochs, nil
 }
 
-func readRosterFile(document []byte) (*membership.File, error) {
-	file, err := config.ParseRoster("a saved roster", document)
-	if err != nil {
-		return nil, err
-	}
-	return file.File(), nil
-}
-
-func (r *Relay) rostersOf(epochs []membership.Epoch) *rosters {
-	held := &rosters{all: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
-	for _, t := range epochs {
-		file, err := config.ParseRoster("a roster in hand", t.Document)
-		if err != nil {
-			panic(err) // every document is made from a roster that was valid
-		}
-		held.all[t.Fingerprint] = file
-		if held.home == nil && t.Keys[r.setup.Self.ID] == r.setup.Self.PeerKey {
-			held.home = file
-		}
-		r.addPeers(held.peers, file, t)
-	}
-	if held.home == nil {
-		held.home = held.all[epochs[len(epochs)-1].Fingerprint]
-	}
-	return held
-}
-
-func (r *Relay) addPeers(peers map[roster.RelayID]transport.Peer, file *config.Roster, t membership.Epoch) {
-	self, _ := t.Members.Member(r.setup.Self.ID)
-	for _, m := range file.Relays {
-		earlier, listed := peers[m.ID]
-		if listed && t.From == membership.Undecided && earlier.Key != m.PeerKey {
-			continue // a file that is not in force cannot take an id from its owner
-		}
-		peers[m.ID] = transport.Peer{
-			ID: m.ID, Region: r.distanceTo(m), Address: m.AddressFrom(r.setup.Self.Region), Key: m.PeerKey,
-			// Any relay may have to reach any voter at once, and the reverse.
-			Warm: earlier.Warm || m.Voter || self.Voter,
-		}
-	}
-}
-
-// Rosters may number their regions differently. The transport
-// need only know which relays are in this one's.
-const (
-	nearby roster.Region = iota
-	distant
-)
-
-func (r *Relay) distanceTo(m config.Member) roster.Region {
-	if m.Region == r.setup.Self.Region {
-		return nearby
-	}
-	return distant
-}
-
-func (held *rosters) peerList() []transport.Peer { return slices.Collect(maps.Values(held.peers)) }
-
 func (r *Relay) rostersChanged(epochs []membership.Epoch) {
-	held := r.rostersOf(epochs)
+	held := directory.New(r.setup.Self, epochs)
 	before := r.rosters.Swap(held)
-	r.transport.SetPeers(held.peerList())
-	if held.home.Fingerprint() != before.home.Fingerprint() {
-		r.registry.SetRoster(held.home.Members())
-		r.builders.SetRoster(held.home.Members())
-		r.repairer.SetRoster(held.home.Members())
-		r.ledger.SetRoster(held.home.Members())
+	r.transport.SetPeers(held.Peers())
+	if held.Home.Fingerprint() != before.Home.Fingerprint() {
+		r.registry.SetRoster(held.Home.Members())
+		r.builders.SetRoster(held.Home.Members())
+		r.repairer.SetRoster(held.Home.Members())
+		r.ledger.SetRoster(held.Home.Members())
 	}
 }
 

@@ -52,7 +52,7 @@ func (r *Relay) protocolStatus() (protocol node.Status) {
 }
 
 func (r *Relay) regionsOf(protocol node.Status) []status.Region {
-	members := r.rosters.Load().all[protocol.Roster]
+	members := r.rosters.Load().Roster(protocol.Roster)
 	if members == nil {
 		return nil // it has just been retired, or this relay is in no roster
 	}

@@ -1,0 +1,58 @@
+package directory
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+)
+
+// member is a voter in one of three regions.
+func member(id roster.RelayID, key byte) config.Member {
+	return config.Member{
+		ID: id, Name: fmt.Sprint("relay-", id), Region: fmt.Sprint("region-", id%3), Voter: true,
+		Address: fmt.Sprintf("relay-%d:9063", id), PeerKey: config.Key32{key}, SigningKey: config.PublicKey{key},
+	}
+}
+
+func epochOf(t *testing.T, members ...config.Member) membership.Epoch {
+	t.Helper()
+	text, err := (&config.Roster{Name: "coop", Version: 1, Regions: []string{"region-0", "region-1", "region-2"}, Relays: members}).Marshal()
+	require.NoError(t, err)
+	file, err := Read(text)
+	require.NoError(t, err)
+	return membership.Epoch{File: file}
+}
+
+func TestHomeIsTheOldestRosterThatListsThisRelay(t *testing.T) {
+	epochs := []membership.Epoch{epochOf(t, member(1, 1), member(2, 2), member(3, 3)), epochOf(t, member(1, 1), member(2, 2), member(6, 6))}
+	for self, home := range map[roster.RelayID]int{1: 0, 3: 0, 6: 1, 9: 1} {
+		d := New(member(self, byte(self)), epochs)
+		assert.Same(t, d.Roster(epochs[home].Fingerprint), d.Home, "relay %d", self)
+		assert.Len(t, d.Peers(), 4)
+	}
+	d := New(member(3, 3), epochs)
+	assert.Equal(t, Nearby, d.peers[6].Region)
+	assert.Equal(t, Distant, d.peers[1].Region)
+}
+
+func TestAFileThatIsNotInForceCannotTakeAnID(t *testing.T) {
+	rekeyed := epochOf(t, member(1, 1), member(2, 2), member(3, 33))
+	rekeyed.From = membership.Undecided
+	d := New(member(1, 1), []membership.Epoch{epochOf(t, member(1, 1), member(2, 2), member(3, 3)), rekeyed})
+	assert.EqualValues(t, config.Key32{3}, d.peers[3].Key)
+}
+
+func TestOnlyTwoFollowersKeepNoWarmLink(t *testing.T) {
+	self, other := member(4, 4), member(5, 5)
+	self.Voter, other.Voter = false, false
+	epochs := []membership.Epoch{epochOf(t, member(1, 1), member(2, 2), member(3, 3), self, other)}
+	assert.True(t, New(self, epochs).peers[1].Warm)
+	assert.False(t, New(self, epochs).peers[5].Warm)
+	assert.True(t, New(member(1, 1), epochs).peers[5].Warm)
+}
