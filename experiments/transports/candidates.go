@@ -33,12 +33,12 @@ func tollgatePipe(ctx context.Context, link shaper.Link) pipe {
 	}
 	p := pipe{arrived: make(chan struct{}, 1), shaper: shape(ctx, link, ends[0].Addr().String(), ends[1].Addr().String())}
 	peers[0].Address, peers[1].Address = p.shaper.Address(0), p.shaper.Address(1)
-	ends[1].Handle(transport.Courier, func(roster.RelayID, []byte) { p.arrived <- struct{}{} })
+	ends[1].Handle(transport.Payloads, func(roster.RelayID, []byte) { p.arrived <- struct{}{} })
 	for _, end := range ends {
 		end.SetPeers(peers[:])
 		go func() { _ = end.Run(ctx) }()
 	}
-	p.send = func(msg []byte) { ends[0].SendUrgent(1, transport.Courier, msg) }
+	p.send = func(msg []byte) { ends[0].SendUrgent(1, transport.Payloads, msg) }
 	return p
 }
 

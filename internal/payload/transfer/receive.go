@@ -126,7 +126,7 @@ func (e *Endpoint) refetch(a *assembly) {
 	default:
 		if ask := (&refetch{Ref: a.Bid.Ref(), Positions: e.unasked(a)}); len(ask.Positions) > 0 {
 			e.refetches.Add(1)
-			e.network.Send(a.Origin, transport.Courier, message{Slot: ask.Ref.Slot, Urgency: a.urgency, Refetch: ask}.encode(nil)[0])
+			e.network.Send(a.Origin, transport.Payloads, message{Slot: ask.Ref.Slot, Urgency: a.urgency, Refetch: ask}.encode(nil)[0])
 		}
 		e.refetchAfter(a, patience<<a.refetches)
 		a.refetches++

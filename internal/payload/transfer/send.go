@@ -122,7 +122,7 @@ func (e *Endpoint) forward(head message, c chunk, branches []placement.Placement
 	for _, branch := range branches {
 		if lacking := e.lacking(head.Slot, branch.Relays(), pieces); len(lacking) > 0 || c.Manifest != nil {
 			head.Chunk = &chunk{Route: branch, Reaches: c.Reaches, Manifest: c.Manifest}
-			e.network.SendBulk(branch.Head(), transport.Courier, head.encode(lacking), head.Urgency)
+			e.network.SendBulk(branch.Head(), transport.Payloads, head.encode(lacking), head.Urgency)
 		}
 	}
 	e.mu.Lock()
@@ -159,6 +159,6 @@ func (e *Endpoint) answer(to roster.RelayID, head message) {
 			}
 		}
 		reply := message{Slot: head.Slot, Urgency: head.Urgency, Chunk: &chunk{Route: placement.At(to), Reaches: []roster.RelayID{e.self}}}
-		e.network.SendBulk(to, transport.Courier, reply.encode(wanted), head.Urgency)
+		e.network.SendBulk(to, transport.Payloads, reply.encode(wanted), head.Urgency)
 	})
 }

@@ -91,7 +91,7 @@ func New(network Network, disk Disk, self roster.RelayID, arrived Arrived, optio
 	for _, option := range options {
 		option(e)
 	}
-	network.Handle(transport.Courier, e.handle)
+	network.Handle(transport.Payloads, e.handle)
 	return e
 }
 

@@ -52,7 +52,7 @@ func BenchmarkControlBesideBulk(b *testing.B) {
 	var times []time.Duration
 	for b.Loop() {
 		start := time.Now()
-		n.Relays[0].Send(1, transport.Courier, payload[:200])
+		n.Relays[0].Send(1, transport.Payloads, payload[:200])
 		next(b, inbox)
 		times = append(times, time.Since(start))
 		time.Sleep(300 * time.Microsecond)
@@ -112,7 +112,7 @@ func BenchmarkRestart(b *testing.B) {
 func BenchmarkSharedCap(b *testing.B) {
 	n := transporttest.New(b, shaper.Link{Delay: 75 * time.Millisecond, Loss: 0.005, BitsPerSecond: 200e6}, 0, 1, 1, 1, 1)
 	payload, arrived := randomBytes(1_500_000), make(chan roster.RelayID, 64)
-	n.Relays[0].Handle(transport.Courier, func(from roster.RelayID, _ []byte) { arrived <- from })
+	n.Relays[0].Handle(transport.Payloads, func(from roster.RelayID, _ []byte) { arrived <- from })
 	for id, relay := range n.Relays {
 		n.Start(roster.RelayID(id))
 		for range 3 {

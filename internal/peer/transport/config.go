@@ -15,7 +15,7 @@ type Channel uint8
 // The channels. Each has one handler.
 const (
 	Protocol Channel = iota
-	Courier
+	Payloads
 	Repair
 	Calls
 	channelCount

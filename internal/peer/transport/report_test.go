@@ -65,7 +65,7 @@ func onWire(t *testing.T, delay time.Duration, test func(*testing.T, *wire)) {
 		b.alice.peer(1).adopt(s)
 		require.True(t, b.deliver(b.say(s, "")))
 		w := &wire{ends: [2]*Transport{b.alice, b.bob}, delay: delay, lose: func(int, int) bool { return false }, got: make(chan []byte, 100)}
-		b.bob.Handle(Courier, func(_ roster.RelayID, msg []byte) { w.got <- msg })
+		b.bob.Handle(Payloads, func(_ roster.RelayID, msg []byte) { w.got <- msg })
 		for i, end := range w.ends {
 			p, out := end.peer(roster.RelayID(1-i)), wireEnd{w, i, make(chan inFlight, 10_000)}
 			p.far = delay >= time.Millisecond
@@ -92,7 +92,7 @@ func settle() {
 // cross returns how long a bulk message of so many full shards took to arrive.
 func (w *wire) cross(t *testing.T, shards int) time.Duration {
 	start, msg := time.Now(), bytes.Repeat([]byte{1, 2, 3, 4}, shards*maxShardSize/4)
-	w.ends[0].SendBulk(1, Courier, [][]byte{msg}, Urgent)
+	w.ends[0].SendBulk(1, Payloads, [][]byte{msg}, Urgent)
 	require.True(t, bytes.Equal(msg, <-w.got))
 	return time.Since(start)
 }
@@ -103,7 +103,7 @@ func TestAnyOneLostPacketCostsAFarMessageNoTime(t *testing.T) {
 	for lost := 1; lost <= 12; lost++ {
 		onWire(t, farDelay, func(t *testing.T, w *wire) {
 			w.lose = func(from, nth int) bool { return from == 0 && nth == lost }
-			w.ends[0].SendUrgent(1, Courier, []byte("small"))
+			w.ends[0].SendUrgent(1, Payloads, []byte("small"))
 			start := time.Now()
 			require.Equal(t, "small", string(<-w.got))
 			require.Equal(t, farDelay, time.Since(start))

@@ -28,7 +28,7 @@ func randomBytes(size int) []byte {
 
 func listen(relay *transport.Transport) chan []byte {
 	inbox := make(chan []byte, 4096)
-	relay.Handle(transport.Courier, func(_ roster.RelayID, msg []byte) { inbox <- msg })
+	relay.Handle(transport.Payloads, func(_ roster.RelayID, msg []byte) { inbox <- msg })
 	return inbox
 }
 
@@ -58,14 +58,14 @@ func pair(tb testing.TB, link shaper.Link) (*transporttest.Network, chan []byte)
 }
 
 func sendBulk(from *transport.Transport, to roster.RelayID, msg []byte, urgency transport.Urgency) {
-	from.SendBulk(to, transport.Courier, [][]byte{msg}, urgency)
+	from.SendBulk(to, transport.Payloads, [][]byte{msg}, urgency)
 }
 
 func TestControlMessagesOfEverySizeArriveIntact(t *testing.T) {
 	n, inbox := pair(t, shaper.Link{})
 	for _, size := range []int{0, 1, 1340, 1341, 2048, transport.MaxControlSize, transport.MaxControlSize + 1} {
 		msg := randomBytes(size)
-		n.Relays[0].Send(1, transport.Courier, msg)
+		n.Relays[0].Send(1, transport.Payloads, msg)
 		require.Equal(t, msg, next(t, inbox))
 	}
 	require.Zero(t, n.Shaper.Stats().Oversized)
@@ -75,7 +75,7 @@ func TestMessagesHeldForAHandshakeKeepTheNewestAndShareAPacket(t *testing.T) {
 	n := transporttest.New(t, shaper.Link{}, 0, 1)
 	inbox := listen(n.Relays[1])
 	for i := range 100 {
-		n.Relays[0].Send(1, transport.Courier, []byte{byte(i)})
+		n.Relays[0].Send(1, transport.Payloads, []byte{byte(i)})
 	}
 	n.Start(1)
 	n.Start(0)
@@ -92,7 +92,7 @@ func TestBulkMessagesArriveIntactOnceDespiteLoss(t *testing.T) {
 	for _, size := range sizes {
 		msg := randomBytes(size)
 		parts := append([][]byte{nil}, slices.Collect(slices.Chunk(msg, 777))...)
-		n.Relays[0].SendBulk(1, transport.Courier, parts, transport.Normal)
+		n.Relays[0].SendBulk(1, transport.Payloads, parts, transport.Normal)
 		require.True(t, bytes.Equal(msg, next(t, inbox)), "size %d", size)
 	}
 	eventually(t, func() bool { return n.Relays[0].Stats().BulkDelivered == uint64(len(sizes)) })
@@ -134,7 +134,7 @@ func TestBulkOutlastsACutAndOthersPassIt(t *testing.T) {
 	for id := range roster.RelayID(3) {
 		n.Start(id)
 	}
-	n.Relays[0].Send(1, transport.Courier, nil)
+	n.Relays[0].Send(1, transport.Payloads, nil)
 	next(t, cutOff)
 
 	heal := n.Shaper.Cut([]roster.RelayID{0}, []roster.RelayID{1})
@@ -155,7 +155,7 @@ func TestAStuckBulkHandlerHoldsUpNoControlMessage(t *testing.T) {
 	n.Start(1)
 	n.Relays[0].SendBulk(1, transport.Repair, nil, transport.Normal)
 	next(t, stuck)
-	n.Relays[0].Send(1, transport.Courier, []byte("hello"))
+	n.Relays[0].Send(1, transport.Payloads, []byte("hello"))
 	require.Equal(t, "hello", string(next(t, inbox)))
 }
 
@@ -222,7 +222,7 @@ func TestStrangersAreRefusedWithAReason(t *testing.T) {
 			n.Reopen(1)
 			n.Start(0)
 			n.Start(1)
-			n.Relays[0].Send(1, transport.Courier, nil)
+			n.Relays[0].Send(1, transport.Payloads, nil)
 			for line := ""; !strings.Contains(line, "handshake failed"); {
 				line = next(t, log)
 			}
@@ -249,14 +249,14 @@ func TestAPortInUseIsRefused(t *testing.T) {
 func TestGatheredMessagesSharePackets(t *testing.T) {
 	n, inbox := pair(t, shaper.Link{})
 	from := n.Relays[0]
-	from.Send(1, transport.Courier, []byte("opens the session"))
+	from.Send(1, transport.Payloads, []byte("opens the session"))
 	next(t, inbox)
 
 	const messages = 100
 	before := from.Stats().ControlPacketsSent
 	from.Gather(func() {
 		for i := range byte(messages) {
-			from.Send(1, transport.Courier, []byte{i})
+			from.Send(1, transport.Payloads, []byte{i})
 		}
 	})
 	for i := range byte(messages) {
