@@ -13,7 +13,7 @@ var gossipMutants = []mutant{
 	{
 		"forwarding ignores clocks", Fresh, "gossip/exchange.go",
 		"state.Steps = append(state.Steps, g.describeStep(step))",
-		"if step.Reveal <= h.NetworkTime { state.Steps = append(state.Steps, g.describeStep(step)) }",
+		"if step.VisibleAt <= h.NetworkTime { state.Steps = append(state.Steps, g.describeStep(step)) }",
 	},
 	{
 		"a poll counts from when it left", Fresh, "gossip/exchange.go",
@@ -55,6 +55,10 @@ var gossipMutants = []mutant{
 	{
 		"a header leaves time to sign", InTime, "headers/headers.go",
 		" - s.host.SlotDuration/12", " + s.host.SlotDuration/12",
+	},
+	{
+		"a held reply counts from no later than it was written", Fresh, "message/gossip.go",
+		"s.Held - s.Held/50", "3*s.Held",
 	},
 	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",

@@ -153,9 +153,11 @@ func (w *world) expectReady(p *process) {
 	})
 }
 
-// cameBackAndWasOrphaned reports whether a follower has served since it started, and its region has
-// only just lost its last voter. Finding another source takes a round trip, however long it has run.
+// cameBackAndWasOrphaned reports whether a follower has served since it started, and has only just lost
+// the last voter of its region. Finding another source takes a round trip, however long it has run.
 func (w *world) cameBackAndWasOrphaned(p *process) bool {
-	justStopped := func(v *relay) bool { return w.now-v.stoppedAt < staleLimit }
-	return p.hasServed && !w.hasLiveVoter(p.Region) && slices.ContainsFunc(w.named(w.roster.Voters(p.Region)), justStopped)
+	voters := w.named(w.roster.Voters(p.Region))
+	inReach := func(v *relay) bool { return v.up() && w.linkedSince(p.relay, v, w.now) }
+	justLost := func(v *relay) bool { return w.now-v.stoppedAt < staleLimit || v.up() && w.link(v, p.relay).lastSent > w.now-staleLimit }
+	return p.hasServed && !slices.ContainsFunc(voters, inReach) && slices.ContainsFunc(voters, justLost)
 }
