@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// storable reports whether a relay can have got a whole, valid bid from this submission.
+func storable(b *history.Bid) bool { return b.Invalid == "" && !b.Withheld }
+
+// source returns the first storable submission of the offer that had left by the given time.
+func (a *auditor) source(o offer, by history.Time) *history.Bid {
+	return first(a.byOffer[o], func(b *history.Bid) bool { return storable(b) && b.Sent <= by.Add(a.skew) })
+}
+
+// acknowledgements checks that each acknowledged bid can have been on the disks of a majority of regions.
+func (a *auditor) acknowledgements() {
+	whole, stored := a.rule("P1-whole", safety), a.rule("P1-majority", safety)
+	for _, bid := range a.Bids {
+		if bid.Outcome != history.OK {
+			continue
+		}
+		whole.Judged++
+		o := offerOf(bid.Key, bid.Rank)
+		if a.source(o, bid.Answered) == nil {
+			a.breach(whole, &bid.Call, "acknowledged a bid that was invalid or whose payload was never sent", bid)
+			continue
+		}
+		stored.Judged++
+		copies := a.byOffer[o]
+		during := span{copies[0].Sent, bid.Answered}
+		near := func(region string) bool {
+			// Another relay's copy needs no round trip from here. Shaped links may fall a little short of their setting.
+			return len(copies) > 1 && copies[1].Sent <= bid.Answered || a.Run.Hardware == nil ||
+				a.Run.Hardware.RoundTrips[a.net.regionOf[bid.Relay]][region]*4/5 <= during.length()
+		}
+		if !a.net.couldStore(bid.Relay, during, near) {
+			a.breach(stored, &bid.Call, "acknowledged a bid before a majority of regions can have stored it", bid)
+		}
+	}
+}
+
+// readBacks checks that acknowledged bids come back, byte for byte.
+func (a *auditor) readBacks() {
+	kept, readable := a.rule("P1-kept", safety), a.rule("P1-readable", liveness)
+	type ownBlock struct {
+		blockID
+		builder history.PublicKey
+	}
+	reads := groupBy(a.ReadBacks, func(r *history.ReadBack) ownBlock { return ownBlock{blockID{r.Slot, r.BlockHash}, r.Builder} })
+	for _, bids := range inOrder(a.Bids, func(b *history.Bid) ownBlock { return ownBlock{blockID{b.Slot, b.BlockHash}, b.Builder} }) {
+		acked := first(bids, func(b *history.Bid) bool { return b.Outcome == history.OK })
+		if acked == nil {
+			continue
+		}
+		a.Saved++
+		var intact, owed *history.ReadBack
+		for _, read := range reads[ownBlock{blockID{acked.Slot, acked.BlockHash}, acked.Builder}] {
+			if read.Stranger || read.Sent < acked.Answered {
+				continue
+			}
+			kept.Judged++
+			switch {
+			case read.Outcome == "unknown_bid":
+				a.breach(kept, &read.Call, "denied an acknowledged bid", acked, read)
+			case read.Outcome != history.OK:
+				if a.net.majoritySide(read.Relay, span{read.Sent, read.Answered}) {
+					owed = read
+				}
+			case slices.ContainsFunc(bids, func(b *history.Bid) bool { return b.Digest == read.Digest }):
+				intact = read
+			default:
+				a.breach(kept, &read.Call, "returned bytes that the builder never sent", acked, read)
+			}
+		}
+		if intact != nil {
+			a.ReadBack++
+			readable.Judged++
+		} else if owed != nil {
+			readable.Judged++
+			a.breach(readable, &owed.Call, "an acknowledged bid never came back", acked, owed)
+		}
+	}
+}
+
+// outbids checks that a bid is called outbid only if a better one can have been stored.
+func (a *auditor) outbids() {
+	rule := a.rule("true-outbid", safety)
+	for _, bids := range inOrder(a.Bids, func(b *history.Bid) history.Key { return b.Key }) {
+		ladder := ladderOf(bids, func(b *history.Bid) (history.Time, bool) { return b.Sent, storable(b) })
+		for _, bid := range bids {
+			if bid.Outcome != history.Outbid {
+				continue
+			}
+			rule.Judged++
+			if best := ladder.at(bid.Answered.Add(a.skew)); best == nil || best.Compare(&bid.Rank) <= 0 {
+				a.breach(rule, &bid.Call, "called a bid outbid when no better one had been sent", bid)
+			}
+		}
+	}
+}
+
+// ladder is the successive best bids of an auction.
+type ladder []rung
+
+type rung struct {
+	since history.Time
+	bid   *history.Bid
+}
+
+// ladderOf ranks the bids that count, each from the time that it counts.
+func ladderOf(bids []*history.Bid, counts func(*history.Bid) (history.Time, bool)) (l ladder) {
+	var all []rung
+	for _, bid := range bids {
+		if since, ok := counts(bid); ok {
+			all = append(all, rung{since, bid})
+		}
+	}
+	sortBy(all, func(r rung) history.Time { return r.since })
+	for _, r := range all {
+		if len(l) == 0 || r.bid.Compare(&l[len(l)-1].bid.Rank) > 0 {
+			l = append(l, r)
+		}
+	}
+	return l
+}
+
+func (l ladder) at(t history.Time) *history.Bid {
+	for _, r := range slices.Backward(l) {
+		if r.since <= t {
+			return r.bid
+		}
+	}
+	return nil
+}
