@@ -52,7 +52,7 @@ func (n *network) asRbuilder(t *testing.T, relay, sequence int, token string, bi
 
 func TestAnUnmodifiedBuilderWinsASlot(t *testing.T) {
 	n := startNetwork(t, "traffic.blobs=1", "chain.slot_length=6s")
-	n.registerThrough(t, n.library(t, tokyo, jsonType))
+	n.registerAll(t)
 	slot := n.nextAuction()
 	parent, body := slot.Final(), n.body(slot.Number, 2)
 	bid := func(wei uint64) ethtest.Submission { return n.newBid(parent, wei).Submit(body) }
@@ -71,12 +71,10 @@ func TestAnUnmodifiedBuilderWinsASlot(t *testing.T) {
 	require.Contains(t, string(lower.body), `"message":"accepted bid below floor, skipped validation"`)
 
 	time.Sleep(settleTime)
-	header := n.headerThrough(t, n.library(t, euWest, sszType), parent)
+	header := n.header(t, euWest, parent)
 	require.Equal(t, winner.Trace.BlockHash, header.BlockHash())
 	require.EqualValues(t, 200, header.Message.Value.Uint64())
-	sleepUntil(slot.Start)
-	n.unblindThrough(t, n.library(t, usWest, sszType), header.SignBlock(n.eth, parent.Attributes))
-	n.requirePublished(t, header.BlockHash())
+	n.propose(t, usWest, parent, header)
 }
 
 func TestBlobsSentAheadAreCopiedBeforeAnyBidAndStillChecked(t *testing.T) {

@@ -36,7 +36,7 @@ func TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected(t *testing.T) {
 // valuedAt returns the same block, bid at another value.
 func (n *network) valuedAt(t *testing.T, s ethtest.Submission, wei uint64) ethtest.Submission {
 	t.Helper()
-	frame, err := eth.ParseFrame(s.Payload[0].Data)
+	frame, err := eth.ParseFrame(s.Fork, s.Payload[0].Data)
 	require.NoError(t, err)
 	s.Trace.Value = auction.Wei(wei)
 	s.Trace = s.Trace.Signed(n.eth, firstBuilder)

@@ -29,7 +29,7 @@ type Auctions interface {
 
 // Authenticate returns the auction whose attributes a block has, and whose proposer signed it.
 // It checks signatures through throttle.
-func Authenticate(ctx context.Context, auctions Auctions, block *eth.BlindedBlock, throttle web.Throttle) (auction.Key, error) {
+func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (auction.Key, error) {
 	patience, cancel := context.WithTimeout(ctx, auctionPatience)
 	defer cancel()
 	misfits := func(a *eth.Attributes) bool { return block.Fits(a) != nil }
@@ -50,7 +50,7 @@ func Authenticate(ctx context.Context, auctions Auctions, block *eth.BlindedBloc
 }
 
 // whyNoAuction gives no final refusal while the news may be on its way, since some proposers would not try again.
-func whyNoAuction(ctx context.Context, auctions Auctions, block *eth.BlindedBlock) error {
+func whyNoAuction(ctx context.Context, auctions Auctions, block *eth.SignedBlock) error {
 	// Being ready for a later slot is not enough: a cold start may have forgotten this one.
 	winner, err := auctions.Leader(ctx, block.Key())
 	if err != nil {

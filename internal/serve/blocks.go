@@ -50,7 +50,7 @@ func (a *API) publishBlock(w http.ResponseWriter, r *http.Request) error {
 }
 
 // unblind has the request's block published, or answers with the reason why not.
-func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (block *eth.BlindedBlock, pieces payload.Payload, ok bool) {
+func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (block *eth.SignedBlock, pieces payload.Payload, ok bool) {
 	body := web.NewBody(w, r, a.blockMemory)
 	defer body.Release()
 	block, err := a.readBlock(r, body)
@@ -63,7 +63,7 @@ func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (bloc
 	return block, pieces, err == nil
 }
 
-func (a *API) readBlock(r *http.Request, body *web.Body) (block *eth.BlindedBlock, err error) {
+func (a *API) readBlock(r *http.Request, body *web.Body) (block *eth.SignedBlock, err error) {
 	if err := body.Open(maxBlindedBlockBytes, maxBlindedBlockBytes); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (a *API) readBlock(r *http.Request, body *web.Body) (block *eth.BlindedBloc
 }
 
 // deliver hands a block to the backend. Once its signature has passed, nothing can evict it.
-func (a *API) deliver(r *http.Request, body *web.Body, block *eth.BlindedBlock, reveal bool) (payload.Payload, error) {
+func (a *API) deliver(r *http.Request, body *web.Body, block *eth.SignedBlock, reveal bool) (payload.Payload, error) {
 	// mev-boost hangs up on every other relay once one has answered, and that
 	// must not stop the block from being published.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), unblindTimeout)

@@ -24,7 +24,7 @@ var (
 type fakeBackend struct {
 	notReady error
 	header   func(auction.Key, auction.PublicKey, time.Time) (*eth.SignedBuilderBid, error)
-	unblind  func(context.Context, *eth.BlindedBlock, bool) (payload.Payload, error)
+	unblind  func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error)
 	register func([]eth.Registration) error
 }
 
@@ -35,7 +35,7 @@ func (b *fakeBackend) Header(_ context.Context, key auction.Key, proposer auctio
 	return b.header(key, proposer, asOf)
 }
 
-func (b *fakeBackend) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, _ time.Duration, _ web.Throttle) (payload.Payload, error) {
+func (b *fakeBackend) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, _ time.Duration, _ web.Throttle) (payload.Payload, error) {
 	return b.unblind(ctx, block, reveal)
 }
 

@@ -17,7 +17,7 @@ import (
 
 func accepting() *fakeBackend {
 	return &fakeBackend{
-		unblind:  func(context.Context, *eth.BlindedBlock, bool) (payload.Payload, error) { return nil, nil },
+		unblind:  func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error) { return nil, nil },
 		register: func([]eth.Registration) error { return nil },
 	}
 }

@@ -114,7 +114,7 @@ func TestOnlyV1RevealsThePayload(t *testing.T) {
 	block := signedBlock(t, bid)
 	reveals := make(chan bool, 1)
 	relay := start(t, &fakeBackend{
-		unblind: func(_ context.Context, got *eth.BlindedBlock, reveal bool) (payload.Payload, error) {
+		unblind: func(_ context.Context, got *eth.SignedBlock, reveal bool) (payload.Payload, error) {
 			assert.Equal(t, block.Root(), got.Root)
 			reveals <- reveal
 			return bid.Payload, nil
@@ -144,7 +144,7 @@ func TestOnlyV1RevealsThePayload(t *testing.T) {
 func TestThePayloadIsCompressedOnlyIfAccepted(t *testing.T) {
 	bid := smallBid(0, 100)
 	relay := start(t, &fakeBackend{
-		unblind: func(context.Context, *eth.BlindedBlock, bool) (payload.Payload, error) { return bid.Payload, nil },
+		unblind: func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error) { return bid.Payload, nil },
 	})
 	want, err := eth.PayloadReply(eth.Electra, bid.Payload, false)
 	require.NoError(t, err)
@@ -170,7 +170,7 @@ func TestProposersAreToldToRetryPassingFaults(t *testing.T) {
 	body := signedBlock(t, smallBid(0, 100)).SSZ()
 	for code, status := range map[auction.Code]int{auction.Unavailable: 503, auction.Overloaded: 503, auction.UnknownBid: 400} {
 		relay := start(t, &fakeBackend{
-			unblind: func(context.Context, *eth.BlindedBlock, bool) (payload.Payload, error) {
+			unblind: func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error) {
 				return nil, auction.Refuse(code, "no")
 			},
 		})
@@ -184,7 +184,7 @@ func TestPublishingOutlivesTheRequest(t *testing.T) {
 	defer hangUp()
 	handler := webtest.NewMux()
 	serve.New(handler, &fakeBackend{
-		unblind: func(ctx context.Context, _ *eth.BlindedBlock, _ bool) (payload.Payload, error) {
+		unblind: func(ctx context.Context, _ *eth.SignedBlock, _ bool) (payload.Payload, error) {
 			hangUp()
 			return nil, ctx.Err()
 		},

@@ -28,7 +28,7 @@ type Backend interface {
 	Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
 	// Unblind publishes a signed block. With reveal it also returns the payload,
 	// which will need transit to reach the proposer. It checks the signature through throttle.
-	Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error)
+	Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error)
 	// Register stores a batch whose signatures have not been checked.
 	Register(context.Context, []eth.Registration) error
 }

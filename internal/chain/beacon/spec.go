@@ -141,6 +141,7 @@ func (c *chainConfig) parse() (*eth.Network, error) {
 			ElectraEpoch:    epochOrNever(c.spec.ElectraEpoch),
 			FuluVersion:     eth.Version(c.spec.FuluVersion),
 			FuluEpoch:       epochOrNever(c.spec.FuluEpoch),
+			GloasEpoch:      eth.Never,
 			MaxBlobsElectra: int(c.spec.MaxBlobsElectra),
 		},
 	}

@@ -18,6 +18,7 @@ const maxReplySize = 64 << 10
 var methods = map[eth.Fork]string{
 	eth.Electra: "flashbots_validateBuilderSubmissionV4",
 	eth.Fulu:    "flashbots_validateBuilderSubmissionV5",
+	eth.Gloas:   "flashbots_validateBuilderSubmissionV6",
 }
 
 // body is a request that can be read any number of times.

@@ -24,7 +24,8 @@ type Attributes struct {
 	// ParentHash is the parent's execution block hash.
 	ParentHash auction.Hash
 	// ParentRoot is the parent's beacon block root.
-	ParentRoot    auction.Hash
+	ParentRoot auction.Hash
+	// ParentNumber is zero from Gloas on, when beacon nodes no longer give it.
 	ParentNumber  uint64
 	ProposerIndex uint64
 	Proposer      auction.PublicKey

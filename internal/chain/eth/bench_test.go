@@ -1,8 +1,11 @@
 package eth_test
 
 import (
+	"encoding/json"
 	"testing"
 
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -68,7 +71,9 @@ func BenchmarkSteps(b *testing.B) {
 		{"VerifyTrace", func() { _ = s.Trace.Verify(f.network) }},
 		{"SplitSSZ", func() { _, _ = eth.SplitSSZ(f.fork, ssz) }},
 		{"SplitJSON", func() { _, _ = eth.SplitJSON(f.fork, text) }},
-		{"SplitJSON/library", func() { _ = librarySubmission(f.fork).UnmarshalJSON(text) }},
+		{"SplitJSON/library", func() {
+			_ = json.Unmarshal(text, new(submitBlockRequest[deneb.ExecutionPayload, electra.ExecutionRequests]))
+		}},
 		{"JoinSSZ", func() { s.SSZ() }},
 		{"JoinJSON", func() { s.JSON() }},
 		{"Learn", func() { f.validator.Learn(bid) }},

@@ -4,11 +4,10 @@ import (
 	"encoding/json"
 	"testing"
 
-	builderdeneb "github.com/attestantio/go-builder-client/api/deneb"
-	builderfulu "github.com/attestantio/go-builder-client/api/fulu"
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -76,12 +75,7 @@ func TestBlockContentsRefusesAnotherBidsPayload(t *testing.T) {
 	requireRefusal(t, err, auction.BlockMismatch, "block hash")
 }
 
-type libraryContainer interface {
-	MarshalSSZ() ([]byte, error)
-	UnmarshalSSZ([]byte) error
-}
-
-func TestPayloadReplyDecodesInTheClientLibrary(t *testing.T) {
+func TestPayloadReplyDecodesInTheSSZLibrary(t *testing.T) {
 	forEachFork(t, func(t *testing.T, fork eth.Fork) {
 		for _, blobs := range []int{0, 2} {
 			s := newFixture(fork, 5000, blobs).submit()
@@ -91,17 +85,12 @@ func TestPayloadReplyDecodesInTheClientLibrary(t *testing.T) {
 			require.NoError(t, err)
 
 			reply := struct {
-				Version string           `json:"version"`
-				Data    libraryContainer `json:"data"`
-			}{Data: new(builderfulu.ExecutionPayloadAndBlobsBundle)}
-			if fork == eth.Electra {
-				reply.Data = new(builderdeneb.ExecutionPayloadAndBlobsBundle)
-			}
+				Version string                                     `json:"version"`
+				Data    *builderapi.ExecutionPayloadAndBlobsBundle `json:"data"`
+			}{}
 			require.NoError(t, json.Unmarshal(text, &reply))
 			require.Equal(t, fork.String(), reply.Version)
-			want, err := reply.Data.MarshalSSZ()
-			require.NoError(t, err)
-			require.Equal(t, want, ssz)
+			require.Equal(t, ethtest.Encode(reply.Data, true), ssz)
 		}
 	})
 }

@@ -19,12 +19,12 @@ func (v *Validator) BuiltOn(trace SignedTrace, p payload.Payload, announced []*A
 	if err != nil {
 		return 0
 	}
-	digest, err := v.transactions.digest(trace.Slot, b.Transactions)
+	digest, err := v.digest(fork, trace.Slot, b)
 	if err != nil {
 		return 0
 	}
 	return max(0, slices.IndexFunc(announced, func(a *Attributes) bool {
-		frame, err := checkFrame(b, trace, a)
-		return err == nil && frame.BlockHash(digest.trieRoot, a.ParentRoot) == trace.BlockHash
+		frame, err := checkFrame(fork, b, trace, a)
+		return err == nil && frame.BlockHash(digest.trieRoot, a.ParentRoot, digest.accessList) == trace.BlockHash
 	}))
 }

@@ -1,12 +1,12 @@
 package eth
 
 import (
+	"cmp"
 	"math/big"
 
-	"github.com/attestantio/go-builder-client/api/fulu"
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -16,44 +16,56 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// Frame is a submission without its transactions and blobs: piece 0 of a payload.
+// Frame is a submission without its transactions, access list and blobs: piece 0 of a payload.
 type Frame struct {
-	Trace     SignedTrace
-	Execution *deneb.ExecutionPayload
-	Requests  *electra.ExecutionRequests
+	Fork  Fork
+	Trace SignedTrace
+	// Execution has the fields that every fork has, and SlotNumber the one that Gloas adds.
+	Execution  *deneb.ExecutionPayload
+	SlotNumber uint64
+	// Requests has none for builders before Gloas.
+	Requests *gloas.ExecutionRequests
 }
 
 // ParseFrame accepts only the one encoding that SSZ would give the frame.
-func ParseFrame(data []byte) (*Frame, error) {
-	s, err := submission.CutSections(data)
+func ParseFrame(fork Fork, data []byte) (*Frame, error) {
+	s, err := submission.CutSections(fork, data)
 	if err != nil {
 		return nil, err
 	}
 	if !s.IsFrame() {
-		return nil, auction.Refuse(auction.Malformed, "the frame must leave transactions and blobs to their own pieces")
+		return nil, auction.Refuse(auction.Malformed, "the frame must leave transactions, the access list and blobs to their own pieces")
 	}
-	// With no blobs, Fulu's container is also Electra's.
-	var request fulu.SubmitBlockRequest
-	if err := unmarshalCanonical(data, &request); err != nil {
+	f := &Frame{Fork: fork, Execution: new(deneb.ExecutionPayload)}
+	if f.Trace, err = TraceFromPrefix(data); err != nil {
+		return nil, err
+	}
+	if fork >= Gloas {
+		f.SlotNumber = s.SlotNumber()
+	}
+	f.Requests, err = readRequests(fork, func(into any) error { return unmarshalCanonical(s.Requests, into) })
+	if err := cmp.Or(err, unmarshalCanonical(s.DenebExecution(), f.Execution)); err != nil {
 		return nil, submission.Malformed("submission", err)
 	}
-	return &Frame{traceOf(request.Message, request.Signature), request.ExecutionPayload, request.ExecutionRequests}, nil
+	return f, nil
 }
 
 // SSZ encodes the frame. It fails if a list is over its limit.
 func (f *Frame) SSZ() ([]byte, error) {
-	return (&fulu.SubmitBlockRequest{
-		Message:           f.Trace.message(),
-		ExecutionPayload:  f.Execution,
-		BlobsBundle:       &fulu.BlobsBundle{},
-		ExecutionRequests: f.Requests,
-		Signature:         phase0.BLSSignature(f.Trace.Signature),
-	}).MarshalSSZ()
+	execution, err := f.Execution.MarshalSSZ()
+	if err != nil {
+		return nil, err
+	}
+	requests, err := ssz.MarshalSSZ(f.requests())
+	if err != nil {
+		return nil, err
+	}
+	return submission.JoinFrame(f.Fork, [SignedTraceSize]byte(f.Trace.Append(nil)), execution, f.SlotNumber, requests)
 }
 
 // BlockHash computes the execution block hash from the frame, the root of the
-// transaction trie and the parent's beacon block root.
-func (f *Frame) BlockHash(transactionsTrie, parentRoot auction.Hash) auction.Hash {
+// transaction trie, the parent's beacon block root and, from Gloas on, the access list's hash.
+func (f *Frame) BlockHash(transactionsTrie, parentRoot, accessList auction.Hash) auction.Hash {
 	e := f.Execution
 	withdrawals := make(types.Withdrawals, len(e.Withdrawals))
 	for i, w := range e.Withdrawals {
@@ -83,21 +95,10 @@ func (f *Frame) BlockHash(transactionsTrie, parentRoot auction.Hash) auction.Has
 		ParentBeaconRoot: new(common.Hash(parentRoot)),
 		RequestsHash:     new(types.CalcRequestsHash(FlatRequests(f.Requests))),
 	}
-	return auction.Hash(header.Hash())
-}
-
-// FlatRequests gives execution requests the form that EIP-7685 hashes: for each
-// type, its number followed by its requests.
-func FlatRequests(r *electra.ExecutionRequests) [][]byte {
-	return [][]byte{flatten(0, r.Deposits), flatten(1, r.Withdrawals), flatten(2, r.Consolidations)}
-}
-
-func flatten[R interface{ MarshalSSZTo([]byte) ([]byte, error) }](requestType byte, requests []R) []byte {
-	flat := []byte{requestType}
-	for _, request := range requests {
-		flat, _ = request.MarshalSSZTo(flat) // decoding has checked the only length that could be wrong
+	if f.Fork >= Gloas {
+		header.BlockAccessListHash, header.SlotNumber = new(common.Hash(accessList)), &f.SlotNumber
 	}
-	return flat
+	return auction.Hash(header.Hash())
 }
 
 // header summarises the execution payload for a proposer.

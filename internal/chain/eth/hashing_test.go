@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/trie"
-	ssz "github.com/ferranbt/fastssz"
+	"github.com/pk910/dynamic-ssz/hasher"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -53,7 +53,7 @@ func TestListRootsAgreeWithFastSSZ(t *testing.T) {
 	roots := listRoots(lists, transactionDepth, 1)
 	for i, list := range lists {
 		size := len(list)
-		theirs := ssz.NewHasher()
+		theirs := hasher.NewHasher()
 		theirs.AppendBytes32(data[:size])
 		theirs.MerkleizeWithMixin(0, uint64(size), 1<<transactionDepth)
 		want, err := theirs.HashRoot()

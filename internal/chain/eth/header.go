@@ -7,12 +7,12 @@ import (
 	"slices"
 	"sync"
 
-	builder "github.com/attestantio/go-builder-client/api/electra"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/holiman/uint256"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -25,7 +25,7 @@ import (
 //	2 bytes         the number of blobs
 //	332 bytes       the builder's signed trace
 //	32 bytes each   the names of the blobs' pieces
-//	the rest        the offer, in SSZ
+//	the rest        the offer in SSZ: a BuilderBid, or from Gloas on a gloasOffer
 const (
 	headerTxCountAt   = 1
 	headerBlobCountAt = headerTxCountAt + 4
@@ -33,17 +33,20 @@ const (
 	headerBlobNamesAt = headerTraceAt + SignedTraceSize
 )
 
-var errTruncatedHeader = errors.New("bid header is truncated")
+var (
+	errTruncatedHeader = errors.New("bid header is truncated")
+	errBrokenSeal      = errors.New("bid header does not match its seal")
+)
 
 // newOffer gathers what a proposer copies from a bid into its block, as a
 // BuilderBid with no value and no relay key. Its hash tree root is the seal.
-func newOffer(header *deneb.ExecutionPayloadHeader, commitments []deneb.KZGCommitment, requests *electra.ExecutionRequests) *builder.BuilderBid {
-	return &builder.BuilderBid{Header: header, BlobKZGCommitments: commitments, ExecutionRequests: requests, Value: new(uint256.Int)}
+func newOffer(header *deneb.ExecutionPayloadHeader, commitments []deneb.KZGCommitment, requests *electra.ExecutionRequests) *builderapi.BuilderBid {
+	return &builderapi.BuilderBid{Header: header, BlobKZGCommitments: commitments, ExecutionRequests: requests, Value: new(uint256.Int)}
 }
 
 // newBid summarises a payload that has passed validation.
-func newBid(fork Fork, key auction.Key, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
-	header := binary.LittleEndian.AppendUint32([]byte{byte(fork)}, uint32(len(b.Transactions)))
+func newBid(attributes *Attributes, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
+	header := binary.LittleEndian.AppendUint32([]byte{byte(frame.Fork)}, uint32(len(b.Transactions)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.Blobs)))
 	header = frame.Trace.Append(header)
 	commitments := make([]deneb.KZGCommitment, len(b.Blobs))
@@ -51,17 +54,24 @@ func newBid(fork Fork, key auction.Key, p payload.Payload, b *submission.Body, f
 		header = append(header, blob.Name[:]...)
 		commitments[i] = deneb.KZGCommitment(submission.BlobPiece(blob.Data).Commitment())
 	}
-	offer := newOffer(frame.header(transactionsRoot), commitments, frame.Requests)
-	encoded, err := offer.MarshalSSZ()
+	var offer, sealed any
+	if frame.Fork >= Gloas {
+		o := newGloasOffer(frame, attributes.ParentRoot, commitments)
+		offer, sealed = o, o.Bid
+	} else {
+		offer = newOffer(frame.header(transactionsRoot), commitments, narrowRequests(frame.Requests))
+		sealed = offer
+	}
+	encoded, err := ssz.MarshalSSZ(offer)
 	if err != nil {
 		return nil, submission.Malformed("submission", err)
 	}
 	return &auction.Bid{
 		ID:     frame.Trace.ID(),
-		Key:    key,
+		Key:    attributes.Opening().Key,
 		Rank:   frame.Trace.Rank(),
 		Root:   p.Root(),
-		Seal:   rootOf(offer),
+		Seal:   rootOf(sealed),
 		Header: submission.Rope{header, encoded}.Bytes(),
 	}, nil
 }
@@ -97,7 +107,9 @@ type Header struct {
 	NumBlobs  int
 
 	trace SignedTrace
-	offer builder.BuilderBid
+	// Only the offer of the header's fork is set.
+	offer      builderapi.BuilderBid
+	gloasOffer gloasOffer
 }
 
 // ParseHeader reads a bid's header, and checks that it is that bid's.
@@ -112,55 +124,89 @@ func ParseHeader(bid *auction.Bid) (*Header, error) {
 		NumTx: int(binary.LittleEndian.Uint32(bid.Header[headerTxCountAt:])),
 		trace: decodeTrace(trace[:submission.TraceSize], trace[submission.TraceSize:]),
 	}
-	if err := guarded(func() error { return h.offer.UnmarshalSSZ(offer) }); err != nil {
+	var blockHash phase0.Hash32
+	err = guarded(func() (err error) {
+		blockHash, err = h.readOffer(offer)
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("bid header: %w", err)
 	}
-	block := h.offer.Header
-	if h.trace.ID() != bid.ID || h.trace.Key() != bid.Key.Bare() || h.trace.Rank() != bid.Rank || auction.Hash(block.BlockHash) != h.trace.BlockHash {
+	if h.trace.ID() != bid.ID || h.trace.Key() != bid.Key.Bare() || h.trace.Rank() != bid.Rank || auction.Hash(blockHash) != h.trace.BlockHash {
 		return nil, errors.New("bid header belongs to another bid")
 	}
-	h.BlockNumber, h.Timestamp, h.NumBlobs = block.BlockNumber, block.Timestamp, len(h.offer.BlobKZGCommitments)
 	return h, nil
+}
+
+func (h *Header) readOffer(encoded []byte) (blockHash phase0.Hash32, err error) {
+	if o := &h.gloasOffer; h.Fork >= Gloas {
+		if err := ssz.UnmarshalSSZ(o, encoded); err != nil {
+			return blockHash, err
+		}
+		h.BlockNumber, h.Timestamp, h.NumBlobs = o.BlockNumber, o.Timestamp, len(o.Bid.BlobKZGCommitments)
+		return o.Bid.BlockHash, nil
+	}
+	if err := ssz.UnmarshalSSZ(&h.offer, encoded); err != nil {
+		return blockHash, err
+	}
+	block := h.offer.Header
+	h.BlockNumber, h.Timestamp, h.NumBlobs = block.BlockNumber, block.Timestamp, len(h.offer.BlobKZGCommitments)
+	return block.BlockHash, nil
 }
 
 // Trace returns what the builder signed.
 func (h *Header) Trace() SignedTrace { return h.trace }
 
-// SignedBuilderBid is the answer to getHeader. It is safe for concurrent use.
+// SignedBuilderBid is the answer to getHeader, or from Gloas on to getExecutionPayloadBid. It is safe for concurrent use.
 type SignedBuilderBid struct {
 	Fork  Fork
 	Trace SignedTrace
+	// ParentRoot is set from Gloas on.
+	ParentRoot auction.Hash
 
 	ssz  []byte
 	json func() []byte
 }
 
-// SignBid offers a bid to its proposer under the relay's key. It verifies the
-// builder's signature first: the relay vouches for nothing on a peer's word alone.
+// SignBid offers a bid from before Gloas to its proposer, under the relay's key.
 func SignBid(network *Network, key *SecretKey, bid *auction.Bid) (*SignedBuilderBid, error) {
+	return signOffer(network, bid, func(h *Header) (any, error) {
+		if h.Fork >= Gloas || rootOf(&h.offer) != bid.Seal {
+			return nil, errBrokenSeal
+		}
+		h.offer.Value.SetBytes32(h.trace.Value[:])
+		h.offer.Pubkey = phase0.BLSPubKey(key.Public())
+		signature := key.Sign(rootOf(&h.offer), network.BuilderDomain())
+		return &builderapi.SignedBuilderBid{Message: &h.offer, Signature: phase0.BLSSignature(signature)}, nil
+	})
+}
+
+// signOffer verifies the builder's signature meanwhile: the relay vouches for nothing on a peer's word alone.
+func signOffer(network *Network, bid *auction.Bid, sign func(*Header) (signed any, err error)) (*SignedBuilderBid, error) {
 	h, err := ParseHeader(bid)
 	if err != nil {
 		return nil, err
 	}
-	if rootOf(&h.offer) != bid.Seal {
-		return nil, errors.New("bid header does not match its seal")
-	}
 	builderChecked := make(chan error, 1)
 	go func() { builderChecked <- h.trace.Verify(network) }()
 
-	h.offer.Value.SetBytes32(h.trace.Value[:])
-	h.offer.Pubkey = phase0.BLSPubKey(key.Public())
-	signature := key.Sign(rootOf(&h.offer), network.BuilderDomain())
-	signed := &builder.SignedBuilderBid{Message: &h.offer, Signature: phase0.BLSSignature(signature)}
-	ssz, err := signed.MarshalSSZ()
+	signed, err := sign(h)
+	if err != nil {
+		return nil, err
+	}
+	answer := &SignedBuilderBid{Fork: h.Fork, Trace: h.trace}
+	answer.ssz, err = ssz.MarshalSSZ(signed)
 	if err := errors.Join(<-builderChecked, err); err != nil {
 		return nil, err
 	}
-	json := sync.OnceValue(func() []byte {
+	answer.json = sync.OnceValue(func() []byte {
 		text, _ := marshalVersioned(h.Fork, signed) // what SSZ can encode, JSON can
 		return text
 	})
-	return &SignedBuilderBid{Fork: h.Fork, Trace: h.trace, ssz: ssz, json: json}, nil
+	if h.Fork >= Gloas {
+		answer.ParentRoot = auction.Hash(h.gloasOffer.Bid.ParentBlockRoot)
+	}
+	return answer, nil
 }
 
 // SSZ returns the SSZ response body. The caller must not change it.

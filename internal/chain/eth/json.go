@@ -3,18 +3,19 @@ package eth
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/hex"
+	"errors"
 	"io"
 	"slices"
 
-	builderv1 "github.com/attestantio/go-builder-client/api/v1"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -24,15 +25,17 @@ import (
 // library's own types would scan it again at each level of nesting, so they get
 // only the small fields.
 type submissionJSON struct {
-	Message   *builderv1.BidTrace        `json:"message,omitzero"`
-	Execution *executionJSON             `json:"execution_payload"`
-	Bundle    *bundleJSON                `json:"blobs_bundle"`
-	Requests  *electra.ExecutionRequests `json:"execution_requests,omitzero"`
-	Signature *phase0.BLSSignature       `json:"signature,omitzero"`
+	Message   *builderapi.BidTrace `json:"message,omitzero"`
+	Execution *executionJSON       `json:"execution_payload"`
+	Bundle    *bundleJSON          `json:"blobs_bundle"`
+	Requests  jsontext.Value       `json:"execution_requests,omitzero"`
+	Signature *phase0.BLSSignature `json:"signature,omitzero"`
 }
 
 type executionJSON struct {
 	Transactions []hexBytes                `json:"transactions"`
+	AccessList   *hexBytes                 `json:"block_access_list,omitzero"`
+	SlotNumber   *uint64                   `json:"slot_number,string,omitzero"`
 	SmallFields  map[string]jsontext.Value `json:",embed"`
 }
 
@@ -53,6 +56,9 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 	*h, err = hex.AppendDecode(nil, digits)
 	return err
 }
+
+// MarshalText is for an outline, whose digits are filled in later.
+func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode([]byte("0x"), h), nil }
 
 func recast[To, From ~[]byte](list []From) []To {
 	converted := make([]To, len(list))
@@ -94,7 +100,7 @@ func ReadJSON(fork Fork, from io.Reader) (payload.Payload, error) {
 	var frame []byte
 	err := guarded(func() (err error) {
 		if err = json.UnmarshalRead(bufio.NewReaderSize(&valueCounter{Reader: from}, jsonReadBytes), &s); err == nil {
-			frame, err = s.frame()
+			frame, err = s.frame(fork)
 		}
 		return err
 	})
@@ -109,18 +115,29 @@ func ReadJSON(fork Fork, from io.Reader) (payload.Payload, error) {
 	if err != nil {
 		return nil, err
 	}
+	if fork >= Gloas {
+		s.Execution.Transactions = append(s.Execution.Transactions, *s.Execution.AccessList)
+	}
 	return submission.Assemble(frame, recast[[]byte](s.Execution.Transactions), blobs)
 }
 
-func (s *submissionJSON) frame() ([]byte, error) {
-	if s.Message == nil || s.Execution == nil || s.Bundle == nil || s.Requests == nil || s.Signature == nil {
+func (s *submissionJSON) frame(fork Fork) ([]byte, error) {
+	if s.Message == nil || s.Execution == nil || s.Bundle == nil || s.Requests.Kind() != '{' || s.Signature == nil {
 		return nil, errIncomplete
 	}
-	var execution deneb.ExecutionPayload
-	if err := reencode(&executionJSON{SmallFields: s.Execution.SmallFields}, &execution); err != nil {
+	f := &Frame{Fork: fork, Trace: traceOf(s.Message, *s.Signature), Execution: new(deneb.ExecutionPayload)}
+	if fork >= Gloas {
+		if s.Execution.AccessList == nil || s.Execution.SlotNumber == nil {
+			return nil, errors.New("a gloas execution payload needs block_access_list and slot_number")
+		}
+		f.SlotNumber = *s.Execution.SlotNumber
+	}
+	var err error
+	f.Requests, err = readRequests(fork, func(into any) error { return json.Unmarshal(s.Requests, into) })
+	if err := cmp.Or(err, reencode(&executionJSON{SmallFields: s.Execution.SmallFields}, f.Execution)); err != nil {
 		return nil, err
 	}
-	return (&Frame{traceOf(s.Message, *s.Signature), &execution, s.Requests}).SSZ()
+	return f.SSZ()
 }
 
 func reencode(from, into any) error {
@@ -129,16 +146,6 @@ func reencode(from, into any) error {
 		return err
 	}
 	return json.Unmarshal(text, into)
-}
-
-func jsonToSSZ(text []byte, container sszContainer) (ssz []byte, err error) {
-	err = guarded(func() error {
-		if err = json.Unmarshal(text, container); err == nil {
-			ssz, err = container.MarshalSSZ()
-		}
-		return err
-	})
-	return ssz, err
 }
 
 func marshalVersioned(fork Fork, data any) ([]byte, error) {

@@ -30,7 +30,7 @@ func SubmissionJSON(fork Fork, p payload.Payload) (*JSONText, error) {
 	if err != nil {
 		return nil, err
 	}
-	outline, err := newOutline(b)
+	outline, err := newOutline(fork, b)
 	if err != nil {
 		return nil, err
 	}
@@ -51,8 +51,8 @@ func JoinJSON(fork Fork, p payload.Payload) ([]byte, error) {
 }
 
 // newOutline returns a submission with its long lists left empty.
-func newOutline(b *submission.Body) (*submissionJSON, error) {
-	frame, err := ParseFrame(b.Frame.Whole)
+func newOutline(fork Fork, b *submission.Body) (*submissionJSON, error) {
+	frame, err := ParseFrame(fork, b.Frame.Whole)
 	if err != nil {
 		return nil, err
 	}
@@ -60,11 +60,18 @@ func newOutline(b *submission.Body) (*submissionJSON, error) {
 	if err := reencode(frame.Execution, execution); err != nil {
 		return nil, err
 	}
+	if fork >= Gloas {
+		execution.AccessList, execution.SlotNumber = new(hexBytes), &frame.SlotNumber
+	}
+	requests, err := json.Marshal(frame.requests())
+	if err != nil {
+		return nil, err
+	}
 	return &submissionJSON{
 		Message:   frame.Trace.message(),
 		Execution: execution,
 		Bundle:    new(bundleJSON),
-		Requests:  frame.Requests,
+		Requests:  requests,
 		Signature: new(phase0.BLSSignature(frame.Trace.Signature)),
 	}, nil
 }
@@ -83,12 +90,15 @@ func fillOutline(outline []byte, b *submission.Body) *JSONText {
 		proofList = slices.AppendSeq(proofList, slices.Chunk(run, submission.PointSize))
 	}
 
-	const punctuation = 9 // at most two spans for each list, and one for the end
+	const punctuation = 10 // at most two spans for each list, one for the access list and one for the end
 	spans := make([]span, 0, len(transactions)+len(commitments)+len(proofList)+len(blobs)+punctuation)
 	first, between := []byte(`"0x`), []byte(`","0x`)
-	fill := func(opening string, items submission.Rope) {
+	copyThrough := func(opening string, digits []byte) {
 		end := bytes.Index(outline, []byte(opening)) + len(opening)
-		spans, outline = append(spans, span{text: outline[:end]}), outline[end:]
+		spans, outline = append(spans, span{outline[:end], digits}), outline[end:]
+	}
+	fill := func(opening string, items submission.Rope) {
+		copyThrough(opening, nil)
 		before := first
 		for _, item := range items {
 			spans, before = append(spans, span{before, item}), between
@@ -98,6 +108,9 @@ func fillOutline(outline []byte, b *submission.Body) *JSONText {
 		}
 	}
 	fill(`"transactions":[`, transactions)
+	if len(b.AccessList) > 0 {
+		copyThrough(`"block_access_list":"0x`, b.AccessList)
+	}
 	fill(`"commitments":[`, commitments)
 	fill(`"proofs":[`, proofList)
 	fill(`"blobs":[`, blobs)

@@ -4,18 +4,18 @@ import (
 	"bytes"
 	"errors"
 
-	builderv1 "github.com/attestantio/go-builder-client/api/v1"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 )
 
 // MessageFromJSON reads the trace, with no signature, from the start of a JSON
 // submission. It fails if prefix ends before the "message" member does.
 func MessageFromJSON(prefix []byte) (SignedTrace, error) {
-	var message builderv1.BidTrace
+	var message builderapi.BidTrace
 	if err := readMember(prefix, "message", &message); err != nil {
 		return SignedTrace{}, err
 	}

@@ -100,7 +100,7 @@ func hashPairs(dst, pairs []byte) []byte {
 
 // rootOf hashes one of the library's containers. The library fails only on a
 // list over its limit, which decoding has already ruled out.
-func rootOf(container interface{ HashTreeRoot() ([32]byte, error) }) auction.Hash {
-	root, _ := container.HashTreeRoot()
+func rootOf(container any) auction.Hash {
+	root, _ := ssz.HashTreeRoot(container)
 	return root
 }

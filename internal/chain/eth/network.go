@@ -1,5 +1,5 @@
 // Package eth is the relay's edge towards Ethereum: wire formats, signatures
-// and block validation for the Electra and Fulu forks. Everything behind it
+// and block validation for the Electra, Fulu and Gloas forks. Everything behind it
 // sees only an auction.Bid and a payload.Payload.
 //
 // Errors caused by a client's input are *auction.Refusal values.
@@ -44,7 +44,9 @@ type Schedule struct {
 	ElectraEpoch   uint64
 	FuluVersion    Version
 	FuluEpoch      uint64
-	// UnsupportedEpoch is when the fork after Fulu starts. Zero means Never.
+	GloasVersion   Version
+	GloasEpoch     uint64
+	// UnsupportedEpoch is when the first fork that this version does not know starts. Zero means Never.
 	UnsupportedEpoch uint64
 
 	// MaxBlobsElectra holds until an entry of BlobSchedule replaces it in Fulu.
@@ -65,13 +67,26 @@ func (n *Network) Epoch(slot auction.Slot) uint64 { return uint64(slot) / n.Slot
 func (n *Network) ForkAt(slot auction.Slot) (Fork, error) {
 	switch s, epoch := n.Current(), n.Epoch(slot); {
 	case s.UnsupportedEpoch != 0 && epoch >= s.UnsupportedEpoch:
-		return 0, auction.Refuse(auction.UnknownFork, "slot %d belongs to an unsupported fork after Fulu", slot)
+		return 0, auction.Refuse(auction.UnknownFork, "slot %d belongs to an unsupported fork, which this version does not know", slot)
+	case epoch >= s.GloasEpoch:
+		return Gloas, nil
 	case epoch >= s.FuluEpoch:
 		return Fulu, nil
 	case epoch >= s.ElectraEpoch:
 		return Electra, nil
 	}
 	return 0, auction.Refuse(auction.UnknownFork, "slot %d belongs to an unsupported fork before Electra", slot)
+}
+
+// InGloas reports whether slot is in Gloas or a later fork.
+func (n *Network) InGloas(slot auction.Slot) bool { return n.Epoch(slot) >= n.Current().GloasEpoch }
+
+// AttestationsDue returns how far into slot validators vote. A block that comes later is late.
+func (n *Network) AttestationsDue(slot auction.Slot) time.Duration {
+	if n.InGloas(slot) {
+		return n.SlotDuration / 4
+	}
+	return n.SlotDuration / 3
 }
 
 // SlotStart returns the time at which slot begins.
@@ -102,13 +117,30 @@ func (n *Network) BuilderDomain() Domain {
 }
 
 // ProposerDomain is the domain of the block proposed at slot.
-func (n *Network) ProposerDomain(slot auction.Slot) Domain {
-	s := n.Current()
+func (n *Network) ProposerDomain(slot auction.Slot) Domain { return n.domainAt([4]byte{}, slot) }
+
+// BeaconBuilderDomain is the domain of the bids and envelopes that an on-chain builder signs for slot.
+func (n *Network) BeaconBuilderDomain(slot auction.Slot) Domain {
+	return n.domainAt([4]byte{0x0b}, slot)
+}
+
+// PreferencesDomain is the domain of a proposer's preferences for slot.
+func (n *Network) PreferencesDomain(slot auction.Slot) Domain { return n.domainAt([4]byte{0x0d}, slot) }
+
+// RequestAuthDomain is the domain in which a proposer signs its requests to a builder.
+func (n *Network) RequestAuthDomain() Domain {
+	return newDomain([4]byte{0x0b, 0, 0, 1}, n.GenesisVersion, auction.Hash{})
+}
+
+func (n *Network) domainAt(purpose [4]byte, slot auction.Slot) Domain {
+	s, epoch := n.Current(), n.Epoch(slot)
 	version := s.ElectraVersion
-	if n.Epoch(slot) >= s.FuluEpoch {
+	if epoch >= s.GloasEpoch {
+		version = s.GloasVersion
+	} else if epoch >= s.FuluEpoch {
 		version = s.FuluVersion
 	}
-	return newDomain([4]byte{}, version, n.GenesisValidatorsRoot)
+	return newDomain(purpose, version, n.GenesisValidatorsRoot)
 }
 
 func newDomain(purpose [4]byte, version Version, validatorsRoot auction.Hash) (domain Domain) {

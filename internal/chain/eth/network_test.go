@@ -22,6 +22,7 @@ func TestScheduleOfForksAndBlobs(t *testing.T) {
 	network := &eth.Network{
 		SlotsPerEpoch: 10,
 		Schedule: eth.Schedule{
+			GloasEpoch:   eth.Never,
 			ElectraEpoch: 1, FuluEpoch: 2, UnsupportedEpoch: 5, FuluVersion: eth.Version{6},
 			MaxBlobsElectra: 9, BlobSchedule: []eth.BlobLimit{{Epoch: 4, MaxBlobs: 21}, {Epoch: 3, MaxBlobs: 15}},
 		},

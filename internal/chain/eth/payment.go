@@ -18,7 +18,7 @@ func CheckPayment(fork Fork, p payload.Payload) error {
 	if err != nil {
 		return err
 	}
-	frame, err := ParseFrame(b.Frame.Whole)
+	frame, err := ParseFrame(fork, b.Frame.Whole)
 	if err != nil {
 		return err
 	}

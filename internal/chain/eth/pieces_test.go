@@ -8,35 +8,36 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/attestantio/go-builder-client/api/electra"
-	"github.com/attestantio/go-builder-client/api/fulu"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-func librarySubmission(fork eth.Fork) interface {
-	libraryContainer
-	json.Marshaler
-	json.Unmarshaler
-} {
-	if fork == eth.Electra {
-		return new(electra.SubmitBlockRequest)
-	}
-	return new(fulu.SubmitBlockRequest)
+type submitBlockRequest[Payload, Requests any] struct {
+	Message   *builderapi.BidTrace    `json:"message"`
+	Execution *Payload                `json:"execution_payload"`
+	Bundle    *builderapi.BlobsBundle `json:"blobs_bundle"`
+	Requests  *Requests               `json:"execution_requests"`
+	Signature phase0.BLSSignature     `json:"signature"`
 }
 
 func TestSplitAndJoinAgreeWithTheLibrary(t *testing.T) {
-	forEachFork(t, func(t *testing.T, fork eth.Fork) {
+	for fork, theirs := range map[eth.Fork]any{
+		eth.Electra: new(submitBlockRequest[deneb.ExecutionPayload, electra.ExecutionRequests]),
+		eth.Fulu:    new(submitBlockRequest[deneb.ExecutionPayload, electra.ExecutionRequests]),
+		eth.Gloas:   new(submitBlockRequest[gloas.ExecutionPayload, gloas.ExecutionRequests]),
+	} {
 		for _, blobs := range []int{0, 2} {
 			s := newFixture(fork, 5000, blobs).submit()
-			theirs := librarySubmission(fork)
-			require.NoError(t, theirs.UnmarshalJSON(s.JSON()))
-			ssz, err := theirs.MarshalSSZ()
-			require.NoError(t, err)
-			text, err := theirs.MarshalJSON()
-			require.NoError(t, err)
+			require.NoError(t, json.Unmarshal(s.JSON(), theirs))
+			ssz, text := ethtest.Encode(theirs, true), ethtest.Encode(theirs, false)
 			require.Equal(t, ssz, s.SSZ())
 
 			fromSSZ, err := eth.SplitSSZ(fork, ssz)
@@ -46,7 +47,7 @@ func TestSplitAndJoinAgreeWithTheLibrary(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, s.Payload, fromJSON)
 		}
-	})
+	}
 }
 
 func TestSubmissionJSONCanBeReadInAnySizes(t *testing.T) {

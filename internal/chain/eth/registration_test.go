@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	builderv1 "github.com/attestantio/go-builder-client/api/v1"
+	apiv1 "github.com/attestantio/go-eth2-client/api/v1"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -28,7 +28,7 @@ func TestRegistrationsAgreeWithTheClientLibrary(t *testing.T) {
 	text, err := json.Marshal(want)
 	require.NoError(t, err)
 
-	var theirs []*builderv1.SignedValidatorRegistration
+	var theirs []*apiv1.SignedValidatorRegistration
 	require.NoError(t, json.Unmarshal(text, &theirs))
 	var ssz []byte
 	for i, r := range theirs {

@@ -21,6 +21,7 @@ type (
 const (
 	Electra         = submission.Electra
 	Fulu            = submission.Fulu
+	Gloas           = submission.Gloas
 	SignedTraceSize = submission.SignedTraceSize
 	PrefixSize      = submission.PrefixSize
 )

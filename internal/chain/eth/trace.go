@@ -6,11 +6,11 @@ import (
 	"encoding/hex"
 	"slices"
 
-	builderv1 "github.com/attestantio/go-builder-client/api/v1"
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/holiman/uint256"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -112,28 +112,28 @@ func (t SignedTrace) Verify(network *Network) error {
 	return nil
 }
 
-func (t SignedTrace) message() *builderv1.BidTrace {
-	return &builderv1.BidTrace{
-		Slot:                 uint64(t.Slot),
-		ParentHash:           phase0.Hash32(t.Parent),
-		BlockHash:            phase0.Hash32(t.BlockHash),
-		BuilderPubkey:        phase0.BLSPubKey(t.Builder),
-		ProposerPubkey:       phase0.BLSPubKey(t.Proposer),
-		ProposerFeeRecipient: bellatrix.ExecutionAddress(t.FeeRecipient),
-		GasLimit:             t.GasLimit,
-		GasUsed:              t.GasUsed,
-		Value:                new(uint256.Int).SetBytes32(t.Value[:]),
+func (t SignedTrace) message() *builderapi.BidTrace {
+	return &builderapi.BidTrace{
+		Slot:         uint64(t.Slot),
+		ParentHash:   phase0.Hash32(t.Parent),
+		BlockHash:    phase0.Hash32(t.BlockHash),
+		Builder:      phase0.BLSPubKey(t.Builder),
+		Proposer:     phase0.BLSPubKey(t.Proposer),
+		FeeRecipient: bellatrix.ExecutionAddress(t.FeeRecipient),
+		GasLimit:     t.GasLimit,
+		GasUsed:      t.GasUsed,
+		Value:        new(uint256.Int).SetBytes32(t.Value[:]),
 	}
 }
 
-func traceOf(message *builderv1.BidTrace, signature phase0.BLSSignature) SignedTrace {
+func traceOf(message *builderapi.BidTrace, signature phase0.BLSSignature) SignedTrace {
 	return SignedTrace{
 		Slot:         auction.Slot(message.Slot),
 		Parent:       auction.Hash(message.ParentHash),
 		BlockHash:    auction.Hash(message.BlockHash),
-		Builder:      auction.PublicKey(message.BuilderPubkey),
-		Proposer:     auction.PublicKey(message.ProposerPubkey),
-		FeeRecipient: Address(message.ProposerFeeRecipient),
+		Builder:      auction.PublicKey(message.Builder),
+		Proposer:     auction.PublicKey(message.Proposer),
+		FeeRecipient: Address(message.FeeRecipient),
 		GasLimit:     message.GasLimit,
 		GasUsed:      message.GasUsed,
 		Value:        message.Value.Bytes32(),

@@ -47,25 +47,25 @@ func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *A
 	if err != nil {
 		return nil, err
 	}
-	frame, err := checkFrame(b, trace, attributes)
+	frame, err := checkFrame(fork, b, trace, attributes)
 	if err != nil {
 		return nil, err
 	}
 	if limit := v.network.MaxBlobs(trace.Slot); len(b.Blobs) > limit {
 		return nil, auction.Refuse(auction.BadPayload, "block has %d blobs, over the limit of %d", len(b.Blobs), limit)
 	}
-	digest, err := v.transactions.digest(trace.Slot, b.Transactions)
+	digest, err := v.digest(fork, trace.Slot, b)
 	if err != nil {
 		return nil, err
 	}
-	if hash := frame.BlockHash(digest.trieRoot, attributes.ParentRoot); hash != trace.BlockHash {
+	if hash := frame.BlockHash(digest.trieRoot, attributes.ParentRoot, digest.accessList); hash != trace.BlockHash {
 		return nil, auction.Refuse(auction.BadPayload, "block hash %s does not match the payload, which hashes to %s", trace.BlockHash, hash)
 	}
 	// Proofs come last because they cost the most.
 	if err := v.blobs.check(fork, trace.Slot, b.Blobs, digest.versionedHashes, v.AskElsewhere); err != nil {
 		return nil, err
 	}
-	return newBid(fork, attributes.Opening().Key, p, b, frame, digest.sszRoot)
+	return newBid(attributes, p, b, frame, digest.sszRoot)
 }
 
 // IsNewBlob reports whether a blob's piece has yet to be checked in a slot.
@@ -127,8 +127,8 @@ func (t SignedTrace) Suits(attributes *Attributes, registration Registration) er
 	return nil
 }
 
-func checkFrame(b *submission.Body, trace SignedTrace, attributes *Attributes) (*Frame, error) {
-	frame, err := ParseFrame(b.Frame.Whole)
+func checkFrame(fork Fork, b *submission.Body, trace SignedTrace, attributes *Attributes) (*Frame, error) {
+	frame, err := ParseFrame(fork, b.Frame.Whole)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +175,9 @@ func (f *Frame) matchesAttributes(a *Attributes) error {
 		return incorrect("timestamp", e.Timestamp, a.Timestamp)
 	case e.PrevRandao != a.PrevRandao:
 		return incorrect("prev_randao", auction.Hash(e.PrevRandao), a.PrevRandao)
-	case e.BlockNumber != a.ParentNumber+1:
+	case f.Fork >= Gloas && f.SlotNumber != uint64(a.Slot):
+		return incorrect("slot_number", f.SlotNumber, a.Slot)
+	case f.Fork < Gloas && e.BlockNumber != a.ParentNumber+1:
 		return incorrect("block_number", e.BlockNumber, a.ParentNumber+1)
 	case !slices.EqualFunc(e.Withdrawals, a.Withdrawals, sameWithdrawal):
 		return auction.Refuse(auction.WrongAttributes, "incorrect withdrawals: they differ from the payload attributes")

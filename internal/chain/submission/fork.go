@@ -14,6 +14,7 @@ type Fork uint8
 const (
 	Electra Fork = 5
 	Fulu    Fork = 6
+	Gloas   Fork = 7
 )
 
 // String returns the name used in the Eth-Consensus-Version header.
@@ -23,13 +24,15 @@ func (f Fork) String() string {
 		return "electra"
 	case Fulu:
 		return "fulu"
+	case Gloas:
+		return "gloas"
 	}
 	return fmt.Sprintf("fork(%d)", uint8(f))
 }
 
 // ParseFork reads a fork's name, in either case.
 func ParseFork(name string) (Fork, error) {
-	for _, fork := range []Fork{Electra, Fulu} {
+	for _, fork := range []Fork{Electra, Fulu, Gloas} {
 		if strings.EqualFold(name, fork.String()) {
 			return fork, nil
 		}

@@ -12,8 +12,9 @@ import (
 
 // A submission is cut into pieces in this order:
 //
-//	the frame            the SSZ submission with no transactions and no blobs
+//	the frame            the SSZ submission with no transactions, access list or blobs
 //	one per transaction  its bytes
+//	the access list      its bytes, from Gloas on
 //	one per blob         its commitment, its proofs and the blob, back to back
 //
 // The frame's blob_gas_used tells how many of the pieces are blobs.
@@ -45,49 +46,6 @@ type BlobPiece []byte
 func (b BlobPiece) Commitment() []byte { return b[:PointSize] }
 func (b BlobPiece) Proofs() []byte     { return b[PointSize : len(b)-blobSize] }
 func (b BlobPiece) Blob() []byte       { return b[len(b)-blobSize:] }
-
-// Sections is an SSZ submission cut at its offsets.
-type Sections struct {
-	// Whole and execution start with the fixed parts of those containers.
-	Whole, execution                     []byte
-	extraData, transactions, withdrawals []byte
-	bundle, requests                     []byte
-}
-
-// CutSections checks the offsets of a submission and of its execution payload.
-func CutSections(submission []byte) (*Sections, error) {
-	outer, err := submissionLayout.cut(submission)
-	if err != nil {
-		return nil, Malformed("submission", err)
-	}
-	inner, err := executionLayout.cut(outer[0])
-	if err != nil {
-		return nil, Malformed("execution payload", err)
-	}
-	return &Sections{
-		Whole: submission, execution: outer[0], bundle: outer[1], requests: outer[2],
-		extraData: inner[0], transactions: inner[1], withdrawals: inner[2],
-	}, nil
-}
-
-// IsFrame reports whether the submission has neither transactions nor blobs.
-func (s *Sections) IsFrame() bool {
-	return len(s.transactions) == 0 && len(s.bundle) <= JoinBundle(nil).Size()
-}
-
-// JoinExecution encodes the execution payload with other transactions.
-func (s *Sections) JoinExecution(transactions []payload.Piece) Rope {
-	list := make([]Rope, len(transactions))
-	for i := range transactions {
-		list[i] = Rope{transactions[i].Data}
-	}
-	return executionLayout.join(s.execution, Rope{s.extraData}, Container(list...), Rope{s.withdrawals})
-}
-
-// joinSubmission encodes the submission with other transactions and blobs.
-func (s *Sections) joinSubmission(transactions, blobs []payload.Piece) Rope {
-	return submissionLayout.join(s.Whole, s.JoinExecution(transactions), JoinBundle(blobs), Rope{s.requests})
-}
 
 // BlobColumns sorts the blobs' pieces into the three lists of a blobs bundle.
 func BlobColumns(pieces []payload.Piece) (commitments, proofs, blobs Rope) {
@@ -131,7 +89,7 @@ func checkBundle(fork Fork, commitmentBytes, proofBytes, blobs int) error {
 // ErrTooManyPieces refuses a payload that is over either limit.
 var ErrTooManyPieces = auction.Refuse(auction.TooLarge, "payload exceeds %d pieces or %d bytes", payload.MaxPieces, payload.MaxBytes)
 
-// Assemble names the pieces of a submission.
+// Assemble names the pieces of a submission. From Gloas on, the last of transactions is the access list.
 func Assemble(frame []byte, transactions, blobs [][]byte) (payload.Payload, error) {
 	var pieces payload.Payload
 	for _, data := range slices.Concat(Rope{frame}, transactions, blobs) {
@@ -169,6 +127,8 @@ func blobsPaidFor(frame []byte) uint64 {
 type Body struct {
 	Frame               *Sections
 	Transactions, Blobs []payload.Piece
+	// AccessList is nil before Gloas.
+	AccessList []byte
 }
 
 // Sort checks the shape of an untrusted piece list.
@@ -179,7 +139,7 @@ func Sort(fork Fork, p payload.Payload) (*Body, error) {
 	if len(p) > payload.MaxPieces || p.Size() > payload.MaxBytes {
 		return nil, ErrTooManyPieces
 	}
-	frame, err := CutSections(p[0].Data)
+	frame, err := CutSections(fork, p[0].Data)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +153,14 @@ func Sort(fork Fork, p payload.Payload) (*Body, error) {
 			return nil, auction.Refuse(auction.BadPayload, "the piece of blob %d has %d bytes, not %d", i, len(piece.Data), fork.BlobPieceSize())
 		}
 	}
-	return &Body{Frame: frame, Transactions: p[1:firstBlob], Blobs: p[firstBlob:]}, nil
+	b := &Body{Frame: frame, Transactions: p[1:firstBlob], Blobs: p[firstBlob:]}
+	if fork >= Gloas {
+		if len(b.Transactions) == 0 {
+			return nil, auction.Refuse(auction.BadPayload, "the payload has no piece for its access list")
+		}
+		b.Transactions, b.AccessList = p[1:firstBlob-1], p[firstBlob-1].Data
+	}
+	return b, nil
 }
 
 // JoinSSZ gives back, byte for byte, the submission that was split into p. It
@@ -212,5 +179,5 @@ func JoinSSZParts(fork Fork, p payload.Payload) [][]byte {
 	if err != nil {
 		return nil
 	}
-	return b.Frame.joinSubmission(b.Transactions, b.Blobs)
+	return b.join()
 }

@@ -33,13 +33,16 @@ func ReadSSZ(fork Fork, from io.Reader, arrived func(payload.Piece)) (payload.Pa
 	if r.err == nil && outer[0]+outer[1] > payload.MaxBytes {
 		return nil, ErrTooManyPieces
 	}
-	innerFixed, inner := r.open("execution payload", executionLayout, outer[0])
-	frame := Sections{Whole: outerFixed, execution: innerFixed, extraData: r.take(inner[0])}
+	innerFixed, inner := r.open(fork.String()+" execution payload", fork.executionLayout(), outer[0])
+	frame := Sections{fork: fork, Whole: outerFixed, execution: innerFixed, extraData: r.take(inner[0])}
 	r.transactions(inner[1])
 	frame.withdrawals = r.take(inner[2])
+	if fork >= Gloas {
+		r.pieces = append(r.pieces, r.piece(r.take(inner[3])))
+	}
 	blobs := r.blobs(fork, outer[1])
 	if r.err == nil {
-		frame.requests, r.err = io.ReadAll(io.LimitReader(r.from, payload.MaxBytes))
+		frame.Requests, r.err = io.ReadAll(io.LimitReader(r.from, payload.MaxBytes))
 	}
 	if errors.Is(r.err, io.EOF) || errors.Is(r.err, io.ErrUnexpectedEOF) {
 		r.err = errBadOffset
@@ -47,7 +50,7 @@ func ReadSSZ(fork Fork, from io.Reader, arrived func(payload.Piece)) (payload.Pa
 	if r.err != nil {
 		return nil, Malformed("submission", r.err)
 	}
-	r.pieces[0] = r.piece(frame.joinSubmission(nil, nil).Bytes())
+	r.pieces[0] = r.piece((&Body{Frame: &frame}).join().Bytes())
 	return checked(r.pieces, blobs)
 }
 

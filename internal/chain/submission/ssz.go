@@ -27,7 +27,18 @@ type layout struct {
 var (
 	submissionLayout = layout{PrefixSize, []int{236, 240, 244}} // execution payload, blobs bundle, requests
 	executionLayout  = layout{528, []int{436, 504, 508}}        // extra data, transactions, withdrawals
+	gloasLayout      = layout{540, []int{436, 504, 508, 528}}   // those, and the access list
 )
+
+// slotNumberAt is the field's place in a Gloas execution payload.
+const slotNumberAt = 532
+
+func (f Fork) executionLayout() layout {
+	if f >= Gloas {
+		return gloasLayout
+	}
+	return executionLayout
+}
 
 // allVariable is the layout of a list, or container, of n variable-size fields.
 func allVariable(n int) layout {

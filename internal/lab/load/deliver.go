@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,9 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/attestantio/go-builder-client/api/fulu"
-
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -93,29 +91,16 @@ func (p *proposal) unblind(ctx context.Context, block *signedBlock, relay Relay)
 	return record.Outcome == history.OK
 }
 
-// parsePayload uses Fulu's type, whose encodings are also Electra's.
-func parsePayload(answer *reply, fork eth.Fork) (*fulu.ExecutionPayloadAndBlobsBundle, error) {
-	contents := new(fulu.ExecutionPayloadAndBlobsBundle)
-	if answer.isSSZ() {
-		if got := answer.header.Get(versionHeader); got != fork.String() {
-			return nil, fmt.Errorf("the payload's version is %q, not %s", got, fork)
-		}
-		return contents, contents.UnmarshalSSZ(answer.body)
+func parsePayload(answer *reply, fork eth.Fork) (*builderapi.ExecutionPayloadAndBlobsBundle, error) {
+	contents := new(builderapi.ExecutionPayloadAndBlobsBundle)
+	if got := answer.header.Get(versionHeader); got != fork.String() {
+		return nil, fmt.Errorf("the payload's version is %q, not %s", got, fork)
 	}
-	var versioned struct {
-		Version eth.Fork        `json:"version"`
-		Data    json.RawMessage `json:"data"`
-	}
-	if err := json.Unmarshal(answer.body, &versioned); err != nil {
-		return nil, err
-	} else if versioned.Version != fork {
-		return nil, fmt.Errorf("the payload's version is %s, not %s", versioned.Version, fork)
-	}
-	return contents, json.Unmarshal(versioned.Data, contents)
+	return contents, ethtest.DecodeReply(answer.body, answer.isSSZ(), contents)
 }
 
 // checkPayload makes mev-boost's checks, and also hashes the whole payload.
-func (b *signedBlock) checkPayload(contents *fulu.ExecutionPayloadAndBlobsBundle, fork eth.Fork) error {
+func (b *signedBlock) checkPayload(contents *builderapi.ExecutionPayloadAndBlobsBundle, fork eth.Fork) error {
 	const cellProofsPerBlob = 128
 	signed, bundle := b.Message.Body, contents.BlobsBundle
 	blobs := len(signed.BlobKZGCommitments)

@@ -135,7 +135,7 @@ func (n *fakeNetwork) Header(_ context.Context, key auction.Key, _ auction.Publi
 	return eth.SignBid(n.Network(), ethtest.Relay(), best)
 }
 
-func (n *fakeNetwork) Unblind(ctx context.Context, block *eth.BlindedBlock, _ bool, _ time.Duration, _ web.Throttle) (payload.Payload, error) {
+func (n *fakeNetwork) Unblind(ctx context.Context, block *eth.SignedBlock, _ bool, _ time.Duration, _ web.Throttle) (payload.Payload, error) {
 	proposer := ethtest.Validator(int(block.ProposerIndex)).Public()
 	if _, registered := n.Registration(proposer); !registered {
 		return nil, auction.Refuse(auction.Unregistered, "unknown proposer")

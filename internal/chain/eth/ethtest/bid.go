@@ -2,11 +2,12 @@ package ethtest
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -30,9 +31,11 @@ type Bid struct {
 	// ExtraData, if set, replaces the usual.
 	ExtraData string
 	// Requests may be nil.
-	Requests *electra.ExecutionRequests
+	Requests *gloas.ExecutionRequests
 	// Payment, if set, ends the block in place of a transfer of Value to FeeRecipient.
 	Payment payload.Piece
+	// AccessListBytes is about how long the access list is, from Gloas on.
+	AccessListBytes int
 }
 
 // NewBid returns a bid that pays the address of the proposer's Registration.
@@ -45,20 +48,28 @@ func NewBid(network *eth.Network, attributes *eth.Attributes, builder *eth.Secre
 type Signed struct {
 	Trace          eth.SignedTrace
 	Frame, Payment payload.Piece
+	// accessList is nil before Gloas.
+	accessList *accessList
 }
 
 // Sign builds and signs the block whose body has the given digest. Nearly all
 // of its cost is two signatures, on the payment and on the trace.
 func (b Bid) Sign(digest Digest) Signed {
 	a := b.Attributes
-	frame := eth.Frame{Execution: b.execution(digest), Requests: b.Requests}
+	frame := eth.Frame{Fork: must(b.Network.ForkAt(a.Slot)), SlotNumber: uint64(a.Slot), Execution: b.execution(digest), Requests: b.Requests}
 	if frame.Requests == nil {
-		frame.Requests = &electra.ExecutionRequests{}
+		frame.Requests = &gloas.ExecutionRequests{}
 	}
 	if b.Payment.Data == nil {
 		b.Payment = Payment(b.FeeRecipient, b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce = uint64(a.Slot) })
 	}
-	blockHash := frame.BlockHash(digest.transactionsTrie(b.Payment), a.ParentRoot)
+	var list *accessList
+	var listHash auction.Hash
+	if frame.Fork >= eth.Gloas {
+		list = newAccessList(b.AccessListBytes, Hash(fmt.Sprint(b.Builder.Public(), b.Value, a.ParentRoot), b.Nonce))
+		listHash = list.hash()
+	}
+	blockHash := frame.BlockHash(digest.transactionsTrie(b.Payment), a.ParentRoot, listHash)
 	frame.Execution.BlockHash = phase0.Hash32(blockHash)
 	frame.Trace = eth.SignedTrace{
 		Slot:         a.Slot,
@@ -70,7 +81,7 @@ func (b Bid) Sign(digest Digest) Signed {
 		GasUsed:      frame.Execution.GasUsed,
 		Value:        b.Value,
 	}.Signed(b.Network, b.Builder)
-	return Signed{Trace: frame.Trace, Frame: payload.NewPiece(must(frame.SSZ())), Payment: b.Payment}
+	return Signed{Trace: frame.Trace, Frame: payload.NewPiece(must(frame.SSZ())), Payment: b.Payment, accessList: list}
 }
 
 func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
@@ -103,8 +114,11 @@ func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
 // Payload lists the bid's pieces, given the body that it was signed for.
 // eth.JoinSSZ and eth.JoinJSON turn them into a request body.
 func (s Signed) Payload(body Body) payload.Payload {
-	pieces := make(payload.Payload, 0, 2+len(body.Transactions)+2*len(body.Blobs))
+	pieces := make(payload.Payload, 0, 3+len(body.Transactions)+2*len(body.Blobs))
 	pieces = append(append(append(pieces, s.Frame), body.allTransactions()...), s.Payment)
+	if s.accessList != nil {
+		pieces = append(pieces, payload.NewPiece(s.accessList.bytes()))
+	}
 	for _, blob := range body.Blobs {
 		pieces = append(pieces, blob.Piece)
 	}

@@ -35,9 +35,13 @@ func Network(fork eth.Fork, genesis time.Time, slotDuration time.Duration) *eth.
 		Schedule: eth.Schedule{
 			ElectraVersion:  eth.Version{0x60, 0, 0, 0x38},
 			FuluVersion:     eth.Version{0x70, 0, 0, 0x38},
+			GloasVersion:    eth.Version{0x80, 0, 0, 0x38},
 			MaxBlobsElectra: 9,
 			BlobSchedule:    []eth.BlobLimit{{MaxBlobs: 21}},
 		},
+	}
+	if fork < eth.Gloas {
+		network.GloasVersion, network.GloasEpoch = eth.Version{}, eth.Never
 	}
 	if fork == eth.Electra {
 		network.FuluEpoch, network.BlobSchedule = eth.Never, nil
@@ -57,6 +61,11 @@ func Builder(i int) *eth.SecretKey { return eth.KeyFromSeed(fmt.Append(nil, "tes
 
 // Relay returns a key for a relay to sign headers with.
 func Relay() *eth.SecretKey { return eth.KeyFromSeed([]byte("test relay")) }
+
+// OnChainBuilder returns a builder for a relay network to act as from Gloas on.
+func OnChainBuilder() eth.OnChainBuilder {
+	return eth.OnChainBuilder{Key: eth.KeyFromSeed([]byte("test on-chain builder")), Index: 3}
+}
 
 // Validator secrets count up from here, so each public key is one point addition from the last.
 const firstValidatorSecret = 0x7011_6a7e << 24
@@ -100,7 +109,7 @@ func Registration(network *eth.Network, i int, timestamp time.Time) eth.Registra
 
 // Attributes opens an auction for validator proposer, on the given execution parent.
 func Attributes(network *eth.Network, slot auction.Slot, parent auction.Hash, proposer int) *eth.Attributes {
-	return &eth.Attributes{
+	a := &eth.Attributes{
 		Slot:          slot,
 		ParentHash:    parent,
 		ParentRoot:    sha256.Sum256(parent[:]),
@@ -111,6 +120,10 @@ func Attributes(network *eth.Network, slot auction.Slot, parent auction.Hash, pr
 		PrevRandao:    Hash("randao", uint64(slot)),
 		Withdrawals:   []eth.Withdrawal{{Index: uint64(slot), Validator: 7, Address: FeeRecipient(7), Amount: 1_000_000}},
 	}
+	if network.InGloas(slot) {
+		a.ParentNumber = 0
+	}
+	return a
 }
 
 // must is for calls that fail only if this package, or the test using it, is wrong.

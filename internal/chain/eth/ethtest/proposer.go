@@ -5,34 +5,48 @@ import (
 	"errors"
 	"fmt"
 
-	builder "github.com/attestantio/go-builder-client/api/electra"
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/spec/altair"
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
+	dynssz "github.com/pk910/dynamic-ssz"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+var ssz = dynssz.GetGlobalDynSsz()
+
 // Header is a relay's answer to getHeader, as a proposer sees it.
-type Header struct{ *builder.SignedBuilderBid }
+type Header struct{ *builderapi.SignedBuilderBid }
 
 // ParseHeader decodes the body of a getHeader response.
 func ParseHeader(body []byte, isSSZ bool) (Header, error) {
-	bid := new(builder.SignedBuilderBid)
-	if isSSZ {
-		return Header{bid}, bid.UnmarshalSSZ(body)
+	bid := new(builderapi.SignedBuilderBid)
+	return Header{bid}, DecodeReply(body, isSSZ, bid)
+}
+
+// DecodeReply decodes the body of a response whose JSON form is {"version":…,"data":…}.
+func DecodeReply(body []byte, isSSZ bool, into any) error {
+	if !isSSZ {
+		var versioned struct {
+			Version eth.Fork        `json:"version"`
+			Data    json.RawMessage `json:"data"`
+		}
+		err := json.Unmarshal(body, &versioned)
+		if err == nil {
+			err = json.Unmarshal(versioned.Data, into)
+		}
+		if err == nil {
+			body, err = ssz.MarshalSSZ(into) // which leaves no field nil
+		}
+		if err != nil {
+			return err
+		}
 	}
-	var versioned struct {
-		Version eth.Fork        `json:"version"`
-		Data    json.RawMessage `json:"data"`
-	}
-	if err := json.Unmarshal(body, &versioned); err != nil {
-		return Header{}, err
-	}
-	return Header{bid}, bid.UnmarshalJSON(versioned.Data)
+	return ssz.UnmarshalSSZ(into, body)
 }
 
 // BlockHash returns the execution block hash on offer.
@@ -48,7 +62,7 @@ const emptyTransactionsRoot = "0x7ffe241ea60187fdb0187bfa22de35d1f9bed7ab061d940
 
 // Check makes the checks of mev-boost, and the timestamp check of Commit-Boost and Vouch.
 func (h Header) Check(network *eth.Network, relay auction.PublicKey, key auction.Key) error {
-	root, err := h.Message.HashTreeRoot()
+	root, err := ssz.HashTreeRoot(h.Message)
 	switch block := h.Message.Header; {
 	case err != nil:
 		return err

@@ -7,7 +7,7 @@ import (
 
 	apifulu "github.com/attestantio/go-eth2-client/api/v1/fulu"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -71,21 +71,20 @@ func (p *Published) Check(network *eth.Network, a *eth.Attributes) error {
 	case len(p.Contents.Blobs) != blobs || len(p.Contents.KZGProofs) != proofs:
 		return fmt.Errorf("block has %d commitments, %d blobs and %d proofs", blobs, len(p.Contents.Blobs), len(p.Contents.KZGProofs))
 	}
-	return checkExecution(body, a)
+	return checkExecution(executableData(body.ExecutionPayload), body.BlobKZGCommitments, eth.WidenRequests(body.ExecutionRequests), a)
 }
 
-func checkExecution(body *electra.BeaconBlockBody, a *eth.Attributes) error {
-	versionedHashes := make([]common.Hash, len(body.BlobKZGCommitments))
-	for i, commitment := range body.BlobKZGCommitments {
+func checkExecution(data engine.ExecutableData, commitments []deneb.KZGCommitment, requests *gloas.ExecutionRequests, a *eth.Attributes) error {
+	versionedHashes := make([]common.Hash, len(commitments))
+	for i, commitment := range commitments {
 		versionedHashes[i] = common.Hash(eth.VersionedHash(commitment[:]))
 	}
-	data := executableData(body.ExecutionPayload)
 	if !slices.EqualFunc(data.Withdrawals, a.Withdrawals, func(got *types.Withdrawal, want eth.Withdrawal) bool {
 		return want == eth.Withdrawal{Index: got.Index, Validator: got.Validator, Address: eth.Address(got.Address), Amount: got.Amount}
 	}) {
 		return errors.New("block has the wrong withdrawals")
 	}
-	_, err := engine.ExecutableDataToBlock(data, versionedHashes, new(common.Hash(a.ParentRoot)), eth.FlatRequests(body.ExecutionRequests))
+	_, err := engine.ExecutableDataToBlock(data, versionedHashes, new(common.Hash(a.ParentRoot)), eth.FlatRequests(requests))
 	return err
 }
 

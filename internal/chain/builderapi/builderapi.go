@@ -1,0 +1,100 @@
+// Package builderapi has the containers of the builder and relay APIs that go-eth2-client lacks.
+// Package dynssz encodes and hashes them from their tags.
+package builderapi
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/attestantio/go-eth2-client/spec/bellatrix"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/holiman/uint256"
+)
+
+// BidTrace is what a builder signs about its block.
+type BidTrace struct {
+	Slot         uint64                     `json:"slot,string"`
+	ParentHash   phase0.Hash32              `json:"parent_hash"`
+	BlockHash    phase0.Hash32              `json:"block_hash"`
+	Builder      phase0.BLSPubKey           `json:"builder_pubkey"`
+	Proposer     phase0.BLSPubKey           `json:"proposer_pubkey"`
+	FeeRecipient bellatrix.ExecutionAddress `json:"proposer_fee_recipient"`
+	GasLimit     uint64                     `json:"gas_limit,string"`
+	GasUsed      uint64                     `json:"gas_used,string"`
+	Value        *uint256.Int               `json:"value" ssz-type:"uint256"`
+}
+
+// UnmarshalJSON requires every field.
+func (t *BidTrace) UnmarshalJSON(text []byte) error {
+	type fields BidTrace
+	return unmarshalWhole(text, (*fields)(t),
+		"slot", "parent_hash", "block_hash", "builder_pubkey", "proposer_pubkey", "proposer_fee_recipient", "gas_limit", "gas_used", "value")
+}
+
+// BuilderBid is the header that a proposer is offered before Gloas.
+type BuilderBid struct {
+	Header             *deneb.ExecutionPayloadHeader `json:"header"`
+	BlobKZGCommitments []deneb.KZGCommitment         `json:"blob_kzg_commitments" ssz-max:"4096" ssz-size:"?,48"`
+	ExecutionRequests  *electra.ExecutionRequests    `json:"execution_requests"`
+	Value              *uint256.Int                  `json:"value" ssz-type:"uint256"`
+	Pubkey             phase0.BLSPubKey              `json:"pubkey"`
+}
+
+// SignedBuilderBid is the answer to getHeader.
+type SignedBuilderBid struct {
+	Message   *BuilderBid         `json:"message"`
+	Signature phase0.BLSSignature `json:"signature"`
+}
+
+// BlobsBundle has Fulu's limits. Its encodings are also Electra's.
+type BlobsBundle struct {
+	Commitments []deneb.KZGCommitment `json:"commitments" ssz-max:"4096" ssz-size:"?,48"`
+	Proofs      []deneb.KZGProof      `json:"proofs" ssz-max:"33554432" ssz-size:"?,48"`
+	Blobs       []deneb.Blob          `json:"blobs" ssz-max:"4096" ssz-size:"?,131072"`
+}
+
+// ExecutionPayloadAndBlobsBundle is the answer to a blinded block.
+type ExecutionPayloadAndBlobsBundle struct {
+	ExecutionPayload *deneb.ExecutionPayload `json:"execution_payload"`
+	BlobsBundle      *BlobsBundle            `json:"blobs_bundle"`
+}
+
+// BuilderPreferences is what a proposer asks of one builder.
+type BuilderPreferences struct {
+	// MaxExecutionPayment is in gwei.
+	MaxExecutionPayment uint64 `json:"max_execution_payment,string"`
+}
+
+// UnmarshalJSON requires every field.
+func (p *BuilderPreferences) UnmarshalJSON(text []byte) error {
+	type fields BuilderPreferences
+	return unmarshalWhole(text, (*fields)(p), "max_execution_payment")
+}
+
+// BuilderPreferencesRequest is the body of submitBuilderPreferences.
+type BuilderPreferencesRequest struct {
+	Preferences *BuilderPreferences             `json:"preferences"`
+	Auth        *gloas.SignedBuilderRequestAuth `json:"auth"`
+}
+
+// UnmarshalJSON requires every field.
+func (r *BuilderPreferencesRequest) UnmarshalJSON(text []byte) error {
+	type fields BuilderPreferencesRequest
+	return unmarshalWhole(text, (*fields)(r), "preferences", "auth")
+}
+
+func unmarshalWhole(text []byte, into any, required ...string) error {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(text, &members); err != nil {
+		return err
+	}
+	for _, name := range required {
+		if value := members[name]; value == nil || string(value) == "null" {
+			return errors.New(name + " missing")
+		}
+	}
+	return json.Unmarshal(text, into)
+}

@@ -1,0 +1,139 @@
+package ethtest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/attestantio/go-eth2-client/spec/altair"
+	"github.com/attestantio/go-eth2-client/spec/bellatrix"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// URL is what proposers call a test network, whichever relay they reach.
+const URL = "https://relay.test"
+
+// Preferences returns the signed preferences of a slot's proposer, which are those of its Registration.
+func Preferences(network *eth.Network, slot auction.Slot, proposer int) *gloas.SignedProposerPreferences {
+	message := &gloas.ProposerPreferences{
+		ProposalSlot: phase0.Slot(slot), ValidatorIndex: phase0.ValidatorIndex(proposer),
+		FeeRecipient: bellatrix.ExecutionAddress(FeeRecipient(proposer)), TargetGasLimit: GasLimit,
+	}
+	signature := Validator(proposer).Sign(must(message.HashTreeRoot()), network.PreferencesDomain(slot))
+	return &gloas.SignedProposerPreferences{Message: message, Signature: phase0.BLSSignature(signature)}
+}
+
+// RequestAuth returns a proposer's signed auth for its requests to the builder that data names.
+func RequestAuth(network *eth.Network, slot auction.Slot, proposer int, data string) *gloas.SignedBuilderRequestAuth {
+	message := &gloas.BuilderRequestAuth{Data: []byte(data), Slot: phase0.Slot(slot)}
+	signature := Validator(proposer).Sign(must(ssz.HashTreeRoot(message)), network.RequestAuthDomain())
+	return &gloas.SignedBuilderRequestAuth{Message: message, Signature: phase0.BLSSignature(signature)}
+}
+
+// Encode returns a container as the body of a request.
+func Encode(container any, isSSZ bool) []byte {
+	if isSSZ {
+		return must(ssz.MarshalSSZ(container))
+	}
+	return must(json.Marshal(container))
+}
+
+// PayloadBid is a relay's answer to getExecutionPayloadBid, as a proposer sees it.
+type PayloadBid struct {
+	*gloas.SignedExecutionPayloadBid
+}
+
+// ParsePayloadBid decodes the body of a response.
+func ParsePayloadBid(body []byte, isSSZ bool) (PayloadBid, error) {
+	bid := new(gloas.SignedExecutionPayloadBid)
+	return PayloadBid{bid}, DecodeReply(body, isSSZ, bid)
+}
+
+// BlockHash returns the execution block hash on offer.
+func (b PayloadBid) BlockHash() auction.Hash { return auction.Hash(b.Message.BlockHash) }
+
+// ParentHash returns the execution block that the offer builds on.
+func (b PayloadBid) ParentHash() auction.Hash { return auction.Hash(b.Message.ParentBlockHash) }
+
+// Value returns what the proposer is promised, in wei.
+func (b PayloadBid) Value() (wei auction.Value) {
+	gwei := new(big.Int).SetUint64(uint64(b.Message.ExecutionPayment))
+	gwei.Mul(gwei, big.NewInt(params.GWei)).FillBytes(wei[:])
+	return wei
+}
+
+// Check makes the checks of process_execution_payload_bid, for an OnChainBuilder with no stake to spare.
+func (b PayloadBid) Check(network *eth.Network, a *eth.Attributes) error {
+	builder := OnChainBuilder()
+	root, err := b.Message.HashTreeRoot()
+	switch bid := b.Message; {
+	case err != nil:
+		return err
+	case uint64(bid.BuilderIndex) != builder.Index:
+		return fmt.Errorf("there is no builder %d", bid.BuilderIndex)
+	case !eth.Verify(builder.Key.Public(), root, network.BeaconBuilderDomain(a.Slot), eth.Signature(b.Signature)):
+		return errors.New("bid has an invalid signature")
+	case bid.Value != 0:
+		return fmt.Errorf("bid commits %d gwei of stake", bid.Value)
+	case auction.Slot(bid.Slot) != a.Slot || b.ParentHash() != a.ParentHash || auction.Hash(bid.ParentBlockRoot) != a.ParentRoot:
+		return errors.New("bid has the wrong slot or parent")
+	case auction.Hash(bid.PrevRandao) != a.PrevRandao:
+		return errors.New("bid has the wrong prev_randao")
+	}
+	return nil
+}
+
+// BeaconBlock is a signed Gloas block. Tests may change it and call Sign again.
+type BeaconBlock struct{ *gloas.SignedBeaconBlock }
+
+// SignBlock wraps the bid in a block, and signs that with the key of Validator(ProposerIndex).
+func (b PayloadBid) SignBlock(network *eth.Network, attributes *eth.Attributes) BeaconBlock {
+	block := BeaconBlock{&gloas.SignedBeaconBlock{Message: &gloas.BeaconBlock{
+		Slot:          phase0.Slot(attributes.Slot),
+		ProposerIndex: phase0.ValidatorIndex(attributes.ProposerIndex),
+		ParentRoot:    phase0.Root(attributes.ParentRoot),
+		Body: &gloas.BeaconBlockBody{
+			ETH1Data:                  &phase0.ETH1Data{BlockHash: make([]byte, 32)},
+			SyncAggregate:             &altair.SyncAggregate{SyncCommitteeBits: make([]byte, 64)},
+			SignedExecutionPayloadBid: b.SignedExecutionPayloadBid,
+			ParentExecutionRequests:   &gloas.ExecutionRequests{},
+		},
+	}}}
+	block.Sign(network, Validator(int(attributes.ProposerIndex)))
+	return block
+}
+
+// Sign replaces the block's signature.
+func (b BeaconBlock) Sign(network *eth.Network, key *eth.SecretKey) {
+	b.Signature = phase0.BLSSignature(key.Sign(b.Root(), network.ProposerDomain(auction.Slot(b.Message.Slot))))
+}
+
+// Root returns the beacon block root.
+func (b BeaconBlock) Root() auction.Hash { return must(b.Message.HashTreeRoot()) }
+
+// Bid returns the bid that the block takes.
+func (b BeaconBlock) Bid() PayloadBid { return PayloadBid{b.Message.Body.SignedExecutionPayloadBid} }
+
+// SSZ returns the body of a request to the beacon blocks endpoint.
+func (b BeaconBlock) SSZ() []byte { return must(b.MarshalSSZ()) }
+
+// JSON returns the body of a request to the beacon blocks endpoint.
+func (b BeaconBlock) JSON() []byte {
+	decoded := new(gloas.SignedBeaconBlock) // which has empty lists for nil ones
+	_ = decoded.UnmarshalSSZ(b.SSZ())
+	return must(decoded.MarshalJSON())
+}
+
+// Check verifies the proposer's signature and the bid.
+func (b BeaconBlock) Check(network *eth.Network, a *eth.Attributes) error {
+	if uint64(b.Message.ProposerIndex) != a.ProposerIndex || !eth.Verify(a.Proposer, b.Root(), network.ProposerDomain(a.Slot), eth.Signature(b.Signature)) {
+		return errors.New("block is not signed by the slot's proposer")
+	}
+	return b.Bid().Check(network, a)
+}
