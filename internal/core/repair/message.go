@@ -41,7 +41,7 @@ type Inventory struct {
 	KeepsFrom auction.Slot
 }
 
-// Order tells a holder to ship a bid to another voter.
+// Order tells a holder to send a bid to another voter.
 type Order struct {
 	Ref auction.Ref
 	To  roster.RelayID
@@ -56,9 +56,9 @@ type Stored struct {
 
 // Effects is the work that a machine leaves to its caller. Any of it may be dropped.
 type Effects struct {
-	Sends []Send
-	Lists []List
-	Ships []Ship
+	Sends  []Send
+	Lists  []List
+	Copies []Copy
 }
 
 // Send is a message for another voter.
@@ -73,9 +73,9 @@ type List struct {
 	Query
 }
 
-// Ship asks the caller to send a bid and its payload to a voter. That voter
+// Copy asks the caller to send a bid and its payload to a voter. That voter
 // syncs them, and then calls Copied on its own machine with the auditor's id.
-type Ship struct {
+type Copy struct {
 	Auditor roster.RelayID
 	Order
 }

@@ -35,9 +35,9 @@ type network struct {
 	closed auction.Slot
 	bids   []auction.Ref
 
-	loss    float64
-	cut     func(from, to roster.RelayID) bool
-	shipped []repair.Ship
+	loss float64
+	cut  func(from, to roster.RelayID) bool
+	sent []repair.Copy
 }
 
 func newNetwork(t *testing.T, seed uint64, votersByRegion ...int) *network {
@@ -128,16 +128,16 @@ func (n *network) perform(id roster.RelayID, v *voter) {
 	for _, list := range effects.Lists {
 		v.machine.Listed(n.now, list.Auditor, v.inventory(list.Query))
 	}
-	for _, ship := range effects.Ships {
-		if !slices.Contains(v.disk, ship.Ref) {
+	for _, order := range effects.Copies {
+		if !slices.Contains(v.disk, order.Ref) {
 			continue
 		}
-		n.shipped = append(n.shipped, ship)
-		n.deliver(id, ship.To, func(to *voter) {
-			if !slices.Contains(to.disk, ship.Ref) {
-				to.disk = append(to.disk, ship.Ref)
+		n.sent = append(n.sent, order)
+		n.deliver(id, order.To, func(to *voter) {
+			if !slices.Contains(to.disk, order.Ref) {
+				to.disk = append(to.disk, order.Ref)
 			}
-			to.machine.Copied(n.now, ship.Auditor, repair.Stored{Ref: ship.Ref, Bytes: 100_000})
+			to.machine.Copied(n.now, order.Auditor, repair.Stored{Ref: order.Ref, Bytes: 100_000})
 		})
 	}
 }

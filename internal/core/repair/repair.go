@@ -124,7 +124,7 @@ func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *I
 	m.send(now, auditor, Message{Inventory: inventory})
 }
 
-// Copied reports that a bid shipped to this voter is synced.
+// Copied reports that a bid sent to this voter is synced.
 func (m *Machine) Copied(now time.Duration, auditor roster.RelayID, stored Stored) {
 	if m.isVoter(auditor) {
 		m.send(now, auditor, Message{Stored: &stored})
@@ -140,7 +140,7 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 	case msg.Query != nil:
 		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
 	case msg.Order != nil && m.peers[msg.Order.To] != nil:
-		m.effects.Ships = append(m.effects.Ships, Ship{from, *msg.Order})
+		m.effects.Copies = append(m.effects.Copies, Copy{from, *msg.Order})
 	case msg.Inventory != nil:
 		m.takeInventory(now, from, msg.Inventory)
 	case msg.Stored != nil:

@@ -38,7 +38,7 @@ func TestAWipeCostsOneCopyOfEachLostBid(t *testing.T) {
 	took := n.settle()
 	t.Log("fake time to restore 300 bids:", took)
 	assert.Less(t, took, 4*time.Second)
-	assert.Len(t, n.shipped, 300)
+	assert.Len(t, n.sent, 300)
 	n.requireSafe()
 }
 
@@ -50,7 +50,7 @@ func TestAnIntactRestartCopiesNothing(t *testing.T) {
 	n.run(1500 * time.Millisecond)
 	n.start(4)
 	n.settle()
-	assert.Empty(t, n.shipped)
+	assert.Empty(t, n.sent)
 }
 
 func TestAClosedSlotIsAuditedEvenWhenItsAuditorIsDown(t *testing.T) {
@@ -63,7 +63,7 @@ func TestAClosedSlotIsAuditedEvenWhenItsAuditorIsDown(t *testing.T) {
 		n.settle()
 		n.requireSafe()
 	}
-	assert.Len(t, n.shipped, 3*len(n.bids))
+	assert.Len(t, n.sent, 3*len(n.bids))
 }
 
 func TestSlotsAreAuditedAgainOnceAFastClockIsPutRight(t *testing.T) {
@@ -87,7 +87,7 @@ func TestBidsOfAnOpenAuctionGetTimeToArriveUnaided(t *testing.T) {
 	n.voters[1].disk = append(n.voters[1].disk, ref)
 	n.addBid(n.closed+1, 0)
 	n.settle()
-	assert.Empty(t, n.shipped)
+	assert.Empty(t, n.sent)
 }
 
 func TestDamageAndRollbackHeal(t *testing.T) {
@@ -106,7 +106,7 @@ func TestAVoterThatStaysAwayIsReplaced(t *testing.T) {
 	n.addSavedBids(100)
 	n.voters[0].machine = nil
 	n.run(repair.GoneAfter - 2*time.Second)
-	assert.Empty(t, n.shipped)
+	assert.Empty(t, n.sent)
 	n.run(4 * time.Second)
 	n.settle()
 	n.requireSafe()
@@ -120,7 +120,7 @@ func TestAVoterThatIsCutOffStaysPending(t *testing.T) {
 	n.wipe(0)
 	n.run(30 * time.Second)
 	assert.Positive(t, n.voters[0].machine.Pending())
-	assert.Empty(t, n.shipped)
+	assert.Empty(t, n.sent)
 	n.cut = healthy
 	n.settle()
 	n.requireSafe()
@@ -171,7 +171,7 @@ func TestExpiredBidsAreNotBroughtBack(t *testing.T) {
 	n.voters[1].keepsFrom, n.voters[2].keepsFrom = 6, 7
 	n.start(0)
 	n.settle()
-	assert.Equal(t, []repair.Ship{{Auditor: 0, Order: repair.Order{Ref: kept, To: 1}}}, n.shipped)
+	assert.Equal(t, []repair.Copy{{Auditor: 0, Order: repair.Order{Ref: kept, To: 1}}}, n.sent)
 }
 
 func TestYieldHoldsCopiesBack(t *testing.T) {
@@ -180,13 +180,13 @@ func TestYieldHoldsCopiesBack(t *testing.T) {
 	n.wipe(0)
 	n.voters[0].machine.Yield(n.now + 5*time.Second)
 	n.run(5 * time.Second)
-	assert.Empty(t, n.shipped)
+	assert.Empty(t, n.sent)
 	n.settle()
 	n.requireSafe()
 }
 
 func TestARunReplaysFromItsSeed(t *testing.T) {
-	run := func() []repair.Ship {
+	run := func() []repair.Copy {
 		n := newNetwork(t, 7, 3, 3, 3, 3, 3)
 		n.addSavedBids(100)
 		n.loss = 0.05
@@ -194,7 +194,7 @@ func TestARunReplaysFromItsSeed(t *testing.T) {
 		n.wipe(9)
 		n.settle()
 		n.requireSafe()
-		return n.shipped
+		return n.sent
 	}
 	assert.True(t, slices.Equal(run(), run()))
 }

@@ -66,21 +66,21 @@ func (r *repairer) perform(effects repair.Effects) {
 			r.step(func(now time.Duration) { r.machine.Listed(now, list.Auditor, inventory) })
 		})
 	}
-	for _, ship := range effects.Ships {
-		if b := w.ledger.bids[ship.Ref.ID]; p.disk.holds(b) {
-			w.logf("%v => %v repair of %v", p, w.relays[ship.To], b)
-			w.transmit(p.relay, w.relays[ship.To], nil, b.transferTime(), func(peer *process) { peer.repairer.keep(b, ship) })
+	for _, order := range effects.Copies {
+		if b := w.ledger.bids[order.Ref.ID]; p.disk.holds(b) {
+			w.logf("%v => %v repair of %v", p, w.relays[order.To], b)
+			w.transmit(p.relay, w.relays[order.To], nil, b.transferTime(), func(peer *process) { peer.repairer.keep(b, order) })
 		}
 	}
 }
 
-func (r *repairer) keep(b *bid, ship repair.Ship) {
+func (r *repairer) keep(b *bid, order repair.Copy) {
 	p := r.process
 	p.run(func() {
 		p.sync(&write{bid: b}, func(synced bool) {
 			if synced {
 				p.world.count("repair: copy made")
-				r.step(func(now time.Duration) { r.machine.Copied(now, ship.Auditor, repair.Stored{Ref: ship.Ref}) })
+				r.step(func(now time.Duration) { r.machine.Copied(now, order.Auditor, repair.Stored{Ref: order.Ref}) })
 			}
 		})
 	})

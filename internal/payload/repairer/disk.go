@@ -40,12 +40,12 @@ type note struct {
 	ReceivedAt int64 // Unix nanoseconds
 }
 
-func (r *Repairer) ship(order repair.Ship) {
+func (r *Repairer) send(order repair.Copy) {
 	record, err := r.config.Store.Record(order.Ref)
 	if err != nil {
 		return // the auditor's next look will show that this voter lacks it
 	}
-	r.courier.Send(placement.At(order.To), order.Ref, codec.Marshal(&note{Auditor: order.Auditor, ReceivedAt: record.ReceivedAt.UnixNano()}), transport.Background)
+	r.payloads.Send(placement.At(order.To), order.Ref, codec.Marshal(&note{Auditor: order.Auditor, ReceivedAt: record.ReceivedAt.UnixNano()}), transport.Background)
 }
 
 type arrivedCopy struct {
@@ -58,7 +58,7 @@ type arrivedCopy struct {
 // arrived waits for a writer, so that a slow disk holds further copies back.
 func (r *Repairer) arrived(_ roster.RelayID, bid *auction.Bid, rawNote []byte, newBytes int) {
 	c := arrivedCopy{newBytes: newBytes}
-	if c.bid, c.payload = r.courier.Cached(bid.Ref()); c.bid == nil || codec.Unmarshal(rawNote, &c.note) != nil {
+	if c.bid, c.payload = r.payloads.Cached(bid.Ref()); c.bid == nil || codec.Unmarshal(rawNote, &c.note) != nil {
 		return
 	}
 	select {

@@ -13,14 +13,14 @@ import (
 // The first byte of a message on the Repair channel says whom it is for.
 const (
 	forMachine byte = iota
-	forCourier
+	forTransfer
 )
 
-// link shares the Repair channel between the machine and repair's courier, to which it is a transfer.Network.
+// link shares the Repair channel between the machine and repair's transfer.Endpoint, whose network it is.
 type link struct {
-	network   transfer.Network
-	toMachine func(from roster.RelayID, msg repair.Message)
-	toCourier func(from roster.RelayID, msg []byte)
+	network    transfer.Network
+	toMachine  func(from roster.RelayID, msg repair.Message)
+	toTransfer func(from roster.RelayID, msg []byte)
 }
 
 func newLink(network transfer.Network, toMachine func(roster.RelayID, repair.Message)) *link {
@@ -33,8 +33,8 @@ func (l *link) receive(from roster.RelayID, msg []byte) {
 	var decoded repair.Message
 	switch {
 	case len(msg) == 0:
-	case msg[0] == forCourier:
-		l.toCourier(from, msg[1:])
+	case msg[0] == forTransfer:
+		l.toTransfer(from, msg[1:])
 	case msg[0] == forMachine && codec.Unmarshal(msg[1:], &decoded) == nil:
 		l.toMachine(from, decoded)
 	}
@@ -50,13 +50,13 @@ func (l *link) send(to roster.RelayID, msg repair.Message) {
 }
 
 func (l *link) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) {
-	l.toCourier = handler
+	l.toTransfer = handler
 }
 
 func (l *link) Send(to roster.RelayID, _ transport.Channel, msg []byte) {
-	l.network.Send(to, transport.Repair, append([]byte{forCourier}, msg...))
+	l.network.Send(to, transport.Repair, append([]byte{forTransfer}, msg...))
 }
 
 func (l *link) SendBulk(to roster.RelayID, _ transport.Channel, parts [][]byte, urgency transport.Urgency) {
-	l.network.SendBulk(to, transport.Repair, slices.Concat([][]byte{{forCourier}}, parts), urgency)
+	l.network.SendBulk(to, transport.Repair, slices.Concat([][]byte{{forTransfer}}, parts), urgency)
 }

@@ -21,7 +21,7 @@ import (
 const (
 	cacheBytes     = 32 << 20
 	maxQueuedLists = 128
-	maxQueuedShips = 256
+	maxQueuedSends = 256
 	// writers is how many copies may share one sync.
 	writers = 8
 )
@@ -44,11 +44,11 @@ type Repairer struct {
 	config Config
 	start  time.Time
 	link   *link
-	// courier is repair's own, so that old payloads never evict those of the auction.
-	courier *transfer.Endpoint
+	// payloads is repair's own, so that old payloads never evict those of the auction.
+	payloads *transfer.Endpoint
 
 	lists  chan repair.List
-	ships  chan repair.Ship
+	sends  chan repair.Copy
 	copies chan arrivedCopy
 	wake   wait.Signal
 	done   chan struct{}
@@ -67,7 +67,7 @@ func New(config Config) *Repairer {
 		config: config,
 		start:  time.Now(),
 		lists:  make(chan repair.List, maxQueuedLists),
-		ships:  make(chan repair.Ship, maxQueuedShips),
+		sends:  make(chan repair.Copy, maxQueuedSends),
 		copies: make(chan arrivedCopy),
 		wake:   wait.NewSignal(),
 		done:   make(chan struct{}),
@@ -75,7 +75,7 @@ func New(config Config) *Repairer {
 	r.link = newLink(config.Network, func(from roster.RelayID, msg repair.Message) {
 		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
 	})
-	r.courier = transfer.New(r.link, config.Store, config.Self, r.arrived, transfer.WithCacheBytes(cacheBytes))
+	r.payloads = transfer.New(r.link, config.Store, config.Self, r.arrived, transfer.WithCacheBytes(cacheBytes))
 	r.SetRoster(config.Roster)
 	return r
 }
@@ -115,14 +115,14 @@ func (r *Repairer) Yield(pause time.Duration) {
 func (r *Repairer) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { serve(ctx, r.lists, r.list) })
-	workers.Go(func() { serve(ctx, r.ships, r.ship) })
+	workers.Go(func() { serve(ctx, r.sends, r.send) })
 	for range writers {
 		workers.Go(func() { serve(ctx, r.copies, r.write) })
 	}
 	workers.Go(func() { r.scrubLoop(ctx) })
 	r.tickLoop(ctx)
 	close(r.done)
-	r.courier.Close()
+	r.payloads.Close()
 	workers.Wait()
 	return nil
 }
@@ -171,7 +171,7 @@ func (r *Repairer) tickLoop(ctx context.Context) {
 			m.Tick(now)
 			sleep = m.NextWake() - now
 		})
-		r.courier.Forget(math.MaxUint64)
+		r.payloads.Forget(math.MaxUint64)
 		timer.Reset(sleep)
 	}
 }
@@ -200,7 +200,7 @@ func (r *Repairer) apply(event func(m *repair.Machine, now time.Duration)) {
 	for _, list := range effects.Lists {
 		offer(r.lists, list)
 	}
-	for _, ship := range effects.Ships {
-		offer(r.ships, ship)
+	for _, order := range effects.Copies {
+		offer(r.sends, order)
 	}
 }

@@ -24,7 +24,7 @@ import (
 
 var noon = time.Unix(1_800_000_000, 0)
 
-// cluster is three voters in three regions, with real stores and couriers on a fake clock and network.
+// cluster is three voters in three regions, with real stores and transfers on a fake clock and network.
 type cluster struct {
 	t        *testing.T
 	roster   *roster.Roster
