@@ -16,6 +16,8 @@ const (
 	windowBytes = 450 << 10
 	// leastSpacing bounds the messages and syncs of bids that are too small to fill the window.
 	leastSpacing = 25 * time.Millisecond
+	// settled is how long a bid must go unbeaten to be taken for the last of its burst.
+	settled = 20 * time.Millisecond
 	// lateSlack is how much longer than the links explain a region may take over its receipt.
 	lateSlack = 80 * time.Millisecond
 	// maxBytes stops everything until some of it has been stored.
@@ -102,8 +104,9 @@ func (w *inFlight) expire() {
 	})
 }
 
-// roomAt returns when the grant after one at a given time may be made, if nothing lands before.
-func (w *inFlight) roomAt(grantedAt time.Duration) time.Duration {
+// roomAt returns when the grant after one at a given time may be made, if nothing lands
+// before, for a bid that has been the region's best since another.
+func (w *inFlight) roomAt(grantedAt, bestSince time.Duration) time.Duration {
 	w.expire()
 	bytes, oldest := 0, w.Now
 	for _, f := range w.flights {
@@ -115,5 +118,10 @@ func (w *inFlight) roomAt(grantedAt time.Duration) time.Duration {
 		return oldest + lostAfter
 	}
 	storing := max(w.Peers.MajorityRoundTrip(w.Now), w.storing, w.Now-oldest)
-	return grantedAt + max(leastSpacing, storing*time.Duration(w.usualBytes)/windowBytes)
+	paced := grantedAt + storing*time.Duration(w.usualBytes)/windowBytes
+	if bytes < 2*windowBytes {
+		// Pacing only picks among bids that overtake each other. The last of a burst has no reason to wait.
+		paced = min(paced, bestSince+settled)
+	}
+	return max(grantedAt+leastSpacing, paced)
 }

@@ -19,7 +19,8 @@ const (
 type want struct {
 	message.Want
 	from host.Route
-	at   time.Duration
+	// at is when it was last heard, and since when it was first.
+	at, since time.Duration
 }
 
 // scheduler paces one region's bids. Any voter can be the scheduler, and two at
@@ -41,8 +42,11 @@ func (s *scheduler) onWant(from host.Route, m *message.Want) {
 	if m.Probe {
 		s.Send(from, &message.Grant{Key: m.Key, Late: s.inFlight.lateRegions()})
 	}
-	latest := want{Want: *m, from: from, at: s.Now}
+	latest := want{Want: *m, from: from, at: s.Now, since: s.Now}
 	if at := slices.IndexFunc(s.wants, func(w want) bool { return w.from.Peer == from.Peer && w.Key == m.Key }); at >= 0 {
+		if s.wants[at].Rank == m.Rank {
+			latest.since = s.wants[at].since
+		}
 		s.wants[at] = latest
 	} else {
 		s.wants = append(s.wants, latest)
@@ -59,7 +63,7 @@ func (s *scheduler) onReceipt(m *message.Receipt) {
 // grant lets the relay with an auction's best bid go ahead, if there is room. Auctions take turns.
 func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
-	if len(s.wants) == 0 || !s.Due(s.inFlight.roomAt(s.grantedAt)) {
+	if len(s.wants) == 0 {
 		return
 	}
 	var best want
@@ -76,9 +80,12 @@ func (s *scheduler) grant() {
 			beaten = append(beaten, w)
 		}
 	}
+	if !s.Due(s.inFlight.roomAt(s.grantedAt, best.since)) {
+		return
+	}
 	s.wants, s.grantedAt = append(others, beaten...), s.Now
 	s.Send(best.from, &message.Grant{Key: best.Key, Granted: true, Late: s.inFlight.lateRegions()})
 	if len(s.wants) > 0 {
-		s.WakeAt(s.inFlight.roomAt(s.grantedAt))
+		s.WakeAt(s.Now + leastSpacing)
 	}
 }

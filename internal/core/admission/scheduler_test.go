@@ -55,7 +55,7 @@ func (r *region) receipts(after time.Duration, id auction.Hash, regions ...roste
 }
 
 func (r *region) spacing(after time.Duration) (spacing time.Duration) {
-	r.step(after, func() { spacing = r.inFlight.roomAt(now+after) - now - after })
+	r.step(after, func() { spacing = r.inFlight.roomAt(now+after, 2*now) - now - after })
 	return spacing
 }
 
@@ -107,6 +107,17 @@ func TestOneLargeBidHardlySlowsTheNextButARunGoesOneAtATime(t *testing.T) {
 		r.receipts(0, r.send(0, 1_500_000), 0, 1)
 	}
 	assert.InDelta(t, 200*ms, r.spacing(0), float64(5*ms))
+}
+
+func TestTheLastBidOfABurstIsNotPaced(t *testing.T) {
+	r := newRegion()
+	r.inFlight.usualBytes = windowBytes
+	r.want(0, 1, 1, 1)
+	r.send(0, windowBytes)
+	for i := range time.Duration(10) {
+		assert.Empty(t, r.want(i*10*ms, 1, 1, 2+uint64(i)))
+	}
+	assert.Equal(t, []roster.RelayID{1}, r.step(90*ms+settled, r.grant))
 }
 
 func TestAFullWindowStopsGrantsUntilABidLandsOrIsLost(t *testing.T) {

@@ -74,6 +74,9 @@ func (b *Blobs) Ahead(slot auction.Slot, blob payload.Piece) error {
 
 // Check has a blob's proofs checked, unless that has been done, and the blob sent to its holders meanwhile.
 func (b *Blobs) Check(slot auction.Slot, blob payload.Piece, holders placement.Placement) error {
+	if holders != nil {
+		b.payloads.Keep(slot, blob)
+	}
 	return b.validator.CheckAhead(slot, blob, b.neighbourSendingTo(holders))
 }
 

@@ -98,13 +98,19 @@ func (s *Stream) flush(last *manifest) {
 	s.pending, s.pendingBytes = nil, 0
 }
 
-// Fan sends one piece to a placement on behalf of a neighbour, from this relay's own interface.
+// Fan sends one piece to a placement from this relay's own interface, on behalf of a neighbour that keeps it too.
 func (e *Endpoint) Fan(slot auction.Slot, piece payload.Piece, neighbour roster.RelayID, to placement.Placement) {
 	route := to.Stripe(int(e.stripes.Add(1) % 1024))
 	route[0] = slices.DeleteFunc(slices.Clone(to[0]), func(id roster.RelayID) bool { return id == e.self || id == neighbour })
 	route[0] = slices.Insert(route[0], 0, e.self)
 	c := chunk{Reaches: append(route.Relays(), neighbour)}
 	e.forward(message{Slot: slot, Urgency: transport.Normal}, c, route.Next(e.self), e.own(slot, []payload.Piece{piece}))
+	e.enqueue(e.receiving, messageOverhead, e.assemble)
+}
+
+// Keep puts a piece in the cache, so that peers may take this relay to have it.
+func (e *Endpoint) Keep(slot auction.Slot, piece payload.Piece) {
+	e.forward(message{Slot: slot}, chunk{}, nil, e.own(slot, []payload.Piece{piece}))
 	e.enqueue(e.receiving, messageOverhead, e.assemble)
 }
 
