@@ -36,7 +36,7 @@ func sideBySide(t *testing.T) {
 }
 
 func TestMain(m *testing.M) {
-	_, _ = fmt.Fprint(io.Discard, any(relay.Run)) // links the relay in, so that a change to it voids cached results
+	_, _ = fmt.Fprint(io.Discard, any(relay.Run))                                         // links the relay in, so that a change to it voids cached results
 	_ = flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresPerTest, 1))) // a default, which Parse may replace
 	flag.Parse()
 	if testing.Short() {

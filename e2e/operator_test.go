@@ -87,10 +87,10 @@ func TestStatusMetricsAndDoctorShowATroubledNetwork(t *testing.T) {
 	skew.By.Duration = 2 * time.Second
 	_, err := n.Break(t.Context(), skew)
 	require.NoError(t, err)
-	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready && len(s.SkewedClocks) > 0 && !s.Regions[tokyo].Fresh })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready && has(s, "peer_trouble") && has(s, "region_unreachable") })
 
 	configOf := func(name string) string { return " --config " + filepath.Join(n.Dir, name, "relay.toml") }
-	require.Regexp(t, `(?s)OUT: .*eu-west-1 is \d+ ms ahead.*tokyo +UNREACHABLE`, sh.run("status"+configOf("us-east-1")))
+	require.Regexp(t, `(?s)region tokyo is out of reach.*the clock of eu-west-1 is \d+ ms ahead.*tokyo +UNREACHABLE`, sh.run("status"+configOf("us-east-1")))
 	require.Regexp(t, `(?s)WARN +links +no answer from tokyo-1 .*WARN +clocks .*eu-west-1 is \d+ ms ahead`, sh.run("doctor"+configOf("us-east-1")))
 	require.Contains(t, sh.run("doctor"+configOf("tokyo-1")), "all 4 peers answer", "a stopped relay's links can be checked too")
 
@@ -174,7 +174,7 @@ func TestLivePageInABrowser(t *testing.T) {
 	n := startRegistered(t, `chain.events=[{kind="reorg", slot=2, at="-1500ms"}]`)
 	n.rewriteRoster(t, func(r *config.Roster) { r.Builders[0].Name = markup })
 	visit := exec.CommandContext(t.Context(), "node", "browser/visit.js", chromium, n.Relays()[usEast].AdminURL(), filepath.Join(t.ArtifactDir(), "page.png"),
-		"#state.good", "#map .link.good", ".bad .climb", ".good .climb", "#winners td:text-is('"+markup+"')", ".rounds .good")
+		"#state.good", "#map .link.good", ".bad .climb", ".good .climb", "#winners td:text-is('"+markup+"')", ".rounds .good", "#winners a[href='slots/2']")
 	visit.Stdout, visit.Stderr = t.Output(), t.Output()
 	require.NoError(t, visit.Start())
 

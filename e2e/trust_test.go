@@ -107,7 +107,7 @@ func TestAnInvalidWinningBlockSuspendsItsBuilderEverywhere(t *testing.T) {
 func TestASimulatorsOwnFaultCostsABuilderNothing(t *testing.T) {
 	var faults atomic.Int32
 	simulator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if faults.Add(-1) < 0 {
+		if isPing := r.ContentLength < 1000; isPing || faults.Add(-1) < 0 {
 			chain.Simulator{}.ServeHTTP(w, r)
 			return
 		}

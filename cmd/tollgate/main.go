@@ -13,7 +13,8 @@ import (
 
 type commands struct {
 	Relay    relayCmd    `cmd:"" help:"Run a relay."`
-	Status   statusCmd   `cmd:"" help:"Say how a running relay is, and why it is refusing."`
+	Status   statusCmd   `cmd:"" help:"Say what works and what is wrong, at one relay or at all."`
+	Slot     slotCmd     `cmd:"" help:"Tell what happened in a slot, as all relays saw it."`
 	Doctor   doctorCmd   `cmd:"" help:"Check a set-up, and name the fix for what is wrong."`
 	Recover  recoverCmd  `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
 	Keys     keysCmd     `cmd:"" help:"Make a relay's keys, and print their public half."`

@@ -23,7 +23,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	}
 	limitMemory()
 	cores.Claim(setup.RelaysOnMachine())
-	return relay.Run(ctx, setup, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	return relay.Run(ctx, setup, version(), slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
 }
 
 // limitMemory has the collector work harder as a relay nears 512 MB, unless GOMEMLIMIT sets another limit.

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 )
 
 // adminHandler may be called before the relay has started.
@@ -17,11 +18,21 @@ func (r *Relay) adminHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := r.Ready(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		if s := r.status(); !s.Ready {
+			http.Error(w, s.Refusing, http.StatusServiceUnavailable)
 		}
 	})
-	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, r.status()) })
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+		s := r.status()
+		s.Process = processStatus()
+		writeJSON(w, s)
+	})
+	mux.Handle("GET /relays", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
+		writeJSON(w, r.coop.Ask(request.Context(), survey.Patience, r.home().Relays, struct{}{}))
+	}))
+	stories := r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.stories.ServeHTTP(w, request) })
+	mux.Handle("GET /slots", stories)
+	mux.Handle("GET /slots/{slot}", stories)
 	mux.Handle("GET /metrics", r.metrics)
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
 		writeJSON(w, status.Probe(request.Context(), r.calls, r.wallClock, r.setup.Self.ID, r.home().Relays))

@@ -69,7 +69,7 @@ func (r *Relay) newValidation() *validation.Pipeline {
 func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission.Validate, arrived time.Time) {
 	start := time.Now()
 	reached := func(step string) {
-		r.metrics.Step(step, time.Since(arrived))
+		r.reached(step, offer.Trace.Key(), offer.Trace.Rank(), arrived)
 		r.logStep(step, offer.Trace.BlockHash)
 	}
 	reached("granted")
@@ -89,7 +89,7 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 // timeVisible times the last step of a bid that entered here. Call it under the driver's lock.
 func (r *Relay) timeVisible(bid *auction.Bid) {
 	if arrived, entered := r.arrivals[bid.Ref()]; entered {
-		r.metrics.Step("visible", time.Since(arrived))
+		r.reached("visible", bid.Key, bid.Rank, arrived)
 		delete(r.arrivals, bid.Ref())
 	}
 }

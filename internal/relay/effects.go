@@ -39,6 +39,7 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.publish(e)
 	case window.Opened:
 		r.auctions.Open(e.Opening)
+		r.slots.Opened(e.Opening)
 	case window.Learned:
 		r.validator.Learn(e.Bid)
 		if r.burst.count(sinceBoot()) {
@@ -48,7 +49,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case headers.Leading:
 		r.timeVisible(e.Bid)
 		r.watchers.tell(e.Bid)
-		r.board.Lead(e.Bid, r.wallClock())
+		r.slots.Leading(e.Bid)
 	case delivery.Delivered:
 		go r.recordDelivery(e.Bid)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())

@@ -2,41 +2,77 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-// measured is the relay as a backend whose answers are timed.
+// measured is the relay as a backend whose answers are timed and recorded.
 type measured struct{ *Relay }
+
+// Ready adds what the protocol cannot see, such as that no relay has a beacon node.
+func (m measured) Ready() error {
+	if err := m.Relay.Ready(); err != nil {
+		return err
+	}
+	if p := m.monitor.Lasting().Stopping(status.ServeHeaders, status.DeliverBlocks); p != nil && p.Check != status.Refusing {
+		return errors.New(p.Detail)
+	}
+	return nil
+}
 
 func (m measured) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	start := time.Now()
 	for _, offer := range offers {
-		answer := offer.Answer
+		answer, builder := offer.Answer, m.builderName(offer.Trace.Builder)
 		offer.Answer = func(err error) {
+			key, rank := offer.Trace.Key(), offer.Trace.Rank()
 			m.metrics.Bid.Observe(start, &err)
+			m.metrics.BuilderBid(builder, err)
 			if err == nil {
-				m.metrics.Step("saved", time.Since(start))
+				m.reached("saved", key, rank, start)
 			}
+			m.slots.BidAnswered(key, rank, err)
 			answer(err)
 		}
 	}
 	m.Relay.Bid(ctx, offers...)
 }
 
-func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (_ *eth.SignedBuilderBid, err error) {
-	defer m.metrics.Header.Observe(time.Now(), &err)
-	return m.Relay.Header(ctx, key, proposer, asOf)
+// reached notes a step on the path of a bid that entered here.
+func (r *Relay) reached(step string, key auction.Key, rank auction.Rank, arrived time.Time) {
+	after := time.Since(arrived)
+	r.metrics.Step(step, after)
+	r.slots.Reached(key, rank, step, after)
 }
 
-func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (_ payload.Payload, err error) {
+func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (header *eth.SignedBuilderBid, err error) {
+	defer m.metrics.Header.Observe(time.Now(), &err)
+	var served auction.Rank
+	if header, err = m.Relay.Header(ctx, key, proposer, asOf); header != nil {
+		served = header.Trace.Rank()
+	}
+	m.slots.HeaderAnswered(ctx, key.Slot, served, err)
+	return header, err
+}
+
+func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (p payload.Payload, err error) {
 	defer m.metrics.Delivery.Observe(time.Now(), &err)
-	return m.Relay.Unblind(ctx, block, reveal, transit, throttle)
+	// The only work that goes through the throttle is the check of the proposer's signature.
+	var authentic bool
+	p, err = m.Relay.Unblind(ctx, block, reveal, transit, func(ctx context.Context, check func() error) error {
+		err := throttle(ctx, check)
+		authentic = err == nil
+		return err
+	})
+	m.slots.BlockAnswered(ctx, block.Slot, block.BlockHash, authentic, err)
+	return p, err
 }
 
 func (m measured) Register(ctx context.Context, registrations []eth.Registration) (err error) {

@@ -61,7 +61,9 @@ func (r *Relay) Leader(ctx context.Context, key auction.Key) (*auction.Bid, erro
 }
 
 func (r *Relay) publish(job delivery.Publish) {
+	start := time.Now()
 	verdict, detail := r.tryPublish(job)
+	r.slots.Published(job.Bid, time.Since(start), verdict, detail)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if verdict != auction.Broadcast {
 		r.log.Warn("block not published", "slot", job.Bid.Key.Slot, "root", job.Root.String(), "reason", detail)

@@ -26,7 +26,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ingest/validation"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
-	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/logging"
 	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
@@ -36,7 +35,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
-	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -71,8 +69,6 @@ type Relay struct {
 	builders   *builders.List
 	repairer   *repairer.Repairer
 	calls      *rpc.Endpoint
-	ledger     *ledger.Ledger
-	page       *live.Page
 	public     *web.Mux
 
 	driver   *driver
@@ -82,14 +78,14 @@ type Relay struct {
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.
 	arrivals map[auction.Ref]time.Time
 	burst    burstDetector
-	board    live.Board
+	reporting
 }
 
 // Run runs a relay until ctx ends.
-func Run(ctx context.Context, setup *config.Setup, log *slog.Logger) error {
+func Run(ctx context.Context, setup *config.Setup, version string, log *slog.Logger) error {
 	settings := setup.Relay
 	r := &Relay{setup: setup, arrivals: map[auction.Ref]time.Time{}, log: slog.New(logging.LimitRepeats(log.Handler()))}
-	r.headers = newServedHeaders()
+	r.version, r.headers = version, newServedHeaders()
 	r.metrics = metrics.New(r.status)
 	r.rosterFile.Store(setup.Roster)
 	r.phase.Store(noBeaconYet)
@@ -134,7 +130,8 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { r.signAhead(background); return nil })
 	group.Go(func() error { r.tendDisk(background); return nil })
 	group.Go(func() error { r.ledger.Run(background); return nil })
-	group.Go(func() error { r.logSlots(background); return nil })
+	group.Go(func() error { r.simulators.Run(background, r.network); return nil })
+	group.Go(func() error { r.monitor.Run(background); return nil })
 	group.Go(func() error { r.logRosterProgress(background); return nil })
 	return group.Wait()
 }
@@ -146,7 +143,7 @@ func (r *Relay) now() node.Time {
 }
 
 func (r *Relay) observe(view auction.FeedView) {
-	r.board.Observe(view, r.wallClock())
+	r.slots.Observe(view)
 	r.driver.step(node.Observed{View: view})
 }
 

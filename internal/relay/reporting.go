@@ -3,17 +3,37 @@ package relay
 import (
 	"context"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
+	"github.com/tollgate-relay/tollgate/internal/ops/monitor"
+	"github.com/tollgate-relay/tollgate/internal/ops/slots"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
-// openReporting builds the parts that tell of auctions and take no part in them.
+// reporting is the parts that tell of auctions and take no part in them.
+type reporting struct {
+	version    string
+	ledger     *ledger.Ledger
+	slots      *slots.Recorder
+	stories    *slots.Teller
+	simulators *blocksim.Watcher
+	monitor    *monitor.Monitor
+	coop       *survey.Survey[struct{}, status.Brief]
+	page       *live.Page
+	// clockAhead is the protocol's last estimate, for those that must not wait for its lock.
+	clockAhead atomic.Int64
+}
+
 func (r *Relay) openReporting() (err error) {
+	self := r.setup.Self.ID
 	r.ledger, err = ledger.Open(ledger.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
 		Peers: r.calls, Store: r.store, Closed: r.lastClosedSlot, AwaitLull: r.awaitLull, Logger: r.log,
@@ -21,16 +41,33 @@ func (r *Relay) openReporting() (err error) {
 	if err != nil {
 		return err
 	}
+	r.simulators = blocksim.NewWatcher(r.setup.Relay.Simulators)
+	r.slots = slots.NewRecorder(r.network, r.networkTime)
+	r.stories = slots.NewTeller(r.slots, r.calls, self, func() []config.Member { return r.home().Relays }, r.builderName)
+	r.monitor = monitor.New(monitor.Config{
+		Status: r.status, Recorder: r.slots, Teller: r.stories, Metrics: r.metrics, BuilderName: r.builderName, Logger: r.log,
+	})
+	r.coop = survey.New(r.calls, self, "status/1/brief", func(context.Context, struct{}) status.Brief { return r.status().Brief() })
 	r.page = live.New(live.Config{
-		Self: r.setup.Self.ID, Network: r.network, Peers: r.calls, Board: &r.board, Ledger: r.ledger,
-		Closed: r.lastClosedSlot, Winner: r.winner,
-		Roster:      r.home,
-		BuilderName: func(key auction.PublicKey) string { return r.builders.Standing(key).Name },
-		Now:         func() time.Time { return r.wallClock().Add(-r.protocolStatus().ClockAhead) },
-		Regions:     func() []status.Region { return r.regionsOf(r.protocolStatus()) },
+		Self: self, Network: r.network, Peers: r.calls, Slots: r.slots, Ledger: r.ledger,
+		Roster: r.home, BuilderName: r.builderName, Now: r.networkTime, Status: r.status, Winner: r.winner,
 	})
 	status.AnswerProbes(r.calls, r.wallClock)
 	return nil
+}
+
+// networkTime is the time as most voters have it.
+func (r *Relay) networkTime() time.Time {
+	return r.wallClock().Add(-time.Duration(r.clockAhead.Load()))
+}
+
+// builderName is empty for a builder that is not listed.
+func (r *Relay) builderName(key auction.PublicKey) string {
+	standing := r.builders.Standing(key)
+	if standing.Listed && standing.Name == "" {
+		return key.String()[:12]
+	}
+	return standing.Name
 }
 
 // awaitLull waits out the time around a slot's start, when bids peak and the proposer calls.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ops/slots"
 	"github.com/tollgate-relay/tollgate/internal/records/dataapi"
 	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -45,7 +46,7 @@ func (r *Relay) openPublic() (closeAll func() error) {
 // serving for the drain time, so that load balancers move clients before any is cut off.
 func (r *Relay) servePublic(ctx context.Context) error {
 	settings := r.setup.Relay
-	server := web.NewServer(r.public)
+	server := web.NewServer(slots.NoteCallers(r.public))
 	if settings.TLSCert != "" {
 		server.TLSConfig = &tls.Config{
 			MinVersion:     tls.VersionTLS12,

@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -20,21 +22,25 @@ func (r *Relay) status() status.Status {
 	self := r.setup.Self
 	s := status.Status{
 		Name: self.Name, Network: r.setup.Roster.Name, Region: self.Region, Voter: self.Voter,
-		Started: r.started.Load(), Ready: true, Process: processStatus(),
+		Version: r.version, Time: r.wallClock(), Started: r.started.Load(),
 	}
 	if problem := r.rosterProblem.Load(); problem != nil {
 		s.Builders.ReloadProblem = *problem
 	}
-	if err := r.Ready(); err != nil {
-		s.Ready, s.Refusing = false, err.Error()
+	if certificate := r.certificate.Load(); certificate != nil {
+		s.CertificateExpires = certificate.Leaf.NotAfter
 	}
 	if !s.Started {
-		return s
+		return s.Judged(cmp.Or(r.whyNotOpen(), error(opening)))
 	}
 	member, _ := r.home().Members().Member(self.ID)
 	s.Voter, s.Roster = member.Voter, r.rosterProgress()
 	protocol := r.protocolStatus()
 	s.Slot, s.Staleness, s.Regions = protocol.Newest, age(protocol.Staleness), r.regionsOf(protocol)
+	s.CurrentSlot, s.Recent, s.Simulators = r.network.SlotAt(r.networkTime()), r.monitor.Recent(), r.simulators.Status()
+	if epoch := r.network.Current().UnsupportedEpoch; epoch != 0 {
+		s.UnsupportedFrom = new(auction.Slot(epoch * r.network.SlotsPerEpoch))
+	}
 	s.Builders.Summary = r.builders.Summary()
 	s.Sessions = r.transport.Connected()
 	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
@@ -43,11 +49,12 @@ func (r *Relay) status() status.Status {
 	}
 	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending(), r.registry.Count()
 	s.Disk, s.Counters, s.Drops = r.diskStatus(), r.counters(protocol.Counts), r.drops()
-	return s
+	return s.Judged(r.Ready())
 }
 
 func (r *Relay) protocolStatus() (protocol node.Status) {
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { protocol = l.Status(now) })
+	r.clockAhead.Store(int64(protocol.ClockAhead))
 	return protocol
 }
 
@@ -61,6 +68,7 @@ func (r *Relay) regionsOf(protocol node.Status) []status.Region {
 		regions[i] = status.Region{
 			Name: members.Regions[i], Fresh: region.Fresh, Staleness: age(region.Staleness), RoundTrip: status.InMillis(region.RoundTrip),
 			Voters: len(members.Members().Voters(roster.Region(i))), VotersUp: region.VotersUp,
+			VotersStoring: region.VotersHolding, VotersPublishing: region.VotersPublishing,
 		}
 	}
 	return regions
@@ -84,10 +92,10 @@ func (r *Relay) nameOf(id roster.RelayID) string {
 }
 
 func (r *Relay) diskStatus() status.Disk {
-	space := r.store.Space()
+	space, retention := r.store.Space(), r.setup.Relay.Retention.Duration
 	disk := status.Disk{
 		Writable: r.store.Writable(), FreeBytes: space.Free, TotalBytes: space.Total, BytesPerDay: space.BytesPerDay,
-		RetentionSeconds: r.setup.Relay.Retention.Seconds(),
+		RetentionSeconds: retention.Seconds(), Fills: space.FillsWithin(store.Forever, retention, time.Since(r.network.SlotStart(space.Oldest))),
 	}
 	if space.Lasts != store.Forever {
 		disk.LastsSeconds = new(space.Lasts.Seconds())

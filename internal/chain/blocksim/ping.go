@@ -13,7 +13,9 @@ import (
 func Ping(ctx context.Context, address string, fork eth.Fork) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := New(slog.Default(), address).call(ctx, address, textBody(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, methods[fork])))
+	node := New(slog.Default(), address)
+	defer node.http.CloseIdleConnections()
+	err := node.call(ctx, address, textBody(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, methods[fork])))
 	switch objection, objected := errors.AsType[*rpcError](err); {
 	case err == nil:
 		return errors.New("it passed a call with no block in it")

@@ -70,7 +70,8 @@ type RegionStatus struct {
 	Fresh     bool
 	Staleness time.Duration
 	RoundTrip time.Duration
-	VotersUp  int
+	// VotersUp answer. Of those, VotersHolding have a working disk, and VotersPublishing a working beacon node.
+	VotersUp, VotersHolding, VotersPublishing int
 }
 
 // AuctionStatus is how one auction looks from here.
@@ -105,11 +106,14 @@ func (n *Node) Status(now Time) Status {
 	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
 	for region := range n.Roster.Regions() {
 		staleness := n.Now - n.gossip.RegionFreshAt(region, n.gossip.SlotToServe())
+		able := func(job message.Abilities) int {
+			return n.Roster.Count(region, func(id roster.RelayID) bool { return n.Peers.Able(id, job, n.Now) })
+		}
 		status.Regions = append(status.Regions, RegionStatus{
 			Fresh:     staleness < gossip.MaxStaleness,
 			Staleness: staleness,
 			RoundTrip: n.Peers.RoundTrip(region),
-			VotersUp:  n.Roster.Count(region, func(id roster.RelayID) bool { return n.Peers.Able(id, message.Answers, n.Now) }),
+			VotersUp:  able(message.Answers), VotersHolding: able(message.Holds), VotersPublishing: able(message.Publishes),
 		})
 	}
 	for _, a := range n.window.Auctions() {

@@ -46,10 +46,11 @@ func (e *exam) findRunningRelay(ctx context.Context) {
 	if status.Fetch(ctx, e.setup.Relay.AdminListen, "/status", &s) != nil || s.Name != e.setup.Self.Name {
 		return
 	}
-	if e.running = &s; s.Ready {
+	if e.running = &s; len(s.Problems) == 0 {
 		e.pass("relay", "it is running and ready")
-	} else {
-		e.warn("relay", "it is running, but refusing: "+s.Refusing, "")
+	}
+	for _, p := range s.Problems {
+		e.warn("relay", "it is running, but "+p.Detail, p.Fix)
 	}
 }
 

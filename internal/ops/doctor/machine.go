@@ -7,13 +7,11 @@ import (
 	"net"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/peer/udp"
 )
 
-const (
-	certificateNotice = 14 * 24 * time.Hour
-	wantSocketBuffer  = 4 << 20
-)
+const wantSocketBuffer = 4 << 20
 
 func (e *exam) checkListeners(ctx context.Context) {
 	settings := e.setup.Relay
@@ -53,7 +51,7 @@ func (e *exam) checkCertificate() {
 	switch left := time.Until(pair.Leaf.NotAfter); {
 	case left < 0:
 		e.fail("tls", "the certificate has expired", renew)
-	case left < certificateNotice:
+	case left < status.CertificateNotice:
 		e.warn("tls", finding, renew)
 	default:
 		e.pass("tls", finding)

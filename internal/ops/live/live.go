@@ -14,12 +14,14 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/slots"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
-const recentWinners = 8
+const recentWinners, recentSlots = 8, 8
 
 //go:embed page/*.html page/*.css page/*.js page/*.svg
 var files embed.FS
@@ -41,13 +43,11 @@ type Config struct {
 	BuilderName func(auction.PublicKey) string
 	Network     *eth.Network
 	Peers       *rpc.Endpoint
-	Board       *Board
+	Slots       *slots.Recorder
 	Ledger      *ledger.Ledger
 	// Now returns the time as most voters have it.
-	Now func() time.Time
-	// Closed returns the last slot whose auction is over.
-	Closed  func() auction.Slot
-	Regions func() []status.Region
+	Now    func() time.Time
+	Status func() status.Status
 	// Winner returns the bid that a proposer would be served, or nil if there is none.
 	Winner func(ctx context.Context, key auction.Key, asOf time.Time) (*auction.Bid, error)
 }
@@ -55,13 +55,14 @@ type Config struct {
 // Page serves the JSON that the page polls for.
 type Page struct {
 	config Config
-	survey survey
+	survey *survey.Survey[question, look]
+	rounds rounds
 }
 
 // New also lets peers' pages survey this relay.
 func New(config Config) *Page {
 	p := &Page{config: config}
-	config.Peers.Handle(methodLook, p.handleLook)
+	p.survey = survey.New(config.Peers, config.Self, "live/1/look", p.look)
 	return p
 }
 
@@ -71,7 +72,7 @@ type scene struct {
 	Genesis int64        `json:"genesis"`
 	SlotMs  int64        `json:"slot_ms"`
 	Closed  auction.Slot `json:"closed"`
-	Climbs  []shownClimb `json:"climbs"`
+	Climbs  []climb      `json:"climbs"`
 	Looks   []look       `json:"looks,omitempty"`
 	Rounds  []round      `json:"rounds,omitempty"`
 	Winners []winner     `json:"winners,omitempty"`
@@ -86,12 +87,13 @@ type winner struct {
 }
 
 func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	c := p.config
+	c, closed := p.config, p.config.Slots.Closed()
+	records := c.Slots.Details(slots.Span{Last: closed + 2, Count: recentSlots})
 	s := scene{
 		Now: c.Now().UnixMilli(), Genesis: c.Network.GenesisTime.UnixMilli(), SlotMs: c.Network.SlotDuration.Milliseconds(),
-		Closed: c.Closed(), Climbs: c.Board.show(p.builderName),
+		Closed: closed, Climbs: p.climbs(records),
 	}
-	s.Looks, s.Rounds = p.surveyed()
+	s.Looks, s.Rounds = p.surveyed(contested(records, closed))
 	rows, _ := c.Ledger.Recent(recentWinners) // the rest of the page matters most when the disk fails
 	for _, row := range rows {
 		s.Winners = append(s.Winners, winner{

@@ -1,46 +1,33 @@
 package live
 
 import (
+	"slices"
 	"testing"
-	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/slots"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
-func bidOn(key auction.Key, wei uint64) *auction.Bid {
-	return &auction.Bid{Key: key, Rank: auction.Rank{Value: auction.Wei(wei)}}
-}
-
 func TestTheSurveyFollowsReorgs(t *testing.T) {
-	var b Board
 	earlier, first, second := auction.Key{Slot: 4}, auction.Key{Slot: 5}, auction.Key{Slot: 5, Parent: auction.Hash{1}}
-	for _, key := range []auction.Key{earlier, first, second} {
-		b.Lead(bidOn(key, 1), time.Now())
-	}
 	contestedAfter := func(abandoned ...auction.Key) auction.Key {
-		b.Observe(auction.FeedView{Openings: []auction.Opening{{Key: first}, {Key: second}}, Abandoned: abandoned}, time.Now())
-		key, _ := b.contested(earlier.Slot)
-		return key
+		records := []slots.Record{{Slot: 4}, {Slot: 5}}
+		for _, key := range []auction.Key{earlier, first, second} {
+			record, parent := &records[key.Slot-4], slots.Parent{Hash: common.Hash(key.Parent)}
+			if slices.Contains(abandoned, key) {
+				parent.Abandoned = new(status.Millis)
+			}
+			record.Parents, record.Leaders = append(record.Parents, parent), append(record.Leaders, slots.Leader{Bid: slots.Bid{Parent: parent.Hash}})
+		}
+		return *contested(records, earlier.Slot)
 	}
 	require.Equal(t, second, contestedAfter(first))
 	require.Equal(t, first, contestedAfter(second))
 	require.Equal(t, earlier, contestedAfter(first, second))
-}
-
-func TestTheBoardIsBoundedAndKeepsTheNewest(t *testing.T) {
-	var b Board
-	for slot := range auction.Slot(2 * maxClimbs) {
-		for wei := range uint64(maxSteps + 10) {
-			b.Lead(bidOn(auction.Key{Slot: slot}, wei), time.Now())
-		}
-	}
-	require.Len(t, b.climbs, maxClimbs)
-	last := b.climbs[maxClimbs-1]
-	require.EqualValues(t, 2*maxClimbs-1, last.key.Slot)
-	require.Len(t, last.steps, maxSteps)
-	require.Equal(t, auction.Wei(maxSteps+9), last.steps[maxSteps-1].rank.Value)
 }
 
 func TestOnlyAnswersCanDisagree(t *testing.T) {

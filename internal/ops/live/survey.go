@@ -1,20 +1,18 @@
 package live
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 const (
-	methodLook    = "live/1/look"
 	surveyEvery   = 400 * time.Millisecond
 	surveyTimeout = 600 * time.Millisecond
 	maxRounds     = 60
@@ -37,16 +35,17 @@ type look struct {
 	Regions []status.Region `json:"regions"`
 }
 
-// round is the outcome of one question about an auction.
+// round is the outcome of one question.
 type round struct {
+	// Slot is zero if there was no auction to ask about.
 	Slot     auction.Slot `json:"slot"`
 	Asked    int          `json:"asked"`
 	Answered int          `json:"answered"`
 	Agreed   bool         `json:"agreed"`
 }
 
-// survey asks a relay in each region the same question, again and again while a page is open.
-type survey struct {
+// rounds ask a relay in each region the same question, again and again while a page is open.
+type rounds struct {
 	mu     sync.Mutex
 	next   time.Time
 	busy   bool
@@ -56,14 +55,14 @@ type survey struct {
 }
 
 // surveyed returns the latest results, and starts another round if one is due.
-func (p *Page) surveyed() ([]look, []round) {
-	s := &p.survey
+func (p *Page) surveyed(key *auction.Key) ([]look, []round) {
+	s := &p.rounds
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now := time.Now(); !s.busy && now.After(s.next) {
 		s.busy, s.next = true, now.Add(surveyEvery)
 		s.turn++
-		go p.runRound(sample(p.config.Roster(), s.turn))
+		go p.runRound(sample(p.config.Roster(), s.turn), key)
 	}
 	return s.looks, slices.Clone(s.rounds)
 }
@@ -77,29 +76,21 @@ func sample(members *config.Roster, turn int) (picked []config.Member) {
 	return picked
 }
 
-func (p *Page) runRound(relays []config.Member) {
-	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
-	defer cancel()
-	q := question{AsOf: p.config.Now()}
-	if key, found := p.config.Board.contested(p.config.Closed()); found {
-		q.Key = &key
+func (p *Page) runRound(relays []config.Member, key *auction.Key) {
+	var looks []look
+	for _, reply := range p.survey.Ask(context.Background(), surveyTimeout, relays, question{key, p.config.Now()}) {
+		l := *cmp.Or(reply.Answer, &look{Problem: "no answer"})
+		l.Relay, l.Region = reply.Relay, reply.Region
+		looks = append(looks, l)
 	}
-	looks := make([]look, len(relays))
-	var asking sync.WaitGroup
-	for i, m := range relays {
-		asking.Go(func() {
-			looks[i] = p.ask(ctx, m.ID, q)
-			looks[i].Relay, looks[i].Region = m.Name, m.Region
-		})
-	}
-	asking.Wait()
 
-	s := &p.survey
+	s := &p.rounds
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.busy, s.looks = false, looks
-	if q.Key != nil {
-		s.rounds = append(s.rounds[max(len(s.rounds)-maxRounds+1, 0):], judge(q.Key.Slot, looks))
+	// An outage ends the auctions too, and must not leave the last good rounds on show.
+	if r := judge(cmp.Or(key, &auction.Key{}).Slot, looks); key != nil || r.Answered < r.Asked {
+		s.rounds = append(s.rounds[max(len(s.rounds)-maxRounds+1, 0):], r)
 	}
 }
 
@@ -115,33 +106,17 @@ func judge(slot auction.Slot, looks []look) round {
 	return r
 }
 
-func (p *Page) ask(ctx context.Context, relay roster.RelayID, q question) (l look) {
-	if relay == p.config.Self {
-		return p.look(ctx, q)
+func (p *Page) look(ctx context.Context, q question) look {
+	s := p.config.Status()
+	l := look{Regions: s.Regions}
+	if problem := s.Problems.Stopping(status.ServeHeaders); problem != nil {
+		l.Problem = problem.Detail
+	} else if q.Key == nil {
+		return l
+	} else if winner, err := p.config.Winner(ctx, *q.Key, q.AsOf); err != nil {
+		l.Problem = err.Error()
+	} else if winner != nil {
+		l.Block = winner.Rank.BlockHash.String()
 	}
-	request, _ := json.Marshal(q) //nolint:errchkjson // Numbers and times always encode.
-	if reply, err := p.config.Peers.Call(ctx, relay, methodLook, request); err != nil || json.Unmarshal(reply, &l) != nil {
-		return look{Problem: "no answer"}
-	}
-	return l
-}
-
-func (p *Page) handleLook(ctx context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
-	var q question
-	if err := json.Unmarshal(request, &q); err != nil {
-		return nil, err
-	}
-	return json.Marshal(p.look(ctx, q))
-}
-
-func (p *Page) look(ctx context.Context, q question) (l look) {
-	if q.Key != nil {
-		if winner, err := p.config.Winner(ctx, *q.Key, q.AsOf); err != nil {
-			l.Problem = err.Error()
-		} else if winner != nil {
-			l.Block = winner.Rank.BlockHash.String()
-		}
-	}
-	l.Regions = p.config.Regions()
 	return l
 }

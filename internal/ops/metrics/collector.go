@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +17,14 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	s, out := read(), sink(metrics)
-	out.gauge("ready", "1 if the relay can serve the newest auction.", flag(s.Ready), nil)
+	out.gauge("ready", "1 if the relay can take bids, serve headers and deliver blocks.", flag(s.Ready), nil)
+	out.gauge("info", "Always 1. The labels describe the relay.", 1, prometheus.Labels{
+		"relay": s.Name, "relay_region": s.Region, "voter": strconv.FormatBool(s.Voter), "version": s.Version,
+	})
+	out.health(s.Problems)
+	if !s.CertificateExpires.IsZero() {
+		out.gauge("certificate_expiry_timestamp_seconds", "When the TLS certificate expires, in Unix time.", float64(s.CertificateExpires.Unix()), nil)
+	}
 	out.gauge("roster_reload_failed", "1 if the roster file is not the one in force.", flag(s.Builders.ReloadProblem != ""), nil)
 	if !s.Started {
 		return
@@ -37,15 +45,42 @@ func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		labels := prometheus.Labels{"index": strconv.Itoa(i), "node": node.URL}
 		out.gauge("beacon_node_up", "1 if the beacon node is in sync and sends events.", flag(node.Connected), labels)
 	}
+	for i, node := range s.Simulators {
+		labels := prometheus.Labels{"index": strconv.Itoa(i), "node": node.URL}
+		out.gauge("simulator_up", "1 if the block simulator answered its last ping.", flag(node.Problem == ""), labels)
+	}
 	for name, count := range s.Counters {
-		out.counter(name+"_total", "Since the start. docs/operators.md describes it.", count, nil)
+		out.counter(name+"_total", counterHelp[name], count, nil)
 	}
 	for queue, count := range s.Drops {
 		out.counter("dropped_total", "Work that a bounded queue refused or gave up.", count, prometheus.Labels{"queue": queue})
 	}
 }
 
+var counterHelp = map[string]string{
+	"offers":                  "Bids that came in at this relay.",
+	"uploads":                 "Bids whose payload this relay asked the builder for.",
+	"launches":                "Valid bids that this relay began to replicate.",
+	"launch_retries":          "Times that this relay chose another holder for a bid, after one was silent.",
+	"saved":                   "Bids that this relay acknowledged as saved.",
+	"gossip_packets_sent":     "Control packets sent to other relays.",
+	"cross_region_bytes_sent": "Bytes sent to relays in other regions.",
+	"packets_rejected":        "Packets received that were malformed, replayed or not authentic.",
+	"bulk_repairs":            "Times that part of a large message was sent again, after packets were lost.",
+	"piece_asks":              "Times that this relay asked a peer for the missing pieces of a payload.",
+}
+
 type sink chan<- prometheus.Metric
+
+func (out sink) health(health status.Health) {
+	for _, job := range status.Jobs {
+		out.gauge("able", "1 if no problem stops the relay from doing what the label says.", flag(health.Does(job)), prometheus.Labels{"to": string(job)})
+	}
+	for _, check := range status.Checks() {
+		found := slices.DeleteFunc(slices.Clone(health), func(p status.Problem) bool { return p.Check != check })
+		out.gauge("problems", "Problems of each kind that `tollgate status` reports.", float64(len(found)), prometheus.Labels{"check": check})
+	}
+}
 
 func (out sink) region(r status.Region) {
 	labels := prometheus.Labels{"region": r.Name}

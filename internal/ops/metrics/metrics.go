@@ -24,6 +24,7 @@ type Metrics struct {
 	http.Handler
 	Bid, Header, Delivery, Registration, Validation, DiskWrite Latency
 
+	outcomes
 	steps *prometheus.HistogramVec
 }
 
@@ -47,8 +48,9 @@ func New(read func() status.Status) *Metrics {
 		Header:       latency("header", "Time to answer a request for a header."),
 		Delivery:     latency("delivery", "Time from a signed block to its answer."),
 		Registration: latency("registration", "Time to save a batch of registrations."),
-		Validation:   latency("validation", "Time to fetch, check and simulate a bid that got a turn."),
+		Validation:   latency("validation", "Time to fetch, check and simulate a bid that got a grant."),
 		DiskWrite:    latency("disk_write", "Time to sync a payload to disk."),
+		outcomes:     newOutcomes(registry),
 		steps:        steps,
 	}
 }
@@ -60,11 +62,14 @@ const outcomeOK = "ok"
 
 // Observe records work that began at start. It takes a pointer so that it can be deferred.
 func (l Latency) Observe(start time.Time, result *error) {
-	outcome := outcomeOK
-	if refusal, refused := errors.AsType[*auction.Refusal](*result); refused {
-		outcome = string(refusal.Code)
-	} else if *result != nil {
-		outcome = "error"
+	l.histogram.WithLabelValues(outcomeOf(*result)).Observe(time.Since(start).Seconds())
+}
+
+func outcomeOf(result error) string {
+	if refusal, refused := errors.AsType[*auction.Refusal](result); refused {
+		return string(refusal.Code)
+	} else if result != nil {
+		return "error"
 	}
-	l.histogram.WithLabelValues(outcome).Observe(time.Since(start).Seconds())
+	return outcomeOK
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
@@ -26,25 +28,38 @@ type Status struct {
 	Network string `json:"network"`
 	Region  string `json:"region"`
 	Voter   bool   `json:"voter"`
+	Version string `json:"version"`
+	// Time is the relay's own clock.
+	Time time.Time `json:"time"`
 	// Started is false until a beacon node has answered. Until then the fields
 	// that describe the network and the disk are empty.
-	Started  bool   `json:"started"`
+	Started bool `json:"started"`
+	// Ready means that no problem stops a job. Otherwise Refusing describes the first that does.
 	Ready    bool   `json:"ready"`
 	Refusing string `json:"refusing,omitempty"`
+	Problems Health `json:"problems"`
 
 	Roster membership.Progress `json:"roster"`
 
 	// Slot is that of the newest auction.
 	Slot auction.Slot `json:"slot"`
+	// CurrentSlot is the one in progress, by the voters' clocks.
+	CurrentSlot auction.Slot `json:"current_slot"`
+	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.
+	UnsupportedFrom *auction.Slot `json:"unsupported_from_slot,omitempty"`
+	Recent          Recent        `json:"recent"`
 	// Staleness is how long ago the relay last had all that most regions had. It is nil if it never has.
 	Staleness *Millis  `json:"staleness_ms"`
 	Regions   []Region `json:"regions"`
 	// Sessions counts the relays with which this one has agreed keys, whether or not they are still up.
 	Sessions int `json:"sessions"`
 	// ClockAhead is measured against the median of the voters' clocks.
-	ClockAhead   Millis              `json:"clock_ahead_ms"`
-	SkewedClocks []Skew              `json:"skewed_clocks"`
-	BeaconNodes  []beacon.NodeStatus `json:"beacon_nodes"`
+	ClockAhead   Millis                `json:"clock_ahead_ms"`
+	SkewedClocks []Skew                `json:"skewed_clocks"`
+	BeaconNodes  []beacon.NodeStatus   `json:"beacon_nodes"`
+	Simulators   []blocksim.NodeStatus `json:"simulators"`
+	// CertificateExpires is zero without TLS.
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 
 	RepairPending int      `json:"repair_pending"`
 	Disk          Disk     `json:"disk"`
@@ -55,6 +70,20 @@ type Status struct {
 	Counters map[string]uint64 `json:"counters"`
 	Drops    map[string]uint64 `json:"drops"`
 	Process
+}
+
+// Recent is what has gone wrong in the last few slots.
+type Recent struct {
+	// Missed is the latest slot whose proposer signed one of this network's blocks in vain.
+	Missed *Mishap `json:"missed,omitempty"`
+	// BidsFailing is set if, for two slots now, the relay has tried to save bids and saved none.
+	BidsFailing *Mishap `json:"bids_failing,omitempty"`
+}
+
+// Mishap is what went wrong in one slot.
+type Mishap struct {
+	Slot  auction.Slot `json:"slot"`
+	Cause string       `json:"cause"`
 }
 
 // Millis is a length of time in milliseconds.
@@ -81,6 +110,9 @@ type Region struct {
 	RoundTrip Millis  `json:"round_trip_ms"`
 	Voters    int     `json:"voters"`
 	VotersUp  int     `json:"voters_up"`
+	// VotersStoring have a disk that takes bids, and VotersPublishing a working beacon node.
+	VotersStoring    int `json:"voters_storing"`
+	VotersPublishing int `json:"voters_publishing"`
 }
 
 // Skew is a relay whose clock is out.
@@ -88,6 +120,8 @@ type Skew struct {
 	Relay string `json:"relay"`
 	Ahead Millis `json:"ahead_ms"`
 }
+
+func (s Skew) isOut() bool { return max(s.Ahead, -s.Ahead) > clockTolerance }
 
 func (s Skew) String() string {
 	if s.Ahead < 0 {
@@ -104,6 +138,8 @@ type Disk struct {
 	BytesPerDay uint64 `json:"bytes_per_day"`
 	// LastsSeconds is how long until the disk is full, if nothing is deleted. It is nil if it is not filling.
 	LastsSeconds *float64 `json:"lasts_seconds"`
+	// Fills is false if the disk is not filling, or if the retention period will stop it in time.
+	Fills bool `json:"fills"`
 	// RetentionSeconds is zero if bids are kept for ever.
 	RetentionSeconds float64 `json:"retention_seconds"`
 }
@@ -125,8 +161,11 @@ type Process struct {
 
 const (
 	fetchTimeout = 5 * time.Second
-	maxReplySize = 4 << 20
+	maxReplySize = 64 << 20
 )
+
+// ErrRefused means that the admin listener answered, with a refusal.
+var ErrRefused = errors.New("the relay refused")
 
 // Fetch reads a JSON document from the admin listener at "host:port" or a URL.
 func Fetch(ctx context.Context, admin, path string, into any) error {
@@ -168,7 +207,7 @@ func exchange(request *http.Request, into any) error {
 	body := io.LimitReader(response.Body, maxReplySize)
 	if response.StatusCode != http.StatusOK {
 		reason, _ := io.ReadAll(body)
-		return fmt.Errorf("%s answered %s: %.300s", request.URL, response.Status, bytes.TrimSpace(reason))
+		return fmt.Errorf("%w %s: %.300s (%s)", ErrRefused, request.URL, bytes.TrimSpace(reason), response.Status)
 	}
 	return json.NewDecoder(body).Decode(into)
 }

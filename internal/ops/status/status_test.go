@@ -5,39 +5,51 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
-	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
 
 func TestTextNamesEachTrouble(t *testing.T) {
-	s := Status{
-		Name: "ada", Network: "coop", Region: "eu", Voter: true, Started: true, Refusing: "no majority", Slot: 7,
-		Regions: []Region{
-			{Name: "eu", Fresh: true, Staleness: new(Millis(3)), Voters: 1, VotersUp: 1},
-			{Name: "tokyo", Staleness: new(Millis(75_000)), RoundTrip: 180, Voters: 3},
-		},
-		ClockAhead: -20, SkewedClocks: []Skew{{"bo", 300}},
-		BeaconNodes:   []beacon.NodeStatus{{URL: "http://node", Problem: "it is still syncing"}},
-		RepairPending: 2, Validators: 9, Builders: Builders{Summary: builders.Summary{Listed: 1}, ReloadProblem: "roster.toml:3: bad key"},
-		Disk: Disk{Writable: true, FreeBytes: 30e9, BytesPerDay: 10e9, LastsSeconds: new(3 * 86400.0)},
-	}
+	s := healthy()
+	s.Regions[2] = Region{Name: "tokyo", Staleness: new(Millis(75_000)), RoundTrip: 180, Voters: 3}
+	s.Simulators[0].Problem, s.ClockAhead, s.RepairPending = "it cannot be reached", -20, 2
+	s = s.Judged(nil)
 	var text strings.Builder
 	require.NoError(t, s.Write(&text))
-	require.Equal(t, `ada (voter in eu, network coop) is REFUSING: no majority
+	require.Equal(t, `ada (voter in eu, network coop) is NOT READY: it cannot take bids
 
-Auction      slot 7, last in step with most regions never
-Beacon node  http://node is DOWN: it is still syncing
-Clocks       OUT: ada is 20 ms behind, bo is 300 ms ahead
+FAIL  simulator_down: the block simulator at http://reth is down: it cannot be reached
+      `+s.Problems[0].Fix+`
+
+WARN  region_unreachable: region tokyo is out of reach
+      `+s.Problems[1].Fix+`
+
+WARN  no_spare_region: only 2 of 3 regions work fully, so losing another would stop the network
+      Put off restarts and upgrades until another region is back.
+
+Auction      slot 7, last in step with most regions 90 ms ago
+Beacon node  http://node is at slot 7
+Simulator    http://reth is DOWN
+Clock        -20 ms from the voters' median
 Repair       2 copies or audits pending
-Disk         30.0 GB free, growing by 10.0 GB a day, full in 3 days
+Disk         300.0 GB free, growing by 10.0 GB a day, full in 30 days
 Clients      9 validators, 1 builders listed, 0 blocked, 0 suspended
-Roster       NOT RELOADED: roster.toml:3: bad key
 
 REGION  STATE        VOTERS UP  ROUND TRIP  IN STEP
-eu      fresh        1 of 1     0 ms        3 ms ago
+eu      fresh        3 of 3     0 ms        90 ms ago
+us      fresh        3 of 3     0 ms        90 ms ago
 tokyo   UNREACHABLE  0 of 3     180 ms      1m15s ago
 `, text.String())
+}
+
+func TestTheCoopTellsEachProblemOnce(t *testing.T) {
+	sick := healthy()
+	sick.Disk.Writable, sick.Regions[0].VotersStoring = false, 1
+	brief := sick.Judged(nil).Brief()
+	coop := Coop{{Relay: "ada", Answer: &brief}, {Relay: "bo", Answer: &brief}, {Relay: "cy"}}
+	var text strings.Builder
+	require.NoError(t, coop.Write(&text))
+	require.Regexp(t, `(?s)^2 of 3 relays are ready.*cy +NO ANSWER.*disk_refusing: [^\n]*\n +Reported by ada and bo\.`, text.String())
+	require.Equal(t, 1, strings.Count(text.String(), "disk_refusing"))
+	require.NotContains(t, text.String(), peerTrouble)
 }
 
 func TestAListenAddressBecomesAURL(t *testing.T) {

@@ -3,37 +3,26 @@ package status
 import (
 	"fmt"
 	"io"
-	"strings"
 	"text/tabwriter"
 	"time"
 )
 
-// clockTolerance is the error in a relay's own clock that is worth a mention.
-const clockTolerance Millis = 4
-
 // Write prints the status for a person.
 func (s *Status) Write(out io.Writer) error {
-	role, state := "follower", "ready"
-	if s.Voter {
-		role = "voter"
-	}
-	if !s.Ready {
-		state = "REFUSING: " + s.Refusing
-	}
-	fmt.Fprintf(out, "%s (%s in %s, network %s) is %s\n", s.Name, role, s.Region, s.Network, state)
+	fmt.Fprintf(out, "%s (%s in %s, network %s) is %s\n", s.Name, role(s.Voter), s.Region, s.Network, s.Problems.Verdict())
+	writeProblems(out, s.Problems, func(int) []string { return nil })
 	if !s.Started {
 		return nil
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "\nAuction\tslot %d, last in step with most regions %s\n", s.Slot, ago(s.Staleness))
 	for _, node := range s.BeaconNodes {
-		if node.Connected {
-			fmt.Fprintf(w, "Beacon node\t%s is at slot %d\n", node.URL, node.Slot)
-		} else {
-			fmt.Fprintf(w, "Beacon node\t%s is DOWN: %s\n", node.URL, node.Problem)
-		}
+		fmt.Fprintf(w, "Beacon node\t%s is %s\n", node.URL, unlessDown(!node.Connected, fmt.Sprint("at slot ", node.Slot)))
 	}
-	fmt.Fprintf(w, "Clocks\t%s\n", s.clocks())
+	for _, node := range s.Simulators {
+		fmt.Fprintf(w, "Simulator\t%s is %s\n", node.URL, unlessDown(node.Problem != "", "up"))
+	}
+	fmt.Fprintf(w, "Clock\t%s from the voters' median\n", s.ClockAhead.Signed())
 	fmt.Fprintf(w, "Repair\t%d copies or audits pending\n", s.RepairPending)
 	fmt.Fprintf(w, "Disk\t%s\n", s.Disk)
 	fmt.Fprintf(w, "Clients\t%d validators, %d builders listed, %d blocked, %d suspended\n", s.Validators, s.Builders.Listed, s.Builders.Blocked, s.Builders.Suspended)
@@ -46,18 +35,60 @@ func (s *Status) Write(out io.Writer) error {
 	if s.Roster.Note != "" {
 		fmt.Fprintf(w, "Roster\tNOTE: %s\n", s.Roster.Note)
 	}
-	if problem := s.Builders.ReloadProblem; problem != "" {
-		fmt.Fprintf(w, "Roster\tNOT RELOADED: %s\n", strings.ReplaceAll(problem, "\n", "; "))
-	}
 	fmt.Fprint(w, "\nREGION\tSTATE\tVOTERS UP\tROUND TRIP\tIN STEP\n")
 	for _, r := range s.Regions {
 		state := "fresh"
-		if !r.Fresh {
+		if r.unreachable() {
 			state = "UNREACHABLE"
+		} else if !r.Fresh {
+			state = "stale"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d of %d\t%s\t%s\n", r.Name, state, r.VotersUp, r.Voters, r.RoundTrip, ago(r.Staleness))
 	}
 	return w.Flush()
+}
+
+// writeProblems prints a paragraph for each run of problems of one kind, with the relays that report each.
+func writeProblems(out io.Writer, problems Health, reporters func(place int) []string) {
+	for i, p := range problems {
+		if i == 0 || problems[i-1].Check != p.Check {
+			fmt.Fprintln(out)
+		}
+		grade := "WARN"
+		if len(p.Stops) > 0 {
+			grade = "FAIL"
+		}
+		fmt.Fprintf(out, "%s  %s: %s\n", grade, p.Check, p.Detail)
+		if relays := reporters(i); len(relays) > 0 {
+			fmt.Fprintf(out, "      Reported by %s.\n", Some(relays))
+		}
+		if i == len(problems)-1 || problems[i+1].Check != p.Check {
+			fmt.Fprintf(out, "      %s\n", p.Fix)
+		}
+	}
+}
+
+// Some lists the first few names, and counts the rest.
+func Some(names []string) string {
+	const most = 5
+	if len(names) > most+1 {
+		names = append(names[:most:most], count(len(names)-most, "other"))
+	}
+	return list(names, "and")
+}
+
+func role(voter bool) string {
+	if voter {
+		return "voter"
+	}
+	return "follower"
+}
+
+func unlessDown(down bool, state string) string {
+	if down {
+		return "DOWN"
+	}
+	return state
 }
 
 func ago(age *Millis) string {
@@ -67,22 +98,12 @@ func ago(age *Millis) string {
 	return age.String() + " ago"
 }
 
-// BadClocks lists the clocks that are out, this relay's among them.
-func (s *Status) BadClocks() (bad []string) {
-	if max(s.ClockAhead, -s.ClockAhead) > clockTolerance {
-		bad = append(bad, Skew{s.Name, s.ClockAhead}.String())
+// Signed words a time that may be negative.
+func (m Millis) Signed() string {
+	if m <= -0.5 {
+		return m.String()
 	}
-	for _, skew := range s.SkewedClocks {
-		bad = append(bad, skew.String())
-	}
-	return bad
-}
-
-func (s *Status) clocks() string {
-	if bad := s.BadClocks(); len(bad) > 0 {
-		return "OUT: " + strings.Join(bad, ", ")
-	}
-	return "in step"
+	return "+" + max(m, 0).String()
 }
 
 func (d Disk) String() string {
@@ -90,13 +111,10 @@ func (d Disk) String() string {
 	switch {
 	case !d.Writable:
 		return "REFUSING WRITES, " + text
-	case d.LastsSeconds == nil:
-	case d.RetentionSeconds > 0 && d.RetentionSeconds < *d.LastsSeconds:
-		text += ", enough for the retention period of " + roughly(d.RetentionSeconds)
-	case d.RetentionSeconds > 0:
-		text += ", full in " + roughly(*d.LastsSeconds) + " but for what retention deletes"
-	default:
+	case d.Fills:
 		text += ", full in " + roughly(*d.LastsSeconds)
+	case d.RetentionSeconds > 0:
+		text += ", enough for the retention period of " + roughly(d.RetentionSeconds)
 	}
 	return text
 }

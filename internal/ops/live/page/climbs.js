@@ -1,6 +1,6 @@
 // The charts of the best bid.
 
-import { ether, html, note, shortHash, svg } from "./dom.js";
+import { ether, html, note, slotLink, shortHash, svg } from "./dom.js";
 /** @import {Climb, Scene} from "./types.js" */
 
 /** @typedef {{width: number, height: number, left: number, top: number, bottom: number}} Frame */
@@ -109,7 +109,7 @@ export function pastAuctions(scene) {
     const leader = standing(climbs);
     const reorg = climbs.some((climb) => climb.abandoned) ? html("span", { class: "bad" }, "reorg") : "";
     return html("figure", {},
-      html("figcaption", {}, note(`slot ${slot}`), reorg, leader?.steps.length ? ether(best(leader)) : "no bid"),
+      html("figcaption", {}, slotLink(slot, `slot ${slot}`), reorg, leader?.steps.length ? ether(best(leader)) : "no bid"),
       chart(scene, slot, SMALL));
   });
 }

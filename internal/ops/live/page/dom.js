@@ -20,6 +20,18 @@ export const svg = (tag, attributes = {}, ...children) =>
 /** @type {(id: string) => HTMLElement} */
 export const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/**
+ * Leaves a part alone if it would look the same, or a link could be replaced in the middle of a click.
+ * @type {(id: string, children: Element[]) => void}
+ */
+export function draw(id, children) {
+  const shown = part(id).children;
+  if (children.length !== shown.length || children.some((child, i) => !child.isEqualNode(shown[i]))) part(id).replaceChildren(...children);
+}
+
+/** @type {(slot: number, text?: string) => Element} */
+export const slotLink = (slot, text = String(slot)) => html("a", { href: `slots/${slot}` }, text);
+
 /** @type {(headings: string[], rows: Child[][]) => Element} */
 export const table = (headings, rows) =>
   html("table", {},

@@ -1,8 +1,8 @@
 // Polls the relay and draws what it says.
 
 import { currentAuction, pastAuctions } from "./climbs.js";
-import { part } from "./dom.js";
-import { agreement, vitals, winners } from "./panels.js";
+import { draw, part } from "./dom.js";
+import { agreement, problems, vitals, winners } from "./panels.js";
 import { regionMap } from "./regions.js";
 /** @import {Scene, Status} from "./types.js" */
 
@@ -28,18 +28,21 @@ function showState(text, tone) {
 function drawHeader(status) {
   document.title = `${status.name} · Tollgate`;
   part("identity").textContent = `${status.name} · ${status.voter ? "voter" : "follower"} in ${status.region} · ${status.network}`;
-  showState(status.ready ? "Ready" : `Refusing: ${status.refusing}`, status.ready ? "good" : "bad");
+  if (!status.ready) showState("Not ready", "bad");
+  else if (status.problems.length > 0) showState("Ready, with warnings", "warn");
+  else showState("Ready", "good");
+  draw("problems", problems(status.problems));
 }
 
 /** @type {(status: Status, scene: Scene) => void} */
 function drawPanels(status, scene) {
   const looks = scene.looks ?? [];
-  part("vitals").replaceChildren(...vitals(status));
-  part("auction").replaceChildren(...currentAuction(scene));
-  part("past").replaceChildren(...pastAuctions(scene));
-  part("map").replaceChildren(regionMap(status, looks));
-  part("winners").replaceChildren(winners(scene.winners ?? []));
-  part("agreement").replaceChildren(...agreement(looks, scene.rounds ?? []));
+  draw("vitals", vitals(status));
+  draw("auction", currentAuction(scene));
+  draw("past", pastAuctions(scene));
+  draw("map", [regionMap(status, looks)]);
+  draw("winners", [winners(scene.winners ?? [])]);
+  draw("agreement", agreement(looks, scene.rounds ?? []));
 }
 
 async function refresh() {

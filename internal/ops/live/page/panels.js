@@ -1,9 +1,14 @@
 // The figures and tables.
 
-import { ether, html, note, shortHash, span, table } from "./dom.js";
-/** @import {Disk, Look, Round, Status, Winner} from "./types.js" */
+import { ether, html, note, shortHash, slotLink, span, table } from "./dom.js";
+/** @import {Disk, Look, Problem, Round, Status, Winner} from "./types.js" */
 
-const WEEK_SECONDS = 7 * 86_400;
+/** @type {(all: Problem[]) => Element[]} */
+export const problems = (all) =>
+  all.map((problem) =>
+    html("li", { class: problem.stops ? "bad" : "warn" },
+      html("strong", {}, problem.check), ` ${problem.detail}. `,
+      problem.check === "slot_missed" ? slotLink(Number(problem.subject), "The whole story") : html("small", {}, problem.fix)));
 
 /** @type {(label: string, value: string, tone?: string) => Element} */
 const vital = (label, value, tone = "") => html("div", {}, html("dt", {}, label), html("dd", { class: tone }, value));
@@ -14,25 +19,25 @@ function share(label, states, needed) {
   return vital(label, `${up} of ${states.length}`, up < needed ? "bad" : up < states.length ? "warn" : "");
 }
 
-/** @type {(disk: Disk) => Element} */
-function diskLife({ writable, lasts_seconds: lasts }) {
+/** @type {(disk: Disk, filling: boolean) => Element} */
+function diskLife({ writable, fills, lasts_seconds: lasts }, filling) {
   if (!writable) return vital("Disk", "refusing", "bad");
-  if (lasts === null) return vital("Disk", "not filling");
-  return vital("Disk lasts", span(lasts * 1000), lasts < WEEK_SECONDS ? "warn" : "");
+  if (!fills || lasts === null) return vital("Disk", "not filling");
+  return vital("Disk lasts", span(lasts * 1000), filling ? "warn" : "");
 }
 
 /** @type {(status: Status) => Element[]} */
 export const vitals = (status) => [
   share("Regions fresh", status.regions.map((region) => region.fresh), status.regions.length / 2 + 0.5),
-  vital("Behind most regions by", span(status.staleness_ms), status.ready ? "" : "bad"),
+  vital("Behind most regions by", span(status.staleness_ms)),
   share("Beacon nodes", status.beacon_nodes.map((node) => node.connected), 1),
   vital("Validators", status.validators.toLocaleString("en")),
   vital("Awaiting repair", String(status.repair_pending)),
-  diskLife(status.disk),
+  diskLife(status.disk, status.problems.some((problem) => problem.check === "disk_filling")),
 ];
 
 /** @type {(round: Round) => string} */
-const toneOf = (round) => (!round.agreed ? "bad" : round.answered < round.asked ? "warn" : "good");
+const toneOf = (round) => (!round.agreed || 2 * round.answered <= round.asked ? "bad" : round.answered < round.asked ? "warn" : "good");
 
 /** @type {(look: Look) => Node[]} */
 const answerRow = (look) => [
@@ -42,12 +47,17 @@ const answerRow = (look) => [
 
 /** @type {(looks: Look[], rounds: Round[]) => Element[]} */
 export function agreement(looks, rounds) {
-  const compared = rounds.filter((round) => round.answered > 1);
-  const agreed = compared.filter((round) => round.agreed).length;
+  const differed = rounds.filter((round) => !round.agreed).length;
+  const whole = rounds.filter((round) => toneOf(round) === "good").length;
+  const short = rounds.length - whole - differed;
+  const summary = [`All named the same winner in ${whole} of the last ${rounds.length} rounds.`];
+  if (short > 0) summary.push(`In ${short}, some relays named none.`);
+  if (differed > 0) summary.push(`In ${differed}, they differed.`);
+  const slot = rounds.at(-1)?.slot;
   return [
-    compared.length ? html("p", {}, `The same winner in ${agreed} of the last ${compared.length} rounds`) : note("Nothing to compare yet"),
+    rounds.length ? html("p", {}, summary.join(" ")) : note("Nothing to compare yet"),
     html("div", { class: "rounds" }, ...rounds.map((round) => html("i", { class: toneOf(round) }))),
-    table(["Relay", rounds.length ? `Winner of slot ${rounds.at(-1)?.slot}` : "Winner"], looks.map(answerRow)),
+    table(["Relay", slot ? `Winner of slot ${slot}` : "Winner"], looks.map(answerRow)),
   ];
 }
 
@@ -55,5 +65,5 @@ export function agreement(looks, rounds) {
 export function winners(rows) {
   if (rows.length === 0) return note("No block has been delivered yet");
   return table(["Slot", "Value", "Builder", "Transactions", "Block"],
-    rows.map((row) => [String(row.slot), ether(row.ether), row.builder, String(row.num_tx), shortHash(row.block)]));
+    rows.map((row) => [slotLink(row.slot), ether(row.ether), row.builder, String(row.num_tx), shortHash(row.block)]));
 }

@@ -4,9 +4,10 @@
  * A Status has regions only once the relay has started and is in a roster.
  *
  * @typedef {{name: string, fresh: boolean, staleness_ms: ?number, round_trip_ms: number, voters: number, voters_up: number}} Region
- * @typedef {{writable: boolean, lasts_seconds: ?number}} Disk
+ * @typedef {{writable: boolean, fills: boolean, lasts_seconds: ?number}} Disk
+ * @typedef {{check: string, subject?: string, detail: string, stops?: string[], fix: string}} Problem
  * @typedef {{
- *   name: string, network: string, region: string, voter: boolean, ready: boolean, refusing?: string,
+ *   name: string, network: string, region: string, voter: boolean, ready: boolean, problems: Problem[],
  *   staleness_ms: ?number, regions: Region[], beacon_nodes: {connected: boolean}[], repair_pending: number,
  *   disk: Disk, validators: number,
  * }} Status

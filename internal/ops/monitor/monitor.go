@@ -1,0 +1,133 @@
+// Package monitor watches a running relay. It logs each problem as it begins and
+// ends, and each slot as it closes, and finds the slots that were missed.
+package monitor
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
+	"github.com/tollgate-relay/tollgate/internal/ops/slots"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+const (
+	lookEvery = 500 * time.Millisecond
+	// missedSlots is how long a missed slot stays a problem: ten minutes of mainnet.
+	missedSlots = 50
+)
+
+// Config is what a Monitor watches, and whom it tells.
+type Config struct {
+	Status      func() status.Status
+	Recorder    *slots.Recorder
+	Teller      *slots.Teller
+	Metrics     *metrics.Metrics
+	BuilderName func(auction.PublicKey) string
+	Logger      *slog.Logger
+}
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	config  Config
+	lasting atomic.Pointer[status.Health]
+	missed  atomic.Pointer[status.Mishap]
+}
+
+// New returns a monitor that has seen nothing wrong.
+func New(config Config) *Monitor {
+	m := &Monitor{config: config}
+	m.lasting.Store(&status.Health{})
+	return m
+}
+
+// Lasting returns the problems of the last look that were no mere flicker. It costs far less than a status.
+func (m *Monitor) Lasting() status.Health { return *m.lasting.Load() }
+
+// Recent returns what has gone wrong in the last few slots.
+func (m *Monitor) Recent() status.Recent {
+	recent := status.Recent{BidsFailing: m.config.Recorder.BidsFailing()}
+	if missed := m.missed.Load(); missed != nil && m.config.Recorder.Closed() <= missed.Slot+missedSlots {
+		recent.Missed = missed
+	}
+	return recent
+}
+
+// Run watches until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	c := m.config
+	var changes status.Changes
+	logged, before := c.Recorder.Closed(), c.Status()
+	for range wait.Every(ctx, lookEvery) {
+		now, closed := c.Status(), c.Recorder.Closed()
+		m.logChanges(changes.Update(time.Now(), now.Problems))
+		m.lasting.Store(new(changes.Lasting()))
+		c.Recorder.Troubled(closed+1, m.Lasting())
+		if p := now.Problems.Stopping(status.Jobs...); p != nil { // even for a moment, this can cost a slot
+			c.Recorder.Troubled(closed+1, status.Health{*p})
+		}
+		if closed != logged {
+			m.closeSlot(closed, &before, &now)
+			// Only the next slot's parent shows what became of a slot.
+			go m.review(ctx, now.Name, logged)
+			logged, before = closed, now
+		}
+	}
+}
+
+// logChanges gives each kind of problem a message of its own, so that one cannot use up another's share of the log.
+func (m *Monitor) logChanges(begun, ended []status.Problem) {
+	for _, p := range begun {
+		level := slog.LevelWarn
+		if len(p.Stops) > 0 {
+			level = slog.LevelError
+		}
+		m.config.Logger.Log(context.Background(), level, "problem: "+p.Check, "detail", p.Detail, "stops", p.Stops, "fix", p.Fix)
+	}
+	for _, p := range ended {
+		m.config.Logger.Info("resolved: "+p.Check, "detail", p.Detail)
+	}
+}
+
+func (m *Monitor) closeSlot(slot auction.Slot, before, now *status.Status) {
+	c := m.config
+	line := []any{"slot", slot, "ready", now.Ready}
+	if !now.Ready {
+		line = append(line, "refusing", now.Refusing)
+	}
+	for _, record := range c.Recorder.Details(slots.Span{Last: slot, Count: 1}) {
+		line = append(line, "parents", len(record.Parents), "abandoned", record.Abandoned())
+		if best, found := record.Best(); found {
+			builder := auction.PublicKey(best.Builder)
+			line = append(line, "best_wei", auction.Value(best.Value).String(), "block", best.Block.String(), "builder", builder.String())
+			c.Metrics.AuctionWon(c.BuilderName(builder))
+		}
+	}
+	for _, counter := range []string{"offers", "uploads", "launches", "saved"} {
+		line = append(line, counter, now.Counters[counter]-before.Counters[counter])
+	}
+	fresh := 0
+	for _, region := range now.Regions {
+		if region.Fresh {
+			fresh++
+		}
+	}
+	c.Logger.Info("slot", append(line, "regions_fresh", fresh)...)
+}
+
+func (m *Monitor) review(ctx context.Context, self string, slot auction.Slot) {
+	story := m.config.Teller.Review(ctx, self, slot)
+	if ctx.Err() != nil || story.Outcome == slots.Unknown {
+		return
+	}
+	m.config.Metrics.SlotEnded(story.Outcome)
+	if story.Outcome == slots.Missed {
+		m.missed.Store(&status.Mishap{Slot: slot, Cause: story.Cause})
+	} else if story.Outcome == slots.Empty {
+		m.config.Logger.Warn("a slot for which a header was served has no block", "slot", slot, "cause", story.Cause)
+	}
+}

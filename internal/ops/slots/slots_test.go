@@ -1,0 +1,203 @@
+package slots
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
+)
+
+const slot = 100
+
+var (
+	network     = &eth.Network{GenesisTime: time.Unix(1e9, 0), SlotDuration: 12 * time.Second}
+	key         = auction.Key{Slot: slot, Parent: auction.Hash{1}}
+	ours        = bidFor(7)
+	unavailable = auction.Refuse(auction.Unavailable, "no quorum")
+	tooLate     = auction.Refuse(auction.TooLate, "a third of the slot has passed")
+)
+
+func bidFor(wei uint64) *auction.Bid {
+	return &auction.Bid{Key: key, Rank: auction.Rank{Value: auction.Wei(wei), BlockHash: auction.Hash{byte(wei), byte(wei >> 8), 2}}}
+}
+
+// relay is a recorder whose clock the test sets.
+type relay struct {
+	*Recorder
+	now time.Time
+}
+
+func newRelay() *relay {
+	r := &relay{now: network.SlotStart(slot)}
+	r.Recorder = NewRecorder(network, func() time.Time { return r.now })
+	r.Opened(auction.Opening{Key: key})
+	return r
+}
+
+func (r *relay) serves() { r.HeaderAnswered(context.Background(), slot, ours.Rank, nil) }
+func (r *relay) getsBlock(block auction.Hash, err error) {
+	r.BlockAnswered(context.Background(), slot, block, true, err)
+}
+func (r *relay) nextBuildsOn(parent auction.Hash) {
+	r.Opened(auction.Opening{Key: auction.Key{Slot: slot + 1, Parent: parent}})
+}
+
+// from returns the context of a request from an address.
+func from(address, agent string) (ctx context.Context) {
+	request := httptest.NewRequest(http.MethodGet, "/eth/v1/builder/header", nil)
+	request.RemoteAddr, request.Header["User-Agent"] = address+":1", []string{agent}
+	NoteCallers(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { ctx = r.Context() })).ServeHTTP(nil, request)
+	return ctx
+}
+
+// tell passes the records through JSON, as a survey does.
+func tell(t *testing.T, relays ...*relay) Story {
+	t.Helper()
+	var replies []survey.Reply[[]Record]
+	for i, r := range relays {
+		text, err := json.Marshal(r.Summaries(Span{slot, 1}))
+		require.NoError(t, err)
+		reply := survey.Reply[[]Record]{Relay: string(rune('a' + i))}
+		require.NoError(t, json.Unmarshal(text, &reply.Answer))
+		replies = append(replies, reply)
+	}
+	relays[0].now = network.SlotStart(slot + 1)
+	return relays[0].story(slot, replies)
+}
+
+func TestWhatBecameOfASlot(t *testing.T) {
+	block, foreign := ours.Rank.BlockHash, auction.Hash{9}
+	for name, c := range map[string]struct {
+		play    func(a, b *relay)
+		outcome Outcome
+		cause   string
+	}{
+		"nobody asks":          {func(a, _ *relay) { a.nextBuildsOn(key.Parent) }, Unsold, "nobody asked"},
+		"no bid":               {func(a, _ *relay) { a.HeaderAnswered(t.Context(), slot, auction.Rank{}, nil) }, Unsold, "no bid"},
+		"asked too late":       {func(a, _ *relay) { a.HeaderAnswered(t.Context(), slot, auction.Rank{}, tooLate) }, Refused, "the proposer was late"},
+		"another relay serves": {func(a, b *relay) { a.HeaderAnswered(t.Context(), slot, auction.Rank{}, unavailable); b.serves() }, Unsold, "b served"},
+		"never signed":         {func(a, b *relay) { a.serves(); b.nextBuildsOn(key.Parent) }, Empty, "the chain has no block"},
+		"another relay's block, with a voter down": {func(a, _ *relay) { a.serves(); a.getsBlock(foreign, unavailable) }, Unsold, "from elsewhere"},
+		"a forged block": {func(a, _ *relay) { a.serves(); a.BlockAnswered(t.Context(), slot, block, false, unavailable) }, Unsold, "no signed block"},
+		"one relay fails and another publishes": {func(a, b *relay) {
+			a.getsBlock(block, unavailable)
+			b.Published(ours, 0, auction.Broadcast, "")
+		}, Delivered, "b published"},
+		"it fails here, and reaches the chain": {func(a, _ *relay) { a.getsBlock(block, unavailable); a.nextBuildsOn(block) }, Delivered, "on the chain"},
+		"signed too late":                      {func(_, b *relay) { b.getsBlock(block, tooLate) }, Missed, "the proposer was late: the signed block reached b"},
+		"no beacon node takes it": {func(a, b *relay) {
+			a.getsBlock(block, unavailable)
+			b.Published(ours, 0, auction.Unreachable, "connection refused")
+		}, Missed, "b could not publish it: connection refused"},
+		"published and orphaned": {func(a, _ *relay) {
+			a.getsBlock(block, nil)
+			a.nextBuildsOn(block)
+			a.nextBuildsOn(key.Parent)
+			a.Observe(auction.FeedView{Abandoned: []auction.Key{{Slot: slot + 1, Parent: block}}})
+		}, Missed, "did not build on it"},
+		"published after the next auction opened": {func(a, _ *relay) { a.nextBuildsOn(key.Parent); a.getsBlock(block, nil); a.nextBuildsOn(block) }, Delivered, "a told"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newRelay(), newRelay()
+			a.Leading(ours)
+			c.play(a, b)
+			story := tell(t, a, b)
+			require.Equal(t, c.outcome, story.Outcome, story.Cause)
+			require.Contains(t, story.Cause, c.cause)
+			require.NoError(t, story.Write(new(strings.Builder)))
+		})
+	}
+}
+
+func TestAReorgThatIsUndoneLeavesNoMark(t *testing.T) {
+	r := newRelay()
+	abandoned := func(view auction.FeedView) int {
+		r.Observe(view)
+		return r.Details(Span{slot, 1})[0].Abandoned()
+	}
+	openings := []auction.Opening{{Key: key}}
+	require.Equal(t, 1, abandoned(auction.FeedView{Openings: openings, Abandoned: []auction.Key{key}}))
+	require.Equal(t, 0, abandoned(auction.FeedView{Openings: openings}))
+}
+
+func TestAFloodLeavesASmallRecordWithWhatMatters(t *testing.T) {
+	r := newRelay()
+	r.Reached(key, ours.Rank, "granted", time.Millisecond)
+	r.BidAnswered(key, ours.Rank, nil)
+	for i := range uint64(5000) {
+		bid := bidFor(1000 + i)
+		r.Leading(bid)
+		r.Reached(key, bid.Rank, "granted", 0)
+		r.BidAnswered(key, bid.Rank, auction.Refuse(auction.BadPayload, "%s", strings.Repeat("\x1b", 9000)))
+		r.HeaderAnswered(from("10.0.0.9", fmt.Sprint("poller", i)), slot, bid.Rank, nil)
+		r.HeaderAnswered(t.Context(), slot+Kept, bid.Rank, nil)
+	}
+	r.HeaderAnswered(from("192.0.2.77", "mev-boost"), slot, ours.Rank, nil)
+	require.Len(t, r.Details(Span{slot, 1})[0].Leaders, maxLeaders)
+
+	story := tell(t, r)
+	text, err := json.Marshal(story)
+	require.NoError(t, err)
+	require.Less(t, len(text), 10_000)
+	require.NotContains(t, string(text), "192.0.2.77")
+	require.NotContains(t, string(text), `\u001b`)
+	record := story.Witnesses[0]
+	require.Equal(t, "192.0.2.0/24 mev-boost", record.Headers[len(record.Headers)-1].Caller.String())
+	require.Equal(t, Wei(ours.Rank.Value), record.Entries[0].Value, "a saved bid outlasts any number of higher claims")
+	require.Equal(t, Wei(auction.Wei(5999)), record.Leaders[len(record.Leaders)-1].Value)
+	require.Equal(t, 5000, record.Refusals[0].Count)
+
+	for next := range auction.Slot(Kept + 1) {
+		if next == detailed+1 {
+			require.Less(t, len(r.Details(Span{slot, 1})[0].Leaders), 10)
+		}
+		r.now = network.SlotStart(slot + next)
+		r.Opened(auction.Opening{Key: auction.Key{Slot: slot + next}})
+	}
+	require.Empty(t, r.Details(Span{slot, 1}))
+}
+
+func TestBidsAreFailingAfterTwoSlotsAndUntilOneIsSaved(t *testing.T) {
+	r := newRelay()
+	answer := func(s auction.Slot, err error) *status.Mishap {
+		k := auction.Key{Slot: s}
+		r.now = network.SlotStart(s)
+		r.Reached(k, ours.Rank, "granted", 0)
+		r.BidAnswered(k, ours.Rank, err)
+		r.now = r.now.Add(network.SlotDuration / 2)
+		return r.BidsFailing()
+	}
+	require.Nil(t, answer(slot, unavailable))
+	require.Equal(t, &status.Mishap{Slot: slot + 1, Cause: "no quorum"}, answer(slot+1, unavailable))
+	r.BidAnswered(auction.Key{Slot: slot + 2}, ours.Rank, nil)
+	require.Nil(t, r.BidsFailing())
+
+	require.Nil(t, answer(slot+3, auction.Refuse(auction.SimulationFailed, "the builder's fault")))
+	require.Nil(t, answer(slot+4, unavailable))
+	r.Troubled(slot+5, status.Health{{Check: status.Refusing, Stops: status.Jobs}})
+	require.Nil(t, answer(slot+5, unavailable), "an outage that is over must not keep the relay unready")
+}
+
+// BenchmarkOutbid is the cost that recording adds to most bids.
+func BenchmarkOutbid(b *testing.B) {
+	r := NewRecorder(&eth.Network{GenesisTime: time.Now().Add(-slot * time.Hour), SlotDuration: time.Hour}, time.Now)
+	for wei := range uint64(maxItems) {
+		r.Reached(key, bidFor(100+wei).Rank, "granted", 0)
+	}
+	outbid := auction.Refuse(auction.Outbid, "a better bid is stored")
+	b.ReportAllocs()
+	for b.Loop() {
+		r.BidAnswered(key, ours.Rank, outbid)
+	}
+}

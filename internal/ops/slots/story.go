@@ -1,0 +1,215 @@
+package slots
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// Outcome is what became of a slot, as far as this network is concerned.
+type Outcome string
+
+const (
+	// Delivered means that the proposer signed one of this network's blocks, and it was published.
+	Delivered Outcome = "delivered"
+	// Missed means that the proposer signed one, and it did not reach the chain.
+	Missed Outcome = "missed"
+	// Empty means that somebody asked for a header, no signed block came, and the chain has no block for the slot.
+	Empty Outcome = "empty"
+	// Refused means that a header was asked for, and no relay would give one.
+	Refused Outcome = "refused"
+	// Unsold means that the proposer did not take a block from this network.
+	Unsold Outcome = "unsold"
+	// Open means that the slot's block may still come.
+	Open Outcome = "open"
+	// Unknown means that no relay that answered has a record.
+	Unknown Outcome = "unknown"
+)
+
+// Outcomes lists those of a slot that is over and remembered.
+var Outcomes = []Outcome{Delivered, Missed, Empty, Refused, Unsold}
+
+// Story is a slot as all relays saw it. It is the body of GET /slots/N.
+type Story struct {
+	Slot    auction.Slot `json:"slot"`
+	Start   time.Time    `json:"start"`
+	Outcome Outcome      `json:"outcome"`
+	// Cause explains the outcome in a sentence.
+	Cause     string    `json:"cause"`
+	Witnesses []Witness `json:"relays"`
+	// Silent relays did not answer. Blank ones have no record, as after a restart.
+	Silent []string `json:"silent_relays"`
+	Blank  []string `json:"blank_relays"`
+	// Builders gives the names of those listed builders that the records mention, by key.
+	Builders map[string]string `json:"builders"`
+}
+
+// Witness is one relay's record.
+type Witness struct {
+	Relay string `json:"relay"`
+	Record
+}
+
+// seen is an item of a record, with the relay that made it.
+type seen[T any] struct {
+	relay string
+	item  T
+}
+
+// gather joins one list of every record.
+func gather[T any](s *Story, list func(*Record) []T) (all []seen[T]) {
+	for _, w := range s.Witnesses {
+		for _, item := range list(&w.Record) {
+			all = append(all, seen[T]{w.Relay, item})
+		}
+	}
+	return all
+}
+
+func first[T any](all []seen[T], matches func(T) bool) (seen[T], bool) {
+	if i := slices.IndexFunc(all, func(s seen[T]) bool { return matches(s.item) }); i >= 0 {
+		return all[i], true
+	}
+	return seen[T]{}, false
+}
+
+func (s *Story) requests(list func(*Record) []Request) []seen[Request] {
+	all := gather(s, list)
+	slices.SortStableFunc(all, func(a, b seen[Request]) int { return cmp.Compare(a.item.At, b.item.At) })
+	return all
+}
+
+func (s *Story) headers() []seen[Request] {
+	return s.requests(func(r *Record) []Request { return r.Headers })
+}
+
+func (s *Story) blocks() []seen[Request] {
+	return s.requests(func(r *Record) []Request { return r.Blocks })
+}
+
+func (s *Story) publications() []seen[Publication] {
+	all := gather(s, func(r *Record) []Publication { return r.Publications })
+	slices.SortStableFunc(all, func(a, b seen[Publication]) int { return cmp.Compare(a.item.At+a.item.Took, b.item.At+b.item.Took) })
+	return all
+}
+
+func (s *Story) leaders() []seen[Leader] {
+	return gather(s, func(r *Record) []Leader { return r.Leaders })
+}
+
+// standing yields the parents that no relay saw a reorg take off the chain.
+func (s *Story) standing(list func(*Record) []Parent) iter.Seq[common.Hash] {
+	return func(yield func(common.Hash) bool) {
+		parents := gather(s, list)
+		for _, p := range parents {
+			_, abandoned := first(parents, func(q Parent) bool { return q.Hash == p.item.Hash && q.Abandoned != nil })
+			if !abandoned && !yield(p.item.Hash) {
+				return
+			}
+		}
+	}
+}
+
+// builtOn reports whether the next slot's auction was for a child of the block.
+func (s *Story) builtOn(block common.Hash) bool {
+	return slices.Contains(slices.Collect(s.standing(func(r *Record) []Parent { return r.NextParents })), block)
+}
+
+// skipped reports whether the next slot built only on this one's parents, so that the chain has no block for this one.
+func (s *Story) skipped() (skipped bool) {
+	parents := gather(s, func(r *Record) []Parent { return r.Parents })
+	for next := range s.standing(func(r *Record) []Parent { return r.NextParents }) {
+		if _, skipped = first(parents, func(p Parent) bool { return p.Hash == next }); !skipped {
+			return false
+		}
+	}
+	return skipped
+}
+
+// offered reports whether a block is one of this network's. A proposer sends the
+// block that it signs to all of its relays, whichever of them served it.
+func (s *Story) offered(block common.Hash) bool {
+	_, led := first(s.leaders(), func(l Leader) bool { return l.Block == block })
+	_, served := first(s.headers(), func(q Request) bool { return q.Block == block })
+	return led || served
+}
+
+// judge sets the outcome and its cause. Over says that no more blocks are taken for the slot.
+func (s *Story) judge(over bool) {
+	s.Outcome, s.Cause = s.verdict()
+	if len(s.Witnesses) == 0 {
+		s.Outcome, s.Cause = Unknown, fmt.Sprintf("no relay that answered has a record of it, and each keeps only the last %d slots since it started", Kept)
+	} else if !over && s.Outcome != Delivered {
+		s.Outcome, s.Cause = Open, "its block may still come"
+	}
+}
+
+func (s *Story) verdict() (Outcome, string) {
+	blocks := s.blocks()
+	published, isPublished := first(s.publications(), func(p Publication) bool { return p.Problem == "" })
+	answered, isAnswered := first(blocks, func(q Request) bool { return q.Refusal.Code == "" })
+	signed, isSigned := first(blocks, func(q Request) bool { return s.offered(q.Block) })
+	switch {
+	case (isPublished || isAnswered) && s.skipped():
+		return Missed, fmt.Sprintf("the signed block was published by %s, but the next slot did not build on it",
+			moment(cmp.Or(published.item.At+published.item.Took, answered.item.At+answered.item.Took)))
+	case isPublished:
+		return Delivered, fmt.Sprintf("%s published the signed block at %s", published.relay, moment(published.item.At+published.item.Took))
+	case isAnswered:
+		return Delivered, fmt.Sprintf("%s told the proposer at %s that its block was published", answered.relay, moment(answered.item.At+answered.item.Took))
+	case isSigned && s.builtOn(signed.item.Block):
+		return Delivered, "the signed block is on the chain, though no relay that answered published it"
+	case isSigned:
+		return Missed, s.whyMissed(signed)
+	case len(blocks) > 0:
+		return Unsold, "the proposer signed a block from elsewhere"
+	}
+	return s.unsigned()
+}
+
+func (s *Story) whyMissed(signed seen[Request]) string {
+	cause := fmt.Sprintf("the signed block reached %s at %s, and got %s", signed.relay, moment(signed.item.At), signed.item.Refusal)
+	if signed.item.Refusal.Code == auction.TooLate {
+		return "the proposer was late: " + cause
+	}
+	if failed := s.publications(); len(failed) > 0 && signed.item.Refusal.Code != auction.BlockRejected {
+		last := failed[len(failed)-1]
+		cause += fmt.Sprintf(" (%s could not publish it: %s)", last.relay, last.item.Problem)
+	}
+	return cause
+}
+
+// unsigned judges a slot for which no signed block came.
+func (s *Story) unsigned() (Outcome, string) {
+	headers := s.headers()
+	served, isServed := first(headers, func(q Request) bool { return q.Block != common.Hash{} })
+	_, isAnswered := first(headers, func(q Request) bool { return q.Refusal.Code == "" })
+	switch {
+	case len(headers) == 0:
+		return Unsold, "nobody asked for a header"
+	case isServed && s.builtOn(served.item.Block):
+		return Delivered, "the served block is on the chain, though no relay that answered published it"
+	case isServed && s.skipped():
+		return Empty, fmt.Sprintf("%s served a header at %s, but no signed block came and the chain has no block for this slot", served.relay, moment(served.item.At))
+	case isServed:
+		return Unsold, fmt.Sprintf("%s served a header at %s, but no signed block came", served.relay, moment(served.item.At))
+	case isAnswered:
+		return Unsold, "there was no bid to serve"
+	}
+	asked := headers[0]
+	cause := fmt.Sprintf("the request for a header reached %s at %s, and got %s", asked.relay, moment(asked.item.At), asked.item.Refusal)
+	if asked.item.Refusal.Code == auction.TooLate {
+		cause = "the proposer was late: " + cause
+	}
+	return Refused, cause
+}
+
+// moment words a time within a slot.
+func moment(at status.Millis) string { return fmt.Sprintf("%+.3f s", at/1000) }

@@ -1,0 +1,134 @@
+package slots
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+)
+
+// listed is how many slots GET /slots gives.
+const listed = 10
+
+// Teller makes stories from the relays' records.
+type Teller struct {
+	recorder    *Recorder
+	survey      *survey.Survey[Span, []Record]
+	relays      func() []config.Member
+	builderName func(auction.PublicKey) string
+}
+
+// NewTeller also gives this relay's records to the peers that ask.
+func NewTeller(recorder *Recorder, peers rpc.Peers, self roster.RelayID, relays func() []config.Member, builderName func(auction.PublicKey) string) *Teller {
+	summaries := func(_ context.Context, span Span) []Record { return append([]Record{}, recorder.Summaries(span)...) }
+	return &Teller{recorder, survey.New(peers, self, "slots/1/records", summaries), relays, builderName}
+}
+
+// Tell asks every relay, and returns a story for each slot, oldest first.
+func (t *Teller) Tell(ctx context.Context, span Span) (stories Stories) {
+	replies := t.survey.Ask(ctx, survey.Patience, t.relays(), span)
+	for _, slot := range span.slots() {
+		story := t.recorder.story(slot, replies)
+		for _, leader := range story.leaders() {
+			t.name(&story, leader.item.Bid)
+		}
+		for _, entry := range gather(&story, func(r *Record) []Entry { return r.Entries }) {
+			t.name(&story, entry.item.Bid)
+		}
+		stories = append(stories, story)
+	}
+	return stories
+}
+
+// ServeHTTP serves GET /slots and /slots/{slot}, as JSON, or as text to a browser.
+func (t *Teller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var report interface{ Write(io.Writer) error }
+	if number := r.PathValue("slot"); number == "" {
+		report = t.Tell(r.Context(), Span{t.recorder.Closed(), listed})
+	} else if slot, err := strconv.ParseUint(number, 10, 32); err == nil {
+		report = &t.Tell(r.Context(), Span{auction.Slot(slot), 1})[0]
+	} else {
+		http.Error(w, "that is not the number of a slot", http.StatusBadRequest)
+		return
+	}
+	// Writing fails only if the client has gone.
+	if strings.Contains(r.Header.Get("Accept"), "text/") {
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		_ = report.Write(w)
+	} else {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(report)
+	}
+}
+
+func (t *Teller) name(story *Story, bid Bid) {
+	key := auction.PublicKey(bid.Builder)
+	if name := t.builderName(key); name != "" {
+		story.Builders[key.String()] = name
+	}
+}
+
+// Review judges a slot that is over. It asks the other relays only if this one's record looks bad,
+// since another may have served or published the block. So a quiet network sends nothing.
+func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Story {
+	span := Span{slot, 1}
+	story := t.recorder.story(slot, []survey.Reply[[]Record]{{Relay: self, Answer: new(t.recorder.Summaries(span))}})
+	_, unsure := first(story.blocks(), func(q Request) bool { return q.Refusal.Code != auction.UnknownBid })
+	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unsold && unsure {
+		return t.Tell(ctx, span)[0]
+	}
+	return story
+}
+
+func (r *Recorder) story(slot auction.Slot, replies []survey.Reply[[]Record]) Story {
+	s := Story{Slot: slot, Start: r.network.SlotStart(slot), Witnesses: []Witness{}, Silent: []string{}, Blank: []string{}, Builders: map[string]string{}}
+	for _, reply := range replies {
+		if reply.Answer == nil {
+			s.Silent = append(s.Silent, reply.Relay)
+		} else if i := slices.IndexFunc(*reply.Answer, func(record Record) bool { return record.Slot == slot }); i < 0 {
+			s.Blank = append(s.Blank, reply.Relay)
+		} else {
+			s.Witnesses = append(s.Witnesses, Witness{reply.Relay, (*reply.Answer)[i]})
+		}
+	}
+	s.judge(slot <= r.Closed())
+	return s
+}
+
+// Closed returns the last slot for which no more bids or blocks are taken.
+func (r *Recorder) Closed() auction.Slot {
+	return r.network.SlotAt(r.now().Add(-r.network.SlotDuration / 3))
+}
+
+// BidsFailing returns the last failure, if in each of the last two slots the relay failed
+// to save a bid that it took up, for no reason that it knew of, and it has saved none since.
+func (r *Recorder) BidsFailing() (failure *status.Mishap) {
+	closed, failed := r.Closed(), 0
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for slot := max(closed, 1) - 1; slot <= closed+1; slot++ {
+		record := r.find(slot)
+		if record == nil {
+			continue
+		} else if record.Saved > 0 || !record.Problems.Does(status.TakeBids) {
+			return nil
+		}
+		if i := slices.IndexFunc(record.Entries, func(e Entry) bool { return e.Refusal.Code == auction.Unavailable }); i >= 0 && slot <= closed {
+			failure, failed = &status.Mishap{Slot: slot, Cause: record.Entries[i].Refusal.Detail}, failed+1
+		}
+	}
+	if failed < 2 {
+		return nil
+	}
+	return failure
+}

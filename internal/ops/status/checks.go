@@ -1,0 +1,253 @@
+package status
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+)
+
+const (
+	// CertificateNotice is how long before a certificate expires that is a problem.
+	CertificateNotice = 14 * day
+	// diskNotice is the same for a disk that will be full.
+	diskNotice = 7 * day
+	day        = 24 * time.Hour
+	// clockTolerance is well above what lopsided routes add to an estimate.
+	clockTolerance Millis = 50
+	// regionPatience lets a region be stale for a moment, as a few lost packets make it.
+	regionPatience Millis = 1000
+)
+
+// Refusing is the check that passes on the protocol's own reason for refusing.
+const Refusing = "refusing"
+
+const bidsFailing, slotMissed, peerTrouble = "bids_failing", "slot_missed", "peer_trouble"
+
+// IsHindsight reports whether a problem tells of earlier slots, and so explains nothing in the present one.
+func (p Problem) IsHindsight() bool { return p.Check == bidsFailing || p.Check == slotMissed }
+
+type facts struct {
+	*Status
+	refusal error
+}
+
+type report func(subject string, stops []Job, format string, args ...any)
+
+// checks come in the order of cause before effect, since the first problem that
+// stops a job is given as the reason. docs/runbook.md has a section for each.
+var checks = []struct {
+	name string
+	find func(facts, report)
+	fix  string
+}{
+	{Refusing, facts.refusing, "If this lasts for more than two slots, look it up in the runbook."},
+	{"certificate_expiring", facts.certificateExpiring, "Renew the certificate. The relay picks up the new files by itself."},
+	{"fork_unsupported", facts.forkUnsupported, "Upgrade Tollgate to a version that supports this fork."},
+	{"no_beacon_node", facts.noBeaconNode, "Bring back a beacon node at any voter. Do not restart relays until one answers."},
+	{"no_auctions", facts.noAuctions, "Check that the beacon nodes are in sync, and send payload attributes."},
+	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},
+	{"simulator_down", facts.simulatorDown, "Start the execution node with its flashbots namespace on, or correct `simulators`."},
+	{"nobody_may_bid", facts.nobodyMayBid, "Set `simulators`, or list a builder with `tollgate builders add`."},
+	{bidsFailing, facts.bidsFailing, "Run `tollgate slot` on that slot to see how far the bids got."},
+	{slotMissed, facts.slotMissed, "Run `tollgate slot` on that slot for the whole story."},
+	{"region_unreachable", facts.regionUnreachable, "Check that its relays run, and that UDP passes both ways between them and the rest."},
+	{"no_spare_region", facts.noSpareRegion, "Put off restarts and upgrades until another region is back."},
+	{"voter_down", facts.voterDown, "Tell the operator of each voter that gives no answer in `tollgate status --all`."},
+	{"disk_refusing", facts.diskRefusing, "Free some space or mend the disk. The relay resumes by itself."},
+	{"disk_filling", facts.diskFilling, "Move `data_dir` to a larger disk, or set a shorter `retention`."},
+	{"beacon_node_down", facts.beaconNodeDown, "Read the beacon node's own log, and mend it before restarting this relay."},
+	{"clock_out", facts.clockOut, "Mend NTP on that relay's machine. The relay needs no restart."},
+	{peerTrouble, facts.peerTrouble, "Run `tollgate status --all` to see what each relay says of itself."},
+	{"builder_suspended", facts.builderSuspended, "Run `tollgate builders` to see which, and reinstate it once it has made good the slot."},
+	{"roster_not_reloaded", facts.rosterNotReloaded, "Correct the file, since the relay would not start on it."},
+}
+
+// when returns the jobs if a condition holds.
+func when(stopped bool, jobs ...Job) []Job {
+	if stopped {
+		return jobs
+	}
+	return nil
+}
+
+func (f facts) refusing(found report) {
+	if f.refusal != nil {
+		found("", Jobs, "%v", f.refusal)
+	}
+}
+
+func (f facts) certificateExpiring(found report) {
+	switch expiry := f.CertificateExpires; {
+	case expiry.IsZero():
+	case expiry.Before(f.Time):
+		found("expired", Jobs, "the TLS certificate expired on %s", expiry.Format(time.DateOnly))
+	case expiry.Sub(f.Time) < CertificateNotice:
+		found("", nil, "the TLS certificate expires on %s", expiry.Format(time.DateOnly))
+	}
+}
+
+func (f facts) forkUnsupported(found report) {
+	if fork := f.UnsupportedFrom; fork != nil {
+		found("", when(f.CurrentSlot >= *fork, Jobs...), "this version cannot serve the fork that begins at slot %d", *fork)
+	}
+}
+
+// working counts the regions in which most voters are able, by some count of them.
+func (f facts) working(able func(Region) int) (regions int) {
+	for _, r := range f.Regions {
+		if 2*able(r) > r.Voters {
+			regions++
+		}
+	}
+	return regions
+}
+
+func (f facts) majority() int { return len(f.Regions)/2 + 1 }
+
+// inTouch is false if the relay hears too little of its peers to judge them.
+func (f facts) inTouch() bool {
+	return f.working(func(r Region) int { return r.VotersUp }) >= f.majority()
+}
+
+func (f facts) noBeaconNode(found report) {
+	own := slices.ContainsFunc(f.BeaconNodes, func(n beacon.NodeStatus) bool { return n.Connected })
+	if f.inTouch() && !own && !slices.ContainsFunc(f.Regions, func(r Region) bool { return r.VotersPublishing > 0 }) {
+		found("", Jobs, "neither this relay nor any voter has a working beacon node")
+	}
+}
+
+// noAuctions allows a slot, as the auction that follows a missed block opens late.
+func (f facts) noAuctions(found report) {
+	if f.refusal == nil && f.Slot+1 < f.CurrentSlot {
+		found("", []Job{TakeBids, ServeHeaders}, "no auction has opened since slot %d, and it is now slot %d", f.Slot, f.CurrentSlot)
+	}
+}
+
+func (f facts) tooFewDisks(found report) {
+	if storing := f.working(func(r Region) int { return r.VotersStoring }); f.inTouch() && storing < f.majority() {
+		found("", []Job{TakeBids}, "disks are full or failing, so %s can store bids and %d must", count(storing, "region"), f.majority())
+	}
+}
+
+func (f facts) simulatorDown(found report) {
+	all := !slices.ContainsFunc(f.Simulators, func(n blocksim.NodeStatus) bool { return n.Problem == "" })
+	for _, node := range f.Simulators {
+		if node.Problem != "" {
+			found(node.URL, when(all, TakeBids), "the block simulator at %s is down: %s", node.URL, node.Problem)
+		}
+	}
+}
+
+func (f facts) nobodyMayBid(found report) {
+	if f.refusal == nil && len(f.Simulators) == 0 && f.Builders.Listed == 0 {
+		found("", []Job{TakeBids}, "there is no block simulator and no builder is listed, so nobody may bid")
+	}
+}
+
+// bidsFailing judges by results, so it finds the causes that no other check knows.
+func (f facts) bidsFailing(found report) {
+	if failed := f.Recent.BidsFailing; failed != nil && f.Problems.Does(TakeBids) {
+		found("", []Job{TakeBids}, "every bid that this relay took up in slots %d and %d failed: %s", failed.Slot-1, failed.Slot, failed.Cause)
+	}
+}
+
+func (f facts) slotMissed(found report) {
+	if missed := f.Recent.Missed; missed != nil {
+		found(strconv.FormatUint(uint64(missed.Slot), 10), nil, "slot %d was missed: %s", missed.Slot, missed.Cause)
+	}
+}
+
+func (r Region) unreachable() bool { return r.Staleness == nil || *r.Staleness > regionPatience }
+
+func (f facts) regionUnreachable(found report) {
+	for _, r := range f.Regions {
+		// While the relay catches up, it is in step with nobody.
+		if r.unreachable() && (f.refusal == nil || 2*r.VotersUp <= r.Voters) {
+			found(r.Name, nil, "region %s is out of reach", r.Name)
+		}
+	}
+}
+
+func (f facts) noSpareRegion(found report) {
+	left := len(slices.DeleteFunc(slices.Clone(f.Regions), Region.unreachable))
+	if f.inTouch() && min(left, f.working(func(r Region) int { return r.VotersStoring })) == f.majority() {
+		found("", nil, "only %d of %d regions work fully, so losing another would stop the network", f.majority(), len(f.Regions))
+	}
+}
+
+func (f facts) voterDown(found report) {
+	for _, r := range f.Regions {
+		if !r.unreachable() && r.VotersUp < r.Voters {
+			found(r.Name, nil, "only %d of the %d voters in %s answer", r.VotersUp, r.Voters, r.Name)
+		}
+	}
+}
+
+func (f facts) diskRefusing(found report) {
+	if f.Started && !f.Disk.Writable {
+		found("", nil, "this relay's disk is full or failing, with %s free", Gigabytes(f.Disk.FreeBytes))
+	}
+}
+
+func (f facts) diskFilling(found report) {
+	if d := f.Disk; d.Writable && d.Fills && *d.LastsSeconds < diskNotice.Seconds() {
+		found("", nil, "this relay's disk has room for only %s of bids", roughly(*d.LastsSeconds))
+	}
+}
+
+func (f facts) beaconNodeDown(found report) {
+	for _, node := range f.BeaconNodes {
+		if node.Problem != "" {
+			found(node.URL, nil, "the beacon node at %s is down: %s", node.URL, node.Problem)
+		} else if node.Slot > 0 && node.Slot+1 < f.Slot {
+			found(node.URL, nil, "the beacon node at %s is %d slots behind the network", node.URL, f.Slot-node.Slot)
+		}
+	}
+}
+
+func (f facts) clockOut(found report) {
+	if own := (Skew{"this relay's clock", f.ClockAhead}); own.isOut() {
+		found("", nil, "%v", own)
+	}
+}
+
+// peerTrouble is what other relays would report of themselves, as far as it shows from here.
+func (f facts) peerTrouble(found report) {
+	for _, skew := range f.SkewedClocks {
+		if skew.isOut() {
+			found(skew.Relay, nil, "the clock of %v", skew)
+		}
+	}
+	connected := slices.ContainsFunc(f.BeaconNodes, func(n beacon.NodeStatus) bool { return n.Connected })
+	for _, r := range f.Regions {
+		// others counts the voters that lack something, apart from this one.
+		others := func(able int, selfAble bool) int {
+			if r.Name == f.Region && f.Voter && !selfAble {
+				able++
+			}
+			return r.VotersUp - able
+		}
+		if n := others(r.VotersStoring, f.Disk.Writable); n > 0 {
+			found(r.Name+" disks", nil, "the disk is full or failing at %s in %s", count(n, "voter"), r.Name)
+		}
+		if n := others(r.VotersPublishing, connected); n > 0 {
+			found(r.Name+" beacon nodes", nil, "no beacon node works at %s in %s", count(n, "voter"), r.Name)
+		}
+	}
+}
+
+func (f facts) builderSuspended(found report) {
+	if n := f.Builders.Suspended; n > 0 {
+		found("", nil, "the network has suspended %s for an invalid block", count(n, "builder"))
+	}
+}
+
+func (f facts) rosterNotReloaded(found report) {
+	if problem := f.Builders.ReloadProblem; problem != "" {
+		found("", nil, "the roster file was not reloaded: %s", strings.ReplaceAll(problem, "\n", "; "))
+	}
+}

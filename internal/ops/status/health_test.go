@@ -1,0 +1,135 @@
+package status
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/builders"
+)
+
+func healthy() Status {
+	s := Status{
+		Name: "ada", Network: "coop", Region: "eu", Voter: true, Started: true, Time: time.Unix(1e9, 0),
+		Slot: 7, CurrentSlot: 6, Staleness: new(Millis(90)), Validators: 9,
+		BeaconNodes: []beacon.NodeStatus{{URL: "http://node", Connected: true, Slot: 7}},
+		Simulators:  []blocksim.NodeStatus{{URL: "http://reth"}},
+		Builders:    Builders{Summary: builders.Summary{Listed: 1}},
+		Disk:        Disk{Writable: true, FreeBytes: 300e9, BytesPerDay: 10e9, Fills: true, LastsSeconds: new(30 * day.Seconds())},
+	}
+	for _, name := range []string{"eu", "us", "tokyo"} {
+		s.Regions = append(s.Regions, Region{Name: name, Fresh: true, Staleness: s.Staleness, Voters: 3, VotersUp: 3, VotersStoring: 3, VotersPublishing: 3})
+	}
+	return s
+}
+
+func loseBeaconNode(s *Status) {
+	s.BeaconNodes[0] = beacon.NodeStatus{Problem: "it is syncing"}
+	s.Regions[0].VotersPublishing--
+}
+
+func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
+	bids, unseen := []Job{TakeBids}, Checks()
+	for name, c := range map[string]struct {
+		fault   func(*Status)
+		refusal error
+		checks  []string
+		stops   []Job
+	}{
+		"none":                      {fault: func(*Status) {}},
+		"a few lost packets":        {fault: func(s *Status) { s.Regions[1].Fresh, s.Regions[1].Staleness = false, new(Millis(600)) }},
+		"a block missed on chain":   {fault: func(s *Status) { s.CurrentSlot = 8 }},
+		"retention will make room":  {fault: func(s *Status) { s.Disk.Fills, *s.Disk.LastsSeconds = false, 3600 }},
+		"listed builders only":      {fault: func(s *Status) { s.Simulators = nil }},
+		"not started":               {func(s *Status) { *s = Status{} }, errors.New("waiting"), []string{Refusing}, Jobs},
+		"catching up":               {func(s *Status) { s.Regions[1].Staleness, s.Regions[2].Staleness = nil, nil }, errors.New("new"), []string{Refusing}, Jobs},
+		"one region cut":            {func(s *Status) { s.Regions[2] = Region{Voters: 3} }, nil, []string{"region_unreachable", "no_spare_region"}, nil},
+		"this region cut":           {func(s *Status) { s.Regions[1], s.Regions[2] = Region{Voters: 3}, Region{Voters: 3} }, errors.New("cut"), []string{Refusing, "region_unreachable"}, Jobs},
+		"a voter down":              {func(s *Status) { r := &s.Regions[1]; r.VotersUp, r.VotersStoring, r.VotersPublishing = 2, 2, 2 }, nil, []string{"voter_down"}, nil},
+		"the simulator dead":        {func(s *Status) { s.Simulators[0].Problem = "dead" }, nil, []string{"simulator_down"}, bids},
+		"a spare simulator dead":    {func(s *Status) { s.Simulators = append(s.Simulators, blocksim.NodeStatus{Problem: "dead"}) }, nil, []string{"simulator_down"}, nil},
+		"no simulator, no builders": {func(s *Status) { s.Simulators, s.Builders.Listed = nil, 0 }, nil, []string{"nobody_may_bid"}, bids},
+		"bids fail":                 {func(s *Status) { s.Recent.BidsFailing = &Mishap{Slot: 6} }, nil, []string{bidsFailing}, bids},
+		"bids fail for a reason":    {func(s *Status) { s.Recent.BidsFailing, s.Simulators[0].Problem = &Mishap{Slot: 6}, "dead" }, nil, []string{"simulator_down"}, bids},
+		"this disk full":            {func(s *Status) { s.Disk.Writable, s.Regions[0].VotersStoring = false, 2 }, nil, []string{"disk_refusing"}, nil},
+		"a region's disks full":     {func(s *Status) { s.Regions[1].VotersStoring = 1 }, nil, []string{"no_spare_region", peerTrouble}, nil},
+		"most disks full":           {func(s *Status) { s.Regions[1].VotersStoring, s.Regions[2].VotersStoring = 1, 0 }, nil, []string{"too_few_disks", peerTrouble}, bids},
+		"this disk filling":         {func(s *Status) { *s.Disk.LastsSeconds = 3600 }, nil, []string{"disk_filling"}, nil},
+		"this beacon node down":     {loseBeaconNode, nil, []string{"beacon_node_down"}, nil},
+		"this beacon node behind":   {func(s *Status) { s.BeaconNodes[0].Slot = 5 }, nil, []string{"beacon_node_down"}, nil},
+		"every beacon node down": {func(s *Status) {
+			loseBeaconNode(s)
+			s.Regions[0].VotersPublishing, s.Regions[1].VotersPublishing, s.Regions[2].VotersPublishing = 0, 0, 0
+		}, nil, []string{"no_beacon_node", "beacon_node_down", peerTrouble}, Jobs},
+		"the chain stalls":         {func(s *Status) { s.CurrentSlot = 9 }, nil, []string{"no_auctions"}, []Job{TakeBids, ServeHeaders}},
+		"this clock out":           {func(s *Status) { s.ClockAhead = -60 }, nil, []string{"clock_out"}, nil},
+		"a peer's clock out":       {func(s *Status) { s.SkewedClocks = []Skew{{"bo", 300}} }, nil, []string{peerTrouble}, nil},
+		"a missed slot":            {func(s *Status) { s.Recent.Missed = &Mishap{Slot: 5} }, nil, []string{slotMissed}, nil},
+		"a certificate near death": {func(s *Status) { s.CertificateExpires = s.Time.Add(day) }, nil, []string{"certificate_expiring"}, nil},
+		"an expired certificate":   {func(s *Status) { s.CertificateExpires = s.Time.Add(-day) }, nil, []string{"certificate_expiring"}, Jobs},
+		"an unknown fork ahead":    {func(s *Status) { s.UnsupportedFrom = new(auction.Slot(99)) }, nil, []string{"fork_unsupported"}, nil},
+		"an unknown fork begun":    {func(s *Status) { s.UnsupportedFrom = new(auction.Slot(6)) }, nil, []string{"fork_unsupported"}, Jobs},
+		"a suspension":             {func(s *Status) { s.Builders.Suspended = 1 }, nil, []string{"builder_suspended"}, nil},
+		"a bad roster file":        {func(s *Status) { s.Builders.ReloadProblem = "bad" }, nil, []string{"roster_not_reloaded"}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := healthy()
+			c.fault(&s)
+			s = s.Judged(c.refusal)
+			var found []string
+			for _, p := range s.Problems {
+				found = append(found, p.Check)
+			}
+			require.Equal(t, c.checks, slices.Compact(found))
+			require.ElementsMatch(t, c.stops, slices.DeleteFunc(slices.Clone(Jobs), s.Problems.Does))
+			require.Equal(t, c.stops == nil, s.Ready)
+			require.Equal(t, s.Ready, s.Refusing == "")
+		})
+		unseen = slices.DeleteFunc(unseen, func(check string) bool { return slices.Contains(c.checks, check) })
+	}
+	require.Empty(t, unseen, "each check needs a case")
+}
+
+func TestOnlyALastingChangeIsNews(t *testing.T) {
+	var c Changes
+	tokyo, oslo := Problem{Check: "cut", Subject: "tokyo"}, Problem{Check: "cut", Subject: "oslo"}
+	for second, step := range []struct{ health, begun, ended, lasting Health }{
+		{health: Health{tokyo, oslo}},
+		{health: Health{tokyo}},
+		{health: Health{tokyo, oslo}, begun: Health{tokyo}, lasting: Health{tokyo}},
+		{},
+		{health: Health{tokyo}, lasting: Health{tokyo}},
+		{},
+		{ended: Health{tokyo}},
+		{},
+	} {
+		begun, ended := c.Update(time.Unix(int64(second), 0), step.health)
+		require.Equal(t, []Health{step.begun, step.ended, step.lasting}, []Health{begun, ended, c.Lasting()}, "at %d s", second)
+	}
+}
+
+func TestTheRunbookAndTheAlertsKnowTheSameChecks(t *testing.T) {
+	read := func(path string) string {
+		text, err := os.ReadFile("../../../" + path)
+		require.NoError(t, err)
+		return string(text)
+	}
+	runbook, alerts := read("docs/runbook.md"), read("deploy/alerts.yml")
+	for _, check := range Checks() {
+		require.Contains(t, runbook, "| `"+check+"` |")
+	}
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(alerts, -1) {
+		require.Contains(t, runbook, "`"+alert[1]+"`")
+	}
+	for _, selector := range regexp.MustCompile(`check=~?"(\w+)\|?(\w*)"`).FindAllStringSubmatch(alerts, -1) {
+		require.Subset(t, append(Checks(), ""), selector[1:])
+	}
+}
