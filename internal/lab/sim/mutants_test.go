@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"context"
+	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,19 +23,34 @@ type mutant struct {
 
 var mutants = slices.Concat(replicationMutants, gossipMutants, deliveryMutants, recoveryMutants)
 
-// apply returns the path of the mutant's file, and its text with the rule removed.
-func (m mutant) apply(t *testing.T) (path, mutated string) {
+// build runs go build with the rule removed.
+func (m mutant) build(ctx context.Context, t *testing.T, args ...string) {
 	t.Helper()
-	path, err := filepath.Abs(filepath.Join("..", "..", "core", m.file))
+	source, err := os.ReadFile(m.path(t))
 	require.NoError(t, err)
-	source, err := os.ReadFile(path)
+	require.Equal(t, 1, strings.Count(string(source), m.old), "point the mutant at where the rule now is in %s", m.file)
+
+	dir := t.TempDir()
+	mutated, overlay := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json")
+	index, err := json.Marshal(map[string]any{"Replace": map[string]string{m.path(t): mutated}})
 	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), m.old), "%q: point the mutant at where the rule now is in %s", m.rule, m.file)
-	return path, strings.Replace(string(source), m.old, m.new, 1)
+	require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.old, m.new, 1)), 0o600))
+	require.NoError(t, os.WriteFile(overlay, index, 0o600))
+	output, err := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", overlay}, args...)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
-func TestMutantsStillApply(t *testing.T) {
+func (m mutant) path(t *testing.T) string {
+	path, err := filepath.Abs(filepath.Join("..", "..", "core", m.file))
+	require.NoError(t, err)
+	return path
+}
+
+func TestMutantsStillCompile(t *testing.T) {
 	for _, m := range mutants {
-		m.apply(t)
+		t.Run(m.rule, func(t *testing.T) {
+			t.Parallel()
+			m.build(t.Context(), t, filepath.Dir(m.path(t)))
+		})
 	}
 }

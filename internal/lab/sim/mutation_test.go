@@ -4,8 +4,6 @@ package sim
 
 import (
 	"context"
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -27,17 +25,9 @@ func TestMutantsAreCaught(t *testing.T) {
 			t.Parallel()
 			running <- struct{}{}
 			defer func() { <-running }()
-			dir := t.TempDir()
-			original, mutated := m.apply(t)
-			replacement, overlay, simulate := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "simulate")
-			index, err := json.Marshal(map[string]any{"Replace": map[string]string{original: replacement}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(replacement, []byte(mutated), 0o600))
-			require.NoError(t, os.WriteFile(overlay, index, 0o600))
-
-			output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", simulate, "./cmd/simulate").CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			output, _ = exec.CommandContext(ctx, simulate, "--seeds", "0:50000", "--until", string(m.breaks)).Output()
+			simulate := filepath.Join(t.TempDir(), "simulate")
+			m.build(ctx, t, "-o", simulate, "./cmd/simulate")
+			output, _ := exec.CommandContext(ctx, simulate, "--seeds", "0:50000", "--until", string(m.breaks)).Output()
 			require.NoError(t, ctx.Err(), "give the test a longer -timeout")
 			found := regexp.MustCompile(`seed \d+: ` + string(m.breaks) + ` at .*`).Find(output)
 			require.NotNil(t, found, "no seed broke %s", m.breaks)
