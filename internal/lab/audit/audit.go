@@ -111,7 +111,7 @@ func Judge(h *history.History) (*Verdict, error) {
 	}
 	for _, check := range []func(){
 		a.acknowledgements, a.readBacks, a.outbids,
-		a.freshness, a.cutOff, a.parents, a.reorgs,
+		a.freshness, a.cutOff, a.parents, a.reorgs, a.falseReorgs,
 		a.exactPayloads, a.timelyPayloads, a.agreement, a.headerLatency,
 		a.secrecy, a.oneBlock, a.badAnswers, a.service,
 	} {

@@ -115,6 +115,11 @@ var doctored = []struct {
 	{"its own feed's reorg", "P3-abandoned", adding(feed(history.Abandoned, "C", -600))},
 	{"most feeds' reorg", "P3-abandoned", adding(feed(history.Abandoned, "A", 1500), feed(history.Abandoned, "B", 1500), ask("c", 2000, history.Probe, high))},
 	{"a reorg back", "", adding(feed(history.Abandoned, "C", -900), feed(history.Revived, "C", -500))},
+	{"a reorg that never was", "true-abandoned", func(h *record) { h.Asks[2].Outcome = "abandoned_parent" }},
+	{"another feed's reorg", "", func(h *record) {
+		h.Asks[2].Outcome = "abandoned_parent"
+		h.Add(feed(history.Abandoned, "A", -410), feed(history.Revived, "A", -398))
+	}},
 	{"another payload", "P4-exact", func(h *record) { h.Deliveries[0].Returned = other }},
 	{"other blobs", "P4-exact", func(h *record) { h.Deliveries[0].Content = other }},
 	{"other blobs are published", "P4-exact", func(h *record) { h.Publications[0].Content = other }},

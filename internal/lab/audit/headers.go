@@ -67,16 +67,15 @@ func (a *auditor) parents() {
 // feed has abandoned, or that most regions' feeds abandoned 400 ms earlier.
 func (a *auditor) reorgs() {
 	rule := a.rule("P3-abandoned", safety)
-	feedDelay := cmp.Or(a.Run.FeedDelay, 100*time.Millisecond)
 	for _, ask := range a.Asks {
 		gone := func(region string, grace time.Duration) *history.ChainEvent {
-			return a.feedSaid(region, ask.Key, span{ask.Sent.Add(-grace - a.skew), ask.Answered.Add(a.skew)}, history.Abandoned)
+			return a.feedSaid(region, ask.Key, span{ask.Sent.Add(-grace - a.feedDelay()), ask.Answered.Add(a.skew)}, history.Abandoned)
 		}
-		event := gone(a.net.regionOf[ask.Relay], feedDelay)
+		event := gone(a.net.regionOf[ask.Relay], 0)
 		if event == nil {
 			var events []*history.ChainEvent
 			for _, region := range slices.Sorted(maps.Keys(a.net.regions)) {
-				if e := gone(region, staleness+feedDelay); e != nil {
+				if e := gone(region, staleness); e != nil {
 					events = append(events, e)
 				}
 			}
@@ -91,6 +90,35 @@ func (a *auditor) reorgs() {
 				event.Region, ask.Sent.Sub(event.At).Milliseconds()), event, ask)
 		}
 	}
+}
+
+// falseReorgs checks that no parent is called abandoned after every feed has had it on the chain for 400 ms.
+func (a *auditor) falseReorgs() {
+	rule := a.rule("true-abandoned", safety)
+	for _, ask := range a.Asks {
+		if ask.Outcome != "abandoned_parent" || a.Run.OutsideChain {
+			continue
+		}
+		rule.Judged++
+		if a.feedsWithOpen(ask.Key, span{ask.Sent.Add(-staleness - a.feedDelay()), ask.Answered.Add(a.skew)}) == len(a.net.regions) {
+			a.breach(rule, &ask.Call, "called a parent abandoned that every feed had on the chain", ask)
+		}
+	}
+}
+
+// feedDelay bounds the time from a feed's event until its relays have read it.
+func (a *auditor) feedDelay() time.Duration {
+	return cmp.Or(a.Run.FeedDelay, 100*time.Millisecond) + a.skew
+}
+
+// feedsWithOpen counts the regions whose feeds had the auction open for the whole span.
+func (a *auditor) feedsWithOpen(key history.Key, during span) (open int) {
+	for region := range a.net.regions {
+		if a.feedSaid(region, key, during, history.Opened, history.Revived) != nil {
+			open++
+		}
+	}
+	return open
 }
 
 // feedSaid returns the region's last word on the auction if it was of one of the kinds for the whole span.

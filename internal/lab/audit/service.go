@@ -46,13 +46,7 @@ func (a *auditor) onSale(key history.Key, call *history.Call) bool {
 		call.Outcome == "auction_closed" && slices.ContainsFunc(a.Signings, signed) {
 		return false
 	}
-	open := 0
-	for region := range a.net.regions {
-		if a.feedSaid(region, key, span{call.Sent.Add(-staleness), call.Answered}, history.Opened, history.Revived) != nil {
-			open++
-		}
-	}
-	return a.Run.OutsideChain || 2*open > len(a.net.regions)
+	return a.Run.OutsideChain || 2*a.feedsWithOpen(key, span{call.Sent.Add(-staleness), call.Answered}) > len(a.net.regions)
 }
 
 func (a *auditor) service() {
