@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -60,8 +61,8 @@ func (f flood) keepUp(conn net.Conn) {
 	}
 }
 
-func post(path string, announced int, body []byte) string {
-	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: relay\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", path, sszType, announced, body)
+func post(path, contentType string, announced int, body []byte) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: relay\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", path, contentType, announced, body)
 }
 
 func TestFloodsKeepNobodyOut(t *testing.T) {
@@ -80,8 +81,9 @@ func TestFloodsKeepNobodyOut(t *testing.T) {
 	slot := n.nextAuction()
 	parent := slot.Final()
 	for _, f := range []flood{
-		{"stalled blocks", 40, post(blocksV1, stalled-1, make([]byte, stalled-2)), false},
-		{"stalled registrations", 40, post(registerPath, stalled-1, make([]byte, stalled-2)), false},
+		{"stalled blocks", 40, post(blocksV1, sszType, stalled-1, make([]byte, stalled-2)), false},
+		{"stalled registrations", 40, post(registerPath, sszType, stalled-1, make([]byte, stalled-2)), false},
+		{"stalled bids", 80, post(bidsPath, jsonType, stalled-1, bytes.Repeat([]byte(" "), stalled-2)), false},
 		{"duties", 20 * scale, "GET /relay/v1/builder/validators HTTP/1.1\r\nHost: relay\r\n\r\n", true},
 	} {
 		f.start(t, host)
@@ -98,7 +100,7 @@ func TestFloodsKeepNobodyOut(t *testing.T) {
 	time.Sleep(settleTime)
 	forged := n.header(t, usEast, parent).SignBlock(n.eth, parent.Attributes)
 	forged.Sign(n.eth, ethtest.Validator(validators))
-	flood{"forged blocks", 20 * scale, post(blocksV1, len(forged.SSZ()), forged.SSZ()), true}.start(t, host)
+	flood{"forged blocks", 20 * scale, post(blocksV1, sszType, len(forged.SSZ()), forged.SSZ()), true}.start(t, host)
 
 	sleepUntil(slot.Start)
 	var header ethtest.Header

@@ -57,6 +57,8 @@ Where the peer is faster or does more:
 
 ## Dropping beaten bodies in the kernel
 
+Large beaten bodies have since been [left unread](beaten-bodies.md), and this is gone.
+
 Reading beaten bodies was the largest single cost in a profile: about 0.25 ms a bid. The rest is flat, with nothing over a tenth:
 decoding transactions, blob proofs, hashing, signatures and scheduling. CPU ms per bid at 2,500 noisy bids/s, void runs included:
 

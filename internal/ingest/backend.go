@@ -48,8 +48,8 @@ type Backend interface {
 // Offer is a bid whose payload has not been read and whose signature has not
 // been checked.
 //
-// LateSignature and Fetch are called at most once each, only when the bid gets
-// a turn, one at a time, and have returned before Answer is called. They return
+// LateSignature and Fetch are called at most once each, only when the bid is
+// granted an upload, one at a time, and have returned before Answer is called. They return
 // promptly when their context ends, and their errors are *auction.Refusal.
 type Offer struct {
 	Trace eth.SignedTrace

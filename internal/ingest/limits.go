@@ -27,8 +27,8 @@ type Limits struct {
 	BidsInFlightPerSender int
 	// BytesPerSlot bounds what is uploaded for one Offer.Source: 4 GiB.
 	BytesPerSlot int
-	// BodyMemory bounds the whole bodies and strangers' uploads being read: 128 MiB.
-	// Saved bids on their way back get half as much again.
+	// BodyMemory bounds the whole bodies and strangers' uploads being read: 64 MiB.
+	// Saved bids on their way back get as much again.
 	BodyMemory int
 	// PieceCacheBytes bounds the pieces that streams may skip: 96 MiB.
 	PieceCacheBytes int
@@ -40,7 +40,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		BidsInFlightPerSender: cmp.Or(l.BidsInFlightPerSender, 1<<13),
 		BytesPerSlot:          cmp.Or(l.BytesPerSlot, 4<<30),
-		BodyMemory:            cmp.Or(l.BodyMemory, 128<<20),
+		BodyMemory:            cmp.Or(l.BodyMemory, 64<<20),
 		PieceCacheBytes:       cmp.Or(l.PieceCacheBytes, 96<<20),
 		Subscribers:           cmp.Or(l.Subscribers, 1<<10),
 	}
@@ -80,7 +80,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		bidMemory:      mux.Report("bid_memory", &web.Limiter{What: "bytes of bids being read", Total: memory, PerKey: memory * 3 / 4}),
 		decoding:       mux.Report("cores", &web.Limiter{What: "bodies being searched", Total: max(cores.Count()/2, 1), PerKey: 1, Patience: web.Patience}),
 		readingBack:    &web.Limiter{What: "read-backs", Total: math.MaxInt, PerKey: 32, Patience: web.Patience},
-		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: memory / 2, PerKey: memory * 3 / 8}),
+		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: memory, PerKey: memory * 3 / 4}),
 		buildersBlobs:  mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", Total: math.MaxInt, PerKey: maxBlobsPerBuilder}),
 		allBlobs:       mux.Report("blobs_ahead", &web.Limiter{Total: math.MaxInt, PerKey: maxBlobs}),
 		blobTurns:      mux.Report("blobs_ahead", &web.Limiter{What: "blobs being uploaded", Total: maxBlobUploads, PerKey: 1, Patience: web.Patience}),

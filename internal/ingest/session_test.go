@@ -239,20 +239,20 @@ func TestStreamTakesOnlyItsOwnBuildersBids(t *testing.T) {
 }
 
 func TestStalledUploadDelaysNoOtherBid(t *testing.T) {
-	turn, endTurn := context.WithCancel(t.Context())
-	defer endTurn()
+	grant, endGrant := context.WithCancel(t.Context())
+	defer endGrant()
 	stalled := smallBid(0, 100)
 	raw := serve(t, &fakeBackend{bid: func(_ context.Context, offer ingest.Offer) error {
 		if offer.Trace != stalled.Trace {
 			return outbid
 		}
-		_, err := offer.Fetch(turn, nil)
+		_, err := offer.Fetch(grant, nil)
 		return err
 	}}, ingest.Limits{}).offerRaw(t, 0, stalled)
 	raw.send(t, stream.Record{Kind: stream.KindChunk, ID: 1, Body: []byte{9, 0, 0, 0, 200}})
 	raw.send(t, stream.Record{Kind: stream.KindBid, ID: 2, Body: smallBid(0, 99).Trace.Append(nil)})
 	raw.requireAnswer(t, auction.Outbid)
-	endTurn()
+	endGrant()
 	raw.requireAnswer(t, auction.UploadTimedOut)
 }
 

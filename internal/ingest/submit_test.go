@@ -238,12 +238,12 @@ func TestOversizedBidIsRefusedUnread(t *testing.T) {
 	client.Reply(t).RequireRefusal(t, 413, auction.TooLarge)
 }
 
-func TestStalledBodyEndsWithItsTurn(t *testing.T) {
+func TestStalledBodyEndsWithItsGrant(t *testing.T) {
 	body := smallBid(0, 100).SSZ()
 	backend := &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
-		turn, end := context.WithCancel(ctx)
+		grant, end := context.WithCancel(ctx)
 		go end()
-		_, err := offer.Fetch(turn, nil)
+		_, err := offer.Fetch(grant, nil)
 		return err
 	}}
 	client := serve(t, backend, ingest.Limits{}).Dial(t, 1)

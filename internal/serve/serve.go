@@ -42,8 +42,9 @@ const (
 const (
 	// maxBatchesPerSender bounds the registrations that one address has under way. Its further batches wait.
 	maxBatchesPerSender = 8
-	// bodyMemory bounds each kind of body, so that no kind can crowd out another.
-	bodyMemory = 64 << 20
+	// Each kind of body has memory of its own, so that no kind can crowd out another.
+	blockMemory        = 32 << 20
+	registrationMemory = 64 << 20
 )
 
 // API is the proposers' endpoints.
@@ -59,11 +60,11 @@ type API struct {
 // New adds the proposers' endpoints to mux.
 func New(mux *web.Mux, backend Backend) *API {
 	a := &API{backend: backend, mux: mux}
-	a.blockMemory = mux.Report("block_memory", &web.Limiter{What: "bytes of signed blocks being read", Total: bodyMemory, PerKey: bodyMemory / 2})
+	a.blockMemory = mux.Report("block_memory", &web.Limiter{What: "bytes of signed blocks being read", Total: blockMemory, PerKey: blockMemory / 2})
 	// A signed block that is refused loses its slot, so blocks have turns of their own and wait to the end.
 	a.blockCores = mux.Report("cores", &web.Limiter{What: "signed blocks being checked", Total: max(cores.Count()/2, 1), PerKey: 1, Patience: unblindTimeout})
 	a.registrationMemory = mux.Report("registration_memory", &web.Limiter{
-		What: "bytes of registrations being read", Total: bodyMemory, PerKey: bodyMemory * 7 / 8, Patience: web.Patience,
+		What: "bytes of registrations being read", Total: registrationMemory, PerKey: registrationMemory * 7 / 8, Patience: web.Patience,
 	})
 	a.registrationCores = mux.Report("cores", &web.Limiter{What: "batches being decoded", Total: max(cores.Count()/2, 2), PerKey: 1, Patience: web.Patience})
 	a.registering = &web.Limiter{What: "registrations being checked", Total: math.MaxInt, PerKey: eth.MaxRegistrations, Patience: web.Patience}

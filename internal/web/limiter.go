@@ -130,7 +130,7 @@ func (c *Claim) Keep() {
 	c.unlist()
 }
 
-// Renew makes the claim the last to be evicted.
+// Renew makes the claim the newest, and lets it be evicted again.
 func (c *Claim) Renew() {
 	c.limiter.mu.Lock()
 	defer c.limiter.mu.Unlock()
@@ -178,17 +178,43 @@ func (l *Limiter) add(c *Claim, amount int) {
 	}
 }
 
-// evictFor ends claims older than c until amount fits. A key that is over its share loses only its own.
+// evictFor ends other claims until amount fits, or until c itself would be next.
 func (l *Limiter) evictFor(c *Claim, amount int) {
-	for next := l.evictable.Front(); next != nil && next != c.place && !l.fits(c.key, amount); {
-		victim, _ := next.Value.(*Claim)
-		next = next.Next()
-		if victim.key == c.key || l.hasShare(c.key, amount) {
-			refusal := l.refuse(c.key, amount)
-			victim.end()
-			victim.evict(refusal)
+	for !l.fits(c.key, amount) {
+		victim := l.victim(c.key, !l.hasShare(c.key, amount))
+		if victim == nil || victim == c {
+			return
+		}
+		refusal := l.refuse(c.key, amount)
+		victim.end()
+		victim.evict(refusal)
+	}
+}
+
+// victim returns the largest claim in the older half of what can be evicted, or the oldest of equals.
+// To push out a request, a flood must then bring half of the limit while it lasts, all in smaller
+// claims than its own. A key that is over its share loses only its own.
+func (l *Limiter) victim(key string, ownOnly bool) (victim *Claim) {
+	candidates := func(yield func(*Claim) bool) {
+		for e := l.evictable.Front(); e != nil; e = e.Next() {
+			if c, _ := e.Value.(*Claim); c.amount > 0 && (!ownOnly || c.key == key) && !yield(c) {
+				return
+			}
 		}
 	}
+	total, older := 0, 0
+	for c := range candidates {
+		total += c.amount
+	}
+	for c := range candidates {
+		if older += c.amount; victim != nil && 2*older > total {
+			break
+		}
+		if victim == nil || c.amount > victim.amount {
+			victim = c
+		}
+	}
+	return victim
 }
 
 // wait queues for room, and reports whether it was granted. It lets go of the lock meanwhile.

@@ -50,6 +50,39 @@ func TestNewerClaimsEvictOlderOnes(t *testing.T) {
 	require.Len(t, evicted, 2, "what can never fit evicts nobody")
 }
 
+func TestASmallClaimOutlastsAnyFloodOfLargerOnes(t *testing.T) {
+	for _, floods := range []int{1, 8} {
+		l := &Limiter{What: "bytes", Total: 1000, PerKey: 500}
+		honest, err := l.Take(t.Context(), "0", 10, func(error) { t.Error("evicted") })
+		require.NoError(t, err)
+		for i := range 100 {
+			_, err := l.Take(t.Context(), fmt.Sprint(i%floods), 50, func(error) {})
+			require.NoError(t, err)
+		}
+		require.NoError(t, honest.Grow(t.Context(), 30))
+	}
+}
+
+func TestANewClaimOutlastsOlderSmallerOnes(t *testing.T) {
+	l := &Limiter{What: "bytes", Total: 1000, PerKey: 1000}
+	flood := func(claims int) {
+		for range claims {
+			_, err := l.Take(t.Context(), "flood", 1, func(error) {})
+			require.NoError(t, err)
+		}
+	}
+	flood(1000)
+	honest, err := l.Take(t.Context(), "honest", 100, func(error) { t.Error("evicted") })
+	require.NoError(t, err)
+	flood(390)
+	honest.Release()
+
+	large := l.Claim("honest", func(error) { t.Error("evicted") })
+	for range 80 {
+		require.NoError(t, large.Grow(t.Context(), 10), "a body may grow to most of the limit")
+	}
+}
+
 func TestAFloodWaitsOnlyBehindItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const floods, each, check = 10, 100, 10 * time.Millisecond
