@@ -71,9 +71,9 @@ groups:
         annotations: { summary: "The TLS certificate of {{ $labels.instance }} expires within two weeks" }
 
       - alert: TollgateForkUnsupported
-        expr: tollgate_problems{check="fork_unsupported"} > 0
+        expr: tollgate_problems{check=~"fork_unsupported|gloas_not_set_up"} > 0
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} must be upgraded before the next fork" }
+        annotations: { summary: "{{ $labels.instance }} cannot serve the next fork: see `tollgate status`" }
 
       - alert: TollgateBuilderSuspended
         expr: max(tollgate_problems{check="builder_suspended"}) > 0

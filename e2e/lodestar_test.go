@@ -20,9 +20,7 @@ import (
 type object = map[string]any
 
 func TestProposerOnLodestar(t *testing.T) {
-	if _, err := os.Stat("lodestar/node_modules"); err != nil {
-		t.Skip("Lodestar is not installed: run `npm ci --prefix e2e/lodestar`")
-	}
+	needLodestar(t)
 	for fork, registrationFormat := range map[string]string{"electra": "json", "fulu": "ssz"} {
 		t.Run(fork, func(t *testing.T) {
 			// Long slots leave time for Node.js to start on a busy machine.
@@ -74,6 +72,9 @@ func (n *network) lodestar(t *testing.T, relay int, format string, job object) {
 		"FULU_FORK_VERSION":    hexutil.Bytes(n.eth.FuluVersion[:]),
 		"FULU_FORK_EPOCH":      fmt.Sprint(n.eth.FuluEpoch),
 	}
+	if n.eth.GloasEpoch == 0 {
+		spec["GLOAS_FORK_VERSION"], spec["GLOAS_FORK_EPOCH"] = hexutil.Bytes(n.eth.GloasVersion[:]), "0"
+	}
 	for _, fork := range []string{"ALTAIR", "BELLATRIX", "CAPELLA", "DENEB", "ELECTRA"} {
 		spec[fork+"_FORK_EPOCH"] = "0"
 	}
@@ -85,4 +86,37 @@ func (n *network) lodestar(t *testing.T, relay int, format string, job object) {
 	node.Stdin = bytes.NewReader(text)
 	output, err := node.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+// Lodestar's types check every signing root: the auth's and block's at the relay, the rest in gloas.js.
+func TestGloasProposerOnLodestar(t *testing.T) {
+	needLodestar(t)
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", "traffic.blobs=1")
+	for _, format := range []string{"ssz", "json"} {
+		t.Run(format, func(t *testing.T) {
+			slot := n.nextAuction()
+			duty := slot.Final().Attributes
+			bid := n.newBid(slot.Final(), 100*gwei)
+			bid.AccessListBytes = 5000
+			submission := bid.Submit(n.body(slot.Number, 1))
+			n.insist(t, usEast, bidsPath, sszType, submission.SSZ()).require(t, http.StatusOK)
+			time.Sleep(settleTime)
+
+			builderKey := ethtest.OnChainBuilder().Key.Public().String()
+			n.lodestar(t, euWest, format, object{"takeBid": object{
+				"slot": slot.Number, "startsAt": slot.Start.UnixMilli(), "url": ethtest.URL, "payment": 100,
+				"proposerIndex": duty.ProposerIndex, "secretKey": ethtest.ValidatorSecret(int(duty.ProposerIndex)),
+				"parentHash": duty.ParentHash.String(), "parentRoot": duty.ParentRoot.String(), "builderKey": builderKey,
+				"beaconNode": n.BeaconURL(euWest), "preferences": ethtest.Preferences(n.eth, slot.Number, int(duty.ProposerIndex)),
+			}})
+			n.requirePublished(t, submission.Trace.BlockHash)
+		})
+	}
+}
+
+func needLodestar(t *testing.T) {
+	t.Helper()
+	if _, err := os.Stat("lodestar/node_modules"); err != nil {
+		t.Skip("Lodestar is not installed: run `npm ci --prefix e2e/lodestar`")
+	}
 }

@@ -6,7 +6,8 @@ import { getClient } from "@lodestar/api/builder";
 import { chainConfigFromJson, createBeaconConfig } from "@lodestar/config";
 import { DOMAIN_BEACON_PROPOSER } from "@lodestar/params";
 import { ssz } from "@lodestar/types";
-import { builderDomain, publicKey, sign, verify } from "./signing.js";
+import { takeBid } from "./gloas.js";
+import { builderDomain, bytes, publicKey, sign, verify } from "./signing.js";
 
 /** @import { electra, ExecutionPayloadAndBlobsBundle } from "@lodestar/types" */
 
@@ -18,6 +19,7 @@ import { builderDomain, publicKey, sign, verify } from "./signing.js";
  * @property {string} validatorsRoot
  * @property {Validator[]} [register]
  * @property {Duty} [propose]
+ * @property {import("./gloas.js").Duty} [takeBid]
  *
  * @typedef {{secretKey: string, feeRecipient: string, gasLimit: number}} Validator
  *
@@ -40,11 +42,7 @@ const relay = getClient({ baseUrl: job.relay, globalInit }, { config });
 (await relay.status()).assertOk();
 if (job.register) await register(job.register);
 if (job.propose) await propose(job.propose);
-
-/** @param {string} hex */
-function bytes(hex) {
-  return Uint8Array.from(Buffer.from(hex.slice(2), "hex"));
-}
+if (job.takeBid) await takeBid(relay, config, globalInit, job.takeBid);
 
 /** @param {Validator[]} validators */
 async function register(validators) {

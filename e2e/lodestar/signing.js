@@ -29,8 +29,13 @@ export function verify(claim, signature, key) {
   return bls.verify(signature, ssz.phase0.SigningData.hashTreeRoot(claim), key, suite);
 }
 
+/** @param {string} hex */
+export function bytes(hex) {
+  return Uint8Array.from(Buffer.from(hex.slice(2), "hex"));
+}
+
 /** @param {import("@lodestar/config").ChainConfig} config */
-export function builderDomain(config) {
+export function builderDomain(config, purpose = DOMAIN_APPLICATION_BUILDER) {
   const forkData = { currentVersion: config.GENESIS_FORK_VERSION, genesisValidatorsRoot: new Uint8Array(32) };
-  return Uint8Array.of(...DOMAIN_APPLICATION_BUILDER, ...ssz.phase0.ForkData.hashTreeRoot(forkData).subarray(0, 28));
+  return Uint8Array.of(...purpose, ...ssz.phase0.ForkData.hashTreeRoot(forkData).subarray(0, 28));
 }

@@ -39,8 +39,8 @@ type Backend interface {
 	// auction changes. changed does not block, so it may be called under a lock.
 	WatchTop(changed func(*auction.Bid)) (stop func())
 
-	// Registration returns a validator's newest registration.
-	Registration(auction.PublicKey) (eth.Registration, bool)
+	// RegistrationFor returns a proposer's newest registration, or from Gloas on its preferences for the slot.
+	RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registration, bool)
 	// Duties lists the proposers of this epoch and the next, registered or not.
 	Duties() []Duty
 }

@@ -75,7 +75,7 @@ func (b *fakeBackend) WatchTop(changed func(*auction.Bid)) func() {
 	return func() {}
 }
 
-func (b *fakeBackend) Registration(key auction.PublicKey) (eth.Registration, bool) {
+func (b *fakeBackend) RegistrationFor(_ auction.Slot, key auction.PublicKey) (eth.Registration, bool) {
 	registration, ok := b.registrations[key]
 	return registration, ok
 }

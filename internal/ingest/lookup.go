@@ -28,7 +28,7 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	time.AfterFunc(pollPause, turn.Release)
 	rows := []row{}
 	for _, duty := range a.backend.Duties() {
-		if entry, registered := a.backend.Registration(duty.Proposer); registered {
+		if entry, registered := a.backend.RegistrationFor(duty.Slot, duty.Proposer); registered {
 			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry})
 		}
 	}

@@ -29,18 +29,25 @@ type servedHeaders struct {
 	lastServed atomic.Pointer[auction.Bid]
 
 	mu     sync.Mutex
-	signed map[auction.Ref]func() (*eth.SignedBuilderBid, error)
+	signed map[signing]func() (*eth.SignedBuilderBid, error)
+}
+
+// signing is all that a signed header depends on. Only the bid matters before Gloas.
+type signing struct {
+	bid        auction.Ref
+	builder    eth.OnChainBuilder
+	paymentCap eth.Gwei
 }
 
 func newServedHeaders() *servedHeaders {
-	h := &servedHeaders{toSign: wait.NewSignal(), signed: map[auction.Ref]func() (*eth.SignedBuilderBid, error){}}
+	h := &servedHeaders{toSign: wait.NewSignal(), signed: map[signing]func() (*eth.SignedBuilderBid, error){}}
 	h.upcoming.Store(new([]*auction.Bid))
 	return h
 }
 
 // Header implements serve.Backend.
 func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
-	if _, err := r.network.ForkAt(key.Slot); err != nil {
+	if err := r.whyNotFork(key.Slot); err != nil {
 		return nil, err
 	}
 	bid, err := r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true})
@@ -105,12 +112,24 @@ func (r *Relay) signAhead(ctx context.Context) {
 
 // signedHeader checks and signs each bid once, which takes about 2 ms.
 func (r *Relay) signedHeader(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
-	h := r.headers
+	h, s := r.headers, signing{bid: bid.Ref()}
+	sign := func() (*eth.SignedBuilderBid, error) { return eth.SignBid(r.network, r.setup.Keys.SigningKey(), bid) }
+	if r.network.InGloas(bid.Key.Slot) {
+		header, err := eth.ParseHeader(bid)
+		if err != nil {
+			return nil, err
+		}
+		if s.builder, err = r.onChainBuilder(); err != nil {
+			return nil, err
+		}
+		s.paymentCap = r.preferences.PaymentCap(bid.Key.Slot, header.Trace().Proposer)
+		sign = func() (*eth.SignedBuilderBid, error) { return s.builder.SignBid(r.network, bid, s.paymentCap) }
+	}
 	h.mu.Lock()
-	once := h.signed[bid.Ref()]
+	once := h.signed[s]
 	if once == nil {
-		once = sync.OnceValues(func() (*eth.SignedBuilderBid, error) { return eth.SignBid(r.network, r.setup.Keys.SigningKey(), bid) })
-		h.signed[bid.Ref()] = once
+		once = sync.OnceValues(sign)
+		h.signed[s] = once
 	}
 	h.mu.Unlock()
 	return once()
@@ -119,5 +138,5 @@ func (r *Relay) signedHeader(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 func (h *servedHeaders) forget(oldest auction.Slot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	maps.DeleteFunc(h.signed, func(ref auction.Ref, _ func() (*eth.SignedBuilderBid, error)) bool { return ref.Slot < oldest })
+	maps.DeleteFunc(h.signed, func(s signing, _ func() (*eth.SignedBuilderBid, error)) bool { return s.bid.Slot < oldest })
 }

@@ -62,7 +62,7 @@ func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.
 	return header, err
 }
 
-func (m measured) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (p payload.Payload, err error) {
+func (m measured) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (p payload.Payload, err error) {
 	defer m.metrics.Delivery.Observe(time.Now(), &err)
 	// The only work that goes through the throttle is the check of the proposer's signature.
 	var authentic bool

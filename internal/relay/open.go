@@ -21,7 +21,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/preferences"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 const diskRetry = 250 * time.Millisecond
@@ -84,7 +86,14 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.registry.Close)
-	r.auctions = terms.New(r.beacon, r.registry, r.log)
+	r.preferences, err = preferences.Open(r.network, replicated.Config{
+		Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Writable: r.store.Writable, Logger: r.log,
+	})
+	if err != nil {
+		return closeAll, err
+	}
+	closers = append(closers, r.preferences.Close)
+	r.auctions = terms.New(r.beacon, wishes{r}, r.log)
 	if err := r.openBuilders(); err != nil {
 		return closeAll, err
 	}

@@ -32,12 +32,15 @@ func (r *Relay) Ready() error {
 	}
 	var refusal *auction.Refusal
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) })
-	return cmp.Or(asError(refusal), r.builders.Ready())
+	return cmp.Or(r.whyNotFork(r.network.SlotAt(r.wallClock())), asError(refusal), r.builders.Ready())
 }
 
 // Unblind implements serve.Backend.
-func (r *Relay) Unblind(ctx context.Context, block *eth.BlindedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
+func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
 	key, err := serve.Authenticate(ctx, r, block, throttle)
+	if err == nil && block.Fork >= eth.Gloas {
+		err = r.checkOwnBid(block)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,11 +74,16 @@ func (r *Relay) publish(job delivery.Publish) {
 }
 
 func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
-	block, err := eth.ParseBlindedBlock(r.network, job.Block, true)
+	_, p, err := r.payloads.Payload(job.Bid.Ref())
 	if err != nil {
 		return auction.Unreachable, err.Error()
 	}
-	_, p, err := r.payloads.Payload(job.Bid.Ref())
+	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
+	defer cancel()
+	if r.network.InGloas(job.Bid.Key.Slot) {
+		return r.publishEnvelope(ctx, job.Block, p)
+	}
+	block, err := eth.ParseBlindedBlock(r.network, job.Block, true)
 	if err != nil {
 		return auction.Unreachable, err.Error()
 	}
@@ -83,8 +91,6 @@ func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 	if err != nil {
 		return auction.Unreachable, err.Error()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
-	defer cancel()
 	return r.beacon.Publish(ctx, block.Fork, block.Root, contents)
 }
 
@@ -93,7 +99,7 @@ func (r *Relay) Register(ctx context.Context, registrations []eth.Registration) 
 	return r.registry.Register(ctx, registrations)
 }
 
-// Registration implements ingest.Backend.
+// Registration returns a validator's newest registration.
 func (r *Relay) Registration(validator auction.PublicKey) (eth.Registration, bool) {
 	return r.registry.Get(validator)
 }

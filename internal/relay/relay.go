@@ -35,6 +35,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
+	"github.com/tollgate-relay/tollgate/internal/records/preferences"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -54,22 +55,25 @@ type Relay struct {
 	metrics       *metrics.Metrics
 	// phase is why the relay is unready while it starts or stops, and nil in between.
 	phase atomic.Pointer[auction.Refusal]
+	// builderEntry is what the chain last said of the on-chain builder.
+	builderEntry atomic.Pointer[beacon.Builder]
 	// started is set once the parts below are built.
 	started atomic.Bool
 
-	beacon     *beacon.Client
-	simulator  *blocksim.Simulator
-	validator  *eth.Validator
-	store      *store.Store
-	dataDir    *datadir.Dir
-	transport  *transport.Transport
-	payloads   *transfer.Endpoint
-	validation *validation.Pipeline
-	registry   *registry.Registry
-	builders   *builders.List
-	repairer   *repairer.Repairer
-	calls      *rpc.Endpoint
-	public     *web.Mux
+	beacon      *beacon.Client
+	simulator   *blocksim.Simulator
+	validator   *eth.Validator
+	store       *store.Store
+	dataDir     *datadir.Dir
+	transport   *transport.Transport
+	payloads    *transfer.Endpoint
+	validation  *validation.Pipeline
+	registry    *registry.Registry
+	preferences *preferences.Table
+	builders    *builders.List
+	repairer    *repairer.Repairer
+	calls       *rpc.Endpoint
+	public      *web.Mux
 
 	driver   *driver
 	auctions *terms.Auctions
@@ -123,10 +127,14 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { defer stopBackground(); return r.servePublic(failed) })
 	group.Go(func() error { return r.transport.Run(background) })
 	group.Go(func() error { return r.registry.Run(background) })
+	group.Go(func() error { return r.preferences.Run(background) })
 	group.Go(func() error { return r.builders.Run(background) })
 	group.Go(func() error { return r.repairer.Run(background) })
 	group.Go(func() error { r.driver.run(background); return nil })
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
+	gossip := beacon.Gossip{Preferences: r.preferences.SetWishes, Block: r.sawBlock}
+	group.Go(func() error { r.beacon.FollowGossip(background, gossip); return nil })
+	group.Go(func() error { r.watchBuilderEntry(background); return nil })
 	group.Go(func() error { r.signAhead(background); return nil })
 	group.Go(func() error { r.tendDisk(background); return nil })
 	group.Go(func() error { r.ledger.Run(background); return nil })

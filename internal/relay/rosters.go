@@ -29,11 +29,12 @@ func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
 	}
 	c := membership.Config{
 		Node: node.Config{
-			Self:           r.setup.Self.ID,
-			SlotDuration:   r.network.SlotDuration,
-			BytesPerSecond: r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
-			DiskCurrent:    found.Current,
-			Seed:           rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
+			Self:            r.setup.Self.ID,
+			SlotDuration:    r.network.SlotDuration,
+			AttestationsDue: r.network.AttestationsDue,
+			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
+			DiskCurrent:     found.Current,
+			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
 		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: directory.Read,
 		Saved: found.Records, Checkpoint: found.Checkpoint,
@@ -55,6 +56,7 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	r.transport.SetPeers(held.Peers())
 	if held.Home.Fingerprint() != before.Home.Fingerprint() {
 		r.registry.SetRoster(held.Home.Members())
+		r.preferences.SetRoster(held.Home.Members())
 		r.builders.SetRoster(held.Home.Members())
 		r.repairer.SetRoster(held.Home.Members())
 		r.ledger.SetRoster(held.Home.Members())

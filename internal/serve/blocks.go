@@ -25,7 +25,7 @@ func (a *API) revealBlock(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	block, pieces, ok := a.unblind(w, r, true)
+	block, pieces, ok := a.unblind(w, r, eth.ParseBlindedBlock, true)
 	if !ok {
 		return nil
 	}
@@ -41,19 +41,24 @@ func (a *API) revealBlock(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// publishBlock serves v2 blinded blocks, which leave publishing to the relay.
-func (a *API) publishBlock(w http.ResponseWriter, r *http.Request) error {
-	if _, _, ok := a.unblind(w, r, false); ok {
-		w.WriteHeader(http.StatusAccepted)
+// blockParser reads one flow's signed blocks, and refuses a slot of the other.
+type blockParser func(network *eth.Network, body []byte, isSSZ bool) (*eth.SignedBlock, error)
+
+// publishBlock serves v2 blinded blocks and Gloas's beacon blocks, which leave publishing to the relay.
+func (a *API) publishBlock(parse blockParser) web.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if _, _, ok := a.unblind(w, r, parse, false); ok {
+			w.WriteHeader(http.StatusAccepted)
+		}
+		return nil
 	}
-	return nil
 }
 
 // unblind has the request's block published, or answers with the reason why not.
-func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (block *eth.SignedBlock, pieces payload.Payload, ok bool) {
+func (a *API) unblind(w http.ResponseWriter, r *http.Request, parse blockParser, reveal bool) (block *eth.SignedBlock, pieces payload.Payload, ok bool) {
 	body := web.NewBody(w, r, a.blockMemory)
 	defer body.Release()
-	block, err := a.readBlock(r, body)
+	block, err := a.readBlock(r, body, parse)
 	if err == nil {
 		pieces, err = a.deliver(r, body, block, reveal)
 	}
@@ -63,12 +68,12 @@ func (a *API) unblind(w http.ResponseWriter, r *http.Request, reveal bool) (bloc
 	return block, pieces, err == nil
 }
 
-func (a *API) readBlock(r *http.Request, body *web.Body) (block *eth.SignedBlock, err error) {
+func (a *API) readBlock(r *http.Request, body *web.Body, parse blockParser) (block *eth.SignedBlock, err error) {
 	if err := body.Open(maxBlindedBlockBytes, maxBlindedBlockBytes); err != nil {
 		return nil, err
 	}
 	err = body.Decode(a.blockCores, func(data []byte) (err error) {
-		block, err = eth.ParseBlindedBlock(a.backend.Network(), data, body.IsSSZ)
+		block, err = parse(a.backend.Network(), data, body.IsSSZ)
 		return err
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -41,6 +42,12 @@ func (b *fakeBackend) Unblind(ctx context.Context, block *eth.SignedBlock, revea
 
 func (b *fakeBackend) Register(_ context.Context, batch []eth.Registration) error {
 	return b.register(batch)
+}
+
+func (*fakeBackend) URLs() []string { return []string{ethtest.URL} }
+
+func (*fakeBackend) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) error {
+	return errors.ErrUnsupported // its chain is not in Gloas
 }
 
 func start(t *testing.T, backend *fakeBackend) *webtest.Server {

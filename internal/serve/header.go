@@ -17,31 +17,56 @@ func (a *API) status(http.ResponseWriter, *http.Request) error {
 	return nil
 }
 
-func (a *API) getHeader(w http.ResponseWriter, r *http.Request) error {
-	slot, parent, err := web.SlotAndHashIn(r, "parent_hash")
-	if err != nil {
-		return err
+// bidRequest is what getHeader and getExecutionPayloadBid have in common.
+type bidRequest struct {
+	key      auction.Key
+	proposer auction.PublicKey
+	wantsSSZ bool
+}
+
+func (a *API) readBidRequest(r *http.Request, flow eth.Flow) (request bidRequest, err error) {
+	if request.key.Slot, request.key.Parent, err = web.SlotAndHashIn(r, "parent_hash"); err != nil {
+		return request, err
 	}
+	if request.proposer, err = proposerIn(r); err != nil {
+		return request, err
+	}
+	if request.wantsSSZ, err = web.AcceptsSSZ(r); err != nil {
+		return request, err
+	}
+	_, err = a.backend.Network().ForkOn(request.key.Slot, flow)
+	return request, err
+}
+
+func proposerIn(r *http.Request) (auction.PublicKey, error) {
 	proposer, err := eth.ParsePublicKey(r.PathValue("pubkey"))
 	if err != nil {
-		return web.Invalid("pubkey", err)
+		return proposer, web.Invalid("pubkey", err)
 	}
-	wantsSSZ, err := web.AcceptsSSZ(r)
+	return proposer, nil
+}
+
+func (request bidRequest) answer(w http.ResponseWriter, bid *eth.SignedBuilderBid) {
+	switch {
+	case bid == nil:
+		w.WriteHeader(http.StatusNoContent)
+	case request.wantsSSZ:
+		web.WriteVersioned(w, bid.Fork, true, bid.SSZ())
+	default:
+		web.WriteVersioned(w, bid.Fork, false, bid.JSON())
+	}
+}
+
+func (a *API) getHeader(w http.ResponseWriter, r *http.Request) error {
+	request, err := a.readBidRequest(r, eth.BlindedBlocks)
 	if err != nil {
 		return err
 	}
-	bid, err := a.backend.Header(r.Context(), auction.Key{Slot: slot, Parent: parent}, proposer, sentAt(r))
-	switch {
-	case err != nil:
-		return err
-	case bid == nil:
-		w.WriteHeader(http.StatusNoContent)
-	case wantsSSZ:
-		web.WriteVersioned(w, bid.Fork, wantsSSZ, bid.SSZ())
-	default:
-		web.WriteVersioned(w, bid.Fork, wantsSSZ, bid.JSON())
+	bid, err := a.backend.Header(r.Context(), request.key, request.proposer, sentAt(r))
+	if err == nil {
+		request.answer(w, bid)
 	}
-	return nil
+	return err
 }
 
 // sentAt reads Date-Milliseconds. The header is a hint, so a proposer that

@@ -26,17 +26,23 @@ type Backend interface {
 	// Header returns the best bid as of the given time, or as of now if that is
 	// zero. It returns nil and no error if there is no bid.
 	Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
-	// Unblind publishes a signed block. With reveal it also returns the payload,
+	// Unblind publishes a signed block, or from Gloas on its envelope. With reveal it also returns the payload,
 	// which will need transit to reach the proposer. It checks the signature through throttle.
 	Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error)
 	// Register stores a batch whose signatures have not been checked.
 	Register(context.Context, []eth.Registration) error
+
+	// URLs are those by which proposers know the network's relays.
+	URLs() []string
+	// SetPaymentCap stores an authenticated validator's cap, if it proposes the slot.
+	SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) error
 }
 
 // Limits on one request, after decompression.
 const (
 	maxBlindedBlockBytes = 4 << 20
 	maxRegistrationBytes = 48 << 20
+	maxAuthBytes         = 16 << 10
 )
 
 const (
@@ -53,6 +59,7 @@ type API struct {
 	mux     *web.Mux
 	replies payloadReplies
 
+	authMemory, authCores                              *web.Limiter
 	blockMemory, blockCores                            *web.Limiter
 	registrationMemory, registrationCores, registering *web.Limiter
 }
@@ -68,10 +75,15 @@ func New(mux *web.Mux, backend Backend) *API {
 	})
 	a.registrationCores = mux.Report("cores", &web.Limiter{What: "batches being decoded", Total: max(cores.Count()/2, 2), PerKey: 1, Patience: web.Patience})
 	a.registering = &web.Limiter{What: "registrations being checked", Total: math.MaxInt, PerKey: eth.MaxRegistrations, Patience: web.Patience}
+	a.authMemory = mux.Report("auth_memory", &web.Limiter{What: "bytes of request auth being read", Total: authMemory, PerKey: authMemory / 16})
+	a.authCores = mux.Report("cores", &web.Limiter{What: "requests being authenticated", Total: max(cores.Count()/2, 2), PerKey: 1, Patience: web.Patience})
 	mux.Route(http.MethodGet, "/eth/v1/builder/status", a.status)
 	mux.Route(http.MethodPost, "/eth/v1/builder/validators", a.registerValidators)
 	mux.Route(http.MethodGet, "/eth/v1/builder/header/{slot}/{parent_hash}/{pubkey}", a.getHeader)
 	mux.Route(http.MethodPost, "/eth/v1/builder/blinded_blocks", a.revealBlock)
-	mux.Route(http.MethodPost, "/eth/v2/builder/blinded_blocks", a.publishBlock)
+	mux.Route(http.MethodPost, "/eth/v2/builder/blinded_blocks", a.publishBlock(eth.ParseBlindedBlock))
+	mux.Route(http.MethodPost, "/eth/v1/builder/builder_preferences/{pubkey}", a.submitPreferences)
+	mux.Route(http.MethodPost, "/eth/v1/builder/execution_payload_bid/{slot}/{parent_hash}/{parent_root}/{pubkey}", a.getPayloadBid)
+	mux.Route(http.MethodPost, "/eth/v1/builder/beacon_blocks", a.publishBlock(eth.ParseBeaconBlock))
 	return a
 }

@@ -48,6 +48,8 @@ type NodeStatus struct {
 	Slot auction.Slot `json:"slot"`
 	// Problem says why the node is not connected.
 	Problem string `json:"problem,omitempty"`
+	// GossipProblem says why the node's blocks and proposer preferences cannot be heard, once Gloas is near.
+	GossipProblem string `json:"gossip_problem,omitempty"`
 }
 
 // Connect reads the chain's constants from the first node to answer. It keeps
@@ -126,7 +128,7 @@ func (c *Client) Status() []NodeStatus {
 	defer c.mu.Unlock()
 	statuses := make([]NodeStatus, len(c.feeds))
 	for i, f := range c.feeds {
-		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.connected, Slot: f.latest, Problem: f.problem}
+		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.connected, Slot: f.latest, Problem: f.problem, GossipProblem: f.gossipProblem}
 	}
 	return statuses
 }

@@ -25,6 +25,8 @@ type feed struct {
 	node      *node
 	connected bool
 	problem   string
+	// gossipProblem says why FollowGossip cannot listen to the node.
+	gossipProblem string
 
 	// schedule is nil until the node's spec has been read.
 	schedule *eth.Schedule
@@ -69,13 +71,16 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 		if err := f.checkFork(network, e.Data.Slot, e.Version); err != nil {
 			return err
 		}
+		if network.InGloas(e.Data.Slot) {
+			e.Data.ParentNumber = 0 // or a client that still sends it would open an auction of its own
+		}
 		f.announce(e.attributes())
 	}
 	return nil
 }
 
-// knownLabels are those of the forks up to Fulu, in order.
-var knownLabels = []string{"deneb", eth.Electra.String(), eth.Fulu.String()}
+// knownLabels are those of the forks up to Gloas, in order.
+var knownLabels = []string{"deneb", eth.Electra.String(), eth.Fulu.String(), eth.Gloas.String()}
 
 // checkFork lets an event carry an earlier fork's label, since some clients take it from
 // the parent's state. A node that has really missed the fork shows that in its spec.
@@ -87,7 +92,7 @@ func (f *feed) checkFork(network *eth.Network, slot auction.Slot, label string) 
 	if !slices.Contains(knownLabels[:slices.Index(knownLabels, fork.String())+1], strings.ToLower(label)) {
 		return auction.Refuse(auction.UnknownFork, "slot %d is in fork %.32q, but the spec says %s: upgrade Tollgate, or the other beacon nodes", slot, label, fork)
 	}
-	if fork == eth.Fulu && f.schedule != nil && network.Epoch(slot) < f.schedule.FuluEpoch {
+	if s, epoch := f.schedule, network.Epoch(slot); s != nil && (fork == eth.Fulu && epoch < s.FuluEpoch || fork == eth.Gloas && epoch < s.GloasEpoch) {
 		return auction.Refuse(auction.UnknownFork, "its spec does not have slot %d in %s, as the other nodes' do: upgrade it", slot, fork)
 	}
 	return nil
@@ -117,6 +122,17 @@ func (f *feed) announce(a eth.Attributes) {
 			f.announced = slices.Delete(f.announced, i, i+1)
 		}
 	}
+}
+
+// disowns reports whether the node now builds the slot on the same beacon block but another execution
+// block. From Gloas on that happens when the parent's payload arrives, or is found to be withheld.
+func (f *feed) disowns(a *eth.Attributes) bool {
+	for _, later := range slices.Backward(f.announced) {
+		if later.Slot == a.Slot && later.ParentRoot == a.ParentRoot {
+			return later.ParentHash != a.ParentHash
+		}
+	}
+	return false
 }
 
 // keyOf returns zero if no duty or opening names the validator.
@@ -192,7 +208,7 @@ func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.F
 			}
 			seen[opening.Key] = true
 			switch {
-			case f.forks.isOrphaned(a.ParentRoot):
+			case f.forks.isOrphaned(a.ParentRoot), f.disowns(&a):
 				view.Abandoned = append(view.Abandoned, opening.Key)
 			case live[a.Key()]:
 				continue

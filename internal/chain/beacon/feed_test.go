@@ -43,3 +43,16 @@ func TestANodeAnnouncesOneBeaconRootForAParent(t *testing.T) {
 	require.Equal(t, []auction.Key{second.Opening().Key}, view.Abandoned)
 	require.Contains(t, view.Openings, first.Opening(), "a reorg back that is not announced again")
 }
+
+func TestAParentIsAbandonedWithoutItsPayloadAndBackWithIt(t *testing.T) {
+	full := eth.Attributes{Slot: 10, ParentHash: auction.Hash{1}, ParentRoot: auction.Hash{2}, ProposerIndex: 7, Proposer: auction.PublicKey{7}}
+	empty := full
+	empty.ParentHash = auction.Hash{3}
+	f := newFeed(nil)
+	f.duties = []Duty{{Index: 7, Proposer: full.Proposer}}
+	f.announce(full)
+	f.announce(empty)
+	require.Equal(t, []auction.Key{full.Opening().Key}, viewOf([]*feed{f}, nil).Abandoned)
+	f.announce(full)
+	require.Equal(t, []auction.Key{empty.Opening().Key}, viewOf([]*feed{f}, nil).Abandoned)
+}

@@ -20,6 +20,7 @@ import (
 const (
 	requestTimeout = 5 * time.Second
 	maxReplySize   = 8 << 20
+	sszType        = "application/octet-stream"
 	maxErrorSize   = 4 << 10
 )
 

@@ -1,9 +1,9 @@
 package beacon
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -13,13 +13,16 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+// maxWithheld bounds the search for a parent execution block.
+const maxWithheld = 8
+
 // ParentGasLimit returns the gas limit of the block that an auction builds on,
 // which its attributes leave out. A peer may have named the block before these
 // nodes have it, so it asks until ctx ends.
 func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes) (limit uint64, err error) {
 	for pause := 20 * time.Millisecond; ; pause *= 2 {
 		limit, err = firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
-			return n.parentGasLimit(ctx, attributes)
+			return n.parentGasLimit(ctx, c.network, attributes)
 		})
 		if err == nil || !wait.For(ctx, pause) {
 			return limit, err
@@ -27,23 +30,48 @@ func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes)
 	}
 }
 
-func (n *node) parentGasLimit(ctx context.Context, attributes *eth.Attributes) (uint64, error) {
+// parentGasLimit walks back past the blocks whose payloads were withheld.
+func (n *node) parentGasLimit(ctx context.Context, network *eth.Network, attributes *eth.Attributes) (uint64, error) {
+	root, slot := attributes.ParentRoot, attributes.Slot
+	for range maxWithheld + 1 {
+		var parent auction.Hash
+		if network.InGloas(slot) {
+			h, err := n.header(ctx, root.String())
+			if err != nil {
+				return 0, err
+			}
+			parent, slot = h.parent, h.slot
+		}
+		execution, err := n.executionBlock(ctx, root, network.InGloas(slot))
+		if err != nil || auction.Hash(execution.Hash) == attributes.ParentHash {
+			return execution.GasLimit, err
+		}
+		if root = parent; !network.InGloas(slot) {
+			break
+		}
+	}
+	return 0, errors.New("the parent beacon block holds another execution block")
+}
+
+type executionBlock struct {
+	Hash     phase0.Root `json:"block_hash"`
+	GasLimit uint64      `json:"gas_limit,string"`
+}
+
+// executionBlock reads what a beacon block commits to, without its transactions.
+func (n *node) executionBlock(ctx context.Context, root auction.Hash, inGloas bool) (executionBlock, error) {
 	var block struct {
 		Message struct {
 			Body struct {
-				Header struct {
-					Hash     phase0.Root `json:"block_hash"`
-					GasLimit uint64      `json:"gas_limit,string"`
-				} `json:"execution_payload_header"`
+				Header executionBlock                   `json:"execution_payload_header"`
+				Bid    struct{ Message executionBlock } `json:"signed_execution_payload_bid"`
 			}
 		}
 	}
-	if err := n.get(ctx, fmt.Sprint("/eth/v1/beacon/blinded_blocks/", attributes.ParentRoot), &block); err != nil {
-		return 0, err
+	path := "/eth/v1/beacon/blinded_blocks/"
+	if inGloas {
+		path = blocksPath
 	}
-	header := block.Message.Body.Header
-	if auction.Hash(header.Hash) != attributes.ParentHash {
-		return 0, errors.New("the parent beacon block holds another execution block")
-	}
-	return header.GasLimit, nil
+	err := n.get(ctx, path+root.String(), &block)
+	return cmp.Or(block.Message.Body.Header, block.Message.Body.Bid.Message), err
 }

@@ -43,6 +43,12 @@ func (n *node) checkValidates(ctx context.Context) error {
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
 // proves it valid and public. The sending outlives ctx. The detail explains any other verdict.
 func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
+	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) {
+		return n.publish(ctx, fork, root, contents)
+	})
+}
+
+func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Context, *node) (auction.Verdict, string)) (verdict auction.Verdict, detail string) {
 	type answer struct {
 		verdict auction.Verdict
 		detail  string
@@ -50,7 +56,7 @@ func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, 
 	answers := make(chan answer, len(c.feeds))
 	for _, f := range c.feeds {
 		go func() {
-			verdict, detail := f.node.publish(context.WithoutCancel(ctx), fork, root, contents)
+			verdict, detail := publish(context.WithoutCancel(ctx), f.node)
 			answers <- answer{verdict, f.node.name + ": " + detail}
 		}()
 	}
@@ -77,8 +83,16 @@ func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, co
 			return auction.Unreachable, err.Error()
 		}
 	}
-	header := http.Header{"Content-Type": {"application/octet-stream"}, "Eth-Consensus-Version": {fork.String()}}
-	response, err := n.open(ctx, http.MethodPost, publishPath, header, bytes.NewReader(contents))
+	return n.post(ctx, publishPath, sszHeader(fork), contents, func(answer *statusError) auction.Verdict { return n.judge(ctx, root, answer) })
+}
+
+func sszHeader(fork eth.Fork) http.Header {
+	return http.Header{"Content-Type": {sszType}, "Eth-Consensus-Version": {fork.String()}}
+}
+
+// post takes 200 as proof that the body is valid and public, and leaves other answers to judge.
+func (n *node) post(ctx context.Context, path string, header http.Header, body []byte, judge func(*statusError) auction.Verdict) (auction.Verdict, string) {
+	response, err := n.open(ctx, http.MethodPost, path, header, bytes.NewReader(body))
 	if err == nil {
 		_ = response.Close()
 		return auction.Broadcast, ""
@@ -87,7 +101,7 @@ func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, co
 	if !ok {
 		return auction.Unreachable, err.Error()
 	}
-	return n.judge(ctx, root, answer), err.Error()
+	return judge(answer), err.Error()
 }
 
 // The Beacon API has no codes for why a block was refused, so these are the clients' own words.
@@ -124,8 +138,12 @@ func (n *node) judge(ctx context.Context, root auction.Hash, answer *statusError
 
 // provesPublic reports whether a block that the node holds is valid, and came by gossip or left by it.
 func (n *node) provesPublic(held header) bool {
+	return held.canonical && !held.optimistic && !n.withholds.Load() && !n.calledEquivocation(held.root)
+}
+
+func (n *node) calledEquivocation(root auction.Hash) bool {
 	withheld := n.withheld.Load()
-	return held.canonical && !held.optimistic && !n.withholds.Load() && (withheld == nil || *withheld != held.root)
+	return withheld != nil && *withheld == root
 }
 
 func hasStatus(err error, status int) bool {

@@ -29,7 +29,7 @@ func (f *follower) refreshSchedule(ctx context.Context) error {
 		f.feed.schedule = schedule
 		if agreed := scheduleOf(f.feeds); !reflect.DeepEqual(agreed, f.network.Current()) {
 			f.network.Revise(agreed)
-			f.logger.Info("the chain's schedule has changed", "fulu_epoch", agreed.FuluEpoch, "blob_limits", agreed.BlobSchedule)
+			f.logger.Info("the chain's schedule has changed", "fulu_epoch", agreed.FuluEpoch, "gloas_epoch", agreed.GloasEpoch, "blob_limits", agreed.BlobSchedule)
 			f.warnOfUnsupportedFork()
 		}
 	})
@@ -63,6 +63,9 @@ func scheduleOf(feeds []*feed) *eth.Schedule {
 func changesIn(s *eth.Schedule) int {
 	changes := len(s.BlobSchedule)
 	if s.FuluEpoch != eth.Never {
+		changes++
+	}
+	if s.GloasEpoch != eth.Never {
 		changes++
 	}
 	if s.UnsupportedEpoch != 0 {

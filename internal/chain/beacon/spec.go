@@ -54,7 +54,9 @@ type chainConfig struct {
 		ElectraEpoch    *number `json:"ELECTRA_FORK_EPOCH"`
 		FuluVersion     version `json:"FULU_FORK_VERSION"`
 		FuluEpoch       *number `json:"FULU_FORK_EPOCH"`
+		GloasVersion    version `json:"GLOAS_FORK_VERSION"`
 		GloasEpoch      *number `json:"GLOAS_FORK_EPOCH"`
+		HezeEpoch       *number `json:"HEZE_FORK_EPOCH"`
 		MaxBlobsElectra number  `json:"MAX_BLOBS_PER_BLOCK_ELECTRA"`
 		BlobSchedule    []struct {
 			Epoch    number `json:"EPOCH"`
@@ -121,7 +123,7 @@ func (c *chainConfig) network() (*eth.Network, error) {
 		return nil, err
 	}
 	if unknown := c.unknownForkEpoch(); unknown <= network.Epoch(network.SlotAt(time.Now())) {
-		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork after Fulu since epoch %d: upgrade Tollgate", unknown)
+		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork after Gloas since epoch %d: upgrade Tollgate", unknown)
 	}
 	return network, nil
 }
@@ -141,7 +143,8 @@ func (c *chainConfig) parse() (*eth.Network, error) {
 			ElectraEpoch:    epochOrNever(c.spec.ElectraEpoch),
 			FuluVersion:     eth.Version(c.spec.FuluVersion),
 			FuluEpoch:       epochOrNever(c.spec.FuluEpoch),
-			GloasEpoch:      eth.Never,
+			GloasVersion:    eth.Version(c.spec.GloasVersion),
+			GloasEpoch:      epochOrNever(c.spec.GloasEpoch),
 			MaxBlobsElectra: int(c.spec.MaxBlobsElectra),
 		},
 	}
@@ -152,10 +155,13 @@ func (c *chainConfig) parse() (*eth.Network, error) {
 		return nil, errors.New("its spec lacks SECONDS_PER_SLOT or SLOTS_PER_EPOCH")
 	}
 	if network.ElectraEpoch == eth.Never {
-		return nil, auction.Refuse(auction.UnknownFork, "it has no Electra fork, and Tollgate supports only Electra and Fulu")
+		return nil, auction.Refuse(auction.UnknownFork, "it has no Electra fork, and Tollgate supports only Electra, Fulu and Gloas")
 	}
 	if network.MaxBlobs(network.SlotAt(time.Now())) == 0 {
 		return nil, errors.New("its spec lacks MAX_BLOBS_PER_BLOCK_ELECTRA or BLOB_SCHEDULE")
+	}
+	if network.GloasEpoch != eth.Never && network.GloasVersion == (eth.Version{}) {
+		return nil, errors.New("its spec has GLOAS_FORK_EPOCH but lacks GLOAS_FORK_VERSION")
 	}
 	if unknown := c.unknownForkEpoch(); unknown != eth.Never {
 		network.UnsupportedEpoch = unknown
@@ -163,14 +169,14 @@ func (c *chainConfig) parse() (*eth.Network, error) {
 	return network, nil
 }
 
-// unknownForkEpoch returns when the first fork after Fulu starts, whatever its name.
+// unknownForkEpoch returns when the first fork after Gloas starts, whatever its name.
 func (c *chainConfig) unknownForkEpoch() uint64 {
-	epoch := epochOrNever(c.spec.GloasEpoch)
+	epoch := epochOrNever(c.spec.HezeEpoch)
 	// The API promises no order. Only among forks of Electra's own epoch is there nothing else to go by.
 	slices.SortStableFunc(c.schedule, func(a, b scheduledFork) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	pastElectra := false
 	for _, fork := range c.schedule {
-		isKnown := fork.Version == c.spec.ElectraVersion || fork.Version == c.spec.FuluVersion
+		isKnown := slices.Contains([]version{c.spec.ElectraVersion, c.spec.FuluVersion, c.spec.GloasVersion}, fork.Version)
 		if pastElectra && !isKnown {
 			epoch = min(epoch, uint64(fork.Epoch))
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/electra"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 )
 
@@ -62,6 +62,25 @@ type ExecutionPayloadAndBlobsBundle struct {
 	BlobsBundle      *BlobsBundle            `json:"blobs_bundle"`
 }
 
+// RequestAuth names the builder and slot that a proposer's request is for. It is a plain
+// container: go-eth2-client v0.30.1 hashes its own as a progressive one, which gives another root.
+type RequestAuth struct {
+	Data hexutil.Bytes `json:"data" ssz-max:"4096"`
+	Slot uint64        `json:"slot,string"`
+}
+
+// SignedRequestAuth is the body of getExecutionPayloadBid.
+type SignedRequestAuth struct {
+	Message   *RequestAuth        `json:"message"`
+	Signature phase0.BLSSignature `json:"signature"`
+}
+
+// UnmarshalJSON requires every field.
+func (a *SignedRequestAuth) UnmarshalJSON(text []byte) error {
+	type fields SignedRequestAuth
+	return unmarshalWhole(text, (*fields)(a), "message", "signature")
+}
+
 // BuilderPreferences is what a proposer asks of one builder.
 type BuilderPreferences struct {
 	// MaxExecutionPayment is in gwei.
@@ -76,8 +95,8 @@ func (p *BuilderPreferences) UnmarshalJSON(text []byte) error {
 
 // BuilderPreferencesRequest is the body of submitBuilderPreferences.
 type BuilderPreferencesRequest struct {
-	Preferences *BuilderPreferences             `json:"preferences"`
-	Auth        *gloas.SignedBuilderRequestAuth `json:"auth"`
+	Preferences *BuilderPreferences `json:"preferences"`
+	Auth        *SignedRequestAuth  `json:"auth"`
 }
 
 // UnmarshalJSON requires every field.

@@ -80,6 +80,3 @@ func (b *SignedBlock) Verify(network *Network, proposer auction.PublicKey) error
 
 // SSZ returns the signed block's encoding. The caller must not change it.
 func (b *SignedBlock) SSZ() []byte { return b.ssz }
-
-// BlindedBlock is a SignedBlock from before Gloas.
-type BlindedBlock = SignedBlock

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
-	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -51,7 +50,7 @@ type RequestAuth struct {
 
 // ParseRequestAuth reads the body of a bid request.
 func ParseRequestAuth(body []byte, isSSZ bool) (RequestAuth, error) {
-	signed, _, err := decode[gloas.SignedBuilderRequestAuth]("request auth", body, isSSZ)
+	signed, _, err := decode[builderapi.SignedRequestAuth]("request auth", body, isSSZ)
 	if err != nil {
 		return RequestAuth{}, err
 	}
@@ -67,13 +66,13 @@ func ParseBuilderPreferences(body []byte, isSSZ bool) (paymentCap Gwei, auth Req
 	return Gwei(request.Preferences.MaxExecutionPayment), authOf(request.Auth), nil
 }
 
-func authOf(signed *gloas.SignedBuilderRequestAuth) RequestAuth {
+func authOf(signed *builderapi.SignedRequestAuth) RequestAuth {
 	return RequestAuth{Data: string(signed.Message.Data), Slot: auction.Slot(signed.Message.Slot), Signature: Signature(signed.Signature)}
 }
 
 // SignedBy reports whether proposer made the signature.
 func (a RequestAuth) SignedBy(network *Network, proposer auction.PublicKey) bool {
-	message := &gloas.BuilderRequestAuth{Data: []byte(a.Data), Slot: phase0.Slot(a.Slot)}
+	message := &builderapi.RequestAuth{Data: []byte(a.Data), Slot: uint64(a.Slot)}
 	return Verify(proposer, rootOf(message), network.RequestAuthDomain(), a.Signature)
 }
 

@@ -29,10 +29,10 @@ type Chain interface {
 	ParentGasLimit(context.Context, *eth.Attributes) (uint64, error)
 }
 
-// Registry is a relay's copy of the validators' registrations.
+// Registry is a relay's copy of what proposers ask of a slot's block: their registrations, or from Gloas on their preferences.
 type Registry interface {
-	Get(auction.PublicKey) (eth.Registration, bool)
-	Prefetch(context.Context, []auction.PublicKey) error
+	Get(auction.Slot, auction.PublicKey) (eth.Registration, bool)
+	Prefetch(context.Context, auction.Slot, auction.PublicKey) error
 }
 
 // Auctions are the open auctions' terms. They are safe for concurrent use.
@@ -96,10 +96,10 @@ func (a *Auctions) lookUpRegistration(t *terms) {
 	defer close(t.settled)
 	ctx, cancel := context.WithTimeout(context.Background(), prefetchLimit)
 	defer cancel()
-	if err := a.registry.Prefetch(ctx, []auction.PublicKey{t.attributes.Proposer}); err != nil {
+	if err := a.registry.Prefetch(ctx, t.key.Slot, t.attributes.Proposer); err != nil {
 		a.logger.Debug("could not refresh the proposer's registration", "slot", t.attributes.Slot, "error", err)
 	}
-	if registration, ok := a.registry.Get(t.attributes.Proposer); ok {
+	if registration, ok := a.registry.Get(t.key.Slot, t.attributes.Proposer); ok {
 		t.atOpening = &registration
 	}
 }
@@ -125,15 +125,17 @@ func (a *Auctions) SuitedTo(trace *eth.SignedTrace) (attributes []*eth.Attribute
 // during an auction is binding from the next, so either is accepted until then.
 func (a *Auctions) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
 	<-t.parentAwaited
-	if newest, ok := a.registry.Get(t.attributes.Proposer); ok && t.check(trace, newest) == nil {
+	if newest, ok := a.registry.Get(t.key.Slot, t.attributes.Proposer); ok && t.check(trace, newest) == nil {
 		return newest, nil
 	}
 	<-t.settled
 	if t.atOpening != nil && t.check(trace, *t.atOpening) == nil {
 		return *t.atOpening, nil
 	}
-	newest, registered := a.registry.Get(t.attributes.Proposer)
-	if !registered {
+	newest, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
+	if !registered && a.chain.Network().InGloas(trace.Slot) {
+		return newest, auction.Refuse(auction.Unregistered, "no relay has heard the preferences of slot %d's proposer", trace.Slot)
+	} else if !registered {
 		return newest, auction.Refuse(auction.Unregistered, "the proposer of slot %d has not registered", trace.Slot)
 	}
 	return newest, t.check(trace, newest)

@@ -35,13 +35,13 @@ func (w *world) ParentGasLimit(context.Context, *eth.Attributes) (uint64, error)
 	return ethtest.GasLimit, nil
 }
 
-func (w *world) Prefetch(context.Context, []auction.PublicKey) error {
+func (w *world) Prefetch(context.Context, auction.Slot, auction.PublicKey) error {
 	time.Sleep(w.delay)
 	w.here.CompareAndSwap(nil, w.peers.Load())
 	return nil
 }
 
-func (w *world) Get(validator auction.PublicKey) (eth.Registration, bool) {
+func (w *world) Get(_ auction.Slot, validator auction.PublicKey) (eth.Registration, bool) {
 	if r := w.here.Load(); r != nil && r.Validator == validator {
 		return *r, true
 	}

@@ -24,7 +24,7 @@ const (
 
 var (
 	pastSlot    = auction.Refuse(auction.PastSlot, "the slot is over")
-	askedLate   = auction.Refuse(auction.TooLate, "a quarter of the slot has passed, which leaves too little time to sign a header")
+	askedLate   = auction.Refuse(auction.TooLate, "attestations are nearly due, which leaves too little time to sign a header")
 	abandoned   = auction.Refuse(auction.AbandonedParent, "a reorg has taken this parent off the chain")
 	otherRoster = auction.Refuse(auction.Unavailable, "this slot may belong to a roster that this relay does not run")
 	noMajority  = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
@@ -99,9 +99,9 @@ func (s *Server) answer(r request) (answered bool) {
 }
 
 // lastCall is the last moment at which a proposer is served. Signed blocks are
-// taken for a third of the slot, so it leaves a twelfth for signing.
+// taken until attestations are due, so it leaves a quarter of that time for signing.
 func (s *Server) lastCall(slot auction.Slot) time.Duration {
-	return s.host.SlotStart(slot) + s.host.SlotDuration/3 - s.host.SlotDuration/12
+	return s.host.SlotStart(slot) + s.host.AttestationsDue(slot)*3/4
 }
 
 // whyNotServe returns the reason, if any, why this relay cannot name an auction's winner.

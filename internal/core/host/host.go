@@ -27,6 +27,8 @@ type Host struct {
 	// Boot tells this run of the relay from its others.
 	Boot         uint64
 	SlotDuration time.Duration
+	// AttestationsDue returns how far into a slot validators vote. It is a third unless replaced.
+	AttestationsDue func(auction.Slot) time.Duration
 
 	// The clocks at the current event. Now is monotonic, and the others count from genesis.
 	Now, Wall, NetworkTime time.Duration
@@ -41,7 +43,8 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 	self, _ := r.Member(id)
 	return &Host{
 		Roster: r, Self: self, Peers: peers.NewView(r, self), Boot: seed, SlotDuration: slotDuration, Now: now, wake: now,
-		Random: rand.New(rand.NewPCG(seed, uint64(id))), //nolint:gosec // picks peers, and must replay from a seed
+		AttestationsDue: func(auction.Slot) time.Duration { return slotDuration / 3 },
+		Random:          rand.New(rand.NewPCG(seed, uint64(id))), //nolint:gosec // picks peers, and must replay from a seed
 	}
 }
 
@@ -104,7 +107,7 @@ func (h *Host) SlotOnSale(wall time.Duration) auction.Slot {
 
 // TooLate reports whether attesters have voted, so that a new block would be orphaned.
 func (h *Host) TooLate(slot auction.Slot) bool {
-	return h.NetworkTime > h.SlotStart(slot)+h.SlotDuration/3
+	return h.NetworkTime > h.SlotStart(slot)+h.AttestationsDue(slot)
 }
 
 // Assert stops the relay if one of its own invariants is broken. A crash costs

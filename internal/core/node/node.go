@@ -33,6 +33,8 @@ type Config struct {
 	Roster       *roster.Roster
 	Self         roster.RelayID
 	SlotDuration time.Duration
+	// AttestationsDue, if set, replaces the host's.
+	AttestationsDue func(auction.Slot) time.Duration
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.
@@ -75,6 +77,9 @@ type Node struct {
 // New starts a node. It needs a Tick at once.
 func New(config Config, now Time) *Node {
 	h := host.New(config.Roster, config.Self, config.SlotDuration, config.Seed, now.Mono)
+	if config.AttestationsDue != nil {
+		h.AttestationsDue = config.AttestationsDue
+	}
 	n := &Node{Host: h, config: config, clock: netclock.New(h.Self.Voter), writable: true}
 	if slot := config.ChainSlot; slot > 0 {
 		n.clock.Expect(now.Mono, min(max(now.Wall, h.SlotStart(slot-1)), h.SlotStart(slot)))

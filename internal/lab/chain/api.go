@@ -38,6 +38,10 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("GET /eth/v1/beacon/states/{state}/validators/{id}", s.getValidator)
 	mux.HandleFunc("GET /eth/v1/events", s.streamEvents)
 	mux.HandleFunc("POST /eth/v2/beacon/blocks", s.publish)
+	mux.HandleFunc("GET /eth/v2/beacon/blocks/{id}", s.getBlock)
+	mux.HandleFunc("POST /eth/v1/beacon/states/{state}/builders", s.postBuilders)
+	mux.HandleFunc("POST /eth/v1/beacon/execution_payload_envelopes", s.publishEnvelope)
+	mux.HandleFunc("GET /eth/v1/beacon/execution_payload_envelopes/{id}", s.getEnvelope)
 	return mux
 }
 
@@ -95,6 +99,8 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 		"ELECTRA_FORK_EPOCH":          text(n.ElectraEpoch),
 		"FULU_FORK_VERSION":           versionText(n.FuluVersion),
 		"FULU_FORK_EPOCH":             text(n.FuluEpoch),
+		"GLOAS_FORK_VERSION":          versionText(n.GloasVersion),
+		"GLOAS_FORK_EPOCH":            text(n.GloasEpoch),
 		"MAX_BLOBS_PER_BLOCK_ELECTRA": text(n.MaxBlobsElectra),
 		"BLOB_SCHEDULE":               blobSchedule,
 		"DOMAIN_BEACON_PROPOSER":      "0x00000000",
@@ -120,6 +126,9 @@ func (s *Server) getForkSchedule(w http.ResponseWriter, _ *http.Request) {
 	}
 	fork(n.ElectraVersion, n.ElectraEpoch)
 	fork(n.FuluVersion, n.FuluEpoch)
+	if s.plan.script.HasGloas() {
+		fork(n.GloasVersion, n.GloasEpoch)
+	}
 	writeData(w, schedule)
 }
 
@@ -158,7 +167,9 @@ func (s *Server) blockIn(w http.ResponseWriter, r *http.Request) *block {
 
 // getBlindedBlock gives only the fields that a relay reads.
 func (s *Server) getBlindedBlock(w http.ResponseWriter, r *http.Request) {
-	if b := s.blockIn(w, r); b != nil {
+	if b := s.blockIn(w, r); b != nil && s.plan.network.InGloas(b.slot) {
+		writeError(w, http.StatusBadRequest, "Gloas has no blinded blocks")
+	} else if b != nil {
 		header := object{"block_hash": text(b.hash), "gas_limit": text(ethtest.GasLimit)}
 		writeState(w, object{"message": object{"body": object{"execution_payload_header": header}}})
 	}

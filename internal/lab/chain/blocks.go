@@ -26,6 +26,10 @@ type block struct {
 
 func (p *Plan) newNetwork(genesis time.Time) *eth.Network {
 	network := ethtest.Network(eth.Fulu, genesis, p.script.SlotLength.Duration)
+	if p.script.HasGloas() {
+		network = ethtest.Network(eth.Gloas, genesis, p.script.SlotLength.Duration)
+		network.GloasEpoch = p.script.GloasEpoch
+	}
 	network.SlotsPerEpoch, network.FuluEpoch = p.script.SlotsPerEpoch, p.script.FuluEpoch
 	if p.script.Fork == "electra" && network.FuluEpoch == 0 {
 		network.FuluEpoch = eth.Never
@@ -97,6 +101,9 @@ func (p *Plan) newParent(slot auction.Slot, parent *block, proposer uint64) *Par
 		Timestamp:     uint64(p.network.SlotStart(slot).Unix()),
 		PrevRandao:    p.digest("randao", parent.root),
 	}
+	if p.network.InGloas(slot) {
+		attributes.ParentNumber = 0
+	}
 	for i := range uint64(withdrawalsPerBlock) {
 		index := parent.number*withdrawalsPerBlock + i
 		random := p.digest("withdrawal", parent.root, i)
@@ -108,4 +115,16 @@ func (p *Plan) newParent(slot auction.Slot, parent *block, proposer uint64) *Par
 		})
 	}
 	return &Parent{Attributes: attributes, block: parent}
+}
+
+// withoutPayload returns the same beacon block as a parent whose payload does not count.
+func (p *Parent) withoutPayload() *Parent {
+	attributes := *p.Attributes
+	attributes.ParentHash = p.block.parent.hash
+	return &Parent{Attributes: &attributes, block: p.block}
+}
+
+// excludes reports whether two parents differ only in whether their block's payload counts.
+func (p *Parent) excludes(other *Parent) bool {
+	return p.Attributes.Slot == other.Attributes.Slot && p.Attributes.ParentRoot == other.Attributes.ParentRoot && p.Key() != other.Key()
 }

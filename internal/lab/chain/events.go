@@ -64,14 +64,18 @@ func (s *Server) attributesEvent(a *eth.Attributes) object {
 		write = engineAttributes
 	}
 	fork, _ := s.plan.network.ForkAt(a.Slot) // a script has only known forks
-	return object{"version": fork, "data": object{
+	data := object{
 		"proposal_slot":       text(a.Slot),
 		"proposer_index":      text(a.ProposerIndex),
 		"parent_block_root":   text(a.ParentRoot),
 		"parent_block_number": text(a.ParentNumber),
 		"parent_block_hash":   text(a.ParentHash),
 		"payload_attributes":  write(a),
-	}}
+	}
+	if fork >= eth.Gloas {
+		delete(data, "parent_block_number")
+	}
+	return object{"version": fork, "data": data}
 }
 
 func beaconAttributes(a *eth.Attributes) object {
@@ -126,6 +130,10 @@ func (s *Server) streamEvents(w http.ResponseWriter, r *http.Request) {
 	topics := strings.Split(strings.Join(r.URL.Query()["topics"], ","), ",")
 	if s.options.Caplin {
 		topics = strings.Split(r.URL.Query().Get("topics"), ",")
+	}
+	if slices.Contains(topics, preferencesTopic) && !s.plan.script.HasGloas() {
+		writeError(w, http.StatusBadRequest, "Invalid topic: "+preferencesTopic)
+		return
 	}
 	sub := &subscriber{events: make(chan event, subscriberBacklog)}
 	s.mu.Lock()

@@ -22,6 +22,8 @@ type Plan struct {
 	validators func() *validatorSet
 	checked    checkedBlocks
 	gossiped   gossipedBlocks
+	// servers are those of this process, which hear of each other's Gloas blocks.
+	servers []*Server
 }
 
 // Slot is what happens in the auction for one slot, as a feed without lag or
@@ -101,7 +103,7 @@ func (s *Slot) Final() *Parent { return s.choices[len(s.choices)-1].parent }
 
 // Parent finds a parent by its execution block hash.
 func (s *Slot) Parent(hash auction.Hash) (*Parent, bool) {
-	i := slices.IndexFunc(s.Parents, func(p *Parent) bool { return p.block.hash == hash })
+	i := slices.IndexFunc(s.Parents, func(p *Parent) bool { return p.Attributes.ParentHash == hash })
 	if i < 0 {
 		return nil, false
 	}

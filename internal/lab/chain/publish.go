@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -29,6 +30,10 @@ type proposal struct {
 func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
 	arrived := history.Now()
+	if fork, _ := eth.ParseFork(r.Header.Get("Eth-Consensus-Version")); err == nil && fork >= eth.Gloas {
+		s.publishBeaconBlock(w, body)
+		return
+	}
 	var contents *blockContents
 	if err == nil {
 		contents, err = readContents(r.Header, body)
@@ -37,13 +42,18 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusBadRequest, "cannot decode the block: "+err.Error())
 		return
 	}
-	if err = s.plan.checkTiming(contents); err == nil {
+	if err = s.plan.checkTiming(contents.Slot, contents.fork); err == nil {
 		err = s.plan.checked.once(sha256.Sum256(body), func() error { return s.plan.checkBlock(contents) })
 	}
 	if err == nil {
 		err = s.accept(contents, r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
 	}
-	s.recordPublication(arrived, contents, err)
+	name := history.Block{Slot: uint64(contents.Slot), BlockHash: history.Hash(contents.BlockHash), Root: history.Hash(contents.Root)}
+	s.recordPublication(arrived, name, history.ContentOf(contents.Contents.Blobs, contents.Contents.KZGProofs), err)
+	s.answerPublisher(w, err)
+}
+
+func (s *Server) answerPublisher(w http.ResponseWriter, err error) {
 	switch {
 	case err == nil || s.options.Caplin:
 		w.WriteHeader(http.StatusOK)
@@ -110,14 +120,11 @@ func (g *gossipedBlocks) age(root auction.Hash) (age time.Duration, known bool) 
 	return 0, false
 }
 
-func (s *Server) recordPublication(arrived history.Time, c *blockContents, verdict error) {
-	publication := history.Publication{At: arrived, Region: s.options.Region, Block: history.Block{
-		Slot: uint64(c.Slot), BlockHash: history.Hash(c.BlockHash), Root: history.Hash(c.Root),
-	}}
+func (s *Server) recordPublication(arrived history.Time, block history.Block, content history.Hash, verdict error) {
+	publication := history.Publication{At: arrived, Region: s.options.Region, Block: block, Content: content}
 	if verdict != nil && !errors.Is(verdict, errDuplicate) && !errors.Is(verdict, errImporting) {
 		publication.Rejected = verdict.Error()
 	}
-	publication.Content = history.ContentOf(c.Contents.Blobs, c.Contents.KZGProofs)
 	s.options.Recorder.Record(publication)
 	if s.options.OnPublish != nil {
 		s.options.OnPublish(publication)

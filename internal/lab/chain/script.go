@@ -21,10 +21,12 @@ import (
 type Script struct {
 	// SlotLength is a whole number of seconds, as block timestamps are.
 	SlotLength tomlfile.Duration `toml:"slot_length"`
-	// Fork is "electra" or "fulu".
+	// Fork is "electra", "fulu" or "gloas".
 	Fork string `toml:"fork"`
 	// FuluEpoch, if set, starts the chain on Electra and changes fork then.
 	FuluEpoch uint64 `toml:"fulu_epoch"`
+	// GloasEpoch, if set, changes fork from Fulu to Gloas then.
+	GloasEpoch uint64 `toml:"gloas_epoch"`
 	// SlotsPerEpoch defaults to 32.
 	SlotsPerEpoch uint64 `toml:"slots_per_epoch"`
 	// Validators is the number of active validators. It defaults to 64.
@@ -84,6 +86,10 @@ const (
 	// LateHead holds the previous slot's block back until At. The proposer
 	// builds on that block's parent, and both auctions are live.
 	LateHead Kind = "late_head"
+	// LatePayload holds the previous slot's payload back until At, so the auction opens on its block without it.
+	LatePayload Kind = "late_payload"
+	// WithheldPayload has the chain go on without the previous slot's payload from At.
+	WithheldPayload Kind = "withheld_payload"
 )
 
 // Events in one region's feed.
@@ -115,6 +121,9 @@ func (s Script) WithDefaults() Script {
 	return s
 }
 
+// HasGloas reports whether the chain is ever in Gloas.
+func (s Script) HasGloas() bool { return s.Fork == "gloas" || s.GloasEpoch > 0 }
+
 // Validate names everything in the script that cannot happen.
 func (s Script) Validate() error {
 	s = s.WithDefaults()
@@ -126,7 +135,9 @@ func (s Script) Validate() error {
 		}
 	}
 	require(slot > 0 && slot%time.Second == 0, "slot_length must be a whole number of seconds, not %s", s.SlotLength)
-	require(s.Fork == "electra" || s.Fork == "fulu", `fork must be "electra" or "fulu", not %q`, s.Fork)
+	require(s.Fork == "electra" || s.Fork == "fulu" || s.Fork == "gloas", `fork must be "electra", "fulu" or "gloas", not %q`, s.Fork)
+	require(s.GloasEpoch == 0 || s.Fork == "fulu" && s.GloasEpoch >= s.FuluEpoch, `gloas_epoch needs fork = "fulu", and must not come before fulu_epoch`)
+	require(s.FuluEpoch == 0 || s.Fork != "gloas", `fulu_epoch cannot go with fork = "gloas"`)
 	require(s.Validators >= 2, "validators must be at least 2, not %d", s.Validators)
 	require(headAfter > 0 && headAfter <= slot/2, "head_after must lie in the first half of a slot, not at %s", s.HeadAfter)
 	for _, rate := range []float64{s.ReorgRate, s.ReorgBackRate, s.MissRate} {
@@ -155,10 +166,15 @@ func (s Script) validateEvent(e Event) error {
 			return errors.New("it needs a region, and neither for nor by may be negative")
 		}
 		return nil
+	case LatePayload, WithheldPayload:
+		if !s.HasGloas() || uint64(e.Slot) <= s.GloasEpoch*s.SlotsPerEpoch {
+			return errors.New("it needs the slot before to be in Gloas")
+		}
+		return s.validateHeadChange(e)
 	case Reorg, ReorgBack, LateHead:
 		return s.validateHeadChange(e)
 	default:
-		return errors.New("kind must be reorg, reorg_back, missed_slot, late_head, lag, stall or minority_fork")
+		return errors.New("kind must be reorg, reorg_back, missed_slot, late_head, late_payload, withheld_payload, lag, stall or minority_fork")
 	}
 }
 

@@ -45,22 +45,30 @@ type Server struct {
 	// blocks has every recent block that the node knows, by root.
 	blocks map[auction.Hash]*block
 	// proposed has the root of the block published by each proposer.
-	proposed    map[proposal]auction.Hash
-	auctions    []*openAuction
-	subscribers map[*subscriber]struct{}
-	stalls      int
-	resumed     chan struct{} // closed when stalls returns to zero
+	proposed map[proposal]auction.Hash
+	// imported has the published Gloas blocks, and told the preferences that have been sent.
+	imported          map[auction.Hash]*importedBlock
+	told, equivocated map[proposal]bool
+	auctions          []*openAuction
+	subscribers       map[*subscriber]struct{}
+	stalls            int
+	resumed           chan struct{} // closed when stalls returns to zero
 }
 
 type openAuction struct {
 	*Parent
 	abandoned bool
+	// excluded is set while the slot is built on the same block, with its payload for without or the reverse.
+	excluded bool
 }
 
 // NewServer returns a node at genesis. It moves on while Serve runs.
 func NewServer(plan *Plan, options ServerOptions) *Server {
 	genesis := plan.Slot(0).lastStep()
-	return &Server{
+	s := &Server{
+		imported:    map[auction.Hash]*importedBlock{},
+		told:        map[proposal]bool{},
+		equivocated: map[proposal]bool{},
 		plan:        plan,
 		options:     options,
 		current:     genesis,
@@ -68,6 +76,10 @@ func NewServer(plan *Plan, options ServerOptions) *Server {
 		proposed:    map[proposal]auction.Hash{},
 		subscribers: map[*subscriber]struct{}{},
 	}
+	plan.mu.Lock()
+	defer plan.mu.Unlock()
+	plan.servers = append(plan.servers, s)
+	return s
 }
 
 // Serve plays the plan and answers the Beacon API on a listener, until ctx ends.
@@ -137,12 +149,15 @@ func (s *Server) advance(st step) (stalled <-chan struct{}) {
 		s.blocks[b.root] = b
 	}
 	s.recordStep(st)
-	s.broadcast(s.eventsBetween(s.current, st))
+	s.broadcast(append(s.preferencesAt(st), s.eventsBetween(s.current, st)...))
 	s.current = st
 
 	isOld := func(slot auction.Slot) bool { return slot+keptSlots < st.slot() }
 	maps.DeleteFunc(s.blocks, func(_ auction.Hash, b *block) bool { return isOld(b.slot) })
 	maps.DeleteFunc(s.proposed, func(p proposal, _ auction.Hash) bool { return isOld(p.slot) })
+	maps.DeleteFunc(s.equivocated, func(p proposal, _ bool) bool { return isOld(p.slot) })
+	maps.DeleteFunc(s.told, func(p proposal, _ bool) bool { return isOld(p.slot) })
+	maps.DeleteFunc(s.imported, func(root auction.Hash, _ *importedBlock) bool { return s.blocks[root] == nil })
 	s.auctions = slices.DeleteFunc(s.auctions, func(a *openAuction) bool { return isOld(a.Attributes.Slot) })
 	return nil
 }
@@ -157,7 +172,8 @@ func (s *Server) recordStep(st step) {
 		})
 	}
 	for _, a := range s.auctions {
-		switch onChain := st.head.descendsFrom(a.block); {
+		a.excluded = st.opens.excludes(a.Parent) || a.excluded && st.opens.Key() != a.Key()
+		switch onChain := st.head.descendsFrom(a.block) && !a.excluded; {
 		case a.abandoned && onChain:
 			a.abandoned = false
 			record(history.Revived, a.Key())

@@ -53,10 +53,19 @@ func (p *Plan) slotAfter(before *Slot) *Slot {
 		s.choose(s.announce(opens, before.lastStep().head, p.newParent(s.Number, base, proposer)))
 		s.announce(s.timeOf(events[late]), head, p.newParent(s.Number, head, proposer))
 	} else {
-		s.choose(s.announce(opens, head, p.newParent(s.Number, head, proposer)))
+		s.open(opens, p.newParent(s.Number, head, proposer), events)
 	}
 	p.playReorgs(s, events)
 	return s
+}
+
+// open announces a slot's first parent, without its payload while that is late.
+func (s *Slot) open(at time.Time, full *Parent, events []Event) {
+	if late := slices.IndexFunc(events, func(e Event) bool { return e.Kind == LatePayload }); late >= 0 && full.block.parent != nil {
+		s.choose(s.announce(at, full.block, full.withoutPayload()))
+		at = s.timeOf(events[late])
+	}
+	s.choose(s.announce(at, full.block, full))
 }
 
 func (p *Plan) playReorgs(s *Slot, events []Event) {
@@ -72,6 +81,12 @@ func (p *Plan) playReorgs(s *Slot, events []Event) {
 			head := p.rival(from.head, max(e.Depth, 1), fmt.Sprint("reorg", s.Number, i))
 			s.choose(s.announce(s.timeOf(e), head, p.newParent(s.Number, head, proposer)))
 			replaced = append(replaced, from)
+		case e.Kind == WithheldPayload && from.opens.block.parent != nil:
+			empty := from.opens.withoutPayload()
+			if known, ok := s.Parent(empty.Attributes.ParentHash); ok {
+				empty = known
+			}
+			s.choose(s.announce(s.timeOf(e), from.head, empty))
 		case e.Kind == ReorgBack && len(replaced) > 0:
 			back := replaced[len(replaced)-1]
 			replaced = replaced[:len(replaced)-1]
@@ -92,7 +107,7 @@ func (s *Slot) announce(at time.Time, head *block, parent *Parent) step {
 		s.Parents = append(s.Parents, parent)
 	}
 	for _, p := range s.Parents {
-		if wasLive := len(p.Flips)%2 == 0; wasLive != head.descendsFrom(p.block) {
+		if wasLive := len(p.Flips)%2 == 0; wasLive != (head.descendsFrom(p.block) && !parent.excludes(p)) {
 			p.Flips = append(p.Flips, at)
 		}
 	}

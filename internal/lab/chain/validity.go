@@ -19,6 +19,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // InvalidGraffiti at the start of a block's graffiti stands for a flaw that only
@@ -31,6 +32,7 @@ var (
 )
 
 const (
+	sszType = "application/octet-stream"
 	// clockDisparity is how long before its slot a block may arrive.
 	clockDisparity = 500 * time.Millisecond
 	// sampledCells of each blob are verified. A cell of the blob's extension
@@ -48,7 +50,7 @@ type blockContents struct {
 
 func readContents(header http.Header, body []byte) (*blockContents, error) {
 	fork, err := eth.ParseFork(header.Get("Eth-Consensus-Version"))
-	if err == nil && !strings.HasPrefix(header.Get("Content-Type"), "application/octet-stream") {
+	if err == nil && !strings.HasPrefix(header.Get("Content-Type"), sszType) {
 		var contents apifulu.SignedBlockContents // Electra's JSON is the same
 		if err = json.Unmarshal(body, &contents); err == nil {
 			body, err = contents.MarshalSSZ()
@@ -64,12 +66,12 @@ func readContents(header http.Header, body []byte) (*blockContents, error) {
 func (c *blockContents) body() *electra.BeaconBlockBody { return c.Contents.SignedBlock.Message.Body }
 
 // checkTiming makes the checks that depend on more than the block's bytes.
-func (p *Plan) checkTiming(c *blockContents) error {
-	if c.Slot > p.network.SlotAt(time.Now().Add(clockDisparity)) {
-		return fmt.Errorf("slot %d is in the future", c.Slot)
+func (p *Plan) checkTiming(slot auction.Slot, named eth.Fork) error {
+	if slot > p.network.SlotAt(time.Now().Add(clockDisparity)) {
+		return fmt.Errorf("slot %d is in the future", slot)
 	}
-	if fork, _ := p.network.ForkAt(c.Slot); fork != c.fork {
-		return fmt.Errorf("slot %d is in fork %s, not %s", c.Slot, fork, c.fork)
+	if fork, _ := p.network.ForkAt(slot); fork != named {
+		return fmt.Errorf("slot %d is in fork %s, not %s", slot, fork, named)
 	}
 	return nil
 }
@@ -88,13 +90,12 @@ func (p *Plan) checkBlock(c *blockContents) error {
 	if bytes.HasPrefix(c.body().ExecutionPayload.ExtraData, []byte(InvalidExtraData)) {
 		return errInvalidPayload
 	}
-	return c.checkBlobs()
+	return checkBlobs(c.fork, c.body().BlobKZGCommitments, c.Contents.Blobs, c.Contents.KZGProofs)
 }
 
-func (c *blockContents) checkBlobs() error {
-	commitments := c.body().BlobKZGCommitments
+func checkBlobs(fork eth.Fork, commitments []deneb.KZGCommitment, blobs []deneb.Blob, proofs []deneb.KZGProof) error {
 	proofsPerBlob, verify := goethkzg.CellsPerExtBlob, verifyCells
-	if c.fork == eth.Electra {
+	if fork == eth.Electra {
 		proofsPerBlob, verify = 1, verifyBlob
 	}
 	problems := make([]error, len(commitments))
@@ -103,7 +104,7 @@ func (c *blockContents) checkBlobs() error {
 		verifying.Go(func() {
 			ctx, err := kzg()
 			if err == nil {
-				err = verify(ctx, (*goethkzg.Blob)(&c.Contents.Blobs[i]), goethkzg.KZGCommitment(commitment), c.Contents.KZGProofs[i*proofsPerBlob:])
+				err = verify(ctx, (*goethkzg.Blob)(&blobs[i]), goethkzg.KZGCommitment(commitment), proofs[i*proofsPerBlob:])
 			}
 			if err != nil {
 				problems[i] = fmt.Errorf("blob %d does not match its commitment: %w", i, err)

@@ -39,6 +39,7 @@ var promises = []struct {
 	}},
 	{"P4", "a signed header's payload is delivered", []rule{
 		{"delivered", "majority-side relays deliver within 1 s", delivered},
+		{"revealed", "a block seen on the chain gets its envelope within 1 s", revealed},
 		{"exact_payload", "the payload is the one that was bid", exactPayload},
 	}},
 	{"P5", "every relay names the same winner, promptly", []rule{
@@ -52,6 +53,7 @@ var promises = []struct {
 	{"P6", "payloads stay secret, and one block is released a slot", []rule{
 		{"one_block", "at most one block is released per slot", oneBlock},
 		{"signed_first", "only blocks that the proposer signed are released", signedFirst},
+		{"withheld", "a late, invalid or equivocated block gets no envelope", withheld},
 		{"published_first", "no payload is revealed before it is published", publishedFirst},
 	}},
 }

@@ -52,6 +52,11 @@ func read(at int, outcome history.Outcome, value uint8) history.ReadBack {
 	}
 }
 
+// seenOnChain puts the slot in Gloas, with a proposer that tells no relay of its block.
+func seenOnChain(h *history.History) {
+	h.Run.GloasSlot, h.Signings[0].OnChain, h.Deliveries = new(uint64(0)), ht.At(110), nil
+}
+
 func byStranger(r history.ReadBack) history.ReadBack { r.Stranger = true; return r }
 
 func tie(outcome history.Outcome, change func(*history.Bid)) edit {
@@ -168,6 +173,11 @@ var convictions = []struct {
 		add(history.Fault{Kind: history.Partition, Relays: []string{"c"}, Others: []string{"a"}, Start: ht.At(0)}))},
 	{"retry ended too late", "delivered", both(failedAtC, add(attempt("c", 900, 1021, ok)))},
 	{"accepted but never published", "delivered", func(h *history.History) { h.Publications = nil }},
+	{"seen on the chain but never revealed", "revealed", both(seenOnChain, func(h *history.History) { h.Publications = nil })},
+	{"seen on the chain and revealed late", "revealed", both(seenOnChain, func(h *history.History) { h.Publications[0].At = ht.At(1200) })},
+	{"envelope for a late block", "withheld", both(seenOnChain, func(h *history.History) { h.Signings[0].At = ht.At(3900) })},
+	{"envelope for an invalid block", "withheld", both(seenOnChain, func(h *history.History) { h.Signings[0].Invalid = "state root" })},
+	{"envelope for an equivocated block", "withheld", both(seenOnChain, add(history.Signing{At: ht.At(-900), OnChain: ht.At(-800), Block: ht.Block(20)}))},
 	{"other payload returned", "exact_payload", func(h *history.History) { h.Deliveries[0].Returned[5]++ }},
 	{"other contents published", "exact_payload", func(h *history.History) { h.Publications[0].Content[5]++ }},
 	{"two settled winners", "settled_agreement", splitWinner(ok)},

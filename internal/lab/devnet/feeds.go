@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/load"
@@ -81,3 +82,11 @@ func (d *Devnet) startScript(genesis time.Time) (err error) {
 
 // Feed returns a region's scripted beacon node.
 func (d *Devnet) Feed(region int) *chain.Server { return d.feeds[region].server }
+
+// gossip returns the way for a proposer to reach the scripted nodes, or nil on an outside chain.
+func (d *Devnet) gossip() func(ethtest.BeaconBlock) time.Duration {
+	if d.Plan == nil {
+		return nil
+	}
+	return d.Plan.Gossip
+}

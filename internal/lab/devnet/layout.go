@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	configFile = "relay.toml"
-	rosterFile = "roster.toml"
+	configFile     = "relay.toml"
+	rosterFile     = "roster.toml"
+	builderKeyFile = "builder-key.toml"
 )
 
 // site says where a relay of a scenario runs.
@@ -37,6 +38,9 @@ func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
 	settings.BulkMbit = s.Relay.BulkMbit
 	settings.Retention = s.Relay.Retention
 	settings.FaultInjection = true
+	if s.Chain.HasGloas() {
+		settings.BuilderKeyFile = builderKeyFile
+	}
 	return site{Relay: relay, dir: filepath.Join(root, relay.Name), settings: settings}
 }
 
@@ -45,6 +49,12 @@ func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
 func writeNetwork(root string, s *scenario.Scenario, sites []site, extra []config.PublicKey) (*config.Roster, error) {
 	signer := eth.GenerateKey()
 	r := &config.Roster{Name: "devnet", Regions: s.Network.Regions, CloseAt: s.Relay.CloseAt}
+	if builder := ethtest.OnChainBuilder(); s.Chain.HasGloas() {
+		r.OnChainBuilder = &config.OnChainBuilder{Key: config.PublicKey(builder.Key.Public()), URLs: []string{ethtest.URL}}
+		if s.Chain.GloasEpoch > 0 {
+			r.OnChainBuilder.Index = &builder.Index
+		}
+	}
 	for _, site := range sites {
 		keys := config.NewKeys(signer)
 		if err := site.write(keys); err != nil {
@@ -77,6 +87,11 @@ func (s *site) write(keys *config.Keys) error {
 	}
 	if err := keys.Create(filepath.Join(s.dir, s.settings.KeyFile)); err != nil {
 		return err
+	}
+	if file := s.settings.BuilderKeyFile; file != "" {
+		if err := config.CreateBuilderKey(filepath.Join(s.dir, file), ethtest.OnChainBuilder().Key); err != nil {
+			return err
+		}
 	}
 	return tomlfile.Create(filepath.Join(s.dir, configFile), s.settings, 0o600)
 }

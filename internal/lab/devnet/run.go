@@ -105,6 +105,7 @@ func (d *Devnet) loadConfig(s *saboteur) load.Config {
 		Retention: d.Scenario.Relay.Retention.Duration,
 		Recorder:  d.Recorder,
 		Hooks: load.Hooks{
+			Gossip:   d.gossip(),
 			OnHeader: s.onHeader,
 			OnAck:    s.onAck,
 			OnSlotDone: func(slot auction.Slot) {

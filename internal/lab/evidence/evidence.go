@@ -62,9 +62,9 @@ func (x *Index) Auctions() []*Auction {
 }
 
 // Cutoff is the last moment at which a request for a slot is sure to be on time.
-// Relays allow a third of the slot.
+// Relays allow until attestations are due.
 func (x *Index) Cutoff(slot uint64) history.Time {
-	return x.Run.SlotStart(slot).Add(x.Run.SlotDuration/3 - transit - x.Skew)
+	return x.Run.SlotStart(slot).Add(x.Run.AttestationsDue(slot) - transit - x.Skew)
 }
 
 // ClosingTime is when a slot stops taking bids. Without a closing time, it never does.

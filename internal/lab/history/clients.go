@@ -191,6 +191,8 @@ type Signing struct {
 	Invalid string `json:"invalid,omitempty"`
 	// Forged marks a block that does not carry the slot's proposer's signature.
 	Forged bool `json:"forged,omitempty"`
+	// OnChain is when the beacon nodes heard of a Gloas block from its proposer, if they did.
+	OnChain Time `json:"on_chain,omitempty"`
 }
 
 // Delivery is one attempt to hand a signed block to one relay. Record each retry.

@@ -20,6 +20,8 @@ type Run struct {
 	Targets Workload `json:"targets,omitempty"`
 	// Hardware is optional. The roofline needs it.
 	Hardware *Hardware `json:"hardware,omitempty"`
+	// GloasSlot is the first slot in Gloas, if there is one.
+	GloasSlot *uint64 `json:"gloas_slot,omitempty"`
 	// CloseAt is the roster's closing time for bids, from the start of the slot, if it has one.
 	CloseAt *time.Duration `json:"close_at_ns,omitempty"`
 	// ClockUncertainty bounds the difference between any two recorders' clocks.
@@ -31,6 +33,17 @@ type Run struct {
 	// OutsideChain is true when the beacon nodes are not recorded, so that the
 	// lack of a Publication or a ChainEvent proves nothing.
 	OutsideChain bool `json:"outside_chain,omitempty"`
+}
+
+// InGloas reports whether a slot's payload follows its block in an envelope.
+func (r *Run) InGloas(slot uint64) bool { return r.GloasSlot != nil && slot >= *r.GloasSlot }
+
+// AttestationsDue returns how far into a slot a block becomes late.
+func (r *Run) AttestationsDue(slot uint64) time.Duration {
+	if r.InGloas(slot) {
+		return r.SlotDuration / 4
+	}
+	return r.SlotDuration / 3
 }
 
 // SlotStart returns when a slot begins.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/params"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -162,6 +164,9 @@ func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey
 	if !r.config.Traffic.Replays() {
 		intent.Value = discounted(o.Value, place)
 	}
+	if network.InGloas(slot) {
+		intent.Value, intent.AccessListBytes = wholeGwei(intent.Value), r.config.Traffic.AccessListBytes
+	}
 	if recipient, listed := recipients[intent.Attributes.Proposer]; listed {
 		intent.FeeRecipient = recipient
 	}
@@ -197,5 +202,15 @@ func discounted(value auction.Value, place int) auction.Value {
 		wei.Sub(wei, new(big.Int).Rsh(wei, 2))
 	}
 	wei.FillBytes(value[:])
+	return value
+}
+
+// wholeGwei rounds up to an amount that a Gloas bid can state exactly.
+func wholeGwei(value auction.Value) auction.Value {
+	wei := value.Big()
+	short := new(big.Int).Mod(new(big.Int).Neg(wei), big.NewInt(params.GWei))
+	if wei.Add(wei, short).BitLen() <= 8*len(value) {
+		wei.FillBytes(value[:])
+	}
 	return value
 }

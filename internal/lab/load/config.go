@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
@@ -58,6 +59,9 @@ type Hooks struct {
 	// OnHeader runs when the proposer has the header that it will sign. Entry
 	// is a relay at which that bid was submitted, or -1 if that is not known.
 	OnHeader func(slot auction.Slot, serving, entry int)
+	// Gossip stands for the proposer's own beacon node, and returns how long a Gloas block takes
+	// to reach the relays' nodes. Without it, the proposer sends its blocks to relays only.
+	Gossip func(ethtest.BeaconBlock) time.Duration
 	// OnAck runs, concurrently, after each acknowledgement.
 	OnAck func(slot auction.Slot, entry int)
 	// OnSlotDone runs when all of a slot's requests have ended.

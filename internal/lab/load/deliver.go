@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
@@ -26,14 +27,25 @@ const (
 // payloadPatience is how long the proposer waits for a relay before asking others too.
 const payloadPatience = 150 * time.Millisecond
 
+// block is an ethtest.SignedBlock, or from Gloas on an ethtest.BeaconBlock.
+type block interface {
+	Sign(*eth.Network, *eth.SecretKey)
+	Root() auction.Hash
+	SSZ() []byte
+	JSON() []byte
+}
+
 type signedBlock struct {
-	ethtest.SignedBlock
+	block
 	name history.Block
 	body []byte
 }
 
 // deliver hands a signed block to relays until one takes it.
 func (p *proposal) deliver(ctx context.Context, block *signedBlock, relays []int) {
+	if p.chainOnly {
+		return
+	}
 	together := 1
 	if p.several {
 		together = max(min(severalRelays, len(relays)-1), 1)
@@ -64,14 +76,16 @@ func (p *proposal) unblind(ctx context.Context, block *signedBlock, relay Relay)
 	if err != nil {
 		return false
 	}
-	version, success := 1, http.StatusOK
-	if p.v2 {
-		version, success = 2, http.StatusAccepted
+	path, success := "/eth/v1/builder/blinded_blocks", http.StatusOK
+	if fork >= eth.Gloas {
+		path, success = "/eth/v1/builder/beacon_blocks", http.StatusAccepted
+	} else if p.v2 {
+		path, success = "/eth/v2/builder/blinded_blocks", http.StatusAccepted
 	}
-	record := history.Delivery{Block: block.name, Reveal: !p.v2}
+	record := history.Delivery{Block: block.name, Reveal: success == http.StatusOK}
 	answer := exchange(ctx, p.client.http, request{
 		relay:   relay,
-		path:    fmt.Sprintf("/eth/v%d/builder/blinded_blocks", version),
+		path:    path,
 		header:  http.Header{"Content-Type": {mediaType(!p.json)}, "Accept": {accept(!p.json)}, versionHeader: {fork.String()}},
 		body:    bytes.NewReader(block.body),
 		timeout: payloadTimeout,
@@ -102,7 +116,7 @@ func parsePayload(answer *reply, fork eth.Fork) (*builderapi.ExecutionPayloadAnd
 // checkPayload makes mev-boost's checks, and also hashes the whole payload.
 func (b *signedBlock) checkPayload(contents *builderapi.ExecutionPayloadAndBlobsBundle, fork eth.Fork) error {
 	const cellProofsPerBlob = 128
-	signed, bundle := b.Message.Body, contents.BlobsBundle
+	signed, bundle := b.block.(ethtest.SignedBlock).Message.Body, contents.BlobsBundle
 	blobs := len(signed.BlobKZGCommitments)
 	proofs := blobs
 	if fork != eth.Electra {

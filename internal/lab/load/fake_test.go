@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -137,7 +138,7 @@ func (n *fakeNetwork) Header(_ context.Context, key auction.Key, _ auction.Publi
 
 func (n *fakeNetwork) Unblind(ctx context.Context, block *eth.SignedBlock, _ bool, _ time.Duration, _ web.Throttle) (payload.Payload, error) {
 	proposer := ethtest.Validator(int(block.ProposerIndex)).Public()
-	if _, registered := n.Registration(proposer); !registered {
+	if _, registered := n.RegistrationFor(0, proposer); !registered {
 		return nil, auction.Refuse(auction.Unregistered, "unknown proposer")
 	}
 	if err := block.Verify(n.Network(), proposer); err != nil {
@@ -155,9 +156,15 @@ func (n *fakeNetwork) Register(_ context.Context, batch []eth.Registration) erro
 	return nil
 }
 
-func (n *fakeNetwork) Registration(key auction.PublicKey) (eth.Registration, bool) {
+func (n *fakeNetwork) RegistrationFor(_ auction.Slot, key auction.PublicKey) (eth.Registration, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	registration, found := n.registrations[key]
 	return registration, found
+}
+
+func (*fakeNetwork) URLs() []string { return nil }
+
+func (*fakeNetwork) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) error {
+	return errors.ErrUnsupported // its chain is not in Gloas
 }

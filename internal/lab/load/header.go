@@ -1,11 +1,13 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -22,6 +24,8 @@ const headerTimeout = 950 * time.Millisecond
 type relayClient struct {
 	network *eth.Network
 	http    *http.Client
+	// auths has a func() []byte for each recent authKey, so that a round of requests signs once.
+	auths sync.Map
 }
 
 func newRelayClient(network *eth.Network) *relayClient {
@@ -53,7 +57,14 @@ type headerReply struct {
 	record history.Ask
 	answer *reply
 	// header is set by check, if a good one was served.
-	header *ethtest.Header
+	header offered
+}
+
+// offered is an ethtest.Header, or from Gloas on an ethtest.PayloadBid.
+type offered interface {
+	BlockHash() auction.Hash
+	ParentHash() auction.Hash
+	Value() auction.Value
 }
 
 // getHeader only fetches. The reply is complete once it has been checked.
@@ -68,6 +79,12 @@ func (c *relayClient) getHeader(ctx context.Context, ask headerRequest) *headerR
 		path:    fmt.Sprintf("/eth/v1/builder/header/%d/%s/%s", parent.Slot, parent.ParentHash, parent.Proposer),
 		header:  http.Header{"Accept": {accept(!ask.json)}},
 		timeout: headerTimeout,
+	}
+	if c.network.InGloas(parent.Slot) {
+		r.path = fmt.Sprintf("/eth/v1/builder/execution_payload_bid/%d/%s/%s/%s", parent.Slot, parent.ParentHash, parent.ParentRoot, parent.Proposer)
+		r.body = bytes.NewReader(c.auth(authKey{parent.Slot, parent.ProposerIndex, ask.json}))
+		r.header.Set("Content-Type", mediaType(!ask.json))
+		r.header.Set(versionHeader, eth.Gloas.String())
 	}
 	if ask.dated {
 		h.record.Date = history.At(ask.due.Truncate(time.Millisecond))
@@ -86,17 +103,42 @@ func (h *headerReply) check(network *eth.Network) {
 	if h.answer == nil {
 		return
 	}
-	header, err := ethtest.ParseHeader(h.answer.body, h.answer.isSSZ())
+	header, check, err := h.parse(network)
+	if err == nil {
+		h.record.Served = rankRecord(auction.Rank{Value: header.Value(), BlockHash: header.BlockHash()})
+		h.record.ServedParent = history.Hash(header.ParentHash())
+		err = check()
+	}
 	if err != nil {
 		reject(&h.record.Call, err)
 		return
 	}
-	h.record.Served = rankRecord(auction.Rank{Value: header.Value(), BlockHash: header.BlockHash()})
-	h.record.ServedParent = history.Hash(header.ParentHash())
-	signer := cmp.Or(h.relay.Key, auction.PublicKey(header.Message.Pubkey))
-	if err := header.Check(network, signer, h.parent.Key()); err != nil {
-		reject(&h.record.Call, err)
-		return
+	h.header = header
+}
+
+func (h *headerReply) parse(network *eth.Network) (_ offered, check func() error, err error) {
+	if network.InGloas(h.parent.Slot) {
+		bid, err := ethtest.ParsePayloadBid(h.answer.body, h.answer.isSSZ())
+		return bid, func() error { return bid.Check(network, h.parent) }, err
 	}
-	h.header = &header
+	header, err := ethtest.ParseHeader(h.answer.body, h.answer.isSSZ())
+	return header, func() error {
+		return header.Check(network, cmp.Or(h.relay.Key, auction.PublicKey(header.Message.Pubkey)), h.parent.Key())
+	}, err
+}
+
+type authKey struct {
+	slot     auction.Slot
+	proposer uint64
+	json     bool
+}
+
+func (c *relayClient) auth(key authKey) []byte {
+	sign, known := c.auths.LoadOrStore(key, sync.OnceValue(func() []byte {
+		return ethtest.Encode(ethtest.RequestAuth(c.network, key.slot, int(key.proposer), ethtest.URL), !key.json)
+	}))
+	if !known {
+		time.AfterFunc(2*c.network.SlotDuration, func() { c.auths.Delete(key) })
+	}
+	return sign.(func() []byte)()
 }

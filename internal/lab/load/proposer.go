@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
@@ -50,6 +51,8 @@ type proposal struct {
 
 	several, v2, json        bool
 	signTwice, invalid, late bool
+	// chainOnly leaves relays to see a Gloas block on the chain.
+	chainOnly bool
 
 	// calls outlive the first success, so that each is recorded with its own answer.
 	calls sync.WaitGroup
@@ -62,6 +65,8 @@ func (p *proposer) plan(slot auction.Slot) *proposal {
 		proposer: p, slot: slot,
 		several: chance(script.SeveralShare), v2: chance(script.V2Share), json: chance(script.JSONShare),
 		signTwice: chance(script.SignTwiceShare), invalid: chance(script.InvalidShare), late: chance(script.LateShare),
+		chainOnly: p.config.Hooks.Gossip != nil && p.chain.Network().InGloas(slot) &&
+			traffic.Rand(p.config.Seed, "chain only", uint64(slot)).Float64() < script.ChainOnlyShare,
 		relays: slices.DeleteFunc(mixedOrder(rng, p.config.Relays), func(relay int) bool { return !p.config.near(relay) }),
 	}
 }
@@ -113,12 +118,12 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 func (p *proposal) sendTime() time.Time {
 	settings, network := &p.config.Traffic, p.chain.Network()
 	start, at := network.SlotStart(p.slot), time.Now().Add(settings.Proposer.Sign.Duration())
-	// Relays take a block for the first third of the slot.
+	// Relays take a block until attestations are due.
 	switch {
 	case p.late:
 		return latest(at, start.Add(network.SlotDuration/2))
 	case settings.Proposer.HoldBlock:
-		return latest(at, start.Add(min(settings.BurstEnd.Duration()+settleTime, network.SlotDuration*3/10)))
+		return latest(at, start.Add(min(settings.BurstEnd.Duration()+settleTime, network.AttestationsDue(p.slot)*9/10)))
 	default:
 		return at
 	}
@@ -156,23 +161,39 @@ func (p *proposal) fetchHeader(ctx context.Context, at time.Time) (served *heade
 // sign makes the block for a served header, and records that it exists.
 func (p *proposal) sign(served *headerReply, graffiti string) *signedBlock {
 	network := p.chain.Network()
-	block := served.header.SignBlock(network, served.parent)
 	record := history.Signing{Parent: history.Hash(served.parent.ParentHash), Relay: served.relay.Name}
 	if p.invalid {
 		graffiti, record.Invalid = chain.InvalidGraffiti+graffiti, "rejected_by_beacon_node"
 	}
-	if graffiti != "" {
-		copy(block.Message.Body.Graffiti[:], graffiti)
-		block.Sign(network, ethtest.Validator(int(served.parent.ProposerIndex)))
-	}
+	block := newBlock(network, served, graffiti)
 	record.Block = history.Block{Slot: uint64(p.slot), BlockHash: history.Hash(served.header.BlockHash()), Root: history.Hash(block.Root())}
-	signed := &signedBlock{SignedBlock: block, name: record.Block, body: block.SSZ()}
+	signed := &signedBlock{block: block, name: record.Block, body: block.SSZ()}
 	if p.json {
 		signed.body = block.JSON()
 	}
 	record.At = history.Now()
+	if whole, ok := block.(ethtest.BeaconBlock); ok && p.config.Hooks.Gossip != nil {
+		record.OnChain = record.At.Add(p.config.Hooks.Gossip(whole))
+	}
 	p.config.Recorder.Record(&record)
 	return signed
+}
+
+func newBlock(network *eth.Network, served *headerReply, graffiti string) (block block) {
+	var canvas *[32]byte
+	switch header := served.header.(type) {
+	case ethtest.Header:
+		blinded := header.SignBlock(network, served.parent)
+		block, canvas = blinded, &blinded.Message.Body.Graffiti
+	case ethtest.PayloadBid:
+		whole := header.SignBlock(network, served.parent)
+		block, canvas = whole, &whole.Message.Body.Graffiti
+	}
+	if graffiti != "" {
+		copy(canvas[:], graffiti)
+		block.Sign(network, ethtest.Validator(int(served.parent.ProposerIndex)))
+	}
+	return block
 }
 
 func movedLast(relays []int, last int) []int {

@@ -35,7 +35,11 @@ func (p *proposer) register(ctx context.Context) {
 		slot := max(p.config.FirstSlot, network.SlotAt(time.Now()))
 		waitForCalm(ctx, network, p.config, 0)
 		var batch []eth.Registration
-		for _, index := range p.chain.proposers(slot, min(slot+registerAhead, p.config.lastSlot())) {
+		last := min(slot+registerAhead, p.config.lastSlot())
+		for last >= slot && network.InGloas(last) { // whose proposers gossip their preferences
+			last--
+		}
+		for _, index := range p.chain.proposers(slot, last) {
 			if !registered[index] {
 				registered[index] = true
 				batch = append(batch, ethtest.Registration(network, int(index), network.GenesisTime))

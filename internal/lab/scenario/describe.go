@@ -15,6 +15,9 @@ func (s *Scenario) Describe(seed uint64, network *eth.Network, first auction.Slo
 		Scenario: s.Name, Seed: seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration,
 		CloseAt: s.Relay.ClosingTime(), Targets: s.Targets, Hardware: s.hardware(),
 	}
+	if epoch := network.Current().GloasEpoch; epoch != eth.Never {
+		run.GloasSlot = new(epoch * network.SlotsPerEpoch)
+	}
 	run.BurstStart, run.BurstEnd = s.Traffic.BurstSpan()
 	for _, relay := range s.Network.Relays() {
 		run.Relays = append(run.Relays, history.Relay{Name: relay.Name, Region: relay.RegionName, Voter: relay.Voter})

@@ -26,15 +26,8 @@ func NewKeys(signer *eth.SecretKey) *Keys {
 
 // LoadKeys reads a key file, which other users must not be able to read.
 func LoadKeys(path string) (*Keys, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, fmt.Errorf("%w: make it with `tollgate keys`", err)
-	}
-	if info.Mode().Perm()&0o007 != 0 {
-		return nil, fmt.Errorf("%s is open to every user of this machine: run `chmod 600 %[1]s`", path)
-	}
 	var k Keys
-	f, err := tomlfile.Read(path, &k)
+	f, err := readSecret(path, &k, "tollgate keys")
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +38,17 @@ func LoadKeys(path string) (*Keys, error) {
 		return nil, err
 	}
 	return &k, nil
+}
+
+func readSecret(path string, into any, maker string) (*tomlfile.File, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: make it with `%s`", err, maker)
+	}
+	if info.Mode().Perm()&0o007 != 0 {
+		return nil, fmt.Errorf("%s is open to every user of this machine: run `chmod 600 %[1]s`", path)
+	}
+	return tomlfile.Read(path, into)
 }
 
 // Create writes the keys to a new file that only its owner can read.

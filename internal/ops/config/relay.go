@@ -19,6 +19,8 @@ type Relay struct {
 	// Roster and KeyFile are paths, for LoadRoster and LoadKeys.
 	Roster  string `toml:"roster"`
 	KeyFile string `toml:"key_file"`
+	// BuilderKeyFile is a path, for LoadBuilderKey. Without one the relay cannot serve proposers from Gloas on.
+	BuilderKeyFile string `toml:"builder_key_file,omitempty"`
 
 	// Listen is the public HTTP address, for builders and proposers.
 	Listen string `toml:"listen"`
@@ -77,7 +79,7 @@ func Load(path string) (*Relay, error) {
 	if r.Simulator != "" {
 		r.Simulators = append([]string{r.Simulator}, r.Simulators...)
 	}
-	f.Resolve(&r.DataDir, &r.Roster, &r.KeyFile, &r.TLSCert, &r.TLSKey)
+	f.Resolve(&r.DataDir, &r.Roster, &r.KeyFile, &r.BuilderKeyFile, &r.TLSCert, &r.TLSKey)
 	return &r, nil
 }
 

@@ -28,6 +28,8 @@ type Roster struct {
 	Relays  []Member    `toml:"relays"`
 	// Builders may bid even at a relay that has no simulator.
 	Builders []Builder `toml:"builders,omitempty"`
+	// OnChainBuilder is needed from Gloas on.
+	OnChainBuilder *OnChainBuilder `toml:"on_chain_builder,omitempty"`
 
 	members *roster.Roster
 }
@@ -84,6 +86,7 @@ func (r *Roster) validate(f *tomlfile.File) error {
 	r.validateRegions(f)
 	r.validateRelays(f)
 	r.validateBuilders(f)
+	r.validateOnChainBuilder(f)
 	if err := f.Err(); err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package config
 import (
 	"fmt"
 	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
 // Setup is a relay's three files, found to agree with each other.
@@ -10,6 +12,8 @@ type Setup struct {
 	Relay  *Relay
 	Roster *Roster
 	Keys   *Keys
+	// BuilderKey is nil unless the settings name its file.
+	BuilderKey *eth.SecretKey
 	// Self is the relay's own entry in the roster.
 	Self Member
 }
@@ -25,6 +29,11 @@ func LoadSetup(path string) (s *Setup, err error) {
 	}
 	if s.Keys, err = LoadKeys(s.Relay.KeyFile); err != nil {
 		return nil, err
+	}
+	if s.Relay.BuilderKeyFile != "" {
+		if s.BuilderKey, err = LoadBuilderKey(s.Relay.BuilderKeyFile); err != nil {
+			return nil, err
+		}
 	}
 	i := slices.IndexFunc(s.Roster.Relays, func(m Member) bool { return m.Name == s.Relay.Name })
 	if i < 0 {

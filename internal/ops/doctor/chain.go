@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -63,7 +64,9 @@ func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFind
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	client, err := beacon.Connect(connecting, []string{address}, slog.New(slog.DiscardHandler))
-	if err != nil {
+	if refusal, ok := errors.AsType[*auction.Refusal](err); ok && refusal.Code == auction.UnknownFork {
+		return beaconFinding{nil, err.Error(), "use a version of Tollgate that supports this chain's fork"}
+	} else if err != nil {
 		cause, _, _ := strings.Cut(err.Error(), "\n")
 		return beaconFinding{nil, cause, "start the node with its HTTP API on, or correct beacon_nodes"}
 	}
@@ -100,11 +103,17 @@ func awaitAttributes(ctx context.Context, client *beacon.Client) beacon.NodeStat
 }
 
 func (e *exam) checkFork(network *eth.Network) {
+	const setUpGloas = "set the network up as an on-chain builder, as docs/gloas.md says"
+	noBuilder := e.setup.Roster.CheckBuilderKey(e.setup.BuilderKey)
 	switch fork, err := network.ForkAt(network.SlotAt(time.Now()) + 1); {
 	case err != nil:
 		e.fail("fork", err.Error(), "use a version of Tollgate that supports this fork")
 	case network.UnsupportedEpoch != 0:
 		e.warn("fork", fmt.Sprintf("this version cannot serve the fork at epoch %d", network.UnsupportedEpoch), "upgrade Tollgate before then")
+	case network.GloasEpoch != eth.Never && noBuilder != nil && fork >= eth.Gloas:
+		e.fail("fork", "the chain is on Gloas, but "+noBuilder.Error(), setUpGloas)
+	case network.GloasEpoch != eth.Never && noBuilder != nil:
+		e.warn("fork", fmt.Sprintf("Gloas comes at epoch %d, and %v", network.GloasEpoch, noBuilder), setUpGloas)
 	default:
 		e.pass("fork", fmt.Sprintf("the chain is on %s, with slots of %s", fork, network.SlotDuration))
 	}

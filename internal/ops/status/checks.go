@@ -47,6 +47,7 @@ var checks = []struct {
 	{Refusing, facts.refusing, "If this lasts for more than two slots, look it up in the runbook."},
 	{"certificate_expiring", facts.certificateExpiring, "Renew the certificate. The relay picks up the new files by itself."},
 	{"fork_unsupported", facts.forkUnsupported, "Upgrade Tollgate to a version that supports this fork."},
+	{"gloas_not_set_up", facts.gloasNotSetUp, "Set the network up as an on-chain builder: see docs/gloas.md."},
 	{"no_beacon_node", facts.noBeaconNode, "Bring back a beacon node at any voter. Do not restart relays until one answers."},
 	{"no_auctions", facts.noAuctions, "Check that the beacon nodes are in sync, and send payload attributes."},
 	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},
@@ -93,6 +94,17 @@ func (f facts) certificateExpiring(found report) {
 func (f facts) forkUnsupported(found report) {
 	if fork := f.UnsupportedFrom; fork != nil {
 		found("", when(f.CurrentSlot >= *fork, Jobs...), "this version cannot serve the fork that begins at slot %d", *fork)
+	}
+}
+
+func (f facts) gloasNotSetUp(found report) {
+	if f.GloasProblem != "" {
+		found("", when(f.CurrentSlot >= *f.GloasFrom, Jobs...), "it cannot bid in Gloas, which begins at slot %d: %s", *f.GloasFrom, f.GloasProblem)
+	}
+	for _, node := range f.BeaconNodes {
+		if node.Connected && node.GossipProblem != "" {
+			found(node.URL, nil, "%s does not send blocks and proposer preferences: %s", node.URL, node.GossipProblem)
+		}
 	}
 }
 

@@ -45,6 +45,9 @@ type Status struct {
 	Slot auction.Slot `json:"slot"`
 	// CurrentSlot is the one in progress, by the voters' clocks.
 	CurrentSlot auction.Slot `json:"current_slot"`
+	// GloasFrom is the first slot of Gloas, if that is scheduled, and GloasProblem why the relay could not bid in it.
+	GloasFrom    *auction.Slot `json:"gloas_from,omitempty"`
+	GloasProblem string        `json:"gloas_problem,omitempty"`
 	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.
 	UnsupportedFrom *auction.Slot `json:"unsupported_from_slot,omitempty"`
 	Recent          Recent        `json:"recent"`

@@ -12,6 +12,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -30,10 +31,10 @@ func Preferences(network *eth.Network, slot auction.Slot, proposer int) *gloas.S
 }
 
 // RequestAuth returns a proposer's signed auth for its requests to the builder that data names.
-func RequestAuth(network *eth.Network, slot auction.Slot, proposer int, data string) *gloas.SignedBuilderRequestAuth {
-	message := &gloas.BuilderRequestAuth{Data: []byte(data), Slot: phase0.Slot(slot)}
+func RequestAuth(network *eth.Network, slot auction.Slot, proposer int, data string) *builderapi.SignedRequestAuth {
+	message := &builderapi.RequestAuth{Data: []byte(data), Slot: uint64(slot)}
 	signature := Validator(proposer).Sign(must(ssz.HashTreeRoot(message)), network.RequestAuthDomain())
-	return &gloas.SignedBuilderRequestAuth{Message: message, Signature: phase0.BLSSignature(signature)}
+	return &builderapi.SignedRequestAuth{Message: message, Signature: phase0.BLSSignature(signature)}
 }
 
 // Encode returns a container as the body of a request.

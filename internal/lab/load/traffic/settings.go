@@ -110,6 +110,8 @@ type Settings struct {
 	PrivateBlobs bool `toml:"private_blobs"`
 	// A unique payload has UniqueBytes of transactions and no blobs.
 	UniqueBytes int `toml:"unique_bytes"`
+	// AccessListBytes are added to every payload from Gloas on, and are new in each.
+	AccessListBytes int `toml:"access_list_bytes"`
 	// Transactions vary around these mean sizes.
 	SharedTxBytes int `toml:"shared_tx_bytes"`
 	UniqueTxBytes int `toml:"unique_tx_bytes"`
@@ -158,6 +160,8 @@ type Proposer struct {
 	SeveralShare float64 `toml:"several_share"`
 	V2Share      float64 `toml:"v2_share"`
 	JSONShare    float64 `toml:"json_share"`
+	// From Gloas on it broadcasts its block, and in ChainOnlyShare of slots tells no relay.
+	ChainOnlyShare float64 `toml:"chain_only_share"`
 	// The shares of slots in which it misbehaves.
 	SignTwiceShare float64 `toml:"sign_twice_share"`
 	InvalidShare   float64 `toml:"invalid_share"`
@@ -183,11 +187,11 @@ func Kestrel() Settings {
 		SteadyRate: 50, Steady: 8000, BurstRate: 10_000, Burst: 500, BurstEnd: 500,
 		Values: Tight, Drift: 0.04, TieShare: 0.002,
 		Payloads: Shared, Blobs: 9, BlobPool: 24, SharedBytes: 250_000, ChurnMin: 0.02, ChurnMax: 0.10,
-		UniqueBytes: 1_500_000, SharedTxBytes: 1000, UniqueTxBytes: 6000,
+		UniqueBytes: 1_500_000, AccessListBytes: 30_000, SharedTxBytes: 1000, UniqueTxBytes: 6000,
 		WholeBodyShare: 0.02, Encodings: []Encoding{SSZ},
 		Mixed:    kestrelMix(),
 		Hostile:  Hostile{Bids: 5},
-		Proposer: Proposer{AskFrom: -250, AskTo: 100, HoldBlock: true, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25},
+		Proposer: Proposer{AskFrom: -250, AskTo: 100, HoldBlock: true, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25, ChainOnlyShare: 0.25},
 		Probes:   Probes{BurstRounds: 8, QuietRounds: 2, RelaysPerRegion: 16, ReadBack: 5000},
 	}
 }
@@ -209,12 +213,13 @@ func (s *Settings) BurstSpan() (start, end time.Duration) {
 
 // Limits that keep a payload valid and a slot's schedule in memory.
 const (
-	maxBuilders    = 100_000
-	maxBidsPerSlot = 1_000_000
-	maxBlobs       = 21
-	maxBigRegions  = 100
-	maxPhase       = 60_000 // ms
-	maxTxBytes     = 12 << 20
+	maxBuilders        = 100_000
+	maxBidsPerSlot     = 1_000_000
+	maxBlobs           = 21
+	maxAccessListBytes = 4 << 20
+	maxBigRegions      = 100
+	maxPhase           = 60_000 // ms
+	maxTxBytes         = 12 << 20
 	// MinTxBytes is the size of the smallest transaction.
 	MinTxBytes = 128
 )
@@ -262,6 +267,8 @@ func (s *Settings) Validate() error {
 		share("proposer.several_share", s.Proposer.SeveralShare),
 		share("proposer.v2_share", s.Proposer.V2Share),
 		share("proposer.json_share", s.Proposer.JSONShare),
+		share("proposer.chain_only_share", s.Proposer.ChainOnlyShare),
+		within("access_list_bytes", s.AccessListBytes, 0, maxAccessListBytes),
 		share("proposer.sign_twice_share", s.Proposer.SignTwiceShare),
 		share("proposer.invalid_share", s.Proposer.InvalidShare),
 		share("proposer.late_share", s.Proposer.LateShare),

@@ -1,0 +1,163 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+)
+
+const (
+	beaconBlocks = "/eth/v1/builder/beacon_blocks"
+	gwei         = 1_000_000_000
+)
+
+func payloadBidPath(a *eth.Attributes) string {
+	return fmt.Sprintf("/eth/v1/builder/execution_payload_bid/%d/%s/%s/%s", a.Slot, a.ParentHash, a.ParentRoot, a.Proposer)
+}
+
+func (n *network) auth(a *eth.Attributes, data string) *builderapi.SignedRequestAuth {
+	return ethtest.RequestAuth(n.eth, a.Slot, int(a.ProposerIndex), data)
+}
+
+// payloadBid gets a bid, and checks it as the proposer's node would.
+func (n *network) payloadBid(t *testing.T, relay int, a *eth.Attributes) ethtest.PayloadBid {
+	t.Helper()
+	answer := n.insist(t, relay, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true))
+	answer.require(t, http.StatusOK)
+	bid, err := ethtest.ParsePayloadBid(answer.body, true)
+	require.NoError(t, err)
+	require.NoError(t, bid.Check(n.eth, a))
+	return bid
+}
+
+// winSlot has a bid of 100 gwei served for the next slot, and returns when that starts.
+func (n *network) winSlot(t *testing.T, serving int) (*eth.Attributes, ethtest.PayloadBid) {
+	t.Helper()
+	slot := n.nextAuction()
+	n.bid(t, usEast, slot.Final(), 100*gwei)
+	sleepUntil(slot.Start)
+	return slot.Final().Attributes, n.payloadBid(t, serving, slot.Final().Attributes)
+}
+
+// envelopes returns what beacon nodes have been sent for a bid.
+func (n *network) envelopes(bid ethtest.PayloadBid) (accepted, rejected int) {
+	for _, p := range n.Recorder.History().Publications {
+		if p.BlockHash == history.Hash(bid.BlockHash()) && p.Rejected == "" {
+			accepted++
+		} else if p.BlockHash == history.Hash(bid.BlockHash()) {
+			rejected++
+		}
+	}
+	return accepted, rejected
+}
+
+func (n *network) requireNoEnvelope(t *testing.T, bid ethtest.PayloadBid) {
+	t.Helper()
+	accepted, rejected := n.envelopes(bid)
+	require.Zero(t, accepted+rejected)
+}
+
+func TestGloasRequestsAreAuthenticatedAndCapsReachEveryRelay(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+	parent := n.nextAuction().Final()
+	a := parent.Attributes
+	n.insist(t, usEast, bidsPath, jsonType, n.submission(parent, 100*gwei+5).JSON()).require(t, http.StatusOK)
+	time.Sleep(settleTime)
+	require.EqualValues(t, 100, n.payloadBid(t, tokyo, a).Message.ExecutionPayment)
+
+	ask := func(path string, auth any) answer {
+		return n.insist(t, euWest, path, jsonType, ethtest.Encode(auth, false))
+	}
+	stranger, otherRoot, otherSlot := *a, *a, *a
+	stranger.ProposerIndex = (a.ProposerIndex + 1) % validators
+	stranger.Proposer = ethtest.Validator(int(stranger.ProposerIndex)).Public()
+	otherRoot.ParentRoot[0]++
+	otherSlot.Slot++
+	ask(payloadBidPath(a), n.auth(a, "relay.test")).require(t, http.StatusOK)
+	ask(payloadBidPath(a), n.auth(a, "https://other.test")).requireRefusal(t, "wrong_request_auth")
+	ask(payloadBidPath(a), n.auth(&otherSlot, ethtest.URL)).requireRefusal(t, "wrong_request_auth")
+	ask(payloadBidPath(a), n.auth(&stranger, ethtest.URL)).require(t, http.StatusUnauthorized)
+	ask(payloadBidPath(a), nil).requireRefusal(t, auction.Malformed)
+	ask(payloadBidPath(&stranger), n.auth(&stranger, ethtest.URL)).requireRefusal(t, auction.WrongProposer)
+	ask(payloadBidPath(&otherRoot), n.auth(a, ethtest.URL)).requireRefusal(t, auction.UnknownParent)
+	n.call(t, euWest, headerPath(parent), sszType, nil).requireRefusal(t, auction.UnknownFork)
+
+	setCap := func(as, signer *eth.Attributes) answer {
+		return ask("/eth/v1/builder/builder_preferences/"+as.Proposer.String(), &builderapi.BuilderPreferencesRequest{
+			Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: 60}, Auth: n.auth(signer, ethtest.URL),
+		})
+	}
+	setCap(a, &stranger).require(t, http.StatusUnauthorized)
+	setCap(&stranger, &stranger).requireRefusal(t, auction.WrongProposer)
+	setCap(a, a).require(t, http.StatusAccepted)
+	time.Sleep(settleTime)
+	for relay := range n.Relays() {
+		require.EqualValues(t, 60, n.payloadBid(t, relay, a).Message.ExecutionPayment)
+	}
+}
+
+func TestARelayThatMissedTheGossipLearnsPreferencesFromItsPeers(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas")
+	n.nextAuction()
+	restart := n.breakNow(t, scenario.Kill, "tokyo-1")
+	missed := n.nextAuction().Number + 2 // its preferences have just been sent, and will not be again
+	require.NoError(t, restart())
+	n.awaitReady(t, tokyo)
+	parent := n.Plan.Slot(missed).Final()
+	sleepUntil(parent.Announced.Add(200 * time.Millisecond))
+	n.bid(t, tokyo, parent, gwei)
+}
+
+func TestOnlyATimelyValidLoneBlockGetsItsEnvelope(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.head_after=2s")
+	graffiti := func(a *eth.Attributes, bid ethtest.PayloadBid, text string) ethtest.BeaconBlock {
+		block := bid.SignBlock(n.eth, a)
+		copy(block.Message.Body.Graffiti[:], text)
+		block.Sign(n.eth, ethtest.Validator(int(a.ProposerIndex)))
+		return block
+	}
+
+	t.Run("late", func(t *testing.T) {
+		a, bid := n.winSlot(t, usEast)
+		// Before Gloas this would still be in time.
+		sleepUntil(n.eth.SlotStart(a.Slot).Add(n.eth.SlotDuration/4 + 50*time.Millisecond))
+		n.Plan.Gossip(bid.SignBlock(n.eth, a))
+		n.insist(t, euWest, beaconBlocks, sszType, bid.SignBlock(n.eth, a).SSZ()).requireRefusal(t, auction.TooLate)
+		time.Sleep(settleTime)
+		n.requireNoEnvelope(t, bid)
+	})
+	t.Run("invalid", func(t *testing.T) {
+		a, bid := n.winSlot(t, usEast)
+		forged := ethtest.PayloadBid{SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: bid.Message}}
+		n.insist(t, euWest, beaconBlocks, sszType, forged.SignBlock(n.eth, a).SSZ()).requireRefusal(t, auction.UnknownBid)
+		n.insist(t, euWest, beaconBlocks, jsonType, graffiti(a, bid, chain.InvalidGraffiti).JSON()).requireRefusal(t, auction.BlockRejected)
+		n.requireNoEnvelope(t, bid)
+	})
+	t.Run("equivocated", func(t *testing.T) {
+		a, bid := n.winSlot(t, usEast)
+		n.Plan.Gossip(graffiti(a, bid, "first"))
+		time.Sleep(10 * time.Millisecond)
+		n.Plan.Gossip(graffiti(a, bid, "second"))
+		time.Sleep(time.Second)
+		accepted, _ := n.envelopes(bid)
+		require.Zero(t, accepted)
+	})
+	t.Run("seen on the chain, with the serving and entry relay dead", func(t *testing.T) {
+		a, bid := n.winSlot(t, usEast)
+		n.breakNow(t, scenario.Kill, "us-east-1")
+		time.Sleep(n.Plan.Gossip(bid.SignBlock(n.eth, a)))
+		require.Eventually(t, func() bool { accepted, _ := n.envelopes(bid); return accepted > 0 }, time.Second, 10*time.Millisecond)
+	})
+}

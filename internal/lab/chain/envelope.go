@@ -1,0 +1,79 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// publishEnvelope takes SSZ with the blobs included.
+func (s *Server) publishEnvelope(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
+	arrived := history.Now()
+	var envelope *ethtest.Envelope
+	if err == nil {
+		envelope, err = ethtest.ParseEnvelope(body)
+	}
+	if err != nil || r.Header.Get("Eth-Blob-Data-Included") != "true" || r.Header.Get("Eth-Consensus-Version") != eth.Gloas.String() {
+		writeError(w, http.StatusBadRequest, "cannot decode the envelope")
+		return
+	}
+	message := envelope.Message()
+	err = s.importEnvelope(envelope, sha256.Sum256(body), r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
+	name := history.Block{Slot: message.Payload.SlotNumber, BlockHash: history.Hash(message.Payload.BlockHash), Root: history.Hash(message.BeaconBlockRoot)}
+	s.recordPublication(arrived, name, history.ContentOf(envelope.Blobs, envelope.KZGProofs), err)
+	s.answerPublisher(w, err)
+}
+
+func (s *Server) importEnvelope(envelope *ethtest.Envelope, digest auction.Hash, checkEquivocation bool) error {
+	s.mu.Lock()
+	b := s.imported[auction.Hash(envelope.Message().BeaconBlockRoot)]
+	s.mu.Unlock()
+	if b == nil {
+		return errors.New("the envelope's block has not been seen")
+	}
+	if err := s.plan.checked.once(digest, func() error { return s.plan.checkEnvelope(envelope, b) }); err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case b.envelope != nil:
+		return errDuplicate
+	case checkEquivocation && s.equivocated[proposal{b.parent.Attributes.Slot, uint64(b.Message.ProposerIndex)}]:
+		return errEquivocation
+	}
+	b.envelope = envelope
+	return nil
+}
+
+func (p *Plan) checkEnvelope(envelope *ethtest.Envelope, b *importedBlock) error {
+	if err := envelope.Check(p.network, b.BeaconBlock, b.parent.Attributes); err != nil {
+		return err
+	}
+	if bytes.HasPrefix(envelope.Message().Payload.ExtraData, []byte(InvalidExtraData)) {
+		return errInvalidPayload
+	}
+	return checkBlobs(eth.Gloas, b.Bid().Message.BlobKZGCommitments, envelope.Blobs, envelope.KZGProofs)
+}
+
+// getEnvelope answers in SSZ.
+func (s *Server) getEnvelope(w http.ResponseWriter, r *http.Request) {
+	root, _ := eth.ParseHash(r.PathValue("id"))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b := s.imported[root]; b == nil || b.envelope == nil {
+		writeError(w, http.StatusNotFound, "envelope not found")
+	} else {
+		w.Header().Set("Content-Type", sszType)
+		_, _ = w.Write(ethtest.Encode(b.envelope.SignedExecutionPayloadEnvelope, true))
+	}
+}

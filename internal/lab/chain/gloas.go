@@ -1,0 +1,138 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	preferencesTopic = "proposer_preferences"
+	// preferencesAhead is how many slots before its auction a proposer's preferences are sent, once.
+	preferencesAhead = 2
+	// gossipTime is how long a Gloas block takes to reach the other nodes.
+	gossipTime = 100 * time.Millisecond
+)
+
+// importedBlock is a Gloas block that somebody has published.
+type importedBlock struct {
+	ethtest.BeaconBlock
+	parent *Parent
+	// envelope is nil until one has been accepted.
+	envelope *ethtest.Envelope
+}
+
+// preferencesAt returns the preferences that are new at a step. It is called with s.mu held.
+func (s *Server) preferencesAt(st step) (events []event) {
+	chances := []proposal{{st.slot(), st.opens.Attributes.ProposerIndex}}
+	for slot := st.slot() + 1; slot <= st.slot()+preferencesAhead; slot++ {
+		chances = append(chances, proposal{slot, s.plan.usualProposer(slot)})
+	}
+	for _, chance := range chances {
+		if s.plan.network.InGloas(chance.slot) && !s.told[chance] {
+			s.told[chance] = true
+			signed := ethtest.Preferences(s.plan.network, chance.slot, int(chance.proposer))
+			events = append(events, event{preferencesTopic, object{"version": eth.Gloas, "data": signed}})
+		}
+	}
+	return events
+}
+
+// Gossip broadcasts a Gloas block as its proposer's own node would. Only this process's nodes hear it,
+// after the time that it returns.
+func (p *Plan) Gossip(block ethtest.BeaconBlock) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.servers {
+		time.AfterFunc(gossipTime, func() { _ = s.importBlock(block) })
+	}
+	return gossipTime
+}
+
+// publishBeaconBlock records nothing, since a Gloas block gives away no payload.
+func (s *Server) publishBeaconBlock(w http.ResponseWriter, body []byte) {
+	block := ethtest.BeaconBlock{SignedBeaconBlock: new(gloas.SignedBeaconBlock)}
+	err := block.UnmarshalSSZ(body)
+	if err == nil {
+		err = s.importBlock(block)
+	}
+	if err == nil {
+		s.plan.Gossip(block)
+	}
+	s.answerPublisher(w, err)
+}
+
+// importBlock takes a proposer's first valid block for a slot. A second only proves that it has equivocated.
+func (s *Server) importBlock(b ethtest.BeaconBlock) error {
+	slot, root := auction.Slot(b.Message.Slot), b.Root()
+	if err := s.plan.checkTiming(slot, eth.Gloas); err != nil {
+		return err
+	}
+	parent, known := s.plan.Slot(slot).Parent(b.Bid().ParentHash())
+	switch {
+	case !known || parent.Attributes.ParentRoot != auction.Hash(b.Message.ParentRoot):
+		return errUnknownParent
+	case bytes.HasPrefix(b.Message.Body.Graffiti[:], []byte(InvalidGraffiti)):
+		return errors.New("invalid state root")
+	}
+	if err := s.plan.checked.once(sha256.Sum256(b.SSZ()), func() error { return b.Check(s.plan.network, parent.Attributes) }); err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	chance := proposal{slot, uint64(b.Message.ProposerIndex)}
+	if s.imported[root] != nil {
+		return errDuplicate
+	} else if _, taken := s.proposed[chance]; taken {
+		s.equivocated[chance] = true
+		return errEquivocation
+	}
+	s.proposed[chance] = root
+	s.blocks[root] = &block{root: root, hash: b.Bid().BlockHash(), slot: slot, number: parent.block.number + 1, parent: parent.block}
+	s.imported[root] = &importedBlock{BeaconBlock: b, parent: parent}
+	s.broadcast([]event{{"block", object{"slot": text(slot), "block": text(root), "execution_optimistic": false}}})
+	return nil
+}
+
+// getBlock gives a published block whole, and of a scripted one only the fields that a relay reads.
+func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) {
+	b := s.blockIn(w, r)
+	if b == nil {
+		return
+	}
+	s.mu.Lock()
+	imported := s.imported[b.root]
+	s.mu.Unlock()
+	if imported != nil && r.Header.Get("Accept") == sszType {
+		w.Header().Set("Content-Type", sszType)
+		_, _ = w.Write(imported.SSZ())
+		return
+	}
+	bid := object{"message": object{"block_hash": text(b.hash), "gas_limit": text(ethtest.GasLimit)}}
+	writeState(w, object{"message": object{"body": object{"signed_execution_payload_bid": bid}}})
+}
+
+// postBuilders knows only ethtest.OnChainBuilder.
+func (s *Server) postBuilders(w http.ResponseWriter, r *http.Request) {
+	var request struct{ IDs []string }
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestSize)).Decode(&request); err != nil || !s.plan.network.InGloas(s.latest().head.slot) {
+		writeError(w, http.StatusBadRequest, "the request is malformed, or the state is from before Gloas")
+		return
+	}
+	builder, rows := ethtest.OnChainBuilder(), []object{}
+	if key := text(builder.Key.Public()); len(request.IDs) == 0 || slices.Contains(request.IDs, key) {
+		rows = append(rows, object{"index": text(builder.Index), "status": "active", "builder": object{"pubkey": key}})
+	}
+	writeState(w, rows)
+}

@@ -1,0 +1,62 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// revealed holds a relay that sees a block on the chain to what it would owe had the proposer sent it.
+func revealed(x *evidence.Index, c *Check) {
+	for _, signing := range x.Signings {
+		owes := func(relay history.Relay) bool {
+			seen := &history.Delivery{Call: history.Call{Relay: relay.Name, Sent: signing.OnChain}, Block: signing.Block}
+			return x.DeliveryExcuse(seen) == evidence.NoExcuse
+		}
+		if signing.OnChain == 0 || !slices.ContainsFunc(x.Run.Relays, owes) {
+			continue
+		}
+		deadline := max(signing.OnChain, x.Run.SlotStart(signing.Slot)).Add(evidence.DeliveryLimit + x.Skew)
+		if published := x.Release(signing.Slot).Published(signing.Block); published != nil && published.At <= deadline {
+			c.pass()
+		} else {
+			c.fail(signing.Slot, fmt.Sprintf("a block was on the chain, but no beacon node had its envelope within %v", evidence.DeliveryLimit), signing)
+		}
+	}
+}
+
+func withheld(x *evidence.Index, c *Check) {
+	for _, signing := range x.Signings {
+		flaw, release := flawOf(x, signing), x.Release(signing.Slot)
+		if !x.Run.InGloas(signing.Slot) || flaw == "" {
+			continue
+		}
+		if published := release.Published(signing.Block); published == nil {
+			c.pass()
+		} else {
+			c.fail(signing.Slot, "an envelope was published for a block that was "+flaw, signing, published)
+		}
+	}
+}
+
+// flawOf says why a signed block must get no envelope, or returns "".
+func flawOf(x *evidence.Index, signing *history.Signing) string {
+	release, due := x.Release(signing.Slot), x.Run.AttestationsDue(signing.Slot)
+	// The margin is for relays' clocks.
+	late := signing.At > x.Run.SlotStart(signing.Slot).Add(due+due/4+x.Skew)
+	published := release.Published(signing.Block)
+	wasKnown := func(other *history.Signing) bool {
+		return other.Root != signing.Root && other.OnChain != 0 && (published == nil || other.OnChain.Add(evidence.Grace) < published.At)
+	}
+	switch {
+	case signing.Invalid != "" || signing.Forged:
+		return "invalid"
+	case late:
+		return "late"
+	case slices.ContainsFunc(release.Signings, wasKnown):
+		return "equivocated"
+	}
+	return ""
+}

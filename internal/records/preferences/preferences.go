@@ -1,0 +1,76 @@
+// Package preferences keeps, at every relay, what proposers ask for their slots from Gloas on.
+// Event streams do not replay, and a proposer tells its payment cap to one relay only.
+package preferences
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
+)
+
+// Table is one relay's copy. It is safe for concurrent use.
+type Table struct {
+	*replicated.Table
+	network *eth.Network
+	logger  *slog.Logger
+}
+
+// Open fills in the table's name and rules.
+func Open(network *eth.Network, config replicated.Config) (*Table, error) {
+	config.Name, config.Key, config.Merge, config.Remember = "preferences", keyOf, merge, ring
+	table, err := replicated.Open(config)
+	return &Table{table, network, config.Logger}, err
+}
+
+// SetWishes stores a proposer's checked preferences on a quorum.
+func (t *Table) SetWishes(ctx context.Context, slot auction.Slot, r eth.Registration) error {
+	if held, found := t.Wishes(slot, r.Validator); found && held == r {
+		return nil // every relay hears the same gossip
+	}
+	return t.put(ctx, newRecord(wishes, slot, r.Validator, r.FeeRecipient, r.GasLimit))
+}
+
+// Wishes returns a proposer's preferences, as a registration with no timestamp or signature.
+func (t *Table) Wishes(slot auction.Slot, proposer auction.PublicKey) (eth.Registration, bool) {
+	recipient, gasLimit, found := t.get(wishes, slot, proposer)
+	return eth.Registration{Validator: proposer, FeeRecipient: recipient, GasLimit: gasLimit}, found
+}
+
+// SetPaymentCap stores on a quorum the most that a slot's proposer counts of a promised payment.
+func (t *Table) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) error {
+	return t.put(ctx, newRecord(paymentCap, slot, proposer, eth.Address{}, uint64(limit)))
+}
+
+// PaymentCap returns eth.NoCap if the proposer has sent none.
+func (t *Table) PaymentCap(slot auction.Slot, proposer auction.PublicKey) eth.Gwei {
+	if _, limit, found := t.get(paymentCap, slot, proposer); found {
+		return eth.Gwei(limit)
+	}
+	return eth.NoCap
+}
+
+// Prefetch brings a slot up to date from a majority of regions.
+func (t *Table) Prefetch(ctx context.Context, slot auction.Slot) error {
+	return t.Refresh(ctx, [][]byte{keyFor(wishes, slot), keyFor(paymentCap, slot)})
+}
+
+func (t *Table) put(ctx context.Context, record []byte) error {
+	// A far slot would hold its place in the ring against all those before it.
+	if slot := slotOf(record); slot >= t.network.SlotAt(time.Now())+ring/2 {
+		return auction.Refuse(auction.WrongProposer, "slot %d is too far ahead to have a proposer", slot)
+	}
+	_, err := t.Put(ctx, [][]byte{record})
+	return err
+}
+
+func (t *Table) get(k kind, slot auction.Slot, proposer auction.PublicKey) (address [20]byte, number uint64, found bool) {
+	record, err := t.Get(keyFor(k, slot))
+	if err != nil {
+		t.logger.Error("cannot read a proposer's preferences", "slot", slot, "error", err)
+	}
+	return find(record, slot, proposer)
+}

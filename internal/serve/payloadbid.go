@@ -1,0 +1,97 @@
+package serve
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// wrongAuth refuses request auth that was made for another builder or slot.
+const wrongAuth auction.Code = "wrong_request_auth"
+
+// authMemory bounds the bodies of bid requests and builder preferences.
+const authMemory = 8 << 20
+
+// getPayloadBid is getHeader from Gloas on.
+func (a *API) getPayloadBid(w http.ResponseWriter, r *http.Request) error {
+	request, err := a.readBidRequest(r, eth.Envelopes)
+	if err != nil {
+		return err
+	}
+	parentRoot, err := eth.ParseHash(r.PathValue("parent_root"))
+	if err != nil {
+		return web.Invalid("parent_root", err)
+	}
+	_, ok := a.authenticate(w, r, request.proposer, func(body []byte, isSSZ bool) (eth.RequestAuth, error) {
+		auth, err := eth.ParseRequestAuth(body, isSSZ)
+		if err == nil && auth.Slot != request.key.Slot {
+			err = auction.Refuse(wrongAuth, "the request auth is for slot %d, not %d", auth.Slot, request.key.Slot)
+		}
+		return auth, err
+	})
+	if !ok {
+		return nil
+	}
+	bid, err := a.backend.Header(r.Context(), request.key, request.proposer, sentAt(r))
+	switch {
+	case err != nil:
+		return err
+	case bid != nil && bid.ParentRoot != parentRoot:
+		return auction.Refuse(auction.UnknownParent, "this network's beacon nodes build this slot and parent hash on beacon block %s", bid.ParentRoot)
+	}
+	request.answer(w, bid)
+	return nil
+}
+
+func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {
+	proposer, err := proposerIn(r)
+	if err != nil {
+		return err
+	}
+	var paymentCap eth.Gwei
+	auth, ok := a.authenticate(w, r, proposer, func(body []byte, isSSZ bool) (auth eth.RequestAuth, err error) {
+		if paymentCap, auth, err = eth.ParseBuilderPreferences(body, isSSZ); err != nil {
+			return auth, err
+		}
+		if auth.Slot < a.backend.Network().SlotAt(time.Now()) {
+			return auth, auction.Refuse(auction.PastSlot, "slot %d is over", auth.Slot)
+		}
+		_, err = a.backend.Network().ForkOn(auth.Slot, eth.Envelopes)
+		return auth, err
+	})
+	if !ok {
+		return nil
+	}
+	if err = a.backend.SetPaymentCap(r.Context(), auth.Slot, proposer, paymentCap); err == nil {
+		w.WriteHeader(http.StatusAccepted)
+	}
+	return err
+}
+
+// authenticate checks that a request's body holds proposer's auth for this network, or answers with the reason why not.
+func (a *API) authenticate(w http.ResponseWriter, r *http.Request, proposer auction.PublicKey, parse func(body []byte, isSSZ bool) (eth.RequestAuth, error)) (auth eth.RequestAuth, ok bool) {
+	body := web.NewBody(w, r, a.authMemory)
+	defer body.Release()
+	err := body.Open(maxAuthBytes, maxAuthBytes)
+	if err == nil {
+		err = body.Decode(a.authCores, func(data []byte) (err error) {
+			switch auth, err = parse(data, body.IsSSZ); {
+			case err != nil:
+				return err
+			case !slices.ContainsFunc(a.backend.URLs(), auth.Names):
+				return auction.Refuse(wrongAuth, "the request auth is for %.100q, which is none of this network's URLs %q", auth.Data, a.backend.URLs())
+			case !auth.SignedBy(a.backend.Network(), proposer):
+				return auction.Refuse(web.Unauthorized, "the request auth is not signed by %s", proposer)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		a.mux.Refuse(body, a.mux.ReplyTo(err))
+	}
+	return auth, err == nil
+}
