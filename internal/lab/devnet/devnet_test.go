@@ -74,14 +74,14 @@ func TestAnAmbushHoldsItsOwnEventOnly(t *testing.T) {
 	})
 }
 
-func TestSamplesBracketEachBurst(t *testing.T) {
+func TestSamplesBracketEachBurstAndEachSlotsWork(t *testing.T) {
 	genesis := time.Unix(1000, 0)
 	s := Sampler{
 		Network: &eth.Network{GenesisTime: genesis, SlotDuration: 4 * time.Second},
 		Traffic: &traffic.Settings{Burst: 500, BurstEnd: 400},
 	}
 	at := genesis.Add(-time.Minute)
-	for _, wantMs := range []int64{3900, 4400, 7900, 8400} {
+	for _, wantMs := range []int64{900, 3900, 4400, 4900, 7900, 8400} {
 		at = s.next(at)
 		assert.Equal(t, wantMs, at.Sub(genesis).Milliseconds())
 	}

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // Sampler records relays' counters at the start and the end of every burst, and
-// their timings in the calm between bursts.
+// both their counters and their timings in the calm between bursts.
 type Sampler struct {
 	Relays   []*Admin
 	Network  *eth.Network
@@ -53,7 +54,7 @@ func (s *Sampler) followTimings(ctx context.Context) {
 			})
 		}
 	}
-	calm := s.Traffic.BurstEnd.Duration() + s.Network.SlotDuration/8
+	calm := s.calm()
 	readAll()
 	for wait.Until(ctx, s.Network.SlotStart(s.Network.SlotAt(time.Now().Add(-calm))+1).Add(calm)) {
 		readAll()
@@ -61,11 +62,18 @@ func (s *Sampler) followTimings(ctx context.Context) {
 	readAll()
 }
 
-// next returns the first start or end of a burst after now.
+// calm is how long into a slot its own work is done, and the next auction's has yet to begin.
+func (s *Sampler) calm() time.Duration {
+	return s.Traffic.BurstEnd.Duration() + s.Network.SlotDuration/8
+}
+
+// next returns the first calm, or start or end of a burst, after now.
 func (s *Sampler) next(now time.Time) time.Time {
 	start, end := s.Traffic.BurstSpan()
+	offsets := []time.Duration{s.calm() - s.Network.SlotDuration, start, end}
+	slices.Sort(offsets)
 	for slot := max(s.Network.SlotAt(now.Add(-end)), 1); ; slot++ {
-		for _, offset := range []time.Duration{start, end} {
+		for _, offset := range offsets {
 			if at := s.Network.SlotStart(slot).Add(offset); at.After(now) {
 				return at
 			}

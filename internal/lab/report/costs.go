@@ -1,13 +1,14 @@
 package report
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
-// Costs is what the relays spent from their first sample until the slots were over. Peaks cover the whole run.
+// Costs is what the relays spent on the busy slots, without their start or the idle slots around. Peaks cover the whole run.
 type Costs struct {
 	// GossipRate is the mean over relays in the burst, and BusiestGossipRate the highest relay's.
 	GossipRate        *float64 `json:"gossip_packets_per_relay_per_s"`
@@ -82,11 +83,12 @@ func costs(x *evidence.Index) Costs {
 		start, end := x.Run.Burst(slot)
 		return from <= end && start <= to
 	})
+	counted := spanOf(x, busy)
 
 	var all, voters, others usage
 	var busiest float64
 	for _, series := range evidence.GroupBy(samples, func(s *history.Sample) string { return s.Relay }) {
-		u := relayUsage(&x.Run, busy, series, from+(to-from)/2)
+		u := relayUsage(&x.Run, busy, counted, series, from+(to-from)/2)
 		all.add(u)
 		if slices.ContainsFunc(x.Run.Relays, func(r history.Relay) bool { return r.Voter && r.Name == series[0].Relay }) {
 			voters.add(u)
@@ -107,8 +109,28 @@ func costs(x *evidence.Index) Costs {
 	}
 }
 
-// relayUsage adds up one relay's samples, which are in time order.
-func relayUsage(run *history.Run, slots []uint64, series []*history.Sample, halfway history.Time) usage {
+// span is a stretch of time.
+type span struct{ from, to history.Time }
+
+// spanOf runs from the first of some slots' bids and signed blocks to the last answer to one.
+func spanOf(x *evidence.Index, slots []uint64) span {
+	s := span{from: math.MaxInt64}
+	cover := func(slot uint64, call *history.Call) {
+		if _, busy := slices.BinarySearch(slots, slot); busy {
+			s.from, s.to = min(s.from, call.Sent), max(s.to, call.Sent, call.Answered)
+		}
+	}
+	for _, bid := range x.Bids {
+		cover(bid.Slot, &bid.Call)
+	}
+	for _, delivery := range x.Deliveries {
+		cover(delivery.Slot, &delivery.Call)
+	}
+	return s
+}
+
+// relayUsage adds up the intervals between one relay's samples that overlap the counted span. The samples are in time order.
+func relayUsage(run *history.Run, slots []uint64, counted span, series []*history.Sample, halfway history.Time) usage {
 	u := usage{relays: 1}
 	slotsOver := false
 	for i, now := range series {
@@ -117,10 +139,10 @@ func relayUsage(run *history.Run, slots []uint64, series []*history.Sample, half
 		if now.At <= halfway {
 			u.halfwayMemory = u.peakMemory
 		}
-		if i == 0 || slotsOver {
+		if i == 0 || now.At <= counted.from || slotsOver {
 			continue
 		}
-		slotsOver = now.AfterLastSlot
+		slotsOver = now.AfterLastSlot || now.At >= counted.to
 		before := series[i-1]
 		if restarted(before, now) {
 			before = new(history.Sample)

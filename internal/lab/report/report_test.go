@@ -140,6 +140,16 @@ func TestCostsSpanARestart(t *testing.T) {
 	require.Equal(t, new(1500.0), r.CPUPerBid)
 }
 
+func TestStartingAndIdlingCostNoSlot(t *testing.T) {
+	spent := func(ms int, seconds float64) history.Sample {
+		return history.Sample{Relay: "a", At: ht.At(ms), CPUSeconds: seconds, CrossRegionBytes: uint64(1000 * seconds)}
+	}
+	r := build(spent(-40000, 0), spent(-12000, 1.5), spent(-10500, 2), spent(-500, 2.25), spent(0, 2.75), spent(1500, 3), spent(11500, 3.5))
+	require.Equal(t, new(1000.0), r.Voters.CPUPerSlot)
+	require.Equal(t, new(1000.0), r.CrossRegionBytes)
+	require.Equal(t, new(250.0), r.CPUPerBid)
+}
+
 func TestReadingBackCostsNoSlotButCountsTowardPeaks(t *testing.T) {
 	r := build(
 		history.Sample{Relay: "a", At: ht.At(-500), CrossRegionBytes: 100},
