@@ -111,7 +111,7 @@ func TestOnlyAListedBuildersPayloadTravelsUnchecked(t *testing.T) {
 		bid.Builder = ethtest.Builder(builder)
 		n.insist(t, usEast, bidsPath, sszType, bid.Submit(body).SSZ()).require(t, http.StatusOK)
 
-		// That has earned the sender a turn.
+		// That has earned the sender a grant.
 		bid.Value = auction.Wei(wei + 1)
 		junk := bid.Submit(body)
 		junk.Payload = bid.Sign(body.Digest()).Payload(ethtest.Body{Transactions: ethtest.Transactions(wei, junkBytes/10_000, 10_000)})

@@ -78,11 +78,11 @@ func (s *session) fetchBlob(ctx context.Context, id uint64, offer stream.BlobOff
 	if err := s.api.claimForSlot(s.api.allBlobs, "", offer.Slot).Grow(ctx, 1); err != nil {
 		return auction.Refuse(auction.Overloaded, "the relay has taken its %d blobs for slot %d", maxBlobs, offer.Slot)
 	}
-	turn, err := s.api.blobTurns.Take(ctx, s.source, 1, nil)
+	place, err := s.api.blobsUploading.Take(ctx, s.source, 1, nil)
 	if err != nil {
 		return err
 	}
-	defer turn.Release()
+	defer place.Release()
 	ctx, cancel := context.WithTimeout(ctx, blobTimeout)
 	defer cancel()
 	pieces, err := s.fetch(ctx, id, offer.Slot, nil)

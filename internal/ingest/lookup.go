@@ -21,11 +21,11 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 		Index uint64           `json:"validator_index,string"`
 		Entry eth.Registration `json:"entry"`
 	}
-	turn, err := a.polling.Take(r.Context(), web.SenderOf(r.RemoteAddr), 1, nil)
+	place, err := a.polling.Take(r.Context(), web.SenderOf(r.RemoteAddr), 1, nil)
 	if err != nil {
 		return err
 	}
-	time.AfterFunc(pollPause, turn.Release)
+	time.AfterFunc(pollPause, place.Release)
 	rows := []row{}
 	for _, duty := range a.backend.Duties() {
 		if entry, registered := a.backend.RegistrationFor(duty.Slot, duty.Proposer); registered {

@@ -14,9 +14,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
-// driver lets many goroutines share the protocol: a line of nodes, one per roster.
+// driver lets many goroutines share the protocol: one node for each roster.
 // Each goroutine brings its event under a lock, which costs less than a hand-off
-// to one that owns the line.
+// to one that owns the nodes.
 type driver struct {
 	now func() node.Time
 	// perform carries out an effect. It runs under the lock, so it must not block.
@@ -30,7 +30,7 @@ type driver struct {
 	offering sync.Mutex
 
 	mu          sync.Mutex
-	line        *membership.Epochs
+	epochs        *membership.Epochs
 	timer       *time.Timer
 	timerAt     time.Duration
 	requests    map[host.RequestID]listener
@@ -41,10 +41,10 @@ type driver struct {
 // Answer. It runs under the lock, so it must not block.
 type listener func(host.Effect)
 
-func newDriver(line *membership.Epochs, now func() node.Time, perform func(host.Effect), publish func(*headers.Snapshot, time.Duration), gather func(func())) *driver {
+func newDriver(epochs *membership.Epochs, now func() node.Time, perform func(host.Effect), publish func(*headers.Snapshot, time.Duration), gather func(func())) *driver {
 	return &driver{
 		now: now, perform: perform, publish: publish, gather: gather,
-		line: line, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
+		epochs: epochs, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
 	}
 }
 
@@ -61,10 +61,10 @@ func (d *driver) run(ctx context.Context) {
 }
 
 func (d *driver) tick() {
-	d.inspect(func(l *membership.Epochs, now node.Time) {
+	d.inspect(func(epochs *membership.Epochs, now node.Time) {
 		d.timerAt = 0
-		d.dispatch(l.Step(now, node.Tick{}))
-		d.publish(l.Snapshot(), now.Mono)
+		d.dispatch(epochs.Step(now, node.Tick{}))
+		d.publish(epochs.Snapshot(), now.Mono)
 	})
 }
 
@@ -72,9 +72,9 @@ func (d *driver) tick() {
 func (d *driver) step(event node.Event) { d.gather(func() { d.apply(event) }) }
 
 func (d *driver) apply(event node.Event) {
-	d.inspect(func(l *membership.Epochs, now node.Time) {
-		d.dispatch(l.Step(now, event))
-		d.publish(l.Snapshot(), now.Mono)
+	d.inspect(func(epochs *membership.Epochs, now node.Time) {
+		d.dispatch(epochs.Step(now, event))
+		d.publish(epochs.Snapshot(), now.Mono)
 	})
 }
 
@@ -84,8 +84,8 @@ func (d *driver) inspect(look func(*membership.Epochs, node.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
-	look(d.line, now)
-	if wake := d.line.NextWake(); wake != d.timerAt {
+	look(d.epochs, now)
+	if wake := d.epochs.NextWake(); wake != d.timerAt {
 		d.timerAt = wake
 		d.timer.Reset(wake - now.Mono)
 	}
@@ -125,8 +125,8 @@ func (d *driver) offer(batch func(*membership.Epochs, node.Time)) {
 // finishes the work even if ctx ends first.
 func (d *driver) ask(ctx context.Context, request func(host.RequestID) node.Event) (host.Answer, error) {
 	replies := make(chan host.Effect, 1)
-	d.inspect(func(l *membership.Epochs, now node.Time) {
-		d.dispatch(l.Step(now, request(d.newRequest(func(reply host.Effect) { replies <- reply }))))
+	d.inspect(func(epochs *membership.Epochs, now node.Time) {
+		d.dispatch(epochs.Step(now, request(d.newRequest(func(reply host.Effect) { replies <- reply }))))
 	})
 	select {
 	case reply := <-replies:

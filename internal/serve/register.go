@@ -39,14 +39,14 @@ func (a *API) register(body *web.Body) error {
 	if err != nil {
 		return err
 	}
-	turn, err := a.registering.Take(body.Context(), body.Sender, max(len(batch), eth.MaxRegistrations/maxBatchesPerSender), nil)
+	place, err := a.registering.Take(body.Context(), body.Sender, max(len(batch), eth.MaxRegistrations/maxBatchesPerSender), nil)
 	if err != nil {
 		return err
 	}
 	body.Keep()
 	outcome := make(chan error, 1)
 	go func() {
-		defer turn.Release()
+		defer place.Release()
 		ctx, cancel := context.WithTimeout(context.Background(), registerTimeout)
 		defer cancel()
 		outcome <- a.backend.Register(ctx, batch)

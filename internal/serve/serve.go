@@ -68,7 +68,7 @@ type API struct {
 func New(mux *web.Mux, backend Backend) *API {
 	a := &API{backend: backend, mux: mux}
 	a.blockMemory = mux.Report("block_memory", &web.Limiter{What: "bytes of signed blocks being read", Total: blockMemory, PerKey: blockMemory / 2})
-	// A signed block that is refused loses its slot, so blocks have turns of their own and wait to the end.
+	// A signed block that is refused loses its slot, so blocks have a queue of their own and wait to the end.
 	a.blockCores = mux.Report("cores", &web.Limiter{What: "signed blocks being checked", Total: max(cores.Count()/2, 1), PerKey: 1, Patience: unblindTimeout})
 	a.registrationMemory = mux.Report("registration_memory", &web.Limiter{
 		What: "bytes of registrations being read", Total: registrationMemory, PerKey: registrationMemory * 7 / 8, Patience: web.Patience,

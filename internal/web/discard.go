@@ -54,7 +54,7 @@ func (m *Mux) Refuse(b *Body, reply ErrorReply) {
 		}
 	} else if intact {
 		// An oversized body is a rare mistake, whose sender should hear of it soon.
-		m.discarder.readInTurn(b, reply.Reason != auction.TooLarge)
+		m.discarder.readSlowly(b, reply.Reason != auction.TooLarge)
 	}
 }
 
@@ -73,13 +73,13 @@ func (d *discarder) isWorthKeeping(b *Body) bool {
 	}
 }
 
-// readInTurn serves one body at a time, taking addresses in turn.
-func (d *discarder) readInTurn(b *Body, paced bool) {
-	turn, err := d.trickle.Take(b.request.Context(), b.Sender, 1, nil)
+// readSlowly serves one body at a time, taking addresses in turn.
+func (d *discarder) readSlowly(b *Body, paced bool) {
+	place, err := d.trickle.Take(b.request.Context(), b.Sender, 1, nil)
 	if err != nil {
 		return
 	}
-	defer turn.Release()
+	defer place.Release()
 	const step = 32 << 10
 	pace := time.NewTicker(time.Second * step / discardRate)
 	defer pace.Stop()

@@ -15,7 +15,7 @@ import (
 type Handler func(http.ResponseWriter, *http.Request) error
 
 // Throttle runs a signature check for a client that is not yet known, once that
-// client's turn has come. It returns the check's error, or a refusal.
+// client is at the head of the queue. It returns the check's error, or a refusal.
 type Throttle func(ctx context.Context, check func() error) error
 
 // Mux routes requests, and answers each error in the specification's form. Serve it with NewServer.

@@ -73,10 +73,10 @@ func TestFailedUploadMeansProbation(t *testing.T) {
 func TestPrevalidationsRotate(t *testing.T) {
 	s, offers := NewSources(), []*Waiting{offer(1, "a", false), offer(2, "b", false)}
 	var order []string
-	for turn := range time.Duration(4) {
-		w := s.ForPrevalidation(offers, now+turn)
-		s.BeginUpload(w, now+turn)
-		endUpload(s, w, corrupt, now+turn)
+	for round := range time.Duration(4) {
+		w := s.ForPrevalidation(offers, now+round)
+		s.BeginUpload(w, now+round)
+		endUpload(s, w, corrupt, now+round)
 		order = append(order, w.Source)
 	}
 	assert.Equal(t, []string{"b", "a", "b", "a"}, order)

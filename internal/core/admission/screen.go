@@ -28,7 +28,7 @@ var (
 	abandoned   = auction.Refuse(auction.AbandonedParent, "a reorg has taken this parent off the chain")
 	unannounced = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
 	queueFull   = auction.Refuse(auction.Overloaded, "too many bids are waiting")
-	waitedLong  = auction.Refuse(auction.Unavailable, "the bid waited too long for its turn")
+	waitedLong  = auction.Refuse(auction.Unavailable, "the bid waited too long to be uploaded")
 	noMajority  = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
 	otherRoster = auction.Refuse(auction.Unavailable, "this slot may belong to a roster that this relay does not run")
 )

@@ -43,8 +43,8 @@ type neighbour struct {
 
 // partner is whom a voter pulls from in another region.
 type partner struct {
-	turn int
-	// repliers have replied over a direct link since their last turn, the latest last.
+	pulls int
+	// repliers have replied over a direct link since they were last pulled from, the latest last.
 	repliers []roster.RelayID
 }
 
@@ -147,9 +147,9 @@ func (v *voter) successor() (roster.RelayID, bool) {
 // is up may still be out of reach, so if it did not answer last time, the last to answer is asked too.
 func (v *voter) pullFrom(region roster.Region) {
 	p, voters := &v.partners[region], v.votersUp(region)
-	p.turn++
+	p.pulls++
 	v.host.Peers.Pulled(region, v.host.Now)
-	next := voters[(p.turn+int(v.host.Self.ID))%len(voters)]
+	next := voters[(p.pulls+int(v.host.Self.ID))%len(voters)]
 	v.pullPatiently(next)
 	if at := slices.Index(p.repliers, next); at >= 0 {
 		p.repliers = slices.Delete(p.repliers, at, at+1)

@@ -42,10 +42,10 @@ func (rs Receipts) Has(region roster.Region) bool {
 }
 
 // Stored reports whether a majority of regions hold the bid, and if so when it
-// is revealed: as soon as a majority's receipts are everywhere. Every relay has
+// becomes visible: as soon as a majority's receipts are everywhere. Every relay has
 // those receipts by then, so all work out the same time, however long the
 // payload took to travel or the disks to sync.
-func (rs Receipts) Stored(majority int) (reveal time.Duration, stored bool) {
+func (rs Receipts) Stored(majority int) (visibleAt time.Duration, stored bool) {
 	if len(rs) < majority {
 		return 0, false
 	}

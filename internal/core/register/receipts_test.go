@@ -19,7 +19,7 @@ func TestRepeatsFromOneRegionDoNotMakeAMajority(t *testing.T) {
 	assert.False(t, rs.Has(2))
 }
 
-func TestRevealIsTheSameInAnyOrder(t *testing.T) {
+func TestVisibleAtIsTheSameInAnyOrder(t *testing.T) {
 	receipts := []Receipt{{Region: 0, Everywhere: 9}, {Region: 0, Everywhere: 2}, {Region: 1, Everywhere: 5}, {Region: 2, Everywhere: 5}, {Region: 3, Everywhere: 7}}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 200 {
@@ -27,9 +27,9 @@ func TestRevealIsTheSameInAnyOrder(t *testing.T) {
 		for _, i := range random.Perm(2 * len(receipts)) {
 			rs = rs.Add(receipts[i/2])
 		}
-		reveal, stored := rs.Stored(3)
+		visibleAt, stored := rs.Stored(3)
 		require.True(t, stored)
-		require.Equal(t, time.Duration(5), reveal)
+		require.Equal(t, time.Duration(5), visibleAt)
 		require.Len(t, rs, 4)
 	}
 }

@@ -14,9 +14,9 @@ import (
 
 const distant = time.Hour
 
-func step(wei uint64, reveal, deadline time.Duration) Step {
+func step(wei uint64, visibleAt, deadline time.Duration) Step {
 	bid := &auction.Bid{ID: auction.Hash{byte(wei)}, Rank: auction.Rank{Value: auction.Wei(wei)}}
-	return Step{Bid: bid, VisibleAt: reveal, Deadline: deadline}
+	return Step{Bid: bid, VisibleAt: visibleAt, Deadline: deadline}
 }
 
 // randomSteps draws from so few values that every field ties often.
@@ -52,13 +52,13 @@ func TestMergeIsAJoin(t *testing.T) {
 	}
 }
 
-func TestWinnerIsTheBestBidRevealed(t *testing.T) {
+func TestWinnerIsTheBestVisibleBid(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 2000 {
 		steps, asOf := randomSteps(random), time.Duration(random.IntN(6))
 		var want *auction.Bid
-		if revealed := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return s.VisibleAt > asOf }); len(revealed) > 0 {
-			want = slices.MaxFunc(revealed, compare).Bid
+		if visible := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return s.VisibleAt > asOf }); len(visible) > 0 {
+			want = slices.MaxFunc(visible, compare).Bid
 		}
 		require.Equal(t, want, merged(steps).Winner(asOf, 0))
 	}
@@ -92,7 +92,7 @@ func TestNoBidIsHiddenPastItsDeadline(t *testing.T) {
 	}
 }
 
-func TestNextChangeIsTheNearestRevealOrDeadline(t *testing.T) {
+func TestNextChangeIsTheNearestVisibleAtOrDeadline(t *testing.T) {
 	r := merged([]Step{step(1, 10, distant), step(2, 20, distant), step(3, 90, 40)})
 	for _, c := range []struct{ now, wait time.Duration }{{0, 10}, {10, 10}, {25, 15}} {
 		wait, pending := r.NextChange(c.now, c.now)

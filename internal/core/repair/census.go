@@ -57,17 +57,17 @@ func (c *census) isShort(ref auction.Ref) bool {
 // plan returns the fewest copies that meet the goal, or none if it is out of reach.
 // The bids of a slot go to the same voters, where they share pieces. Each failure changes the choices.
 func (c *census) plan(ref auction.Ref, failures uint64) (orders []copyOrder) {
-	turn := uint64(ref.Slot) + failures
+	offset := uint64(ref.Slot) + failures
 	var options [][]roster.RelayID
 	for region := range c.roster.Regions() {
-		if targets, ok := c.targets(ref, region, turn); ok {
+		if targets, ok := c.targets(ref, region, offset); ok {
 			options = append(options, targets)
 		}
 	}
 	if len(options) < c.roster.Majority() {
 		return nil
 	}
-	options = rotated(options, turn)
+	options = rotated(options, offset)
 	slices.SortStableFunc(options, func(a, b []roster.RelayID) int { return cmp.Compare(cost(a, failures), cost(b, failures)) })
 	for _, to := range slices.Concat(options[:c.roster.Majority()]...) {
 		orders = append(orders, copyOrder{Order: Order{Ref: ref, To: to}, holder: c.source(ref, to, failures)})
@@ -75,7 +75,7 @@ func (c *census) plan(ref auction.Ref, failures uint64) (orders []copyOrder) {
 	return orders
 }
 
-// cheapestTries is how often the cheapest regions may fail before others get a turn.
+// cheapestTries is how often the cheapest regions may fail before others are tried.
 const cheapestTries = 3
 
 func cost(targets []roster.RelayID, failures uint64) int {
@@ -86,9 +86,9 @@ func cost(targets []roster.RelayID, failures uint64) int {
 }
 
 // targets returns the voters whose copies would make a region hold a bid.
-func (c *census) targets(ref auction.Ref, region roster.Region, turn uint64) (targets []roster.RelayID, ok bool) {
+func (c *census) targets(ref auction.Ref, region roster.Region, offset uint64) (targets []roster.RelayID, ok bool) {
 	missing := c.roster.Copies(region)
-	for _, id := range rotated(c.roster.Voters(region), turn) {
+	for _, id := range rotated(c.roster.Voters(region), offset) {
 		if inventory := c.inventories[id]; slices.Contains(c.holders[ref], id) {
 			missing--
 		} else if inventory != nil && inventory.Writable && inventory.KeepsFrom <= ref.Slot {

@@ -66,11 +66,11 @@ func (p *peer) miss(slots Span) {
 	p.missed = &slots
 }
 
-// auditorOf returns the first live voter from the one whose turn a slot is.
+// auditorOf returns the first live voter from the one that a slot's number picks.
 // Voters that disagree on who is live may both audit it, which is harmless.
 func (m *Machine) auditorOf(now time.Duration, slot auction.Slot) roster.RelayID {
-	inTurn := rotated(m.roster.AllVoters(), uint64(slot))
-	return inTurn[slices.IndexFunc(inTurn, func(id roster.RelayID) bool { return m.isLive(now, id) })]
+	order := rotated(m.roster.AllVoters(), uint64(slot))
+	return order[slices.IndexFunc(order, func(id roster.RelayID) bool { return m.isLive(now, id) })]
 }
 
 func rotated[T any](items []T, by uint64) []T {

@@ -106,7 +106,7 @@ func (m *Machine) Tick(now time.Duration) {
 // Closed reports that the auctions up to a slot are over. If a fast clock is put
 // right, the slots that it closed too soon are audited again as they really close.
 func (m *Machine) Closed(now time.Duration, slot auction.Slot) {
-	// After a leap, one audit of the whole gap is cheaper than taking turns.
+	// After a leap, one audit of the whole gap is cheaper than one for each slot.
 	if slot > m.closed+1 || slot > m.closed && m.auditorOf(now, slot) == m.self {
 		m.due.add(Span{First: m.closed + 1, Last: slot})
 	}

@@ -11,16 +11,16 @@ import (
 // calls would be half the cost of an upload. A Wire makes them one.
 type Wire struct {
 	net.Conn
-	// turn is a channel because it must be fair: a run of chunks would keep
+	// writing is a channel because it must be fair: a run of chunks would keep
 	// winning a mutex from a waiting bid.
-	turn chan struct{}
+	writing chan struct{}
 
 	mu       sync.Mutex
 	gathered *bytes.Buffer // nil between messages
 }
 
 // NewWire wraps a connection. Pass the result to the websocket and to Conn.Over.
-func NewWire(conn net.Conn) *Wire { return &Wire{Conn: conn, turn: make(chan struct{}, 1)} }
+func NewWire(conn net.Conn) *Wire { return &Wire{Conn: conn, writing: make(chan struct{}, 1)} }
 
 func (w *Wire) Write(p []byte) (int, error) {
 	w.mu.Lock()
@@ -33,8 +33,8 @@ func (w *Wire) Write(p []byte) (int, error) {
 
 // gather sends everything that write writes at once.
 func (w *Wire) gather(write func() error) error {
-	w.turn <- struct{}{}
-	defer func() { <-w.turn }()
+	w.writing <- struct{}{}
+	defer func() { <-w.writing }()
 	buffer := takeBuffer()
 	defer buffers.Put(buffer)
 	w.mu.Lock()

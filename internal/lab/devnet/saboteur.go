@@ -53,8 +53,8 @@ func (s *saboteur) run(ctx context.Context) {
 		return
 	}
 	// A random fault impairs one region, so this many at once leave a majority.
-	for lane := range (len(plan.Network.Regions) - 1) / 2 {
-		all.Go(func() { s.random(ctx, lane) })
+	for worker := range (len(plan.Network.Regions) - 1) / 2 {
+		all.Go(func() { s.random(ctx, worker) })
 	}
 }
 
@@ -94,11 +94,11 @@ func (s *saboteur) inTurn(ctx context.Context, fault scenario.Fault) {
 	}
 }
 
-// random plays faults one after another. Only lane 0 destroys data, and only
+// random plays faults one after another. Only worker 0 destroys data, and only
 // once repair has made good the last loss.
-func (s *saboteur) random(ctx context.Context, lane int) {
+func (s *saboteur) random(ctx context.Context, worker int) {
 	d := s.devnet
-	settings, rng := &d.Scenario.RandomFaults, rand.New(rand.NewPCG(d.Seed, uint64(lane)))
+	settings, rng := &d.Scenario.RandomFaults, rand.New(rand.NewPCG(d.Seed, uint64(worker)))
 	end := d.network.SlotStart(s.last)
 	if !wait.Until(ctx, d.network.SlotStart(s.first+settings.FromSlot-2)) {
 		return
@@ -108,7 +108,7 @@ func (s *saboteur) random(ctx context.Context, lane int) {
 		if !wait.For(ctx, pause) || time.Now().After(end) {
 			return
 		}
-		if !fault.Kind.DestroysData() || lane == 0 && d.awaitRepair(ctx) {
+		if !fault.Kind.DestroysData() || worker == 0 && d.awaitRepair(ctx) {
 			s.strike(ctx, &fault, end)
 		}
 	}

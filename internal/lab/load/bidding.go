@@ -24,8 +24,8 @@ const (
 	standardAnswerTimeout = 20 * time.Second
 	// settleTimeout is how long the settled round waits for the last answer.
 	settleTimeout = 1500 * time.Millisecond
-	// lanes is prime, so that it splits regions of any usual size.
-	lanes = 7
+	// workers is prime, so that it splits regions of any usual size.
+	workers = 7
 )
 
 var errGaveUp = errors.New("gave up waiting for the answer")
@@ -91,18 +91,18 @@ func (b *bidding) play(ctx context.Context) {
 	b.recordAcknowledged(ctx)
 }
 
-// sendAll sends each bid when it is due. Relays are split over several lanes, as
+// sendAll sends each bid when it is due. Relays are split over several workers, as
 // one goroutine cannot keep up with the fastest bursts.
 func (b *bidding) sendAll(ctx context.Context) {
 	recipients := sync.OnceValue(func() map[auction.PublicKey]eth.Address { return b.prober.client.feeRecipients(ctx, b.config) })
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	senders.Go(func() { b.sendBlobs(ctx) })
-	for lane := range lanes {
+	for worker := range workers {
 		senders.Go(func() {
 			for _, o := range b.offers {
 				switch {
-				case o.Relays[0]%lanes != lane || !wait.Until(ctx, b.start.Add(o.Due)):
+				case o.Relays[0]%workers != worker || !wait.Until(ctx, b.start.Add(o.Due)):
 				case o.signed != nil:
 					b.send(ctx, o)
 				default:

@@ -11,7 +11,7 @@ import (
 // maxTried bounds the relays that one request is put to.
 const maxTried = 10
 
-// mixedOrder lists the relays at random, but a region at a time in turn, so
+// mixedOrder lists the relays at random, but a region at a time in round, so
 // that a few tries get past regions that are down.
 func mixedOrder(rng *rand.Rand, relays []Relay) []int {
 	regions := traffic.ByRegion(relays)
@@ -20,10 +20,10 @@ func mixedOrder(rng *rand.Rand, relays []Relay) []int {
 		traffic.Shuffle(rng, members)
 	}
 	order := make([]int, 0, len(relays))
-	for turn := 0; len(order) < len(relays); turn++ {
+	for round := 0; len(order) < len(relays); round++ {
 		for _, members := range regions {
-			if turn < len(members) {
-				order = append(order, members[turn])
+			if round < len(members) {
+				order = append(order, members[round])
 			}
 		}
 	}

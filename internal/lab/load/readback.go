@@ -90,14 +90,14 @@ func (s *savedBids) readBack(ctx context.Context, network *eth.Network) {
 	_ = readers.Wait() // failures are in the history
 }
 
-// insist asks relays in turn. On the first pass, one that gives no answer costs no attempt.
+// insist asks relays in attempt. On the first pass, one that gives no answer costs no attempt.
 func (s *savedBids) insist(ctx context.Context, bid savedBid, relays []int) {
-	for turn, failures := 0, 0; failures < readAttempts; turn++ {
-		outcome := s.read(ctx, bid, bid.builder, s.config.Relays[relays[turn%len(relays)]])
+	for attempt, failures := 0, 0; failures < readAttempts; attempt++ {
+		outcome := s.read(ctx, bid, bid.builder, s.config.Relays[relays[attempt%len(relays)]])
 		if outcome == history.OK || !wait.For(ctx, retryPause) {
 			return
 		}
-		if outcome != history.NoAnswer || turn >= len(relays) {
+		if outcome != history.NoAnswer || attempt >= len(relays) {
 			failures++
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
-// valueLead is how long before an ask a bid must be due to count against it.
-const valueLead = 250 * time.Millisecond
+// valueDelay is how long before an ask a bid must be due to count against it.
+const valueDelay = 250 * time.Millisecond
 
 // Agreement is the fraction of rounds in which every majority-side relay named
 // one winner. A refusal spoils a round. A round with no bid anywhere is left out.
@@ -74,7 +74,7 @@ func valueShare(x *evidence.Index) ValueShare {
 	for _, group := range evidence.GroupBy(asks, func(ask *history.Ask) history.Key { return ask.Key }) {
 		ladder := contenders(x, x.Auction(group[0].Key))
 		for _, ask := range group {
-			best := ladder.At(ask.Began().Add(-valueLead))
+			best := ladder.At(ask.Began().Add(-valueDelay))
 			if best == nil || best.Value == (history.Value{}) {
 				continue
 			}

@@ -31,7 +31,7 @@ type port struct {
 
 	mu          sync.Mutex
 	random      *rand.Rand
-	held        parcels
+	held        trains
 	heldBytes   int
 	sequence    uint64
 	lastDue     map[roster.RelayID]time.Time // keeps each sender's packets in order
@@ -42,7 +42,7 @@ type port struct {
 	lateness    histogram
 	// Reused between calls.
 	links   []*link
-	leaving []*parcel
+	leaving []*train
 	runs    []udp.Run
 }
 
@@ -119,7 +119,7 @@ func packetsIn(run udp.Run) uint64 {
 // hold keeps the packets that survive the links. Those due within one tick stay together.
 func (p *port) hold(from roster.RelayID, run udp.Run, arrived time.Time) {
 	delay, lastDue := p.drawDelay(), p.lastDue[from]
-	var current *parcel
+	var current *train
 	for packet := range run.Packets() {
 		passed, ok := p.cross(len(packet), arrived)
 		if !ok {
@@ -130,7 +130,7 @@ func (p *port) hold(from roster.RelayID, run udp.Run, arrived time.Time) {
 		}
 		if current == nil || lastDue.Sub(current.due) > tick {
 			p.sequence++
-			current = newParcel(lastDue, p.sequence, run.PacketSize, len(run.Data))
+			current = newTrain(lastDue, p.sequence, run.PacketSize, len(run.Data))
 			heap.Push(&p.held, current)
 		}
 		current.data = append(current.data, packet...)
@@ -175,7 +175,7 @@ func (p *port) forward() {
 	now := time.Now()
 	p.leaving, p.runs = p.leaving[:0], p.runs[:0]
 	for len(p.held) > 0 && !p.held[0].due.After(now) {
-		next, _ := heap.Pop(&p.held).(*parcel)
+		next, _ := heap.Pop(&p.held).(*train)
 		if !p.enter(next) {
 			continue
 		}
@@ -194,9 +194,9 @@ func (p *port) forward() {
 	}
 }
 
-// enter reports whether a parcel is through the relay's interface. One that has only just
+// enter reports whether a train is through the relay's interface. One that has only just
 // reached it joins its queue now, and not when it was sent, since other links are shorter.
-func (p *port) enter(arrived *parcel) bool {
+func (p *port) enter(arrived *train) bool {
 	if arrived.entered || p.in.BitsPerSecond == 0 {
 		return true
 	}

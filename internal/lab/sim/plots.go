@@ -254,7 +254,7 @@ func (w *world) runAhead(moment) {
 	})
 }
 
-// rewindClocks puts the reveal times that have been stamped far into the future.
+// rewindClocks puts the visible-at times that have been stamped far into the future.
 func (w *world) rewindClocks(moment) {
 	by, span := -w.between(200*ms, 2*time.Second), w.between(500*ms, longestFault)
 	for _, r := range w.list(pick(w.dice, everyone, w.someRelays())) {

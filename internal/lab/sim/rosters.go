@@ -86,7 +86,7 @@ func (w *world) underSomeRoster(g group, enough func(members, voters int) bool) 
 
 func (p *process) newEpochs() *membership.Epochs {
 	w := p.world
-	line, err := membership.New(membership.Config{
+	epochs, err := membership.New(membership.Config{
 		Node: node.Config{
 			Self: p.ID, SlotDuration: w.slotDuration,
 			BytesPerSecond: bytesPerSecond, DiskCurrent: p.memoryIntact, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(),
@@ -97,8 +97,8 @@ func (p *process) newEpochs() *membership.Epochs {
 	if err != nil {
 		panic(err)
 	}
-	p.terms = line.List()
-	return line
+	p.terms = epochs.List()
+	return epochs
 }
 
 // isWitness reports whether a relay's disk would let it restart by itself.

@@ -226,8 +226,8 @@ func TestBuilderAtItsAllowanceKeepsItsBestBid(t *testing.T) {
 	})
 }
 
-// Once bidding stopped, no launch counted as overtaken any more, and all were tried again at once.
-func TestStalledDisksDoNotMakeEveryLaunchTryAgain(t *testing.T) {
+// Once bidding stopped, no bid counted as overtaken any more, and all were tried again at once.
+func TestStalledDisksDoNotMakeEveryReplicationTryAgain(t *testing.T) {
 	tell(t, func(s story) {
 		key, entry := s.open(1), s.voters(usEast)[0]
 		s.save(key, 1, usEast)

@@ -70,8 +70,8 @@ func (e *exam) print(grade, topic, finding, fix string) {
 	if fix != "" {
 		finding += "\nFix: " + fix
 	}
-	lead := fmt.Sprintf("%-5s %-10s ", grade, topic)
-	fmt.Fprintln(e.out, lead+strings.ReplaceAll(finding, "\n", "\n"+strings.Repeat(" ", len(lead))))
+	prefix := fmt.Sprintf("%-5s %-10s ", grade, topic)
+	fmt.Fprintln(e.out, prefix+strings.ReplaceAll(finding, "\n", "\n"+strings.Repeat(" ", len(prefix))))
 }
 
 func (e *exam) verdict() error {

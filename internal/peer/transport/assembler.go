@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// assemblyLimits bounds one lane's reassembly.
+// assemblyLimits bounds one class's reassembly.
 type assemblyLimits struct {
 	messageSize int
 	bytes       int
@@ -13,9 +13,9 @@ type assemblyLimits struct {
 	patience    time.Duration // a message that gets no packet for this long is dropped
 }
 
-var laneLimits = [laneCount]assemblyLimits{
-	controlLane: {messageSize: maxBatchSize, bytes: 8 << 20, overhead: 4 << 10, patience: 250 * time.Millisecond},
-	bulkLane:    {messageSize: MaxMessageSize, bytes: 96 << 20, overhead: 32 << 10, patience: 2 * time.Second},
+var classLimits = [classCount]assemblyLimits{
+	controlClass: {messageSize: maxBatchSize, bytes: 8 << 20, overhead: 4 << 10, patience: 250 * time.Millisecond},
+	bulkClass:    {messageSize: MaxMessageSize, bytes: 96 << 20, overhead: 32 << 10, patience: 2 * time.Second},
 }
 
 type assemblyKey struct {
@@ -23,9 +23,9 @@ type assemblyKey struct {
 	id    uint32
 }
 
-// assembler puts one lane's sharded messages together, within a budget of memory.
+// assembler puts one class's sharded messages together, within a budget of memory.
 type assembler struct {
-	lane   lane
+	class   class
 	limits assemblyLimits
 
 	mu    sync.Mutex
@@ -34,8 +34,8 @@ type assembler struct {
 	swept time.Time
 }
 
-func newAssembler(l lane) *assembler {
-	return &assembler{lane: l, limits: laneLimits[l], open: map[assemblyKey]*assembly{}}
+func newAssembler(l class) *assembler {
+	return &assembler{class: l, limits: classLimits[l], open: map[assemblyKey]*assembly{}}
 }
 
 // progress is what a packet finds, or makes, of its message.
@@ -60,7 +60,7 @@ func (r *assembler) add(from *inbox, h shardHeader, shard []byte, now time.Time)
 	}
 	delete(r.open, assemblyKey{from, h.id})
 	r.bytes -= r.cost(a.size)
-	finished := &from.messages[r.lane]
+	finished := &from.messages[r.class]
 	finished.add(finished.widen(h.id))
 	return a.data[:a.size:a.size], nowWhole
 }
@@ -81,7 +81,7 @@ func (r *assembler) cost(size int) int { return size + r.limits.overhead }
 func (r *assembler) find(from *inbox, e envelope, now time.Time) (a *assembly, done bool) {
 	key := assemblyKey{from, e.id}
 	if a = r.open[key]; a == nil {
-		if finished := &from.messages[r.lane]; finished.seen(finished.widen(e.id)) {
+		if finished := &from.messages[r.class]; finished.seen(finished.widen(e.id)) {
 			return nil, true
 		}
 		r.sweep(now)

@@ -22,7 +22,7 @@ func TestShardsMayComeInAnyOrderAndTwice(t *testing.T) {
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 
 		var cutter sharder
-		r, from, arrivals := newAssembler(bulkLane), new(inbox), 0
+		r, from, arrivals := newAssembler(bulkClass), new(inbox), 0
 		for _, id := range ids {
 			h, shard, ok := parseShard(cutter.appendFrame(nil, frameShard, x.source, id, 0))
 			require.True(t, ok)
@@ -36,7 +36,7 @@ func TestShardsMayComeInAnyOrderAndTwice(t *testing.T) {
 }
 
 func TestAFullAssemblerMakesSendersWaitUntilAbandonedMessagesExpire(t *testing.T) {
-	r, from, now := newAssembler(bulkLane), new(inbox), time.Unix(1, 0)
+	r, from, now := newAssembler(bulkClass), new(inbox), time.Unix(1, 0)
 	admitted := func(id uint32) bool {
 		r.add(from, shardHeader{kind: frameProbe, envelope: envelope{id: id, size: MaxMessageSize}}, nil, now)
 		return len(r.appendGaps(nil, from, id)) > 0

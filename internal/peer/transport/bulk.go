@@ -52,7 +52,7 @@ type bulkSender struct {
 func newBulkSender(t *Transport, bitsPerSecond int64) *bulkSender {
 	return &bulkSender{
 		t: t, ceiling: float64(bitsPerSecond) / 8, wake: wait.NewSignal(), timer: time.NewTimer(0), active: map[*peer]struct{}{},
-		writer: udp.NewWriter(t.sockets[bulkLane]),
+		writer: udp.NewWriter(t.sockets[bulkClass]),
 		buffer: make([]byte, 0, udp.MaxRun), shards: make([]shardID, 0, maxBurstShards),
 	}
 }
@@ -63,7 +63,7 @@ func (b *bulkSender) enqueue(ctx context.Context, p *peer, src *source, urgency 
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.order++
-	x.order, x.id = b.order, p.messageIDs[bulkLane].Add(1)
+	x.order, x.id = b.order, p.messageIDs[bulkClass].Add(1)
 	p.bulk.add(x)
 	b.active[p] = struct{}{}
 	for p.bulk.overfull() {
@@ -201,7 +201,7 @@ func (b *bulkSender) fill(next *burst, x *transfer, now time.Time) {
 	q.path.lossPrior = next.peer.inboundLoss()
 	next.shards = x.take(b.shards[:0], limit, q.path.loss(), now)
 	next.source, next.last, next.sent = x.source, !x.sending(), b.t.stamp(now)
-	x.lastPacket, x.lastSent = uint32(next.peer.counters[bulkLane].Load())+uint32(len(next.shards)), next.sent
+	x.lastPacket, x.lastSent = uint32(next.peer.counters[bulkClass].Load())+uint32(len(next.shards)), next.sent
 	x.probeAt = now.Add(q.path.roundTrip*5/4 + 2*reportDelay)
 	bytes := len(next.shards) * x.packetSize()
 	q.pacer.spend(bytes, rate, now)
@@ -218,12 +218,12 @@ func (b *bulkSender) send(next burst) {
 		if next.last && i == len(next.shards)-1 {
 			kind = frameLastShard
 		}
-		buffer = b.t.beginPacket(buffer, p, s, bulkLane)
+		buffer = b.t.beginPacket(buffer, p, s, bulkClass)
 		buffer = s.seal(b.sharder.appendFrame(buffer, kind, next.source, id, next.sent), start)
 	}
 	if len(next.shards) == 0 {
 		probe := shardHeader{kind: frameProbe, envelope: next.source.envelope, sent: next.sent}
-		buffer = s.seal(probe.append(b.t.beginPacket(buffer, p, s, bulkLane)), 0)
+		buffer = s.seal(probe.append(b.t.beginPacket(buffer, p, s, bulkClass)), 0)
 	}
 	b.t.counters.bulkPacketsSent.Add(uint64(max(len(next.shards), 1)))
 	b.t.counters.sent(p, len(buffer))

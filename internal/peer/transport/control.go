@@ -70,7 +70,7 @@ type controlSender struct {
 
 func newControlSender(t *Transport) *controlSender {
 	return &controlSender{
-		t: t, wake: wait.NewSignal(), writer: udp.NewWriter(t.sockets[controlLane]),
+		t: t, wake: wait.NewSignal(), writer: udp.NewWriter(t.sockets[controlClass]),
 		buffer: make([]byte, 0, packetsPerWrite*MaxPacketSize),
 	}
 }
@@ -192,7 +192,7 @@ func (c *controlSender) parityFor(p *peer, shards int, urgent bool) int {
 // sendShards sends the batch with parity in place of any repair.
 func (c *controlSender) sendShards(p *peer, s *session, parity int) {
 	src := newSource(0, [][]byte{c.batch})
-	src.id = p.messageIDs[controlLane].Add(1)
+	src.id = p.messageIDs[controlClass].Add(1)
 	for i := range src.shards + parity {
 		id := shardID{index: uint8(i)}
 		if i >= src.shards {
@@ -207,7 +207,7 @@ func (c *controlSender) addPacket(p *peer, s *session, appendFrame func([]byte) 
 		c.flush()
 	}
 	start := len(c.buffer)
-	c.buffer = s.seal(appendFrame(c.t.beginPacket(c.buffer, p, s, controlLane)), start)
+	c.buffer = s.seal(appendFrame(c.t.beginPacket(c.buffer, p, s, controlClass)), start)
 	packet := c.buffer[start:]
 	c.t.counters.controlPacketsSent.Add(1)
 	c.t.counters.sent(p, len(packet))

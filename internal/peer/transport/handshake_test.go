@@ -53,12 +53,12 @@ func (b *bench) greet(id uint16) (greeting, *session) {
 	return hello, e.session()
 }
 
-func (b *bench) sealFrame(s *session, l lane, frame []byte) []byte {
+func (b *bench) sealFrame(s *session, l class, frame []byte) []byte {
 	return s.seal(append(b.alice.beginPacket(nil, b.alice.peer(1), s, l), frame...), 0)
 }
 
 func (b *bench) say(s *session, text string) []byte {
-	return b.sealFrame(s, controlLane, appendMessage([]byte{frameMessages}, Protocol, []byte(text)))
+	return b.sealFrame(s, controlClass, appendMessage([]byte{frameMessages}, Protocol, []byte(text)))
 }
 
 func (b *bench) deliver(packet []byte) bool {
@@ -136,13 +136,13 @@ func FuzzSealedFrame(f *testing.F) {
 		f.Add(bulk, appendMessage([]byte{frameMessages}, reportChannel, codec.Marshal(&report{Done: []uint32{1}, Gaps: []gap{{2, 0, shardSet{5}}}})))
 	}
 	f.Fuzz(func(t *testing.T, bulk bool, frame []byte) {
-		l := controlLane
+		l := controlClass
 		if bulk {
-			l = bulkLane
+			l = bulkClass
 		}
 		b.bobGot = nil
 		b.deliver(b.sealFrame(s, l, frame))
-		require.LessOrEqual(t, b.bob.assemblers[l].bytes, laneLimits[l].bytes)
+		require.LessOrEqual(t, b.bob.assemblers[l].bytes, classLimits[l].bytes)
 		if h, shard, ok := parseShard(frame); ok {
 			require.Equal(t, frame, append(h.append(nil), shard...))
 		}

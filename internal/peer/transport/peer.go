@@ -21,8 +21,8 @@ type peer struct {
 	far bool // in another region
 	// epoch tells the peer that our counters have started again, when it differs from the last one.
 	epoch      uint64
-	counters   [laneCount]atomic.Uint64 // run on across sessions
-	messageIDs [laneCount]atomic.Uint32
+	counters   [classCount]atomic.Uint64 // run on across sessions
+	messageIDs [classCount]atomic.Uint32
 	addr       atomic.Pointer[net.UDPAddr]
 	resolving  atomic.Bool
 
@@ -56,9 +56,9 @@ type session struct {
 
 // inbox is what has been received from one epoch of a peer, on any session.
 type inbox struct {
-	packets  [laneCount]window // guarded by peer.mu
+	packets  [classCount]window // guarded by peer.mu
 	reporter reporter          // guarded by peer.mu
-	messages [laneCount]window // each guarded by its lane's assembler
+	messages [classCount]window // each guarded by its class's assembler
 }
 
 // inboundLoss returns the share of the peer's control packets that are lost.

@@ -96,12 +96,12 @@ func (p *peer) admit(a *arrival) (fresh, confirmed, restarted bool) {
 		confirmed, restarted = true, p.adopt(s)
 	}
 	a.inbox = p.inbox
-	seen := &a.inbox.packets[a.lane]
+	seen := &a.inbox.packets[a.class]
 	ahead := a.counter - seen.highest // huge for a late packet
 	if !seen.add(a.counter) {
 		return false, confirmed, restarted
 	}
-	if a.lane == controlLane && ahead <= longGap {
+	if a.class == controlClass && ahead <= longGap {
 		p.inbound.add(float64(ahead-1), float64(ahead), lossMemory)
 	}
 	p.heard = a.at
@@ -109,15 +109,15 @@ func (p *peer) admit(a *arrival) (fresh, confirmed, restarted bool) {
 }
 
 func (t *Transport) receiveFrame(a *arrival) bool {
-	if a.lane == controlLane && a.frame[0] == frameMessages {
+	if a.class == controlClass && a.frame[0] == frameMessages {
 		return t.receiveMessages(a, bytes.Clone(a.frame[1:]))
 	}
 	h, shard, ok := parseShard(a.frame)
 	if !ok {
 		return false
 	}
-	msg, progress := t.assemblers[a.lane].add(a.inbox, h, shard, a.at)
-	if a.lane == controlLane {
+	msg, progress := t.assemblers[a.class].add(a.inbox, h, shard, a.at)
+	if a.class == controlClass {
 		return t.receiveMessages(a, msg)
 	}
 	if t.oweReport(a, h, progress); progress == nowWhole {

@@ -32,7 +32,7 @@ type report struct {
 	Behind bool
 }
 
-// tally is a receiver's running totals for a peer's bulk lane. They wrap.
+// tally is a receiver's running totals for a peer's bulk traffic. They wrap.
 type tally struct {
 	Sent     uint32 // the highest packet counter seen
 	Received uint32
@@ -159,10 +159,10 @@ func (t *Transport) takeReport(p *peer, ride bool, now time.Time) []byte {
 		r.timer.Stop()
 	}
 	p.mu.Unlock()
-	out.Behind = len(unfinished) > 0 && (udp.HasUnread(t.sockets[bulkLane]) || t.readingBulk.Load())
+	out.Behind = len(unfinished) > 0 && (udp.HasUnread(t.sockets[bulkClass]) || t.readingBulk.Load())
 	// The gaps are read last, so that they name no shard which the tally has counted.
 	for _, h := range unfinished {
-		out.Gaps = t.assemblers[bulkLane].appendGaps(out.Gaps, from, h.message)
+		out.Gaps = t.assemblers[bulkClass].appendGaps(out.Gaps, from, h.message)
 	}
 	return codec.Marshal(&out)
 }

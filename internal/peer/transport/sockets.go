@@ -16,8 +16,8 @@ const (
 	wantReceiveBuffer = 4 << 20
 )
 
-// sockets is a socket for each lane, on one port. Where a port cannot be split they are the same.
-type sockets [laneCount]*net.UDPConn
+// sockets is a socket for each class, on one port. Where a port cannot be split they are the same.
+type sockets [classCount]*net.UDPConn
 
 // packetWriter is a udp.Writer, or a test's link.
 type packetWriter interface {
@@ -42,15 +42,15 @@ func openSockets(address string, log *slog.Logger) (sockets, error) {
 		_ = bulk.SetWriteBuffer(bulkSendBuffer) // a larger one works too
 	}
 	udp.Coalesce(bulk)
-	return sockets{controlLane: control, bulkLane: bulk}, nil
+	return sockets{controlClass: control, bulkClass: bulk}, nil
 }
 
-func (s sockets) split() bool { return s[controlLane] != s[bulkLane] }
+func (s sockets) split() bool { return s[controlClass] != s[bulkClass] }
 
 func (s sockets) close() error {
-	err := s[controlLane].Close()
+	err := s[controlClass].Close()
 	if s.split() {
-		err = errors.Join(err, s[bulkLane].Close())
+		err = errors.Join(err, s[bulkClass].Close())
 	}
 	return err
 }
@@ -76,8 +76,8 @@ func (t *Transport) resolve(p *peer) {
 }
 
 // beginPacket appends a header to dst. The caller appends a frame, then calls seal.
-func (t *Transport) beginPacket(dst []byte, p *peer, s *session, l lane) []byte {
-	return header{lane: l, counter: p.counters[l].Add(1), from: t.self.id, sessionID: s.id}.append(dst)
+func (t *Transport) beginPacket(dst []byte, p *peer, s *session, l class) []byte {
+	return header{class: l, counter: p.counters[l].Add(1), from: t.self.id, sessionID: s.id}.append(dst)
 }
 
 // seal encrypts, in place, the packet that takes up buffer from start on.
@@ -86,9 +86,9 @@ func (s *session) seal(buffer []byte, start int) []byte {
 	return s.send.Seal(buffer[:frame], buffer[start:frame], buffer[frame:], nil)
 }
 
-// sendFrameNow sends one frame on the control lane, ahead of any queue.
+// sendFrameNow sends one frame as control traffic, ahead of any queue.
 func (t *Transport) sendFrameNow(p *peer, s *session, frame []byte) {
-	packet := t.beginPacket(make([]byte, 0, len(frame)+sealOverhead), p, s, controlLane)
+	packet := t.beginPacket(make([]byte, 0, len(frame)+sealOverhead), p, s, controlClass)
 	t.writeNow(p, s.seal(append(packet, frame...), 0))
 }
 
@@ -98,7 +98,7 @@ func (t *Transport) writeNow(p *peer, packet []byte) {
 		return
 	}
 	t.counters.sent(p, len(packet))
-	if _, err := t.sockets[controlLane].WriteToUDP(packet, addr); err != nil {
+	if _, err := t.sockets[controlClass].WriteToUDP(packet, addr); err != nil {
 		t.counters.sendErrors.Add(1)
 	}
 }

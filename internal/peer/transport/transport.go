@@ -40,7 +40,7 @@ type Transport struct {
 
 	control    *controlSender
 	bulk       *bulkSender
-	assemblers [laneCount]*assembler
+	assemblers [classCount]*assembler
 	greetings  chan greeting
 	counters   counters
 	// readingBulk is set while a batch of bulk packets is being handled.
@@ -59,7 +59,7 @@ func Listen(config Config) (*Transport, error) {
 		log:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		peersChanged: wait.NewSignal(),
 		born:         time.Now(),
-		assemblers:   [laneCount]*assembler{newAssembler(controlLane), newAssembler(bulkLane)},
+		assemblers:   [classCount]*assembler{newAssembler(controlClass), newAssembler(bulkClass)},
 		greetings:    make(chan greeting, greetingBacklog),
 	}
 	var err error
@@ -75,7 +75,7 @@ func Listen(config Config) (*Transport, error) {
 
 // Addr returns the address that the transport is bound to.
 func (t *Transport) Addr() netip.AddrPort {
-	addr, _ := t.sockets[controlLane].LocalAddr().(*net.UDPAddr)
+	addr, _ := t.sockets[controlClass].LocalAddr().(*net.UDPAddr)
 	return addr.AddrPort()
 }
 
@@ -85,7 +85,7 @@ func (t *Transport) Handle(ch Channel, handler func(from roster.RelayID, msg []b
 	t.handlers[ch] = handler
 }
 
-// HandleRestart sets, before Run, a quick function to call when a peer turns out to have restarted.
+// HandleRestart sets, before Run, a quick function to call when a peer order out to have restarted.
 func (t *Transport) HandleRestart(handler func(roster.RelayID)) { t.onRestart = handler }
 
 // Run sends and receives until ctx ends, then closes the port and returns nil.
@@ -93,9 +93,9 @@ func (t *Transport) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// Replies to a batch of control packets share packets. Bulk never holds them back like that.
 	gathered := func(runs []udp.Run) { t.Gather(func() { t.receiveRuns(runs) }) }
-	group.Go(func() error { return udp.NewReader(t.sockets[bulkLane], 8, udp.MaxRun).Each(t.receiveBulkRuns) })
+	group.Go(func() error { return udp.NewReader(t.sockets[bulkClass], 8, udp.MaxRun).Each(t.receiveBulkRuns) })
 	if t.sockets.split() {
-		group.Go(func() error { return udp.NewReader(t.sockets[controlLane], 32, MaxPacketSize).Each(gathered) })
+		group.Go(func() error { return udp.NewReader(t.sockets[controlClass], 32, MaxPacketSize).Each(gathered) })
 	}
 	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.answerGreetings, t.keepWarm} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -26,25 +26,25 @@ func (t *Transport) keepWarm(ctx context.Context) {
 }
 
 func (t *Transport) warmUp(ctx context.Context) {
-	turns := t.warmUpTurns()
+	order := t.warmUpOrder()
 	began := time.Now()
-	for i, p := range turns {
+	for i, p := range order {
 		if p != nil && wait.Until(ctx, began.Add(time.Duration(i)*warmUpPerPeer)) {
 			t.sessionFor(p, time.Now())
 		}
 	}
 }
 
-// warmUpTurns lists the peers in a random order, with nil for each that is not warm.
-func (t *Transport) warmUpTurns() (turns []*peer) {
+// warmUpOrder lists the peers in a random order, with nil for each that is not warm.
+func (t *Transport) warmUpOrder() (order []*peer) {
 	t.peersMu.Lock()
 	defer t.peersMu.Unlock()
 	for _, p := range *t.peers.Load() {
 		if !p.Warm {
 			p = nil
 		}
-		turns = append(turns, p)
+		order = append(order, p)
 	}
-	rand.Shuffle(len(turns), func(i, j int) { turns[i], turns[j] = turns[j], turns[i] })
-	return turns
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	return order
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-func TestFewWarmPeersAreSpreadOverTheTurnsOfAll(t *testing.T) {
+func TestFewWarmPeersAreSpreadOverTheWholeWarmUp(t *testing.T) {
 	const relays, voters = 1000, 35
 	config := Config{Self: relays, Listen: "127.0.0.1:0"}
 	for id := range roster.RelayID(relays) {
@@ -19,11 +19,11 @@ func TestFewWarmPeersAreSpreadOverTheTurnsOfAll(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, follower.Close()) }()
 
-	turns := follower.warmUpTurns()
-	require.Len(t, turns, relays)
-	taken := func(turns []*peer) int {
-		return len(slices.DeleteFunc(slices.Clone(turns), func(p *peer) bool { return p == nil }))
+	order := follower.warmUpOrder()
+	require.Len(t, order, relays)
+	taken := func(order []*peer) int {
+		return len(slices.DeleteFunc(slices.Clone(order), func(p *peer) bool { return p == nil }))
 	}
-	require.Equal(t, voters, taken(turns))
-	require.Less(t, taken(turns[:relays/10]), voters*2/3)
+	require.Equal(t, voters, taken(order))
+	require.Less(t, taken(order[:relays/10]), voters*2/3)
 }

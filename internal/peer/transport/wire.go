@@ -23,13 +23,13 @@ const (
 	packetBulk
 )
 
-// lane is one of the two streams of sealed packets. Each has its own counters and queues.
-type lane uint8
+// class is one of the two streams of sealed packets. Each has its own counters and queues.
+type class uint8
 
 const (
-	controlLane lane = iota
-	bulkLane
-	laneCount
+	controlClass class = iota
+	bulkClass
+	classCount
 )
 
 const (
@@ -42,14 +42,14 @@ const (
 
 // header begins a sealed packet. It is also the packet's nonce, which authenticates it.
 type header struct {
-	lane      lane
+	class      class
 	counter   uint64
 	from      roster.RelayID
 	sessionID uint16
 }
 
 func (h header) append(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint64(dst, uint64(packetControl+packetType(h.lane))<<56|h.counter)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(packetControl+packetType(h.class))<<56|h.counter)
 	dst = binary.BigEndian.AppendUint16(dst, uint16(h.from))
 	return binary.BigEndian.AppendUint16(dst, h.sessionID)
 }
@@ -59,12 +59,12 @@ func parseHeader(packet []byte) (header, bool) {
 		return header{}, false
 	}
 	h := header{
-		lane:      lane(packetType(packet[0]) - packetControl),
+		class:      class(packetType(packet[0]) - packetControl),
 		counter:   binary.BigEndian.Uint64(packet) & counterMask,
 		from:      roster.RelayID(binary.BigEndian.Uint16(packet[8:])),
 		sessionID: binary.BigEndian.Uint16(packet[10:]),
 	}
-	return h, h.lane < laneCount
+	return h, h.class < classCount
 }
 
 const greetingHeaderSize = 6

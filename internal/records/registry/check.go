@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxClockLead is how far in the future a timestamp may lie.
-	maxClockLead = 10 * time.Second
+	// maxClockAhead is how far in the future a timestamp may lie.
+	maxClockAhead = 10 * time.Second
 	// youngChain is the age up to which a chain takes the registrations that
 	// its validators signed while waiting for genesis.
 	youngChain = 24 * time.Hour
@@ -61,7 +61,7 @@ func (r *Registry) check(ctx context.Context, entries []*entry, signatures *tall
 }
 
 func (r *Registry) checkTimestamp(timestamp uint64) *auction.Refusal {
-	genesis, latest := r.config.Network.GenesisTime, time.Now().Add(maxClockLead)
+	genesis, latest := r.config.Network.GenesisTime, time.Now().Add(maxClockAhead)
 	switch {
 	case timestamp > uint64(latest.Unix()):
 		return auction.Refuse(auction.Malformed, "timestamp too far in the future")
