@@ -31,7 +31,7 @@ func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
 			r.driver.dispatch(l.Step(now, node.Offer{
 				Request: r.driver.newRequest(r.listenerFor(ctx, offer, arrived)),
 				Key:     trace.Key(), Rank: trace.Rank(), Source: offer.Source, Sender: offer.Sender,
-				Listed: offer.Authenticated && listed, Stranger: !listed,
+				Listed: offer.Authenticated && listed, Stranger: !listed, SignedLast: offer.LateSignature != nil,
 			}))
 		}
 	})

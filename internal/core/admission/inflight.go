@@ -13,7 +13,9 @@ import (
 const (
 	// windowBytes is what a steady run of bids keeps in flight from one region. A voter holds for up
 	// to five regions at once, and with more than this a 2-core machine starts to queue their packets.
-	windowBytes = 450 << 10
+	windowBytes = 350 << 10
+	// largest is the most that one bid counts for, so that grants are never more than two round trips apart.
+	largest = 2 * windowBytes
 	// leastSpacing bounds the messages and syncs of bids that are too small to fill the window.
 	leastSpacing = 25 * time.Millisecond
 	// settled is how long a bid must go unbeaten to be taken for the last of its burst.
@@ -48,12 +50,14 @@ type inFlight struct {
 	usualBytes int
 	storing    time.Duration
 	late       roster.Regions
+	// grantedAt is the latest grant, and pacedFrom when it was due if it came early.
+	grantedAt, pacedFrom time.Duration
 }
 
 func (w *inFlight) add(sent *message.Sent) {
 	w.expire()
 	w.flights = append(w.flights, &flight{Sent: *sent, at: w.Now})
-	w.usualBytes += (min(sent.NewBytes, windowBytes) - w.usualBytes) / 8
+	w.usualBytes += (min(sent.NewBytes, largest) - w.usualBytes) / 8
 }
 
 // receipt notes a region's receipt, and reports whether that made room.
@@ -104,24 +108,34 @@ func (w *inFlight) expire() {
 	})
 }
 
-// roomAt returns when the grant after one at a given time may be made, if nothing lands
-// before, for a bid that has been the region's best since another.
-func (w *inFlight) roomAt(grantedAt, bestSince time.Duration) time.Duration {
+// granted notes a grant. One that came early is paid for by the next.
+func (w *inFlight) granted() {
+	w.grantedAt, w.pacedFrom = w.Now, max(w.Now, w.pacedFrom+w.spacing())
+}
+
+// roomAt returns when the next grant may be made, if nothing lands before, for a bid that has been the best since a time.
+func (w *inFlight) roomAt(bestSince time.Duration) time.Duration {
 	w.expire()
-	bytes, oldest := 0, w.Now
+	if bytes, oldest := w.unlanded(); bytes >= maxBytes {
+		return oldest + lostAfter
+	}
+	// Pacing is for choosing among bids that overtake each other, so the last of a burst may go early.
+	return max(w.grantedAt+leastSpacing, w.pacedFrom, min(w.pacedFrom+w.spacing(), bestSince+settled))
+}
+
+// spacing returns the time between grants that keeps a window of bytes in flight.
+func (w *inFlight) spacing() time.Duration {
+	_, oldest := w.unlanded()
+	storing := max(w.Peers.MajorityRoundTrip(w.Now), w.storing, w.Now-oldest)
+	return storing * time.Duration(w.usualBytes) / windowBytes
+}
+
+func (w *inFlight) unlanded() (bytes int, oldest time.Duration) {
+	oldest = w.Now
 	for _, f := range w.flights {
 		if !f.landed {
 			bytes, oldest = bytes+f.NewBytes, min(oldest, f.at)
 		}
 	}
-	if bytes >= maxBytes {
-		return oldest + lostAfter
-	}
-	storing := max(w.Peers.MajorityRoundTrip(w.Now), w.storing, w.Now-oldest)
-	paced := grantedAt + storing*time.Duration(w.usualBytes)/windowBytes
-	if bytes < 2*windowBytes {
-		// Pacing only picks among bids that overtake each other. The last of a burst has no reason to wait.
-		paced = min(paced, bestSince+settled)
-	}
-	return max(grantedAt+leastSpacing, paced)
+	return bytes, oldest
 }

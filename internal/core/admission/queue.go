@@ -23,6 +23,8 @@ type Offer struct {
 	// Listed is set if the sender has proved that it is a builder that the co-op
 	// knows, and Stranger if the bid is not even in the name of one.
 	Listed, Stranger bool
+	// SignedLast is set if the signature lies behind the payload, so that anybody could have made the offer.
+	SignedLast bool
 }
 
 // Waiting is an offer in a queue.

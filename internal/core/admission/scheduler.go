@@ -29,13 +29,12 @@ type scheduler struct {
 	*host.Host
 	bar func(auction.Key) *auction.Rank
 	// wants has the auction that has waited longest first.
-	wants     []want
-	grantedAt time.Duration
-	inFlight  inFlight
+	wants    []want
+	inFlight inFlight
 }
 
 func newScheduler(h *host.Host, bar func(auction.Key) *auction.Rank, transferTime func(bytes int) time.Duration) scheduler {
-	return scheduler{Host: h, bar: bar, grantedAt: freshness.Never, inFlight: inFlight{Host: h, transferTime: transferTime}}
+	return scheduler{Host: h, bar: bar, inFlight: inFlight{Host: h, transferTime: transferTime, grantedAt: freshness.Never, pacedFrom: freshness.Never}}
 }
 
 func (s *scheduler) onWant(from host.Route, m *message.Want) {
@@ -80,10 +79,11 @@ func (s *scheduler) grant() {
 			beaten = append(beaten, w)
 		}
 	}
-	if !s.Due(s.inFlight.roomAt(s.grantedAt, best.since)) {
+	if !s.Due(s.inFlight.roomAt(best.since)) {
 		return
 	}
-	s.wants, s.grantedAt = append(others, beaten...), s.Now
+	s.wants = append(others, beaten...)
+	s.inFlight.granted()
 	s.Send(best.from, &message.Grant{Key: best.Key, Granted: true, Late: s.inFlight.lateRegions()})
 	if len(s.wants) > 0 {
 		s.WakeAt(s.Now + leastSpacing)

@@ -55,7 +55,8 @@ func (r *region) receipts(after time.Duration, id auction.Hash, regions ...roste
 }
 
 func (r *region) spacing(after time.Duration) (spacing time.Duration) {
-	r.step(after, func() { spacing = r.inFlight.roomAt(now+after, 2*now) - now - after })
+	r.inFlight.grantedAt, r.inFlight.pacedFrom = now+after, now+after
+	r.step(after, func() { spacing = r.inFlight.roomAt(2*now) - now - after })
 	return spacing
 }
 
@@ -99,14 +100,14 @@ func TestGrantsArePacedToKeepAWindowInFlight(t *testing.T) {
 	assert.Equal(t, 50*ms, r.spacing(800*ms), "the queue has drained")
 }
 
-func TestOneLargeBidHardlySlowsTheNextButARunGoesOneAtATime(t *testing.T) {
+func TestOneLargeBidHardlySlowsTheNextButARunIsSpacedOut(t *testing.T) {
 	r := newRegion()
 	r.receipts(0, r.send(0, 1_500_000), 0, 1)
-	assert.Equal(t, leastSpacing, r.spacing(0))
-	for range 30 {
+	assert.Equal(t, 50*ms, r.spacing(0))
+	for range 40 {
 		r.receipts(0, r.send(0, 1_500_000), 0, 1)
 	}
-	assert.InDelta(t, 200*ms, r.spacing(0), float64(5*ms))
+	assert.InDelta(t, 400*ms, r.spacing(0), float64(5*ms))
 }
 
 func TestTheLastBidOfABurstIsNotPaced(t *testing.T) {
@@ -118,6 +119,10 @@ func TestTheLastBidOfABurstIsNotPaced(t *testing.T) {
 		assert.Empty(t, r.want(i*10*ms, 1, 1, 2+uint64(i)))
 	}
 	assert.Equal(t, []roster.RelayID{1}, r.step(90*ms+settled, r.grant))
+
+	r.want(120*ms, 1, 1, 20)
+	assert.Empty(t, r.step(199*ms, r.grant), "but only one may be early, so the rate still holds")
+	assert.Equal(t, []roster.RelayID{1}, r.step(200*ms, r.grant))
 }
 
 func TestAFullWindowStopsGrantsUntilABidLandsOrIsLost(t *testing.T) {
@@ -126,7 +131,7 @@ func TestAFullWindowStopsGrantsUntilABidLandsOrIsLost(t *testing.T) {
 	last := r.send(0, maxBytes/2)
 	assert.Equal(t, lostAfter, r.spacing(0))
 	r.receipts(100*ms, last, 0, 2)
-	assert.Less(t, r.spacing(100*ms), 50*ms, "the one that it passed was lost, and not queued")
+	assert.Less(t, r.spacing(100*ms), 100*ms, "the one that it passed was lost, and not queued")
 }
 
 func TestARegionIsLateFromAnOverdueReceiptUntilAPromptOne(t *testing.T) {

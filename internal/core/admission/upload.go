@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -33,7 +34,12 @@ func (a *Admission) prevalidate(q *queue) {
 		return
 	}
 	q.nextPrevalidation = a.Now + rescanAfter/2 + time.Duration(q.Len())*time.Microsecond
-	if w := a.sources.ForPrevalidation(a.contenders(q), a.Now); w != nil && !a.likelyBeaten(q, w) {
+	offers := a.contenders(q)
+	if len(a.uploading) >= maxUploads/2 {
+		// The rest are kept for those that cannot hold one without a good signature.
+		offers = slices.DeleteFunc(slices.Clone(offers), func(w *Waiting) bool { return w.SignedLast })
+	}
+	if w := a.sources.ForPrevalidation(offers, a.Now); w != nil && !a.likelyBeaten(q, w) {
 		q.nextPrevalidation = a.Now + prevalidationSpacing
 		q.Remove(w)
 		a.upload(w)
