@@ -82,7 +82,7 @@ func (s *scheduler) grant() {
 	if !s.Due(s.inFlight.roomAt(best.since)) {
 		return
 	}
-	s.wants = append(others, beaten...)
+	s.wants = slices.Concat(others, beaten)
 	s.inFlight.granted()
 	s.Send(best.from, &message.Grant{Key: best.Key, Granted: true, Late: s.inFlight.lateRegions()})
 	if len(s.wants) > 0 {

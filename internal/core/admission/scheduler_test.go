@@ -115,8 +115,8 @@ func TestTheLastBidOfABurstIsNotPaced(t *testing.T) {
 	r.inFlight.usualBytes = windowBytes
 	r.want(0, 1, 1, 1)
 	r.send(0, windowBytes)
-	for i := range time.Duration(10) {
-		assert.Empty(t, r.want(i*10*ms, 1, 1, 2+uint64(i)))
+	for i := range uint64(10) {
+		assert.Empty(t, r.want(time.Duration(i)*10*ms, 1, 1, 2+i))
 	}
 	assert.Equal(t, []roster.RelayID{1}, r.step(90*ms+settled, r.grant))
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -108,8 +109,8 @@ func TestInABurstAnUntrustedBidIsUploadedOnlyIfItLasts(t *testing.T) {
 
 func TestWithheldBodiesThatHideTheirSignaturesLeaveRoomForOthers(t *testing.T) {
 	r, uploads := newRelay(), 0
-	for i := range time.Duration(2 * maxUploads) {
-		uploads += len(r.offer(i*prevalidationSpacing, Offer{Source: i.String(), Sender: i.String(), SignedLast: true}))
+	for i := range 2 * maxUploads {
+		uploads += len(r.offer(time.Duration(i)*prevalidationSpacing, Offer{Source: strconv.Itoa(i), Sender: strconv.Itoa(i), SignedLast: true}))
 	}
 	assert.Equal(t, maxUploads/2, uploads)
 	assert.Len(t, r.offer(2*time.Second, Offer{Source: "honest"}), 1)
