@@ -16,7 +16,7 @@ const Taken = stream.Taken
 var ErrNoBlobs = errors.New("the relay takes no blobs ahead from this builder")
 
 // BlobPiece returns the piece that Cut makes of a blob. proofs has the blob's one
-// proof in Electra, and its 128 cell proofs back to back in Fulu.
+// proof in Electra, and its 128 cell proofs back to back from Fulu on.
 func BlobPiece(commitment, proofs, blob []byte) Piece {
 	return payload.NewPiece(slices.Concat(commitment, proofs, blob))
 }

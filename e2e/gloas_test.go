@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 const (
@@ -160,4 +162,23 @@ func TestOnlyATimelyValidLoneBlockGetsItsEnvelope(t *testing.T) {
 		time.Sleep(n.Plan.Gossip(bid.SignBlock(n.eth, a)))
 		require.Eventually(t, func() bool { accepted, _ := n.envelopes(bid); return accepted > 0 }, time.Second, 10*time.Millisecond)
 	})
+}
+
+func TestAnUnknownForkIsReportedAndThenMakesTheRelayUnready(t *testing.T) {
+	const statusPath = "/eth/v1/builder/status"
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=4s", "chain.slots_per_epoch=2", "chain.unknown_fork_epoch=1")
+	n.insist(t, usEast, statusPath, jsonType, nil).require(t, http.StatusOK)
+	var s status.Status
+	require.NoError(t, status.Fetch(t.Context(), strings.TrimPrefix(n.Relays()[usEast].AdminURL(), "http://"), "/status", &s))
+	require.Equal(t, new(auction.Slot(2)), s.UnsupportedFrom)
+
+	sleepUntil(n.eth.SlotStart(2).Add(50 * time.Millisecond))
+	answer := n.call(t, usEast, statusPath, jsonType, nil)
+	answer.require(t, http.StatusServiceUnavailable)
+	require.Contains(t, string(answer.body), "unsupported fork")
+}
+
+func TestARunCrossesFromFuluToGloas(t *testing.T) {
+	h, _ := play(t, "--scenario", "gloas-fork", "--slots", "7")
+	require.Subset(t, publishedSlots(h), []uint64{1, 2, 3, 4, 5, 6, 7})
 }

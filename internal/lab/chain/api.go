@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -101,6 +102,7 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 		"FULU_FORK_EPOCH":             text(n.FuluEpoch),
 		"GLOAS_FORK_VERSION":          versionText(n.GloasVersion),
 		"GLOAS_FORK_EPOCH":            text(n.GloasEpoch),
+		"HEZE_FORK_EPOCH":             text(cmp.Or(s.plan.script.UnknownForkEpoch, eth.Never)),
 		"MAX_BLOBS_PER_BLOCK_ELECTRA": text(n.MaxBlobsElectra),
 		"BLOB_SCHEDULE":               blobSchedule,
 		"DOMAIN_BEACON_PROPOSER":      "0x00000000",

@@ -27,6 +27,8 @@ type Script struct {
 	FuluEpoch uint64 `toml:"fulu_epoch"`
 	// GloasEpoch, if set, changes fork from Fulu to Gloas then.
 	GloasEpoch uint64 `toml:"gloas_epoch"`
+	// UnknownForkEpoch, if set, has the nodes announce a fork after Gloas. The chain itself does not change.
+	UnknownForkEpoch uint64 `toml:"unknown_fork_epoch"`
 	// SlotsPerEpoch defaults to 32.
 	SlotsPerEpoch uint64 `toml:"slots_per_epoch"`
 	// Validators is the number of active validators. It defaults to 64.

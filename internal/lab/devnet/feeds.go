@@ -85,8 +85,8 @@ func (d *Devnet) Feed(region int) *chain.Server { return d.feeds[region].server 
 
 // gossip returns the way for a proposer to reach the scripted nodes, or nil on an outside chain.
 func (d *Devnet) gossip() func(ethtest.BeaconBlock) time.Duration {
-	if d.Plan == nil {
+	if d.Beacon != "" {
 		return nil
 	}
-	return d.Plan.Gossip
+	return func(block ethtest.BeaconBlock) time.Duration { return d.Plan.Gossip(block) } // the plan is made later
 }

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -67,8 +68,9 @@ func (x *Index) BidExcuse(bid *history.Bid) Excuse {
 
 // trulyOver reports whether a bid was refused as too late, and a client cannot tell that to be false.
 func (x *Index) trulyOver(bid *history.Bid) bool {
-	answered, deliveries := bid.Answered.Add(x.Skew), x.Release(bid.Slot).Deliveries
-	signed := len(deliveries) > 0 && answered >= deliveries[0].Sent
+	answered, release := bid.Answered.Add(x.Skew), x.Release(bid.Slot)
+	signed := len(release.Deliveries) > 0 && answered >= release.Deliveries[0].Sent ||
+		slices.ContainsFunc(release.Signings, func(s *history.Signing) bool { return s.OnChain != 0 && answered >= s.OnChain })
 	switch auction.Code(bid.Outcome) {
 	case auction.AuctionClosed:
 		return signed || answered >= x.ClosingTime(bid.Slot)

@@ -60,16 +60,22 @@ func outcome(x *evidence.Index, slot uint64) string {
 		}
 		return fmt.Sprintf("%s delivered by %s in %.0f ms", won, d.Relay, milliseconds(d.Answered.Sub(release.Deliveries[0].Began())))
 	}
+	if signing := release.Signings[0]; signing.OnChain != 0 {
+		if published := release.Published(signing.Block); published != nil {
+			return fmt.Sprintf("block seen on the chain, and revealed in %.0f ms", milliseconds(published.At.Sub(signing.OnChain)))
+		}
+	}
 	return "block not delivered"
 }
 
 func onlySlot(h *history.History, slot uint64) *history.History {
 	return &history.History{
 		Run: h.Run, Faults: h.Faults, ChainEvents: h.ChainEvents,
-		Bids:       evidence.Filter(h.Bids, func(b *history.Bid) bool { return b.Slot == slot }),
-		Asks:       evidence.Filter(h.Asks, func(a *history.Ask) bool { return a.Slot == slot }),
-		Tops:       evidence.Filter(h.Tops, func(t *history.Top) bool { return t.Slot == slot }),
-		Signings:   evidence.Filter(h.Signings, func(s *history.Signing) bool { return s.Slot == slot }),
-		Deliveries: evidence.Filter(h.Deliveries, func(d *history.Delivery) bool { return d.Slot == slot }),
+		Bids:         evidence.Filter(h.Bids, func(b *history.Bid) bool { return b.Slot == slot }),
+		Asks:         evidence.Filter(h.Asks, func(a *history.Ask) bool { return a.Slot == slot }),
+		Tops:         evidence.Filter(h.Tops, func(t *history.Top) bool { return t.Slot == slot }),
+		Publications: evidence.Filter(h.Publications, func(p *history.Publication) bool { return p.Slot == slot }),
+		Signings:     evidence.Filter(h.Signings, func(s *history.Signing) bool { return s.Slot == slot }),
+		Deliveries:   evidence.Filter(h.Deliveries, func(d *history.Delivery) bool { return d.Slot == slot }),
 	}
 }

@@ -91,6 +91,10 @@ func Load(nameOrPath string, overrides ...string) (*Scenario, error) {
 		return nil, err
 	}
 	files[len(files)-1].Resolve(&s.Traffic.Trace)
+	builtIn := len(files)
+	if !slices.Contains(Names(), nameOrPath) {
+		builtIn--
+	}
 	for _, override := range overrides {
 		file, err := s.override(override)
 		if err != nil {
@@ -99,10 +103,19 @@ func Load(nameOrPath string, overrides ...string) (*Scenario, error) {
 		files = append(files, file)
 	}
 	s.Chain = s.Chain.WithDefaults()
+	if s.Chain.Fork == "gloas" && !files[builtIn:].Set("chain.slot_length") {
+		s.Chain.SlotLength.Duration = lengthInGloas(s.Chain.SlotLength.Duration)
+	}
 	if err := s.validate(files); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+// lengthInGloas lengthens a built-in scenario's slots, which are as short as lets the bidding
+// settle before attestations are due. From Gloas on they are due at a quarter of the slot, not a third.
+func lengthInGloas(slot time.Duration) time.Duration {
+	return min((slot*4/3 + time.Second - 1).Truncate(time.Second), max(slot, chain.DefaultScript().SlotLength.Duration))
 }
 
 func readBuiltin(name string) ([]byte, error) { return builtin.ReadFile("builtin/" + name + ".toml") }

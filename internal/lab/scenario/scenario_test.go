@@ -111,3 +111,13 @@ func TestRandomFaultsCoverEveryKindAndLoseOneDiskAtATime(t *testing.T) {
 	}
 	assert.Len(t, seen, len(scenario.Kinds()))
 }
+
+func TestGloasLengthensOnlyTheShortSlotsOfBuiltInScenarios(t *testing.T) {
+	for want, s := range map[time.Duration]*scenario.Scenario{
+		6 * time.Second:  load(t, "default", "chain.fork=gloas"),
+		4 * time.Second:  load(t, "default", "chain.fork=gloas", "chain.slot_length=4s"),
+		12 * time.Second: load(t, "kestrel", "chain.fork=gloas"),
+	} {
+		require.Equal(t, want, s.Chain.SlotLength.Duration)
+	}
+}

@@ -10,6 +10,10 @@ var deliveryMutants = []mutant{
 		"if claimed && b.fetch.bid", "if (claimed || !b.ballot.late) && b.fetch.bid",
 	},
 	{
+		"a block is late when its own slot's attestations are due", Secret, "host/host.go",
+		"h.SlotStart(slot)+h.AttestationsDue(slot)", "h.SlotStart(slot)+h.SlotDuration/3",
+	},
+	{
 		"a claim needs a quorum", OneBlock, "delivery/claim.go",
 		"v.won = d.Roster.IsQuorum(v.votes.Unexpired(d.Now))", "v.won = len(v.votes) > 1",
 	},

@@ -136,7 +136,9 @@ func (w *world) signAndSend(served *bid, does mischief) {
 	w.scatter(signed, wait)
 }
 
-func (w *world) lateAt(slot auction.Slot) time.Duration { return w.slotStart(slot) + w.slotDuration/3 }
+func (w *world) lateAt(slot auction.Slot) time.Duration {
+	return w.slotStart(slot) + w.attestationsDue(slot)
+}
 
 func (w *world) sign(b *bid) *block {
 	root := hashOf(len(w.ledger.blocks) + 1)
@@ -147,8 +149,15 @@ func (w *world) sign(b *bid) *block {
 	return signed
 }
 
-// scatter sends a block to a few relays.
+// scatter sends a block to a few relays. In Gloas most see it on the chain, at about the same time.
 func (w *world) scatter(signed *block, wait time.Duration) {
+	if w.inGloas(signed.Slot) {
+		w.count("proposer broadcasts its block")
+		for _, r := range shuffled(w.dice, w.relays)[:pick(w.dice, 1, len(w.relays), len(w.relays))] {
+			w.after(wait+w.upTo(100*ms), func() { w.deliver(signed, r, false) })
+		}
+		return
+	}
 	for _, r := range shuffled(w.dice, w.relays)[:pick(w.dice, 1, 2, 3)] {
 		w.after(wait+w.upTo(30*ms), func() { w.deliver(signed, r, w.chance(0.7)) })
 	}

@@ -88,7 +88,7 @@ func (p *process) newEpochs() *membership.Epochs {
 	w := p.world
 	epochs, err := membership.New(membership.Config{
 		Node: node.Config{
-			Self: p.ID, SlotDuration: w.slotDuration,
+			Self: p.ID, SlotDuration: w.slotDuration, AttestationsDue: w.attestationsDue,
 			BytesPerSecond: bytesPerSecond, DiskCurrent: p.memoryIntact, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(),
 		},
 		Installed: p.installed, Saved: p.disk.rosters, Checkpoint: p.checkpoint,

@@ -174,7 +174,7 @@ func (w *world) checkReorgRefusal(p *process, key auction.Key, refusal *auction.
 func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	key := q.Key
 	if q.ToSign && w.keepsTimeSince(w.now) {
-		left := w.lateAt(key.Slot) - w.now - w.slotDuration/12
+		left := w.lateAt(key.Slot) - w.now - w.attestationsDue(key.Slot)/4
 		if a.Bid != nil && left < -w.clockError() || a.Refusal != nil && a.Refusal.Code == auction.TooLate && left > w.clockError() {
 			w.violate(InTime, "%v answered %v with %v left to sign", p, w.outcome(a), w.lateAt(key.Slot)-w.now)
 		}

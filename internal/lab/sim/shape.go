@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -35,6 +36,8 @@ type shape struct {
 	reorgRate, junkRate, mischiefRate float64
 	// simulation is the longest that a block simulator takes, or zero if there is none.
 	simulation time.Duration
+	// gloasFrom, unless zero, is the first slot in which attestations are due sooner, and every relay may see the block.
+	gloasFrom auction.Slot
 }
 
 type region struct {
@@ -66,6 +69,15 @@ func randomShape(d dice) shape {
 	return s
 }
 
+func (s *shape) inGloas(slot auction.Slot) bool { return s.gloasFrom != 0 && slot >= s.gloasFrom }
+
+func (s *shape) attestationsDue(slot auction.Slot) time.Duration {
+	if s.inGloas(slot) {
+		return s.slotDuration / 4
+	}
+	return s.slotDuration / 3
+}
+
 func (s shape) members() (members []roster.Member) {
 	for index, r := range s.regions {
 		for seat := range r.voters + r.followers {
@@ -83,6 +95,9 @@ func (s shape) String() string {
 	text := fmt.Sprintf("%v slots, links at %d%%, drift %g; voters+followers:", s.slotDuration, s.linkPercent, s.drift)
 	for index, r := range s.regions {
 		text += fmt.Sprintf(" %c=%d+%d", 'a'+index, r.voters, r.followers)
+	}
+	if s.gloasFrom != 0 {
+		text += fmt.Sprint("; Gloas from slot ", s.gloasFrom)
 	}
 	return text
 }

@@ -47,6 +47,9 @@ type Trace struct {
 	Gossip bool
 }
 
+// One seed in gloasEvery crosses the Gloas fork.
+const gloasEvery = 5
+
 // Run plays one seed.
 func Run(seed uint64, trace Trace) Result {
 	dice := newDice(seed)
@@ -55,7 +58,11 @@ func Run(seed uint64, trace Trace) Result {
 		w.play(func() { w.runChange(seed/changeEvery%5 == 0) })
 		return Result{Seed: seed, Violations: w.violations, Counts: w.counts}
 	}
-	w := newWorld(randomShape(dice), dice, trace)
+	shape := randomShape(dice)
+	if seed%gloasEvery == 1 {
+		shape.gloasFrom = pick[auction.Slot](dice, 1, 1, 2, 3)
+	}
+	w := newWorld(shape, dice, trace)
 	w.play(func() {
 		w.startAll()
 		w.runChaos()

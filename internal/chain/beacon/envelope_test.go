@@ -1,0 +1,80 @@
+package beacon
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+)
+
+type cannedAnswer struct {
+	status int
+	says   string
+}
+
+func (a cannedAnswer) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	w.WriteHeader(a.status)
+	fmt.Fprintf(w, `{"message":%q}`, a.says)
+}
+
+func TestEnvelopeVerdicts(t *testing.T) {
+	ok, absent := cannedAnswer{status: 200}, cannedAnswer{status: 404}
+	// The zero answer stands for an envelope that must not be sent.
+	for name, c := range map[string]struct {
+		block, envelope, held cannedAnswer
+		want                  auction.Verdict
+	}{
+		"both accepted":               {ok, ok, absent, auction.Broadcast},
+		"the proposer's block first":  {cannedAnswer{status: 202}, ok, absent, auction.Broadcast},
+		"another relay's copy first":  {ok, cannedAnswer{400, "duplicate"}, ok, auction.Broadcast},
+		"202 alone":                   {ok, cannedAnswer{status: 202}, absent, auction.Unproven},
+		"an equivocation, found late": {ok, cannedAnswer{400, "equivocation"}, absent, auction.Rejected},
+		"an invalid payload":          {ok, cannedAnswer{400, "invalid execution payload"}, absent, auction.InvalidPayload},
+		"a syncing node":              {ok, cannedAnswer{status: 503}, absent, auction.Unreachable},
+		"an invalid block":            {block: cannedAnswer{400, "bad state root"}, want: auction.Rejected},
+		"an equivocating block":       {block: cannedAnswer{400, "equivocation"}, want: auction.Rejected},
+		"the parent's payload":        {block: cannedAnswer{400, "invalid execution payload"}, want: auction.Rejected},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			mux := http.NewServeMux()
+			mux.Handle("GET /eth/v1/node/version", ok)
+			mux.Handle("POST /eth/v2/beacon/blocks", c.block)
+			mux.Handle("GET "+envelopesPath+"/{id}", c.held)
+			mux.HandleFunc("POST "+envelopesPath, func(w http.ResponseWriter, r *http.Request) {
+				assert.NotZero(t, c.envelope, name)
+				assert.Equal(t, "consensus_and_equivocation", r.URL.Query().Get("broadcast_validation"))
+				c.envelope.ServeHTTP(w, r)
+			})
+			client := &Client{feeds: []*feed{newFeed((&wire{handler: mux}).node())}}
+			verdict, _ := client.PublishEnvelope(t.Context(), &eth.SignedBlock{Fork: eth.Gloas, Root: auction.Hash{1}}, []byte("envelope"))
+			require.Equal(t, c.want, verdict, name)
+		})
+	}
+}
+
+func TestTheParentsGasLimitIsFoundAcrossTheForkAndPastAWithheldPayload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		withheld := chain.Event{Kind: chain.WithheldPayload, Slot: 3, At: tomlfile.Duration{Duration: -time.Second}}
+		plan := newPlan(t, chain.Script{SlotsPerEpoch: 2, GloasEpoch: 1, Events: []chain.Event{withheld}}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		client, viewAt := follow(t, node)
+		for slot := auction.Slot(1); slot <= 4; slot++ {
+			viewAt(plan.Slot(slot).Start)
+			for _, parent := range plan.Slot(slot).Parents {
+				limit, err := client.feeds[0].node.parentGasLimit(t.Context(), client.Network(), parent.Attributes)
+				require.NoError(t, err, "slot %d", slot)
+				require.EqualValues(t, ethtest.GasLimit, limit)
+			}
+		}
+	})
+}
