@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
@@ -17,9 +18,23 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-// Bid implements ingest.Backend. A bid gets a goroutine only if it is to be uploaded.
+// Bid implements ingest.Backend. A relay that has just started may serve
+// headers before it knows who may bid, so bids wait a little for the list.
 func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	arrived := time.Now()
+	if r.builders.Ready() == nil {
+		r.offer(ctx, offers, arrived)
+		return
+	}
+	waiting := slices.Clone(offers)
+	go func() {
+		r.builders.Await()
+		r.offer(ctx, waiting, arrived)
+	}()
+}
+
+// offer gives bids to the node. A bid gets a goroutine only if it is to be uploaded.
+func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.Time) {
 	r.driver.offer(func(l *membership.Epochs, now node.Time) {
 		for _, offer := range offers {
 			trace := &offer.Trace

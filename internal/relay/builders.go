@@ -17,6 +17,7 @@ func (r *Relay) openBuilders() (err error) {
 
 // AllowsBuilder implements ingest.Backend. A relay that cannot tell yet refuses the bids, and not the stream.
 func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
+	r.builders.Await() // the stream is seated by what the list says now
 	_, refusal := r.builders.Admit(builder, auction.Value{})
 	return refusal == nil || refusal.Code == auction.Unavailable
 }
@@ -29,6 +30,7 @@ func (r *Relay) ListsBuilder(builder auction.PublicKey) bool {
 
 // ConsentsToFirmBids implements ingest.Backend.
 func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
+	r.builders.Await()
 	return r.builders.Standing(builder).FirmBids
 }
 

@@ -10,7 +10,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -38,8 +38,8 @@ type Config struct {
 type List struct {
 	config Config
 	table  *replicated.Table
-	// caughtUp is set once the list has its peers' decisions and its file's.
-	caughtUp atomic.Bool
+	// caughtUp is closed once the list has its peers' decisions and its file's.
+	caughtUp chan struct{}
 	// work wakes Run.
 	work wait.Signal
 
@@ -53,7 +53,7 @@ type List struct {
 
 // Open reads the list from disk. Nobody may bid until Run has caught up.
 func Open(c Config) (l *List, err error) {
-	l = &List{config: c, work: wait.NewSignal()}
+	l = &List{config: c, caughtUp: make(chan struct{}), work: wait.NewSignal()}
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers,
 		Key: l.heed, Merge: later, Writable: c.Writable, Logger: c.Logger,
@@ -85,7 +85,7 @@ func (l *List) heed(record []byte) (key []byte, ok bool) {
 }
 
 func (l *List) report(e trust.Entry) {
-	if l.caughtUp.Load() {
+	if l.Ready() == nil {
 		l.config.Logger.Info("a decision about a builder changed", "builder", e.Builder.String(), "kind", e.Kind, "in_force", e.InForce(), "note", e.Note)
 	}
 }
@@ -105,10 +105,23 @@ func (l *List) SetRoster(members *roster.Roster) { l.table.SetRoster(members) }
 
 // Ready fails until the list has caught up.
 func (l *List) Ready() error {
-	if !l.caughtUp.Load() {
+	select {
+	case <-l.caughtUp:
+		return nil
+	default:
 		return errNotCaughtUp
 	}
-	return nil
+}
+
+// Await gives a list that is catching up the time that one attempt may take.
+func (l *List) Await() {
+	if l.Ready() == nil {
+		return
+	}
+	select {
+	case <-l.caughtUp:
+	case <-time.After(catchUpPatience):
+	}
 }
 
 // Standing returns what is in force for a builder.
@@ -120,7 +133,7 @@ func (l *List) Standing(builder auction.PublicKey) trust.Standing {
 
 // Admit says whether a builder is listed, or why its bid may not enter here.
 func (l *List) Admit(builder auction.PublicKey, value auction.Value) (listed bool, refusal *auction.Refusal) {
-	if !l.caughtUp.Load() {
+	if l.Ready() != nil {
 		return false, errNotCaughtUp
 	}
 	standing := l.Standing(builder)

@@ -54,7 +54,9 @@ func (i *importer) run() error {
 		i.last, i.dirty = i.file, true
 		return book.Import(before, i.file)
 	})...)
-	i.caughtUp.Store(true)
+	if i.Ready() != nil {
+		close(i.caughtUp)
+	}
 	if !i.dirty {
 		return nil
 	}

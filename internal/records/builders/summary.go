@@ -38,7 +38,7 @@ func (l *List) Summary() Summary {
 		count(&s.Blocked, standing.Blocked)
 		count(&s.Suspended, standing.Suspended)
 	}
-	if l.caughtUp.Load() {
+	if l.Ready() == nil {
 		s.Differences = l.book.Differences(l.file)
 	}
 	return s
