@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,4 +118,39 @@ func TestTwoRegionsCutOff(t *testing.T) {
 	for relay := range n.Relays() {
 		assert.Equal(t, winner, n.header(t, relay, parent).BlockHash())
 	}
+}
+
+func TestRelaysThatWereDownLearnWhereTheTipWent(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=8s",
+		`chain.events=[{kind="reorg", slot=2, at="-5s"}, {kind="reorg_back", slot=2, at="-3s"}]`)
+	first, second := n.Plan.Slot(2).Parents[0], n.Plan.Slot(2).Parents[1]
+	sleepUntil(first.Announced.Add(200 * time.Millisecond))
+	winner := n.bid(t, usEast, first, 100)
+	sleepUntil(second.Announced.Add(200 * time.Millisecond))
+	n.bid(t, usEast, second, 200)
+
+	restart := n.breakNow(t, scenario.Kill, "us-east", "us-west", "eu-west", "eu-north", "tokyo")
+	sleepUntil(n.Plan.Slot(2).Start.Add(-2900 * time.Millisecond))
+	require.NoError(t, restart())
+	for relay := range n.Relays() {
+		n.awaitReady(t, relay)
+	}
+	time.Sleep(settleTime)
+	for relay := range n.Relays() {
+		n.insist(t, relay, headerPath(second), sszType, nil).requireRefusal(t, auction.AbandonedParent)
+		assert.Equal(t, winner, n.header(t, relay, first).BlockHash())
+	}
+}
+
+func TestABidThatBeatsARestartedRelaysListOfBuildersWaitsForIt(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=8s")
+	parent := n.nextAuction().Final()
+	n.bid(t, usEast, parent, 100)
+	bid := n.submission(parent, 200).SSZ()
+	require.NoError(t, n.breakNow(t, scenario.Kill, "tokyo-1")())
+	require.Eventually(t, func() bool {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(n.Relays()[tokyo].URL, "http://"))
+		return err == nil && conn.Close() == nil
+	}, 5*time.Second, time.Millisecond)
+	n.call(t, tokyo, bidsPath, sszType, bid).require(t, http.StatusOK)
 }

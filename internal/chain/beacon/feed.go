@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -25,6 +26,8 @@ type feed struct {
 	node      *node
 	connected bool
 	problem   string
+	// curious wakes the lookups.
+	curious wait.Signal
 	// gossipProblem says why FollowGossip cannot listen to the node.
 	gossipProblem string
 
@@ -39,10 +42,15 @@ type feed struct {
 	// until the key for its index is found.
 	announced []eth.Attributes
 	duties    []Duty
+
+	// joined is the slot that was on sale when the stream last opened. The node may have moved its
+	// head unheard up to then, so it is asked about the parents of peers' auctions, once each.
+	joined auction.Slot
+	asked  []auction.Hash
 }
 
 func newFeed(node *node) *feed {
-	return &feed{node: node, horizon: math.MaxUint64, forks: newForkChoice(), problem: "not connected yet"}
+	return &feed{node: node, curious: wait.NewSignal(), horizon: math.MaxUint64, forks: newForkChoice(), problem: "not connected yet"}
 }
 
 // apply takes in one event.
@@ -218,12 +226,9 @@ func viewOf(feeds []*feed, hearsay map[auction.Key]auction.Hash) (view auction.F
 			view.Openings = append(view.Openings, opening)
 		}
 	}
-	for key, parentRoot := range hearsay {
-		if best := feeds[0]; !seen[key] && !best.stuckBefore(key.Slot) && best.forks.isOrphaned(parentRoot) {
-			view.Abandoned = append(view.Abandoned, key)
-		}
-	}
+	feeds[0].judgeHearsay(&view, hearsay, seen)
 	slices.SortFunc(view.Openings, func(a, b auction.Opening) int { return a.Key.Compare(b.Key) })
 	slices.SortFunc(view.Abandoned, auction.Key.Compare)
+	slices.SortFunc(view.OnChain, auction.Key.Compare)
 	return view
 }

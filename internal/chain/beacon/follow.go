@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -31,7 +30,7 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	for _, f := range c.feeds {
-		follower := &follower{Client: c, feed: f, curious: wait.NewSignal()}
+		follower := &follower{Client: c, feed: f}
 		followers.Go(func() { follower.keepListening(ctx) })
 		followers.Go(func() { follower.keepFillingIn(ctx) })
 		followers.Go(func() { follower.keepDuties(ctx) })
@@ -54,22 +53,10 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 	}
 }
 
-// Watch has Follow report a reorg of an auction's parent even if no node announced that
-// auction. Streams do not replay, so a relay that starts late hears of it only from peers.
-func (c *Client) Watch(key auction.Key, parentRoot auction.Hash) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	maps.DeleteFunc(c.hearsay, func(old auction.Key, _ auction.Hash) bool { return old.Slot+openSlots <= key.Slot })
-	c.hearsay[key] = parentRoot
-	c.changed.Raise()
-}
-
 // follower keeps one feed up to date.
 type follower struct {
 	*Client
 	feed *feed
-	// curious wakes the lookups.
-	curious wait.Signal
 	// thisEpoch and nextEpoch belong to keepDuties.
 	thisEpoch, nextEpoch []Duty
 }
@@ -80,7 +67,7 @@ func (f *follower) update(change func()) {
 	change()
 	f.mu.Unlock()
 	f.changed.Raise()
-	f.curious.Raise()
+	f.feed.curious.Raise()
 }
 
 func (f *follower) keepListening(ctx context.Context) {
@@ -161,22 +148,25 @@ func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	f.update(func() { f.feed.forks.onReconnect(head.root, head.slot, head.parent) })
+	f.update(func() {
+		f.feed.forks.onReconnect(head.root, head.slot, head.parent)
+		f.feed.joined, f.feed.asked = max(head.slot, f.network.SlotAt(time.Now()))+1, nil
+	})
 	return stream, nil
 }
 
 // keepFillingIn looks up what the events leave out, without holding them up.
 func (f *follower) keepFillingIn(ctx context.Context) {
-	retry := time.AfterFunc(retryDelay, f.curious.Raise)
+	retry := time.AfterFunc(retryDelay, f.feed.curious.Raise)
 	defer retry.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-f.curious:
+		case <-f.feed.curious:
 		}
 		// Each success wakes this loop again, until nothing is missing.
-		if err := errors.Join(f.fillInKey(ctx), f.fillInHeader(ctx)); err != nil {
+		if err := errors.Join(f.fillInKey(ctx), f.fillInHeader(ctx), f.fillInMissed(ctx)); err != nil {
 			f.logger.Debug("a beacon node lookup failed", "node", f.feed.node.name, "error", err)
 			retry.Reset(retryDelay)
 		}

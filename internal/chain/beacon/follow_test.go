@@ -167,6 +167,37 @@ func requireViewHasPlan(t *testing.T, slot *chain.Slot, at time.Time, view aucti
 	}
 }
 
+func TestALateListenerLearnsWhatReorgsItMissed(t *testing.T) {
+	for name, events := range map[string][]chain.Event{
+		"a reorg":      {{Kind: chain.Reorg, Slot: 4, At: seconds(-2)}},
+		"a deep reorg": {{Kind: chain.Reorg, Slot: 4, At: seconds(-2), Depth: 2}},
+		"a reorg back": {{Kind: chain.Reorg, Slot: 4, At: seconds(-2)}, {Kind: chain.ReorgBack, Slot: 4, At: seconds(-1.5)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				plan := newPlan(t, chain.Script{Events: events}, 1)
+				_, w := startNode(t, plan, chain.ServerOptions{})
+				slot := plan.Slot(4)
+				time.Sleep(time.Until(slot.Start.Add(-time.Second)))
+				client, viewAt := follow(t, w)
+				want := auction.FeedView{Connected: true}
+				for _, parent := range slot.Parents {
+					key := parent.Attributes.Opening().Key
+					client.Watch(key, parent.Attributes.ParentRoot)
+					if parent == slot.Final() {
+						want.OnChain = append(want.OnChain, key)
+					} else {
+						want.Abandoned = append(want.Abandoned, key)
+					}
+				}
+				client.Watch(auction.Key{Slot: 4, Parent: auction.Hash{1}}, auction.Hash{2}) // yet to reach the node
+				require.Len(t, want.Abandoned, 1)
+				require.Equal(t, want, viewAt(time.Now()))
+			})
+		})
+	}
+}
+
 func TestSecondNodeCoversForAStalledOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		plan := newPlan(t, chain.Script{Events: []chain.Event{{Kind: chain.Reorg, Slot: 3, At: seconds(-1)}}}, 1)

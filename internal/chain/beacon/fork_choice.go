@@ -99,6 +99,14 @@ func (f *forkChoice) onHeader(root auction.Hash, slot auction.Slot, parent aucti
 	f.judge()
 }
 
+// onMissed takes the header of a block that the node got while nobody listened. It may have been the head meanwhile.
+func (f *forkChoice) onMissed(root auction.Hash, slot auction.Slot, parent auction.Hash) {
+	if b := f.block(root); b.standing == neverOnChain {
+		b.standing = onChain
+	}
+	f.onHeader(root, slot, parent)
+}
+
 // onAttributes takes the execution block number from an announced parent. It
 // does not move the head, as nodes also announce the parent of a late head.
 func (f *forkChoice) onAttributes(parent auction.Hash, number uint64) {
@@ -117,6 +125,12 @@ func (f *forkChoice) headSlot() auction.Slot {
 func (f *forkChoice) isOrphaned(root auction.Hash) bool {
 	b, known := f.blocks[root]
 	return known && b.standing == orphaned
+}
+
+// isJudged reports whether a block is, or ever was, on the chain.
+func (f *forkChoice) isJudged(root auction.Hash) bool {
+	b, known := f.blocks[root]
+	return known && b.standing != neverOnChain
 }
 
 // missingHeader names the block whose header would extend the known chain.

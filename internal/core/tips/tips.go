@@ -40,8 +40,8 @@ type Table struct {
 	roster *roster.Roster
 	self   roster.RelayID
 	feed   auction.FeedView
-	// inherited is this voter's tip from before it restarted. Event streams do
-	// not replay, so its feed cannot tell it of those reorgs again.
+	// inherited is what this voter held abandoned before it restarted. It stands
+	// until the feed, which may be down, says that a parent is on the chain.
 	inherited []auction.Key
 	own       Tip
 	// announced has, once each, the auctions that any feed announces.
@@ -91,9 +91,14 @@ func (t *Table) Merge(tip Tip, wall time.Duration) bool {
 
 func (t *Table) reviseOwn(wall time.Duration, force bool) {
 	t.inherited = slices.DeleteFunc(t.inherited, func(key auction.Key) bool {
-		return slices.ContainsFunc(t.feed.Openings, func(o auction.Opening) bool { return o.Key == key })
+		return slices.Contains(t.feed.OnChain, key) || slices.ContainsFunc(t.feed.Openings, func(o auction.Opening) bool { return o.Key == key })
 	})
-	own := Tip{Voter: t.self, Abandoned: slices.Concat(t.feed.Abandoned, t.inherited)}
+	own := Tip{Voter: t.self, Abandoned: slices.Clone(t.feed.Abandoned)}
+	for _, key := range t.inherited {
+		if !own.abandons(key) {
+			own.Abandoned = append(own.Abandoned, key)
+		}
+	}
 	for _, opening := range t.feed.Openings {
 		if !own.abandons(opening.Key) {
 			own.Announced = append(own.Announced, opening.Key)

@@ -82,6 +82,19 @@ func TestRestartedVoterInheritsItsReorgs(t *testing.T) {
 	assert.Equal(t, Live, peer.Judge(key, lastStale))
 }
 
+func TestRestartedVoterLearnsOfAReorgBackThatItMissed(t *testing.T) {
+	voter, peer := NewTable(members, 3), NewTable(members, 0)
+	voter.Observe(reorged, time.Minute)
+	pull(peer, voter, 0)
+
+	voter = NewTable(members, 3)
+	pull(voter, peer, time.Second)
+	voter.Observe(auction.FeedView{Connected: true, OnChain: []auction.Key{key}}, time.Second)
+	assert.Equal(t, Live, voter.Judge(key, allFresh))
+	pull(peer, voter, 0)
+	assert.Equal(t, Live, peer.Judge(key, lastStale))
+}
+
 func TestTipOfAStrangerIsIgnored(t *testing.T) {
 	assert.False(t, NewTable(members, 0).Merge(Tip{Voter: 99, Version: 1}, 0))
 }

@@ -138,13 +138,14 @@ func (c *Chain) Abandonment(call *history.Call, key history.Key) []history.Recor
 }
 
 // seenBy returns the event by which a relay's feed had the parent off the chain
-// for a whole window, provided that the relay was listening and its feed had a say.
+// for a whole window, provided that the relay was listening then and its feed had a say.
+// A relay that was down at the event itself must have asked since.
 func (c *Chain) seenBy(relay int, key history.Key, window span) *history.ChainEvent {
 	region := c.network.relays[relay].Region
 	window.to = window.to.Add(c.skew)
 	for _, a := range c.absences[key.Parent] {
 		if a.Region == region && a.Slot == key.Slot && (span{a.At, a.until}).covers(window) &&
-			c.network.listened(relay, span{a.At, window.to}) && !c.leftBehind(region, key.Slot, window.to) {
+			c.network.listened(relay, window) && !c.leftBehind(region, key.Slot, window.to) {
 			return a.ChainEvent
 		}
 	}

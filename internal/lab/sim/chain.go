@@ -31,11 +31,13 @@ type feed struct {
 	rejects float64
 	// busyUntil keeps the news in order.
 	busyUntil time.Duration
+	// offChain says of each parent that the node has had whether it has dropped it, heard by a process or not.
+	offChain map[auction.Key]bool
 }
 
-// feedView is what one process has been told. It starts empty, as feeds do not replay.
+// feedView is what one process has been told. Feeds do not replay, so it starts with no openings.
 type feedView struct {
-	live                      []auction.Key
+	live, onChain             []auction.Key
 	liveSince, abandonedSince map[auction.Key]time.Duration
 }
 
@@ -131,10 +133,25 @@ func (r *relay) tell(n news) {
 	}
 	f.busyUntil = max(f.busyUntil, w.now+lag)
 	w.at(f.busyUntil, func() {
+		maps.DeleteFunc(f.offChain, func(key auction.Key, _ bool) bool { return key.Slot+2 < n.opened.Slot })
+		if f.offChain[n.opened] = false; n.replaced != nil {
+			f.offChain[*n.replaced] = true
+		}
 		if p := r.process; p != nil {
 			p.run(func() { p.hear(n) })
 		}
 	})
+}
+
+// askAboutParents is how a process that starts learns of the reorgs that it missed.
+func (p *process) askAboutParents() {
+	for _, key := range slices.SortedFunc(maps.Keys(p.feed.offChain), auction.Key.Compare) {
+		if p.feed.offChain[key] {
+			p.view.abandonedSince[key] = p.world.now
+		} else {
+			p.view.onChain = append(p.view.onChain, key)
+		}
+	}
 }
 
 func (p *process) hear(n news) {
@@ -145,6 +162,7 @@ func (p *process) hear(n news) {
 	delete(v.abandonedSince, n.opened)
 	old := func(key auction.Key) bool { return key.Slot+2 < n.opened.Slot }
 	maps.DeleteFunc(v.abandonedSince, func(key auction.Key, _ time.Duration) bool { return old(key) })
+	v.onChain = slices.DeleteFunc(v.onChain, func(key auction.Key) bool { return old(key) || n.replaced != nil && key == *n.replaced })
 	v.live = append(slices.DeleteFunc(v.live, func(key auction.Key) bool {
 		return old(key) || key.Bare() == n.opened.Bare() || n.replaced != nil && key == *n.replaced
 	}), n.opened)
@@ -167,6 +185,7 @@ func (p *process) observe() {
 		view := auction.FeedView{
 			Connected: !p.feed.stalled.active(),
 			Abandoned: slices.SortedFunc(maps.Keys(p.view.abandonedSince), auction.Key.Compare),
+			OnChain:   slices.Clone(p.view.onChain),
 		}
 		for _, key := range p.view.live {
 			view.Openings = append(view.Openings, auction.Opening{Key: key, Attributes: key.Parent[:4]})

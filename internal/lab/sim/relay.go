@@ -49,7 +49,7 @@ type relay struct {
 
 func newRelay(w *world, member roster.Member) *relay {
 	return &relay{
-		Member: member, world: w, disk: newDisk(), feed: feed{rejects: 0.5},
+		Member: member, world: w, disk: newDisk(), feed: feed{rejects: 0.5, offChain: map[auction.Key]bool{}},
 		origin: time.Hour + w.upTo(time.Hour), rate: 1 + w.drift*pick(w.dice, -1.0, -0.3, 0.3, 1),
 	}
 }
@@ -78,8 +78,8 @@ type process struct {
 	// backlog is what came up during a pause.
 	backlog []func()
 
-	memory     map[*bid]bool
-	requests   map[host.RequestID]*request
+	memory      map[*bid]bool
+	requests    map[host.RequestID]*request
 	lastRequest host.RequestID
 
 	tickAt, ticksSince time.Duration
@@ -116,6 +116,7 @@ func (r *relay) start() {
 	p.node = p.newEpochs()
 	r.process, r.checkpoint, r.memoryIntact = p, nil, true
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
+	p.askAboutParents()
 	p.observe()
 	p.checkWritable()
 	if w.repairs && r.Voter {

@@ -166,9 +166,22 @@ func (w *world) checkAck(p *process, b *bid) {
 }
 
 func (w *world) checkReorgRefusal(p *process, key auction.Key, refusal *auction.Refusal) {
-	if refusal.Code == auction.AbandonedParent && !slices.ContainsFunc(w.rivals(key), func(k auction.Key) bool { return w.ledger.reorged[k] }) {
+	switch {
+	case refusal.Code != auction.AbandonedParent:
+	case !slices.ContainsFunc(w.rivals(key), func(k auction.Key) bool { return w.ledger.reorged[k] }):
 		w.violate(Truthful, "%v called %s abandoned, but no reorg has touched it", p, describeKey(key))
+	case len(w.rivals(key)) == 1 && w.backEverywhereSince(w.chain.head[key.Slot], w.now-settleTime) && w.chain.head[key.Slot].Bare() == key.Bare():
+		w.violate(Truthful, "%v called %s abandoned, though every feed has had it back for %v", p, describeKey(key), settleTime)
 	}
+}
+
+// backEverywhereSince reports whether every relay has been able to hear, from its feed and from its peers, that a parent is on the chain.
+func (w *world) backEverywhereSince(key auction.Key, at time.Duration) bool {
+	behind := func(r *relay) bool {
+		dropped, known := r.feed.offChain[key]
+		return !known || dropped || r.feed.busyUntil > at || r.process != nil && !r.process.runningSince(at)
+	}
+	return w.steadySince(at) && !w.net.off && len(w.list(behind)) == 0 && len(w.list(w.side(w.relays[0], at))) == len(w.relays)
 }
 
 func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
