@@ -18,8 +18,12 @@ func (r *Relay) perform(effect host.Effect) {
 	switch e := effect.(type) {
 	case host.Send:
 		encoded := message.Encode(e.Message)
+		send := r.transport.Send
+		if e.Redundant {
+			send = r.transport.SendUrgent
+		}
 		for _, to := range e.To {
-			r.transport.Send(to, transport.Protocol, encoded)
+			send(to, transport.Protocol, encoded)
 		}
 	case host.SendPayload:
 		r.sendPayload(e)
@@ -46,6 +50,8 @@ func (r *Relay) perform(effect host.Effect) {
 			go r.repairer.Yield(3 * burstWindow)
 			r.registry.Yield(3 * burstWindow)
 		}
+	case headers.Waited:
+		r.metrics.WaitedForProof(e.For, e.Proved)
 	case headers.Leading:
 		r.timeVisible(e.Bid)
 		r.watchers.tell(e.Bid)

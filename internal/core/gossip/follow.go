@@ -1,14 +1,12 @@
 package gossip
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
-	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -102,41 +100,5 @@ func (f *follower) heard(from host.Route, state *message.State) {
 		f.upstream.heardAt = h.Now
 	case fresh && (peer == f.standIn.id || !f.hasStandIn() || h.RoundTripTo(peer) < h.RoundTripTo(f.standIn.id)):
 		f.standIn = replied
-	}
-}
-
-// subscriber is a follower that pulls from this relay.
-type subscriber struct {
-	id       roster.RelayID
-	pulledAt time.Duration
-}
-
-func (g *Gossip) subscribe(from host.Route) {
-	member, _ := g.host.Roster.Member(from.Peer)
-	if member.Voter || member.Region != g.host.Self.Region {
-		return
-	}
-	if at := slices.IndexFunc(g.downstream, func(s subscriber) bool { return s.id == from.Peer }); at >= 0 {
-		g.downstream[at].pulledAt = g.host.Now
-	} else {
-		g.downstream = append(g.downstream, subscriber{id: from.Peer, pulledAt: g.host.Now})
-	}
-}
-
-// push passes a step that raised a register on to this relay's followers, and to the next voter of its region.
-// So one voter that has all of a bid's receipts makes good the losses of the rest at once.
-func (g *Gossip) push(step register.Step) {
-	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return g.host.Now-s.pulledAt > subscription })
-	var to []roster.RelayID
-	for _, s := range g.downstream {
-		to = append(to, s.id)
-	}
-	if g.voter != nil {
-		if next, found := g.voter.successor(); found {
-			to = append(to, next)
-		}
-	}
-	if len(to) > 0 {
-		g.host.Broadcast(to, new(g.describeStep(step)))
 	}
 }

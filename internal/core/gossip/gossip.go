@@ -8,6 +8,7 @@ package gossip
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -105,6 +106,8 @@ func (g *Gossip) Merge(bid *auction.Bid, visibleAt time.Duration, holders []rost
 		return
 	}
 	r.AddHolders(holders)
+	r.Stored = true
+	a.Awaited = slices.DeleteFunc(a.Awaited, func(m message.Awaited) bool { return m.ID == bid.ID })
 	// Had this bid been acknowledged before the instant as of which this relay is
 	// fresh, the relay would have it or a better one already. So the promise of
 	// freshness cannot fall due before this deadline.

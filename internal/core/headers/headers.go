@@ -1,7 +1,8 @@
 // Package headers names each auction's winner.
 //
 // Most proposers are answered from a Snapshot, which needs no lock. When that cannot
-// answer, the request comes to the Server, which says why, or waits briefly to become fresh.
+// answer, the request comes to the Server, which says why, or waits briefly: to become
+// fresh, or for a receipt that could change the winner (proof.go).
 package headers
 
 import (
@@ -52,7 +53,7 @@ type Server struct {
 	// foreign reports whether a slot may belong to another roster.
 	foreign func(auction.Slot) bool
 
-	waiting []request
+	waiting []*request
 	// leaders has, for each slot and parent, the bid last announced as Leading.
 	leaders map[auction.Key]*auction.Bid
 }
@@ -60,7 +61,10 @@ type Server struct {
 type request struct {
 	id host.RequestID
 	Query
-	asOf, expires time.Duration
+	asOf time.Duration
+	// It waits for proof until proofBy, and for freshness until it expires.
+	proofBy, expires time.Duration
+	unprovedSince    *time.Duration
 }
 
 // New returns a server with nobody waiting.
@@ -70,26 +74,25 @@ func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.
 
 // Ask answers a query, now or within patience.
 func (s *Server) Ask(id host.RequestID, q Query) {
-	r := request{id: id, Query: q, asOf: q.asOf(s.host.NetworkTime), expires: s.host.Now + patience}
+	r := &request{id: id, Query: q, asOf: q.asOf(s.host.NetworkTime), expires: s.host.Now + patience}
+	r.proofBy = s.host.Now + r.asOf + proofPatience - s.host.NetworkTime
 	if len(s.waiting) >= maxWaiting {
-		r.expires = s.host.Now
+		r.proofBy, r.expires = s.host.Now, s.host.Now
 	}
 	if !s.answer(r) {
 		s.waiting = append(s.waiting, r)
 	}
 }
 
-func (s *Server) answer(r request) (answered bool) {
+func (s *Server) answer(r *request) (answered bool) {
 	h, choice := s.host, s.gossip.Choose(r.Key)
 	refusal := s.whyNotServe(r.Key.Slot, choice)
 	if refusal == nil && r.ToSign && h.NetworkTime > s.lastCall(r.Key.Slot) {
 		refusal = askedLate
 	}
 	switch {
-	case refusal == nil && choice.Auction == nil:
-		h.Emit(host.Answer{Request: r.id})
 	case refusal == nil:
-		h.Emit(host.Answer{Request: r.id, Bid: choice.Auction.Register.Winner(r.asOf, h.Now)})
+		return s.nameWinner(r, choice.Auction)
 	case refusal.Code != auction.Unavailable || h.Due(r.expires):
 		h.Refuse(r.id, refusal)
 	default:

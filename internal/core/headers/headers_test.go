@@ -129,3 +129,25 @@ func BenchmarkSnapshot(b *testing.B) {
 		}
 	})
 }
+
+func TestARelayWaitsForAReceiptThatCouldChangeTheWinner(t *testing.T) {
+	r := newRelay().at(start).refresh()
+	low := r.store(1, 0)
+	for wei, earliest := range map[uint64]time.Duration{2: start + 10*ms, 3: start + 50*ms} {
+		r.gossip.Await(&message.Awaited{Key: key, ID: auction.Hash{byte(wei)}, Rank: auction.Rank{Value: auction.Wei(wei)}, Earliest: earliest})
+	}
+	bid, _ := r.Snapshot().Winner(Query{Key: key}, start+9*ms)
+	require.Equal(t, low, bid)
+	_, answered := r.Snapshot().Winner(Query{Key: key}, start+10*ms)
+	require.False(t, answered)
+
+	r.at(start+20*ms).Ask(1, Query{Key: key})
+	require.Empty(t, r.answers())
+	late := r.at(start+25*ms).store(2, start+15*ms)
+	r.Update()
+	require.Equal(t, []host.Answer{{Request: 1, Bid: late}}, r.answers())
+
+	r.at(start+60*ms).Ask(2, Query{Key: key})
+	r.at(start + 60*ms + proofPatience).Update()
+	require.Equal(t, []host.Effect{Waited{For: proofPatience}, host.Answer{Request: 2, Bid: late}}, r.host.Finish(nil))
+}

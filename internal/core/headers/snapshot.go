@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
@@ -32,6 +33,7 @@ type Snapshot struct {
 type servable struct {
 	bare       auction.Key
 	register   register.Register
+	awaited    []message.Awaited
 	freshUntil time.Duration
 	// startsAt and lastCall are network time.
 	startsAt, lastCall time.Duration
@@ -47,7 +49,7 @@ func (s *Server) Snapshot() *Snapshot {
 			continue
 		}
 		if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-			snapshot.auctions = append(snapshot.auctions, servable{a.Key.Bare(), a.Register.Clone(), choice.FreshUntil, h.SlotStart(a.Key.Slot), lastCall})
+			snapshot.auctions = append(snapshot.auctions, servable{a.Key.Bare(), a.Register.Clone(), slices.Clone(a.Awaited), choice.FreshUntil, h.SlotStart(a.Key.Slot), lastCall})
 		}
 	}
 	return snapshot
@@ -61,7 +63,9 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	networkTime := now + s.networkOffset
 	for i := range s.auctions {
 		if a := &s.auctions[i]; a.bare == q.Key.Bare() && now < a.freshUntil && networkTime <= a.lastCall {
-			return a.register.Winner(q.asOf(networkTime), now), true
+			asOf := q.asOf(networkTime)
+			bid = a.register.Winner(asOf, now)
+			return bid, networkTime >= asOf+proofPatience || proved(bid, a.awaited, asOf)
 		}
 	}
 	return nil, false

@@ -27,6 +27,8 @@ type Answer struct {
 type Send struct {
 	To      []roster.RelayID
 	Message message.Message
+	// Redundant asks for parity on a link that loses packets.
+	Redundant bool
 }
 
 // SendPayload is a message that travels with a payload from memory or disk, on a

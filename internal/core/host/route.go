@@ -60,18 +60,25 @@ func (h *Host) SendExactly(to Route, m message.Message) {
 	}
 }
 
-// Broadcast sends a message to each of the relays, which may include this one.
+// Broadcast sends a message to each of the relays, which may include this one. A region's
+// only voter has no neighbour to make good a loss, so its copy is redundant.
 func (h *Host) Broadcast(to []roster.RelayID, m message.Message) {
-	linked := make([]roster.RelayID, 0, len(to))
+	var plain, lone []roster.RelayID
 	for _, peer := range to {
-		if way := h.reroute(Direct(peer), m); peer == h.Self.ID || way.Hop != peer {
+		switch way := h.reroute(Direct(peer), m); {
+		case peer == h.Self.ID || way.Hop != peer:
 			h.SendExactly(way, m)
-		} else {
-			linked = append(linked, peer)
+		case slices.Equal(h.Roster.Voters(h.Roster.RegionOf(peer)), []roster.RelayID{peer}):
+			lone = append(lone, peer)
+		default:
+			plain = append(plain, peer)
 		}
 	}
-	if len(linked) > 0 {
-		h.Emit(Send{To: linked, Message: m})
+	if len(plain) > 0 {
+		h.Emit(Send{To: plain, Message: m})
+	}
+	if len(lone) > 0 {
+		h.Emit(Send{To: lone, Message: m, Redundant: true})
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
 
-var _ = kinds.Add(&Pull{}, &State{}, &Stored{}, &Reorg{})
+var _ = kinds.Add(&Pull{}, &State{}, &Stored{}, &Raised{}, &Reorg{}, &Awaited{})
 
 // Pull asks a peer for whatever the sender lacks.
 type Pull struct {
@@ -49,13 +49,17 @@ type State struct {
 	Abilities Abilities
 	Presence  []Presence
 	Paths     []Path
-	Wall      time.Duration
-	Network   time.Duration
+	// Reach is how long the sender takes to reach its farthest region.
+	Reach   time.Duration
+	Wall    time.Duration
+	Network time.Duration
 }
 
 // Path is how a relay reaches one region.
 type Path struct {
 	RoundTrip time.Duration
+	// Reach is that region's own, if it has said.
+	Reach time.Duration
 	// Cut says that the direct link gives no replies. Hop is then a voter that forwards, if one is known.
 	Cut bool
 	Hop *roster.RelayID
@@ -91,5 +95,25 @@ type Stored struct {
 	Holders   []roster.RelayID
 }
 
+// Raised is a Stored for a voter that probably has the bid already.
+type Raised struct {
+	ID        auction.Hash
+	VisibleAt time.Duration
+	Holders   []roster.RelayID
+}
+
 // Reorg says that the sender's beacon nodes have seen a parent leave the chain, or come back.
 type Reorg struct{ Tip tips.Tip }
+
+// Awaited is a valid bid that is being stored, and cannot become visible before a network time.
+type Awaited struct {
+	Key      auction.Key
+	ID       auction.Hash
+	Rank     auction.Rank
+	Earliest time.Duration
+}
+
+// Overdue reports whether the bid is so late that its first attempt has probably failed.
+func (a *Awaited) Overdue(networkTime time.Duration) bool {
+	return networkTime > a.Earliest+100*time.Millisecond
+}

@@ -47,7 +47,9 @@ type Valid struct {
 	Bid   auction.Bid
 	// Everywhere is the network time by which this news should have reached every relay.
 	Everywhere time.Duration
-	Receipts   register.Receipts
+	// Earliest is the soonest that the links let the bid become visible.
+	Earliest time.Duration
+	Receipts register.Receipts
 	// SentTo are the relays that the payload is on its way to.
 	SentTo []roster.RelayID
 	// Opening is set until a quorum is known to have it. The entry relay's feed

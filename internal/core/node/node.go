@@ -117,6 +117,10 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.headers.Update()
 	case *message.Reorg:
 		n.gossip.OnReorg(m)
+	case *message.Awaited:
+		n.gossip.Await(m)
+	case *message.Raised:
+		n.gossip.OnRaised(from, m)
 	case *message.Stored:
 		n.gossip.OnStored(m)
 	case *message.Prepare:

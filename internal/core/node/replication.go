@@ -24,3 +24,5 @@ func (n *Node) Ahead(now Time, slot auction.Slot) (holders placement.Placement, 
 	n.begin(now)
 	return n.admission.HoldersAhead(slot), n.Peers.Lineup(n.Self.Region, peers.Lane{}, message.Answers, n.Now)
 }
+
+func (v forReplication) Await(m *message.Awaited) { v.n.gossip.Await(m) }

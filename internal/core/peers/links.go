@@ -27,6 +27,8 @@ type link struct {
 	// detour is the shortest way through a voter of a third region, which last said so at detourAt.
 	detour   message.Path
 	detourAt time.Duration
+	// reach is the region's own Reach.
+	reach time.Duration
 }
 
 func newLink() link { return link{roundTrip: unmeasured, detourAt: freshness.Never} }
@@ -37,7 +39,7 @@ func (l *link) path(now time.Duration) message.Path {
 	if cut && now-l.detourAt < linkSilence {
 		return l.detour
 	}
-	return message.Path{RoundTrip: l.roundTrip, Cut: cut}
+	return message.Path{RoundTrip: l.roundTrip, Reach: l.reach, Cut: cut}
 }
 
 // Pulled notes that a voter has asked another region for a direct reply.
@@ -54,7 +56,7 @@ func (v *View) measure(from roster.RelayID, state *message.State, now time.Durat
 	// Quick to fall and slow to rise, so that a queue does not pass for distance.
 	sample := min(state.RoundTrip(now), longestRoundTrip)
 	l.roundTrip = min(sample, l.roundTrip+(min(sample, 2*l.roundTrip+time.Millisecond)-l.roundTrip)/8)
-	l.unansweredSince = nil
+	l.unansweredSince, l.reach = nil, state.Reach
 	v.paths[region] = l.path(now)
 
 	for to, onward := range state.Paths[:min(len(state.Paths), len(v.links))] {
@@ -93,3 +95,11 @@ func (v *View) Hop(peer roster.RelayID) roster.RelayID {
 
 // RoundTrip returns the measured round trip to a region, by the way that messages take.
 func (v *View) RoundTrip(region roster.Region) time.Duration { return v.paths[region].RoundTrip }
+
+// ReachFrom returns what Reach is in a region, or zero if that is not known.
+func (v *View) ReachFrom(region roster.Region, now time.Duration) time.Duration {
+	if region == v.self.Region {
+		return v.Reach(now)
+	}
+	return v.paths[region].Reach
+}

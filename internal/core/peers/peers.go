@@ -110,7 +110,7 @@ func (v *View) Refresh(own message.Abilities, now time.Duration) {
 
 // Describe fills in the hints of a State.
 func (v *View) Describe(state *message.State, now time.Duration) {
-	state.Paths = slices.Clone(v.paths)
+	state.Paths, state.Reach = slices.Clone(v.paths), v.Reach(now)
 	state.Presence = make([]message.Presence, len(v.regions))
 	for r, p := range v.regions {
 		state.Presence[r] = message.Presence{Voters: p.voters, Age: now - p.at}

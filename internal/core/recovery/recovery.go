@@ -147,10 +147,9 @@ func (r *Recovery) Tick() {
 		wait = min(wait, left)
 	}
 	r.nextProbe = r.host.After(wait)
-	oldest, _ := r.node.Slots()
 	r.host.Canvass(r.node.NewProbe(), func(voter roster.RelayID) bool {
 		floor, heard := r.vouched[voter]
-		return voter == r.host.Self.ID || heard && floor <= oldest
+		return voter == r.host.Self.ID || heard && floor != NoFloor // gossip tells if it falls further
 	}, r.host.Now > r.startedAt+voteExpiry+probeInterval/2)
 }
 

@@ -50,7 +50,7 @@ func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
 
 // Start replicates a valid bid of an auction in the window, and answers the request when that is done.
 func (r *Replicator) Start(request host.RequestID, upload Upload, holders placement.Placement) {
-	a, f := r.learn(upload.Bid, r.everywhere())
+	a, f := r.learn(upload.Bid, r.everywhere(validMargin))
 	host.Assert(a != nil, "only a bid in the window is replicated")
 	r.Counts.Started++
 	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, started: r.Now}
@@ -60,6 +60,9 @@ func (r *Replicator) Start(request host.RequestID, upload Upload, holders placem
 }
 
 func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged bool) {
+	if f := r.factsOf(upload.Bid.Key.Slot, upload.Bid.ID); f.earliest == 0 {
+		f.earliest = r.earliest(holders)
+	}
 	if r.Striped(holders) {
 		r.Emit(host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, staged), Urgency: host.Normal})
 		return
@@ -69,13 +72,27 @@ func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged b
 	}
 }
 
+// earliest returns the soonest that a payload sent now could be visible, were it tiny and disks instant.
+func (r *Replicator) earliest(holders placement.Placement) time.Duration {
+	if len(holders) < r.Roster.Majority() {
+		return r.NetworkTime
+	}
+	var stamps []time.Duration
+	for _, group := range holders {
+		region := r.Roster.RegionOf(group[0])
+		stamps = append(stamps, r.Peers.RoundTrip(region)/2+min(r.Peers.ReachFrom(region, r.Now), maxReach))
+	}
+	slices.Sort(stamps)
+	return r.NetworkTime + stamps[r.Roster.Majority()-1] + receiptMargin
+}
+
 func (r *Replicator) order(upload Upload, holders placement.Placement, staged bool) *message.Copy {
 	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged}
 }
 
 // attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.
 func (r *Replicator) attempted(x *replication, holders placement.Placement) {
-	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Everywhere: x.facts.everywhere, Receipts: x.facts.receipts}
+	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Everywhere: x.facts.everywhere, Earliest: x.facts.earliest, Receipts: x.facts.receipts}
 	if x.retries == 0 {
 		ask.SentTo = holders.Relays()
 	}

@@ -118,7 +118,7 @@ func (r *Replicator) issueIfHeld(w *write) {
 		return
 	}
 	r.writes = slices.DeleteFunc(r.writes, func(other *write) bool { return other == w })
-	receipt := &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region, Holders: w.holding, Everywhere: r.everywhere()}}
+	receipt := &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region, Holders: w.holding, Everywhere: r.everywhere(receiptMargin)}}
 	r.Broadcast(r.Roster.AllVoters(), receipt)
 	if entry, known := r.Roster.Member(w.Entry); known && !entry.Voter {
 		r.Send(host.Direct(entry.ID), receipt)

@@ -22,9 +22,11 @@ import (
 )
 
 const (
-	// margin is how much longer than its link news may take to reach the last relay:
-	// jitter, a queue at an interface, and a hop or two inside the region.
-	margin = 10 * time.Millisecond
+	// A margin is how much longer than its link news may take to reach the last relay: jitter,
+	// a queue at an interface, and a hop or two inside the region. A receipt needs little, as a relay
+	// knows that it is owed, and waits for it. Nothing foretells that a simulated bid is valid.
+	receiptMargin = 4 * time.Millisecond
+	validMargin   = 10 * time.Millisecond
 	// maxReach keeps one distant region from delaying a bid for the rest.
 	maxReach = 150 * time.Millisecond
 	// limit is when a replication is given up, and with it the writes that it asked for.
@@ -55,6 +57,8 @@ type Upload struct {
 type Node interface {
 	// Merge puts a bid in its auction's register.
 	Merge(bid *auction.Bid, visibleAt time.Duration)
+	// Await notes a valid bid, unless it has been merged.
+	Await(*message.Awaited)
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
 }
@@ -121,6 +125,6 @@ func (r *Replicator) TransferTime(bytes int) time.Duration {
 }
 
 // everywhere returns the network time by which a message sent now should have reached every relay.
-func (r *Replicator) everywhere() time.Duration {
+func (r *Replicator) everywhere(margin time.Duration) time.Duration {
 	return r.NetworkTime + min(r.Peers.Reach(r.Now), maxReach) + margin
 }

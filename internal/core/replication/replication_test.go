@@ -39,6 +39,8 @@ func newRelay(id roster.RelayID) *relay {
 	return r
 }
 
+func (*relay) Await(*message.Awaited) {}
+
 func (*relay) Vote(auction.Slot) bool { return true }
 
 func (r *relay) Merge(bid *auction.Bid, visibleAt time.Duration) {

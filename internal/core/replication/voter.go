@@ -27,7 +27,9 @@ type facts struct {
 	// bid is nil until it is known to be valid, and everywhere is when all should know that.
 	bid        *auction.Bid
 	everywhere time.Duration
-	receipts   register.Receipts
+	// earliest is, at its entry relay, the soonest that it could be visible.
+	earliest time.Duration
+	receipts register.Receipts
 	// durable are the regions with a receipt for a copy that is not staged.
 	durable roster.Regions
 	// firstAt is when the first attempt to store it was heard of, and latestAt the latest.
@@ -79,6 +81,7 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 		f.receipts = f.receipts.Add(receipt)
 	}
 	r.mergeIfStored(f)
+	r.node.Await(&message.Awaited{Key: a.Key, ID: f.bid.ID, Rank: f.bid.Rank, Earliest: max(m.Earliest, m.Everywhere)})
 	r.PayVotes()
 }
 

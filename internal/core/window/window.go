@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -34,6 +35,8 @@ type Auction struct {
 	OpenedAt time.Duration
 	Register register.Register
 	Records  []*Record
+	// Awaited are the valid bids whose receipts are not all in.
+	Awaited []message.Awaited
 }
 
 // IsOpen reports whether a beacon node has announced the auction, which may be nil.
@@ -49,6 +52,8 @@ func (a *Auction) Outbids(rank *auction.Rank) bool {
 type Record struct {
 	Bid     *auction.Bid
 	Holders []roster.RelayID
+	// Stored is set once most regions are known to hold it.
+	Stored bool
 }
 
 // AddHolders merges relays into the set of holders.

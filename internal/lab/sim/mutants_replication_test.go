@@ -23,7 +23,7 @@ var replicationMutants = []mutant{
 	},
 	{
 		"a staged bid is not yet valid", Truthful, "replication/entry.go",
-		"r.copyTo(upload, holders, true)", "r.copyTo(upload, holders, true)\nr.learn(upload.Bid, r.everywhere())",
+		"r.copyTo(upload, holders, true)", "r.copyTo(upload, holders, true)\nr.learn(upload.Bid, r.everywhere(validMargin))",
 	},
 	{
 		"a vote expires", Fresh, "host/votes.go",

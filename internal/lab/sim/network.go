@@ -103,7 +103,7 @@ func (p *process) send(send host.Send) {
 	p.overhear(send)
 	for _, id := range send.To {
 		p.sent++
-		if w.farLoss > 0 && w.relays[id].Region != p.Region && w.chance(w.farLoss) {
+		if w.farLoss > 0 && w.relays[id].Region != p.Region && w.chance(w.farLoss) && (!send.Redundant || w.chance(w.farLoss)) {
 			continue
 		}
 		w.transmit(p.relay, w.relays[id], m, 0, func(peer *process) {

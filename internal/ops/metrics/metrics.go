@@ -23,6 +23,7 @@ var buckets = []float64{.001, .005, .02, .05, .1, .15, .2, .3, .4, .7, 1, 2, 4}
 type Metrics struct {
 	http.Handler
 	Bid, Header, Delivery, Registration, Validation, DiskWrite Latency
+	proofWait                                                  Latency
 
 	outcomes
 	steps *prometheus.HistogramVec
@@ -46,6 +47,7 @@ func New(read func() status.Status) *Metrics {
 		Handler:      promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		Bid:          latency("bid", "Time from a bid's trace to its answer."),
 		Header:       latency("header", "Time to answer a request for a header."),
+		proofWait:    latency("header_proof_wait", "The part of a header's time that was spent waiting for a receipt."),
 		Delivery:     latency("delivery", "Time from a signed block to its answer."),
 		Registration: latency("registration", "Time to save a batch of registrations."),
 		Validation:   latency("validation", "Time to fetch, check and simulate a bid that got a grant."),
@@ -53,6 +55,15 @@ func New(read func() status.Status) *Metrics {
 		outcomes:     newOutcomes(registry),
 		steps:        steps,
 	}
+}
+
+// WaitedForProof records a header that was put off for a receipt that could have changed the winner.
+func (m *Metrics) WaitedForProof(wait time.Duration, proved bool) {
+	outcome := outcomeOK
+	if !proved {
+		outcome = "unproved"
+	}
+	m.proofWait.histogram.WithLabelValues(outcome).Observe(wait.Seconds())
 }
 
 // Latency is a histogram with a series for each outcome.
