@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/http/pprof"
 
@@ -25,25 +24,26 @@ func (r *Relay) adminHandler() http.Handler {
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
 		s := r.status()
 		s.Process = processStatus()
-		writeJSON(w, s)
+		status.WriteJSON(w, s)
 	})
 	mux.Handle("GET /relays", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
-		writeJSON(w, r.coop.Ask(request.Context(), survey.Patience, r.home().Relays, struct{}{}))
+		status.WriteJSON(w, r.coop.Ask(request.Context(), survey.Patience, r.home().Relays, struct{}{}))
 	}))
 	stories := r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.stories.ServeHTTP(w, request) })
 	mux.Handle("GET /slots", stories)
 	mux.Handle("GET /slots/{slot}", stories)
 	mux.Handle("GET /metrics", r.metrics)
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
-		writeJSON(w, status.Probe(request.Context(), r.calls, r.wallClock, r.setup.Self.ID, r.home().Relays))
+		status.WriteJSON(w, status.Probe(request.Context(), r.calls, r.wallClock, r.setup.Self.ID, r.home().Relays))
 	}))
-	mux.Handle("POST /recover", changeHandler(r, r.waive))
+	secret := func() string { return r.dataDir.Run() }
+	mux.Handle("POST /recover", r.onceStarted(status.ChangeHandler(secret, r.waive)))
 	mux.Handle("GET /builders", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
-		writeJSON(w, status.ReportBuilders(request.Context(), r.builders, r.setup.Self.ID, r.home().Relays))
+		status.WriteJSON(w, status.ReportBuilders(request.Context(), r.builders, r.setup.Self.ID, r.home().Relays))
 	}))
-	mux.Handle("POST /builders", changeHandler(r, func(ctx context.Context, c status.BuilderCommand) (status.BuilderRow, error) {
+	mux.Handle("POST /builders", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.BuilderCommand) (status.BuilderRow, error) {
 		return c.Run(ctx, r.builders, r.setup.Self.Name)
-	}))
+	})))
 	mux.Handle("GET /", live.Files())
 	mux.Handle("GET /live", r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.page.ServeHTTP(w, request) }))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -74,9 +74,4 @@ func (r *Relay) onceStarted(handle http.HandlerFunc) http.HandlerFunc {
 		}
 		handle(w, request)
 	}
-}
-
-func writeJSON(w http.ResponseWriter, value any) {
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(value) // fails only if the client has gone
 }

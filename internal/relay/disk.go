@@ -5,17 +5,12 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
-const (
-	diskPoll = 250 * time.Millisecond
-	// liveSlots are the newest slots, whose blocks may yet be delivered. Retention counts from before them.
-	liveSlots = 3
-)
+const diskPoll = 250 * time.Millisecond
 
 // persist and lookUp each carry out an effect, and give the node the outcome.
 
@@ -64,17 +59,7 @@ func (r *Relay) tendDisk(ctx context.Context) {
 }
 
 func (r *Relay) applyRetention() {
-	if err := r.store.DeleteBefore(r.keepFrom(r.auctions.Newest())); err != nil {
+	if err := r.store.DeleteBefore(r.timetable.KeepFrom(r.auctions.Newest())); err != nil {
 		r.log.Warn("could not delete old bids", "error", err)
 	}
-}
-
-// keepFrom returns the first slot that retention keeps. Newest must be one that the
-// chain has reached, so that a clock far ahead cannot delete bids early.
-func (r *Relay) keepFrom(newest auction.Slot) auction.Slot {
-	retention := r.setup.Relay.Retention.Duration
-	if retention == 0 {
-		return 0
-	}
-	return newest - min(newest, auction.Slot(retention/r.network.SlotDuration)+liveSlots)
 }

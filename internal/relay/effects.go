@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
+	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
@@ -46,9 +47,9 @@ func (r *Relay) perform(effect host.Effect) {
 		r.slots.Opened(e.Opening)
 	case window.Learned:
 		r.validator.Learn(e.Bid)
-		if r.burst.count(sinceBoot()) {
-			go r.repairer.Yield(3 * burstWindow)
-			r.registry.Yield(3 * burstWindow)
+		if r.burst.Count(sinceBoot()) {
+			go r.repairer.Yield(timetable.BurstPause)
+			r.registry.Yield(timetable.BurstPause)
 		}
 	case headers.Waited:
 		r.metrics.WaitedForProof(e.For, e.Proved)
@@ -69,7 +70,7 @@ func (r *Relay) perform(effect host.Effect) {
 
 func (r *Relay) forget(oldest auction.Slot) {
 	r.auctions.Forget(oldest)
-	r.headers.forget(oldest)
+	r.headers.Forget(oldest)
 	r.validator.Forget(oldest + 1)
 	r.payloads.Forget(oldest + 1)
 }

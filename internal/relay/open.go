@@ -15,7 +15,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
+	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
@@ -24,6 +26,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/preferences"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
+	"github.com/tollgate-relay/tollgate/internal/serve"
 )
 
 const diskRetry = 250 * time.Millisecond
@@ -52,6 +55,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	r.phase.Store(opening)
 	r.network = r.beacon.Network()
+	r.timetable = timetable.Timetable{SlotDuration: r.network.SlotDuration, Retention: settings.Retention.Duration}
+	r.onChain = &onchain.Identity{Network: r.network, Key: r.setup.BuilderKey, Roster: r.rosterFile.Load}
 	r.validator = eth.NewValidator(r.network)
 	if len(settings.Simulators) > 0 {
 		r.simulator = blocksim.New(r.log, settings.Simulators...)
@@ -62,7 +67,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.store.Close)
 
-	line, err := r.openEpochs(position)
+	epochs, err := r.openEpochs(position)
 	if err != nil {
 		return closeAll, err
 	}
@@ -102,7 +107,10 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
 	})
-	r.driver = newDriver(line, r.now, r.perform, r.headers.publish, r.transport.Gather)
+	r.headers.Signer = serve.NewSigner(serve.SignerConfig{
+		Network: r.network, Key: r.setup.Keys.SigningKey(), Builder: r.onChain.Builder, PaymentCap: r.preferences.PaymentCap,
+	})
+	r.driver = newDriver(epochs, r.now, r.perform, r.headers.publish, r.transport.Gather)
 	r.validation = r.newValidation()
 
 	if err := r.openReporting(); err != nil {
@@ -122,7 +130,7 @@ func (r *Relay) openStore(ctx context.Context, head auction.Slot) (*store.Store,
 			return bids, err
 		}
 		// Retention may be what frees it. The chain and the clock must both have passed a slot.
-		options.KeepFrom = r.keepFrom(min(head, r.network.SlotAt(r.wallClock())))
+		options.KeepFrom = r.timetable.KeepFrom(min(head, r.network.SlotAt(r.wallClock())))
 		r.phase.Store(auction.Refuse(auction.Unavailable, "waiting for the disk to take writes"))
 		r.log.Error("the disk takes no writes", "error", err)
 		if !wait.For(ctx, diskRetry) {

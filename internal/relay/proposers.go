@@ -32,14 +32,14 @@ func (r *Relay) Ready() error {
 	}
 	var refusal *auction.Refusal
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) })
-	return cmp.Or(r.whyNotFork(r.network.SlotAt(r.wallClock())), asError(refusal), r.builders.Ready())
+	return cmp.Or(r.onChain.WhyNotServe(r.network.SlotAt(r.wallClock())), asError(refusal), r.builders.Ready())
 }
 
 // Unblind implements serve.Backend.
 func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
 	key, err := serve.Authenticate(ctx, r, block, throttle)
 	if err == nil && block.Fork >= eth.Gloas {
-		err = r.checkOwnBid(block)
+		err = r.onChain.CheckOwnBid(block)
 	}
 	if err != nil {
 		return nil, err

@@ -1,10 +1,11 @@
-// Package relay is the relay process. It drives the protocol in package membership with
-// a real clock, network, disk and beacon node, and holds no rule of its own.
+// Package relay is the relay process. It wires the parts together, and drives the
+// protocol in package core/membership with a real clock, network, disk and beacon node.
+// Rules belong in those parts, where a unit test or the simulator reaches them.
 //
-// Clients come in through bids.go and proposers.go, and other relays through
-// peers.go. driver.go gives their events to the protocol, and effects.go carries
-// out what it asks for, most of it in validate.go, peers.go and disk.go. open.go
-// builds the parts.
+// Builders come in through bids.go, proposers through headers.go and proposers.go, and
+// other relays through peers.go. driver.go gives their events to the protocol, and
+// effects.go carries out what it asks for. open.go builds the parts, and admin.go and
+// status.go serve operators. docs/architecture.md follows a bid through all of them.
 package relay
 
 import (
@@ -23,11 +24,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ingest/validation"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/logging"
 	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
+	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
@@ -55,8 +58,6 @@ type Relay struct {
 	metrics       *metrics.Metrics
 	// phase is why the relay is unready while it starts or stops, and nil in between.
 	phase atomic.Pointer[auction.Refusal]
-	// builderEntry is what the chain last said of the on-chain builder.
-	builderEntry atomic.Pointer[beacon.Builder]
 	// started is set once the parts below are built.
 	started atomic.Bool
 
@@ -77,11 +78,13 @@ type Relay struct {
 
 	driver   *driver
 	auctions *terms.Auctions
-	headers  *servedHeaders
+	headers  servedHeaders
+	onChain  *onchain.Identity
 	watchers watchers
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.
-	arrivals map[auction.Ref]time.Time
-	burst    burstDetector
+	arrivals  map[auction.Ref]time.Time
+	burst     timetable.Burst
+	timetable timetable.Timetable
 	reporting
 }
 
@@ -89,7 +92,7 @@ type Relay struct {
 func Run(ctx context.Context, setup *config.Setup, version string, log *slog.Logger) error {
 	settings := setup.Relay
 	r := &Relay{setup: setup, arrivals: map[auction.Ref]time.Time{}, log: slog.New(logging.LimitRepeats(log.Handler()))}
-	r.version, r.headers = version, newServedHeaders()
+	r.version = version
 	r.metrics = metrics.New(r.status)
 	r.rosterFile.Store(setup.Roster)
 	r.phase.Store(noBeaconYet)
@@ -134,8 +137,8 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
 	gossip := beacon.Gossip{Preferences: r.preferences.SetWishes, Block: r.sawBlock}
 	group.Go(func() error { r.beacon.FollowGossip(background, gossip); return nil })
-	group.Go(func() error { r.watchBuilderEntry(background); return nil })
-	group.Go(func() error { r.signAhead(background); return nil })
+	group.Go(func() error { r.onChain.Watch(background, r.beacon.Builder, r.log); return nil })
+	group.Go(func() error { r.headers.Run(background); return nil })
 	group.Go(func() error { r.tendDisk(background); return nil })
 	group.Go(func() error { r.ledger.Run(background); return nil })
 	group.Go(func() error { r.simulators.Run(background, r.network); return nil })
@@ -155,7 +158,4 @@ func (r *Relay) observe(view auction.FeedView) {
 	r.driver.step(node.Observed{View: view})
 }
 
-// lastClosedSlot returns the last slot for which no more bids or blocks are taken.
-func (r *Relay) lastClosedSlot() auction.Slot {
-	return r.network.SlotAt(r.wallClock().Add(-r.network.SlotDuration / 3))
-}
+func (r *Relay) lastClosedSlot() auction.Slot { return r.timetable.LastClosed(r.now().Wall) }

@@ -70,11 +70,8 @@ func (r *Relay) builderName(key auction.PublicKey) string {
 	return standing.Name
 }
 
-// awaitLull waits out the time around a slot's start, when bids peak and the proposer calls.
 func (r *Relay) awaitLull(ctx context.Context) {
-	now, margin := r.wallClock(), min(time.Second, r.network.SlotDuration/6)
-	peak := r.network.SlotStart(r.network.SlotAt(now.Add(margin)))
-	if left := peak.Add(margin).Sub(now); left > 0 && left <= 2*margin {
+	if left := r.timetable.UntilLull(r.now().Wall); left > 0 {
 		wait.For(ctx, left)
 	}
 }

@@ -3,12 +3,8 @@ package relay
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log"
-	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -18,9 +14,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
-
-// finishLimit is enough for a signed block that has just come in to be delivered.
-const finishLimit = 2 * time.Second
 
 var (
 	noBeaconYet  = auction.Refuse(auction.Unavailable, "waiting for a beacon node to answer: `tollgate doctor` says what is wrong")
@@ -68,43 +61,10 @@ func (r *Relay) serveAdmin(ctx context.Context) error {
 	return r.listenAndServe(ctx, server, "admin_listen", r.setup.Relay.AdminListen)
 }
 
-// listenAndServe runs a server until ctx ends, then lets open requests finish.
 func (r *Relay) listenAndServe(ctx context.Context, server *http.Server, setting, address string) error {
 	listener, err := web.Listen(ctx, address, r.log)
 	if err != nil {
 		return fmt.Errorf("%w: stop what holds the port, or change %s", err, setting)
 	}
-	server.ErrorLog = log.New(serverErrors{r.log}, "", 0)
-	served := make(chan error, 1)
-	go func() {
-		if server.TLSConfig == nil {
-			served <- server.Serve(listener)
-		} else {
-			served <- server.ServeTLS(listener, "", "")
-		}
-	}()
-	select {
-	case err := <-served:
-		return fmt.Errorf("serve on %s: %w", address, err)
-	case <-ctx.Done():
-	}
-	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishLimit)
-	defer cancel()
-	if err := server.Shutdown(finishing); errors.Is(err, context.DeadlineExceeded) {
-		return server.Close()
-	}
-	return nil
-}
-
-// serverErrors logs net/http's complaints under fixed messages, so that they are
-// rate-limited. Any stranger can cause one by failing a TLS handshake.
-type serverErrors struct{ log *slog.Logger }
-
-func (e serverErrors) Write(line []byte) (int, error) {
-	if detail := strings.TrimSpace(string(line)); strings.HasPrefix(detail, "http: TLS handshake") {
-		e.log.Warn("TLS handshake failed", "detail", detail)
-	} else {
-		e.log.Error("HTTP server error", "detail", detail)
-	}
-	return len(line), nil
+	return web.Serve(ctx, server, listener, r.log)
 }

@@ -42,7 +42,7 @@ func (r *Relay) status() status.Status {
 		s.UnsupportedFrom = new(auction.Slot(epoch * r.network.SlotsPerEpoch))
 	}
 	s.Builders.Summary = r.builders.Summary()
-	s.GloasFrom, s.GloasProblem = r.gloasStatus()
+	s.GloasFrom, s.GloasProblem = r.onChain.Status(r.wallClock())
 	s.Sessions = r.transport.Connected()
 	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
 	for _, skew := range protocol.Skewed {

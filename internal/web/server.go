@@ -1,7 +1,14 @@
 package web
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -13,6 +20,8 @@ const (
 	replyTimeout = 30 * time.Second
 	// idleTimeout outlasts an epoch, as proposers may call only once in each.
 	idleTimeout = 10 * time.Minute
+	// finishLimit is enough for a signed block that has just come in to be delivered.
+	finishLimit = 2 * time.Second
 )
 
 // NewServer returns a server with the settings that the API is built for.
@@ -31,4 +40,41 @@ func NewServer(handler http.Handler) *http.Server {
 		WriteTimeout:      replyTimeout,
 		IdleTimeout:       idleTimeout,
 	}
+}
+
+// Serve runs a server until ctx ends, then lets open requests finish.
+func Serve(ctx context.Context, server *http.Server, listener net.Listener, logger *slog.Logger) error {
+	server.ErrorLog = log.New(serverErrors{logger}, "", 0)
+	served := make(chan error, 1)
+	go func() {
+		if server.TLSConfig == nil {
+			served <- server.Serve(listener)
+		} else {
+			served <- server.ServeTLS(listener, "", "")
+		}
+	}()
+	select {
+	case err := <-served:
+		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishLimit)
+	defer cancel()
+	if err := server.Shutdown(finishing); errors.Is(err, context.DeadlineExceeded) {
+		return server.Close()
+	}
+	return nil
+}
+
+// serverErrors logs net/http's complaints under fixed messages, so that they are
+// rate-limited. Any stranger can cause one by failing a TLS handshake.
+type serverErrors struct{ log *slog.Logger }
+
+func (e serverErrors) Write(line []byte) (int, error) {
+	if detail := strings.TrimSpace(string(line)); strings.HasPrefix(detail, "http: TLS handshake") {
+		e.log.Warn("TLS handshake failed", "detail", detail)
+	} else {
+		e.log.Error("HTTP server error", "detail", detail)
+	}
+	return len(line), nil
 }

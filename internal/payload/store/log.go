@@ -32,7 +32,6 @@ type pack struct {
 	// These are guarded by the log's lock.
 	slot    auction.Slot
 	known   map[auction.Hash]extent
-	synced  uint32
 	spoiled bool // by corruption
 }
 
@@ -65,9 +64,6 @@ func (l *log) append(slot auction.Slot, puts []*put, placed func(e *entry, value
 	if err := l.out.sync(); err != nil {
 		return nil, 0, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p.synced = p.size
 	return p, int(p.size - start), nil
 }
 
@@ -195,21 +191,4 @@ func (l *log) spoil(id uint64) {
 	for _, p := range l.open {
 		p.spoiled = p.spoiled || p.id == id
 	}
-}
-
-// locate finds named pieces among those that are synced in the slot's open pack.
-func (l *log) locate(slot auction.Slot, names []auction.Hash) (id uint64, extents []extent) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	i := l.find(slot)
-	if i < 0 {
-		return 0, nil
-	}
-	p := l.open[i]
-	for _, name := range names {
-		if e, ok := p.known[name]; ok && e.end() <= p.synced {
-			extents = append(extents, e)
-		}
-	}
-	return p.id, extents
 }

@@ -37,7 +37,6 @@ func TestEveryBidWaitsForOneSyncAndNoReadForAny(t *testing.T) {
 			writing.Go(func() { assert.NoError(t, s.Put(second.Bid, second.Payload, noon)) })
 			synctest.Wait()
 			requireHeld(t, s, first)
-			require.EqualValues(t, first.Payload, s.Pieces(slot, []auction.Hash{first.Payload[0].Name, second.Payload[0].Name}))
 			require.Equal(t, time.Second, time.Since(start))
 			writing.Wait()
 			time.Sleep(10 * time.Second)

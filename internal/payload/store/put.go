@@ -33,7 +33,7 @@ func (s *Store) Put(bid *auction.Bid, p payload.Payload, receivedAt time.Time) e
 	return s.put(entry{Bid: *bid, ReceivedAt: receivedAt.UnixNano()}, p)
 }
 
-// Stage is Put for a bid that may yet prove invalid. Only Get, Pieces and FindWithStaged see it, so it is not
+// Stage is Put for a bid that may yet prove invalid. Only Get and FindWithStaged see it, so it is not
 // listed, read back or repaired. Put makes it an ordinary bid, with one sync that writes no piece again.
 func (s *Store) Stage(bid *auction.Bid, p payload.Payload, receivedAt time.Time) error {
 	return s.put(entry{Bid: *bid, ReceivedAt: receivedAt.UnixNano(), staged: true}, p)

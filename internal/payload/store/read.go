@@ -70,18 +70,6 @@ func (s *Store) drop(e *entry, cause error) {
 	}
 }
 
-// Pieces returns those of the named pieces that it can find at no cost: the
-// ones lately written for the slot. Each is named by the bytes that were read.
-func (s *Store) Pieces(slot auction.Slot, names []auction.Hash) (pieces []payload.Piece) {
-	if id, extents := s.log.locate(slot, names); len(extents) > 0 {
-		_ = s.files.reading(slot, id, func(pack reader) (err error) { // unreadable is as good as absent
-			pieces, err = pack.pieces(extents)
-			return err
-		})
-	}
-	return pieces
-}
-
 // Record looks a bid up without reading its payload.
 func (s *Store) Record(ref auction.Ref) (Record, error) {
 	e, err := s.entry(bidKey(ref))

@@ -113,7 +113,6 @@ func TestABidCostsItsNewBytes(t *testing.T) {
 	put(t, s, second, second, first)
 	assert.EqualValues(t, 5*4096, packBytes(t, files)-before, "13,100 new bytes, a manifest and the header, in whole blocks")
 	requireHeld(t, s, first, second)
-	assert.EqualValues(t, blobs[:1], s.Pieces(7, []auction.Hash{{1}, blobs[0].Name}))
 }
 
 func TestPutRefusesAWrongPayload(t *testing.T) {

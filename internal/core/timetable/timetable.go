@@ -1,0 +1,43 @@
+// Package timetable says when a relay's background work may run: after an auction has
+// closed, after the retention period, and away from the peak of bidding. Times count from genesis.
+package timetable
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// liveSlots are the newest slots, whose blocks may yet be delivered. Retention counts from before them.
+const liveSlots = 3
+
+// Timetable is one chain's. A Retention of zero keeps every bid.
+type Timetable struct{ SlotDuration, Retention time.Duration }
+
+func (t Timetable) slotAt(now time.Duration) auction.Slot {
+	return auction.Slot(max(now, 0) / t.SlotDuration)
+}
+
+// LastClosed returns the last slot for which no more bids or blocks are taken, in any fork.
+func (t Timetable) LastClosed(now time.Duration) auction.Slot {
+	return t.slotAt(now - t.SlotDuration/3)
+}
+
+// KeepFrom returns the first slot that retention keeps. Newest must be one that the
+// chain has reached, so that a clock far ahead cannot delete bids early.
+func (t Timetable) KeepFrom(newest auction.Slot) auction.Slot {
+	if t.Retention == 0 {
+		return 0
+	}
+	return newest - min(newest, t.slotAt(t.Retention)+liveSlots)
+}
+
+// UntilLull returns what is left of the time around a slot's start, when bids peak and the proposer calls.
+func (t Timetable) UntilLull(now time.Duration) time.Duration {
+	margin := min(time.Second, t.SlotDuration/6)
+	peak := time.Duration(t.slotAt(now+margin)) * t.SlotDuration
+	if left := peak + margin - now; left > 0 && left <= 2*margin {
+		return left
+	}
+	return 0
+}
