@@ -51,9 +51,9 @@ type limiters struct {
 	// Keys are free, so listed builders have a share that strangers cannot touch.
 	listed, strangers share
 
-	uploaded, bidMemory, decoding      *web.Limiter
-	readingBack, savedBidMemory        *web.Limiter
-	subscribers, polling               *web.Limiter
+	uploaded, bidMemory, decoding           *web.Limiter
+	readingBack, savedBidMemory             *web.Limiter
+	subscribers, polling                    *web.Limiter
 	buildersBlobs, allBlobs, blobsUploading *web.Limiter
 }
 
@@ -83,7 +83,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: memory, PerKey: memory * 3 / 4}),
 		buildersBlobs:  mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", Total: math.MaxInt, PerKey: maxBlobsPerBuilder}),
 		allBlobs:       mux.Report("blobs_ahead", &web.Limiter{Total: math.MaxInt, PerKey: maxBlobs}),
-		blobsUploading:      mux.Report("blobs_ahead", &web.Limiter{What: "blobs being uploaded", Total: maxBlobUploads, PerKey: 1, Patience: web.Patience}),
+		blobsUploading: mux.Report("blobs_ahead", &web.Limiter{What: "blobs being uploaded", Total: maxBlobUploads, PerKey: 1, Patience: web.Patience}),
 		polling:        mux.Report("duties", &web.Limiter{What: "requests for the duties", Total: 4, PerKey: 2, Patience: web.Patience}),
 		subscribers:    mux.Report("subscribers", &web.Limiter{What: "top-bid subscribers", Total: l.Subscribers, PerKey: l.Subscribers / 2}),
 	}

@@ -109,7 +109,7 @@ func (r *Relay) counters(counts node.Counts) map[string]uint64 {
 	return map[string]uint64{
 		"offers":                  counts.Offers,
 		"uploads":                 counts.Uploads,
-		"launches":                counts.Launches,
+		"launches":                counts.Replicated,
 		"launch_retries":          counts.Retries,
 		"saved":                   counts.Saved,
 		"gossip_packets_sent":     links.ControlPacketsSent,

@@ -103,7 +103,7 @@ func (a *Admission) Tick() {
 		if refusal := a.whyShut(q.auction.Key); refusal != nil {
 			a.evict(q, q.TakeAll(), refusal)
 		}
-		a.turnAway(waitedLong, q.TakeOlder(a.Now-waitLimit)...)
+		a.refuse(waitedLong, q.TakeOlder(a.Now-waitLimit)...)
 		a.advance(q)
 	}
 	a.scheduler.grant()
@@ -122,7 +122,7 @@ func (a *Admission) Forget() {
 	a.queues = slices.DeleteFunc(a.queues, func(q *queue) bool {
 		past := q.auction.Key.Slot < a.config.Window.Oldest()
 		if past {
-			a.turnAway(pastSlot, q.TakeAll()...)
+			a.refuse(pastSlot, q.TakeAll()...)
 		}
 		return past
 	})

@@ -7,7 +7,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -84,7 +83,7 @@ func (a *Admission) advance(q *queue) {
 // schedulerID returns the voter that paces this region. It stays the same from slot
 // to slot, so that it remembers which regions are late.
 func (a *Admission) schedulerID() roster.RelayID {
-	if up := a.Peers.Lineup(a.Self.Region, peers.Lane{}, message.Answers, a.Now); len(up) > 0 {
+	if up := a.Peers.VotersUp(a.Self.Region, a.Now); len(up) > 0 {
 		return up[0]
 	}
 	return a.Self.ID

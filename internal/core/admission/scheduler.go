@@ -59,7 +59,7 @@ func (s *scheduler) onReceipt(m *message.Receipt) {
 	}
 }
 
-// grant lets the relay with an auction's best bid go ahead, if there is room. Auctions take turns.
+// grant lets the relay with an auction's best bid go ahead, if there is room. Auctions are served in rotation.
 func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
 	if len(s.wants) == 0 {

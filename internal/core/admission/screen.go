@@ -105,7 +105,7 @@ func (a *Admission) displaceOwnLowest(q *queue, offer *Offer) bool {
 		return false
 	}
 	q.Remove(lowest)
-	a.turnAway(queueFull, lowest)
+	a.refuse(queueFull, lowest)
 	return a.sources.Enter(offer)
 }
 
@@ -117,7 +117,7 @@ func (a *Admission) settleEarly(w *Waiting) (settled bool) {
 		return true
 	}
 	if a.Due(w.Since + earlyLimit) {
-		a.turnAway(unannounced, w)
+		a.refuse(unannounced, w)
 		return true
 	}
 	return false
@@ -125,7 +125,7 @@ func (a *Admission) settleEarly(w *Waiting) (settled bool) {
 
 func (a *Admission) requeue(q *queue, w *Waiting) {
 	if refusal := a.screen(&w.Offer); refusal != nil {
-		a.turnAway(refusal, w)
+		a.refuse(refusal, w)
 		return
 	}
 	q.Add(w)
@@ -141,12 +141,12 @@ func (a *Admission) evict(q *queue, offers []*Waiting, refusal *auction.Refusal)
 			a.requeue(rival, w)
 			a.WakeAt(a.Now)
 		} else {
-			a.turnAway(refusal, w)
+			a.refuse(refusal, w)
 		}
 	}
 }
 
-func (a *Admission) turnAway(refusal *auction.Refusal, offers ...*Waiting) {
+func (a *Admission) refuse(refusal *auction.Refusal, offers ...*Waiting) {
 	for _, w := range offers {
 		a.sources.Leave(&w.Offer)
 		a.Refuse(w.Request, refusal)

@@ -105,13 +105,13 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	q := a.queueFor(w.Key)
 	switch {
 	case q == nil && w.Key.Slot < a.config.Window.Oldest():
-		a.turnAway(pastSlot, w)
+		a.refuse(pastSlot, w)
 		return
 	case q == nil:
-		a.turnAway(unannounced, w)
+		a.refuse(unannounced, w)
 		return
 	case refusal != nil:
-		a.turnAway(refusal, w)
+		a.refuse(refusal, w)
 		q.nextPrevalidation = a.Now // junk must not use up the pre-validations
 	case !w.Granted:
 		q.nextPrevalidation += time.Duration(upload.NewBytes) * time.Second / prevalidatedBytesPerSecond

@@ -7,7 +7,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -123,7 +122,7 @@ func (v *voter) detour(silent []roster.RelayID) host.Route {
 		return h.Detour(peer)
 	}
 	for _, region := range h.Peers.Nearest(h.Now) {
-		hops := slices.DeleteFunc(h.Peers.Lineup(region, peers.Lane{}, message.Answers, h.Now), func(id roster.RelayID) bool {
+		hops := slices.DeleteFunc(h.Peers.VotersUp(region, h.Now), func(id roster.RelayID) bool {
 			return id == h.Self.ID || slices.Contains(silent, id)
 		})
 		if len(hops) > 0 {
@@ -162,7 +161,7 @@ func (v *voter) pullFrom(region roster.Region) {
 // all, as that may be only the word of one that is cut off from the rest.
 func (g *Gossip) votersUp(region roster.Region) []roster.RelayID {
 	h := g.host
-	if voters := h.Peers.Lineup(region, peers.Lane{}, message.Answers, h.Now); 2*len(voters) > len(h.Roster.Voters(region)) {
+	if voters := h.Peers.VotersUp(region, h.Now); 2*len(voters) > len(h.Roster.Voters(region)) {
 		return voters
 	}
 	return h.Roster.Voters(region)

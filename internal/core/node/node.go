@@ -1,13 +1,12 @@
-// Package node is one relay's protocol as a pure state machine.
+// Package node is one relay's protocol under one roster, as a pure state machine.
 //
-// A Node has no sockets, files, goroutines or clock. Step takes an event and the
-// time, and returns what the caller must send, store and answer: see events.go and
-// effects.go. Through package membership, relay drives it for real and sim from a seed.
+// A Node has no sockets, files, goroutines or clock. Step takes an event and the time, and
+// returns what the caller must send, store and answer: see events.go. Through package
+// membership, relay drives it for real and sim from a seed.
 //
-// Start with package window, which holds the auctions. To follow a bid, read admit.go,
-// turn.go, launch.go, custody.go and vote.go. To follow a proposer, read packages headers
-// and delivery. What makes their answers
-// safe is in packages gossip, recovery and handover.
+// The node builds its parts and routes events to them. Each is a package with its own state. A bid
+// goes through admission, replication and gossip, and a proposer through headers and delivery. They
+// share packages host and window, and vote only when recovery and handover allow it.
 package node
 
 import (

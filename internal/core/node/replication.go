@@ -5,7 +5,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -22,7 +21,7 @@ func (v forReplication) Merge(bid *auction.Bid, visibleAt time.Duration) {
 // Ahead returns where a piece goes that a bid for a slot is expected to have, and the region's voters that seem to be up.
 func (n *Node) Ahead(now Time, slot auction.Slot) (holders placement.Placement, neighbours []roster.RelayID) {
 	n.begin(now)
-	return n.admission.HoldersAhead(slot), n.Peers.Lineup(n.Self.Region, peers.Lane{}, message.Answers, n.Now)
+	return n.admission.HoldersAhead(slot), n.Peers.VotersUp(n.Self.Region, n.Now)
 }
 
 func (v forReplication) Await(m *message.Awaited) { v.n.gossip.Await(m) }

@@ -24,20 +24,20 @@ var noMajority = auction.Refuse(auction.Unavailable, "this relay cannot reach a 
 
 // Counts are totals since the node started.
 type Counts struct {
-	Offers, Uploads, Launches, Retries, Saved uint64
+	Offers, Uploads, Replicated, Retries, Saved uint64
 }
 
 // Plus adds up the counts of two nodes.
 func (c Counts) Plus(other Counts) Counts {
 	return Counts{
-		Offers: c.Offers + other.Offers, Uploads: c.Uploads + other.Uploads, Launches: c.Launches + other.Launches,
+		Offers: c.Offers + other.Offers, Uploads: c.Uploads + other.Uploads, Replicated: c.Replicated + other.Replicated,
 		Retries: c.Retries + other.Retries, Saved: c.Saved + other.Saved,
 	}
 }
 
 func (n *Node) counts() Counts {
 	admitted, replicated := n.admission.Counts, n.replication.Counts
-	return Counts{Offers: admitted.Offers, Uploads: admitted.Uploads, Launches: replicated.Started, Retries: replicated.Retries, Saved: replicated.Saved}
+	return Counts{Offers: admitted.Offers, Uploads: admitted.Uploads, Replicated: replicated.Started, Retries: replicated.Retries, Saved: replicated.Saved}
 }
 
 // Newest returns the slot of the newest auction heard of.
@@ -80,7 +80,7 @@ type AuctionStatus struct {
 	Standing tips.Standing
 	// Leader is the bid being served, and Top the best one stored, visible or not.
 	Leader, Top *auction.Bid
-	Launched    int
+	Valid       int
 	Waiting     int
 }
 
@@ -119,7 +119,7 @@ func (n *Node) Status(now Time) Status {
 	for _, a := range n.window.Auctions() {
 		status.Auctions = append(status.Auctions, AuctionStatus{
 			Key: a.Key, Standing: n.gossip.Standing(a.Key), Leader: n.headers.Leader(a.Key), Top: a.Register.Top(),
-			Launched: len(a.Records), Waiting: n.admission.Waiting(a.Key),
+			Valid: len(a.Records), Waiting: n.admission.Waiting(a.Key),
 		})
 	}
 	return status

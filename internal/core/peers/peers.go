@@ -1,5 +1,5 @@
 // Package peers keeps a relay's best guess at who is up and how far away, and
-// chooses gates, holders and gossip partners from it. A wrong guess costs time,
+// chooses schedulers, holders and gossip partners from it. A wrong guess costs time,
 // never an answer.
 package peers
 
@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -161,26 +160,23 @@ func (v *View) Reach(now time.Duration) (oneWay time.Duration) {
 	return oneWay
 }
 
-// Lane is the path of the bids that enter one region during one slot. They all
-// go through the same relays, which therefore have most of each payload already.
-// Different lanes use different relays, to share the work.
-type Lane struct {
-	Slot  auction.Slot
-	Entry roster.Region
+// VotersUp returns the voters of a region that answer, always in the same order.
+func (v *View) VotersUp(region roster.Region, now time.Duration) []roster.RelayID {
+	return v.AbleVoters(region, 0, message.Answers, now)
 }
 
-// Lineup returns the voters of a region that can do a job, in a lane's order of preference.
-func (v *View) Lineup(region roster.Region, lane Lane, job message.Abilities, now time.Duration) []roster.RelayID {
+// AbleVoters returns the voters of a region that can do a job. The offset picks their order.
+func (v *View) AbleVoters(region roster.Region, offset uint64, job message.Abilities, now time.Duration) []roster.RelayID {
 	voters := v.roster.Voters(region)
 	n := uint64(len(voters))
-	lineup := make([]roster.RelayID, 0, n)
+	able := make([]roster.RelayID, 0, n)
 	for place := range n {
 		// Stepping back by two visits every seat, as there is an odd number of
-		// them, and spreads the lanes' holders evenly.
-		id := voters[(uint64(lane.Slot)+uint64(lane.Entry)+2*(n-place))%n]
+		// them, and spreads the holders of different offsets evenly.
+		id := voters[(offset+2*(n-place))%n]
 		if v.Able(id, job, now) {
-			lineup = append(lineup, id)
+			able = append(able, id)
 		}
 	}
-	return lineup
+	return able
 }

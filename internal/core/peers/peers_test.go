@@ -24,7 +24,7 @@ func hear(v *View, from roster.RelayID, at time.Duration, seats ...int) {
 
 func TestOneIsolatedVoterDoesNotHideItsRegion(t *testing.T) {
 	v := NewView(rostertest.Voters(1, 3, 1), roster.Member{Voter: true})
-	up := func(at time.Duration) []roster.RelayID { return v.Lineup(1, Lane{}, message.Answers, at) }
+	up := func(at time.Duration) []roster.RelayID { return v.VotersUp(1, at) }
 
 	hear(v, 1, now+time.Millisecond, 0)
 	hear(v, 2, now, 1, 2)
@@ -43,14 +43,14 @@ func TestALongQueueDoesNotPassForDistance(t *testing.T) {
 	assert.InDelta(t, longestRoundTrip, v.RoundTrip(1), float64(time.Millisecond))
 }
 
-func TestLineupHasEveryVoterAndLanesStartApart(t *testing.T) {
+func TestEveryVoterIsListedAndEachOffsetStartsAtAnother(t *testing.T) {
 	v := NewView(rostertest.Voters(1, 5, 1), roster.Member{Voter: true})
 	hear(v, 1, now, 0, 1, 2, 3, 4)
-	leads := map[roster.RelayID]bool{}
+	firsts := map[roster.RelayID]bool{}
 	for entry := range roster.Region(5) {
-		lineup := v.Lineup(1, Lane{Slot: 9, Entry: entry}, message.Answers, now)
-		assert.ElementsMatch(t, []roster.RelayID{1, 2, 3, 4, 5}, lineup)
-		leads[lineup[0]] = true
+		able := v.AbleVoters(1, 9+uint64(entry), message.Answers, now)
+		assert.ElementsMatch(t, []roster.RelayID{1, 2, 3, 4, 5}, able)
+		firsts[able[0]] = true
 	}
-	assert.Len(t, leads, 5)
+	assert.Len(t, firsts, 5)
 }

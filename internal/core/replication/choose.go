@@ -5,7 +5,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -32,7 +31,7 @@ func (r *Replicator) Choose(slot auction.Slot, late roster.Regions) (holders pla
 // they are asked. All the bids that enter one region during a slot go to the same voters,
 // which therefore have most of each payload already. Other regions' bids go to others.
 func (r *Replicator) candidates(region roster.Region, slot auction.Slot, entry roster.Region) []roster.RelayID {
-	return r.Peers.Lineup(region, peers.Lane{Slot: slot, Entry: entry}, message.Holds, r.Now)
+	return r.Peers.AbleVoters(region, uint64(slot)+uint64(entry), message.Holds, r.Now)
 }
 
 // Striped reports whether a payload can go to all its holders as one transfer: the

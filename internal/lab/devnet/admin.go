@@ -38,7 +38,7 @@ type status struct {
 	Counters struct {
 		GossipPackets    uint64 `json:"gossip_packets_sent"`
 		CrossRegionBytes uint64 `json:"cross_region_bytes_sent"`
-		Launches         uint64 `json:"launches"`
+		Replicated       uint64 `json:"launches"`
 	} `json:"counters"`
 	PeakMemoryBytes uint64  `json:"peak_memory_bytes"`
 	CPUSeconds      float64 `json:"cpu_seconds"`

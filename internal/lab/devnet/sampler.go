@@ -91,7 +91,7 @@ func (s *Sampler) read(ctx context.Context, relay *Admin, afterLastSlot bool) {
 		At:               history.Now(),
 		GossipPackets:    status.Counters.GossipPackets,
 		CrossRegionBytes: status.Counters.CrossRegionBytes,
-		Launches:         status.Counters.Launches,
+		Replicated:       status.Counters.Replicated,
 		PeakMemoryBytes:  status.PeakMemoryBytes,
 		CPUSeconds:       status.CPUSeconds,
 		Goroutines:       status.Goroutines,

@@ -195,7 +195,7 @@ type Sample struct {
 	At               Time    `json:"at"`
 	GossipPackets    uint64  `json:"gossip_packets_sent"`
 	CrossRegionBytes uint64  `json:"cross_region_bytes_sent"`
-	Launches         uint64  `json:"launches"`
+	Replicated       uint64  `json:"launches"`
 	PeakMemoryBytes  uint64  `json:"peak_memory_bytes"`
 	CPUSeconds       float64 `json:"cpu_seconds"`
 	Goroutines       int     `json:"goroutines,omitempty"`

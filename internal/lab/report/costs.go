@@ -18,10 +18,10 @@ type Costs struct {
 	// HalfwayMemory is the peak over the first half of the run. Memory is flat if the two match.
 	HalfwayMemory *float64 `json:"halfway_relay_memory_bytes"`
 	// CPUPerBid adds up all relays.
-	CPUPerBid *float64 `json:"cpu_ms_per_bid"`
-	Launches  *float64 `json:"launches_per_slot"`
-	Voters    RoleCost `json:"voters"`
-	NonVoters RoleCost `json:"non_voters"`
+	CPUPerBid  *float64 `json:"cpu_ms_per_bid"`
+	Replicated *float64 `json:"launches_per_slot"`
+	Voters     RoleCost `json:"voters"`
+	NonVoters  RoleCost `json:"non_voters"`
 }
 
 // RoleCost is the cost of one relay in a role: the mean, but the highest for memory and sessions.
@@ -36,11 +36,11 @@ type RoleCost struct {
 
 // usage is what some relays spent.
 type usage struct {
-	relays                     int
-	burstPackets, burstSeconds float64
-	bytes, launches, cpuMillis float64
-	peakMemory, halfwayMemory  float64
-	sessions                   float64
+	relays                       int
+	burstPackets, burstSeconds   float64
+	bytes, replicated, cpuMillis float64
+	peakMemory, halfwayMemory    float64
+	sessions                     float64
 }
 
 func (u *usage) add(other usage) {
@@ -48,7 +48,7 @@ func (u *usage) add(other usage) {
 	u.burstPackets += other.burstPackets
 	u.burstSeconds += other.burstSeconds
 	u.bytes += other.bytes
-	u.launches += other.launches
+	u.replicated += other.replicated
 	u.cpuMillis += other.cpuMillis
 	u.peakMemory = max(u.peakMemory, other.peakMemory)
 	u.halfwayMemory = max(u.halfwayMemory, other.halfwayMemory)
@@ -102,7 +102,7 @@ func costs(x *evidence.Index) Costs {
 	slots := float64(len(busy))
 	return Costs{
 		GossipRate: all.gossipRate(), BusiestGossipRate: ifMeasured(busiest),
-		CrossRegionBytes: ratio(all.bytes, slots), Launches: ratio(all.launches, slots),
+		CrossRegionBytes: ratio(all.bytes, slots), Replicated: ratio(all.replicated, slots),
 		PeakMemory: ifMeasured(all.peakMemory), HalfwayMemory: ifMeasured(all.halfwayMemory),
 		CPUPerBid: ratio(all.cpuMillis, float64(len(bids))),
 		Voters:    voters.roleCost(slots), NonVoters: others.roleCost(slots),
@@ -151,7 +151,7 @@ func relayUsage(run *history.Run, slots []uint64, counted span, series []*histor
 			u.burstSeconds += now.At.Sub(before.At).Seconds()
 		}
 		u.bytes += float64(now.CrossRegionBytes - before.CrossRegionBytes)
-		u.launches += float64(now.Launches - before.Launches)
+		u.replicated += float64(now.Replicated - before.Replicated)
 		u.cpuMillis += 1000 * (now.CPUSeconds - before.CPUSeconds)
 	}
 	return u
@@ -159,7 +159,7 @@ func relayUsage(run *history.Run, slots []uint64, counted span, series []*histor
 
 func restarted(before, now *history.Sample) bool {
 	return now.GossipPackets < before.GossipPackets || now.CrossRegionBytes < before.CrossRegionBytes ||
-		now.Launches < before.Launches || now.CPUSeconds < before.CPUSeconds
+		now.Replicated < before.Replicated || now.CPUSeconds < before.CPUSeconds
 }
 
 // mostlyInBurst reports whether a burst fills three quarters of an interval, so

@@ -165,8 +165,8 @@ func (r *Report) writeDetails(text *strings.Builder) {
 		agreed(a.Apart5ms, history.Apart5ms), agreed(a.Settled, history.Settled))
 	fmt.Fprintf(text, "Headers refused on the majority side: %d of %d (%s). Lowest value served: %s\n",
 		r.Refusals.Refused, r.Refusals.Asks, tally(r.Refusals.ByCode), amount(percent(r.ValueShare.Min), unitPercent))
-	fmt.Fprintf(text, "CPU per bid %s, launches per slot %s, busiest relay's gossip %s, peak memory at halfway %s\n",
-		amount(r.CPUPerBid, unitMillis), amount(r.Launches, ""), amount(r.BusiestGossipRate, unitPerSecond),
+	fmt.Fprintf(text, "CPU per bid %s, bids replicated per slot %s, busiest relay's gossip %s, peak memory at halfway %s\n",
+		amount(r.CPUPerBid, unitMillis), amount(r.Replicated, ""), amount(r.BusiestGossipRate, unitPerSecond),
 		amount(megabytes(r.HalfwayMemory), unitMegabytes))
 	role := func(name string, c RoleCost) {
 		if c.Relays > 0 {

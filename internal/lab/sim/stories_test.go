@@ -241,7 +241,7 @@ func TestStalledDisksDoNotMakeEveryReplicationTryAgain(t *testing.T) {
 		}
 		s.runFor(2 * time.Second)
 		counts := entry.process.node.Status(entry.clocks()).Counts
-		require.Greater(t, counts.Launches, uint64(bids/2))
+		require.Greater(t, counts.Replicated, uint64(bids/2))
 		require.Less(t, counts.Retries, uint64(3*bids), "only the best is tried again, about ten times")
 	})
 }

@@ -158,6 +158,8 @@ func (w *world) expectReady(p *process) {
 func (w *world) cameBackAndWasOrphaned(p *process) bool {
 	voters := w.named(w.roster.Voters(p.Region))
 	inReach := func(v *relay) bool { return v.up() && w.linkedSince(p.relay, v, w.now) }
-	justLost := func(v *relay) bool { return w.now-v.stoppedAt < staleLimit || v.up() && w.link(v, p.relay).lastSent > w.now-staleLimit }
+	justLost := func(v *relay) bool {
+		return w.now-v.stoppedAt < staleLimit || v.up() && w.link(v, p.relay).lastSent > w.now-staleLimit
+	}
 	return p.hasServed && !slices.ContainsFunc(voters, inReach) && slices.ContainsFunc(voters, justLost)
 }

@@ -25,7 +25,7 @@ type assemblyKey struct {
 
 // assembler puts one class's sharded messages together, within a budget of memory.
 type assembler struct {
-	class   class
+	class  class
 	limits assemblyLimits
 
 	mu    sync.Mutex

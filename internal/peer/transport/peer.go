@@ -57,7 +57,7 @@ type session struct {
 // inbox is what has been received from one epoch of a peer, on any session.
 type inbox struct {
 	packets  [classCount]window // guarded by peer.mu
-	reporter reporter          // guarded by peer.mu
+	reporter reporter           // guarded by peer.mu
 	messages [classCount]window // each guarded by its class's assembler
 }
 

@@ -42,7 +42,7 @@ const (
 
 // header begins a sealed packet. It is also the packet's nonce, which authenticates it.
 type header struct {
-	class      class
+	class     class
 	counter   uint64
 	from      roster.RelayID
 	sessionID uint16
@@ -59,7 +59,7 @@ func parseHeader(packet []byte) (header, bool) {
 		return header{}, false
 	}
 	h := header{
-		class:      class(packetType(packet[0]) - packetControl),
+		class:     class(packetType(packet[0]) - packetControl),
 		counter:   binary.BigEndian.Uint64(packet) & counterMask,
 		from:      roster.RelayID(binary.BigEndian.Uint16(packet[8:])),
 		sessionID: binary.BigEndian.Uint16(packet[10:]),
