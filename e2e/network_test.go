@@ -69,6 +69,7 @@ func startWithSimulator(t *testing.T, simulator string, overrides ...string) *ne
 	executable := checked
 	if s.HasBlobs() {
 		executable = binary
+		chain.LoadProofLibrary()
 	}
 	d, err := devnet.New(t.Context(), devnet.Options{
 		Scenario: s, Seed: 1, Binary: executable, Dir: t.TempDir(), Recorder: history.InMemory(), Out: t.Output(),

@@ -74,6 +74,7 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 	for _, node := range nodes {
 		c.feeds = append(c.feeds, newFeed(node))
 	}
+	var cause error
 	for attempt := 0; ; attempt++ {
 		config, err := firstAnswer(ctx, c, (*node).chainConfig)
 		if err == nil {
@@ -83,11 +84,14 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 			c.warnOfUnsupportedFork()
 			return c, nil
 		}
+		if cause == nil || ctx.Err() == nil { // an attempt that was cut short says nothing of the node
+			cause = err
+		}
 		if attempt%40 == 0 {
 			logger.Warn("waiting for a beacon node", "error", err)
 		}
 		if !wait.For(ctx, retryDelay) {
-			return nil, fmt.Errorf("no beacon node answered: %w", errors.Join(err, ctx.Err()))
+			return nil, fmt.Errorf("no beacon node answered: %w", errors.Join(cause, ctx.Err()))
 		}
 	}
 }

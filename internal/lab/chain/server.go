@@ -86,7 +86,7 @@ func NewServer(plan *Plan, options ServerOptions) *Server {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	// Both take seconds, which the first request that needs them cannot spare.
 	go s.plan.validators()
-	go func() { _, _ = kzg() }()
+	go LoadProofLibrary()
 
 	ctx, cancel := context.WithCancel(ctx)
 	var playing sync.WaitGroup

@@ -42,6 +42,10 @@ const (
 
 var kzg = sync.OnceValues(goethkzg.NewContext4096Secure)
 
+// LoadProofLibrary returns once a Server could check a blob at once. That takes two
+// seconds, and many times as long with the race detector.
+func LoadProofLibrary() { _, _ = kzg() }
+
 // blockContents is a published block and the fork that its sender named.
 type blockContents struct {
 	*ethtest.Published
