@@ -59,7 +59,7 @@ func (g *Gossip) OnRaised(from host.Route, m *message.Raised) {
 	}
 }
 
-// Await notes a valid bid whose receipts are not all in, and tells this relay's followers.
+// Await notes a bid that may soon be stored, and tells this relay's followers.
 func (g *Gossip) Await(bid *message.Awaited) {
 	a, r := g.window.Find(bid.Key), g.window.Record(bid.ID)
 	if a == nil || r != nil && r.Stored || slices.Contains(a.Awaited, *bid) {

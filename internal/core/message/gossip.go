@@ -105,7 +105,7 @@ type Raised struct {
 // Reorg says that the sender's beacon nodes have seen a parent leave the chain, or come back.
 type Reorg struct{ Tip tips.Tip }
 
-// Awaited is a valid bid that is being stored, and cannot become visible before a network time.
+// Awaited is a bid that is being stored or simulated, and cannot become visible before a network time.
 type Awaited struct {
 	Key      auction.Key
 	ID       auction.Hash

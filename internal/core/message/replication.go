@@ -19,6 +19,8 @@ type Copy struct {
 	NewBytes int
 	// Staged is set while the bid is still being simulated.
 	Staged bool
+	// Earliest is the soonest that the bid can become visible.
+	Earliest time.Duration
 }
 
 // Write names one region's work on one Copy.
@@ -39,6 +41,8 @@ type Persisted struct {
 type Receipt struct {
 	Write   Write
 	Receipt register.Receipt
+	// Awaited comes with a staged copy's receipt, since Valid will then be the last news of the bid.
+	Awaited *Awaited
 }
 
 // Valid says that a bid has passed every check, and asks for a Vote.

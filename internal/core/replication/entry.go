@@ -45,12 +45,22 @@ type replication struct {
 
 // Stage has a bid stored while it is simulated. Nothing comes of that unless Start follows.
 func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
+	f := r.factsOf(upload.Bid.Key.Slot, upload.Bid.ID)
+	f.stagedAt, f.earliest = new(r.Now), max(r.earliest(holders), r.everywhere(validMargin)+r.simulation)
 	r.copyTo(upload, holders, true)
 }
 
 // Start replicates a valid bid of an auction in the window, and answers the request when that is done.
 func (r *Replicator) Start(request host.RequestID, upload Upload, holders placement.Placement) {
-	a, f := r.learn(upload.Bid, r.everywhere(validMargin))
+	f, everywhere := r.factsOf(upload.Bid.Key.Slot, upload.Bid.ID), r.everywhere(validMargin)
+	if f.stagedAt == nil {
+		f.earliest = r.earliest(holders)
+	} else {
+		took := r.Now - *f.stagedAt
+		r.simulation = min(took, r.simulation+(took-r.simulation)/4)
+		everywhere = max(everywhere, min(f.earliest, everywhere+maxReach)) // as the receipts have promised
+	}
+	a, f := r.learn(upload.Bid, everywhere)
 	host.Assert(a != nil, "only a bid in the window is replicated")
 	r.Counts.Started++
 	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, started: r.Now}
@@ -60,9 +70,6 @@ func (r *Replicator) Start(request host.RequestID, upload Upload, holders placem
 }
 
 func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged bool) {
-	if f := r.factsOf(upload.Bid.Key.Slot, upload.Bid.ID); f.earliest == 0 {
-		f.earliest = r.earliest(holders)
-	}
 	if r.Striped(holders) {
 		r.Emit(host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, staged), Urgency: host.Normal})
 		return
@@ -87,7 +94,8 @@ func (r *Replicator) earliest(holders placement.Placement) time.Duration {
 }
 
 func (r *Replicator) order(upload Upload, holders placement.Placement, staged bool) *message.Copy {
-	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged}
+	earliest := r.factsOf(upload.Bid.Key.Slot, upload.Bid.ID).earliest
+	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Earliest: earliest}
 }
 
 // attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.

@@ -28,6 +28,7 @@ type write struct {
 	// bid is nil until the coordinator's own copy has come. Other holders may report before that.
 	bid      *auction.Bid
 	newBytes int
+	earliest time.Duration
 	// asked lists the holders that have been asked, and of those, failed could not sync and holding have.
 	asked, failed, holding []roster.RelayID
 	started, hedgeAt       time.Duration
@@ -45,7 +46,7 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 		if w.bid != nil {
 			return
 		}
-		w.bid, w.newBytes, w.asked = bid, order.NewBytes, slices.Clone(group)
+		w.bid, w.newBytes, w.earliest, w.asked = bid, order.NewBytes, order.Earliest, slices.Clone(group)
 		r.recruit(w, r.lacking(w))
 	}
 	r.syncing = append(r.syncing, syncing{write: name, coordinator: group[0], started: r.Now})
@@ -119,6 +120,15 @@ func (r *Replicator) issueIfHeld(w *write) {
 	}
 	r.writes = slices.DeleteFunc(r.writes, func(other *write) bool { return other == w })
 	receipt := &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region, Holders: w.holding, Everywhere: r.everywhere(receiptMargin)}}
+	if w.Staged && w.bid != nil {
+		receipt.Awaited = &message.Awaited{Key: w.bid.Key, ID: w.ID, Rank: w.bid.Rank, Earliest: w.earliest}
+	}
+	// The voters have had this region's receipt for the staged copy. Only the entry relay needs to know that it is for good.
+	if f := r.facts[w.ID]; !w.Staged && f != nil && f.receipts.Has(r.Self.Region) && !f.durable.Has(r.Self.Region) {
+		f.durable = f.durable.With(r.Self.Region)
+		r.Broadcast([]roster.RelayID{w.Entry}, receipt)
+		return
+	}
 	r.Broadcast(r.Roster.AllVoters(), receipt)
 	if entry, known := r.Roster.Member(w.Entry); known && !entry.Voter {
 		r.Send(host.Direct(entry.ID), receipt)

@@ -24,7 +24,7 @@ import (
 const (
 	// A margin is how much longer than its link news may take to reach the last relay: jitter,
 	// a queue at an interface, and a hop or two inside the region. A receipt needs little, as a relay
-	// knows that it is owed, and waits for it. Nothing foretells that a simulated bid is valid.
+	// knows that it is owed, and waits for it. When a simulation will end is known only roughly.
 	receiptMargin = 4 * time.Millisecond
 	validMargin   = 10 * time.Millisecond
 	// maxReach keeps one distant region from delaying a bid for the rest.
@@ -57,7 +57,7 @@ type Upload struct {
 type Node interface {
 	// Merge puts a bid in its auction's register.
 	Merge(bid *auction.Bid, visibleAt time.Duration)
-	// Await notes a valid bid, unless it has been merged.
+	// Await notes a bid that may soon be merged, unless it has been.
 	Await(*message.Awaited)
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
@@ -77,6 +77,8 @@ type Replicator struct {
 	// As an entry relay. savedIn is the auction of the last bid that it acknowledged.
 	replications []*replication
 	savedIn      auction.Key
+	// simulation is about the least that one has lately taken.
+	simulation time.Duration
 	// As a holder, and as a coordinator.
 	syncing []syncing
 	writes  []*write

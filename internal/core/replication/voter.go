@@ -29,6 +29,7 @@ type facts struct {
 	everywhere time.Duration
 	// earliest is, at its entry relay, the soonest that it could be visible.
 	earliest time.Duration
+	stagedAt *time.Duration
 	receipts register.Receipts
 	// durable are the regions with a receipt for a copy that is not staged.
 	durable roster.Regions
@@ -95,6 +96,9 @@ func (r *Replicator) onReceipt(m *message.Receipt) {
 		f.durable = f.durable.With(m.Receipt.Region)
 	}
 	r.mergeIfStored(f)
+	if m.Awaited != nil && f.bid == nil {
+		r.node.Await(m.Awaited)
+	}
 	r.acknowledgeIfSaved(m.Write.ID)
 }
 
