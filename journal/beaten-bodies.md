@@ -37,6 +37,6 @@ SSZ is now cut and hashed as it arrives, each blob straight into its piece. That
 gzip), and lets pieces be forwarded early. The upload takes the link's time, 25 ms. JSON is decoded as it arrives too: 52 ms, from 55.
 
 JSON with gzip is no faster, at 42 to 48 ms against 36 to 44, where the link needs 28. Three quarters of its CPU goes on inflating hex.
-Inflating on a second goroutine (`experiments/beaten-bodies/inflate-aside.patch`) gave 44 to 49, so it was dropped.
+Inflating on a second goroutine (`experiments/beaten-bodies/inflate-aside.patch`, on `95d3b67`) gave 44 to 49, so it was dropped.
 
 A beaten streamed bid costs both ends 2.3 µs together on a busy stream, as before, and about 40 µs when each write has one bid.

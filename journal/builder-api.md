@@ -3,7 +3,7 @@
 Almost every bid loses, so the API's cost is the cost of saying no. The aims were under 1 ms of CPU for a beaten 1.5 MB
 whole-body bid, and a few microseconds for a streamed one.
 
-Figures come from `go test ./internal/api -run '^$' -bench . -cpu 2`, over loopback with a fake backend, on an AMD EPYC
+Figures come from `go test ./internal/api -run '^$' -bench . -cpu 2` at `3e12890`, over loopback with a fake backend, on an AMD EPYC
 machine shared with other heavy jobs. CPU times cover the client and the relay together, as both run in one process.
 Ranges are over three runs unless noted.
 
@@ -36,7 +36,7 @@ and system calls were 42%. So the question was how long the writer should wait f
 | **Yield once, then write** | 5.6-6.7 | 10-12 | 46-67 |
 
 Yielding saves about as much as the timer, and does not hold a request for a payload back by up to 1 ms. The losing
-variants differ from `sendQueued` in `internal/stream/conn.go` only at the `runtime.Gosched` line: the first omits it, and
+variants differ from `sendQueued` in `internal/ingest/stream/conn.go` only at the `runtime.Gosched` line: the first omits it, and
 the second sleeps there until 1 ms after the last write.
 
 With one bid per connection at a time nothing can be batched, and a bid costs about 50 µs for both ends. That misses the

@@ -25,7 +25,7 @@ spent its first eight seconds on nothing else. Nearly all of it builds tables fo
 |---|---|
 | Give the library a set-up with only the points that checking needs | Not run. It builds the tables whatever the points are, and has no other constructor. |
 | Have followers leave all checks to voters | Not run. It does nothing for a restarted voter. |
-| Check with `gnark-crypto` and 66 points of the ceremony (`internal/eth/kzg`) | Chosen. No set-up to speak of. A Fulu blob takes 15.4 ms of one core against the library's 25.1, since no cell is computed, and an Electra blob 3.0 against 2.4. |
+| Check with `gnark-crypto` and 66 points of the ceremony (now in `experiments/blob-proofs/handwritten`) | Chosen. No set-up to speak of. A Fulu blob takes 15.4 ms of one core against the library's 25.1, since no cell is computed, and an Electra blob 3.0 against 2.4. |
 
 The price is 250 lines of unaudited cryptography. The tests compare its verdicts with the library's on valid and forged proofs,
 and the scripted chain still checks published blobs with the library. It also passed, once, the consensus specification's 29

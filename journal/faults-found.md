@@ -28,8 +28,8 @@ against 81f556c, and fail there. Seeds name runs of the simulator as it was then
 |---|---|---|---|
 | Two holders a region could both be among the dead of a live quorum | 3 of 30 slots undelivered, seed 46378067 | [Holders are a quorum](payload-path.md) | The `bare-quorum` scenario, and a mutant |
 | Retries fed a queue until no bid was stored | `kestrel-worst` collapsed | [Closed-loop pacing](pacing.md) | `TestPaceSlowsForAQueueButNotForOneLateLaunch` |
-| After a stall, every late launch was retried at once | `kestrel-worst`, seed 179961461: a slot's best bid ended `unavailable`. This flood was found by reading | Each attempt at the best launch keeps the others waiting. It did not cure the stall | `TestStalledDisksDoNotMakeEveryLaunchTryAgain` |
-| Gates could not slow to what a shared disk took, and leads added copies | The same stall: a violation in 5 of 8 runs | [A window, and pacing by bytes](slow-disks.md) | `TestGatesSlowDownToWhatASharedVolumeCanTake` |
+| After a stall, every late launch was retried at once | `kestrel-worst`, seed 179961461: a slot's best bid ended `unavailable`. This flood was found by reading | Each attempt at the best launch keeps the others waiting. It did not cure the stall | `TestStalledDisksDoNotMakeEveryReplicationTryAgain` |
+| Gates could not slow to what a shared disk took, and leads added copies | The same stall: a violation in 5 of 8 runs | [A window, and pacing by bytes](slow-disks.md) | `TestSchedulersSlowDownToWhatASharedVolumeCanTake` |
 | A builder at its allowance lost its best bid | At 300,000 bids a second | [Its lowest goes instead](scaling.md) | `TestBuilderAtItsAllowanceKeepsItsBestBid` |
 
 ## By review
@@ -65,7 +65,7 @@ All are in `docs/promises.md`.
 - **P2 and P6 can fail after a cold start with lost disks and slow clocks.** In seed 26 every clock stepped back 1.5 s, to
   before the slot went on sale, and every disk was wiped. A relay then served "no bid" for an acknowledged bid. Nothing was
   left that knew of the slot, so this is not fixed. The exception has since been narrowed to
-  [what cannot be removed](recovery-and-claims.md#what-cannot-be-removed), and `sim/amnesia.go` excuses only that.
+  [what cannot be removed](recovery-and-claims.md#what-cannot-be-removed), and `sim/amnesia.go` at `3e12890` excuses only that.
 - **P5 needs steady clocks.** At 1% drift, 21 of 2,000 seeds disagreed, and at 100 ppm none of 6,000. The check was wrong
   to demand it: samples are held against the monotonic clock. Safety is still checked at 1%.
 - **P5 needs more than a bare majority of right clocks.** The median is over the voters lately heard, which in a large region
@@ -109,7 +109,7 @@ All are in `docs/promises.md`.
 | **Progress:** a queue left a region's round trip at 1.6 s, and with that link then cut, nothing lowered it. A launch got three tries in its 3 s | Seed 60528168 at 7488d63 | The estimate stops at 400 ms. `TestALongQueueDoesNotPassForDistance` |
 | **P3:** a relay that restarted after an auction opened ignored its own feed's reorg, and served the parent until a quorum's word came | A second checker, on real processes. The simulator's feed had copied the fault, and `tollgate check` excuses a relay for 3 s after a restart | The feed also judges auctions that came from peers. `TestARelayRestartedMidAuctionBelievesItsOwnFeedsReorg` |
 | A relay that started on a failing disk exited | `faults`, seed 7371660 | It waits. `TestARelayStartedOnAFailingDiskWaitsForIt` |
-| One failed write to the registrations or the ledger ended the process. The devnet's disk faults reach neither | Reading | `internal/kv`, and its tests |
+| One failed write to the registrations or the ledger ended the process. The devnet's disk faults reach neither | Reading | `internal/base/kv`, and its tests |
 | A voter whose clock had been ahead skipped its audits until real time caught up | Reading | `TestSlotsAreAuditedAgainOnceAFastClockIsPutRight` |
 | A stall on one leg of an exchange was reported as a wrong clock | The soak | `TestAStalledExchangeIsNoSkew` |
 

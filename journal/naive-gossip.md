@@ -58,7 +58,7 @@ Tight values, 40 relays, 0.5% loss:
 | Tollgate (simulator, seeds 1 to 3) | 1,518: 1,686 per voter, 343 per follower, 2,260 at the busiest | 150 / 163 | 0 |
 | Tollgate (real, on 40 separate 2-core machines) | 1,670 packets, 4,060 at the busiest | | |
 
-The simulator row is `go run ./internal/sim/cmd/simulate kestrel --relays 40 --seed N`. It runs the real protocol on the same links
+The simulator row is `go run ./internal/lab/sim/cmd/simulate kestrel --relays 40 --seed N`. It runs the real protocol on the same links
 at the same bid rate. Its computing takes no time and its bids enter at uniformly random relays, so its closest match is the
 unchecked model.
 

@@ -32,7 +32,7 @@ range of slots.
 
 Three seeds in a million called a stored bid unknown. In each, a quorum had lost its disks and settled the past among itself,
 while a relay that knew better was a few milliseconds further off. Quorums prove things because they overlap, and an overlap in
-a voter with no memory proves nothing. So `node/rollcall.go` follows two rules.
+a voter with no memory proves nothing. So `node/rollcall.go` at `3e12890` follows two rules.
 
 - **To serve, hear everyone in reach.** A voter sets its floor once every voter has replied, or 500 ms after a quorum has. A
   healthy start waits for the farthest region, and one with a dead voter for half a second more.

@@ -6,7 +6,7 @@ A relay has 512 MB, most of it meant for payloads, and must hold 1,000,000 regis
 epoch. The targets are 10,000 new ones in 2 s on 8 cores and 10,000 unchanged in 50 ms, durable in a majority of regions.
 
 All figures come from a shared 32-core AMD EPYC machine whose load average was 25 to 80, so they are noisy. Times are
-from `internal/registry/bench_test.go` with `GOMAXPROCS=8`: six relays in one process, real disks, no link delay.
+from `internal/records/registry/bench_test.go` with `GOMAXPROCS=8`: six relays in one process, real disks, no link delay.
 Memory is the process's resident size in a throwaway test, which started at 25 MB.
 
 ## Where they live

@@ -40,7 +40,7 @@ On a shared 32-core machine.
 - Five processes under load went through a removal, an addition, a key rotation and a rebuild from the first files. All 22
   slots were delivered and the checker was clean, also on two cores and with the race detector.
 - Five rules were removed, one at a time. The simulator caught three. It missed "an earlier proposal is carried on" and "a pact
-  survives a cold start" in 10,000 seeds each, since gossip ends a round before a rival can begin. `node/handover_test.go` runs
+  survives a cold start" in 10,000 seeds each, since gossip ends a round before a rival can begin. `handover/handover_test.go` runs
   the agreement alone on bad links and catches both within 20 seeds.
 - **No test catches a sixth removal:** that a leader waits for a quorum to join its round before it proposes. That rests on
   the usual argument for Paxos.

@@ -1,7 +1,7 @@
 # The simulator
 
 The claim, cold-start and delivery rules had been checked by reasoning only, and real processes are too slow to reach rare
-orders of events. So `internal/sim` runs the real protocol from a seed. [Faults found](faults-found.md) lists what it caught.
+orders of events. So `internal/lab/sim` runs the real protocol from a seed. [Faults found](faults-found.md) lists what it caught.
 All figures here are from a shared 32-core machine.
 
 ## Choices
@@ -55,7 +55,7 @@ runs had 11 failures; I read three of those, two of the first kind below and one
 | 5266710 | A read-back said `unknown_bid`, after two of three voters were wiped with their clocks behind | Fixed likewise |
 
 None of the seven is a breach of P2, P3 or P6. The last three seeds now name other runs, so each fault is a story in
-`amnesia_test.go`. The healed quorum that did not save a bid was [a follower's fault](faults-found.md).
+`amnesia_test.go` at `3e12890`. The healed quorum that did not save a bid was [a follower's fault](faults-found.md).
 
 ## Sweeps
 
@@ -129,7 +129,7 @@ no fault made, and its substitution was partly undone by a guard beside it. "Rec
 sends a block to each side of a partition, and a voter that restarts between them. Both are now in every sweep.
 
 Two rules of roster changes also survive 10,000 seeds: that an earlier proposal is carried on, and that a pact survives a
-cold start. They are left out of the table, and `node/handover_test.go` covers them.
+cold start. They are left out of the table, and `handover/handover_test.go` covers them.
 
 ## Scale
 

@@ -56,7 +56,7 @@ arena is of no use to another. That ends only when every arena has had its own p
 | Leave it | Outside Go, 31 MB at slot 100 and 42 MB at slot 290, still rising |
 | `MALLOC_ARENA_MAX=1` in the systemd unit and the image | Not tried: it misses every other way of starting a relay |
 | Build without cgo, so that Pebble uses the Go heap | Not tried: the BLS library needs cgo |
-| **One arena, set by the binary** (`internal/onearena`) | Outside Go, 24 MB at slot 100 and 25 MB at slot 290 |
+| **One arena, set by the binary** (`internal/onearena` at `3e12890`) | Outside Go, 24 MB at slot 100 and 25 MB at slot 290 |
 
 The rise that remains, over the first 100 slots, fits the caches filling. After that, mean resident memory
 moves between 140 and 146 MB at the slots examined. The cost of sharing one arena's lock was not measured apart.

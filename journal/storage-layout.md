@@ -64,7 +64,7 @@ each commit, returns the error, and reopens the database once a probe write succ
 The courier describes a payload as runs copied from an earlier bid that the peer has, names for blobs, and the new bytes.
 A bid with 25 new transactions of 500 and nine known blobs costs 18 KB, averaged over 500 bids with the first included,
 and 0.5 ms from one cache to the other. Names for all its pieces would add 16 KB. A bid of 3,000 new transactions costs
-1.51 MB and 9.6 ms, of which map operations on a full cache are the largest part (`go test ./internal/courier -bench Ship -cpu 2`).
+1.51 MB and 9.6 ms, of which map operations on a full cache are the largest part (`go test ./internal/courier -bench Ship -cpu 2` at `3e12890`).
 
 Choosing the earlier bid by last use was wrong. After one lost shipment, a later one could name the lost bid as its base,
 and five shipments cost 953 KB to recover 662 KB. The base is now the builder's newest bid, and a shipment whose base is

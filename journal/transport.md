@@ -41,7 +41,7 @@ we are about as slow as KCP. KCP with parity is the best library, but its groups
 250 KB messages at 3%. QUIC reads random loss as congestion. It wins on a clean, capped link, where our full-rate start overflows the
 queue and pays a round trip and 1.5 bytes per byte. That is the price of having no slow start, and setting the bulk rate avoids it.
 
-**Other figures** (`go test ./internal/transport -bench .`, same machine):
+**Other figures** (`go test ./internal/peer/transport -bench .`, same machine):
 
 | | |
 |---|---|

@@ -6,7 +6,7 @@ new Fulu blobs (121 ms) or for 10 MB of new transactions (65 ms).
 
 Figures are single runs on two cores of a shared 32-core AMD EPYC. Repeats differed by up to 35%. Transactions are 1 KB.
 
-    go test -run '^$' -bench . -cpu 2 ./internal/eth
+    go test -run '^$' -bench . -cpu 2 ./internal/chain/eth
 
 ## Transactions: remember trie leaves
 
