@@ -122,7 +122,7 @@ func (a *Admission) Forget() {
 	a.queues = slices.DeleteFunc(a.queues, func(q *queue) bool {
 		past := q.auction.Key.Slot < a.config.Window.Oldest()
 		if past {
-			a.refuse(pastSlot, q.TakeAll()...)
+			a.refuse(auction.SlotOver, q.TakeAll()...)
 		}
 		return past
 	})

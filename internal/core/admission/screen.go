@@ -22,15 +22,11 @@ const (
 
 // The usual refusals are made once, so that they allocate nothing.
 var (
-	pastSlot    = auction.Refuse(auction.PastSlot, "the slot is over")
 	slotClaimed = auction.Refuse(auction.AuctionClosed, "the proposer has signed a block for this slot")
 	pastClosing = auction.Refuse(auction.AuctionClosed, "the auction's closing time has passed")
-	abandoned   = auction.Refuse(auction.AbandonedParent, "a reorg has taken this parent off the chain")
 	unannounced = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
 	queueFull   = auction.Refuse(auction.Overloaded, "too many bids are waiting")
 	waitedLong  = auction.Refuse(auction.Unavailable, "the bid waited too long to be uploaded")
-	noMajority  = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
-	otherRoster = auction.Refuse(auction.Unavailable, "this slot may belong to a roster that this relay does not run")
 )
 
 // Offer takes in a builder's bid, of which nothing has been checked yet.
@@ -71,20 +67,20 @@ func (a *Admission) screen(offer *Offer) *auction.Refusal {
 func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 	switch c := &a.config; {
 	case key.Slot < c.Window.Oldest():
-		return pastSlot
+		return auction.SlotOver
 	case a.TooLate(key.Slot) && !c.Gossip.InTouch():
-		// Alone, a relay has only its own clock, and builders take pastSlot as true of every relay.
-		return noMajority
+		// Alone, a relay has only its own clock, and builders take past_slot as true of every relay.
+		return auction.NoMajority
 	case a.TooLate(key.Slot):
-		return pastSlot
+		return auction.SlotOver
 	case c.Foreign(key.Slot):
-		return otherRoster
+		return auction.OtherRoster
 	case c.Gossip.Standing(key) == tips.Abandoned:
-		return abandoned
+		return auction.ParentGone
 	case c.Claimed(key.Slot):
 		return slotClaimed
 	case a.Now-c.Gossip.FreshAt(key.Slot) > cutOffLimit:
-		return noMajority
+		return auction.NoMajority
 	}
 	return nil
 }

@@ -105,7 +105,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	q := a.queueFor(w.Key)
 	switch {
 	case q == nil && w.Key.Slot < a.config.Window.Oldest():
-		a.refuse(pastSlot, w)
+		a.refuse(auction.SlotOver, w)
 		return
 	case q == nil:
 		a.refuse(unannounced, w)

@@ -44,6 +44,14 @@ const (
 	Overloaded  Code = "overloaded"
 )
 
+// Refusals that both builders and proposers get. They are made once, so that they allocate nothing.
+var (
+	SlotOver    = Refuse(PastSlot, "the slot is over")
+	ParentGone  = Refuse(AbandonedParent, "a reorg has taken this parent off the chain")
+	NoMajority  = Refuse(Unavailable, "this relay cannot reach a majority of regions")
+	OtherRoster = Refuse(Unavailable, "this slot may belong to a roster that this relay does not run")
+)
+
 // Refusal is an error whose cause a client may be told.
 type Refusal struct {
 	Code   Code

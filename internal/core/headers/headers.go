@@ -24,13 +24,9 @@ const (
 )
 
 var (
-	pastSlot    = auction.Refuse(auction.PastSlot, "the slot is over")
-	askedLate   = auction.Refuse(auction.TooLate, "attestations are nearly due, which leaves too little time to sign a header")
-	abandoned   = auction.Refuse(auction.AbandonedParent, "a reorg has taken this parent off the chain")
-	otherRoster = auction.Refuse(auction.Unavailable, "this slot may belong to a roster that this relay does not run")
-	noMajority  = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
-	forfeited   = auction.Refuse(auction.Unavailable, "too many relays restarted during this slot's auction to be sure of its best bid")
-	disputed    = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether this parent is on the chain, or on its payload attributes")
+	askedLate = auction.Refuse(auction.TooLate, "attestations are nearly due, which leaves too little time to sign a header")
+	forfeited = auction.Refuse(auction.Unavailable, "too many relays restarted during this slot's auction to be sure of its best bid")
+	disputed  = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether this parent is on the chain, or on its payload attributes")
 )
 
 // Query asks for the winner for a slot and parent.
@@ -111,15 +107,15 @@ func (s *Server) lastCall(slot auction.Slot) time.Duration {
 func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.Refusal {
 	switch stale := s.host.Now >= choice.FreshUntil; {
 	case slot < s.window.Oldest():
-		return pastSlot
+		return auction.SlotOver
 	case s.foreign(slot):
-		return otherRoster
+		return auction.OtherRoster
 	case choice.Standing == tips.Abandoned:
-		return abandoned
+		return auction.ParentGone
 	case stale && s.gossip.InTouch():
 		return forfeited
 	case stale:
-		return noMajority
+		return auction.NoMajority
 	case choice.Standing == tips.Disputed:
 		return disputed
 	}

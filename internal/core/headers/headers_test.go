@@ -108,7 +108,7 @@ func TestAStaleRelayWaitsBrieflyBeforeItRefuses(t *testing.T) {
 	r.at(start+100*ms).Ask(2, Query{Key: key})
 	require.Empty(t, r.answers())
 	r.at(start + patience).Update()
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: noMajority}}, r.answers())
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: auction.NoMajority}}, r.answers())
 	require.Equal(t, []host.Answer{{Request: 2}}, r.at(start+150*ms).refresh().answers())
 }
 

@@ -20,8 +20,6 @@ var (
 	noWitness  = auction.Refuse(auction.Unavailable, "this voter's disk is empty or a copy, and it waits to hear from other voters")
 )
 
-var noMajority = auction.Refuse(auction.Unavailable, "this relay cannot reach a majority of regions")
-
 // Counts are totals since the node started.
 type Counts struct {
 	Offers, Uploads, Replicated, Retries, Saved uint64
@@ -93,7 +91,7 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 	case n.Self.Voter && n.recovery.Floor() > slot:
 		return catchingUp
 	case !n.gossip.FreshFor(slot):
-		return noMajority
+		return auction.NoMajority
 	}
 	return nil
 }
