@@ -110,7 +110,7 @@ func Judge(h *history.History) (*Verdict, error) {
 		byParent:  groupBy(h.ChainEvents, func(e *history.ChainEvent) history.Hash { return e.Parent }),
 	}
 	for _, check := range []func(){
-		a.acknowledgements, a.readBacks, a.outbids,
+		a.acknowledgements, a.readBacks, a.outbids, a.pastSlots,
 		a.freshness, a.cutOff, a.parents, a.reorgs, a.falseReorgs,
 		a.exactPayloads, a.timelyPayloads, a.agreement, a.headerLatency,
 		a.secrecy, a.oneBlock, a.badAnswers, a.service,

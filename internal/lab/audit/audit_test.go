@@ -101,6 +101,7 @@ var doctored = []struct {
 	{"a saved bid changes", "P1-kept", func(h *record) { h.ReadBacks[0].Digest = other }},
 	{"a saved bid cannot be read", "P1-readable", func(h *record) { h.ReadBacks[0].Outcome = "unavailable" }},
 	{"outbid by nothing", "true-outbid", func(h *record) { h.Bids[2].Rank = rank(3) }},
+	{"past before its slot", "true-past-slot", func(h *record) { h.Bids[2].Outcome = "past_slot" }},
 	{"stale at 400 ms", "P2-fresh", func(h *record) { h.Asks[2].Served = low }},
 	{"stale at 399 ms", "", adding(ask("c", -401, history.Probe, low))},
 	{"stale within the clocks' error", "", func(h *record) { h.Asks[2].Served, h.Run.ClockUncertainty = low, time.Millisecond }},

@@ -101,6 +101,20 @@ func (a *auditor) outbids() {
 	}
 }
 
+// pastSlots checks that no slot is called past before it starts. Builders stop bidding everywhere on that answer.
+func (a *auditor) pastSlots() {
+	rule := a.rule("true-past-slot", safety)
+	for _, bid := range a.Bids {
+		if bid.Outcome != "past_slot" {
+			continue
+		}
+		rule.Judged++
+		if bid.Answered.Add(a.skew) < a.Run.SlotStart(bid.Slot) {
+			a.breach(rule, &bid.Call, "called a slot past that had not begun", bid)
+		}
+	}
+}
+
 // ladder is the successive best bids of an auction.
 type ladder []rung
 
