@@ -92,7 +92,7 @@ func (m *Machine) query(now time.Duration) {
 	a.queriedAt, a.decideAt = now, now+answerTime
 	for _, id := range m.roster.AllVoters() {
 		if a.inventories[id] == nil {
-			m.send(now, id, Message{Query: &Query{Round: m.round, Slots: a.slots}})
+			m.ask(now, id, Message{Query: &Query{Round: m.round, Slots: a.slots}})
 		}
 	}
 }

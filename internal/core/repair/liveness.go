@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// A voter is greeted once it has been quiet for quietLimit, or has left a query unanswered, and then every helloInterval until it replies.
+	quietLimit    = 10 * time.Second
 	helloInterval = time.Second
 	// silentAfter is how long audits wait for a voter. It outlasts a restart.
 	silentAfter = 3500 * time.Millisecond
@@ -18,25 +20,38 @@ const (
 
 // peer is what is known of another voter.
 type peer struct {
-	heardAt   time.Duration
-	reachedAt time.Duration // when the link last worked both ways
-	gone      bool
+	reachedAt time.Duration // its last reply, which shows that the link works both ways
+	// askedAt is the first question since then, if awaited is set.
+	askedAt time.Duration
+	awaited bool
+	gone    bool
 	// missed covers the slots that were audited without it. It may hold bids that nobody else does.
 	missed *Span
 }
 
 func (m *Machine) isLive(now time.Duration, id roster.RelayID) bool {
-	return id == m.self || now-m.peers[id].reachedAt < silentAfter
+	return id == m.self || !m.peers[id].awaited || now-m.peers[id].askedAt < silentAfter
+}
+
+// ask sends a question whose answer will show that the voter is alive.
+func (m *Machine) ask(now time.Duration, id roster.RelayID, question Message) {
+	if p := m.peers[id]; p != nil && !p.awaited {
+		p.awaited, p.askedAt = true, now
+	}
+	m.send(now, id, question)
 }
 
 func (m *Machine) greet(now time.Duration) {
 	m.helloAt = now + helloInterval
+	m.assign(now)
 	for _, id := range m.roster.AllVoters() {
 		p := m.peers[id]
 		if p == nil {
 			continue
 		}
-		m.send(now, id, Message{Hello: &Hello{HearsYou: now-p.heardAt < silentAfter}})
+		if p.awaited || now-p.reachedAt >= quietLimit {
+			m.ask(now, id, Message{Hello: &Hello{}})
+		}
 		if !p.gone && now-p.reachedAt >= GoneAfter {
 			p.gone = true
 			if m.auditorOf(now, 0) == m.self {
@@ -47,12 +62,20 @@ func (m *Machine) greet(now time.Duration) {
 }
 
 func (m *Machine) hear(now time.Duration, from roster.RelayID, hello *Hello) {
-	p := m.peers[from]
-	p.heardAt = now
-	if !hello.HearsYou {
+	if hello.Reply {
+		m.reached(now, from)
+	} else {
+		m.send(now, from, Message{Hello: &Hello{Reply: true}})
+	}
+}
+
+func (m *Machine) reached(now time.Duration, id roster.RelayID) {
+	p := m.peers[id]
+	if p == nil {
 		return
 	}
-	p.reachedAt, p.gone = now, false
+	p.reachedAt, p.awaited, p.gone = now, false, false
+	m.assign(now)
 	if p.missed != nil {
 		m.due.add(*p.missed)
 		p.missed = nil
@@ -71,6 +94,32 @@ func (p *peer) miss(slots Span) {
 func (m *Machine) auditorOf(now time.Duration, slot auction.Slot) roster.RelayID {
 	order := rotated(m.roster.AllVoters(), uint64(slot))
 	return order[slices.IndexFunc(order, func(id roster.RelayID) bool { return m.isLive(now, id) })]
+}
+
+type closedSlot struct {
+	slot auction.Slot
+	at   time.Duration
+}
+
+func (m *Machine) assign(now time.Duration) {
+	m.unassigned = slices.DeleteFunc(m.unassigned, func(c closedSlot) bool { return m.hasAuditor(now, c) })
+}
+
+// hasAuditor takes a slot on if it falls to this voter, and otherwise makes sure that the voter it falls to is alive.
+func (m *Machine) hasAuditor(now time.Duration, c closedSlot) bool {
+	if now > c.at && !m.roster.IsQuorum(func(id roster.RelayID) bool { return m.isLive(now, id) }) {
+		return true // the silence may well be this voter's own
+	}
+	auditor := m.auditorOf(now, c.slot)
+	if auditor == m.self {
+		m.due.add(Span{First: c.slot, Last: c.slot})
+		return true
+	}
+	p := m.peers[auditor]
+	if p.reachedAt < c.at && !p.awaited {
+		m.ask(now, auditor, Message{Hello: &Hello{}})
+	}
+	return p.reachedAt >= c.at
 }
 
 func rotated[T any](items []T, by uint64) []T {

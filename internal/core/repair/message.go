@@ -17,11 +17,8 @@ type Message struct {
 	Stored    *Stored
 }
 
-// Hello says that its sender is alive.
-type Hello struct {
-	// HearsYou is false if the link is down in the other direction.
-	HearsYou bool
-}
+// Hello asks whether a voter is alive, or replies that it is.
+type Hello struct{ Reply bool }
 
 // Query asks a voter which bids of some slots are on its disk.
 type Query struct {

@@ -38,6 +38,8 @@ type network struct {
 	loss float64
 	cut  func(from, to roster.RelayID) bool
 	sent []repair.Copy
+	// messages counts those sent.
+	messages int
 }
 
 func newNetwork(t *testing.T, seed uint64, votersByRegion ...int) *network {
@@ -122,6 +124,7 @@ func (n *network) deliver(from, to roster.RelayID, event func(*voter)) {
 
 func (n *network) perform(id roster.RelayID, v *voter) {
 	effects := v.machine.Effects()
+	n.messages += len(effects.Sends)
 	for _, send := range effects.Sends {
 		n.deliver(id, send.To, func(to *voter) { to.machine.Receive(n.now, id, send.Message) })
 	}

@@ -37,6 +37,8 @@ type Machine struct {
 
 	peers   map[roster.RelayID]*peer // the other voters
 	helloAt time.Duration
+	// unassigned are the slots whose auditor has not been heard from since they closed.
+	unassigned []closedSlot
 
 	due        spans
 	audit      *audit // nil between audits
@@ -62,7 +64,7 @@ func New(now time.Duration, config Config) *Machine {
 	m.restUntil, m.yieldUntil = now, now
 	for _, id := range m.roster.AllVoters() {
 		if id != m.self {
-			m.peers[id] = &peer{heardAt: now, reachedAt: now}
+			m.peers[id] = &peer{reachedAt: now}
 		}
 	}
 	return m
@@ -70,12 +72,13 @@ func New(now time.Duration, config Config) *Machine {
 
 // Pending is zero only when every audit due at this voter has found nothing
 // left to copy. Otherwise it counts the bids known to be short of copies, plus
-// one for each span of slots that has yet to be looked at.
+// one for each span of slots that has yet to be looked at, or to find an auditor.
 func (m *Machine) Pending() int {
+	waiting := len(m.due) + len(m.unassigned)
 	if m.audit == nil {
-		return len(m.due)
+		return waiting
 	}
-	return len(m.due) + max(1, len(m.audit.short))
+	return waiting + max(1, len(m.audit.short))
 }
 
 // Effects returns the work that has built up since the last call.
@@ -107,8 +110,10 @@ func (m *Machine) Tick(now time.Duration) {
 // right, the slots that it closed too soon are audited again as they really close.
 func (m *Machine) Closed(now time.Duration, slot auction.Slot) {
 	// After a leap, one audit of the whole gap is cheaper than one for each slot.
-	if slot > m.closed+1 || slot > m.closed && m.auditorOf(now, slot) == m.self {
+	if slot > m.closed+1 {
 		m.due.add(Span{First: m.closed + 1, Last: slot})
+	} else if closing := (closedSlot{slot, now}); slot > m.closed && !m.hasAuditor(now, closing) {
+		m.unassigned = append(m.unassigned, closing)
 	}
 	m.closed = slot
 }
@@ -142,6 +147,7 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 	case msg.Order != nil && m.peers[msg.Order.To] != nil:
 		m.effects.Copies = append(m.effects.Copies, Copy{from, *msg.Order})
 	case msg.Inventory != nil:
+		m.reached(now, from)
 		m.takeInventory(now, from, msg.Inventory)
 	case msg.Stored != nil:
 		m.takeStored(now, from, msg.Stored)

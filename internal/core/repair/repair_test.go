@@ -66,6 +66,14 @@ func TestAClosedSlotIsAuditedEvenWhenItsAuditorIsDown(t *testing.T) {
 	assert.Len(t, n.sent, 3*len(n.bids))
 }
 
+func TestIdleVotersSayLittle(t *testing.T) {
+	n := newNetwork(t, 1, 3, 3, 3)
+	n.settle()
+	n.messages = 0
+	n.run(time.Minute)
+	assert.LessOrEqual(t, n.messages, 9*8*12, "a hello and its reply to each peer every 10 s")
+}
+
 func TestSlotsAreAuditedAgainOnceAFastClockIsPutRight(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1, 1)
 	for _, v := range n.voters {

@@ -150,7 +150,7 @@ func TestScrubbingFindsAndHealsALostPack(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	for _, msg := range []repair.Message{
-		{Hello: &repair.Hello{HearsYou: true}},
+		{Hello: &repair.Hello{Reply: true}},
 		{Query: &repair.Query{Slots: repair.Span{First: 9, Last: 1}}},
 		{Inventory: &repair.Inventory{Round: 1, Refs: make([]auction.Ref, 2), Floor: 3}},
 		{Order: &repair.Order{To: 2}},
