@@ -154,6 +154,18 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestNodesThatNeverVouchAreNotFlooded(t *testing.T) {
+	b := newBench()
+	job := b.claimAndFetch(bidOf(1))
+	for answered := 0; b.Now < b.blocks[0].giveUpAt-10*ms; b.runFor(10 * ms) {
+		for ; answered < len(emitted[Publish](b)); answered++ {
+			b.step(func() { b.Published(job, auction.Unproven, "") })
+		}
+		b.step(func() { b.submit(host.Direct(1), job) })
+	}
+	require.InDelta(t, 7, len(emitted[Publish](b)), 1)
+}
+
 func TestNewsOfAPublicationOutranksAQuorumsRejection(t *testing.T) {
 	b := newBench()
 	job := b.claimAndFetch(bidOf(1))

@@ -9,8 +9,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
-// submitPause is how long beacon nodes are spared a block that they are working on, or have rejected.
-const submitPause = 500 * time.Millisecond
+const (
+	// submitPause is how long beacon nodes are spared a block that they are working on, or have rejected.
+	submitPause = 500 * time.Millisecond
+	// Nodes that will not vouch for a block are spared it too, for twice as long each time, since some never will.
+	firstUnprovenPause, lastUnprovenPause = 50 * time.Millisecond, 2 * time.Second
+)
 
 // submission paces one block's attempts at this relay's beacon nodes. All who ask share the next
 // verdict. An old rejection is never given again, since the nodes may only have been lagging.
@@ -24,6 +28,8 @@ type submission struct {
 	wanted   bool
 	underWay int
 	rejected bool
+	// unprovenPause followed the last answer that proved nothing.
+	unprovenPause time.Duration
 }
 
 func (d *Deliverer) submissionOf(root auction.Hash) *submission {
@@ -53,7 +59,7 @@ func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
 		d.Emit(s.job)
 		s.wanted, s.underWay, s.notBefore = false, s.underWay+1, d.After(submitPause)
 	}
-	return s.underWay <= 0
+	return s.underWay <= 0 && (s.unprovenPause == 0 || s.job.Bid.Key.Slot < d.window.Oldest())
 }
 
 // Published reports how a Publish went.
@@ -72,6 +78,9 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 		s.rejected, s.notBefore = verdict == auction.Rejected || verdict == auction.InvalidPayload, d.After(0)
 		if s.rejected {
 			s.notBefore = d.After(submitPause)
+		} else if verdict == auction.Unproven {
+			s.unprovenPause = min(max(2*s.unprovenPause, firstUnprovenPause), lastUnprovenPause)
+			s.notBefore = d.After(s.unprovenPause)
 		}
 	}
 	if verdict == auction.Broadcast && !known {

@@ -67,7 +67,7 @@ func (w *world) hearsPublisher(d *attempt) bool {
 // provable reports whether a relay can learn in time that its block is public. If
 // other beacon nodes will not say so, only the relay that published it can.
 func (w *world) provable(d *attempt) bool {
-	return !d.broadcast || d.importTime == 0 || w.hearsPublisher(d)
+	return !d.broadcast || !d.unprovable || w.hearsPublisher(d)
 }
 
 func (w *world) checkRejection(d *attempt, refusal *auction.Refusal) {
