@@ -384,3 +384,31 @@ func TestPositionWaitsForALaggingNodeToTellTheCurrentSlot(t *testing.T) {
 		require.Equal(t, Position{Head: 2, Current: 7}, positionOf(t, client))
 	})
 }
+
+func TestPositionIsNotOneNodesAgainstTheOthersAndTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, sound := startNode(t, plan, chain.ServerOptions{})
+		claims := func(head int) *wire {
+			mux := http.NewServeMux()
+			mux.Handle("/", sound.handler)
+			mux.HandleFunc("/eth/v1/node/syncing", func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(w, `{"data": {"head_slot": "%d", "sync_distance": "0"}}`, head)
+			})
+			return &wire{handler: mux}
+		}
+		time.Sleep(time.Until(plan.Slot(5).Start.Add(time.Second)))
+		for name, c := range map[string]struct {
+			nodes []*wire
+			want  auction.Slot
+		}{
+			"one runs wild":                {[]*wire{claims(1_000_000), sound}, 5},
+			"one is stuck":                 {[]*wire{claims(2), sound}, 5},
+			"two outvote a slow clock":     {[]*wire{claims(40), claims(40), sound}, 40},
+			"a lone node is the only word": {[]*wire{claims(40)}, 40},
+		} {
+			client, _ := follow(t, c.nodes...)
+			require.Equal(t, c.want, positionOf(t, client).Current, name)
+		}
+	})
+}

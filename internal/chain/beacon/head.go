@@ -22,7 +22,8 @@ type Position struct {
 	Current auction.Slot
 }
 
-// Position returns the furthest that any node reports. It keeps trying until one answers or ctx ends.
+// Position returns the furthest that the nodes report. Of several, one alone is not believed to be ahead
+// of both the others and the clock. It keeps trying until one answers or ctx ends.
 func (c *Client) Position(ctx context.Context) (Position, error) {
 	for patience := headPatience; ; patience = min(2*patience, requestTimeout) {
 		position, err := c.askPosition(ctx, patience)
@@ -48,8 +49,17 @@ func (c *Client) askPosition(ctx context.Context, patience time.Duration) (furth
 	if !slices.Contains(problems, nil) {
 		return Position{}, errors.Join(problems...)
 	}
-	for _, p := range positions {
-		furthest = Position{Head: max(furthest.Head, p.Head), Current: max(furthest.Current, p.Current)}
+	var runnerUp auction.Slot
+	answers := 0
+	for i, p := range positions {
+		if problems[i] == nil {
+			answers, runnerUp = answers+1, max(runnerUp, min(furthest.Current, p.Current))
+			furthest = Position{Head: max(furthest.Head, p.Head), Current: max(furthest.Current, p.Current)}
+		}
+	}
+	if answers > 1 {
+		believed := max(runnerUp, c.network.SlotAt(time.Now()))
+		furthest = Position{Head: min(furthest.Head, believed), Current: min(furthest.Current, believed)}
 	}
 	return furthest, nil
 }
