@@ -63,7 +63,7 @@ func (f *feed) judgeHearsay(view *auction.FeedView, hearsay map[auction.Key]auct
 		case announced[key] || f.stuckBefore(key.Slot):
 		case f.forks.isOrphaned(root):
 			view.Abandoned = append(view.Abandoned, key)
-		case f.connected && slices.Contains(chain, root) && !sharesRoot(hearsay, key):
+		case f.connected && key.Slot <= f.joined && slices.Contains(chain, root) && !sharesRoot(hearsay, key):
 			view.OnChain = append(view.OnChain, key)
 		}
 	}

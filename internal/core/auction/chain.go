@@ -19,6 +19,6 @@ type FeedView struct {
 	// Abandoned lists the auctions whose parent a reorg has taken off the
 	// chain. A reorg back removes them from the list.
 	Abandoned []Key
-	// OnChain lists the auctions that only peers have told of, and whose parent the nodes have on their chain.
+	// OnChain lists the auctions that opened before the nodes were listened to, and whose parent is on their chain.
 	OnChain []Key
 }

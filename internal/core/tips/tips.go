@@ -154,7 +154,7 @@ func (t *Table) NewerThan(versions []int64) (newer []Tip) {
 
 // Judge says how an auction's parent stands, given which regions' tips are fresh.
 func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing {
-	if t.own.abandons(key) {
+	if slices.Contains(t.feed.Abandoned, key) {
 		return Abandoned
 	}
 	if !slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.abandons(key) }) {
@@ -167,7 +167,8 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 	// Freshness vouches for most of a region's voters, not all. So one witness
 	// may stand for a majority, and a silent region for anything.
 	mayHaveSeen := func(region roster.Region) bool { return !fresh(region) || t.roster.Count(region, sawReorg) > 0 }
-	if t.roster.MostRegions(mayHaveSeen) {
+	// What this voter inherited may have been undone while it was down.
+	if t.roster.MostRegions(mayHaveSeen) || t.own.abandons(key) {
 		return Disputed
 	}
 	return Live
@@ -176,8 +177,11 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 // Announces reports whether this relay's own feed has an auction live.
 func (t *Table) Announces(key auction.Key) bool { return t.own.announces(key) }
 
-// Revived reports whether this relay's own feed has seen an auction's parent leave the chain and come back.
-func (t *Table) Revived(key auction.Key) bool { return slices.Contains(t.revived, key) }
+// Revived reports whether this relay's own feed has seen an auction's parent leave the chain and come back,
+// or has found it there on connecting, which may be later news than the tips from before a restart.
+func (t *Table) Revived(key auction.Key) bool {
+	return slices.Contains(t.revived, key) || slices.Contains(t.feed.OnChain, key)
+}
 
 // QuorumAnnounces reports whether a quorum's feeds have an auction live.
 func (t *Table) QuorumAnnounces(key auction.Key) bool {

@@ -75,7 +75,9 @@ func TestRestartedVoterInheritsItsReorgs(t *testing.T) {
 
 	voter = NewTable(members, 3)
 	pull(voter, peer, time.Second)
-	assert.Equal(t, Abandoned, voter.Judge(key, allFresh))
+	assert.Equal(t, Disputed, voter.Judge(key, allFresh), "not served, but its feed may yet revive it")
+	pull(peer, voter, 0)
+	assert.Equal(t, Disputed, peer.Judge(key, lastStale), "it is still a witness")
 
 	voter.Observe(revived, time.Second)
 	pull(peer, voter, 0)

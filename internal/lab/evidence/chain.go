@@ -22,6 +22,8 @@ type Chain struct {
 	// slotOpened[slot][region] is the same for any parent.
 	slotOpened map[uint64]map[string]history.Time
 	absences   map[history.Hash][]*absence
+	// heard has the auctions that were announced while some relay listened. No request to a beacon node gives the others' attributes.
+	heard map[history.Key]bool
 }
 
 // absence is a time for which one feed had a parent off the chain.
@@ -37,6 +39,7 @@ func newChain(h *history.History, network *Network) *Chain {
 		opened:     make(map[history.Key]map[string]history.Time),
 		slotOpened: make(map[uint64]map[string]history.Time),
 		absences:   make(map[history.Hash][]*absence),
+		heard:      make(map[history.Key]bool),
 	}
 	for _, event := range InOrder(h.ChainEvents, func(e *history.ChainEvent) history.Time { return e.At }) {
 		if event.Kind == history.Abandoned {
@@ -49,6 +52,7 @@ func newChain(h *history.History, network *Network) *Chain {
 			}
 		}
 		if event.Kind == history.Opened {
+			c.heard[event.Key] = c.heard[event.Key] || !network.allRestarting(event.Region, event.At)
 			noteFirst(c.opened, event.Key, event)
 			noteFirst(c.slotOpened, event.Slot, event)
 		}
@@ -108,13 +112,13 @@ func (c *Chain) Live(call *history.Call, key history.Key) bool {
 	if !known && c.network.most(openedBy(read)) {
 		known = openedBy(read)(c.network.Region(call.Relay))
 	}
-	return known && !c.mayDoubt(call.Relay, key, read.Add(-Grace), call.Answered)
+	return known && c.heard[key] && !c.mayDoubt(call.Relay, key, read.Add(-Grace), call.Answered)
 }
 
 // Abandonment returns the events which prove that the relay knew the parent to be
 // abandoned for the whole of a call: its own feed's, or a quorum's from Grace earlier.
 func (c *Chain) Abandonment(call *history.Call, key history.Key) []history.Record {
-	if len(c.absences[key.Parent]) == 0 {
+	if len(c.absences[key.Parent]) == 0 || len(c.opened[key]) > 0 && !c.heard[key] {
 		return nil
 	}
 	read := call.Sent.Add(-c.delay)

@@ -62,6 +62,19 @@ func (n *Network) listened(relay int, during span) bool {
 	})
 }
 
+// allRestarting reports whether every relay of a region was down or starting at a moment.
+func (n *Network) allRestarting(region string, at history.Time) bool {
+	for relay := range n.relays {
+		stopped := func(f *fault) bool {
+			return f.restarts() && slices.Contains(f.relays, relay) && f.possible.from <= at && at <= cmp.Or(f.backAt[relay], f.possible.to)
+		}
+		if n.relays[relay].Region == region && !slices.ContainsFunc(n.faults, stopped) {
+			return false
+		}
+	}
+	return true
+}
+
 // findColdStarts marks the relays that lost their disks, and may have found no quorum to vouch for
 // them. Such a relay waits for every voter, forfeits the open auctions and serves from two slots on.
 func (n *Network) findColdStarts(run *history.Run) {
