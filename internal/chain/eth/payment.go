@@ -1,6 +1,8 @@
 package eth
 
 import (
+	"fmt"
+
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -29,6 +31,15 @@ func CheckPayment(fork Fork, p payload.Payload) error {
 	return nil
 }
 
+// PaymentGas is enough for a plain transfer to any account without code. From Gloas on,
+// a transfer that cannot pay for creating its recipient fails, and leaves its block valid.
+func PaymentGas(fork Fork) uint64 {
+	if fork >= Gloas {
+		return params.TxGas + params.AccountCreationSize*params.CostPerStateByte
+	}
+	return params.TxGas
+}
+
 func paymentFlaw(frame *Frame, transactions []payload.Piece) string {
 	var last types.Transaction
 	switch {
@@ -42,6 +53,8 @@ func paymentFlaw(frame *Frame, transactions []payload.Piece) string {
 		return "carries call data or code"
 	case last.Gas() < params.TxGas || last.GasFeeCapIntCmp(frame.Execution.BaseFeePerGas.ToBig()) < 0:
 		return "does not pay for its gas"
+	case last.Gas() < PaymentGas(frame.Fork):
+		return fmt.Sprintf("has a gas limit below %d, so it would fail if the recipient's account is new", PaymentGas(frame.Fork))
 	}
 	signer := types.Signer(types.HomesteadSigner{})
 	if last.ChainId().Sign() > 0 {

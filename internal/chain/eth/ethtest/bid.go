@@ -61,7 +61,7 @@ func (b Bid) Sign(digest Digest) Signed {
 		frame.Requests = &gloas.ExecutionRequests{}
 	}
 	if b.Payment.Data == nil {
-		b.Payment = Payment(b.FeeRecipient, b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce = uint64(a.Slot) })
+		b.Payment = Payment(b.FeeRecipient, b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce, tx.Gas = uint64(a.Slot), eth.PaymentGas(frame.Fork) })
 	}
 	var list *accessList
 	var listHash auction.Hash
