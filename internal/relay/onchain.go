@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -22,7 +23,9 @@ func (r *Relay) sawBlock(ctx context.Context, block *eth.SignedBlock) {
 		return
 	}
 	unthrottled := func(_ context.Context, check func() error) error { return check() }
-	if _, err := (measured{r}).Unblind(ctx, block, false, 0, unthrottled); err != nil && ctx.Err() == nil {
+	_, err := r.deliver(ctx, block, node.Deliver{Seen: true}, unthrottled)
+	r.slots.BlockAnswered(ctx, block.Slot, block.BlockHash, true, err)
+	if err != nil && ctx.Err() == nil {
 		r.log.Warn("no envelope for a block seen on the chain", "slot", block.Slot, "root", block.Root.String(), "reason", err)
 	}
 }

@@ -37,22 +37,28 @@ func (r *Relay) Ready() error {
 
 // Unblind implements serve.Backend.
 func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
-	key, err := serve.Authenticate(ctx, r, block, throttle)
-	if err == nil && block.Fork >= eth.Gloas {
-		err = r.onChain.CheckOwnBid(block)
-	}
-	if err != nil {
-		return nil, err
-	}
-	signed := delivery.SignedBlock{Key: key, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
-	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
-		return node.Deliver{Request: request, Block: signed, Reveal: reveal, Transit: transit}
-	})
+	answer, err := r.deliver(ctx, block, node.Deliver{Reveal: reveal, Transit: transit}, throttle)
 	if err != nil || !reveal {
 		return nil, err
 	}
 	_, p, err := r.payloads.Payload(answer.Bid.Ref())
 	return p, err
+}
+
+// deliver authenticates a block, and completes the event with it.
+func (r *Relay) deliver(ctx context.Context, block *eth.SignedBlock, event node.Deliver, throttle web.Throttle) (host.Answer, error) {
+	key, err := serve.Authenticate(ctx, r, block, throttle)
+	if err == nil && block.Fork >= eth.Gloas {
+		err = r.onChain.CheckOwnBid(block)
+	}
+	if err != nil {
+		return host.Answer{}, err
+	}
+	event.Block = delivery.SignedBlock{Key: key, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}
+	return r.driver.ask(ctx, func(request host.RequestID) node.Event {
+		event.Request = request
+		return event
+	})
 }
 
 // Announced implements serve.Auctions.

@@ -46,6 +46,8 @@ type block struct {
 	SignedBlock
 	requests []request
 	giveUpAt time.Duration
+	// standbyUntil is set while the block is left to other relays: see seen.go.
+	standbyUntil *time.Duration
 
 	search      *search
 	fetch       fetch
@@ -73,6 +75,7 @@ func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, 
 	if b, refusal := d.admit(signed); refusal != nil {
 		d.Refuse(id, refusal)
 	} else {
+		b.standbyUntil = nil
 		b.requests = append(b.requests, request{id: id, reveal: reveal, at: d.startOf(signed.Key.Slot), transit: transit})
 		d.Tick()
 	}
@@ -135,7 +138,7 @@ func (d *Deliverer) advanceBlock(b *block) (finished bool) {
 
 // release takes a block toward being published, or says why it will not be.
 func (d *Deliverer) release(b *block) *auction.Refusal {
-	if b.publication.done {
+	if b.publication.done || d.standsBy(b) {
 		return nil
 	}
 	s := b.search

@@ -57,7 +57,11 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Served:
 		n.delivery.Served(e.Bid)
 	case Deliver:
-		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
+		if e.Seen {
+			n.delivery.Saw(e.Request, e.Block)
+		} else {
+			n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
+		}
 	case ReadBack:
 		n.delivery.ReadBack(e.Request, e.Slot, e.BlockHash, e.Builder)
 	case LookedUp:
@@ -154,6 +158,8 @@ type Deliver struct {
 	Block   delivery.SignedBlock
 	Reveal  bool
 	Transit time.Duration
+	// Seen is set for a block that came by the chain, and not from its proposer.
+	Seen bool
 }
 
 func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Block.Key.Slot }

@@ -154,7 +154,7 @@ func (w *world) scatter(signed *block, wait time.Duration) {
 	if w.inGloas(signed.Slot) {
 		w.count("proposer broadcasts its block")
 		for _, r := range shuffled(w.dice, w.relays)[:pick(w.dice, 1, len(w.relays), len(w.relays))] {
-			w.after(wait+w.upTo(100*ms), func() { w.deliver(signed, r, false) })
+			w.after(wait+w.upTo(100*ms), func() { w.hand(signed, r, node.Deliver{Seen: w.chance(0.9)}) })
 		}
 		return
 	}
@@ -168,13 +168,20 @@ type attempt struct {
 	*block
 	process *process
 	sentAt  time.Duration
+	// seen is set if the block came by the chain.
+	seen bool
 	// holders had the payload on disk when the request came.
 	holders group
 	answer  *host.Answer
 }
 
 func (w *world) deliver(signed *block, r *relay, reveal bool) *attempt {
-	d := &attempt{block: signed, process: r.process, sentAt: w.now}
+	return w.hand(signed, r, node.Deliver{Reveal: reveal})
+}
+
+// hand completes an event with a block, and gives it to a relay.
+func (w *world) hand(signed *block, r *relay, event node.Deliver) *attempt {
+	d := &attempt{block: signed, seen: event.Seen, process: r.process, sentAt: w.now}
 	d.holders = only(w.list(func(r *relay) bool { return r.disk.has(signed.bid) })...)
 	if !r.up() {
 		return d
@@ -189,7 +196,8 @@ func (w *world) deliver(signed *block, r *relay, reveal bool) *attempt {
 		w.checkRejection(d, a.Refusal)
 	}}
 	p.ask(sender, func(request host.RequestID) node.Event {
-		return node.Deliver{Request: request, Block: signed.SignedBlock, Reveal: reveal, Transit: 0}
+		event.Request, event.Block = request, signed.SignedBlock
+		return event
 	})
 	w.expectDelivery(d)
 	return d

@@ -317,6 +317,7 @@ func (w *world) checkDeliveryAnswer(d *attempt, a host.Answer) {
 	switch {
 	case a.Refusal == nil && !d.broadcast:
 		w.violate(Secret, "%v revealed %v, but no beacon node has accepted the block", p, d.bid)
+	case a.Refusal == nil && a.Bid == nil && d.seen:
 	case a.Refusal == nil && a.Bid.Rank.BlockHash != d.BlockHash:
 		w.violate(Delivered, "%v delivered %v in place of %v", p, w.outcome(a), d.bid)
 	case a.Refusal == nil:
