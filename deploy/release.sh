@@ -12,7 +12,8 @@ trap 'rm -rf "$stage"' EXIT
 # The portable flag has blst choose its instructions at run time, so that the
 # binary also runs on older processors than this one.
 CGO_CFLAGS="-O2 -D__BLST_PORTABLE__" go build -trimpath -ldflags "-X main.release=$version" -o "$stage/$name/tollgate" ./cmd/tollgate
-git ls-files -z README.md CHANGELOG.md LICENSE docs deploy | tar -c --null -T - | tar -x -C "$stage/$name"
+# The pages link to the journal, the experiments and the source, so the whole tree goes along.
+git ls-files -z | tar -c --null -T - | tar -x -C "$stage/$name"
 
 mkdir -p dist
 tar -czf "dist/$name.tar.gz" -C "$stage" "$name"
