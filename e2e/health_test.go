@@ -223,7 +223,7 @@ func TestOnlyASlotThatWasReallyMissedPages(t *testing.T) {
 	time.Sleep(settleTime)
 	n.propose(t, euWest, sold, n.header(t, tokyo, sold))
 	n.requireSays(t, euNorth, fmt.Sprint("slot ", sold.Attributes.Slot), true, `is DELIVERED: .*No answer from us-west-1.*`+
-		`0\.2 ETH from .*reached us-east-1 at .*granted .*saved .*became the best .*Requests for a header\n[^\n]*tokyo-1 +from 127\.0\.0\.0/24 .*Signed blocks\n[^\n]*eu-west-1`)
+		`0\.2 ETH from .*reached us-east-1 at .*granted .*saved .*became the best .*Requests for a header.* 127\.0\.0\.0/24 .* at tokyo-1,.*Signed blocks.* at eu-west-1,`)
 
 	// The proposer takes another relay's block, and sends it here too. With a voter down, nobody can be sure that it is not ours.
 	elsewhere := n.nextAuction().Final()

@@ -119,6 +119,14 @@ type Request struct {
 	Refusal Refusal `json:"refusal,omitzero"`
 }
 
+// alike is the same for the requests of one caller that got the same answer.
+func (q Request) alike() Request {
+	return Request{Caller: q.Caller, Block: q.Block, Value: q.Value, Refusal: Refusal{Code: q.Refusal.Code}}
+}
+
+// offCenter is how far from the slot's start the request came.
+func (q Request) offCenter() status.Millis { return max(q.At, -q.At) }
+
 // Publication is an attempt to publish the signed block through the relay's own beacon nodes.
 type Publication struct {
 	Block common.Hash   `json:"block"`

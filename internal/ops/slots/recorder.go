@@ -192,26 +192,30 @@ func requestOf(ctx context.Context, now status.Millis, block auction.Hash, err e
 	return Request{Caller: arrival.caller, At: now - took, Took: took, Count: 1, Block: common.Hash(block), Refusal: refusalOf(err)}
 }
 
-// add gives each caller a share of a list, so that one who polls cannot crowd out the proposer.
-// A caller that has used its share keeps its latest answer.
+// add gives each caller a share of a list, so that one who polls cannot crowd out the proposer. Callers
+// behind one proxy have one share, which keeps the requests nearest the slot's start, when its proposer calls.
 func (r *Record) add(list *[]Request, request Request) {
-	const share = 4
-	var held, latest int
+	const share = 8
+	var held int
+	var farthest *Request
 	for i := range *list {
-		if q := &(*list)[i]; q.Caller.Network == request.Caller.Network {
-			if q.Caller == request.Caller && q.Block == request.Block && q.Refusal.Code == request.Refusal.Code {
-				q.Count++
-				return
-			}
-			held, latest = held+1, i
+		q := &(*list)[i]
+		if q.Caller.Network != request.Caller.Network {
+			continue
+		} else if q.alike() == request.alike() {
+			q.Count++
+			return
+		}
+		if held++; farthest == nil || q.offCenter() > farthest.offCenter() {
+			farthest = q
 		}
 	}
 	switch {
 	case held < share && len(*list) < maxItems:
 		*list = append(*list, request)
-	case held > 0:
-		r.Omitted += (*list)[latest].Count
-		(*list)[latest] = request
+	case held > 0 && request.offCenter() < farthest.offCenter():
+		r.Omitted += farthest.Count
+		*farthest = request
 	default:
 		r.Omitted++
 	}

@@ -149,7 +149,7 @@ func TestAFloodLeavesASmallRecordWithWhatMatters(t *testing.T) {
 	story := tell(t, r)
 	text, err := json.Marshal(story)
 	require.NoError(t, err)
-	require.Less(t, len(text), 10_000)
+	require.Less(t, len(text), 12_000)
 	require.NotContains(t, string(text), "192.0.2.77")
 	require.NotContains(t, string(text), `\u001b`)
 	record := story.Witnesses[0]
@@ -160,7 +160,7 @@ func TestAFloodLeavesASmallRecordWithWhatMatters(t *testing.T) {
 
 	for next := range auction.Slot(Kept + 1) {
 		if next == detailed+1 {
-			require.Less(t, len(r.Details(Span{slot, 1})[0].Leaders), 10)
+			require.Len(t, r.Details(Span{slot, 1})[0].Leaders, keptLeaders+8, "the last few, and those that were served")
 		}
 		r.now = network.SlotStart(slot + next)
 		r.Opened(auction.Opening{Key: auction.Key{Slot: slot + next}})

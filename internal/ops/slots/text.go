@@ -17,7 +17,7 @@ import (
 )
 
 // The text shows this many bids and requests. The JSON has every record whole.
-const shownBids, shownRequests = 5, 12
+const shownBids, shownRequests = 5, 10
 
 // Stories is the body of GET /slots.
 type Stories []Story
@@ -60,7 +60,7 @@ func (s *Story) Write(out io.Writer) error {
 		}
 		return fmt.Sprintf("%s for %s", short(q.Block), ether(q.Value))
 	}))
-	section("Signed blocks", requestLines(s.blocks(), func(q Request) string { return short(q.Block) + " delivered" }))
+	section("Signed blocks", requestLines(s.blocks(), func(q Request) string { return "block " + short(q.Block) + " delivered" }))
 	section("Publishing", s.publicationLines())
 	section("Refusals", s.refusalLines())
 	section("Problems during the auction", s.problemLines())
@@ -154,26 +154,27 @@ func (s *Story) builder(key config.PublicKey) string {
 	return cmp.Or(s.Builders[auction.PublicKey(key).String()], fmt.Sprintf("%#x…", key[:4]))
 }
 
-// requestLines shows those nearest the slot's start, which is when its proposer calls.
+// requestLines has a line for each caller and answer. It shows those nearest the slot's start, when its proposer calls.
 func requestLines(requests []seen[Request], success func(Request) string) (lines []string) {
-	left := max(len(requests)-shownRequests, 0)
+	grouped := groups(requests, Request.alike)
+	left := max(len(grouped)-shownRequests, 0)
 	for range left {
-		if -requests[0].item.At > requests[len(requests)-1].item.At {
-			requests = requests[1:]
+		if last := len(grouped) - 1; grouped[0][0].item.offCenter() > grouped[last][0].item.offCenter() {
+			grouped = grouped[1:]
 		} else {
-			requests = requests[:len(requests)-1]
+			grouped = grouped[:last]
 		}
 	}
-	for _, r := range requests {
-		q := r.item
+	for _, group := range grouped {
+		q, count := group[0].item, 0
+		for _, r := range group {
+			q.Took, count = max(q.Took, r.item.Took), count+r.item.Count
+		}
 		answer := q.Refusal.String()
 		if q.Refusal.Code == "" {
 			answer = success(q)
 		}
-		if q.Count > 1 {
-			answer += fmt.Sprintf(" (%d times)", q.Count)
-		}
-		lines = append(lines, fmt.Sprintf("%s\t%s\tfrom %s\tin %s\t%s", moment(q.At), r.relay, q.Caller, q.Took, answer))
+		lines = append(lines, fmt.Sprintf("%s\t%s got %s", moment(q.At), q.Caller, answer), fmt.Sprintf("\t%d × at %s, within %s", count, relaysOf(group), q.Took))
 	}
 	if left > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more, which --json shows", left))

@@ -207,7 +207,7 @@ func (f facts) diskRefusing(found report) {
 
 func (f facts) diskFilling(found report) {
 	if d := f.Disk; d.Writable && d.Fills && *d.LastsSeconds < diskNotice.Seconds() {
-		found("", nil, "this relay's disk has room for only %s of bids", roughly(*d.LastsSeconds))
+		found("", nil, "this relay's disk will be full within a week")
 	}
 }
 
