@@ -42,10 +42,10 @@ groups:
         annotations: { summary: "A voter or a region is out of reach: see `tollgate status --all`" }
 
       - alert: TollgateBeaconNodeDown
-        expr: tollgate_problems{check="beacon_node_down"} > 0
+        expr: sum without (check) (tollgate_problems{check=~"beacon_node_down|beacon_node_astray"}) > 0
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "A beacon node of {{ $labels.instance }} is down or behind" }
+        annotations: { summary: "A beacon node of {{ $labels.instance }} is down, behind or on another fork" }
 
       - alert: TollgateSimulatorDown
         expr: tollgate_problems{check="simulator_down"} > 0

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 )
 
 const (
@@ -62,18 +63,9 @@ func (p *Page) surveyed(key *auction.Key) ([]look, []round) {
 	if now := time.Now(); !s.busy && now.After(s.next) {
 		s.busy, s.next = true, now.Add(surveyEvery)
 		s.turn++
-		go p.runRound(sample(p.config.Roster(), s.turn), key)
+		go p.runRound(survey.OnePerRegion(p.config.Roster().Relays, s.turn), key)
 	}
 	return s.looks, slices.Clone(s.rounds)
-}
-
-// sample picks a relay from each region, and another on the next turn.
-func sample(members *config.Roster, turn int) (picked []config.Member) {
-	for _, region := range members.Regions {
-		relays := slices.DeleteFunc(slices.Clone(members.Relays), func(m config.Member) bool { return m.Region != region })
-		picked = append(picked, relays[turn%len(relays)])
-	}
-	return picked
 }
 
 func (p *Page) runRound(relays []config.Member, key *auction.Key) {

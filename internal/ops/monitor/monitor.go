@@ -33,9 +33,11 @@ type Config struct {
 
 // Monitor is safe for concurrent use.
 type Monitor struct {
-	config  Config
-	lasting atomic.Pointer[status.Health]
-	missed  atomic.Pointer[status.Mishap]
+	config         Config
+	lasting        atomic.Pointer[status.Health]
+	missed, astray atomic.Pointer[status.Mishap]
+	// astraySlots counts the slots in a row in which the relay's beacon nodes let it down.
+	astraySlots atomic.Int64
 }
 
 // New returns a monitor that has seen nothing wrong.
@@ -53,6 +55,9 @@ func (m *Monitor) Recent() status.Recent {
 	recent := status.Recent{BidsFailing: m.config.Recorder.BidsFailing()}
 	if missed := m.missed.Load(); missed != nil && m.config.Recorder.Closed() <= missed.Slot+missedSlots {
 		recent.Missed = missed
+	}
+	if m.astraySlots.Load() > 1 { // any node is slow to import a block now and then
+		recent.BeaconNodesAstray = m.astray.Load()
 	}
 	return recent
 }
@@ -72,6 +77,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		}
 		if closed != logged {
 			m.closeSlot(closed, &before, &now)
+			go m.reviewBeaconNodes(ctx, closed)
 			// Only the next slot's parent shows what became of a slot.
 			go m.review(ctx, now.Name, logged)
 			logged, before = closed, now
@@ -119,15 +125,25 @@ func (m *Monitor) closeSlot(slot auction.Slot, before, now *status.Status) {
 	c.Logger.Info("slot", append(line, "regions_fresh", fresh)...)
 }
 
+func (m *Monitor) reviewBeaconNodes(ctx context.Context, slot auction.Slot) {
+	if fault := m.config.Teller.ReviewBeaconNodes(ctx, slot); fault == "" {
+		m.astraySlots.Store(0)
+	} else {
+		m.astray.Store(&status.Mishap{Slot: slot, Cause: fault})
+		m.astraySlots.Add(1)
+	}
+}
+
 func (m *Monitor) review(ctx context.Context, self string, slot auction.Slot) {
 	story := m.config.Teller.Review(ctx, self, slot)
 	if ctx.Err() != nil || story.Outcome == slots.Unknown {
 		return
 	}
 	m.config.Metrics.SlotEnded(story.Outcome)
-	if story.Outcome == slots.Missed {
+	switch story.Outcome {
+	case slots.Missed:
 		m.missed.Store(&status.Mishap{Slot: slot, Cause: story.Cause})
-	} else if story.Outcome == slots.Empty {
+	case slots.Empty:
 		m.config.Logger.Warn("a slot for which a header was served has no block", "slot", slot, "cause", story.Cause)
 	}
 }

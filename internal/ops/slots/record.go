@@ -43,6 +43,8 @@ type Parent struct {
 	Hash     common.Hash      `json:"hash"`
 	Proposer config.PublicKey `json:"proposer"`
 	Opened   status.Millis    `json:"opened_ms"`
+	// Announced is when the relay's own beacon nodes named it. If they never did, the relay heard of it from a peer.
+	Announced *status.Millis `json:"announced_ms,omitempty"`
 	// Abandoned is when a reorg took it off the chain, unless it has come back.
 	Abandoned *status.Millis `json:"abandoned_ms,omitempty"`
 }

@@ -86,7 +86,7 @@ func (r *Record) parent(hash common.Hash) *Parent {
 	return nil
 }
 
-// Observe records the reorgs that the relay's beacon nodes report.
+// Observe records the auctions and reorgs that the relay's beacon nodes report.
 func (r *Recorder) Observe(view auction.FeedView) {
 	standing := map[auction.Key]bool{}
 	for _, key := range view.Abandoned {
@@ -103,7 +103,7 @@ func (r *Recorder) Observe(view auction.FeedView) {
 			switch parent := record.parent(common.Hash(key.Parent)); {
 			case parent == nil:
 			case stands:
-				parent.Abandoned = nil
+				parent.Announced, parent.Abandoned = cmp.Or(parent.Announced, new(now)), nil
 			case parent.Abandoned == nil:
 				parent.Abandoned = new(now)
 			}

@@ -131,6 +131,24 @@ func TestAReorgThatIsUndoneLeavesNoMark(t *testing.T) {
 	require.Equal(t, 0, abandoned(auction.FeedView{Openings: openings}))
 }
 
+func TestOnlyTheOddBeaconNodeIsBlamed(t *testing.T) {
+	fork := auction.Key{Slot: slot, Parent: auction.Hash{3}}
+	var replies []survey.Reply[[]Record]
+	for _, view := range []struct {
+		key   auction.Key
+		after time.Duration
+	}{{key, 0}, {key, time.Second}, {key, 3 * time.Second}, {fork, 0}} {
+		r := newRelay()
+		r.Opened(auction.Opening{Key: fork})
+		r.now = r.now.Add(view.after)
+		r.Observe(auction.FeedView{Openings: []auction.Opening{{Key: view.key}}})
+		replies = append(replies, survey.Reply[[]Record]{Answer: new(r.Summaries(Span{slot, 1}))})
+	}
+	for i, want := range []string{"^$", "^$", "3000 ms after", "on another fork"} {
+		require.Regexp(t, want, (*replies[i].Answer)[0].beaconFault(2000, func() []survey.Reply[[]Record] { return replies }))
+	}
+}
+
 func TestAFloodLeavesASmallRecordWithWhatMatters(t *testing.T) {
 	r := newRelay()
 	r.Reached(key, ours.Rank, "granted", time.Millisecond)

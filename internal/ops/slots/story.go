@@ -201,7 +201,7 @@ func (s *Story) unsigned() (Outcome, string) {
 	case isServed:
 		return Unsold, fmt.Sprintf("%s served a header at %s, but no signed block came", served.relay, moment(served.item.At))
 	case isAnswered:
-		return Unsold, "there was no bid to serve"
+		return Unsold, "there was no bid to serve" + s.whyNoBid()
 	}
 	asked := headers[0]
 	cause := fmt.Sprintf("the request for a header reached %s at %s, and got %s", asked.relay, moment(asked.item.At), asked.item.Refusal)
@@ -209,6 +209,15 @@ func (s *Story) unsigned() (Outcome, string) {
 		cause = "the proposer was late: " + cause
 	}
 	return Refused, cause
+}
+
+func (s *Story) whyNoBid() string {
+	refusals := slices.DeleteFunc(gather(s, func(r *Record) []Tally { return r.Refusals }), func(t seen[Tally]) bool { return t.item.Request != "bid" })
+	if len(refusals) == 0 {
+		return ""
+	}
+	most := slices.MaxFunc(refusals, func(a, b seen[Tally]) int { return a.item.Count - b.item.Count })
+	return fmt.Sprintf(", and %s refused bids with %s", most.relay, most.item.Refusal)
 }
 
 // moment words a time within a slot.

@@ -1,13 +1,18 @@
 package slots
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -88,6 +93,44 @@ func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Sto
 		return t.Tell(ctx, span)[0]
 	}
 	return story
+}
+
+// ReviewBeaconNodes says how the relay's own beacon nodes let it down in a slot, if they did: they announced a
+// parent long after the first peer, or never one that most regions did. Only the second case needs others asked.
+func (t *Teller) ReviewBeaconNodes(ctx context.Context, slot auction.Slot) (fault string) {
+	span := Span{slot, 1}
+	others := sync.OnceValue(func() []survey.Reply[[]Record] {
+		return t.survey.Ask(ctx, survey.Patience, survey.OnePerRegion(t.relays(), int(slot)), span)
+	})
+	for _, record := range t.recorder.Summaries(span) {
+		fault = record.beaconFault(status.InMillis(t.recorder.network.SlotDuration/6), others)
+	}
+	return fault
+}
+
+func (r *Record) beaconFault(patience status.Millis, others func() []survey.Reply[[]Record]) string {
+	for _, p := range r.Parents {
+		switch {
+		case p.Abandoned != nil:
+		case p.Announced == nil && mostAnnounced(others(), p.Hash):
+			return fmt.Sprintf("they never announced parent %s, which most regions did, so they are far behind or on another fork", short(p.Hash))
+		case p.Announced != nil && *p.Announced-p.Opened > patience:
+			return fmt.Sprintf("they announced its auction %s after another relay's nodes did", *p.Announced-p.Opened)
+		}
+	}
+	return ""
+}
+
+func mostAnnounced(replies []survey.Reply[[]Record], parent common.Hash) bool {
+	announced := 0
+	for _, reply := range replies {
+		for _, record := range *cmp.Or(reply.Answer, &[]Record{}) {
+			if p := record.parent(parent); p != nil && p.Announced != nil && p.Abandoned == nil {
+				announced++
+			}
+		}
+	}
+	return 2*announced > len(replies)
 }
 
 func (r *Recorder) story(slot auction.Slot, replies []survey.Reply[[]Record]) Story {

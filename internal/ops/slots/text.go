@@ -102,6 +102,9 @@ func (s *Story) parentLines() (lines []string) {
 	for _, group := range groups(gather(s, func(r *Record) []Parent { return r.Parents }), func(p Parent) common.Hash { return p.Hash }) {
 		p := group[0].item
 		lines = append(lines, fmt.Sprintf("%s\tproposer %#x…, opened %s", short(p.Hash), p.Proposer[:4], spread(group, func(p Parent) status.Millis { return p.Opened })))
+		if heard := slices.DeleteFunc(slices.Clone(group), func(p seen[Parent]) bool { return p.item.Announced != nil }); len(heard) > 0 {
+			lines = append(lines, "\tnot announced by the beacon nodes of "+relaysOf(heard))
+		}
 		if gone := slices.DeleteFunc(group, func(p seen[Parent]) bool { return p.item.Abandoned == nil }); len(gone) > 0 {
 			lines = append(lines, "\tabandoned in a reorg "+spread(gone, func(p Parent) status.Millis { return *p.Abandoned }))
 		}
@@ -109,7 +112,7 @@ func (s *Story) parentLines() (lines []string) {
 	return lines
 }
 
-// bidLines tells of the best bids, then of any other that was signed.
+// bidLines tells of the best bids, with those on abandoned parents last, and then of any other that was signed.
 func (s *Story) bidLines() (lines []string) {
 	leaders, entries := s.leaders(), gather(s, func(r *Record) []Entry { return r.Entries })
 	var bids []Entry
@@ -119,7 +122,9 @@ func (s *Story) bidLines() (lines []string) {
 	for _, entry := range entries {
 		bids = append(bids, entry.item)
 	}
-	slices.SortStableFunc(bids, func(a, b Entry) int { return b.compare(a) })
+	standing := slices.Collect(s.standing(func(r *Record) []Parent { return r.Parents }))
+	stands := func(e Entry) int { return min(slices.Index(standing, e.Parent), 0) }
+	slices.SortStableFunc(bids, func(a, b Entry) int { return cmp.Or(stands(b)-stands(a), b.compare(a)) })
 	told, blocks := map[Bid]bool{}, s.blocks()
 	for _, bid := range bids {
 		_, signed := first(blocks, func(q Request) bool { return q.Block == bid.Block })

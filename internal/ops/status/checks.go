@@ -61,6 +61,7 @@ var checks = []struct {
 	{"disk_refusing", facts.diskRefusing, "Free some space or mend the disk. The relay resumes by itself."},
 	{"disk_filling", facts.diskFilling, "Move `data_dir` to a larger disk, or set a shorter `retention`."},
 	{"beacon_node_down", facts.beaconNodeDown, "Read the beacon node's own log, and mend it before restarting this relay."},
+	{"beacon_node_astray", facts.beaconNodeAstray, "Compare the node's head and its count of peers with another node's."},
 	{"clock_out", facts.clockOut, "Mend NTP on that relay's machine. The relay needs no restart."},
 	{peerTrouble, facts.peerTrouble, "Run `tollgate status --all` to see what each relay says of itself."},
 	{"builder_suspended", facts.builderSuspended, "Run `tollgate builders` to see which, and reinstate it once it has made good the slot."},
@@ -125,9 +126,12 @@ func (f facts) inTouch() bool {
 	return f.working(func(r Region) int { return r.VotersUp }) >= f.majority()
 }
 
+func (f facts) hasBeaconNode() bool {
+	return slices.ContainsFunc(f.BeaconNodes, func(n beacon.NodeStatus) bool { return n.Connected })
+}
+
 func (f facts) noBeaconNode(found report) {
-	own := slices.ContainsFunc(f.BeaconNodes, func(n beacon.NodeStatus) bool { return n.Connected })
-	if f.inTouch() && !own && !slices.ContainsFunc(f.Regions, func(r Region) bool { return r.VotersPublishing > 0 }) {
+	if f.inTouch() && !f.hasBeaconNode() && !slices.ContainsFunc(f.Regions, func(r Region) bool { return r.VotersPublishing > 0 }) {
 		found("", Jobs, "neither this relay nor any voter has a working beacon node")
 	}
 }
@@ -221,6 +225,12 @@ func (f facts) beaconNodeDown(found report) {
 	}
 }
 
+func (f facts) beaconNodeAstray(found report) {
+	if astray := f.Recent.BeaconNodesAstray; astray != nil && f.hasBeaconNode() {
+		found("", nil, "this relay's beacon nodes were out of line in slot %d: %s", astray.Slot, astray.Cause)
+	}
+}
+
 func (f facts) clockOut(found report) {
 	if own := (Skew{"this relay's clock", f.ClockAhead}); own.isOut() {
 		found("", nil, "%v", own)
@@ -234,7 +244,6 @@ func (f facts) peerTrouble(found report) {
 			found(skew.Relay, nil, "the clock of %v", skew)
 		}
 	}
-	connected := slices.ContainsFunc(f.BeaconNodes, func(n beacon.NodeStatus) bool { return n.Connected })
 	for _, r := range f.Regions {
 		// others counts the voters that lack something, apart from this one.
 		others := func(able int, selfAble bool) int {
@@ -246,7 +255,7 @@ func (f facts) peerTrouble(found report) {
 		if n := others(r.VotersStoring, f.Disk.Writable); n > 0 {
 			found(r.Name+" disks", nil, "the disk is full or failing at %s in %s", count(n, "voter"), r.Name)
 		}
-		if n := others(r.VotersPublishing, connected); n > 0 {
+		if n := others(r.VotersPublishing, f.hasBeaconNode()); n > 0 {
 			found(r.Name+" beacon nodes", nil, "no beacon node works at %s in %s", count(n, "voter"), r.Name)
 		}
 	}

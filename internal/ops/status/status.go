@@ -81,6 +81,8 @@ type Recent struct {
 	Missed *Mishap `json:"missed,omitempty"`
 	// BidsFailing is set if, for two slots now, the relay has tried to save bids and saved none.
 	BidsFailing *Mishap `json:"bids_failing,omitempty"`
+	// BeaconNodesAstray is set if, for two slots now, the relay's own nodes have been well behind the others or on another fork.
+	BeaconNodesAstray *Mishap `json:"beacon_nodes_astray,omitempty"`
 }
 
 // Mishap is what went wrong in one slot.

@@ -59,6 +59,20 @@ func (s *Survey[Q, A]) Ask(ctx context.Context, patience time.Duration, relays [
 	return replies
 }
 
+// OnePerRegion picks a relay from each region, and another on the next turn.
+func OnePerRegion(relays []config.Member, turn int) (picked []config.Member) {
+	byRegion := map[string][]config.Member{}
+	for _, m := range relays {
+		byRegion[m.Region] = append(byRegion[m.Region], m)
+	}
+	for _, m := range relays {
+		if region := byRegion[m.Region]; region[turn%len(region)].ID == m.ID {
+			picked = append(picked, m)
+		}
+	}
+	return picked
+}
+
 func (s *Survey[Q, A]) askOne(ctx context.Context, relay roster.RelayID, question Q) (answer *A) {
 	if relay == s.self {
 		return new(s.answer(ctx, question))

@@ -1,0 +1,57 @@
+# One account of health, and how a missed slot is known
+
+## The problem
+
+Founding a co-op and changing its roster worked for a new user, but finding a fault did not. "Ready" meant only that the protocol
+was in step with a quorum. So a relay was ready with its simulator dead, with most disks full, and with no beacon node anywhere.
+The logs, the alert rules and the live page each had their own idea of trouble, and none agreed with another. The alert for a
+failed delivery counted `unavailable` answers. A proposer sends its signed block to all of its relays, and with a voter down no
+relay can be sure that a stranger's block is not its own, so that alert paged for other relays' blocks. It ignored `too_late`
+and `block_rejected`, which are the slots that are really missed.
+
+## Where the rules live
+
+| Option | For | Against |
+|---|---|---|
+| More PromQL over more gauges | No new Go | An operator without Prometheus sees nothing, and the status command needs the same rules again |
+| Each part reports its own trouble | Local and simple | The worst faults are joint: one full disk is harmless, and three regions' are an outage |
+| One pure function from the status to a list of problems | One table of cases tests every output | The status must carry every fact |
+
+We took the third. The alert rules now say only how long a problem may last. A test fails if a kind of problem has no case or no
+row in the runbook, and an end-to-end test gives promtool the metrics of relays with real faults and names the exact set of alerts.
+Gossip already said which voters have a disk and a beacon node, so judging the network needed no new message.
+
+Readiness is split by job. A dead simulator makes the relay not ready, but `/eth/v1/builder/status` stays 200, since a balancer
+that dropped the relay would also take away a way to deliver signed blocks.
+
+## What counts as a missed slot
+
+| Rule | Flaw |
+|---|---|
+| A signed block was refused here | Fires for other relays' blocks, and when another relay of ours published it |
+| A header was served, and the chain has no block | Anybody may ask for a header, so every offline validator would page |
+| The proposer's signature passed, the block was one of ours, and no relay published it or the next slot did not build on it | Misses a signed block that never arrived |
+
+The third pages, and the second opens a ticket. The next slot's parent hash says what the chain did, at no cost, but it is final
+only when that slot closes. So the page comes 16 s after the slot's start. A relay asks its peers only when its own record looks
+bad, which keeps a healthy network silent.
+
+Records are in memory. On disk they would survive a restart, but they are wanted most when disks fail. Recording the answer to
+an outbid bid takes 123 ns and allocates nothing (`go test ./internal/ops/slots -bench Outbid`, on a busy shared machine), which
+is 0.12% of a core at 10,000 bids a second. A flood of 5,000 bids and requests leaves a record of under 12 KB of JSON.
+
+## What the trials changed
+
+We ran `tollgate status --all` and `tollgate slot` on five-relay devnets under load, with a dead simulator, a simulator that
+answers but judges nothing, a disk that was really full, a clock 700 ms ahead, three regions killed, a late proposer, and beacon
+nodes that were silent, 2 s late or on a minority fork. The first command now names each cause. The author of the checks ran these
+trials, so they are no independent test.
+
+- We guessed that a bad beacon node is one that is down. The late node and the one on a fork were connected and at the right slot,
+  and nothing reported them. Each record now notes when the relay's own nodes announced each parent. Both sides of a fork see a
+  parent that they did not announce, so the relay asks one relay in each region who is in the minority.
+- A ping cannot find a simulator that is out of sync. The check `bids_failing` judges by results instead, and so covers causes
+  that nobody has thought of. It ignores slots with a known outage, or a relay would stay unready for two slots after each.
+- At first a caller that had used its share of a record kept its latest request. On a devnet all callers have one address, as they
+  do behind a balancer, and the probes pushed out the proposer. The share now keeps the requests nearest the slot's start.
+- With the bids sorted by value alone, a reorg filled the story with bids on the abandoned parent.
