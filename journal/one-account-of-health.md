@@ -55,3 +55,11 @@ trials, so they are no independent test.
 - At first a caller that had used its share of a record kept its latest request. On a devnet all callers have one address, as they
   do behind a balancer, and the probes pushed out the proposer. The share now keeps the requests nearest the slot's start.
 - With the bids sorted by value alone, a reorg filled the story with bids on the abandoned parent.
+
+## The meaning of `headerDelay`
+
+The name suggests a time to hold the request. Aestus, which introduced it, now documents it as the time after the slot's start by
+which the proposer wants its answer (https://aestus.live/docs/validator/timing-games). Proposers will copy one value to all of their
+relays, so we use that meaning. It also gives every relay the same moment without any message. Aestus subtracts its estimate of
+each caller's latency. We subtract a fixed 200 ms, which costs a near proposer some 150 ms of bids, because a margin that differed
+between relays would have them name different winners.

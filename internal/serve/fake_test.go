@@ -30,6 +30,7 @@ type fakeBackend struct {
 }
 
 func (*fakeBackend) Network() *eth.Network { return network }
+func (*fakeBackend) Now() time.Time        { return time.Now() }
 func (b *fakeBackend) Ready() error        { return b.notReady }
 
 func (b *fakeBackend) Header(_ context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {

@@ -62,7 +62,11 @@ func (a *API) getHeader(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	bid, err := a.backend.Header(r.Context(), request.key, request.proposer, sentAt(r))
+	asOf, err := a.awaitMoment(r, request.key.Slot)
+	if err != nil {
+		return err
+	}
+	bid, err := a.backend.Header(r.Context(), request.key, request.proposer, asOf)
 	if err == nil {
 		request.answer(w, bid)
 	}

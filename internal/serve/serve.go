@@ -21,6 +21,8 @@ import (
 type Backend interface {
 	// Network describes the chain.
 	Network() *eth.Network
+	// Now returns the time as most voters have it.
+	Now() time.Time
 	// Ready says why the relay cannot serve, or returns nil.
 	Ready() error
 	// Header returns the best bid as of the given time, or as of now if that is

@@ -59,6 +59,8 @@ func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]
 	return relays
 }
 
+func (*fakeNetwork) Now() time.Time { return time.Now() }
+
 func (n *fakeNetwork) Network() *eth.Network                   { return n.plan.Network() }
 func (*fakeNetwork) PublicKey() auction.PublicKey              { return ethtest.Relay().Public() }
 func (*fakeNetwork) Ready() error                              { return nil }
