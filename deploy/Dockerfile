@@ -16,12 +16,14 @@ FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /tollgate /usr/local/bin/
 RUN install -d -o 9062 -g 9062 -m 700 /var/lib/tollgate
+# /etc/tollgate is read-only, so the data folder cannot lie beside the config.
+ENV TOLLGATE_DATA_DIR=/var/lib/tollgate
 # With an arena for each thread, malloc keeps about 20 MB more resident.
 ENV MALLOC_ARENA_MAX=1
 USER 9062:9062
 WORKDIR /etc/tollgate
 VOLUME /var/lib/tollgate
 EXPOSE 9062/tcp 9063/udp
-HEALTHCHECK CMD ["tollgate", "status"]
+HEALTHCHECK --start-period=1m CMD ["tollgate", "status"]
 ENTRYPOINT ["tollgate"]
 CMD ["relay"]

@@ -60,6 +60,15 @@ func TestDefaultsAndPaths(t *testing.T) {
 	assert.Equal(t, 72*time.Hour, r.Retention.Duration)
 }
 
+func TestAnImageCanMoveTheDefaultDataFolder(t *testing.T) {
+	t.Setenv("TOLLGATE_DATA_DIR", "/var/lib/tollgate")
+	for line, want := range map[string]string{"": "/var/lib/tollgate", `data_dir = "/mnt/bids"`: "/mnt/bids"} {
+		r, err := config.Load(write(t, t.TempDir(), "relay.toml", minimal+line))
+		require.NoError(t, err)
+		assert.Equal(t, want, r.DataDir)
+	}
+}
+
 func TestFilesAsEditorsSaveThem(t *testing.T) {
 	crlf := strings.ReplaceAll(minimal, "\n", "\r\n")
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(crlf)

@@ -3,8 +3,10 @@
 package config
 
 import (
+	"cmp"
 	"net"
 	"net/url"
+	"os"
 	"strconv"
 	"time"
 
@@ -54,7 +56,7 @@ type Relay struct {
 // Defaults returns the settings that apply where a file is silent.
 func Defaults() Relay {
 	return Relay{
-		DataDir:     "data",
+		DataDir:     cmp.Or(os.Getenv("TOLLGATE_DATA_DIR"), "data"),
 		Roster:      "roster.toml",
 		KeyFile:     "keys.toml",
 		Listen:      ":9062",
