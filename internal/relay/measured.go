@@ -16,6 +16,8 @@ import (
 // measured is the relay as a backend whose answers are timed and recorded.
 type measured struct{ *Relay }
 
+func (m measured) Now() time.Time { return m.networkTime() }
+
 // Ready adds what the protocol cannot see, such as that no relay has a beacon node.
 func (m measured) Ready() error {
 	if err := m.Relay.Ready(); err != nil {

@@ -42,7 +42,7 @@ func (r *Relay) openReporting() (err error) {
 		return err
 	}
 	r.simulators = blocksim.NewWatcher(r.setup.Relay.Simulators)
-	r.slots = slots.NewRecorder(r.network, r.Now)
+	r.slots = slots.NewRecorder(r.network, r.networkTime)
 	r.stories = slots.NewTeller(r.slots, r.calls, self, func() []config.Member { return r.home().Relays }, r.builderName)
 	r.monitor = monitor.New(monitor.Config{
 		Status: r.status, Recorder: r.slots, Teller: r.stories, Metrics: r.metrics, BuilderName: r.builderName, Logger: r.log,
@@ -50,14 +50,14 @@ func (r *Relay) openReporting() (err error) {
 	r.coop = survey.New(r.calls, self, "status/1/brief", func(context.Context, struct{}) status.Brief { return r.status().Brief() })
 	r.page = live.New(live.Config{
 		Self: self, Network: r.network, Peers: r.calls, Slots: r.slots, Ledger: r.ledger,
-		Roster: r.home, BuilderName: r.builderName, Now: r.Now, Status: r.status, Winner: r.winner,
+		Roster: r.home, BuilderName: r.builderName, Now: r.networkTime, Status: r.status, Winner: r.winner,
 	})
 	status.AnswerProbes(r.calls, r.wallClock)
 	return nil
 }
 
-// Now implements serve.Backend.
-func (r *Relay) Now() time.Time {
+// networkTime is the time as most voters have it.
+func (r *Relay) networkTime() time.Time {
 	return r.wallClock().Add(-time.Duration(r.clockAhead.Load()))
 }
 

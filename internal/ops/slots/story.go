@@ -203,7 +203,8 @@ func (s *Story) unsigned() (Outcome, string) {
 	case isAnswered:
 		return Unsold, "there was no bid to serve" + s.whyNoBid()
 	}
-	asked := headers[0]
+	// The request nearest the slot's start is the likeliest to be the proposer's.
+	asked := slices.MinFunc(headers, func(a, b seen[Request]) int { return cmp.Compare(a.item.offCenter(), b.item.offCenter()) })
 	cause := fmt.Sprintf("the request for a header reached %s at %s, and got %s", asked.relay, moment(asked.item.At), asked.item.Refusal)
 	if asked.item.Refusal.Code == auction.TooLate {
 		cause = "the proposer was late: " + cause
