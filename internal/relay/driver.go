@@ -30,7 +30,7 @@ type driver struct {
 	offering sync.Mutex
 
 	mu          sync.Mutex
-	epochs        *membership.Epochs
+	epochs      *membership.Epochs
 	timer       *time.Timer
 	timerAt     time.Duration
 	requests    map[host.RequestID]listener
