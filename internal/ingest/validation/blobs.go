@@ -22,6 +22,7 @@ const (
 	checkBlob rpc.Method = "blob/check"
 	// neighbourPatience is about the time in which this relay could check a bid's blobs itself.
 	neighbourPatience = 150 * time.Millisecond
+	farPatience       = 400 * time.Millisecond
 )
 
 var errLoading = errors.New("still loading the library that checks blobs")
@@ -82,22 +83,20 @@ func (b *Blobs) Check(slot auction.Slot, blob payload.Piece, holders placement.P
 
 func (b *Blobs) neighbourSendingTo(holders placement.Placement) eth.BlobHelper {
 	return func(slot auction.Slot, blob payload.Piece) (valid bool) {
-		_, voters := b.region(slot)
+		usual, voters := b.region(slot)
 		if holders != nil {
 			// The region's other voters will want it too: for other regions' bids, or as spare holders.
 			holders = slices.Concat(placement.Placement{union(holders[0], voters)}, holders[1:])
 		}
-		if !kzg.Ready() { // its own check would wait a second
-			voters = slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == b.self })
+		if kzg.Ready() {
+			return len(voters) > 0 && b.ask(b.leastBusy(voters, blob), blobRequest{slot, holders}, blob, neighbourPatience) == nil
 		}
-		for len(voters) > 0 {
-			voter := b.leastBusy(voters, blob)
-			err := b.ask(voter, blobRequest{slot, holders}, blob)
-			b.done(voter)
-			if err == nil || kzg.Ready() {
-				return err == nil
+		// A relay that has just started would wait a second or more for its own check, so it tries even other regions.
+		for _, voter := range union(voters, usual.Relays()) {
+			request := blobRequest{Slot: slot}
+			if voter != b.self && !kzg.Ready() && b.ask(b.leastBusy([]roster.RelayID{voter}, blob), request, blob, farPatience) == nil {
+				return true
 			}
-			voters = slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == voter })
 		}
 		return false
 	}
@@ -118,17 +117,17 @@ func (b *Blobs) leastBusy(voters []roster.RelayID, blob payload.Piece) roster.Re
 	return voter
 }
 
-func (b *Blobs) done(voter roster.RelayID) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.checking[voter]--
-}
-
-func (b *Blobs) ask(voter roster.RelayID, request blobRequest, blob payload.Piece) error {
+// ask has a blob checked by the voter that leastBusy picked.
+func (b *Blobs) ask(voter roster.RelayID, request blobRequest, blob payload.Piece, patience time.Duration) error {
+	defer func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.checking[voter]--
+	}()
 	if voter == b.self {
 		return b.sendAndCheck(b.self, request, blob)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), neighbourPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	_, err := b.peers.Call(ctx, voter, checkBlob, append(codec.Marshal(&request), blob.Data...))
 	if err == nil && request.Holders != nil {
