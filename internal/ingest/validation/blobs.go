@@ -39,6 +39,8 @@ type Blobs struct {
 	payloads  *transfer.Endpoint
 	peers     rpc.Peers
 	region    Region
+	// loaded reports whether this relay's own check would start at once.
+	loaded func() bool
 
 	mu sync.Mutex
 	// checking counts the blobs that each voter is checking for this relay.
@@ -53,7 +55,7 @@ type blobRequest struct {
 
 // NewBlobs has a validator's new blobs checked by neighbours, and checks theirs.
 func NewBlobs(self roster.RelayID, validator *eth.Validator, payloads *transfer.Endpoint, peers rpc.Peers, region Region) *Blobs {
-	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, checking: map[roster.RelayID]int{}}
+	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, loaded: kzg.Ready, checking: map[roster.RelayID]int{}}
 	validator.AskElsewhere = b.neighbourSendingTo(nil)
 	peers.Handle(checkBlob, b.checkForNeighbour)
 	return b
@@ -88,13 +90,13 @@ func (b *Blobs) neighbourSendingTo(holders placement.Placement) eth.BlobHelper {
 			// The region's other voters will want it too: for other regions' bids, or as spare holders.
 			holders = slices.Concat(placement.Placement{union(holders[0], voters)}, holders[1:])
 		}
-		if kzg.Ready() {
+		if b.loaded() {
 			return len(voters) > 0 && b.ask(b.leastBusy(voters, blob), blobRequest{slot, holders}, blob, neighbourPatience) == nil
 		}
 		// A relay that has just started would wait a second or more for its own check, so it tries even other regions.
 		for _, voter := range union(voters, usual.Relays()) {
 			request := blobRequest{Slot: slot}
-			if voter != b.self && !kzg.Ready() && b.ask(b.leastBusy([]roster.RelayID{voter}, blob), request, blob, farPatience) == nil {
+			if voter != b.self && !b.loaded() && b.ask(b.leastBusy([]roster.RelayID{voter}, blob), request, blob, farPatience) == nil {
 				return true
 			}
 		}
@@ -137,7 +139,7 @@ func (b *Blobs) ask(voter roster.RelayID, request blobRequest, blob payload.Piec
 }
 
 func (b *Blobs) checkForNeighbour(_ context.Context, from roster.RelayID, encoded []byte) ([]byte, error) {
-	if !kzg.Ready() {
+	if !b.loaded() {
 		return nil, errLoading
 	}
 	var request blobRequest

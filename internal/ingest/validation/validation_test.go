@@ -1,0 +1,128 @@
+package validation
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+func TestOnlyAListedBuildersPiecesLeaveBeforeTheUploadEnds(t *testing.T) {
+	const size = 500_000
+	s := submit(ethtest.NewBody(eth.Fulu, 1, size, 0))
+	kzg.Load() // its goroutine must not be the bubble's
+	for _, listed := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w, early := newWorld(t), 0
+			w.listed = listed
+			upload, err := w.run(t, s, func() { synctest.Wait(); early = w.bytesSent() })
+			require.NoError(t, err)
+			w.requireHeld(t, upload, s)
+			if synctest.Wait(); listed {
+				require.Greater(t, early, size/2)
+			} else {
+				require.Zero(t, w.bytesSent())
+			}
+		})
+	}
+}
+
+func TestABidIsStagedOnlyWhileAListedBuildersIsSimulated(t *testing.T) {
+	s := submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
+	invalid := auction.Refuse(auction.SimulationFailed, "it pays nothing")
+	for name, c := range map[string]struct {
+		listed, simulated bool
+		verdict           error
+		staged            int
+	}{
+		"no simulator":       {listed: true},
+		"listed":             {listed: true, simulated: true, staged: 1},
+		"listed and invalid": {listed: true, simulated: true, verdict: invalid, staged: 1},
+		"a stranger":         {simulated: true},
+		"an invalid one":     {simulated: true, verdict: invalid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			if w.listed = c.listed; c.simulated {
+				w.Simulate = func(context.Context, blocksim.Block) error {
+					assert.Len(t, w.staged, c.staged, "before the verdict")
+					return c.verdict
+				}
+			}
+			upload, err := w.run(t, s, nil)
+			require.Equal(t, c.verdict, err)
+			require.Len(t, w.staged, c.staged)
+			held, _ := w.Payloads.Cached(upload.Bid.Ref())
+			require.Equal(t, c.verdict == nil || c.listed, held != nil, "in memory")
+		})
+	}
+}
+
+func TestABidThatFailsItsOwnChecksIsNeitherStagedNorSimulated(t *testing.T) {
+	w, s := newWorld(t), submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
+	w.Simulate = func(context.Context, blocksim.Block) error { t.Error("simulated"); return nil }
+	s.Payload = slices.Delete(s.Payload, 1, 2)
+	_, err := w.run(t, s, nil)
+	require.Error(t, err)
+	require.Empty(t, w.staged)
+}
+
+func TestNewBlobsAreSpreadOverTheNeighboursOnce(t *testing.T) {
+	w, body := newWorld(t), ethtest.NewBody(eth.Fulu, 1, 5000, 6)
+	w.voters = []roster.RelayID{1, 2, 3} // the entry is a follower
+	var together sync.WaitGroup
+	together.Add(len(body.Blobs))
+	w.check = func(roster.RelayID) error { together.Done(); together.Wait(); return nil }
+	for range 2 {
+		_, err := w.run(t, submit(body), nil)
+		require.NoError(t, err)
+		require.ElementsMatch(t, []roster.RelayID{1, 1, 2, 2, 3, 3}, w.asked)
+	}
+}
+
+func TestABlobIsCheckedHereIfItsNeighbourFails(t *testing.T) {
+	w, body := newWorld(t), ethtest.NewBody(eth.Fulu, 1, 5000, 1)
+	w.voters, w.check = []roster.RelayID{1}, func(roster.RelayID) error { return errDown }
+	s := submit(body)
+	upload, err := w.run(t, s, nil)
+	require.NoError(t, err)
+	w.requireHeld(t, upload, s)
+	require.Equal(t, []roster.RelayID{1}, w.asked)
+
+	spoiled := slices.Clone(body.Blobs[0].Piece.Data)
+	spoiled[len(spoiled)/2]++
+	body.Blobs[0].Piece = payload.NewPiece(spoiled)
+	_, err = w.run(t, submit(body), nil)
+	require.ErrorContains(t, err, "invalid KZG proof")
+}
+
+func TestARelayThatIsStillLoadingAsksNeighboursAndThenOtherRegions(t *testing.T) {
+	for name, c := range map[string]struct{ voters, up, want []roster.RelayID }{
+		"a neighbour":          {voters: []roster.RelayID{entry, 1}, up: []roster.RelayID{1, far}, want: []roster.RelayID{1}},
+		"it is restarting too": {voters: []roster.RelayID{entry, 1}, up: []roster.RelayID{far}, want: []roster.RelayID{1, far}},
+	} {
+		w := newWorld(t)
+		w.voters, w.Blobs.loaded = c.voters, func() bool { return false }
+		w.check = func(voter roster.RelayID) error {
+			if !slices.Contains(c.up, voter) {
+				return errDown
+			}
+			return nil
+		}
+		_, err := w.run(t, submit(ethtest.NewBody(eth.Fulu, 1, 5000, 1)), nil)
+		require.NoError(t, err, name)
+		require.Equal(t, c.want, w.asked, name)
+	}
+}
