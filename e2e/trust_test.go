@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
@@ -124,4 +127,60 @@ func TestASimulatorsOwnFaultCostsABuilderNothing(t *testing.T) {
 	n.call(t, usEast, bidsPath, sszType, n.submission(parent, 2).SSZ()).requireRefusal(t, auction.Unavailable)
 	faults.Store(1)
 	n.call(t, usEast, bidsPath, sszType, n.submission(parent, 2e18).SSZ()).require(t, http.StatusOK)
+}
+
+func TestABidThatFailsSimulationShowsNowhereThoughItWasStaged(t *testing.T) {
+	simulator := httptest.NewServer(chain.Simulator{Delay: 700 * time.Millisecond})
+	t.Cleanup(simulator.Close)
+	n := startWithSimulator(t, simulator.URL, "chain.slot_length=8s")
+	n.registerAll(t)
+	parent := n.nextAuction().Final()
+	slot := parent.Attributes.Slot
+	winner := n.bid(t, usEast, parent, 100)
+
+	bid := n.newBid(parent, 200)
+	bid.ExtraData = chain.InvalidExtraData
+	invalid := bid.Submit(n.body(slot+1, 0))
+	client, err := builder.Dial(t.Context(), n.Relays()[usEast].URL, firstBuilder)
+	require.NoError(t, err)
+	defer client.Close()
+	answer, err := client.Submit(t.Context(), invalid.SSZ())
+	require.NoError(t, err)
+	require.Equal(t, auction.SimulationFailed, answer.Code, answer.Detail)
+	require.Eventually(t, func() bool { return n.disksWith(t, invalid.Payload[1].Data) >= 3 }, patience, 50*time.Millisecond, "it was staged")
+
+	requireHidden := func() {
+		t.Helper()
+		for relay, r := range n.Relays() {
+			require.Equal(t, []string{"100"}, n.valuesAt(t, fmt.Sprint(receivedPath, "?slot=", slot), relay))
+			_, err := builder.Dialer{}.SavedBid(t.Context(), r.URL, firstBuilder, slot, invalid.Trace.BlockHash)
+			require.ErrorContains(t, err, string(builder.UnknownBid))
+		}
+	}
+	requireHidden()
+	n.requireEveryRelayServes(t, parent, winner)
+
+	// What is on a disk must not pass for valid after a restart either.
+	require.NoError(t, n.breakNow(t, scenario.Kill, "us-east", "us-west", "eu-west", "eu-north", "tokyo")())
+	for relay := range n.Relays() {
+		n.awaitStatus(t, relay, func(s status.Status) bool { return s.Refusing == "" && s.RepairPending == 0 })
+	}
+	requireHidden()
+}
+
+// disksWith counts the relays whose stores have some bytes in them.
+func (n *network) disksWith(t *testing.T, data []byte) (count int) {
+	t.Helper()
+	for _, relay := range n.Relays() {
+		found := false
+		_ = filepath.WalkDir(filepath.Join(n.Dir, relay.Name), func(path string, _ fs.DirEntry, _ error) error {
+			contents, _ := os.ReadFile(path) // it may be a folder, or have just gone
+			found = found || bytes.Contains(contents, data)
+			return nil
+		})
+		if found {
+			count++
+		}
+	}
+	return count
 }
