@@ -27,17 +27,23 @@ type link struct {
 	// detour is the shortest way through a voter of a third region, which last said so at detourAt.
 	detour   message.Path
 	detourAt time.Duration
+	// neighbour is the last resort: a voter of this relay's own region whose link worked at neighbourAt.
+	neighbour   message.Path
+	neighbourAt time.Duration
 	// reach is the region's own Reach.
 	reach time.Duration
 }
 
-func newLink() link { return link{roundTrip: unmeasured, detourAt: freshness.Never} }
+func newLink() link { return link{roundTrip: unmeasured, detourAt: freshness.Never, neighbourAt: freshness.Never} }
 
 // path returns the direct link, unless that is cut and there is a way round.
 func (l *link) path(now time.Duration) message.Path {
 	cut := l.unansweredSince != nil && now-*l.unansweredSince > l.roundTrip+linkSilence
 	if cut && now-l.detourAt < linkSilence {
 		return l.detour
+	}
+	if cut && now-l.neighbourAt < linkSilence {
+		return l.neighbour
 	}
 	return message.Path{RoundTrip: l.roundTrip, Reach: l.reach, Cut: cut}
 }
@@ -66,6 +72,15 @@ func (v *View) measure(from roster.RelayID, state *message.State, now time.Durat
 		far, total := &v.links[to], l.roundTrip+onward.RoundTrip
 		if now-far.detourAt > linkSilence*2/3 || total <= far.detour.RoundTrip || v.roster.RegionOf(*far.detour.Hop) == region {
 			far.detour, far.detourAt = message.Path{RoundTrip: total, Cut: true, Hop: &from}, now
+		}
+	}
+}
+
+// noteNeighboursLinks takes in the regions that a voter of this relay's own region reaches directly.
+func (v *View) noteNeighboursLinks(from roster.RelayID, state *message.State, now time.Duration) {
+	for to, onward := range state.Paths[:min(len(state.Paths), len(v.links))] {
+		if l := &v.links[to]; !onward.Cut {
+			l.neighbour, l.neighbourAt = message.Path{RoundTrip: onward.RoundTrip, Reach: onward.Reach, Cut: true, Hop: &from}, now
 		}
 	}
 }

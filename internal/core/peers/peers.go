@@ -60,6 +60,7 @@ func (v *View) Heard(from roster.RelayID, state *message.State, direct bool, now
 		v.regions[region].voters[seat] = state.Abilities
 		if direct {
 			v.neighbours[seat] = link{}
+			v.noteNeighboursLinks(from, state, now)
 		}
 	case !v.self.Voter && len(state.Paths) == len(v.paths):
 		copy(v.paths, state.Paths)

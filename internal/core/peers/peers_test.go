@@ -43,6 +43,22 @@ func TestALongQueueDoesNotPassForDistance(t *testing.T) {
 	assert.InDelta(t, longestRoundTrip, v.RoundTrip(1), float64(time.Millisecond))
 }
 
+func TestANeighbourIsTheLastResortForARegionThatIsCutOff(t *testing.T) {
+	const neighbour, third, far = 1, 3, 4
+	v := NewView(rostertest.Voters(3, 1, 1), roster.Member{Voter: true})
+	hopAfter := func(from roster.RelayID, onward message.Path, at time.Duration) roster.RelayID {
+		v.Heard(from, &message.State{Asked: message.Stamp{At: at}, Paths: []message.Path{{}, {}, onward}}, true, at)
+		v.Refresh(message.Answers, at)
+		return v.Hop(far)
+	}
+	v.Pulled(2, now)
+	assert.EqualValues(t, far, hopAfter(neighbour, message.Path{}, now), "its own link may yet answer")
+	assert.EqualValues(t, neighbour, hopAfter(neighbour, message.Path{}, now+time.Second))
+	assert.EqualValues(t, far, hopAfter(neighbour, message.Path{Cut: true}, now+2*time.Second), "the neighbour is cut off too")
+	assert.EqualValues(t, neighbour, hopAfter(neighbour, message.Path{}, now+3*time.Second))
+	assert.EqualValues(t, third, hopAfter(third, message.Path{}, now+3*time.Second))
+}
+
 func TestEveryVoterIsListedAndEachOffsetStartsAtAnother(t *testing.T) {
 	v := NewView(rostertest.Voters(1, 5, 1), roster.Member{Voter: true})
 	hear(v, 1, now, 0, 1, 2, 3, 4)
