@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -69,4 +70,15 @@ func TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned(t *testing.T) {
 	saved, err := builder.Dialer{}.SavedBid(t.Context(), n.Relays()[usWest].URL, firstBuilder, slot.Number, header.BlockHash())
 	require.NoError(t, err)
 	require.Equal(t, n.valuedAt(t, block, 3000).SSZ(), saved)
+}
+
+func TestAVoterCutOffFromOtherRegionsDeliversThroughItsFollower(t *testing.T) {
+	n := startRegistered(t, "network.relays_per_region=2", "chain.slot_length=6s")
+	parent, far := n.nextAuction().Final(), len(n.Relays())-1
+	_, err := n.Break(t.Context(), scenario.Fault{Kind: scenario.Cut, Relays: []string{"us-east-1"}, Others: []string{"us-west", "eu-west", "eu-north", "tokyo"}})
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	n.bid(t, far, parent, 100)
+	time.Sleep(settleTime)
+	n.propose(t, usEast, parent, n.header(t, far, parent))
 }

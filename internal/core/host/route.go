@@ -30,6 +30,10 @@ func (h *Host) Detour(peer roster.RelayID) Route {
 			return Route{Peer: peer, Hop: hop}
 		}
 	}
+	// A voter that hears no other may still have followers, whose links are their own.
+	if followers := h.Roster.Followers(h.Self.Region); h.Self.Voter && peer != h.Self.ID && len(followers) > 0 {
+		return Route{Peer: peer, Hop: followers[h.Random.IntN(len(followers))]}
+	}
 	return Direct(peer)
 }
 
