@@ -34,7 +34,9 @@ type link struct {
 	reach time.Duration
 }
 
-func newLink() link { return link{roundTrip: unmeasured, detourAt: freshness.Never, neighbourAt: freshness.Never} }
+func newLink() link {
+	return link{roundTrip: unmeasured, detourAt: freshness.Never, neighbourAt: freshness.Never}
+}
 
 // path returns the direct link, unless that is cut and there is a way round.
 func (l *link) path(now time.Duration) message.Path {

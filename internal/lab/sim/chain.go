@@ -215,7 +215,7 @@ func (w *world) moveTip(slot auction.Slot) {
 	case w.chance(0.2):
 		w.count("chain: reorg on the same execution parent")
 		w.reorg(w.rivalOf(w.chain.head[slot]))
-	case w.chance(0.2):
+	case w.chance(0.2): //nolint:gocritic // each is a new draw
 		w.count("chain: wrong beacon root")
 		region := pick(w.dice, w.relays...).Region
 		_, correct := w.mislead(func(r *relay) bool { return r.Region == region }, slot)
