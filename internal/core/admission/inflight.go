@@ -127,7 +127,8 @@ func (w *inFlight) roomAt(bestSince time.Duration) time.Duration {
 func (w *inFlight) spacing() time.Duration {
 	_, oldest := w.unlanded()
 	storing := max(w.Peers.MajorityRoundTrip(w.Now), w.storing, w.Now-oldest)
-	return storing * time.Duration(w.usualBytes) / windowBytes
+	// It grows while a bid is overdue. In whole milliseconds, the timer does not chase it in ever smaller steps.
+	return (storing * time.Duration(w.usualBytes) / windowBytes).Truncate(time.Millisecond)
 }
 
 func (w *inFlight) unlanded() (bytes int, oldest time.Duration) {
