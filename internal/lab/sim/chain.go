@@ -37,6 +37,7 @@ type feed struct {
 
 // feedView is what one process has been told. Feeds do not replay, so it starts with no openings.
 type feedView struct {
+	unread                    []news
 	live, onChain             []auction.Key
 	liveSince, abandonedSince map[auction.Key]time.Duration
 }
@@ -138,7 +139,13 @@ func (r *relay) tell(n news) {
 			f.offChain[*n.replaced] = true
 		}
 		if p := r.process; p != nil {
-			p.run(func() { p.hear(n) })
+			// A pause may shuffle a process's threads, but not the events of one stream.
+			p.view.unread = append(p.view.unread, n)
+			p.run(func() {
+				next := p.view.unread[0]
+				p.view.unread = p.view.unread[1:]
+				p.hear(next)
+			})
 		}
 	})
 }
