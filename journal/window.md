@@ -33,6 +33,10 @@ My first rule did so whenever little was in flight. It wrecked the worst case (3
 meanwhile, and so every quiet bid was granted on top of it. Now an early grant is a loan, which the next one repays, so the rate holds whatever the
 traffic. The worst case was then 355 / 638, against 480 / 610 for 3e12890.
 
+A burst starts in every region at once, so with large payloads their grants stay in step and leave gaps of 300 ms. I expected that giving each region
+its own phase of a common period (`staggered-regions`) would halve the wait. On a third set of machines it gave 323 / 605 ms, against 321 / 481
+without, in one run of four slots each. I did not find out why. Rounding the period may have cost more than the phases gained.
+
 ## Racing a slow region
 
 The scheduler sees every receipt, so it knows which region is late, and says so in each grant. The entry relay then adds the next nearest region.

@@ -79,7 +79,9 @@ func (s *scheduler) grant() {
 			beaten = append(beaten, w)
 		}
 	}
-	if !s.Due(s.inFlight.roomAt(best.since)) {
+	if at := s.inFlight.roomAt(best.since); s.Now < at {
+		// That time recedes while a bid is late, so waking for it exactly could spin.
+		s.WakeAt(max(at, s.Now+time.Millisecond))
 		return
 	}
 	s.wants = slices.Concat(others, beaten)
