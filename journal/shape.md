@@ -44,23 +44,23 @@ The old words remain where a released name would otherwise break: the counters `
 
 ## Counts
 
-These compare `3e12890` with `f4caced`. Production code is every Go file except tests, test helpers (packages named `*test`), the lab,
+These compare `3e12890` with `e87d4f2`. Production code is every Go file except tests, test helpers (packages named `*test`), the lab,
 `e2e` and `experiments`. The old folders are counted under the ones that they moved to.
 
 | Folder | Lines before | Lines after | Change |
 |---|---|---|---|
 | `base` | 499 | 1,255 | +756 |
-| `core` | 6,926 | 10,036 | +3,110 |
+| `core` | 6,926 | 10,059 | +3,133 |
 | `peer` | 3,341 | 3,484 | +143 |
 | `payload` | 3,271 | 2,872 | -399 |
 | `chain` | 4,398 | 6,402 | +2,004 |
 | `records` | 2,068 | 3,403 | +1,335 |
-| `ingest`, `serve`, `web` | 3,056 | 4,327 | +1,271 |
+| `ingest`, `serve`, `web` | 3,056 | 4,328 | +1,272 |
 | `ops` | 2,408 | 5,036 | +2,628 |
 | `relay` | 2,118 | 1,890 | -228 |
 | `cmd`, `builder`, `examples` | 1,678 | 1,991 | +313 |
-| **All** | **29,763** | **40,696** | **+10,933** |
-| Without blank lines, comments and imports | 21,095 | 28,080 | +6,985 |
+| **All** | **29,763** | **40,720** | **+10,957** |
+| Without blank lines, comments and imports | 21,095 | 28,097 | +7,002 |
 
 New features are counted by the whole files that exist only for them. That undercounts them, since each also added lines to older files.
 
@@ -74,7 +74,7 @@ New features are counted by the whole files that exist only for them. That under
 | Blobs ahead, and `headerDelay` | 227 |
 | **All** | **5,227** |
 
-**That leaves 5,706 more lines than before, or 19%.** Without blank lines, comments and imports it is 3,343, or 16%.
+**That leaves 5,730 more lines than before, or 19%.** Without blank lines, comments and imports it is 3,360, or 16%.
 Only `payload` and `relay` shrank. Some of the growth is fixes inside old files, such as the rules for restarts and the handling of floods.
 Some is the price of the split: every part needs a constructor, an interface to its neighbours and an adapter in the node. I did not measure
 the two apart.
@@ -86,9 +86,9 @@ the two apart.
 | Lines in package `node` | 3,194 | 698 |
 | Methods of `relay.Relay` | 87 | 86 |
 | Tollgate packages that `relay` imports | 27 | 48 |
-| Lines that admit, validate, replicate and transfer a bid | 2,914 | 3,102 |
-| Named numeric constants in those lines | 60 | 54 |
-| The same, in the node, all its parts, transfer and `relay` | 120 | 125 |
+| Lines that admit, validate, replicate and transfer a bid | 2,914 | 3,104 |
+| Named numeric constants in those lines | 60 | 55 |
+| The same, in the node, all its parts, transfer and `relay` | 120 | 126 |
 | Stops from a streamed bid's socket to the end of its validation | 16 | 20 |
 | Of those, returns to a file that was already visited | 5 | 6 |
 

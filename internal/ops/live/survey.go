@@ -47,12 +47,12 @@ type round struct {
 
 // rounds ask a relay in each region the same question, again and again while a page is open.
 type rounds struct {
-	mu     sync.Mutex
-	next   time.Time
-	busy   bool
-	turn   int
-	looks  []look
-	rounds []round
+	mu      sync.Mutex
+	next    time.Time
+	busy    bool
+	started int
+	looks   []look
+	rounds  []round
 }
 
 // surveyed returns the latest results, and starts another round if one is due.
@@ -62,8 +62,8 @@ func (p *Page) surveyed(key *auction.Key) ([]look, []round) {
 	defer s.mu.Unlock()
 	if now := time.Now(); !s.busy && now.After(s.next) {
 		s.busy, s.next = true, now.Add(surveyEvery)
-		s.turn++
-		go p.runRound(survey.OnePerRegion(p.config.Roster().Relays, s.turn), key)
+		s.started++
+		go p.runRound(survey.OnePerRegion(p.config.Roster().Relays, s.started), key)
 	}
 	return s.looks, slices.Clone(s.rounds)
 }

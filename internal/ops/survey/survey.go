@@ -59,14 +59,14 @@ func (s *Survey[Q, A]) Ask(ctx context.Context, patience time.Duration, relays [
 	return replies
 }
 
-// OnePerRegion picks a relay from each region, and another on the next turn.
-func OnePerRegion(relays []config.Member, turn int) (picked []config.Member) {
+// OnePerRegion picks a relay from each region, and another in the next round.
+func OnePerRegion(relays []config.Member, round int) (picked []config.Member) {
 	byRegion := map[string][]config.Member{}
 	for _, m := range relays {
 		byRegion[m.Region] = append(byRegion[m.Region], m)
 	}
 	for _, m := range relays {
-		if region := byRegion[m.Region]; region[turn%len(region)].ID == m.ID {
+		if region := byRegion[m.Region]; region[round%len(region)].ID == m.ID {
 			picked = append(picked, m)
 		}
 	}
