@@ -54,18 +54,20 @@ const (
 	roomForLengths = 1 + 4 + 4
 )
 
-// write turns zeroes into a transaction of nearly the same size. It decodes,
+// write turns a buffer into a transaction of nearly the same size. It decodes,
 // but its signature belongs to nobody.
-func (m *mint) write(zeroes []byte, id uint32) []byte {
+func (m *mint) write(buffer []byte, id uint32) []byte {
 	var counter [aes.BlockSize]byte
 	binary.BigEndian.PutUint32(counter[:], id)
-	cipher.NewCTR(m.noise, counter[:]).XORKeyStream(zeroes, zeroes)
+	// Fresh memory that is read first faults twice, and the second fault interrupts every core.
+	clear(buffer)
+	cipher.NewCTR(m.noise, counter[:]).XORKeyStream(buffer, buffer)
 	keepNoise := func(tx []byte, n int) []byte { return tx[:len(tx)+n] }
 
-	callData := len(zeroes) - fieldsSize - roomForLengths
+	callData := len(buffer) - fieldsSize - roomForLengths
 	var scratch [4]byte
 	callDataLength := appendLength(scratch[:0], rlpString, callData)
-	tx := appendLength(append(zeroes[:0], dynamicFeeType), rlpList, fieldsSize+len(callDataLength)+callData)
+	tx := appendLength(append(buffer[:0], dynamicFeeType), rlpList, fieldsSize+len(callDataLength)+callData)
 	tx = keepNoise(append(tx, beforeRecipient...), recipientSize)
 	tx = keepNoise(append(append(tx, zeroValue), callDataLength...), callData)
 	tx = keepNoise(append(tx, beforeR...), scalarRest)
