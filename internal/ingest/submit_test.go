@@ -73,6 +73,26 @@ func TestAClientThatSendsAllBeforeReadingGetsItsAnswer(t *testing.T) {
 	client.Reply(t).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
 }
 
+func TestClientsThatHaveLeftDoNotCostAnotherItsAnswer(t *testing.T) {
+	body := typicalBid().SSZ()
+	relay := serve(t, refusing(outbid), ingest.Limits{})
+	// Read in turn, what these leave in their kernels would take longer than a refused body may wait.
+	for range 300 {
+		gone := relay.Dial(t, 1)
+		require.NoError(t, gone.Conn.(*net.TCPConn).SetWriteBuffer(200<<10))
+		gone.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+		gone.Send(t, body[:150<<10])
+		gone.Reply(t)
+		require.NoError(t, gone.Close())
+	}
+
+	client := relay.Dial(t, 1)
+	require.NoError(t, client.Conn.(*net.TCPConn).SetWriteBuffer(32<<10))
+	client.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+	client.Send(t, body)
+	client.Reply(t).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+}
+
 func TestDiscardingASmallBodySparesTheNextRequest(t *testing.T) {
 	beaten, winner := submission(0, 99, ethtest.NewBody(eth.Electra, 1, 50<<10, 0)), submission(0, 100, largeBody())
 	saved := make(chan payload.Payload, 1)

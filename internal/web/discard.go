@@ -2,6 +2,7 @@ package web
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	smallBytes = 64 << 10
 	// discardRate, in bytes a second, is a fifteenth of a 500 Mbit/s link.
 	discardRate = 4 << 20
+	// leaveTime is enough for a client that is reading to take its reply and close.
+	leaveTime = 25 * time.Millisecond
 	// linger is how long a body stays unread before its connection is reset.
 	linger = 2 * time.Second
 	// maxDiscardBytes covers the largest body that any endpoint takes.
@@ -54,12 +57,12 @@ func (m *Mux) Refuse(b *Body, reply ErrorReply) {
 		}
 	} else if intact {
 		// An oversized body is a rare mistake, whose sender should hear of it soon.
-		m.discarder.readSlowly(b, reply.Reason != auction.TooLarge)
+		m.discarder.hangUp(b, reply.Reason != auction.TooLarge)
 	}
 }
 
 func (d *discarder) isWorthKeeping(b *Body) bool {
-	unread := b.request.ContentLength - int64(b.wire.bytes)
+	unread := b.unread()
 	switch {
 	case b.wire.ended:
 		return true
@@ -73,8 +76,42 @@ func (d *discarder) isWorthKeeping(b *Body) bool {
 	}
 }
 
+// hangUp closes a refused body's connection once that cannot cost the client its reply.
+func (d *discarder) hangUp(b *Body, paced bool) {
+	roundTrip := RoundTrip(b.request)
+	conn, buffered, err := http.NewResponseController(b.writer).Hijack()
+	if err != nil {
+		return
+	}
+	defer func() { _ = conn.Close() }()
+	_ = conn.SetDeadline(time.Now().Add(BodyTimeout))
+	if hasLeft(conn, roundTrip) {
+		return
+	}
+	if sending, ok := conn.(interface{ CloseWrite() error }); ok {
+		_ = sending.CloseWrite()
+	}
+	unread := b.unread()
+	if unread < 0 || unread > maxDiscardBytes {
+		unread = maxDiscardBytes
+	}
+	d.readSlowly(b, io.LimitReader(buffered, unread), paced)
+}
+
+// hasLeft reports whether a client has taken its reply and closed, as most do at once. That news
+// is stuck behind the unread body, but a closed socket answers an empty line with a reset.
+func hasLeft(conn net.Conn, roundTrip time.Duration) bool {
+	for _, pause := range []time.Duration{leaveTime, leaveTime + roundTrip} {
+		time.Sleep(pause)
+		if _, err := io.WriteString(conn, "\r\n"); err != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // readSlowly serves one body at a time, taking addresses in turn.
-func (d *discarder) readSlowly(b *Body, paced bool) {
+func (d *discarder) readSlowly(b *Body, rest io.Reader, paced bool) {
 	place, err := d.trickle.Take(b.request.Context(), b.Sender, 1, nil)
 	if err != nil {
 		return
@@ -83,8 +120,8 @@ func (d *discarder) readSlowly(b *Body, paced bool) {
 	const step = 32 << 10
 	pace := time.NewTicker(time.Second * step / discardRate)
 	defer pace.Stop()
-	for range maxDiscardBytes / step {
-		if _, err := io.CopyN(io.Discard, b.request.Body, step); err != nil {
+	for {
+		if _, err := io.CopyN(io.Discard, rest, step); err != nil {
 			return
 		}
 		if paced {
@@ -92,3 +129,6 @@ func (d *discarder) readSlowly(b *Body, paced bool) {
 		}
 	}
 }
+
+// unread is negative if the body's length is unknown.
+func (b *Body) unread() int64 { return b.request.ContentLength - int64(b.wire.bytes) }
