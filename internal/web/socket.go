@@ -16,9 +16,6 @@ const (
 	narrowBuffer = 16 << 10
 	usualBuffer  = 64 << 10
 	wideBuffer   = 200 << 10
-	// segmentBytes is Ethernet's. A sender's kernel sizes its buffer by the segment, and
-	// with loopback's it would take in each beaten body whole and hold it until the reset.
-	segmentBytes = 1460
 	// farRoundTrip is where a sender loses more by a narrow window or a new connection than
 	// the link does by a body. Below it, the wide window carries 500 Mbit/s.
 	farRoundTrip = 5 * time.Millisecond

@@ -36,11 +36,7 @@ func startNarrow(listener net.Listener) error {
 		if err := unlockBuffers(fd); err != nil {
 			return err
 		}
-		return errors.Join(
-			unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentBytes),
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, narrowBuffer),
-			unlockBuffers(fd),
-		)
+		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, narrowBuffer), unlockBuffers(fd))
 	})
 }
 
