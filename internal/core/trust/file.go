@@ -38,9 +38,10 @@ func (b *Book) Import(before, after File) (entries []Entry) {
 		}
 		return entries
 	}
+	mentioned := after.topics()
 	for _, d := range before.Decisions {
 		switch {
-		case after.mentions(d.Builder, d.Kind):
+		case mentioned[topic{d.Builder, d.Kind}]:
 		case d.Kind == Listing:
 			entries = append(entries, b.Withdraw(d.Builder, Listing)...)
 		default:
@@ -67,8 +68,18 @@ func (b *Book) isUndecided(d Decision) bool {
 	return true
 }
 
-func (f *File) mentions(builder auction.PublicKey, kind Kind) bool {
-	return slices.ContainsFunc(f.Decisions, func(d Decision) bool { return d.Builder == builder && d.Kind == kind })
+// topic is what a decision is about.
+type topic struct {
+	builder auction.PublicKey
+	kind    Kind
+}
+
+func (f *File) topics() map[topic]bool {
+	topics := make(map[topic]bool, len(f.Decisions))
+	for _, d := range f.Decisions {
+		topics[topic{d.Builder, d.Kind}] = true
+	}
+	return topics
 }
 
 // Differences says where a relay's file is not what is in force: what it says in
@@ -87,9 +98,10 @@ func (b *Book) Differences(f File) (differences []string) {
 			note(d.Builder, "is listed on other terms than this relay's roster file gives")
 		}
 	}
+	mentioned := f.topics()
 	for _, builder := range b.Builders() {
 		for _, kind := range []Kind{Listing, Block} {
-			if !f.mentions(builder, kind) && slices.ContainsFunc(b.InForce(builder, kind), func(e Entry) bool { return e.FromFile }) {
+			if !mentioned[topic{builder, kind}] && slices.ContainsFunc(b.InForce(builder, kind), func(e Entry) bool { return e.FromFile }) {
 				note(builder, fmt.Sprintf("has a %s in force that this relay's roster file lacks", kind))
 			}
 		}
