@@ -23,7 +23,7 @@ func (a *auditor) signed(block history.Block, by history.Time) *history.Signing 
 // signed for its slot, and first sent before attesters vote on that slot.
 func (a *auditor) owedBlock(block history.Block) bool {
 	sent := first(a.Deliveries, func(d *history.Delivery) bool { return sameBlock(d.Block, block) })
-	if sent == nil || sent.Sent > a.Run.SlotStart(block.Slot).Add(a.Run.SlotDuration/3) {
+	if sent == nil || sent.Sent > a.Run.SlotStart(block.Slot).Add(a.Run.AttestationsDue(block.Slot)) {
 		return false
 	}
 	signing := a.signed(block, sent.Sent)

@@ -42,7 +42,7 @@ type request struct {
 // onSale reports whether most regions' feeds had the auction open, and a signed block had not closed it.
 func (a *auditor) onSale(key history.Key, call *history.Call) bool {
 	signed := func(s *history.Signing) bool { return s.Slot == key.Slot && s.At <= call.Answered }
-	if call.Sent > a.Run.SlotStart(key.Slot).Add(a.Run.SlotDuration/3) ||
+	if call.Sent > a.Run.SlotStart(key.Slot).Add(a.Run.AttestationsDue(key.Slot)) ||
 		call.Outcome == "auction_closed" && slices.ContainsFunc(a.Signings, signed) {
 		return false
 	}
@@ -123,7 +123,7 @@ func (a *auditor) outages(requests []*request, place func(*request) string) (fou
 				}
 				found = append(found, Outage{
 					Where: place(from), When: a.when(from.Sent), Length: to.Sent.Sub(from.Sent), relays: relays,
-					Outcome: to.Outcome, Detail: to.Detail, Faults: a.faultsNear(from.Sent, to.Sent),
+					Outcome: from.Outcome, Detail: from.Detail, Faults: a.faultsNear(from.Sent, to.Sent),
 				})
 			}
 			rest = rest[max(failed, 1):]
