@@ -56,6 +56,16 @@ trials, so they are no independent test.
   do behind a balancer, and the probes pushed out the proposer. The share now keeps the requests nearest the slot's start.
 - With the bids sorted by value alone, a reorg filled the story with bids on the abandoned parent.
 
+## An independent trial
+
+A model that had read the docs and none of the code repeated the trial at `734aa83`. A script started eight five-relay devnets, each with a
+fault drawn in secret: all six kinds, and two repeats. `tollgate status --all` alone gave the right cause in all eight. The reader knew the
+list of kinds, and each fault was about 20 s old or more. Three later draws, made after it had read the code of a bid's path, added a distant region
+cut off and beacon nodes that were late or on a fork. The same command named those too.
+
+Three answers needed care, and the runbook now says so. At a relay that is itself cut off, the warnings name the four healthy regions. A
+beacon node that has stalled is told to set its flags. With every disk full, `tollgate slot` calls the slots `unsold` and does not mention disks.
+
 ## The meaning of `headerDelay`
 
 The name suggests a time to hold the request. Aestus, which introduced it, now documents it as the time after the slot's start by

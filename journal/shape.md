@@ -111,3 +111,11 @@ I found no way to get under the old total that did not remove a feature or a fix
 
 A few small rules remain, each beside the call that it guards. A header goes only to the slot's proposer (`headers.go`), a payment cap is taken only from the
 slot's proposer (`wishes.go`), and a relay that has not yet read the list of builders lets a stream log in (`builders.go`). No unit test reaches them.
+
+## An independent reading
+
+A model that had written none of the code followed one bid at `734aa83`, from the builder's socket to the disk to the proposer's header, with only
+`docs/architecture.md` as its guide. It got to the end, through 45 files, of which the page did not point to 10. It had to search or turn back 10 times,
+mostly at code that only passes a call on, such as `relay/measured.go` and the routing in `core/node`. These counts cover the whole path and count each file once, so they
+do not compare with the stops above. The code contradicted seven statements. One was false: a header request does share a lock with bids, that of the
+slot recorder. Six left out an exception, such as that a pre-validated bid is neither forwarded early nor staged. The page now has those files and exceptions, and nobody has read it afresh since.
