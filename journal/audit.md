@@ -1,0 +1,97 @@
+# An independent audit
+
+`tollgate check` and the simulator were written beside the relay, and accept its conditions. The [audit](../docs/audit.md) was written
+by a model from the promises and the docs alone, and accepts none. It shares only the history format. The relay's tests and the other
+checker were read only after it had been committed.
+
+## The checker
+
+| Choice | Alternative | Why |
+|---|---|---|
+| The majority side is any running relay that reaches a running relay in most regions | A quorum of voters with sound disks and clocks | Those are the relay's own conditions. The audit prints nearby faults, and the reader judges |
+| Wrong answers and missed deadlines are counted apart | One verdict | Every fault run misses something, which would bury a wrong answer |
+| An outage runs from its first failed request to its last | To the next success | Probes come only near bursts, so the next success may be a slot away. The figure is a lower bound |
+
+Three first attempts were wrong. A second copy of a bid, sent after the acknowledgement, excused one that was faster than the links; a doctored
+record caught that. Every lone failure counted as an outage of the network. An outage was named by its last failure, which hid a minority fork behind `too_late`.
+Two rules, `true-abandoned` and `true-past-slot`, came from reading the lists of outages.
+
+## What was run
+
+There were 67 runs and 1,640 slots on nine successive builds, the last being "Have the audit use Gloas's deadline, and name an outage by its
+first failure". Each had a fresh seed, 3 to 20 relays and, mostly, 4 s slots. All shared one 32-core machine whose load was 14 to 145, so no timing here is a benchmark.
+
+- Devnets with drawn faults in nearly every slot, with and without a simulator: kills, pauses, full, partial and one-way cuts, loss, slow and failing disks, wiped,
+  corrupt and rolled-back folders, wrong clocks, stalled feeds, minority forks, reorgs, hostile builders and proposers, and mixed traffic. Many took the majority away. Two were in Gloas.
+- Devnets with faults aimed at an acknowledgement, a header, a publication, or a reorg.
+- Nine relays from `tollgate layout`, with no link delay: promotions, demotions and new peer keys under faults, regions restored from `cp -a` backups, and deleted checkpoints.
+- Three upgrades from 3e12890, after a roster change under it. One used that release's own load and chain, with a simulator.
+
+No run dropped unsynced writes, which needs separate machines. No run added or removed a relay by name.
+
+## What held
+
+| Promise | Judged | Breaches |
+|---|---|---|
+| Acknowledged bids read back intact | 65,990 | 0 |
+| Acknowledgements that a majority could have stored | 71,027 | 0 |
+| Headers no more than 400 ms stale | 213,485 | 0 |
+| Refusals when cut off | 2,897 | 0 |
+| Headers for the parent asked for | 240,623 | 0 |
+| Exact payloads | 13,203 | 0 |
+| One winner after the bidding | 1,225 | 0 |
+| Secrecy; one block a slot | 18,474; 1,430 | 0 |
+
+After each upgrade, three relays gave the same bids, delivered blocks and registrations as the old release had, and kept its roster. Every
+acknowledged bid read back. The upgrade cost one slot.
+
+## What broke
+
+| Breach | Seed | State at the last build that it was run on |
+|---|---|---|
+| P3. Relays that were killed across a reorg resumed from their checkpoints, and served the abandoned parent 520 ms after every feed had dropped it. On the same seed 3e12890 refused | 445582536 | Fixed by "Learn of the reorgs that a relay missed while it was down" |
+| A relay that was down for a reorg back called the live parent abandoned until the slot ended. So did 3e12890 | 445582536 | Fixed |
+| A restarted relay refused bids for up to 0.3 s, while it waited for the list of builders | 413696919 | Fixed by "Let bids wait for a restarted relay's list of builders" |
+| A restarted relay left some timely bids unanswered for 1.4 to 3.9 s: 26 cases | 478213399 | Not seen since "Ask other regions to check a blob while the library loads" |
+| P3. A relay that wakes from a pause answers a waiting request before it reads a reorg that its feed sent 120 ms before that request. So does 3e12890 | 76633345 | **Open** |
+| P4. If every node is Grandine and the publishing relay dies before it tells a peer, no relay delivers, though the block is public: 3 slots of 58 that aimed at it, one of them only late | 353937107 | **Open**, and a stated condition |
+| P4. A relay that heard other regions only through a neighbour delivered after 1.5 s | 130135634 | Later commits address it. Not run again |
+| When most clocks are wrong, bids get `past_slot` before their slot begins, and a timely block gets `too_late` or waits 1.7 s | 130005521 | **Open**, and a stated condition |
+| P4. A relay with a new peer key refuses blocks from its restart until its roster takes over | 372728669 | **Open**. Other relays deliver |
+| P5. Relays differed for one moment in 578 of 11,874 rounds, 15 of them with no fault near. None broke P2 | 171974356 | **Open** |
+| P5. Headers took 339 ms at p99 in one run, at a machine load of 75 | 947638548 | Seen once |
+
+The audit also counts a refused connection to a process that has just been started as a missed delivery. There were 14.
+
+Random faults found the first breach only by its shadow: one false `abandoned_parent` in a list of outages. A scenario that put a reorg
+inside each 300 ms outage then produced it in six slots of 23. `tollgate check` passed P3 on that run, because feeds that do not replay were an excuse.
+
+## Time without service
+
+These are lower bounds, and mostly measure the faults: many runs killed or cut off the majority on purpose.
+
+| | All 67 runs, 1,640 slots | The last build: 9 runs, 222 slots |
+|---|---|---|
+| Slots with no header for the proposer; with no block for a signed one | 72; 3 | 10; 0 |
+| No relay served headers: in all, and the longest | 87 s; 3.1 s | 5.6 s; 2.1 s |
+| No relay took bids | 124 s; 2.7 s | 20 s; 2.6 s |
+| No relay delivered | 22 s; 10 s | 0.5 s; 0.15 s |
+| Majority-side requests that failed: headers, bids, blocks | 3.2%, 2.8%, 3.0% | 2.5%, 3.2%, 6.8% |
+
+Two costs outlast their faults. If every relay is down when an auction is announced, however briefly, that auction takes no bids. A relay whose
+own beacon node is on a minority fork refuses the true parent for as long as that lasts.
+
+## The tests that changed
+
+| Test | As strict? |
+|---|---|
+| `TestPublishVerdicts` | Stricter. All nine old cases remain, a bare 202 no longer counts as broadcast, and there are ten more |
+| The simulator's excuse `provable` | Weaker by design: it is the Grandine breach above. It also spared blocks that nodes do vouch for, and has been narrowed. Of 3,000 seeds, none failed with the narrow excuse and one with no excuse |
+| `reorgs` and `hostile` with 5 s slots; the roster test's earlier burst | They hide no wrong answer: both scenarios pass both checkers with 3 s slots, but then do not test P5. The roster test no longer bids after its slot starts, and was not run with the old burst. All three follow from headers ending at a quarter of the slot, which is less service than before |
+| The checker's excuses | Stricter overall: it judges each relay apart, and a restart's excuse ends at the first answer. Three are wider: headers after a quarter of the slot; an unanswered bid for 400 ms after a restart; and a disk lost in a cold start, which is excused for ever if any kill, pause or cut never ends, even a follower's |
+| `payload/transfer` for the courier | As strict on integrity, loss, reordering and restarts. Byte limits rose by a key for each piece. Nothing replaces the cap on fanned-out blobs, the receiver's use of pieces on its disk, or the test that a small payload is not striped |
+| The scheduler for the gate | As strict on order, spacing, and beaten or silent wants, with new cases for fairness and late regions. Nothing shows that a single late or lost bid leaves the pace alone |
+| `durableAt`, `deliverable` | As strict for acknowledgements, which need a quorum of validated copies. Stricter for denials and deliveries, which count staged copies. A header or an `outbid` may now rest on staged copies, and a new check that no invalid bid is served covers the header |
+| The wait in `TestABlockReachesEveryRelayAndOutlivesAStaleRoster` | As strict. It waits up to 10 s for relays to reload their own files, and removes no assertion. It does not bound how soon a block spreads, and nor did the test before |
+
+Other tests that changed on the same day were not compared line by line.
