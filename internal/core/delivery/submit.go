@@ -11,7 +11,8 @@ import (
 
 const (
 	// submitPause is how long beacon nodes are spared a block that they are working on, or have rejected.
-	submitPause = 500 * time.Millisecond
+	// It lets them look a third time before rejectAfter, when they may have imported another relay's copy.
+	submitPause = 400 * time.Millisecond
 	// Nodes that will not vouch for a block are spared it too, for twice as long each time, since some never will.
 	firstUnprovenPause, lastUnprovenPause = 50 * time.Millisecond, 2 * time.Second
 )
@@ -59,7 +60,7 @@ func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
 		d.Emit(s.job)
 		s.wanted, s.underWay, s.notBefore = false, s.underWay+1, d.After(submitPause)
 	}
-	return s.underWay <= 0 && (s.unprovenPause == 0 || s.job.Bid.Key.Slot < d.window.Oldest())
+	return s.underWay <= 0 && (s.unprovenPause == 0 || d.Due(s.notBefore+submitPause))
 }
 
 // Published reports how a Publish went.

@@ -45,7 +45,7 @@ var gossipMutants = []mutant{
 		"return Disputed", "return Live",
 	},
 	{
-		"a restarted voter heeds a reorg back that it missed", Truthful, "tips/tips.go",
+		"a restarted voter heeds a reorg back that it missed", Available, "tips/tips.go",
 		"slices.Contains(t.feed.OnChain, key) || ", "",
 	},
 	{

@@ -54,6 +54,7 @@ func allPlots() []plot {
 		{"one machine far ahead", bidAcked, 0.3, (*world).runAhead},
 		{"clocks step back after a vote", voteCast, 0.2, (*world).rewindClocks},
 		{"a quorum forgets the slot", bidAcked, 0.3, (*world).forgetSlot},
+		{"down across a reorg back", bidAcked, 0.5, (*world).missReorgBack},
 	}
 }
 
@@ -89,6 +90,22 @@ func (w *world) restartThenCrash(moment) {
 		if !w.chaos.over {
 			stopping(crash).strike(w, core.others, w.between(1200*ms, longestFault))
 		}
+	})
+}
+
+// missReorgBack takes a bid's parent off the chain, and puts it back while a relay that saw it go is down.
+func (w *world) missReorgBack(m moment) {
+	key := m.bid.Key
+	if w.chain.head[key.Slot] != key {
+		return
+	}
+	w.reorg(w.newKey(key.Slot))
+	w.after(50*ms, func() {
+		if !w.chaos.over {
+			w.stop(m.relay, crash, 50*ms)
+		}
+		w.reorg(key)
+		w.after(settleTime+100*ms, func() { w.askHeader(m.relay, key, nil, nil) })
 	})
 }
 

@@ -65,9 +65,10 @@ func (w *world) hearsPublisher(d *attempt) bool {
 }
 
 // provable reports whether a relay can learn in time that its block is public. If
-// other beacon nodes will not say so, only the relay that published it can.
+// other beacon nodes will not say so within half of the limit, only the relay that published it can.
 func (w *world) provable(d *attempt) bool {
-	return !d.broadcast || !d.unprovable || w.hearsPublisher(d)
+	vouched := !d.unprovable && (d.importTime == 0 || d.broadcastAt+d.importTime <= d.sentAt+deliveryLimit/2)
+	return !d.broadcast || vouched || w.hearsPublisher(d)
 }
 
 func (w *world) checkRejection(d *attempt, refusal *auction.Refusal) {

@@ -112,6 +112,9 @@ func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Ref
 // mayBeDisputed reports whether feeds may disagree about a slot and parent, with no quorum to settle it.
 func (w *world) mayBeDisputed(key auction.Key) bool {
 	rivals := w.rivals(key)
+	if len(rivals) == 1 && w.backEverywhereSince(rivals[0], w.now-settleTime) {
+		return false
+	}
 	return slices.ContainsFunc(rivals, func(k auction.Key) bool { return w.ledger.reorged[k] }) || len(rivals) > 1 && !slices.ContainsFunc(rivals, w.isTheAuction)
 }
 
