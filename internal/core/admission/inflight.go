@@ -18,6 +18,8 @@ const (
 	largest = 2 * windowBytes
 	// leastSpacing bounds the messages and syncs of bids that are too small to fill the window.
 	leastSpacing = 25 * time.Millisecond
+	// mostSpacing keeps one slow landing from holding back the bids of the next auction.
+	mostSpacing = 500 * time.Millisecond
 	// settled is how long a bid must go unbeaten to be taken for the last of its burst.
 	settled = 20 * time.Millisecond
 	// lateSlack is how much longer than the links explain a region may take over its receipt.
@@ -128,7 +130,7 @@ func (w *inFlight) spacing() time.Duration {
 	_, oldest := w.unlanded()
 	storing := max(w.Peers.MajorityRoundTrip(w.Now), w.storing, w.Now-oldest)
 	// It grows while a bid is overdue. In whole milliseconds, the timer does not chase it in ever smaller steps.
-	return (storing * time.Duration(w.usualBytes) / windowBytes).Truncate(time.Millisecond)
+	return min(mostSpacing, storing*time.Duration(w.usualBytes)/windowBytes).Truncate(time.Millisecond)
 }
 
 func (w *inFlight) unlanded() (bytes int, oldest time.Duration) {
