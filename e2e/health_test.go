@@ -196,14 +196,14 @@ func TestEachFaultIsNamedAndRaisesItsAlert(t *testing.T) {
 	strike(scenario.Fault{Kind: scenario.Cut, Relays: []string{"tokyo"}}, func() {
 		n.requireLogged(t, usEast, "region tokyo is out of reach")
 		n.requireSays(t, usEast, "status --all", false, `tokyo-1 +tokyo +NO ANSWER.*region tokyo is out of reach`)
-		n.requireSays(t, tokyo, "status", false, `FAIL  refusing: this relay cannot reach a majority of regions`)
+		n.requireSays(t, tokyo, "status", false, `FAIL  refusing: this relay cannot reach a majority of regions.*cut_off: .*this relay's own link`)
 		n.requireAlerts(t, "Refusing", "VoterDown")
 	})
 	n.requireLogged(t, usEast, "resolved: region_unreachable")
 
 	strike(scenario.Fault{Kind: scenario.FeedStall, Relays: []string{"all"}}, func() {
 		n.requireLogged(t, usEast, "problem: no_beacon_node")
-		n.requireSays(t, usEast, "status", false, `FAIL  no_beacon_node: .*beacon_node_down: .*it sends no payload attributes`)
+		n.requireSays(t, usEast, "status", false, `FAIL  no_beacon_node: .*beacon_node_down: .*it sends no payload attributes, and has stalled`)
 		n.call(t, usEast, "/eth/v1/builder/status", jsonType, nil).requireRefusal(t, auction.Unavailable)
 		n.requireAlerts(t, "Refusing", "BeaconNodeDown")
 	})

@@ -63,8 +63,32 @@ fault drawn in secret: all six kinds, and two repeats. `tollgate status --all` a
 list of kinds, and each fault was about 20 s old or more. Three later draws, made after it had read the code of a bid's path, added a distant region
 cut off and beacon nodes that were late or on a fork. The same command named those too.
 
-Three answers needed care, and the runbook now says so. At a relay that is itself cut off, the warnings name the four healthy regions. A
-beacon node that has stalled is told to set its flags. With every disk full, `tollgate slot` calls the slots `unsold` and does not mention disks.
+Four answers misled. Each was true of what the relay saw, and wrong about the likeliest cause. We first explained them in the runbook, and then
+changed the answers, since an operator reads the output before the runbook.
+
+| The answer | Now |
+|---|---|
+| A relay that was itself cut off named the four healthy regions | If it reaches no other region, it reports `cut_off` alone |
+| A beacon node that had stalled was told to set its flags | The node's head tells the two apart. Only one that follows the chain is told of flags |
+| With every disk full, `tollgate slot` called the slots `unsold` | They are `refused`, with the problem that stopped the bids |
+| `disk_filling` appeared in 4 of 11 runs with no disk fault | It had forecast a week from under a minute of load. The notice now grows with the time watched, to a week after an hour |
+
+Staying silent on disks for the first hour would have been simpler, but a disk with an hour of room needs its warning at once.
+
+## A header request does not wait for its record
+
+Header requests and bids both write to the slot's record, under one lock. We had guessed that a lock held for 123 ns could delay nobody. But
+Go's mutex lets running goroutines overtake a sleeping one for a millisecond, and a holder can lose its core. Now a proposer's request takes
+the lock only if it is free, and otherwise leaves the record to a goroutine.
+
+| Cores | Waiting for the lock: p99, and worst | Not waiting: p99, and worst |
+|---|---|---|
+| 2 | 96 to 1,071 µs, and 7.5 ms | 37 to 74 µs, and 0.33 ms |
+| 8 | 980 to 1,224 µs, and 4.5 ms | 53 to 73 µs, and 0.31 ms |
+
+These are three runs each of `go test ./internal/ops/slots -bench InABurst -benchtime 1000x` on a busy shared machine. Its bids come far faster than
+a real burst's, so it shows that the wait is possible and not how often it happened. The median rose from about 4 to 6 µs. A second set of records with its own lock
+would need no goroutine, but every reader would have to merge the two, and we did not build it.
 
 ## The meaning of `headerDelay`
 

@@ -95,7 +95,7 @@ func (r *Relay) nameOf(id roster.RelayID) string {
 func (r *Relay) diskStatus() status.Disk {
 	space, retention := r.store.Space(), r.setup.Relay.Retention.Duration
 	disk := status.Disk{
-		Writable: r.store.Writable(), FreeBytes: space.Free, TotalBytes: space.Total, BytesPerDay: space.BytesPerDay,
+		Writable: r.store.Writable(), FreeBytes: space.Free, TotalBytes: space.Total, BytesPerDay: space.BytesPerDay, MeasuredSeconds: space.Measured.Seconds(),
 		RetentionSeconds: retention.Seconds(), Fills: space.FillsWithin(store.Forever, retention, time.Since(r.network.SlotStart(space.Oldest))),
 	}
 	if space.Lasts != store.Forever {

@@ -46,6 +46,8 @@ type NodeStatus struct {
 	Connected bool   `json:"connected"`
 	// Slot is the latest for which the node has opened an auction.
 	Slot auction.Slot `json:"slot"`
+	// HeadSlot is that of the node's newest block.
+	HeadSlot auction.Slot `json:"head_slot"`
 	// Problem says why the node is not connected.
 	Problem string `json:"problem,omitempty"`
 	// GossipProblem says why the node's blocks and proposer preferences cannot be heard, once Gloas is near.
@@ -132,7 +134,7 @@ func (c *Client) Status() []NodeStatus {
 	defer c.mu.Unlock()
 	statuses := make([]NodeStatus, len(c.feeds))
 	for i, f := range c.feeds {
-		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.connected, Slot: f.latest, Problem: f.problem, GossipProblem: f.gossipProblem}
+		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.connected, Slot: f.latest, HeadSlot: f.forks.headSlot(), Problem: f.problem, GossipProblem: f.gossipProblem}
 	}
 	return statuses
 }

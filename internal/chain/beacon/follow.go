@@ -20,9 +20,17 @@ import (
 // number would drop the stream just as the first event after a missed slot arrives.
 const silentSlots = 2.5
 
-var errSilent = errors.New("it sends no payload attributes: a relay's node needs " +
-	"--always-prepare-payload (Lighthouse), --prepare-all-payloads (Prysm), --emitPayloadAttributes (Lodestar), " +
-	"--Xfork-choice-updated-always-send-payload-attributes (Teku) or the AlwaysPrepareExecutionPayload feature (Grandine)")
+var errSilent = errors.New("it sends no payload attributes")
+
+// WhySilent explains why a node that answers sends no payload attributes, from its head and the slot in progress.
+func WhySilent(head, now auction.Slot) error {
+	if head+1 < now {
+		return fmt.Errorf("%w, and has stalled at slot %d", errSilent, head)
+	}
+	return fmt.Errorf("%w, although it follows the chain: a relay's node needs "+
+		"--always-prepare-payload (Lighthouse), --prepare-all-payloads (Prysm), --emitPayloadAttributes (Lodestar), "+
+		"--Xfork-choice-updated-always-send-payload-attributes (Teku) or the AlwaysPrepareExecutionPayload feature (Grandine)", errSilent)
+}
 
 // Follow reports each change in what the nodes say, until ctx ends. Calls to
 // report come one at a time and in order, and may use the Client.
@@ -83,6 +91,9 @@ func (f *follower) keepListening(ctx context.Context) {
 		_, wrongFork := errors.AsType[*auction.Refusal](err)
 		trusted = !errors.Is(err, errSilent) && !wrongFork
 		f.update(func() {
+			if errors.Is(err, errSilent) {
+				err = WhySilent(f.feed.forks.headSlot(), f.network.SlotAt(time.Now()))
+			}
 			if f.feed.problem != err.Error() {
 				f.logger.Error("cannot follow a beacon node", "node", f.feed.node.name, "error", err)
 			}

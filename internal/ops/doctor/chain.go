@@ -84,9 +84,8 @@ func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFind
 	case node.Problem != "" && !strings.Contains(node.Problem, "payload attributes"):
 		f.finding, f.fix = node.Problem, "see the node's own log, and wait until it and its execution node are in sync"
 	default:
-		f.finding = fmt.Sprintf("it sent no payload attributes in %d slots", attributeSlots)
-		f.fix = "run Lighthouse with --always-prepare-payload --prepare-payload-lookahead 12000, Prysm with --prepare-all-payloads, " +
-			"or Lodestar with --emitPayloadAttributes"
+		f.finding = beacon.WhySilent(node.HeadSlot, f.network.SlotAt(time.Now())).Error()
+		f.fix = "see the node's own log, and docs/beacon-nodes.md"
 	}
 	return f
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,11 +24,16 @@ const (
 	day              = 24 * time.Hour
 	// spaceNotice is how long a disk that is never pruned should last.
 	spaceNotice = 30 * day
+
+	freeSpace = "free some space, or move data_dir to a larger disk"
 )
 
 func (e *exam) checkDisk() {
 	dir := nearestExisting(e.setup.Relay.DataDir)
 	switch took, err := timeSyncs(dir); {
+	case errors.Is(err, syscall.ENOSPC):
+		e.fail("disk", "it is full", freeSpace)
+		return
 	case err != nil:
 		e.fail("disk", err.Error(), "set data_dir to a folder that this user can write to")
 		return
@@ -53,7 +59,7 @@ func (e *exam) judgeSpace(free, held uint64) {
 	bytesIn := func(period time.Duration) uint64 { return uint64(float64(perDay) * period.Hours() / day.Hours()) }
 	room := free - min(free, store.DefaultReserve)
 	finding, rate := status.Gigabytes(free)+" is free", status.Gigabytes(perDay)+" a day"
-	makeRoom := "free some space, or move data_dir to a larger disk"
+	makeRoom := freeSpace
 	if fits := (room + held) * 24 / perDay; fits > 0 {
 		makeRoom = fmt.Sprintf("move data_dir to a larger disk, or set retention to %q or less", fmt.Sprint(fits, "h"))
 	}

@@ -44,14 +44,35 @@ func NewRecorder(network *eth.Network, now func() time.Time) *Recorder {
 	return &Recorder{network: network, now: now}
 }
 
-// update changes a slot's record, and gives the change the time within that slot.
-func (r *Recorder) update(slot auction.Slot, change func(record *Record, now status.Millis)) {
+// A change to a slot's record is given the time within that slot.
+type change func(record *Record, now status.Millis)
+
+func (r *Recorder) update(slot auction.Slot, change change) {
 	now := r.now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.apply(slot, now, change)
+}
+
+// updateWithoutWaiting is for proposers' requests. In a burst, bids can keep the lock for milliseconds.
+func (r *Recorder) updateWithoutWaiting(slot auction.Slot, change change) {
+	now := r.now()
+	if r.mu.TryLock() {
+		defer r.mu.Unlock()
+		r.apply(slot, now, change)
+		return
+	}
+	go func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.apply(slot, now, change)
+	}()
+}
+
+func (r *Recorder) apply(slot auction.Slot, now time.Time, change change) {
 	if current := r.network.SlotAt(now); slot > current+reach || slot+reach < current {
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	record := r.find(slot)
 	if record == nil {
 		record = &Record{Slot: slot}
@@ -168,34 +189,35 @@ func (r *Recorder) BidAnswered(key auction.Key, rank auction.Rank, err error) {
 
 // HeaderAnswered records a request for a header. Served is zero if there was none.
 func (r *Recorder) HeaderAnswered(ctx context.Context, slot auction.Slot, served auction.Rank, err error) {
-	r.update(slot, func(record *Record, now status.Millis) {
+	request := requestOf(ctx, served.BlockHash, err)
+	request.Value = Wei(served.Value)
+	r.updateWithoutWaiting(slot, func(record *Record, now status.Millis) {
 		record.tally("header", err)
-		request := requestOf(ctx, now, served.BlockHash, err)
-		request.Value = Wei(served.Value)
-		record.add(&record.Headers, request)
+		record.add(&record.Headers, request, now)
 	})
 }
 
 // BlockAnswered records a signed block. One that is not authentic is only counted, as anybody can send it.
 func (r *Recorder) BlockAnswered(ctx context.Context, slot auction.Slot, block auction.Hash, authentic bool, err error) {
-	r.update(slot, func(record *Record, now status.Millis) {
+	request := requestOf(ctx, block, err)
+	r.updateWithoutWaiting(slot, func(record *Record, now status.Millis) {
 		record.tally("block", err)
 		if authentic {
-			record.add(&record.Blocks, requestOf(ctx, now, block, err))
+			record.add(&record.Blocks, request, now)
 		}
 	})
 }
 
-func requestOf(ctx context.Context, now status.Millis, block auction.Hash, err error) Request {
+func requestOf(ctx context.Context, block auction.Hash, err error) Request {
 	arrival := arrivalOf(ctx)
-	took := status.InMillis(time.Since(arrival.at))
-	return Request{Caller: arrival.caller, At: now - took, Took: took, Count: 1, Block: common.Hash(block), Refusal: refusalOf(err)}
+	return Request{Caller: arrival.caller, Took: status.InMillis(time.Since(arrival.at)), Count: 1, Block: common.Hash(block), Refusal: refusalOf(err)}
 }
 
 // add gives each caller a share of a list, so that one who polls cannot crowd out the proposer. Callers
 // behind one proxy have one share, which keeps the requests nearest the slot's start, when its proposer calls.
-func (r *Record) add(list *[]Request, request Request) {
+func (r *Record) add(list *[]Request, request Request, answered status.Millis) {
 	const share = 8
+	request.At = answered - request.Took
 	var held int
 	var farthest *Request
 	for i := range *list {

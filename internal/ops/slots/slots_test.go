@@ -120,6 +120,21 @@ func TestWhatBecameOfASlot(t *testing.T) {
 	}
 }
 
+func TestAFaultThatKeptEveryBidOutIsNamed(t *testing.T) {
+	a, b := newRelay(), newRelay()
+	a.HeaderAnswered(t.Context(), slot, auction.Rank{}, nil)
+	b.Troubled(slot, status.Health{{Check: "too_few_disks", Detail: "disks are full", Stops: []status.Job{status.TakeBids}}})
+	require.Equal(t, Unsold, tell(t, a, b).Outcome, "nobody bid")
+
+	b.BidAnswered(key, ours.Rank, unavailable)
+	story := tell(t, a, b)
+	require.Equal(t, Refused, story.Outcome)
+	require.Equal(t, "every bid was refused: disks are full (too_few_disks at b)", story.Cause)
+
+	a.Leading(ours)
+	require.Equal(t, Unsold, tell(t, a, b).Outcome, "another relay took a bid")
+}
+
 func TestAReorgThatIsUndoneLeavesNoMark(t *testing.T) {
 	r := newRelay()
 	abandoned := func(view auction.FeedView) int {

@@ -23,7 +23,7 @@ const (
 	Missed Outcome = "missed"
 	// Empty means that somebody asked for a header, no signed block came, and the chain has no block for the slot.
 	Empty Outcome = "empty"
-	// Refused means that a header was asked for, and no relay would give one.
+	// Refused means that a header was asked for, and no relay would give one, or that a fault kept every bid out.
 	Refused Outcome = "refused"
 	// Unsold means that the proposer did not take a block from this network.
 	Unsold Outcome = "unsold"
@@ -191,7 +191,10 @@ func (s *Story) unsigned() (Outcome, string) {
 	headers := s.headers()
 	served, isServed := first(headers, func(q Request) bool { return q.Block != common.Hash{} })
 	_, isAnswered := first(headers, func(q Request) bool { return q.Refusal.Code == "" })
+	outage := s.whyBidsFailed()
 	switch {
+	case outage != "" && !isServed && (isAnswered || len(headers) == 0):
+		return Refused, "every bid was refused: " + outage
 	case len(headers) == 0:
 		return Unsold, "nobody asked for a header"
 	case isServed && s.builtOn(served.item.Block):
@@ -210,6 +213,16 @@ func (s *Story) unsigned() (Outcome, string) {
 		cause = "the proposer was late: " + cause
 	}
 	return Refused, cause
+}
+
+// whyBidsFailed returns the problem that stopped a relay from taking bids, if the slot had bids and none was saved.
+func (s *Story) whyBidsFailed() string {
+	for _, w := range s.Witnesses {
+		if p := w.Problems.Stopping(status.TakeBids); p != nil && w.Offered > 0 && len(s.leaders()) == 0 {
+			return fmt.Sprintf("%s (%s at %s)", p.Detail, p.Check, w.Relay)
+		}
+	}
+	return ""
 }
 
 func (s *Story) whyNoBid() string {

@@ -29,6 +29,9 @@ func (stories Stories) Write(out io.Writer) error {
 	for _, s := range stories {
 		fmt.Fprintf(w, "%d\t%s\t%s\n", s.Slot, s.Outcome, s.Cause)
 	}
+	if len(stories) > 0 && len(stories[0].Silent) > 0 {
+		fmt.Fprintf(w, "\nNo answer from %s, which may have served or published more.\n", status.Some(stories[0].Silent))
+	}
 	return w.Flush()
 }
 

@@ -15,6 +15,8 @@ const (
 	CertificateNotice = 14 * day
 	// diskNotice is the same for a disk that will be full.
 	diskNotice = 7 * day
+	// diskSample is how long the disk must have been watched to give that much notice.
+	diskSample = time.Hour
 	day        = 24 * time.Hour
 	// clockTolerance is well above what lopsided routes add to an estimate.
 	clockTolerance Millis = 50
@@ -55,6 +57,7 @@ var checks = []struct {
 	{"nobody_may_bid", facts.nobodyMayBid, "Set `simulators`, or list a builder with `tollgate builders add`."},
 	{bidsFailing, facts.bidsFailing, "Run `tollgate slot` on that slot to see how far the bids got."},
 	{slotMissed, facts.slotMissed, "Run `tollgate slot` on that slot for the whole story."},
+	{"cut_off", facts.cutOff, "If the other relays run, check this relay's own link: its firewall, its UDP port and its address in the roster."},
 	{"region_unreachable", facts.regionUnreachable, "Check that its relays run, and that UDP passes both ways between them and the rest."},
 	{"no_spare_region", facts.noSpareRegion, "Put off restarts and upgrades until another region is back."},
 	{"voter_down", facts.voterDown, "Tell the operator of each voter that gives no answer in `tollgate status --all`."},
@@ -179,10 +182,25 @@ func (f facts) slotMissed(found report) {
 
 func (r Region) unreachable() bool { return r.Staleness == nil || *r.Staleness > regionPatience }
 
+// lost leaves out a region whose voters answer while the relay refuses, since a relay that is catching up is in step with nobody.
+func (f facts) lost(r Region) bool {
+	return r.unreachable() && (f.refusal == nil || 2*r.VotersUp <= r.Voters)
+}
+
+// isCutOff reports whether all the other regions are lost, which is likelier to be one fault here than several there.
+func (f facts) isCutOff() bool {
+	return len(f.Regions) > 2 && !slices.ContainsFunc(f.Regions, func(r Region) bool { return r.Name != f.Region && !f.lost(r) })
+}
+
+func (f facts) cutOff(found report) {
+	if f.isCutOff() {
+		found("", when(f.refusal != nil, Jobs...), "this relay reaches no other region, so the fault is probably at its own end")
+	}
+}
+
 func (f facts) regionUnreachable(found report) {
 	for _, r := range f.Regions {
-		// While the relay catches up, it is in step with nobody.
-		if r.unreachable() && (f.refusal == nil || 2*r.VotersUp <= r.Voters) {
+		if f.lost(r) && !f.isCutOff() {
 			found(r.Name, nil, "region %s is out of reach", r.Name)
 		}
 	}
@@ -209,8 +227,10 @@ func (f facts) diskRefusing(found report) {
 	}
 }
 
+// diskFilling looks less far ahead soon after a start, as a few busy slots or a catch-up say little about a week.
 func (f facts) diskFilling(found report) {
-	if d := f.Disk; d.Writable && d.Fills && *d.LastsSeconds < diskNotice.Seconds() {
+	notice := diskNotice.Seconds() * min(1, f.Disk.MeasuredSeconds/diskSample.Seconds())
+	if d := f.Disk; d.Writable && d.Fills && *d.LastsSeconds < notice {
 		found("", nil, "this relay's disk will be full within a week")
 	}
 }

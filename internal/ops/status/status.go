@@ -141,6 +141,8 @@ type Disk struct {
 	FreeBytes   uint64 `json:"free_bytes"`
 	TotalBytes  uint64 `json:"total_bytes"`
 	BytesPerDay uint64 `json:"bytes_per_day"`
+	// MeasuredSeconds is the time over which BytesPerDay was taken.
+	MeasuredSeconds float64 `json:"measured_seconds"`
 	// LastsSeconds is how long until the disk is full, if nothing is deleted. It is nil if it is not filling.
 	LastsSeconds *float64 `json:"lasts_seconds"`
 	// Fills is false if the disk is not filling, or if the retention period will stop it in time.

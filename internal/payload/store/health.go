@@ -23,6 +23,8 @@ type Space struct {
 	Free, Total uint64
 	// BytesPerDay is the recent rate of writing, before any deletion.
 	BytesPerDay uint64
+	// Measured is the time over which that rate was taken.
+	Measured time.Duration
 	// Lasts is how long it will take at that rate until Put refuses. It is
 	// Forever while nothing is being written.
 	Lasts time.Duration
@@ -41,7 +43,8 @@ const Forever = time.Duration(math.MaxInt64)
 
 // Space estimates how long the disk will last.
 func (s *Store) Space() Space {
-	space := Space{BytesPerDay: s.growth.perDay(), Lasts: Forever}
+	space := Space{Lasts: Forever}
+	space.BytesPerDay, space.Measured = s.growth.perDay()
 	_ = s.index.Read(func(db *pebble.DB) error { // an estimate can do without
 		return kv.Scan(db, []byte{bidPrefix}, []byte{bidPrefix + 1}, kv.Ascending, func(key, _ []byte) error {
 			oldest, _ := parseBidKey(key)
@@ -100,9 +103,10 @@ func (g *growth) add(bytes int) {
 	g.bytes += float64(bytes)
 }
 
-func (g *growth) perDay() uint64 {
+func (g *growth) perDay() (bytes uint64, over time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// Bids come in bursts, so a shorter span would overstate the rate.
-	return uint64(g.bytes * float64(day) / float64(max(time.Since(g.since), time.Minute)))
+	over = max(time.Since(g.since), time.Minute)
+	return uint64(g.bytes * float64(day) / float64(over)), over
 }
