@@ -48,13 +48,14 @@ func newDriver(epochs *membership.Epochs, now func() node.Time, perform func(hos
 	}
 }
 
-// run ticks the node until ctx ends.
-func (d *driver) run(ctx context.Context) {
+// run ticks the node until ctx ends. It calls catchUp first, since a tick may answer requests that have waited.
+func (d *driver) run(ctx context.Context, catchUp func()) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.timer.C:
+			catchUp()
 			d.gather(d.tick)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/serve"
 )
 
-// servedHeaders is all that getHeader needs. No bid ever waits for it, nor it for a bid.
+// servedHeaders is all that getHeader needs. No bid ever waits for it, and it waits only for news of the chain.
 type servedHeaders struct {
 	*serve.Signer
 	snapshot   atomic.Pointer[headers.Snapshot]
@@ -53,6 +53,7 @@ func (r *Relay) moment(asOf time.Time) *time.Duration {
 }
 
 func (r *Relay) query(ctx context.Context, q headers.Query) (*auction.Bid, error) {
+	r.beacon.CatchUp()
 	snapshot := r.headers.snapshot.Load()
 	if bid, answered := snapshot.Winner(q, sinceBoot()); answered {
 		return bid, nil

@@ -133,7 +133,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { return r.preferences.Run(background) })
 	group.Go(func() error { return r.builders.Run(background) })
 	group.Go(func() error { return r.repairer.Run(background) })
-	group.Go(func() error { r.driver.run(background); return nil })
+	group.Go(func() error { r.driver.run(background, r.beacon.CatchUp); return nil })
 	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
 	gossip := beacon.Gossip{Preferences: r.preferences.SetWishes, Block: r.sawBlock}
 	group.Go(func() error { r.beacon.FollowGossip(background, gossip); return nil })

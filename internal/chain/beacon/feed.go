@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -26,6 +27,8 @@ type feed struct {
 	node      *node
 	connected bool
 	problem   string
+	// socket is that of the latest stream whose events have been read.
+	socket atomic.Pointer[eventSocket]
 	// curious wakes the lookups.
 	curious wait.Signal
 	// gossipProblem says why FollowGossip cannot listen to the node.

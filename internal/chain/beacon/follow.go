@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"reflect"
 	"slices"
 	"sync"
@@ -33,24 +32,13 @@ func WhySilent(head, now auction.Slot) error {
 }
 
 // Follow reports each change in what the nodes say, until ctx ends. Calls to
-// report come one at a time and in order, and may use the Client.
+// report come one at a time and in order, and may use the Client, except for CatchUp.
 func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
-	var followers sync.WaitGroup
-	defer followers.Wait()
-	for _, f := range c.feeds {
-		follower := &follower{Client: c, feed: f}
-		followers.Go(func() { follower.keepListening(ctx) })
-		followers.Go(func() { follower.keepFillingIn(ctx) })
-		followers.Go(func() { follower.keepDuties(ctx) })
-		followers.Go(func() { follower.keepSchedule(ctx) })
-	}
+	var reporting sync.Mutex
 	var last auction.FeedView
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.changed:
-		}
+	reportChange := func() {
+		reporting.Lock()
+		defer reporting.Unlock()
 		c.mu.Lock()
 		view := viewOf(c.feeds, c.hearsay)
 		c.mu.Unlock()
@@ -59,12 +47,31 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 			report(view)
 		}
 	}
+
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	for _, f := range c.feeds {
+		follower := &follower{Client: c, feed: f, reportChange: reportChange}
+		followers.Go(func() { follower.keepListening(ctx) })
+		followers.Go(func() { follower.keepFillingIn(ctx) })
+		followers.Go(func() { follower.keepDuties(ctx) })
+		followers.Go(func() { follower.keepSchedule(ctx) })
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.changed:
+			reportChange()
+		}
+	}
 }
 
 // follower keeps one feed up to date.
 type follower struct {
 	*Client
-	feed *feed
+	feed         *feed
+	reportChange func()
 	// thisEpoch and nextEpoch belong to keepDuties.
 	thisEpoch, nextEpoch []Duty
 }
@@ -111,9 +118,13 @@ func (f *follower) listen(ctx context.Context, trusted bool) error {
 	watchdog := time.AfterFunc(silence+max(0, time.Until(f.network.GenesisTime)), func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
-	stream, err := f.subscribe(ctx)
+	stream, socket, err := f.subscribe(ctx)
 	if err == nil {
 		defer stream.Close()
+		if socket != nil {
+			f.feed.socket.Store(socket)
+			defer socket.release()
+		}
 		if trusted {
 			f.update(f.markConnected)
 		}
@@ -126,6 +137,7 @@ func (f *follower) listen(ctx context.Context, trusted bool) error {
 					f.markConnected()
 				}
 			})
+			f.reportChange() // before the next read, for CatchUp
 			return err
 		})
 	}
@@ -140,30 +152,30 @@ func (f *follower) markConnected() {
 }
 
 // subscribe reads the head after opening the stream, so that no change falls between.
-func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, error) {
+func (f *follower) subscribe(ctx context.Context) (io.ReadCloser, *eventSocket, error) {
 	node := f.feed.node
 	if err := node.checkValidates(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := f.refreshSchedule(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := node.checkSynced(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	stream, err := node.open(ctx, http.MethodGet, eventsPath, http.Header{"Accept": {"text/event-stream"}}, nil)
+	stream, socket, err := node.openEvents(ctx, eventsPath)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	head, err := node.header(ctx, "head")
 	if err != nil {
-		return nil, errors.Join(err, stream.Close())
+		return nil, nil, errors.Join(err, stream.Close())
 	}
 	f.update(func() {
 		f.feed.forks.onReconnect(head.root, head.slot, head.parent)
 		f.feed.joined, f.feed.asked = max(head.slot, f.network.SlotAt(time.Now()))+1, nil
 	})
-	return stream, nil
+	return stream, socket, nil
 }
 
 // keepFillingIn looks up what the events leave out, without holding them up.

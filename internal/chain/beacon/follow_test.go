@@ -62,7 +62,7 @@ func (w *wire) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (w *wire) node() *node {
-	return &node{base: "http://node.test", name: "node", http: &http.Client{Transport: w}}
+	return &node{base: "http://node.test", name: "node", http: &http.Client{Transport: w}, streams: &http.Client{Transport: w}}
 }
 
 func newPlan(t *testing.T, script chain.Script, seed uint64) *chain.Plan {

@@ -60,7 +60,7 @@ func (c *Client) noteGossip(ctx context.Context, f *feed, err error) {
 }
 
 func (c *Client) listenToGossip(ctx context.Context, f *feed, to Gossip) error {
-	stream, err := f.node.open(ctx, http.MethodGet, gossipPath, http.Header{"Accept": {"text/event-stream"}}, nil)
+	stream, _, err := f.node.openEvents(ctx, gossipPath)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,8 @@ type node struct {
 	base string
 	// name is safe to log: hosted nodes carry a secret in the URL's path or user part.
 	name string
-	http *http.Client
+	// streams is for event streams, and http for everything else.
+	http, streams *http.Client
 	// unsafe lifts checkValidates, and validates is that check's last finding.
 	unsafe    bool
 	validates atomic.Bool
@@ -46,9 +47,10 @@ func newNode(address string) (*node, error) {
 	}
 	transport := &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true}
 	return &node{
-		base: strings.TrimSuffix(address, "/"),
-		name: u.Scheme + "://" + u.Host,
-		http: &http.Client{Transport: transport},
+		base:    strings.TrimSuffix(address, "/"),
+		name:    u.Scheme + "://" + u.Host,
+		http:    &http.Client{Transport: transport},
+		streams: newStreamClient(),
 	}, nil
 }
 
@@ -62,12 +64,16 @@ func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.sta
 
 // open returns the body of a response of 200. Any other status is an error, 202 included.
 func (n *node) open(ctx context.Context, method, path string, header http.Header, body io.Reader) (io.ReadCloser, error) {
+	return n.send(ctx, n.http, method, path, header, body)
+}
+
+func (n *node) send(ctx context.Context, client *http.Client, method, path string, header http.Header, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, n.base+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header = header
-	response, err := n.http.Do(request)
+	response, err := client.Do(request)
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		return nil, withURL.Err
 	} else if err != nil {

@@ -165,6 +165,8 @@ var convictions = []struct {
 	{"outbid on an abandoned parent", "abandoned_refused", both(reorgAtA, add(bid("a", 1101, history.Outbid, 5)))},
 	{"reorg ignored just after a restart", "abandoned_refused",
 		both(reorgAtA, add(ht.Fault(history.Wipe, 300, 400, "a"), probe("a", 1101, ok, 30)))},
+	{"reorg unread after a pause", "abandoned_refused",
+		both(reorgAtA, add(ht.Fault(history.Freeze, 900, 1200, "a"), probe("a", 1150, ok, 30)))},
 	{"reorg missed while down", "abandoned_refused",
 		both(reorgAtA, add(ht.Fault(history.Kill, 900, 1200, "a"), probe("a", 1500, ok, 30), probe("a", 1700, ok, 30)))},
 	{"undelivered by a restarted relay that has answered", "delivered", both(failedAtC, add(ht.Fault(history.Kill, -5000, -2900, "c")))},
