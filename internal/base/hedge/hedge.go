@@ -19,7 +19,9 @@ type Policy[P comparable] struct {
 	tries   int
 	latest  P
 	waiting bool
-	lateAt  time.Duration
+	// repeating is set if the latest try was not that peer's first.
+	repeating bool
+	lateAt    time.Duration
 }
 
 type candidate[P comparable] struct {
@@ -27,11 +29,12 @@ type candidate[P comparable] struct {
 	tries int
 }
 
-// Add makes peers candidates, after those that already are.
+// Add makes peers candidates, after those that already are. A new one does not wait for a peer that has been late before.
 func (h *Policy[P]) Add(peers ...P) {
 	for _, peer := range peers {
 		if !slices.ContainsFunc(h.peers, func(c candidate[P]) bool { return c.peer == peer }) {
 			h.peers = append(h.peers, candidate[P]{peer: peer})
+			h.waiting = h.waiting && !h.repeating
 		}
 	}
 }
@@ -55,7 +58,7 @@ func (h *Policy[P]) Next(now time.Duration, patience func(P) time.Duration) (pee
 	}
 	best.tries++
 	h.tries++
-	h.latest, h.waiting, h.lateAt = best.peer, true, now+wait
+	h.latest, h.waiting, h.repeating, h.lateAt = best.peer, true, best.tries > 1, now+wait
 	return best.peer, true
 }
 

@@ -50,6 +50,20 @@ func TestOnlyTheLatestPeersFailureEndsTheWait(t *testing.T) {
 	require.Equal(t, 3, peer)
 }
 
+func TestANewPeerWaitsOnlyForAFirstTry(t *testing.T) {
+	var h Policy[int]
+	h.Add(1)
+	h.Next(0, seconds)
+	h.Next(time.Second, seconds)
+	h.Add(2)
+	peer, due := h.Next(time.Second, seconds)
+	require.True(t, due)
+	require.Equal(t, 2, peer)
+	h.Add(3)
+	_, due = h.Next(time.Second, seconds)
+	require.False(t, due)
+}
+
 func TestFirst(t *testing.T) {
 	broken := errors.New("broken")
 	call := func(ctx context.Context, peer string) (string, error) {

@@ -46,8 +46,8 @@ type block struct {
 	SignedBlock
 	requests []request
 	giveUpAt time.Duration
-	// standbyUntil is set while the block is left to other relays: see seen.go.
-	standbyUntil *time.Duration
+	// standbySince is set while the block is left to other relays: see seen.go.
+	standbySince *time.Duration
 
 	search      *search
 	fetch       fetch
@@ -75,7 +75,7 @@ func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, 
 	if b, refusal := d.admit(signed); refusal != nil {
 		d.Refuse(id, refusal)
 	} else {
-		b.standbyUntil = nil
+		b.standbySince = nil
 		b.requests = append(b.requests, request{id: id, reveal: reveal, at: d.startOf(signed.Key.Slot), transit: transit})
 		d.Tick()
 	}

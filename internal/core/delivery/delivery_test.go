@@ -147,6 +147,8 @@ func TestVerdicts(t *testing.T) {
 		job := b.claimAndFetch(bidOf(1))
 		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
+		b.runFor(submitPause)
+		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
 		b.runFor(deliveryLimit)
 		require.Equal(t, want.code, emitted[host.Answer](b)[0].Refusal.Code)
 		require.Len(t, emitted[InvalidPayload](b), want.blames)
@@ -169,14 +171,38 @@ func TestNodesThatNeverVouchAreNotFlooded(t *testing.T) {
 func TestNewsOfAPublicationOutranksAQuorumsRejection(t *testing.T) {
 	b := newBench()
 	job := b.claimAndFetch(bidOf(1))
+	b.runFor(submitPause)
 	b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: auction.Rejected})
-	b.runFor(rejectAfter - ms)
+	b.runFor(rejectAfter - submitPause - ms)
 	b.step(func() {
 		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{job.Root}, Published: true})
 	})
 	b.runFor(ms)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
 	require.Equal(t, []Delivered{{bidOf(1)}}, emitted[Delivered](b))
+}
+
+// The nodes may have been importing the block, and the relay been cut off from the news since.
+func TestEarlyRejectionsAloneRejectNothing(t *testing.T) {
+	b := newBench()
+	job := b.claimAndFetch(bidOf(1))
+	b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: auction.Rejected})
+	b.runFor(deliveryLimit)
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}}, emitted[host.Answer](b))
+}
+
+func TestASilentHolderOfTwoBidsIsNotAskedTwiceBeforeAnotherIs(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
+	b.votersHold(message.Located{}, bidOf(1), bidOf(2))
+	b.runFor(2 * fetchSlack)
+	var asked []roster.RelayID
+	for _, send := range emitted[host.Send](b) {
+		if _, ok := send.Message.(*message.Fetch); ok {
+			asked = append(asked, send.To...)
+		}
+	}
+	require.Equal(t, []roster.RelayID{0, 1, 2}, asked)
 }
 
 func TestClaimsMergeInAnyOrder(t *testing.T) {

@@ -15,7 +15,7 @@ const fetchSlack = 70 * time.Millisecond
 
 // fetch brings a payload into this relay's memory.
 type fetch struct {
-	holders hedge.Policy[replica]
+	holders hedge.Policy[host.Route]
 	// bid is set once its payload has come.
 	bid *auction.Bid
 }
@@ -23,35 +23,39 @@ type fetch struct {
 // fetchPayload asks the next holder of a wanted bid, if that is due. Only the first try rests
 // on gossip, which may name holders that were cut off too lately for anyone to have noticed.
 func (d *Deliverer) fetchPayload(f *fetch, s *search, wants func(*auction.Bid) bool) (holder host.Route, asked bool) {
-	hints := s.hints
-	if f.holders.Tries() > 0 {
-		hints = nil
+	first := f.holders.Tries() == 0
+	copies := slices.DeleteFunc(slices.Clone(s.copies), func(r replica) bool { return !wants(r.bid) })
+	if first {
+		copies = append(copies, s.hints...)
 	}
-	for _, r := range slices.Concat(s.copies, hints) {
-		if wants(r.bid) {
-			f.holders.Add(r)
+	for _, r := range copies {
+		f.holders.Add(r.holder)
+	}
+	if holder, asked = f.holders.Next(d.Now, d.patience); asked {
+		// A holder may have several bids for the block, and any one copy may be damaged.
+		elsewhere := func(r replica) bool { return r.holder != holder }
+		held := slices.DeleteFunc(copies, elsewhere)
+		if len(held) == 0 {
+			held = slices.DeleteFunc(slices.Clone(s.hints), elsewhere)
 		}
+		d.Send(holder, &message.Fetch{Ref: held[d.Random.IntN(len(held))].bid.Ref()})
 	}
-	next, due := f.holders.Next(d.Now, d.patience)
-	if due {
-		d.Send(next.holder, &message.Fetch{Ref: next.bid.Ref()})
-	}
-	for _, r := range hints {
-		if r != next {
-			f.holders.Drop(r)
+	for _, r := range s.hints {
+		if first && r.holder != holder {
+			f.holders.Drop(r.holder)
 		}
 	}
 	if at, waiting := f.holders.LateAt(); waiting {
 		d.WakeAt(at)
 	}
-	return next.holder, due
+	return holder, asked
 }
 
-func (d *Deliverer) patience(r replica) time.Duration {
-	if r.holder.Peer == d.Self.ID {
+func (d *Deliverer) patience(holder host.Route) time.Duration {
+	if holder.Peer == d.Self.ID {
 		return fetchSlack - 1 // before its neighbours
 	}
-	return d.RoundTripTo(r.holder.Peer) + fetchSlack
+	return d.RoundTripTo(holder.Peer) + fetchSlack
 }
 
 func (d *Deliverer) onFetched(bid *auction.Bid) {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type publication struct {
 	startedAt, nextRound time.Duration
 	// verdicts has what each relay's beacon nodes last said.
 	verdicts map[roster.RelayID]auction.Verdict
+	// retried is set once the early rejections have been forgotten.
+	retried bool
 	// gravest is the worst that a peer's nodes have said of the block, and reason gives some node's words.
 	gravest auction.Verdict
 	reason  string
@@ -56,9 +59,14 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 		d.record(b.fetch.bid, b.search)
 		return nil
 	}
+	if !p.retried && d.Due(p.startedAt+submitPause) {
+		// Those nodes may have been importing the block, so they must say it again.
+		maps.DeleteFunc(p.verdicts, func(_ roster.RelayID, v auction.Verdict) bool { return v == auction.Rejected })
+		p.retried, p.nextRound = true, d.Now
+	}
 	rejected := d.Roster.IsQuorum(p.rejects)
 	if rejected {
-		p.nextRound = max(p.nextRound, p.startedAt+rejectAfter-publishPatience) // one last look
+		p.nextRound = max(p.nextRound, p.startedAt+rejectAfter)
 	}
 	roundOver := d.Due(p.nextRound)
 	if rejected && d.Due(p.startedAt+rejectAfter) && (roundOver || len(p.awaited) == 0) {

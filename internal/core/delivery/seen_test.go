@@ -15,6 +15,7 @@ func TestAFollowerFetchesABlockSeenOnTheChainOnlyIfNobodyPublishesIt(t *testing.
 	for _, published := range []bool{true, false} {
 		b := newBench()
 		b.step(func() { b.Saw(1, signed) })
+		b.step(func() { b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{signed.Root}}) })
 		b.runFor(standby - ms)
 		require.Empty(t, emitted[host.Send](b))
 		if published {
@@ -26,4 +27,13 @@ func TestAFollowerFetchesABlockSeenOnTheChainOnlyIfNobodyPublishesIt(t *testing.
 		require.Equal(t, published, len(emitted[host.Answer](b)) == 1)
 		require.Equal(t, published, len(sent[*message.Locate](b)) == 0)
 	}
+}
+
+func TestAFollowerDoesNotStandByForABlockThatNobodyHasClaimed(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.Saw(1, SignedBlock{Key: key, Root: auction.Hash{9}}) })
+	b.runFor(unclaimedStandby - ms)
+	require.Empty(t, emitted[host.Send](b))
+	b.runFor(ms)
+	require.NotEmpty(t, sent[*message.Locate](b))
 }

@@ -11,8 +11,12 @@ import (
 
 const (
 	// submitPause is how long beacon nodes are spared a block that they are working on, or have rejected.
-	// It lets them look a third time before rejectAfter, when they may have imported another relay's copy.
-	submitPause = 400 * time.Millisecond
+	submitPause = 500 * time.Millisecond
+	// lastLook is when a request that still waits has them look again, whatever the pause. If the publisher
+	// has died only they can vouch for the block, and the later they look, the likelier they have imported it.
+	lastLook = arriveBy - 100*time.Millisecond
+	// shortestPause holds even then.
+	shortestPause = 50 * time.Millisecond
 	// Nodes that will not vouch for a block are spared it too, for twice as long each time, since some never will.
 	firstUnprovenPause, lastUnprovenPause = 50 * time.Millisecond, 2 * time.Second
 )
@@ -22,9 +26,9 @@ const (
 //
 // Only a claimed block is published, so there is at most one for each slot.
 type submission struct {
-	job       Publish
-	askers    []host.Route
-	notBefore time.Duration
+	job                Publish
+	askers             []host.Route
+	begunAt, notBefore time.Duration
 	// wanted is set if somebody has asked since the latest attempt began, and still waits.
 	wanted   bool
 	underWay int
@@ -52,13 +56,31 @@ func (d *Deliverer) submit(asker host.Route, job Publish) {
 	d.advanceSubmission(s)
 }
 
+// pauseEnd returns when the nodes may next be given the block. A pause that
+// would end after a request's last look, or shortly before it, ends at that look.
+func (d *Deliverer) pauseEnd(s *submission) (at time.Duration, isLastLook bool) {
+	if s.underWay > 0 || !s.rejected && s.unprovenPause == 0 {
+		return s.notBefore, false
+	}
+	for _, b := range d.blocks {
+		for _, r := range b.requests {
+			look := r.at + lastLook
+			if b.Root == s.job.Root && !b.publication.done && look >= s.begunAt+shortestPause && look < s.notBefore+publishPatience {
+				return look, true
+			}
+		}
+	}
+	return s.notBefore, false
+}
+
 func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
-	if !d.Due(s.notBefore) {
+	at, isLastLook := d.pauseEnd(s)
+	if !d.Due(at) {
 		return false
 	}
-	if s.wanted {
+	if s.wanted || isLastLook {
 		d.Emit(s.job)
-		s.wanted, s.underWay, s.notBefore = false, s.underWay+1, d.After(submitPause)
+		s.wanted, s.underWay, s.begunAt, s.notBefore = false, s.underWay+1, d.Now, d.After(submitPause)
 	}
 	return s.underWay <= 0 && (s.unprovenPause == 0 || d.Due(s.notBefore+submitPause))
 }

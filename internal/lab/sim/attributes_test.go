@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -91,4 +92,24 @@ func TestABidOutwaitsFeedsThatAreLateToSeeAReorgBack(t *testing.T) {
 		require.True(t, b.acked(), "%v", b.refusal)
 		s.allServe(b)
 	})
+}
+
+// Had the dead region announced the wrong attributes, the others would know exactly the same.
+func TestOnlyNewsThatLeftADeadRegionSettlesASplitOverAttributes(t *testing.T) {
+	for lived, settled := range map[time.Duration]bool{0: false, staleLimit: true} {
+		tell(t, func(s story) {
+			if !settled {
+				s.cut(in(usWest), everyone, 100*ms)
+			}
+			right := s.open(1)
+			s.runFor(50*ms + lived)
+			s.killAll(in(usWest))
+			s.mislead(in(tokyo, euNorth), 1)
+			s.runFor(settleTime + staleLimit)
+			r := s.follower(usEast)
+			require.True(t, s.isTheAuction(right))
+			require.Equal(t, settled, !s.mayBeDisputed(r.process, right))
+			require.Equal(t, settled, s.header(r, right).Refusal == nil)
+		})
+	}
 }

@@ -83,9 +83,7 @@ func (w *world) stopAndKeep(r *relay, how damage, keep int, span time.Duration) 
 	if r.up() {
 		r.stoppedAt = w.now
 	}
-	if r.process != nil {
-		r.process.killed = true
-	}
+	r.kill()
 	r.disk.endSave(how != powerLoss && w.chance(0.5))
 	r.memoryIntact = r.memoryIntact && how == crash
 	if how != crash && how != reboot {
@@ -108,9 +106,13 @@ func (w *world) killAll(g group) {
 	w.chaos.changed.flash(w.now)
 	for _, r := range w.list(g) {
 		r.down.begin()
-		if r.process != nil {
-			r.process.killed = true
-		}
+		r.kill()
+	}
+}
+
+func (r *relay) kill() {
+	if r.up() {
+		r.process.killed, r.process.killedAt = true, r.world.now
 	}
 }
 

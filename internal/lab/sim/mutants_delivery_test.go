@@ -34,6 +34,10 @@ var deliveryMutants = []mutant{
 		"rejectAfter = time.Second", "rejectAfter = 0",
 	},
 	{
+		"a request has a last look at the beacon nodes", Delivered, "delivery/submit.go",
+		"lastLook = arriveBy - 100*time.Millisecond", "lastLook = 2 * arriveBy",
+	},
+	{
 		"blame needs a quorum", Blameless, "delivery/publish.go",
 		"if d.Roster.IsQuorum(p.blames) {", "if p.gravest == auction.InvalidPayload {",
 	},

@@ -19,6 +19,9 @@ const (
 // A relay tries a block for a second. One that is broadcast early in that second, or newsTime before its end, is known to be.
 const newsTime = 700 * ms
 
+// With its publisher out of reach, a block is owed if other nodes have imported it this soon after the request.
+const ownNodeVouchesBy, peersVouchBy = 850 * ms, 500 * ms
+
 // publish hands a block to the relay's beacon node, which here does not catch equivocations.
 func (p *process) publish(job delivery.Publish) {
 	w := p.world
@@ -65,9 +68,13 @@ func (w *world) hearsPublisher(d *attempt) bool {
 }
 
 // provable reports whether a relay can learn in time that its block is public. If
-// other beacon nodes will not say so within half of the limit, only the relay that published it can.
+// other beacon nodes will not say so while there is time to ask them, only the relay that published it can.
 func (w *world) provable(d *attempt) bool {
-	vouched := !d.unprovable && (d.importTime == 0 || d.broadcastAt+d.importTime <= d.sentAt+deliveryLimit/2)
+	limit := peersVouchBy
+	if d.process.feed.soundSince(d.sentAt) {
+		limit = ownNodeVouchesBy
+	}
+	vouched := !d.unprovable && (d.importTime == 0 || d.broadcastAt+d.importTime <= d.sentAt+limit)
 	return !d.broadcast || vouched || w.hearsPublisher(d)
 }
 

@@ -70,3 +70,34 @@ func TestABlockThatOtherNodesAreImportingIsDeliveredEverywhere(t *testing.T) {
 		s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
 	})
 }
+
+// publishAndDie has a voter's beacon node broadcast a block, and ends the voter before it hears so.
+func (s story) publishAndDie(signed *block) {
+	publisher := s.voters(usEast)[0]
+	s.deliver(signed, publisher, false)
+	s.runWhile(func() bool { return !signed.broadcast })
+	s.killAll(only(signed.publisher.relay))
+}
+
+// A fixed pause between looks once stepped over the end of the import.
+func TestABlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt(t *testing.T) {
+	for importTime := 50 * ms; importTime <= ownNodeVouchesBy; importTime += 200 * ms {
+		tell(t, func(s story) {
+			signed := s.blockToSend()
+			signed.importTime = importTime
+			s.publishAndDie(signed)
+			s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
+		})
+	}
+}
+
+// Peers that had rejected a block were once never asked again.
+func TestPeersThatWereImportingABlockAreAskedAgain(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		signed.importTime = peersVouchBy
+		s.rejectAt(only(s.follower(euWest)))
+		s.publishAndDie(signed)
+		s.awaitDelivery(s.deliver(signed, s.follower(euWest), true))
+	})
+}

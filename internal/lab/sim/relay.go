@@ -74,6 +74,7 @@ type process struct {
 	repairer  *repairer
 	startedAt time.Duration
 	killed    bool
+	killedAt  time.Duration
 	hasServed bool
 	// backlog is what came up during a pause.
 	backlog []func()

@@ -39,7 +39,12 @@ func (w *world) voting(slot auction.Slot) group {
 func (w *world) expectDelivery(d *attempt) {
 	voting := w.voting(d.Slot)
 	w.at(max(w.now, w.slotStart(d.Slot))+deliveryLimit, func() {
-		if !w.owesDelivery(d, voting) {
+		faithful := !d.invalid && d.Seal == d.bid.Seal && d.Key == d.bid.Key && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
+		if !faithful || d.sentAt >= w.lateAt(d.Slot)-w.clockError() {
+			return
+		}
+		if excuse := w.deliveryExcuse(d, voting); excuse != "" {
+			w.excuses("no delivery in 1 s, as "+excuse, d.answer == nil || d.answer.Refusal != nil)
 			return
 		}
 		w.count("checked: delivery in 1 s")
@@ -54,27 +59,40 @@ func (w *world) expectDelivery(d *attempt) {
 	})
 }
 
-func (w *world) owesDelivery(d *attempt, voting group) bool {
+// deliveryExcuse returns the first of P4's conditions that did not hold, if any.
+func (w *world) deliveryExcuse(d *attempt, voting group) string {
 	r, since := d.process.relay, d.sentAt
-	faithful := !d.invalid && d.Seal == d.bid.Seal && d.Key == d.bid.Key && d.BlockHash == d.bid.Rank.BlockHash && w.ledger.signed[d.Slot] == 1
-	timely := d.sentAt < w.lateAt(d.Slot)-w.clockError() && w.keepsTimeSince(since)
-	if !faithful || !timely || !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing {
-		return false
-	}
 	side := w.side(r, since)
-	if !side(r) || !w.isQuorum(func(v *relay) bool { return side(v) && voting(v) }) {
-		return false
-	}
-	if !w.provable(d) {
-		return false
-	}
 	// A bid's holders are a quorum, so any quorum whose disks are intact has a copy.
 	intact := func(v *relay) bool { return side(v) && v.disk.damaged.absentSince(d.bid.offeredAt) }
-	if !w.isQuorum(intact) && !w.deliverable(d.bid, side) {
-		return false
-	}
 	publishes := func(v *relay) bool { return side(v) && v.feed.soundSince(since-settleTime) }
-	return publishes(r) || w.isQuorum(func(v *relay) bool { return publishes(v) && w.chaos.changed.absentSince(since-settleTime) })
+	switch {
+	case !side(r):
+		return "the relay itself failed"
+	case w.net.off || !w.isQuorum(func(v *relay) bool { return side(v) && voting(v) }):
+		return "no quorum was in reach"
+	case w.rosters.changing:
+		return "the roster was changing"
+	case !w.net.stormy.absentSince(since):
+		return "links were lossy or slow"
+	case !w.keepsTimeSince(since):
+		return "network time may have been wrong"
+	case !w.isQuorum(intact) && !w.deliverable(d.bid, side):
+		return "every copy in reach was wiped"
+	case !publishes(r) && !w.isQuorum(func(v *relay) bool { return publishes(v) && w.chaos.changed.absentSince(since-settleTime) }):
+		return "beacon nodes had failed"
+	case !w.provable(d):
+		return "the publisher was lost and no node vouched in time"
+	}
+	return ""
+}
+
+// excuses counts the times that a check would have failed, but for a condition of its promise.
+func (w *world) excuses(what string, applies bool) bool {
+	if applies {
+		w.count("excused: " + what)
+	}
+	return applies
 }
 
 // checkAgreement compares two answers that were given as of one moment.
@@ -98,24 +116,46 @@ func (w *world) checkAgreement(r *relay, key auction.Key, asOf time.Duration, fi
 // checkAvailable judges a refusal, since refusing everything would keep every other promise.
 func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Refusal, askedAt time.Duration) {
 	since := askedAt - settleTime
-	if refusal.Code != auction.Unavailable || w.mayBeDisputed(key) || !w.steadySince(since) || !p.runningSince(since) || w.net.off {
+	if refusal.Code != auction.Unavailable || !w.steadySince(since) || !p.runningSince(since) || w.net.off {
 		return
 	}
 	side := w.side(p.relay, since)
 	if w.isQuorum(func(r *relay) bool {
 		return side(r) && r.process.vouchesFrom <= key.Slot && r.process.vouchingSince <= since
-	}) {
+	}) && !w.excuses("a refusal by a steady quorum, as feeds may disagree", w.mayBeDisputed(p, key)) {
 		w.violate(Available, "%v refused %s with a steady quorum in reach: %v", p, describeKey(key), refusal)
 	}
 }
 
-// mayBeDisputed reports whether feeds may disagree about a slot and parent, with no quorum to settle it.
-func (w *world) mayBeDisputed(key auction.Key) bool {
+// mayBeDisputed reports whether feeds may disagree about a slot and parent, with no quorum known to settle it.
+func (w *world) mayBeDisputed(p *process, key auction.Key) bool {
 	rivals := w.rivals(key)
 	if len(rivals) == 1 && w.backEverywhereSince(rivals[0], w.now-settleTime) {
 		return false
 	}
-	return slices.ContainsFunc(rivals, func(k auction.Key) bool { return w.ledger.reorged[k] }) || len(rivals) > 1 && !slices.ContainsFunc(rivals, w.isTheAuction)
+	settled := func(k auction.Key) bool {
+		return w.isTheAuction(k) && !w.excuses("a refusal by a steady quorum, as feeds may disagree (voters died with the news)", !w.quorumCouldTell(p, k))
+	}
+	return slices.ContainsFunc(rivals, func(k auction.Key) bool { return w.ledger.reorged[k] }) || len(rivals) > 1 && !slices.ContainsFunc(rivals, settled)
+}
+
+// quorumCouldTell reports whether a relay can know that a quorum announces an auction. A voter that died
+// with the news counts only if it first had 400 ms to spread it, to a voter that has run ever since.
+func (w *world) quorumCouldTell(p *process, key auction.Key) bool {
+	return w.isQuorum(func(r *relay) bool {
+		if r.process == nil {
+			return false
+		}
+		since, live := r.process.view.liveSince[key]
+		if !live || r.up() {
+			return live
+		}
+		told := func(v *relay) bool {
+			return v.runningSince(since) && w.linkedSince(v, r, since) && w.linkedSince(v, p.relay, w.now-settleTime)
+		}
+		heard := slices.ContainsFunc(w.named(w.roster.AllVoters()), told) && r.paused.absentSince(since) && w.net.stormy.absentSince(since)
+		return heard && since+staleLimit <= r.process.killedAt
+	})
 }
 
 // hasLiveVoter reports whether receipts reach a region. If not, its followers hear of bids too late to agree.
@@ -150,17 +190,19 @@ func (w *world) expectReady(p *process) {
 			return
 		}
 		w.count("checked: back in 3 s")
-		if refusal := p.node.Ready(p.clocks()); refusal != nil && !w.cameBackAndWasOrphaned(p) {
+		if refusal := p.node.Ready(p.clocks()); refusal != nil && !w.excuses("a follower that came back has just lost its voters", w.cameBackAndWasOrphaned(p)) {
 			w.violate(Rejoins, "%v is not ready %v after it started: %v", p, rejoinLimit, refusal)
 		}
 	})
 }
 
 // cameBackAndWasOrphaned reports whether a follower has served since it started, and has only just lost
-// the last voter of its region. Finding another source takes a round trip, however long it has run.
+// the last voter of its region, if only to a restart. Finding another source takes a round trip, however long it has run.
 func (w *world) cameBackAndWasOrphaned(p *process) bool {
 	voters := w.named(w.roster.Voters(p.Region))
-	inReach := func(v *relay) bool { return v.up() && w.linkedSince(p.relay, v, w.now) }
+	inReach := func(v *relay) bool {
+		return v.up() && w.now-v.stoppedAt >= staleLimit && w.linkedSince(p.relay, v, w.now)
+	}
 	justLost := func(v *relay) bool {
 		return w.now-v.stoppedAt < staleLimit || v.up() && w.link(v, p.relay).lastSent > w.now-staleLimit
 	}
