@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -164,7 +165,10 @@ func TestOnlyTheOddBeaconNodeIsBlamed(t *testing.T) {
 	}
 }
 
-func TestAFloodLeavesASmallRecordWithWhatMatters(t *testing.T) {
+// Which requests are kept depends on how long each took, so the clock stands still.
+func TestAFloodLeavesASmallRecordWithWhatMatters(t *testing.T) { synctest.Test(t, testFlood) }
+
+func testFlood(t *testing.T) {
 	r := newRelay()
 	r.Reached(key, ours.Rank, "granted", time.Millisecond)
 	r.BidAnswered(key, ours.Rank, nil)
