@@ -1,15 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/alecthomas/kong"
 
@@ -63,71 +58,19 @@ func (c *buildersCmd) send(ctx context.Context, command status.BuilderCommand) e
 		return err
 	}
 	fmt.Println("A quorum has stored the change.")
-	return writeBuilders(os.Stdout, row)
+	return status.WriteBuilders(os.Stdout, row)
 }
 
 type buildersShowCmd struct {
-	JSON bool `help:"Print JSON."`
+	Admin string `help:"The admin listener's address or URL, in place of a config file." placeholder:"HOST:PORT"`
+	JSON  bool   `help:"Print JSON."`
 }
 
 func (c *buildersShowCmd) Run(ctx context.Context, group *buildersCmd) error {
-	settings, err := config.Load(group.Config)
-	if err != nil {
-		return err
-	}
 	var report status.BuilderReport
-	if err := status.Fetch(ctx, settings.AdminListen, "/builders", &report); err != nil {
-		return fmt.Errorf("no started relay answers at %s: %w", settings.AdminListen, err)
-	}
-	if c.JSON {
-		err = json.NewEncoder(os.Stdout).Encode(report)
-	} else {
-		err = writeReport(os.Stdout, report)
-	}
-	if err == nil && len(report.Differing) > 0 {
-		err = errors.New("the relays' lists differ: if that lasts more than a few seconds, check their links with `tollgate doctor`")
-	}
-	return err
-}
-
-func writeReport(out io.Writer, report status.BuilderReport) error {
-	if err := writeBuilders(out, report.Builders...); err != nil {
+	flags := reportFlags{Config: group.Config, Admin: c.Admin, JSON: c.JSON}
+	if err := flags.show(ctx, "/builders", &report); err != nil || len(report.Differing) == 0 {
 		return err
 	}
-	fmt.Fprintln(out)
-	for _, difference := range report.Differences {
-		fmt.Fprintln(out, "NOTE:", difference)
-	}
-	if len(report.Differing) > 0 {
-		fmt.Fprintln(out, "DIFFERENT at:", strings.Join(report.Differing, ", "))
-	}
-	if len(report.Silent) > 0 {
-		fmt.Fprintln(out, "NO ANSWER from:", strings.Join(report.Silent, ", "))
-	}
-	if len(report.Differing)+len(report.Silent) == 0 {
-		fmt.Fprintln(out, "Every relay has this list.")
-	}
-	return nil
-}
-
-func writeBuilders(out io.Writer, rows ...status.BuilderRow) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "KEY\tNAME\tSTANDING")
-	for _, row := range rows {
-		var standing []string
-		if len(row.Blocks) > 0 {
-			standing = append(standing, "BLOCKED: "+strings.Join(row.Blocks, ", "))
-		}
-		if len(row.Suspensions) > 0 {
-			standing = append(standing, "SUSPENDED: "+strings.Join(row.Suspensions, ", "))
-		}
-		if row.Listed {
-			standing = append(standing, fmt.Sprintf("listed, up to %s ETH unsimulated", row.MaxBid))
-		}
-		if row.FirmBids {
-			standing = append(standing, "accepts firm bids")
-		}
-		fmt.Fprintf(w, "%#x\t%s\t%s\n", row.Key[:], row.Name, cmp.Or(strings.Join(standing, "; "), "not listed"))
-	}
-	return w.Flush()
+	return errors.New("the relays' lists differ: if that lasts more than a few seconds, check their links with `tollgate doctor`")
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -15,6 +16,8 @@ import (
 type Backend interface {
 	// Network describes the chain.
 	Network() *eth.Network
+	// Now returns the time as most voters have it.
+	Now() time.Time
 	// PublicKey is the key with which this relay signs headers.
 	PublicKey() auction.PublicKey
 	// AllowsBuilder reports whether the builder may open a stream.
@@ -35,10 +38,6 @@ type Backend interface {
 	// authenticated. Another builder's bid must be refused exactly as a missing
 	// one is, with auction.UnknownBid.
 	SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error)
-	// WatchTop calls changed each time the bid that Header would serve for some
-	// auction changes. changed does not block, so it may be called under a lock.
-	WatchTop(changed func(*auction.Bid)) (stop func())
-
 	// RegistrationFor returns a proposer's newest registration, or from Gloas on its preferences for the slot.
 	RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registration, bool)
 	// Duties lists the proposers of this epoch and the next, registered or not.

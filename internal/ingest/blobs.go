@@ -28,7 +28,7 @@ func (s *session) offerBlob(ctx context.Context, record stream.Record) error {
 	if !s.listed || !s.api.backend.ListsBuilder(s.builder.Value()) {
 		return auction.Refuse(auction.BuilderNotAllowed, "only listed builders may send blobs ahead")
 	}
-	switch now := s.api.backend.Network().SlotAt(time.Now()); {
+	switch now := s.api.backend.Network().SlotAt(s.api.backend.Now()); {
 	case offer.Slot < now:
 		return auction.Refuse(auction.PastSlot, "slot %d is over", offer.Slot)
 	case offer.Slot > now+1:

@@ -70,10 +70,7 @@ func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auctio
 	return b.savedBid(slot, hash, builder)
 }
 
-func (b *fakeBackend) WatchTop(changed func(*auction.Bid)) func() {
-	b.publishTop = changed
-	return func() {}
-}
+func (*fakeBackend) Now() time.Time { return time.Now() }
 
 func (b *fakeBackend) RegistrationFor(_ auction.Slot, key auction.PublicKey) (eth.Registration, bool) {
 	registration, ok := b.registrations[key]
@@ -138,6 +135,7 @@ func serveWith(t testing.TB, backend *fakeBackend, limits ingest.Limits, start f
 	t.Helper()
 	mux := webtest.NewMux()
 	api := ingest.New(mux, backend, limits)
+	backend.publishTop = api.TopChanged
 	server := webtest.Serve(t, mux, start)
 	t.Cleanup(api.Close)
 	return &relay{server, api}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -23,9 +24,8 @@ type API struct {
 	blobUploads singleflight.Group
 
 	// lifetime ends the websockets, which an http.Server no longer tracks.
-	lifetime     context.Context
-	end          context.CancelFunc
-	stopWatching func()
+	lifetime context.Context
+	end      context.CancelFunc
 }
 
 // New adds the builders' endpoints to mux.
@@ -33,7 +33,6 @@ func New(mux *web.Mux, backend Backend, limits Limits) *API {
 	limits = limits.withDefaults()
 	a := &API{backend: backend, mux: mux, top: newTopFeed(), pieces: newPieceCache(limits.PieceCacheBytes), limiters: newLimiters(mux, limits)}
 	a.lifetime, a.end = context.WithCancel(context.Background())
-	a.stopWatching = backend.WatchTop(a.top.publish)
 	mux.Route(http.MethodGet, "/relay/v1/builder/validators", a.duties)
 	mux.Route(http.MethodPost, "/relay/v1/builder/blocks", a.submitBlock)
 	mux.Route(http.MethodGet, "/relay/v1/builder/top_bid", a.topBids)
@@ -43,7 +42,7 @@ func New(mux *web.Mux, backend Backend, limits Limits) *API {
 }
 
 // Close ends the websockets. Shutting down the server ends everything else.
-func (a *API) Close() {
-	a.end()
-	a.stopWatching()
-}
+func (a *API) Close() { a.end() }
+
+// TopChanged is told of each bid that becomes the one served for its auction. It does not block, so it may be called under a lock.
+func (a *API) TopChanged(bid *auction.Bid) { a.top.publish(bid) }

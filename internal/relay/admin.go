@@ -26,8 +26,11 @@ func (r *Relay) adminHandler() http.Handler {
 		s.Process = processStatus()
 		status.WriteJSON(w, s)
 	})
+	askAll := func(request *http.Request) status.Coop {
+		return r.coop.Ask(request.Context(), survey.Patience, r.home().Relays, struct{}{})
+	}
 	mux.Handle("GET /relays", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
-		status.WriteJSON(w, r.coop.Ask(request.Context(), survey.Patience, r.home().Relays, struct{}{}))
+		status.WriteJSON(w, askAll(request))
 	}))
 	stories := r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.stories.ServeHTTP(w, request) })
 	mux.Handle("GET /slots", stories)
@@ -39,7 +42,7 @@ func (r *Relay) adminHandler() http.Handler {
 	secret := func() string { return r.dataDir.Run() }
 	mux.Handle("POST /recover", r.onceStarted(status.ChangeHandler(secret, r.waive)))
 	mux.Handle("GET /builders", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
-		status.WriteJSON(w, status.ReportBuilders(request.Context(), r.builders, r.setup.Self.ID, r.home().Relays))
+		status.WriteJSON(w, status.ReportBuilders(r.builders, askAll(request)))
 	}))
 	mux.Handle("POST /builders", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.BuilderCommand) (status.BuilderRow, error) {
 		return c.Run(ctx, r.builders, r.setup.Self.Name)

@@ -55,7 +55,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.metrics.WaitedForProof(e.For, e.Proved)
 	case headers.Leading:
 		r.timeVisible(e.Bid)
-		r.watchers.tell(e.Bid)
+		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
 	case delivery.Delivered:
 		go r.recordDelivery(e.Bid)

@@ -79,5 +79,5 @@ func (m measured) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bo
 
 func (m measured) Register(ctx context.Context, registrations []eth.Registration) (err error) {
 	defer m.metrics.Registration.Observe(time.Now(), &err)
-	return m.Relay.Register(ctx, registrations)
+	return m.registry.Register(ctx, registrations)
 }

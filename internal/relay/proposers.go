@@ -100,16 +100,6 @@ func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 	return r.beacon.Publish(ctx, block.Fork, block.Root, contents)
 }
 
-// Register implements serve.Backend.
-func (r *Relay) Register(ctx context.Context, registrations []eth.Registration) error {
-	return r.registry.Register(ctx, registrations)
-}
-
-// Registration returns a validator's newest registration.
-func (r *Relay) Registration(validator auction.PublicKey) (eth.Registration, bool) {
-	return r.registry.Get(validator)
-}
-
 // Duties implements ingest.Backend.
 func (r *Relay) Duties() (duties []ingest.Duty) {
 	for _, duty := range r.beacon.Duties() {

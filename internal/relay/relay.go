@@ -25,6 +25,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/validation"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
@@ -75,12 +76,12 @@ type Relay struct {
 	repairer    *repairer.Repairer
 	calls       *rpc.Endpoint
 	public      *web.Mux
+	ingest      *ingest.API
 
 	driver   *driver
 	auctions *terms.Auctions
 	headers  servedHeaders
 	onChain  *onchain.Identity
-	watchers watchers
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.
 	arrivals  map[auction.Ref]time.Time
 	burst     timetable.Burst

@@ -28,11 +28,11 @@ func (r *Relay) whyNotOpen() error { return asError(r.phase.Load()) }
 func (r *Relay) openPublic() (closeAll func() error) {
 	r.public = web.NewMux(r.log)
 	serve.New(r.public, measured{r})
-	dataapi.Route(r.public, r.ledger, r.Registration)
+	dataapi.Route(r.public, r.ledger, r.registry.Get)
 	self := r.setup.Self
 	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey)})
-	builders := ingest.New(r.public, measured{r}, ingest.Limits{})
-	return func() error { builders.Close(); return nil }
+	r.ingest = ingest.New(r.public, measured{r}, ingest.Limits{})
+	return func() error { r.ingest.Close(); return nil }
 }
 
 // servePublic serves until ctx ends. Then it reports unready while it goes on

@@ -3,7 +3,6 @@ package serve
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -57,7 +56,7 @@ func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {
 		if paymentCap, auth, err = eth.ParseBuilderPreferences(body, isSSZ); err != nil {
 			return auth, err
 		}
-		if auth.Slot < a.backend.Network().SlotAt(time.Now()) {
+		if auth.Slot < a.backend.Network().SlotAt(a.backend.Now()) {
 			return auth, auction.Refuse(auction.PastSlot, "slot %d is over", auth.Slot)
 		}
 		_, err = a.backend.Network().ForkOn(auth.Slot, eth.Envelopes)

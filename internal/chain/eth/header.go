@@ -101,10 +101,7 @@ func BlobNames(bid *auction.Bid) (names []auction.Hash) {
 type Header struct {
 	Fork        Fork
 	BlockNumber uint64
-	// Timestamp is the block's, in Unix seconds.
-	Timestamp uint64
-	NumTx     int
-	NumBlobs  int
+	NumTx       int
 
 	trace SignedTrace
 	// Only the offer of the header's fork is set.
@@ -143,14 +140,14 @@ func (h *Header) readOffer(encoded []byte) (blockHash phase0.Hash32, err error) 
 		if err := ssz.UnmarshalSSZ(o, encoded); err != nil {
 			return blockHash, err
 		}
-		h.BlockNumber, h.Timestamp, h.NumBlobs = o.BlockNumber, o.Timestamp, len(o.Bid.BlobKZGCommitments)
+		h.BlockNumber = o.BlockNumber
 		return o.Bid.BlockHash, nil
 	}
 	if err := ssz.UnmarshalSSZ(&h.offer, encoded); err != nil {
 		return blockHash, err
 	}
 	block := h.offer.Header
-	h.BlockNumber, h.Timestamp, h.NumBlobs = block.BlockNumber, block.Timestamp, len(h.offer.BlobKZGCommitments)
+	h.BlockNumber = block.BlockNumber
 	return block.BlockHash, nil
 }
 

@@ -28,7 +28,7 @@ func TestValidateSummarisesTheBid(t *testing.T) {
 		header, err := eth.ParseHeader(bid)
 		require.NoError(t, err)
 		require.Equal(t, s.Trace, header.Trace())
-		require.Equal(t, []any{fork, f.attributes.ParentNumber + 1, 30, 9}, []any{header.Fork, header.BlockNumber, header.NumTx, header.NumBlobs})
+		require.Equal(t, []any{fork, f.attributes.ParentNumber + 1, 30, 9}, []any{header.Fork, header.BlockNumber, header.NumTx, len(eth.BlobNames(bid))})
 
 		fromMemory, _ := f.accept(t, s)
 		require.Equal(t, bid, fromMemory)

@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
 
 // skewLimit is the clock error worth telling an operator about.
@@ -74,12 +73,10 @@ type RegionStatus struct {
 
 // AuctionStatus is how one auction looks from here.
 type AuctionStatus struct {
-	Key      auction.Key
-	Standing tips.Standing
-	// Leader is the bid being served, and Top the best one stored, visible or not.
-	Leader, Top *auction.Bid
-	Valid       int
-	Waiting     int
+	Key auction.Key
+	// Top is the best bid stored, visible or not.
+	Top     *auction.Bid
+	Waiting int
 }
 
 // Ready returns the reason, if any, why this relay cannot take its full part in the newest auction.
@@ -115,10 +112,7 @@ func (n *Node) Status(now Time) Status {
 		})
 	}
 	for _, a := range n.window.Auctions() {
-		status.Auctions = append(status.Auctions, AuctionStatus{
-			Key: a.Key, Standing: n.gossip.Standing(a.Key), Leader: n.headers.Leader(a.Key), Top: a.Register.Top(),
-			Valid: len(a.Records), Waiting: n.admission.Waiting(a.Key),
-		})
+		status.Auctions = append(status.Auctions, AuctionStatus{Key: a.Key, Top: a.Register.Top(), Waiting: n.admission.Waiting(a.Key)})
 	}
 	return status
 }

@@ -192,19 +192,13 @@ func (c *Conn) reject(cause error) {
 // KeepAlive pings until ctx ends or the peer fails to answer in time. Some
 // other goroutine must be reading the socket.
 func KeepAlive(ctx context.Context, socket *websocket.Conn) error {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-		}
-		wait, cancel := context.WithTimeout(ctx, pingInterval)
-		err := socket.Ping(wait)
+	for range wait.Every(ctx, pingInterval) {
+		answer, cancel := context.WithTimeout(ctx, pingInterval)
+		err := socket.Ping(answer)
 		cancel()
 		if err != nil {
 			return err
 		}
 	}
+	return ctx.Err()
 }

@@ -45,6 +45,7 @@ func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]
 		handler := webtest.NewMux()
 		serve.New(handler, n)
 		builders := ingest.New(handler, n, ingest.Limits{})
+		n.watchers = append(n.watchers, builders.TopChanged)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if down[i] {
 				w.WriteHeader(http.StatusServiceUnavailable)
@@ -119,13 +120,6 @@ func (n *fakeNetwork) SavedBid(_ context.Context, _ auction.Slot, block auction.
 		return nil, auction.Refuse(auction.UnknownBid, "no such bid")
 	}
 	return n.payloads[block], nil
-}
-
-func (n *fakeNetwork) WatchTop(changed func(*auction.Bid)) func() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.watchers = append(n.watchers, changed)
-	return func() {}
 }
 
 func (n *fakeNetwork) Header(_ context.Context, key auction.Key, _ auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {

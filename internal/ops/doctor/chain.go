@@ -14,7 +14,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 const (
@@ -120,9 +119,8 @@ func (e *exam) checkFork(network *eth.Network) {
 
 func (e *exam) checkSimulator(ctx context.Context, network *eth.Network) {
 	addresses, listed := e.setup.Relay.Simulators, len(e.setup.Roster.Builders)
-	var running status.Status
-	if len(addresses) == 0 && e.setup.Relay.AdminListen != "" && status.Fetch(ctx, e.setup.Relay.AdminListen, "/status", &running) == nil && running.Ready {
-		listed = running.Builders.Listed // commands and other relays' files list builders too
+	if e.running != nil && e.running.Started {
+		listed = e.running.Builders.Listed // commands and other relays' files list builders too
 	}
 	switch {
 	case len(addresses) == 0 && listed == 0:

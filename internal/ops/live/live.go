@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"embed"
-	"encoding/json"
 	"io/fs"
 	"net/http"
 	"time"
@@ -101,8 +100,7 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 			Ether: ether(row.Rank.Value), NumTx: row.NumTx,
 		})
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(s) // fails only if the client has gone
+	status.WriteJSON(w, s)
 }
 
 func (p *Page) builderName(key auction.PublicKey) string {

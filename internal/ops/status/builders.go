@@ -5,12 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
+	"io"
 	"slices"
+	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
@@ -74,18 +75,15 @@ type BuilderRow struct {
 }
 
 // ReportBuilders describes every builder, and compares a relay's list with every other's.
-func ReportBuilders(ctx context.Context, list *builders.List, self roster.RelayID, relays []config.Member) BuilderReport {
-	report, names := BuilderReport{Differences: list.Summary().Differences}, map[roster.RelayID]string{}
-	for _, m := range relays {
-		names[m.ID] = m.Name
-	}
-	delete(names, self)
-	differing, silent := list.Compare(ctx, slices.Sorted(maps.Keys(names)))
-	for _, id := range differing {
-		report.Differing = append(report.Differing, names[id])
-	}
-	for _, id := range silent {
-		report.Silent = append(report.Silent, names[id])
+func ReportBuilders(list *builders.List, coop Coop) BuilderReport {
+	own := list.Summary()
+	report := BuilderReport{Differences: own.Differences}
+	for _, reply := range coop {
+		if reply.Answer == nil {
+			report.Silent = append(report.Silent, reply.Relay)
+		} else if reply.Answer.BuildersDigest != own.Digest {
+			report.Differing = append(report.Differing, reply.Relay)
+		}
 	}
 	list.Read(func(book *trust.Book) {
 		for _, key := range book.Builders() {
@@ -110,4 +108,48 @@ func rowOf(book *trust.Book, key auction.PublicKey) BuilderRow {
 		row.MaxBid = new(config.Ether(s.MaxBid))
 	}
 	return row
+}
+
+// Write prints the report for a person.
+func (r *BuilderReport) Write(out io.Writer) error {
+	if err := WriteBuilders(out, r.Builders...); err != nil {
+		return err
+	}
+	fmt.Fprintln(out)
+	for _, difference := range r.Differences {
+		fmt.Fprintln(out, "NOTE:", difference)
+	}
+	if len(r.Differing) > 0 {
+		fmt.Fprintln(out, "DIFFERENT at:", strings.Join(r.Differing, ", "))
+	}
+	if len(r.Silent) > 0 {
+		fmt.Fprintln(out, "NO ANSWER from:", strings.Join(r.Silent, ", "))
+	}
+	if len(r.Differing)+len(r.Silent) == 0 {
+		fmt.Fprintln(out, "Every relay has this list.")
+	}
+	return nil
+}
+
+// WriteBuilders prints a line for each builder.
+func WriteBuilders(out io.Writer, rows ...BuilderRow) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "KEY\tNAME\tSTANDING")
+	for _, row := range rows {
+		var standing []string
+		if len(row.Blocks) > 0 {
+			standing = append(standing, "BLOCKED: "+strings.Join(row.Blocks, ", "))
+		}
+		if len(row.Suspensions) > 0 {
+			standing = append(standing, "SUSPENDED: "+strings.Join(row.Suspensions, ", "))
+		}
+		if row.Listed {
+			standing = append(standing, fmt.Sprintf("listed, up to %s ETH unsimulated", row.MaxBid))
+		}
+		if row.FirmBids {
+			standing = append(standing, "accepts firm bids")
+		}
+		fmt.Fprintf(w, "%#x\t%s\t%s\n", row.Key[:], row.Name, cmp.Or(strings.Join(standing, "; "), "not listed"))
+	}
+	return w.Flush()
 }

@@ -22,12 +22,14 @@ type Brief struct {
 	Disk       Disk                `json:"disk"`
 	// RepairPending must be zero everywhere before any disk is wiped.
 	RepairPending int `json:"repair_pending"`
+	// BuildersDigest is the same at relays that know the same decisions about builders.
+	BuildersDigest uint32 `json:"builders_digest"`
 }
 
 // Brief sums up a status. It leaves out what the relay has heard of its peers, who speak for themselves.
 func (s Status) Brief() Brief {
 	own := slices.DeleteFunc(slices.Clone(s.Problems), func(p Problem) bool { return p.Check == peerTrouble })
-	return Brief{s.Voter, s.Version, s.Ready, own, s.Roster, s.ClockAhead, s.Disk, s.RepairPending}
+	return Brief{s.Voter, s.Version, s.Ready, own, s.Roster, s.ClockAhead, s.Disk, s.RepairPending, s.Builders.Digest}
 }
 
 // Coop is the body of GET /relays: what each relay in the roster says of itself.

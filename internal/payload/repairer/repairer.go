@@ -54,7 +54,6 @@ type Repairer struct {
 	done   chan struct{}
 
 	mu      sync.Mutex
-	roster  *roster.Roster
 	machine *repair.Machine // nil unless this relay votes
 }
 
@@ -85,7 +84,7 @@ func (r *Repairer) SetRoster(members *roster.Roster) {
 	config := repair.Config{Self: r.config.Self, Roster: members, Incarnation: rand.Uint64(), Closed: r.config.Closed()}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.roster, r.machine = members, nil
+	r.machine = nil
 	if member, _ := members.Member(r.config.Self); member.Voter {
 		r.machine = repair.New(time.Since(r.start), config)
 	}

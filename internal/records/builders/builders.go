@@ -65,7 +65,6 @@ func Open(c Config) (l *List, err error) {
 		return nil, errors.Join(err, l.table.Close())
 	}
 	readAll.Handle(c.Peers, func(context.Context, roster.RelayID, struct{}) (contents, error) { return contents{l.records()}, nil })
-	readDigest.Handle(c.Peers, func(context.Context, roster.RelayID, struct{}) (digest, error) { return l.digest(), nil })
 	return l, nil
 }
 

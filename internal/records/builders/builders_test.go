@@ -91,8 +91,7 @@ func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
 	require.Equal(t, auction.BuilderNotAllowed, follower.answer())
 	require.ErrorContains(t, follower.Decide(t.Context(), block), "no quorum")
 
-	differing, silent := follower.Compare(t.Context(), []roster.RelayID{0})
-	require.Equal(t, [][]roster.RelayID{nil, {0}}, [][]roster.RelayID{differing, silent})
+	require.NotEqual(t, n.relays[0].Summary().Digest, follower.Summary().Digest)
 
 	n.SetDown(false, 0, 1, 2, 4, 5)
 	n.awaitAll(t, auction.BuilderNotAllowed)
@@ -127,8 +126,7 @@ func TestARelayThatMissedABlockTakesNoBidBeforeItHasHeard(t *testing.T) {
 	n.start(t, 5, listing())
 	n.SetDown(false, 5)
 	require.Never(t, func() bool { return n.relays[5].answer() != auction.Unavailable }, 3*retryDelay, time.Millisecond)
-	differing, _ := n.relays[0].Compare(t.Context(), []roster.RelayID{5})
-	require.Equal(t, []roster.RelayID{5}, differing)
+	require.NotEqual(t, n.relays[0].Summary().Digest, n.relays[5].Summary().Digest)
 
 	n.SetDown(false, 4)
 	require.Eventually(t, func() bool { return n.relays[5].Ready() == nil }, time.Minute, time.Millisecond)

@@ -1,14 +1,8 @@
 package builders
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"sync"
-	"time"
-
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 )
 
 // Summary is the list's part of a relay's status.
@@ -24,7 +18,7 @@ type Summary struct {
 
 // Summary sums up this relay's copy.
 func (l *List) Summary() Summary {
-	s := Summary{Digest: l.digest().Sum}
+	s := Summary{Digest: l.digest()}
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	count := func(total *int, is bool) {
@@ -44,39 +38,10 @@ func (l *List) Summary() Summary {
 	return s
 }
 
-const (
-	readDigest rpc.Procedure[struct{}, digest] = "builders.digest"
-	// surveyPatience is how long a relay has to answer before it is reported as silent.
-	surveyPatience = 2 * time.Second
-)
-
-type digest struct{ Sum uint32 }
-
-func (l *List) digest() (d digest) {
+func (l *List) digest() (sum uint32) {
 	for _, record := range l.records() {
 		hash := sha256.Sum256(record)
-		d.Sum += binary.BigEndian.Uint32(hash[:])
+		sum += binary.BigEndian.Uint32(hash[:])
 	}
-	return d
-}
-
-// Compare asks peers for their digests. It returns those whose lists differ from this one, and those that did not answer.
-func (l *List) Compare(ctx context.Context, peers []roster.RelayID) (differing, silent []roster.RelayID) {
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
-	defer cancel()
-	digests, failures := make([]digest, len(peers)), make([]error, len(peers))
-	var calls sync.WaitGroup
-	for i, peer := range peers {
-		calls.Go(func() { digests[i], failures[i] = readDigest.Call(ctx, l.config.Peers, peer, struct{}{}) })
-	}
-	calls.Wait()
-	own := l.digest()
-	for i, peer := range peers {
-		if failures[i] != nil {
-			silent = append(silent, peer)
-		} else if digests[i] != own {
-			differing = append(differing, peer)
-		}
-	}
-	return differing, silent
+	return sum
 }

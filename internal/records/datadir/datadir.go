@@ -25,10 +25,12 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
@@ -243,13 +245,7 @@ func (d *Dir) replace(name string, text []byte) error {
 	return renameio.WriteFile(filepath.Join(d.path, name), text, 0o600, renameio.WithTempDir(d.path))
 }
 
-func (d *Dir) syncNames() error {
-	folder, err := os.Open(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
-}
+func (d *Dir) syncNames() error { return kv.SyncDir(vfs.Default, d.path) }
 
 // readJSON takes a missing file for an empty one.
 func readJSON(path string, into any) (text []byte, err error) {
