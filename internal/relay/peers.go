@@ -11,7 +11,7 @@ import (
 
 func (r *Relay) receive(from roster.RelayID, data []byte) {
 	if m := r.decode(from, data); m != nil {
-		r.beacon.CatchUp() // a reply vouches for this relay's view of the chain
+		r.beacon.CatchUp()                                    // a reply vouches for this relay's view of the chain
 		r.driver.apply(node.Received{From: from, Message: m}) // the transport sends the replies to a batch together
 	}
 }

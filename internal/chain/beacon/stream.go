@@ -68,12 +68,12 @@ func (s *eventSocket) Read(p []byte) (n int, err error) {
 		defer s.mu.Unlock()
 		s.handled = max(s.handled, s.read)
 		s.progress.Broadcast()
-		for err = syscall.EINTR; err == syscall.EINTR; { //nolint:errorlint // a bare errno
+		for err = syscall.EINTR; err == syscall.EINTR; {
 			n, err = syscall.Read(int(fd), p)
 		}
 		n = max(n, 0)
 		s.read += int64(n)
-		return err != syscall.EAGAIN //nolint:errorlint // a bare errno
+		return err != syscall.EAGAIN
 	})
 	switch {
 	case failure != nil:
