@@ -64,6 +64,27 @@ func TestColdStartResumesTwoSlotsOn(t *testing.T) {
 	require.True(t, n.During(ht.Slot+2, ht.At(14000), ht.At(14001)).MajoritySide("c0"))
 }
 
+func TestAColdStartIsExcusedOnlyByFaultsThatKeepItWaiting(t *testing.T) {
+	forGood := func(kind history.FaultKind, relays []string, others ...string) history.Fault {
+		f := ht.Fault(kind, -100, 0, relays...)
+		f.End, f.Others = 0, others
+		return f
+	}
+	excused := func(faults ...history.Record) bool {
+		return !network(faults...).During(ht.Slot+7, ht.At(80_000), ht.At(80_001)).MajoritySide("a1")
+	}
+	mostDisks := ht.Fault(history.Wipe, 0, 1000, "a0", "a1", "b0", "b1")
+	require.False(t, excused(mostDisks, forGood(history.Kill, []string{"c3"})), "a dead follower")
+	require.False(t, excused(mostDisks, forGood(history.Freeze, []string{"c3"})), "a paused follower")
+	require.False(t, excused(mostDisks, forGood(history.Partition, []string{"c3"})), "a follower that is cut off")
+	require.False(t, excused(mostDisks, forGood(history.Partition, []string{"a1"}, "c0")), "a cut with a way round")
+	require.True(t, excused(mostDisks, forGood(history.Kill, []string{"c0"})), "a dead voter")
+	require.True(t, excused(mostDisks, forGood(history.Partition, []string{"c0"})), "a voter that is cut off")
+
+	oneDisk, outage := ht.Fault(history.Wipe, 0, 1000, "a1"), ht.Fault(history.Kill, 0, 20_000, "b", "c1", "c2")
+	require.False(t, excused(oneDisk, outage, forGood(history.Kill, []string{"c0"})), "a quorum without it has come back")
+}
+
 func TestALostDiskWithNoQuorumWaitsForEveryVoter(t *testing.T) {
 	n := network(ht.Fault(history.Kill, 0, 60_000, "c", "a0"), ht.Fault(history.Wipe, 0, 1000, "a1"))
 	require.False(t, n.During(ht.Slot+4, ht.At(50_000), ht.At(50_001)).MajoritySide("b0"))

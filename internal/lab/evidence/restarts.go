@@ -3,6 +3,7 @@ package evidence
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -76,7 +77,7 @@ func (n *Network) allRestarting(region string, at history.Time) bool {
 }
 
 // findColdStarts marks the relays that lost their disks, and may have found no quorum to vouch for
-// them. Such a relay waits for every voter, forfeits the open auctions and serves from two slots on.
+// them. Such a voter waits for others, forfeits the open auctions and serves from two slots on.
 func (n *Network) findColdStarts(run *history.Run) {
 	for _, f := range n.restarted() {
 		if !f.losesDisk() || f.End < run.Genesis || run.SlotDuration <= 0 {
@@ -87,16 +88,31 @@ func (n *Network) findColdStarts(run *history.Run) {
 		if !slices.ContainsFunc(f.relays, func(relay int) bool { return !around.canCatchUp(relay) }) {
 			continue
 		}
-		for _, other := range n.faults { // in order of their start
-			silences := other.restarts() || other.Kind == history.Freeze || other.Kind == history.Partition
-			switch {
-			case !silences || other.Start > f.possible.to:
-			case other.End == 0:
-				f.possible.to = forever
-			default:
-				f.possible.to = max(f.possible.to, other.End.Add(RestartLimit+run.ClockUncertainty))
-			}
-		}
+		f.possible.to = n.endOfColdStart(f, RestartLimit+run.ClockUncertainty)
 		f.resumesAt = slotAt(f.possible.to) + 2
 	}
+}
+
+// endOfColdStart returns the first moment by which each voter that lost its disk in a fault has
+// been in touch for long enough with every voter, or with a quorum that has lost nothing.
+func (n *Network) endOfColdStart(f *fault, enough time.Duration) history.Time {
+	ends := Filter(n.faults, func(other *fault) bool { return other.End >= f.End })
+	for _, last := range InOrder(ends, func(other *fault) history.Time { return other.End }) {
+		by := last.End.Add(enough)
+		c := n.under(func(other *fault) bool { return other.Start <= by && cmp.Or(other.End, forever) > last.End })
+		lostDisk := func(relay int) bool {
+			return slices.ContainsFunc(n.faults, func(other *fault) bool {
+				return other.losesDisk() && other.afflicts(relay) && other.possible.overlaps(span{f.Start, by})
+			})
+		}
+		waits := func(relay int) bool {
+			peers := c.standing(relay).peers
+			missesVoter := slices.ContainsFunc(n.relays, func(r history.Relay) bool { return r.Voter && !peers[n.numbers[r.Name]] })
+			return n.relays[relay].Voter && (c.down[relay] || missesVoter && !n.quorum(func(peer int) bool { return peers[peer] && !lostDisk(peer) }))
+		}
+		if !slices.ContainsFunc(f.relays, waits) {
+			return by
+		}
+	}
+	return forever
 }
