@@ -43,6 +43,8 @@ func TestRosterChangesUnderLoadMissNoSlot(t *testing.T) {
 	require.NoError(t, startTokyo())
 	joining := n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Roster.Version == 3 })
 	sleepUntil(n.eth.SlotStart(joining.Roster.From - 1).Add(-500 * time.Millisecond))
+	n.call(t, tokyo, "/eth/v1/builder/status", jsonType, nil).requireRefusal(t, auction.Unavailable)
+	n.call(t, tokyo, headerPath(n.Plan.Slot(joining.Roster.From-1).Final()), sszType, nil).requireRefusal(t, auction.Unavailable)
 	rekeyed := n.excuse("us-west-1")
 	require.NoError(t, n.breakNow(t, scenario.Kill, "us-west-1")())
 	n.awaitReady(t, tokyo)

@@ -59,6 +59,14 @@ func TestARequestGoesToTheRosterOfItsSlot(t *testing.T) {
 	assert.Equal(t, notYet, refusalOf(10), "a candidate serves nothing")
 }
 
+// The next auction can open while the old roster's last block is still due.
+func TestANewMemberIsNotReadyWhileBlocksAreDueThatItCannotDeliver(t *testing.T) {
+	l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{2}, From: 10}}})
+	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 2, Inner: &message.Stored{Bid: auction.Bid{Key: auction.Key{Slot: 10}}}}})
+	assert.Equal(t, notAMember, l.Ready(node.Time{Wall: 9300 * time.Millisecond}))
+	assert.NotEqual(t, notAMember, l.Ready(node.Time{Wall: 9400 * time.Millisecond}))
+}
+
 func TestTheCheckpointIsReplacedBeforeAVoteLeaves(t *testing.T) {
 	l := start(t, Config{
 		Node: node.Config{DiskCurrent: true}, Installed: fileOf(1),

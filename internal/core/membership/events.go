@@ -129,6 +129,7 @@ func (l *Epochs) Snapshot() *headers.Snapshot {
 	return nil
 }
 
+// Ready says why the relay cannot serve the newest auction, if it cannot.
 func (l *Epochs) Ready(now node.Time) *auction.Refusal {
 	slot := l.newest()
 	switch t := l.serving(slot); {
@@ -136,9 +137,17 @@ func (l *Epochs) Ready(now node.Time) *auction.Refusal {
 		return notAMember
 	case slot < t.From || slot >= t.Paxos.Fence():
 		return notYet
+	case slot > 0 && l.missesBlock(now, slot-1):
+		return notAMember
 	default:
 		return t.node.Ready(now)
 	}
+}
+
+// missesBlock reports whether a slot's block may still come, and belongs to a roster that this relay is not in.
+func (l *Epochs) missesBlock(now node.Time, slot auction.Slot) bool {
+	owner, length := l.ownerOf(slot), l.config.Node.SlotDuration
+	return (owner == nil || owner.node == nil) && now.Wall < time.Duration(slot)*length+length/3 //nolint:gosec // a slot in the window
 }
 
 // Status describes the node that serves the newest auction, with the counts and tasks of them all.
