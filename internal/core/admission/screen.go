@@ -24,6 +24,7 @@ const (
 var (
 	slotClaimed = auction.Refuse(auction.AuctionClosed, "the proposer has signed a block for this slot")
 	pastClosing = auction.Refuse(auction.AuctionClosed, "the auction's closing time has passed")
+	attested    = auction.Refuse(auction.AuctionClosed, "by the relays' clocks, attestations are due")
 	unannounced = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
 	queueFull   = auction.Refuse(auction.Overloaded, "too many bids are waiting")
 	waitedLong  = auction.Refuse(auction.Unavailable, "the bid waited too long to be uploaded")
@@ -71,8 +72,10 @@ func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 	case a.TooLate(key.Slot) && !c.Gossip.InTouch():
 		// Alone, a relay has only its own clock, and builders take past_slot as true of every relay.
 		return auction.NoMajority
-	case a.TooLate(key.Slot):
+	case a.TooLate(key.Slot) && key.Slot < c.Window.Newest():
 		return auction.SlotOver
+	case a.TooLate(key.Slot):
+		return c.Window.Doubt(key.Slot, attested) // until the chain moves on, only clocks say so
 	case c.Foreign(key.Slot):
 		return auction.OtherRoster
 	case c.Gossip.Standing(key) == tips.Abandoned:

@@ -135,7 +135,7 @@ func (d *Deliverer) countVote(b *block, from roster.RelayID, vote *message.Claim
 	case len(roots) == 0 && v.late:
 		v.votes.Add(from, vote.Asked)
 		if d.Roster.IsQuorum(v.votes.Unexpired(d.Now)) {
-			v.refusal = signedLate
+			v.refusal = d.window.Doubt(b.Key.Slot, signedLate)
 		}
 	case len(roots) == 0:
 	case len(roots) > 1 || roots[0] != b.Root:

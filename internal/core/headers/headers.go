@@ -84,7 +84,7 @@ func (s *Server) answer(r *request) (answered bool) {
 	h, choice := s.host, s.gossip.Choose(r.Key)
 	refusal := s.whyNotServe(r.Key.Slot, choice)
 	if refusal == nil && r.ToSign && h.NetworkTime > s.lastCall(r.Key.Slot) {
-		refusal = askedLate
+		refusal = s.window.Doubt(r.Key.Slot, askedLate)
 	}
 	switch {
 	case refusal == nil:

@@ -18,6 +18,8 @@ import (
 // is still being delivered when the next auction opens.
 const pastSlots = 2
 
+var clocksAhead = auction.Refuse(auction.Unavailable, "the relays' clocks are ahead of every beacon node")
+
 // Opened is an effect: news of an auction.
 type Opened struct{ Opening auction.Opening }
 
@@ -84,6 +86,15 @@ func (w *Window) Oldest() auction.Slot { return w.oldest }
 
 // Newest returns the slot of the newest auction heard of.
 func (w *Window) Newest() auction.Slot { return w.newest }
+
+// Doubt returns a refusal for being late in a slot, unless network time is in a later one that no beacon
+// node has announced. Most clocks may then be wrong, and a client must not take their word as final.
+func (w *Window) Doubt(slot auction.Slot, late *auction.Refusal) *auction.Refusal {
+	if w.host.NetworkTime >= w.host.SlotStart(max(slot, w.newest)+1) {
+		return clocksAhead
+	}
+	return late
+}
 
 // Auctions returns them all, in order of key. Like those below, the list is valid until the window changes.
 func (w *Window) Auctions() []*Auction { return w.auctions }
