@@ -72,13 +72,16 @@ func TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned(t *testing.T) {
 	require.Equal(t, n.valuedAt(t, block, 3000).SSZ(), saved)
 }
 
-func TestAVoterCutOffFromOtherRegionsDeliversThroughItsFollower(t *testing.T) {
+func TestAVoterCutOffFromOtherRegionsServesThroughItsFollower(t *testing.T) {
 	n := startRegistered(t, "network.relays_per_region=2", "chain.slot_length=6s")
 	parent, far := n.nextAuction().Final(), len(n.Relays())-1
 	_, err := n.Break(t.Context(), scenario.Fault{Kind: scenario.Cut, Relays: []string{"us-east-1"}, Others: []string{"us-west", "eu-west", "eu-north", "tokyo"}})
 	require.NoError(t, err)
 	time.Sleep(time.Second)
-	n.bid(t, far, parent, 100)
+	n.bid(t, usEast, parent, 100)
+	winner := n.bid(t, far, parent, 200)
 	time.Sleep(settleTime)
-	n.propose(t, usEast, parent, n.header(t, far, parent))
+	header := n.header(t, usEast, parent)
+	require.Equal(t, winner, header.BlockHash())
+	n.propose(t, usEast, parent, header)
 }

@@ -34,6 +34,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 // this relay thinks of its parent: the asker may know of a reorg back.
 func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 	g.subscribe(from)
+	g.host.Peers.Forwarded(from.Peer, from.Hop, g.host.Now)
 	if !pull.Patient || g.voter == nil || !g.voter.hold(from, pull) {
 		g.reply(from, pull, 0)
 	}
@@ -93,6 +94,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
 	g.freshness.Adopt(state.Freshness, state.WrittenAfter())
 	g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.WrittenAfter()})
+	h.Peers.Forwarded(from.Peer, from.Hop, h.Now)
 	h.Peers.Heard(from.Peer, state, from.Hop == from.Peer, h.Now)
 	if g.voter != nil {
 		g.voter.heard(from, state)

@@ -155,6 +155,20 @@ func (v *voter) pullFrom(region roster.Region) {
 	} else if len(p.repliers) > 0 {
 		v.pullPatiently(p.repliers[len(p.repliers)-1])
 	}
+	v.pullThroughFollower(next)
+}
+
+// pullThroughFollower keeps up a way to a region that no voter has a link to. A voter looks for one only
+// while it is out of touch or has found another, as a region that has died would otherwise double everyone's pulls.
+func (v *voter) pullThroughFollower(peer roster.RelayID) {
+	h := v.host
+	followers := h.Roster.Followers(h.Self.Region)
+	switch hop, needed := h.Peers.Follower(h.Roster.RegionOf(peer)); {
+	case hop != nil:
+		v.pull(host.Route{Peer: peer, Hop: *hop})
+	case needed && len(followers) > 0 && (!v.InTouch() || h.Peers.UsesFollowers()):
+		v.pull(host.Route{Peer: peer, Hop: followers[h.Random.IntN(len(followers))]})
+	}
 }
 
 // votersUp returns a region's voters that seem up. If most seem down it returns them

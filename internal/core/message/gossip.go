@@ -60,7 +60,7 @@ type Path struct {
 	RoundTrip time.Duration
 	// Reach is that region's own, if it has said.
 	Reach time.Duration
-	// Cut says that the direct link gives no replies. Hop is then a voter that forwards, if one is known.
+	// Cut says that the direct link gives no replies. Hop is then a relay that forwards, if one is known.
 	Cut bool
 	Hop *roster.RelayID
 }

@@ -27,15 +27,18 @@ type link struct {
 	// detour is the shortest way through a voter of a third region, which last said so at detourAt.
 	detour   message.Path
 	detourAt time.Duration
-	// neighbour is the last resort: a voter of this relay's own region whose link worked at neighbourAt.
+	// neighbour is the next resort: a voter of this relay's own region whose link worked at neighbourAt.
 	neighbour   message.Path
 	neighbourAt time.Duration
+	// follower is the last: one at either end of the link, which forwarded a message at followerAt.
+	follower   *roster.RelayID
+	followerAt time.Duration
 	// reach is the region's own Reach.
 	reach time.Duration
 }
 
 func newLink() link {
-	return link{roundTrip: unmeasured, detourAt: freshness.Never, neighbourAt: freshness.Never}
+	return link{roundTrip: unmeasured, detourAt: freshness.Never, neighbourAt: freshness.Never, followerAt: freshness.Never}
 }
 
 // path returns the direct link, unless that is cut and there is a way round.
@@ -47,7 +50,11 @@ func (l *link) path(now time.Duration) message.Path {
 	if cut && now-l.neighbourAt < linkSilence {
 		return l.neighbour
 	}
-	return message.Path{RoundTrip: l.roundTrip, Reach: l.reach, Cut: cut}
+	path := message.Path{RoundTrip: l.roundTrip, Reach: l.reach, Cut: cut}
+	if cut && now-l.followerAt < linkSilence {
+		path.Hop = l.follower
+	}
+	return path
 }
 
 // Pulled notes that a voter has asked another region for a direct reply.
@@ -96,8 +103,36 @@ func (v *View) Detoured(neighbour, hop roster.RelayID, now time.Duration) {
 	}
 }
 
+// Forwarded notes the relay through which a peer's message came, in case it is a follower with links that the voters lack.
+func (v *View) Forwarded(peer, hop roster.RelayID, now time.Duration) {
+	region, seat := v.seat(hop)
+	far := v.roster.RegionOf(peer)
+	if hop != peer && seat < 0 && far != v.self.Region && (region == far || region == v.self.Region) {
+		v.links[far].follower, v.links[far].followerAt = new(hop), now
+	}
+}
+
+// Follower returns the follower through which a region is reached, and whether no voter has a way to it.
+func (v *View) Follower(region roster.Region) (hop *roster.RelayID, needed bool) {
+	path := v.paths[region]
+	if !path.Cut || path.Hop != nil && path.Hop != v.links[region].follower {
+		return nil, false
+	}
+	return path.Hop, true
+}
+
+// UsesFollowers reports whether any region is reached through a follower.
+func (v *View) UsesFollowers() bool {
+	for region := range v.roster.Regions() {
+		if hop, _ := v.Follower(region); hop != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // Hop returns the relay to which a message for a peer should go: the peer
-// itself, or a voter that can forward it if the link is cut.
+// itself, or a relay that can forward it if the link is cut.
 func (v *View) Hop(peer roster.RelayID) roster.RelayID {
 	region, seat := v.seat(peer)
 	path := v.paths[region]

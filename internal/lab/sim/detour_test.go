@@ -83,3 +83,28 @@ func TestAHealedLinkIsUsedAgain(t *testing.T) {
 		require.Less(t, roundTrip(), 155*ms)
 	})
 }
+
+func TestAVoterWithNoLinkOutOfItsRegionUsesItsFollowers(t *testing.T) {
+	for name, dead := range map[string]group{"with a quorum elsewhere": in(), "and is needed for a quorum": in(euWest, euNorth)} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s story) {
+				voters := s.voters(usEast)
+				s.killAll(dead)
+				s.cutBothWays(only(voters...), in(usWest, euWest, euNorth, tokyo))
+				s.runUntil(s.slotStart(1))
+				key := s.open(2)
+				s.runFor(staleLimit)
+				for i, entry := range []*relay{voters[0], s.follower(usEast), s.voters(tokyo)[0]} {
+					b := s.newBid(key, uint64(1+i), 1)
+					s.offer(b, entry)
+					s.runFor(staleLimit)
+					require.True(t, b.acked(), "%v refused: %v", entry, b.refusal)
+					s.runFor(staleLimit)
+					for _, r := range s.list((*relay).up) {
+						s.serves(r, b)
+					}
+				}
+			})
+		})
+	}
+}
