@@ -147,8 +147,9 @@ func TestVotersThatDroppedTheirCopiesGiveAProposerNoDenial(t *testing.T) {
 
 func TestVotersThatMissedARecoveryProbeGiveAProposerNoDenial(t *testing.T) {
 	tell(t, func(s story) {
-		asked, far := s.follower(euWest), in(euNorth, tokyo)
-		near := group(func(r *relay) bool { return !far(r) && r != asked })
+		// The follower that is asked reaches everyone, but forwards only for its own region.
+		asked, near := s.follower(tokyo), in(usEast, usWest, euWest)
+		far := group(func(r *relay) bool { return !near(r) && r != asked })
 		s.cut(near, far, never)
 		s.cut(far, near, never)
 		for _, r := range s.list(near) {

@@ -194,7 +194,9 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	}
 	if a.Refusal != nil {
 		w.checkReorgRefusal(p, key, a.Refusal)
-		w.checkAvailable(p, key, a.Refusal, w.now)
+		if !q.ToSign || w.now < w.slotStart(key.Slot+1)-w.clockError() { // a proposer is owed only a refusal once its slot has ended
+			w.checkAvailable(p, key, a.Refusal, w.now)
+		}
 		return
 	}
 	p.hasServed = true
