@@ -53,15 +53,16 @@ acknowledged bid read back. The upgrade cost one slot.
 | A relay that was down for a reorg back called the live parent abandoned until the slot ended. So did 3e12890 | 445582536 | Fixed |
 | A restarted relay refused bids for up to 0.3 s, while it waited for the list of builders | 413696919 | Fixed by "Let bids wait for a restarted relay's list of builders" |
 | A restarted relay left some timely bids unanswered for 1.4 to 3.9 s: 26 cases | 478213399 | Not seen since "Ask other regions to check a blob while the library loads" |
-| P3. A relay that wakes from a pause answers a waiting request before it reads a reorg that its feed sent 120 ms before that request. So does 3e12890 | 76633345 | **Open** |
+| P3. A relay that wakes from a pause answers a waiting request before it reads a reorg that its feed sent 120 ms before that request. So does 3e12890 | 76633345 | [Fixed](paused-relays.md) |
 | P4. If every node is Grandine and the publishing relay dies before it tells a peer, no relay delivers, though the block is public: 3 slots of 58 that aimed at it, one of them only late | 353937107 | **Open**, and a stated condition |
-| P4. A relay that heard other regions only through a neighbour delivered after 1.5 s | 130135634 | Later commits address it. Not run again |
-| When most clocks are wrong, bids get `past_slot` before their slot begins, and a timely block gets `too_late` or waits 1.7 s | 130005521 | **Open**, and a stated condition |
-| P4. A relay with a new peer key refuses blocks from its restart until its roster takes over | 372728669 | **Open**. Other relays deliver |
+| P4. A relay that heard other regions only through a neighbour delivered after 1.5 s | 130135634 | Fixed: 555 ms on the same seed |
+| When most clocks are wrong, bids get `past_slot` before their slot begins, and a timely block gets `too_late` or waits 1.7 s | 130005521 | Outside the fault model. The [final refusals are gone](paused-relays.md#most-clocks-ahead) where the chain contradicts them |
+| P4. A relay with a new peer key refuses blocks from its restart until its roster takes over | 372728669 | By design: it is not in that roster, serves no header and is not ready. Other relays deliver |
 | P5. Relays differed for one moment in 578 of 11,874 rounds, 15 of them with no fault near. None broke P2 | 171974356 | **Open** |
 | P5. Headers took 339 ms at p99 in one run, at a machine load of 75 | 947638548 | Seen once |
 
-The audit also counts a refused connection to a process that has just been started as a missed delivery. There were 14.
+The audit also counts a refused connection to a process that has just been started as a missed delivery. There were 14. That stays strict: the
+promise is about any relay on the majority side, and a client cannot tell one that is starting from one that has hung.
 
 Random faults found the first breach only by its shadow: one false `abandoned_parent` in a list of outages. A scenario that put a reorg
 inside each 300 ms outage then produced it in six slots of 23. `tollgate check` passed P3 on that run, because feeds that do not replay were an excuse.
@@ -88,7 +89,7 @@ own beacon node is on a minority fork refuses the true parent for as long as tha
 | `TestPublishVerdicts` | Stricter. All nine old cases remain, a bare 202 no longer counts as broadcast, and there are ten more |
 | The simulator's excuse `provable` | Weaker by design: it is the Grandine breach above. It also spared blocks that nodes do vouch for, and has been narrowed. Of 3,000 seeds, none failed with the narrow excuse and one with no excuse |
 | `reorgs` and `hostile` with 5 s slots; the roster test's earlier burst | They hide no wrong answer: both scenarios pass both checkers with 3 s slots, but then do not test P5. The roster test no longer bids after its slot starts, and was not run with the old burst. All three follow from headers ending at a quarter of the slot, which is less service than before |
-| The checker's excuses | Stricter overall: it judges each relay apart, and a restart's excuse ends at the first answer. Three are wider: headers after a quarter of the slot; an unanswered bid for 400 ms after a restart; and a disk lost in a cold start, which is excused for ever if any kill, pause or cut never ends, even a follower's |
+| The checker's excuses | Stricter overall: it judges each relay apart, and a restart's excuse ends at the first answer. Three are wider: headers after a quarter of the slot; an unanswered bid for 400 ms after a restart; and a disk lost in a cold start, which is excused for ever if any kill, pause or cut never ends, even a follower's. That last one has since been narrowed |
 | `payload/transfer` for the courier | As strict on integrity, loss, reordering and restarts. Byte limits rose by a key for each piece. Nothing replaces the cap on fanned-out blobs, the receiver's use of pieces on its disk, or the test that a small payload is not striped |
 | The scheduler for the gate | As strict on order, spacing, and beaten or silent wants, with new cases for fairness and late regions. Nothing shows that a single late or lost bid leaves the pace alone |
 | `durableAt`, `deliverable` | As strict for acknowledgements, which need a quorum of validated copies. Stricter for denials and deliveries, which count staged copies. A header or an `outbid` may now rest on staged copies, and a new check that no invalid bid is served covers the header |

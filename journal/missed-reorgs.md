@@ -22,6 +22,6 @@ The 2 came in the first 350 ms after a restart, from tips in the checkpoint. So 
 and a relay whose node has the parent on its chain waits for its peers' tips as it would after a reorg back.
 
 **Left open.** The 3 were relays that had been frozen for 300 ms. Each answered a waiting request before it read its feed,
-120 ms after the reorg, which is inside the 400 ms that a quorum's news is allowed. The Beacon API has no request for payload
+120 ms after the reorg, which is inside the 400 ms that a quorum's news is allowed. That has [since been fixed](paused-relays.md). The Beacon API has no request for payload
 attributes, so a parent announced while every relay is down has no auction. From Gloas on, a beacon root that two auctions
 share revives neither.
