@@ -87,7 +87,7 @@ func (c *rosterValidateCmd) Run() error {
 		return err
 	}
 	members := r.Members()
-	fmt.Printf("%s is valid. Network %q needs %d of its %d regions, and lists %d builders.\n",
+	fmt.Printf("%s is valid. Network %q needs %d of its %d regions. Builders listed: %d.\n",
 		c.Roster, r.Name, members.Majority(), len(r.Regions), len(r.Builders))
 	fmt.Printf("It is version %d, with fingerprint %v.\n", r.Version, r.Fingerprint())
 	for i, name := range r.Regions {

@@ -193,8 +193,12 @@ func (f facts) isCutOff() bool {
 }
 
 func (f facts) cutOff(found report) {
-	if f.isCutOff() {
-		found("", when(f.refusal != nil, Jobs...), "this relay reaches no other region, so the fault is probably at its own end")
+	switch stops := when(f.refusal != nil, Jobs...); {
+	case !f.isCutOff():
+	case f.Staleness == nil: // as at the first relay of a new network
+		found("", stops, "this relay has yet to reach another region")
+	default:
+		found("", stops, "this relay reaches no other region, so the fault is probably at its own end")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,6 +103,15 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		unseen = slices.DeleteFunc(unseen, func(check string) bool { return slices.Contains(c.checks, check) })
 	}
 	require.Empty(t, unseen, "each check needs a case")
+}
+
+func TestTheFirstRelayToStartIsNotBlamed(t *testing.T) {
+	s := healthy()
+	s.Staleness, s.Regions[0].Staleness, s.Regions[1], s.Regions[2] = nil, nil, Region{Voters: 3}, Region{Voters: 3}
+	s.Regions[0].Fresh = false
+	var text strings.Builder
+	require.NoError(t, new(s.Judged(errors.New("waiting"))).Write(&text))
+	require.Regexp(t, `(?s)cut_off: this relay has yet to reach another region.*eu +stale +3 of 3`, text.String())
 }
 
 func TestOnlyALastingChangeIsNews(t *testing.T) {

@@ -31,7 +31,7 @@ Simulator    http://reth is DOWN
 Clock        -20 ms from the voters' median
 Repair       2 copies or audits pending
 Disk         300.0 GB free, growing by 10.0 GB a day, full in 30 days
-Clients      9 validators, 1 builders listed, 0 blocked, 0 suspended
+Clients      9 validators, 1 builder listed, 0 blocked, 0 suspended
 
 REGION  STATE        VOTERS UP  ROUND TRIP  IN STEP
 eu      fresh        3 of 3     0 ms        90 ms ago

@@ -25,7 +25,8 @@ func (s *Status) Write(out io.Writer) error {
 	fmt.Fprintf(w, "Clock\t%s from the voters' median\n", s.ClockAhead.Signed())
 	fmt.Fprintf(w, "Repair\t%d copies or audits pending\n", s.RepairPending)
 	fmt.Fprintf(w, "Disk\t%s\n", s.Disk)
-	fmt.Fprintf(w, "Clients\t%d validators, %d builders listed, %d blocked, %d suspended\n", s.Validators, s.Builders.Listed, s.Builders.Blocked, s.Builders.Suspended)
+	fmt.Fprintf(w, "Clients\t%s, %s listed, %d blocked, %d suspended\n",
+		count(s.Validators, "validator"), count(s.Builders.Listed, "builder"), s.Builders.Blocked, s.Builders.Suspended)
 	if n := len(s.Builders.Differences); n > 0 {
 		fmt.Fprintf(w, "Builders\tNOTE: %s (1 of %d: see `tollgate builders`)\n", s.Builders.Differences[0], n)
 	}
@@ -38,7 +39,7 @@ func (s *Status) Write(out io.Writer) error {
 	fmt.Fprint(w, "\nREGION\tSTATE\tVOTERS UP\tROUND TRIP\tIN STEP\n")
 	for _, r := range s.Regions {
 		state := "fresh"
-		if r.unreachable() {
+		if r.unreachable() && (s.Ready || 2*r.VotersUp <= r.Voters) {
 			state = "UNREACHABLE"
 		} else if !r.Fresh {
 			state = "stale"
