@@ -2,7 +2,8 @@ package ethtest
 
 import (
 	"cmp"
-	"fmt"
+	"encoding/binary"
+	"iter"
 
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/capella"
@@ -10,6 +11,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
@@ -36,6 +38,8 @@ type Bid struct {
 	Payment payload.Piece
 	// AccessListBytes is about how long the access list is, from Gloas on.
 	AccessListBytes int
+	// Executed names the transactions that the access list follows from. If it is nil, the payment does everything.
+	Executed iter.Seq[uint64]
 }
 
 // NewBid returns a bid that pays the address of the proposer's Registration.
@@ -48,8 +52,8 @@ func NewBid(network *eth.Network, attributes *eth.Attributes, builder *eth.Secre
 type Signed struct {
 	Trace          eth.SignedTrace
 	Frame, Payment payload.Piece
-	// accessList is nil before Gloas.
-	accessList *accessList
+	// accessList makes the list again. It is nil before Gloas.
+	accessList func() []byte
 }
 
 // Sign builds and signs the block whose body has the given digest. Nearly all
@@ -63,11 +67,11 @@ func (b Bid) Sign(digest Digest) Signed {
 	if b.Payment.Data == nil {
 		b.Payment = Payment(b.FeeRecipient, b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce, tx.Gas = uint64(a.Slot), eth.PaymentGas(frame.Fork) })
 	}
-	var list *accessList
+	var list func() []byte
 	var listHash auction.Hash
 	if frame.Fork >= eth.Gloas {
-		list = newAccessList(b.AccessListBytes, Hash(fmt.Sprint(b.Builder.Public(), b.Value, a.ParentRoot), b.Nonce))
-		listHash = list.hash()
+		list = b.accessList
+		listHash = auction.Hash(crypto.Keccak256Hash(list()))
 	}
 	blockHash := frame.BlockHash(digest.transactionsTrie(b.Payment), a.ParentRoot, listHash)
 	frame.Execution.BlockHash = phase0.Hash32(blockHash)
@@ -82,6 +86,14 @@ func (b Bid) Sign(digest Digest) Signed {
 		Value:        b.Value,
 	}.Signed(b.Network, b.Builder)
 	return Signed{Trace: frame.Trace, Frame: payload.NewPiece(must(frame.SSZ())), Payment: b.Payment, accessList: list}
+}
+
+func (b Bid) accessList() []byte {
+	return AccessList(b.AccessListBytes, func(yield func(uint64) bool) {
+		if yield(binary.BigEndian.Uint64(b.Payment.Name[:])) && b.Executed != nil {
+			b.Executed(yield)
+		}
+	})
 }
 
 func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
@@ -117,7 +129,7 @@ func (s Signed) Payload(body Body) payload.Payload {
 	pieces := make(payload.Payload, 0, 3+len(body.Transactions)+2*len(body.Blobs))
 	pieces = append(append(append(pieces, s.Frame), body.allTransactions()...), s.Payment)
 	if s.accessList != nil {
-		pieces = append(pieces, payload.NewPiece(s.accessList.bytes()))
+		pieces = append(pieces, payload.NewPiece(s.accessList()))
 	}
 	for _, blob := range body.Blobs {
 		pieces = append(pieces, blob.Piece)

@@ -126,9 +126,16 @@ func (d *Draft) body() ethtest.Body {
 // Blob returns the piece of the blob with the given number in the slot's pool. The draft must carry it.
 func (d *Draft) Blob(number int) payload.Piece { return d.stock.blobs[number].Piece }
 
-// Sign makes the draft a bid. It sets the intent's Nonce.
+// Sign makes the draft a bid. It sets the intent's Nonce and Executed.
 func (d *Draft) Sign(intent ethtest.Bid) *Bid {
 	intent.Nonce = uint64(d.order.Serial)
+	intent.Executed = func(yield func(uint64) bool) {
+		for _, tx := range d.order.Txs {
+			if !yield(uint64(intent.Attributes.Slot)<<32 | uint64(tx.ID)) {
+				return
+			}
+		}
+	}
 	return &Bid{Signed: intent.Sign(d.digest), draft: d}
 }
 

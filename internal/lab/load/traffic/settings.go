@@ -110,7 +110,7 @@ type Settings struct {
 	PrivateBlobs bool `toml:"private_blobs"`
 	// A unique payload has UniqueBytes of transactions and no blobs.
 	UniqueBytes int `toml:"unique_bytes"`
-	// AccessListBytes are added to every payload from Gloas on, and are new in each.
+	// AccessListBytes are added to every payload from Gloas on, and change with its transactions.
 	AccessListBytes int `toml:"access_list_bytes"`
 	// Transactions vary around these mean sizes.
 	SharedTxBytes int `toml:"shared_tx_bytes"`
