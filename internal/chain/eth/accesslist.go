@@ -2,7 +2,6 @@ package eth
 
 import (
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -20,12 +19,8 @@ func (v *Validator) digest(fork Fork, slot auction.Slot, b *submission.Body) (di
 		digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions)
 		return digest, err
 	}
-	// Only execution can tell whether the list's contents are right.
-	if _, rest, err := rlp.SplitList(b.AccessList); err != nil || len(rest) > 0 {
-		return digest, auction.Refuse(auction.BadPayload, "block_access_list is not an RLP list")
-	}
 	hashed := make(chan auction.Hash)
-	go func() { hashed <- auction.Hash(crypto.Keccak256Hash(b.AccessList)) }()
+	go func() { hashed <- auction.Hash(crypto.Keccak256Hash(b.AccessList...)) }()
 	digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions)
 	digest.accessList = <-hashed
 	return digest, err

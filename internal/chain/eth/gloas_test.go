@@ -103,7 +103,7 @@ func TestEachForkHasOneFlow(t *testing.T) {
 func TestFaultyGloasPayloadsAreRefused(t *testing.T) {
 	f := newFixture(eth.Gloas, 2000, 0)
 	withList := func(list ...byte) func(*eth.Frame, payload.Payload) {
-		return func(_ *eth.Frame, p payload.Payload) { p[len(p)-1] = payload.NewPiece(list) }
+		return func(_ *eth.Frame, p payload.Payload) { p[1] = payload.NewPiece(list) }
 	}
 	for _, c := range []struct {
 		code   auction.Code
@@ -112,7 +112,8 @@ func TestFaultyGloasPayloadsAreRefused(t *testing.T) {
 	}{
 		{auction.BadPayload, "block hash", withList(0xc0)},
 		{auction.BadPayload, "not an RLP list", withList()},
-		{auction.BadPayload, "not an RLP list", withList(0xc0, 0)},
+		{auction.BadPayload, "must have 1 bytes", withList(0xc0, 0)},
+		{auction.BadPayload, "must have 16384 bytes", withList(0xfa, 0xff, 0xff, 0xff)},
 		{auction.WrongAttributes, "slot_number", func(f *eth.Frame, _ payload.Payload) { f.SlotNumber++ }},
 		{auction.BadPayload, "block hash", func(f *eth.Frame, _ payload.Payload) { f.Requests.BuilderExits = nil }},
 		{auction.Malformed, "over its limit", func(f *eth.Frame, _ payload.Payload) {

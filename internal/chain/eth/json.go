@@ -115,10 +115,13 @@ func ReadJSON(fork Fork, from io.Reader) (payload.Payload, error) {
 	if err != nil {
 		return nil, err
 	}
+	var accessList [][]byte
 	if fork >= Gloas {
-		s.Execution.Transactions = append(s.Execution.Transactions, *s.Execution.AccessList)
+		if accessList, err = submission.CutAccessList(*s.Execution.AccessList); err != nil {
+			return nil, err
+		}
 	}
-	return submission.Assemble(frame, recast[[]byte](s.Execution.Transactions), blobs)
+	return submission.Assemble(frame, accessList, recast[[]byte](s.Execution.Transactions), blobs)
 }
 
 func (s *submissionJSON) frame(fork Fork) ([]byte, error) {

@@ -91,14 +91,14 @@ func fillOutline(outline []byte, b *submission.Body) *JSONText {
 	}
 
 	const punctuation = 10 // at most two spans for each list, one for the access list and one for the end
-	spans := make([]span, 0, len(transactions)+len(commitments)+len(proofList)+len(blobs)+punctuation)
+	spans := make([]span, 0, len(transactions)+len(b.AccessList)+len(commitments)+len(proofList)+len(blobs)+punctuation)
 	first, between := []byte(`"0x`), []byte(`","0x`)
-	copyThrough := func(opening string, digits []byte) {
+	copyThrough := func(opening string) {
 		end := bytes.Index(outline, []byte(opening)) + len(opening)
-		spans, outline = append(spans, span{outline[:end], digits}), outline[end:]
+		spans, outline = append(spans, span{text: outline[:end]}), outline[end:]
 	}
 	fill := func(opening string, items submission.Rope) {
-		copyThrough(opening, nil)
+		copyThrough(opening)
 		before := first
 		for _, item := range items {
 			spans, before = append(spans, span{before, item}), between
@@ -108,8 +108,11 @@ func fillOutline(outline []byte, b *submission.Body) *JSONText {
 		}
 	}
 	fill(`"transactions":[`, transactions)
-	if len(b.AccessList) > 0 {
-		copyThrough(`"block_access_list":"0x`, b.AccessList)
+	if b.AccessList != nil {
+		copyThrough(`"block_access_list":"0x`)
+		for _, run := range b.AccessList {
+			spans = append(spans, span{hex: run})
+		}
 	}
 	fill(`"commitments":[`, commitments)
 	fill(`"proofs":[`, proofList)

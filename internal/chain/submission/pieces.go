@@ -13,8 +13,8 @@ import (
 // A submission is cut into pieces in this order:
 //
 //	the frame            the SSZ submission with no transactions, access list or blobs
+//	the access list      its bytes in runs of 16 KiB, from Gloas on
 //	one per transaction  its bytes
-//	the access list      its bytes, from Gloas on
 //	one per blob         its commitment, its proofs and the blob, back to back
 //
 // The frame's blob_gas_used tells how many of the pieces are blobs.
@@ -89,10 +89,10 @@ func checkBundle(fork Fork, commitmentBytes, proofBytes, blobs int) error {
 // ErrTooManyPieces refuses a payload that is over either limit.
 var ErrTooManyPieces = auction.Refuse(auction.TooLarge, "payload exceeds %d pieces or %d bytes", payload.MaxPieces, payload.MaxBytes)
 
-// Assemble names the pieces of a submission. From Gloas on, the last of transactions is the access list.
-func Assemble(frame []byte, transactions, blobs [][]byte) (payload.Payload, error) {
+// Assemble names the pieces of a submission.
+func Assemble(frame []byte, accessList, transactions, blobs [][]byte) (payload.Payload, error) {
 	var pieces payload.Payload
-	for _, data := range slices.Concat(Rope{frame}, transactions, blobs) {
+	for _, data := range slices.Concat(Rope{frame}, accessList, transactions, blobs) {
 		pieces = append(pieces, payload.NewPiece(data))
 	}
 	return checked(pieces, len(blobs))
@@ -128,7 +128,7 @@ type Body struct {
 	Frame               *Sections
 	Transactions, Blobs []payload.Piece
 	// AccessList is nil before Gloas.
-	AccessList []byte
+	AccessList Rope
 }
 
 // Sort checks the shape of an untrusted piece list.
@@ -155,10 +155,9 @@ func Sort(fork Fork, p payload.Payload) (*Body, error) {
 	}
 	b := &Body{Frame: frame, Transactions: p[1:firstBlob], Blobs: p[firstBlob:]}
 	if fork >= Gloas {
-		if len(b.Transactions) == 0 {
-			return nil, auction.Refuse(auction.BadPayload, "the payload has no piece for its access list")
+		if b.AccessList, b.Transactions, err = sortAccessList(b.Transactions); err != nil {
+			return nil, err
 		}
-		b.Transactions, b.AccessList = p[1:firstBlob-1], p[firstBlob-1].Data
 	}
 	return b, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -38,7 +39,7 @@ func ReadSSZ(fork Fork, from io.Reader, arrived func(payload.Piece)) (payload.Pa
 	r.transactions(inner[1])
 	frame.withdrawals = r.take(inner[2])
 	if fork >= Gloas {
-		r.pieces = append(r.pieces, r.piece(r.take(inner[3])))
+		r.accessList(inner[3])
 	}
 	blobs := r.blobs(fork, outer[1])
 	if r.err == nil {
@@ -105,6 +106,19 @@ func (r *reader) transactions(size int) {
 	for _, size := range sizes {
 		r.pieces = append(r.pieces, r.piece(r.take(size)))
 	}
+}
+
+// accessList puts the list's pieces before the transactions', which it follows in SSZ.
+func (r *reader) accessList(size int) {
+	run := r.take(min(size, accessListRun))
+	if r.err == nil && rlpListSize(run) != size {
+		r.err = errNotAList
+	}
+	runs := payload.Payload{r.piece(run)}
+	for left := size - accessListRun; left > 0 && r.err == nil; left -= accessListRun {
+		runs = append(runs, r.piece(r.take(min(left, accessListRun))))
+	}
+	r.pieces = slices.Insert(r.pieces, 1, runs...)
 }
 
 // blobs reads a blobs bundle, each blob straight into its piece.

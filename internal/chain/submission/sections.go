@@ -68,7 +68,7 @@ func (b *Body) Execution() Rope {
 		transactions[i] = Rope{b.Transactions[i].Data}
 	}
 	s, l := b.Frame, b.Frame.fork.executionLayout()
-	fields := []Rope{{s.extraData}, Container(transactions...), {s.withdrawals}, {b.AccessList}}
+	fields := []Rope{{s.extraData}, Container(transactions...), {s.withdrawals}, b.AccessList}
 	return l.join(s.execution, fields[:len(l.offsetsAt)]...)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -127,10 +128,13 @@ func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
 // eth.JoinSSZ and eth.JoinJSON turn them into a request body.
 func (s Signed) Payload(body Body) payload.Payload {
 	pieces := make(payload.Payload, 0, 3+len(body.Transactions)+2*len(body.Blobs))
-	pieces = append(append(append(pieces, s.Frame), body.allTransactions()...), s.Payment)
+	pieces = append(pieces, s.Frame)
 	if s.accessList != nil {
-		pieces = append(pieces, payload.NewPiece(s.accessList()))
+		for _, run := range must(submission.CutAccessList(s.accessList())) {
+			pieces = append(pieces, payload.NewPiece(run))
+		}
 	}
+	pieces = append(append(pieces, body.allTransactions()...), s.Payment)
 	for _, blob := range body.Blobs {
 		pieces = append(pieces, blob.Piece)
 	}

@@ -176,9 +176,10 @@ func (b *Bid) Content() history.Hash {
 // Pieces makes the payload for the streaming API.
 func (b *Bid) Pieces() payload.Payload {
 	pieces := b.unnamedPieces()
-	transactions := pieces[1:][:len(b.draft.order.Txs)]
-	for i := range transactions {
-		transactions[i] = payload.NewPiece(transactions[i].Data)
+	for i, piece := range pieces {
+		if piece.Name == (auction.Hash{}) {
+			pieces[i] = payload.NewPiece(piece.Data)
+		}
 	}
 	return pieces
 }
