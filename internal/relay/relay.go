@@ -130,22 +130,24 @@ func (r *Relay) run(ctx context.Context) error {
 	group, failed := errgroup.WithContext(ctx)
 	group.Go(func() error { defer stopBackground(); return r.servePublic(failed) })
 	group.Go(func() error { return r.transport.Run(background) })
-	group.Go(func() error { return r.registry.Run(background) })
-	group.Go(func() error { return r.preferences.Run(background) })
-	group.Go(func() error { return r.builders.Run(background) })
-	group.Go(func() error { return r.repairer.Run(background) })
-	group.Go(func() error { r.driver.run(background, r.beacon.CatchUp); return nil })
-	group.Go(func() error { r.beacon.Follow(background, r.observe); return nil })
-	gossip := beacon.Gossip{Preferences: r.preferences.SetWishes, Block: r.sawBlock}
-	group.Go(func() error { r.beacon.FollowGossip(background, gossip); return nil })
-	group.Go(func() error { r.onChain.Watch(background, r.beacon.Builder, r.log); return nil })
-	group.Go(func() error { r.headers.Run(background); return nil })
-	group.Go(func() error { r.tendDisk(background); return nil })
-	group.Go(func() error { r.ledger.Run(background); return nil })
-	group.Go(func() error { r.simulators.Run(background, r.network); return nil })
-	group.Go(func() error { r.monitor.Run(background); return nil })
-	group.Go(func() error { r.logRosterProgress(background); return nil })
+	for _, loop := range r.loops() {
+		group.Go(func() error { loop(background); return nil })
+	}
 	return group.Wait()
+}
+
+// loops are the parts that run in the background until their context ends, and cannot fail.
+func (r *Relay) loops() []func(context.Context) {
+	gossip := beacon.Gossip{Preferences: r.preferences.SetWishes, Block: r.sawBlock}
+	return []func(context.Context){
+		r.headers.Run, r.tendDisk, r.repairer.Run, r.monitor.Run, r.logRosterProgress,
+		r.registry.Run, r.preferences.Run, r.builders.Run, r.ledger.Run,
+		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
+		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
+		func(ctx context.Context) { r.beacon.FollowGossip(ctx, gossip) },
+		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
+		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },
+	}
 }
 
 func (r *Relay) wallClock() time.Time { return time.Now().Add(r.faults.clockOffset()) }

@@ -110,8 +110,8 @@ func (r *Repairer) Yield(pause time.Duration) {
 	}
 }
 
-// Run repairs until ctx ends, and then returns nil. It may be called once.
-func (r *Repairer) Run(ctx context.Context) error {
+// Run repairs until ctx ends. It may be called once.
+func (r *Repairer) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { serve(ctx, r.lists, r.list) })
 	workers.Go(func() { serve(ctx, r.sends, r.send) })
@@ -123,7 +123,6 @@ func (r *Repairer) Run(ctx context.Context) error {
 	close(r.done)
 	r.payloads.Close()
 	workers.Wait()
-	return nil
 }
 
 func serve[T any](ctx context.Context, jobs <-chan T, do func(T)) {

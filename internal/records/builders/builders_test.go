@@ -60,7 +60,7 @@ func (n *network) start(t *testing.T, id int, file trust.File) {
 	list.SetFile(file)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { _ = list.Run(ctx) })
+	running.Go(func() { list.Run(ctx) })
 	r.List, r.stop = list, sync.OnceFunc(func() {
 		cancel()
 		running.Wait()

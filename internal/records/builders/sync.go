@@ -31,15 +31,15 @@ const readAll rpc.Procedure[struct{}, contents] = "builders.all"
 type contents struct{ Records [][]byte }
 
 // Run keeps the list in step with the peers' and with the roster file, until ctx ends.
-func (l *List) Run(ctx context.Context) error {
+func (l *List) Run(ctx context.Context) {
 	for l.catchUp(ctx) != nil {
 		if !wait.For(ctx, retryDelay) {
-			return nil
+			return
 		}
 	}
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
-	syncing.Go(func() { _ = l.table.Run(ctx) }) // it ends only with ctx
+	syncing.Go(func() { l.table.Run(ctx) })
 	for imports := l.newImporter(); ; {
 		err := errors.Join(imports.run(), l.save(ctx))
 		if err != nil && ctx.Err() == nil {
@@ -48,7 +48,7 @@ func (l *List) Run(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-l.work:
 		}
 	}

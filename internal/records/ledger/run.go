@@ -17,7 +17,7 @@ const closePoll = 500 * time.Millisecond
 func (l *Ledger) Run(ctx context.Context) {
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
-	syncing.Go(func() { _ = l.delivered.Run(ctx) }) // ends only with ctx
+	syncing.Go(func() { l.delivered.Run(ctx) })
 	var tended auction.Slot
 	for range wait.Every(ctx, closePoll) {
 		if closed := l.config.Closed(); closed != tended {

@@ -95,7 +95,7 @@ func (r *Registry) Count() int { return r.table.Count() }
 func (r *Registry) SetRoster(members *roster.Roster) { r.table.SetRoster(members) }
 
 // Run fetches the registrations that this relay has missed, until ctx ends.
-func (r *Registry) Run(ctx context.Context) error { return r.table.Run(ctx) }
+func (r *Registry) Run(ctx context.Context) { r.table.Run(ctx) }
 
 // Close ends the calls under way and closes the database.
 func (r *Registry) Close() error { return r.table.Close() }

@@ -25,12 +25,11 @@ const (
 )
 
 // Run fetches the records that this relay has missed, until ctx ends.
-func (t *Table) Run(ctx context.Context) error {
+func (t *Table) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { t.keepPulling(ctx, time.Second, t.nearbyVoters) })
 	loops.Go(func() { t.keepPulling(ctx, 3*time.Second, t.distantVoters) })
 	loops.Wait()
-	return nil
 }
 
 // keepPulling pulls from one peer in each period, however many there are.

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"testing"
 	"time"
@@ -190,7 +191,7 @@ func TestOverLossyLinks(t *testing.T) {
 	for _, r := range relays[:5] {
 		require.NoError(t, r.Absorb(list(pulled)))
 	}
-	transporttest.Background(t, relays[5].Run)
+	transporttest.Background(t, func(ctx context.Context) error { relays[5].Run(ctx); return nil })
 	requireEventuallyHeld(t, pulled, relays[5])
 }
 
