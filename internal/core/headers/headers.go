@@ -146,14 +146,6 @@ func (s *Server) announceLeader(a *window.Auction) {
 	}
 }
 
-// Leader returns the bid last announced as Leading, if it is in this auction.
-func (s *Server) Leader(key auction.Key) *auction.Bid {
-	if leader := s.leaders[key.Bare()]; leader != nil && leader.Key == key {
-		return leader
-	}
-	return nil
-}
-
 // Waiting returns the number of queries in hand.
 func (s *Server) Waiting() int { return len(s.waiting) }
 

@@ -165,7 +165,7 @@ func (l *Epochs) Status(now node.Time) (status node.Status) {
 			status.Roster = t.Fingerprint
 		}
 	}
-	status.Refusal, status.Counts, status.Tasks = l.Ready(now), counts, tasks
+	status.Counts, status.Tasks = counts, tasks
 	return status
 }
 

@@ -45,8 +45,6 @@ func (n *Node) Snapshot() *headers.Snapshot { return n.headers.Snapshot() }
 
 // Status is a snapshot for operators.
 type Status struct {
-	// Refusal says why the relay is not ready, if it is not.
-	Refusal *auction.Refusal
 	// Roster is for the caller to note which node this is.
 	Roster roster.Fingerprint
 	Newest auction.Slot
@@ -95,7 +93,8 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 
 // Status describes the node. It has no effects.
 func (n *Node) Status(now Time) Status {
-	status := Status{Refusal: n.Ready(now), Newest: n.window.Newest(), Counts: n.counts()}
+	n.begin(now)
+	status := Status{Newest: n.window.Newest(), Counts: n.counts()}
 	status.Tasks = n.admission.Tasks() + n.replication.Tasks() + n.headers.Waiting() + n.delivery.Tasks()
 	status.Staleness = n.Now - n.gossip.FreshAt(n.gossip.SlotToServe())
 	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
