@@ -71,6 +71,17 @@ func (n *network) requireNoEnvelope(t *testing.T, bid ethtest.PayloadBid) {
 	require.Zero(t, accepted+rejected)
 }
 
+// 204 would say that the other root has no bid, which a relay that serves only one root cannot know.
+func TestGloasRefusesAnotherBeaconRootThoughItHasNoBid(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+	a := n.nextAuction().Final().Attributes
+	otherRoot, auth := *a, ethtest.Encode(n.auth(a, ethtest.URL), true)
+	otherRoot.ParentRoot[0]++
+	time.Sleep(settleTime)
+	n.insist(t, euWest, payloadBidPath(a), sszType, auth).require(t, http.StatusNoContent)
+	n.insist(t, euWest, payloadBidPath(&otherRoot), sszType, auth).requireRefusal(t, auction.UnknownParent)
+}
+
 func TestGloasRequestsAreAuthenticatedAndCapsReachEveryRelay(t *testing.T) {
 	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
 	parent := n.nextAuction().Final()

@@ -22,15 +22,27 @@ type servedHeaders struct {
 }
 
 // Header implements serve.Backend.
-func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
+func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
 	if err := r.onChain.WhyNotServe(key.Slot); err != nil {
 		return nil, err
 	}
-	bid, err := r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true})
+	q := headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true}
+	if parentRoot != nil {
+		q.Mismatch = func(served *auction.Opening) *auction.Refusal {
+			if a, err := eth.ParseAttributes(*served); err == nil && a.ParentRoot != *parentRoot {
+				return builtOnOtherRoot(a.ParentRoot)
+			}
+			return nil
+		}
+	}
+	bid, err := r.query(ctx, q)
 	if err != nil || bid == nil {
 		return nil, err
 	}
 	header, err := r.headers.Sign(bid)
+	if err == nil && parentRoot != nil && header.ParentRoot != *parentRoot { // a bid can arrive before its auction's attributes
+		return nil, builtOnOtherRoot(header.ParentRoot)
+	}
 	if err == nil && header.Trace.Proposer != proposer {
 		return nil, auction.Refuse(auction.WrongProposer, "the proposer of slot %d on this parent is %s", key.Slot, header.Trace.Proposer)
 	}
@@ -38,6 +50,10 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, proposer auction.Pu
 		go r.driver.step(node.Served{Bid: bid}) // for the record, should its block be bid again
 	}
 	return header, err
+}
+
+func builtOnOtherRoot(root auction.Hash) *auction.Refusal {
+	return auction.Refuse(auction.UnknownParent, "this network's beacon nodes build this slot and parent hash on beacon block %s", root)
 }
 
 // winner returns an auction's best bid as of a time, or as of now if that is zero.

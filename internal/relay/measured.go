@@ -54,10 +54,10 @@ func (r *Relay) reached(step string, key auction.Key, rank auction.Rank, arrived
 	r.slots.Reached(key, rank, step, after)
 }
 
-func (m measured) Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (header *eth.SignedBuilderBid, err error) {
+func (m measured) Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (header *eth.SignedBuilderBid, err error) {
 	defer m.metrics.Header.Observe(time.Now(), &err)
 	var served auction.Rank
-	if header, err = m.Relay.Header(ctx, key, proposer, asOf); header != nil {
+	if header, err = m.Relay.Header(ctx, key, parentRoot, proposer, asOf); header != nil {
 		served = header.Trace.Rank()
 	}
 	m.slots.HeaderAnswered(ctx, key.Slot, served, err)

@@ -33,7 +33,7 @@ func (*fakeBackend) Network() *eth.Network { return network }
 func (*fakeBackend) Now() time.Time        { return time.Now() }
 func (b *fakeBackend) Ready() error        { return b.notReady }
 
-func (b *fakeBackend) Header(_ context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
+func (b *fakeBackend) Header(_ context.Context, key auction.Key, _ *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
 	return b.header(key, proposer, asOf)
 }
 

@@ -66,7 +66,7 @@ func (a *API) getHeader(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	bid, err := a.backend.Header(r.Context(), request.key, request.proposer, asOf)
+	bid, err := a.backend.Header(r.Context(), request.key, nil, request.proposer, asOf)
 	if err == nil {
 		request.answer(w, bid)
 	}

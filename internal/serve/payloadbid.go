@@ -35,15 +35,11 @@ func (a *API) getPayloadBid(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return nil
 	}
-	bid, err := a.backend.Header(r.Context(), request.key, request.proposer, sentAt(r))
-	switch {
-	case err != nil:
-		return err
-	case bid != nil && bid.ParentRoot != parentRoot:
-		return auction.Refuse(auction.UnknownParent, "this network's beacon nodes build this slot and parent hash on beacon block %s", bid.ParentRoot)
+	bid, err := a.backend.Header(r.Context(), request.key, &parentRoot, request.proposer, sentAt(r))
+	if err == nil {
+		request.answer(w, bid)
 	}
-	request.answer(w, bid)
-	return nil
+	return err
 }
 
 func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {

@@ -26,8 +26,8 @@ type Backend interface {
 	// Ready says why the relay cannot serve, or returns nil.
 	Ready() error
 	// Header returns the best bid as of the given time, or as of now if that is
-	// zero. It returns nil and no error if there is no bid.
-	Header(ctx context.Context, key auction.Key, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
+	// zero. It returns nil and no error if there is no bid. parentRoot is nil before Gloas.
+	Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
 	// Unblind publishes a signed block, or from Gloas on its envelope. With reveal it also returns the payload,
 	// which will need transit to reach the proposer. It checks the signature through throttle.
 	Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error)

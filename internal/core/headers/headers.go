@@ -36,6 +36,16 @@ type Query struct {
 	Moment *time.Duration
 	// ToSign is set for a proposer, who is not given a header that it has no time left to sign.
 	ToSign bool
+	// Mismatch, if set, says why the asker cannot use the auction that is served. That there is
+	// no bid in it is then no answer either, since a rival on the same parent may have some.
+	Mismatch func(*auction.Opening) *auction.Refusal
+}
+
+func (q Query) mismatch(served *auction.Opening) *auction.Refusal {
+	if q.Mismatch == nil || served == nil {
+		return nil
+	}
+	return q.Mismatch(served)
 }
 
 // Leading is an effect: news that a query for the bid's slot and parent would now get this bid.
@@ -85,6 +95,9 @@ func (s *Server) answer(r *request) (answered bool) {
 	refusal := s.whyNotServe(r.Key.Slot, choice)
 	if refusal == nil && r.ToSign && h.NetworkTime > s.lastCall(r.Key.Slot) {
 		refusal = s.window.Doubt(r.Key.Slot, askedLate)
+	}
+	if refusal == nil && choice.Auction != nil {
+		refusal = r.mismatch(choice.Auction.Opening)
 	}
 	switch {
 	case refusal == nil:

@@ -102,6 +102,25 @@ func TestAProposerIsLeftATwelfthOfTheSlotToSign(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Refusal: askedLate}, {Request: 2, Bid: bid}}, r.answers())
 }
 
+func TestAnAskerThatCannotUseTheServedAuctionIsRefusedThoughItIsEmpty(t *testing.T) {
+	r, otherRoot := newRelay().at(start).refresh(), auction.Refuse(auction.UnknownParent, "another root")
+	wanting := func(wanted auction.Hash) Query {
+		return Query{Key: key.Bare(), Mismatch: func(served *auction.Opening) *auction.Refusal {
+			if served.Key.Attributes != wanted {
+				return otherRoot
+			}
+			return nil
+		}}
+	}
+	_, answered := r.Snapshot().Winner(wanting(key.Attributes), start)
+	require.True(t, answered)
+	_, answered = r.Snapshot().Winner(wanting(auction.Hash{9}), start)
+	require.False(t, answered)
+	r.Ask(1, wanting(key.Attributes))
+	r.Ask(2, wanting(auction.Hash{9}))
+	require.Equal(t, []host.Answer{{Request: 1}, {Request: 2, Refusal: otherRoot}}, r.answers())
+}
+
 func TestAStaleRelayWaitsBrieflyBeforeItRefuses(t *testing.T) {
 	r := newRelay().at(start)
 	r.Ask(1, Query{Key: key})

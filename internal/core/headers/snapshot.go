@@ -32,6 +32,7 @@ type Snapshot struct {
 
 type servable struct {
 	bare       auction.Key
+	opening    *auction.Opening
 	register   register.Register
 	awaited    []message.Awaited
 	freshUntil time.Duration
@@ -49,7 +50,7 @@ func (s *Server) Snapshot() *Snapshot {
 			continue
 		}
 		if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-			snapshot.auctions = append(snapshot.auctions, servable{a.Key.Bare(), a.Register.Clone(), slices.Clone(a.Awaited), choice.FreshUntil, h.SlotStart(a.Key.Slot), lastCall})
+			snapshot.auctions = append(snapshot.auctions, servable{a.Key.Bare(), a.Opening, a.Register.Clone(), slices.Clone(a.Awaited), choice.FreshUntil, h.SlotStart(a.Key.Slot), lastCall})
 		}
 	}
 	return snapshot
@@ -62,7 +63,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	}
 	networkTime := now + s.networkOffset
 	for i := range s.auctions {
-		if a := &s.auctions[i]; a.bare == q.Key.Bare() && now < a.freshUntil && networkTime <= a.lastCall {
+		if a := &s.auctions[i]; a.bare == q.Key.Bare() && now < a.freshUntil && networkTime <= a.lastCall && q.mismatch(a.opening) == nil {
 			asOf := q.asOf(networkTime)
 			bid = a.register.Winner(asOf, now)
 			return bid, networkTime >= asOf+proofPatience || proved(bid, a.awaited, asOf)

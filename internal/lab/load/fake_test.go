@@ -122,7 +122,7 @@ func (n *fakeNetwork) SavedBid(_ context.Context, _ auction.Slot, block auction.
 	return n.payloads[block], nil
 }
 
-func (n *fakeNetwork) Header(_ context.Context, key auction.Key, _ auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {
+func (n *fakeNetwork) Header(_ context.Context, key auction.Key, _ *auction.Hash, _ auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {
 	n.mu.Lock()
 	best := n.best[key]
 	n.mu.Unlock()
