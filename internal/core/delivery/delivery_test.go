@@ -205,6 +205,16 @@ func TestASilentHolderOfTwoBidsIsNotAskedTwiceBeforeAnotherIs(t *testing.T) {
 	require.Equal(t, []roster.RelayID{0, 1, 2}, asked)
 }
 
+// A holder sends round what is for a region whose voters it cannot hear, though the asker's link may be sound.
+func TestAFetchGoesTheWayThatTheQuestionWent(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
+	reply := &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}, Direct: true}
+	b.step(func() { b.Receive(host.Route{Peer: 3, Hop: 6}, reply) })
+	require.Len(t, sent[*message.Fetch](b), 1)
+	require.Empty(t, sent[*message.Via](b))
+}
+
 func TestClaimsMergeInAnyOrder(t *testing.T) {
 	one, other := message.Claimed{Roots: []auction.Hash{{1}}}, message.Claimed{Roots: []auction.Hash{{2}}}
 	published := message.Claimed{Roots: one.Roots, Published: true}

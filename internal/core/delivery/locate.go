@@ -117,6 +117,7 @@ func (d *Deliverer) deniedByAll(s *search) bool {
 func (d *Deliverer) LookedUp(lookup Lookup, onDisk []*auction.Bid, delivered auction.Hash) {
 	slot := lookup.Slot
 	reply := &message.Located{Locate: lookup.Locate, Delivered: delivered, Sure: d.node.Witnessed(slot)}
+	reply.Direct = lookup.asker.Hop == lookup.asker.Peer
 	// Bidding for a slot starts during the one before.
 	reply.Remembers = slot >= d.window.Oldest() && d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)
 	if s := d.slots[slot]; s != nil {
@@ -150,6 +151,9 @@ func (s *search) take(from host.Route, reply *message.Located) {
 		return
 	}
 	s.replies[from.Peer] = reply
+	if reply.Direct {
+		from = host.Direct(from.Peer)
+	}
 	for i := range reply.HeardOf {
 		s.add(&reply.HeardOf[i])
 	}

@@ -140,8 +140,11 @@ func (g *Gossip) FreshFor(slot auction.Slot) bool { return g.host.Now-g.FreshAt(
 // InTouch reports whether most regions answer, whichever slots their voters vouch for.
 func (g *Gossip) InTouch() bool { return g.FreshFor(noSlot - 1) }
 
-// SlotToServe returns the slot by which a relay judges its own health.
-func (g *Gossip) SlotToServe() auction.Slot { return max(g.window.Newest(), 1) }
+// SlotToServe returns the slot by which a relay judges its own health. That is never
+// one that has ended, which restarted voters may not vouch for, even if no later auction is known.
+func (g *Gossip) SlotToServe() auction.Slot {
+	return max(g.window.Newest(), max(g.host.SlotOnSale(g.host.NetworkTime), 2)-1)
+}
 
 // countOwnReply counts a voter toward its own region's freshness. Its own knowledge is always current.
 func (g *Gossip) countOwnReply() {

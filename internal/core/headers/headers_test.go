@@ -170,3 +170,25 @@ func TestARelayWaitsForAReceiptThatCouldChangeTheWinner(t *testing.T) {
 	r.at(start + 60*ms + proofPatience).Update()
 	require.Equal(t, []host.Effect{Waited{For: proofPatience}, host.Answer{Request: 2, Bid: late}}, r.host.Finish(nil))
 }
+
+func TestWaitingForProofDoesNotBringOutABidEarly(t *testing.T) {
+	const deadline = start + gossip.MaxStaleness
+	r := newRelay().at(start).refresh()
+	low := r.store(1, 0)
+	r.store(2, deadline)
+	r.at(deadline - 20*ms).refresh()
+	r.gossip.Await(&message.Awaited{Key: key, ID: auction.Hash{3}, Rank: auction.Rank{Value: auction.Wei(3)}, Earliest: r.host.Now})
+	r.host.Woke()
+	r.Ask(1, Query{Key: key})
+	require.Empty(t, r.answers())
+	r.at(r.host.NextWake()).Update()
+	require.Equal(t, []host.Answer{{Request: 1, Bid: low}}, r.answers())
+}
+
+// After every relay has restarted, the newest auction that any remembers may be long over.
+func TestARelayJudgesItsHealthByNoSlotThatHasEnded(t *testing.T) {
+	r := newRelay().at(2*start + ms)
+	r.gossip.OnState(host.Direct(1), &message.State{Asked: r.host.Stamp(), VouchesFrom: 2})
+	require.False(t, r.gossip.FreshFor(key.Slot))
+	require.True(t, r.gossip.FreshFor(r.gossip.SlotToServe()))
+}

@@ -14,6 +14,9 @@ import (
 // that are later than that were lost, or never issued.
 const proofPatience = 30 * time.Millisecond
 
+// timerSlack is how late a timer may fire.
+const timerSlack = 2 * time.Millisecond
+
 // Waited is an effect: news that an answer was put off for proof, which came in time or did not.
 type Waited struct {
 	For    time.Duration
@@ -29,6 +32,18 @@ func proved(winner *auction.Bid, awaited []message.Awaited, asOf time.Duration) 
 	})
 }
 
+// waitUntil ends the wait for proof before a bid that is not visible as of the query's
+// moment reaches its deadline. This relay would then have to serve it, and no other would.
+func (s *Server) waitUntil(r *request, a *window.Auction) time.Duration {
+	until := r.proofBy
+	for _, step := range a.Register.Steps() {
+		if step.VisibleAt > r.asOf && step.Deadline > s.host.Now {
+			until = min(until, step.Deadline-timerSlack)
+		}
+	}
+	return until
+}
+
 // nameWinner answers a query that the relay is fresh for, unless it is worth waiting for proof.
 func (s *Server) nameWinner(r *request, a *window.Auction) (answered bool) {
 	h := s.host
@@ -38,7 +53,7 @@ func (s *Server) nameWinner(r *request, a *window.Auction) (answered bool) {
 	}
 	winner := a.Register.Winner(r.asOf, h.Now)
 	sure := proved(winner, a.Awaited, r.asOf)
-	if !sure && !h.Due(r.proofBy) {
+	if !sure && !h.Due(s.waitUntil(r, a)) {
 		if r.unprovedSince == nil {
 			r.unprovedSince = new(h.Now)
 		}

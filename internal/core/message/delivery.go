@@ -40,6 +40,8 @@ type Located struct {
 	Sure bool
 	// Remembers is set if it has run since before the slot opened, so that HeardOf and Served are whole.
 	Remembers bool
+	// Direct is set if the question came over the asker's own link, whichever way this reply goes.
+	Direct bool
 }
 
 // Fetch asks a holder for a payload.

@@ -165,6 +165,7 @@ func (p *process) hear(n news) {
 	v := &p.view
 	if n.replaced != nil {
 		v.abandonedSince[*n.replaced] = p.world.now
+		p.world.ledger.announcedAt[n.replaced.Bare()] = p.world.now
 	}
 	delete(v.abandonedSince, n.opened)
 	old := func(key auction.Key) bool { return key.Slot+2 < n.opened.Slot }

@@ -257,9 +257,10 @@ func (w *world) stopSpareHolders(b *bid, spared group, span time.Duration) {
 func (w *world) runAhead(moment) {
 	w.chaos.plotsLeft = 0
 	r, span := pick(w.dice, w.relays...), w.between(100*ms, longestFault)
-	excused := w.chaos.furthestAhead
-	w.stepClock(r, time.Minute, span)
-	w.chaos.furthestAhead = excused
+	excused, alone := w.chaos.furthestAhead, len(w.list(func(other *relay) bool { return other != r && other.skew > time.Minute/2 })) == 0
+	if w.stepClock(r, time.Minute, span); alone {
+		w.chaos.furthestAhead = excused
+	}
 	for _, restarted := range w.list(pick(w.dice, only(r), everyone, w.someRelays())) {
 		w.stop(restarted, w.someDamage(), w.upTo(50*ms))
 	}

@@ -165,8 +165,13 @@ func (p *process) step(event node.Event) {
 	if at := max(p.whenMono(p.node.NextWake()), p.world.now); at < p.tickAt {
 		p.tickAt = at
 		p.world.at(at, func() {
+			// A timer that was set for one time more than once still fires once, even across a pause.
 			if p.tickAt == at && !p.world.idle {
-				p.run(p.tick)
+				p.run(func() {
+					if p.tickAt == at {
+						p.tick()
+					}
+				})
 			}
 		})
 	}

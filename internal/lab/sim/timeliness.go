@@ -148,7 +148,7 @@ func (w *world) quorumCouldTell(p *process, key auction.Key) bool {
 		}
 		since, live := r.process.view.liveSince[key]
 		if !live || r.up() {
-			return live
+			return live && since <= w.now-staleLimit
 		}
 		told := func(v *relay) bool {
 			return v.runningSince(since) && w.linkedSince(v, r, since) && w.linkedSince(v, p.relay, w.now-settleTime)
