@@ -3,7 +3,7 @@
 package kzg
 
 // inIdleTime starts work. Only Linux gives each thread a priority of its own.
-func inIdleTime(work func()) (hurry func()) {
+func inIdleTime(_ int, work func()) (hurry func()) {
 	go work()
 	return func() {}
 }

@@ -1,5 +1,5 @@
 // Package kzg checks the proofs that come with a blob, with the audited c-kzg
-// library. A check uses one core, and checks together leave one core free.
+// library. A check uses one core, and checks take the last core only while nothing else wants it.
 package kzg
 
 import (
@@ -15,14 +15,15 @@ import (
 
 var errMismatch = errors.New("the proof does not match the blob and its commitment")
 
-var busyCores = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(cores.Count()-1, 1)) })
+var checks = sync.OnceValue(func() *lanes { return newLanes(cores.Count()) })
 
 // Verify checks a piece that has its fork's length. It waits until the library is Ready.
 func Verify(fork submission.Fork, piece submission.BlobPiece) error {
 	awaitLoaded()
-	busyCores() <- struct{}{}
-	defer func() { <-busyCores() }()
+	return checks().run(func() error { return verifyPiece(fork, piece) })
+}
 
+func verifyPiece(fork submission.Fork, piece submission.BlobPiece) error {
 	verify := verifyCells
 	if fork == submission.Electra {
 		verify = verifyWhole

@@ -2,14 +2,20 @@ package kzg_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"os"
 	"os/exec"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -46,4 +52,34 @@ func TestOnlyABlobsOwnProofsPass(t *testing.T) {
 			require.Error(t, kzg.Verify(fork, forged), "%s: %s", fork, name)
 		}
 	}
+}
+
+// BenchmarkNineBlobs also reports how long a millisecond's urgent work takes meanwhile. Pin it to two cores.
+func BenchmarkNineBlobs(b *testing.B) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	cores.Claim(1)
+	blob := ethtest.NewBlob(submission.Fulu, 1).Piece.Data
+	require.NoError(b, kzg.Verify(submission.Fulu, blob))
+	var urgent []time.Duration
+	for b.Loop() {
+		var checks errgroup.Group
+		for range 9 {
+			checks.Go(func() error { return kzg.Verify(submission.Fulu, blob) })
+		}
+		done := make(chan error, 1)
+		go func() { done <- checks.Wait() }()
+		for len(done) == 0 {
+			const pause = 5 * time.Millisecond
+			due := time.Now().Add(pause)
+			time.Sleep(pause)
+			for range 10 {
+				sha256.Sum256(blob)
+			}
+			urgent = append(urgent, time.Since(due))
+		}
+		require.NoError(b, <-done)
+	}
+	slices.Sort(urgent)
+	b.ReportMetric(urgent[len(urgent)/2].Seconds()*1000, "urgent-p50-ms")
+	b.ReportMetric(urgent[len(urgent)*99/100].Seconds()*1000, "urgent-p99-ms")
 }

@@ -23,7 +23,8 @@ var loaded = make(chan struct{})
 // loading takes about 1.5 s of one core. It uses idle time, so that a relay that
 // has restarted, and any beside it on the machine, can vote and serve meanwhile.
 var loading = sync.OnceValue(func() (hurry func()) {
-	return inIdleTime(func() {
+	const lowestPriority = 19
+	return inIdleTime(lowestPriority, func() {
 		lagrange, g2, monomial := ceremony[:g1Bytes], ceremony[g1Bytes:][:g2Bytes], ceremony[g1Bytes+g2Bytes:]
 		if err := ckzg.LoadTrustedSetup(monomial, lagrange, g2, 0); err != nil {
 			panic(err) // the points are part of the program

@@ -1,0 +1,42 @@
+package kzg
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+const checkTime = 20 * time.Millisecond
+
+// timeChecks has the fake clock say how long nine checks take. The second to start takes slow.
+func timeChecks(t *testing.T, cores int, slow time.Duration) (took time.Duration) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLanes(cores), time.Now()
+		durations := make(chan time.Duration, 20)
+		for i := range cap(durations) {
+			durations <- map[bool]time.Duration{true: slow, false: checkTime}[i == 1]
+		}
+		var group errgroup.Group
+		for range 9 {
+			group.Go(func() error { return l.run(func() error { time.Sleep(<-durations); return errMismatch }) })
+			synctest.Wait()
+		}
+		require.ErrorIs(t, group.Wait(), errMismatch)
+		took = time.Since(start)
+		if l.last != nil {
+			close(l.last)
+		}
+		time.Sleep(slow)
+	})
+	return took
+}
+
+func TestChecksUseTheLastCoreButNeverDependOnIt(t *testing.T) {
+	require.Equal(t, 9*checkTime, timeChecks(t, 1, checkTime))
+	require.Equal(t, 5*checkTime, timeChecks(t, 2, checkTime-1))
+	require.Equal(t, 9*checkTime, timeChecks(t, 2, time.Hour))
+}
