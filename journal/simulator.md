@@ -18,7 +18,58 @@ All figures here are from a shared 32-core machine.
 
 ## A million seeds
 
-At 151bbb1, the last change to the protocol, **1,000,000 seeds from 100,000,000 had no failure**. They took 33 minutes.
+The protocol has changed much since the [clean million at 151bbb1](#the-clean-million-at-151bbb1). The simulator's beacon nodes now take time to import a
+block and may announce wrong attributes, and the excuses for lost disks are gone. [Promises](../docs/promises.md#what-the-simulator-excuses) counts what is still excused.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 02bd934, with a cap on the spacing of grants | 900,000 | 49 |
+| 5829a2b | 40,000 from 5,000,000 | 3 |
+| 833a33f | 1,000,000 from 10,000,000 | 8 |
+
+### Faults in the relay
+
+| Breach | Seeds | Cause | Fix |
+|---|---|---|---|
+| P4 | 37 of the 49 | The publisher died while other nodes refused the block that they were importing. They were asked at 0, 500 and 1,000 ms | A request that still waits has its nodes look at 900 ms |
+| P4 | 3076496, 3489696 | A fetch asked a dead holder once for each of its bids, or waited on a repeat though a new holder had turned up | Each holder is one candidate, and a new one does not wait for a repeat |
+| P4 | 3594506, 5036996 | Only one follower saw the block, and it stood by for 400 ms for voters that had never heard of it | It stands by for 200 ms unless it hears of a claim |
+| A false `block_rejected` | 3630399 | The quorum's rejections were 970 ms old, and the relay had since been cut off from those voters | Rejections are forgotten once, at 500 ms |
+| P4 | 10176861 | Holders replied by a detour since the asker's only voter was cut off, and the fetch went back that way | The reply says whether the question came directly |
+| P5 | 10982581 | A request waited 30 ms for proof, during which a bid that was not yet visible reached its deadline at that relay alone | The wait ends before such a deadline |
+| `rejoins` | 10390421 | After everybody had restarted, a follower judged its health by a slot that had ended | It goes by the slot in progress at least |
+
+The first of these had several possible cures. The last column counts the times that an invalid block goes to beacon nodes when all 20 relays are sent it three times.
+Its test allows fewer than 180.
+
+| Option | Import that can be survived | Publications |
+|---|---|---|
+| A pause of 400 ms, and a check that excuses imports after 500 ms (e290a30) | 500 ms | Under 180 |
+| An extra look at 900 ms, and peers asked again at 750 ms | 850 ms | 211 |
+| An extra look at 900 ms, and peers asked again at 500 ms | 850 ms | 180 |
+| **The nearest look is moved to 900 ms,** and peers are asked again at 500 ms | 850 ms | 136 |
+
+A node that has imported a block keeps it, so one look as late as possible does as much for the promise as any number of earlier ones.
+Polling the node's headers would answer sooner, and send no block. I did not build it, since it needs a second way to prove a broadcast, on which the payload's secrecy would rest.
+The first option had made these seeds look cured when they were mostly excused.
+
+### Faults in the simulator
+
+| Check | Seeds | Why it was wrong | Change |
+|---|---|---|---|
+| `available` | 8 of the 49, and 5036932 | It counted the announcements of voters that died before they could tell anyone. With three regions, the survivors would know just the same had the dead announced the rival | A dead voter counts if it had 400 ms and a link |
+| `available` | 10980595 | My first version of that rule counted a running voter's announcement at once | It too needs 400 ms |
+| `rejoins` | 5032350 | A follower had been serving, and its only voter restarted 200 ms before the check. A silence and a round trip take 280 ms | The excuse for a voter that has just died covers one that has just restarted |
+| `P5-agreed` | 10671318 | Feeds dropped one of a parent's two auctions during the poll, which the check did not count as a change | It does |
+| `progress` | 10733635 | The plot for one machine a minute ahead struck two at once. Two clocks do move the window, which remains a limit | Two get the usual wait for wrong clocks |
+| `no-spin` | 10085511, 10878717 | A paused relay's one timer was queued once for each time that it had been set | It fires once |
+
+I first took `no-spin` for a part that kept waking itself, but a log of every timer showed none. I also considered pushing every announcement to all voters,
+which would narrow the gap behind `available` but cannot close it across a partition.
+
+### The clean million at 151bbb1
+
+At 151bbb1, **1,000,000 seeds from 100,000,000 had no failure**. They took 33 minutes.
 
 | Exercised | Count |
 |---|---|
@@ -30,7 +81,7 @@ At 151bbb1, the last change to the protocol, **1,000,000 seeds from 100,000,000 
 | Repairs seen through | 179,340 |
 | Roster changes | 100,000 |
 
-These breaches fell under [the two exceptions for lost disks](../docs/promises.md#when-disks-are-lost), and did not count as failures:
+These breaches fell under two exceptions for lost disks, [since removed](witnesses.md), and did not count as failures:
 
 | Excused | Runs |
 |---|---|
