@@ -63,12 +63,12 @@ type Offer struct {
 	Throttle web.Throttle
 	// LateSignature is nil unless the signature lies behind the payload, as it
 	// usually does in JSON. Trace.Signature is then zero, so Trace.ID means
-	// nothing yet. LateSignature reads the whole body, and Fetch then only
-	// hands over its pieces.
-	LateSignature func(context.Context) (eth.Signature, error)
+	// nothing yet. LateSignature reads the whole body, calling arrived as Fetch
+	// would, and Fetch then only hands over its pieces.
+	LateSignature func(ctx context.Context, arrived func(payload.Piece)) (eth.Signature, error)
 	// Fetch reads the payload from the sender. Every piece's name is its hash.
 	// Unless arrived is nil, Fetch gives it each piece that is sent, as soon as it has been
-	// hashed and in any order. It leaves out those that a stream skips, and all of a JSON body's.
+	// hashed and in any order. It leaves out those that a stream skips, and some of a JSON body's.
 	Fetch func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error)
 	// Answer is called exactly once: with nil if the bid is saved, or else with
 	// the reason. It does not block, so it may be called under a lock.

@@ -87,7 +87,7 @@ type taken struct {
 func take(ctx context.Context, offer ingest.Offer) (bid taken, err error) {
 	bid = taken{trace: offer.Trace, source: offer.Source}
 	if offer.LateSignature != nil {
-		if bid.trace.Signature, err = offer.LateSignature(ctx); err != nil {
+		if bid.trace.Signature, err = offer.LateSignature(ctx, nil); err != nil {
 			return bid, err
 		}
 	}

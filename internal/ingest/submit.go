@@ -105,8 +105,8 @@ func (b *wholeBody) readTrace() error {
 	})
 }
 
-func (b *wholeBody) lateSignature(ctx context.Context) (eth.Signature, error) {
-	if err := b.readPieces(ctx, nil); err != nil {
+func (b *wholeBody) lateSignature(ctx context.Context, arrived func(payload.Piece)) (eth.Signature, error) {
+	if err := b.readPieces(ctx, arrived); err != nil {
 		return eth.Signature{}, err
 	}
 	trace, err := eth.TraceFromPrefix(b.pieces[0].Data)
@@ -130,7 +130,7 @@ func (b *wholeBody) readPieces(ctx context.Context, arrived func(payload.Piece))
 		if b.body.IsSSZ {
 			b.pieces, err = submission.ReadSSZ(b.fork, from, arrived)
 		} else {
-			b.pieces, err = eth.ReadJSON(b.fork, from)
+			b.pieces, err = eth.ReadJSON(b.fork, from, arrived)
 		}
 		return err
 	}

@@ -33,7 +33,7 @@ type submissionJSON struct {
 }
 
 type executionJSON struct {
-	Transactions []hexBytes                `json:"transactions"`
+	Transactions []transactionHex          `json:"transactions"`
 	AccessList   *hexBytes                 `json:"block_access_list,omitzero"`
 	SlotNumber   *uint64                   `json:"slot_number,string,omitzero"`
 	SmallFields  map[string]jsontext.Value `json:",embed"`
@@ -42,7 +42,8 @@ type executionJSON struct {
 type bundleJSON struct {
 	Commitments []hexBytes `json:"commitments"`
 	Proofs      []hexBytes `json:"proofs"`
-	Blobs       []hexBytes `json:"blobs"`
+	Blobs       []blobHex  `json:"blobs"`
+	blobsRead   int
 }
 
 // hexBytes is a byte string read from 0x and hex digits.
@@ -91,15 +92,16 @@ func (c *valueCounter) Read(p []byte) (int, error) {
 
 // SplitJSON cuts a JSON submission into the pieces that SplitSSZ gives for the same submission.
 func SplitJSON(fork Fork, body []byte) (payload.Payload, error) {
-	return ReadJSON(fork, bytes.NewReader(body))
+	return ReadJSON(fork, bytes.NewReader(body), nil)
 }
 
-// ReadJSON is SplitJSON for a submission that is still arriving.
-func ReadJSON(fork Fork, from io.Reader) (payload.Payload, error) {
+// ReadJSON is SplitJSON for a submission that is still arriving. arrived, unless nil, is given
+// each transaction at once, and each blob that follows its commitment and proofs.
+func ReadJSON(fork Fork, from io.Reader, arrived func(payload.Piece)) (payload.Payload, error) {
 	var s submissionJSON
 	var frame []byte
 	err := guarded(func() (err error) {
-		if err = json.UnmarshalRead(bufio.NewReaderSize(&valueCounter{Reader: from}, jsonReadBytes), &s); err == nil {
+		if err = json.UnmarshalRead(bufio.NewReaderSize(&valueCounter{Reader: from}, jsonReadBytes), &s, s.passOn(fork, arrived)); err == nil {
 			frame, err = s.frame(fork)
 		}
 		return err

@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 type submitBlockRequest[Payload, Requests any] struct {
@@ -47,6 +48,22 @@ func TestSplitAndJoinAgreeWithTheLibrary(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, s.Payload, fromJSON)
 		}
+	}
+}
+
+func TestAJSONSubmissionsPiecesArePassedOnBeforeItEnds(t *testing.T) {
+	for _, fork := range []eth.Fork{eth.Electra, eth.Fulu} {
+		s := newFixture(fork, 5000, 2).submit()
+		early := func(text []byte) (pieces payload.Payload) {
+			_, err := eth.ReadJSON(fork, bytes.NewReader(text[:len(text)-1]), func(piece payload.Piece) { pieces = append(pieces, piece) })
+			requireRefusal(t, err, auction.Malformed, "submission")
+			return pieces
+		}
+		require.Equal(t, s.Payload[1:], early(s.JSON()))
+
+		transactions := s.Payload[1 : len(s.Payload)-2]
+		require.Equal(t, transactions, early(bytes.Replace(s.JSON(), []byte(`"proofs"`), []byte(`"other"`), 1)))
+		require.Equal(t, transactions, early(bytes.Replace(s.JSON(), []byte(`"commitments"`), []byte(`"other"`), 1)))
 	}
 }
 

@@ -29,8 +29,8 @@ const (
 	blobGasUsedAt = PrefixSize + 512
 )
 
-// proofsPerBlob is all that tells a Fulu submission from an Electra one.
-func (f Fork) proofsPerBlob() int {
+// ProofsPerBlob is all that tells a Fulu submission from an Electra one.
+func (f Fork) ProofsPerBlob() int {
 	if f == Electra {
 		return 1
 	}
@@ -38,7 +38,7 @@ func (f Fork) proofsPerBlob() int {
 }
 
 // BlobPieceSize is the length of each blob's piece.
-func (f Fork) BlobPieceSize() int { return PointSize + f.proofsPerBlob()*PointSize + blobSize }
+func (f Fork) BlobPieceSize() int { return PointSize + f.ProofsPerBlob()*PointSize + blobSize }
 
 // BlobPiece is the data of a blob's piece, whose length has been checked.
 type BlobPiece []byte
@@ -67,7 +67,7 @@ func BlobRows(fork Fork, commitments, proofs []byte, blobs [][]byte) ([][]byte, 
 	if err := checkBundle(fork, len(commitments), len(proofs), len(blobs)); err != nil {
 		return nil, err
 	}
-	proofBytes := fork.proofsPerBlob() * PointSize
+	proofBytes := fork.ProofsPerBlob() * PointSize
 	rows := make([][]byte, len(blobs))
 	for i, blob := range blobs {
 		if len(blob) != blobSize {
@@ -79,9 +79,9 @@ func BlobRows(fork Fork, commitments, proofs []byte, blobs [][]byte) ([][]byte, 
 }
 
 func checkBundle(fork Fork, commitmentBytes, proofBytes, blobs int) error {
-	if commitmentBytes != blobs*PointSize || proofBytes != blobs*fork.proofsPerBlob()*PointSize {
+	if commitmentBytes != blobs*PointSize || proofBytes != blobs*fork.ProofsPerBlob()*PointSize {
 		return auction.Refuse(auction.Malformed, "blobs bundle has %d commitments and %d proofs for %d blobs, but %s wants 1 and %d for each",
-			commitmentBytes/PointSize, proofBytes/PointSize, blobs, fork, fork.proofsPerBlob())
+			commitmentBytes/PointSize, proofBytes/PointSize, blobs, fork, fork.ProofsPerBlob())
 	}
 	return nil
 }

@@ -117,7 +117,8 @@ func verifyAndFetch(ctx context.Context, network *eth.Network, offer *ingest.Off
 		return p, err
 	}
 	if offer.LateSignature != nil {
-		if offer.Trace.Signature, err = offer.LateSignature(ctx); err != nil {
+		// Pieces leave unsigned only under a grant, which an address gets for a key with which it has bid validly.
+		if offer.Trace.Signature, err = offer.LateSignature(ctx, arrived); err != nil {
 			return nil, err
 		}
 	}

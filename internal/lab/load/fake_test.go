@@ -81,7 +81,7 @@ func (n *fakeNetwork) Bid(ctx context.Context, offers ...*ingest.Offer) {
 func (n *fakeNetwork) judge(ctx context.Context, offer *ingest.Offer) (err error) {
 	trace := offer.Trace
 	if offer.LateSignature != nil {
-		if trace.Signature, err = offer.LateSignature(ctx); err != nil {
+		if trace.Signature, err = offer.LateSignature(ctx, nil); err != nil {
 			return err
 		}
 	}
