@@ -86,10 +86,16 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 		a.scheduler.onWant(from, m)
 	case *message.Sent:
 		a.scheduler.inFlight.add(m)
+	case *message.Valid:
+		a.scheduler.race.note(a.Roster.RegionOf(from.Peer), m)
 	case *message.Receipt:
 		a.scheduler.onReceipt(m)
 	case *message.Grant:
 		a.onGrant(m)
+	case *message.WhoLeads:
+		a.Send(from, &message.Leads{Key: m.Key, Rank: a.scheduler.lead(m.Key)})
+	case *message.Leads:
+		a.onLeads(m)
 	}
 }
 
@@ -112,7 +118,6 @@ func (a *Admission) Tick() {
 // Stored refuses the waiting bids that a newly stored one beats.
 func (a *Admission) Stored(bid *auction.Bid) {
 	if q := a.queueFor(bid.Key); q != nil {
-		q.raisedAt = [4]time.Duration(append(q.raisedAt[1:], a.Now))
 		a.evict(q, q.TakeBelow(&bid.Rank), replication.Outbid)
 	}
 }

@@ -29,19 +29,21 @@ type queue struct {
 	Queue
 	auction   *window.Auction
 	scannedAt time.Duration
-	// raisedAt are the latest times at which a better bid was stored, oldest first.
-	raisedAt [4]time.Duration
 
 	wanted   auction.Rank
 	wantedAt time.Duration
 	// unansweredSince is when the scheduler was first asked and has not answered since.
-	unansweredSince                time.Duration
-	nextUnasked, nextPrevalidation time.Duration
+	unansweredSince time.Duration
+	nextUnasked     time.Duration
+
+	// lead is the region's best bid, as the scheduler last told it.
+	lead                                   auction.Rank
+	leadAt, leadAskedAt, nextPrevalidation time.Duration
 }
 
 func newQueue(open *window.Auction) *queue {
 	return &queue{
-		auction: open, scannedAt: freshness.Never, raisedAt: [4]time.Duration{freshness.Never, freshness.Never, freshness.Never, freshness.Never}, wantedAt: freshness.Never,
+		auction: open, scannedAt: freshness.Never, wantedAt: freshness.Never, leadAt: freshness.Never, leadAskedAt: freshness.Never,
 		unansweredSince: host.Forever, nextUnasked: freshness.Never, nextPrevalidation: freshness.Never,
 	}
 }

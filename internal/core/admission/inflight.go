@@ -13,15 +13,13 @@ import (
 const (
 	// windowBytes is what a steady run of bids keeps in flight from one region. A voter holds for up
 	// to five regions at once, and with more than this a 2-core machine starts to queue their packets.
-	windowBytes = 350 << 10
-	// largest is the most that one bid counts for, so that grants are never more than two round trips apart.
-	largest = 2 * windowBytes
+	windowBytes = 400 << 10
+	// largest is the most that one bid counts for, so that the largest bids too are granted often enough.
+	largest = 560 << 10
 	// leastSpacing bounds the messages and syncs of bids that are too small to fill the window.
 	leastSpacing = 25 * time.Millisecond
 	// mostSpacing keeps one slow landing from holding back the bids of the next auction.
 	mostSpacing = 500 * time.Millisecond
-	// settled is how long a bid must go unbeaten to be taken for the last of its burst.
-	settled = 20 * time.Millisecond
 	// lateSlack is how much longer than the links explain a region may take over its receipt.
 	lateSlack = 80 * time.Millisecond
 	// maxBytes stops everything until some of it has been stored.
@@ -115,14 +113,15 @@ func (w *inFlight) granted() {
 	w.grantedAt, w.pacedFrom = w.Now, max(w.Now, w.pacedFrom+w.spacing())
 }
 
-// roomAt returns when the next grant may be made, if nothing lands before, for a bid that has been the best since a time.
-func (w *inFlight) roomAt(bestSince time.Duration) time.Duration {
+// roomAt returns when the next grant may be made, if nothing lands before: after some
+// spacings, or as a loan from an earlier time on.
+func (w *inFlight) roomAt(spacings int, early time.Duration) time.Duration {
 	w.expire()
 	if bytes, oldest := w.unlanded(); bytes >= maxBytes {
 		return oldest + lostAfter
 	}
-	// Pacing is for choosing among bids that overtake each other, so the last of a burst may go early.
-	return max(w.grantedAt+leastSpacing, w.pacedFrom, min(w.pacedFrom+w.spacing(), bestSince+settled))
+	paced := min(w.pacedFrom+time.Duration(spacings)*w.spacing(), w.grantedAt+mostSpacing)
+	return max(w.grantedAt+leastSpacing, w.pacedFrom, min(paced, early))
 }
 
 // spacing returns the time between grants that keeps a window of bytes in flight.

@@ -10,8 +10,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// race is a region in which a better bid comes every 10 ms.
-type race struct {
+// climb is a region in which a better bid comes every 10 ms.
+type climb struct {
 	newBytes int
 	// storing says how long the bid of each grant takes to be stored.
 	storing func(grant int) time.Duration
@@ -19,8 +19,8 @@ type race struct {
 	lull func(at time.Duration) bool
 }
 
-// gaps runs a race for 20 s, and returns the times between its grants.
-func (c race) gaps() (gaps []time.Duration) {
+// gaps runs a climb for 20 s, and returns the times between its grants.
+func (c climb) gaps() (gaps []time.Duration) {
 	r, due := newRegion(), map[time.Duration][]auction.Hash{}
 	var wei uint64
 	var last time.Duration
@@ -43,7 +43,7 @@ func (c race) gaps() (gaps []time.Duration) {
 func TestOneLateOrLostBidLeavesThePaceAloneButAQueueSlowsIt(t *testing.T) {
 	const usual, odd = 200 * ms, 100
 	gaps := func(late time.Duration, count int) []time.Duration {
-		return race{newBytes: windowBytes / 2, storing: func(grant int) time.Duration {
+		return climb{newBytes: windowBytes / 2, storing: func(grant int) time.Duration {
 			if odd <= grant && grant < odd+count {
 				return usual + late
 			}
@@ -61,9 +61,10 @@ func TestOneLateOrLostBidLeavesThePaceAloneButAQueueSlowsIt(t *testing.T) {
 
 func TestTheTimeBetweenGrantsNeverPassesMostSpacing(t *testing.T) {
 	slow := func(int) time.Duration { return 1400 * ms }
-	for name, c := range map[string]race{
-		"slow storing":      {newBytes: largest, storing: slow},
-		"nothing is stored": {newBytes: largest, storing: func(int) time.Duration { return time.Hour }},
+	for name, c := range map[string]climb{
+		"slow storing":         {newBytes: largest, storing: slow},
+		"nothing is stored":    {newBytes: largest, storing: func(int) time.Duration { return time.Hour }},
+		"after an early grant": {newBytes: largest, storing: slow, lull: func(at time.Duration) bool { return at%(1700*ms) > 1600*ms }},
 	} {
 		assert.Equal(t, mostSpacing, slices.Max(c.gaps()), name)
 	}

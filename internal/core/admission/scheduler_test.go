@@ -56,7 +56,7 @@ func (r *region) receipts(after time.Duration, id auction.Hash, regions ...roste
 
 func (r *region) spacing(after time.Duration) (spacing time.Duration) {
 	r.inFlight.grantedAt, r.inFlight.pacedFrom = now+after, now+after
-	r.step(after, func() { spacing = r.inFlight.roomAt(2*now) - now - after })
+	r.step(after, func() { spacing = r.inFlight.roomAt(1, host.Forever) - now - after })
 	return spacing
 }
 
@@ -103,11 +103,11 @@ func TestGrantsArePacedToKeepAWindowInFlight(t *testing.T) {
 func TestOneLargeBidHardlySlowsTheNextButARunIsSpacedOut(t *testing.T) {
 	r := newRegion()
 	r.receipts(0, r.send(0, 1_500_000), 0, 1)
-	assert.Equal(t, 50*ms, r.spacing(0))
+	assert.Equal(t, 35*ms, r.spacing(0))
 	for range 40 {
 		r.receipts(0, r.send(0, 1_500_000), 0, 1)
 	}
-	assert.InDelta(t, 400*ms, r.spacing(0), float64(5*ms))
+	assert.InDelta(t, 280*ms, r.spacing(0), float64(5*ms))
 }
 
 func TestTheLastBidOfABurstIsNotPaced(t *testing.T) {
@@ -123,6 +123,16 @@ func TestTheLastBidOfABurstIsNotPaced(t *testing.T) {
 	r.want(120*ms, 1, 1, 20)
 	assert.Empty(t, r.step(199*ms, r.grant), "but only one may be early, so the rate still holds")
 	assert.Equal(t, []roster.RelayID{1}, r.step(200*ms, r.grant))
+}
+
+func TestABidBelowTheOneBeingUploadedDoesNotGoEarly(t *testing.T) {
+	r := newRegion()
+	r.inFlight.usualBytes = windowBytes
+	r.want(0, 1, 1, 9)
+	for at := ms; at < 200*ms; at += wantRefresh {
+		assert.Empty(t, r.want(at, 2, 1, 5))
+	}
+	assert.Equal(t, []roster.RelayID{2}, r.step(200*ms, r.grant), "the upload may have stalled")
 }
 
 func TestAFullWindowStopsGrantsUntilABidLandsOrIsLost(t *testing.T) {

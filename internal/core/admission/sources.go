@@ -13,6 +13,8 @@ const (
 	MaxWaitingPerSource = 5_000
 	// maxUploadsPerSender leaves pre-validations to others while one address withholds under many keys.
 	maxUploadsPerSender = 16
+	// uploadPatience is how long a listed builder's upload holds back the bids that it has since beaten.
+	uploadPatience = 100 * time.Millisecond
 	// probation is how long a failed upload keeps a source out of the region's grants.
 	probation = 5 * time.Minute
 )
@@ -140,12 +142,16 @@ func (s *Sources) busy(w *Waiting) bool {
 	return w.Upload == nil && (s.byName[w.Source].uploading || w.Stranger && s.senders[w.Sender].usingGrant)
 }
 
-// ForGrant picks the best offer that is validated, or from a source in good
-// standing that is not already uploading, or nil. Offers are given lowest first.
+// ForGrant picks the best offer that is validated, or from a source in good standing, or nil. A listed
+// builder that is already uploading is waited for a while, and then passed over. Offers are given lowest first.
 func (s *Sources) ForGrant(offers []*Waiting, now time.Duration) *Waiting {
 	for i := len(offers) - 1; i >= 0; i-- {
-		if !s.busy(offers[i]) && s.trusted(offers[i], now) {
-			return offers[i]
+		switch w := offers[i]; {
+		case !s.trusted(w, now):
+		case !s.busy(w):
+			return w
+		case w.Listed && now-s.byName[w.Source].askedAt < uploadPatience:
+			return nil
 		}
 	}
 	return nil

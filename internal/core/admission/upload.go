@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -11,13 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
-const (
-	maxUploads = 32
-	burstWait  = 30 * time.Millisecond
-	// Pre-validations are spaced so that they take no more than a quarter of a core.
-	prevalidationSpacing       = 20 * time.Millisecond
-	prevalidatedBytesPerSecond = 25_000_000
-)
+const maxUploads = 32
 
 // Validate is an effect: an offer's payload must be fetched, checked and put in memory.
 // Validated must follow, within a deadline.
@@ -25,31 +18,6 @@ type Validate struct {
 	Request host.RequestID
 	// Holders, if set, may be sent the payload's pieces as they arrive.
 	Holders placement.Placement
-}
-
-// prevalidate validates an offer whose value cannot be taken on trust. If it
-// proves good, it then competes for a grant like any other.
-func (a *Admission) prevalidate(q *queue) {
-	if a.Now < q.nextPrevalidation || len(a.uploading) >= maxUploads {
-		return
-	}
-	q.nextPrevalidation = a.Now + rescanAfter/2 + time.Duration(q.Len())*time.Microsecond
-	offers := a.contenders(q)
-	if len(a.uploading) >= maxUploads/2 {
-		// The rest are kept for those that cannot hold one without a good signature.
-		offers = slices.DeleteFunc(slices.Clone(offers), func(w *Waiting) bool { return w.SignedLast })
-	}
-	if w := a.sources.ForPrevalidation(offers, a.Now); w != nil && !a.likelyBeaten(q, w) {
-		q.nextPrevalidation = a.Now + prevalidationSpacing
-		q.Remove(w)
-		a.upload(w)
-	}
-}
-
-// likelyBeaten reports whether better bids are coming so fast that one is best left a moment. In
-// a burst nearly all are beaten by then, and uploading them would crowd out those that are not.
-func (a *Admission) likelyBeaten(q *queue, w *Waiting) bool {
-	return a.Now-w.Since < burstWait && a.Now-q.raisedAt[0] < burstWait*time.Duration(len(q.raisedAt))
 }
 
 func (a *Admission) useGrant(q *queue, w *Waiting) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -98,13 +99,34 @@ func TestAStrangersFirstBidGoesNowhereUntilItIsValid(t *testing.T) {
 	assert.Len(t, r.started, 1)
 }
 
-func TestInABurstAnUntrustedBidIsUploadedOnlyIfItLasts(t *testing.T) {
-	r := newRelay()
-	for range 4 {
-		r.step(0, func() { r.Stored(&auction.Bid{Key: onSale}) })
+func TestAnUntrustedBidIsUploadedOnlyIfItLeadsItsRegion(t *testing.T) {
+	for name, c := range map[string]struct {
+		rival uint64
+		wait  time.Duration
+	}{
+		"it leads":                    {rival: 1, wait: settled},
+		"a rival's claim never fails": {rival: 9, wait: leadPatience},
+	} {
+		r := newRelay()
+		r.offers, r.scheduler.inFlight.pacedFrom = 4, now+time.Hour
+		rival := func() { r.Receive(host.Direct(1), &message.Want{Key: onSale, Rank: *rank(c.rival)}) }
+		r.step(0, rival)
+		require.Empty(t, r.offer(0, Offer{Source: "whole body"}), name)
+		var at time.Duration
+		for ; at < time.Second && len(r.step(at, func() { rival(); r.Tick() })) == 0; at += 5 * ms {
+		}
+		assert.Equal(t, c.wait, at, name)
 	}
-	assert.Empty(t, r.offer(ms, Offer{Source: "whole body"}))
-	assert.Len(t, r.step(ms+burstWait, r.Tick), 1)
+}
+
+func TestALowerBidWaitsForAnUploadButNotForAStall(t *testing.T) {
+	r, builder := newRelay(), Offer{Source: "builder", Listed: true}
+	require.Len(t, r.offer(0, builder), 1)
+	r.offer(ms, Offer{Source: "other", Listed: true})
+	r.step(ms, func() { r.scheduler.wants = nil })
+	r.offer(2*ms, builder)
+	assert.Empty(t, r.step(uploadPatience-ms, r.Tick))
+	assert.Len(t, r.step(uploadPatience, r.Tick), 1)
 }
 
 func TestWithheldBodiesThatHideTheirSignaturesLeaveRoomForOthers(t *testing.T) {

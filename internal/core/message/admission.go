@@ -5,7 +5,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var _ = kinds.Add(&Want{}, &Grant{}, &Sent{})
+var _ = kinds.Add(&Want{}, &Grant{}, &Sent{}, &WhoLeads{}, &Leads{})
 
 // Want tells the region's scheduler of the best bid waiting at the sender.
 type Want struct {
@@ -29,4 +29,13 @@ type Sent struct {
 	ID       auction.Hash
 	NewBytes int
 	To       roster.Regions
+}
+
+// WhoLeads asks the scheduler for a Leads.
+type WhoLeads struct{ Key auction.Key }
+
+// Leads gives the best rank that waits for a grant in the region, or has just had one. It is zero if none does.
+type Leads struct {
+	Key  auction.Key
+	Rank auction.Rank
 }

@@ -49,18 +49,24 @@ func (p Placement) Stripe(n int) Placement {
 }
 
 // Next returns what a relay that has a stripe must pass on: a placement for the head
-// of each to take care of. The farthest comes first, as it has the least time to spare.
+// of each to take care of.
 func (p Placement) Next(self roster.RelayID) (branches []Placement) {
 	if p.Head() != self {
 		return []Placement{p}
 	}
-	for _, group := range slices.Backward(p[1:]) {
-		branches = append(branches, Placement{group})
-	}
+	branches = p[1:].Groups()
 	for _, neighbour := range p[0][1:] {
 		branches = append(branches, At(neighbour))
 	}
 	return branches
+}
+
+// Groups returns a placement for each group. The farthest comes first, as it has the least time to spare.
+func (p Placement) Groups() (groups []Placement) {
+	for _, group := range slices.Backward(p) {
+		groups = append(groups, Placement{group})
+	}
+	return groups
 }
 
 // Without returns the placement less one relay. It is empty if that was the only one.

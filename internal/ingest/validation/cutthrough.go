@@ -10,9 +10,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 )
 
-// worthAChunk is how many bytes should not wait the millisecond or two until the manifest leaves.
-const worthAChunk = 16 << 10
-
 // cutThrough passes one upload's pieces on as they arrive. With no holders it does nothing.
 type cutThrough struct {
 	blobs    *Blobs
@@ -58,7 +55,7 @@ func (c *cutThrough) finish(whole payload.Payload) {
 	for _, piece := range whole {
 		c.take(piece)
 	}
-	if c.stream.Pending() >= worthAChunk {
+	if c.stream.Pending() >= transfer.SmallChunk {
 		c.stream.Flush()
 	}
 }

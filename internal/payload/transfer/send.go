@@ -10,8 +10,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
-// chunkBytes takes a millisecond at 500 Mbit/s, which is what each hop then adds.
-const chunkBytes = 64 << 10
+const (
+	// chunkBytes takes a millisecond at 500 Mbit/s, which is what each hop then adds.
+	chunkBytes = 64 << 10
+	// SmallChunk is the size below which pieces may as well wait for the manifest, and take its shorter way.
+	SmallChunk = 16 << 10
+)
 
 // Send sends a payload and a note to relays, which may include this one, and each has its Arrived
 // called. It never blocks, and is best effort. The caller must not change the note afterwards.
@@ -93,7 +97,12 @@ func (s *Stream) flush(last *manifest) {
 	if len(s.reaches) > 0 && (len(s.pending) > 0 || last != nil) {
 		stripe := s.to.Stripe(int(e.stripes.Add(1) % 1024))
 		c := chunk{Reaches: append(slices.Clip(s.reaches), e.self), Manifest: last}
-		e.forward(s.head, c, stripe.From(e.self), e.own(s.head.Slot, s.pending))
+		branches := stripe.From(e.self)
+		if last != nil && s.pendingBytes < SmallChunk {
+			// It is the last to leave, so saving it a hop is worth a copy for each region.
+			branches = stripe.Without(e.self).Groups()
+		}
+		e.forward(s.head, c, branches, e.own(s.head.Slot, s.pending))
 	}
 	s.pending, s.pendingBytes = nil, 0
 }
