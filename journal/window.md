@@ -49,6 +49,7 @@ when enough others were prompt with the same bid.
 
 In a burst a fifth of the uploads were whole bodies from senders that had yet to prove themselves, and all were beaten before they had arrived. Each
 took 24 ms of an interface. While better bids are being stored fast, such a bid now waits 30 ms first. That is a real cost for one that wins.
+[A later change](wasted-bids.md) asks the scheduler instead, and widens the window.
 
 Keys are free, so strangers at one address share one grant at a time, and one probation for wasting it. I first applied that to every sender that had
 not logged in. An end-to-end test showed that a stranger behind the same proxy could then slow a listed builder.
