@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"io"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	hex "github.com/tmthrgd/go-hex"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -54,12 +54,13 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 	if !prefixed {
 		return hexutil.ErrMissingPrefix
 	}
-	*h, err = hex.AppendDecode(nil, digits)
+	*h = make(hexBytes, hex.DecodedLen(len(digits)))
+	_, err = hex.Decode(*h, digits)
 	return err
 }
 
 // MarshalText is for an outline, whose digits are filled in later.
-func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode([]byte("0x"), h), nil }
+func (h hexBytes) MarshalText() ([]byte, error) { return []byte(hexutil.Encode(h)), nil }
 
 func recast[To, From ~[]byte](list []From) []To {
 	converted := make([]To, len(list))
