@@ -18,6 +18,6 @@ for setting in builders=20 steady_ms=3000 steady_rate=20 burst_rate=400 probes.r
 done
 report=$(mktemp)
 trap 'rm -f "$report"' EXIT
-"$tollgate" devnet --scenario kestrel --slots 6 --set network.relays_per_region=1 --set network.interface_mbit=500 \
+"$tollgate" devnet --scenario kestrel --slots 6 --set network.relays_per_region=1 --set network.interface_mbit=500 --set relay.bulk_mbit=500 \
 	--set chain.slot_length=6s --set chain.reorg_rate=0 --report "$report" "$@" >"${LOG:-/dev/null}" 2>&1 || true
 jq -c --arg shape "$shape" '{$shape, seed, void, violations} + (.bid_to_everywhere_ms | {n, p50, p99, misses, roofline: [.roofline.p50, .roofline.p99]})' "$report"
