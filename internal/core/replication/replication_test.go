@@ -134,6 +134,15 @@ func TestStagedCopiesAndVotesAreNotEnoughToAcknowledge(t *testing.T) {
 	assert.Equal(t, []host.Answer{{Request: 9, Bid: bid}}, effectsOf[host.Answer](r.hear(time.Second, 6, receipt(2, 0, false))))
 }
 
+func TestOnlyRelaysThatHaveNoPartInATransferTakeItAsDone(t *testing.T) {
+	entry := newRelay(0)
+	effects := entry.step(time.Second, func() { entry.Start(9, upload, placement.Placement{{1, 2}, {3, 4}, {6, 7}}) })
+	valid := effectsOf[*message.Valid](effects)[0]
+	assert.Empty(t, effectsOf[Placed](effects), "the entry relay has yet to send it")
+	assert.Empty(t, effectsOf[Placed](newRelay(3).hear(time.Second, 0, valid)), "a holder may have to forward it")
+	assert.Len(t, effectsOf[Placed](newRelay(5).hear(time.Second, 0, valid)), 1)
+}
+
 func TestARetryGoesToEveryRegionWithNoReceipt(t *testing.T) {
 	r := newRelay(0)
 	r.step(time.Second, func() { r.Start(9, upload, r.Choose(3, 0)) })

@@ -74,7 +74,10 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 	if a == nil {
 		return
 	}
-	r.Emit(Placed{Bid: f.bid, At: m.SentTo})
+	// This news outruns the payload, so a relay that has yet to send or forward it must not think that done.
+	if from.Peer != r.Self.ID && !slices.Contains(m.SentTo, r.Self.ID) {
+		r.Emit(Placed{Bid: f.bid, At: m.SentTo})
+	}
 	r.noteInFlight(f)
 	r.owed = slices.DeleteFunc(r.owed, func(owed owedVote) bool { return owed.to == from && owed.facts == f })
 	r.owed = append(r.owed, owedVote{to: from, asked: m.Asked, facts: f, heardAt: r.Now})
