@@ -42,4 +42,21 @@ The first guess was that Keccak would matter, since one list is one serial hash.
 The cost is in bytes. The same 500 KB of transactions change by 2 to 10% from bid to bid, while the list is one piece and always new, so traffic between regions doubles.
 
 Cutting the list at its accounts would let unchanged ones be skipped. Each entry holds the positions of the transactions that touched it,
-so the gain depends on how often real builders reorder, and the synthetic lists here cannot tell. It was not built. It needs traces from a real builder first.
+so the gain depends on how often real builders reorder, and the synthetic lists here cannot tell. It was not built then.
+[Access lists](access-lists.md) has what was built later, and why this diagnosis was mostly wrong.
+
+## Two beacon roots on one parent hash
+
+A beacon block whose payload is late or withheld stands on the same execution hash as its parent, so both can be live for the next slot. The network
+serves the root that a quorum last announced. A proposer on the other root got `unknown_parent` if the served auction had a bid, and 204 if not.
+
+The refusal is safe: P3 forbids the other root's bid, and P2 allows a refusal. The 204 was a wrong answer. It says that there is no bid, when bids
+on the requested root may have been saved before the nodes changed their minds. The root is now compared with the served auction's, whether or not that has a bid.
+
+| Option | Why not |
+|---|---|
+| Refuse whenever a second root is known | It also refuses the proposer on the served root, with a false reason |
+| Serve the requested root's auction | Only a quorum's announcement vouches for attributes, and relays cannot agree on what a quorum once announced. Its bids also stop when the nodes move on |
+| Keep both auctions open | A trace names no root, so while one auction is empty no bid is ever beaten, and all must be uploaded ([attributes](attributes.md#when-a-bid-is-outbid)) |
+
+These were judged on paper. The last becomes cheap if builders' traces gain the root, as helix's have.
