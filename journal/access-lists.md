@@ -30,7 +30,7 @@ same four rules. Each cell is the share of the next list's size that must travel
 | Each transaction's changes, without its index | 23 / 22 | 34 / 35 | 41 / 42 | 61 / 64 | 108 / 106 |
 
 The load is about as hard as mainnet at that size. At 500 KB it is harder, since each of its 250 transactions then does five transactions' work and more of them
-meet in a pool: the last row becomes 33, 56, 68, 89 and 105. Mainnet's lists average 137 KB at 60 million gas, by the EIP's own analysis.
+meet in a pool: the last row becomes 33, 56, 68, 89 and 105. Mainnet's lists average 137 KiB at 60 million gas, by the EIP's own analysis.
 
 ## Three cuts on running relays
 
@@ -46,9 +46,9 @@ into the client and the relay. Forty relays ran on an otherwise idle 32-core mac
 | The same, by transaction | 282, 262, 258 | 419, 390, 334 | 304, 292, 291 | 1,647, 1,453, 1,458 |
 
 The runs share nothing, and they win. So my first guess was wrong too: most of the cost was not in the bytes. One piece cannot leave
-until all of it has come, waits whole at each hop, and goes out through one holder's interface. From valid to visible its median took 197 ms, and the runs' 157.
+until all of it has come, waits whole at each hop, and goes out through one holder's interface. Its median time to be visible was 198 ms more than to be valid, and the runs' was 157 more.
 
-Cutting by transaction gained 10 ms on that step, and lost 20 before it. It took 5 ms to cut a list and 17 to sort it together again for its hash, on a busy machine. It also finds little to share.
+Cutting by transaction gained 11 ms on that step, and lost 17 before it. It took 5 ms to cut a list and 17 to sort it together again for its hash, on a busy machine. It also finds little to share.
 In a burst most of a builder's bids are beaten unread, so two that are stored are many changes apart.
 
 That could be an artefact of 10,000 bids a second, so I also tried its best case: three builders, 20 bids a second and 60 in the burst, on 15 relays of

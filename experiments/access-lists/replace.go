@@ -29,15 +29,7 @@ func replace(old []cut.Record, share float64, rng *rand.Rand) []cut.Record {
 			position[i] = rng.Float64() * float64(last)
 		}
 	}
-	altered := slices.Clone(replaced)
-	for again := true; again; {
-		again = false
-		for i := 1; i < len(old); i++ {
-			if r := &old[i]; r.Field == cut.Storage && r.SamePlace(&old[i-1]) && altered[old[i-1].Index] && !altered[r.Index] {
-				altered[r.Index], again = true, true
-			}
-		}
-	}
+	altered := downstream(old, replaced)
 	ranked := slices.SortedFunc(slices.Values(position), cmp.Compare)
 	gone := map[string]bool{}
 	var differs bool
@@ -64,6 +56,20 @@ func replace(old []cut.Record, share float64, rng *rand.Rand) []cut.Record {
 	}
 	slices.SortFunc(records, cut.Compare)
 	return records
+}
+
+// downstream adds to the replaced transactions those that write a slot after one of them, and so on.
+func downstream(old []cut.Record, replaced []bool) []bool {
+	altered := slices.Clone(replaced)
+	for again := true; again; {
+		again = false
+		for i := 1; i < len(old); i++ {
+			if r := &old[i]; r.Field == cut.Storage && r.SamePlace(&old[i-1]) && altered[old[i-1].Index] && !altered[r.Index] {
+				altered[r.Index], again = true, true
+			}
+		}
+	}
+	return altered
 }
 
 // other returns different bytes of the same length.
