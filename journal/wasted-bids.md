@@ -17,7 +17,7 @@ is visible no later. Over half of the burst's bytes won nothing, and all of them
 
 Listing every upload of a slot showed two more kinds of waste.
 
-- **Whole bodies from senders that had yet to prove themselves.** About 13 a burst got past the 30 ms wait. Each took 45 to 250 ms of a
+- **Whole bodies from senders that had yet to prove themselves.** In two bursts, 11 and 17 got past the 30 ms wait. Each took 40 to 250 ms of a
   relay that was also a holder, and none of those that I read was then stored.
 - **Lower bids that looked like the last of the burst.** While a builder uploaded, its newer bids were hidden from the scheduler, so an older and lower
   bid seemed unbeaten for 20 ms and went early. With large payloads that took a grant, and the next real one waited up to 300 ms.
@@ -52,9 +52,9 @@ Tokyo's uploads in the bursts of the second row fell from 62 to 33, and the numb
 | A window of 550 KB in place of 350, on `kestrel-worst` | 313 / 557 | 305 / 475 |
 | The same, on the changing transactions | 253 / 435 | 263 / 515 |
 | The same, on `kestrel` | 199 / 318 | 197 / 289 |
-| The manifest goes straight to each region. The median of the quiet phase | 181 | 173 |
+| The manifest goes straight to each region. The median of the quiet phase, with a window of 500 KB after | 181 | 173 |
 | The manifest goes straight to all twelve holders. Not kept | 181 | 177 |
-| An unproven body asks the scheduler who leads. Such uploads in one burst that I listed | 11 and 15 | 2 |
+| An unproven body asks the scheduler who leads. Such uploads in one burst that I listed | 11 and 17 | 2 |
 
 I chose a window of 400 KB, between two that I could not tell apart, because too large a window breaks agreement and too small a one only costs time.
 The last change did not show in the p99 of one run (194 / 302). I kept it because it replaced a guess at whether a burst was on with the fact that matters.
