@@ -20,6 +20,8 @@ const (
 	discardRate = 4 << 20
 	// leaveTime is enough for a client that is reading to take its reply and close.
 	leaveTime = 25 * time.Millisecond
+	// wakeEvery lets the connections that wait for that share their wake-ups.
+	wakeEvery = 10 * time.Millisecond
 	// linger is how long a body stays unread before its connection is reset.
 	linger = 2 * time.Second
 	// maxDiscardBytes covers the largest body that any endpoint takes.
@@ -102,7 +104,7 @@ func (d *discarder) hangUp(b *Body, paced bool) {
 // is stuck behind the unread body, but a closed socket answers an empty line with a reset.
 func hasLeft(conn net.Conn, roundTrip time.Duration) bool {
 	for _, pause := range []time.Duration{leaveTime, leaveTime + roundTrip} {
-		time.Sleep(pause)
+		time.Sleep(pause + wakeEvery - time.Duration(time.Now().Add(pause).UnixNano())%wakeEvery)
 		if _, err := io.WriteString(conn, "\r\n"); err != nil {
 			return true
 		}
