@@ -42,12 +42,17 @@ func (h *Policy[P]) Add(peers ...P) {
 // Next returns the peer to ask now, if a try is due. That is the one tried least, and of those
 // the one expected to answer soonest, or else the first added. It has that long to answer.
 func (h *Policy[P]) Next(now time.Duration, patience func(P) time.Duration) (peer P, due bool) {
+	return h.NextBy(now, patience, patience)
+}
+
+// NextBy is Next for a caller that doubts some peers. Of those tried least, it returns the one that costs least.
+func (h *Policy[P]) NextBy(now time.Duration, cost, patience func(P) time.Duration) (peer P, due bool) {
 	if len(h.peers) == 0 || h.waiting && now < h.lateAt {
 		return peer, false
 	}
 	best := &h.peers[0]
 	for i, c := range h.peers {
-		if cmp.Or(cmp.Compare(c.tries, best.tries), cmp.Compare(patience(c.peer), patience(best.peer))) < 0 {
+		if cmp.Or(cmp.Compare(c.tries, best.tries), cmp.Compare(cost(c.peer), cost(best.peer))) < 0 {
 			best = &h.peers[i]
 		}
 	}

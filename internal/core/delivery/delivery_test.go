@@ -196,13 +196,7 @@ func TestASilentHolderOfTwoBidsIsNotAskedTwiceBeforeAnotherIs(t *testing.T) {
 	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
 	b.votersHold(message.Located{}, bidOf(1), bidOf(2))
 	b.runFor(2 * fetchSlack)
-	var asked []roster.RelayID
-	for _, send := range emitted[host.Send](b) {
-		if _, ok := send.Message.(*message.Fetch); ok {
-			asked = append(asked, send.To...)
-		}
-	}
-	require.Equal(t, []roster.RelayID{0, 1, 2}, asked)
+	require.Equal(t, []roster.RelayID{0, 1, 2}, b.fetchedFrom())
 }
 
 // A holder sends round what is for a region whose voters it cannot hear, though the asker's link may be sound.

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // fetchSlack is how much longer than its round trip a holder may take before the next is asked as well.
@@ -16,6 +17,8 @@ const fetchSlack = 70 * time.Millisecond
 // fetch brings a payload into this relay's memory.
 type fetch struct {
 	holders hedge.Policy[host.Route]
+	// asked counts the tries in each region.
+	asked map[roster.Region]int
 	// bid is set once its payload has come.
 	bid *auction.Bid
 }
@@ -31,7 +34,12 @@ func (d *Deliverer) fetchPayload(f *fetch, s *search, wants func(*auction.Bid) b
 	for _, r := range copies {
 		f.holders.Add(r.holder)
 	}
-	if holder, asked = f.holders.Next(d.Now, d.patience); asked {
+	cost := func(holder host.Route) time.Duration { return d.cost(f, s, holder) }
+	if holder, asked = f.holders.NextBy(d.Now, cost, d.patience); asked {
+		if first {
+			f.asked = map[roster.Region]int{}
+		}
+		f.asked[d.Roster.RegionOf(holder.Peer)]++
 		// A holder may have several bids for the block, and any one copy may be damaged.
 		elsewhere := func(r replica) bool { return r.holder != holder }
 		held := slices.DeleteFunc(copies, elsewhere)
@@ -49,6 +57,19 @@ func (d *Deliverer) fetchPayload(f *fetch, s *search, wants func(*auction.Bid) b
 		d.WakeAt(at)
 	}
 	return holder, asked
+}
+
+// cost ranks a holder by its distance, and by the signs that it has failed since it confirmed its copy. A second
+// has room for only three distant tries, and holders fail together, so each silence counts against its whole region.
+func (d *Deliverer) cost(f *fetch, s *search, holder host.Route) time.Duration {
+	cost := d.patience(holder) * time.Duration(1+f.asked[d.Roster.RegionOf(holder.Peer)])
+	if holder.Hop != holder.Peer {
+		cost += d.RoundTripTo(holder.Hop)
+	}
+	if at, confirmed := s.confirmedAt[holder]; confirmed {
+		cost += max(d.Now-at-locateRetry, 0) // a sound holder confirms in every round
+	}
+	return cost
 }
 
 func (d *Deliverer) patience(holder host.Route) time.Duration {

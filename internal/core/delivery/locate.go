@@ -28,7 +28,9 @@ type search struct {
 	others bool
 	// hints are the copies that gossip has named, and copies those that their holders have confirmed.
 	hints, copies []replica
-	replies       map[roster.RelayID]*message.Located
+	// confirmedAt has when each holder last said that it has a wanted bid.
+	confirmedAt map[host.Route]time.Duration
+	replies     map[roster.RelayID]*message.Located
 }
 
 // replica is a bid on one relay's disk.
@@ -41,6 +43,7 @@ func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, signed 
 	s := &search{
 		question: message.Locate{Asked: d.Stamp(), Slot: slot, BlockHash: blockHash, Signed: signed},
 		wants:    wants, nextRound: d.Now, replies: map[roster.RelayID]*message.Located{},
+		confirmedAt: map[host.Route]time.Duration{},
 	}
 	for _, r := range d.window.RecordsOf(slot, blockHash) {
 		bid := s.add(r.Bid)
@@ -136,17 +139,17 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk []*auction.Bid, delivered auc
 
 func (d *Deliverer) onLocated(from host.Route, reply *message.Located) {
 	for _, b := range d.blocks {
-		b.search.take(from, reply)
+		b.search.take(from, reply, d.Now)
 	}
 	for _, r := range d.readBacks {
-		r.search.take(from, reply)
+		r.search.take(from, reply, d.Now)
 	}
 	for _, r := range d.recordings {
-		r.search.take(from, reply)
+		r.search.take(from, reply, d.Now)
 	}
 }
 
-func (s *search) take(from host.Route, reply *message.Located) {
+func (s *search) take(from host.Route, reply *message.Located, now time.Duration) {
 	if reply.Locate != s.question {
 		return
 	}
@@ -158,7 +161,12 @@ func (s *search) take(from host.Route, reply *message.Located) {
 		s.add(&reply.HeardOf[i])
 	}
 	for i := range reply.OnDisk {
-		if held := (replica{from, s.add(&reply.OnDisk[i])}); held.bid != nil && !slices.Contains(s.copies, held) {
+		held := replica{from, s.add(&reply.OnDisk[i])}
+		if held.bid == nil {
+			continue
+		}
+		s.confirmedAt[from] = now
+		if !slices.Contains(s.copies, held) {
 			s.copies = append(s.copies, held)
 		}
 	}

@@ -1,0 +1,46 @@
+package delivery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func (b *bench) confirm(holders ...roster.RelayID) {
+	reply := &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}}
+	for _, id := range holders {
+		b.step(func() { b.Receive(host.Direct(id), reply) })
+	}
+}
+
+func (b *bench) fetchedFrom() (asked []roster.RelayID) {
+	for _, send := range emitted[host.Send](b) {
+		if _, ok := send.Message.(*message.Fetch); ok {
+			asked = append(asked, send.To...)
+		}
+	}
+	return asked
+}
+
+func TestASilentHoldersRegionWaitsItsTurn(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
+	b.confirm(3, 4, 5, 6, 7)
+	b.runFor(b.patience(host.Direct(3)))
+	require.Equal(t, []roster.RelayID{3, 6}, b.fetchedFrom())
+}
+
+func TestAHolderThatStillConfirmsItsCopyGoesFirst(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
+	b.confirm(3, 4, 5)
+	b.runFor(locateRetry)
+	b.confirm(5)
+	b.runFor(fetchSlack)
+	require.Equal(t, []roster.RelayID{3, 5}, b.fetchedFrom())
+}
