@@ -26,6 +26,7 @@ type follower struct {
 	*Gossip
 	nextPoll          time.Duration
 	upstream, standIn source
+	searches          int
 }
 
 // source is a relay that a follower pulls from.
@@ -58,8 +59,15 @@ func (f *follower) tick() {
 	}
 	if f.maySearch() && (!f.hasStandIn() || h.Roster.RegionOf(f.standIn.id) != h.Self.Region) {
 		f.pull(host.Direct(f.anyVoter(h.Self.Region)))
-		f.pull(host.Direct(f.anyVoter(roster.Region(h.Random.IntN(int(h.Roster.Regions()))))))
+		f.pull(host.Direct(f.anyVoter(f.otherRegion())))
 	}
+}
+
+// otherRegion returns each other region in turn. Draws could miss all that are up for long enough to go stale.
+func (f *follower) otherRegion() roster.Region {
+	regions := int(f.host.Roster.Regions())
+	f.searches++
+	return roster.Region((int(f.host.Self.Region) + 1 + (int(f.host.Self.ID)+f.searches)%max(regions-1, 1)) % regions)
 }
 
 func (f *follower) anyVoter(region roster.Region) roster.RelayID {

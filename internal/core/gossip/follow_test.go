@@ -50,3 +50,16 @@ func TestFollowerOfADeadFollowerSearchesAtEveryPoll(t *testing.T) {
 	pulls := pullsWhileStale(r, last.ID, MaxStaleness, func(peer roster.RelayID) bool { return peer != peers.Upstream(r, last) })
 	require.GreaterOrEqual(t, pulls, 2*int((MaxStaleness-upstreamSilence)/pollInterval))
 }
+
+func TestASearchTriesEveryOtherRegionInTurn(t *testing.T) {
+	r := rostertest.Crowded()
+	for _, follower := range r.Followers(0) {
+		n, asked := newRelay(r, follower), map[roster.Region]bool{}
+		for now := time.Duration(0); now <= upstreamSilence+time.Duration(r.Regions()-1)*pollInterval; now = n.host.NextWake() {
+			for _, send := range n.tick(now) {
+				asked[r.RegionOf(send.To[0])] = true
+			}
+		}
+		require.Len(t, asked, int(r.Regions()), "follower %d", follower)
+	}
+}
