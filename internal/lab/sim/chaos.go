@@ -32,9 +32,9 @@ type chaos struct {
 	harms []*harm
 	over  bool
 
-	// changed marks the start and end of every harm. The rest last while any relay is so troubled.
-	changed, degraded, skewed, delayed trouble
-	furthestAhead                      time.Duration
+	// struck marks the start of every harm, and changed its end too. The rest last while any relay is so troubled.
+	struck, changed, degraded, skewed, delayed trouble
+	furthestAhead                              time.Duration
 }
 
 // fault is a kind of harm, done to a group for a span.

@@ -17,6 +17,7 @@ type harm struct {
 // inflict keeps a trouble going for a span, and then calls restore, if given.
 func (w *world) inflict(span time.Duration, t *trouble, restore func(), victims ...*relay) {
 	t.begin()
+	w.chaos.struck.flash(w.now)
 	w.chaos.changed.flash(w.now)
 	h := &harm{victims: victims}
 	h.undo = func() {
@@ -80,9 +81,6 @@ func (w *world) stopAndKeep(r *relay, how damage, keep int, span time.Duration) 
 		how, putBack = powerLoss, false
 	}
 	w.logf("FAULT %s at %v, for %v", how, r, span)
-	if r.up() {
-		r.stoppedAt = w.now
-	}
 	r.kill()
 	r.disk.endSave(how != powerLoss && w.chance(0.5))
 	r.memoryIntact = r.memoryIntact && how == crash
@@ -103,6 +101,7 @@ func (w *world) stopAndKeep(r *relay, how damage, keep int, span time.Duration) 
 // killAll stops a group for good.
 func (w *world) killAll(g group) {
 	w.logf("FAULT the end of %v", w.list(g))
+	w.chaos.struck.flash(w.now)
 	w.chaos.changed.flash(w.now)
 	for _, r := range w.list(g) {
 		r.down.begin()

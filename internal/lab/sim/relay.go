@@ -44,7 +44,6 @@ type relay struct {
 	rate         float64
 
 	down, paused, skewed trouble
-	stoppedAt            time.Duration
 }
 
 func newRelay(w *world, member roster.Member) *relay {
@@ -75,7 +74,6 @@ type process struct {
 	startedAt time.Duration
 	killed    bool
 	killedAt  time.Duration
-	hasServed bool
 	// backlog is what came up during a pause.
 	backlog []func()
 

@@ -199,7 +199,6 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 		}
 		return
 	}
-	p.hasServed = true
 	w.checkServed(p, key, w.ledger.find(a.Bid))
 	if !w.hearsQuorum(p.relay) {
 		w.violate(CutOff, "%v answered with no word from a quorum in %v", p, staleLimit)

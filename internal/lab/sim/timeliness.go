@@ -178,33 +178,43 @@ func (w *world) keepsTimeSince(at time.Duration) bool {
 
 // expectReady demands that a process is back in service in time, if a quorum is there to help it.
 func (w *world) expectReady(p *process) {
-	since := w.now
+	since, readyAt := w.now, host.Forever
 	voting := w.voting(w.slotOnSale(since))
-	w.after(rejoinLimit, func() {
-		side := w.side(p.relay, since)
-		helps := func(r *relay) bool { return r != p.relay && side(r) && voting(r) }
-		whole := func(r *relay) bool {
-			return helps(r) && len(w.list(func(v *relay) bool { return helps(v) && !w.linkedSince(r, v, since) })) == 0
+	var watch, demand func()
+	watch = func() {
+		switch {
+		case p.killed || !p.runningSince(since) || w.now >= since+rejoinLimit:
+		case p.node.Ready(p.clocks()) == nil:
+			readyAt = w.now
+		default:
+			w.after(100*ms, watch)
 		}
-		if p.killed || w.rosters.changing || !side(p.relay) || !w.net.stormy.absentSince(since) || w.net.off || !w.isQuorum(whole) {
+	}
+	demand = func() {
+		if p.killed || !w.canRejoin(p.relay, since, voting) {
 			return
 		}
 		w.count("checked: back in 3 s")
-		if refusal := p.node.Ready(p.clocks()); refusal != nil && !w.excuses("a follower that came back has just lost its voters", w.cameBackAndWasOrphaned(p)) {
-			w.violate(Rejoins, "%v is not ready %v after it started: %v", p, rejoinLimit, refusal)
+		refusal := p.node.Ready(p.clocks())
+		// A new fault may make any relay refuse for a moment. One that had come back then gets the same time as the others.
+		struck := readyAt <= w.now && !w.chaos.struck.absentSince(max(readyAt, w.now-settleTime))
+		if w.excuses("a relay that came back has just met a new fault, and is checked again", refusal != nil && struck) {
+			readyAt = w.now
+			w.after(settleTime, demand)
+		} else if refusal != nil {
+			w.violate(Rejoins, "%v is not ready %v after it started: %v", p, w.now-since, refusal)
 		}
-	})
+	}
+	w.after(100*ms, watch)
+	w.after(rejoinLimit, demand)
 }
 
-// cameBackAndWasOrphaned reports whether a follower has served since it started, and has only just lost
-// the last voter of its region, if only to a restart. Finding another source takes a round trip, however long it has run.
-func (w *world) cameBackAndWasOrphaned(p *process) bool {
-	voters := w.named(w.roster.Voters(p.Region))
-	inReach := func(v *relay) bool {
-		return v.up() && w.now-v.stoppedAt >= staleLimit && w.linkedSince(p.relay, v, w.now)
+// canRejoin reports whether a relay has had a quorum of other voters in reach, and in reach of each other.
+func (w *world) canRejoin(of *relay, since time.Duration, voting group) bool {
+	side := w.side(of, since)
+	helps := func(r *relay) bool { return r != of && side(r) && voting(r) }
+	whole := func(r *relay) bool {
+		return helps(r) && len(w.list(func(v *relay) bool { return helps(v) && !w.linkedSince(r, v, since) })) == 0
 	}
-	justLost := func(v *relay) bool {
-		return w.now-v.stoppedAt < staleLimit || v.up() && w.link(v, p.relay).lastSent > w.now-staleLimit
-	}
-	return p.hasServed && !slices.ContainsFunc(voters, inReach) && slices.ContainsFunc(voters, justLost)
+	return !w.rosters.changing && side(of) && w.net.stormy.absentSince(since) && !w.net.off && w.isQuorum(whole)
 }
