@@ -1,6 +1,7 @@
 package validation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -25,7 +26,10 @@ const (
 	farPatience       = 400 * time.Millisecond
 )
 
-var errLoading = errors.New("still loading the library that checks blobs")
+var (
+	errLoading   = errors.New("still loading the library that checks blobs")
+	errOtherBlob = errors.New("the blob is not the one that the request names")
+)
 
 // Region returns where the pieces of a slot's bids go from this region, and its voters that seem to be up.
 type Region func(auction.Slot) (holders placement.Placement, voters []roster.RelayID)
@@ -41,21 +45,28 @@ type Blobs struct {
 	region    Region
 	// loaded reports whether this relay's own check would start at once.
 	loaded func() bool
+	inbox  inbox
 
 	mu sync.Mutex
 	// checking counts the blobs that each voter is checking for this relay.
 	checking map[roster.RelayID]int
 }
 
-// blobRequest is followed by the blob's piece.
+// blobRequest is followed by the blob's piece, once the neighbour has answered sendIt.
 type blobRequest struct {
 	Slot    auction.Slot
 	Holders placement.Placement
+	Name    auction.Hash
 }
+
+var sendIt = []byte{1}
 
 // NewBlobs has a validator's new blobs checked by neighbours, and checks theirs.
 func NewBlobs(self roster.RelayID, validator *eth.Validator, payloads *transfer.Endpoint, peers rpc.Peers, region Region) *Blobs {
-	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, loaded: kzg.Ready, checking: map[roster.RelayID]int{}}
+	b := &Blobs{
+		self: self, validator: validator, payloads: payloads, peers: peers, region: region, loaded: kzg.Ready,
+		inbox: inbox{blobs: map[auction.Hash]*expected{}}, checking: map[roster.RelayID]int{},
+	}
 	validator.AskElsewhere = b.neighbourSendingTo(nil)
 	peers.Handle(checkBlob, b.checkForNeighbour)
 	return b
@@ -91,11 +102,11 @@ func (b *Blobs) neighbourSendingTo(holders placement.Placement) eth.BlobHelper {
 			holders = slices.Concat(placement.Placement{union(holders[0], voters)}, holders[1:])
 		}
 		if b.loaded() {
-			return len(voters) > 0 && b.ask(b.leastBusy(voters, blob), blobRequest{slot, holders}, blob, neighbourPatience) == nil
+			return len(voters) > 0 && b.ask(b.leastBusy(voters, blob), blobRequest{slot, holders, blob.Name}, blob, neighbourPatience) == nil
 		}
 		// A relay that has just started would wait a second or more for its own check, so it tries even other regions.
 		for _, voter := range union(voters, usual.Relays()) {
-			request := blobRequest{Slot: slot}
+			request := blobRequest{Slot: slot, Name: blob.Name}
 			if voter != b.self && !b.loaded() && b.ask(b.leastBusy([]roster.RelayID{voter}, blob), request, blob, farPatience) == nil {
 				return true
 			}
@@ -127,11 +138,15 @@ func (b *Blobs) ask(voter roster.RelayID, request blobRequest, blob payload.Piec
 		b.checking[voter]--
 	}()
 	if voter == b.self {
+		b.inbox.put(payload.Piece{Name: blob.Name, Data: slices.Clone(blob.Data)})
 		return b.sendAndCheck(b.self, request, blob)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	_, err := b.peers.Call(ctx, voter, checkBlob, append(codec.Marshal(&request), blob.Data...))
+	reply, err := b.peers.Call(ctx, voter, checkBlob, codec.Marshal(&request))
+	if err == nil && bytes.Equal(reply, sendIt) {
+		_, err = b.peers.Call(ctx, voter, checkBlob, append(codec.Marshal(&request), blob.Data...))
+	}
 	if err == nil && request.Holders != nil {
 		b.payloads.Fanned(request.Slot, request.Holders, blob.Name)
 	}
@@ -147,7 +162,20 @@ func (b *Blobs) checkForNeighbour(_ context.Context, from roster.RelayID, encode
 	if err != nil {
 		return nil, err
 	}
-	return nil, b.sendAndCheck(from, request, payload.NewPiece(data))
+	if request.Holders != nil {
+		b.payloads.Fanned(request.Slot, placement.At(from), request.Name) // it keeps the blob, so needs no copy
+	}
+	if len(data) > 0 {
+		b.inbox.put(payload.NewPiece(data))
+	}
+	blob, found := b.inbox.await(request.Name)
+	switch {
+	case found:
+		return nil, b.sendAndCheck(from, request, blob)
+	case len(data) > 0:
+		return nil, errOtherBlob
+	}
+	return sendIt, nil
 }
 
 func (b *Blobs) sendAndCheck(from roster.RelayID, request blobRequest, blob payload.Piece) error {
