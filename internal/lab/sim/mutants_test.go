@@ -23,8 +23,8 @@ type mutant struct {
 
 var mutants = slices.Concat(replicationMutants, gossipMutants, deliveryMutants, recoveryMutants)
 
-// build runs go build with the rule removed.
-func (m mutant) build(ctx context.Context, t *testing.T, args ...string) {
+// build runs a go command that compiles, with the rule removed.
+func (m mutant) build(ctx context.Context, t *testing.T, command string, args ...string) {
 	t.Helper()
 	source, err := os.ReadFile(m.path(t))
 	require.NoError(t, err)
@@ -36,7 +36,7 @@ func (m mutant) build(ctx context.Context, t *testing.T, args ...string) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.old, m.new, 1)), 0o600))
 	require.NoError(t, os.WriteFile(overlay, index, 0o600))
-	output, err := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", overlay}, args...)...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "go", append([]string{command, "-overlay", overlay}, args...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
@@ -50,7 +50,7 @@ func TestMutantsStillCompile(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			m.build(t.Context(), t, filepath.Dir(m.path(t)))
+			m.build(t.Context(), t, "build", filepath.Dir(m.path(t)))
 		})
 	}
 }

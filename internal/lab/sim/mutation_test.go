@@ -14,7 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestMutantsAreCaught removes one rule at a time, and runs seeds until the promise
+// stories names the test that catches a rule's mutant, where random seeds seldom do.
+var stories = map[string]string{
+	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
+}
+
+// TestMutantsAreCaught removes one rule at a time, and runs its story or seeds until the promise
 // that rests on it breaks. Run it with: go test -tags mutation -run Mutants -v -timeout 1h
 func TestMutantsAreCaught(t *testing.T) {
 	ctx := untilTimeout(t)
@@ -25,15 +30,25 @@ func TestMutantsAreCaught(t *testing.T) {
 			t.Parallel()
 			running <- struct{}{}
 			defer func() { <-running }()
-			simulate := filepath.Join(t.TempDir(), "simulate")
-			m.build(ctx, t, "-o", simulate, "./cmd/simulate")
-			output, _ := exec.CommandContext(ctx, simulate, "--seeds", "0:50000", "--until", string(m.breaks)).Output()
+			output, _ := m.hunt(ctx, t).Output()
 			require.NoError(t, ctx.Err(), "give the test a longer -timeout")
-			found := regexp.MustCompile(`seed \d+: ` + string(m.breaks) + ` at .*`).Find(output)
-			require.NotNil(t, found, "no seed broke %s", m.breaks)
+			found := regexp.MustCompile(`(seed \d+:|VIOLATION of) ` + string(m.breaks) + `( at|:) .*`).Find(output)
+			require.NotNil(t, found, "nothing broke %s", m.breaks)
 			t.Logf("%s", found)
 		})
 	}
+}
+
+// hunt returns the command that looks for the mutant's violation.
+func (m mutant) hunt(ctx context.Context, t *testing.T) *exec.Cmd {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), "simulate")
+	if story, told := stories[m.rule]; told {
+		m.build(ctx, t, "test", "-c", "-o", program, ".")
+		return exec.CommandContext(ctx, program, "-test.run", "^"+story+"$")
+	}
+	m.build(ctx, t, "build", "-o", program, "./cmd/simulate")
+	return exec.CommandContext(ctx, program, "--seeds", "0:50000", "--until", string(m.breaks))
 }
 
 // untilTimeout ends just before the test's timeout does, which would leave a sweep running.

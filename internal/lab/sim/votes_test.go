@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Two regions vote for a bid and then forget it. A third votes much later, and falls silent.
+// Were the old votes counted, the bid would be acknowledged while four regions served without it.
+func TestForgottenVotesAcknowledgeNothing(t *testing.T) {
+	tell(t, func(s story) {
+		const deafFor = 500 * ms
+		key, entry := s.open(1), s.follower(usEast)
+		early, late := in(usEast, usWest), in(euWest)
+		s.runFor(100 * ms)
+		s.cut(early, in(euNorth, tokyo), deafFor)
+		b := s.newBid(key, 1, 1)
+		s.offer(b, entry)
+		// The third region stores the bid, but never hears that the others have.
+		s.runWhile(func() bool {
+			return !s.roster.MostVoters(euWest, func(id roster.RelayID) bool { return s.relays[id].process.memory[b] })
+		})
+		s.cut(early, late, deafFor)
+		s.runFor(150 * ms)
+		s.partition(only(entry), 1500*ms)
+		for _, r := range s.list(early) {
+			if r != entry {
+				s.stop(r, powerLoss, 10*ms)
+			}
+		}
+		s.runFor(1500*ms - ms)
+		knowing := group(func(r *relay) bool { return r == entry || late(r) })
+		s.partition(knowing, time.Second)
+		s.runFor(time.Second - ms)
+		require.False(t, b.acked())
+	})
+}
