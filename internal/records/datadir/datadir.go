@@ -4,7 +4,8 @@
 // voter.json holds the highest slot that it may have voted in, and seals both files: it has a
 // digest of rosters.json, and the change time of an empty stamp file that is made anew for
 // each save. The kernel sets a change time and no program can, so no copy of the files has
-// the same one, whether it was made by cp, rsync, tar or hard links.
+// the same one, whether it was made by cp, rsync, tar or hard links. Peers believe what a voter
+// says of its records, so each has a checksum, and a file with a damaged one counts as missing.
 //
 // A block-level snapshot keeps change times. The machine's memory shows one until the next
 // reboot (see memory.go), and after that only peers can (see package recovery). So the
@@ -58,6 +59,11 @@ type seal struct {
 	BidsMadeAt int64
 }
 
+// find returns the place in Versions of a content of rosters.json, or -1.
+func (s *seal) find(rosters []byte, records int) int {
+	return slices.IndexFunc(s.Versions, func(v version) bool { return v.Digest == digest(rosters) && len(v.Records) == records })
+}
+
 // version is one content of rosters.json, and the voter's record under each roster in it.
 type version struct {
 	Digest  string
@@ -95,25 +101,19 @@ func Open(path, marker, volatile string, owner []byte) (*Dir, Contents, error) {
 // open syncs through files, which a test can watch.
 func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Contents, error) {
 	d := &Dir{path: path, run: rand.Text()}
-	var found Contents
-	rosters, err := readJSON(filepath.Join(path, rostersFile), &found.Records)
-	if _, torn := errors.AsType[*json.SyntaxError](err); torn {
-		found.Doubt = rostersFile + " is damaged" // as good as none, which matches no seal that has records
-	} else if err != nil {
-		return nil, found, fmt.Errorf("%w: install the current roster and delete this file, to fetch it again from peers", err)
+	last, _ := readSeal(path) // one that cannot be read is as good as none
+	found, rosters, err := readRosters(path, &last)
+	if err != nil {
+		return nil, found, fmt.Errorf("read %s: %w: install the current roster and delete this file, to fetch it again from peers", filepath.Join(path, rostersFile), err)
 	}
 	if d.bidsMadeAt, err = changeTime(marker); err != nil {
 		return nil, found, err
-	}
-	var last seal
-	if _, err := readJSON(filepath.Join(path, sealFile), &last); err != nil {
-		last = seal{} // as good as none
 	}
 	var remembered image
 	d.memory, remembered = openMemory(volatile, path, owner)
 
 	d.version.Digest = digest(rosters)
-	at := slices.IndexFunc(last.Versions, func(v version) bool { return v.Digest == d.version.Digest && len(v.Records) == len(found.Records) })
+	at := last.find(rosters, len(found.Records))
 	doubt := d.doubt(&last, at >= 0, remembered)
 	if doubt != "" {
 		// A copy may be only in the page cache. It stays in doubt until the seal, so a run that is killed here leaves this to the next.
@@ -147,7 +147,7 @@ func (d *Dir) doubt(last *seal, rostersMatch bool, remembered image) string {
 	stampedAt, err := changeTime(d.stamp(last.Generation))
 	switch {
 	case last.Run == "":
-		return sealFile + " is missing or unreadable, as in a folder of an earlier release"
+		return sealFile + " is damaged, or missing as in a folder of an earlier release"
 	case err != nil || stampedAt != last.StampedAt:
 		return "its files have been copied, or their owner or mode has been changed"
 	case !rostersMatch:
@@ -185,11 +185,15 @@ func (d *Dir) Save(records []membership.Record) error {
 }
 
 func versionOf(records []membership.Record) (rosters []byte, v version, err error) {
-	rosters, err = json.Marshal(records)
-	v.Digest = digest(rosters)
-	for _, record := range records {
+	objects := make([]json.RawMessage, len(records))
+	for i, record := range records {
+		if objects[i], err = marshalSummed(record); err != nil {
+			return nil, v, err
+		}
 		v.Records = append(v.Records, record.Recovery)
 	}
+	rosters, err = json.Marshal(objects)
+	v.Digest = digest(rosters)
 	return rosters, v, err
 }
 
@@ -214,9 +218,8 @@ func (d *Dir) Run() string { return d.run }
 
 // ReadRun returns Run for the relay that is running on a folder.
 func ReadRun(path string) (string, error) {
-	var last seal
-	_, err := readJSON(filepath.Join(path, sealFile), &last)
-	if err == nil && last.Run == "" {
+	last, err := readSeal(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("no relay has run on %s", path)
 	}
 	return last.Run, err
@@ -234,7 +237,7 @@ func (d *Dir) seal(versions ...version) error {
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(seal{Run: d.run, Generation: d.generation, StampedAt: stampedAt, Versions: versions, BidsMadeAt: d.bidsMadeAt})
+	text, err := marshalSummed(seal{Run: d.run, Generation: d.generation, StampedAt: stampedAt, Versions: versions, BidsMadeAt: d.bidsMadeAt})
 	if err == nil {
 		err = d.replace(sealFile, text)
 	}
@@ -263,15 +266,40 @@ func (d *Dir) replace(name string, text []byte) error {
 
 func (d *Dir) syncNames() error { return kv.SyncDir(vfs.Default, d.path) }
 
-// readJSON takes a missing file for an empty one.
-func readJSON(path string, into any) (text []byte, err error) {
-	if text, err = os.ReadFile(path); err == nil {
-		err = json.Unmarshal(text, into)
+func readSeal(path string) (last seal, err error) {
+	name := filepath.Join(path, sealFile)
+	text, err := os.ReadFile(name)
+	if err == nil {
+		_, err = unmarshalSummed(text, &last)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	if err != nil {
+		return seal{}, fmt.Errorf("read %s: %w", name, err)
 	}
-	return text, nil
+	return last, nil
+}
+
+// readRosters finds no records in a file that is missing or damaged, which matches no seal that has some.
+func readRosters(path string, last *seal) (found Contents, text []byte, err error) {
+	if text, err = os.ReadFile(filepath.Join(path, rostersFile)); errors.Is(err, fs.ErrNotExist) {
+		return found, nil, nil
+	}
+	var objects []json.RawMessage
+	if err == nil {
+		err = json.Unmarshal(text, &objects)
+	}
+	damaged := Contents{Doubt: rostersFile + " is damaged"}
+	if _, torn := errors.AsType[*json.SyntaxError](err); torn {
+		return damaged, text, nil
+	}
+	for _, object := range objects {
+		var record membership.Record
+		// Only the seal's digest can show damage to the record of an earlier release.
+		if summed, err := unmarshalSummed(object, &record); err != nil || !summed && last.Run != "" && last.find(text, len(objects)) < 0 {
+			return damaged, text, nil //nolint:nilerr // as good as none
+		}
+		found.Records = append(found.Records, record)
+	}
+	return found, text, err
 }
 
 func changeTime(path string) (int64, error) {

@@ -135,7 +135,7 @@ func TestASealOfTheThirdReleaseIsTrusted(t *testing.T) {
 	m := newMachine(t)
 	d, _ := m.start()
 	require.NoError(t, d.Save(witnessOf("first", 7)))
-	m.shell(`sed 's/"BidsMadeAt":[0-9]*/"Checkpoint":"AA=="/' data/voter.json > old; mv old data/voter.json; grep Checkpoint data/voter.json`)
+	m.shell(`sed 's/"BidsMadeAt":.*/"Checkpoint":"AA=="}/' data/voter.json > old; mv old data/voter.json; grep Checkpoint data/voter.json`)
 	m.reboot()
 	_, found := m.start()
 	assert.Equal(t, Contents{Records: witnessOf("first", 7)}, found)
