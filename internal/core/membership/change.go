@@ -8,6 +8,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 )
 
+// agreeAhead is how many slots before a file's first slot the voters begin to agree on it.
+const agreeAhead = 8
+
 func (l *Epochs) install(file *File) {
 	l.installed = file
 	for _, t := range l.list {
@@ -84,7 +87,7 @@ func (l *Epochs) clearCandidate() {
 func (l *Epochs) back() {
 	c, wanted := l.candidate(), l.wanted()
 	for _, t := range l.list {
-		if c == nil || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair() {
+		if c == nil || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair() || l.distant(c) {
 			l.stepNode(t, node.Backed{})
 			continue
 		}
@@ -94,8 +97,12 @@ func (l *Epochs) back() {
 	}
 }
 
-// awaitsRepair holds an operator's file back until the seats' last move is made good, as the operator may not know of it.
-func (t *epoch) awaitsRepair() bool { return t.Seating.Turn > 0 && !t.repaired }
+// awaitsRepair holds a change back until the last has taken over and is made good. Until then a bid may have one copy.
+func (t *epoch) awaitsRepair() bool { return (t.Seating.Turn > 0 || t.Replaces != 0) && !t.repaired }
+
+// distant reports whether it is too soon to agree on a candidate. A roster has one successor,
+// so from that agreement until the first slot no seat can move and no mistake be put right.
+func (l *Epochs) distant(c *epoch) bool { return c.NotBefore > l.newest()+agreeAhead }
 
 // followHandovers lets a roster take over once its predecessor has made way.
 func (l *Epochs) followHandovers() {

@@ -8,6 +8,7 @@
 package membership
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -143,11 +144,15 @@ func New(config Config, now node.Time) (*Epochs, error) {
 	return l, nil
 }
 
-// read prefers the installed copy of a file, which may have been edited in place.
+// read prefers the installed copy of a file, which may have been edited in place. It refuses
+// one that is left from before the network was founded again, which would take over at every relay.
 func (l *Epochs) read(document []byte, seating roster.Seating) (*File, error) {
 	file, err := l.config.Read(document)
 	if err != nil {
 		return nil, err
+	}
+	if file.Network != l.installed.Network {
+		return nil, fmt.Errorf("it has a roster of the network %q, and the installed roster is of %q", file.Network, l.installed.Network)
 	}
 	if file.Fingerprint == l.installed.Fingerprint {
 		file = l.installed

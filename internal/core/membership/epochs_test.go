@@ -132,3 +132,15 @@ func TestARecordKeepsItsFormat(t *testing.T) {
 	require.NoError(t, err)
 	assert.JSONEq(t, text, string(written))
 }
+
+func TestARosterOfAnotherNetworkIsNeitherStartedFromNorAdopted(t *testing.T) {
+	refounded := fileOf(1)
+	refounded.Network = "coop-2"
+	read := func(document []byte) (*File, error) { return fileOf(document[0]), nil }
+	_, err := New(Config{Installed: refounded, Saved: []Record{{Document: []byte{2}, From: 10}}, Read: read}, node.Time{})
+	require.ErrorContains(t, err, `the installed roster is of "coop-2"`)
+
+	l := start(t, Config{Installed: refounded})
+	l.Step(node.Time{}, node.Received{From: 1, Message: &message.InForce{Rosters: []message.Epoch{{Document: []byte{2}, From: 10}}}})
+	assert.Equal(t, []Epoch{{File: refounded}}, l.List())
+}

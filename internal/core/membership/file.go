@@ -20,7 +20,9 @@ type File struct {
 	// Document is what is saved and passed to peers. Config.Read makes a File of it.
 	Document    []byte
 	Fingerprint roster.Fingerprint
-	Version     uint32
+	// Network is the name of the network, which no successor changes.
+	Network string
+	Version uint32
 	// Replaces is zero for a network's first roster, which needs nobody to make way.
 	Replaces roster.Fingerprint
 	// NotBefore is the soonest that the operators want it to take over.

@@ -117,11 +117,17 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	if err := c.CanReplace(latest.File); err != nil {
 		return fmt.Sprintf("version %d cannot take over, as %v", c.Version, err)
 	}
-	if latest.awaitsRepair() {
+	if latest.awaitsRepair() && latest.Seating.Turn > 0 {
 		return fmt.Sprintf("version %d waits until saved bids are repaired, as seats have moved", c.Version)
+	}
+	if latest.awaitsRepair() {
+		return fmt.Sprintf("version %d waits until version %d has taken over and saved bids are repaired", c.Version, latest.Version)
 	}
 	if c.node != nil && c.node.Ready(now) != nil {
 		return fmt.Sprintf("version %d (%v) waits for a quorum of its own voters to run it", c.Version, c.Fingerprint)
+	}
+	if l.distant(c) {
+		return fmt.Sprintf("version %d (%v) waits for its first slot, %d, and can be withdrawn or replaced until slot %d", c.Version, c.Fingerprint, c.NotBefore, c.NotBefore-agreeAhead-2)
 	}
 	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to install it", c.Version, c.Fingerprint)
 }

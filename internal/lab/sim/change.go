@@ -45,8 +45,10 @@ func (w *world) drawMembers() (members []roster.Member) {
 	return members
 }
 
-func (w *world) drawSuccessor() *membership.File {
-	for before := w.latestRoster().File; ; w.rosters.written = w.rosters.written[:len(w.rosters.written)-1] {
+func (w *world) drawSuccessor() *membership.File { return w.drawSuccessorOf(w.latestRoster().File) }
+
+func (w *world) drawSuccessorOf(before *membership.File) *membership.File {
+	for ; ; w.rosters.written = w.rosters.written[:len(w.rosters.written)-1] {
 		if next := w.writeRoster(w.drawMembers(), before); next.CanReplace(before) == nil {
 			next.NotBefore = w.slotOnSale(w.now) + auction.Slot(w.random.IntN(changeSlots))
 			w.logf("WRITE %s", describeRoster(next))

@@ -30,6 +30,10 @@ var recoveryMutants = []mutant{
 		"return h.Earlier(slot) || h.Fenced(slot)", "return h.Earlier(slot)",
 	},
 	{
+		"no change is agreed long before its first slot", Progress, "membership/change.go",
+		" || l.distant(c) {", " {",
+	},
+	{
 		"a handover needs a quorum of promises", OneRoster, "membership/handover/handover.go",
 		"return p.Paxos.AcceptedIn == h.state.Promised && p.Untouched <= slot", "return true",
 	},

@@ -46,7 +46,7 @@ func (r *repairer) tick() {
 		r.tickAt = never
 		r.machine.Closed(now, r.process.closedSlot())
 		r.machine.Tick(now)
-		if w := r.process.world; w.replaceAfter > 0 && r.machine.Pending() == 0 {
+		if r.process.world.rosters.changing && r.machine.Pending() == 0 {
 			r.process.stepAfter(0, membership.Repaired{Roster: r.under})
 		}
 	})

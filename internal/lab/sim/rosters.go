@@ -143,6 +143,9 @@ func (p *process) noteTerms(terms []membership.Epoch) {
 		case at < 0:
 			w.logf("%v finds that %s takes over from slot %d", p, describeRoster(t.File), t.From)
 			w.count("roster: taken over")
+			if before := w.latestRoster(); t.Compare(before.File) > 0 && t.From < before.From {
+				w.violate(OneRoster, "%s takes over from slot %d, which %s never had", describeRoster(t.File), t.From, describeRoster(before.File))
+			}
 			if t.Seating.Turn > 0 {
 				w.checkMove(w.latestRoster().File, t.File)
 			}

@@ -59,7 +59,7 @@ func (r *Roster) File() *membership.File {
 		panic(err) // it holds only plain data
 	}
 	c := &membership.File{
-		Document: document, Fingerprint: r.Fingerprint(), Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
+		Document: document, Fingerprint: r.Fingerprint(), Network: r.Name, Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
 		Members: r.members, ReplaceAfter: r.replaceAfter(), Keys: map[roster.RelayID][32]byte{}, Names: map[roster.RelayID]string{},
 	}
 	for _, m := range r.Relays {

@@ -171,7 +171,8 @@ func (h *Handover) proposal() paxos.Handover {
 	if !known || !h.viable || !h.quorum(func(p *message.Promise) bool { return p.Backs == h.backs.To }) {
 		return paxos.Handover{}
 	}
-	return h.backs.NoSoonerThan(untouched + noticeSlots)
+	// The slots before this roster's first are its predecessor's, whose voters have promised nothing about them.
+	return h.backs.NoSoonerThan(max(untouched+noticeSlots, h.first))
 }
 
 // choose looks for the first slot that a quorum has given up and not voted in.

@@ -155,3 +155,11 @@ func TestAVoterFinishesOnlyTheAuctionThatItHadJoined(t *testing.T) {
 	assert.True(t, h.MayVote(10))
 	assert.False(t, h.MayVote(11))
 }
+
+func TestNoSuccessorIsOfferedASlotBeforeTheRostersOwnFirst(t *testing.T) {
+	h := start(0, untouchedFrom(1), paxos.State{}, 1, 0)
+	h.SetFirst(500)
+	h.Back(paxos.Handover{To: 7}, true)
+	h.promises = map[roster.RelayID]*message.Promise{0: {Backs: 7}, 1: {Backs: 7}}
+	assert.Equal(t, paxos.Handover{To: 7, From: 500}, h.proposal())
+}

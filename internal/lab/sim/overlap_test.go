@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func TestADistantFirstSlotIsNotOvertakenAndCanBeCorrected(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 1)
+	first := w.latestRoster().File
+	distant := w.successor(0, 2, 5)
+	distant.NotBefore = distantSlot
+	w.installEverywhere(distant)
+	w.holdSlots(4)
+	assert.Contains(t, w.progress(0).Note, "waits for its first slot, 30000")
+
+	w.installEverywhere(w.writeRoster(w.votersOnly(0, 3, 5), distant))
+	w.holdSlots(6)
+	require.Len(t, w.rosters.epochs, 1)
+	assert.Contains(t, w.progress(0).Note, "cannot take over")
+
+	corrected := w.writeRoster(w.votersOnly(0, 2, 5), first)
+	corrected.NotBefore = w.slotOnSale(w.now) + 12
+	w.demandChange(corrected)
+	assert.Equal(t, corrected.NotBefore, w.latestRoster().From)
+}
+
+func TestASecondChangeWaitsUntilTheFirstIsRepaired(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 1)
+	second := w.successor(0, 2, 5)
+	second.NotBefore = w.slotOnSale(w.now) + 7
+	w.installEverywhere(second)
+	w.holdSlots(2)
+	require.Same(t, second, w.latestRoster().File)
+
+	third := w.successor(0, 3, 5)
+	w.installEverywhere(third)
+	w.holdSlots(2)
+	assert.Contains(t, w.progress(0).Note, "waits until version 2 has taken over")
+	w.demandChange(third)
+	assert.Greater(t, w.latestRoster().From, second.NotBefore)
+}
+
+func TestSeatsMoveWhileADistantChangeWaits(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 1)
+	distant := w.writeRoster(w.members(), w.latestRoster().File)
+	distant.NotBefore = distantSlot
+	w.installEverywhere(distant)
+	w.holdSlots(2)
+	w.die(never, 0)
+	w.holdSlots(8)
+	assert.Equal(t, []roster.RelayID{1, 2, 4}, w.roster.AllVoters())
+}
