@@ -32,14 +32,12 @@ func (r *Relay) decode(from roster.RelayID, data []byte) message.Message {
 	return m
 }
 
+var urgencies = [...]transport.Urgency{host.Urgent: transport.Urgent, host.Normal: transport.Normal, host.Background: transport.Background}
+
 func (r *Relay) sendPayload(e host.SendPayload) {
-	urgency := transport.Normal
-	if e.Urgency == host.Urgent {
-		urgency = transport.Urgent
-	}
 	var sent func(int)
 	if e.Metered != nil {
 		sent = func(bytes int) { r.driver.step(node.Shipped{Bid: e.Metered, Bytes: bytes}) }
 	}
-	r.payloads.Send(e.To, e.Ref, message.Encode(e.Message), urgency, sent)
+	r.payloads.Send(e.To, e.Ref, message.Encode(e.Message), urgencies[e.Urgency], sent)
 }

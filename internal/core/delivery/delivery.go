@@ -100,7 +100,8 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	case *message.Locate:
 		d.Emit(Lookup{Locate: *m, asker: from})
 	case *message.Fetch:
-		d.SendPayload(from, m.Ref, &message.Fetched{}, host.Urgent)
+		reply := &message.Fetched{ReadBack: m.ReadBack}
+		d.SendPayload(from, m.Ref, reply, host.UrgencyOf(reply))
 	case *message.Claim:
 		d.onClaim(from, m)
 	case *message.SignedBlock:

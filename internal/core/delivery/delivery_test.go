@@ -230,7 +230,7 @@ func TestAReadBackIsTheDeliveredBidOrElseTheBest(t *testing.T) {
 		b := newBench()
 		b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}) })
 		b.votersHold(message.Located{Delivered: delivered}, bidOf(1), bidOf(3), bidOf(2))
-		require.Equal(t, []*message.Fetch{{Ref: want.Ref()}}, sent[*message.Fetch](b))
+		require.Equal(t, []*message.Fetch{{Ref: want.Ref(), ReadBack: true}}, sent[*message.Fetch](b))
 	}
 }
 

@@ -16,7 +16,8 @@ const fetchSlack = 70 * time.Millisecond
 
 // fetch brings a payload into this relay's memory.
 type fetch struct {
-	holders hedge.Policy[host.Route]
+	holders  hedge.Policy[host.Route]
+	readBack bool
 	// asked counts the tries in each region.
 	asked map[roster.Region]int
 	// bid is set once its payload has come.
@@ -52,7 +53,7 @@ func (d *Deliverer) fetchPayload(f *fetch, s *search, wants func(*auction.Bid) b
 		if len(held) == 0 {
 			held = slices.DeleteFunc(slices.Clone(s.hints), elsewhere)
 		}
-		d.Send(holder, &message.Fetch{Ref: held[d.Random.IntN(len(held))].bid.Ref()})
+		d.Send(holder, &message.Fetch{Ref: held[d.Random.IntN(len(held))].bid.Ref(), ReadBack: f.readBack})
 	}
 	for _, r := range s.hints {
 		if first && r.holder != holder {

@@ -42,7 +42,7 @@ func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHas
 	r.search.hints = nil // holders will have answered by the time that a bid is chosen
 	// Read-backs come in numbers, and each holder that is asked sends the whole
 	// payload. On a full link, hedging briskly would only make every one later.
-	r.fetch.holders.BackOff = true
+	r.fetch.readBack, r.fetch.holders.BackOff = true, true
 	d.readBacks = append(d.readBacks, r)
 	d.Tick()
 }

@@ -45,11 +45,26 @@ type SendPayload struct {
 // Urgency orders the payloads that wait to be sent.
 type Urgency uint8
 
-// A waiting proposer comes before a waiting builder.
+// A signed block comes before a bid, and a bid before a read-back.
 const (
 	Urgent Urgency = iota
 	Normal
+	Background
 )
+
+// UrgencyOf returns the urgency of the payload that a message travels with.
+func UrgencyOf(m message.Message) Urgency {
+	switch m := m.(type) {
+	case *message.Fetched:
+		if m.ReadBack {
+			return Background
+		}
+		return Urgent
+	case *message.PublishFor:
+		return Urgent
+	}
+	return Normal
+}
 
 // Emit adds to the effects of the event in hand.
 func (h *Host) Emit(effect Effect) { h.effects = append(h.effects, effect) }

@@ -53,10 +53,14 @@ type Located struct {
 // Fetch asks a holder for a payload.
 type Fetch struct {
 	Ref auction.Ref
+	// ReadBack is set if it is for a builder, and so for no auction or proposer.
+	ReadBack bool
 }
 
 // Fetched travels with a payload that was asked for.
-type Fetched struct{}
+type Fetched struct {
+	ReadBack bool
+}
 
 // Claim asks a voter to reserve a slot for one signed block.
 type Claim struct {

@@ -25,6 +25,6 @@ func (n *Node) unwrap(hop roster.RelayID, m message.Message, payload *auction.Bi
 	case payload == nil:
 		n.Send(host.Direct(to), via)
 	default:
-		n.SendPayload(host.Direct(to), payload.Ref(), via, host.Urgent)
+		n.SendPayload(host.Direct(to), payload.Ref(), via, host.UrgencyOf(m))
 	}
 }

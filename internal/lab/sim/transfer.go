@@ -71,7 +71,7 @@ func (c *carrier) Arrived(m *courier.Manifest, _ int) {
 	c.process.stepAfter(0, node.Received{From: m.Origin, Message: w.noteOf(m), Payload: &w.ledger.find(&m.Bid).Bid})
 }
 
-func (c *carrier) Load(ref auction.Ref, then func(*courier.Courier)) {
+func (c *carrier) Load(ref auction.Ref, _ transport.Urgency, then func(*courier.Courier)) {
 	p := c.process
 	if b := p.world.ledger.bids[ref.ID]; p.disk.has(b) {
 		p.world.after(0, func() {

@@ -30,7 +30,7 @@ type Outside interface {
 	// Arrived hears of a payload that is now whole and in the table, and how much of it no earlier bid had.
 	Arrived(m *Manifest, newBytes int)
 	// Load puts a payload that is on disk in the table, and then uses the Courier.
-	Load(ref auction.Ref, then func(*Courier))
+	Load(ref auction.Ref, urgency transport.Urgency, then func(*Courier))
 	// Own returns bytes that the table may keep, in place of a caller's.
 	Own(data []byte) []byte
 }

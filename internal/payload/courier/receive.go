@@ -140,11 +140,11 @@ func (c *Courier) Tick(now time.Duration) {
 
 // ask leaves out the pieces that have just been asked for. Without that, every bid sent after a lost blob would fetch it.
 func (c *Courier) ask(now time.Duration, a *assembly) {
-	refetch, asked := &Refetch{Ref: a.ref}, &asking{of: a.origin, at: now}
+	refetch, asked := &Refetch{Ref: a.ref}, &asking{of: a.origin, at: now, urgency: a.head.Urgency}
 	a.askAt = now + patience
 	for _, key := range a.missing {
 		r := c.ensure(a.head.Slot, key)
-		if r.asked != nil {
+		if r.asked != nil && (r.asked.urgency != transport.Background || a.head.Urgency == transport.Background) {
 			wait := Grace // another relay may be dead, or slower
 			if r.asked.of == a.origin {
 				wait = patience

@@ -24,16 +24,17 @@ const (
 // payload. It leaves a small remainder to that, and returns the bytes that left.
 func (c *Courier) Forward(slot auction.Slot, to placement.Placement, pieces payload.Payload) (bytes int) {
 	defer c.trim()
-	lacking := c.lacking(slot, to.Without(c.self).Relays(), pieces)
-	return lacking.Size() - c.stripe(Message{Slot: slot, Urgency: transport.Normal}, to, lacking, smallChunk).Size()
+	head := Message{Slot: slot, Urgency: transport.Normal}
+	lacking := c.lacking(head, to.Without(c.self).Relays(), pieces)
+	return lacking.Size() - c.stripe(head, to, lacking, smallChunk).Size()
 }
 
 // ForwardThrough is Forward for one piece, which a chosen relay of the first region gets first and passes on.
 func (c *Courier) ForwardThrough(slot auction.Slot, first roster.RelayID, to placement.Placement, piece payload.Piece) (bytes int) {
 	defer c.trim()
-	route := c.nextStripe(to).Through(first)
-	lacking := c.lacking(slot, route.Without(c.self).Relays(), payload.Payload{piece})
-	c.forward(Message{Slot: slot, Urgency: transport.Normal}, Chunk{Reaches: c.with(route), Pieces: lacking}, route.From(c.self))
+	head, route := Message{Slot: slot, Urgency: transport.Normal}, c.nextStripe(to).Through(first)
+	lacking := c.lacking(head, route.Without(c.self).Relays(), payload.Payload{piece})
+	c.forward(head, Chunk{Reaches: c.with(route), Pieces: lacking}, route.From(c.self))
 	return lacking.Size()
 }
 
@@ -53,7 +54,7 @@ func (c *Courier) TakeAhead(now time.Duration, slot auction.Slot, name auction.H
 func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urgency transport.Urgency, sent func(bytes int)) {
 	bid, p := c.Payload(ref)
 	if bid == nil {
-		c.outside.Load(ref, func(c *Courier) { c.Send(to, ref, note, urgency, sent) })
+		c.outside.Load(ref, urgency, func(c *Courier) { c.Send(to, ref, note, urgency, sent) })
 		return
 	}
 	defer c.trim()
@@ -64,7 +65,7 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 		manifest.Pieces[i] = KeyOf(p[i].Name)
 		c.ensure(ref.Slot, manifest.Pieces[i]).counted = true
 	}
-	lacking := c.lacking(ref.Slot, others.Relays(), p)
+	lacking := c.lacking(head, others.Relays(), p)
 	last := Chunk{Reaches: c.with(to), Manifest: manifest, Pieces: c.stripe(head, to, lacking, ChunkBytes)}
 	if last.Pieces.Size() < smallChunk {
 		// It is the last to leave, so saving it a hop is worth a copy for each region.
@@ -122,20 +123,20 @@ func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placem
 		kept[i] = records[i].Piece
 	}
 	for _, branch := range branches {
-		if lacking := c.lacking(head.Slot, branch.Relays(), kept); len(lacking) > 0 || chunk.Manifest != nil {
+		if lacking := c.lacking(head, branch.Relays(), kept); len(lacking) > 0 || chunk.Manifest != nil {
 			m := head
 			m.Chunk = &Chunk{Route: branch, Reaches: chunk.Reaches, Manifest: chunk.Manifest, Pieces: lacking}
 			c.outside.Transmit(branch.Head(), &m)
 		}
 	}
 	for _, r := range records {
-		r.noteAt(chunk.Reaches)
+		r.noteAt(chunk.Reaches, head.Urgency)
 	}
 }
 
 // lacking returns the pieces that are not believed to be at every one of some relays.
-func (c *Courier) lacking(slot auction.Slot, relays []roster.RelayID, pieces payload.Payload) payload.Payload {
-	return slices.DeleteFunc(slices.Clone(pieces), func(p payload.Piece) bool { return c.find(slot, KeyOf(p.Name)).isAt(relays) })
+func (c *Courier) lacking(head Message, relays []roster.RelayID, pieces payload.Payload) payload.Payload {
+	return slices.DeleteFunc(slices.Clone(pieces), func(p payload.Piece) bool { return c.find(head.Slot, KeyOf(p.Name)).isAt(relays, head.Urgency) })
 }
 
 // answer sends a peer the pieces that it has asked for, whatever it was believed to have.
@@ -148,7 +149,7 @@ func (c *Courier) answer(to roster.RelayID, m *Message) {
 	}
 	if ref := m.Refetch.Ref; ref != nil && len(pieces) < len(m.Refetch.Pieces) {
 		again := Message{Slot: m.Slot, Urgency: m.Urgency, Refetch: &Refetch{Pieces: m.Refetch.Pieces}}
-		c.outside.Load(*ref, func(c *Courier) { c.answer(to, &again) })
+		c.outside.Load(*ref, m.Urgency, func(c *Courier) { c.answer(to, &again) })
 		return
 	}
 	for len(pieces) > 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 // What the table charges itself for a piece's record, and for each mention of a piece or a builder.
@@ -32,6 +33,8 @@ type record struct {
 	payload.Piece
 	// at are the relays that are believed to have it. Records share these lists, so they are never modified.
 	at []roster.RelayID
+	// eventuallyAt are those that it was sent in the background. It may be long in coming, so nothing more urgent counts on it.
+	eventuallyAt []roster.RelayID
 	// builders may leave it out of their uploads, and any listed builder may join them if it is public.
 	builders []auction.PublicKey
 	public   bool
@@ -42,21 +45,28 @@ type record struct {
 
 // asking is the latest request for a piece.
 type asking struct {
-	of roster.RelayID
-	at time.Duration
+	of      roster.RelayID
+	at      time.Duration
+	urgency transport.Urgency
 }
 
 func (r *record) here() bool { return r != nil && r.Data != nil }
 
-func (r *record) isAt(relays []roster.RelayID) bool {
-	return !slices.ContainsFunc(relays, func(id roster.RelayID) bool { return r == nil || !slices.Contains(r.at, id) })
+func (r *record) isAt(relays []roster.RelayID, urgency transport.Urgency) bool {
+	return !slices.ContainsFunc(relays, func(id roster.RelayID) bool {
+		return r == nil || !slices.Contains(r.at, id) && (urgency != transport.Background || !slices.Contains(r.eventuallyAt, id))
+	})
 }
 
-func (r *record) noteAt(relays []roster.RelayID) {
-	if len(r.at) == 0 {
-		r.at = relays
-	} else if !r.isAt(relays) {
-		r.at = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.at, relays))))
+func (r *record) noteAt(relays []roster.RelayID, urgency transport.Urgency) {
+	list := &r.at
+	if urgency == transport.Background {
+		list = &r.eventuallyAt
+	}
+	if len(*list) == 0 {
+		*list = relays
+	} else if !r.isAt(relays, urgency) {
+		*list = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*list, relays))))
 	}
 }
 
@@ -179,7 +189,7 @@ func (t *Table) Placed(slot auction.Slot, relays []roster.RelayID, names ...auct
 	defer t.trim()
 	for _, name := range names {
 		r := t.ensure(slot, KeyOf(name))
-		r.noteAt(relays)
+		r.noteAt(relays, transport.Normal)
 		r.counted = true
 	}
 }
@@ -188,11 +198,16 @@ func (t *Table) Placed(slot auction.Slot, relays []roster.RelayID, names ...auct
 func (t *Table) Restarted(peer roster.RelayID) {
 	for _, g := range []*generation{&t.young, &t.old} {
 		for _, r := range g.records {
-			if at := slices.Index(r.at, peer); at >= 0 {
-				r.at = slices.Concat(r.at[:at], r.at[at+1:])
-			}
+			r.at, r.eventuallyAt = without(r.at, peer), without(r.eventuallyAt, peer)
 		}
 	}
+}
+
+func without(relays []roster.RelayID, peer roster.RelayID) []roster.RelayID {
+	if at := slices.Index(relays, peer); at >= 0 {
+		return slices.Concat(relays[:at], relays[at+1:])
+	}
+	return relays
 }
 
 // Complete keeps the pieces that a builder has uploaded, and fills in those that it has only named. It returns

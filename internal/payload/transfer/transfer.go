@@ -52,7 +52,8 @@ type Endpoint struct {
 	born    time.Time
 
 	// Reading the disk has a queue of its own, so that it delays no payload that is in memory.
-	sending, reading, telling queue
+	// So has reading for the background, so that it delays no other read.
+	sending, reading, readingLater, telling queue
 
 	mu      sync.Mutex
 	courier *courier.Courier
@@ -161,7 +162,7 @@ func (e *Endpoint) Payload(ref auction.Ref) (*auction.Bid, payload.Payload, erro
 // Stats returns the counters.
 func (e *Endpoint) Stats() (stats Stats) {
 	e.Use(func(c *courier.Courier) { stats = Stats{c.Bytes(), c.Counts} })
-	stats.Dropped += e.sending.refused.Load() + e.reading.refused.Load() + e.telling.refused.Load()
+	stats.Dropped += e.sending.refused.Load() + e.reading.refused.Load() + e.readingLater.refused.Load() + e.telling.refused.Load()
 	return stats
 }
 
@@ -169,6 +170,7 @@ func (e *Endpoint) Stats() (stats Stats) {
 func (e *Endpoint) Close() {
 	e.sending.close()
 	e.reading.close()
+	e.readingLater.close()
 	e.telling.close()
 }
 
@@ -185,8 +187,12 @@ func (o outside) Arrived(m *courier.Manifest, newBytes int) {
 	o.telling.push(func() { o.arrived(m.Origin, new(m.Bid), m.Note, newBytes) })
 }
 
-func (o outside) Load(ref auction.Ref, then func(*courier.Courier)) {
-	o.reading.push(func() {
+func (o outside) Load(ref auction.Ref, urgency transport.Urgency, then func(*courier.Courier)) {
+	reading := &o.reading
+	if urgency == transport.Background {
+		reading = &o.readingLater
+	}
+	reading.push(func() {
 		bid, p, err := o.disk.Get(ref)
 		o.Use(func(c *courier.Courier) {
 			if err != nil {

@@ -1,0 +1,23 @@
+package delivery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+func TestAHolderSendsAReadBackAfterBidsAndASignedBlocksPayloadBeforeThem(t *testing.T) {
+	for readBack, want := range map[bool]host.Urgency{true: host.Background, false: host.Urgent} {
+		b := newBench()
+		b.Begin(b.Now, b.Wall, b.NetworkTime)
+		b.Receive(host.Direct(3), &message.Fetch{Ref: bidOf(1).Ref(), ReadBack: readBack})
+		effects := b.Finish(b.Receive)
+		require.Len(t, effects, 1)
+		send, _ := effects[0].(host.SendPayload)
+		require.Equal(t, want, send.Urgency)
+		require.Equal(t, want, host.UrgencyOf(send.Message), "and so does a relay that forwards it")
+	}
+}
