@@ -24,33 +24,44 @@ type cannedAnswer struct {
 
 func (a cannedAnswer) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	w.WriteHeader(a.status)
-	fmt.Fprintf(w, `{"message":%q}`, a.says)
+	if a.status == http.StatusOK {
+		fmt.Fprint(w, a.says)
+	} else {
+		fmt.Fprintf(w, `{"message":%q}`, a.says)
+	}
 }
 
 func TestEnvelopeVerdicts(t *testing.T) {
 	ok, absent := cannedAnswer{status: 200}, cannedAnswer{status: 404}
+	found, page := cannedAnswer{200, string(publishedRoot[:])}, cannedAnswer{200, "<html>Sign in</html>"}
+	imported := cannedAnswer{200, fmt.Sprintf(`{%s,"root":"%s"}}`, heldOnChain, publishedRoot)}
 	// The zero answer stands for an envelope that must not be sent.
 	for name, c := range map[string]struct {
-		block, envelope, held cannedAnswer
-		want                  auction.Verdict
+		block, header, envelope, held cannedAnswer
+		want                          auction.Verdict
 	}{
-		"both accepted":               {ok, ok, absent, auction.Broadcast},
-		"the proposer's block first":  {cannedAnswer{status: 202}, ok, absent, auction.Broadcast},
-		"another relay's copy first":  {ok, cannedAnswer{400, "duplicate"}, ok, auction.Broadcast},
-		"500 for a known block":       {cannedAnswer{500, "BLOCK_ERROR_ALREADY_KNOWN"}, ok, absent, auction.Broadcast},
-		"500 for a known envelope":    {ok, cannedAnswer{500, "ALREADY_KNOWN"}, ok, auction.Broadcast},
-		"500 for an unknown block":    {block: cannedAnswer{status: 500}, want: auction.Unreachable},
-		"202 alone":                   {ok, cannedAnswer{status: 202}, absent, auction.Unproven},
-		"an equivocation, found late": {ok, cannedAnswer{400, "equivocation"}, absent, auction.Rejected},
-		"an invalid payload":          {ok, cannedAnswer{400, "invalid execution payload"}, absent, auction.InvalidPayload},
-		"a syncing node":              {ok, cannedAnswer{status: 503}, absent, auction.Unreachable},
-		"an invalid block":            {block: cannedAnswer{400, "bad state root"}, want: auction.Rejected},
-		"an equivocating block":       {block: cannedAnswer{400, "equivocation"}, want: auction.Rejected},
-		"the parent's payload":        {block: cannedAnswer{400, "invalid execution payload"}, want: auction.Rejected},
+		"both accepted":               {ok, absent, ok, absent, auction.Broadcast},
+		"the proposer's block first":  {cannedAnswer{status: 202}, imported, ok, absent, auction.Broadcast},
+		"another relay's copy first":  {ok, absent, cannedAnswer{400, "duplicate"}, found, auction.Broadcast},
+		"500 for a known block":       {cannedAnswer{500, "BLOCK_ERROR_ALREADY_KNOWN"}, imported, ok, absent, auction.Broadcast},
+		"500 for a known envelope":    {ok, absent, cannedAnswer{500, "ALREADY_KNOWN"}, found, auction.Broadcast},
+		"202 alone":                   {ok, absent, cannedAnswer{status: 202}, absent, auction.Unproven},
+		"a proxy's page":              {ok, absent, page, page, auction.Unreachable},
+		"an equivocation, found late": {ok, absent, cannedAnswer{400, "equivocation"}, absent, auction.Rejected},
+		"an invalid payload":          {ok, absent, cannedAnswer{400, "invalid execution payload"}, absent, auction.InvalidPayload},
+		"an invalid envelope":         {ok, absent, cannedAnswer{400, "Invalid execution payload envelope: bad signature"}, absent, auction.Rejected},
+		"a syncing node":              {ok, absent, cannedAnswer{status: 503}, absent, auction.Unreachable},
+		"500 for an unknown block":    {block: cannedAnswer{status: 500}, header: absent, want: auction.Unreachable},
+		"202 for a block not held":    {block: cannedAnswer{status: 202}, header: absent, want: auction.Unproven},
+		"an exit that came already":   {block: cannedAnswer{400, "ExitInvalid: AlreadyExited"}, header: absent, want: auction.Unproven},
+		"an invalid block":            {block: cannedAnswer{400, "bad state root"}, header: absent, want: auction.Rejected},
+		"an equivocating block":       {block: cannedAnswer{400, "equivocation"}, header: imported, want: auction.Rejected},
+		"the parent's payload":        {block: cannedAnswer{400, "invalid execution payload"}, header: absent, want: auction.Rejected},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			mux := http.NewServeMux()
-			mux.Handle("GET /eth/v1/node/version", ok)
+			mux.Handle("GET /eth/v1/node/version", cannedAnswer{200, `{"data":{"version":"Lighthouse/v1"}}`})
+			mux.Handle("GET /eth/v1/beacon/headers/{id}", c.header)
 			mux.Handle("POST /eth/v2/beacon/blocks", c.block)
 			mux.Handle("GET "+envelopesPath+"/{id}", c.held)
 			mux.HandleFunc("POST "+envelopesPath, func(w http.ResponseWriter, r *http.Request) {

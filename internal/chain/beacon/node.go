@@ -33,13 +33,12 @@ type node struct {
 	name string
 	// streams is for event streams, and http for everything else.
 	http, streams *http.Client
-	// unsafe lifts checkValidates, and validates is that check's last finding.
-	unsafe    bool
-	validates atomic.Bool
-	// withholds is set for a client that imports blocks which it has not broadcast,
-	// and withheld is the latest block that the node called an equivocation.
-	withholds atomic.Bool
-	withheld  atomic.Pointer[auction.Hash]
+	// unsafe lifts checkValidates.
+	unsafe bool
+	// client is the node's version in lower case, or nil unless the last request for it was answered.
+	client atomic.Pointer[string]
+	// withheld is the latest block that the node called an equivocation.
+	withheld atomic.Pointer[auction.Hash]
 	// looking is set, by slot, while it is asked what it holds, and heard has the votes that it has announced.
 	looking [4]atomic.Bool
 	heard   tally
@@ -54,10 +53,13 @@ func newNode(address string) (*node, error) {
 	return &node{
 		base:    strings.TrimSuffix(address, "/"),
 		name:    u.Scheme + "://" + u.Host,
-		http:    &http.Client{Transport: transport},
+		http:    &http.Client{Transport: transport, CheckRedirect: noRedirect},
 		streams: newStreamClient(),
 	}, nil
 }
+
+// noRedirect keeps the page that a proxy points to from being taken for the node's answer.
+func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // statusError is a node's answer with a status other than 200.
 type statusError struct {
@@ -90,7 +92,9 @@ func (n *node) send(ctx context.Context, client *http.Client, method, path strin
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
 	var problem struct{ Message string }
-	if json.Unmarshal(text, &problem) != nil || problem.Message == "" {
+	if response.StatusCode/100 == 3 {
+		problem.Message = "a redirect, which is never followed: give the node's own URL"
+	} else if json.Unmarshal(text, &problem) != nil || problem.Message == "" {
 		problem.Message = strings.TrimSpace(string(text))
 	}
 	return nil, &statusError{status: response.StatusCode, message: problem.Message}

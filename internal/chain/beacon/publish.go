@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -17,6 +19,9 @@ import (
 
 // Anything laxer would let a proposer get an invalid or rival block's payload revealed.
 const publishPath = "/eth/v2/beacon/blocks?broadcast_validation=consensus_and_equivocation"
+
+// blamePatience is how long the other nodes have to contradict one that blames the payload. One of them may be hung.
+const blamePatience = 750 * time.Millisecond
 
 // ErrNoValidation is the problem of a node that ignores broadcast_validation.
 var ErrNoValidation = errors.New("it is Caplin, which broadcasts blocks without validating them, so an invalid block could expose a payload")
@@ -31,23 +36,40 @@ func (c *Client) AllowUnsafePublishing() {
 
 // checkValidates goes by the client's name, since a node that fails a trial has broadcast the trial block.
 func (n *node) checkValidates(ctx context.Context) error {
-	var client struct{ Version string }
-	err := n.get(ctx, "/eth/v1/node/version", &client)
-	if n.unsafe {
-		err = nil
-	} else if err == nil && strings.HasPrefix(strings.ToLower(client.Version), "caplin") {
-		err = ErrNoValidation
+	var reply struct{ Version string }
+	err := n.get(ctx, "/eth/v1/node/version", &reply)
+	if err == nil && reply.Version == "" {
+		err = errors.New("it does not say which client it is")
 	}
-	n.withholds.Store(strings.HasPrefix(strings.ToLower(client.Version), "grandine"))
-	n.validates.Store(err == nil)
+	if err == nil {
+		n.client.Store(new(strings.ToLower(reply.Version)))
+	} else {
+		n.client.Store(nil) // another client may have taken its place
+	}
+	switch {
+	case n.unsafe:
+		return nil
+	case err == nil && n.mayBe("caplin"):
+		return ErrNoValidation
+	}
 	return err
+}
+
+// mayBe is true of a node that has not said which client it is.
+func (n *node) mayBe(name string) bool {
+	client := n.client.Load()
+	return client == nil || strings.HasPrefix(*client, name)
 }
 
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
 // proves it valid and public. The sending outlives ctx. The detail explains any other verdict.
 func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
 	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) {
-		return n.publish(ctx, fork, root, contents)
+		verdict, detail := n.publish(ctx, fork, root, contents)
+		if verdict == auction.Held {
+			verdict = auction.Unproven
+		}
+		return verdict, detail
 	})
 }
 
@@ -68,13 +90,18 @@ func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Con
 		}()
 	}
 	var details []string
+	var impatient <-chan time.Time
 	for range c.feeds {
 		select {
 		case a := <-answers:
-			if a.verdict == auction.Broadcast {
-				return auction.Broadcast, ""
+			if a.verdict == auction.Broadcast || a.verdict == auction.Held {
+				return a.verdict, ""
+			} else if a.verdict == auction.InvalidPayload && impatient == nil {
+				impatient = time.After(blamePatience)
 			}
 			verdict, details = max(verdict, a.verdict), append(details, a.detail)
+		case <-impatient:
+			return verdict, strings.Join(details, "; ")
 		case <-ctx.Done():
 			return verdict, strings.Join(append(details, ctx.Err().Error()), "; ")
 		}
@@ -85,7 +112,7 @@ func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Con
 func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (auction.Verdict, string) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if !n.validates.Load() {
+	if n.mayBe("caplin") {
 		if err := n.checkValidates(ctx); err != nil {
 			return auction.Unreachable, whyUnreachable(err)
 		}
@@ -108,75 +135,19 @@ func sszHeader(fork eth.Fork) http.Header {
 	return http.Header{"Content-Type": {sszType}, "Eth-Consensus-Version": {fork.String()}}
 }
 
-// post takes 200 as proof that the body is valid and public, and leaves other answers to judge.
+// post takes a bare 200 as proof that the body is valid and public, and leaves other answers to judge.
 func (n *node) post(ctx context.Context, path string, header http.Header, body []byte, judge func(*statusError) auction.Verdict) (auction.Verdict, string) {
 	response, err := n.open(ctx, http.MethodPost, path, header, bytes.NewReader(body))
 	if err == nil {
-		_ = response.Close()
-		return auction.Broadcast, ""
+		defer response.Close()
+		if text, unread := io.ReadAll(io.LimitReader(response, maxErrorSize)); unread == nil && isBare(text) {
+			return auction.Broadcast, ""
+		}
+		err = &statusError{status: http.StatusOK, message: "a page that may be a proxy's"}
 	}
 	answer, ok := errors.AsType[*statusError](err)
 	if !ok {
 		return auction.Unreachable, whyUnreachable(err)
 	}
 	return judge(answer), err.Error()
-}
-
-// The Beacon API has no codes for why a block was refused, so these are the clients' own words.
-var (
-	saysInvalidPayload = regexp.MustCompile(`(?i)RejectedByExecutionEngine|INVALID\w* payload from execution engine|invalid execution payload|execution payload is invalid`)
-	saysEquivocation   = regexp.MustCompile(`(?i)equivoc|slashable|repeat_?proposal|proposer has already been seen`)
-	saysDuplicate      = regexp.MustCompile(`(?i)duplicate|already`)
-	// Prysm calls any second block of a slot an equivocation, even the same one, and does not import it.
-	saysSlotFilled = regexp.MustCompile(`already exists in fork choice`)
-)
-
-// judge reads an answer other than 200. None is proof: 202 may be for a duplicate, for a block that
-// failed validation, or for one that the node has not looked at, and 400 may be for a duplicate too. So may 500.
-// Whatever the answer, what the node holds decides.
-func (n *node) judge(ctx context.Context, root auction.Hash, answer *statusError) auction.Verdict {
-	filled := saysSlotFilled.MatchString(answer.message)
-	switch {
-	case saysInvalidPayload.MatchString(answer.message):
-		return auction.InvalidPayload
-	case saysEquivocation.MatchString(answer.message) && !filled:
-		n.withheld.Store(&root)
-		return auction.Rejected
-	}
-	held, err := n.header(ctx, root.String())
-	switch {
-	case err == nil && held.root == root && n.provesPublic(held):
-		return auction.Broadcast
-	case err == nil:
-		return auction.Unproven
-	case filled && hasStatus(err, http.StatusNotFound):
-		return auction.Rejected
-	}
-	return answer.unconfirmed(err)
-}
-
-// unconfirmed judges an answer about something that a look-up has then failed to find.
-func (e *statusError) unconfirmed(lookup error) auction.Verdict {
-	switch refused := e.status == http.StatusBadRequest; {
-	case e.status == http.StatusAccepted || saysDuplicate.MatchString(e.message) || refused && !hasStatus(lookup, http.StatusNotFound):
-		return auction.Unproven
-	case refused:
-		return auction.Rejected
-	}
-	return auction.Unreachable
-}
-
-// provesPublic reports whether a block that the node holds is valid, and came by gossip or left by it.
-func (n *node) provesPublic(held header) bool {
-	return held.canonical && !held.optimistic && !n.withholds.Load() && !n.calledEquivocation(held.root)
-}
-
-func (n *node) calledEquivocation(root auction.Hash) bool {
-	withheld := n.withheld.Load()
-	return withheld != nil && *withheld == root
-}
-
-func hasStatus(err error, status int) bool {
-	answer, ok := errors.AsType[*statusError](err)
-	return ok && answer.status == status
 }

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,7 +37,9 @@ func (p *publisher) feed(t *testing.T) *feed {
 			t.Errorf("wrong request: %s %v", r.URL, r.Header)
 		}
 		w.WriteHeader(p.status)
-		fmt.Fprintf(w, `{"message":"the node's words: %s"}`, p.words)
+		if p.status != http.StatusOK || p.words != "" {
+			fmt.Fprintf(w, `{"message":"the node's words: %s"}`, p.words)
+		}
 	})
 	mux.HandleFunc("GET /eth/v1/beacon/headers/"+publishedRoot.String(), func(w http.ResponseWriter, _ *http.Request) {
 		if p.held == "" {
@@ -76,6 +80,9 @@ func TestPublishVerdicts(t *testing.T) {
 		"the engine refuses the payload":   {[]publisher{{status: 400, words: "ExecutionPayloadError(RejectedByExecutionEngine"}}, auction.InvalidPayload},
 		"Prysm's engine refuses it":        {[]publisher{{status: 500, words: prysmBadPayload}}, auction.InvalidPayload},
 		"the engine is down":               {[]publisher{{status: 400, words: "ExecutionPayloadError(RequestFailed"}}, auction.Rejected},
+		"a proxy quotes the request":       {[]publisher{{status: 502, words: "Post " + publishPath + ": refused"}}, auction.Unreachable},
+		"a duplicate quotes the request":   {[]publisher{{status: 400, words: publishPath, held: heldOnChain}}, auction.Broadcast},
+		"a proxy has a node's words":       {[]publisher{{status: 502, words: prysmBadPayload}}, auction.Unreachable},
 		"syncing":                          {[]publisher{syncing}, auction.Unreachable},
 		"one syncing, one rejecting":       {[]publisher{syncing, rejecting}, auction.Rejected},
 		"one importing, one rejecting":     {[]publisher{importing, rejecting}, auction.Unproven},
@@ -115,4 +122,52 @@ func TestAnEquivocationDoesNotBecomeADuplicate(t *testing.T) {
 	node.status, node.words = 202, "duplicate block"
 	verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
 	require.Equal(t, auction.Unproven, verdict)
+}
+
+func TestAProxysPageIsNoBroadcast(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path == "/eth/v1/node/version":
+				fmt.Fprint(w, `{"data":{"version":"Lighthouse/v1"}}`)
+			case status == http.StatusOK:
+				fmt.Fprint(w, "<html>Sign in</html>")
+			case r.URL.Path != "/sign-in":
+				http.Redirect(w, r, "/sign-in", status)
+			}
+		}))
+		node, err := newNode(proxy.URL)
+		require.NoError(t, err)
+		verdict, _ := (&Client{feeds: []*feed{{node: node}}}).Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		proxy.Close()
+		require.Equal(t, auction.Unreachable, verdict, status)
+	}
+}
+
+func TestANodeThatHasNotNamedItsClientVouchesForNothing(t *testing.T) {
+	for _, unsafe := range []bool{false, true} {
+		f := new(publisher{status: 202, held: heldOnChain, client: "Grandine"}).feed(t)
+		f.node.unsafe = unsafe
+		require.NoError(t, f.node.checkValidates(t.Context()))
+		sound := f.node.http
+		f.node.http = (&wire{handler: cannedAnswer{status: 503}}).node().http
+		require.Equal(t, unsafe, f.node.checkValidates(t.Context()) == nil)
+		require.False(t, f.node.provesPublic(header{root: publishedRoot, canonical: true}))
+
+		f.node.http = sound
+		verdict, _ := (&Client{feeds: []*feed{f}}).Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		require.Equal(t, auction.Unproven, verdict)
+	}
+}
+
+func TestAHungNodeDoesNotHoldBackAnothersBlame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hung := &wire{handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
+		client := &Client{feeds: []*feed{new(publisher{status: 400, words: "RejectedByExecutionEngine"}).feed(t), newFeed(hung.node())}}
+		start := time.Now()
+		verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		require.Equal(t, auction.InvalidPayload, verdict)
+		require.Less(t, time.Since(start), time.Second)
+		time.Sleep(requestTimeout)
+	})
 }

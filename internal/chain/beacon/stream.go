@@ -47,7 +47,7 @@ func newStreamClient() *http.Client {
 		socket.raw, err = conn.(*net.TCPConn).SyscallConn()
 		return socket, err
 	}
-	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, CheckRedirect: noRedirect}
 }
 
 // eventSocket knows how far its reader has got. That reader must act on every whole event

@@ -52,7 +52,10 @@ type Simulator struct {
 func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
 		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
-		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxBlocks, IdleConnTimeout: time.Minute}},
+		http: &http.Client{
+			Transport:     &http.Transport{MaxIdleConnsPerHost: maxBlocks, IdleConnTimeout: time.Minute},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
 	}
 }
 

@@ -16,4 +16,6 @@ const (
 	Broadcast
 	// NoPayload means that no node was asked, as the payload had left the relay's memory.
 	NoPayload
+	// Held means that a node has imported the block. In Gloas that says nothing of its envelope.
+	Held
 )
