@@ -19,6 +19,8 @@ const (
 	launchBytes = 100_000
 	// stall is how long an upload may report no bytes before the region goes on without it.
 	stall = wantRefresh
+	// uploadHold is how long an unfinished upload may hold the region back. Only its builder says when it ends.
+	uploadHold = 200 * time.Millisecond
 	// lostAfter is when a bid no longer counts as in flight.
 	lostAfter = 1500 * time.Millisecond
 )
@@ -35,6 +37,8 @@ type flight struct {
 	receipts roster.Regions
 	// It is being uploaded until the first time, weighs on the window until the second, and is forgotten at the third.
 	uploadsUntil, weighsUntil, lostAt time.Duration
+	// overdueAt is when it is passed over if it is still being uploaded.
+	overdueAt time.Duration
 }
 
 // flights is a region's window: the bids that have left it, and that the network has yet to store.
@@ -46,6 +50,7 @@ type flights struct {
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
 	f := &flight{from: from, key: key, rank: rank, reserved: true, uploadsUntil: fs.Now + stall, weighsUntil: fs.Now + lostAfter, lostAt: fs.Now + lostAfter}
+	f.overdueAt = fs.Now + uploadHold
 	fs.list, fs.launchedAt = append(fs.list, f), fs.Now
 	return f
 }
@@ -114,9 +119,14 @@ func (fs *flights) load() (bytes int, uploadsUntil, changesAt time.Duration) {
 	fs.list = slices.DeleteFunc(fs.list, func(f *flight) bool { return fs.Now >= f.lostAt })
 	changesAt = host.Forever
 	for _, f := range fs.list {
-		// One whose builder has sent nothing costs the network nothing.
-		withheld := f.bytes == 0 && f.uploadsUntil > 0 && f.uploadsUntil <= fs.Now
-		if f.weighsUntil > fs.Now && !withheld {
+		if f.uploadsUntil > 0 {
+			// No receipt can return its room. One whose builder has sent nothing costs the network nothing.
+			if fs.Now >= f.overdueAt || f.bytes == 0 && fs.Now >= f.uploadsUntil {
+				continue
+			}
+			changesAt = min(changesAt, f.overdueAt)
+		}
+		if f.weighsUntil > fs.Now {
 			bytes, changesAt = bytes+launchBytes+f.bytes, min(changesAt, f.weighsUntil)
 		}
 		if f.uploadsUntil > fs.Now {

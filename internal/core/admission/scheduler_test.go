@@ -209,3 +209,23 @@ func TestAWithheldUploadStopsWeighing(t *testing.T) {
 	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1), Bytes: 5})
 	assert.Equal(t, launchBytes+5, r.load())
 }
+
+func TestAnUploadThatDoesNotEndHoldsTheRegionOnlyBriefly(t *testing.T) {
+	for name, c := range map[string]struct{ first, then int }{"it breaks off": {8_400_000, 0}, "it trickles": {0, 256 << 10}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRelay()
+			r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 1), Bytes: c.first})
+			for r.granted() == nil {
+				if c.then > 0 && (r.Now-start)%(stall/2) == 0 {
+					r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 1), Bytes: c.then})
+				}
+				r.want(2, 50)
+				r.wait(ms)
+			}
+			assert.Equal(t, uploadHold, r.Now-start)
+
+			r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 1), Done: true})
+			assert.Greater(t, r.load(), 4*windowBytes, "once it has ended it weighs until it is stored")
+		})
+	}
+}

@@ -9,8 +9,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
 )
 
-// reportBytes is how many bytes may leave before the region's scheduler is told.
-const reportBytes = 4 * courier.ChunkBytes
+const (
+	// reportBytes is how many bytes may leave before the region's scheduler is told.
+	reportBytes = 4 * courier.ChunkBytes
+	// uncheckedBytes is how many may leave, besides new blobs, before the bid has passed any check. Other bids queue behind them.
+	uncheckedBytes = 4 << 20
+)
 
 // cutThrough passes one upload's pieces on as they arrive. With no holders it does nothing.
 type cutThrough struct {
@@ -24,7 +28,7 @@ type cutThrough struct {
 	checks    sync.WaitGroup
 
 	pending                  payload.Payload
-	pendingBytes, unreported int
+	pendingBytes, forwarded, unreported int
 }
 
 func (p *Pipeline) newCutThrough(job Job, fork eth.Fork) *cutThrough {
@@ -59,7 +63,12 @@ func (c *cutThrough) note(piece payload.Piece) {
 }
 
 func (c *cutThrough) flush() {
-	c.Payloads.Use(func(carrier *courier.Courier) { c.unreported += carrier.Forward(c.slot, c.job.Holders, c.pending) })
+	if c.forwarded+c.pendingBytes <= uncheckedBytes {
+		c.Payloads.Use(func(carrier *courier.Courier) {
+			bytes := carrier.Forward(c.slot, c.job.Holders, c.pending)
+			c.forwarded, c.unreported = c.forwarded+bytes, c.unreported+bytes
+		})
+	}
 	c.pending, c.pendingBytes = c.pending[:0], 0
 }
 

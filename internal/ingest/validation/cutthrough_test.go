@@ -26,3 +26,11 @@ func TestAnUploadFansOutNoMoreBlobsThanABlockCanHave(t *testing.T) {
 	require.Error(t, err)
 	require.Len(t, w.asked, most)
 }
+
+func TestLittleOfAHugeUploadLeavesBeforeItIsChecked(t *testing.T) {
+	w, s := newWorld(t), submit(ethtest.NewBody(eth.Fulu, 1, 2*uncheckedBytes, 0))
+	upload, err := w.run(t, s, nil)
+	require.NoError(t, err)
+	w.requireHeld(t, upload, s)
+	require.InDelta(t, uncheckedBytes, w.left, uncheckedBytes/10)
+}

@@ -24,6 +24,7 @@ const (
 var (
 	forged    = auction.Refuse(auction.BadSignature, "the signature is forged")
 	withheld  = auction.Refuse(auction.UploadTimedOut, "the builder withheld the payload")
+	brokenOff = auction.Refuse(auction.UploadTimedOut, "the builder withheld the end of the payload")
 	corrupt   = auction.Refuse(auction.BadPayload, "the payload is corrupt")
 	misplaced = auction.Refuse(auction.WrongFeeRecipient, "the block pays someone else")
 	badProofs = auction.Refuse(auction.BadPayload, "a blob's proofs are wrong")
@@ -88,6 +89,10 @@ func (u *upload) receive(rest payload.Payload) {
 			if count < len(rest) {
 				u.passOn(rest[:count])
 				u.receive(rest[count:])
+				return
+			}
+			if u.bid.flaw == brokenOff {
+				w.after(uploadLimit, func() { u.end(replication.Upload{}) })
 				return
 			}
 			u.passOn(u.bid.pieces())
