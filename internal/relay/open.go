@@ -67,7 +67,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.store.Close)
 
-	epochs, err := r.openEpochs(position)
+	epochs, intact, err := r.openEpochs(position)
 	if err != nil {
 		return closeAll, err
 	}
@@ -109,7 +109,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	closers = append(closers, r.builders.Close)
 
 	r.repairer = repairer.New(repairer.Config{
-		Self: self, Roster: members, Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
+		Self: self, Roster: members, Former: r.rosters.Load().Former, Intact: intact,
+		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
 	})
 	r.headers.Signer = serve.NewSigner(serve.SignerConfig{
 		Network: r.network, Key: r.setup.Keys.SigningKey(), Builder: r.onChain.Builder, PaymentCap: r.preferences.PaymentCap,

@@ -20,13 +20,18 @@ const bulkShare = 3
 
 func (r *Relay) home() *config.Roster { return r.rosters.Load().Home }
 
-// openEpochs starts the protocol from the data folder and the roster that is installed.
-func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
+// openEpochs starts the protocol from the data folder and the roster that is installed. The folder is intact if it is as the last run left it.
+func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, intact bool, err error) {
 	dir, found, err := datadir.Open(r.setup.Relay.DataDir, r.store.Marker(), datadir.SharedMemory, r.setup.Self.PeerKey[:])
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	r.dataDir = dir
+	if intact = found.Doubt == "" && len(found.Records) > 0; !intact {
+		if err := r.store.MarkUnchecked(); err != nil {
+			r.log.Warn("a restart would cut the check of the stored bids short", "error", err)
+		}
+	}
 	if found.Doubt != "" && r.setup.Self.Voter {
 		r.log.Warn("this voter does not trust its data folder, and recovers from its peers", "because", found.Doubt)
 	}
@@ -45,34 +50,39 @@ func (r *Relay) openEpochs(chain beacon.Position) (*membership.Epochs, error) {
 	if chain.Current > 0 { // or else the chain may not have begun
 		c.Node.ChainSlot = chain.Current + 1
 	}
-	epochs, err := membership.New(c, r.now())
-	if err != nil {
-		return nil, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
+	if epochs, err = membership.New(c, r.now()); err != nil {
+		return nil, false, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
 	}
 	r.rosters.Store(directory.New(r.setup.Self, epochs.List()))
-	return epochs, nil
+	return epochs, intact, nil
 }
 
 func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	held := directory.New(r.setup.Self, epochs)
 	r.transport.SetPeers(held.Peers())
-	if held.HomeFingerprint != r.rosters.Load().HomeFingerprint {
+	before := r.rosters.Load()
+	if held.HomeFingerprint != before.HomeFingerprint || held.Oldest != before.Oldest {
+		r.repairer.SetRoster(held.Home.Members(), held.Former)
+	} else if held.Former == nil {
+		r.repairer.Release()
+	}
+	if held.HomeFingerprint != before.HomeFingerprint {
 		r.registry.SetRoster(held.Home.Members())
 		r.preferences.SetRoster(held.Home.Members())
 		r.stakeBook.SetRoster(held.Home.Members())
 		r.builders.SetRoster(held.Home.Members())
-		r.repairer.SetRoster(held.Home.Members())
 		r.ledger.SetRoster(held.Home.Members())
 	}
 	r.rosters.Store(held) // last, or the old roster's repair could pass for the new one's
 }
 
-// watchRosters tells the protocol when repair is done, and logs each step of a change.
+// watchRosters tells the protocol how far repair has got, and logs each step of a change.
 func (r *Relay) watchRosters(ctx context.Context) {
 	var logged string
 	for range wait.Every(ctx, filewatch.Poll) {
-		if home := r.rosters.Load().HomeFingerprint; r.repairer.Pending() == 0 {
-			r.driver.step(membership.Repaired{Roster: home})
+		if held := r.rosters.Load(); held.HomeFingerprint == held.Oldest {
+			repair := r.repairer.Progress()
+			r.driver.step(membership.Repaired{Roster: held.Oldest, Behind: !repair.CaughtUp, Whole: repair.Whole})
 		}
 		if p := r.rosterProgress(); fmt.Sprint(p) != logged {
 			logged = fmt.Sprint(p)

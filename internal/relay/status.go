@@ -33,6 +33,7 @@ func (r *Relay) status() status.Status {
 		s.CertificateExpires = certificate.Leaf.NotAfter
 	}
 	if !s.Started {
+		s.RepairPending = 1 // it has audited nothing
 		return s.Judged(cmp.Or(r.whyNotOpen(), error(opening)))
 	}
 	member, _ := r.home().Members().Member(self.ID)

@@ -48,9 +48,9 @@ func (l *Epochs) takeUpWanted() {
 	switch {
 	case file == nil || l.find(file.Fingerprint) != nil:
 	case file.Replaces == 0 && file == l.installed:
-		l.add(Epoch{file, 0}, node.Durable{})
+		l.add(Epoch{File: file}, node.Durable{})
 	default:
-		l.add(Epoch{file, Undecided}, node.Durable{})
+		l.add(Epoch{File: file, From: Undecided}, node.Durable{})
 		l.unsaved = true
 	}
 }
@@ -139,6 +139,7 @@ func (l *Epochs) superseded(file *File) bool {
 func (l *Epochs) retire() {
 	if t := l.list[0]; l.superseded(t.File) && (t.node == nil || isIdle(t.node.Status(l.now))) {
 		l.remove(t)
+		l.leaveTo(l.list[0], t)
 	}
 }
 

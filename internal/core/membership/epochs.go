@@ -35,7 +35,8 @@ type Record struct {
 	Document []byte
 	Seating  roster.Seating `json:",omitzero"`
 	From     auction.Slot
-	Paxos    paxos.State `json:"Pact"`
+	Paxos    paxos.State    `json:"Pact"`
+	Former   []FormerRecord `json:",omitempty"`
 	// Recovery changes every slot, and so is kept apart from rosters.json.
 	Recovery recovery.Record `json:"-"`
 }
@@ -70,6 +71,8 @@ type Epoch struct {
 	*File
 	// From is its first slot, or Undecided.
 	From auction.Slot
+	// Former are the rosters before it whose voters are still sources of bids. The slice is never modified.
+	Former []Former
 }
 
 type epoch struct {
@@ -78,8 +81,8 @@ type epoch struct {
 	node.Durable
 	// node is nil if this relay is not a member.
 	node *node.Node
-	// repaired is set once this run has found all of history on a quorum of the roster.
-	repaired bool
+	// repaired is set once this run has audited all of history under the roster, and behind while it must do so again.
+	repaired, behind bool
 }
 
 func (t *epoch) decided() bool { return t.From != Undecided }
@@ -137,7 +140,11 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.add(Epoch{file, record.From}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery})
+		former, err := l.readFormer(record.Former)
+		if err != nil {
+			return nil, err
+		}
+		l.add(Epoch{File: file, From: record.From, Former: former}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery})
 	}
 	l.config.Checkpoint = nil // a roster that is dropped and taken up again has moved on from it
 	l.takeUpWanted()

@@ -33,7 +33,7 @@ func (l *Epochs) Step(now node.Time, event node.Event) []host.Effect {
 	case Saved:
 		l.saved(e.Synced)
 	case Repaired:
-		l.noteRepaired(e.Roster)
+		l.noteRepaired(e)
 	case node.Received:
 		l.receive(e)
 	case node.Request:

@@ -109,5 +109,5 @@ func (l *Epochs) adopt(file *File, from auction.Slot) {
 	if rival := l.candidate(); rival != nil && rival.Compare(file) <= 0 {
 		l.remove(rival)
 	}
-	l.decide(l.add(Epoch{file, from}, node.Durable{}), from)
+	l.decide(l.add(Epoch{File: file, From: from}, node.Durable{}), from)
 }

@@ -5,13 +5,22 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Repaired is an event: this relay's repair has nothing left to do under a roster.
-type Repaired struct{ Roster roster.Fingerprint }
+// Repaired is an event: how far this relay's repair has got under a roster. It is due at least once a second.
+type Repaired struct {
+	Roster roster.Fingerprint
+	// Behind is set while it audits or restores what has been lost, and Whole if no bid depends on a former voter.
+	Behind, Whole bool
+}
 
 // noteRepaired counts an audit only once the roster before is over, and so can add no bids.
-func (l *Epochs) noteRepaired(under roster.Fingerprint) {
-	if t := l.list[0]; t.Fingerprint == under && t.decided() && t.From <= l.oldest {
-		t.repaired = true
+func (l *Epochs) noteRepaired(news Repaired) {
+	t := l.list[0]
+	if t.Fingerprint != news.Roster || !t.decided() || t.From > l.oldest {
+		return
+	}
+	t.repaired, t.behind = t.repaired || !news.Behind, news.Behind
+	if news.Whole && t.Former != nil {
+		t.Former, l.changed, l.unsaved = nil, true, true
 	}
 }
 
@@ -24,7 +33,7 @@ func (l *Epochs) callRoll(ready bool) {
 	}
 	term := seats.Term{
 		Fingerprint: t.Fingerprint, Listed: t.Listing().Members, Seated: t.Members, Seating: t.Seating,
-		ReplaceAfter: t.ReplaceAfter, Repaired: t.repaired,
+		ReplaceAfter: t.ReplaceAfter, Repaired: t.repaired, Behind: t.behind,
 	}
 	if call, to := l.roll.Tick(l.now.Mono, term, ready, ready && bool(l.writable)); call != nil {
 		l.send(to, call)

@@ -18,6 +18,8 @@ const (
 	settleTime = 500 * time.Millisecond
 	// stuckInterval is the rest after finding bids that cannot be repaired for now.
 	stuckInterval = 2 * time.Second
+	// stuckAfter is how many tries in a row may restore nothing before a page counts as stuck.
+	stuckAfter = cheapestTries + 1
 
 	maxCopiesInFlight = 32
 	copyInterval      = 5 * time.Millisecond
@@ -25,13 +27,24 @@ const (
 	bytesPerSecond    = 64 << 20
 )
 
-// audit is the work on one page of slots: rounds of looking, each followed by copying.
-type audit struct {
+// page is some slots whose bids fit in one inventory.
+type page struct {
 	slots Span
+	// left is how many bids the last look found short of copies.
+	left int
+	// failures counts the copies that have timed out, and fruitless the tries since one restored a bid.
+	failures, fruitless uint64
+}
+
+func (p page) isStuck() bool { return p.fruitless >= stuckAfter }
+
+// audit is the work on one page: rounds of looking, each followed by copying. When
+// that fails the page is set aside, so that it holds back no other.
+type audit struct {
+	page
 	// short is what the last look found. Later looks consider only these bids,
 	// or new ones on their way to their holders would keep the audit going.
-	short    map[auction.Ref]bool
-	failures uint64
+	short map[auction.Ref]bool
 
 	// While looking:
 	inventories map[roster.RelayID]*Inventory
@@ -57,8 +70,10 @@ func (a *audit) mayOrder() bool  { return len(a.orders) > 0 && len(a.inFlight) <
 // auditWake returns when advance next has something to do.
 func (m *Machine) auditWake() (at time.Duration, ok bool) {
 	switch a := m.audit; {
-	case a == nil && len(m.due) == 0:
+	case a == nil && len(m.due)+len(m.setAside) == 0:
 		return 0, false
+	case a == nil && len(m.due) == 0 && m.setAside[m.nextRetry()].isStuck():
+		at = max(m.restUntil, m.retryAt)
 	case a != nil && a.isLooking():
 		at = a.decideAt
 	case a != nil && a.mayOrder():
@@ -73,7 +88,7 @@ func (m *Machine) auditWake() (at time.Duration, ok bool) {
 
 func (m *Machine) advance(now time.Duration) {
 	if m.audit == nil {
-		m.audit = &audit{slots: m.due.takeNewest()}
+		m.audit = &audit{page: m.takePage()}
 	}
 	switch a := m.audit; {
 	case a.isLooking():
@@ -87,11 +102,32 @@ func (m *Machine) advance(now time.Duration) {
 	}
 }
 
+func (m *Machine) takePage() page {
+	if len(m.due) > 0 {
+		return page{slots: m.due.takeNewest()}
+	}
+	at := m.nextRetry()
+	next := m.setAside[at]
+	m.setAside = slices.Delete(m.setAside, at, at+1)
+	return next
+}
+
+// nextRetry returns the place of the first page that is not stuck, or else of the first.
+func (m *Machine) nextRetry() int {
+	return max(0, slices.IndexFunc(m.setAside, func(p page) bool { return !p.isStuck() }))
+}
+
+func (m *Machine) putAside(now time.Duration) {
+	m.setAside, m.audit = append(m.setAside, m.audit.page), nil
+	m.restUntil, m.retryAt = now+auditInterval, now+stuckInterval
+}
+
 func (m *Machine) query(now time.Duration) {
 	a := m.audit
 	a.queriedAt, a.decideAt = now, now+answerTime
-	for _, id := range m.roster.AllVoters() {
-		if a.inventories[id] == nil {
+	for _, id := range m.asked {
+		// A follower looks at its own disk first, since it rarely has any bid.
+		if a.inventories[id] == nil && (m.votes() || id == m.self || a.inventories[m.self] != nil) {
 			m.ask(now, id, Message{Query: &Query{Round: m.round, Slots: a.slots}})
 		}
 	}
@@ -102,8 +138,19 @@ func (m *Machine) takeInventory(now time.Duration, from roster.RelayID, inventor
 	if a == nil || !a.isLooking() || inventory.Round != m.round || inventory.Floor > a.slots.Last {
 		return
 	}
+	first := a.inventories[from] == nil
 	a.inventories[from] = inventory
-	if len(a.inventories) == len(m.roster.AllVoters()) {
+	if from == m.self && !m.votes() && first {
+		if len(inventory.Refs)+len(inventory.Unreadable) == 0 && !inventory.Failed && inventory.Floor <= a.slots.First {
+			m.audit = nil
+			return
+		}
+		m.query(now)
+	}
+	// A former voter may be gone for good, and every page would wait for it.
+	if !slices.ContainsFunc(m.asked, func(id roster.RelayID) bool {
+		return a.inventories[id] == nil && (m.roster.Votes(id) || m.isLive(now, id))
+	}) {
 		a.decideAt = now
 	}
 }
@@ -115,7 +162,7 @@ func (m *Machine) awaitInventories(now time.Duration) {
 	answered := func(id roster.RelayID) bool { return a.inventories[id] != nil }
 	awaited := func(id roster.RelayID) bool { return !answered(id) && m.isLive(now, id) }
 	switch {
-	case m.roster.IsQuorum(answered) && !slices.ContainsFunc(m.roster.AllVoters(), awaited):
+	case m.roster.IsQuorum(answered) && !slices.ContainsFunc(m.asked, awaited):
 		m.decide(now)
 	case now >= a.queriedAt+queryInterval:
 		m.query(now)
@@ -137,16 +184,22 @@ func (m *Machine) decide(now time.Duration) {
 			orders = append(orders, census.plan(ref, a.failures)...)
 		}
 	}
-	a.short, a.inventories = short, nil
+	unlisted := slices.ContainsFunc(m.asked, func(id roster.RelayID) bool { return a.inventories[id] != nil && a.inventories[id].Failed })
+	if len(short) < a.left {
+		a.fruitless = 0
+	}
+	a.short, a.left, a.inventories = short, len(short), nil
 	switch {
-	case len(short) == 0:
+	case len(short) == 0 && !unlisted:
 		m.audit, m.restUntil = nil, now+auditInterval
 	case firstLook && newest > m.closed:
 		m.restUntil = now + settleTime
 	case len(orders) == 0:
-		m.restUntil = now + stuckInterval
+		a.fruitless = stuckAfter
+		m.putAside(now)
 	default:
-		a.orders, a.orderAt = orders, now
+		// The bids that filled the last try's flights go last.
+		a.orders, a.orderAt = rotated(orders, a.failures*maxCopiesInFlight), now
 	}
 }
 
@@ -161,19 +214,17 @@ func (m *Machine) narrowToPage() {
 		m.due.add(Span{First: a.slots.First, Last: floor - 1})
 		a.slots.First = floor
 	}
-	for id, p := range m.peers {
-		if a.inventories[id] == nil {
-			p.miss(a.slots)
-		}
-	}
+	m.setAside = slices.DeleteFunc(m.setAside, func(p page) bool { return a.slots.contains(p.slots) && a.short == nil })
+	m.noteAbsent(a)
 }
 
 func (m *Machine) orderCopy(now time.Duration) {
 	a := m.audit
 	if len(a.inFlight) > 0 && now >= a.inFlight[0].deadline {
 		// The other orders may involve the same broken voter or link, so plan afresh.
-		a.orders, a.inFlight = nil, nil
 		a.failures++
+		a.fruitless++
+		m.putAside(now)
 		return
 	}
 	next := a.orders[0]

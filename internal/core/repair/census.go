@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -14,23 +15,28 @@ type census struct {
 	roster      *roster.Roster
 	inventories map[roster.RelayID]*Inventory
 	refs        []auction.Ref // newest first
-	holders     map[auction.Ref][]roster.RelayID
+	// holders may include relays that do not vote, which are only sources.
+	holders map[auction.Ref][]roster.RelayID
+	// doubtful have copies that they cannot read or are about to delete, which are tried if there is no other.
+	doubtful map[auction.Ref][]roster.RelayID
 }
 
 func newCensus(members *roster.Roster, inventories map[roster.RelayID]*Inventory, slots Span) *census {
-	c := &census{roster: members, inventories: inventories, holders: map[auction.Ref][]roster.RelayID{}}
-	for _, id := range members.AllVoters() {
-		if inventories[id] == nil {
-			continue
-		}
-		for _, ref := range inventories[id].Refs {
+	c := &census{roster: members, inventories: inventories, holders: map[auction.Ref][]roster.RelayID{}, doubtful: map[auction.Ref][]roster.RelayID{}}
+	for _, id := range slices.Sorted(maps.Keys(inventories)) {
+		inventory := inventories[id]
+		for i, ref := range slices.Concat(inventory.Refs, inventory.Unreadable) {
 			if ref.Slot < slots.First || ref.Slot > slots.Last {
 				continue
 			}
-			if c.holders[ref] == nil {
+			if c.holders[ref] == nil && c.doubtful[ref] == nil {
 				c.refs = append(c.refs, ref)
 			}
-			c.holders[ref] = append(c.holders[ref], id)
+			if i < len(inventory.Refs) && inventory.KeepsFrom <= ref.Slot {
+				c.holders[ref] = append(c.holders[ref], id)
+			} else {
+				c.doubtful[ref] = append(c.doubtful[ref], id)
+			}
 		}
 	}
 	slices.SortStableFunc(c.refs, func(a, b auction.Ref) int { return cmp.Compare(b.Slot, a.Slot) })
@@ -70,7 +76,9 @@ func (c *census) plan(ref auction.Ref, failures uint64) (orders []copyOrder) {
 	options = rotated(options, offset)
 	slices.SortStableFunc(options, func(a, b []roster.RelayID) int { return cmp.Compare(cost(a, failures), cost(b, failures)) })
 	for _, to := range slices.Concat(options[:c.roster.Majority()]...) {
-		orders = append(orders, copyOrder{Order: Order{Ref: ref, To: to}, holder: c.source(ref, to, failures)})
+		if holder := c.source(ref, to, failures); holder != to {
+			orders = append(orders, copyOrder{Order: Order{Ref: ref, To: to}, holder: holder})
+		}
 	}
 	return orders
 }
@@ -104,6 +112,11 @@ func (c *census) targets(ref auction.Ref, region roster.Region, offset uint64) (
 // source returns the lowest holder, from the target's own region if there is one.
 func (c *census) source(ref auction.Ref, to roster.RelayID, failures uint64) roster.RelayID {
 	holders := c.holders[ref]
-	near := slices.IndexFunc(holders, func(id roster.RelayID) bool { return c.roster.RegionOf(id) == c.roster.RegionOf(to) })
+	if len(holders) == 0 {
+		holders = c.doubtful[ref]
+	}
+	near := slices.IndexFunc(holders, func(id roster.RelayID) bool {
+		return c.roster.Votes(id) && c.roster.RegionOf(id) == c.roster.RegionOf(to)
+	})
 	return rotated(holders, uint64(max(near, 0))+failures)[0]
 }

@@ -16,17 +16,23 @@ const (
 	silentAfter = 3500 * time.Millisecond
 	// GoneAfter is how long a voter may be away before all its copies are replaced.
 	GoneAfter = time.Minute
+	// FormerPatience is how long a former voter is waited for, if it may have the last copy of a bid.
+	FormerPatience = time.Hour
 )
 
-// peer is what is known of another voter.
+// peer is what is known of another voter, or of a former one.
 type peer struct {
 	reachedAt time.Duration // its last reply, which shows that the link works both ways
 	// askedAt is the first question since then, if awaited is set.
 	askedAt time.Duration
 	awaited bool
 	gone    bool
+	// greetedBackAt keeps two voters from greeting each other without end.
+	greetedBackAt time.Duration
 	// missed covers the slots that were audited without it. It may hold bids that nobody else does.
-	missed *Span
+	missed spans
+	// needed is set if those audits prove nothing, since all of a bid's other holders may have been silent or refilling.
+	needed bool
 }
 
 func (m *Machine) isLive(now time.Duration, id roster.RelayID) bool {
@@ -43,19 +49,24 @@ func (m *Machine) ask(now time.Duration, id roster.RelayID, question Message) {
 
 func (m *Machine) greet(now time.Duration) {
 	m.helloAt = now + helloInterval
+	if !m.votes() {
+		return
+	}
 	m.assign(now)
-	for _, id := range m.roster.AllVoters() {
-		p := m.peers[id]
+	for _, id := range m.asked {
+		p, votes := m.peers[id], m.roster.Votes(id)
 		if p == nil {
 			continue
 		}
-		if p.awaited || now-p.reachedAt >= quietLimit {
+		if p.awaited || votes && now-p.reachedAt >= quietLimit {
 			m.ask(now, id, Message{Hello: &Hello{}})
 		}
-		if !p.gone && now-p.reachedAt >= GoneAfter {
+		if !votes {
+			p.gone = p.awaited && now-p.askedAt >= FormerPatience
+		} else if !p.gone && now-p.reachedAt >= GoneAfter {
 			p.gone = true
 			if m.auditorOf(now, 0) == m.self {
-				m.due.add(allSlots)
+				m.fallBehind(AllSlots)
 			}
 		}
 	}
@@ -64,8 +75,13 @@ func (m *Machine) greet(now time.Duration) {
 func (m *Machine) hear(now time.Duration, from roster.RelayID, hello *Hello) {
 	if hello.Reply {
 		m.reached(now, from)
-	} else {
-		m.send(now, from, Message{Hello: &Hello{Reply: true}})
+		return
+	}
+	m.send(now, from, Message{Hello: &Hello{Reply: true}})
+	// The reply ends the sender's wait, so the audits that it has missed must become due here as soon.
+	if p := m.peers[from]; p != nil && len(p.missed) > 0 && now-p.greetedBackAt >= helloInterval {
+		p.greetedBackAt = now
+		m.ask(now, from, Message{Hello: &Hello{}})
 	}
 }
 
@@ -76,17 +92,33 @@ func (m *Machine) reached(now time.Duration, id roster.RelayID) {
 	}
 	p.reachedAt, p.awaited, p.gone = now, false, false
 	m.assign(now)
-	if p.missed != nil {
-		m.due.add(*p.missed)
-		p.missed = nil
+	for _, slots := range p.missed {
+		m.fallBehind(slots)
 	}
+	p.missed, p.needed = nil, false
 }
 
-func (p *peer) miss(slots Span) {
-	if p.missed != nil {
-		slots = slots.hull(*p.missed)
+// noteAbsent records who took no part in the audit of a page, and whether the page needs them.
+func (m *Machine) noteAbsent(a *audit) {
+	for id, p := range m.peers {
+		if a.inventories[id] == nil && m.votes() {
+			p.missed.add(a.slots)
+		}
 	}
-	p.missed = &slots
+	for _, r := range append([]Former{{m.roster, lastSlot}}, m.former...) {
+		unknown := func(id roster.RelayID) bool {
+			inventory := a.inventories[id]
+			return inventory == nil || inventory.Failed || inventory.WholeFrom >= r.Until
+		}
+		if a.slots.First >= r.Until || !r.Roster.IsQuorum(unknown) {
+			continue
+		}
+		for _, id := range r.Roster.AllVoters() {
+			if p := m.peers[id]; p != nil && a.inventories[id] == nil {
+				p.needed = true
+			}
+		}
+	}
 }
 
 // auditorOf returns the first live voter from the one that a slot's number picks.

@@ -8,7 +8,7 @@ import (
 // InventorySize is the number of bids after which an inventory stops, at the end of a slot.
 const InventorySize = 1024
 
-// Message passes between voters. One field is set. Any message may be lost, repeated or late.
+// Message passes between relays. One field is set. Any message may be lost, repeated or late.
 type Message struct {
 	Hello     *Hello
 	Query     *Query
@@ -30,6 +30,12 @@ type Query struct {
 type Inventory struct {
 	Round uint64
 	Refs  []auction.Ref
+	// Unreadable are the bids that the sender has listed but could not read. They count as no copies.
+	Unreadable []auction.Ref
+	// Failed is set if the sender could not list its bids, and so may have any.
+	Failed bool
+	// WholeFrom is the slot since which the sender's disk has had all that it should. It is the highest of all during a refill.
+	WholeFrom auction.Slot
 	// Floor is the lowest slot that Refs covers.
 	Floor auction.Slot
 	// Writable says whether the voter can take copies.

@@ -183,7 +183,7 @@ func (n *network) run(d time.Duration) {
 }
 
 func (n *network) isPending() bool {
-	return slices.ContainsFunc(n.voters, func(v *voter) bool { return v.machine != nil && v.machine.Pending() > 0 })
+	return slices.ContainsFunc(n.voters, func(v *voter) bool { return v.machine != nil && v.machine.Progress(n.now).Pending > 0 })
 }
 
 // settle runs until nothing is pending, and returns how long that took.

@@ -5,7 +5,8 @@
 // voter's inventory, ordering the missing copies, and looking again until
 // nothing is missing. Each closed slot is audited by one voter, in turn. All
 // history is audited by a voter that starts or finds its disk damaged, and by
-// the lowest live voter when another stays away.
+// the lowest live voter when another stays away. The voters of earlier rosters
+// are asked too, as sources, and a follower that starts with bids audits for itself.
 //
 // A Machine has no goroutines, sockets, files or clock. Times are readings of
 // any monotonic clock. After each event the caller takes Effects, and calls
@@ -13,13 +14,15 @@
 package repair
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Config describes one run of one voter.
+// Config describes one relay's run under one roster.
 type Config struct {
 	Self   roster.RelayID
 	Roster *roster.Roster
@@ -27,15 +30,31 @@ type Config struct {
 	Incarnation uint64
 	// Closed is the last slot whose auction is over.
 	Closed auction.Slot
+	// Former are the earlier rosters whose voters may still have the last copy of a bid.
+	Former []Former
+	// WholeFrom is zero for a disk that is as the last run left it, Refilling for any other, or what the last machine's WholeFrom returns.
+	WholeFrom auction.Slot
 }
 
-// Machine is one voter's part in repair. It is not safe for concurrent use.
+// Refilling is the WholeFrom of a disk that may lack bids which it once had.
+const Refilling = lastSlot
+
+// Former is a roster whose slots ended before Until.
+type Former struct {
+	Roster *roster.Roster
+	Until  auction.Slot
+}
+
+// Machine is one relay's part in repair. It is not safe for concurrent use.
 type Machine struct {
 	self   roster.RelayID
 	roster *roster.Roster
 	closed auction.Slot
 
-	peers   map[roster.RelayID]*peer // the other voters
+	former []Former
+	// asked are the relays whose inventories an audit wants, in order of id, and peers has all of them but this one.
+	asked   []roster.RelayID
+	peers   map[roster.RelayID]*peer
 	helloAt time.Duration
 	// unassigned are the slots whose auditor has not been heard from since they closed.
 	unassigned []closedSlot
@@ -45,40 +64,64 @@ type Machine struct {
 	round      uint64
 	restUntil  time.Duration // no audit starts or resumes before this
 	yieldUntil time.Duration
+	// setAside are the pages that have yet to be finished, in the order in which they are tried again.
+	setAside []page
+	retryAt  time.Duration
+
+	// behind is set while an audit is due for something that has been lost, and not merely for a new slot.
+	behind    bool
+	wholeFrom auction.Slot
+	keepsFrom auction.Slot
 
 	effects Effects
 }
 
-// New starts a voter. It cannot tell an intact disk from a wiped or an old one,
-// so it begins by auditing all history.
+// New starts a relay. It begins by auditing all history. A follower asks others only about slots of which it has bids.
 func New(now time.Duration, config Config) *Machine {
 	m := &Machine{
-		self:    config.Self,
-		roster:  config.Roster,
-		closed:  config.Closed,
-		peers:   map[roster.RelayID]*peer{},
-		helloAt: now,
-		due:     spans{allSlots},
-		round:   config.Incarnation,
+		self:      config.Self,
+		roster:    config.Roster,
+		closed:    config.Closed,
+		peers:     map[roster.RelayID]*peer{},
+		helloAt:   now,
+		round:     config.Incarnation,
+		wholeFrom: config.WholeFrom,
 	}
-	m.restUntil, m.yieldUntil = now, now
-	for _, id := range m.roster.AllVoters() {
+	m.restUntil, m.yieldUntil, m.retryAt = now, now, now
+	if m.votes() {
+		m.former = config.Former
+	}
+	m.listAsked()
+	for _, id := range m.asked {
 		if id != m.self {
 			m.peers[id] = &peer{reachedAt: now}
 		}
 	}
+	if m.isMember(m.self) {
+		m.fallBehind(AllSlots)
+	}
 	return m
 }
 
-// Pending is zero only when every audit due at this voter has found nothing
-// left to copy. Otherwise it counts the bids known to be short of copies, plus
-// one for each span of slots that has yet to be looked at, or to find an auditor.
-func (m *Machine) Pending() int {
-	waiting := len(m.due) + len(m.unassigned)
-	if m.audit == nil {
-		return waiting
+func (m *Machine) listAsked() {
+	m.asked = append(slices.Clone(m.roster.AllVoters()), m.self)
+	for _, former := range m.former {
+		m.asked = append(m.asked, former.Roster.AllVoters()...)
 	}
-	return waiting + max(1, len(m.audit.short))
+	slices.Sort(m.asked)
+	m.asked = slices.Compact(m.asked)
+}
+
+// Release stops asking the former voters.
+func (m *Machine) Release() {
+	m.former = nil
+	m.listAsked()
+	maps.DeleteFunc(m.peers, func(id roster.RelayID, _ *peer) bool { return !m.roster.Votes(id) })
+}
+
+func (m *Machine) fallBehind(slots Span) {
+	m.due.add(slots)
+	m.behind = true
 }
 
 // Effects returns the work that has built up since the last call.
@@ -109,6 +152,10 @@ func (m *Machine) Tick(now time.Duration) {
 // Closed reports that the auctions up to a slot are over. If a fast clock is put
 // right, the slots that it closed too soon are audited again as they really close.
 func (m *Machine) Closed(now time.Duration, slot auction.Slot) {
+	if !m.votes() {
+		m.closed = slot
+		return
+	}
 	// After a leap, one audit of the whole gap is cheaper than one for each slot.
 	if slot > m.closed+1 {
 		m.due.add(Span{First: m.closed + 1, Last: slot})
@@ -118,43 +165,61 @@ func (m *Machine) Closed(now time.Duration, slot auction.Slot) {
 	m.closed = slot
 }
 
-// Damaged reports that this voter's disk has lost bids.
-func (m *Machine) Damaged() { m.due.add(allSlots) }
+// Damaged reports that this relay's disk has lost bids of some slots, or cannot read them.
+func (m *Machine) Damaged(slots Span) {
+	if m.wholeFrom = Refilling; m.votes() {
+		m.fallBehind(slots)
+	}
+}
+
+// Expired reports that this relay deletes the bids before a slot. Other voters may keep them for longer.
+func (m *Machine) Expired(before auction.Slot) {
+	if before > m.keepsFrom && m.votes() {
+		m.due.add(Span{First: m.keepsFrom, Last: before - 1})
+		m.keepsFrom = before
+	}
+}
 
 // Yield holds this voter's audits back until a time, to leave the network to a burst of bids.
 func (m *Machine) Yield(until time.Duration) { m.yieldUntil = max(m.yieldUntil, until) }
 
 // Listed completes a List.
 func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *Inventory) {
+	inventory.WholeFrom = m.wholeFrom
 	m.send(now, auditor, Message{Inventory: inventory})
 }
 
 // Copied reports that a bid sent to this voter is synced.
 func (m *Machine) Copied(now time.Duration, auditor roster.RelayID, stored Stored) {
-	if m.isVoter(auditor) {
+	if m.isMember(auditor) {
 		m.send(now, auditor, Message{Stored: &stored})
 	}
 }
 
-// Receive takes a message from another voter.
+// Receive takes a message from another relay. One that has left the roster may only answer.
 func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 	switch {
-	case !m.isVoter(from):
 	case msg.Hello != nil && from != m.self:
 		m.hear(now, from, msg.Hello)
-	case msg.Query != nil:
-		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
-	case msg.Order != nil && m.peers[msg.Order.To] != nil:
-		m.effects.Copies = append(m.effects.Copies, Copy{from, *msg.Order})
-	case msg.Inventory != nil:
+	case msg.Inventory != nil && slices.Contains(m.asked, from):
 		m.reached(now, from)
 		m.takeInventory(now, from, msg.Inventory)
+	case !m.isMember(from):
+	case msg.Query != nil:
+		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
+	case msg.Order != nil && msg.Order.To != m.self && m.roster.Votes(msg.Order.To):
+		m.effects.Copies = append(m.effects.Copies, Copy{from, *msg.Order})
 	case msg.Stored != nil:
 		m.takeStored(now, from, msg.Stored)
 	}
 }
 
-func (m *Machine) isVoter(id roster.RelayID) bool { return id == m.self || m.peers[id] != nil }
+func (m *Machine) votes() bool { return m.roster.Votes(m.self) }
+
+func (m *Machine) isMember(id roster.RelayID) bool {
+	_, listed := m.roster.Member(id)
+	return listed
+}
 
 func (m *Machine) send(now time.Duration, to roster.RelayID, msg Message) {
 	if to == m.self {

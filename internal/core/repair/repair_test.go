@@ -104,7 +104,7 @@ func TestDamageAndRollbackHeal(t *testing.T) {
 	n.voters[1].disk = n.voters[1].disk[:20]
 	n.start(1)
 	n.voters[5].disk = n.voters[5].disk[1:]
-	n.voters[5].machine.Damaged()
+	n.voters[5].machine.Damaged(repair.AllSlots)
 	n.settle()
 	n.requireSafe()
 }
@@ -127,7 +127,7 @@ func TestAVoterThatIsCutOffStaysPending(t *testing.T) {
 	n.cut = func(from, to roster.RelayID) bool { return (from < 3) != (to < 3) }
 	n.wipe(0)
 	n.run(30 * time.Second)
-	assert.Positive(t, n.voters[0].machine.Pending())
+	assert.Positive(t, n.voters[0].machine.Progress(n.now).Pending)
 	assert.Empty(t, n.sent)
 	n.cut = healthy
 	n.settle()
@@ -166,7 +166,7 @@ func TestABidWithNowhereToGoStaysPending(t *testing.T) {
 	n.voters[1].full, n.voters[2].full = true, true
 	n.wipe(1)
 	n.run(10 * time.Second)
-	assert.Equal(t, 1, n.voters[1].machine.Pending())
+	assert.Equal(t, 1, n.voters[1].machine.Progress(n.now).Pending)
 	n.voters[2].full = false
 	n.settle()
 	n.requireSafe()

@@ -13,7 +13,12 @@ type Span struct {
 	First, Last auction.Slot
 }
 
-var allSlots = Span{Last: math.MaxUint64}
+const lastSlot = auction.Slot(math.MaxUint64)
+
+// AllSlots is all of history.
+var AllSlots = Span{Last: lastSlot}
+
+func (s Span) contains(other Span) bool { return s.First <= other.First && other.Last <= s.Last }
 
 func (s Span) hull(other Span) Span {
 	return Span{First: min(s.First, other.First), Last: max(s.Last, other.Last)}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 )
 
 // harm is one thing that is wrong for a while.
@@ -208,7 +209,7 @@ func (w *world) corrupt(r *relay, _ time.Duration) {
 	r.disk.damaged.flash(w.now)
 	r.process.step(node.Damaged{})
 	if repairer := r.process.repairer; repairer != nil {
-		repairer.step(func(time.Duration) { repairer.machine.Damaged() })
+		repairer.step(func(time.Duration) { repairer.machine.Damaged(repair.Span{First: b.Key.Slot, Last: b.Key.Slot}) })
 	}
 }
 

@@ -124,7 +124,7 @@ func (r *relay) start() {
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
 	p.follow()
 	p.checkWritable()
-	p.repairUnder(p.terms[0].File)
+	p.followRosters()
 	w.expectReady(p)
 }
 

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -13,28 +13,42 @@ import (
 // repairLimit outlasts the wait before a silent voter's copies are replaced.
 const repairLimit = repair.GoneAfter + time.Minute
 
-// repairer drives a voter's repair machine, as package repairer does.
+// repairer drives a relay's repair machine, as package repairer does.
 type repairer struct {
 	process *process
-	under   roster.Fingerprint
-	// machine is nil unless the relay votes.
-	machine *repair.Machine
-	tickAt  time.Duration
+	// under is the roster that the machine runs under, and oldest the oldest in hand as it began.
+	under, oldest roster.Fingerprint
+	machine       *repair.Machine
+	tickAt        time.Duration
 }
 
-// repairUnder starts repair afresh, unless it is running under that roster already.
-func (p *process) repairUnder(file *membership.File) {
-	w := p.world
-	if !w.repairs || p.repairer != nil && p.repairer.under == file.Fingerprint {
+// followRosters starts repair afresh, unless it is running under the right roster already.
+func (p *process) followRosters() {
+	w, home := p.world, p.terms[len(p.terms)-1]
+	if !w.repairs {
 		return
 	}
-	p.repairer = cmp.Or(p.repairer, &repairer{process: p})
-	r := p.repairer
-	r.under, r.machine, r.tickAt = file.Fingerprint, nil, never
-	if file.Members.Votes(p.ID) {
-		r.machine = repair.New(p.clocks().Mono, repair.Config{Self: p.ID, Roster: file.Members, Incarnation: w.random.Uint64() / 2, Closed: p.closedSlot()})
-		w.after(0, r.tick)
+	if at := slices.IndexFunc(p.terms, func(t membership.Epoch) bool { return memberOf(t.File)(p.relay) }); at >= 0 {
+		home = p.terms[at]
 	}
+	config := repair.Config{Self: p.ID, Roster: home.Members, Former: home.Sources(), Closed: p.closedSlot()}
+	switch r := p.repairer; {
+	case r == nil:
+		if p.repairer = (&repairer{process: p}); !p.isWitness() {
+			config.WholeFrom = repair.Refilling
+		}
+	case r.under != home.Fingerprint || r.oldest != p.terms[0].Fingerprint:
+		config.WholeFrom = r.machine.WholeFrom()
+	case home.Former == nil:
+		r.machine.Release()
+		return
+	default:
+		return
+	}
+	r := p.repairer
+	config.Incarnation = w.random.Uint64() / 2
+	r.under, r.oldest, r.machine, r.tickAt = home.Fingerprint, p.terms[0].Fingerprint, repair.New(p.clocks().Mono, config), never
+	w.after(0, r.tick)
 }
 
 func (p *process) closedSlot() auction.Slot {
@@ -46,8 +60,8 @@ func (r *repairer) tick() {
 		r.tickAt = never
 		r.machine.Closed(now, r.process.closedSlot())
 		r.machine.Tick(now)
-		if r.process.world.rosters.changing && r.machine.Pending() == 0 {
-			r.process.stepAfter(0, membership.Repaired{Roster: r.under})
+		if progress := r.machine.Progress(now); r.process.world.rosters.changing && r.under == r.oldest {
+			r.process.stepAfter(0, membership.Repaired{Roster: r.under, Behind: !progress.CaughtUp, Whole: progress.Whole})
 		}
 	})
 }
@@ -55,9 +69,6 @@ func (r *repairer) tick() {
 func (r *repairer) step(event func(now time.Duration)) {
 	p, w := r.process, r.process.world
 	p.run(func() {
-		if r.machine == nil {
-			return
-		}
 		event(p.clocks().Mono)
 		r.perform(r.machine.Effects())
 		if at := max(p.whenMono(r.machine.NextWake()), w.now+ms); at < r.tickAt {

@@ -134,7 +134,7 @@ func (p *process) saveRosters(save membership.Save) {
 func (p *process) noteTerms(terms []membership.Epoch) {
 	w := p.world
 	if p.terms = terms; p.repairer != nil {
-		p.repairUnder(terms[0].File)
+		p.followRosters()
 	}
 	for _, t := range terms {
 		at := slices.IndexFunc(w.rosters.epochs, func(known membership.Epoch) bool { return known.Compare(t.File) == 0 })

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
@@ -23,6 +24,9 @@ type Directory struct {
 	// the ledger go by it, and so move on once the last slot before a change is over.
 	Home            *config.Roster
 	HomeFingerprint roster.Fingerprint
+	// Oldest is the oldest roster in hand, and Former are those before Home whose voters are still sources for repair.
+	Oldest roster.Fingerprint
+	Former []repair.Former
 
 	rosters map[roster.Fingerprint]*config.Roster
 	peers   map[roster.RelayID]transport.Peer
@@ -32,18 +36,45 @@ type Directory struct {
 func New(self config.Member, epochs []membership.Epoch) *Directory {
 	d := &Directory{rosters: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
 	for i, epoch := range epochs {
-		file, err := config.ParseRoster("a roster in hand", epoch.Document)
-		if err != nil {
-			panic(err) // every document is made from a roster that was valid
-		}
-		file.Seat(epoch.Members)
+		file := seated(epoch.File)
 		d.rosters[epoch.Fingerprint] = file
 		if d.Home == nil && (epoch.Keys[self.ID] == self.PeerKey || i == len(epochs)-1) {
-			d.Home, d.HomeFingerprint = file, epoch.Fingerprint
+			d.Home, d.HomeFingerprint, d.Former = file, epoch.Fingerprint, epoch.Sources()
 		}
 		d.addPeers(self, file, epoch)
 	}
+	for _, epoch := range epochs {
+		for _, former := range epoch.Former {
+			d.addLeavers(self, seated(former.File))
+		}
+	}
+	d.Oldest = epochs[0].Fingerprint
 	return d
+}
+
+func seated(held *membership.File) *config.Roster {
+	file, err := config.ParseRoster("a roster in hand", held.Document)
+	if err != nil {
+		panic(err) // every document is made from a roster that was valid
+	}
+	file.Seat(held.Members)
+	return file
+}
+
+// addLeavers lets the voters that have been removed give up their bids, and do nothing else.
+func (d *Directory) addLeavers(self config.Member, former *config.Roster) {
+	for _, m := range former.Relays {
+		if _, listed := d.peers[m.ID]; !listed && former.Members().Votes(m.ID) {
+			d.peers[m.ID] = transport.Peer{ID: m.ID, Region: regionOf(self, m), Address: m.AddressFrom(self.Region), Key: m.PeerKey, RepairOnly: true}
+		}
+	}
+}
+
+func regionOf(self, m config.Member) roster.Region {
+	if m.Region == self.Region {
+		return Nearby
+	}
+	return Distant
 }
 
 func (d *Directory) addPeers(self config.Member, file *config.Roster, epoch membership.Epoch) {
@@ -53,12 +84,8 @@ func (d *Directory) addPeers(self config.Member, file *config.Roster, epoch memb
 		if listed && epoch.From == membership.Undecided && earlier.Key != m.PeerKey {
 			continue // a file that is not in force cannot take an id from its owner
 		}
-		region := Distant
-		if m.Region == self.Region {
-			region = Nearby
-		}
 		d.peers[m.ID] = transport.Peer{
-			ID: m.ID, Region: region, Address: m.AddressFrom(self.Region), Key: m.PeerKey,
+			ID: m.ID, Region: regionOf(self, m), Address: m.AddressFrom(self.Region), Key: m.PeerKey,
 			// Any relay may have to reach any voter at once, and the reverse.
 			Warm:  earlier.Warm || m.Voter || seat.Voter,
 			First: earlier.First || m.Voter && seat.Voter,

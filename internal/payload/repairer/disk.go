@@ -1,7 +1,10 @@
 package repairer
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -19,17 +22,21 @@ const (
 	scrubBytesPerSecond = 16 << 20
 	// scrubRest is the average pause between two passes over the disk.
 	scrubRest = time.Hour
+	// scrubRetry is the pause after a pass that could not check everything.
+	scrubRetry = 10 * time.Second
 )
 
 func (r *Repairer) list(request repair.List) {
 	disk := r.config.Store
-	inventory := &repair.Inventory{Round: request.Round, Writable: disk.Writable(), KeepsFrom: disk.KeepsFrom()}
-	var err error
-	inventory.Refs, inventory.Floor, err = disk.Refs(request.Slots.First, request.Slots.Last, repair.InventorySize)
+	held, err := disk.Inventory(request.Slots.First, request.Slots.Last, repair.InventorySize)
+	inventory := &repair.Inventory{Round: request.Round, Refs: held.Held, Unreadable: held.Unreadable, Floor: held.Floor, Writable: disk.Writable()}
+	if from := disk.VouchesFrom(); from > 0 {
+		// Voters with one retention delete a slot at slightly different times, and must not restore it in between.
+		inventory.KeepsFrom = from + 1
+	}
 	if err != nil {
-		// A disk that cannot be read holds nothing that can be counted on.
 		r.config.Logger.Warn("cannot list the stored bids", "error", err)
-		inventory = &repair.Inventory{Round: request.Round}
+		inventory = &repair.Inventory{Round: request.Round, Failed: true}
 	}
 	r.step(func(m *repair.Machine, now time.Duration) { m.Listed(now, request.Auditor, inventory) })
 }
@@ -78,10 +85,14 @@ func (r *Repairer) write(c arrivedCopy) {
 
 func (r *Repairer) scrubLoop(ctx context.Context) {
 	for {
+		rest := scrubRest/2 + rand.N(scrubRest)
 		if err := r.scrub(ctx); err != nil {
 			r.config.Logger.Warn("cannot check the stored bids", "error", err)
+			rest = scrubRetry
+		} else if ctx.Err() == nil {
+			r.config.Store.MarkChecked()
 		}
-		if !wait.For(ctx, scrubRest/2+rand.N(scrubRest)) {
+		if !wait.For(ctx, rest) {
 			return
 		}
 	}
@@ -90,18 +101,23 @@ func (r *Repairer) scrubLoop(ctx context.Context) {
 // scrub reads every stored byte, newest slot first.
 func (r *Repairer) scrub(ctx context.Context) error {
 	pace := func(bytes int) bool { return wait.For(ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond) }
-	for last := r.config.Closed(); ctx.Err() == nil; {
+	last := r.config.Closed()
+	if r.config.Store.Unchecked() {
+		last = math.MaxUint64
+	}
+	var failed error
+	for ctx.Err() == nil {
 		refs, floor, err := r.config.Store.Refs(0, last, 1)
 		if err != nil || len(refs) == 0 {
-			return err
+			return cmp.Or(err, failed)
 		}
 		if err := r.config.Store.Scrub(refs[0].Slot, pace); err != nil {
-			r.config.Logger.Warn("cannot check a slot's bids", "slot", refs[0].Slot, "error", err)
+			failed = fmt.Errorf("slot %d: %w", refs[0].Slot, err)
 		}
 		if floor == 0 {
 			break
 		}
 		last = floor - 1
 	}
-	return nil
+	return failed
 }

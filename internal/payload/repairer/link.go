@@ -48,7 +48,7 @@ func (l *link) receive(from roster.RelayID, msg []byte) {
 
 func (l *link) send(to roster.RelayID, msg repair.Message) {
 	encoded := codec.Append([]byte{forMachine}, &msg)
-	if msg.Inventory != nil && len(msg.Inventory.Refs) > 0 {
+	if msg.Inventory != nil && len(msg.Inventory.Refs)+len(msg.Inventory.Unreadable) > 0 {
 		l.network.SendBulk(to, transport.Repair, [][]byte{encoded}, transport.Background)
 	} else {
 		l.network.Send(to, transport.Repair, encoded)

@@ -29,18 +29,22 @@ const (
 
 // Config is what a Repairer works with.
 type Config struct {
-	Self    roster.RelayID
-	Roster  *roster.Roster
+	Self   roster.RelayID
+	Roster *roster.Roster
+	// Former are the earlier rosters whose voters may still have the last copy of a bid.
+	Former []repair.Former
+	// Intact is set if the disk is as the last run left it.
+	Intact  bool
 	Network Network
 	Store   *store.Store
 	// Closed returns the last slot whose auction is over. It is called at least once a second.
 	Closed func() auction.Slot
-	// Damaged, if set, is called when the store has dropped bids as corrupt.
+	// Damaged, if set, is called when the store has dropped bids as corrupt, or cannot read some.
 	Damaged func()
 	Logger  *slog.Logger
 }
 
-// Repairer is safe for concurrent use. On a relay that does not vote, it only scrubs.
+// Repairer is safe for concurrent use.
 type Repairer struct {
 	config Config
 	start  time.Time
@@ -55,7 +59,7 @@ type Repairer struct {
 	done   chan struct{}
 
 	mu      sync.Mutex
-	machine *repair.Machine // nil unless this relay votes
+	machine *repair.Machine
 }
 
 // New takes over the network's Repair channel, so it must be called before the network runs.
@@ -76,39 +80,62 @@ func New(config Config) *Repairer {
 		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
 	})
 	r.payloads = transfer.New(r.link, config.Store, config.Self, r.arrived, cacheBytes)
-	r.SetRoster(config.Roster)
+	r.SetRoster(config.Roster, config.Former)
 	return r
 }
 
 // SetRoster starts again with other voters, from an audit of all history.
-func (r *Repairer) SetRoster(members *roster.Roster) {
-	config := repair.Config{Self: r.config.Self, Roster: members, Incarnation: rand.Uint64(), Closed: r.config.Closed()}
+func (r *Repairer) SetRoster(members *roster.Roster, former []repair.Former) {
+	config := repair.Config{Self: r.config.Self, Roster: members, Former: former, Incarnation: rand.Uint64(), Closed: r.config.Closed()}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.machine = nil
-	if member, _ := members.Member(r.config.Self); member.Voter {
-		r.machine = repair.New(time.Since(r.start), config)
+	if r.machine != nil {
+		config.WholeFrom = r.machine.WholeFrom()
+	} else if !r.config.Intact {
+		config.WholeFrom = repair.Refilling
 	}
+	r.machine = repair.New(time.Since(r.start), config)
+	r.wake.Raise()
 }
 
-// Pending is zero only when every audit due at this relay has found nothing
-// left to copy. The network is repaired when it is zero at every relay.
-func (r *Repairer) Pending() int {
+// Release stops asking the former voters.
+func (r *Repairer) Release() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.machine == nil {
-		return 0
+	r.machine.Release()
+}
+
+// Progress is as of now. The network is repaired when nothing is pending at any relay.
+func (r *Repairer) Progress() (progress repair.Progress) {
+	// A scrub reports its finds before it ends, so the order matters.
+	unchecked := r.config.Store.Unchecked()
+	r.step(func(m *repair.Machine, now time.Duration) {
+		r.noteLosses(m)
+		progress = m.Progress(now)
+	})
+	if unchecked {
+		progress.Pending++
+		progress.Whole = false
 	}
-	return r.machine.Pending()
+	return progress
+}
+
+// Pending is Progress's count.
+func (r *Repairer) Pending() int { return r.Progress().Pending }
+
+// noteLosses tells the machine what the disk has lost or deleted. The caller holds the lock.
+func (r *Repairer) noteLosses(m *repair.Machine) {
+	if first, last, found := r.config.Store.TakeDamage(); found {
+		m.Damaged(repair.Span{First: first, Last: last})
+	}
+	m.Expired(r.config.Store.VouchesFrom())
 }
 
 // Yield holds this relay's audits back for a while. It is cheap, and never blocks for long.
 func (r *Repairer) Yield(pause time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.machine != nil {
-		r.machine.Yield(time.Since(r.start) + pause)
-	}
+	r.machine.Yield(time.Since(r.start) + pause)
 }
 
 // Run repairs until ctx ends. It may be called once.
@@ -168,9 +195,7 @@ func (r *Repairer) tickLoop(ctx context.Context) {
 		}
 		closed, sleep := r.config.Closed(), time.Second
 		r.apply(func(m *repair.Machine, now time.Duration) {
-			if damaged {
-				m.Damaged()
-			}
+			r.noteLosses(m)
 			m.Closed(now, closed)
 			m.Tick(now)
 			sleep = m.NextWake() - now
@@ -190,12 +215,9 @@ func (r *Repairer) step(event func(m *repair.Machine, now time.Duration)) {
 }
 
 func (r *Repairer) apply(event func(m *repair.Machine, now time.Duration)) {
-	var effects repair.Effects
 	r.mu.Lock()
-	if r.machine != nil {
-		event(r.machine, time.Since(r.start))
-		effects = r.machine.Effects()
-	}
+	event(r.machine, time.Since(r.start))
+	effects := r.machine.Effects()
 	r.mu.Unlock()
 	for _, send := range effects.Sends {
 		r.link.send(send.To, send.Message)

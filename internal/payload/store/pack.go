@@ -98,6 +98,12 @@ func (r reader) read(e extent) ([]byte, error) {
 	return nil, err
 }
 
+// reaches reads the byte before an offset.
+func (r reader) reaches(end uint32) error {
+	_, err := r.read(extent{max(end, 1) - 1, 1})
+	return err
+}
+
 // check compares a place's bytes with its checksum.
 func (r reader) check(at place) error {
 	data, err := r.read(extent{at.Start, at.End - at.Start})

@@ -98,7 +98,7 @@ func (s *Store) commitWaiting() {
 func (s *Store) commit(db *pebble.DB, group []*put) error {
 	batch := db.NewBatch()
 	defer batch.Close()
-	for slot, puts := range unrecorded(db, group) {
+	for slot, puts := range s.unrecorded(db, group) {
 		p, written, err := s.log.append(slot, puts, func(e *entry, value []byte) {
 			_ = batch.Set(e.key(), value, nil) // only an indexed batch can fail
 		})
@@ -116,8 +116,8 @@ func (s *Store) commit(db *pebble.DB, group []*put) error {
 	return nil
 }
 
-// unrecorded returns the puts that need a record, and marks the conflicts. An entry that cannot be read counts as absent.
-func unrecorded(db *pebble.DB, group []*put) map[auction.Slot][]*put {
+// unrecorded returns the puts that need a record, and marks the conflicts. A bid that cannot be read counts as absent.
+func (s *Store) unrecorded(db *pebble.DB, group []*put) map[auction.Slot][]*put {
 	bySlot, added := map[auction.Slot][]*put{}, map[auction.Ref]*entry{}
 	for _, p := range group {
 		ref := p.entry.Bid.Ref()
@@ -126,7 +126,8 @@ func unrecorded(db *pebble.DB, group []*put) map[auction.Slot][]*put {
 			held, _ = findEntry(db, ref)
 		}
 		// An ID of format 2 names only a trace, which may have been staged with a wrong body. That must not keep the right one out.
-		if held == nil || held.staged && !p.entry.staged {
+		unreadable := held != nil && held.staged == p.entry.staged && held.Bid.Root == p.entry.Bid.Root && s.damage.isUnreadable(held)
+		if held == nil || held.staged && !p.entry.staged || unreadable {
 			added[ref], bySlot[ref.Slot] = &p.entry, append(bySlot[ref.Slot], p)
 		} else if held.Bid.Root != p.entry.Bid.Root {
 			p.conflict = true

@@ -37,7 +37,7 @@ func (s *Store) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 }
 
 func (s *Store) payloadOf(e *entry) (p payload.Payload, err error) {
-	err = s.files.reading(e.Bid.Key.Slot, e.Place.Pack, func(pack reader) error {
+	err = s.reading(e, func(pack reader) error {
 		manifest, err := pack.read(extent{e.Place.Manifest, e.Place.End - e.Place.Manifest})
 		if err != nil {
 			return err
@@ -66,8 +66,10 @@ func (s *Store) drop(e *entry, cause error) {
 	s.logger.Error("dropping a corrupt bid", "slot", e.Bid.Key.Slot, "block_hash", e.Bid.Rank.BlockHash, "error", cause)
 	if s.index.Write(func(db *pebble.DB) error { return db.Delete(e.key(), pebble.NoSync) }) == nil {
 		s.written.Raise()
-		s.damaged.Raise()
+	} else {
+		s.damage.setUnreadable(e.Place.Pack, true) // it is still listed, and must not count
 	}
+	s.noteDamage(e.Bid.Key.Slot, e.Bid.Key.Slot)
 }
 
 // Record looks a bid up without reading its payload.
@@ -101,21 +103,32 @@ func (s *Store) FindWithStaged(slot auction.Slot, blockHash auction.Hash) (valid
 // Refs lists the bids of slots first to last, newest slot first. Once it has
 // enough, it stops at the end of a slot. The list is complete from slot floor up.
 func (s *Store) Refs(first, last auction.Slot, enough int) (refs []auction.Ref, floor auction.Slot, err error) {
-	floor = first
-	if first > last {
-		return nil, floor, nil
-	}
-	err = s.index.Read(func(db *pebble.DB) error {
-		return kv.Scan(db, keyOf(bidPrefix, first), afterPrefix(keyOf(bidPrefix, last)), kv.Descending, func(key, _ []byte) error {
-			ref, isBid := parseBidKey(key)
-			if n := len(refs); isBid && n >= max(enough, 1) && ref.Slot != refs[n-1].Slot {
-				floor = ref.Slot + 1
-				return kv.ErrStop
-			} else if isBid {
-				refs = append(refs, ref)
-			}
-			return nil
-		})
+	floor, err = s.scanBids(first, last, enough, func(ref auction.Ref, _ []byte) error {
+		refs = append(refs, ref)
+		return nil
 	})
 	return refs, floor, err
+}
+
+// scanBids visits what Refs lists, each with its value in the index.
+func (s *Store) scanBids(first, last auction.Slot, enough int, visit func(ref auction.Ref, value []byte) error) (floor auction.Slot, err error) {
+	floor = first
+	if first > last {
+		return floor, nil
+	}
+	visited, slot := 0, last
+	err = s.index.Read(func(db *pebble.DB) error {
+		return kv.Scan(db, keyOf(bidPrefix, first), afterPrefix(keyOf(bidPrefix, last)), kv.Descending, func(key, value []byte) error {
+			ref, isBid := parseBidKey(key)
+			if !isBid {
+				return nil
+			} else if visited >= max(enough, 1) && ref.Slot != slot {
+				floor = ref.Slot + 1
+				return kv.ErrStop
+			}
+			visited, slot = visited+1, ref.Slot
+			return visit(ref, value)
+		})
+	})
+	return floor, err
 }

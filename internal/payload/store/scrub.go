@@ -6,18 +6,18 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// Scrub checks the bytes of a slot against their checksums, and drops the bids
-// that are corrupt. It calls pace after each read, and stops if that returns false.
+// Scrub checks the bytes of a slot against their checksums, drops the bids that are corrupt, and
+// finds out which packs can be read. It calls pace after each read, and stops if that returns false.
 func (s *Store) Scrub(slot auction.Slot, pace func(bytes int) bool) error {
 	entries, err := s.entries(keyOf(bidPrefix, slot), keyOf(stagedPrefix, slot))
 	if err != nil {
 		return err
 	}
 	// Bids share pieces within a pack, so one bad checksum puts all of them in doubt.
-	suspect := packsWithGaps(entries)
+	suspect, unreadable := packsWithGaps(entries), map[uint64]bool{}
 	for _, e := range entries {
 		at := e.Place
-		if s.files.reading(slot, at.Pack, func(pack reader) error { return pack.check(at) }) != nil {
+		if s.reading(e, func(pack reader) error { return pack.check(at) }) != nil {
 			suspect[at.Pack] = true
 		}
 		if !pace(int(at.End - at.Start)) {
@@ -25,15 +25,23 @@ func (s *Store) Scrub(slot auction.Slot, pace func(bytes int) bool) error {
 		}
 	}
 	for _, e := range entries {
-		if !suspect[e.Place.Pack] {
+		if !suspect[e.Place.Pack] || unreadable[e.Place.Pack] {
 			continue
 		}
 		p, err := s.payloadOf(e)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
+		if errors.Is(err, ErrCorrupt) {
+			_, err = s.entry(e.key())
+			unreadable[e.Place.Pack] = !errors.Is(err, ErrNotFound) // if it could not be dropped
+		} else if unreadable[e.Place.Pack] = blamesFile(err); err != nil && !blamesFile(err) {
 			return err
 		}
 		if !pace(p.Size()) {
-			break
+			return nil
+		}
+	}
+	for _, e := range entries {
+		if !unreadable[e.Place.Pack] {
+			s.damage.setUnreadable(e.Place.Pack, false)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,11 @@ type Store struct {
 	// unsealed is the packs that were replayed when the index was last opened.
 	unsealed []*pack
 
-	keepsFrom atomic.Uint64
+	// vouchesFrom moves as a deletion begins, and keepsFrom once it is complete.
+	vouchesFrom, keepsFrom atomic.Uint64
+
+	damage    damage
+	unchecked atomic.Bool
 
 	written, damaged wait.Signal
 	stop             context.CancelFunc
@@ -92,6 +97,7 @@ func Open(dir string, options Options) (*Store, error) {
 		waiting:      make(chan *put, maxWaitingPuts),
 		waitingBytes: semaphore.NewWeighted(maxWaitingBytes),
 		writer:       make(chan struct{}, 1),
+		damage:       damage{unreadable: map[uint64]bool{}},
 		written:      wait.NewSignal(),
 		damaged:      wait.NewSignal(),
 	}
@@ -112,6 +118,7 @@ func (s *Store) open(options Options) error {
 	if err != nil {
 		return err
 	}
+	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
 	if options.KeepFrom > 0 {
 		_ = s.files.deleteBefore(options.KeepFrom) // DeleteBefore reports what is left
 	}
@@ -120,7 +127,7 @@ func (s *Store) open(options Options) error {
 	}
 	s.index, err = kv.Open(kv.Config{
 		Name: "bids", Dir: s.files.PathJoin(s.files.dir, "index"), Options: indexOptions(s.files.FS),
-		Separable: true, Opened: s.recover, Damaged: s.damaged.Raise, Logger: s.logger,
+		Separable: true, Opened: s.recover, Damaged: s.noteIndexDamage, Logger: s.logger,
 	})
 	if err != nil {
 		return err
@@ -156,6 +163,7 @@ func (s *Store) DeleteBefore(slot auction.Slot) error {
 	if slot <= s.KeepsFrom() {
 		return nil
 	}
+	s.vouchesFrom.Store(max(uint64(slot), s.vouchesFrom.Load()))
 	s.writer <- struct{}{}
 	s.log.trim(slot)
 	<-s.writer
@@ -171,6 +179,5 @@ func (s *Store) DeleteBefore(slot auction.Slot) error {
 // KeepsFrom returns the slot last given to DeleteBefore since Open, or zero.
 func (s *Store) KeepsFrom() auction.Slot { return auction.Slot(s.keepsFrom.Load()) }
 
-// Damaged receives a value after bids have been dropped as corrupt. It is
-// meant for one reader, which should have them copied back from other relays.
-func (s *Store) Damaged() <-chan struct{} { return s.damaged }
+// VouchesFrom is KeepsFrom, but counts a deletion that is under way or has failed part way.
+func (s *Store) VouchesFrom() auction.Slot { return auction.Slot(s.vouchesFrom.Load()) }

@@ -50,6 +50,8 @@ type Peer struct {
 	Key     [32]byte // X25519 public key
 	Warm    bool     // shake hands soon after the start, even with no message to send
 	First   bool     // its handshakes do not queue behind other peers'
+	// RepairOnly is for a relay that has left the roster. It is heard only on the Repair channel, and forwards nothing.
+	RepairOnly bool
 }
 
 // Config describes one relay's end of the transport.

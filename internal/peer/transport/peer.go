@@ -26,6 +26,7 @@ type peer struct {
 	addr       atomic.Pointer[net.UDPAddr]
 	resolving  atomic.Bool
 	first      atomic.Bool // Peer.First, which SetPeers may change
+	repairOnly atomic.Bool // likewise
 	hop        atomic.Pointer[nextHop]
 
 	mu         sync.Mutex

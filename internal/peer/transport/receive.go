@@ -139,6 +139,7 @@ func (t *Transport) receiveMessages(a *arrival, batch []byte) bool {
 
 func (t *Transport) handle(from *peer, ch Channel, msg []byte) {
 	switch {
+	case ch != Repair && ch != reportChannel && from.repairOnly.Load():
 	case ch == forwardChannel:
 		t.receiveForwarded(from.ID, msg)
 	case ch == reportChannel:

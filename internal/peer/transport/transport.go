@@ -133,6 +133,7 @@ func (t *Transport) SetPeers(peers []Peer) {
 		}
 		p.Warm = config.Warm
 		p.first.Store(config.First)
+		p.repairOnly.Store(config.RepairOnly)
 		table[p.ID] = p
 	}
 	t.peers.Store(&table)

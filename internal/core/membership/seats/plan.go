@@ -13,7 +13,7 @@ type standing struct {
 	quiet, gone bool
 	// steady is set if it has been fit to vote for ReplaceAfter.
 	steady bool
-	// repaired is set if every bid on its disk has been found on a quorum of the present voters.
+	// repaired is set if, as of its last reply, it had audited all of history and had nothing left to refill.
 	repaired bool
 }
 
@@ -25,12 +25,15 @@ func plan(t Term, of func(roster.RelayID) standing) roster.Seating {
 		leaves := func(id roster.RelayID) bool { return t.Seated.RegionOf(id) == region && !slices.Contains(chosen, id) }
 		next := append(without(voters, func(id roster.RelayID) bool { return t.Seated.RegionOf(id) == region }), chosen...)
 
-		// Copies on a follower's disk are out of reach. So living voters stand down
-		// in one region at a time, and only if all that they hold is held by others.
+		// Copies on a follower's disk are not served. So living voters stand down in one region
+		// at a time, and only if all that they hold is held by others, of whom none is refilling.
 		living := without(t.Seated.Voters(region), func(id roster.RelayID) bool { return !leaves(id) || of(id).gone })
+		keeps := func(id roster.RelayID) bool {
+			return slices.Contains(next, id) && !of(id).quiet && (len(living) == 0 || of(id).repaired)
+		}
 		if len(living) > 0 && someoneStandsDown ||
 			slices.ContainsFunc(living, func(id roster.RelayID) bool { return !of(id).repaired }) ||
-			!t.Seated.KeepsACopy(func(id roster.RelayID) bool { return slices.Contains(next, id) && !of(id).quiet }) {
+			!t.Seated.KeepsACopy(keeps) {
 			continue
 		}
 		voters, someoneStandsDown = next, someoneStandsDown || len(living) > 0

@@ -32,8 +32,8 @@ type Term struct {
 	Seating        roster.Seating
 	// ReplaceAfter is how long a relay must be silent to lose a seat, and steady to get one.
 	ReplaceAfter time.Duration
-	// Repaired is set once this relay has found all of history on a quorum of Seated.
-	Repaired bool
+	// Repaired is set once this relay has audited all of history under Seated, and Behind while it must do so again.
+	Repaired, Behind bool
 }
 
 func (t Term) interval() time.Duration {
@@ -138,7 +138,7 @@ func (r *Roll) OnRollCall(now time.Duration, from roster.RelayID, call *message.
 func (r *Roll) present() *message.Present {
 	t := r.term
 	reply := &message.Present{
-		Roster: t.Fingerprint, Repaired: t.Repaired,
+		Roster: t.Fingerprint, Repaired: t.Repaired && !t.Behind,
 		Steady: r.isRecent(r.fitAt) && r.fitAt-r.fitSince >= t.ReplaceAfter,
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.called)) {

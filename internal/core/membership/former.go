@@ -1,0 +1,74 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Former is a roster whose slots ended before Until, and some of whose voters no longer vote. They may
+// have the last copy of a bid, so a voter keeps it until repair has shown that none depends on them.
+type Former struct {
+	*File
+	Until auction.Slot
+}
+
+// FormerRecord is what the disk holds of a Former.
+type FormerRecord struct {
+	Document []byte
+	Seating  roster.Seating `json:",omitzero"`
+	Until    auction.Slot
+}
+
+// Sources returns an epoch's former rosters as repair sees them.
+func (e Epoch) Sources() (sources []repair.Former) {
+	for _, former := range e.Former {
+		sources = append(sources, repair.Former{Roster: former.Members, Until: former.Until})
+	}
+	return sources
+}
+
+// leaveTo passes a retired roster's voters on to the next, as sources.
+func (l *Epochs) leaveTo(next, t *epoch) {
+	if next.node == nil || !l.votesIn(next) {
+		return
+	}
+	all := slices.Concat(next.Former, t.Former)
+	// An empty disk starts from the installed file, whose seats may have moved long ago.
+	if neverRan := t.From == 0 && !t.Recovery.Witness; !neverRan || l.oldest <= next.From+1 {
+		all = append(all, Former{t.File, next.From})
+	}
+	next.Former = nil
+	for _, former := range all {
+		leaves := func(id roster.RelayID) bool { return !next.Members.Votes(id) }
+		known := func(other Former) bool { return other.Fingerprint == former.Fingerprint }
+		if slices.ContainsFunc(former.Members.AllVoters(), leaves) && !slices.ContainsFunc(next.Former, known) {
+			next.Former = append(next.Former, former)
+		}
+	}
+}
+
+// mayLack reports whether a bid of a slot may be on a former voter's disk alone.
+func (t *epoch) mayLack(slot auction.Slot) bool {
+	return slices.ContainsFunc(t.Former, func(former Former) bool { return slot < former.Until })
+}
+
+func (t *epoch) formerRecords() (records []FormerRecord) {
+	for _, former := range t.Former {
+		records = append(records, FormerRecord{Document: former.Document, Seating: former.Seating, Until: former.Until})
+	}
+	return records
+}
+
+func (l *Epochs) readFormer(records []FormerRecord) (all []Former, err error) {
+	for _, record := range records {
+		file, err := l.read(record.Document, record.Seating)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, Former{file, record.Until})
+	}
+	return all, nil
+}

@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Progress is how far one relay's repair has got.
+type Progress struct {
+	// Pending is zero only when this relay knows of nothing that is short of copies or unknown. It counts the
+	// bids that are short, the spans of slots that have yet to be listed, and the silent relays that may have bids.
+	Pending int
+	// CaughtUp is set if all that was lost has been audited, and has been restored unless that is out of reach for now.
+	CaughtUp bool
+	// Whole is set if nothing is out of reach either, so that no bid depends on a former voter.
+	Whole bool
+}
+
+// Progress says how far repair has got. The caller should ask now and then, since a refill is seen to end here.
+func (m *Machine) Progress(now time.Duration) Progress {
+	pages := m.setAside
+	if m.audit != nil {
+		pages = append(slices.Clip(pages), m.audit.page)
+	}
+	pending := len(m.due) + len(m.unassigned)
+	for _, p := range pages {
+		pending += max(1, p.left)
+	}
+	needed := false
+	for id, p := range m.peers {
+		if p.gone || !m.votes() || m.isLive(now, id) && len(p.missed) == 0 {
+			continue
+		}
+		// Once all history has been audited without a voter, its copies have been replaced.
+		if p.needed || m.roster.Votes(id) && !slices.Contains(p.missed, AllSlots) {
+			pending, needed = pending+1, needed || p.needed
+		}
+	}
+	if len(m.due) == 0 && !slices.ContainsFunc(pages, func(p page) bool { return !p.isStuck() }) {
+		m.behind = false
+	}
+	whole := !m.behind && !needed && len(m.setAside) == 0 && (m.audit == nil || m.audit.fruitless == 0 && m.audit.failures == 0)
+	if whole && m.wholeFrom == Refilling {
+		m.wholeFrom = m.closed
+	}
+	return Progress{Pending: pending, CaughtUp: !m.behind, Whole: whole}
+}
+
+// WholeFrom returns the slot since which this relay's disk has had all that it should, or Refilling.
+func (m *Machine) WholeFrom() auction.Slot { return m.wholeFrom }

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"syscall"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// damage is what reads have found wrong with the disk.
+type damage struct {
+	mu sync.Mutex
+	// unreadable has the packs whose reads fail. Their bids stay in the index,
+	// since the fault may pass and they may be the last copies.
+	unreadable map[uint64]bool
+	// The slots from first to last have lost bids since they were last taken, if found is set.
+	first, last auction.Slot
+	found       bool
+}
+
+// Damaged receives a value after bids have been dropped as corrupt, or found unreadable.
+// It is meant for one reader, which should have them copied back from other relays.
+func (s *Store) Damaged() <-chan struct{} { return s.damaged }
+
+// TakeDamage returns slots that include all that were damaged since the last call.
+func (s *Store) TakeDamage() (first, last auction.Slot, found bool) {
+	d := &s.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	found, d.found = d.found, false
+	return d.first, d.last, found
+}
+
+func (s *Store) noteDamage(first, last auction.Slot) {
+	d := &s.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.found {
+		first, last = min(first, d.first), max(last, d.last)
+	}
+	d.first, d.last, d.found = first, last, true
+	s.damaged.Raise()
+}
+
+func (s *Store) noteIndexDamage() { s.noteDamage(0, math.MaxUint64) }
+
+// blamesFile reports whether a read failed for a reason that may last, and says nothing of the bytes.
+func blamesFile(err error) bool {
+	passing := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+	return err != nil && !passing && !errors.Is(err, ErrCorrupt)
+}
+
+// reading runs use on a bid's pack. If a read fails, none of the pack's bids counts as a copy any more.
+func (s *Store) reading(e *entry, use func(reader) error) error {
+	slot, pack := e.Bid.Key.Slot, e.Place.Pack
+	err := s.files.reading(slot, pack, use)
+	if blamesFile(err) && s.damage.setUnreadable(pack, true) {
+		s.logger.Error("a pack cannot be read; its bids are to be restored from other relays", "slot", slot, "error", err)
+		s.log.spoil(pack)
+		s.noteDamage(slot, slot)
+	}
+	return err
+}
+
+func (d *damage) setUnreadable(pack uint64, unreadable bool) (changed bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if changed = d.unreadable[pack] != unreadable; unreadable {
+		d.unreadable[pack] = true
+	} else {
+		delete(d.unreadable, pack)
+	}
+	return changed
+}
+
+func (d *damage) isUnreadable(e *entry) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.unreadable[e.Place.Pack]
+}
