@@ -22,12 +22,20 @@ type voter struct {
 	disk      []auction.Ref
 	full      bool
 	keepsFrom auction.Slot
+	// unlisted fails its listings, and the bids in stuck are listed but never sent.
+	unlisted bool
+	stuck    []auction.Ref
+	// unreadable are on the disk, and are known to fail.
+	unreadable []auction.Ref
+	// restored is set if its next start is on a disk that has lost bids.
+	restored bool
 }
 
 // network runs machines on a fake clock, with fake links and disks.
 type network struct {
 	t      *testing.T
 	roster *roster.Roster
+	former []repair.Former
 	voters []*voter // by id
 	random *rand.Rand
 	now    time.Duration
@@ -65,11 +73,15 @@ func newNetwork(t *testing.T, seed uint64, votersByRegion ...int) *network {
 }
 
 func (n *network) start(id roster.RelayID) {
-	n.voters[id].machine = repair.New(n.now, repair.Config{Self: id, Roster: n.roster, Incarnation: n.random.Uint64(), Closed: n.closed})
+	v, config := n.voters[id], repair.Config{Self: id, Roster: n.roster, Former: n.former, Incarnation: n.random.Uint64(), Closed: n.closed}
+	if v.restored {
+		config.WholeFrom = repair.Refilling
+	}
+	v.machine, v.restored = repair.New(n.now, config), false
 }
 
 func (n *network) wipe(id roster.RelayID) {
-	n.voters[id].disk = nil
+	n.voters[id].disk, n.voters[id].restored = nil, true
 	n.start(id)
 }
 
@@ -132,7 +144,7 @@ func (n *network) perform(id roster.RelayID, v *voter) {
 		v.machine.Listed(n.now, list.Auditor, v.inventory(list.Query))
 	}
 	for _, order := range effects.Copies {
-		if !slices.Contains(v.disk, order.Ref) {
+		if !slices.Contains(v.disk, order.Ref) || slices.Contains(v.stuck, order.Ref) {
 			continue
 		}
 		n.sent = append(n.sent, order)
@@ -140,6 +152,7 @@ func (n *network) perform(id roster.RelayID, v *voter) {
 			if !slices.Contains(to.disk, order.Ref) {
 				to.disk = append(to.disk, order.Ref)
 			}
+			to.unreadable = slices.DeleteFunc(to.unreadable, func(ref auction.Ref) bool { return ref == order.Ref })
 			to.machine.Copied(n.now, order.Auditor, repair.Stored{Ref: order.Ref, Bytes: 100_000})
 		})
 	}
@@ -148,6 +161,9 @@ func (n *network) perform(id roster.RelayID, v *voter) {
 // inventory makes small pages, so that a short history takes several.
 func (v *voter) inventory(query repair.Query) *repair.Inventory {
 	const enough = 40
+	if v.unlisted {
+		return &repair.Inventory{Round: query.Round, Failed: true}
+	}
 	inventory := &repair.Inventory{Round: query.Round, Floor: query.Slots.First, Writable: !v.full, KeepsFrom: v.keepsFrom}
 	slices.SortStableFunc(v.disk, func(a, b auction.Ref) int { return cmp.Compare(b.Slot, a.Slot) })
 	for _, ref := range v.disk {
@@ -158,7 +174,11 @@ func (v *voter) inventory(query repair.Query) *repair.Inventory {
 			inventory.Floor = ref.Slot + 1
 			break
 		}
-		inventory.Refs = append(inventory.Refs, ref)
+		if slices.Contains(v.unreadable, ref) {
+			inventory.Unreadable = append(inventory.Unreadable, ref)
+		} else {
+			inventory.Refs = append(inventory.Refs, ref)
+		}
 	}
 	return inventory
 }

@@ -140,7 +140,8 @@ func TestSlotsAuditedWithoutAVoterAreAuditedAgainOnItsReturn(t *testing.T) {
 	n.cut = func(_, to roster.RelayID) bool { return to == 8 }
 	n.addBid(n.closed+1, 8)
 	n.closeSlot()
-	n.settle()
+	n.run(repair.GoneAfter / 2)
+	assert.Empty(t, n.sent)
 	n.cut = healthy
 	n.run(3 * time.Second)
 	n.settle()

@@ -56,3 +56,14 @@ func TestOnlyTwoFollowersKeepNoWarmLink(t *testing.T) {
 	assert.False(t, New(self, epochs).peers[5].Warm)
 	assert.True(t, New(member(1, 1), epochs).peers[5].Warm)
 }
+
+func TestARemovedVoterStaysAPeerForRepairAlone(t *testing.T) {
+	epoch := epochOf(t, member(1, 1), member(2, 2), member(6, 6))
+	epoch.Former = []membership.Former{{File: epochOf(t, member(1, 1), member(2, 2), member(3, 3)).File, Until: 10}}
+	d := New(member(1, 1), []membership.Epoch{epoch})
+	require.Len(t, d.Peers(), 4)
+	for _, peer := range d.Peers() {
+		assert.Equal(t, peer.ID == 3, peer.RepairOnly)
+	}
+	assert.Len(t, d.Former, 1)
+}

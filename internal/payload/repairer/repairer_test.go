@@ -83,11 +83,15 @@ func newCluster(t *testing.T, bids int) *cluster {
 	return c
 }
 
-func (c *cluster) start(id roster.RelayID, files vfs.FS) {
+func (c *cluster) start(id roster.RelayID, files vfs.FS) { c.startWith(id, files, func() {}) }
+
+// startWith calls opened between the opening of the store and the start of repair.
+func (c *cluster) startWith(id roster.RelayID, files vfs.FS, opened func()) {
 	if old := c.relays[id]; old != nil {
 		old.stop()
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
+	opened()
 	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup

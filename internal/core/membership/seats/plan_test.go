@@ -42,6 +42,7 @@ func TestPlan(t *testing.T) {
 		"the living stand down region by region": {"VVV VVV VVV", "VVV VVV VVV", "x.. x.. x..", "-V- VVV VVV"},
 		"a loss comes before a return":           {"V- VVV V", "-V VVV V", ".. x.. .", "-V -V- V"},
 		"a voter gets its seat back":             {"V- V V", "-V V V", ".. . .", "V- V V"},
+		"the dead make way during a refill":      {"V- V V", "V- V V", "x. u .", "-V V V"},
 		"and the region its size":                {"VVV V V", "-V- V V", "... . .", "VVV V V"},
 
 		"not while it is new":                       {"V- V V", "-V V V", "n. . .", ""},
@@ -50,6 +51,7 @@ func TestPlan(t *testing.T) {
 		"a region is never dropped":                 {"VVV V V", "VVV V V", "xxx . .", ""},
 		"nor changed as it comes back":              {"VVV V V", "VVV V V", "xxn . .", ""},
 		"nobody stands down before its audit":       {"VVV V V", "VVV V V", "x.u . .", ""},
+		"nor while another holder refills":          {"V- V V", "-V V V", ".. u .", ""},
 		"nor if it may hold the last copy in reach": {"VVV VVV V", "VVV VVV V", "x.. qq. .", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,43 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// withoutCy reads version 2 as a roster in which relay 3 has taken the place of relay 2.
+func withoutCy(document []byte) (file *File, err error) {
+	if file = fileOf(document[0]); file.Version == 2 {
+		file.Members, err = roster.New([]roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 3, Region: 2, Voter: true}})
+	}
+	return file, err
+}
+
+func TestAFormerRosterIsKeptOverRestartsUntilRepairIsWhole(t *testing.T) {
+	installed, err := withoutCy([]byte{2})
+	require.NoError(t, err)
+	startAt := func(saved []Record) *Epochs {
+		l, err := New(Config{Node: node.Config{SlotDuration: time.Second}, Installed: installed, Saved: saved, Read: withoutCy}, node.Time{})
+		require.NoError(t, err)
+		l.oldest = 20
+		return l
+	}
+	l := startAt([]Record{{Document: []byte{1}, Recovery: recovery.Record{Witness: true}}, {Document: []byte{2}, From: 10}})
+	save, _ := find[Save](l.Step(node.Time{}, node.Tick{}))
+	require.Len(t, save.Records, 1)
+	assert.Equal(t, []FormerRecord{{Document: []byte{1}, Until: 10}}, save.Records[0].Former)
+
+	l = startAt(save.Records)
+	l.Step(node.Time{}, Repaired{Roster: 1, Whole: true})
+	l.Step(node.Time{}, Repaired{Roster: 2})
+	assert.Len(t, l.List()[0].Former, 1)
+	l.Step(node.Time{}, Repaired{Roster: 2, Whole: true})
+	assert.Empty(t, l.List()[0].Former)
+}

@@ -1,0 +1,171 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func (n *network) progress(id roster.RelayID) repair.Progress {
+	return n.voters[id].machine.Progress(n.now)
+}
+
+// replace gives voter 0's seat to a new relay 3, in a network of three regions. Relay 0 may stay on as a follower.
+func (n *network) replace(stays bool) {
+	members := []roster.Member{{ID: 3, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}}
+	if stays {
+		members = append(members, roster.Member{ID: 0})
+	}
+	next, err := roster.New(members)
+	require.NoError(n.t, err)
+	n.former, n.roster, n.voters = []repair.Former{{Roster: n.roster, Until: n.closed}}, next, append(n.voters, &voter{})
+	for id := range roster.RelayID(4) {
+		n.start(id)
+	}
+}
+
+func TestARemovedVoterIsASource(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addSavedBids(200)
+	n.replace(false)
+	n.wipe(1)
+	assert.False(t, n.progress(2).Whole)
+	n.settle()
+	n.requireSafe()
+	assert.True(t, n.progress(2).Whole)
+}
+
+func TestASilentFormerVoterIsWaitedForOnlyIfItMayHaveALastCopy(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		n := newNetwork(t, 1, 1, 1, 1)
+		n.addSavedBids(200)
+		n.replace(false)
+		if n.voters[0].machine = nil; wiped {
+			n.wipe(1)
+		}
+		n.run(2 * repair.GoneAfter)
+		assert.Equal(t, wiped, n.progress(2).Pending > 0)
+		assert.Equal(t, repair.Progress{Pending: n.progress(2).Pending, CaughtUp: true, Whole: !wiped}, n.progress(2))
+		if wiped {
+			n.start(0)
+			n.settle()
+		}
+		n.requireSafe()
+	}
+}
+
+func TestAFormerVoterThatIsGoneForGoodIsGivenUp(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.replace(false)
+	n.voters[0].machine = nil
+	n.wipe(1)
+	n.run(repair.FormerPatience - time.Minute)
+	assert.False(t, n.progress(2).Whole)
+	n.run(2 * time.Minute)
+	assert.Equal(t, repair.Progress{CaughtUp: true, Whole: true}, n.progress(2))
+}
+
+func TestAFollowerThatReturnsWithBidsHandsThemOver(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.replace(true)
+	n.settle()
+	for _, v := range n.voters {
+		v.machine.Release()
+	}
+	n.messages = 0
+	n.start(0)
+	n.settle()
+	assert.Zero(t, n.messages, "it has none")
+
+	for slot := range auction.Slot(100) {
+		n.addBid(slot, 0)
+	}
+	n.start(0)
+	n.settle()
+	n.requireSafe()
+}
+
+func TestARemovedRelayGivesNoOrders(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.replace(false)
+	m := n.voters[1].machine
+	m.Receive(n.now, 0, repair.Message{Query: &repair.Query{Slots: repair.AllSlots}})
+	m.Receive(n.now, 0, repair.Message{Order: &repair.Order{To: 2}})
+	m.Receive(n.now, 2, repair.Message{Order: &repair.Order{To: 0}})
+	assert.Zero(t, m.Effects())
+}
+
+func TestASilentVoterIsPendingUntilItsCopiesAreReplaced(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addSavedBids(50)
+	n.voters[0].machine = nil
+	n.run(15 * time.Second)
+	assert.Positive(t, n.progress(1).Pending)
+	assert.Positive(t, n.progress(2).Pending)
+	n.settle()
+	n.requireSafe()
+}
+
+func TestAnIndexThatCannotBeReadStaysPending(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addSavedBids(200)
+	n.voters[0].unlisted = true
+	n.wipe(1)
+	n.run(2 * repair.GoneAfter)
+	assert.Positive(t, n.progress(1).Pending)
+	assert.False(t, n.progress(1).Whole)
+	n.voters[0].unlisted = false
+	n.settle()
+	n.requireSafe()
+}
+
+func TestACopyThatCannotBeReadIsNoCopyButIsTriedLast(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	second, last := n.addBid(5, 0, 1), n.addBid(6, 0)
+	n.voters[0].unreadable, n.voters[0].stuck = []auction.Ref{second, last}, []auction.Ref{second, last}
+	n.voters[0].machine.Damaged(repair.Span{First: 5, Last: 6})
+	n.run(time.Minute)
+	assert.Equal(t, 1, n.progress(0).Pending)
+	assert.True(t, slices.Contains(n.voters[2].disk, second) || !slices.Contains(n.voters[0].unreadable, second))
+	n.voters[0].stuck = nil
+	n.settle()
+	n.requireSafe()
+}
+
+func TestWhatOneVotersRetentionDeletesIsRestored(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addBid(5, 0, 1)
+	n.voters[0].disk, n.voters[0].keepsFrom = nil, 6
+	n.voters[0].machine.Expired(6)
+	n.settle()
+	n.requireSafe()
+}
+
+func TestBidsThatCannotBeRepairedHoldBackNoOthers(t *testing.T) {
+	for _, bad := range []int{1, 100} {
+		n := newNetwork(t, 1, 1, 1, 1)
+		for range bad {
+			n.voters[0].stuck = append(n.voters[0].stuck, n.addBid(900, 0, 1))
+		}
+		n.addBid(900, 0, 1)
+		for slot := range auction.Slot(200) {
+			n.addBid(slot, 0, 1)
+		}
+		n.wipe(1)
+		n.run(time.Minute)
+		assert.Equal(t, repair.Progress{Pending: bad, CaughtUp: true}, n.progress(1))
+		n.bids = n.bids[bad:]
+		n.requireSafe()
+
+		n.bids, n.voters[0].stuck = n.voters[0].stuck, nil
+		n.settle()
+		n.requireSafe()
+	}
+}

@@ -1,0 +1,130 @@
+package repairer
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+)
+
+// restart closes a relay's store, which seals its packs as it is opened again.
+func (c *cluster) restart(r *relay, files vfs.FS) {
+	r.stop()
+	require.NoError(c.t, r.disk.Close())
+	c.start(r.id, files)
+}
+
+// failingReads has reads of the files whose paths contain part fail, until the flag is cleared.
+func failingReads(files vfs.FS, part string) (vfs.FS, *atomic.Bool) {
+	failing := new(atomic.Bool)
+	failing.Store(true)
+	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, part) {
+			return syscall.EIO
+		}
+		return nil
+	})), failing
+}
+
+func sealedCluster(t *testing.T) *cluster {
+	c := newCluster(t, 40)
+	c.restart(c.relays[0], c.relays[0].files)
+	time.Sleep(5 * time.Second)
+	return c
+}
+
+func TestPacksWhoseReadsFailAreRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := sealedCluster(t)
+		files, _ := failingReads(c.relays[0].files, "/packs/")
+		c.restart(c.relays[0], files)
+		c.settle()
+		c.requireTwoCopies()
+	})
+}
+
+func TestALastCopyOutlivesReadsThatFailForAWhile(t *testing.T) {
+	for _, part := range []string{"/packs/", ".sst"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := sealedCluster(t)
+			c.relays[1].stop()
+			files, failing := failingReads(c.relays[0].files, part)
+			failing.Store(false)
+			c.relays[0].stop()
+			require.NoError(t, c.relays[0].disk.Close())
+			c.startWith(0, files, func() { failing.Store(true) })
+			c.start(1, vfs.NewMem())
+			time.Sleep(30 * time.Second)
+			assert.Positive(t, c.relays[1].Pending(), part)
+			failing.Store(false)
+			c.settle()
+			c.requireTwoCopies()
+		})
+	}
+}
+
+func TestAnAuditNoticesAMissingPackBeforeTheScrub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := sealedCluster(t)
+		require.NoError(t, c.relays[0].files.RemoveAll(storetest.Dir+"/packs"))
+		c.restart(c.relays[2], c.relays[2].files)
+		c.settle()
+		c.requireTwoCopies()
+	})
+}
+
+func TestARestoredFolderIsPendingUntilItHasBeenRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		builder := storetest.NewBuilder(2)
+		for range 4 {
+			b := builder.Block(50, builder.Pieces(1, scrubBytesPerSecond/2))
+			for _, r := range c.relays {
+				require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
+			}
+		}
+		require.NoError(t, c.relays[0].disk.MarkUnchecked())
+		c.restart(c.relays[0], c.relays[0].files)
+		time.Sleep(1500 * time.Millisecond)
+		assert.Equal(t, 1, c.relays[0].Pending())
+		c.settle()
+		c.restart(c.relays[0], c.relays[0].files)
+		assert.False(t, c.relays[0].disk.Unchecked())
+	})
+}
+
+func TestWhatOneRelayDeletesIsPendingAtOnceAndRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 40)
+		require.NoError(t, c.relays[0].disk.DeleteBefore(50))
+		assert.Positive(t, c.relays[0].Pending())
+		c.settle()
+		c.requireTwoCopies()
+	})
+}
+
+func TestRelaysWithOneRetentionRestoreNothingThatTheyDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, b := newCluster(t, 0), storetest.NewBuilder(2).Block(1)
+		for _, r := range c.relays {
+			require.NoError(t, r.disk.DeleteBefore(1))
+			if r.id < 2 {
+				require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
+			}
+		}
+		require.NoError(t, c.relays[0].disk.DeleteBefore(2))
+		c.settle()
+		_, err := c.relays[2].disk.Record(b.Ref())
+		assert.ErrorIs(t, err, store.ErrNotFound)
+	})
+}
