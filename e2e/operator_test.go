@@ -118,6 +118,7 @@ func (n *network) restartTokyoByHand(t *testing.T, beaconUp *atomic.Bool) (relay
 
 	s := awaitStatusAt(t, settings.AdminListen, func(status.Status) bool { return true })
 	require.Contains(t, s.Refusing, "waiting for a beacon node")
+	require.Positive(t, s.RepairPending, "it has audited nothing")
 	return relay, settings.AdminListen
 }
 

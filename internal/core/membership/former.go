@@ -50,11 +50,6 @@ func (l *Epochs) leaveTo(next, t *epoch) {
 	}
 }
 
-// mayLack reports whether a bid of a slot may be on a former voter's disk alone.
-func (t *epoch) mayLack(slot auction.Slot) bool {
-	return slices.ContainsFunc(t.Former, func(former Former) bool { return slot < former.Until })
-}
-
 func (t *epoch) formerRecords() (records []FormerRecord) {
 	for _, former := range t.Former {
 		records = append(records, FormerRecord{Document: former.Document, Seating: former.Seating, Until: former.Until})
