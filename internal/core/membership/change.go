@@ -102,7 +102,9 @@ func (t *epoch) awaitsRepair() bool { return (t.Seating.Turn > 0 || t.Replaces !
 
 // distant reports whether it is too soon to agree on a candidate. A roster has one successor,
 // so from that agreement until the first slot no seat can move and no mistake be put right.
-func (l *Epochs) distant(c *epoch) bool { return c.NotBefore > l.newest()+agreeAhead }
+func (l *Epochs) distant(c *epoch) bool {
+	return c.Seating.Turn == 0 && c.NotBefore > l.newest()+agreeAhead
+}
 
 // followHandovers lets a roster take over once its predecessor has made way.
 func (l *Epochs) followHandovers() {

@@ -26,8 +26,10 @@ type Progress struct {
 	Version     uint32             `json:"version"`
 	Fingerprint roster.Fingerprint `json:"fingerprint"`
 	From        auction.Slot       `json:"from_slot"`
-	// Note is empty when the installed roster is in force, and the one before has gone.
+	// Note is empty when the installed roster is in force or Planned, and the one before has gone.
 	Note string `json:"note,omitempty"`
+	// Planned describes a change whose first slot is distant. It is apart from Note, since seats may move meanwhile.
+	Planned string `json:"planned,omitempty"`
 	// Moves counts the times that seats have moved since the file took over, and Voters has those who then vote.
 	Moves  uint32   `json:"moves,omitempty"`
 	Voters []string `json:"voters,omitempty"`
@@ -38,6 +40,9 @@ type Progress struct {
 // Progress describes the rosters. It has no effects.
 func (l *Epochs) Progress(now node.Time) Progress {
 	progress := Progress{Note: l.explain(now)}
+	if c := l.candidate(); l.planned() {
+		progress.Planned = fmt.Sprintf("version %d (%v) waits for its first slot, %d, and can be withdrawn or replaced until slot %d", c.Version, c.Fingerprint, c.NotBefore, c.NotBefore-agreeAhead-2)
+	}
 	if t := l.latest(); t != nil {
 		progress.Version, progress.Fingerprint, progress.From = t.Version, t.Listing().Fingerprint, t.From
 		if progress.Moves = t.Seating.Turn; progress.Moves > 0 {
@@ -45,6 +50,11 @@ func (l *Epochs) Progress(now node.Time) Progress {
 		}
 	}
 	return progress
+}
+
+func (l *Epochs) planned() bool {
+	c, latest := l.candidate(), l.latest()
+	return c != nil && latest != nil && l.distant(c) && c.CanReplace(latest.File) == nil
 }
 
 func (l *Epochs) explain(now node.Time) string {
@@ -70,13 +80,13 @@ func (l *Epochs) explain(now node.Time) string {
 		return fmt.Sprintf("roster %v takes over from slot %d: fetching it, or install its file", latest.Paxos.Chosen.To, latest.Paxos.Chosen.From)
 	case latest.Paxos.Accepted.To != 0:
 		return fmt.Sprintf("a quorum has yet to promise slot %d to roster %v", latest.Paxos.Accepted.From, latest.Paxos.Accepted.To)
-	case l.candidate() != nil && l.candidate().Seating.Turn == 0:
+	case l.candidate() != nil && l.candidate().Seating.Turn == 0 && !l.planned():
 		return l.candidateNote(now, latest, l.candidate())
 	case l.list[0] != latest && latest.Seating.Turn > 0:
 		return fmt.Sprintf("seats move at slot %d, and the voters before finish their slots", latest.From)
 	case l.list[0] != latest:
 		return fmt.Sprintf("version %d takes over from slot %d, and version %d finishes the slots before", latest.Version, latest.From, l.list[0].Version)
-	case file.Fingerprint != latest.Listing().Fingerprint:
+	case file.Fingerprint != latest.Listing().Fingerprint && !l.planned():
 		return fmt.Sprintf("the installed file (version %d, %v) is not the roster in force, and is ignored: install a copy of that one, or make its successor with `tollgate roster next`", file.Version, file.Fingerprint)
 	}
 	return l.silenceNote(now, latest)
@@ -125,9 +135,6 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	}
 	if c.node != nil && c.node.Ready(now) != nil {
 		return fmt.Sprintf("version %d (%v) waits for a quorum of its own voters to run it", c.Version, c.Fingerprint)
-	}
-	if l.distant(c) {
-		return fmt.Sprintf("version %d (%v) waits for its first slot, %d, and can be withdrawn or replaced until slot %d", c.Version, c.Fingerprint, c.NotBefore, c.NotBefore-agreeAhead-2)
 	}
 	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to install it", c.Version, c.Fingerprint)
 }

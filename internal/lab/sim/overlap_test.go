@@ -16,7 +16,7 @@ func TestADistantFirstSlotIsNotOvertakenAndCanBeCorrected(t *testing.T) {
 	distant.NotBefore = distantSlot
 	w.installEverywhere(distant)
 	w.holdSlots(4)
-	assert.Contains(t, w.progress(0).Note, "waits for its first slot, 30000")
+	assert.Contains(t, w.progress(0).Planned, "waits for its first slot, 30000")
 
 	w.installEverywhere(w.writeRoster(w.votersOnly(0, 3, 5), distant))
 	w.holdSlots(6)
@@ -52,6 +52,8 @@ func TestSeatsMoveWhileADistantChangeWaits(t *testing.T) {
 	w.installEverywhere(distant)
 	w.holdSlots(2)
 	w.die(never, 0)
-	w.holdSlots(8)
+	w.holdSlots(1)
+	assert.Contains(t, w.progress(2).Note, "no word from relay 0")
+	w.holdSlots(7)
 	assert.Equal(t, []roster.RelayID{1, 2, 4}, w.roster.AllVoters())
 }

@@ -40,6 +40,9 @@ func (s *Status) Write(out io.Writer) error {
 	if r := s.Roster; r.Seats != "" {
 		fmt.Fprintf(w, "Seats\t%s\nVoting\t%s\n", r.Seats, strings.Join(r.Voters, ","))
 	}
+	if s.Roster.Planned != "" {
+		fmt.Fprintf(w, "Roster\tPlanned: %s\n", s.Roster.Planned)
+	}
 	if s.Roster.Note != "" {
 		fmt.Fprintf(w, "Roster\tNOTE: %s\n", s.Roster.Note)
 	}
