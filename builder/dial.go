@@ -27,7 +27,8 @@ type Dialer struct {
 	OnTopBid func(TopBid)
 	// Authorization, if set, has Dial take a gateway's key, and open the stream in the builder's name.
 	Authorization *Authorization
-	// EndOnNewTerms has the relay end the stream once Client.Terms are out of date.
+	// EndOnNewTerms has the relay end the stream once Client.Terms are out of date. With OnTopBid, a relay
+	// that cannot serve headers also refuses or ends the stream, so that another can be asked.
 	EndOnNewTerms bool
 }
 

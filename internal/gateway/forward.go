@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
@@ -19,6 +20,9 @@ const (
 
 var errNoAnswer = auction.Refuse(auction.Unavailable, "no relay answered the gateway in time")
 
+// cannotWin are the refusals that stand even if another relay has the bid: it is beaten or invalid, or they warn of that.
+var cannotWin = []auction.Code{auction.Outbid, auction.Malformed, auction.BadSignature, auction.BadPayload, auction.Unavailable}
+
 // flight is one bid's way to its answer.
 type flight struct {
 	account  *account
@@ -28,6 +32,12 @@ type flight struct {
 	// awaited are those tried that have neither answered nor been given up.
 	awaited []*stream
 	refusal *auction.Refusal
+
+	mu sync.Mutex
+	// holding are those that have taken the payload, and have not said that they will not save it.
+	holding []*stream
+	// over is set once the builder is refused. No relay gets the payload after that.
+	over bool
 }
 
 type outcome struct {
@@ -41,6 +51,14 @@ type outcome struct {
 func (a *account) forward(ctx context.Context, bid builder.Bid) error {
 	// Each link may be tried on two streams, and no outcome may block the stream that brings it.
 	f := &flight{account: a, bid: bid, outcomes: make(chan outcome, 2*len(a.links))}
+	if err := f.fly(ctx); err != nil {
+		return f.end(err)
+	}
+	return nil
+}
+
+func (f *flight) fly(ctx context.Context) error {
+	a := f.account
 	for range a.sendTo {
 		f.tryNext()
 	}
@@ -71,6 +89,35 @@ func (a *account) forward(ctx context.Context, bid builder.Bid) error {
 	return f.refusal
 }
 
+// end returns the builder's refusal. Only unavailable warns that the bid may be saved, and may yet win.
+func (f *flight) end(cause error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.over = true
+	if refusal, ok := errors.AsType[*auction.Refusal](cause); len(f.holding) == 0 || ok && slices.Contains(cannotWin, refusal.Code) {
+		return cause
+	}
+	return auction.Refuse(auction.Unavailable, "%s may have saved the bid, but then: %v", f.holding[0].link.name, cause)
+}
+
+// bidFor returns the bid as one relay is offered it.
+func (f *flight) bidFor(s *stream) builder.Bid {
+	bid := f.bid
+	bid.Pieces = func() ([]builder.Piece, error) {
+		pieces, err := f.bid.Pieces()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.over {
+			return nil, errAnswered
+		}
+		if err == nil {
+			f.holding = append(f.holding, s)
+		}
+		return pieces, err
+	}
+	return bid
+}
+
 // tryNext offers an undecided bid on the best stream that has not had it, and reports whether it did.
 func (f *flight) tryNext() bool {
 	open := slices.DeleteFunc(f.account.streams(), func(s *stream) bool {
@@ -83,7 +130,7 @@ func (f *flight) tryNext() bool {
 	f.tried, f.awaited = append(f.tried, s), append(f.awaited, s)
 	s.link.counters.offers.Inc()
 	answered := func(answer builder.Answer, err error) { f.outcomes <- outcome{s, answer, err} }
-	if err := s.Send(f.bid, answered); err != nil {
+	if err := s.Send(f.bidFor(s), answered); err != nil {
 		answered(builder.Answer{}, err)
 	}
 	return true
@@ -105,6 +152,11 @@ func (f *flight) refused(o outcome) {
 	refusal := new(auction.Refusal(o.answer))
 	if o.err != nil {
 		refusal = auction.Refuse(auction.Unavailable, "the relay gave no answer: %v", o.err)
+	}
+	if refusal.Code != auction.Unavailable {
+		f.mu.Lock()
+		f.holding = slices.DeleteFunc(f.holding, func(s *stream) bool { return s == o.from })
+		f.mu.Unlock()
 	}
 	if f.refusal == nil || weight(refusal) > weight(f.refusal) {
 		f.refusal = refusal

@@ -101,3 +101,16 @@ func TestEachBidCanGoToSeveralRelays(t *testing.T) {
 	second.link.freeze(t)
 	f.bid(t, bid).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
 }
+
+func TestABidThatARelayMayHaveSavedGetsNoFinalRefusal(t *testing.T) {
+	closed := auction.Refuse(auction.AuctionClosed, "the proposer has signed")
+	f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
+	second.refuseWith(closed)
+	first.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+		_ = first.save(ctx, offer)
+		first.link.kill()
+		return nil
+	})
+	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusBadRequest, auction.AuctionClosed)
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -48,6 +49,11 @@ type lookedUp struct {
 	body        []byte
 }
 
+// Error makes an answer the reason to ask another relay.
+func (l lookedUp) Error() string {
+	return fmt.Sprintf("%d %s: %.200s", l.status, http.StatusText(l.status), l.body)
+}
+
 // lookUp passes a request on, to one relay after another until one can answer.
 func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
 	leave, err := g.admitReader()
@@ -56,7 +62,7 @@ func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer leave()
 	var relays []string
-	for _, s := range g.accounts[0].streams() {
+	for _, s := range g.streams() {
 		relays = append(relays, s.link.name)
 	}
 	for _, l := range g.accounts[0].links { // these need no login
@@ -66,7 +72,9 @@ func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
 	}
 	target := r.URL.RequestURI()
 	answer, err := hedge.First(r.Context(), relays, lookUpPatience, func(ctx context.Context, relay string) (lookedUp, error) { return g.get(ctx, relay+target) })
-	if err != nil {
+	if refused, ok := errors.AsType[lookedUp](err); ok && refused.status == http.StatusTooManyRequests {
+		answer = refused
+	} else if err != nil {
 		return auction.Refuse(auction.Unavailable, "no relay answered the gateway: %v", err)
 	}
 	w.Header().Set("Content-Type", answer.contentType)
@@ -88,7 +96,7 @@ func (g *Gateway) get(ctx context.Context, target string) (answer lookedUp, err 
 	answer = lookedUp{status: response.StatusCode, contentType: response.Header.Get("Content-Type")}
 	answer.body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, maxLookUpBytes))
 	if err == nil && (answer.status >= http.StatusInternalServerError || answer.status == http.StatusTooManyRequests) {
-		err = fmt.Errorf("%s: %.200s", response.Status, answer.body)
+		err = answer
 	}
 	return answer, err
 }

@@ -4,14 +4,10 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
-	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
 func TestDutiesComeFromARelayThatAnswers(t *testing.T) {
@@ -28,24 +24,11 @@ func TestDutiesComeFromARelayThatAnswers(t *testing.T) {
 	f.Get(t, path, nil).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
 }
 
-func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
+func TestARelaysRateLimitIsPassedOn(t *testing.T) {
+	const path = "/relay/v1/data/limited"
 	f, first, second := startPair(t, gateway.Config{})
-	socket, _, err := websocket.Dial(t.Context(), f.URL+"/relay/v1/builder/top_bid", nil) //nolint:bodyclose // The library closes it.
-	require.NoError(t, err)
-	defer func() { _ = socket.CloseNow() }()
-	requireTop := func(r *relay, wei uint64) {
-		t.Helper()
-		s, attributes := newBid(r.network, wei, ethtest.NewBody(eth.Electra, 1, 2000, 0)), ethtest.Attributes(r.network, slot, ethtest.Hash("parent", 1), 0)
-		bid, err := eth.NewValidator(r.network).Validate(s.Trace, s.Payload, attributes, ethtest.Registration(r.network, 0, r.network.GenesisTime))
-		require.NoError(t, err)
-		r.api.TopChanged(bid)
-		_, frame, err := socket.Read(t.Context())
-		require.NoError(t, err)
-		top, err := stream.ParseTopBid(frame)
-		require.NoError(t, err)
-		require.Equal(t, auction.Wei(wei), top.Value)
+	for _, r := range []*relay{first, second} {
+		r.mux.Route(http.MethodGet, path, func(http.ResponseWriter, *http.Request) error { return auction.Refuse(auction.Overloaded, "too many") })
 	}
-	requireTop(first, 100)
-	first.link.freeze(t)
-	requireTop(second, 200)
+	f.Get(t, path, nil).RequireRefusal(t, http.StatusTooManyRequests, auction.Overloaded)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
+	"github.com/tollgate-relay/tollgate/internal/web"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
@@ -53,10 +54,12 @@ func smallBid(network *eth.Network) ethtest.Submission {
 // relay is the real builders' API in front of a scripted auction, and behind a link that can fail.
 type relay struct {
 	ingest.Backend
+	tops    ingesttest.Tops
 	pieces  ingesttest.Pieces
 	network *eth.Network
 	direct  *webtest.Server
 	api     *ingest.API
+	mux     *web.Mux
 	link    *link
 
 	judge          atomic.Pointer[judge]
@@ -72,6 +75,7 @@ type judge func(context.Context, *ingest.Offer) error
 func startRelay(t testing.TB, network *eth.Network) *relay {
 	t.Helper()
 	r, mux := &relay{network: network, saved: make(chan payload.Payload, 16), blobs: make(chan payload.Piece, 256)}, webtest.NewMux()
+	r.mux = mux
 	r.judgeWith(r.save)
 	r.api = ingest.New(mux, r, ingest.Limits{BytesPerSlot: math.MaxInt64})
 	r.direct = webtest.Serve(t, mux)
@@ -117,6 +121,9 @@ func (*relay) PublicKey() auction.PublicKey                { return ethtest.Rela
 func (*relay) AllowsBuilder(auction.PublicKey) bool        { return true }
 func (r *relay) ListsBuilder(auction.PublicKey) bool       { return !r.unlisted.Load() }
 func (r *relay) ConsentsToFirmBids(auction.PublicKey) bool { return r.firm.Load() }
+
+func (r *relay) Ready() error                { return r.tops.Ready() }
+func (r *relay) Serves(key auction.Key) bool { return r.tops.Serves(key) }
 
 func (*relay) TurnedAway(*eth.SignedTrace, error) {}
 func (*relay) Duties() []ingest.Duty              { return []ingest.Duty{{Slot: slot}} }

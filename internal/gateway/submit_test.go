@@ -215,7 +215,9 @@ func TestBodiesThatAwaitTheirAnswersAreBounded(t *testing.T) {
 		go func() { replies <- f.bid(t, bid) }()
 		_ = receive(t, fetched)
 	}
-	receive(t, replies).RequireRefusal(t, http.StatusTooManyRequests, auction.Overloaded)
+	evicted := receive(t, replies)
+	evicted.RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable) // the relay has it, and will save it
+	require.Contains(t, string(evicted.Body), "bytes of bids in the gateway")
 	close(release)
 	saved := 0
 	for range cap(replies) - 1 {

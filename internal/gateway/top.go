@@ -3,12 +3,10 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/tollgate-relay/tollgate/builder"
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	wire "github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
@@ -37,7 +35,7 @@ func (g *Gateway) topBids(w http.ResponseWriter, r *http.Request) error {
 		cancel()
 	}()
 	frames := make(chan []byte, topBacklog)
-	go g.accounts[0].followTop(ctx, func(top builder.TopBid) { pushOut(frames, top.Bytes()) })
+	go g.followTop(ctx, func(top builder.TopBid) { pushOut(frames, top.Bytes()) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -61,30 +59,6 @@ func pushOut(queue chan []byte, frame []byte) {
 		select {
 		case <-queue:
 		default:
-		}
-	}
-}
-
-// followTop takes top bids from whichever relay is best, until ctx ends. It uses a stream of its
-// own, since a listed builder's gets every change where the public websocket skips some.
-func (a *account) followTop(ctx context.Context, changed func(builder.TopBid)) {
-	for ok := true; ok; ok = wait.For(ctx, redialEvery) {
-		if best, err := a.await(ctx); err == nil {
-			a.followTopAt(ctx, best, changed)
-		}
-	}
-}
-
-func (a *account) followTopAt(ctx context.Context, best *stream, changed func(builder.TopBid)) {
-	client, err := best.link.dial(ctx, builder.Dialer{OnTopBid: changed})
-	if err != nil {
-		return
-	}
-	defer client.Close()
-	for range wait.Every(ctx, 100*time.Millisecond) {
-		best.check()
-		if open := a.streams(); client.Err() != nil || len(open) == 0 || open[0] != best {
-			return
 		}
 	}
 }

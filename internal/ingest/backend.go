@@ -17,6 +17,7 @@ import (
 // logged and answered as auction.Unavailable.
 type Backend interface {
 	Gateways
+	Tops
 	// Network describes the chain.
 	Network() *eth.Network
 	// Now returns the time as most voters have it.

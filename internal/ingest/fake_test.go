@@ -32,6 +32,7 @@ var (
 type fakeBackend struct {
 	ingest.Gateways
 	ingesttest.Pieces
+	ingesttest.Tops
 	refusal       error // of every bid
 	blocked       auction.PublicKey
 	consenting    auction.PublicKey

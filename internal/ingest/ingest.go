@@ -37,9 +37,10 @@ type API struct {
 // New adds the builders' endpoints to mux.
 func New(mux *web.Mux, backend Backend, limits Limits) *API {
 	limits = limits.withDefaults()
-	a := &API{backend: backend, mux: mux, top: newTopFeed(), limiters: newLimiters(mux, limits)}
+	a := &API{backend: backend, mux: mux, limiters: newLimiters(mux, limits)}
 	a.strangersPieces = courier.NewTable(limits.BodyMemory/2, bytes.Clone)
 	a.lifetime, a.end = context.WithCancel(context.Background())
+	a.top = newTopFeed(a.lifetime, backend)
 	mux.Route(http.MethodGet, "/relay/v1/builder/validators", a.duties)
 	mux.Route(http.MethodPost, wholebody.Path, a.submitBlock)
 	mux.Route(http.MethodGet, "/relay/v1/builder/top_bid", a.topBids)

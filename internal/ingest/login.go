@@ -29,6 +29,9 @@ func (s *session) greet(ctx context.Context) (hello stream.Hello, err error) {
 	if hello, err = s.api.authenticate(greeting, s.conn, web.ClientOf(s.request)); err == nil {
 		err = s.seat(hello.Builder)
 	}
+	if err == nil && hello.WatchTop && hello.EndOnNewTerms {
+		err = s.api.backend.Ready()
+	}
 	answer := stream.Answer{Code: stream.Welcome}
 	if err != nil {
 		answer = stream.Answer(*s.api.mux.RefusalOf(err))

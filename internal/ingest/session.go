@@ -63,18 +63,19 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 		if s.listed {
 			defer web.Reserve(r)()
 		}
-		a.mux.Log.Debug("stream ended", "builder", s.source, "cause", s.run(ctx, hello.WatchTop))
+		a.mux.Log.Debug("stream ended", "builder", s.source, "cause", s.run(ctx, hello))
 	}
 	return nil
 }
 
-func (s *session) run(ctx context.Context, watchTop bool) error {
+func (s *session) run(ctx context.Context, hello stream.Hello) error {
 	s.conn.LimitBacklog(s.share.backlog)
-	if watchTop {
+	if hello.WatchTop {
 		go func() {
-			_ = s.api.top.follow(ctx, s.listed, func(frame []byte) error {
+			// A stream that has not agreed to be ended may have bids on it, and its client does not reconnect.
+			s.end(s.api.top.follow(ctx, follower{listed: s.listed, leaves: hello.EndOnNewTerms}, func(frame []byte) error {
 				return s.conn.Write(ctx, stream.Record{Kind: stream.KindTop, Body: frame})
-			})
+			}))
 		}()
 	}
 	return s.conn.Serve(ctx, func(record stream.Record) error { return s.handle(ctx, record) }, func() { s.handOver(ctx) })

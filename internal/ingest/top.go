@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
@@ -23,14 +25,33 @@ const maxTopAuctions = 32
 // percent of a core. The more of them there are, the more states each one skips.
 const framesPerSecond = 2000
 
-// topFeed holds the latest top bid of each live auction. Followers read it at
-// their own pace, so a slow one skips states and queues nothing.
+const (
+	// watchEvery is how often the feed looks for a change that comes with no new top bid.
+	watchEvery = 50 * time.Millisecond
+	// outageLimit is how long a relay may be unable to serve before it sends its subscribers away.
+	outageLimit = 500 * time.Millisecond
+)
+
+// Tops is what the top-bid feed asks of the relay.
+type Tops interface {
+	// Serves reports whether a proposer would be given an auction's best bid just now. It does not block.
+	Serves(auction.Key) bool
+	// Ready says why the relay cannot serve proposers, if it cannot.
+	Ready() error
+}
+
+// topFeed holds the latest top bid of each recent auction, and sends it only while that is served.
+// Followers read it at their own pace, so a slow one skips states and queues nothing.
 type topFeed struct {
-	pace *rate.Limiter
+	relay Tops
+	pace  *rate.Limiter
+	// startWatch is called by each follower, so that a feed with none costs nothing.
+	startWatch func()
 
 	mu      sync.Mutex
-	latest  []topChange // oldest first; replaced, never modified
+	latest  []*topChange // oldest first; replaced, never modified
 	version uint64
+	outage  error
 	changed chan struct{} // closed at the next change
 }
 
@@ -38,10 +59,21 @@ type topChange struct {
 	key     auction.Key
 	version uint64
 	frame   func() ([]byte, error)
+	// withheld is set once a follower has passed over it, since its auction was not served.
+	withheld atomic.Bool
 }
 
-func newTopFeed() *topFeed {
-	return &topFeed{pace: rate.NewLimiter(framesPerSecond, framesPerSecond/20), changed: make(chan struct{})}
+// follower is how a subscriber is treated.
+type follower struct {
+	listed bool
+	// leaves is set if the subscription ends when the relay cannot serve.
+	leaves bool
+}
+
+func newTopFeed(lifetime context.Context, relay Tops) *topFeed {
+	f := &topFeed{relay: relay, pace: rate.NewLimiter(framesPerSecond, framesPerSecond/20), changed: make(chan struct{})}
+	f.startWatch = sync.OnceFunc(func() { go f.watch(lifetime) })
+	return f
 }
 
 // publish runs under the backend's lock, so it leaves the encoding and the
@@ -52,34 +84,75 @@ func (f *topFeed) publish(bid *auction.Bid) {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.add(bid.Key, frame)
+}
+
+func (f *topFeed) add(key auction.Key, frame func() ([]byte, error)) {
 	f.version++
-	kept := slices.DeleteFunc(slices.Clone(f.latest), func(change topChange) bool {
-		return change.key == bid.Key || isStale(change.key.Slot, bid.Key.Slot)
+	kept := slices.DeleteFunc(slices.Clone(f.latest), func(change *topChange) bool {
+		return change.key == key || isStale(change.key.Slot, key.Slot)
 	})
-	kept = append(kept, topChange{key: bid.Key, version: f.version, frame: frame})
+	kept = append(kept, &topChange{key: key, version: f.version, frame: frame})
 	f.latest = kept[max(len(kept)-maxTopAuctions, 0):]
+	f.wake()
+}
+
+func (f *topFeed) wake() {
 	go close(f.changed)
 	f.changed = make(chan struct{})
 }
 
-// follow sends the current top bids and then each change, until ctx ends or
-// send fails.
-func (f *topFeed) follow(ctx context.Context, listed bool, send func(frame []byte) error) error {
+// watch notes outages, and offers a withheld bid again once its auction is served, as after a second reorg.
+func (f *topFeed) watch(ctx context.Context) {
+	readyAt := time.Now()
+	for range wait.Every(ctx, watchEvery) {
+		outage := f.relay.Ready()
+		if outage == nil {
+			readyAt = time.Now()
+		}
+		if time.Since(readyAt) < outageLimit {
+			outage = nil
+		}
+		f.mu.Lock()
+		if outage != nil && f.outage == nil {
+			f.wake()
+		}
+		f.outage = outage
+		for _, change := range f.latest {
+			if change.withheld.Load() && f.relay.Serves(change.key) {
+				f.add(change.key, change.frame)
+			}
+		}
+		f.mu.Unlock()
+	}
+}
+
+// follow sends the current top bids and then each change, until ctx ends, send fails or the follower leaves.
+func (f *topFeed) follow(ctx context.Context, who follower, send func(frame []byte) error) error {
+	f.startWatch()
 	var seen uint64
 	for {
-		if !listed {
+		if !who.listed {
 			if err := f.pace.Wait(ctx); err != nil {
 				return err
 			}
 		}
 		f.mu.Lock()
-		latest, changed := f.latest, f.changed
+		latest, outage, changed := f.latest, f.outage, f.changed
 		f.mu.Unlock()
+		// The relay may have come back since the last look.
+		if outage != nil && who.leaves && f.relay.Ready() != nil {
+			return outage
+		}
 		for _, change := range latest {
 			if change.version <= seen {
 				continue
 			}
 			seen = change.version
+			if !f.relay.Serves(change.key) {
+				change.withheld.Store(true)
+				continue
+			}
 			frame, err := change.frame()
 			if err != nil {
 				continue // Only a peer's fault could cause this. The next bid replaces it.
@@ -132,7 +205,7 @@ func (a *API) topBids(w http.ResponseWriter, r *http.Request) error {
 		_ = stream.KeepAlive(ctx, socket)
 		cancel()
 	}()
-	_ = a.top.follow(ctx, false, func(frame []byte) error { return socket.Write(ctx, websocket.MessageBinary, frame) })
+	_ = a.top.follow(ctx, follower{leaves: true}, func(frame []byte) error { return socket.Write(ctx, websocket.MessageBinary, frame) })
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package headers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -19,7 +20,7 @@ type Snapshot struct {
 }
 
 type servable struct {
-	bare       auction.Key
+	key        auction.Key
 	opening    *auction.Opening
 	register   register.Register
 	freshUntil time.Duration
@@ -37,10 +38,19 @@ func (s *Server) Snapshot() *Snapshot {
 			continue
 		}
 		if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-			snapshot.auctions = append(snapshot.auctions, servable{a.Key.Bare(), a.Opening, a.Register.Clone(), choice.FreshUntil, lastCall})
+			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), choice.FreshUntil, lastCall})
 		}
 	}
 	return snapshot
+}
+
+func (s *Snapshot) open(a *servable, now time.Duration) bool {
+	return now < a.freshUntil && now+s.networkOffset <= a.lastCall
+}
+
+// Serves reports whether a proposer would be given an auction's winner.
+func (s *Snapshot) Serves(key auction.Key, now time.Duration) bool {
+	return s != nil && slices.ContainsFunc(s.auctions, func(a servable) bool { return a.key == key && s.open(&a, now) })
 }
 
 // Winner answers a query if it can, with nil for no bid, and otherwise may return the likely winner.
@@ -51,7 +61,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	}
 	networkTime := now + s.networkOffset
 	for i := range s.auctions {
-		if a := &s.auctions[i]; a.bare == q.Key.Bare() && now < a.freshUntil && networkTime <= a.lastCall && q.mismatch(a.opening) == nil {
+		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && q.mismatch(a.opening) == nil {
 			if q.Moment == nil {
 				return a.register.Winner(networkTime, now).Bid, true
 			}

@@ -69,6 +69,7 @@ func (*fakeNetwork) Now() time.Time { return time.Now() }
 
 func (n *fakeNetwork) Network() *eth.Network                   { return n.plan.Network() }
 func (*fakeNetwork) PublicKey() auction.PublicKey              { return ethtest.Relay().Public() }
+func (*fakeNetwork) Serves(auction.Key) bool                   { return true }
 func (*fakeNetwork) Ready() error                              { return nil }
 func (*fakeNetwork) ListsBuilder(auction.PublicKey) bool       { return true }
 func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }

@@ -1,0 +1,76 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/gateway"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+)
+
+// watchTop subscribes, and returns a function that demands the next frame's value.
+func (f *front) watchTop(t *testing.T) (requireTop func(wei uint64)) {
+	t.Helper()
+	socket, _, err := websocket.Dial(t.Context(), f.URL+"/relay/v1/builder/top_bid", nil) //nolint:bodyclose // The library closes it.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.CloseNow() })
+	var last auction.Value
+	return func(wei uint64) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), soon)
+		defer cancel()
+		for before := last; last == before; { // a relay that takes over repeats the top bid
+			_, frame, err := socket.Read(ctx)
+			require.NoError(t, err)
+			top, err := stream.ParseTopBid(frame)
+			require.NoError(t, err)
+			last = top.Value
+		}
+		require.Equal(t, auction.Wei(wei), last)
+	}
+}
+
+func (r *relay) setTop(t *testing.T, wei uint64) {
+	t.Helper()
+	s, attributes := newBid(r.network, wei, ethtest.NewBody(eth.Electra, 1, 2000, 0)), ethtest.Attributes(r.network, slot, ethtest.Hash("parent", 1), 0)
+	bid, err := eth.NewValidator(r.network).Validate(s.Trace, s.Payload, attributes, ethtest.Registration(r.network, 0, r.network.GenesisTime))
+	require.NoError(t, err)
+	r.api.TopChanged(bid)
+}
+
+func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
+	for name, fail := range map[string]func(*testing.T, *relay){
+		"silent":                      func(t *testing.T, r *relay) { r.link.freeze(t) },
+		"cut off from all but itself": func(_ *testing.T, r *relay) { r.tops.CutOff.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, first, second := startPair(t, gateway.Config{})
+			requireTop := f.watchTop(t)
+			first.setTop(t, 100)
+			requireTop(100)
+			fail(t, first)
+			second.setTop(t, 200)
+			requireTop(200)
+			time.Sleep(3500 * time.Millisecond) // the gateway tries its first relay again
+			second.setTop(t, 300)
+			requireTop(300)
+		})
+	}
+}
+
+func TestTopBidsComeOnAnyKeyThatCanLogIn(t *testing.T) {
+	t.Parallel()
+	r, unusable := startRelay(t, networkIn(eth.Electra)), gateway.Login{Key: eth.GenerateKey()}
+	unusable.Authorization = new(builder.Authorize(ethtest.Builder(1), eth.GenerateKey().Public()))
+	f := launchGateway(t, gateway.Config{Logins: []gateway.Login{unusable, authorized()}}, r)
+	r.setTop(t, 100)
+	f.watchTop(t)(100)
+}

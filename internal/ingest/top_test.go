@@ -1,0 +1,69 @@
+package ingest_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+)
+
+const topBidPath = "/relay/v1/builder/top_bid"
+
+func TestATopBidIsSentOnlyWhileItsAuctionIsServed(t *testing.T) {
+	backend := &fakeBackend{}
+	relay := serve(t, backend, ingest.Limits{})
+	abandoned, live := validated(t, smallBid(0, 900)), validated(t, smallBid(1, 100))
+	live.Key.Attributes = ethtest.Hash("rival", 1)
+	backend.publishTop(abandoned)
+	backend.publishTop(live)
+	backend.Gone.Store(abandoned.Key, true)
+
+	socket := relay.openSocket(t, topBidPath)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	next := func() auction.Value {
+		_, frame, err := socket.Read(ctx)
+		require.NoError(t, err)
+		top, err := stream.ParseTopBid(frame)
+		require.NoError(t, err)
+		return top.Value
+	}
+	require.Equal(t, live.Rank.Value, next())
+	backend.Gone.Clear()
+	require.Equal(t, abandoned.Rank.Value, next(), "a second reorg has brought it back")
+}
+
+func TestARelayThatCannotServeEndsOnlyTheSubscriptionsThatCanMove(t *testing.T) {
+	backend := &fakeBackend{}
+	relay := serve(t, backend, ingest.Limits{})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	dial := func(moves bool) (*builder.Client, error) {
+		return builder.Dialer{OnTopBid: func(builder.TopBid) {}, EndOnNewTerms: moves}.Dial(ctx, relay.URL, ethtest.Builder(0))
+	}
+	socket := relay.openSocket(t, topBidPath)
+	moving, err := dial(true)
+	require.NoError(t, err)
+	staying, err := dial(false)
+	require.NoError(t, err)
+	defer staying.Close()
+
+	backend.CutOff.Store(true)
+	_, _, err = socket.Read(ctx)
+	require.Error(t, err)
+	select {
+	case <-moving.Done():
+	case <-ctx.Done():
+	}
+	require.NoError(t, ctx.Err(), "a subscription went on")
+	require.NoError(t, staying.Ping(ctx))
+	_, err = dial(true)
+	require.ErrorContains(t, err, auction.NoMajority.Detail)
+}
