@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -128,4 +129,25 @@ func TestAStrangerCanNeitherBorrowNorTestForABlobSentAhead(t *testing.T) {
 	stranger := relay.offerRaw(t, 1, bid) // which fails if a shared record comes before the ask
 	stranger.upload(t, payload.Payload{blob}, true)
 	stranger.expect(t, stream.KindMissing)
+}
+
+func TestARefusedOfferOfABlobKeepsNoMemory(t *testing.T) {
+	const perBuilder, offers = 64, 10_000
+	relay, slot := serve(t, &fakeBackend{blobs: make(chan payload.Piece, perBuilder)}, ingest.Limits{}), nextSlot()
+	greedy, more := relay.dial(t, 0), junkBlob(perBuilder)
+	for i := range perBuilder {
+		require.Equal(t, builder.Taken, greedy.offerBlob(t, slot, junkBlob(i)))
+	}
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // pools last for two
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := heap()
+	for range offers {
+		require.Equal(t, builder.Overloaded, greedy.offerBlob(t, slot, more))
+	}
+	require.Less(t, heap()-before, 100*offers)
 }

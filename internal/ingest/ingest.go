@@ -29,6 +29,9 @@ type API struct {
 	mu              sync.Mutex
 	strangersPieces *courier.Table
 
+	allowancesMu sync.Mutex
+	allowances   map[allowance]*web.Claim
+
 	// lifetime ends the websockets, which an http.Server no longer tracks.
 	lifetime context.Context
 	end      context.CancelFunc
@@ -37,7 +40,7 @@ type API struct {
 // New adds the builders' endpoints to mux.
 func New(mux *web.Mux, backend Backend, limits Limits) *API {
 	limits = limits.withDefaults()
-	a := &API{backend: backend, mux: mux, limiters: newLimiters(mux, limits)}
+	a := &API{backend: backend, mux: mux, limiters: newLimiters(mux, limits), allowances: map[allowance]*web.Claim{}}
 	a.strangersPieces = courier.NewTable(limits.BodyMemory/2, bytes.Clone)
 	a.lifetime, a.end = context.WithCancel(context.Background())
 	a.top = newTopFeed(a.lifetime, backend)

@@ -71,10 +71,30 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 	}
 }
 
-// claimForSlot starts a claim on what a source may use in one slot. It ends once bidding for the slot must be over.
+// allowance names what a source may use of a limiter in one slot.
+type allowance struct {
+	of     *web.Limiter
+	source string
+	slot   auction.Slot
+}
+
+// claimForSlot returns a source's one claim for a slot, so that asking again keeps no memory.
+// It ends once bidding for the slot must be over.
 func (a *API) claimForSlot(l *web.Limiter, source string, slot auction.Slot) *web.Claim {
-	claim := l.Claim(fmt.Sprint(source, " ", slot), nil)
-	time.AfterFunc(2*a.backend.Network().SlotDuration, claim.Release)
+	name := allowance{l, source, slot}
+	a.allowancesMu.Lock()
+	defer a.allowancesMu.Unlock()
+	claim := a.allowances[name]
+	if claim == nil {
+		claim = l.Claim(fmt.Sprint(source, " ", slot), nil)
+		a.allowances[name] = claim
+		time.AfterFunc(2*a.backend.Network().SlotDuration, func() {
+			a.allowancesMu.Lock()
+			defer a.allowancesMu.Unlock()
+			delete(a.allowances, name)
+			claim.Release()
+		})
+	}
 	return claim
 }
 
