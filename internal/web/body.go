@@ -127,6 +127,7 @@ func (b *Body) Peek(size int) ([]byte, error) {
 }
 
 // Stream passes the body to read as it arrives. If ctx ends first, the read is cut short.
+// The client pays for inflating and parsing as that goes on.
 func (b *Body) Stream(ctx context.Context, read func(io.Reader) error) (err error) {
 	Widen(b.request)
 	interrupted := make(chan struct{})
@@ -140,11 +141,23 @@ func (b *Body) Stream(ctx context.Context, read func(io.Reader) error) (err erro
 			err = context.Cause(b.ctx)
 		}
 	}()
-	plain := io.MultiReader(bytes.NewReader(b.ahead), &b.wire)
-	if !b.gzipped {
-		return read(plain)
+	wire := io.MultiReader(bytes.NewReader(b.ahead), &b.wire)
+	if b.IsSSZ && !b.gzipped {
+		return read(wire) // the connection has paid for each byte
 	}
-	return b.inflate(bufio.NewReaderSize(plain, readBytes), read)
+	t := b.newToll(b.ctx)
+	defer t.end()
+	if !b.gzipped {
+		return read(t.onWire(wire))
+	}
+	return b.inflate(bufio.NewReaderSize(t.onWire(wire), readBytes), func(plain io.Reader) error { return read(t.onWork(plain)) })
+}
+
+// Replay is Stream for a body that Decode has read already.
+func (b *Body) Replay(ctx context.Context, text []byte, read func(io.Reader) error) error {
+	t := b.newToll(ctx)
+	defer t.end()
+	return read(t.onWork(bytes.NewReader(text)))
 }
 
 func (b *Body) inflate(packed io.Reader, read func(io.Reader) error) error {

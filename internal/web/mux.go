@@ -36,6 +36,8 @@ type Mux struct {
 	sockets, connections     *Limiter
 	unprovedPace, provedPace *Queue
 	smallBodies, largeBodies *Queue
+	// These two pace the bodies that are decoded as they arrive.
+	unprovedStreams, provedStreams *Queue
 	// known has the latest addresses to reach each standing but Stranger.
 	known [standings]*addresses
 	near  *addresses
@@ -60,6 +62,8 @@ func NewMux(log *slog.Logger) *Mux {
 	m.Checks = m.ReportQueue("cores", &Queue{What: "signatures", Width: half, Cores: float64(half)})
 	m.smallBodies = m.ReportQueue("cores", &Queue{What: "bodies", Width: half, Cores: quarter})
 	m.largeBodies = m.ReportQueue("cores", &Queue{What: "large bodies", Width: half, Cores: quarter})
+	m.unprovedStreams = m.ReportQueue("cores", &Queue{What: "bodies", Cores: quarter})
+	m.provedStreams = m.ReportQueue("cores", &Queue{What: "bodies", Cores: 2 * quarter})
 	m.routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		m.ReplyTo(auction.Refuse(noSuchEndpoint, "no such endpoint")).Write(w)
 	})

@@ -3,7 +3,6 @@
 package wholebody
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -122,7 +121,7 @@ func (b *Bid) Read(ctx context.Context, uploaded *web.Claim, sight *submission.F
 	}
 	if text := b.text; text != nil {
 		b.text = nil
-		err = cut(bytes.NewReader(text))
+		err = b.body.Replay(ctx, text, cut)
 	} else {
 		err = b.body.Stream(ctx, cut)
 	}
