@@ -52,7 +52,7 @@ var (
 // and less again on a machine that could not both send them and run the network. No other test runs beside it.
 func TestFloodsKeepNobodyOut(t *testing.T) {
 	if checked != binary {
-		t.Skip("the race detector would swamp a flooded relay, and with thousands of goroutines it stalls this test's own clients for seconds")
+		t.Skip("the relays would be the same as without the race detector, and with thousands of goroutines it stalls their clients for seconds")
 	}
 	share := 4
 	if runtime.NumCPU() < 8 {
@@ -98,7 +98,8 @@ func BenchmarkFloods(b *testing.B) {
 func startFlooded(t testing.TB, fork string) *network {
 	simulator := httptest.NewServer(http.HandlerFunc(stumpedSimulator))
 	t.Cleanup(simulator.Close)
-	n := startWithSimulator(t, simulator.URL, "chain.fork="+fork, "chain.slot_length=8s", "relay.cores=2")
+	// With blobs the relays are built without the race detector, which a flood would swamp.
+	n := startWithSimulator(t, simulator.URL, "chain.fork="+fork, "chain.slot_length=8s", "traffic.blobs=1", "relay.cores=2")
 	n.from(honestAddress(0)).registerAll(t)
 
 	var allowed, two unix.CPUSet

@@ -67,7 +67,6 @@ func TestAnUnmodifiedBuilderWinsThroughAGatewayWhoseRelayIsKilled(t *testing.T) 
 	m.startGateway(t, "--relay", relays[usEast].URL, "--relay", relays[usWest].URL, "--relay", relays[euWest].URL)
 	m.awaitStatus(t, "standing by", 2)
 	gateway := m.url()
-	n.saveThrough(t, m, "ssz", 1, 1) // on a busy machine, relays that have just started cannot yet check blobs
 
 	slot := n.nextAuction()
 	parent, body := slot.Final(), n.body(slot.Number, 2)

@@ -102,8 +102,8 @@ func startScenario(t testing.TB, s *scenario.Scenario, simulator string) *networ
 	return n
 }
 
-// awaitBlobChecks waits for a library that relays load in idle time. On a machine that
-// has none it gives up, since a relay's first blob then hurries the loading.
+// awaitBlobChecks waits for a library that relays load as they start. On a very busy
+// machine it gives up, and the first blob then waits for the loading.
 func (n *network) awaitBlobChecks(t testing.TB) {
 	t.Helper()
 	loading := func(relay *devnet.Relay) bool {

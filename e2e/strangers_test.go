@@ -23,7 +23,7 @@ func TestStrangersKeepToTheirShareOfTheDisksAndLoseNoSavedBid(t *testing.T) {
 		perSecond, ahead = 1.4e6, 12 * time.Second
 		bidBytes, bids   = 2_500_000, 14
 	)
-	n := startRegistered(t, "chain.slot_length=6s", "relay.simulator_delay=1ms")
+	n := startRegistered(t, "chain.slot_length=6s", "relay.simulator_delay=1ms", "traffic.blobs=1") // with blobs they have no race detector
 	stranger, slot := ethtest.Builder(9999), n.nextAuction()
 	before, start := n.fullestDisk(t), time.Now()
 	var saved []ethtest.Submission

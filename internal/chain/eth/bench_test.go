@@ -14,7 +14,7 @@ import (
 )
 
 func BenchmarkValidate(b *testing.B) {
-	require.NoError(b, kzg.Verify(eth.Electra, ethtest.NewBlob(eth.Electra, 1).Piece.Data)) // waits out the loading
+	require.NoError(b, kzg.Verify(b.Context(), eth.Electra, ethtest.NewBlob(eth.Electra, 1).Piece.Data)) // waits out the loading
 	for _, c := range []struct {
 		name                    string
 		fork                    eth.Fork

@@ -2,11 +2,13 @@ package eth
 
 import (
 	"crypto/sha256"
+	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -14,6 +16,9 @@ import (
 
 // rememberedBlobs is far above the few dozen that a slot brings.
 const rememberedBlobs = 4096
+
+// BlobsUnchecked refuses a bid whose blobs could not be checked in time.
+var BlobsUnchecked = auction.Refuse(auction.Unavailable, "%v", kzg.ErrNoTime)
 
 // BlobHelper has a trusted machine run CheckBlob. If it returns false for whatever reason, the blob is checked here.
 type BlobHelper func(slot auction.Slot, blob payload.Piece) (valid bool)
@@ -61,7 +66,9 @@ func (c *blobChecker) prove(fork Fork, slot auction.Slot, blobs NewBlobs, elsewh
 	var group errgroup.Group
 	for position, blob := range blobs {
 		group.Go(func() error {
-			if err := c.checkNew(fork, slot, blob, elsewhere); err != nil {
+			if err := c.checkNew(fork, slot, blob, elsewhere); errors.Is(err, kzg.ErrNoTime) {
+				return BlobsUnchecked
+			} else if err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", position, err)
 			}
 			return nil

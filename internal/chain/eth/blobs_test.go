@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -33,4 +34,11 @@ func TestBlobsThatNoHelperVouchesForAreCheckedHere(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, checker.prove(Fulu, 1, unproven, allButSecond), "blob 1: bad proof")
 	require.EqualValues(t, 1, checkedHere.Load())
+}
+
+func TestABlobThatCouldNotBeCheckedIsNotCalledInvalid(t *testing.T) {
+	checker := newBlobChecker(func(Fork, submission.BlobPiece) error { return kzg.ErrNoTime })
+	blob := payload.NewPiece([]byte("a blob"))
+	require.Equal(t, BlobsUnchecked, checker.prove(Fulu, 1, NewBlobs{0: blob}, nil))
+	require.True(t, checker.isNew(1, blob))
 }

@@ -1,7 +1,9 @@
 package eth
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/ethereum/go-ethereum/params"
@@ -16,6 +18,9 @@ import (
 // remembers transactions and blobs by name, so a bid costs only its new pieces.
 // It is safe for concurrent use.
 type Validator struct {
+	// BlobPatience, if set before use, bounds the wait for a blob's check to start. The bid is then refused as auction.Unavailable.
+	BlobPatience time.Duration
+
 	network      *Network
 	transactions *transactionChecker
 	blobs        *blobChecker
@@ -24,7 +29,19 @@ type Validator struct {
 // NewValidator returns a Validator for one network, and starts to load the library that checks blobs.
 func NewValidator(network *Network) *Validator {
 	kzg.Load()
-	return &Validator{network: network, transactions: newTransactionChecker(), blobs: newBlobChecker(kzg.Verify)}
+	v := &Validator{network: network, transactions: newTransactionChecker()}
+	v.blobs = newBlobChecker(v.verifyBlob)
+	return v
+}
+
+func (v *Validator) verifyBlob(fork Fork, piece submission.BlobPiece) error {
+	ctx := context.Background()
+	if v.BlobPatience > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, v.BlobPatience)
+		defer cancel()
+	}
+	return kzg.Verify(ctx, fork, piece)
 }
 
 // Validate checks that p is the block that trace describes, and that it suits

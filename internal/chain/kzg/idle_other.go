@@ -7,3 +7,5 @@ func inIdleTime(_ int, work func()) (hurry func()) {
 	go work()
 	return func() {}
 }
+
+func mayHurry() bool { return false }

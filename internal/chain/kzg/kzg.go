@@ -3,6 +3,7 @@
 package kzg
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -13,14 +14,19 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 )
 
+// ErrNoTime says nothing about the blob.
+var ErrNoTime = errors.New("the relay could not check blobs in time: it has just started, or is short of CPU")
+
 var errMismatch = errors.New("the proof does not match the blob and its commitment")
 
 var checks = sync.OnceValue(func() *lanes { return newLanes(cores.Count()) })
 
-// Verify checks a piece that has its fork's length. It waits until the library is Ready.
-func Verify(fork submission.Fork, piece submission.BlobPiece) error {
-	awaitLoaded()
-	return checks().run(func() error { return verifyPiece(fork, piece) })
+// Verify checks a piece that has its fork's length. It waits for the library and for a core until ctx ends.
+func Verify(ctx context.Context, fork submission.Fork, piece submission.BlobPiece) error {
+	if err := library.await(ctx); err != nil {
+		return err
+	}
+	return checks().run(ctx, func() error { return verifyPiece(fork, piece) })
 }
 
 func verifyPiece(fork submission.Fork, piece submission.BlobPiece) error {

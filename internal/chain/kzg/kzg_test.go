@@ -37,7 +37,7 @@ func TestTheCeremonyIsTheLibrarys(t *testing.T) {
 func TestOnlyABlobsOwnProofsPass(t *testing.T) {
 	for _, fork := range []submission.Fork{submission.Electra, submission.Fulu} {
 		valid, other := submission.BlobPiece(ethtest.NewBlob(fork, 1).Piece.Data), submission.BlobPiece(ethtest.NewBlob(fork, 2).Piece.Data)
-		require.NoError(t, kzg.Verify(fork, valid))
+		require.NoError(t, kzg.Verify(t.Context(), fork, valid))
 		require.True(t, kzg.Ready())
 		last := len(valid.Proofs()) - submission.PointSize
 		for name, forge := range map[string]func(submission.BlobPiece){
@@ -49,7 +49,7 @@ func TestOnlyABlobsOwnProofsPass(t *testing.T) {
 		} {
 			forged := bytes.Clone(valid)
 			forge(forged)
-			require.Error(t, kzg.Verify(fork, forged), "%s: %s", fork, name)
+			require.Error(t, kzg.Verify(t.Context(), fork, forged), "%s: %s", fork, name)
 		}
 	}
 }
@@ -59,12 +59,12 @@ func BenchmarkNineBlobs(b *testing.B) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	cores.Claim(1)
 	blob := ethtest.NewBlob(submission.Fulu, 1).Piece.Data
-	require.NoError(b, kzg.Verify(submission.Fulu, blob))
+	require.NoError(b, kzg.Verify(b.Context(), submission.Fulu, blob))
 	var urgent []time.Duration
 	for b.Loop() {
 		var checks errgroup.Group
 		for range 9 {
-			checks.Go(func() error { return kzg.Verify(submission.Fulu, blob) })
+			checks.Go(func() error { return kzg.Verify(b.Context(), submission.Fulu, blob) })
 		}
 		done := make(chan error, 1)
 		go func() { done <- checks.Wait() }()

@@ -1,5 +1,7 @@
 package kzg
 
+import "context"
+
 // lastCoreNice leaves other threads nine tenths of a core that they want. A thread of still lower
 // priority could starve on a full machine, and the garbage collector would wait for it.
 const lastCoreNice = 10
@@ -25,16 +27,20 @@ func newLanes(cores int) *lanes {
 }
 
 // run may call check twice at once: if the last core is slow, the next one to come free starts over.
-func (l *lanes) run(check func() error) error {
+func (l *lanes) run(ctx context.Context, check func() error) error {
 	select {
 	case l.busy <- struct{}{}:
 	default:
 		done := make(chan error, 1)
 		select {
 		case l.busy <- struct{}{}:
+		case <-ctx.Done():
+			return ErrNoTime
 		case l.last <- func() { done <- check() }:
 			select {
 			case l.busy <- struct{}{}:
+			case <-ctx.Done():
+				return ErrNoTime
 			case err := <-done:
 				return err
 			}

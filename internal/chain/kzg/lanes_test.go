@@ -1,6 +1,7 @@
 package kzg
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +23,7 @@ func timeChecks(t *testing.T, cores int, slow time.Duration) (took time.Duration
 		}
 		var group errgroup.Group
 		for range 9 {
-			group.Go(func() error { return l.run(func() error { time.Sleep(<-durations); return errMismatch }) })
+			group.Go(func() error { return l.run(t.Context(), func() error { time.Sleep(<-durations); return errMismatch }) })
 			synctest.Wait()
 		}
 		require.ErrorIs(t, group.Wait(), errMismatch)
@@ -39,4 +40,17 @@ func TestChecksUseTheLastCoreButNeverDependOnIt(t *testing.T) {
 	require.Equal(t, 9*checkTime, timeChecks(t, 1, checkTime))
 	require.Equal(t, 5*checkTime, timeChecks(t, 2, checkTime-1))
 	require.Equal(t, 9*checkTime, timeChecks(t, 2, time.Hour))
+}
+
+func TestACheckGivesUpWaitingForACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLanes(1), time.Now()
+		go func() { _ = l.run(t.Context(), func() error { time.Sleep(time.Hour); return nil }) }()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, l.run(ctx, func() error { return nil }), ErrNoTime)
+		require.Equal(t, time.Second, time.Since(start))
+		time.Sleep(time.Hour)
+	})
 }

@@ -1,8 +1,11 @@
 package kzg
 
 import (
+	"context"
 	_ "embed"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	ckzg "github.com/ethereum/c-kzg-4844/v2/bindings/go"
 )
@@ -18,37 +21,77 @@ const (
 	g2Bytes = 65 * 96
 )
 
-var loaded = make(chan struct{})
+// idlePatience is how long the loading may go on in idle time, of which there may be none.
+const idlePatience = 10 * time.Second
 
-// loading takes about 1.5 s of one core. It uses idle time, so that a relay that
-// has restarted, and any beside it on the machine, can vote and serve meanwhile.
-var loading = sync.OnceValue(func() (hurry func()) {
-	const lowestPriority = 19
-	return inIdleTime(lowestPriority, func() {
-		lagrange, g2, monomial := ceremony[:g1Bytes], ceremony[g1Bytes:][:g2Bytes], ceremony[g1Bytes+g2Bytes:]
-		if err := ckzg.LoadTrustedSetup(monomial, lagrange, g2, 0); err != nil {
-			panic(err) // the points are part of the program
-		}
-		close(loaded)
-	})
+var library = newLoader(func() {
+	lagrange, g2, monomial := ceremony[:g1Bytes], ceremony[g1Bytes:][:g2Bytes], ceremony[g1Bytes+g2Bytes:]
+	if err := ckzg.LoadTrustedSetup(monomial, lagrange, g2, 0); err != nil {
+		panic(err) // the points are part of the program
+	}
 })
 
-// Load starts to load the library in the background, unless that has begun.
-func Load() { loading() }
+// loader loads the library, which takes about 1.5 s of one core.
+type loader struct {
+	start  func() (hurry func())
+	loaded chan struct{}
+	wanted atomic.Bool
+}
 
-// Ready reports whether the library has loaded, so that a check need not wait for it.
-func Ready() bool {
+func newLoader(load func()) *loader {
+	l := &loader{loaded: make(chan struct{})}
+	work := func() {
+		load()
+		close(l.loaded)
+	}
+	// Idle time lets a relay that has restarted, and any beside it on the machine, vote
+	// and serve meanwhile. It is safe only if the work can be hurried once a bid waits.
+	l.start = sync.OnceValue(func() func() {
+		if !mayHurry() {
+			go work()
+			return func() {}
+		}
+		const lowestPriority = 19
+		raise := inIdleTime(lowestPriority, work)
+		hurry := func() {
+			if !l.ready() { // or another thread may have its ID
+				raise()
+			}
+		}
+		time.AfterFunc(idlePatience, hurry)
+		return hurry
+	})
+	return l
+}
+
+func (l *loader) ready() bool {
 	select {
-	case <-loaded:
+	case <-l.loaded:
 		return true
 	default:
 		return false
 	}
 }
 
-func awaitLoaded() {
-	if hurry := loading(); !Ready() {
-		hurry()
-		<-loaded
+func (l *loader) await(ctx context.Context) error {
+	if l.ready() {
+		return nil
+	}
+	l.wanted.Store(true)
+	l.start()()
+	select {
+	case <-l.loaded:
+		return nil
+	case <-ctx.Done():
+		return ErrNoTime
 	}
 }
+
+// Load starts to load the library in the background, unless that has begun.
+func Load() { library.start() }
+
+// Ready reports whether the library has loaded, so that a check need not wait for it.
+func Ready() bool { return library.ready() }
+
+// Overdue reports whether a check has had to wait for the library, and it has still not loaded.
+func Overdue() bool { return library.wanted.Load() && !library.ready() }

@@ -23,6 +23,8 @@ const (
 	// neighbourPatience is about the time in which this relay could check a bid's blobs itself.
 	neighbourPatience = 150 * time.Millisecond
 	farPatience       = 400 * time.Millisecond
+	// ownPatience is a slot. Until then a bid that waits for the proofs' library may still win.
+	ownPatience = 12 * time.Second
 )
 
 var errNotNow = errors.New("no time to check the blob now")
@@ -55,9 +57,10 @@ type blobRequest struct {
 	Route placement.Placement
 }
 
-// NewBlobs has a validator's new blobs checked by neighbours, and checks theirs.
+// NewBlobs has a validator's new blobs checked by neighbours, and checks theirs. It bounds the validator's own waits.
 func NewBlobs(self roster.RelayID, validator *eth.Validator, payloads *transfer.Endpoint, peers rpc.Peers, region Region) *Blobs {
 	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, loaded: kzg.Ready, checking: map[roster.RelayID]int{}}
+	validator.BlobPatience = ownPatience
 	checkBlob.Handle(peers, b.check)
 	shareBlob.Handle(peers, b.hearShared)
 	return b

@@ -1,9 +1,12 @@
 package validation
 
 import (
+	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
@@ -26,8 +29,10 @@ type cutThrough struct {
 	blobsLeft int
 	seen      map[auction.Hash]bool
 	checks    sync.WaitGroup
+	// gaveUp is set once a check has waited in vain, so that the bid does not wait twice.
+	gaveUp atomic.Bool
 
-	pending                  payload.Payload
+	pending                             payload.Payload
 	pendingBytes, forwarded, unreported int
 }
 
@@ -58,7 +63,10 @@ func (c *cutThrough) note(piece payload.Piece) {
 	c.blobsLeft, c.unreported = c.blobsLeft-1, c.unreported+bytes
 	c.checks.Go(func() {
 		defer done()
-		_ = c.Validator.CheckAhead(c.slot, piece, check) // the bid's own check reports a bad blob, and says which it is
+		// The bid's own check reports a bad blob, and says which it is.
+		if errors.Is(c.Validator.CheckAhead(c.slot, piece, check), kzg.ErrNoTime) {
+			c.gaveUp.Store(true)
+		}
 	})
 }
 

@@ -104,7 +104,9 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		slow.Go(func() error { return p.Simulate(ctx, block) })
 	}
 	slow.Go(func() error {
-		ahead.checks.Wait()
+		if ahead.checks.Wait(); ahead.gaveUp.Load() {
+			return eth.BlobsUnchecked
+		}
 		return p.Validator.CheckBlobs(trace.Slot, unproven, p.Blobs.elsewhere)
 	})
 	if err = slow.Wait(); err == nil && !staged {

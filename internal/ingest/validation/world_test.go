@@ -66,6 +66,7 @@ func newWorld(t *testing.T) *world {
 		},
 	}
 	w.Blobs.loaded = func() bool { return true }
+	validator.BlobPatience = 0 // a busy machine may take long to load the library
 	return w
 }
 

@@ -61,6 +61,7 @@ var checks = []struct {
 	{"no_auctions", facts.noAuctions, "Check that the beacon nodes are in sync, and send payload attributes."},
 	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},
 	{"simulator_down", facts.simulatorDown, "Start the execution node with its flashbots namespace on, or correct `simulators`."},
+	{"blobs_unchecked", facts.blobsUnchecked, "Give the relay more CPU. It needs about 1.5 s of one core after each start."},
 	{"nobody_may_bid", facts.nobodyMayBid, "Set `simulators`, or list a builder with `tollgate builders add`."},
 	{bidsFailing, facts.bidsFailing, "Run `tollgate slot` on that slot to see how far the bids got."},
 	{bidsRefused, facts.bidsRefused, "Tell the builders, unless the reason is the co-op's to mend. `tollgate slot` on that slot counts the refusals."},
@@ -98,6 +99,12 @@ func when(stopped bool, jobs ...Job) []Job {
 func (f facts) refusing(found report) {
 	if f.refusal != nil && !f.isStranded() {
 		found("", Jobs, "%v", f.refusal)
+	}
+}
+
+func (f facts) blobsUnchecked(found report) {
+	if f.BlobsWait {
+		found("", nil, "it cannot check blobs yet, so bids with new blobs wait or are refused")
 	}
 }
 
