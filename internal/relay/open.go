@@ -3,12 +3,11 @@ package relay
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"path/filepath"
-	"syscall"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
@@ -131,7 +130,7 @@ func (r *Relay) openStore(ctx context.Context, head auction.Slot) (*store.Store,
 	options := store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}
 	for {
 		bids, err := store.Open(filepath.Join(r.setup.Relay.DataDir, "bids"), options)
-		if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+		if !kv.IsDiskFault(err) {
 			return bids, err
 		}
 		// Retention may be what frees it. The chain and the clock must both have passed a slot.

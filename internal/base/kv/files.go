@@ -2,8 +2,12 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"slices"
+	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 )
@@ -28,6 +32,20 @@ func MakeDir(files vfs.FS, dir string) error {
 		return err
 	}
 	return SyncDir(files, parent)
+}
+
+// Lock takes the lock of a database's folder.
+func Lock(files vfs.FS, dir string) (*pebble.Lock, error) {
+	lock, err := pebble.LockDirectory(dir, files)
+	if err != nil && !IsDiskFault(err) {
+		err = fmt.Errorf("is another relay using it? %w", err)
+	}
+	return lock, err
+}
+
+// IsDiskFault reports whether an error is of a disk that is full, failing or read-only, and so may work later.
+func IsDiskFault(err error) bool {
+	return slices.ContainsFunc([]error{syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS}, func(fault error) bool { return errors.Is(err, fault) })
 }
 
 // SyncDir makes the names in a directory durable.

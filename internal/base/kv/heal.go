@@ -113,9 +113,9 @@ func (d *DB) openLocked(prepare func() error) error {
 		return err
 	}
 	// The lock is taken apart from Open, so that a database in use is never mistaken for a corrupt one.
-	lock, err := pebble.LockDirectory(d.config.Dir, d.files)
+	lock, err := Lock(d.files, d.config.Dir)
 	if err != nil {
-		return fmt.Errorf("is another relay using it? %w", err)
+		return err
 	}
 	files := &fuse{FS: d.files, onBlown: d.failed.Raise}
 	options := d.config.Options.Clone()

@@ -28,6 +28,7 @@ type files struct {
 }
 
 func (f files) openDir() string   { return f.PathJoin(f.dir, "open") }
+func (f files) indexDir() string  { return f.PathJoin(f.dir, "index") }
 func (f files) sealedDir() string { return f.PathJoin(f.dir, "packs") }
 
 func (f files) openPath(id uint64) string { return f.PathJoin(f.openDir(), fmt.Sprintf(openName, id)) }

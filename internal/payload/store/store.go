@@ -113,20 +113,32 @@ func Open(dir string, options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) open(options Options) error {
+// prepare lays the folder out. It holds the index's lock, so that it changes nothing under a running relay.
+func (s *Store) prepare(options Options) error {
 	names, err := s.files.checkMarkers(options.Network)
 	if err != nil {
 		return err
+	}
+	if _, err := s.files.Stat(s.files.indexDir()); err == nil {
+		lock, err := kv.Lock(s.files.FS, s.files.indexDir())
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
 	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
 	if options.KeepFrom > 0 {
 		_ = s.files.deleteBefore(options.KeepFrom) // DeleteBefore reports what is left
 	}
-	if err := s.files.layOut(options.Network, names); err != nil {
+	return s.files.layOut(options.Network, names)
+}
+
+func (s *Store) open(options Options) (err error) {
+	if err := s.prepare(options); err != nil {
 		return err
 	}
 	s.index, err = kv.Open(kv.Config{
-		Name: "bids", Dir: s.files.PathJoin(s.files.dir, "index"), Options: indexOptions(s.files.FS),
+		Name: "bids", Dir: s.files.indexDir(), Options: indexOptions(s.files.FS),
 		Separable: true, Opened: s.recover, Damaged: s.noteIndexDamage, Logger: s.logger,
 	})
 	if err != nil {
