@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -121,6 +122,10 @@ func (s *Store) prepare(options Options) error {
 	}
 	if _, err := s.files.Stat(s.files.indexDir()); err == nil {
 		lock, err := kv.Lock(s.files.FS, s.files.indexDir())
+		if errors.Is(err, syscall.ENOSPC) && options.KeepFrom > 0 {
+			_ = s.files.deleteBefore(options.KeepFrom) // even the lock's file needs room
+			lock, err = kv.Lock(s.files.FS, s.files.indexDir())
+		}
 		if err != nil {
 			return err
 		}
