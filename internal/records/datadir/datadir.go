@@ -55,7 +55,7 @@ type seal struct {
 	StampedAt  int64
 	// Versions describes rosters.json. It has a second entry while that file is being replaced.
 	Versions []version
-	// BidsMadeAt is the change time of a file that is as old as the store of bids. It is zero in older seals.
+	// BidsMadeAt is the change time of a file that was made with the store of bids. It is zero in older seals.
 	BidsMadeAt int64
 }
 
@@ -82,10 +82,11 @@ type Contents struct {
 
 // Dir is an open data folder. Its caller must hold a lock that keeps other processes out.
 type Dir struct {
-	path       string
-	run        string
-	bidsMadeAt int64
-	memory     *memory
+	path string
+	run  string
+	// marker stays open, so that a seal can tell a change of its owner from another file in its place.
+	marker *os.File
+	memory *memory
 
 	mu         sync.Mutex
 	generation uint64
@@ -106,7 +107,8 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 	if err != nil {
 		return nil, found, fmt.Errorf("read %s: %w: install the current roster and delete this file, to fetch it again from peers", filepath.Join(path, rostersFile), err)
 	}
-	if d.bidsMadeAt, err = changeTime(marker); err != nil {
+	bidsMadeAt, err := changeTime(marker)
+	if err != nil {
 		return nil, found, err
 	}
 	var remembered image
@@ -114,7 +116,7 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 
 	d.version.Digest = digest(rosters)
 	at := last.find(rosters, len(found.Records))
-	doubt := d.doubt(&last, at >= 0, remembered)
+	doubt := d.doubt(&last, at >= 0, bidsMadeAt, remembered)
 	if doubt != "" {
 		// A copy may be only in the page cache. It stays in doubt until the seal, so a run that is killed here leaves this to the next.
 		if err := kv.SyncTree(files, path); err != nil {
@@ -137,13 +139,16 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 		d.memory.inherit(image{Run: last.Run, Generation: last.Generation, Next: d.run, Checkpoint: remembered.Checkpoint})
 	}
 	d.generation = max(last.Generation, remembered.Generation)
-	if err := d.seal(d.version); err != nil {
+	if d.marker, err = os.Open(marker); err != nil {
 		return nil, found, errors.Join(err, d.memory.close())
+	}
+	if err := d.seal(d.version); err != nil {
+		return nil, found, errors.Join(err, d.Close())
 	}
 	return d, found, nil
 }
 
-func (d *Dir) doubt(last *seal, rostersMatch bool, remembered image) string {
+func (d *Dir) doubt(last *seal, rostersMatch bool, bidsMadeAt int64, remembered image) string {
 	stampedAt, err := changeTime(d.stamp(last.Generation))
 	switch {
 	case last.Run == "":
@@ -154,7 +159,7 @@ func (d *Dir) doubt(last *seal, rostersMatch bool, remembered image) string {
 		return rostersFile + " has been replaced"
 	case remembered.Generation > last.Generation || remembered.Generation == last.Generation && remembered.Run != last.Run:
 		return "it is older than the one that this machine last ran on"
-	case last.BidsMadeAt != 0 && last.BidsMadeAt != d.bidsMadeAt:
+	case last.BidsMadeAt != 0 && last.BidsMadeAt != bidsMadeAt:
 		return otherBids
 	}
 	return ""
@@ -211,7 +216,7 @@ func decodeCheckpoint(data []byte) *message.Checkpoint {
 }
 
 // Close leaves the last checkpoint in the machine's memory. The relay must have stopped voting.
-func (d *Dir) Close() error { return d.memory.close() }
+func (d *Dir) Close() error { return errors.Join(d.memory.close(), d.marker.Close()) }
 
 // Run returns a secret that only those who can read the folder know, and that lasts for this run.
 func (d *Dir) Run() string { return d.run }
@@ -233,11 +238,12 @@ func (d *Dir) seal(versions ...version) error {
 	if err := os.WriteFile(stamp, nil, 0o600); err != nil {
 		return err
 	}
+	var marker unix.Stat_t
 	stampedAt, err := changeTime(stamp)
-	if err != nil {
+	if err = cmp.Or(err, unix.Fstat(int(d.marker.Fd()), &marker)); err != nil {
 		return err
 	}
-	text, err := marshalSummed(seal{Run: d.run, Generation: d.generation, StampedAt: stampedAt, Versions: versions, BidsMadeAt: d.bidsMadeAt})
+	text, err := marshalSummed(seal{Run: d.run, Generation: d.generation, StampedAt: stampedAt, Versions: versions, BidsMadeAt: marker.Ctim.Nano()})
 	if err == nil {
 		err = d.replace(sealFile, text)
 	}

@@ -315,3 +315,16 @@ func BenchmarkCheckpoint(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyBidsThatAreReplacedUnderARunningVoterAreLost(t *testing.T) {
+	for script, lost := range map[string]bool{"chmod -R u+w data": false, "rm data/bids": true} {
+		m := newMachine(t)
+		d, _ := m.start()
+		m.shell(script)
+		require.NoError(t, d.Save(witnessOf("first", 7)))
+		require.NoError(t, d.Close())
+		m.shell("true")
+		_, found := m.start()
+		assert.Equal(t, recovery.Record{Witness: !lost, Slot: 7, LostBids: lost}, found.Records[0].Recovery, script)
+	}
+}
