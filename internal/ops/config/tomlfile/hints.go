@@ -1,7 +1,6 @@
 package tomlfile
 
 import (
-	"encoding"
 	"fmt"
 	"maps"
 	"reflect"
@@ -33,7 +32,7 @@ func describeType(t reflect.Type) string {
 	switch kind := t.Kind(); {
 	case kind == reflect.Pointer:
 		return describeType(t.Elem())
-	case kind == reflect.String, reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+	case kind == reflect.String, readsText(t):
 		return "text in quotes"
 	case kind == reflect.Bool:
 		return "true or false, without quotes"

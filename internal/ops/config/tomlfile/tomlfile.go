@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"unicode/utf8"
 
@@ -45,6 +46,13 @@ func Parse(name string, text []byte, into any) (*File, error) {
 	f := &File{name: name, text: text}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into); err != nil {
 		return nil, f.explain(err, into)
+	}
+	var plain map[string]any
+	if err := toml.Unmarshal(text, &plain); err != nil {
+		return nil, f.explain(err, into)
+	}
+	if f.checkShape("", plain, reflect.TypeOf(into)); f.Err() != nil {
+		return nil, f.Err()
 	}
 	return f, nil
 }

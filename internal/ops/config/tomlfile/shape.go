@@ -1,0 +1,37 @@
+package tomlfile
+
+import (
+	"encoding"
+	"maps"
+	"reflect"
+	"slices"
+	"strconv"
+)
+
+func readsText(t reflect.Type) bool {
+	return reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+}
+
+// checkShape refuses a list or a table in place of text. The decoder would fill
+// a key's or an amount's bytes from it, and so skip the checks of their text.
+func (f *File) checkShape(key string, value any, t reflect.Type) {
+	for t != nil && t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	list, isList := value.([]any)
+	table, isTable := value.(map[string]any)
+	switch {
+	case t == nil || !isList && !isTable:
+	case readsText(t):
+		f.Problem(key[1:], "should be %s", describeType(t))
+	case isList && (t.Kind() == reflect.Slice || t.Kind() == reflect.Array):
+		for i, entry := range list {
+			f.checkShape(key+"."+strconv.Itoa(i), entry, t.Elem())
+		}
+	case isTable:
+		fields := fieldsOf(t)
+		for _, name := range slices.Sorted(maps.Keys(table)) {
+			f.checkShape(key+"."+name, table[name], fields[name])
+		}
+	}
+}
