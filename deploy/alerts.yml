@@ -66,7 +66,7 @@ groups:
         annotations: { summary: "Every bid is being refused: see `tollgate status --all`" }
 
       - alert: TollgateBidsSlow
-        expr: max(tollgate_problems{check="bids_slow"}) > 0
+        expr: max(tollgate_problems{check=~"bids_slow|disk_slow"}) > 0
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "Bids take over 500 ms to save: see `tollgate status --all`" }

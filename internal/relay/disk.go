@@ -21,8 +21,9 @@ func (r *Relay) persist(job replication.Persist) {
 	}
 	_, p, err := r.payloads.Payload(job.Bid.Ref())
 	if err == nil {
-		start := time.Now()
+		start, stop := time.Now(), r.diskTimer.Start()
 		err = write(job.Bid, p, r.wallClock())
+		stop()
 		r.metrics.DiskWrite.Observe(start, &err)
 	}
 	r.logStep("persisted", job.Bid.Rank.BlockHash)

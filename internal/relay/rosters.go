@@ -99,10 +99,12 @@ func (r *Relay) installRoster() {
 }
 
 func (r *Relay) saveRosters(records []membership.Record) {
+	stop := r.diskTimer.Start()
 	err := r.faults.disk()
 	if err == nil {
 		err = r.dataDir.Save(records)
 	}
+	stop()
 	r.driver.step(membership.Saved{Synced: err == nil})
 	if err != nil {
 		r.log.Warn("not voting in new slots until the disk works", "error", err)

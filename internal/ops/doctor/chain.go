@@ -102,7 +102,7 @@ func awaitAttributes(ctx context.Context, client *beacon.Client) beacon.NodeStat
 }
 
 func (e *exam) checkFork(network *eth.Network) {
-	const setUpGloas = "set the network up as an on-chain builder, as docs/gloas.md says"
+	const setUpGloas = "after the fork, set the network up as an on-chain builder, as docs/gloas.md says: a deposit made before it can be lost"
 	noBuilder := e.setup.Roster.CheckBuilderKey(e.setup.BuilderKey)
 	switch fork, err := network.ForkAt(network.SlotAt(time.Now()) + 1); {
 	case err != nil:

@@ -83,8 +83,8 @@ type winner struct {
 	Builder string       `json:"builder"`
 	Ether   float64      `json:"ether"`
 	NumTx   uint64       `json:"num_tx"`
-	// Missed means that the block was published, and the next slot did not build on it.
-	Missed bool `json:"missed"`
+	// Outcome says whether the next slot built on the block, as far as this relay remembers.
+	Outcome slots.Outcome `json:"outcome"`
 }
 
 func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
@@ -99,7 +99,7 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	for _, row := range rows {
 		s.Winners = append(s.Winners, winner{
 			Slot: row.Key.Slot, Block: row.Rank.BlockHash.String(), Builder: p.builderName(row.Rank.Builder),
-			Ether: ether(row.Rank.Value), NumTx: row.NumTx, Missed: c.Slots.Skipped(row.Key.Slot),
+			Ether: ether(row.Rank.Value), NumTx: row.NumTx, Outcome: c.Slots.OutcomeOf(row),
 		})
 	}
 	status.WriteJSON(w, s)

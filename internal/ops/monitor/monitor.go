@@ -27,6 +27,7 @@ type Config struct {
 	Recorder    *slots.Recorder
 	Teller      *slots.Teller
 	RollCall    *RollCall
+	Disk        *DiskTimer
 	Metrics     *metrics.Metrics
 	BuilderName func(auction.PublicKey) string
 	Logger      *slog.Logger
@@ -60,6 +61,7 @@ func (m *Monitor) Recent() status.Recent {
 		return missed
 	}
 	recent := status.Recent{Bidding: m.config.Recorder.Bidding(), Missed: lately(m.missed.Load()), MissedByProposer: lately(m.missedByProposer.Load())}
+	recent.DiskWrite = status.InMillis(m.config.Disk.Slowest())
 	if m.astraySlots.Load() > 1 { // any node is slow to import a block now and then
 		recent.BeaconNodesAstray = m.astray.Load()
 	}

@@ -34,6 +34,7 @@ const (
 type Recorder struct {
 	network *eth.Network
 	now     func() time.Time
+	started time.Time
 
 	mu      sync.Mutex
 	records [Kept]*Record
@@ -41,7 +42,7 @@ type Recorder struct {
 
 // NewRecorder takes the time as most voters have it.
 func NewRecorder(network *eth.Network, now func() time.Time) *Recorder {
-	return &Recorder{network: network, now: now}
+	return &Recorder{network: network, now: now, started: now()}
 }
 
 // A change to a slot's record is given the time within that slot.
@@ -75,7 +76,7 @@ func (r *Recorder) apply(slot auction.Slot, now time.Time, change change) {
 	}
 	record := r.find(slot)
 	if record == nil {
-		record = &Record{Slot: slot}
+		record = &Record{Slot: slot, Partial: r.started.After(r.network.SlotStart(slot).Add(-r.network.SlotDuration))}
 		r.records[slot%Kept] = record
 		if old := r.find(slot - detailed); old != nil {
 			*old = old.summary()

@@ -46,6 +46,8 @@ func (s *Story) headline() string {
 		return fmt.Sprintf("%s bid the most, %s", s.builder(w.Builder), roughEther(w.Value))
 	case s.Outcome == Unknown || s.Outcome == Delivered || s.Outcome == Missed:
 		return "no record of its bids"
+	case len(s.leaders()) > 0:
+		return "no bid on a parent that stayed on the chain"
 	}
 	return "no bid"
 }

@@ -42,13 +42,15 @@ type relay struct {
 }
 
 func newRelay() *relay {
-	r := &relay{now: network.SlotStart(slot)}
-	r.Recorder = NewRecorder(network, func() time.Time { return r.now })
+	r := &relay{now: network.GenesisTime}
+	r.restart()
+	r.now = network.SlotStart(slot)
 	r.Opened(auction.Opening{Key: key})
 	return r
 }
 
-func (r *relay) serves() { r.HeaderAnswered(context.Background(), slot, ours.Rank, nil) }
+func (r *relay) restart() { r.Recorder = NewRecorder(network, func() time.Time { return r.now }) }
+func (r *relay) serves()  { r.HeaderAnswered(context.Background(), slot, ours.Rank, nil) }
 func (r *relay) getsBlock(block auction.Hash, err error) {
 	r.BlockAnswered(context.Background(), slot, block, true, err)
 }
@@ -222,11 +224,12 @@ func BenchmarkOutbid(b *testing.B) {
 
 func TestADeliveryIsToldThoughItsPublisherHasForgotten(t *testing.T) {
 	bystander, restarted := newRelay(), newRelay()
-	restarted.Recorder = NewRecorder(network, func() time.Time { return restarted.now })
-	for _, r := range []*relay{bystander, restarted} {
+	restarted.restart()
+	for r, outcome := range map[*relay]Outcome{bystander: Delivered, restarted: Unknown} {
 		r.now, r.sale = network.SlotStart(slot+1), new(bidOf(key, ours.Rank))
 		story := tell(t, r)
-		require.Equal(t, Delivered, story.Outcome)
+		require.Equal(t, outcome, story.Outcome)
+		require.Contains(t, story.Cause, "published")
 		require.Equal(t, &Winner{*r.sale, true}, story.Winner)
 	}
 

@@ -29,7 +29,7 @@ const (
 	Unsold Outcome = "unsold"
 	// Open means that the slot's block may still come.
 	Open Outcome = "open"
-	// Unknown means that no relay that answered has a record.
+	// Unknown means that the relays which would know have restarted, or did not answer.
 	Unknown Outcome = "unknown"
 )
 
@@ -137,7 +137,8 @@ func (s *Story) builtOn(block common.Hash) bool {
 func (s *Story) skipped() (skipped bool) {
 	parents := gather(s, func(r *Record) []Parent { return r.Parents })
 	for next := range s.standing(func(r *Record) []Parent { return r.NextParents }) {
-		if _, skipped = first(parents, func(p Parent) bool { return p.Hash == next }); !skipped {
+		_, known := first(parents, func(p Parent) bool { return p.Hash == next })
+		if skipped = known || s.sale != nil && s.sale.Parent == next; !skipped {
 			return false
 		}
 	}
@@ -159,10 +160,13 @@ func (s *Story) judge(over bool) {
 	if s.sale != nil {
 		s.Winner = &Winner{*s.sale, true}
 	}
-	if len(s.Witnesses) == 0 && s.sale == nil {
-		s.Outcome, s.Cause = Unknown, fmt.Sprintf("no relay that answered has a record of it, and each keeps only the last %d slots since it started", Kept)
-	} else if !over && s.Outcome != Delivered {
+	switch doubt := s.doubt(); {
+	case !over && s.Outcome != Delivered:
 		s.Outcome, s.Cause = Open, "its block may still come"
+	case len(s.Witnesses) == 0 && s.sale == nil:
+		s.Outcome, s.Cause = Unknown, fmt.Sprintf("no relay that answered has a record of it, and each keeps only the last %d slots since it started", Kept)
+	case doubt != "":
+		s.Outcome, s.Cause, s.ProposersFault = Unknown, doubt, false
 	}
 }
 
@@ -251,11 +255,22 @@ func (s *Story) whyBidsFailed() string {
 			return fmt.Sprintf("%s (%s at %s)", p.Detail, p.Check, w.Relay)
 		}
 	}
+	failed, found := first(s.bidRefusals(), func(t Tally) bool { return t.Code == auction.Unavailable })
+	if found && len(s.leaders()) == 0 {
+		return fmt.Sprintf("%s answered %s", failed.relay, failed.item.Refusal)
+	}
 	return ""
 }
 
+// bidRefusals leaves out outbid, which only says that a better bid was on its way.
+func (s *Story) bidRefusals() []seen[Tally] {
+	return slices.DeleteFunc(gather(s, func(r *Record) []Tally { return r.Refusals }), func(t seen[Tally]) bool {
+		return t.item.Request != "bid" || t.item.Code == auction.Outbid
+	})
+}
+
 func (s *Story) whyNoBid() string {
-	refusals := slices.DeleteFunc(gather(s, func(r *Record) []Tally { return r.Refusals }), func(t seen[Tally]) bool { return t.item.Request != "bid" })
+	refusals := s.bidRefusals()
 	if len(refusals) == 0 {
 		return ""
 	}

@@ -75,7 +75,7 @@ func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Sto
 	span := Span{slot, 1}
 	story := t.recorder.story(slot, t.sale(slot), []survey.Reply[[]Record]{{Relay: self, Answer: new(t.recorder.Summaries(span))}})
 	_, unsure := first(story.blocks(), func(q Request) bool { return q.Refusal.Code != auction.UnknownBid })
-	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unsold && unsure {
+	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || story.Outcome == Unsold && unsure {
 		return t.Tell(ctx, span)[0]
 	}
 	return story
@@ -140,11 +140,8 @@ func (r *Recorder) Closed() auction.Slot {
 	return r.network.SlotAt(r.now().Add(-r.network.SlotDuration / 3))
 }
 
-// Skipped reports whether, by this relay's own records, the chain has no block for a slot.
-func (r *Recorder) Skipped(slot auction.Slot) bool {
-	var s Story
-	for _, record := range r.Summaries(Span{slot, 1}) {
-		s.Witnesses = append(s.Witnesses, Witness{Record: record})
-	}
-	return s.skipped()
+// OutcomeOf judges a sale in the ledger by this relay's own records.
+func (r *Recorder) OutcomeOf(row ledger.Row) Outcome {
+	own := survey.Reply[[]Record]{Answer: new(r.Summaries(Span{row.Key.Slot, 1}))}
+	return r.story(row.Key.Slot, new(bidOf(row.Key, row.Rank)), []survey.Reply[[]Record]{own}).Outcome
 }

@@ -6,14 +6,22 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// Winner is the bid that the proposer signed, or else the best one on a parent that is still on the chain.
+// Winner is the bid that the proposer signed, or else the best one on a parent that was on the chain to the end of the auction.
 type Winner struct {
 	Bid
 	Signed bool `json:"signed"`
 }
 
 func (s *Story) winner() *Winner {
-	standing := slices.Collect(s.standing(func(r *Record) []Parent { return r.Parents }))
+	standing := slices.Collect(s.standing(func(r *Record) []Parent {
+		parents := slices.Clone(r.Parents)
+		for i, p := range parents {
+			if p.Abandoned != nil && *p.Abandoned > s.due { // the auction was over by then
+				parents[i].Abandoned = nil
+			}
+		}
+		return parents
+	}))
 	var signed, best []Bid
 	for _, group := range groups(s.leaders(), func(l Leader) Bid { return l.Bid }) {
 		if bid := group[0].item.Bid; s.signed(bid.Block) {

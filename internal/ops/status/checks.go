@@ -19,6 +19,8 @@ const (
 	day        = 24 * time.Hour
 	// clockTolerance is well above what lopsided routes add to an estimate.
 	clockTolerance Millis = 50
+	// slowWrite is so long that no bid of a slot's last second is saved here.
+	slowWrite Millis = 1000
 	// regionPatience lets a region be stale for a moment, as a few lost packets make it.
 	regionPatience Millis = 1000
 )
@@ -30,7 +32,7 @@ const (
 	bidsFailing, bidsRefused, bidsSlow = "bids_failing", "bids_refused", "bids_slow"
 	slotMissed, proposerFailed         = "slot_missed", "proposer_failed"
 	peerMismatch, peerTrouble          = "peer_mismatch", "peer_trouble"
-	followerDown                       = "follower_down"
+	followerDown, diskSlow             = "follower_down", "disk_slow"
 )
 
 // IsHindsight reports whether a problem tells of earlier slots, and so explains nothing in the present one.
@@ -56,16 +58,17 @@ var checks = []struct {
 	{Refusing, facts.refusing, "If this lasts for more than two slots, look it up in the runbook."},
 	{"certificate_expiring", facts.certificateExpiring, "Renew the certificate. The relay picks up the new files by itself."},
 	{"fork_unsupported", facts.forkUnsupported, "Upgrade Tollgate to a version that supports this fork."},
-	{"gloas_not_set_up", facts.gloasNotSetUp, "Set the network up as an on-chain builder: see docs/gloas.md."},
+	{"gloas_not_set_up", facts.gloasNotSetUp, "After the fork, follow the set-up in docs/gloas.md. A deposit made before it can be lost."},
 	{"no_beacon_node", facts.noBeaconNode, "Bring back a beacon node at any voter. Do not restart relays until one answers."},
 	{"no_auctions", facts.noAuctions, "Check that the beacon nodes are in sync, and send payload attributes."},
 	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},
 	{"simulator_down", facts.simulatorDown, "Start the execution node with its flashbots namespace on, or correct `simulators`."},
 	{"blobs_unchecked", facts.blobsUnchecked, "Give the relay more CPU. It needs about 1.5 s of one core after each start."},
 	{"nobody_may_bid", facts.nobodyMayBid, "Set `simulators`, or list a builder with `tollgate builders add`."},
+	{diskSlow, facts.diskSlow, "Find what else uses the disk, or replace it. Bids fail while most regions' disks are this slow."},
 	{bidsFailing, facts.bidsFailing, "Run `tollgate slot` on that slot to see how far the bids got."},
 	{bidsRefused, facts.bidsRefused, "Tell the builders, unless the reason is the co-op's to mend. `tollgate slot` on that slot counts the refusals."},
-	{bidsSlow, facts.bidsSlow, "If validation took most of that, check the simulator. Otherwise look for `the disk is slow` in the voters' logs."},
+	{bidsSlow, facts.bidsSlow, "If validation took most of that, check the simulator. Otherwise look for `disk_slow`, or for `the disk is slow` in the voters' logs."},
 	{slotMissed, facts.slotMissed, "Run `tollgate slot` on that slot for the whole story."},
 	{proposerFailed, facts.proposerFailed, "The co-op has nothing to mend. `tollgate slot` on that slot has the times for the proposer's operator."},
 	{"cut_off", facts.cutOff, "If the other relays run, check this relay's own link: its firewall, its UDP port and its address in the roster."},
@@ -250,6 +253,12 @@ func (f facts) linkCut(found report) {
 func (f facts) diskRefusing(found report) {
 	if f.Started && !f.Disk.Writable {
 		found("", nil, "this relay's disk is full or failing, with %s free", Gigabytes(f.Disk.FreeBytes))
+	}
+}
+
+func (f facts) diskSlow(found report) {
+	if f.Voter && f.Recent.DiskWrite >= slowWrite {
+		found("", nil, "this relay's disk takes over %s for a write", slowWrite)
 	}
 }
 

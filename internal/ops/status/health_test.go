@@ -65,6 +65,7 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"blobs wait for the library":  {func(s *Status) { s.BlobsWait = true }, nil, []string{"blobs_unchecked"}, nil},
 		"bids fail":                   {func(s *Status) { s.Recent.Failing = &Mishap{Slot: 6} }, nil, []string{bidsFailing}, bids},
 		"bids fail for a reason":      {func(s *Status) { s.Recent.Failing, s.Simulators[0].Problem = &Mishap{Slot: 6}, "dead" }, nil, []string{"simulator_down"}, bids},
+		"this disk slow":              {func(s *Status) { s.Voter, s.Recent.DiskWrite = true, 2000 }, nil, []string{diskSlow}, nil},
 		"this disk full":              {func(s *Status) { s.Disk.Writable, s.Regions[0].VotersStoring = false, 2 }, nil, []string{"disk_refusing"}, nil},
 		"a region's disks full":       {func(s *Status) { s.Regions[1].VotersStoring = 1 }, nil, []string{"no_spare_region", peerTrouble}, nil},
 		"most disks full":             {func(s *Status) { s.Regions[1].VotersStoring, s.Regions[2].VotersStoring = 1, 0 }, nil, []string{"too_few_disks", peerTrouble}, bids},

@@ -88,6 +88,8 @@ type Status struct {
 
 // Recent is what has gone wrong in the last few slots.
 type Recent struct {
+	// DiskWrite is the time of the last synced write, or of one under way if that is longer.
+	DiskWrite Millis `json:"disk_write_ms"`
 	// Missed is the latest slot whose proposer signed one of this network's blocks in vain.
 	Missed *Mishap `json:"missed,omitempty"`
 	// MissedByProposer is the same where only the proposer is to blame.

@@ -73,7 +73,10 @@ export function agreement(looks, rounds) {
 }
 
 /** @type {(row: Winner) => Element} */
-const outcome = (row) => html("span", { class: `dot ${row.missed ? "bad" : "good"}` }, row.missed ? "missed" : "delivered");
+function outcome({ outcome }) {
+  if (outcome === "delivered" || outcome === "missed") return html("span", { class: `dot ${outcome === "missed" ? "bad" : "good"}` }, outcome);
+  return html("span", { title: "This relay does not remember whether the chain kept the block" }, "published");
+}
 
 /** @type {(rows: Winner[]) => Element} */
 export function winners(rows) {

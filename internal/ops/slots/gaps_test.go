@@ -1,0 +1,68 @@
+package slots
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+)
+
+func TestAnOrphanedBlockIsNotDeliveredAfterARestart(t *testing.T) {
+	r, row := newRelay(), ledger.Row{Key: key, Rank: ours.Rank}
+	r.nextBuildsOn(key.Parent)
+	r.now = network.SlotStart(slot + 5)
+	require.Equal(t, Missed, r.OutcomeOf(row))
+	r.restart()
+	require.Equal(t, Unknown, r.OutcomeOf(row))
+}
+
+func TestASlotIsNotUnsoldOnTheWordOfRelaysThatRestarted(t *testing.T) {
+	a, b, c := newRelay(), newRelay(), newRelay()
+	a.serves()
+	a.restart()
+	a.Opened(auction.Opening{Key: key})
+	b.nextBuildsOn(key.Parent)
+	story := tell(t, a, b, c)
+	require.Equal(t, Unknown, story.Outcome, story.Cause)
+	require.Contains(t, story.Cause, "1 of 3 relays have restarted")
+
+	b = newRelay()
+	b.nextBuildsOn(auction.Hash{9})
+	require.Equal(t, Unsold, tell(t, a, b, c).Outcome, "the chain has a block from elsewhere")
+}
+
+func TestARelayThatIsCutOffDoesNotKnowWhoseBlockWasSigned(t *testing.T) {
+	r := newRelay()
+	r.getsBlock(ours.Rank.BlockHash, unavailable)
+	r.nextBuildsOn(ours.Rank.BlockHash)
+	r.now = network.SlotStart(slot + 1)
+	replies := []survey.Reply[[]Record]{{Relay: "a", Answer: new(r.Summaries(Span{slot, 1}))}, {Relay: "b"}, {Relay: "c"}}
+	require.Equal(t, Unknown, r.story(slot, nil, replies).Outcome)
+}
+
+func TestBidsThatAllFailedMakeASlotRefused(t *testing.T) {
+	r := newRelay()
+	r.HeaderAnswered(t.Context(), slot, auction.Rank{}, nil)
+	for _, err := range []error{auction.Refuse(auction.Outbid, "beaten"), auction.Refuse(auction.Outbid, "beaten"), unavailable} {
+		r.BidAnswered(key, ours.Rank, err)
+	}
+	story := tell(t, r)
+	require.Equal(t, Refused, story.Outcome)
+	require.Equal(t, "every bid was refused: a answered unavailable: no quorum", story.Cause)
+}
+
+func TestAReorgAfterTheAuctionLeavesItsBestBid(t *testing.T) {
+	r := newRelay()
+	r.Leading(ours)
+	r.now = r.now.Add(11 * time.Second)
+	r.Observe(auction.FeedView{Words: []auction.Word{{Key: key, Stance: auction.Orphaned}}})
+	require.Equal(t, &Winner{bidOf(key, ours.Rank), false}, tell(t, r).Winner)
+}
+
+func TestASlotThatHasYetToComeIsOpen(t *testing.T) {
+	require.Equal(t, Open, newRelay().story(slot+50, nil, nil).Outcome)
+}
