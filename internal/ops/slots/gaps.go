@@ -28,9 +28,9 @@ func (s *Story) doubt() string {
 		if gaps == relays && len(next) == 0 {
 			return "the signed block was published, but no relay that answered remembers whether the next slot built on it"
 		}
-	case s.Outcome == Missed && s.skipped():
-	// Any one relay may have taken a signed block and lost it, unless the chain has a block for the slot.
-	case !mostKnow, s.Outcome != Refused && s.Outcome != Missed && (len(next) == 0 || s.skipped()):
+	case s.Outcome == Missed && len(next) > 0: // the chain itself shows it
+	// Any one relay may have taken a signed block and lost it, unless the block is known or the chain has one for the slot.
+	case !mostKnow, s.Outcome != Refused && len(s.blocks()) == 0 && (len(next) == 0 || s.skipped()):
 		return fmt.Sprintf("%d of %d relays have restarted or do not answer, and by what the records have, %s", gaps, relays, s.Cause)
 	}
 	return ""

@@ -63,6 +63,6 @@ func TestAReorgAfterTheAuctionLeavesItsBestBid(t *testing.T) {
 	require.Equal(t, &Winner{bidOf(key, ours.Rank), false}, tell(t, r).Winner)
 }
 
-func TestASlotThatHasYetToComeIsOpen(t *testing.T) {
-	require.Equal(t, Open, newRelay().story(slot+50, nil, nil).Outcome)
+func TestASlotThatHasYetToComeIsNotCalledOld(t *testing.T) {
+	require.Contains(t, newRelay().story(slot+50, nil, nil).Cause, "it is not over")
 }

@@ -161,6 +161,8 @@ func (s *Story) judge(over bool) {
 		s.Winner = &Winner{*s.sale, true}
 	}
 	switch doubt := s.doubt(); {
+	case !over && len(s.Witnesses) == 0 && s.sale == nil:
+		s.Outcome, s.Cause = Unknown, "it is not over, and no relay that answered has heard of it yet"
 	case !over && s.Outcome != Delivered:
 		s.Outcome, s.Cause = Open, "its block may still come"
 	case len(s.Witnesses) == 0 && s.sale == nil:
