@@ -59,33 +59,70 @@ type Feed struct {
 
 	// stream counts the times that the event stream has opened, and joined is the slot that was on sale the
 	// last time. The node may have moved its head unheard up to then, so it is asked about those slots' parents.
-	stream int
-	joined auction.Slot
+	stream     int
+	joined     auction.Slot
+	awaitsHead bool
 	// opened is the latest slot that the relay has an auction for, which may be past both a slow clock and the node's head.
 	opened auction.Slot
 	// lacked are the blocks that the node has been asked for in vain.
 	lacked []auction.Hash
+
+	// turns counts what all of a set's nodes have said, and spokeAt is that count at this one's last word.
+	turns   *int
+	spokeAt int
 }
 
 // New returns the feed of a node that has said nothing.
-func New() *Feed { return &Feed{horizon: math.MaxUint64, forks: newForkChoice()} }
+func New() *Feed { return &Feed{horizon: math.MaxUint64, forks: newForkChoice(), turns: new(int)} }
+
+func (f *Feed) speak() {
+	*f.turns++
+	f.spokeAt = *f.turns
+}
 
 // SetClock gives the slot that is in progress by this relay's clock.
 func (f *Feed) SetClock(now auction.Slot) { f.horizon = now + lookahead }
 
-// Joined takes the node's head, as read after a stream has opened.
+// Opened notes that a stream has opened, after a gap in which the head may have moved.
+func (f *Feed) Opened(now auction.Slot) {
+	f.forks.forgetEchoes()
+	f.stream, f.joined, f.awaitsHead = f.stream+1, max(now+1, f.opened), true
+}
+
+// AwaitsHead reports whether neither Placed nor an event has given the head since the stream opened.
+func (f *Feed) AwaitsHead() bool { return f.awaitsHead }
+
+// Placed takes the head that is awaited.
+func (f *Feed) Placed(head Header) {
+	f.forks.head = head.Root
+	f.forks.onHeader(head)
+	f.moved()
+}
+
+// Joined is Opened and Placed at once.
 func (f *Feed) Joined(head Header, now auction.Slot) {
-	f.forks.onReconnect(head)
-	f.stream, f.joined, f.lacked = f.stream+1, max(head.Slot+1, now+1, f.opened), nil
+	f.Opened(now)
+	f.Placed(head)
+}
+
+func (f *Feed) moved() {
+	if f.speak(); f.awaitsHead {
+		f.forks.afterGap()
+		f.joined, f.lacked, f.awaitsHead = max(f.joined, f.HeadSlot()+1), nil, false
+	}
 }
 
 // OnHead takes a head event.
-func (f *Feed) OnHead(root auction.Hash, slot auction.Slot) { f.forks.onHead(root, slot) }
+func (f *Feed) OnHead(root auction.Hash, slot auction.Slot) {
+	f.forks.onHead(root, slot)
+	f.moved()
+}
 
 // OnReorg takes a chain_reorg event, whose depth is the slots from the common ancestor to the old head, or
 // in some clients more. The node may now have the blocks that it lacked.
 func (f *Feed) OnReorg(from, to auction.Hash, slot, depth auction.Slot) {
 	f.forks.onReorg(from, to, slot, depth)
+	f.moved()
 	f.lacked = nil
 }
 
@@ -108,6 +145,7 @@ func (f *Feed) Announce(a Announcement) {
 	if f.IsStray(key.Slot) {
 		return
 	}
+	f.speak()
 	if key.Slot+openSlots <= f.latest { // it has come back to the present
 		f.latest = 0
 	}

@@ -28,6 +28,8 @@ type forkChoice struct {
 	order  []auction.Hash // of first mention
 	// drops counts the times that a block has been orphaned, or may have been unheard.
 	drops int
+	// gapAt is the count of drops after the latest gap in the stream.
+	gapAt int
 
 	// A reorg is reported twice, as a head and as a chain_reorg event, in either
 	// order. Only the first report moves the head: a late second one would undo
@@ -56,6 +58,8 @@ type block struct {
 	placedAt int
 	// threatened is set from a reorg whose depth covers it until it is placed again.
 	threatened bool
+	// seenToGo is set if it was an event that last orphaned it.
+	seenToGo bool
 }
 
 func (b block) isOrphaned() bool   { return b.standing == orphaned }
@@ -81,7 +85,7 @@ func (f *forkChoice) onHead(root auction.Hash, slot auction.Slot) {
 		f.seenAsReorg = nil
 		f.head = root
 	}
-	f.judge()
+	f.judgeEvent()
 }
 
 func (f *forkChoice) onReorg(from, to auction.Hash, slot, depth auction.Slot) {
@@ -102,14 +106,17 @@ func (f *forkChoice) onReorg(from, to auction.Hash, slot, depth auction.Slot) {
 		f.seenAsReorg = appendBounded(f.seenAsReorg, move{from, to}, maxEchoes)
 		f.head = to
 	}
-	f.judge()
+	f.judgeEvent()
 }
 
-// onReconnect starts from the node's present head. Echoes were lost with the stream.
-func (f *forkChoice) onReconnect(head Header) {
-	f.head, f.seenAsHead, f.seenAsReorg = head.Root, nil, nil
+// forgetEchoes is for when a stream has been lost.
+func (f *forkChoice) forgetEchoes() { f.seenAsHead, f.seenAsReorg = nil, nil }
+
+// afterGap unplaces every block but the head, which has just been learned, and its known ancestors.
+func (f *forkChoice) afterGap() {
 	f.drops++
-	f.onHeader(head)
+	f.gapAt = f.drops
+	f.judge()
 }
 
 // onLookedUp takes the header of a block that the node may have had as its head while nobody listened.
@@ -167,10 +174,29 @@ func (f *forkChoice) missingHeader() (root auction.Hash, missing bool) {
 
 // chain returns the head and its known ancestors, newest first.
 func (f *forkChoice) chain() (roots []auction.Hash) {
-	for root := f.head; f.blocks[root] != nil && len(roots) < maxBlocks; root = f.blocks[root].parent {
+	for root := f.head; root != (auction.Hash{}) && f.blocks[root] != nil && len(roots) < maxBlocks; root = f.blocks[root].parent {
 		roots = append(roots, root)
 	}
 	return roots
+}
+
+// isAboveHead reports whether a block descends from the head. A node that comes back from a crash may have yet to reach it again.
+func (f *forkChoice) isAboveHead(b block) bool {
+	for range maxBlocks {
+		if !b.resolved || b.parent == f.head {
+			return b.resolved
+		}
+		b = f.find(b.parent)
+	}
+	return false
+}
+
+func (f *forkChoice) judgeEvent() {
+	before := f.drops
+	f.judge()
+	for _, b := range f.blocks {
+		b.seenToGo = b.seenToGo || b.droppedAt > before
+	}
 }
 
 func (f *forkChoice) judge() {
@@ -179,7 +205,7 @@ func (f *forkChoice) judge() {
 		rulesOut := func(link auction.Hash) bool { return f.blocks[link].cannotDescendFrom(root, b) }
 		switch {
 		case slices.Contains(chain, root):
-			b.standing, b.wasSeen, b.threatened = onChain, true, false
+			b.standing, b.wasSeen, b.threatened, b.seenToGo = onChain, true, false, false
 		case b.standing == onChain && slices.ContainsFunc(chain, rulesOut):
 			b.standing, b.droppedAt, f.drops = orphaned, next, next
 		}

@@ -15,11 +15,12 @@ type roots map[auction.Key]auction.Hash
 type Set struct {
 	feeds   []*Feed // in order of preference
 	watched roots
+	turns   int
 }
 
 // Add takes in a feed, which is believed after the others when they are as far on.
 func (s *Set) Add(f *Feed) *Feed {
-	s.feeds = append(s.feeds, f)
+	s.feeds, f.turns = append(s.feeds, f), &s.turns
 	return f
 }
 
@@ -39,6 +40,9 @@ func (s *Set) Watch(key auction.Key, parentRoot auction.Hash) {
 // Wanted returns the blocks to ask a node about: the next of its head's ancestors, and the parents that it may
 // have taken up and dropped before the stream opened. The latest slot's come first, as that is being served.
 func (s *Set) Wanted(f *Feed) (wanted []auction.Hash) {
+	if f.awaitsHead {
+		return nil // they could not be placed
+	}
 	if root, missing := f.forks.missingHeader(); missing {
 		wanted = append(wanted, root)
 	}
@@ -50,8 +54,7 @@ func (s *Set) Wanted(f *Feed) (wanted []auction.Hash) {
 	return wanted
 }
 
-// View merges the feeds. Any of them can open an auction, and the best one that has says where its
-// parent is. If none has, the best of all says so. Of the live attributes for one slot and parent, only
+// View merges the feeds. Any of them can open an auction, and all have a say on its parent. Of the live attributes for one slot and parent, only
 // the best feed's latest count as announced, so that a node can correct itself.
 func (s *Set) View() auction.FeedView {
 	feeds := slices.SortedStableFunc(slices.Values(s.feeds), Compare)
@@ -82,10 +85,9 @@ func (s *Set) addAnnounced(view *auction.FeedView, f *Feed, latest auction.Slot)
 		if key.Slot+openSlots <= latest || key.Slot > latest || !a.isNamed() || auction.WordOn(view.Words, key).Announced {
 			continue
 		}
-		current := !slices.ContainsFunc(f.announced[i+1:], func(later announcement) bool { return later.key().Bare() == key.Bare() })
-		stance := f.stanceOnOwn(&a, current, s.watched)
+		stance := s.stance(key, a.Root)
 		hasLiveRival := slices.ContainsFunc(view.Words, func(w auction.Word) bool { return w.Key.Bare() == key.Bare() && !w.Stance.IsAbandoned() })
-		if stance.IsAbandoned() || !hasLiveRival && (current || stance.IsOnChain()) {
+		if stance.IsAbandoned() || !hasLiveRival && (f.isCurrent(i) || stance.IsOnChain()) {
 			view.Openings = append(view.Openings, a.Opening)
 			view.Words = append(view.Words, auction.Word{Key: key, Announced: true, Stance: stance})
 		}
@@ -93,16 +95,13 @@ func (s *Set) addAnnounced(view *auction.FeedView, f *Feed, latest auction.Slot)
 }
 
 func (s *Set) addWatched(view *auction.FeedView, f *Feed) {
-	asking := f.stream == 0 || f.Connected && slices.ContainsFunc(s.Wanted(f), func(root auction.Hash) bool { return !slices.Contains(f.lacked, root) })
+	asking := f.stream == 0 || f.awaitsHead || f.Connected && slices.ContainsFunc(s.Wanted(f), func(root auction.Hash) bool { return !slices.Contains(f.lacked, root) })
 	for key, root := range s.watched {
-		if f.isUnplaced(root) {
+		if slices.ContainsFunc(s.feeds, func(f *Feed) bool { return f.isUnplaced(root) }) {
 			view.Unplaced = append(view.Unplaced, key.Bare())
 		}
-		word := auction.Word{Key: key}
-		if !f.stuckBefore(key.Slot) {
-			word.Stance = f.stanceOn(key, root, s.watched)
-		}
-		mayChange := asking && (f.stream == 0 || key.Slot <= f.joined) && root != f.forks.head && !word.Stance.IsAbandoned()
+		word := auction.Word{Key: key, Stance: s.stance(key, root)}
+		mayChange := asking && (f.stream == 0 || key.Slot <= f.joined) && (root != f.forks.head || f.awaitsHead) && !word.Stance.IsAbandoned()
 		if !mayChange && !auction.WordOn(view.Words, key).Announced {
 			view.Words = append(view.Words, word)
 		}

@@ -39,17 +39,18 @@ func (s *Set) watch(a Announcement) { s.Watch(a.Opening.Key, a.Root) }
 
 func TestAReorgAbandonsAnAuctionThatOnlyPeersAnnounced(t *testing.T) {
 	for name, c := range map[string]struct {
-		latest, head auction.Slot
-		want         bool
+		latest, head    auction.Slot
+		connected, want bool
 	}{
-		"before any attributes":        {0, 9, true},
-		"after the rival's":            {10, 8, true},
-		"before the slot's attributes": {9, 9, true},
-		"stuck in an earlier slot":     {9, 8, false},
+		"before any attributes":        {0, 9, false, true},
+		"after the rival's":            {10, 8, false, true},
+		"before the slot's attributes": {9, 9, false, true},
+		"stuck in an earlier slot":     {9, 8, false, false},
+		"after a missed slot":          {9, 8, true, true},
 	} {
 		s := new(Set)
 		f := s.Add(New())
-		f.latest = c.latest
+		f.latest, f.Connected = c.latest, c.connected
 		f.OnReorg(named('A'), named('B'), c.head, 1)
 		s.watch(on('a', 'A'))
 		require.Equal(t, c.want, s.View().Abandons(on('a', 'A').Opening.Key), name)
@@ -127,6 +128,18 @@ func TestTheHeadsOwnHeaderSaysMuchOfABlockThatTheNodeDenies(t *testing.T) {
 	f.Announce(on('b', 'B'))
 	f.OnReorg(named('C'), named('D'), 10, 2)
 	require.Equal(t, auction.Doubtful, s.stanceOn(on('b', 'B')), "it may be of the slot before, which the reorg covers")
+}
+
+func TestAParentStaysUnplacedAfterAGapThoughTheNodeDeniesItsBlocks(t *testing.T) {
+	s, f := joined()
+	old := on('g', 'G')
+	s.watch(old)
+	f.Joined(Header{Root: named('C'), Slot: 11, Parent: named('B')}, 11)
+	f.Lacks(named('B'))
+	require.Equal(t, []auction.Key{old.Opening.Key.Bare()}, s.View().Unplaced)
+	f.OnHeader(blockB)
+	require.Empty(t, s.View().Unplaced)
+	require.True(t, s.stanceOn(old).IsOnChain())
 }
 
 func TestAReorgsDepthCoversEveryRootThatIsGivenForAParent(t *testing.T) {

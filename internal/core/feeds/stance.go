@@ -6,6 +6,40 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+// stance judges an auction, whoever announced it.
+func (f *Feed) stance(key auction.Key, root auction.Hash, watched roots) auction.Stance {
+	if i := slices.IndexFunc(f.announced, func(a announcement) bool { return a.key() == key }); i >= 0 {
+		return f.stanceOnOwn(&f.announced[i], f.isCurrent(i), watched)
+	}
+	stance := f.stanceOn(key, root, watched)
+	if f.stuckBefore(key.Slot) && !(f.Connected && stance >= auction.Doubtful) {
+		return auction.Unknown
+	}
+	return stance
+}
+
+// isCurrent reports whether no later announcement has the same slot and parent.
+func (f *Feed) isCurrent(i int) bool {
+	return !slices.ContainsFunc(f.announced[i+1:], func(later announcement) bool { return later.key().Bare() == f.announced[i].key().Bare() })
+}
+
+// objects reports whether a node's stance on an auction is a reason to disbelieve another that has it on the chain.
+// That it builds without a payload is none if it never had that payload.
+func (f *Feed) objects(key auction.Key, root auction.Hash, stance auction.Stance, watched roots) bool {
+	if stance.IsOnChain() {
+		return false
+	}
+	if stance.IsAbandoned() || stance == auction.Doubtful && f.forks.find(root).threatened {
+		return true
+	}
+	for i := range f.announced {
+		if a := &f.announced[i]; a.key().Bare() == key.Bare() && f.stanceOnOwn(a, f.isCurrent(i), watched) >= auction.Doubtful {
+			return true
+		}
+	}
+	return false
+}
+
 // stanceOnOwn judges one of the node's own announcements. Current says that no later one has the same slot and parent.
 func (f *Feed) stanceOnOwn(a *announcement, current bool, watched roots) auction.Stance {
 	b, stance := f.forks.find(a.Root), f.stanceOn(a.key(), a.Root, watched)
@@ -16,7 +50,7 @@ func (f *Feed) stanceOnOwn(a *announcement, current bool, watched roots) auction
 		return auction.Doubtful
 	case b.standing == neverOnChain && a.Number == 0 && f.mayLeaveOutOfAny(a.key()):
 		return auction.Doubtful
-	case stance < auction.Doubtful && current && a.stream == f.stream:
+	case stance < auction.Doubtful && current && a.stream == f.stream && f.Connected:
 		return auction.OnChain
 	}
 	return stance
@@ -26,6 +60,8 @@ func (f *Feed) stanceOnOwn(a *announcement, current bool, watched roots) auction
 func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) auction.Stance {
 	b := f.forks.find(root)
 	switch {
+	case b.standing == orphaned && !b.seenToGo && f.forks.isAboveHead(b):
+		return auction.Unknown
 	case b.standing == orphaned:
 		return auction.Orphaned
 	case b.threatened || f.mayLeaveOut(key, root):
@@ -42,19 +78,24 @@ func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) aucti
 	return auction.OnChain
 }
 
-// isUnplaced reports whether a reorg may have taken a block, and the node is being asked for the header that will tell.
+// isUnplaced reports whether a reorg may have taken a block, and the node has yet to give the header that will tell.
+// If it denies that header, an event's depth tells instead. After a gap in the stream nothing does.
 func (f *Feed) isUnplaced(root auction.Hash) bool {
-	if b := f.forks.find(root); b.standing != onChain || b.placedAt == f.forks.drops {
+	b := f.forks.find(root)
+	if b.standing != onChain || b.placedAt == f.forks.drops {
 		return false
 	}
 	next, missing := f.forks.missingHeader()
-	return missing && f.Connected && !slices.Contains(f.lacked, next)
+	return missing && f.Connected && (b.placedAt < f.forks.gapAt || !slices.Contains(f.lacked, next))
 }
 
 // mayCarry reports whether a hash may be that of a block's own payload. One that was a parent for the block's slot is older.
 func (f *Feed) mayCarry(b block, hash auction.Hash) bool {
 	if b.resolved {
 		return b.payload == hash
+	}
+	if head := f.forks.find(f.forks.head); head.resolved && head.payload == (auction.Hash{}) && b.wasSeen {
+		return false // the chain has yet to reach Gloas
 	}
 	return !slices.ContainsFunc(f.announced, func(a announcement) bool { return a.key().Parent == hash && b.wasSeen && a.key().Slot <= b.slot })
 }
@@ -92,7 +133,7 @@ func (f *Feed) hasRival(key auction.Key, watched roots, meets func(block) bool) 
 	return false
 }
 
-// stuckBefore reports whether the node's last word came before a slot could be on sale.
+// stuckBefore reports whether the node's last word may have come before a slot was on sale. After a missed slot, that is so of a sound node too.
 func (f *Feed) stuckBefore(slot auction.Slot) bool {
 	return f.latest != 0 && f.latest < slot && f.HeadSlot()+1 < slot
 }
