@@ -39,7 +39,10 @@ func (r *Relay) RegistrationFor(slot auction.Slot, proposer auction.PublicKey) (
 
 // SetPaymentCap implements serve.Backend.
 func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) error {
-	duties := r.beacon.Duties()
+	duties, err := r.beacon.CurrentDuties()
+	if err != nil {
+		return err
+	}
 	switch i := slices.IndexFunc(duties, func(d beacon.Duty) bool { return d.Slot == slot }); {
 	case i < 0:
 		return auction.Refuse(auction.Unavailable, "this relay does not know yet who proposes slot %d", slot)

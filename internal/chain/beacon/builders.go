@@ -41,7 +41,11 @@ func (c *Client) Builder(ctx context.Context, key auction.PublicKey) (Builder, e
 		if err := n.checkSynced(ctx); err != nil {
 			return Builder{}, err
 		}
-		return n.builderIn(ctx, "head", key)
+		builder, err := n.builderIn(ctx, "head", key)
+		if err == nil && builder.Status == Unknown {
+			err = c.checkAbsence(ctx, n)
+		}
+		return builder, err
 	})
 }
 

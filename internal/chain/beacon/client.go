@@ -28,17 +28,10 @@ type Client struct {
 	mu    sync.Mutex // guards the feeds' state
 	feeds []*feed    // in order of preference
 	set   feeds.Set
+	// borrowed are another relay's duties.
+	borrowed reading
 	// changed wakes the reporter.
 	changed wait.Signal
-}
-
-// Duty says who proposes in a slot.
-type Duty struct {
-	Slot     auction.Slot
-	Index    uint64
-	Proposer auction.PublicKey
-	// DependentRoot is the block that decided the duty. From Gloas on it is the one that proposers' preferences name.
-	DependentRoot auction.Hash
 }
 
 // NodeStatus is the state of one beacon node.
@@ -102,13 +95,22 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 	}
 }
 
-// firstAnswer asks the nodes, best first, until one answers.
+// firstAnswer asks the nodes, best first, until one answers. It leaves out those that were last found syncing, or on another chain.
 func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.Context) (T, error)) (T, error) {
 	c.mu.Lock()
-	best := ranked(c.feeds)
+	best, unfit := ranked(c.feeds), map[*feed]error{}
+	for _, f := range best {
+		if errors.Is(f.unfit, errSyncing) || errors.Is(f.unfit, errOtherChain) {
+			unfit[f] = f.unfit
+		}
+	}
 	c.mu.Unlock()
 	return hedge.First(ctx, best, retryDelay, func(ctx context.Context, f *feed) (T, error) {
-		value, err := ask(f.node, ctx)
+		var value T
+		err := unfit[f]
+		if err == nil {
+			value, err = ask(f.node, ctx)
+		}
 		if err != nil {
 			err = fmt.Errorf("%s: %w", f.node.name, err)
 		}
@@ -116,21 +118,16 @@ func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.
 	})
 }
 
+// checkAbsence says why a node's word that its state lacks something is not to be believed.
+func (c *Client) checkAbsence(ctx context.Context, n *node) error {
+	if _, err := n.readSchedule(ctx, c.network); err != nil {
+		return err
+	}
+	return n.checkSynced(ctx)
+}
+
 // Network returns the chain's constants. Follow keeps their schedule up to date.
 func (c *Client) Network() *eth.Network { return c.network }
-
-// Duties returns the proposers of this epoch and the next, as Follow last heard
-// them. The caller must not modify the result.
-func (c *Client) Duties() []Duty {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, f := range ranked(c.feeds) {
-		if len(f.duties) > 0 {
-			return f.duties
-		}
-	}
-	return nil
-}
 
 // Status describes each node, in the configured order.
 func (c *Client) Status() []NodeStatus {

@@ -23,6 +23,8 @@ const (
 type headEvent struct {
 	Slot  auction.Slot `json:"slot,string"`
 	Block phase0.Root  `json:"block"`
+	// Decider is the last block of the epoch before.
+	Decider string `json:"current_duty_dependent_root"`
 }
 
 type reorgEvent struct {

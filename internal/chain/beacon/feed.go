@@ -2,9 +2,12 @@ package beacon
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -14,6 +17,11 @@ import (
 
 // maxKeys bounds the proposers' keys that are kept from look-ups.
 const maxKeys = 8
+
+var (
+	errNew            = errors.New("not connected yet")
+	errWrongTimestamp = errors.New("their timestamp is not their slot's")
+)
 
 // feed is one node, and what it has said.
 type feed struct {
@@ -28,13 +36,27 @@ type feed struct {
 	gossipProblem string
 
 	// schedule is nil until the node's spec has been read.
-	schedule *eth.Schedule
+	schedule   *eth.Schedule
+	scheduleAt time.Time
+	// unfit says why the node is not known to be on our chain and in sync.
+	unfit error
+
 	// lookedUp has the proposers that the duties lacked.
 	duties, lookedUp []Duty
+	dutiesAt         time.Time
+	// rebranched is set when the next epoch's duties may have changed, and dutiesDue has them read at once.
+	rebranched bool
+	dutiesDue  wait.Signal
+	decider    string
 }
 
 func newFeed(node *node) *feed {
-	return &feed{Feed: feeds.New(), node: node, curious: wait.NewSignal(), problem: "not connected yet"}
+	return &feed{Feed: feeds.New(), node: node, curious: wait.NewSignal(), dutiesDue: wait.NewSignal(), problem: errNew.Error(), unfit: errNew}
+}
+
+func (f *feed) rebranch() {
+	f.rebranched = true
+	f.dutiesDue.Raise()
 }
 
 // apply takes in one event.
@@ -46,12 +68,17 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 			return err
 		}
 		f.OnHead(auction.Hash(e.Block), e.Slot)
+		if f.decider != "" && e.Decider != f.decider {
+			f.rebranch()
+		}
+		f.decider = e.Decider
 	case "chain_reorg":
 		var e reorgEvent
 		if err := json.Unmarshal(data, &e); err != nil {
 			return err
 		}
 		f.OnReorg(auction.Hash(e.Old), auction.Hash(e.New), e.Slot, e.Depth)
+		f.rebranch()
 	case "payload_attributes":
 		var e attributesEvent
 		if err := json.Unmarshal(data, &e); err != nil || f.IsStray(e.Data.Slot) {
@@ -64,6 +91,9 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 			e.Data.ParentNumber = 0 // or a client that still sends it would open an auction of its own
 		}
 		a := e.attributes()
+		if start := network.SlotStart(a.Slot).Unix(); a.Timestamp != uint64(start) { //nolint:gosec // after genesis
+			return fmt.Errorf("%w: slot %d starts at %d, not %d", errWrongTimestamp, a.Slot, start, a.Timestamp)
+		}
 		a.Proposer = f.keyOf(a.ProposerIndex)
 		f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber})
 	}

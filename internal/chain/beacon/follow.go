@@ -7,17 +7,20 @@ import (
 	"fmt"
 	"io"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/feeds"
 )
 
 // silentSlots without payload attributes mean that a node is of no use. A whole
 // number would drop the stream just as the first event after a missed slot arrives.
 const silentSlots = 2.5
+
+// headersPatience is how long most nodes take at worst to open a stream.
+const headersPatience = 50 * time.Millisecond
 
 var errSilent = errors.New("it sends no payload attributes")
 
@@ -72,8 +75,6 @@ type follower struct {
 	*Client
 	feed         *feed
 	reportChange func()
-	// thisEpoch and nextEpoch belong to keepDuties.
-	thisEpoch, nextEpoch []Duty
 }
 
 func (f *follower) update(change func()) {
@@ -121,29 +122,63 @@ func (c *Client) untilSilent(ctx context.Context, cause error) (_ context.Contex
 // listen reads one event stream to its end.
 func (f *follower) listen(ctx context.Context, trusted bool) error {
 	ctx, heard, stop := f.untilSilent(ctx, errSilent)
+	var placing sync.WaitGroup
+	defer placing.Wait()
 	defer stop()
+	defer func() { f.feed.socket.Load().release() }()
 
-	stream, socket, err := f.subscribe(ctx, trusted)
-	if err == nil {
-		defer stream.Close()
-		if socket != nil {
-			f.feed.socket.Store(socket)
-			defer socket.release()
+	stream, err := f.subscribe(ctx, trusted)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer stream.Close()
+	// The head is read after the stream has opened, so that no change falls between, and beside it, so that no event waits.
+	connect := func() {
+		if trusted && !f.feed.AwaitsHead() {
+			f.markConnected()
 		}
-		err = readEvents(stream, func(topic string, data []byte) (err error) {
-			f.update(func() {
-				if err = f.feed.apply(f.network, topic, data); err != nil {
-					err = fmt.Errorf("%s event: %w", topic, err)
-				} else if topic == "payload_attributes" {
-					heard()
-					f.markConnected()
-				}
-			})
-			f.reportChange() // before the next read, for CatchUp
-			return err
+	}
+	f.update(func() {
+		f.feed.Connected = false
+		f.feed.Opened(f.network.SlotAt(time.Now()))
+	})
+	placing.Go(func() { f.placeHead(ctx, connect) })
+	err = readEvents(stream, func(topic string, data []byte) (err error) {
+		f.update(func() {
+			switch err = f.feed.apply(f.network, topic, data); {
+			case errors.Is(err, errWrongTimestamp):
+				f.logger.Warn("ignoring a beacon node's payload attributes", "node", f.feed.node.name, "error", err)
+				err = nil
+			case err != nil:
+				err = fmt.Errorf("%s event: %w", topic, err)
+				return
+			case topic == "payload_attributes":
+				heard()
+				trusted = true
+			}
+			connect()
+		})
+		f.reportChange() // before the next read, for CatchUp
+		return err
+	})
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// placeHead asks for the head until the node or an event has given it, and then calls placed under the lock.
+func (f *follower) placeHead(ctx context.Context, placed func()) {
+	for pause, awaited := time.Duration(0), true; awaited && wait.For(ctx, pause); pause = retryDelay {
+		head, err := f.feed.node.placeOf(ctx, f.network, "head")
+		f.update(func() {
+			switch awaited = f.feed.AwaitsHead() && ctx.Err() == nil; {
+			case awaited && err == nil:
+				f.feed.Placed(head)
+				awaited = false
+				placed()
+			case awaited:
+				f.feed.problem = err.Error()
+			}
 		})
 	}
-	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (f *follower) markConnected() {
@@ -153,62 +188,57 @@ func (f *follower) markConnected() {
 	f.feed.Connected, f.feed.problem = true, ""
 }
 
-// subscribe reads the head after opening the stream, so that no change falls between.
-func (f *follower) subscribe(ctx context.Context, trusted bool) (io.ReadCloser, *eventSocket, error) {
-	node := f.feed.node
-	if err := node.checkValidates(ctx); err != nil {
-		return nil, nil, err
+// subscribe follows the head by polling until the stream has opened, since Lodestar answers only with its first event.
+func (f *follower) subscribe(ctx context.Context, trusted bool) (io.ReadCloser, error) {
+	if err := f.feed.node.checkValidates(ctx); err != nil {
+		return nil, err
 	}
-	if err := f.refreshSchedule(ctx); err != nil {
-		return nil, nil, err
+	if err := f.checkFit(ctx); err != nil {
+		return nil, err
 	}
-	if err := node.checkSynced(ctx); err != nil {
-		return nil, nil, err
-	}
-	stream, socket, err := node.openEvents(ctx, eventsPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	head, err := node.placeOf(ctx, f.network, "head")
-	if err != nil {
-		return nil, nil, errors.Join(err, stream.Close())
+	polling, stop := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	defer stop()
+	poller.Go(func() { f.pollHead(polling, trusted) })
+	stream, _, err := f.feed.node.openEvents(withSocket(ctx, func(s *eventSocket) { f.feed.socket.Swap(s).release() }), eventsPath)
+	return stream, err
+}
+
+// checkFit notes whether the node is on our chain and in sync.
+func (f *follower) checkFit(ctx context.Context) error {
+	err := f.refreshSchedule(ctx)
+	if err == nil {
+		err = f.feed.node.checkSynced(ctx)
 	}
 	f.update(func() {
-		if f.feed.Joined(head, f.network.SlotAt(time.Now())); trusted {
-			f.markConnected()
+		if f.feed.unfit != nil && err == nil {
+			f.feed.dutiesDue.Raise()
 		}
+		f.feed.unfit, f.feed.rebranched = err, true
 	})
-	return stream, socket, nil
+	return err
 }
 
-// keepDuties polls, as duties can change with any new head. An auction does not
-// wait for it: the attributes name the proposer.
-func (f *follower) keepDuties(ctx context.Context) {
-	for {
-		pause := f.network.SlotDuration / 4
-		if err := f.refreshDuties(ctx); err != nil {
-			f.logger.Debug("cannot read the proposer duties", "node", f.feed.node.name, "error", err)
-			pause = retryDelay
-		}
-		if !wait.For(ctx, pause) {
-			return
+func (f *follower) pollHead(ctx context.Context, trusted bool) {
+	var last feeds.Header
+	for pause := headersPatience; wait.For(ctx, pause); pause = retryDelay {
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		head, err := f.feed.node.placeOf(asking, f.network, "head")
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			last = feeds.Header{}
+			f.update(func() { f.feed.Connected, f.feed.problem = false, err.Error() })
+		case head != last:
+			last = head
+			f.update(func() {
+				if f.feed.Joined(head, f.network.SlotAt(time.Now())); trusted {
+					f.markConnected()
+				}
+			})
 		}
 	}
 }
 
-func (f *follower) refreshDuties(ctx context.Context) error {
-	slot := f.network.SlotAt(time.Now())
-	epoch := f.network.Epoch(slot)
-	duties, err := f.feed.node.duties(ctx, f.network, epoch)
-	if err != nil {
-		return err
-	}
-	// The next epoch's can cost the node an epoch transition each time, so they are
-	// read again only if this epoch's have changed, or their first slot is on sale.
-	if len(f.nextEpoch) == 0 || !slices.Equal(duties, f.thisEpoch) || f.network.Epoch(slot+1) > epoch {
-		f.nextEpoch, _ = f.feed.node.duties(ctx, f.network, epoch+1) // not every client will say
-	}
-	f.thisEpoch = duties
-	f.update(func() { f.feed.duties = slices.Concat(f.thisEpoch, f.nextEpoch) })
-	return nil
-}

@@ -26,6 +26,11 @@ const (
 	maxErrorSize   = 4 << 10
 )
 
+var (
+	errSyncing    = errors.New("it is still syncing")
+	errOtherChain = errors.New("it follows another chain")
+)
+
 // node is the HTTP interface of one beacon node.
 type node struct {
 	base string
@@ -130,7 +135,7 @@ func (n *node) checkSynced(ctx context.Context) error {
 	case err != nil:
 		return err
 	case state.Syncing:
-		return errors.New("it is still syncing")
+		return errSyncing
 	case state.ELOffline:
 		return errors.New("its execution node is offline")
 	}

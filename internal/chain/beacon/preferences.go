@@ -104,19 +104,39 @@ func (c *Client) onPreferences(ctx context.Context, f *feed, data []byte, to Pre
 	if err != nil {
 		return err
 	}
-	c.mu.Lock()
-	proposer := f.keyOf(preferences.ProposerIndex)
-	c.mu.Unlock()
-	if proposer == (auction.PublicKey{}) {
-		if proposer, err = f.node.validatorKey(ctx, preferences.ProposerIndex); err != nil {
-			return err
-		}
+	var proposer auction.PublicKey
+	if err := c.insist(ctx, preferences.Slot, func() (err error) {
+		proposer, err = c.validatorKey(ctx, f, preferences.ProposerIndex)
+		return err
+	}); err != nil {
+		return err
 	}
 	wishes, err := preferences.Verify(c.network, proposer)
 	if err != nil {
 		return err
 	}
-	return to(ctx, preferences.Slot, preferences.DependentRoot, wishes)
+	return c.insist(ctx, preferences.Slot, func() error { return to(ctx, preferences.Slot, preferences.DependentRoot, wishes) })
+}
+
+// insist tries a step until its slot begins, since no node sends preferences twice.
+func (c *Client) insist(ctx context.Context, slot auction.Slot, try func() error) error {
+	for pause := retryDelay; ; pause = min(2*pause, c.network.SlotDuration/2) {
+		err, now := try(), c.network.SlotAt(time.Now())
+		if err == nil || slot <= now || slot > now+auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch) || !wait.For(ctx, pause) {
+			return err
+		}
+	}
+}
+
+// validatorKey looks in a node's duties, and then asks any node.
+func (c *Client) validatorKey(ctx context.Context, f *feed, index uint64) (auction.PublicKey, error) {
+	c.mu.Lock()
+	key := f.keyOf(index)
+	c.mu.Unlock()
+	if key != (auction.PublicKey{}) {
+		return key, nil
+	}
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (auction.PublicKey, error) { return n.validatorKey(ctx, index) })
 }
 
 // DependentRoot names the branch of the chain that a slot's duty is on. It is zero if the duties are not known.

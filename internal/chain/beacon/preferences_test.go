@@ -57,6 +57,33 @@ func TestASilentStreamOfPreferencesIsReportedAndOpenedAgain(t *testing.T) {
 	})
 }
 
+func TestPreferencesOutlastALookupAndAStoreThatFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{Fork: "gloas"}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		var mended, refused atomic.Bool
+		client, viewAt := follow(t, &wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !mended.Load() && strings.Contains(r.URL.Path, "/validator") {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			node.handler.ServeHTTP(w, r)
+		})})
+		var stored atomic.Bool
+		go client.FollowPreferences(t.Context(), func(_ context.Context, slot auction.Slot, _ auction.Hash, _ eth.Registration) error {
+			if slot == 4 && !refused.Swap(true) {
+				return auction.NoMajority
+			}
+			stored.CompareAndSwap(false, slot == 4)
+			return nil
+		})
+		viewAt(plan.Slot(3).Start.Add(-plan.Network().SlotDuration / 2))
+		mended.Store(true)
+		viewAt(plan.Slot(4).Start)
+		require.True(t, stored.Load())
+	})
+}
+
 func TestANodeThatPassesOnNoPreferencesIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		plan := newPlan(t, chain.Script{Fork: "gloas", SlotsPerEpoch: 4}, 1)

@@ -5,10 +5,14 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
+
+// specSlots is how long the spec of a node that no longer answers still counts.
+const specSlots = 2
 
 // keepSchedule reads the spec again each slot. A node that is upgraded ends its
 // stream and is read as it reconnects, but one behind a proxy may change unseen.
@@ -26,8 +30,8 @@ func (f *follower) refreshSchedule(ctx context.Context) error {
 		return err
 	}
 	f.update(func() {
-		f.feed.schedule = schedule
-		if agreed := scheduleOf(f.feeds); !reflect.DeepEqual(agreed, f.network.Current()) {
+		f.feed.schedule, f.feed.scheduleAt = schedule, time.Now()
+		if agreed := scheduleOf(f.feeds, time.Now().Add(-specSlots*f.network.SlotDuration)); !reflect.DeepEqual(agreed, f.network.Current()) {
 			f.network.Revise(agreed)
 			f.logger.Info("the chain's schedule has changed", "fulu_epoch", agreed.FuluEpoch, "gloas_epoch", agreed.GloasEpoch, "blob_limits", agreed.BlobSchedule)
 			f.warnOfUnsupportedFork()
@@ -42,13 +46,13 @@ func (c *Client) warnOfUnsupportedFork() {
 	}
 }
 
-// scheduleOf returns the schedule that most nodes give. Nodes are upgraded one at a time,
+// scheduleOf returns the schedule that most nodes have given since a time. Nodes are upgraded one at a time,
 // so a tie goes to the schedule that knows of more changes, and then to the first node's.
-// At least one feed must have a schedule.
-func scheduleOf(feeds []*feed) *eth.Schedule {
+// At least one feed must have given one.
+func scheduleOf(feeds []*feed, since time.Time) *eth.Schedule {
 	var given []*eth.Schedule
 	for _, f := range feeds {
-		if f.schedule != nil {
+		if f.schedule != nil && !f.scheduleAt.Before(since) {
 			given = append(given, f.schedule)
 		}
 	}

@@ -80,13 +80,13 @@ func TestAnUpgradedNodesScheduleTakesOverWithinASlot(t *testing.T) {
 
 func TestOneNodesSpecDoesNotOutvoteTwo(t *testing.T) {
 	usual := eth.Schedule{MaxBlobsElectra: 9}
-	require.Equal(t, &usual, scheduleOf([]*feed{{schedule: &eth.Schedule{UnsupportedEpoch: 1}}, {schedule: &usual}, {}, {schedule: new(usual)}}))
+	require.Equal(t, &usual, scheduleOf([]*feed{{schedule: &eth.Schedule{UnsupportedEpoch: 1}}, {schedule: &usual}, {}, {schedule: new(usual)}}, time.Time{}))
 }
 
 var fulu = ethtest.Network(eth.Fulu, time.Unix(0, 0), 12*time.Second)
 
 func (f *feed) hear(label string, slot auction.Slot) error {
-	return f.apply(fulu, "payload_attributes", fmt.Appendf(nil, `{"version":%q,"data":{"proposal_slot":"%d"}}`, label, slot))
+	return f.apply(fulu, "payload_attributes", fmt.Appendf(nil, `{"version":%q,"data":{"proposal_slot":"%d","payload_attributes":{"timestamp":"%d"}}}`, label, slot, fulu.SlotStart(slot).Unix()))
 }
 
 func TestAnEventMayCarryThePreviousForksLabel(t *testing.T) {

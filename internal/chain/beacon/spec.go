@@ -217,7 +217,7 @@ func (n *node) readSchedule(ctx context.Context, ours *eth.Network) (*eth.Schedu
 	case err != nil:
 		return nil, err
 	case theirs.GenesisValidatorsRoot != ours.GenesisValidatorsRoot || !theirs.GenesisTime.Equal(ours.GenesisTime):
-		return nil, fmt.Errorf("it follows another chain, whose genesis is at %d and not %d", theirs.GenesisTime.Unix(), ours.GenesisTime.Unix())
+		return nil, fmt.Errorf("%w, whose genesis is at %d and not %d", errOtherChain, theirs.GenesisTime.Unix(), ours.GenesisTime.Unix())
 	case theirs.SlotDuration != ours.SlotDuration || theirs.SlotsPerEpoch != ours.SlotsPerEpoch:
 		return nil, fmt.Errorf("its epochs have %d slots of %s, and not %d of %s", theirs.SlotsPerEpoch, theirs.SlotDuration, ours.SlotsPerEpoch, ours.SlotDuration)
 	}

@@ -25,14 +25,20 @@ func (c *Client) CatchUp() {
 
 // openEvents also returns the stream's socket, which is nil if a test has faked the network.
 func (n *node) openEvents(ctx context.Context, path string) (stream io.ReadCloser, socket *eventSocket, err error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+	ctx = withSocket(ctx, func(got *eventSocket) { socket = got })
+	stream, err = n.send(ctx, n.streams, http.MethodGet, path, http.Header{"Accept": {"text/event-stream"}}, nil)
+	return stream, socket, err
+}
+
+// withSocket has a request for a stream name its socket, before any answer comes.
+func withSocket(ctx context.Context, name func(*eventSocket)) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if secure, ok := got.Conn.(*tls.Conn); ok {
 			got.Conn = secure.NetConn()
 		}
-		socket, _ = got.Conn.(*eventSocket)
+		socket, _ := got.Conn.(*eventSocket)
+		name(socket)
 	}})
-	stream, err = n.send(ctx, n.streams, http.MethodGet, path, http.Header{"Accept": {"text/event-stream"}}, nil)
-	return stream, socket, err
 }
 
 // newStreamClient speaks only HTTP/1.1, in which whoever reads a response's body reads the socket.
@@ -86,6 +92,9 @@ func (s *eventSocket) Read(p []byte) (n int, err error) {
 
 // release lets everyone stop waiting, once the reader has finished.
 func (s *eventSocket) release() {
+	if s == nil {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.handled = math.MaxInt64

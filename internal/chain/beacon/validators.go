@@ -31,7 +31,11 @@ func (c *Client) Validators(ctx context.Context, keys []auction.PublicKey) ([]bo
 	known := make([]bool, 0, len(keys))
 	for some := range slices.Chunk(keys, keysPerRequest) {
 		found, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (map[auction.PublicKey]bool, error) {
-			return n.activeOrPending(ctx, some)
+			found, err := n.activeOrPending(ctx, some)
+			if err == nil && slices.ContainsFunc(some, func(key auction.PublicKey) bool { return !found[key] }) {
+				err = c.checkAbsence(ctx, n)
+			}
+			return found, err
 		})
 		if err != nil {
 			return nil, err
@@ -48,7 +52,8 @@ func (n *node) activeOrPending(ctx context.Context, keys []auction.PublicKey) (m
 	for i, key := range keys {
 		ids[i] = key.String()
 	}
-	request, err := json.Marshal(map[string][]string{"ids": ids})
+	slices.Sort(ids) // the API allows no repeats
+	request, err := json.Marshal(map[string][]string{"ids": slices.Compact(ids)})
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,101 @@
+package beacon
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/feeds"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+)
+
+// overlaid returns a way to a node, of whose paths some are answered otherwise.
+func overlaid(to *wire, paths map[string]http.HandlerFunc) *wire {
+	mux := http.NewServeMux()
+	mux.Handle("/", to.handler)
+	for path, handler := range paths {
+		mux.Handle(path, handler)
+	}
+	return &wire{handler: mux}
+}
+
+func saying(body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }
+}
+
+func TestOnlyANodeInSyncOnOurChainSaysThatAKeyIsNoValidators(t *testing.T) {
+	for name, lie := range map[string][2]string{
+		"syncing":          {"/eth/v1/node/syncing", `{"data":{"is_syncing":true}}`},
+		"on another chain": {genesisPath, `{"data":{"genesis_time":"1","genesis_fork_version":"0x10000000"}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, node := startNode(t, newPlan(t, chain.Script{}, 1), chain.ServerOptions{})
+				slow := overlaid(node, map[string]http.HandlerFunc{validatorsPath: func(w http.ResponseWriter, r *http.Request) {
+					time.Sleep(2 * retryDelay)
+					node.handler.ServeHTTP(w, r)
+				}})
+				spare := overlaid(node, map[string]http.HandlerFunc{lie[0]: saying(lie[1]), validatorsPath: saying(`{"data":[]}`)})
+				client, _ := follow(t, slow, spare)
+				known, err := client.Validators(t.Context(), ethtest.ValidatorKeys(1))
+				require.NoError(t, err)
+				require.Equal(t, []bool{true}, known)
+
+				slow.down.Store(true)
+				_, err = client.Validators(t.Context(), ethtest.ValidatorKeys(1))
+				require.Error(t, err)
+			})
+		})
+	}
+}
+
+func TestNoKeyIsLookedUpTwiceInOneRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, node := startNode(t, newPlan(t, chain.Script{}, 1), chain.ServerOptions{})
+		client, _ := follow(t, overlaid(node, map[string]http.HandlerFunc{validatorsPath: func(w http.ResponseWriter, r *http.Request) {
+			var request struct{ IDs []string }
+			body, _ := io.ReadAll(r.Body)
+			if json.Unmarshal(body, &request) != nil || len(request.IDs) != 2 {
+				http.Error(w, "must not have duplicate items", http.StatusBadRequest)
+				return
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			node.handler.ServeHTTP(w, r)
+		}}))
+		known, err := client.Validators(t.Context(), slices.Repeat(ethtest.ValidatorKeys(2), 2))
+		require.NoError(t, err)
+		require.Equal(t, []bool{true, true, true, true}, known)
+	})
+}
+
+func TestDeadNodesDoNotOutvoteALiveOnesSpec(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, old := startNode(t, plan, chain.ServerOptions{})
+		upgraded, override := respecified(old)
+		client, viewAt := follow(t, old, old, upgraded)
+		viewAt(plan.Slot(1).Start)
+		old.down.Store(true)
+		override(values{"BLOB_SCHEDULE": []values{{"EPOCH": 0, "MAX_BLOBS_PER_BLOCK": 21}, {"EPOCH": 1, "MAX_BLOBS_PER_BLOCK": 48}}})
+		viewAt(plan.Slot(5).Start)
+		require.Equal(t, 48, client.Network().MaxBlobs(32))
+	})
+}
+
+func TestAttributesWithAnotherSlotsTimestampOpenNoAuction(t *testing.T) {
+	set, f := new(feeds.Set), newFeed(nil)
+	set.Add(f.Feed)
+	f.duties = []Duty{{Proposer: ethtest.ValidatorKeys(1)[0]}}
+	event := `{"version":"fulu","data":{"proposal_slot":"2","payload_attributes":{"timestamp":"12"}}}`
+	require.Error(t, f.apply(fulu, "payload_attributes", []byte(event)))
+	require.Empty(t, set.View().Openings)
+}

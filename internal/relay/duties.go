@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+)
+
+type lentDuties struct{ Duties []beacon.Duty }
+
+const (
+	askDuties rpc.Procedure[struct{}, lentDuties] = "beacon.duties"
+	// lenderPatience is how long one voter has to answer before the next is asked too.
+	lenderPatience = 250 * time.Millisecond
+)
+
+var errNoDuties = errors.New("its beacon nodes have not given the duties")
+
+// shareDuties lends this relay's list of proposers to its peers, and borrows one while its own nodes give none.
+func (r *Relay) shareDuties(ctx context.Context) {
+	askDuties.Handle(r.calls, func(context.Context, roster.RelayID, struct{}) (lentDuties, error) {
+		if duties := r.beacon.OwnDuties(); duties != nil {
+			return lentDuties{duties}, nil
+		}
+		return lentDuties{}, errNoDuties
+	})
+	for range wait.Every(ctx, r.network.SlotDuration/8) {
+		if r.beacon.OwnDuties() == nil {
+			r.borrowDuties(ctx)
+		}
+	}
+}
+
+func (r *Relay) borrowDuties(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.network.SlotDuration)
+	defer cancel()
+	voters := slices.DeleteFunc(slices.Clone(r.home().Members().AllVoters()), func(id roster.RelayID) bool { return id == r.setup.Self.ID })
+	lent, err := hedge.First(ctx, voters, lenderPatience, func(ctx context.Context, voter roster.RelayID) (lentDuties, error) {
+		return askDuties.Call(ctx, r.calls, voter, struct{}{})
+	})
+	if err == nil {
+		r.beacon.Borrow(lent.Duties)
+	}
+}
