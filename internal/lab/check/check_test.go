@@ -178,6 +178,8 @@ var convictions = []struct {
 		both(reorgAtA, add(ht.Fault(history.Freeze, 900, 1200, "a"), probe("a", 1150, ok, 30)))},
 	{"reorg missed while down", "abandoned_refused",
 		both(reorgAtA, add(ht.Fault(history.Kill, 900, 1200, "a"), probe("a", 1500, ok, 30), probe("a", 1700, ok, 30)))},
+	{"first header after a blackout is on a parent that went in it", "abandoned_refused",
+		both(reorgAtAAndB, add(ht.Fault(history.Kill, 900, 1200, "a", "b", "c"), probe("a", 1700, ok, 30)))},
 	{"undelivered by a restarted relay that has answered", "delivered", both(failedAtC, add(ht.Fault(history.Kill, -5000, -2900, "c")))},
 	{"slot forfeited on intact disks", "progress", both(refuseAll, add(ht.Fault(history.Kill, -11000, -10000, "a", "b")))},
 	{"auction announced in a blackout", "progress", both(refuseAll, add(ht.Fault(history.Kill, -9100, -8900, "a", "b", "c")))},

@@ -78,8 +78,8 @@ func reallyOffered(x *evidence.Index, c *Check) {
 }
 
 func abandonedRefused(x *evidence.Index, c *Check) {
-	judge := func(request history.Record, call *history.Call, key history.Key) {
-		proof := x.Chain.Abandonment(call, key)
+	judge := func(request history.Record, call *history.Call, key history.Key, served bool) {
+		proof := x.Chain.Abandonment(call, key, served)
 		switch {
 		case proof == nil:
 		case call.Outcome == history.OK || call.Outcome == history.NoBid || call.Outcome == history.Outbid:
@@ -90,10 +90,10 @@ func abandonedRefused(x *evidence.Index, c *Check) {
 		}
 	}
 	for _, ask := range x.Asks {
-		judge(ask, &ask.Call, ask.Key)
+		judge(ask, &ask.Call, ask.Key, ask.Outcome == history.OK)
 	}
 	for _, bid := range x.Bids {
-		judge(bid, &bid.Call, bid.Key)
+		judge(bid, &bid.Call, bid.Key, false)
 	}
 }
 

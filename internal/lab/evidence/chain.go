@@ -117,20 +117,20 @@ func (c *Chain) Live(call *history.Call, key history.Key) bool {
 
 // Abandonment returns the events which prove that the relay knew the parent to be
 // abandoned for the whole of a call: its own feed's, or a quorum's from Grace earlier.
-func (c *Chain) Abandonment(call *history.Call, key history.Key) []history.Record {
+func (c *Chain) Abandonment(call *history.Call, key history.Key, served bool) []history.Record {
 	neverHeard := len(c.opened[key]) > 0 && !c.heard[key]
 	if len(c.absences[key.Parent]) == 0 || neverHeard && call.Outcome == history.NoBid {
 		return nil
 	}
 	read := call.Sent.Add(-c.delay)
 	if relay, known := c.network.numbers[call.Relay]; known {
-		if event := c.seenBy(relay, key, span{read, call.Answered}); event != nil {
+		if event := c.seenBy(relay, key, span{read, call.Answered}, served); event != nil {
 			return []history.Record{event}
 		}
 	}
 	var events []history.Record
 	quorum := c.network.During(key.Slot, call.Sent, call.Answered).quorum(func(voter int) bool {
-		event := c.seenBy(voter, key, span{read.Add(-Grace), call.Answered})
+		event := c.seenBy(voter, key, span{read.Add(-Grace), call.Answered}, served)
 		if event != nil && !slices.Contains(events, history.Record(event)) {
 			events = append(events, event)
 		}
@@ -145,12 +145,12 @@ func (c *Chain) Abandonment(call *history.Call, key history.Key) []history.Recor
 // seenBy returns the event by which a relay's feed had the parent off the chain
 // for a whole window, provided that the relay was listening then and its feed had a say.
 // A relay that was down at the event itself must have asked since.
-func (c *Chain) seenBy(relay int, key history.Key, window span) *history.ChainEvent {
+func (c *Chain) seenBy(relay int, key history.Key, window span, served bool) *history.ChainEvent {
 	region := c.network.relays[relay].Region
 	window.to = window.to.Add(c.skew)
 	for _, a := range c.absences[key.Parent] {
 		if a.Region == region && a.Slot == key.Slot && (span{a.At, a.until}).covers(window) &&
-			c.network.listened(relay, window) && !c.leftBehind(region, key.Slot, window.to) {
+			c.network.listened(relay, window, served) && !c.leftBehind(region, key.Slot, window.to) {
 			return a.ChainEvent
 		}
 	}

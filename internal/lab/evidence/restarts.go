@@ -56,9 +56,10 @@ func (n *Network) findReturns(h *history.History) {
 }
 
 // listened reports whether a relay was connected to its beacon node for a whole span. A frozen one is, and finds the events when it wakes.
-func (n *Network) listened(relay int, during span) bool {
+// Where a header was served a restart is no excuse, since a relay must ask before it serves.
+func (n *Network) listened(relay int, during span, served bool) bool {
 	return !slices.ContainsFunc(n.faults, func(f *fault) bool {
-		deafens := f.restarts() || f.Kind == history.FeedStall
+		deafens := f.restarts() && !served || f.Kind == history.FeedStall
 		return deafens && during.overlaps(span{f.possible.from, cmp.Or(f.backAt[relay], f.possible.to)}) && slices.Contains(f.relays, relay)
 	})
 }
