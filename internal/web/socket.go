@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"net/http"
 	"time"
 )
@@ -33,6 +34,16 @@ func Waited(r *http.Request) time.Duration {
 		return conn.waited
 	}
 	return 0
+}
+
+// Age returns how long ago the last bytes of a request reached this machine, or zero if that is unknown.
+func Age(ctx context.Context) time.Duration {
+	conn, served := ctx.Value(connKey{}).(*conn)
+	if !served {
+		return 0
+	}
+	_, quiet := measure(conn.socket)
+	return quiet
 }
 
 // Widen lets a request's sender go at full speed from now on.

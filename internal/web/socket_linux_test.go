@@ -76,3 +76,29 @@ func TestABurstOfConnectionsFitsInTheKernelAndThePortIsNotShared(t *testing.T) {
 		t.Cleanup(func() { _ = waiting.Close() })
 	}
 }
+
+func TestARequestsAgeCountsFromItsOwnArrival(t *testing.T) {
+	const queued = 100 * time.Millisecond
+	mux, ages := NewMux(slog.Default()), make(chan time.Duration, 1)
+	mux.Route(http.MethodGet, "/now", func(_ http.ResponseWriter, r *http.Request) error {
+		time.Sleep(queued)
+		ages <- Age(r.Context())
+		return nil
+	})
+	socket, err := mux.Listen(t.Context(), "127.0.0.1:0", nil)
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: socket, Config: NewServer(mux)}
+	server.Start()
+	defer server.Close()
+	client := send(t, server, plainRequest)
+	requireOK(t, client)
+	<-ages
+
+	sent := time.Now()
+	_, err = io.WriteString(client, plainRequest)
+	require.NoError(t, err)
+	age := <-ages
+	const tick = 20 * time.Millisecond
+	require.Greater(t, age, queued-tick)
+	require.Less(t, age, time.Since(sent)+tick)
+}
