@@ -8,6 +8,7 @@ import (
 	"io"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -112,11 +113,35 @@ func (f *follower) keepListening(ctx context.Context) {
 }
 
 // untilSilent returns a context that ends, with a cause, once heard has not been called for silentSlots.
+// A relay that wakes from a pause first reads what its stream has brought meanwhile, since the silence may have been its own.
 func (c *Client) untilSilent(ctx context.Context, cause error) (_ context.Context, heard, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	silence := time.Duration(silentSlots * float64(c.network.SlotDuration))
-	watchdog := time.AfterFunc(silence+max(0, time.Until(c.network.GenesisTime)), func() { cancel(cause) })
-	return ctx, func() { watchdog.Reset(silence) }, func() { watchdog.Stop(); cancel(nil) }
+	var socket atomic.Pointer[eventSocket]
+	var heardAt atomic.Int64 // since started
+	started := time.Now()
+	watchdog := time.AfterFunc(silence+max(0, time.Until(c.network.GenesisTime)), func() {
+		if s := socket.Load(); s != nil {
+			s.awaitHandled()
+		}
+		if time.Since(started)-time.Duration(heardAt.Load()) >= silence {
+			cancel(cause)
+		}
+	})
+	heard = func() {
+		heardAt.Store(int64(time.Since(started)))
+		watchdog.Reset(silence)
+	}
+	stop = func() {
+		watchdog.Stop()
+		cancel(nil)
+		socket.Load().release()
+	}
+	return withSocket(ctx, func(s *eventSocket) {
+		if s != nil { // or it is a look-up's
+			socket.Swap(s).release()
+		}
+	}), heard, stop
 }
 
 // listen reads one event stream to its end.

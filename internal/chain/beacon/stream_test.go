@@ -8,8 +8,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 )
 
 // openStream returns a client with one real stream, and a function that sends on it.
@@ -86,4 +90,30 @@ func BenchmarkCatchUp(b *testing.B) {
 	for b.Loop() {
 		client.CatchUp()
 	}
+}
+
+func TestAStreamIsNotCalledSilentWhileItsEventsLieUnread(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, "data: a reorg\n\n")
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	node, err := newNode(server.URL)
+	require.NoError(t, err)
+	const slot = time.Second
+	client := &Client{network: ethtest.Network(eth.Fulu, time.Unix(0, 0), slot)}
+	ctx, heard, stop := client.untilSilent(t.Context(), errSilent)
+	defer stop()
+	stream, _, err := node.openEvents(ctx, eventsPath)
+	require.NoError(t, err)
+	defer stream.Close()
+
+	time.Sleep(3 * slot)
+	require.NoError(t, ctx.Err())
+	woke := time.Now()
+	require.Error(t, readEvents(stream, func(string, []byte) error { heard(); return nil }))
+	require.ErrorIs(t, context.Cause(ctx), errSilent)
+	require.Greater(t, time.Since(woke), 2*slot, "the silence counts from that event")
 }
