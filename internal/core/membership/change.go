@@ -43,14 +43,14 @@ func (l *Epochs) takeUpWanted() {
 		if accepted || file == nil && l.lingers(c) {
 			return
 		}
-		l.remove(c)
+		l.dropCandidate(c)
 	}
 	switch {
 	case file == nil || l.find(file.Fingerprint) != nil:
 	case file.Replaces == 0 && file == l.installed:
 		l.add(Epoch{File: file}, node.Durable{})
 	default:
-		l.add(Epoch{File: file, From: Undecided}, node.Durable{})
+		l.add(Epoch{File: file, From: Undecided}, l.inheritance(file))
 		l.unsaved = true
 	}
 }
@@ -67,6 +67,7 @@ func (l *Epochs) tend() {
 	if ready && !l.founded {
 		l.founded, l.unsaved = true, true
 	}
+	l.nameHeir()
 	l.inquire(ready)
 }
 

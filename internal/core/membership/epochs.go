@@ -106,6 +106,9 @@ type Epochs struct {
 	observed node.Observed
 	writable node.Writable
 
+	// wholeSince is the instant since which the folder is known to have forgotten no roster.
+	wholeSince time.Duration
+
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts
 
@@ -133,7 +136,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		config: config, installed: config.Installed, now: now, writable: true,
 		random:      rand.New(rand.NewPCG(config.Node.Seed, uint64(config.Node.Self))), //nolint:gosec // must replay from a seed
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
-		roll: seats.New(config.Node.Self, now.Mono), reseatedAt: now.Mono,
+		roll: seats.New(config.Node.Self, now.Mono), reseatedAt: now.Mono, wholeSince: now.Mono,
 	}
 	for _, record := range config.Saved {
 		file, err := l.read(record.Document, record.Seating)
@@ -259,7 +262,11 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 			t.Paxos, l.unsaved = e.State, true
 			continue
 		case recovery.Save:
+			e.Record.Heir = t.Recovery.Heir
 			t.Recovery, l.unsaved = e.Record, true
+			continue
+		case recovery.PutBack:
+			l.disinherit()
 			continue
 		case node.Voted:
 			l.voted = true

@@ -7,7 +7,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -107,7 +106,7 @@ func (l *Epochs) adopt(file *File, from auction.Slot) {
 		return
 	}
 	if rival := l.candidate(); rival != nil && rival.Compare(file) <= 0 {
-		l.remove(rival)
+		l.dropCandidate(rival)
 	}
-	l.decide(l.add(Epoch{File: file, From: from}, node.Durable{}), from)
+	l.decide(l.add(Epoch{File: file, From: from}, l.inheritance(file)), from)
 }

@@ -40,7 +40,7 @@ const (
 
 // Record is what a voter keeps on disk.
 type Record struct {
-	// Witness must be cleared by whoever reads the record from a disk that is a copy.
+	// Witness must be cleared, by Doubt, by whoever reads the record from a disk that is a copy.
 	Witness bool
 	// Slot is the highest that the voter may vote in.
 	Slot auction.Slot
@@ -48,7 +48,15 @@ type Record struct {
 	Peers []auction.Slot
 	// LostBids is set, until the voter is a witness again, if its bids have gone and its other files have not.
 	LostBids bool `json:",omitempty"`
+	// Heir is the relay that this folder makes a witness under later rosters. It is package membership's to set.
+	Heir *roster.RelayID `json:",omitempty"`
 }
+
+// Doubt takes back what a record claims, for a folder that is not as its last run left it.
+func (r *Record) Doubt() { r.Witness, r.Heir = false, nil }
+
+// PutBack is an effect: news that a peer remembers more of this voter than its disk does.
+type PutBack struct{}
 
 // Save is an effect: it asks for a record to be synced to disk. Saved follows, once the disk works.
 type Save struct{ Record Record }
@@ -172,8 +180,9 @@ func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
 	}
 	report := &state.Recovery
 	r.record.Peers[seat] = max(r.record.Peers[seat], report.Saved)
-	if r.floor == NoFloor && report.YouSaved > r.saved.Slot {
+	if r.floor == NoFloor && r.record.Witness && report.YouSaved > r.saved.Slot {
 		r.record.Witness = false // the disk was put back in a way that it could not tell
+		r.host.Emit(PutBack{})
 	}
 	r.NotInForceAt(instantOf(report.NotInForce, state.Asked))
 	r.waiveAt(instantOf(report.Waived, state.Asked), report.Gone)

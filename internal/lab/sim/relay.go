@@ -46,6 +46,7 @@ type relay struct {
 
 	down, paused, skewed trouble
 	attendance
+	past
 }
 
 func newRelay(w *world, member roster.Member) *relay {

@@ -123,6 +123,9 @@ func (p *process) knows(peer *relay) bool {
 
 func (p *process) saveRosters(save membership.Save) {
 	p.sync(&write{rosters: save.Records}, func(synced bool) {
+		if synced {
+			p.checkWitness(save.Records)
+		}
 		p.step(membership.Saved{Synced: synced})
 		if slices.ContainsFunc(save.Records, func(r membership.Record) bool { return r.Paxos.Promised != paxos.Ballot{} && r.Paxos.Chosen.To == 0 }) {
 			p.world.reach(moment{kind: promiseSaved, relay: p.relay})

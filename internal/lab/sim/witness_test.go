@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func TestAVoterThatMissedAChangeMakesUpAQuorum(t *testing.T) {
+	for _, how := range []damage{crash, powerLoss, rollBack, wipe} {
+		t.Run(string(how), func(t *testing.T) {
+			w := smallCoop(t)
+			w.holdSlots(2)
+			away := w.relays[4]
+			w.stop(away, how, 10*w.slotDuration)
+			w.installAt(w.writeRoster(append(w.votersOnly(0, 2, 4), w.followersOnly(1)...), w.latestRoster().File), 0, 1, 2)
+			w.passSlots(9)
+			require.EqualValues(t, 2, w.progress(0).Version)
+			w.die(never, 2)
+			w.passSlots(4)
+			if how == crash || how == powerLoss {
+				w.holdSlots(2)
+			} else {
+				assert.Contains(t, w.progress(away.ID).Note, "waits to hear from relay 2:")
+			}
+		})
+	}
+}
+
+func TestAVoterThatMissedAMoveOfSeatsMakesUpAQuorum(t *testing.T) {
+	w := movingCoop(t, 1, 5, 1, 1)
+	away := only(w.relays[8], w.relays[9])
+	w.partition(away, 9*w.slotDuration)
+	w.die(never, 0)
+	w.passSlots(8)
+	require.Equal(t, []roster.RelayID{1, 2, 4, 6, 8}, w.roster.AllVoters())
+	w.die(never, 1, 2, 3)
+	w.passSlots(3)
+	w.holdSlots(2)
+}
+
+// The relay votes under a candidate whose takeover it never hears of, and is then given another file.
+func TestAVoterThatDroppedACandidateIsNoWitnessUnderIt(t *testing.T) {
+	w := smallCoop(t)
+	w.holdSlots(2)
+	first, next, fickle := w.latestRoster().File, w.successor(0, 2, 4), w.relays[4]
+	w.installAt(next, 4)
+	w.passSlots(2)
+	require.NotZero(t, fickle.recordOf(next).Recovery.Slot)
+	w.partition(only(fickle), 9*w.slotDuration)
+	w.runFor(settleTime)
+	w.installAt(first, 4)
+	w.installAt(next, 0, 2)
+	w.passSlots(12)
+	w.demandInForce(next)
+}
+
+// The wiped relay recovers under the old roster while that finishes its slots.
+func TestAFolderThatIsYoungerThanAChangeHasNoHeir(t *testing.T) {
+	w := smallCoop(t)
+	w.holdSlots(2)
+	next, wiped := w.successor(0, 2, 4), w.relays[4]
+	w.installAt(next, 0, 2, 4)
+	w.runWhile(func() bool { return w.latestRoster().File != next })
+	w.rebuild(wiped, ms)
+	w.passSlots(8)
+	w.demandInForce(next)
+}
