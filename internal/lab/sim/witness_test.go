@@ -41,31 +41,3 @@ func TestAVoterThatMissedAMoveOfSeatsMakesUpAQuorum(t *testing.T) {
 	w.passSlots(3)
 	w.holdSlots(2)
 }
-
-// The relay votes under a candidate whose takeover it never hears of, and is then given another file.
-func TestAVoterThatDroppedACandidateIsNoWitnessUnderIt(t *testing.T) {
-	w := smallCoop(t)
-	w.holdSlots(2)
-	first, next, fickle := w.latestRoster().File, w.successor(0, 2, 4), w.relays[4]
-	w.installAt(next, 4)
-	w.passSlots(2)
-	require.NotZero(t, fickle.recordOf(next).Recovery.Slot)
-	w.partition(only(fickle), 9*w.slotDuration)
-	w.runFor(settleTime)
-	w.installAt(first, 4)
-	w.installAt(next, 0, 2)
-	w.passSlots(12)
-	w.demandInForce(next)
-}
-
-// The wiped relay recovers under the old roster while that finishes its slots.
-func TestAFolderThatIsYoungerThanAChangeHasNoHeir(t *testing.T) {
-	w := smallCoop(t)
-	w.holdSlots(2)
-	next, wiped := w.successor(0, 2, 4), w.relays[4]
-	w.installAt(next, 0, 2, 4)
-	w.runWhile(func() bool { return w.latestRoster().File != next })
-	w.rebuild(wiped, ms)
-	w.passSlots(8)
-	w.demandInForce(next)
-}

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// splitBreach is for a relay that should have left the first roster behind.
+func (w *world) splitBreach(r *relay) error {
+	if w.servesFirstRoster(r) {
+		return fmt.Errorf("%v serves the first roster after the second has taken over", r)
+	}
+	return nil
+}
+
+// Relay 4 was cut off before the snapshot was taken, so it cannot contradict it.
+func TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster(t *testing.T) {
+	w := smallCoop(t)
+	w.passSlots(2)
+	first, restored, missed := w.latestRoster().File, w.relays[2], w.relays[4]
+	w.partition(only(missed), 10*w.slotDuration)
+	w.passSlots(1)
+	backup := len(restored.disk.log)
+	w.installAt(w.successor(1, 2, 4), 0, 1, 2)
+	w.passSlots(8)
+	require.EqualValues(t, 2, w.progress(2).Version)
+	w.partition(only(restored, missed), never)
+	restored.installed = first
+	w.stopAndKeep(restored, snapshot, backup, ms)
+	knownbug.Expect(t, "K15", w.splitBreach(restored))
+}
+
+// The second roster's quorum needs none of the first's voters that lose their disks.
+func TestDisksLostAroundAChangeReviveNoRoster(t *testing.T) {
+	w := smallCoop(t)
+	missed := w.relays[4]
+	w.partition(only(missed), 8*w.slotDuration)
+	joiners := only(w.relays[1], w.relays[3])
+	w.cut(only(missed), joiners, never)
+	w.installAt(w.successor(1, 2, 4), 0, 1, 2)
+	w.passSlots(7)
+	require.EqualValues(t, 2, w.progress(1).Version)
+	w.partition(joiners, never)
+	w.rebuild(w.relays[0], ms)
+	w.rebuild(w.relays[2], ms)
+	knownbug.Expect(t, "K15", w.splitBreach(missed))
+}
+
+func TestAWrongWaiverRevivesNoRoster(t *testing.T) {
+	w := smallCoop(t)
+	w.changeBehind4()
+	w.partition(only(w.relays[2], w.relays[4]), never)
+	w.rebuild(w.relays[2], ms)
+	w.passSlots(1)
+	w.relays[4].process.step(node.Waived{Gone: []roster.RelayID{0}})
+	knownbug.Expect(t, "K15", w.splitBreach(w.relays[2]))
+}
+
+func TestAQuorumThatRebootsKeepsTheOpenAuction(t *testing.T) {
+	w := smallCoop(t)
+	w.holdSlots(2)
+	slot := w.slotOnSale(w.now)
+	key := w.open(slot)
+	w.runFor(50 * ms)
+	for _, r := range w.list((*relay).up) {
+		w.stop(r, powerLoss, ms)
+	}
+	w.runFor(w.slotStart(slot) - w.now - 100*ms)
+	b := w.newBid(key, 1, 1)
+	w.offer(b, w.relays[0])
+	w.runWhile(func() bool { return !b.acked() && b.refusal == nil })
+	var breach error
+	if !b.acked() {
+		breach = b.refusal
+	}
+	knownbug.Expect(t, "K16", breach)
+}
+
+func TestARelayInEveryRegionIsEnoughToServe(t *testing.T) {
+	w := movingCoop(t, 1, 3, 3, 0)
+	w.die(time.Hour, 0, 1, 3, 4, 6, 7)
+	w.passSlots(8)
+	var breach error
+	if !slices.ContainsFunc(w.list((*relay).up), func(r *relay) bool { return r.process.node.Ready(r.clocks()) == nil }) {
+		breach = errors.New("no relay serves, though one is up in every region")
+	}
+	knownbug.Expect(t, "K16", breach)
+}

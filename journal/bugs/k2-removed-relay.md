@@ -1,0 +1,15 @@
+# K2: status cleared the deletion of a removed relay that had the only copies
+
+**Found by** a tester of roster changes (a model), on running relays of 5c96102.
+
+**How it showed.** One voter was replaced, and another lost its disk as the change took over. Status showed no note and `REPAIR` 0, and 5 to 7 of 12 acknowledged bids read back as `unknown_bid`.
+
+**Cause.** Repair started afresh with the new voters alone, on the assumption that those who stay keep their disks. An audit cannot miss a bid that nobody lists.
+
+**Fix.** A voter keeps a retired roster as a `membership.Former`, on disk, until its audit is whole. Audits ask the former voters too. Inventories say whether a disk has been refilled, so an auditor knows whether it can do without a silent one. Meanwhile the voter's replies deny no old bid. The transport hears a removed relay on the repair channel only.
+
+**Tests.** `TestARemovedVoterIsASource`, `TestASilentFormerVoterIsWaitedForOnlyIfItMayHaveALastCopy`, `TestAFormerRosterIsKeptOverRestartsUntilRepairIsWhole`, `TestARelayThatHasLeftIsHeardOnlyForRepair` and `TestABidThatOnlyAFormerVoterHasIsNeverDenied`.
+
+**Failed attempts.** Having the leaver audit for itself was considered and not built: a wiped voter does not know a removed relay's key, so the leaver might never reach a quorum.
+
+**Cost.** A removed or replaced key can answer repair until the audit ends. For as long, a read-back of an old bid that nobody has gets `unavailable` and not `unknown_bid`. If a former voter is dead and another disk was lost, `REPAIR` stays above 0 for an hour, after which that voter counts as destroyed. That a disk was refilled is kept in memory, so a wiped voter that restarts again passes for intact.
