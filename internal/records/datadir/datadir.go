@@ -128,7 +128,8 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 			found.Records[i].Recovery = last.Versions[at].Records[i]
 		}
 		if record := &found.Records[i].Recovery; doubt != "" {
-			record.Witness, record.LostBids, found.Doubt = false, record.LostBids || doubt == otherBids, doubt
+			record.Doubt()
+			record.LostBids, found.Doubt = record.LostBids || doubt == otherBids, doubt
 		}
 		d.version.Records = append(d.version.Records, found.Records[i].Recovery)
 	}
