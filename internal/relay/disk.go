@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -49,14 +50,26 @@ func (r *Relay) diskDamaged() {
 
 // tendDisk tells the node whether the disk takes payloads, and applies the retention period.
 func (r *Relay) tendDisk(ctx context.Context) {
+	var retention sync.WaitGroup
+	defer retention.Wait()
+	if r.timetable.Retention > 0 {
+		retention.Go(func() { r.applyRetention(ctx) })
+	}
 	for range wait.Every(ctx, diskPoll) {
 		r.driver.step(node.Writable(r.store.Writable()))
-		r.applyRetention()
 	}
 }
 
-func (r *Relay) applyRetention() {
-	if err := r.store.DeleteBefore(r.timetable.KeepFrom(r.auctions.Newest())); err != nil {
-		r.log.Warn("could not delete old bids", "error", err)
+func (r *Relay) applyRetention(ctx context.Context) {
+	position, err := r.beacon.Position(ctx)
+	if err != nil {
+		return // the relay is stopping
+	}
+	reach := r.timetable.NewReach(min(position.Head, r.network.SlotAt(r.wallClock())), r.now().Mono)
+	for range wait.Every(ctx, diskPoll) {
+		now := r.now()
+		if err := r.store.DeleteBefore(r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))); err != nil {
+			r.log.Warn("could not delete old bids", "error", err)
+		}
 	}
 }

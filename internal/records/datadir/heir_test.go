@@ -1,0 +1,25 @@
+package datadir
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func TestACopyOfAFolderHasNoHeir(t *testing.T) {
+	m, records := newMachine(t), witnessOf("first", 7)
+	records[0].Recovery.Heir = new(roster.RelayID)
+	d, _ := m.start()
+	require.NoError(t, d.Save(records))
+	for i, script := range []string{"true", "cp -a data copy && rm -r data && mv copy data", "true"} {
+		require.NoError(t, d.Close())
+		m.shell(script)
+		var found Contents
+		d, found = m.start()
+		assert.Equal(t, i == 0, found.Records[0].Recovery.Heir != nil, "start %d", i)
+	}
+	require.NoError(t, d.Close())
+}
