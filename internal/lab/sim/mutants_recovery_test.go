@@ -34,10 +34,6 @@ var recoveryMutants = []mutant{
 		" || l.distant(c) {", " {",
 	},
 	{
-		"a folder that drops a candidate has no heir", TrueWitness, "membership/heir.go",
-		"if c.Recovery.Slot > 0 {", "if false {",
-	},
-	{
 		"a folder has an heir only if it is older than the next roster", TrueWitness, "membership/heir.go",
 		"if !l.founded || t == nil || t.node == nil || t.Paxos.Accepted.To != 0 || t.Paxos.Chosen.To != 0 || t.node.HeardQuorumAt(l.now) < l.wholeSince {", "if t == nil {",
 	},

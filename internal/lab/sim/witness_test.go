@@ -41,3 +41,18 @@ func TestAVoterThatMissedAMoveOfSeatsMakesUpAQuorum(t *testing.T) {
 	w.passSlots(3)
 	w.holdSlots(2)
 }
+
+func TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt(t *testing.T) {
+	w := smallCoop(t)
+	w.holdSlots(2)
+	next, wiped := w.successor(0, 2, 4), w.relays[4]
+	w.installAt(next, 0, 2, 4)
+	w.passSlots(8)
+	w.partition(only(wiped), w.slotDuration)
+	w.rebuild(wiped, ms)
+	w.passSlots(3)
+	w.demandInForce(next)
+	for _, v := range w.violations {
+		t.Errorf("VIOLATION of %v", v)
+	}
+}
