@@ -34,7 +34,7 @@ var recoveryMutants = []mutant{
 		" || l.distant(c) {", " {",
 	},
 	{
-		"a folder has an heir only if it is older than the next roster", TrueWitness, "membership/heir.go",
+		"a wiped folder has no heir", TrueWitness, "membership/heir.go",
 		"if !l.founded || t == nil || t.node == nil || t.Paxos.Accepted.To != 0 || t.Paxos.Chosen.To != 0 || t.node.HeardQuorumAt(l.now) < l.wholeSince {", "if t == nil {",
 	},
 	{

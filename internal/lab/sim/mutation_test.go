@@ -26,7 +26,8 @@ var stories = map[string]string{
 	"a withheld payload takes a node's own wrong root":         "TestAWrongRootHidesNoWithheldPayload",
 	"a reorg's depth is believed until the node gives headers": "TestANodeThatGivesNoHeadersIsBelievedOnHowDeepItsReorgWent",
 	"an upload that does not end is passed over":               "TestAnUploadThatBreaksOffKeepsNoBetterBidOut",
-	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
+	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
+	"a vote expires":                                           "TestForgottenVotesAcknowledgeNothing",
 }
 
 // TestMutantsAreCaught removes one rule at a time, and runs its story or seeds until the promise
