@@ -31,6 +31,7 @@ var dissenting = auction.Refuse(auction.Unavailable,
 type following struct {
 	// early has the openings that no quorum allows yet.
 	early []auction.Opening
+	pace  pace
 	// unplaced is that of the latest view.
 	unplaced []auction.Key
 	// listeningSince is Forever while no beacon node is connected.
@@ -67,12 +68,13 @@ func (g *Gossip) speak() {
 func (g *Gossip) openDue() {
 	g.speak()
 	g.early = slices.DeleteFunc(g.early, func(opening auction.Opening) bool {
-		due := opening.Key.Slot <= g.window.Newest() || g.tips.QuorumReaches(opening.Key.Slot)
+		due := g.mayOpen(opening.Key.Slot)
 		if due && len(g.window.InSlot(opening.Key.Slot)) < maxAuctions {
 			g.window.Open(opening)
 		}
 		return due
 	})
+	g.keepPace()
 }
 
 // OnReorg merges a tip that a voter has pushed.

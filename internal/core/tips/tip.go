@@ -68,11 +68,6 @@ func (t *Tip) mayHaveMissed(key auction.Key, payload bool) bool {
 	return key.Slot <= t.Missed && stance != auction.OnChain && (payload || stance != auction.BlockOnChain)
 }
 
-// reaches reports whether the voter's clock or feed allows a slot to be on sale, or the next to be.
-func (t *Tip) reaches(slot auction.Slot) bool {
-	return slot <= t.OnSale+1 || slices.ContainsFunc(t.Words, func(w auction.Word) bool { return w.Announced && w.Key.Slot == slot })
-}
-
 // remember adds what an older tip announced for the parents of which this one's voter has lost all memory.
 func (t *Tip) remember(older *Tip, oldest auction.Slot) {
 	for _, w := range older.Words {

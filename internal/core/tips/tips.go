@@ -227,11 +227,6 @@ func (t *Table) Dissents(key auction.Key) bool {
 	return t.heard.abandons(key) && t.QuorumAnnounces(key)
 }
 
-// QuorumReaches reports whether a quorum's clocks or feeds allow a slot's auction to open.
-func (t *Table) QuorumReaches(slot auction.Slot) bool {
-	return t.quorum(func(tip *Tip) bool { return tip.reaches(slot) })
-}
-
 // Mentions reports whether any feed announces an auction, or has seen it abandoned.
 func (t *Table) Mentions(key auction.Key) bool {
 	return slices.Contains(t.announced, key) || t.any(func(tip *Tip) bool { return tip.on(key).Stance.IsAbandoned() })

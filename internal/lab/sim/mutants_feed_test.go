@@ -42,7 +42,7 @@ var feedMutants = []mutant{
 		"return word == auction.Word{}", "return false",
 	},
 	{
-		"only a quorum moves the window", Progress, "tips/tips.go",
+		"only a quorum moves the window", Progress, "tips/reach.go",
 		"return t.quorum(func(tip *Tip) bool { return tip.reaches(slot) })",
 		"return t.own.reaches(slot) && slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.Voter != t.self && tip.reaches(slot) })",
 	},
