@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 type kind uint8
@@ -23,11 +24,14 @@ type message struct {
 	ID      uint64
 	Timeout time.Duration
 	Method  Method
-	body    []byte // follows the encoded fields
+	// Via is the relay that passes on the request and its answer, if the caller has chosen one.
+	Via  *roster.RelayID
+	body []byte // follows the encoded fields
 }
 
-func failure(id uint64, err error) message {
-	return message{Kind: kindFailure, ID: id, body: []byte(err.Error())}
+// failure answers a request with an error.
+func (m *message) failure(err error) message {
+	return message{Kind: kindFailure, ID: m.ID, Via: m.Via, body: []byte(err.Error())}
 }
 
 func parseMessage(data []byte) (m message, ok bool) {

@@ -102,9 +102,16 @@ func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, r
 	call := callID{to, rand.Uint64()} //nolint:gosec // only needs to differ, across restarts too
 	answers, stop := e.await(call)
 	defer stop()
-	for retry := firstRetry; ctx.Err() == nil; retry = min(retry*3/2, lastRetry) {
+	for try, retry := 0, firstRetry; ctx.Err() == nil; try, retry = try+1, min(retry*3/2, lastRetry) {
 		wait := retry + e.transport.RoundTrip(to)
-		if e.send(to, message{Kind: kindRequest, ID: call.id, Timeout: timeLeft(ctx), Method: method, body: request}, e.urgency(method)) {
+		m := message{Kind: kindRequest, ID: call.id, Timeout: timeLeft(ctx), Method: method, body: request}
+		// The protocol finds hops only between regions' voters, so every other try goes round the direct link.
+		if try%2 == 1 {
+			if hop, found := e.transport.SomeHop(to, try%4 == 1); found {
+				m.Via = &hop
+			}
+		}
+		if e.send(to, m, e.urgency(method)) {
 			wait = bulkRetry
 		}
 		select {
@@ -142,12 +149,15 @@ func (e *Endpoint) await(call callID) (answers chan message, stop func()) {
 // send reports whether the message was large enough to go as bulk.
 func (e *Endpoint) send(to roster.RelayID, m message, urgency transport.Urgency) (bulk bool) {
 	header := codec.Marshal(&m)
-	if len(header)+len(m.body) > transport.MaxControlSize {
+	switch bulk = len(header)+len(m.body) > transport.MaxControlSize; {
+	case m.Via != nil:
+		e.transport.SendVia(*m.Via, to, transport.Calls, [][]byte{header, m.body}, urgency)
+	case bulk:
 		e.transport.SendBulk(to, transport.Calls, [][]byte{header, m.body}, urgency)
-		return true
+	default:
+		e.transport.SendUrgent(to, transport.Calls, append(header, m.body...))
 	}
-	e.transport.SendUrgent(to, transport.Calls, append(header, m.body...))
-	return false
+	return bulk
 }
 
 func (e *Endpoint) receive(from roster.RelayID, data []byte) {
@@ -172,9 +182,9 @@ func (e *Endpoint) admit(call callID, request message) {
 	switch _, repeat := e.serving[call]; {
 	case repeat:
 	case !known:
-		e.send(call.peer, failure(call.id, fmt.Errorf("unknown method %q", request.Method)), transport.Urgent)
+		e.send(call.peer, request.failure(fmt.Errorf("unknown method %q", request.Method)), transport.Urgent)
 	case len(e.serving) >= maxServing:
-		e.send(call.peer, failure(call.id, fmt.Errorf("busy with %d calls", maxServing)), transport.Urgent)
+		e.send(call.peer, request.failure(fmt.Errorf("busy with %d calls", maxServing)), transport.Urgent)
 	default:
 		e.serving[call] = struct{}{}
 		go e.serve(call, handler, request)
@@ -188,9 +198,9 @@ func (e *Endpoint) serve(call callID, handler Handler, request message) {
 	if err == nil && len(body) > maxBodySize {
 		err = fmt.Errorf("the reply of %d bytes is too long", len(body))
 	}
-	answer := message{Kind: kindReply, ID: call.id, body: body}
+	answer := message{Kind: kindReply, ID: call.id, Via: request.Via, body: body}
 	if err != nil {
-		answer = failure(call.id, err)
+		answer = request.failure(err)
 	}
 	finish := func() {
 		e.mu.Lock()
@@ -198,7 +208,7 @@ func (e *Endpoint) serve(call callID, handler Handler, request message) {
 		delete(e.serving, call)
 	}
 	if e.send(call.peer, answer, e.urgency(request.Method)) {
-		time.AfterFunc(bulkRetry, finish)
+		time.AfterFunc(bulkRetry-lastRetry, finish) // in time for the next try of a large request
 	} else {
 		finish()
 	}

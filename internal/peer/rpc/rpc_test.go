@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport/transporttest"
 )
 
@@ -95,4 +96,29 @@ func TestAProcedureMayGainFields(t *testing.T) {
 	reply, err := Procedure[newer, newer]("double").Call(t.Context(), caller, 1, newer{A: 2, B: 3})
 	require.NoError(t, err)
 	require.Equal(t, newer{A: 4}, reply)
+}
+
+func TestACallGoesRoundALinkThatIsCutEitherWay(t *testing.T) {
+	for _, cut := range [][2]roster.RelayID{{0, 2}, {2, 0}} {
+		n := transporttest.New(t, shaper.Link{}, 0, 0, 1)
+		caller, server := New(n.Relays[0]), New(n.Relays[2])
+		server.Handle("twice", func(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
+			return bytes.Repeat(request, 2), nil
+		})
+		n.Shaper.CutOneWay(cut[:1], cut[1:])
+		for id := range roster.RelayID(3) {
+			n.Start(id)
+		}
+		require.Eventually(t, func() bool {
+			n.Relays[0].Send(1, transport.Calls, nil) // as gossip does, which opens the session
+			return n.Relays[0].Connected() > 0
+		}, 10*time.Second, 10*time.Millisecond)
+		for _, size := range []int{10, 100_000} {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			reply, err := caller.Call(ctx, 2, "twice", make([]byte, size))
+			cancel()
+			require.NoError(t, err)
+			require.Len(t, reply, 2*size)
+		}
+	}
 }
