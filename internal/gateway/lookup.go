@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/base/outbound"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -27,10 +28,9 @@ const (
 var errTooManyReaders = auction.Refuse(auction.Overloaded, "the gateway is at its limit of %d look-ups and top-bid subscribers", maxReaders)
 
 func newLookUpClient() *http.Client {
-	return &http.Client{
-		Transport: &http.Transport{IdleConnTimeout: time.Minute}, Timeout: lookUpTimeout,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	client := outbound.NewClient(http.DefaultMaxIdleConnsPerHost)
+	client.Timeout = lookUpTimeout
+	return client
 }
 
 // admitReader takes a place, which leave gives back.

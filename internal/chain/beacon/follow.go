@@ -266,4 +266,3 @@ func (f *follower) pollHead(ctx context.Context, trusted bool) {
 		}
 	}
 }
-

@@ -14,6 +14,7 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/tollgate-relay/tollgate/internal/base/outbound"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -54,17 +55,13 @@ func newNode(address string) (*node, error) {
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("a beacon node's URL must look like http://localhost:5052")
 	}
-	transport := &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true}
 	return &node{
 		base:    strings.TrimSuffix(address, "/"),
 		name:    u.Scheme + "://" + u.Host,
-		http:    &http.Client{Transport: transport, CheckRedirect: noRedirect},
+		http:    outbound.NewClient(8),
 		streams: newStreamClient(),
 	}, nil
 }
-
-// noRedirect keeps the page that a proxy points to from being taken for the node's answer.
-func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // statusError is a node's answer with a status other than 200.
 type statusError struct {

@@ -10,6 +10,8 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"syscall"
+
+	"github.com/tollgate-relay/tollgate/internal/base/outbound"
 )
 
 // CatchUp waits until Follow has reported every event that had reached this machine when it
@@ -53,7 +55,7 @@ func newStreamClient() *http.Client {
 		socket.raw, err = conn.(*net.TCPConn).SyscallConn()
 		return socket, err
 	}
-	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, CheckRedirect: noRedirect}
+	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, CheckRedirect: outbound.NoRedirect}
 }
 
 // eventSocket knows how far its reader has got. That reader must act on every whole event
