@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
@@ -35,8 +36,11 @@ func (a *API) awaitMoment(r *http.Request, slot auction.Slot) (time.Time, error)
 		timeout = usualTimeout
 	}
 	network, now := a.backend.Network(), a.backend.Now()
-	// A caller whose clock is ahead has no more time for that.
-	began := earliest(cmp.Or(sent, now), now)
+	// A caller whose clock is well ahead has no more time for that. A date that binds is kept, so that relays choose one moment.
+	began := cmp.Or(sent, now)
+	if began.Sub(now) > headers.MaxAhead {
+		began = now
+	}
 	// Headers are served for a quarter of the slot.
 	wanted := network.SlotStart(slot).Add(min(delay, network.SlotDuration/4))
 	moment := earliest(wanted, began.Add(min(timeout, maxTimeout))).Add(-replyMargin)
