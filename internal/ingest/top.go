@@ -56,7 +56,7 @@ type topFeed struct {
 }
 
 type topChange struct {
-	key     auction.Key
+	bid     *auction.Bid
 	version uint64
 	frame   func() ([]byte, error)
 	// withheld is set once a follower has passed over it, since its auction was not served.
@@ -84,15 +84,18 @@ func (f *topFeed) publish(bid *auction.Bid) {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.add(bid.Key, frame)
+	// The bid that is served may fall for a moment when network time steps back.
+	if !slices.ContainsFunc(f.latest, func(c *topChange) bool { return c.bid.Key == bid.Key && c.bid.Rank.Beats(&bid.Rank) }) {
+		f.add(bid, frame)
+	}
 }
 
-func (f *topFeed) add(key auction.Key, frame func() ([]byte, error)) {
+func (f *topFeed) add(bid *auction.Bid, frame func() ([]byte, error)) {
 	f.version++
 	kept := slices.DeleteFunc(slices.Clone(f.latest), func(change *topChange) bool {
-		return change.key == key || isStale(change.key.Slot, key.Slot)
+		return change.bid.Key == bid.Key || isStale(change.bid.Key.Slot, bid.Key.Slot)
 	})
-	kept = append(kept, &topChange{key: key, version: f.version, frame: frame})
+	kept = append(kept, &topChange{bid: bid, version: f.version, frame: frame})
 	f.latest = kept[max(len(kept)-maxTopAuctions, 0):]
 	f.wake()
 }
@@ -119,8 +122,8 @@ func (f *topFeed) watch(ctx context.Context) {
 		}
 		f.outage = outage
 		for _, change := range f.latest {
-			if change.withheld.Load() && f.relay.Serves(change.key) {
-				f.add(change.key, change.frame)
+			if change.withheld.Load() && f.relay.Serves(change.bid.Key) {
+				f.add(change.bid, change.frame)
 			}
 		}
 		f.mu.Unlock()
@@ -149,7 +152,7 @@ func (f *topFeed) follow(ctx context.Context, who follower, send func(frame []by
 				continue
 			}
 			seen = change.version
-			if !f.relay.Serves(change.key) {
+			if !f.relay.Serves(change.bid.Key) {
 				change.withheld.Store(true)
 				continue
 			}

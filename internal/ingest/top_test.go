@@ -67,3 +67,15 @@ func TestARelayThatCannotServeEndsOnlyTheSubscriptionsThatCanMove(t *testing.T) 
 	_, err = dial(true)
 	require.ErrorContains(t, err, auction.NoMajority.Detail)
 }
+
+func TestAnAuctionsTopBidNeverFalls(t *testing.T) {
+	backend := &fakeBackend{}
+	relay := serve(t, backend, ingest.Limits{})
+	backend.publishTop(validated(t, smallBid(0, 17)))
+	backend.publishTop(validated(t, smallBid(1, 16))) // as when network time steps back
+	_, frame, err := relay.openSocket(t, topBidPath).Read(t.Context())
+	require.NoError(t, err)
+	top, err := stream.ParseTopBid(frame)
+	require.NoError(t, err)
+	require.Equal(t, auction.Wei(17), top.Value)
+}
