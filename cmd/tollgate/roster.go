@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -20,10 +19,24 @@ type rosterCmd struct {
 }
 
 type rosterAssembleCmd struct {
-	Name    string                      `help:"The name of a new network."`
-	From    string                      `placeholder:"FILE" help:"A roster to add to, before its network has run. A relay of the same name is replaced."`
-	Builder map[string]config.PublicKey `placeholder:"NAME=KEY" help:"List a builder. May be repeated."`
-	Halves  []string                    `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed."`
+	Name    string     `help:"The name of a new network."`
+	From    string     `placeholder:"FILE" help:"A roster to add to, before its network has run. A relay of the same name is replaced."`
+	Builder []namedKey `sep:";" placeholder:"NAME=KEY" help:"List a builder. May be repeated."`
+	Halves  []string   `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed."`
+}
+
+// namedKey is NAME=KEY. A builder may have several keys under one name.
+type namedKey struct {
+	name string
+	key  config.PublicKey
+}
+
+func (n *namedKey) UnmarshalText(text []byte) error {
+	name, key, found := strings.Cut(string(text), "=")
+	if n.name = name; !found {
+		return fmt.Errorf("%q is not NAME=KEY", text)
+	}
+	return n.key.UnmarshalText([]byte(key))
 }
 
 func (c *rosterAssembleCmd) Run() (err error) {
@@ -41,8 +54,8 @@ func (c *rosterAssembleCmd) Run() (err error) {
 			return err
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Builder)) {
-		r.Builders = append(r.Builders, config.Builder{Name: name, Key: c.Builder[name]})
+	for _, b := range c.Builder {
+		r.Builders = append(r.Builders, config.Builder{Name: b.name, Key: b.key})
 	}
 	return printRoster(r)
 }

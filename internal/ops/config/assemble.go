@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,7 +50,9 @@ func (r *Roster) put(m Member) {
 	var highest roster.RelayID
 	for i, other := range r.Relays {
 		if other.Name == m.Name {
-			m.ID = other.ID
+			if m.ID = other.ID; m.Address == other.Address { // `tollgate keys` prints no local address
+				m.LocalAddress = cmp.Or(m.LocalAddress, other.LocalAddress)
+			}
 			r.Relays[i] = m
 			return
 		}

@@ -125,3 +125,11 @@ func TestSuccessionKeysMustAgree(t *testing.T) {
 		assert.ErrorContains(t, err, "roster.toml:1", line)
 	}
 }
+
+func TestANewKeyKeepsItsRelaysLocalAddress(t *testing.T) {
+	first := firstRoster(t)
+	first.Relays[0].LocalAddress = "10.0.0.1:9063"
+	next, err := first.Next(Change{Halves: halfOf(t, memberIn("a", 9))})
+	require.NoError(t, err)
+	assert.Equal(t, "10.0.0.1:9063", next.Relays[0].LocalAddress)
+}
