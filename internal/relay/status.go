@@ -24,7 +24,7 @@ func (r *Relay) status() status.Status {
 	self := r.setup.Self
 	s := status.Status{
 		Name: self.Name, Network: r.setup.Roster.Name, Region: self.Region, Voter: self.Voter,
-		Version: r.version, Time: r.wallClock(), Started: r.started.Load(), ChecksBlobs: kzg.Ready(),
+		Version: r.version, Time: r.wallClock(), Started: r.started.Load(), ChecksBlobs: kzg.Ready(), BlobsWait: kzg.Overdue(),
 	}
 	if problem := r.rosterProblem.Load(); problem != nil {
 		s.Builders.ReloadProblem = *problem
