@@ -107,6 +107,16 @@ func BlobNames(bid *auction.Bid) (names []auction.Hash) {
 	return names
 }
 
+// RequestBytes returns the execution requests, which end a header. From Gloas on it has none.
+func RequestBytes(bid *auction.Bid) []byte {
+	const offsetAt, offsetSize = 8, 4 // in a BuilderBid
+	_, offer, _ := cutHeader(bid.Header)
+	if len(offer) < offsetAt+offsetSize || Fork(bid.Header[0]) >= Gloas {
+		return nil
+	}
+	return offer[min(int(binary.LittleEndian.Uint32(offer[offsetAt:])), len(offer)):]
+}
+
 // Header is a parsed Bid.Header.
 type Header struct {
 	Fork        Fork

@@ -14,6 +14,8 @@ import (
 const (
 	// uploadPatience is how long the rest of a class waits for the bid that has its credit.
 	uploadPatience = 100 * time.Millisecond
+	// usualHeaderBytes is as much of a header as launchBytes covers.
+	usualHeaderBytes = 4 << 10
 	// A relay that gets busyFor ahead of one launch each busyGap has enough to do with its own bids.
 	busyGap, busyFor = 200 * time.Millisecond, 4 * time.Second
 )
@@ -197,8 +199,10 @@ func (a *Admission) Left(request host.RequestID, bytes int) {
 	}
 }
 
-// Shipped reports the rest of them, which went with its manifest.
+// Shipped reports the rest of them, which went with its manifest. Validators' deposits
+// can make a header large, and unlike the payload every voter must take it in.
 func (a *Admission) Shipped(bid *auction.Bid, bytes int) {
+	bytes += max(len(bid.Header)-usualHeaderBytes, 0) * len(a.Roster.AllVoters())
 	a.tellScheduler(&message.Sent{Key: bid.Key, Rank: bid.Rank, ID: bid.ID, Bytes: bytes, Done: true})
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -58,4 +59,11 @@ func TestAStrangersBidIsNotStoredOnALoan(t *testing.T) {
 	r.finish(request, nil)
 	r.hear(1, &message.Grant{Key: onSale, Granted: true, StrangersOwe: 2 * strangersAhead})
 	assert.Empty(t, r.started)
+}
+
+func TestALargeHeaderWeighsOnceForEachVoter(t *testing.T) {
+	const deposits = 250_000
+	r := newRelay()
+	r.step(func() { r.Shipped(&auction.Bid{Key: onSale, Header: make([]byte, usualHeaderBytes+deposits)}, 0) })
+	assert.Equal(t, launchBytes+5*deposits, r.load())
 }

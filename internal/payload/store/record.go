@@ -23,8 +23,8 @@ import (
 const (
 	lengthSize  = 4
 	trailerSize = 8
-	// maxEntrySize is far above a header.
-	maxEntrySize = 1 << 20
+	// maxEntrySize is twice the largest header, which has 8,192 deposits.
+	maxEntrySize = 4 << 20
 	maxPlaceSize = payload.MaxBytes + maxManifestSize + maxEntrySize + 2*blockSize
 )
 

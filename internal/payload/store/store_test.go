@@ -251,3 +251,19 @@ func TestSpaceSaysHowLongTheDiskWillLast(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLargestHeaderFits(t *testing.T) {
+	const mostDeposits, depositBytes, rest = 8192, 192, 16 << 10
+	dir, builder := t.TempDir(), storetest.NewBuilder(1)
+	b := builder.Block(7, builder.Pieces(5, 500))
+	b.Bid.Header = make([]byte, mostDeposits*depositBytes+rest)
+	s, err := store.Open(dir, store.Options{Reserve: 1})
+	require.NoError(t, err)
+	put(t, s, b)
+	require.NoError(t, s.Close())
+
+	s, err = store.Open(dir, store.Options{})
+	require.NoError(t, err)
+	defer s.Close()
+	requireHeld(t, s, b)
+}
