@@ -61,7 +61,7 @@ func NewMux(log *slog.Logger) *Mux {
 	m.unprovedPace, m.provedPace = &Queue{What: "requests", Cores: quarter}, &Queue{What: "requests", Cores: 2 * quarter}
 	m.Checks = m.ReportQueue("cores", &Queue{What: "signatures", Width: half, Cores: float64(half)})
 	m.smallBodies = m.ReportQueue("cores", &Queue{What: "bodies", Width: half, Cores: quarter})
-	m.largeBodies = m.ReportQueue("cores", &Queue{What: "large bodies", Width: half, Cores: quarter})
+	m.largeBodies = m.ReportQueue("cores", &Queue{What: "large bodies", Width: half, Cores: quarter, Longest: 4 * longestJob})
 	m.unprovedStreams = m.ReportQueue("cores", &Queue{What: "bodies", Cores: quarter})
 	m.provedStreams = m.ReportQueue("cores", &Queue{What: "bodies", Cores: 2 * quarter})
 	m.routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {

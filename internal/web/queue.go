@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,14 +25,18 @@ const (
 	crowded, maxRest = time.Millisecond, 20 * time.Millisecond
 	// deposit is charged for a job until its real cost is known.
 	deposit = 100 * time.Microsecond
+	// longestJob is the most that a paced job is charged. One that took longer was probably held up by
+	// a pause of the whole relay, for which everyone would otherwise wait all over again.
+	longestJob = 100 * time.Millisecond
 	// idleAccounts is how many debts are remembered of clients that are not waiting.
 	idleAccounts = 1 << 14
 	// A network or an address is a newcomer for so many turns after its first, since honest clients try again.
 	freeTurns = 3
 	// One turn in regularsEvery is kept from newcomers, of whom the supply may be endless.
 	regularsEvery = 4
-	// With no regulars, one turn in anyEvery goes round all the newcomers, or the newest could keep an older one from ever becoming one.
-	anyEvery = 64
+	// One turn in oldestEvery goes to the oldest newcomer, or the newest could keep it waiting for ever.
+	// That turn is the regulars' if any wait, so that it adds nothing to a newcomer's wait.
+	oldestEvery = 64
 )
 
 // Queue shares out time. Each client is charged for what its work took, whatever came of it, and the
@@ -45,6 +50,8 @@ type Queue struct {
 	Width int
 	// Cores, if set, bounds the time that is charged in each second.
 	Cores float64
+	// Longest, if set, replaces longestJob.
+	Longest time.Duration
 	// Patience, if set, bounds a wait. Where each waiter holds memory that can be evicted, that bounds the backlog instead,
 	// and a relay that is merely slow refuses nobody.
 	Patience time.Duration
@@ -71,13 +78,14 @@ type account struct {
 	used  time.Duration
 	order int64 // breaks ties
 	index int   // in its line
+	since int64 // when it began to wait, as a count of arrivals
 	free  int   // turns that it has left before it is charged
 
 	// Newcomers have never been charged. The clock follows the regulars.
 	newcomers, regulars accountHeap
 	clock               time.Duration
-	// passed counts the turns since the regulars last had one, and newTurns those with no regulars waiting.
-	passed, newTurns int
+	// passed counts the turns since the regulars last had one, and sinceOldest those since the oldest newcomer had.
+	passed, sinceOldest int
 
 	job *job // at the bottom
 }
@@ -104,7 +112,13 @@ func (q *Queue) Run(ctx context.Context, client Client, work func() error) error
 		return err
 	}
 	start := time.Now()
-	defer func() { q.settle(client, max(time.Since(start)-deposit, 0), 1) }()
+	defer func() {
+		took := time.Since(start)
+		if q.Cores > 0 {
+			took = min(took, cmp.Or(q.Longest, longestJob))
+		}
+		q.settle(client, max(took-deposit, 0), 1)
+	}()
 	return work()
 }
 
@@ -277,6 +291,7 @@ func (a *account) enter(client Client) {
 		if a.used > 0 {
 			a.used = max(a.used, a.parent.clock-1)
 		}
+		a.since = arrivals.Add(1)
 		heap.Push(a.line(), a)
 	}
 }
@@ -287,21 +302,22 @@ func (a *account) next() *job {
 		return a.job
 	}
 	a.free = max(a.free-1, 0)
-	if len(a.regulars) == 0 {
-		return a.nextNewcomer().next()
+	a.sinceOldest++
+	if len(a.regulars) > 0 {
+		if a.passed++; len(a.newcomers) > 0 && a.passed < regularsEvery {
+			return a.newcomers[0].next()
+		}
+		a.passed = 0
 	}
-	if a.passed++; len(a.newcomers) > 0 && a.passed < regularsEvery {
+	switch {
+	case len(a.newcomers) > 0 && a.newcomers[0].job == nil && a.sinceOldest >= oldestEvery: // one connection's jobs keep their order
+		a.sinceOldest = 0
+		return slices.MinFunc(a.newcomers, func(x, y *account) int { return cmp.Compare(x.since, y.since) }).next()
+	case len(a.regulars) == 0:
 		return a.newcomers[0].next()
 	}
-	a.passed, a.clock = 0, max(a.clock, a.regulars[0].used)
+	a.clock = max(a.clock, a.regulars[0].used)
 	return a.regulars[0].next()
-}
-
-func (a *account) nextNewcomer() *account {
-	if a.newTurns++; a.newTurns%anyEvery == 0 && a.newcomers[0].job == nil { // one connection's jobs keep their order
-		return a.newcomers[a.newTurns/anyEvery%len(a.newcomers)]
-	}
-	return a.newcomers[0]
 }
 
 func (a *account) leave() {

@@ -209,3 +209,27 @@ func TestHeldJobsShareATimerAndTakeTurns(t *testing.T) {
 		require.Empty(t, q.due)
 	})
 }
+
+func TestEndlessNewcomersDoNotBuryAnOlderOneWhileRegularsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Queue{Patience: Patience}
+		flood(t, q, 4, check, func(w, _ int) Client { return at("223.%d.0.1:1", w) })
+		time.Sleep(100 * check)
+		flood(t, q, 4, check, func(_, j int) Client { return scattered(j) })
+		synctest.Wait()
+		oldest := at("222.0.0.1:1")
+		oldest.arrival = -1
+		require.NoError(t, runCheck(t.Context(), q, oldest, check))
+	})
+}
+
+func TestAPauseDuringAJobIsNotWaitedOutAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Queue{Cores: 0.5}
+		require.NoError(t, runCheck(t.Context(), q, at("10.0.0.1:1"), 16*time.Second))
+		start := time.Now()
+		require.NoError(t, runCheck(t.Context(), q, at("222.0.0.1:1"), check))
+		require.Less(t, time.Since(start), 200*time.Millisecond)
+		time.Sleep(time.Minute)
+	})
+}

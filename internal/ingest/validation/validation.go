@@ -88,7 +88,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	if upload.Bid, unproven, err = p.Validator.Summarise(*trace, pieces, attributes, registration); err == nil && p.Simulate == nil {
 		err = eth.CheckPayment(fork, pieces)
 	}
-	if work += time.Since(started) + time.Duration(len(unproven))*blobCost; err != nil {
+	if work += checkingCost(time.Since(started), pieces) + time.Duration(len(unproven))*blobCost; err != nil {
 		return upload, work, err
 	}
 	// Any other bid is kept only once it is valid, so that refused bytes push nothing out of memory.
@@ -113,6 +113,13 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		upload.NewBytes = p.Payloads.Add(upload.Bid, pieces)
 	}
 	return upload, work, err
+}
+
+// checkingCost is what a payload's quick checks took, but no more than they could have needed. The relay may
+// have been paused meanwhile, and all the senders of the bid's class would wait that out several times over.
+func checkingCost(took time.Duration, pieces payload.Payload) time.Duration {
+	const perBid, perPiece, perByte = 20 * time.Millisecond, 100 * time.Microsecond, 20 * time.Nanosecond
+	return min(took, perBid+time.Duration(len(pieces))*perPiece+time.Duration(pieces.Size())*perByte)
 }
 
 func verifyAndFetch(ctx context.Context, network *eth.Network, offer *ingest.Offer, arrived func(payload.Piece)) (p payload.Payload, err error) {

@@ -175,3 +175,9 @@ func TestTinyPiecesAreNotCheap(t *testing.T) {
 	_, work, _ := w.Run(t.Context(), Job{Offer: &ingest.Offer{Trace: s.Trace, Authenticated: true, Fetch: fetch}})
 	require.Greater(t, work, 50*time.Millisecond)
 }
+
+func TestAPauseIsNotChargedAsWork(t *testing.T) {
+	pieces := submit(ethtest.NewBody(eth.Fulu, 1, 1_500_000, 0)).Payload
+	require.Equal(t, time.Millisecond, checkingCost(time.Millisecond, pieces))
+	require.Less(t, checkingCost(time.Minute, pieces), 500*time.Millisecond)
+}
