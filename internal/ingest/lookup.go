@@ -15,6 +15,9 @@ import (
 // dutiesCost and dutiesBytes are for reading and encoding two epochs' registrations.
 const dutiesCost, dutiesBytes = time.Millisecond, 48 << 10
 
+// readingTime is how long a saved bid that is being sent is sure of its memory.
+const readingTime = time.Second
+
 // duties lists the coming slots whose proposers are registered.
 func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	type row struct {
@@ -62,14 +65,28 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 		web.ErrorReply{Status: http.StatusNotFound, Message: "this builder has no such bid saved", Reason: auction.UnknownBid}.Write(w)
 		return nil
 	}
-	memory, err := a.savedBidMemory.Take(builder.String(), pieces.Size(), nil)
+	release, err := a.holdReply(w, builder, pieces.Size())
 	if err != nil {
 		return err
 	}
-	defer memory.Release()
+	defer release()
 	w.Header().Set("Cache-Control", "no-store")
 	web.WriteVersioned(w, fork, true, eth.JoinSSZ(fork, pieces))
 	return nil
+}
+
+// holdReply claims the memory of a saved bid on its way back. A builder that is slow to read it may lose it to another.
+func (a *API) holdReply(w http.ResponseWriter, builder auction.PublicKey, size int) (release func(), err error) {
+	memory := a.savedBidMemory.Claim(builder.String(), func(error) { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	memory.Keep()
+	if err := memory.Grow(size); err != nil {
+		return nil, err
+	}
+	slow := time.AfterFunc(readingTime, memory.Yield)
+	return func() {
+		slow.Stop()
+		memory.Release()
+	}, nil
 }
 
 func (a *API) permitHolder(r *http.Request, slot auction.Slot, blockHash auction.Hash) (builder auction.PublicKey, err error) {

@@ -3,6 +3,8 @@ package ingest_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -80,4 +82,27 @@ func TestDutiesListOnlyRegisteredProposers(t *testing.T) {
 	want := fmt.Sprintf(`[{"slot":"7","validator_index":"3","entry":%s}]`, entryJSON)
 	require.JSONEq(t, want, string(relay.Get(t, dutiesPath, nil).Body))
 	require.Equal(t, "[]", string(serve(t, &fakeBackend{}, ingest.Limits{}).Get(t, dutiesPath, nil).Body))
+}
+
+func TestBuildersThatDoNotReadTheirSavedBidsKeepNoOtherOut(t *testing.T) {
+	const size = 12 << 20 // more than the sockets take
+	bid := smallBid(0, 100)
+	slot, hash, large := bid.Trace.Slot, bid.Trace.BlockHash, slices.Insert(bid.Payload, 1, payload.NewPiece(make([]byte, size)))
+	relay := serve(t, &fakeBackend{savedBid: func(auction.Slot, auction.Hash, auction.PublicKey) (payload.Payload, error) {
+		return large, nil
+	}}, ingest.Limits{BodyMemory: size * 5 / 2})
+	ask := func(builder int) (status int) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("%s%s/%d/%s", relay.URL, stream.SavedBidPath, slot, hash), nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", stream.SignPermit(ethtest.Builder(builder), slot, hash, time.Now().Add(stream.MaxPermitLife)))
+		response, err := relay.Client().Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusOK, ask(0))
+	require.Equal(t, http.StatusOK, ask(1))
+	for start := time.Now(); ask(2) != http.StatusOK; time.Sleep(100 * time.Millisecond) {
+		require.Less(t, time.Since(start), 10*time.Second)
+	}
 }

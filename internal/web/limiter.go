@@ -84,11 +84,16 @@ func (c *Claim) Renew(standing Standing, amount int) error {
 	return c.resize(amount)
 }
 
-// Keep stops the claim from being evicted, until it is renewed.
-func (c *Claim) Keep() {
+// Keep stops the claim from being evicted, until it yields or is renewed.
+func (c *Claim) Keep() { c.setKept(true) }
+
+// Yield undoes Keep.
+func (c *Claim) Yield() { c.setKept(false) }
+
+func (c *Claim) setKept(kept bool) {
 	c.limiter.mu.Lock()
 	defer c.limiter.mu.Unlock()
-	c.kept = true
+	c.kept = kept
 	c.set(c.amount)
 }
 
