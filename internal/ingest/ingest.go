@@ -29,6 +29,8 @@ type API struct {
 	mu              sync.Mutex
 	strangersPieces *courier.Table
 
+	sessions sessions
+
 	allowancesMu sync.Mutex
 	allowances   map[allowance]*web.Claim
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -40,6 +41,11 @@ type session struct {
 	records int
 	batch   []*Offer // read, and not yet handed over
 
+	// best is the best of its bids that await an answer, or nil if that has been answered.
+	best atomic.Pointer[standing]
+	// chunks counts those that have come for its uploads.
+	chunks atomic.Int64
+
 	mu      sync.Mutex
 	uploads map[uint64]*io.PipeWriter // those asked for, by bid
 }
@@ -60,6 +66,7 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err == nil {
 		web.Widen(r)
+		defer a.sessions.add(s)()
 		if s.listed {
 			defer web.Reserve(r)()
 		}
@@ -100,6 +107,7 @@ func (s *session) handle(ctx context.Context, record stream.Record) error {
 		// Chunks still come for a while after their bid has been answered.
 		if upload := s.upload(record.ID); upload != nil {
 			_, _ = upload.Write(record.Body)
+			s.chunks.Add(1)
 		}
 	case stream.KindAbort:
 		if upload := s.upload(record.ID); upload != nil {
@@ -124,15 +132,22 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	if err != nil {
 		return err
 	}
-	id, slot := record.ID, trace.Slot
+	id, slot, bid := record.ID, trace.Slot, &standing{trace.Slot, trace.Value}
+	if best := s.best.Load(); best == nil || bid.beats(best) {
+		s.best.Store(bid)
+	}
 	s.batch = append(s.batch, &Offer{
 		Trace: trace, Sender: s.sender, Network: s.network, Authenticated: true,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go s.yieldIfSilent(ctx, cancel, bid)
 			s.tellShared(id, slot)
 			return s.fetch(ctx, id, slot, arrived)
 		},
 		Answer: func(err error) {
 			inFlight.Release()
+			s.best.CompareAndSwap(bid, nil)
 			if err == nil && !s.listed {
 				_ = s.place.Renew(web.Served, 1) // so that logins, which are free, cannot displace it
 			}
