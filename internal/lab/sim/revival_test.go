@@ -39,12 +39,13 @@ func TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster(t *testing.T) {
 	knownbug.Expect(t, "K15", w.splitBreach(restored))
 }
 
-// The second roster's quorum needs none of the first's voters that lose their disks.
+// The only relay that remembers the change is one that the first roster does not list.
 func TestDisksLostAroundAChangeReviveNoRoster(t *testing.T) {
 	w := smallCoop(t)
+	w.passSlots(3)
 	missed := w.relays[4]
 	w.partition(only(missed), 8*w.slotDuration)
-	joiners := only(w.relays[1], w.relays[3])
+	joiners := only(w.relays[1])
 	w.cut(only(missed), joiners, never)
 	w.installAt(w.successor(1, 2, 4), 0, 1, 2)
 	w.passSlots(7)
