@@ -10,6 +10,6 @@
 
 **Tests.** `TestBidsThatCannotBeRepairedHoldBackNoOthers`.
 
-**Failed attempts.** None.
+**Failed attempts.** The first version called repair whole while a page that had been set aside was being tried again, which would have let a former voter go too soon. `TestRepairIsNotWholeWhileAPageThatWasSetAsideIsUnderWay` shows that.
 
 **Cost.** None measured.

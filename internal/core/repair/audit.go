@@ -118,7 +118,7 @@ func (m *Machine) nextRetry() int {
 }
 
 func (m *Machine) putAside(now time.Duration) {
-	m.setAside, m.audit = append(m.setAside, m.audit.page), nil
+	m.setAside, m.audit, m.unfinished = append(m.setAside, m.audit.page), nil, true
 	m.restUntil, m.retryAt = now+auditInterval, now+stuckInterval
 }
 
@@ -212,7 +212,7 @@ func (m *Machine) narrowToPage() {
 	}
 	if floor > a.slots.First {
 		m.due.add(Span{First: a.slots.First, Last: floor - 1})
-		a.slots.First = floor
+		a.slots.First, m.behind = floor, m.behind || a.isStuck()
 	}
 	m.setAside = slices.DeleteFunc(m.setAside, func(p page) bool { return a.slots.contains(p.slots) && a.short == nil })
 	m.noteAbsent(a)

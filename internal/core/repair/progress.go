@@ -41,7 +41,8 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	if len(m.due) == 0 && !slices.ContainsFunc(pages, func(p page) bool { return !p.isStuck() }) {
 		m.behind = false
 	}
-	whole := !m.behind && !needed && len(m.setAside) == 0 && (m.audit == nil || m.audit.fruitless == 0 && m.audit.failures == 0)
+	m.unfinished = m.unfinished && len(m.due)+len(pages) > 0
+	whole := !m.unfinished && !needed
 	if whole && m.wholeFrom == Refilling {
 		m.wholeFrom = m.closed
 	}

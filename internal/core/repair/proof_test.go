@@ -169,3 +169,19 @@ func TestBidsThatCannotBeRepairedHoldBackNoOthers(t *testing.T) {
 		n.requireSafe()
 	}
 }
+
+func TestRepairIsNotWholeWhileAPageThatWasSetAsideIsUnderWay(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	for slot := range auction.Slot(200) {
+		n.addBid(slot, 0, 1)
+	}
+	n.voters[0].unlisted = true
+	n.replace(false)
+	n.wipe(1)
+	n.run(10 * time.Second)
+	require.Equal(t, []bool{true, false}, []bool{n.progress(2).CaughtUp, n.progress(2).Whole})
+	for n.voters[0].unlisted = false; !n.progress(2).Whole; n.run(step) {
+		require.Less(t, n.now, 10*time.Minute)
+	}
+	n.requireSafe()
+}

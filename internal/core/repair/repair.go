@@ -69,9 +69,11 @@ type Machine struct {
 	retryAt  time.Duration
 
 	// behind is set while an audit is due for something that has been lost, and not merely for a new slot.
-	behind    bool
-	wholeFrom auction.Slot
-	keepsFrom auction.Slot
+	behind bool
+	// unfinished is set likewise, but stays set while any of that work is set aside.
+	unfinished bool
+	wholeFrom  auction.Slot
+	keepsFrom  auction.Slot
 
 	effects Effects
 }
@@ -121,7 +123,7 @@ func (m *Machine) Release() {
 
 func (m *Machine) fallBehind(slots Span) {
 	m.due.add(slots)
-	m.behind = true
+	m.behind, m.unfinished = true, true
 }
 
 // Effects returns the work that has built up since the last call.
