@@ -132,12 +132,7 @@ func (r *Relay) Blob(slot auction.Slot, blob payload.Piece) { r.validation.Blobs
 
 // SavedBid implements ingest.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
-	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
+	return r.askForPayload(ctx, func(request host.RequestID) node.Event {
 		return node.ReadBack{Request: request, Slot: slot, BlockHash: blockHash, Builder: builder}
 	})
-	if err != nil {
-		return nil, err
-	}
-	_, p, err := r.payloads.Payload(answer.Bid.Ref())
-	return p, err
 }

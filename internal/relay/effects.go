@@ -48,8 +48,8 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.publish(e)
 	case delivery.Look:
 		r.look(e)
-	case delivery.Announce:
-		go r.announce(e.Block)
+	case delivery.Pin:
+		r.payloads.Use(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 	case delivery.Followed:
 		go r.followed(e.Block.Key.Slot, e.Block.BlockHash, asError(e.Refusal))
 	case window.Opened:

@@ -42,9 +42,14 @@ func (r *Relay) followed(slot auction.Slot, blockHash auction.Hash, err error) {
 	}
 }
 
-// announce need not say how it went, since the relay looks at what its nodes hold.
-func (r *Relay) announce(block delivery.SignedBlock) {
-	r.beacon.Publish(context.Background(), eth.Gloas, block.Root, block.Bytes)
+func (r *Relay) publishAlone(job delivery.Publish) {
+	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
+	defer cancel()
+	verdict, detail := r.beacon.PublishBlock(ctx, job.Root, job.Block)
+	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
+	if verdict != auction.Held {
+		r.log.Warn("no beacon node took a block", "slot", job.Slot, "root", job.Root.String(), "reason", detail)
+	}
 }
 
 func (r *Relay) publishEnvelope(ctx context.Context, job delivery.Publish, p payload.Payload) (auction.Verdict, string) {

@@ -44,22 +44,38 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool
 	}
 	// A wait among forgeries comes out of the head start, and the queues before it will have been about as slow.
 	transit += 2 * time.Since(start)
-	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event {
+	deliver := func(request host.RequestID) node.Event {
 		return node.Deliver{Request: request, Block: signed, Reveal: reveal, Transit: transit}
-	})
-	if err != nil || !reveal {
-		return nil, err
 	}
-	_, p, err := r.payloads.Payload(answer.Bid.Ref())
+	if reveal {
+		return r.askForPayload(ctx, deliver)
+	}
+	_, err = r.driver.ask(ctx, deliver)
+	return nil, err
+}
+
+// askForPayload makes a request that brings a payload into memory, and makes it again if that has not stayed there.
+func (r *Relay) askForPayload(ctx context.Context, request func(host.RequestID) node.Event) (p payload.Payload, err error) {
+	for range 3 {
+		answer, refusal := r.driver.ask(ctx, request)
+		if refusal != nil {
+			return nil, refusal
+		}
+		if _, p, err = r.payloads.Payload(answer.Bid.Ref()); err == nil {
+			break
+		}
+	}
 	return p, err
 }
 
 func (r *Relay) authenticate(ctx context.Context, block *eth.SignedBlock, throttle web.Throttle) (delivery.SignedBlock, error) {
-	key, err := serve.Authenticate(ctx, r, block, throttle)
+	opening, err := serve.Authenticate(ctx, r, block, throttle)
 	if err == nil && block.Fork >= eth.Gloas {
 		err = r.onChain.CheckOwnBid(block)
 	}
-	return delivery.SignedBlock{Key: key, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ()}, err
+	return delivery.SignedBlock{
+		Key: opening.Key, Proposer: opening.Proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(),
+	}, err
 }
 
 // Announced implements serve.Auctions.
@@ -71,6 +87,10 @@ func (r *Relay) Leader(ctx context.Context, key auction.Key) (*auction.Bid, erro
 }
 
 func (r *Relay) publish(job delivery.Publish) {
+	if job.Bid == nil {
+		r.publishAlone(job)
+		return
+	}
 	start := time.Now()
 	verdict, detail := r.tryPublish(job)
 	r.slots.Published(job.Bid, time.Since(start), verdict, detail)

@@ -30,7 +30,7 @@ type Auctions interface {
 
 // Authenticate returns the auction whose attributes a block has, and whose proposer signed it.
 // It checks signatures through throttle.
-func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (auction.Key, error) {
+func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (auction.Opening, error) {
 	patience, cancel := context.WithTimeout(ctx, auctionPatience)
 	defer cancel()
 	misfits := func(a *eth.Attributes) bool { return block.Fits(a) != nil }
@@ -38,14 +38,14 @@ func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock
 		var err error
 		for _, a := range slices.DeleteFunc(auctions.Announced(block.Key()), misfits) {
 			if err = throttle(ctx, func() error { return block.Verify(auctions.Network(), a.Proposer) }); err == nil {
-				return a.Opening().Key, nil
+				return a.Opening(), nil
 			}
 		}
 		if err != nil {
-			return auction.Key{}, err
+			return auction.Opening{}, err
 		}
 		if !wait.For(patience, poll) {
-			return auction.Key{}, whyNoAuction(ctx, auctions, block)
+			return auction.Opening{}, whyNoAuction(ctx, auctions, block)
 		}
 	}
 }

@@ -72,10 +72,10 @@ func TestAuthenticate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				relay := announced{network, c.attributes, time.Now().Add(c.after), c.leader}
-				key, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
+				opening, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
 				if c.want == "" {
 					require.NoError(t, err)
-					require.Equal(t, bid.Key, key)
+					require.Equal(t, bid.Key, opening.Key)
 					return
 				}
 				var refusal *auction.Refusal

@@ -48,8 +48,9 @@ type Config struct {
 	Window     *window.Window
 	Gossip     Gossip
 	Replicator Replicator
-	// Foreign reports whether another roster may serve a slot, and Claimed whether its block has been signed.
-	Foreign, Claimed func(auction.Slot) bool
+	// Foreign reports whether another roster may serve a slot, and Claimed whether an auction's proposer has signed a block.
+	Foreign func(auction.Slot) bool
+	Claimed func(auction.Key) bool
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 }

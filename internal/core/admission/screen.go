@@ -85,7 +85,7 @@ func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 		return auction.OtherRoster
 	case c.Gossip.Standing(key) == tips.Abandoned:
 		return c.Gossip.WhyAbandoned(key)
-	case c.Claimed(key.Slot):
+	case c.Claimed(key):
 		return slotClaimed
 	case a.Now-c.Gossip.FreshAt(key.Slot) > cutOffLimit:
 		return c.Gossip.WhyStale()

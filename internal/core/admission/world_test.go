@@ -40,7 +40,7 @@ type relay struct {
 func newRelay() *relay {
 	r := &relay{bar: auction.LowestRank, refusals: map[host.RequestID]auction.Code{}}
 	h, never := host.New(rostertest.Voters(3, 1, 1), 0, 12*time.Second, 1, start), func(auction.Slot) bool { return false }
-	r.Admission = New(h, Config{Window: window.New(h, func() {}), Gossip: r, Replicator: r, Foreign: never, Claimed: never})
+	r.Admission = New(h, Config{Window: window.New(h, func() {}), Gossip: r, Replicator: r, Foreign: never, Claimed: func(auction.Key) bool { return false }})
 	r.config.Window.Open(auction.Opening{Key: onSale})
 	return r
 }

@@ -20,10 +20,10 @@ const (
 	arriveBy     = time.Second
 	// revealBy ends any head start, when publishing was slow.
 	revealBy = 700 * time.Millisecond
-	// deliveryLimit is how long a block is tried once its slot has started.
+	// deliveryLimit is how long a request is tried once its slot has started.
 	deliveryLimit = 3 * time.Second
 	// Only a slot's own proposer can make new blocks, so these bounds starve nobody else.
-	maxBlocksPerSlot    = 8
+	maxBlocksPerTurn    = 8
 	maxRequestsPerBlock = 256
 )
 
@@ -49,13 +49,14 @@ type block struct {
 	giveUpAt time.Duration
 	// standbySince is set while the block is left to other relays: see watch.go.
 	standbySince *time.Duration
-	// onChain is set if this relay's beacon nodes have it, and announced if they have been sent it alone.
-	onChain, announced bool
+	// onChain is set if this relay's beacon nodes have it.
+	onChain bool
 
-	search      *search
-	fetch       fetch
-	ballot      ballot
-	publication publication
+	search *search
+	fetch  fetch
+	ballot ballot
+	// vetting is of a Gloas block alone, and publication of a block with its payload.
+	vetting, publication publication
 }
 
 // canUse reports whether the block may be published with a copy. A bid can be served before its copies
@@ -68,8 +69,8 @@ type request struct {
 	id     host.RequestID
 	reveal bool
 	// at is when the request came or its slot starts, whichever is later.
-	at      time.Duration
-	transit time.Duration
+	at, giveUpAt time.Duration
+	transit      time.Duration
 }
 
 // revealAt returns when the head start of a block published at a time ends.
@@ -84,8 +85,9 @@ func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, 
 	if b, refusal := d.admit(signed); refusal != nil {
 		d.Refuse(id, refusal)
 	} else {
-		b.standbySince = nil
-		b.requests = append(b.requests, request{id: id, reveal: reveal, at: d.startOf(signed.Key.Slot), transit: transit})
+		at := d.startOf(signed.Key.Slot)
+		b.standbySince, b.giveUpAt = nil, max(b.giveUpAt, at+deliveryLimit)
+		b.requests = append(b.requests, request{id: id, reveal: reveal, at: at, giveUpAt: at + deliveryLimit, transit: transit})
 		d.Tick()
 	}
 }
@@ -98,7 +100,7 @@ func (d *Deliverer) admit(signed SignedBlock) (*block, *auction.Refusal) {
 	for _, b := range d.blocks {
 		if b.Root == signed.Root && b.Key == signed.Key {
 			same = b
-		} else if b.Key.Slot == slot {
+		} else if b.turn() == signed.turn() {
 			rivals++
 		}
 	}
@@ -109,11 +111,12 @@ func (d *Deliverer) admit(signed SignedBlock) (*block, *auction.Refusal) {
 		return nil, otherRoster
 	case same != nil && len(same.requests) < maxRequestsPerBlock:
 		return same, nil
-	case same != nil || rivals >= maxBlocksPerSlot:
+	case same != nil || rivals >= maxBlocksPerTurn:
 		return nil, manyBlocks
 	}
+	d.contest(&signed)
 	b := &block{
-		SignedBlock: signed, giveUpAt: d.startOf(slot) + deliveryLimit,
+		SignedBlock: signed, giveUpAt: d.giveUpAt(slot), vetting: publication{alone: true},
 		search: d.newSearch(slot, signed.BlockHash, signed.unlocks), ballot: d.newBallot(signed),
 	}
 	d.blocks = append(d.blocks, b)
@@ -131,12 +134,19 @@ func (d *Deliverer) untilStart(slot auction.Slot) time.Duration {
 
 func (d *Deliverer) advanceBlock(b *block) (finished bool) {
 	refusal := d.release(b)
+	for i := range b.requests {
+		if r := &b.requests[i]; d.hasEnvelope(b.Key.Slot) && d.needsSupport(b) {
+			r.giveUpAt = max(r.giveUpAt, d.Now+d.lastEnvelope(b.Key.Slot)-d.NetworkTime) // the votes may yet come
+		}
+	}
 	b.requests = slices.DeleteFunc(b.requests, func(r request) bool {
 		switch p := &b.publication; {
 		case refusal != nil:
 			d.Refuse(r.id, refusal)
 		case p.done && (!r.reveal || d.Due(r.revealAt(p.doneAt))):
 			d.Emit(host.Answer{Request: r.id, Bid: b.fetch.bid})
+		case !p.done && d.Due(r.giveUpAt):
+			d.Refuse(r.id, d.whyUndelivered(b))
 		default:
 			return false
 		}
@@ -154,7 +164,9 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 	if b.publication.done || d.standsBy(b) {
 		return nil
 	}
-	d.announce(b)
+	if refusal := d.vet(b); refusal != nil {
+		return refusal
+	}
 	s := b.search
 	if b.fetch.bid != nil && !b.canUse(b.fetch.bid) {
 		b.fetch, b.publication = fetch{}, publication{}
@@ -169,10 +181,8 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		}
 	}
 	switch {
-	case d.Due(b.giveUpAt) && b.ballot.won && !d.mayRelease(b):
-		return cmp.Or(d.slot(b.Key.Slot).rejection, undelivered)
 	case d.Due(b.giveUpAt):
-		return cmp.Or(b.ballot.refusal, undelivered)
+		return d.whyUndelivered(b)
 	case s.isEmpty() && s.others && d.Roster.IsQuorum(s.replied):
 		return mismatch
 	case s.isEmpty() && !s.others && d.deniedByAll(s) && d.Roster.IsQuorum(s.sure):
@@ -185,6 +195,17 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		return d.publish(b)
 	}
 	return refusal
+}
+
+// whyUndelivered is the answer when time is up.
+func (d *Deliverer) whyUndelivered(b *block) *auction.Refusal {
+	switch {
+	case d.awaitsVotes(b.turn(), b.Root):
+		return equivocation
+	case b.ballot.won && !d.mayRelease(&b.SignedBlock):
+		return cmp.Or(d.claimOf(b.turn()).rejection, undelivered)
+	}
+	return cmp.Or(b.ballot.refusal, undelivered)
 }
 
 // forward has the first holder deliver a proposer's block as well, if it is in another region.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -14,11 +15,19 @@ import (
 const claimRetry = 100 * time.Millisecond
 
 var (
-	equivocation = auction.Refuse(auction.Equivocation, "another signed block has claimed this slot")
+	equivocation = auction.Refuse(auction.Equivocation, "the proposer has signed another block for this slot")
 	signedLate   = auction.Refuse(auction.TooLate, "the block was sent too late in its slot")
 )
 
-// claim is a grow-only set of the signed blocks accepted for a slot. A voter
+// turn is one validator's right to propose in a slot.
+type turn struct {
+	slot     auction.Slot
+	proposer auction.PublicKey
+}
+
+func (b *SignedBlock) turn() turn { return turn{b.Key.Slot, b.Proposer} }
+
+// claim is a grow-only set of the signed blocks accepted for a turn. A voter
 // votes for a block only while the set holds that block alone, and any two
 // quorums share a voter, so at most one block gets a quorum. Only that one
 // can be published, and the news that it has been replaces the set.
@@ -27,64 +36,98 @@ var (
 // anyway: it learns them from a quorum, or never votes in that slot again.
 type claim struct {
 	// roots stops growing at two, since a third could change nothing.
-	roots     []auction.Hash
-	published bool
-	// publishedAt is when this relay heard so.
+	roots                []auction.Hash
+	published, contested bool
+
+	// The rest is this relay's own. publishedAt is when it heard of the publication.
 	publishedAt time.Duration
+	// landed is set once its own beacon node has taken the payload, and recorded once it has set about recording the bid.
+	landed, recorded bool
+	// rejection is the last verdict against the claimed block. It stands once the block may not be tried again.
+	rejection *auction.Refusal
 }
 
 func (c claim) isPublished(root auction.Hash) bool { return c.published && c.roots[0] == root }
 
-func (d *Deliverer) claimOf(slot auction.Slot) claim {
-	if s := d.slots[slot]; s != nil {
-		return s.claim
+func (c claim) has(root auction.Hash) bool { return slices.Contains(c.roots, root) }
+
+func (d *Deliverer) claimOf(t turn) claim {
+	if s := d.slots[t.slot]; s != nil && s.claims[t.proposer] != nil {
+		return *s.claims[t.proposer]
 	}
 	return claim{}
 }
 
-func (d *Deliverer) describeClaim(slot auction.Slot) message.Claimed {
-	c := d.claimOf(slot)
-	return message.Claimed{Slot: slot, Roots: c.roots, Published: c.published}
+// editClaim returns a claim for changing.
+func (d *Deliverer) editClaim(t turn) *claim {
+	claims := d.slot(t.slot).claims
+	if claims[t.proposer] == nil {
+		claims[t.proposer] = &claim{}
+	}
+	return claims[t.proposer]
 }
 
-// Claimed reports whether a signed block is known to have closed a slot's auctions.
-func (d *Deliverer) Claimed(slot auction.Slot) bool { return len(d.claimOf(slot).roots) > 0 }
+func (d *Deliverer) describeClaim(t turn) message.Claimed {
+	c := d.claimOf(t)
+	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested}
+}
+
+func (d *Deliverer) isClaimed(t turn) bool { return len(d.claimOf(t).roots) > 0 }
+
+// Claimed reports whether a signed block of an auction's proposer is known to have closed it.
+func (d *Deliverer) Claimed(key auction.Key) bool {
+	if d.slots[key.Slot] == nil {
+		return false
+	}
+	a := d.window.Find(key)
+	return a.IsOpen() && d.isClaimed(turn{key.Slot, a.Opening.Proposer})
+}
 
 // Claims returns what gossip is to carry.
 func (d *Deliverer) Claims() (claims []message.Claimed) {
-	for slot := range d.slots {
-		if d.Claimed(slot) {
-			claims = append(claims, d.describeClaim(slot))
+	for slot, s := range d.slots {
+		for proposer, c := range s.claims {
+			if len(c.roots) > 0 || c.contested {
+				claims = append(claims, d.describeClaim(turn{slot, proposer}))
+			}
 		}
 	}
-	slices.SortFunc(claims, func(a, b message.Claimed) int { return cmp.Compare(a.Slot, b.Slot) })
+	slices.SortFunc(claims, func(a, b message.Claimed) int {
+		return cmp.Or(cmp.Compare(a.Slot, b.Slot), bytes.Compare(a.Proposer[:], b.Proposer[:]))
+	})
 	return claims
 }
 
 // MergeClaim takes in a peer's claim. Merging is commutative, associative and idempotent.
 func (d *Deliverer) MergeClaim(news message.Claimed) {
+	if news.Slot < d.window.Oldest() {
+		return
+	}
+	c := d.editClaim(turn{news.Slot, news.Proposer})
+	c.contested = c.contested || news.Contested
 	for _, root := range news.Roots {
-		switch c := &d.slot(news.Slot).claim; {
-		case c.published || news.Slot < d.window.Oldest():
+		switch {
+		case c.published:
 		case news.Published:
-			*c = claim{roots: []auction.Hash{root}, published: true, publishedAt: d.Now}
+			c.roots, c.published, c.publishedAt = []auction.Hash{root}, true, d.Now
 			d.WakeAt(d.Now)
-		case len(c.roots) < 2 && !slices.Contains(c.roots, root):
+		case len(c.roots) < 2 && !c.has(root):
 			c.roots = append(slices.Clip(c.roots), root)
 		}
 	}
 }
 
-// onClaim accepts the first signed block that a voter sees for a slot. Voters
+// onClaim accepts the first signed block that a voter sees for a turn. Voters
 // never judge lateness, as their clocks could split them.
 func (d *Deliverer) onClaim(from host.Route, m *message.Claim) {
 	if !d.node.Vote(m.Slot) {
 		return
 	}
-	if !m.Probe && !d.Claimed(m.Slot) {
-		d.MergeClaim(message.Claimed{Slot: m.Slot, Roots: []auction.Hash{m.Root}})
+	t := turn{m.Slot, m.Proposer}
+	if !m.Probe && !d.isClaimed(t) {
+		d.MergeClaim(message.Claimed{Slot: m.Slot, Proposer: m.Proposer, Roots: []auction.Hash{m.Root}})
 	}
-	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(m.Slot)})
+	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t)})
 }
 
 // ballot gathers a quorum's votes for one block.
@@ -101,21 +144,21 @@ type ballot struct {
 }
 
 func (d *Deliverer) newBallot(b SignedBlock) ballot {
-	late := d.NetworkTime > d.lateAt(b.Key.Slot) && !d.isSupported(&b) && !slices.Contains(d.claimOf(b.Key.Slot).roots, b.Root)
+	late := d.NetworkTime > d.lateAt(b.Key.Slot) && !d.isSupported(&b) && !d.claimOf(b.turn()).has(b.Root)
 	return ballot{late: late, votes: host.Votes{}, nextRound: d.Now}
 }
 
 // claimSlot asks for votes until the block has won the slot or lost it.
 func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 	v := &b.ballot
-	if v.won = v.won || d.claimOf(b.Key.Slot).isPublished(b.Root); v.won {
+	if v.won = v.won || d.claimOf(b.turn()).isPublished(b.Root); v.won {
 		return true, nil
 	}
 	if v.late && d.isSupported(&b.SignedBlock) {
 		*v = d.newBallot(b.SignedBlock)
 	}
-	if v.refusal == nil && d.Due(v.nextRound) {
-		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Root: b.Root, Probe: v.late}
+	if v.refusal == nil && (v.late || d.mayClaim(b)) && d.Due(v.nextRound) {
+		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late}
 		d.Canvass(claim, v.votes.Unexpired(d.Now), v.rounds > 1)
 		v.rounds, v.nextRound = v.rounds+1, d.After(claimRetry)
 	}
@@ -127,11 +170,14 @@ func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 }
 
 func (d *Deliverer) onClaimVote(from roster.RelayID, vote *message.ClaimVote) {
+	t := turn{vote.Claimed.Slot, vote.Claimed.Proposer}
 	if vote.Claimed.Published {
 		d.MergeClaim(vote.Claimed)
+	} else if vote.Claimed.Contested {
+		d.editClaim(t).contested = true
 	}
 	for _, b := range d.blocks {
-		if vote.Asked.Boot == d.Boot && b.Key.Slot == vote.Claimed.Slot && !b.ballot.won {
+		if vote.Asked.Boot == d.Boot && b.turn() == t && !b.ballot.won {
 			d.countVote(b, from, vote)
 		}
 	}
@@ -150,7 +196,7 @@ func (d *Deliverer) countVote(b *block, from roster.RelayID, vote *message.Claim
 	default:
 		if v.late {
 			// Some relay had this block in time, so the claim may go ahead.
-			v.late, v.votes, v.nextRound = false, host.Votes{}, d.Now
+			v.late, v.votes, v.nextRound, b.vetting.done = false, host.Votes{}, d.Now, true
 		}
 		v.votes.Add(from, vote.Asked)
 		v.won = d.Roster.IsQuorum(v.votes.Unexpired(d.Now))

@@ -24,7 +24,7 @@ func (d *Deliverer) lastEnvelope(slot auction.Slot) time.Duration {
 func (d *Deliverer) hasEnvelope(slot auction.Slot) bool { return d.PayloadDue(slot) > 0 }
 
 func (d *Deliverer) awaitsEnvelope(slot auction.Slot) bool {
-	return d.hasEnvelope(slot) && d.NetworkTime < d.lastEnvelope(slot) && !d.claimOf(slot).published && !d.node.Inherited(slot)
+	return d.hasEnvelope(slot) && d.NetworkTime < d.lastEnvelope(slot) && !d.node.Inherited(slot)
 }
 
 func (d *Deliverer) isSupported(b *SignedBlock) bool {
@@ -32,31 +32,36 @@ func (d *Deliverer) isSupported(b *SignedBlock) bool {
 	return known != nil && known.Supported
 }
 
-// releaseBy returns until when beacon nodes may be given a claimed block's payload.
-func (d *Deliverer) releaseBy(b *block) time.Duration {
-	switch slot := b.Key.Slot; {
-	case d.claimOf(slot).isPublished(b.Root):
+// unsupportedBy is when a timely block's payload may no longer leave without support.
+func (d *Deliverer) unsupportedBy(slot auction.Slot) time.Duration { return d.lateAt(slot) + arriveBy }
+
+// releaseBy returns until when beacon nodes may be given a claimed block's payload. That one node
+// has taken an envelope lifts no deadline, since that node may have no peers.
+func (d *Deliverer) releaseBy(b *SignedBlock) time.Duration {
+	switch slot, supported := b.Key.Slot, d.isSupported(b); {
+	case !d.hasEnvelope(slot) && (supported || d.claimOf(b.turn()).isPublished(b.Root)):
 		return host.Forever
-	case !d.isSupported(&b.SignedBlock):
-		return d.lateAt(slot) + arriveBy
-	case d.hasEnvelope(slot):
+	case supported:
 		return d.lastEnvelope(slot)
+	case d.awaitsVotes(b.turn(), b.Root):
+		return 0
+	default:
+		return d.unsupportedBy(slot)
 	}
-	return host.Forever
 }
 
-func (d *Deliverer) mayRelease(b *block) bool { return d.NetworkTime < d.releaseBy(b) }
+func (d *Deliverer) mayRelease(b *SignedBlock) bool { return d.NetworkTime < d.releaseBy(b) }
 
 func (d *Deliverer) needsSupport(b *block) bool {
 	useful := !d.hasEnvelope(b.Key.Slot) || d.awaitsEnvelope(b.Key.Slot)
-	return useful && !d.isSupported(&b.SignedBlock) && (b.ballot.late && !b.ballot.won || !d.mayRelease(b))
+	return useful && !d.isSupported(&b.SignedBlock) && (b.ballot.late && !b.ballot.won || !d.mayRelease(&b.SignedBlock))
 }
 
-// announce has a block broadcast without its envelope, once it can wait for that no longer. It gives nothing away.
-func (d *Deliverer) announce(b *block) {
-	slot := b.Key.Slot
-	if !b.announced && !b.onChain && b.publication.rounds == 0 && d.awaitsEnvelope(slot) && d.Due(d.Now+d.lateAt(slot)-d.NetworkTime) {
-		b.announced = true
-		d.Emit(Announce{Block: b.SignedBlock})
+// giveUpAt returns until when, on the monotonic clock, a block that has just come is tried.
+func (d *Deliverer) giveUpAt(slot auction.Slot) time.Duration {
+	limit := deliveryLimit
+	if d.hasEnvelope(slot) {
+		limit = max(limit, d.lastEnvelope(slot)-max(d.NetworkTime, d.SlotStart(slot)))
 	}
+	return d.startOf(slot) + limit
 }

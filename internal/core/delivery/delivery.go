@@ -3,7 +3,8 @@
 // A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
 // claimed from a quorum (claim.go) while the payload is fetched (fetch.go). Beacon nodes publish
 // the block (publish.go, submit.go). The proposer is answered, and the bid recorded (record.go).
-// A block may also be found on the chain (watch.go). How late it came limits what is done for it (deadline.go).
+// From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
+// on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
 package delivery
 
 import (
@@ -47,15 +48,12 @@ type Deliverer struct {
 
 // slotState is what a relay remembers of a slot while that is in the window.
 type slotState struct {
-	claim claim
+	// claims has one for each proposer. Two branches of the chain may give a slot to different validators.
+	claims map[auction.PublicKey]*claim
 	// served has the bids whose headers were given out here, and withdrawn those that were staged from here in vain, by block hash.
 	served, withdrawn map[auction.Hash][]auction.Hash
-	// recorded is set once this relay has set about recording the published block's bid.
-	recorded bool
 	// sightings are the blocks that this relay's beacon nodes have had.
 	sightings []Sighting
-	// rejection is the last verdict against the claimed block. It stands once the block may not be tried again.
-	rejection *auction.Refusal
 }
 
 // New returns a Deliverer that remembers nothing.
@@ -67,7 +65,7 @@ func New(h *host.Host, w *window.Window, node Node) *Deliverer {
 func (d *Deliverer) slot(slot auction.Slot) *slotState {
 	s := d.slots[slot]
 	if s == nil {
-		s = &slotState{served: map[auction.Hash][]auction.Hash{}, withdrawn: map[auction.Hash][]auction.Hash{}}
+		s = &slotState{claims: map[auction.PublicKey]*claim{}, served: map[auction.Hash][]auction.Hash{}, withdrawn: map[auction.Hash][]auction.Hash{}}
 		if slot >= d.window.Oldest() {
 			d.slots[slot] = s
 		}
@@ -116,6 +114,8 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	case *message.Published:
 		d.onPublished(from.Peer, m)
 		d.Tick()
+	case *message.PublishFor:
+		d.submit(from, Publish{PublishFor: *m})
 	}
 }
 
@@ -126,6 +126,6 @@ func (d *Deliverer) ReceivePayload(from host.Route, m message.Message, bid *auct
 		d.onFetched(bid)
 		d.Tick()
 	case *message.PublishFor:
-		d.submit(from, Publish{Bid: bid, Root: m.Root, Block: m.Block, By: m.By})
+		d.submit(from, Publish{PublishFor: *m, Bid: bid})
 	}
 }

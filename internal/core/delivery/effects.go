@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"time"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -17,17 +15,21 @@ type Lookup struct {
 	asker  host.Route
 }
 
-// Publish asks for a signed block, with the payload in memory, to be sent to
-// this relay's beacon nodes. Published follows.
+// Publish asks for a signed block to be sent to this relay's beacon nodes. Published follows.
 type Publish struct {
-	Bid   *auction.Bid
-	Root  auction.Hash
-	Block []byte
-	// By is the network time after which no envelope may leave.
-	By time.Duration
+	message.PublishFor
+	// Bid has its payload in memory. It is nil if a Gloas block is to go alone.
+	Bid *auction.Bid
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
 }
+
+func (p *Publish) alone() bool { return p.Bid == nil }
+
+func (p *Publish) turn() turn { return turn{p.Slot, p.Proposer} }
+
+// Pin asks for a payload that has just come for a signed block to stay in memory, whatever else comes.
+type Pin struct{ Bid *auction.Bid }
 
 // Look asks which block this relay's beacon nodes have for a slot. Sighted follows for each that has one.
 type Look struct {
@@ -36,9 +38,6 @@ type Look struct {
 	Known   []auction.Hash
 	Support bool
 }
-
-// Announce asks for a block that has an envelope to be sent to this relay's beacon nodes without it.
-type Announce struct{ Block SignedBlock }
 
 // Followed is news of how an attempt at a block on the chain went.
 type Followed struct {

@@ -23,6 +23,8 @@ const (
 // first. If they are slow, down, or reject it, perhaps because they lag, a peer
 // in each region tries its own. Those may lag too, so it takes a quorum to refuse.
 type publication struct {
+	// alone is set if the block goes without its payload: see vet.go.
+	alone                bool
 	rounds               int
 	startedAt, nextRound time.Duration
 	// verdicts has what each relay's beacon nodes last said.
@@ -48,19 +50,33 @@ func (p *publication) rejects(id roster.RelayID) bool {
 // publish tries beacon nodes until one has broadcast the block, or a quorum's have rejected it.
 func (d *Deliverer) publish(b *block) *auction.Refusal {
 	host.Assert(b.unlocks(b.fetch.bid), "a payload is released only to its own signed block")
-	p, claim := &b.publication, d.claimOf(b.Key.Slot)
-	if p.rounds == 0 && !d.mayRelease(b) {
-		return nil
-	} else if p.rounds == 0 {
+	p, claim := &b.publication, d.claimOf(b.turn())
+	if p.rounds == 0 && d.mayRelease(&b.SignedBlock) {
 		// Even a published block goes to this relay's nodes, from which it spreads the faster.
-		p.startedAt, p.verdicts = d.Now, map[roster.RelayID]auction.Verdict{}
-		d.startRound(b)
+		d.startRound(b, p)
 	}
-	if claim.isPublished(b.Root) {
+	switch {
+	case claim.isPublished(b.Root):
 		p.done, p.doneAt = true, claim.publishedAt
-		d.record(b.fetch.bid, b.search)
+		d.record(b.turn(), b.fetch.bid, b.search)
+		return nil
+	case p.rounds == 0:
 		return nil
 	}
+	rejection := d.persevere(b, p)
+	if rejection != nil {
+		d.editClaim(b.turn()).rejection = rejection
+		if d.Roster.IsQuorum(p.blames) {
+			for _, bid := range b.search.bids {
+				d.Emit(InvalidPayload{Bid: bid, Detail: p.reason})
+			}
+		}
+	}
+	return rejection
+}
+
+// persevere starts each round as it falls due, until a quorum's nodes have rejected the block.
+func (d *Deliverer) persevere(b *block, p *publication) *auction.Refusal {
 	if !p.retried && d.Due(p.startedAt+submitPause) {
 		// Those nodes may have been importing the block, so they must say it again.
 		maps.DeleteFunc(p.verdicts, func(_ roster.RelayID, v auction.Verdict) bool { return v == auction.Rejected })
@@ -72,40 +88,40 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 	}
 	roundOver := d.Due(p.nextRound)
 	if rejected && d.Due(p.startedAt+rejectAfter) && (roundOver || len(p.awaited) == 0) {
-		if d.Roster.IsQuorum(p.blames) {
-			for _, bid := range b.search.bids {
-				d.Emit(InvalidPayload{Bid: bid, Detail: p.reason})
-			}
-		}
-		state := d.slot(b.Key.Slot)
-		state.rejection = auction.Refuse(auction.BlockRejected, "beacon nodes rejected the block: %s", p.reason)
-		return state.rejection
+		return auction.Refuse(auction.BlockRejected, "beacon nodes rejected the block: %s", p.reason)
 	}
-	if roundOver && d.mayRelease(b) {
-		d.startRound(b)
+	if roundOver && (p.alone || d.mayRelease(&b.SignedBlock)) {
+		d.startRound(b, p)
 	}
 	return nil
 }
 
-func (d *Deliverer) startRound(b *block) {
-	p := &b.publication
+func (d *Deliverer) startRound(b *block, p *publication) {
+	if p.rounds == 0 {
+		p.startedAt, p.verdicts = d.Now, map[roster.RelayID]auction.Verdict{}
+	}
 	p.rounds, p.nextRound = p.rounds+1, d.After(publishPatience)
+	job := Publish{PublishFor: message.PublishFor{Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Block: b.Bytes, By: d.lastEnvelope(b.Key.Slot)}}
+	if !p.alone {
+		job.Bid, job.By = b.fetch.bid, d.releaseBy(&b.SignedBlock)
+	}
 	if !slices.Contains(p.awaited, d.Self.ID) {
 		p.awaited = append(p.awaited, d.Self.ID)
-		d.submit(host.Direct(d.Self.ID), Publish{Bid: b.fetch.bid, Root: b.Root, Block: b.Bytes, By: d.releaseBy(b)})
+		d.submit(host.Direct(d.Self.ID), job)
 	}
-	needsPeers := p.rounds > 1 || !d.node.FeedConnected() || d.submissionOf(b.Root).rejected
-	if needsPeers && !d.claimOf(b.Key.Slot).published {
+	own := d.submissionOf(b.Root, p.alone)
+	needsPeers := p.rounds > 1 || !d.node.FeedConnected() || own != nil && own.rejected
+	if needsPeers && !d.claimOf(b.turn()).published {
 		for _, region := range d.Peers.Nearest(d.Now) {
-			d.askRegion(b, region)
+			d.askRegion(p, job, region)
 		}
 	}
 }
 
 // askRegion asks the next of a region's voters. Once a peer has rejected the block it asks enough to
 // make a majority. If the payload is in doubt it asks all, since not every client names the fault.
-func (d *Deliverer) askRegion(b *block, region roster.Region) {
-	p, voters := &b.publication, d.Roster.Voters(region)
+func (d *Deliverer) askRegion(p *publication, job Publish, region roster.Region) {
+	voters := d.Roster.Voters(region)
 	able := slices.DeleteFunc(slices.Clone(voters), func(id roster.RelayID) bool {
 		return id == d.Self.ID || p.rejects(id) || !d.Peers.Able(id, message.Publishes, d.Now)
 	})
@@ -122,17 +138,27 @@ func (d *Deliverer) askRegion(b *block, region roster.Region) {
 			publisher = d.Detour(publisher.Peer)
 		}
 		p.awaited = append(p.awaited, publisher.Peer)
-		d.SendPayload(publisher, b.fetch.bid.Ref(), &message.PublishFor{Root: b.Root, Block: b.Bytes, By: d.releaseBy(b)}, host.Urgent)
+		if p.alone {
+			d.Send(publisher, &job.PublishFor)
+		} else {
+			d.SendPayload(publisher, job.Bid.Ref(), &job.PublishFor, host.Urgent)
+		}
 	}
 }
 
 func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
-	if m.Verdict == auction.Broadcast {
-		d.MergeClaim(message.Claimed{Slot: m.Slot, Roots: []auction.Hash{m.Root}, Published: true})
+	if m.Verdict == auction.Broadcast && !m.Alone {
+		d.MergeClaim(message.Claimed{Slot: m.Slot, Proposer: m.Proposer, Roots: []auction.Hash{m.Root}, Published: true})
 		return
 	}
 	for _, b := range d.blocks {
-		if b.Root == m.Root && b.publication.rounds > 0 {
+		switch {
+		case b.Root != m.Root:
+		case m.Verdict == auction.Held:
+			b.vetting.done = true
+		case m.Alone && b.vetting.rounds > 0:
+			d.takeVerdict(&b.vetting, from, m)
+		case !m.Alone && b.publication.rounds > 0:
 			d.takeVerdict(&b.publication, from, m)
 		}
 	}

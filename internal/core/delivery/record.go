@@ -31,7 +31,7 @@ type recording struct {
 
 // Served notes that a bid's header has been given out. Those after a claim came too late to be signed.
 func (d *Deliverer) Served(bid *auction.Bid) {
-	if s := d.slot(bid.Key.Slot); !d.Claimed(bid.Key.Slot) && !slices.Contains(s.served[bid.Rank.BlockHash], bid.ID) {
+	if s := d.slot(bid.Key.Slot); !d.Claimed(bid.Key) && !slices.Contains(s.served[bid.Rank.BlockHash], bid.ID) {
 		s.served[bid.Rank.BlockHash] = append(s.served[bid.Rank.BlockHash], bid.ID)
 	}
 }
@@ -42,9 +42,9 @@ func (d *Deliverer) Withdrawn(bid *auction.Bid) {
 	s.withdrawn[bid.Rank.BlockHash] = append(s.withdrawn[bid.Rank.BlockHash], bid.ID)
 }
 
-// record starts a slot's one recording. It carries on the search for the block, if there was one.
-func (d *Deliverer) record(bid *auction.Bid, s *search) {
-	state := d.slot(bid.Key.Slot)
+// record starts a turn's one recording. It carries on the search for the block, if there was one.
+func (d *Deliverer) record(t turn, bid *auction.Bid, s *search) {
+	state := d.editClaim(t)
 	if state.recorded {
 		return
 	}

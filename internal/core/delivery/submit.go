@@ -24,7 +24,7 @@ const (
 // submission paces one block's attempts at this relay's beacon nodes. All who ask share the next
 // verdict. An old rejection is never given again, since the nodes may only have been lagging.
 //
-// Only a claimed block is published, so there is at most one for each slot.
+// Only a claimed block goes with its payload, so a turn has at most one such, and one for each block that goes alone.
 type submission struct {
 	job                Publish
 	askers             []host.Route
@@ -37,8 +37,8 @@ type submission struct {
 	unprovenPause time.Duration
 }
 
-func (d *Deliverer) submissionOf(root auction.Hash) *submission {
-	if at := slices.IndexFunc(d.submissions, func(s *submission) bool { return s.job.Root == root }); at >= 0 {
+func (d *Deliverer) submissionOf(root auction.Hash, alone bool) *submission {
+	if at := slices.IndexFunc(d.submissions, func(s *submission) bool { return s.job.Root == root && s.job.alone() == alone }); at >= 0 {
 		return d.submissions[at]
 	}
 	return nil
@@ -46,7 +46,7 @@ func (d *Deliverer) submissionOf(root auction.Hash) *submission {
 
 // submit hands a block to this relay's beacon nodes, now or after their pause.
 func (d *Deliverer) submit(asker host.Route, job Publish) {
-	s := d.submissionOf(job.Root)
+	s := d.submissionOf(job.Root, job.alone())
 	if s == nil {
 		s = &submission{notBefore: d.Now}
 		d.submissions = append(d.submissions, s)
@@ -79,10 +79,13 @@ func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
 	if !d.Due(at) {
 		return false
 	}
-	if d.NetworkTime >= s.job.By && s.underWay <= 0 {
+	// Whoever asked may not have known of a rival.
+	barred := !s.job.alone() && s.job.By <= d.unsupportedBy(s.job.Slot) && d.awaitsVotes(s.job.turn(), s.job.Root)
+	allowed := d.NetworkTime < s.job.By && !barred
+	if !allowed && s.underWay <= 0 {
 		// Those who asked hear that nothing was done, and may ask again with a later time.
-		d.answer(s, &message.Published{Slot: s.job.Bid.Key.Slot, Root: s.job.Root})
-	} else if d.NetworkTime < s.job.By && (s.wanted || isLastLook) {
+		d.answer(s, s.job.news(auction.Unreachable, ""))
+	} else if allowed && (s.wanted || isLastLook) {
 		d.Emit(s.job)
 		s.wanted, s.underWay, s.begunAt, s.notBefore = false, s.underWay+1, d.Now, d.After(submitPause)
 	}
@@ -96,19 +99,24 @@ func (d *Deliverer) answer(s *submission, news *message.Published) {
 	s.askers, s.wanted = nil, false
 }
 
+func (p *Publish) news(verdict auction.Verdict, detail string) *message.Published {
+	return &message.Published{Slot: p.Slot, Proposer: p.Proposer, Root: p.Root, Alone: p.alone(), Verdict: verdict, Detail: detail}
+}
+
 // Published reports how a Publish went.
 func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail string) {
-	slot := job.Bid.Key.Slot
-	if verdict == auction.NoPayload {
+	switch verdict {
+	case auction.NoPayload:
 		verdict = auction.Unreachable
 		d.fetchAgain(job.Root)
+	case auction.Broadcast:
+		d.editClaim(job.turn()).landed = true
 	}
-	known := d.claimOf(slot).isPublished(job.Root)
+	news, known := job.news(verdict, detail), !job.alone() && d.claimOf(job.turn()).isPublished(job.Root)
 	if known {
-		verdict, detail = auction.Broadcast, "" // nodes that say otherwise are importing it, or lagging
+		news = job.news(auction.Broadcast, "") // nodes that say otherwise are importing it, or lagging
 	}
-	news := &message.Published{Slot: slot, Root: job.Root, Verdict: verdict, Detail: detail}
-	if s := d.submissionOf(job.Root); s != nil {
+	if s := d.submissionOf(job.Root, job.alone()); s != nil {
 		d.answer(s, news)
 		s.underWay--
 		s.rejected, s.notBefore = verdict == auction.Rejected || verdict == auction.InvalidPayload, d.After(0)
@@ -122,7 +130,7 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 	if verdict == auction.Broadcast && !known {
 		d.Broadcast(d.Roster.AllVoters(), news)
 		d.onPublished(d.Self.ID, news)
-		d.Tick()               // a block of this relay's own has a search to record from
-		d.record(job.Bid, nil) // if not, the relay that asked may yet crash
+		d.Tick()                           // a block of this relay's own has a search to record from
+		d.record(job.turn(), job.Bid, nil) // if not, the relay that asked may yet crash
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // From Gloas on a proposer need send its block only to the chain. Events can be lost or come too soon,
-// and relays can be down, so each relay asks its beacon nodes what they hold until the envelope is out.
+// and relays can be down, so each relay asks its beacon nodes what they hold. A node may take an envelope and
+// pass it to nobody, so each voter goes on until its own node has it. A follower stops once any node has.
 
 const (
 	lookEvery = 100 * time.Millisecond
@@ -35,13 +37,45 @@ func (d *Deliverer) Sighted(news Sighting) {
 	s := d.slot(news.Slot)
 	if known := s.sighting(news.Root); known != nil {
 		known.Supported = known.Supported || news.Supported
-	} else if len(s.sightings) < maxBlocksPerSlot {
+	} else if len(s.sightings) < maxBlocksPerTurn {
 		s.sightings = append(s.sightings, news)
 	}
-	if known := s.sighting(news.Root); known != nil && known.Block != nil && d.awaitsEnvelope(news.Slot) {
+	if known := s.sighting(news.Root); known != nil && known.Block != nil && d.awaitsEnvelope(news.Slot) && d.isWorthATry(known.Block) {
 		d.follow(*known.Block)
 	}
 	d.Tick()
+}
+
+// isDischarged reports whether this relay has no more to do for a turn's envelope.
+func (d *Deliverer) isDischarged(c claim) bool { return c.landed || c.published && !d.Self.Voter }
+
+// isWorthATry paces the attempts at a published block, each of which ends once this relay's nodes have been asked.
+func (d *Deliverer) isWorthATry(b *SignedBlock) bool {
+	c := d.claimOf(b.turn())
+	return !c.published || !d.isDischarged(c) && d.mayRelease(b) && d.submissionOf(b.Root, false) == nil
+}
+
+// owesEnvelope reports whether any of a slot's proposers may need more of this relay.
+func (d *Deliverer) owesEnvelope(slot auction.Slot) bool {
+	if !d.awaitsEnvelope(slot) {
+		return false
+	}
+	owed := func(a *window.Auction) bool {
+		return a.IsOpen() && !d.isDischarged(d.claimOf(turn{slot, a.Opening.Proposer}))
+	}
+	for _, c := range d.slot(slot).claims {
+		if d.isDischarged(*c) {
+			return slices.ContainsFunc(d.window.InSlot(slot), owed)
+		}
+	}
+	return true
+}
+
+// wantsVotes reports whether some block of a slot can go no further without support.
+func (d *Deliverer) wantsVotes(slot auction.Slot) bool {
+	stuck := func(known Sighting) bool { return known.Block != nil && !known.Supported && !d.mayRelease(known.Block) }
+	return slices.ContainsFunc(d.blocks, func(b *block) bool { return b.Key.Slot == slot && d.needsSupport(b) }) ||
+		d.owesEnvelope(slot) && slices.ContainsFunc(d.slot(slot).sightings, stuck)
 }
 
 func (s *slotState) sighting(root auction.Hash) *Sighting {
@@ -75,8 +109,8 @@ func (d *Deliverer) followed(b *block, refusal *auction.Refusal) {
 func (d *Deliverer) watch() {
 	due := d.Now >= d.nextLook
 	for slot := d.window.Oldest(); slot <= d.window.Newest(); slot++ {
-		support := slices.ContainsFunc(d.blocks, func(b *block) bool { return b.Key.Slot == slot && d.needsSupport(b) })
-		if !support && !d.awaitsEnvelope(slot) || !d.Due(d.Now+d.untilStart(slot)) {
+		support := d.wantsVotes(slot)
+		if !support && !d.owesEnvelope(slot) || !d.Due(d.Now+d.untilStart(slot)) {
 			continue
 		}
 		if due {
@@ -96,9 +130,9 @@ func (d *Deliverer) standsBy(b *block) bool {
 	if b.standbySince == nil {
 		return false
 	}
-	if d.claimOf(b.Key.Slot).isPublished(b.Root) {
+	if d.claimOf(b.turn()).isPublished(b.Root) {
 		b.publication.done = true
-	} else if d.Due(*b.standbySince+standby) || !d.Claimed(b.Key.Slot) && d.Due(*b.standbySince+unclaimedStandby) {
+	} else if d.Due(*b.standbySince+standby) || !d.isClaimed(b.turn()) && d.Due(*b.standbySince+unclaimedStandby) {
 		b.standbySince = nil
 	}
 	return b.standbySince != nil

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,11 @@ func (b *bench) prepare() {
 	b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
 }
 
+// releases returns the jobs that had a payload.
+func (b *bench) releases() []Publish {
+	return slices.DeleteFunc(emitted[Publish](b), func(job Publish) bool { return job.alone() })
+}
+
 func TestNodesAreAskedUntilTheEnvelopeIsOutOrDue(t *testing.T) {
 	b := newGloasBench(0)
 	b.runFor(slotDuration)
@@ -50,18 +56,20 @@ func TestABlockThatIsNearlyLateIsBroadcastAloneAndRevealedOnlyOnVotes(t *testing
 	for _, supported := range []bool{true, false} {
 		b := newGloasBench(2980 * ms)
 		b.step(func() { b.Deliver(1, onChain, false, 0) })
-		require.Len(t, emitted[Announce](b), 1)
+		alone := emitted[Publish](b)[0]
+		require.Nil(t, alone.Bid)
+		b.step(func() { b.Published(alone, auction.Held, "") })
 		b.prepare()
 		b.runFor(time.Second)
 		require.True(t, emitted[Look](b)[0].Support)
-		require.Empty(t, emitted[Publish](b))
+		require.Empty(t, b.releases())
 
 		if b.sees(supported); supported {
 			b.grant(onChain)
-			require.Equal(t, b.SlotStart(key.Slot)+6*time.Second, emitted[Publish](b)[0].By)
+			require.Equal(t, b.SlotStart(key.Slot)+6*time.Second, b.releases()[0].By)
 		} else {
 			b.runFor(deliveryLimit)
-			require.Empty(t, emitted[Publish](b))
+			require.Empty(t, b.releases())
 			require.Equal(t, signedLate, emitted[host.Answer](b)[0].Refusal)
 		}
 	}

@@ -13,6 +13,7 @@ var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &
 type SignedBlock struct {
 	// Key is the auction whose attributes the block has, its beacon parent and proposer among them.
 	Key       auction.Key
+	Proposer  auction.PublicKey
 	BlockHash auction.Hash
 	Seal      auction.Hash
 	// Root identifies the beacon block. Two blocks may wrap the same payload.
@@ -62,22 +63,26 @@ type Fetched struct {
 	ReadBack bool
 }
 
-// Claim asks a voter to reserve a slot for one signed block.
+// Claim asks a voter to reserve a proposer's slot for one signed block.
 type Claim struct {
-	Asked Stamp
-	Slot  auction.Slot
-	Root  auction.Hash
+	Asked    Stamp
+	Slot     auction.Slot
+	Proposer auction.PublicKey
+	Root     auction.Hash
 	// Probe asks only what the voter has, and reserves nothing.
 	Probe bool
 }
 
-// Claimed lists the signed blocks for which a slot has been reserved. More than
+// Claimed lists the signed blocks for which a proposer's slot has been reserved. More than
 // one means that voters accepted different blocks, and none will get more votes.
 type Claimed struct {
-	Slot  auction.Slot
-	Roots []auction.Hash
+	Slot     auction.Slot
+	Proposer auction.PublicKey
+	Roots    []auction.Hash
 	// Published is set once a beacon node has validated and broadcast a block, which is then the only one listed.
 	Published bool
+	// Contested is set, from Gloas on, once a relay has had two of the proposer's blocks in hand.
+	Contested bool
 }
 
 // ClaimVote answers a Claim.
@@ -86,19 +91,24 @@ type ClaimVote struct {
 	Claimed Claimed
 }
 
-// PublishFor travels with a payload, and asks a peer to publish the claimed
-// block through its own beacon nodes.
+// PublishFor asks a peer to publish a block through its own beacon nodes. For a claimed
+// block it travels with the payload. Without one, it is for a Gloas block alone.
 type PublishFor struct {
-	Root  auction.Hash
-	Block []byte
+	Slot     auction.Slot
+	Proposer auction.PublicKey
+	Root     auction.Hash
+	Block    []byte
 	// By is the network time after which it must not.
 	By time.Duration
 }
 
-// Published answers a PublishFor. The first success also goes to every voter.
+// Published answers a PublishFor. The first success with a payload also goes to every voter.
 type Published struct {
-	Slot    auction.Slot
-	Root    auction.Hash
+	Slot     auction.Slot
+	Proposer auction.PublicKey
+	Root     auction.Hash
+	// Alone is set if the block went without its payload.
+	Alone   bool
 	Verdict auction.Verdict
 	Detail  string
 }

@@ -33,7 +33,7 @@ func (s *shape) payloadDue(slot auction.Slot) time.Duration {
 
 // gossip puts a block on the chain, unless it is invalid or its slot has one. Attesters may hear of it before relays' nodes do.
 func (w *world) gossip(signed *block, toRelays time.Duration) {
-	if !w.inGloas(signed.Slot) || signed.invalid && !signed.badPayload || w.ledger.public[signed.Slot] != nil {
+	if !w.inGloas(signed.Slot) || signed.invalid && !signed.badPayload || signed.stray || w.ledger.public[signed.Slot] != nil {
 		return
 	}
 	public := &publicBlock{block: signed, votesAt: never}
@@ -54,16 +54,29 @@ func (w *world) gossip(signed *block, toRelays time.Duration) {
 	}
 }
 
-func (p *process) announce(job delivery.Announce) {
-	if !p.feed.stalled.active() {
-		p.world.gossip(p.world.ledger.blocks[job.Block.Root], 0)
+// publishAlone hands the relay's beacon node a Gloas block, which is valid whatever its payload.
+func (p *process) publishAlone(job delivery.Publish, signed *block) {
+	w := p.world
+	verdict, wait := auction.Held, w.between(2*ms, 30*ms)
+	switch {
+	case p.feed.stalled.active():
+		verdict, wait = auction.Unreachable, pick(w.dice, wait, 3*time.Second)
+	case signed.invalid && !signed.badPayload || p.feed.lagging.active() && w.chance(p.feed.rejects):
+		verdict = auction.Rejected
+	case !p.isPeerless(signed):
+		w.gossip(signed, 0)
 	}
+	w.logf("%v publishes block %d alone: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
+	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
 }
+
+// isPeerless reports whether the relay's node takes a block and its envelope, and passes them to nobody.
+func (p *process) isPeerless(signed *block) bool { return signed.peerless == p.relay }
 
 // look answers for the relay's beacon node. One that lags often lacks the block.
 func (p *process) look(question delivery.Look) {
 	w, sighting := p.world, delivery.Sighting{Slot: question.Slot}
-	public, released := w.ledger.public[question.Slot], w.ledger.released[question.Slot]
+	public, released := w.ledger.public[question.Slot], w.ledger.released[turnOf(w.chain.head[question.Slot])]
 	switch {
 	case p.feed.stalled.active() || p.feed.lagging.active() && w.chance(0.7):
 		return
@@ -94,8 +107,8 @@ func (w *world) expectEnvelope(public *publicBlock, r *relay) {
 	}
 	d, voting := w.newAttempt(public.block, r), w.voting(public.Slot)
 	w.at(max(w.now, w.slotStart(d.Slot))+deliveryLimit, func() {
-		if !w.isFaithful(d.block) || !r.feed.soundSince(d.sentAt) {
-			return
+		if !w.isFaithful(d.block) || !r.feed.soundSince(d.sentAt) || d.swallowed && (!r.Voter || r == d.peerless) {
+			return // a peerless node's word ends a follower's duty, and no voter's but its own relay's
 		}
 		if excuse := w.deliveryExcuse(d, voting); excuse != "" {
 			w.excuses("no envelope in 1 s, as "+excuse, !d.broadcast)

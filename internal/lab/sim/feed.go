@@ -159,7 +159,7 @@ func (w *world) headerOf(b *chainBlock) (h feeds.Header) {
 // readEvents takes the events for one move of the head, which clients send in any order.
 func (p *process) readEvents(key auction.Key, from, to *chainBlock) {
 	w, f, on := p.world, p.following.feed, p.world.chain.on[key]
-	announcement := feeds.Announcement{Opening: auction.Opening{Key: key, Proposer: auction.PublicKey{1}, Attributes: key.Parent[:4]}, Root: on.named}
+	announcement := feeds.Announcement{Opening: auction.Opening{Key: key, Proposer: proposerOf(key), Attributes: key.Parent[:4]}, Root: on.named}
 	if !w.inGloas(key.Slot) {
 		announcement.Number = on.number
 	}

@@ -20,7 +20,12 @@ type block struct {
 	// badPayload is set if they will blame its payload.
 	badPayload bool
 	// unserved is set if no relay gave the proposer this bid, which may never have been stored.
-	unserved    bool
+	unserved bool
+	// stray is set if it is another validator's, on a branch that the chain does not follow.
+	stray bool
+	// peerless is a relay whose node has lost its peers, and swallowed is set once that has taken the envelope.
+	peerless    *relay
+	swallowed   bool
 	firstSentAt time.Duration
 	broadcast   bool
 	// publisher is the run whose beacon node first broadcast it.
@@ -34,6 +39,24 @@ type block struct {
 	// publications counts the times that it went to a beacon node.
 	publications int
 }
+
+// turn is one validator's right to propose in a slot.
+type turn struct {
+	slot     auction.Slot
+	proposer auction.PublicKey
+}
+
+// proposerOf gives a slot's auctions to two validators by turns, as two branches of the chain may.
+func proposerOf(key auction.Key) auction.PublicKey {
+	return auction.PublicKey{byte(1 + numberOf(key.Attributes)%2)}
+}
+
+func turnOf(key auction.Key) turn { return turn{key.Slot, proposerOf(key)} }
+
+func (b *block) turn() turn { return turn{b.Slot, b.Proposer} }
+
+// isUnrivalled reports whether a block is all that its proposer has signed.
+func (w *world) isUnrivalled(b *block) bool { return w.ledger.signed[b.turn()] == 1 }
 
 // mischief is what a proposer does wrong.
 type mischief string
@@ -117,6 +140,7 @@ func (w *world) signAndSend(served *bid, does mischief) {
 	}
 	switch does {
 	case honest:
+		w.signStray(signed)
 	case signsTwice:
 		rival := w.sign(pick(w.dice, served, pick(w.dice, w.ledger.byKey[served.Key]...)))
 		rival.unserved = rival.bid != served
@@ -136,6 +160,19 @@ func (w *world) signAndSend(served *bid, does mischief) {
 	w.scatter(signed, wait)
 }
 
+// signStray has the slot's other validator, if it has one, send a block first.
+func (w *world) signStray(rival *block) {
+	for _, key := range w.chain.parents[rival.Slot] {
+		if bids := w.ledger.byKey[key]; turnOf(key) != rival.turn() && len(bids) > 0 {
+			w.count("another validator signs too")
+			stray := w.sign(pick(w.dice, bids...))
+			stray.stray, stray.unserved, stray.invalid = true, true, w.chance(0.5)
+			w.deliver(stray, pick(w.dice, w.relays...), false)
+			return
+		}
+	}
+}
+
 func (w *world) votesDueAt(slot auction.Slot) time.Duration {
 	return w.slotStart(slot) + w.attestationsDue(slot)
 }
@@ -148,9 +185,9 @@ func (w *world) lateAt(slot auction.Slot) time.Duration {
 func (w *world) sign(b *bid) *block {
 	root := hashOf(len(w.ledger.blocks) + 1)
 	signed := &block{Slot: b.Key.Slot, bid: b, firstSentAt: never}
-	signed.SignedBlock = delivery.SignedBlock{Key: b.Key, BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
+	signed.SignedBlock = delivery.SignedBlock{Key: b.Key, Proposer: proposerOf(b.Key), BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
 	w.ledger.blocks[root] = signed
-	w.ledger.signed[signed.Slot]++
+	w.ledger.signed[signed.turn()]++
 	return signed
 }
 
@@ -160,6 +197,9 @@ func (w *world) scatter(signed *block, wait time.Duration) {
 	if w.inGloas(signed.Slot) && w.chance(0.8) {
 		w.count("proposer broadcasts its block")
 		relays = relays[:pick(w.dice, 0, 0, 1, len(relays))]
+		if len(relays) > 0 && w.chance(0.3) {
+			signed.peerless = relays[0]
+		}
 		w.at(max(w.now+wait, w.slotStart(signed.Slot)), func() { w.gossip(signed, pick(w.dice, 0, 0, w.upTo(2*w.attestationsDue(signed.Slot)))) })
 	}
 	for _, r := range relays {

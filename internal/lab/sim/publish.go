@@ -26,6 +26,10 @@ const ownNodeVouchesBy, peersVouchBy = 850 * ms, 500 * ms
 func (p *process) publish(job delivery.Publish) {
 	w := p.world
 	signed := w.ledger.blocks[job.Root]
+	if job.Bid == nil {
+		p.publishAlone(job, signed)
+		return
+	}
 	w.checkRelease(p, signed, job.Bid)
 	signed.publications++
 	verdict, wait := p.judge(signed, job.Bid), w.between(2*ms, 30*ms)
@@ -34,6 +38,8 @@ func (p *process) publish(job delivery.Publish) {
 		wait = pick(w.dice, wait, 3*time.Second)
 	case verdict == auction.InvalidPayload:
 		signed.blamedBy = append(signed.blamedBy, p.relay)
+	case verdict == auction.Broadcast && p.isPeerless(signed):
+		signed.swallowed = true
 	case verdict == auction.Broadcast && !signed.broadcast:
 		signed.broadcast, signed.publisher, signed.broadcastAt = true, p, w.now
 		w.gossip(signed, 0)
@@ -125,13 +131,13 @@ func (w *world) noteServed(p *process, served *auction.Bid) {
 
 // checkRecord judges the bid that a relay records for a published block.
 func (w *world) checkRecord(p *process, named *auction.Bid) {
-	signed, recorded := w.ledger.released[named.Key.Slot], w.ledger.find(named)
+	signed, recorded := w.ledger.released[turnOf(named.Key)], w.ledger.find(named)
 	w.logf("%v records %v", p, recorded)
 	w.ledger.recorded = append(w.ledger.recorded, recorded)
 	if recorded.flaw != nil {
 		w.violate(Recorded, "%v recorded %v, which is invalid", p, recorded)
 	}
-	if w.ledger.signed[signed.Slot] > 1 {
+	if w.ledger.signed[signed.turn()] > 1 {
 		return
 	}
 	since := signed.firstSentAt
@@ -139,7 +145,7 @@ func (w *world) checkRecord(p *process, named *auction.Bid) {
 	intact := func(r *relay) bool { return side(r) && r.disk.damaged.absentSince(signed.bid.offeredAt) }
 	present := func(r *relay) bool { return side(r) && r.runningSince(w.slotStart(signed.Slot-1)-clockError) }
 	switch {
-	case !signed.broadcast || recorded.Rank.BlockHash != signed.BlockHash:
+	case !signed.broadcast && !signed.swallowed || recorded.Rank.BlockHash != signed.BlockHash:
 		w.violate(Recorded, "%v recorded %v, which was not published", p, recorded)
 	case !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing:
 	case signed.bid.Rank.Beats(&recorded.Rank) && w.isQuorum(intact):

@@ -220,8 +220,8 @@ func (p *process) perform(effect host.Effect) {
 		p.publish(e)
 	case delivery.Look:
 		p.look(e)
-	case delivery.Announce:
-		p.announce(e)
+	case delivery.Pin:
+		p.carrier.Pin(e.Bid.Ref())
 	case delivery.Delivered:
 		p.world.checkRecord(p, e.Bid)
 	case delivery.InvalidPayload:

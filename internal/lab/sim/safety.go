@@ -64,8 +64,8 @@ type ledger struct {
 	announcedAt map[auction.Key]time.Duration
 
 	blocks   map[auction.Hash]*block
-	signed   map[auction.Slot]int
-	released map[auction.Slot]*block
+	signed   map[turn]int
+	released map[turn]*block
 	public   map[auction.Slot]*publicBlock
 	recorded []*bid
 
@@ -78,7 +78,7 @@ func newLedger() ledger {
 		bids: map[auction.Hash]*bid{}, byKey: map[auction.Key][]*bid{}, byBlock: map[auction.Hash][]*bid{},
 		strayed: map[*chainBlock][]*relay{}, dropped: map[*chainBlock]bool{}, reorged: map[auction.Key]bool{}, withheld: map[auction.Key]bool{},
 		announcers: map[auction.Key][]*relay{}, announcedAt: map[auction.Key]time.Duration{},
-		blocks: map[auction.Hash]*block{}, signed: map[auction.Slot]int{}, released: map[auction.Slot]*block{}, public: map[auction.Slot]*publicBlock{},
+		blocks: map[auction.Hash]*block{}, signed: map[turn]int{}, released: map[turn]*block{}, public: map[auction.Slot]*publicBlock{},
 	}
 }
 
@@ -341,14 +341,16 @@ func (w *world) hearsQuorum(r *relay) bool {
 
 // checkRelease judges a relay's decision to hand a payload to a beacon node.
 func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
-	if earlier := w.ledger.released[signed.Slot]; earlier != nil && earlier != signed {
+	if earlier := w.ledger.released[signed.turn()]; earlier != nil && earlier != signed {
 		w.violate(OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
 	}
-	w.ledger.released[signed.Slot] = signed
+	w.ledger.released[signed.turn()] = signed
 	w.reach(moment{kind: blockReleased, relay: p.relay, slot: signed.Slot})
 	switch {
 	case payload.Key != signed.Key || payload.Seal != signed.Seal || payload.Rank.BlockHash != signed.BlockHash:
 		w.violate(Secret, "%v released %v for a block that does not match it", p, w.ledger.find(payload))
+	case w.inGloas(signed.Slot) && signed.invalid && !signed.badPayload:
+		w.violate(Secret, "%v signed an envelope for block %d, which no beacon node holds", p, numberOf(signed.Root))
 	case !w.keepsTimeSince(signed.firstSentAt):
 	case w.now < w.slotStart(signed.Slot)-w.clockError():
 		w.violate(Secret, "%v released a block before slot %d began", p, signed.Slot)
@@ -374,12 +376,12 @@ func (w *world) clockError() time.Duration {
 func (w *world) checkDeliveryAnswer(d *attempt, a host.Answer) {
 	p := d.process
 	switch {
-	case a.Refusal == nil && !d.broadcast:
+	case a.Refusal == nil && !d.broadcast && !d.swallowed:
 		w.violate(Secret, "%v revealed %v, but no beacon node has accepted the block", p, d.bid)
 	case a.Refusal == nil && a.Bid.Rank.BlockHash != d.BlockHash:
 		w.violate(Delivered, "%v delivered %v in place of %v", p, w.outcome(a), d.bid)
 	case a.Refusal == nil:
-	case a.Refusal.Code == auction.Equivocation && w.ledger.signed[d.Slot] < 2:
+	case a.Refusal.Code == auction.Equivocation && w.ledger.signed[d.turn()] < 2:
 		w.violate(Truthful, "%v accused an honest proposer of equivocation", p)
 	case a.Refusal.Code == auction.BlockMismatch && d.Seal == d.bid.Seal && d.Key == d.bid.Key:
 		w.violate(Truthful, "%v found a mismatch in a faithful block", p)

@@ -39,7 +39,7 @@ func (w *world) voting(slot auction.Slot) group {
 func (w *world) expectDelivery(d *attempt) {
 	voting := w.voting(d.Slot)
 	w.at(max(w.now, w.slotStart(d.Slot))+deliveryLimit, func() {
-		if !w.isFaithful(d.block) || d.sentAt >= w.lateAt(d.Slot)-w.clockError() {
+		if !w.isFaithful(d.block) || d.unserved || d.sentAt >= w.lateAt(d.Slot)-w.clockError() {
 			return
 		}
 		if excuse := w.deliveryExcuse(d, voting); excuse != "" {
@@ -58,9 +58,9 @@ func (w *world) expectDelivery(d *attempt) {
 	})
 }
 
-// isFaithful reports whether a block is valid, takes its bid unchanged, and is its slot's only one.
+// isFaithful reports whether a block is valid, takes its bid unchanged, and is its proposer's only one.
 func (w *world) isFaithful(b *block) bool {
-	return !b.invalid && b.Seal == b.bid.Seal && b.Key == b.bid.Key && b.BlockHash == b.bid.Rank.BlockHash && w.ledger.signed[b.Slot] == 1
+	return !b.invalid && b.Seal == b.bid.Seal && b.Key == b.bid.Key && b.BlockHash == b.bid.Rank.BlockHash && w.isUnrivalled(b)
 }
 
 // deliveryExcuse returns the first of P4's conditions that did not hold, if any.

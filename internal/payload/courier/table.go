@@ -16,6 +16,8 @@ const (
 	mentionBytes = 56
 )
 
+const maxPinned = 4
+
 // Key is enough of a piece's name to find it. A payload's root still checks the whole names.
 type Key [16]byte
 
@@ -91,6 +93,8 @@ type Table struct {
 	limit      int
 	own        func([]byte) []byte
 	young, old generation
+	// pinned are the payloads of the latest signed blocks, newest last. They stay whatever else is dropped.
+	pinned []whole
 }
 
 // NewTable returns a table of about so many bytes at most. own returns bytes that it may keep, in place of a caller's.
@@ -181,7 +185,18 @@ func (t *Table) Payload(ref auction.Ref) (*auction.Bid, payload.Payload) {
 	if !young {
 		found = t.old.payloads[ref]
 	}
+	if at := slices.IndexFunc(t.pinned, func(w whole) bool { return w.bid.Ref() == ref }); found.bid == nil && at >= 0 {
+		found = t.pinned[at]
+	}
 	return found.bid, found.payload
+}
+
+// Pin keeps a payload that is here until several others have been pinned.
+func (t *Table) Pin(ref auction.Ref) {
+	if bid, p := t.Payload(ref); bid != nil {
+		t.pinned = append(slices.DeleteFunc(t.pinned, func(w whole) bool { return w.bid.Ref() == ref }), whole{bid, p})
+		t.pinned = slices.Delete(t.pinned, 0, max(len(t.pinned)-maxPinned, 0))
+	}
 }
 
 // Placed notes that relays have some pieces, or soon will, so that they are new to no bid.
