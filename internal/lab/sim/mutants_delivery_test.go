@@ -23,7 +23,19 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a timely block has only a second", Secret, "delivery/deadline.go",
-		"return d.lateAt(slot) + arriveBy\n", "return host.Forever\n",
+		"return d.unsupportedBy(slot)\n", "return host.Forever\n",
+	},
+	{
+		"a voter goes on until its own node has the envelope", Revealed, "delivery/watch.go",
+		"c.landed || c.published && !d.Self.Voter", "c.landed || c.published",
+	},
+	{
+		"a Gloas block claims nothing until a node holds it", Secret, "delivery/vet.go",
+		"d.isHeld(b) && !d.awaitsVotes", "!d.awaitsVotes",
+	},
+	{
+		"each proposer has its own claim", Truthful, "delivery/claim.go",
+		"return turn{b.Key.Slot, b.Proposer} }", "b.Proposer = auction.PublicKey{}; return turn{b.Key.Slot, b.Proposer} }",
 	},
 	{
 		"relays keep looking", Revealed, "delivery/watch.go",
@@ -43,7 +55,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"only a broadcast is proof", Secret, "delivery/submit.go",
-		"	if known {", "	if known || verdict == auction.Unproven {",
+		"	if known {", "	if known || verdict == auction.Unproven && !job.alone() {",
 	},
 	{
 		"a rejection waits for news of a publication", Rejection, "delivery/publish.go",

@@ -137,7 +137,7 @@ func (w *world) checkRecord(p *process, named *auction.Bid) {
 	if recorded.flaw != nil {
 		w.violate(Recorded, "%v recorded %v, which is invalid", p, recorded)
 	}
-	if w.ledger.signed[signed.turn()] > 1 {
+	if w.ledger.signed[signed.turn()] > 1 || signed.stray {
 		return
 	}
 	since := signed.firstSentAt
