@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/serve"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 // servedHeaders is all that getHeader needs. No bid ever waits for it, and it waits only for news of the chain.
@@ -75,6 +76,7 @@ func (r *Relay) query(ctx context.Context, q headers.Query) (*auction.Bid, error
 	if likely != nil && q.ToSign {
 		go r.headers.Sign(likely) //nolint:errcheck // it is signed while the proof comes, and the request gets the same error
 	}
+	q.Age = web.Age(ctx)
 	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event { return node.Header{Request: request, Query: q} })
 	return answer.Bid, err
 }

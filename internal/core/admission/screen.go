@@ -83,7 +83,7 @@ func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 		return c.Window.Doubt(key.Slot, attested) // until the chain moves on, only clocks say so
 	case c.Foreign(key.Slot):
 		return auction.OtherRoster
-	case c.Gossip.Standing(key) == tips.Abandoned:
+	case c.Gossip.Standing(key) >= tips.Unvouched:
 		return c.Gossip.WhyAbandoned(key)
 	case c.Claimed(key):
 		return slotClaimed

@@ -27,6 +27,9 @@ const (
 var dissenting = auction.Refuse(auction.Unavailable,
 	"this relay's beacon node has left this parent, and most regions have yet to say that theirs have: if yours is still on it, bid elsewhere")
 
+// Unvouched refuses a parent that may have left the chain unheard.
+var Unvouched = auction.Refuse(auction.Unavailable, "no connected beacon node, at this relay or any in reach, is known to build on this parent")
+
 // following is what a relay keeps of its own feed, besides its tip.
 type following struct {
 	// early has the openings that no quorum allows yet.
@@ -97,13 +100,30 @@ func (g *Gossip) worthTelling(a *window.Auction) bool {
 
 // Standing says whether an auction's parent is still on the chain.
 func (g *Gossip) Standing(key auction.Key) tips.Standing {
-	return g.tips.Judge(key, func(region roster.Region) bool { return g.host.Now < g.freshUntil(region, key.Slot) })
+	until := host.Forever
+	return g.tips.Judge(key, g.fresh(key.Slot, &until))
 }
 
-// WhyAbandoned returns the refusal for a bid whose parent is abandoned here.
+// fresh brings until forward to when the first thing that it has called fresh no longer is.
+func (g *Gossip) fresh(slot auction.Slot, until *time.Duration) tips.Fresh {
+	return tips.Fresh{
+		Region: func(region roster.Region) time.Duration { return g.freshness.Region(region, slot) },
+		Since: func(at time.Duration) bool {
+			if g.host.Now >= at+MaxStaleness {
+				return false
+			}
+			*until = min(*until, at+MaxStaleness)
+			return true
+		},
+	}
+}
+
+// WhyAbandoned returns the refusal for a bid whose parent is abandoned here, or doubted with nobody to vouch for it.
 // It is final only once the relay has no word that a quorum would still take the bid.
 func (g *Gossip) WhyAbandoned(key auction.Key) *auction.Refusal {
 	switch {
+	case g.Standing(key) == tips.Unvouched:
+		return Unvouched
 	case g.tips.Dissents(key):
 		return dissenting
 	case g.mayBeBack(key):
@@ -116,10 +136,6 @@ func (g *Gossip) WhyAbandoned(key auction.Key) *auction.Refusal {
 // back may have come since, unheard by this relay, or by voters that have kept a tip but lost the root to ask about.
 func (g *Gossip) mayBeBack(key auction.Key) bool {
 	return !g.tips.Abandons(key) && !g.FreshFor(key.Slot)
-}
-
-func (g *Gossip) freshUntil(region roster.Region, slot auction.Slot) time.Duration {
-	return g.freshness.Region(region, slot) + MaxStaleness
 }
 
 // rivals returns the keys for a slot and parent, whether or not the window has opened them yet.
@@ -150,13 +166,10 @@ func (g *Gossip) Choose(key auction.Key) Choice {
 	if len(rivals) == 0 {
 		return c
 	}
-	c.Key, c.Standing = g.tips.Choose(rivals, func(region roster.Region) bool {
-		until := g.freshUntil(region, key.Slot)
-		if g.host.Now < until {
-			c.FreshUntil = min(c.FreshUntil, until)
-		}
-		return g.host.Now < until
-	})
+	fresh := g.fresh(key.Slot, &c.FreshUntil)
+	if c.Key, c.Standing = g.tips.Choose(rivals, fresh); c.Standing == tips.Live && !fresh.Since(g.tips.VouchedAt(c.Key)) {
+		c.Standing = tips.Unvouched
+	}
 	if c.Standing == tips.Abandoned && (g.tips.Revived(c.Key) || g.mayBeBack(c.Key)) {
 		c.Standing = tips.Disputed // the tips may be behind the chain
 	}

@@ -75,10 +75,12 @@ func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.
 		Asked:       pull.Asked,
 		VouchesFrom: g.parts.VouchesFrom(),
 		Tips:        g.tips.NewerThan(pull.TipVersions),
+		TipAges:     g.tips.Ages(h.Now),
 		Freshness:   g.freshness.Reports(h.Now, g.visibleBy(depth)),
 		Abilities:   g.parts.Abilities(),
 		Wall:        h.Wall,
 		Network:     h.NetworkTime,
+		Settled:     g.clock.Settled(),
 		Late:        h.HeldUpWithin(host.LateTimer),
 	}
 	g.parts.Describe(to, state)
@@ -122,6 +124,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	if unknownAt != host.Forever {
 		h.Send(from, g.NewPull(register.AllSteps)) // its Valid was lost, and proof waits for it
 	}
+	g.tips.AdoptAges(state.TipAges, state.WrittenAfter())
 	g.freshness.Adopt(state.Freshness, state.WrittenAfter())
 	g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})
 	h.Peers.Heard(from.Peer, state, h.Now)
@@ -147,6 +150,9 @@ func (g *Gossip) OnAttempts(attempts []message.Attempt) {
 func (g *Gossip) sample(from host.Route, state *message.State, reading time.Duration) {
 	if h := g.host; from.Hop == from.Peer && state.PulledBy == nil && !state.Late && !h.HeldUpSince(state.Asked.At) {
 		g.clock.Sample(from.Peer, reading, h.Now-state.RoundTrip(h.Now), h.Now)
+		if h.Self.Voter {
+			g.clock.Consult(from.Peer, h.Self.ID, state.Settled, state.Network+state.RoundTrip(h.Now)/2, h.Now)
+		}
 	}
 }
 

@@ -60,6 +60,7 @@ func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.
 
 // Ask answers a query, now or within patience.
 func (s *Server) Ask(id host.RequestID, q Query) {
+	q = q.dated(s.host.NetworkTime)
 	r := &request{id: id, Query: q, bound: s.binds(q), askedAt: s.host.Now, expires: s.host.Now + patience}
 	if len(s.waiting) >= maxWaiting {
 		r.expires = s.host.Now
@@ -108,6 +109,8 @@ func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.R
 		return auction.ParentGone
 	case stale:
 		return s.gossip.WhyStale()
+	case choice.Standing == tips.Unvouched:
+		return gossip.Unvouched
 	case choice.Standing == tips.Disputed:
 		return disputed
 	}

@@ -38,7 +38,9 @@ func newRelay() relay {
 	h := host.New(rostertest.Voters(1, 1, 1), 0, start, 1, 0)
 	w := window.New(h, func() {})
 	w.Open(auction.Opening{Key: key})
-	return relay{New(h, w, gossip.New(h, w, netclock.New(true), relay{}), func(auction.Slot) bool { return false })}
+	g := gossip.New(h, w, netclock.New(true), relay{})
+	g.Observe(auction.FeedView{Connected: true, Words: []auction.Word{{Key: key, Announced: true, Stance: auction.OnChain}}})
+	return relay{New(h, w, g, func(auction.Slot) bool { return false })}
 }
 
 // at moves the clocks of a relay whose timer has never been late.
@@ -94,7 +96,7 @@ func TestASnapshotMovesUpByItselfAndThenExpires(t *testing.T) {
 
 func TestAProposerIsLeftATwelfthOfTheSlotToSign(t *testing.T) {
 	const lastCall = start + 3*time.Second
-	r := newRelay().at(lastCall).refresh()
+	r := newRelay().at(lastCall).hear(lastCall + ms)
 	bid, snapshot, query := r.store(1, 0), r.Snapshot(), Query{Key: key.Bare(), ToSign: true}
 	served, _ := snapshot.Winner(query, lastCall)
 	require.Equal(t, bid, served)
@@ -197,6 +199,28 @@ func TestADateIsNeverAnsweredWithALaterWinner(t *testing.T) {
 	r.at(start+2*time.Second).hear(start+2*time.Second).Ask(4, dated(start))
 	r.Ask(5, dated(time.Hour))
 	require.Equal(t, []host.Answer{{Request: 4, Bid: high}, {Request: 5, Bid: high}}, r.answers())
+}
+
+func TestAProposerThatGivesNoDateWaitsForProofOfThePresent(t *testing.T) {
+	r, query := newRelay().at(start).hear(start-ms), Query{Key: key.Bare(), ToSign: true}
+	r.store(1, 0)
+	_, answered := r.Snapshot().Winner(query, start)
+	require.False(t, answered)
+	r.Ask(1, query)
+	require.Empty(t, r.answers())
+
+	high := r.at(start+50*ms).store(2, start)
+	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.hear(start+ms).answers())
+}
+
+func TestADateBindsARequestThatWaitedInTheRelaysOwnQueue(t *testing.T) {
+	r := newRelay().at(start).hear(start + 50*ms)
+	r.store(1, 0)
+	r.store(2, start+10*ms)
+	query := dated(start)
+	query.Age = 300 * ms
+	r.at(start+query.Age).hear(start+query.Age).Ask(1, query)
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: passed}}, r.answers())
 }
 
 // After every relay has restarted, the newest auction that any remembers may be long over.

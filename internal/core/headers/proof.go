@@ -11,7 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
-// A date binds a relay if it is within these of the relay's time. Any other is taken for a wrong clock.
+// A date binds a relay if it is within these of the request's arrival. Any other is taken for a wrong clock.
 const (
 	MaxAhead  = 50 * time.Millisecond
 	maxBehind = 150 * time.Millisecond
@@ -57,7 +57,7 @@ func (s *Server) binds(q Query) bool {
 		return false
 	}
 	near := func(now time.Duration) bool {
-		return *q.Moment <= now+MaxAhead && (*q.Moment >= now-maxBehind || h.HeldUpWithin(gossip.MaxStaleness))
+		return *q.Moment <= now+MaxAhead && (*q.Moment >= now-q.Age-maxBehind || h.HeldUpWithin(gossip.MaxStaleness))
 	}
 	return near(h.NetworkTime) || near(h.Wall) // lopsided queues can put network time out
 }

@@ -60,6 +60,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 		return nil, false
 	}
 	networkTime := now + s.networkOffset
+	q = q.dated(networkTime)
 	for i := range s.auctions {
 		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && q.mismatch(a.opening) == nil {
 			if q.Moment == nil {

@@ -65,6 +65,11 @@ type State struct {
 	Network time.Duration
 	// Late is set if the pull may have waited unread, so that the clocks' readings are not from the middle of the round trip.
 	Late bool
+
+	// TipAges is no hint. It says how lately each of the sender's tips was known to be current.
+	TipAges []byte
+	// Settled is a hint that Network rests on more than the sender's own guess.
+	Settled bool
 }
 
 // Path is how a relay reaches one region.

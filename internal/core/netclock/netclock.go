@@ -19,6 +19,8 @@ const (
 	// An exchange slower than this sat in a queue, and says little about the time.
 	slowestExchange = 500 * time.Millisecond
 	reviseEvery     = 50 * time.Millisecond
+	// Two halves of the voters that are further apart than tieBeyond cannot both be right.
+	tieBeyond = 50 * time.Millisecond
 )
 
 // sample is a peer's wall clock, held as an offset from the local monotonic
@@ -48,6 +50,16 @@ type Clock struct {
 	// expected settles a tie between two halves of the voters. It is the last median that
 	// peers had a say in, so a clock that steps does not carry the time with it.
 	expected *time.Duration
+	// settled is set once a median has rested on more than a choice between two.
+	settled bool
+	// guide is the peer whose network time settles a tie, so that both halves settle it alike.
+	guide *guide
+}
+
+type guide struct {
+	peer            roster.RelayID
+	settled         bool
+	offset, heardAt time.Duration
 }
 
 // New returns a clock that follows the local wall clock until it has samples.
@@ -79,6 +91,24 @@ func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 	c.samples[i].heardAt = now
 }
 
+// Settled reports whether this clock has had more to go by than its own guess.
+func (c *Clock) Settled() bool { return c.settled }
+
+// Consult records that a voter's network time read reading at an instant. Ties
+// are settled by the first in the roster of the settled voters, or else of all.
+func (c *Clock) Consult(peer, self roster.RelayID, settled bool, reading, at time.Duration) {
+	outranks := func(other roster.RelayID, otherSettled bool) bool {
+		return settled && !otherSettled || settled == otherSettled && peer < other
+	}
+	g := c.guide
+	switch {
+	case outranks(self, c.settled) && (g == nil || g.peer == peer || outranks(g.peer, g.settled)):
+		c.guide = &guide{peer, settled, reading - at, at}
+	case g != nil && g.peer == peer:
+		c.guide = nil
+	}
+}
+
 // Now returns network time, given the local monotonic and wall clocks.
 func (c *Clock) Now(now, wall time.Duration) time.Duration {
 	own := wall - now
@@ -93,6 +123,9 @@ func (c *Clock) Now(now, wall time.Duration) time.Duration {
 
 func (c *Clock) revise(now, own time.Duration) {
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.heardAt > sampleLife })
+	if c.guide != nil && now-c.guide.heardAt > sampleLife {
+		c.guide = nil
+	}
 	c.median, c.revisedAt, c.known = c.estimate(own), now, true
 }
 
@@ -110,7 +143,12 @@ func (c *Clock) estimate(own time.Duration) time.Duration {
 	offsets = append(offsets, own)
 	slices.Sort(offsets)
 	lower, median := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
-	if expected := *cmp.Or(c.expected, &own); (lower - expected).Abs() < (median - expected).Abs() {
+	expected, isTie := *cmp.Or(c.expected, &own), median-lower > tieBeyond
+	if isTie && c.guide != nil {
+		expected = c.guide.offset
+	}
+	c.settled = c.settled || !isTie || c.guide != nil && c.guide.settled
+	if (lower - expected).Abs() < (median - expected).Abs() {
 		median = lower
 	}
 	c.expected = &median

@@ -115,3 +115,36 @@ func TestAtTheStartATieGoesToTheClockNearerTheChain(t *testing.T) {
 	c.Expect(now, now+5*time.Second)
 	assert.Equal(t, now, c.Now(now, now+time.Minute))
 }
+
+// pair has two voters, whose wall clocks are so far ahead, compare them for a second. It returns how far out each then is.
+func pair(clocks [2]*Clock, ahead [2]time.Duration, from time.Duration) (out [2]time.Duration) {
+	for at := from; at < from+time.Second; at += reviseEvery {
+		for i, c := range clocks {
+			out[i] = c.Now(at, at+ahead[i]) - at
+			clocks[1-i].Sample(roster.RelayID(i), at+ahead[i], at, at)
+			clocks[1-i].Consult(roster.RelayID(i), roster.RelayID(1-i), c.Settled(), at+out[i], at)
+		}
+	}
+	return out
+}
+
+func TestAVoterThatRestartsSettlesATieAsTheOtherHas(t *testing.T) {
+	for restarted := range 2 {
+		for slow := range 2 {
+			clocks := [2]*Clock{New(true), New(true)}
+			var ahead [2]time.Duration
+			pair(clocks, ahead, now)
+			ahead[slow] = -2 * time.Second
+			pair(clocks, ahead, now+time.Second)
+
+			clocks[restarted] = New(true)
+			clocks[restarted].Expect(now, now-5*time.Second) // its node has missed a slot
+			assert.Zero(t, pair(clocks, ahead, now+2*time.Second), "%d restarted, and %d is slow", restarted, slow)
+		}
+	}
+}
+
+func TestTwoVotersThatStartApartComeToOneTime(t *testing.T) {
+	out := pair([2]*Clock{New(true), New(true)}, [2]time.Duration{0, -time.Second}, now)
+	assert.Equal(t, out[0], out[1])
+}

@@ -68,6 +68,11 @@ func (t *Tip) mayHaveMissed(key auction.Key, payload bool) bool {
 	return key.Slot <= t.Missed && stance != auction.OnChain && (payload || stance != auction.BlockOnChain)
 }
 
+// vouches reports whether a connected node has a parent on its chain, and cannot have found its payload withheld unheard.
+func (t *Tip) vouches(key auction.Key) bool {
+	return t.on(key).Stance.IsOnChain() && !t.mayHaveMissed(key, true)
+}
+
 // remember adds what an older tip announced for the parents of which this one's voter has lost all memory.
 func (t *Tip) remember(older *Tip, oldest auction.Slot) {
 	for _, w := range older.Words {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -20,6 +21,8 @@ const (
 	// Disputed means that feeds disagree, and too few regions can be heard to
 	// rule out that a quorum has seen a reorg, or announces other attributes.
 	Disputed
+	// Unvouched means that no beacon node within earshot has the parent on its chain.
+	Unvouched
 	// Abandoned means that this relay's feed or a quorum has seen a reorg.
 	Abandoned
 )
@@ -41,11 +44,16 @@ type Table struct {
 	// revived are the auctions that this relay's feed has abandoned and then found on the chain again.
 	revived []auction.Key
 	tips    []Tip // in the order of roster.AllVoters
+	// asOf has, in the same order, an instant at which each voter had no later tip.
+	asOf []time.Duration
 }
 
 // NewTable returns a table in which no parent is abandoned.
 func NewTable(r *roster.Roster, self roster.RelayID) *Table {
-	return &Table{roster: r, self: self, heard: Tip{Voter: self, Missed: math.MaxUint64}, tips: make([]Tip, len(r.AllVoters()))}
+	return &Table{
+		roster: r, self: self, heard: Tip{Voter: self, Missed: math.MaxUint64},
+		tips: make([]Tip, len(r.AllVoters())), asOf: slices.Repeat([]time.Duration{freshness.Never}, len(r.AllVoters())),
+	}
 }
 
 func (t *Table) tipOf(voter roster.RelayID) *Tip {
@@ -167,8 +175,8 @@ func (t *Table) quorum(meets func(*Tip) bool) bool {
 	return t.roster.IsQuorum(func(voter roster.RelayID) bool { return meets(t.tipOf(voter)) })
 }
 
-// Judge says how an auction's parent stands, given which regions' tips are fresh.
-func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing {
+// Judge says how an auction's parent stands. One that nobody doubts is Live, whether or not anybody vouches for it.
+func (t *Table) Judge(key auction.Key, fresh Fresh) Standing {
 	if !slices.Contains(t.doubted, key.Bare()) || !t.any(func(tip *Tip) bool { return tip.doubts(key) }) {
 		return Live
 	}
@@ -185,10 +193,14 @@ func (t *Table) Judge(key auction.Key, fresh func(roster.Region) bool) Standing 
 	if says(auction.Withheld) && !says(auction.OnChain) && t.quorum(mayHaveSeen) {
 		return Abandoned
 	}
-	// Freshness vouches for most of a region's voters, not all. So one witness
-	// may stand for a majority, and a silent region for anything.
+	if !fresh.Since(t.VouchedAt(key)) {
+		return Unvouched
+	}
+	// A fresh region with no witness has no majority of them. In any other, a voter that is silent may be one.
+	witness := func(voter roster.RelayID) bool { return mayHaveSeen(t.tipOf(voter)) }
 	mayBeMost := func(region roster.Region) bool {
-		return !fresh(region) || t.roster.Count(region, func(voter roster.RelayID) bool { return mayHaveSeen(t.tipOf(voter)) }) > 0
+		return (t.roster.Count(region, witness) > 0 || !fresh.Since(fresh.Region(region))) &&
+			t.roster.MostVoters(region, func(voter roster.RelayID) bool { return witness(voter) || !fresh.Since(t.heardAt(voter)) })
 	}
 	if t.roster.MostRegions(mayBeMost) || mayHaveSeen(&t.own) {
 		return Disputed
@@ -244,7 +256,7 @@ func (t *Table) AppendAnnounced(keys []auction.Key, bare auction.Key) []auction.
 
 // Choose picks the one to serve of some auctions that differ only in their attributes.
 // If they are disputed, the choice is only the likeliest.
-func (t *Table) Choose(rivals []auction.Key, fresh func(roster.Region) bool) (auction.Key, Standing) {
+func (t *Table) Choose(rivals []auction.Key, fresh Fresh) (auction.Key, Standing) {
 	if len(rivals) == 1 {
 		return rivals[0], t.Judge(rivals[0], fresh)
 	}

@@ -16,9 +16,23 @@ var (
 	key       = auction.Key{Slot: 5, Parent: auction.Hash{1}, Attributes: auction.Hash{1}}
 	reorged   = saying(auction.Word{Key: key, Announced: true, Stance: auction.Orphaned})
 	revived   = saying(auction.Word{Key: key, Announced: true, Stance: auction.OnChain})
-	allFresh  = func(roster.Region) bool { return true }
-	lastStale = func(region roster.Region) bool { return region != 2 }
+	allFresh  = freshUpTo(2)
+	lastStale = freshUpTo(1)
 )
+
+func freshUpTo(last roster.Region) Fresh {
+	return Fresh{
+		Region: func(region roster.Region) time.Duration { return time.Duration(int(last) - int(region)) },
+		Since:  func(at time.Duration) bool { return at >= 0 },
+	}
+}
+
+// hearFrom has a table know that some voters' tips are current.
+func hearFrom(table *Table, voters ...roster.RelayID) {
+	for _, voter := range voters {
+		table.asOf[voter] = 0
+	}
+}
 
 func saying(words ...auction.Word) auction.FeedView {
 	return auction.FeedView{Connected: true, Words: words}
@@ -41,7 +55,7 @@ func pull(to, from *Table, wall time.Duration) {
 func TestStandingByWhoSawTheReorg(t *testing.T) {
 	for name, c := range map[string]struct {
 		witnesses []roster.RelayID
-		fresh     func(roster.Region) bool
+		fresh     Fresh
 		want      Standing
 	}{
 		"nobody":                         {nil, lastStale, Live},
@@ -51,12 +65,25 @@ func TestStandingByWhoSawTheReorg(t *testing.T) {
 		"a quorum":                       {[]roster.RelayID{3, 4, 6, 7}, allFresh, Abandoned},
 	} {
 		table := started(0)
+		table.Observe(revived, 0)
 		for _, voter := range c.witnesses {
 			table.Merge(Tip{Voter: voter, Version: 1, Words: reorged.Words}, 0)
 		}
 		assert.Equal(t, c.want, table.Judge(key, c.fresh), name)
 		assert.Equal(t, Live, table.Judge(auction.Key{Slot: 5}, c.fresh), "another parent, with %s", name)
 	}
+}
+
+func TestOneWitnessStandsForNoRegionWhoseOtherVotersAreHeard(t *testing.T) {
+	table := started(0)
+	table.Observe(revived, 0)
+	for _, voter := range []roster.RelayID{3, 6} {
+		table.Merge(Tip{Voter: voter, Version: 1, Words: reorged.Words}, 0)
+	}
+	hearFrom(table, 3, 4, 6, 7)
+	assert.Equal(t, Disputed, table.Judge(key, allFresh), "either silent voter may make a majority")
+	hearFrom(table, 5)
+	assert.Equal(t, Live, table.Judge(key, allFresh))
 }
 
 func TestOwnFeedAbandonsAndRevives(t *testing.T) {
@@ -85,8 +112,10 @@ func TestRestartedVoterInheritsItsReorgs(t *testing.T) {
 	voter.Observe(reorged, time.Minute)
 	pull(peer, voter, 0)
 
+	peer.Observe(revived, 0)
 	voter = started(3)
 	pull(voter, peer, time.Second)
+	hearFrom(voter, 0)
 	assert.Equal(t, Disputed, voter.Judge(key, allFresh), "not served, but its feed may yet revive it")
 	pull(peer, voter, 0)
 	assert.Equal(t, Disputed, peer.Judge(key, lastStale), "it is still a witness")

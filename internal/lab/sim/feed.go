@@ -22,6 +22,8 @@ type feed struct {
 	rejects float64
 	// busyUntil keeps the news in order.
 	busyUntil time.Duration
+	// changedAt is when it last told a process anything, or stopped.
+	changedAt time.Duration
 
 	head   *chainBlock
 	blocks map[auction.Hash]*chainBlock
@@ -130,7 +132,9 @@ func (p *process) follow() {
 	}
 	f.open = open
 	p.stream(func() {
+		p.feed.changedAt = p.world.now
 		if f.feed.Connected = open; open {
+			p.view.connectedAt, p.view.saidSince = p.world.now, map[auction.Key]bool{}
 			p.expect(head)
 			f.feed.Joined(p.world.headerOf(head), p.slotByClock())
 		}

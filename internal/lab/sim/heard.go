@@ -13,6 +13,9 @@ import (
 type feedView struct {
 	connected bool
 	head      *chainBlock
+	// connectedAt is when the stream last opened, and saidSince has the auctions announced on it.
+	connectedAt time.Duration
+	saidSince   map[auction.Key]bool
 	// said has the auctions that were announced to this process, and watched those that it has opened.
 	said, watched map[auction.Key]bool
 	// withheld are those of said whose payload the node has since left out.
@@ -50,7 +53,7 @@ func (v *feedView) remembers(key auction.Key) (since time.Duration, known bool) 
 // expect is called before a process reads of a new head, and stops the checks that it may make untrue.
 func (p *process) expect(head *chainBlock) {
 	w, v := p.world, &p.view
-	v.head = head
+	v.head, p.feed.changedAt = head, w.now
 	maps.DeleteFunc(v.abandonedSince, func(key auction.Key, _ time.Duration) bool { return !p.hasDropped(key) })
 	maps.DeleteFunc(v.liveSince, func(key auction.Key, _ time.Duration) bool {
 		gone := !head.descendsFrom(w.chain.on[key].chainBlock)
@@ -87,7 +90,7 @@ func (p *process) heardAttributes(opened auction.Key) {
 	if p.following.feed.IsStray(opened.Slot) {
 		return
 	}
-	v.said[opened] = true
+	v.said[opened], v.saidSince[opened] = true, true
 	if _, known := v.liveSince[opened]; !known {
 		v.liveSince[opened], v.rememberedSince[opened] = w.now, w.now
 	} else if _, known := v.rememberedSince[opened]; !known {

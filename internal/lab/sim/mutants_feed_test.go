@@ -42,6 +42,18 @@ var feedMutants = []mutant{
 		"return word == auction.Word{}", "return false",
 	},
 	{
+		"a parent is served only while some node vouches for it", Abandoned, "tips/age.go",
+		"if t.own.vouches(key) {", "if true {",
+	},
+	{
+		"a silent voter vouches for nothing", Abandoned, "tips/age.go",
+		"at = max(at, t.asOf[i])", "at = always",
+	},
+	{
+		"a voter that was not listening vouches for no payload", Abandoned, "tips/tip.go",
+		" && !t.mayHaveMissed(key, true)", "",
+	},
+	{
 		"only a quorum moves the window", Progress, "tips/reach.go",
 		"return t.quorum(func(tip *Tip) bool { return tip.reaches(slot) })",
 		"return t.own.reaches(slot) && slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.Voter != t.self && tip.reaches(slot) })",

@@ -8,7 +8,7 @@ var gossipMutants = []mutant{
 	{
 		"forwarding ignores tips", Fresh, "gossip/exchange.go",
 		"state.Steps = append(state.Steps, g.describeStep(step))",
-		"if g.Standing(a.Key) != 2 { state.Steps = append(state.Steps, g.describeStep(step)) }",
+		"if g.Standing(a.Key) != 3 { state.Steps = append(state.Steps, g.describeStep(step)) }",
 	},
 	{
 		"forwarding ignores clocks", Fresh, "gossip/exchange.go",
@@ -94,6 +94,6 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",
-		"&& now < a.freshUntil ", "",
+		"now < a.freshUntil && ", "",
 	},
 }

@@ -26,6 +26,8 @@ var stories = map[string]string{
 	"a withheld payload takes a node's own wrong root":         "TestAWrongRootHidesNoWithheldPayload",
 	"a reorg's depth is believed until the node gives headers": "TestANodeThatGivesNoHeadersIsBelievedOnHowDeepItsReorgWent",
 	"an upload that does not end is passed over":               "TestAnUploadThatBreaksOffKeepsNoBetterBidOut",
+	"a silent voter vouches for nothing":                       "TestADeadVotersWordKeepsNoParentOnSale",
+	"a voter that was not listening vouches for no payload":    "TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown",
 	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
 	"a vote expires":                                           "TestForgottenVotesAcknowledgeNothing",
 }

@@ -274,6 +274,7 @@ func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 	if !w.stored(served) {
 		w.violate(Durable, "%v served %v, which only %v have synced", p, served, served.syncedAt)
 	}
+	w.checkVouched(p, served)
 	if w.ledger.reorged[served.Key] {
 		w.checkNotAbandoned(p, served)
 	}

@@ -230,6 +230,12 @@ func TestParentKnownOnlyToAFollowersFeedOpensEverywhere(t *testing.T) {
 		s.save(key, 1, tokyo)
 		b := s.save(key, 2, usEast)
 		s.runFor(staleLimit)
+		s.serves(s.follower(tokyo), b)
+		s.refuses(s.follower(euWest), key, auction.Unavailable) // nothing would tell it if that node left the parent
+
+		s.breakStream(s.voters(usWest)[0], 100*ms)
+		s.voters(usWest)[0].turnTo(key)
+		s.runFor(staleLimit)
 		s.serves(s.follower(euWest), b)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
@@ -103,6 +104,10 @@ func (w *world) excuses(what string, applies bool) bool {
 func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Refusal, askedAt time.Duration) {
 	since := askedAt - settleTime
 	if refusal.Code != auction.Unavailable || !w.steadySince(since) || !p.runningSince(since) || w.net.off {
+		return
+	}
+	vouched := func(k auction.Key) bool { return w.canVouch(p, k, since) }
+	if refusal == gossip.Unvouched && w.excuses("a refusal, as no node in reach can vouch for the parent", !slices.ContainsFunc(w.rivals(key), vouched)) {
 		return
 	}
 	side := w.side(p.relay, since)

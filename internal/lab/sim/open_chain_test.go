@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func TestABidThatIsSavedBeforeAQuorumAnnouncesOtherAttributesIsServed(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		right := s.newKey(1)
+		s.announce(right, only())
+		wrong, _ := s.mislead(in(tokyo), 1)
+		s.runFor(50 * ms)
+		high := s.save(wrong, 9, tokyo)
+		s.announce(right, in(tokyo).others)
+		s.runFor(50 * ms)
+		s.save(right, 5, usEast)
+		s.runFor(staleLimit)
+		if served := s.header(s.follower(usEast), right).Bid; served != nil && high.Rank.Beats(&served.Rank) {
+			breach = errors.New("a lower bid is served for the slot and parent of an acknowledged one")
+		}
+	})
+	knownbug.Expect(t, "C6", breach)
+}
+
+func TestTheOnlyBidOnANewRootIsNotOutbid(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		before := s.open(1)
+		s.save(before, 9, usEast)
+		s.runFor(staleLimit)
+		after := s.rivalOf(before)
+		s.announce(after, in(tokyo).others)
+		s.runFor(25 * ms)
+		b := s.newBid(after, 5, 1)
+		s.offer(b, s.follower(tokyo))
+		s.runFor(staleLimit)
+		if b.refusal != nil && b.refusal.Code == auction.Outbid {
+			breach = errors.New("it was called outbid by the old root's bid")
+		}
+	})
+	knownbug.Expect(t, "C7", breach)
+}
+
+func TestAnAuctionThatIsAnnouncedWhileEveryRelayIsDownTakesBids(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		s.runFor(staleLimit)
+		stopping(crash).strike(s.world, everyone, 100*ms)
+		key := s.open(1)
+		s.runFor(staleLimit + 200*ms)
+		b := s.newBid(key, 5, 1)
+		s.offer(b, s.follower(tokyo))
+		s.runFor(time.Second)
+		if !b.acked() {
+			breach = b.refusal
+		}
+	})
+	knownbug.Expect(t, "C15", breach)
+}
+
+func TestARelayWhoseNodeHasStrayedServesTheQuorumsParent(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		key, r := s.open(1), s.follower(tokyo)
+		s.save(key, 5, usEast)
+		s.announce(s.newKey(1), only(r))
+		s.runFor(2 * time.Second)
+		if refusal := s.header(r, key).Refusal; refusal != nil {
+			breach = refusal
+		}
+	})
+	knownbug.Expect(t, "C13", breach)
+}

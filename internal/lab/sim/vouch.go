@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// checkVouched demands that some node which a relay listens to has lately had a served bid's parent on its chain.
+func (w *world) checkVouched(p *process, served *bid) {
+	key, since := served.Key, w.now-staleLimit
+	on := w.chain.on[key]
+	mayVouch := func(r *relay) bool {
+		switch {
+		case r.process == nil:
+			return false
+		case r.feed.changedAt > since || !r.runningSince(since) && (r.up() || r.process.killedAt > since):
+			return true
+		}
+		return r.up() && r.process.view.connected && r.process.view.head.descendsFrom(on.chainBlock) && !r.feed.withheld[key]
+	}
+	if !slices.ContainsFunc(w.relays, mayVouch) {
+		w.violate(Abandoned, "%v served %v, whose parent no connected node has had for %v", p, served, staleLimit)
+	}
+}
+
+// canVouch reports whether a node in a relay's reach has been able to show since a time that it builds on an auction's parent.
+// Only an announcement shows that of a Gloas payload, or of a root that is wrong.
+func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool {
+	on, side := w.chain.on[key], w.side(p.relay, since)
+	return slices.ContainsFunc(w.relays, func(r *relay) bool {
+		if !side(r) || r != p.relay && (!r.Voter || r.process.vouchesFrom > key.Slot || r.process.vouchingSince > since) {
+			return false
+		}
+		v := &r.process.view
+		if !v.connected || v.connectedAt > since || !v.head.descendsFrom(on.chainBlock) {
+			return false
+		}
+		if liveSince, live := v.liveSince[key]; v.saidSince[key] && live && liveSince <= since {
+			return true
+		}
+		isPayload := w.inGloas(on.slot) && key.Parent == on.hash
+		return !on.wrong && !isPayload && r.feed.blockless.absentSince(since-lookupRetry) && v.head.slot+1 >= key.Slot
+	})
+}

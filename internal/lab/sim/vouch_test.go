@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func (s story) noneServes(key auction.Key) {
+	for _, r := range s.relays {
+		if r.up() {
+			require.NotNil(s.t, s.header(r, key).Refusal, "%v", r)
+		}
+	}
+}
+
+func TestAParentThatOnlyAMinorityHadGoesWhenTheyLeaveIt(t *testing.T) {
+	tell(t, func(s story) {
+		lost := s.newKey(1)
+		s.announce(lost, in(tokyo))
+		s.runFor(300 * ms)
+		s.allServe(s.save(lost, 9, tokyo))
+		s.reorg(s.newKey(1))
+		s.runFor(staleLimit + 20*ms)
+		s.noneServes(lost)
+
+		late := s.newBid(lost, 11, 1)
+		s.offer(late, s.follower(usEast))
+		s.runFor(300 * ms)
+		require.NotNil(t, late.refusal)
+	})
+}
+
+func TestADeadVotersWordKeepsNoParentOnSale(t *testing.T) {
+	tell(t, func(s story) {
+		lost := s.newKey(1)
+		s.announce(lost, in(tokyo))
+		s.runFor(300 * ms)
+		s.allServe(s.save(lost, 9, tokyo))
+		s.killAll(in(tokyo))
+		s.reorg(s.newKey(1))
+		s.runFor(staleLimit)
+		s.noneServes(lost)
+	})
+}
+
+func TestOneConnectedNodeIsEnoughToServeEverywhere(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 9, usEast)
+		for _, r := range s.list(only(s.voters(tokyo)[1]).others) {
+			s.breakStream(r, longestFault)
+		}
+		s.runFor(2 * staleLimit)
+		s.allServe(b)
+	})
+}
+
+func TestNothingIsServedOnAParentThatADeepReorgTookWhileNobodyListened(t *testing.T) {
+	tell(t, func(s story) {
+		s.open(1)
+		s.runUntil(s.slotStart(1))
+		old := s.open(2)
+		s.save(old, 9, usEast)
+		for _, r := range s.relays {
+			s.breakStream(r, time.Second)
+			s.denyBlocks(r, longestFault)
+		}
+		s.runFor(50 * ms)
+		top := s.newBlock(4, s.newBlock(3, s.newBlock(2, s.chain.tip)))
+		s.reorg(s.keyOn(4, top.hash, parent{chainBlock: top, named: top.root}))
+		s.runFor(staleLimit)
+		s.noneServes(old)
+		s.runFor(2 * time.Second)
+		s.noneServes(old)
+	})
+}
+
+func TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		s.reorg(full)
+		s.save(full, 9, usEast)
+		stopping(crash).strike(s.world, everyone, 120*ms)
+		s.reorg(empty)
+		s.runFor(time.Second)
+		s.noneServes(full)
+	})
+}
