@@ -35,7 +35,7 @@ func TestBidsCompeteOnlyOnTheSameAttributes(t *testing.T) {
 		wrong := twinOf(parent)
 		correct := n.Feed(tokyo).AnnounceTwin(wrong.Attributes.ParentRoot, false)
 		time.Sleep(settleTime)
-		n.bid(t, tokyo, wrong, 9)
+		n.insist(t, tokyo, bidsPath, sszType, n.submission(wrong, 9).SSZ()).requireRefusal(t, auction.WrongAttributes)
 		n.requireEveryRelayServes(t, parent, n.bid(t, usEast, parent, 5))
 		n.requireEveryRelayServes(t, parent, n.bid(t, tokyo, parent, 6))
 		n.insist(t, tokyo, bidsPath, sszType, n.submission(parent, 4).SSZ()).requireRefusal(t, auction.Outbid)

@@ -24,7 +24,7 @@ func TestRestartsDoNotHandAnAuctionToAWrongBeaconNode(t *testing.T) {
 	wrong.Attributes.PrevRandao[0]++
 	n.Feed(tokyo).Misannounce(wrong.Attributes, false)
 	time.Sleep(settleTime)
-	n.bid(t, tokyo, wrong, 9)
+	n.insist(t, tokyo, bidsPath, sszType, n.submission(wrong, 9).SSZ()).requireRefusal(t, auction.WrongAttributes)
 	winner := n.bid(t, usEast, parent, 5)
 
 	for _, relays := range [][]int{{usEast, euWest}, {usWest, euNorth}} {
@@ -42,7 +42,7 @@ func TestAReorgTakesTheAuctionOnAWrongRootWithIt(t *testing.T) {
 	sleepUntil(parent.Announced.Add(200 * time.Millisecond))
 	n.Feed(tokyo).AnnounceTwin(wrong.Attributes.ParentRoot, false)
 	time.Sleep(settleTime)
-	n.bid(t, tokyo, wrong, 9)
+	require.NotEqual(t, http.StatusOK, n.call(t, tokyo, bidsPath, sszType, n.submission(wrong, 9).SSZ()).status)
 
 	sleepUntil(slot.Start)
 	for relay := range n.Relays() {

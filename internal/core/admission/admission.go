@@ -30,6 +30,7 @@ type Gossip interface {
 	FreshAt(auction.Slot) time.Duration
 	InTouch() bool
 	WhyAbandoned(auction.Key) *auction.Refusal
+	WhyOverruled(auction.Key) *auction.Refusal
 	WhyStale() *auction.Refusal
 }
 

@@ -55,6 +55,7 @@ func (r *relay) Place(key auction.Key, _ *auction.Rank) auction.Key {
 func (*relay) Standing(auction.Key) tips.Standing        { return tips.Live }
 func (r *relay) FreshAt(auction.Slot) time.Duration      { return r.Now }
 func (*relay) InTouch() bool                             { return true }
+func (*relay) WhyOverruled(auction.Key) *auction.Refusal { return nil }
 func (*relay) WhyAbandoned(auction.Key) *auction.Refusal { return auction.ParentGone }
 func (*relay) WhyStale() *auction.Refusal                { return auction.NoMajority }
 func (r *relay) Bar(auction.Key) *auction.Rank           { return &r.bar }

@@ -30,6 +30,11 @@ var dissenting = auction.Refuse(auction.Unavailable,
 // Unvouched refuses a parent that may have left the chain unheard.
 var Unvouched = auction.Refuse(auction.Unavailable, "no connected beacon node, at this relay or any in reach, is known to build on this parent")
 
+// AheadOfQuorum refuses attributes that may be the first news of a reorg.
+var AheadOfQuorum = auction.Refuse(auction.Unavailable, "most regions' beacon nodes have yet to announce these payload attributes in place of others")
+
+var wrongAttributes = auction.Refuse(auction.WrongAttributes, "most regions' beacon nodes announce other payload attributes for this slot and parent")
+
 // following is what a relay keeps of its own feed, besides its tip.
 type following struct {
 	// early has the openings that no quorum allows yet.
@@ -130,6 +135,17 @@ func (g *Gossip) WhyAbandoned(key auction.Key) *auction.Refusal {
 		return g.WhyStale()
 	}
 	return auction.ParentGone
+}
+
+// WhyOverruled returns the refusal, if any, for a bid on attributes that no relay would serve.
+func (g *Gossip) WhyOverruled(key auction.Key) *auction.Refusal {
+	if !g.tips.Overruled(key) || g.Standing(key) == tips.Abandoned {
+		return nil
+	}
+	if a := g.window.Find(key); !a.IsOpen() || g.host.Now-a.OpenedAt < feedLag {
+		return AheadOfQuorum
+	}
+	return wrongAttributes
 }
 
 // mayBeBack reports whether only the voters' tips abandon a parent, and no quorum vouches for its slot now. A reorg

@@ -234,6 +234,17 @@ func (t *Table) QuorumAnnounces(key auction.Key) bool {
 	return t.quorum(func(tip *Tip) bool { return tip.announces(key) })
 }
 
+// Overruled reports whether a quorum's feeds announce other attributes for an auction's
+// slot and parent. If some feed doubts those, a reorg is likelier than a fault.
+func (t *Table) Overruled(key auction.Key) bool {
+	for _, rival := range t.announced {
+		if rival != key && rival.Bare() == key.Bare() && t.QuorumAnnounces(rival) && !t.QuorumAnnounces(key) {
+			return !t.any(func(tip *Tip) bool { return tip.doubts(rival) })
+		}
+	}
+	return false
+}
+
 // Dissents reports whether this relay's own feed has abandoned an auction that a quorum's feeds have live.
 func (t *Table) Dissents(key auction.Key) bool {
 	return t.heard.abandons(key) && t.QuorumAnnounces(key)

@@ -43,6 +43,23 @@ func TestOneRegionsWrongBeaconRootWinsNothing(t *testing.T) {
 	})
 }
 
+func TestNoBidIsSavedOnAttributesThatAQuorumContradicts(t *testing.T) {
+	tell(t, func(s story) {
+		right := s.open(1)
+		s.runFor(staleLimit)
+		wrong, _ := s.mislead(in(tokyo), 1)
+		s.runFor(50 * ms)
+		for _, want := range []auction.Code{auction.Unavailable, auction.WrongAttributes} {
+			b := s.newBid(wrong, 9, 1)
+			s.offer(b, s.follower(tokyo))
+			s.runFor(settleTime + 50*ms)
+			require.NotNil(t, b.refusal)
+			require.Equal(t, want, b.refusal.Code)
+		}
+		require.Nil(t, s.header(s.follower(tokyo), right).Bid)
+	})
+}
+
 func TestAnEvenSplitOverAttributesIsRefusedUntilAQuorumSettlesIt(t *testing.T) {
 	tell(t, func(s story) {
 		right := s.open(1)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -109,6 +110,8 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 		w.checkAck(p, b)
 	case a.Refusal.Code == auction.Outbid:
 		w.checkOutbid(p, b)
+	case a.Refusal == gossip.AheadOfQuorum, a.Refusal.Code == auction.WrongAttributes && b.flaw == nil:
+		w.checkOverruled(p, b)
 	default:
 		w.checkReorgRefusal(p, b.Key, a.Refusal)
 		if b.builder < honestBuilders {
@@ -165,6 +168,7 @@ func (w *world) isTheAuction(key auction.Key) bool {
 
 func (w *world) checkAck(p *process, b *bid) {
 	p.noteWork(b.Key.Slot)
+	w.checkNotOverruled(p, b)
 	if !w.underSomeRoster(only(b.durableAt...), most) {
 		w.violate(Durable, "%v acknowledged %v, which only %v have synced as valid", p, b, b.durableAt)
 	}
