@@ -10,7 +10,9 @@ ones.
 **Fix.** The rule is turned round. A header needs a connected node that has the parent on its chain, at the relay or at a voter. A tip outlasts its voter, so gossip now
 carries each tip's age, and one older than 400 ms vouches for nothing. Bids are refused when some feed doubts the parent and none vouches.
 
-**Tests.** `TestAParentThatOnlyAMinorityHadGoesWhenTheyLeaveIt` and `TestADeadVotersWordKeepsNoParentOnSale`. The simulator checks every served bid against the nodes'
+A node that hangs on A would still vouch, so a tip also says when its node has another block in the parent's place, and a quorum of those ends the sale.
+
+**Tests.** `TestAHungMinorityKeepsNoParentOnSaleAgainstAQuorumThatNeverHadIt`, `TestAParentThatOnlyAMinorityHadGoesWhenTheyLeaveIt` and `TestADeadVotersWordKeepsNoParentOnSale`. The simulator checks every served bid against the nodes'
 true heads (`sim/vouch.go`), and has a mutant for each half of the rule.
 
 **Failed attempts.** Looking up every peer's parent was judged on paper. Nodes that have imported a new head and not yet turned to it would call it orphaned, which is a

@@ -177,7 +177,7 @@ func TestALateListenerLearnsWhatReorgsItMissed(t *testing.T) {
 				slot := plan.Slot(4)
 				time.Sleep(time.Until(slot.Start.Add(-time.Second)))
 				client, viewAt := follow(t, w)
-				want := []auction.Word{{Key: auction.Key{Slot: 4, Parent: auction.Hash{1}}}}
+				want := []auction.Word{{Key: auction.Key{Slot: 4, Parent: auction.Hash{1}}, Elsewhere: true}}
 				client.Watch(want[0].Key, auction.Hash{2}) // yet to reach the node
 				for _, parent := range slot.Parents {
 					word := auction.Word{Key: parent.Attributes.Opening().Key, Stance: auction.Orphaned}

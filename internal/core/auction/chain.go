@@ -34,6 +34,8 @@ type Word struct {
 	// Announced is set if they gave these very attributes.
 	Announced bool
 	Stance    Stance
+	// Elsewhere is set if they never had the parent, and have another block in its place.
+	Elsewhere bool
 }
 
 // WordOn finds the word on an auction. If there is none, it returns the zero Word.

@@ -101,6 +101,7 @@ func (s *Set) addWatched(view *auction.FeedView, f *Feed) {
 			view.Unplaced = append(view.Unplaced, key.Bare())
 		}
 		word := auction.Word{Key: key, Stance: s.stance(key, root)}
+		word.Elsewhere = word.Stance == auction.Unknown && f.isElsewhere(key.Slot, root)
 		mayChange := asking && (f.stream == 0 || key.Slot <= f.joined) && (root != f.forks.head || f.awaitsHead) && !word.Stance.IsAbandoned()
 		if !mayChange && !auction.WordOn(view.Words, key).Announced {
 			view.Words = append(view.Words, word)

@@ -113,7 +113,7 @@ func TestABlockThatANodeDeniesIsAskedForAgain(t *testing.T) {
 	for _, root := range s.Wanted(f) {
 		f.Lacks(root)
 	}
-	require.Equal(t, []auction.Word{{Key: missed.Opening.Key}}, s.View().Words)
+	require.Equal(t, []auction.Word{{Key: missed.Opening.Key, Elsewhere: true}}, s.View().Words)
 	require.Contains(t, s.Wanted(f), blockB.Root)
 	f.OnHeader(blockB)
 	require.Equal(t, auction.Orphaned, s.stanceOn(missed))

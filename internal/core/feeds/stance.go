@@ -89,6 +89,13 @@ func (f *Feed) isUnplaced(root auction.Hash) bool {
 	return missing && f.Connected && (b.placedAt < f.forks.gapAt || !slices.Contains(f.lacked, next))
 }
 
+// isElsewhere reports whether the node's chain has every block that a slot could be built on, and this is none of them.
+// Genesis takes no block's place.
+func (f *Feed) isElsewhere(slot auction.Slot, root auction.Hash) bool {
+	_, missing := f.forks.missingHeader()
+	return f.Connected && !missing && f.HeadSlot()+1 >= max(slot, 2) && !slices.Contains(f.forks.chain(), root)
+}
+
 // mayCarry reports whether a hash may be that of a block's own payload. One that was a parent for the block's slot is older.
 func (f *Feed) mayCarry(b block, hash auction.Hash) bool {
 	if b.resolved {

@@ -73,6 +73,11 @@ func (t *Tip) vouches(key auction.Key) bool {
 	return t.on(key).Stance.IsOnChain() && !t.mayHaveMissed(key, true)
 }
 
+// isElsewhere reports whether a node has another parent hash's block in place of an auction's.
+func (t *Tip) isElsewhere(key auction.Key) bool {
+	return t.on(key).Elsewhere && !t.onParent(key, func(w auction.Word) bool { return w.Stance.IsOnChain() })
+}
+
 // remember adds what an older tip announced for the parents of which this one's voter has lost all memory.
 func (t *Tip) remember(older *Tip, oldest auction.Slot) {
 	for _, w := range older.Words {
@@ -85,7 +90,7 @@ func (t *Tip) remember(older *Tip, oldest auction.Slot) {
 // revise returns a feed's words, with what was said before wherever the feed does not contradict it.
 // A feed that is down, or is new to this run, takes nothing back by saying nothing.
 func revise(before, feed []auction.Word, oldest auction.Slot) []auction.Word {
-	words := slices.DeleteFunc(slices.Clone(feed), func(w auction.Word) bool { return !w.Announced && w.Stance == auction.Unknown })
+	words := slices.DeleteFunc(slices.Clone(feed), func(w auction.Word) bool { return !w.Announced && w.Stance == auction.Unknown && !w.Elsewhere })
 	limit := len(words) + maxKept
 	for _, old := range slices.Backward(before) {
 		w := auction.WordOn(feed, old.Key)

@@ -34,6 +34,20 @@ func TestAParentThatOnlyAMinorityHadGoesWhenTheyLeaveIt(t *testing.T) {
 	})
 }
 
+func TestAHungMinorityKeepsNoParentOnSaleAgainstAQuorumThatNeverHadIt(t *testing.T) {
+	tell(t, func(s story) {
+		s.open(1)
+		s.runUntil(s.slotStart(1))
+		lost := s.newKey(2)
+		s.announce(lost, in(tokyo))
+		s.runFor(300 * ms)
+		s.allServe(s.save(lost, 9, tokyo))
+		s.announce(s.newKey(2), in(tokyo).others)
+		s.runFor(staleLimit + 20*ms)
+		s.noneServes(lost)
+	})
+}
+
 func TestADeadVotersWordKeepsNoParentOnSale(t *testing.T) {
 	tell(t, func(s story) {
 		lost := s.newKey(1)
@@ -41,7 +55,6 @@ func TestADeadVotersWordKeepsNoParentOnSale(t *testing.T) {
 		s.runFor(300 * ms)
 		s.allServe(s.save(lost, 9, tokyo))
 		s.killAll(in(tokyo))
-		s.reorg(s.newKey(1))
 		s.runFor(staleLimit)
 		s.noneServes(lost)
 	})
