@@ -40,7 +40,7 @@ func AnswerProbes(peers *rpc.Endpoint, clock func() time.Time) {
 
 // Probe measures the link to each relay but self.
 func Probe(ctx context.Context, port *transport.Transport, peers *rpc.Endpoint, clock func() time.Time, self roster.RelayID, relays []config.Member) []Link {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(rpc.Directly(ctx), probeTimeout)
 	defer cancel()
 	relays = slices.DeleteFunc(slices.Clone(relays), func(m config.Member) bool { return m.ID == self })
 	links := make([]Link, len(relays))

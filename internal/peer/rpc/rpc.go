@@ -91,6 +91,11 @@ func (e *Endpoint) urgency(method Method) transport.Urgency {
 	return e.urgencies[method]
 }
 
+type directKey struct{}
+
+// Directly marks calls that test a link, and so must not seek a way round it.
+func Directly(ctx context.Context) context.Context { return context.WithValue(ctx, directKey{}, true) }
+
 // Call asks a peer, again and again, until it answers or ctx ends. The request must never change afterwards.
 func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, request []byte) ([]byte, error) {
 	switch {
@@ -106,7 +111,7 @@ func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, r
 		wait := retry + e.transport.RoundTrip(to)
 		m := message{Kind: kindRequest, ID: call.id, Timeout: timeLeft(ctx), Method: method, body: request}
 		// The protocol finds hops only between regions' voters, so every other try goes round the direct link.
-		if try%2 == 1 {
+		if try%2 == 1 && ctx.Value(directKey{}) == nil {
 			if hop, found := e.transport.SomeHop(to, try%4 == 1); found {
 				m.Via = &hop
 			}

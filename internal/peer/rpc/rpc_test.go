@@ -113,6 +113,10 @@ func TestACallGoesRoundALinkThatIsCutEitherWay(t *testing.T) {
 			n.Relays[0].Send(1, transport.Calls, nil) // as gossip does, which opens the session
 			return n.Relays[0].Connected() > 0
 		}, 10*time.Second, 10*time.Millisecond)
+		probing, cancel := context.WithTimeout(Directly(t.Context()), time.Second)
+		_, err := caller.Call(probing, 2, "twice", nil)
+		cancel()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 		for _, size := range []int{10, 100_000} {
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			reply, err := caller.Call(ctx, 2, "twice", make([]byte, size))
