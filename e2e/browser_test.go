@@ -13,11 +13,36 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
-func TestTheLivePageAndASlotsPageOnADesktopAndAPhone(t *testing.T) {
+func findChromium(t *testing.T) string {
+	t.Helper()
 	chromium, err := exec.LookPath("chromium")
 	if _, missing := os.Stat("browser/node_modules"); err != nil || missing != nil {
 		t.Skip("this needs chromium on the PATH, and `npm ci --prefix e2e/browser`")
 	}
+	return chromium
+}
+
+func TestAnOrphanedBlockIsNotShownAsDeliveredAfterARestart(t *testing.T) {
+	chromium := findChromium(t)
+	n := startRegistered(t, `chain.events=[{kind="late_head", slot=3, at="1s"}]`)
+	sold := n.Plan.Slot(2).Final()
+	sleepUntil(sold.Announced)
+	n.bid(t, euWest, sold, 1e17)
+	time.Sleep(settleTime)
+	n.propose(t, euWest, sold, n.header(t, tokyo, sold))
+	sleepUntil(n.eth.SlotStart(4))
+	n.requireSays(t, usEast, "slot 2", true, "is MISSED")
+
+	require.NoError(t, n.breakNow(t, scenario.Kill, "all")())
+	n.awaitReady(t, usEast)
+	visit := exec.CommandContext(t.Context(), "node", "browser/visit.js", chromium, n.Relays()[usEast].AdminURL(), t.ArtifactDir(),
+		"#winners span:text-is('published')", "click=#winners a[href='slots/2']", "text=remembers whether the next slot built on it")
+	visit.Stdout, visit.Stderr = t.Output(), t.Output()
+	require.NoError(t, visit.Run())
+}
+
+func TestTheLivePageAndASlotsPageOnADesktopAndAPhone(t *testing.T) {
+	chromium := findChromium(t)
 	const markup = "<b>bold</b>"
 	n := startRegistered(t, `chain.events=[{kind="reorg", slot=2, at="-1500ms"}]`)
 	n.rewriteRoster(t, func(r *config.Roster) { r.Builders[0].Name = markup })
@@ -43,7 +68,7 @@ func TestTheLivePageAndASlotsPageOnADesktopAndAPhone(t *testing.T) {
 		shots, _ := filepath.Glob(filepath.Join(t.ArtifactDir(), "*-1.png"))
 		return len(shots) == 2
 	}, 2*time.Minute, 100*time.Millisecond)
-	_, err = n.Break(t.Context(), scenario.Fault{Kind: scenario.Cut, Relays: []string{"tokyo"}, Others: []string{"us-east"}})
+	_, err := n.Break(t.Context(), scenario.Fault{Kind: scenario.Cut, Relays: []string{"tokyo"}, Others: []string{"us-east"}})
 	require.NoError(t, err)
 	require.NoError(t, visit.Wait())
 }

@@ -331,7 +331,7 @@ func (r *Recorder) read(span Span, copyOf func(*Record) Record) (records []Recor
 		r.mu.Lock()
 		if record := r.find(slot); record != nil {
 			c := copyOf(record)
-			if next := r.find(slot + 1); next != nil {
+			if next := r.find(slot + 1); next != nil && !next.Partial { // or it may have missed a reorg
 				c.NextParents = slices.Clone(next.Parents)
 			}
 			records = append(records, c)
