@@ -12,7 +12,9 @@ type Lookup struct {
 	message.Locate
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
-	asker  host.Route
+	// Partial is for the caller to set while repair still needs a former voter of the slot.
+	Partial bool
+	asker   host.Route
 }
 
 // Publish asks for a signed block to be sent to this relay's beacon nodes. Published follows.

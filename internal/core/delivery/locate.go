@@ -125,13 +125,14 @@ func (d *Deliverer) askVoters(s *search, settled func(roster.RelayID) bool) (ask
 // quorum, but lost disks can leave its last copy anywhere, so every voter must deny it, even one that has lost its seat.
 func (d *Deliverer) deniedByAll(s *search) bool {
 	silent := slices.ContainsFunc(slices.Concat(d.Roster.AllVoters(), d.Roster.Unseated()), func(id roster.RelayID) bool { return !s.replied(id) })
-	return len(s.bids) == 0 && !silent && !d.node.Fenced(s.question.Slot)
+	partial := s.anyReply(func(reply *message.Located) bool { return reply.Partial })
+	return len(s.bids) == 0 && !silent && !partial && !d.node.Fenced(s.question.Slot)
 }
 
 // LookedUp reports the bids that a Lookup found on disk, and the one recorded as delivered, if any.
 func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, delivered auction.Hash) {
 	slot := lookup.Slot
-	reply := &message.Located{Locate: lookup.Locate, Delivered: delivered, Sure: d.node.Witnessed(slot)}
+	reply := &message.Located{Locate: lookup.Locate, Delivered: delivered, Sure: d.node.Witnessed(slot), Partial: lookup.Partial}
 	reply.Direct = lookup.asker.Hop == lookup.asker.Peer
 	// Bidding for a slot starts during the one before.
 	reply.Remembers = slot >= d.window.Oldest() && d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)

@@ -248,7 +248,7 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
 			effect = e
 		case delivery.Lookup:
-			e.Roster = t.Fingerprint
+			e.Roster, e.Partial = t.Fingerprint, l.mayLack(t, e.Slot)
 			effect = e
 		case delivery.Publish:
 			e.Roster = t.Fingerprint

@@ -50,6 +50,14 @@ func (l *Epochs) leaveTo(next, t *epoch) {
 	}
 }
 
+// mayLack reports whether a bid of a slot may be on the disk of a relay that does not vote in a roster, and on no voter's.
+func (l *Epochs) mayLack(t *epoch, slot auction.Slot) bool {
+	if slot < t.From && t != l.list[0] {
+		return true // the roster before has yet to be retired
+	}
+	return slices.ContainsFunc(t.Former, func(former Former) bool { return slot < former.Until })
+}
+
 func (t *epoch) formerRecords() (records []FormerRecord) {
 	for _, former := range t.Former {
 		records = append(records, FormerRecord{Document: former.Document, Seating: former.Seating, Until: former.Until})

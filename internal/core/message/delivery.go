@@ -49,6 +49,8 @@ type Located struct {
 	Direct bool
 	// Withdrawn are the IDs of the bids that the sender had staged, and then did not vouch for.
 	Withdrawn []auction.Hash
+	// Partial is set if the bid may be on the disk of a former voter alone, so that no voter's lack of it proves anything.
+	Partial bool
 }
 
 // Fetch asks a holder for a payload.

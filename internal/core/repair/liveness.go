@@ -77,6 +77,9 @@ func (m *Machine) hear(now time.Duration, from roster.RelayID, hello *Hello) {
 		m.reached(now, from)
 		return
 	}
+	if !m.isMember(from) {
+		return // it would take this relay for alive, and wait for ever for its inventory
+	}
 	m.send(now, from, Message{Hello: &Hello{Reply: true}})
 	// The reply ends the sender's wait, so the audits that it has missed must become due here as soon.
 	if p := m.peers[from]; p != nil && len(p.missed) > 0 && now-p.greetedBackAt >= helloInterval {

@@ -52,6 +52,8 @@ type Machine struct {
 	closed auction.Slot
 
 	former []Former
+	// latest is the newest roster that is sure to take over, whose voters may have started on it before this relay.
+	latest *roster.Roster
 	// asked are the relays whose inventories an audit wants, in order of id, and peers has all of them but this one.
 	asked   []roster.RelayID
 	peers   map[roster.RelayID]*peer
@@ -83,6 +85,7 @@ func New(now time.Duration, config Config) *Machine {
 	m := &Machine{
 		self:      config.Self,
 		roster:    config.Roster,
+		latest:    config.Roster,
 		closed:    config.Closed,
 		peers:     map[roster.RelayID]*peer{},
 		helloAt:   now,
@@ -113,6 +116,9 @@ func (m *Machine) listAsked() {
 	slices.Sort(m.asked)
 	m.asked = slices.Compact(m.asked)
 }
+
+// SetLatest names the newest roster that is sure to take over. A relay that is left out of it may never retire its own, and must still be a source.
+func (m *Machine) SetLatest(latest *roster.Roster) { m.latest = latest }
 
 // Release stops asking the former voters.
 func (m *Machine) Release() {
@@ -209,7 +215,7 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 	case !m.isMember(from):
 	case msg.Query != nil:
 		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
-	case msg.Order != nil && msg.Order.To != m.self && m.roster.Votes(msg.Order.To):
+	case msg.Order != nil && msg.Order.To != m.self && (m.roster.Votes(msg.Order.To) || m.latest.Votes(msg.Order.To)):
 		m.effects.Copies = append(m.effects.Copies, Copy{from, *msg.Order})
 	case msg.Stored != nil:
 		m.takeStored(now, from, msg.Stored)
@@ -220,7 +226,8 @@ func (m *Machine) votes() bool { return m.roster.Votes(m.self) }
 
 func (m *Machine) isMember(id roster.RelayID) bool {
 	_, listed := m.roster.Member(id)
-	return listed
+	_, joins := m.latest.Member(id)
+	return listed || joins
 }
 
 func (m *Machine) send(now time.Duration, to roster.RelayID, msg Message) {

@@ -22,6 +22,16 @@ type repairer struct {
 	tickAt        time.Duration
 }
 
+// forRepair marks what travels on repair's channel.
+type forRepair struct{}
+
+// knew reports whether the process would take repair's packets from a relay that has left.
+func (p *process) knew(peer *relay) bool {
+	return slices.ContainsFunc(p.terms, func(t membership.Epoch) bool {
+		return slices.ContainsFunc(t.Former, func(former membership.Former) bool { return former.Members.Votes(peer.ID) })
+	})
+}
+
 // followRosters starts repair afresh, unless it is running under the right roster already.
 func (p *process) followRosters() {
 	w, home := p.world, p.terms[len(p.terms)-1]
@@ -58,6 +68,11 @@ func (p *process) closedSlot() auction.Slot {
 func (r *repairer) tick() {
 	r.step(func(now time.Duration) {
 		r.tickAt = never
+		for _, t := range r.process.terms {
+			if t.From != membership.Undecided {
+				r.machine.SetLatest(t.Members)
+			}
+		}
 		r.machine.Closed(now, r.process.closedSlot())
 		r.machine.Tick(now)
 		if progress := r.machine.Progress(now); r.process.world.rosters.changing && r.under == r.oldest {
@@ -85,7 +100,7 @@ func (r *repairer) step(event func(now time.Duration)) {
 func (r *repairer) perform(effects repair.Effects) {
 	p, w := r.process, r.process.world
 	for _, send := range effects.Sends {
-		w.transmit(p.relay, w.relays[send.To], nil, 0, func(peer *process) {
+		w.transmit(p.relay, w.relays[send.To], forRepair{}, 0, func(peer *process) {
 			peer.repairer.step(func(now time.Duration) { peer.repairer.machine.Receive(now, p.ID, send.Message) })
 		})
 	}
@@ -98,7 +113,7 @@ func (r *repairer) perform(effects repair.Effects) {
 	for _, order := range effects.Copies {
 		if b := w.ledger.bids[order.Ref.ID]; p.disk.holds(b) {
 			w.logf("%v => %v repair of %v", p, w.relays[order.To], b)
-			w.transmit(p.relay, w.relays[order.To], nil, transferTime(b.transactionBytes()), func(peer *process) { peer.repairer.keep(b, order) })
+			w.transmit(p.relay, w.relays[order.To], forRepair{}, transferTime(b.transactionBytes()), func(peer *process) { peer.repairer.keep(b, order) })
 		}
 	}
 }

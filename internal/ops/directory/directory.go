@@ -27,6 +27,8 @@ type Directory struct {
 	// Oldest is the oldest roster in hand, and Former are those before Home whose voters are still sources for repair.
 	Oldest roster.Fingerprint
 	Former []repair.Former
+	// Latest is the newest roster that is sure to take over, or else the oldest.
+	Latest *roster.Roster
 
 	rosters map[roster.Fingerprint]*config.Roster
 	peers   map[roster.RelayID]transport.Peer
@@ -40,6 +42,9 @@ func New(self config.Member, epochs []membership.Epoch) *Directory {
 		d.rosters[epoch.Fingerprint] = file
 		if d.Home == nil && (epoch.Keys[self.ID] == self.PeerKey || i == len(epochs)-1) {
 			d.Home, d.HomeFingerprint, d.Former = file, epoch.Fingerprint, epoch.Sources()
+		}
+		if i == 0 || epoch.From != membership.Undecided {
+			d.Latest = epoch.Members
 		}
 		d.addPeers(self, file, epoch)
 	}

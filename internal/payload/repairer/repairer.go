@@ -98,6 +98,13 @@ func (r *Repairer) SetRoster(members *roster.Roster, former []repair.Former) {
 	r.wake.Raise()
 }
 
+// SetLatest names the newest roster that is sure to take over. SetRoster undoes it.
+func (r *Repairer) SetLatest(latest *roster.Roster) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.machine.SetLatest(latest)
+}
+
 // Release stops asking the former voters.
 func (r *Repairer) Release() {
 	r.mu.Lock()

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Relay 1 replaces relay 0, which is then out of reach for a while. Relay 2, the other holder, loses its disk.
+func TestABidThatOnlyAFormerVoterHasIsNeverDenied(t *testing.T) {
+	w := smallCoop(t)
+	w.repairs = true
+	for _, r := range w.list((*relay).up) {
+		r.process.followRosters()
+	}
+	w.holdSlots(2)
+	w.passSlots(4)
+	b, next, leaver := w.ledger.acked[0], w.successor(1, 2, 4), w.relays[0]
+	for _, r := range w.relays {
+		r.disk.drop(b)
+		r.disk.damaged.flash(w.now)
+	}
+	leaver.disk.apply(&write{bid: b})
+	w.installAt(next, 0, 1, 2, 4)
+	for w.rosterOf(w.slotOnSale(w.now)-1).File != next {
+		w.passSlots(1)
+	}
+	w.partition(only(leaver), 10*w.slotDuration)
+	w.stop(w.relays[2], wipe, ms)
+	w.passSlots(6)
+	require.Equal(t, auction.Unavailable, w.askBack(b, w.relays[2]))
+
+	w.passSlots(8)
+	w.killAll(only(leaver))
+	assert.Empty(t, w.askBack(b, w.relays[2]))
+	assert.Equal(t, auction.UnknownBid, w.askBack(w.newBid(b.Key, 99, 1), w.relays[2]))
+}
