@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 func readsText(t reflect.Type) bool {
@@ -31,7 +32,7 @@ func (f *File) checkShape(key string, value any, t reflect.Type) {
 	case isTable:
 		fields := fieldsOf(t)
 		for _, name := range slices.Sorted(maps.Keys(table)) {
-			f.checkShape(key+"."+name, table[name], fields[name])
+			f.checkShape(key+"."+name, table[name], fields[strings.ToLower(name)]) // the decoder ignores case
 		}
 	}
 }

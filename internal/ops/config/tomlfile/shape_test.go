@@ -25,6 +25,7 @@ func TestAListOrTableIsNotTakenForText(t *testing.T) {
 	}
 	for text, want := range map[string]string{
 		"key = []":     "f:1: key: should be text in quotes",
+		"Key = []":     "f:1: Key: should be text in quotes",
 		"keys = [[5]]": "f:1: keys: should be text in quotes",
 		"\nwait = {}":  "f:2: wait: should be text in quotes",
 		"[[entries]]\nkey = 'abcd'\n[[entries]]\nkey = [5]": "f:4: entries.key: should be text in quotes",
