@@ -126,7 +126,7 @@ func (r *relay) Ready() error                { return r.tops.Ready() }
 func (r *relay) Serves(key auction.Key) bool { return r.tops.Serves(key) }
 
 func (*relay) TurnedAway(*eth.SignedTrace, error) {}
-func (*relay) Duties() []ingest.Duty              { return []ingest.Duty{{Slot: slot}} }
+func (*relay) Duties() ([]ingest.Duty, error)     { return []ingest.Duty{{Slot: slot}}, nil }
 
 func (r *relay) RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registration, bool) {
 	return ethtest.Registration(r.network, 0, r.network.GenesisTime), true

@@ -50,8 +50,8 @@ type Backend interface {
 	RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registration, bool)
 	// PaymentTerms returns how a slot's proposer can be paid, or nil before Gloas.
 	PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms
-	// Duties lists the proposers of this epoch and the next, registered or not.
-	Duties() []Duty
+	// Duties lists the proposers of this epoch and the next, registered or not. It refuses if it does not know them.
+	Duties() ([]Duty, error)
 }
 
 // Offer is a bid whose payload has not been read and whose signature has not

@@ -38,6 +38,7 @@ type fakeBackend struct {
 	consenting    auction.PublicKey
 	unlisted      atomic.Bool // every builder
 	duties        []ingest.Duty
+	dutiesUnknown error
 	registrations map[auction.PublicKey]eth.Registration
 
 	bid      func(context.Context, ingest.Offer) error
@@ -50,7 +51,7 @@ type fakeBackend struct {
 func (*fakeBackend) Network() *eth.Network                      { return network }
 func (*fakeBackend) PublicKey() auction.PublicKey               { return ethtest.Relay().Public() }
 func (b *fakeBackend) AllowsBuilder(key auction.PublicKey) bool { return key != b.blocked }
-func (b *fakeBackend) Duties() []ingest.Duty                    { return b.duties }
+func (b *fakeBackend) Duties() ([]ingest.Duty, error)           { return b.duties, b.dutiesUnknown }
 
 func (b *fakeBackend) ListsBuilder(auction.PublicKey) bool { return !b.unlisted.Load() }
 

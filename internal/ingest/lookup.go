@@ -29,8 +29,12 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(web.Pay(r, dutiesCost), web.Hold(r, dutiesBytes)); err != nil {
 		return err
 	}
+	duties, err := a.backend.Duties()
+	if err != nil {
+		return err
+	}
 	rows := []row{}
-	for _, duty := range a.backend.Duties() {
+	for _, duty := range duties {
 		if entry, registered := a.backend.RegistrationFor(duty.Slot, duty.Proposer); registered {
 			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry, Payment: a.backend.PaymentTerms(duty.Slot, duty.Proposer)})
 		}

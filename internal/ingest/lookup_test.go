@@ -82,6 +82,7 @@ func TestDutiesListOnlyRegisteredProposers(t *testing.T) {
 	want := fmt.Sprintf(`[{"slot":"7","validator_index":"3","entry":%s}]`, entryJSON)
 	require.JSONEq(t, want, string(relay.Get(t, dutiesPath, nil).Body))
 	require.Equal(t, "[]", string(serve(t, &fakeBackend{}, ingest.Limits{}).Get(t, dutiesPath, nil).Body))
+	require.Equal(t, http.StatusServiceUnavailable, serve(t, &fakeBackend{dutiesUnknown: auction.NoMajority}, ingest.Limits{}).Get(t, dutiesPath, nil).Status)
 }
 
 func TestBuildersThatDoNotReadTheirSavedBidsKeepNoOtherOut(t *testing.T) {

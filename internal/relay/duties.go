@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 )
 
@@ -22,6 +23,15 @@ const (
 )
 
 var errNoDuties = errors.New("its beacon nodes have not given the duties")
+
+// Duties implements ingest.Backend.
+func (r *Relay) Duties() (duties []ingest.Duty, err error) {
+	current, err := r.beacon.CurrentDuties()
+	for _, duty := range current {
+		duties = append(duties, ingest.Duty{Slot: duty.Slot, Index: duty.Index, Proposer: duty.Proposer})
+	}
+	return duties, err
+}
 
 // shareDuties lends this relay's list of proposers to its peers, and borrows one while its own nodes give none.
 func (r *Relay) shareDuties(ctx context.Context) {

@@ -11,7 +11,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -119,12 +118,4 @@ func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 		return auction.Unreachable, err.Error()
 	}
 	return r.beacon.Publish(ctx, block.Fork, block.Root, contents)
-}
-
-// Duties implements ingest.Backend.
-func (r *Relay) Duties() (duties []ingest.Duty) {
-	for _, duty := range r.beacon.Duties() {
-		duties = append(duties, ingest.Duty{Slot: duty.Slot, Index: duty.Index, Proposer: duty.Proposer})
-	}
-	return duties
 }

@@ -201,7 +201,14 @@ func (s *Server) getHeader(w http.ResponseWriter, r *http.Request) {
 	}})
 }
 
+// DenyDuties fails every request for proposers from now on.
+func (s *Server) DenyDuties() { s.deniesDuties.Store(true) }
+
 func (s *Server) getDuties(w http.ResponseWriter, r *http.Request) {
+	if s.deniesDuties.Load() {
+		writeError(w, http.StatusServiceUnavailable, "the node is busy")
+		return
+	}
 	network, now := s.plan.network, s.latest()
 	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
 	if err != nil || epoch > network.Epoch(network.SlotAt(time.Now()))+1 {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -38,6 +39,8 @@ type ServerOptions struct {
 type Server struct {
 	plan    *Plan
 	options ServerOptions
+	// deniesDuties is set by DenyDuties.
+	deniesDuties atomic.Bool
 
 	mu sync.Mutex
 	// current is the latest step emitted.

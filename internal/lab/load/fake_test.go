@@ -76,7 +76,7 @@ func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }
 
 func (*fakeNetwork) TurnedAway(*eth.SignedTrace, error)   {}
 func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
-func (*fakeNetwork) Duties() []ingest.Duty                { return nil }
+func (*fakeNetwork) Duties() ([]ingest.Duty, error)       { return nil, nil }
 
 var gatewayLogins atomic.Int64
 

@@ -77,3 +77,19 @@ func TestARelayWhoseNodeHasStrayedServesTheQuorumsParent(t *testing.T) {
 	})
 	knownbug.Expect(t, "C13", breach)
 }
+
+// No request shows that the payload was not found withheld meanwhile.
+func TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		full, _ := s.openInGloas()
+		s.reorg(full)
+		s.save(full, 9, usEast)
+		stopping(crash).strike(s.world, everyone, 120*ms)
+		s.runFor(1500 * ms)
+		if refusal := s.header(s.follower(tokyo), full).Refusal; refusal != nil {
+			breach = refusal
+		}
+	})
+	knownbug.Expect(t, "C15", breach)
+}
