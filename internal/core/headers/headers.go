@@ -39,6 +39,8 @@ type Server struct {
 	gossip *gossip.Gossip
 	// foreign reports whether a slot may belong to another roster.
 	foreign func(auction.Slot) bool
+	// whyNotDeliver says why a header that was signed now would get no payload.
+	whyNotDeliver func(auction.Slot) *auction.Refusal
 
 	waiting []*request
 	// leaders has, for each slot and parent, the bid last announced as Leading.
@@ -54,8 +56,8 @@ type request struct {
 }
 
 // New returns a server with nobody waiting.
-func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.Slot) bool) *Server {
-	return &Server{host: h, window: w, gossip: g, foreign: foreign, leaders: map[auction.Key]*auction.Bid{}}
+func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.Slot) bool, whyNotDeliver func(auction.Slot) *auction.Refusal) *Server {
+	return &Server{host: h, window: w, gossip: g, foreign: foreign, whyNotDeliver: whyNotDeliver, leaders: map[auction.Key]*auction.Bid{}}
 }
 
 // Ask answers a query, now or within patience.
@@ -75,6 +77,9 @@ func (s *Server) answer(r *request) (answered bool) {
 	refusal := s.whyNotServe(r.Key.Slot, choice)
 	if refusal == nil && r.ToSign && h.NetworkTime > s.lastCall(r.Key.Slot) {
 		refusal = s.window.Doubt(r.Key.Slot, askedLate)
+	}
+	if refusal == nil && r.ToSign {
+		refusal = s.whyNotDeliver(r.Key.Slot)
 	}
 	if refusal == nil && choice.Auction != nil {
 		refusal = r.mismatch(choice.Auction.Opening)

@@ -40,7 +40,7 @@ func newRelay() relay {
 	w.Open(auction.Opening{Key: key})
 	g := gossip.New(h, w, netclock.New(true), relay{})
 	g.Observe(auction.FeedView{Connected: true, Words: []auction.Word{{Key: key, Announced: true, Stance: auction.OnChain}}})
-	return relay{New(h, w, g, func(auction.Slot) bool { return false })}
+	return relay{New(h, w, g, func(auction.Slot) bool { return false }, func(auction.Slot) *auction.Refusal { return nil })}
 }
 
 // at moves the clocks of a relay whose timer has never been late.

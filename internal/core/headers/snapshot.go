@@ -25,7 +25,8 @@ type servable struct {
 	register   register.Register
 	freshUntil time.Duration
 	// lastCall is network time.
-	lastCall time.Duration
+	lastCall    time.Duration
+	deliverable bool
 }
 
 // Snapshot returns the auctions that a proposer can be served from just now.
@@ -38,7 +39,7 @@ func (s *Server) Snapshot() *Snapshot {
 			continue
 		}
 		if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), choice.FreshUntil, lastCall})
+			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), choice.FreshUntil, lastCall, s.whyNotDeliver(a.Key.Slot) == nil})
 		}
 	}
 	return snapshot
@@ -62,7 +63,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	networkTime := now + s.networkOffset
 	q = q.dated(networkTime)
 	for i := range s.auctions {
-		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && q.mismatch(a.opening) == nil {
+		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && q.mismatch(a.opening) == nil {
 			if q.Moment == nil {
 				return a.register.Winner(networkTime, now).Bid, true
 			}

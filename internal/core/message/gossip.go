@@ -100,6 +100,8 @@ const (
 	// These are no jobs. They say that the voter's cores, and its disk, have time for more.
 	Prompt
 	PromptDisk
+	// SignsEnvelopes is for a voter that has the key of the network's on-chain builder.
+	SignsEnvelopes
 )
 
 // Presence lists the abilities of one region's voters, in roster order.

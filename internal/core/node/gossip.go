@@ -21,6 +21,9 @@ func (n gossiped) Abilities() message.Abilities {
 	if n.feedConnected {
 		abilities |= message.Publishes
 	}
+	if has := n.config.HasBuilderKey; has == nil || has() {
+		abilities |= message.SignsEnvelopes
+	}
 	return abilities
 }
 

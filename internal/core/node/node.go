@@ -34,6 +34,8 @@ type Config struct {
 	SlotDuration time.Duration
 	// AttestationsDue and PayloadDue, if set, replace the host's.
 	AttestationsDue, PayloadDue func(auction.Slot) time.Duration
+	// HasBuilderKey, if set, says whether the relay can sign envelopes just now.
+	HasBuilderKey func() bool
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.
@@ -86,8 +88,8 @@ func New(config Config, now Time) *Node {
 	n.handover = handover.New(h, n.recovery, config.Saved.Paxos)
 	n.window = window.New(h, n.windowMoved)
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
-	n.headers = headers.New(h, n.window, n.gossip, n.foreign)
 	n.delivery = delivery.New(h, n.window, forDelivery{n})
+	n.headers = headers.New(h, n.window, n.gossip, n.foreign, n.delivery.WhyNotDeliver)
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,

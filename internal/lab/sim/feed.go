@@ -139,7 +139,7 @@ func (p *process) follow() {
 			f.feed.Joined(p.world.headerOf(head), p.slotByClock())
 		}
 		p.observe()
-		p.view.connected = open
+		p.view.connected, p.view.connectionChangedAt = open, p.world.now
 		p.settle()
 	})
 }

@@ -14,8 +14,9 @@ type feedView struct {
 	connected bool
 	head      *chainBlock
 	// connectedAt is when the stream last opened, and saidSince has the auctions announced on it.
-	connectedAt time.Duration
-	saidSince   map[auction.Key]bool
+	connectedAt         time.Duration
+	saidSince           map[auction.Key]bool
+	connectionChangedAt time.Duration
 	// said has the auctions that were announced to this process, and watched those that it has opened.
 	said, watched map[auction.Key]bool
 	// withheld are those of said whose payload the node has since left out.

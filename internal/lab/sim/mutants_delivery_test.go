@@ -38,6 +38,10 @@ var deliveryMutants = []mutant{
 		"return turn{b.Key.Slot, b.Proposer} }", "b.Proposer = auction.PublicKey{}; return turn{b.Key.Slot, b.Proposer} }",
 	},
 	{
+		"a Gloas bid needs a quorum that can publish", Backed, "delivery/able.go",
+		"case d.hasEnvelope(slot) && ", "case false && ",
+	},
+	{
 		"relays keep looking", Revealed, "delivery/watch.go",
 		"d.nextLook = d.Now + lookEvery", "d.nextLook = d.Now + d.SlotDuration",
 	},

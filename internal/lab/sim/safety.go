@@ -224,10 +224,13 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	}
 	if a.Refusal != nil {
 		w.checkReorgRefusal(p, key, a.Refusal)
-		if !q.ToSign || w.now < w.slotStart(key.Slot+1)-w.clockError() { // a proposer is owed only a refusal once its slot has ended
+		if !q.ToSign || w.now < w.slotStart(key.Slot+1)-w.clockError() && w.canDeliver(p, key.Slot) { // a proposer is owed only a refusal once its slot has ended
 			w.checkAvailable(p, key, a.Refusal, w.now)
 		}
 		return
+	}
+	if q.ToSign && a.Bid != nil {
+		w.checkDeliverable(p, key.Slot)
 	}
 	w.checkServed(p, key, w.ledger.find(a.Bid))
 	if !w.hearsQuorum(p.relay) {

@@ -1,0 +1,29 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+var (
+	noPublisher = auction.Refuse(auction.Unavailable, "neither this relay nor any voter has a working beacon node, so no block could be published")
+	fewSigners  = auction.Refuse(auction.Unavailable, "no quorum of voters has both the builder's key and a working beacon node, so an envelope might not follow")
+)
+
+// WhyNotDeliver says why a slot's header must not be signed just now. A proposer that is refused builds its own block.
+// From Gloas on a signed bid is the co-op's debt, so it takes a quorum, which outlives the loss of any one relay.
+func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
+	able := func(job message.Abilities) func(roster.RelayID) bool {
+		return func(id roster.RelayID) bool { return d.Peers.Able(id, job, d.Now) }
+	}
+	switch {
+	case d.hasEnvelope(slot) && !d.Roster.IsQuorum(able(message.Publishes|message.SignsEnvelopes)):
+		return fewSigners
+	case !d.node.FeedConnected() && !slices.ContainsFunc(d.Roster.AllVoters(), able(message.Publishes)):
+		return noPublisher
+	}
+	return nil
+}
