@@ -7,27 +7,18 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
-	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 // perform carries out what the node asked for. Whatever can block gets a goroutine.
 func (r *Relay) perform(effect host.Effect) {
 	switch e := effect.(type) {
 	case host.Send:
-		encoded := message.Encode(e.Message)
-		send := r.transport.Send
-		if e.Redundant {
-			send = r.transport.SendUrgent
-		}
-		for _, to := range e.To {
-			send(to, transport.Protocol, encoded)
-		}
+		r.messages.Send(e.To, e.Message, e.Redundant)
 	case peers.Hops:
 		r.transport.SetHops(e)
 	case host.SendPayload:

@@ -79,7 +79,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.payloads = transfer.New(r.transport, r.store, self, r.arrived, transfer.TableBytes)
 	closers = append(closers, func() error { r.payloads.Close(); return nil })
 	r.transport.HandleRestart(r.payloads.PeerRestarted)
-	r.transport.Handle(transport.Protocol, r.receive)
+	r.handleMessages()
 
 	r.calls = rpc.New(r.transport)
 	r.registry, err = registry.New(registry.Config{

@@ -1,19 +1,36 @@
 package relay
 
 import (
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/abridge"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
-func (r *Relay) receive(from roster.RelayID, data []byte) {
-	if m := r.decode(from, data); m != nil {
-		r.beacon.CatchUp()                                    // a reply vouches for this relay's view of the chain
-		r.driver.apply(node.Received{From: from, Message: m}) // the transport sends the replies to a batch together
+func (r *Relay) handleMessages() {
+	r.messages = &abridge.Link{Transmit: r.transmit, Deliver: r.receive, Shared: eth.RequestBytes}
+	r.transport.Handle(transport.Protocol, func(from roster.RelayID, data []byte) {
+		if m := r.decode(from, data); m != nil {
+			r.messages.Receive(from, m)
+		}
+	})
+}
+
+func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
+	if redundant {
+		r.transport.SendUrgent(to, transport.Protocol, data)
+	} else {
+		r.transport.Send(to, transport.Protocol, data)
 	}
+}
+
+func (r *Relay) receive(from roster.RelayID, m message.Message) {
+	r.beacon.CatchUp()                                    // a reply vouches for this relay's view of the chain
+	r.driver.apply(node.Received{From: from, Message: m}) // the transport sends the replies to a batch together
 }
 
 // arrived takes a message that travelled with a payload, once all of that is here.

@@ -35,6 +35,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+	"github.com/tollgate-relay/tollgate/internal/peer/abridge"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
@@ -70,6 +71,7 @@ type Relay struct {
 	store       *store.Store
 	dataDir     *datadir.Dir
 	transport   *transport.Transport
+	messages    *abridge.Link
 	payloads    *transfer.Endpoint
 	validation  *validation.Pipeline
 	registry    *registry.Registry
