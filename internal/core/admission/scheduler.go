@@ -19,6 +19,8 @@ const (
 	maxBorrowers = 8
 	// haste is how many times sooner a bid is granted if nothing tops it meanwhile.
 	haste = 4
+	// Grants are restPerLateness times further apart than timers are later than usualLateness, up to longestRest.
+	usualLateness, restPerLateness, longestRest = time.Millisecond, 200, 400 * time.Millisecond
 )
 
 type want struct {
@@ -96,7 +98,7 @@ func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
 	bytes, uploadsUntil, changesAt := s.load()
 	s.WakeAt(changesAt)
-	if calm := len(s.wants) == 0 && uploadsUntil == 0 && bytes <= windowBytes; calm != s.lent {
+	if calm := len(s.wants) == 0 && uploadsUntil == 0 && bytes <= windowBytes && (bytes == 0 || s.rest() == 0); calm != s.lent {
 		s.lent = calm
 		s.Broadcast(s.borrowers, &message.Loan{Open: calm})
 	}
@@ -111,7 +113,7 @@ func (s *scheduler) grant() {
 		}
 	}
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
-	wait := gap(bytes)
+	wait := max(gap(bytes), s.rest())
 	if !s.Due(min(s.launchedAt+wait, max(best.since, s.launchedAt)+wait/haste)) {
 		return
 	}
@@ -121,6 +123,12 @@ func (s *scheduler) grant() {
 	s.launch(best.from.Peer, best.Key, best.Rank)
 	s.answer(best, message.Grant{Granted: true})
 	s.WakeAt(s.Now + stall)
+}
+
+// rest is the least time between grants. Each bid that is stored costs every relay some CPU. Once timers
+// are late there is none to spare, and it is better that fewer bids are stored than that headers are refused.
+func (s *scheduler) rest() time.Duration {
+	return min(max(s.Peers.Lateness()-usualLateness, 0)*restPerLateness, longestRest)
 }
 
 func oneIf(condition bool) int {

@@ -229,3 +229,19 @@ func TestAnUploadThatDoesNotEndHoldsTheRegionOnlyBriefly(t *testing.T) {
 		})
 	}
 }
+
+func TestASchedulerWhoseTimersAreLateGrantsFewerBids(t *testing.T) {
+	waits := func(late time.Duration, rising bool) time.Duration {
+		r := newRelay()
+		for range 1000 {
+			r.Peers.Woke(r.Now, r.Now-late)
+		}
+		r.ship(1, 1, 0)
+		assert.Equal(t, late <= usualLateness, r.scheduler.lent)
+		return r.untilGranted(rising)
+	}
+	assert.Less(t, waits(usualLateness, true), 5*ms)
+	assert.InDelta(t, 200*ms, waits(2*ms, true), float64(ms))
+	assert.Equal(t, longestRest, waits(time.Second, true))
+	assert.Equal(t, longestRest/haste, waits(time.Second, false))
+}

@@ -40,3 +40,6 @@ func (v *View) Woke(now, due time.Duration) {
 		v.Strain(now)
 	}
 }
+
+// Lateness returns how late this relay's timer has usually been of late.
+func (v *View) Lateness() time.Duration { return v.strain.late }
