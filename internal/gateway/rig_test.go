@@ -128,6 +128,8 @@ func (r *relay) Serves(key auction.Key) bool { return r.tops.Serves(key) }
 func (*relay) TurnedAway(*eth.SignedTrace, error) {}
 func (*relay) Duties() ([]ingest.Duty, error)     { return []ingest.Duty{{Slot: slot}}, nil }
 
+func (*relay) ConfirmRegistrations(context.Context, []ingest.Duty) error { return nil }
+
 func (r *relay) RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registration, bool) {
 	return ethtest.Registration(r.network, 0, r.network.GenesisTime), true
 }

@@ -46,6 +46,8 @@ type Backend interface {
 	// authenticated. Another builder's bid must be refused exactly as a missing
 	// one is, with auction.UnknownBid.
 	SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error)
+	// ConfirmRegistrations makes sure that RegistrationFor is not behind a quorum for some duties, or refuses.
+	ConfirmRegistrations(context.Context, []Duty) error
 	// RegistrationFor returns a proposer's newest registration, or from Gloas on its preferences for the slot.
 	RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registration, bool)
 	// PaymentTerms returns how a slot's proposer can be paid, or nil before Gloas.

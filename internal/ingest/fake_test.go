@@ -37,6 +37,7 @@ type fakeBackend struct {
 	blocked       auction.PublicKey
 	consenting    auction.PublicKey
 	unlisted      atomic.Bool // every builder
+	unconfirmed   error       // why registrations cannot be confirmed
 	duties        []ingest.Duty
 	dutiesUnknown error
 	registrations map[auction.PublicKey]eth.Registration
@@ -78,6 +79,10 @@ func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auctio
 }
 
 func (*fakeBackend) Now() time.Time { return time.Now() }
+
+func (b *fakeBackend) ConfirmRegistrations(context.Context, []ingest.Duty) error {
+	return b.unconfirmed
+}
 
 func (b *fakeBackend) RegistrationFor(_ auction.Slot, key auction.PublicKey) (eth.Registration, bool) {
 	registration, ok := b.registrations[key]

@@ -33,6 +33,9 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := a.backend.ConfirmRegistrations(r.Context(), duties); err != nil {
+		return err
+	}
 	rows := []row{}
 	for _, duty := range duties {
 		if entry, registered := a.backend.RegistrationFor(duty.Slot, duty.Proposer); registered {

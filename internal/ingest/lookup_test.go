@@ -69,6 +69,11 @@ func TestReadBackNeedsALivePermitForThatBid(t *testing.T) {
 	}
 }
 
+func TestTheProposersAreNotListedWithoutAQuorumsWord(t *testing.T) {
+	relay := serve(t, &fakeBackend{unconfirmed: auction.Refuse(auction.Unavailable, "cut off")}, ingest.Limits{})
+	relay.Get(t, "/relay/v1/builder/validators", nil).RequireRefusal(t, 503, auction.Unavailable)
+}
+
 func TestDutiesListOnlyRegisteredProposers(t *testing.T) {
 	entry, stranger := ethtest.Registration(network, 0, network.GenesisTime), ethtest.Validator(1).Public()
 	entryJSON, err := json.Marshal(entry)

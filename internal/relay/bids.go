@@ -30,7 +30,7 @@ func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	}
 	waiting := slices.Clone(offers)
 	go func() {
-		r.builders.Await()
+		r.awaitBuilders()
 		r.offer(ctx, waiting, arrived)
 	}()
 }
@@ -44,7 +44,7 @@ func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.
 			trace := &offer.Trace
 			listed, refusal := r.builders.Admit(trace.Builder, trace.Value)
 			if refusal != nil {
-				offer.Answer(refusal)
+				offer.Answer(cmp.Or(cutOff(l, now), refusal))
 				continue
 			}
 			r.driver.dispatch(l.Step(now, node.Offer{
@@ -53,6 +53,23 @@ func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.
 			}))
 		}
 	})
+}
+
+// awaitBuilders does not keep a builder waiting at a relay that is cut off.
+func (r *Relay) awaitBuilders() {
+	r.builders.Await()
+	var refusal *auction.Refusal
+	if r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = cutOff(l, now) }); refusal == nil {
+		r.builders.AwaitReady()
+	}
+}
+
+// cutOff returns the answer to give in place of a refusal that rests on the builders' list, while that may be behind.
+func cutOff(l *membership.Epochs, now node.Time) *auction.Refusal {
+	if refusal := l.Ready(now); refusal != nil && refusal.Code == auction.Unavailable {
+		return refusal
+	}
+	return nil
 }
 
 // refuseHopeless keeps out of the queue a bid that its trace rules out. It may read the disk, so it runs outside the driver's lock.
@@ -132,7 +149,8 @@ func (r *Relay) Blob(slot auction.Slot, blob payload.Piece) { r.validation.Blobs
 
 // SavedBid implements ingest.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
-	return r.askForPayload(ctx, func(request host.RequestID) node.Event {
+	_, p, err := r.askForPayload(ctx, func(request host.RequestID) node.Event {
 		return node.ReadBack{Request: request, Slot: slot, BlockHash: blockHash, Builder: builder}
 	})
+	return p, err
 }

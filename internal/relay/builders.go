@@ -12,7 +12,7 @@ import (
 func (r *Relay) openBuilders() (err error) {
 	r.builders, err = builders.Open(builders.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "builders"), Self: r.setup.Self.ID, Roster: r.home().Members(), Peers: r.calls,
-		Simulated: r.simulator != nil, Writable: r.store.Writable, Logger: r.log,
+		Group: &r.tables, Simulated: r.simulator != nil, Writable: r.store.Writable, Logger: r.log,
 	})
 	return err
 }

@@ -84,14 +84,14 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.calls = rpc.New(r.transport)
 	r.registry, err = registry.New(registry.Config{
 		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
-		Peers: r.calls, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+		Peers: r.calls, Group: &r.tables, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
 	})
 	if err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.registry.Close)
 	r.preferences, err = preferences.Open(r.network, replicated.Config{
-		Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Writable: r.store.Writable, Logger: r.log,
+		Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
 	})
 	if err != nil {
 		return closeAll, err
@@ -102,6 +102,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.stakeBook.Close)
 	r.auctions = terms.New(r.beacon, wishes{r}, r.log)
+	closers = append(closers, r.auctions.Close)
 	if err := r.openBuilders(); err != nil {
 		return closeAll, err
 	}

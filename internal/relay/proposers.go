@@ -46,25 +46,30 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool
 	deliver := func(request host.RequestID) node.Event {
 		return node.Deliver{Request: request, Block: signed, Reveal: reveal, Transit: transit}
 	}
+	var answer host.Answer
+	var p payload.Payload
 	if reveal {
-		return r.askForPayload(ctx, deliver)
+		answer, p, err = r.askForPayload(ctx, deliver)
+	} else {
+		answer, err = r.driver.ask(ctx, deliver)
 	}
-	_, err = r.driver.ask(ctx, deliver)
-	return nil, err
+	if err == nil && answer.Bid != nil {
+		r.awaitNotice(ctx, answer.Bid, start.Add(-transit))
+	}
+	return p, err
 }
 
 // askForPayload makes a request that brings a payload into memory, and makes it again if that has not stayed there.
-func (r *Relay) askForPayload(ctx context.Context, request func(host.RequestID) node.Event) (p payload.Payload, err error) {
+func (r *Relay) askForPayload(ctx context.Context, request func(host.RequestID) node.Event) (answer host.Answer, p payload.Payload, err error) {
 	for range 3 {
-		answer, refusal := r.driver.ask(ctx, request)
-		if refusal != nil {
-			return nil, refusal
+		if answer, err = r.driver.ask(ctx, request); err != nil {
+			return answer, nil, err
 		}
 		if _, p, err = r.payloads.Payload(answer.Bid.Ref()); err == nil {
 			break
 		}
 	}
-	return p, err
+	return answer, p, err
 }
 
 func (r *Relay) authenticate(ctx context.Context, block *eth.SignedBlock, throttle web.Throttle) (delivery.SignedBlock, error) {
@@ -92,6 +97,9 @@ func (r *Relay) publish(job delivery.Publish) {
 	}
 	start := time.Now()
 	verdict, detail := r.tryPublish(job)
+	if verdict == auction.Broadcast {
+		go r.noticePublished(context.Background(), job.Bid)
+	}
 	r.slots.Published(job.Bid, time.Since(start), verdict, detail)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if verdict != auction.Broadcast {

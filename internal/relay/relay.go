@@ -42,6 +42,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 	"github.com/tollgate-relay/tollgate/internal/records/preferences"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/records/stakebook"
 	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -74,6 +75,7 @@ type Relay struct {
 	messages    *abridge.Link
 	payloads    *transfer.Endpoint
 	validation  *validation.Pipeline
+	tables      replicated.Group
 	registry    *registry.Registry
 	preferences *preferences.Table
 	stakeBook   *stakebook.Table

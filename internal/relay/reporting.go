@@ -38,7 +38,7 @@ func (r *Relay) openReporting() (err error) {
 	self := r.setup.Self.ID
 	r.ledger, err = ledger.Open(ledger.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
-		Peers: r.calls, Store: r.store, Closed: r.lastClosedSlot, AwaitLull: r.awaitLull, Logger: r.log,
+		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, AwaitLull: r.awaitLull, Logger: r.log,
 	})
 	if err != nil {
 		return err
@@ -84,6 +84,6 @@ func (r *Relay) awaitLull(ctx context.Context) {
 // published, so that the record outlives either relay.
 func (r *Relay) recordDelivery(bid *auction.Bid) {
 	if err := r.ledger.Deliver(bid); err != nil {
-		r.log.Warn("could not record a delivered block", "slot", bid.Key.Slot, "error", err)
+		r.log.Warn("could not record a delivered block yet", "slot", bid.Key.Slot, "error", err)
 	}
 }

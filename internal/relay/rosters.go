@@ -26,7 +26,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	if err != nil {
 		return nil, false, err
 	}
-	r.dataDir = dir
+	r.dataDir, r.tables.Doubted = dir, found.Doubt != ""
 	if intact = found.Doubt == "" && len(found.Records) > 0; !intact {
 		if err := r.store.MarkUnchecked(); err != nil {
 			r.log.Warn("a restart would cut the check of the stored bids short", "error", err)
@@ -55,6 +55,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 		return nil, false, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
 	}
 	r.rosters.Store(directory.New(r.setup.Self, epochs.List()))
+	r.shareTables(epochs.List())
 	return epochs, intact, nil
 }
 
@@ -67,13 +68,7 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	} else if held.Former == nil {
 		r.repairer.Release()
 	}
-	if held.HomeFingerprint != before.HomeFingerprint {
-		r.registry.SetRoster(held.Home.Members())
-		r.preferences.SetRoster(held.Home.Members())
-		r.stakeBook.SetRoster(held.Home.Members())
-		r.builders.SetRoster(held.Home.Members())
-		r.ledger.SetRoster(held.Home.Members())
-	}
+	r.shareTables(epochs)
 	r.rosters.Store(held) // last, or the old roster's repair could pass for the new one's
 }
 
@@ -81,9 +76,10 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 func (r *Relay) watchRosters(ctx context.Context) {
 	var logged string
 	for range wait.Every(ctx, filewatch.Poll) {
+		r.passOnWaiver()
 		if held := r.rosters.Load(); held.HomeFingerprint == held.Oldest {
-			repair := r.repairer.Progress()
-			r.driver.step(membership.Repaired{Roster: held.Oldest, Behind: !repair.CaughtUp, Whole: repair.Whole})
+			repair, settled := r.repairer.Progress(), r.tables.Pending() == 0
+			r.driver.step(membership.Repaired{Roster: held.Oldest, Behind: !repair.CaughtUp || !settled, Whole: repair.Whole && settled})
 		}
 		if p := r.rosterProgress(); fmt.Sprint(p) != logged {
 			logged = fmt.Sprint(p)

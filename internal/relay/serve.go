@@ -28,7 +28,7 @@ func (r *Relay) whyNotOpen() error { return asError(r.phase.Load()) }
 func (r *Relay) openPublic() (closeAll func() error) {
 	r.public = web.NewMux(r.log)
 	r.proposers = serve.New(r.public, measured{r})
-	dataapi.Route(r.public, r.ledger, r.registry.Get)
+	dataapi.Route(r.public, r.ledger, r.registry.Lookup)
 	self := r.setup.Self
 	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey)})
 	r.ingest = ingest.New(r.public, measured{r}, ingest.Limits{})

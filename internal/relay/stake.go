@@ -13,7 +13,7 @@ import (
 func (r *Relay) openTreasury() (err error) {
 	self := r.setup.Self.ID
 	r.stakeBook, err = stakebook.Open(replicated.Config{
-		Dir: filepath.Join(r.setup.Relay.DataDir, "stake"), Self: self, Roster: r.home().Members(), Peers: r.calls, Writable: r.store.Writable, Logger: r.log,
+		Dir: filepath.Join(r.setup.Relay.DataDir, "stake"), Self: self, Roster: r.home().Members(), Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
 	})
 	r.treasury = &onchain.Treasury{
 		Accounts: onchain.NewAccounts(r.onChain, r.beacon, r.stakeBook, self, r.calls, r.log), Simulated: r.simulator != nil, PaymentCap: r.preferences.PaymentCap,

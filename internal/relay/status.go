@@ -54,7 +54,7 @@ func (r *Relay) status() status.Status {
 	for _, skew := range protocol.Skewed {
 		s.SkewedClocks = append(s.SkewedClocks, status.Skew{Relay: r.nameOf(skew.Peer), Ahead: status.InMillis(skew.Ahead)})
 	}
-	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending(), r.registry.Count()
+	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending()+r.tables.Pending(), r.registry.Count()
 	s.Disk, s.Counters, s.Drops = r.diskStatus(), r.counters(protocol.Counts), r.drops()
 	return s.Judged(r.Ready())
 }

@@ -2,12 +2,18 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 )
+
+// The list of proposers rests on a quorum's word of at most dutiesAge ago, and waits dutiesLimit for one.
+const dutiesAge, dutiesLimit = time.Second, 2 * time.Second
 
 // wishes is the relay as a terms.Registry: it reads registrations, or from Gloas on preferences.
 type wishes struct{ *Relay }
@@ -22,11 +28,40 @@ func (w wishes) Payable(trace *eth.SignedTrace, attributes *eth.Attributes, regi
 	return w.treasury.Admit(trace, attributes, registration)
 }
 
-func (w wishes) Prefetch(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) error {
+func (w wishes) Confirm(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) (binding *eth.Registration, err error) {
+	err = w.confirm(ctx, []ingest.Duty{{Slot: slot, Proposer: proposer}}, 0)
+	registration, found := w.Get(slot, proposer)
 	if w.network.InGloas(slot) {
-		return w.preferences.Prefetch(ctx, slot)
+		registration, found = w.preferences.WishesOn(slot, w.beacon.DependentRoot(slot), proposer)
+		registration.Wallet = w.treasury.Wallet(slot)
 	}
-	return w.registry.Prefetch(ctx, []auction.PublicKey{proposer})
+	if found {
+		binding = &registration
+	}
+	return binding, err
+}
+
+// ConfirmRegistrations implements ingest.Backend.
+func (r *Relay) ConfirmRegistrations(ctx context.Context, duties []ingest.Duty) error {
+	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)
+	defer cancel()
+	if r.confirm(ctx, duties, dutiesAge) != nil {
+		return auction.Refuse(auction.Unavailable, "too few regions answered to know what the proposers have registered")
+	}
+	return nil
+}
+
+func (r *Relay) confirm(ctx context.Context, duties []ingest.Duty, maxAge time.Duration) error {
+	var slots []auction.Slot
+	var proposers []auction.PublicKey
+	for _, duty := range duties {
+		if r.network.InGloas(duty.Slot) {
+			slots = append(slots, duty.Slot)
+		} else {
+			proposers = append(proposers, duty.Proposer)
+		}
+	}
+	return errors.Join(r.registry.Confirm(ctx, proposers, maxAge), r.preferences.ConfirmSlots(ctx, slots, maxAge))
 }
 
 // RegistrationFor implements ingest.Backend.

@@ -31,6 +31,8 @@ type Config struct {
 	Dir  string
 	// Format, if set, is stored under the key "format". Open refuses a database that has another.
 	Format string
+	// Blank, if set with Format, is a key that a new database is given, even if the process dies as it is made.
+	Blank string
 	// Options tunes Pebble. Its FS, if set, replaces the operating system's files.
 	Options *pebble.Options
 	// Separable says that the keys do not depend on each other, so that a corrupt table
@@ -175,6 +177,11 @@ func (d *DB) checkFormat(db *pebble.DB) error {
 	case err != nil || string(format) == d.config.Format:
 		return err
 	case format == nil:
+		if d.config.Blank != "" {
+			if err := db.Set([]byte(d.config.Blank), nil, pebble.NoSync); err != nil {
+				return err
+			}
+		}
 		return db.Set([]byte(formatKey), []byte(d.config.Format), pebble.Sync)
 	}
 	return fmt.Errorf("the folder is in format %s, but this version of Tollgate reads format %s: upgrade, or remove the folder to refill it from peers", format, d.config.Format)

@@ -5,8 +5,10 @@ package terms
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +19,16 @@ import (
 )
 
 const (
-	prefetchLimit = 2 * time.Second
+	// lookupLimit bounds one attempt to read the proposer's registration from a quorum, and a bid's wait for it.
+	lookupLimit = 2 * time.Second
+	lookupRetry = 50 * time.Millisecond
 	// parentPatience is how long an auction's first bids wait for the parent's gas limit.
 	parentPatience = 50 * time.Millisecond
+)
+
+var (
+	unconfirmed     = auction.Refuse(auction.Unavailable, "this relay has yet to hear from a quorum what the slot's proposer has registered")
+	unknownGasLimit = auction.Refuse(auction.Unavailable, "the proposer has changed its gas limit, and this relay's beacon nodes have not given the parent's")
 )
 
 // Chain is a relay's beacon nodes.
@@ -32,7 +41,9 @@ type Chain interface {
 // Registry is a relay's copy of what proposers ask of a slot's block: their registrations, or from Gloas on their preferences.
 type Registry interface {
 	Get(auction.Slot, auction.PublicKey) (eth.Registration, bool)
-	Prefetch(context.Context, auction.Slot, auction.PublicKey) error
+	// Confirm reads a quorum, after which Get returns nothing older. It returns what is binding
+	// for the rest of the auction, if anything is: another branch's preferences only stand in.
+	Confirm(context.Context, auction.Slot, auction.PublicKey) (*eth.Registration, error)
 	// Payable says why a bid that suits an auction cannot pay its proposer, or returns nil.
 	Payable(*eth.SignedTrace, *eth.Attributes, eth.Registration) error
 }
@@ -50,8 +61,8 @@ type Auctions struct {
 type terms struct {
 	key        auction.Key
 	attributes *eth.Attributes
-	// atOpening is the proposer's registration when the auction opened. It is set,
-	// if there was one, once settled is closed.
+	// atOpening is the proposer's registration as a quorum had it once the auction had opened.
+	// It is set, if there was one, once settled is closed. No bid is judged before that.
 	atOpening *eth.Registration
 	settled   chan struct{}
 	// unheardOf is set if a majority of regions had no registration either.
@@ -60,6 +71,8 @@ type terms struct {
 	// only until parentAwaited is closed.
 	parentGasLimit atomic.Uint64
 	parentAwaited  chan struct{}
+	// parentTried is closed once the look-up has ended.
+	parentTried chan struct{}
 }
 
 // New returns an empty set of auctions.
@@ -74,7 +87,7 @@ func (a *Auctions) Open(opening auction.Opening) {
 		a.logger.Error("unreadable payload attributes", "slot", opening.Key.Slot, "error", err)
 		return
 	}
-	t := &terms{key: opening.Key, attributes: attributes, settled: make(chan struct{}), parentAwaited: make(chan struct{})}
+	t := &terms{key: opening.Key, attributes: attributes, settled: make(chan struct{}), parentAwaited: make(chan struct{}), parentTried: make(chan struct{})}
 	a.mu.Lock()
 	a.open[t.key] = t
 	a.mu.Unlock()
@@ -86,6 +99,7 @@ func (a *Auctions) Open(opening auction.Opening) {
 func (a *Auctions) lookUpParent(t *terms) {
 	stopWaiting := sync.OnceFunc(func() { close(t.parentAwaited) })
 	defer stopWaiting()
+	defer close(t.parentTried)
 	time.AfterFunc(parentPatience, stopWaiting)
 	ctx, cancel := context.WithTimeout(context.Background(), a.chain.Network().SlotDuration)
 	defer cancel()
@@ -96,19 +110,33 @@ func (a *Auctions) lookUpParent(t *terms) {
 	t.parentGasLimit.Store(limit)
 }
 
+// lookUpRegistration tries for as long as the auction is held.
 func (a *Auctions) lookUpRegistration(t *terms) {
-	defer close(t.settled)
-	ctx, cancel := context.WithTimeout(context.Background(), prefetchLimit)
-	defer cancel()
-	err := a.registry.Prefetch(ctx, t.key.Slot, t.attributes.Proposer)
-	if err != nil {
-		a.logger.Debug("could not refresh the proposer's registration", "slot", t.attributes.Slot, "error", err)
+	for pause := lookupRetry; a.holds(t); pause = min(2*pause, 5*lookupRetry) {
+		ctx, cancel := context.WithTimeout(context.Background(), lookupLimit)
+		binding, err := a.registry.Confirm(ctx, t.key.Slot, t.attributes.Proposer)
+		if cancel(); err == nil {
+			_, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
+			t.atOpening = binding
+			t.unheardOf.Store(!registered)
+			close(t.settled)
+			return
+		}
+		a.logger.Debug("could not read the proposer's registration from a quorum", "slot", t.attributes.Slot, "error", err)
+		time.Sleep(pause)
 	}
-	if registration, ok := a.registry.Get(t.key.Slot, t.attributes.Proposer); ok {
-		t.atOpening = &registration
-	} else if err == nil {
-		t.unheardOf.Store(true)
-	}
+}
+
+func (a *Auctions) holds(t *terms) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.open[t.key] == t
+}
+
+// Close drops every auction, which ends their look-ups.
+func (a *Auctions) Close() error {
+	a.Forget(math.MaxUint64)
+	return nil
 }
 
 // Screen refuses a bid whose proposer is known to have no registration, and never waits.
@@ -151,7 +179,7 @@ func (a *Auctions) SuitedTo(trace *eth.SignedTrace) (attributes []*eth.Attribute
 		}
 		if unsuited == nil {
 			attributes, registrations = append(attributes, t.attributes), append(registrations, registration)
-		} else if err == nil || t.attributes.Proposer == trace.Proposer {
+		} else if err == nil || t.attributes.Proposer == trace.Proposer && !errors.Is(err, unconfirmed) {
 			err = unsuited
 		}
 	}
@@ -165,18 +193,38 @@ func (a *Auctions) SuitedTo(trace *eth.SignedTrace) (attributes []*eth.Attribute
 // during an auction is binding from the next, so either is accepted until then.
 func (a *Auctions) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
 	<-t.parentAwaited
-	if newest, ok := a.registry.Get(t.key.Slot, t.attributes.Proposer); ok && t.check(trace, newest) == nil {
-		return newest, nil
-	}
-	<-t.settled
-	if t.atOpening != nil && t.check(trace, *t.atOpening) == nil {
-		return *t.atOpening, nil
+	select {
+	case <-t.settled:
+	case <-time.After(lookupLimit):
+		return eth.Registration{}, unconfirmed
 	}
 	newest, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
-	if !registered {
+	switch {
+	case registered && t.suitsEitherGasLimit(trace, newest) && !t.awaitParent():
+		return newest, unknownGasLimit
+	case registered && t.check(trace, newest) == nil:
+		return newest, nil
+	case t.atOpening != nil && t.check(trace, *t.atOpening) == nil:
+		return *t.atOpening, nil
+	case !registered:
 		return newest, a.unregistered(trace.Slot)
 	}
 	return newest, t.check(trace, newest)
+}
+
+// suitsEitherGasLimit reports that only the parent's gas limit can tell which registration a bid was built for.
+// A simulator that is given the wrong one fails a valid block.
+func (t *terms) suitsEitherGasLimit(trace *eth.SignedTrace, newest eth.Registration) bool {
+	return t.atOpening != nil && t.atOpening.GasLimit != newest.GasLimit &&
+		trace.Suits(t.attributes, newest) == nil && trace.Suits(t.attributes, *t.atOpening) == nil
+}
+
+func (t *terms) awaitParent() (known bool) {
+	select {
+	case <-t.parentTried:
+	case <-time.After(lookupLimit):
+	}
+	return t.parentGasLimit.Load() != 0
 }
 
 func (t *terms) check(trace *eth.SignedTrace, registration eth.Registration) error {

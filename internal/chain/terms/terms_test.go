@@ -23,26 +23,35 @@ var (
 
 // world is a chain and a registry that answer after a delay.
 type world struct {
-	delay       time.Duration
-	here, peers atomic.Pointer[eth.Registration]
+	delay, parentDelay time.Duration
+	here, peers        atomic.Pointer[eth.Registration]
 	// unpayable is a parent root on which no bid can pay.
 	unpayable auction.Hash
-	// cutOff is why peers cannot be asked.
-	cutOff error
+	cutOff    atomic.Bool
+	// standsIn is set if what is held was signed for another branch.
+	standsIn bool
 }
 
 func (*world) Network() *eth.Network           { return network }
 func (*world) Watch(auction.Key, auction.Hash) {}
 
 func (w *world) ParentGasLimit(context.Context, *eth.Attributes) (uint64, error) {
-	time.Sleep(w.delay)
+	time.Sleep(w.parentDelay)
 	return ethtest.GasLimit, nil
 }
 
-func (w *world) Prefetch(context.Context, auction.Slot, auction.PublicKey) error {
+func (w *world) Confirm(context.Context, auction.Slot, auction.PublicKey) (*eth.Registration, error) {
 	time.Sleep(w.delay)
-	w.here.CompareAndSwap(nil, w.peers.Load())
-	return w.cutOff
+	if w.cutOff.Load() {
+		return nil, context.DeadlineExceeded
+	}
+	if theirs := w.peers.Load(); theirs != nil {
+		w.here.Store(theirs)
+	}
+	if w.standsIn {
+		return nil, nil //nolint:nilnil // nothing is binding
+	}
+	return w.here.Load(), nil
 }
 
 func (w *world) Get(_ auction.Slot, validator auction.PublicKey) (eth.Registration, bool) {
@@ -64,7 +73,8 @@ func inAuction(t *testing.T, w *world, test func(*testing.T, *Auctions)) {
 		a := New(w, w, slog.New(slog.DiscardHandler))
 		a.Open(attributes.Opening())
 		test(t, a)
-		time.Sleep(w.delay)
+		require.NoError(t, a.Close())
+		time.Sleep(w.delay + w.parentDelay + time.Second)
 	})
 }
 
@@ -98,7 +108,9 @@ func TestABidIsScreenedOutOnlyWhileItsProposerIsKnownToBeUnregistered(t *testing
 		w.here.Store(&registered)
 		require.Nil(t, a.Screen(trace), "it has registered since")
 	})
-	inAuction(t, &world{cutOff: context.DeadlineExceeded}, func(t *testing.T, a *Auctions) {
+	w = &world{}
+	w.cutOff.Store(true)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
 		synctest.Wait()
 		require.Nil(t, a.Screen(trace), "peers may have it")
 	})
@@ -125,14 +137,14 @@ func TestARegistrationThatChangesBindsFromTheNextAuction(t *testing.T) {
 }
 
 func TestASlowBeaconNodeHoldsBidsOnlyBriefly(t *testing.T) {
-	w, trace := &world{delay: time.Second}, traceFor(attributes, registered)
+	w, trace := &world{parentDelay: time.Second}, traceFor(attributes, registered)
 	w.here.Store(&registered)
 	trace.GasLimit++
 	inAuction(t, w, func(t *testing.T, a *Auctions) {
 		start := time.Now()
 		require.Empty(t, refusalOf(a, trace))
 		require.Equal(t, parentPatience, time.Since(start))
-		time.Sleep(w.delay)
+		time.Sleep(w.parentDelay)
 		require.Equal(t, auction.WrongAttributes, refusalOf(a, trace), "once the parent's gas limit is known")
 	})
 }
@@ -153,5 +165,50 @@ func TestATraceSuitsEveryAuctionOfItsParentAndProposer(t *testing.T) {
 		w.unpayable = otherRoot.ParentRoot
 		suited, _, _ = a.SuitedTo(traceFor(attributes, registered))
 		require.Equal(t, []*eth.Attributes{attributes}, suited, "the stake is judged on each auction's own branch")
+	})
+}
+
+func TestNoBidIsJudgedBeforeAQuorumHasBeenRead(t *testing.T) {
+	changed := registered
+	changed.FeeRecipient[0]++
+	for _, cut := range []bool{false, true} {
+		w := &world{delay: 200 * time.Millisecond}
+		w.here.Store(&registered)
+		w.peers.Store(&changed)
+		w.cutOff.Store(cut)
+		inAuction(t, w, func(t *testing.T, a *Auctions) {
+			if cut {
+				require.Equal(t, auction.Unavailable, refusalOf(a, traceFor(attributes, registered)))
+				require.Equal(t, auction.Unavailable, refusalOf(a, traceFor(attributes, changed)))
+				w.cutOff.Store(false)
+			}
+			require.Equal(t, auction.WrongFeeRecipient, refusalOf(a, traceFor(attributes, registered)))
+			require.Empty(t, refusalOf(a, traceFor(attributes, changed)))
+		})
+	}
+}
+
+func TestAnotherBranchsPreferencesOnlyStandIn(t *testing.T) {
+	w, own := &world{standsIn: true}, registered
+	own.FeeRecipient[0]++
+	w.here.Store(&registered)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		require.Empty(t, refusalOf(a, traceFor(attributes, registered)))
+		w.here.Store(&own)
+		require.Equal(t, auction.WrongFeeRecipient, refusalOf(a, traceFor(attributes, registered)))
+	})
+}
+
+func TestAChangedGasLimitIsNotGuessedAt(t *testing.T) {
+	w, changed := &world{parentDelay: lookupLimit + time.Second}, registered
+	changed.GasLimit *= 2
+	w.here.Store(&registered)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		synctest.Wait()
+		w.here.Store(&changed)
+		require.Equal(t, auction.Unavailable, refusalOf(a, traceFor(attributes, registered)))
+		_, builtFor, err := a.SuitedTo(traceFor(attributes, registered))
+		require.NoError(t, err)
+		require.Equal(t, []eth.Registration{registered}, builtFor)
 	})
 }

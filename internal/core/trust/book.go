@@ -27,6 +27,8 @@ type Kind string
 const (
 	// Listing lets a builder bid where there is no simulator.
 	Listing Kind = "listing"
+	// Removal ends every listing, until one that has seen it withdraws it.
+	Removal Kind = "removal"
 	// Block is an operator's ban.
 	Block Kind = "block"
 	// Suspension is a relay's ban, for a block that won and was invalid.
@@ -130,9 +132,12 @@ func (b *Book) Merge(entries ...Entry) (news []Entry) {
 }
 
 func standingOf(versions map[Decision]uint32) (s Standing) {
+	removed := false
 	for d, version := range versions {
 		switch {
 		case !(Entry{d, version}).InForce():
+		case d.Kind == Removal:
+			removed = true
 		case d.Kind == Block:
 			s.Blocked = true
 		case d.Kind == Suspension:
@@ -142,6 +147,9 @@ func standingOf(versions map[Decision]uint32) (s Standing) {
 		case d.Kind == Listing:
 			s.Listed, s.Terms = true, d.Terms.filledIn()
 		}
+	}
+	if removed {
+		s.Listed, s.Terms = false, Terms{}
 	}
 	return s
 }
@@ -199,12 +207,21 @@ func (b *Book) InForce(builder auction.PublicKey, kind Kind) (entries []Entry) {
 	return entries
 }
 
-// Enact puts a decision in force. A listing replaces the listings before it.
+// Enact puts a decision in force. A listing or a removal replaces those before it.
 func (b *Book) Enact(d Decision) (entries []Entry) {
-	if d.Kind == Listing {
-		entries = slices.DeleteFunc(b.Withdraw(d.Builder, Listing), func(e Entry) bool { return e.Decision == d })
+	if d.Kind == Listing || d.Kind == Removal {
+		entries = append(b.Withdraw(d.Builder, Listing), b.Withdraw(d.Builder, Removal)...)
+		entries = slices.DeleteFunc(entries, func(e Entry) bool { return e.Decision == d })
 	}
 	return append(entries, Entry{d, b.versions(d.Builder)[d] | 1})
+}
+
+// Remove ends a builder's listing, and any that is made without knowledge of this. It returns nothing for one that was never listed.
+func (b *Book) Remove(builder auction.PublicKey, note string) []Entry {
+	if len(b.Withdraw(builder, Listing)) == 0 {
+		return nil
+	}
+	return b.Enact(Decision{Builder: builder, Kind: Removal, Note: note})
 }
 
 // Withdraw ends all of a builder's decisions of one kind that this copy knows of.

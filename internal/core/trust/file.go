@@ -24,6 +24,42 @@ func (f *File) Block(builder auction.PublicKey, relay string) {
 	f.Decisions = append(f.Decisions, Decision{Builder: builder, Kind: Block, Note: "in the roster file of " + relay, FromFile: true})
 }
 
+// After returns the file with its blocks under the names that they had in the one before, in case the relay has been renamed.
+func (f *File) After(before File) File {
+	after := File{Roster: f.Roster, Decisions: slices.Clone(f.Decisions)}
+	blocks := map[auction.PublicKey]Decision{}
+	for _, d := range before.Decisions {
+		if d.Kind == Block {
+			blocks[d.Builder] = d
+		}
+	}
+	for i, d := range after.Decisions {
+		if earlier, blocked := blocks[d.Builder]; blocked && d.Kind == Block {
+			after.Decisions[i] = earlier
+		}
+	}
+	return after
+}
+
+// WithoutNewBlocks returns the file less the blocks that the one before lacks.
+func (f *File) WithoutNewBlocks(before File) File {
+	isNew := func(d Decision) bool { return d.Kind == Block && !slices.Contains(before.Decisions, d) }
+	return File{Roster: f.Roster, Decisions: slices.DeleteFunc(slices.Clone(f.Decisions), isNew)}
+}
+
+// SpareUnblocked drops a file's blocks of builders that other files have blocked since an earlier copy of the book, and that
+// have been unblocked again. Members make the same edit in each file, and the last to read it must not undo what followed.
+func (b *Book) SpareUnblocked(entries []Entry, earlier *Book) []Entry {
+	return slices.DeleteFunc(entries, func(e Entry) bool {
+		if e.Kind != Block || !e.InForce() || b.Standing(e.Builder).Blocked {
+			return false
+		}
+		return slices.ContainsFunc(b.Withdraw(e.Builder, Block), func(lifted Entry) bool {
+			return lifted.FromFile && lifted.Version > earlier.versions(e.Builder)[lifted.Decision]+1
+		})
+	})
+}
+
 // Import returns the entries that follow from a relay's file having changed.
 //
 // A change within one roster version is an operator's edit, and means what it says.
@@ -43,7 +79,7 @@ func (b *Book) Import(before, after File) (entries []Entry) {
 		switch {
 		case mentioned[topic{d.Builder, d.Kind}]:
 		case d.Kind == Listing:
-			entries = append(entries, b.Withdraw(d.Builder, Listing)...)
+			entries = append(entries, b.Remove(d.Builder, "taken out of a roster file")...)
 		default:
 			entries = append(entries, b.withdrawn(d))
 		}

@@ -133,3 +133,13 @@ func TestCopiesAgreeInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalBeatsAListingThatHadNotSeenIt(t *testing.T) {
+	var b Book
+	require.Empty(t, b.Remove(acme, "never listed"))
+	b.Merge(b.Enact(listing(Terms{}))...)
+	b.Merge(append(b.Remove(acme, "gone"), b.Enact(listing(Terms{MaxBid: auction.Wei(2e18)}))...)...)
+	require.Zero(t, b.Standing(acme))
+	b.Merge(b.Enact(listing(Terms{MaxBid: auction.Wei(3e18)}))...)
+	require.Equal(t, Standing{Listed: true, Terms: Terms{MaxBid: auction.Wei(3e18)}}, b.Standing(acme))
+}

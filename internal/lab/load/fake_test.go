@@ -166,6 +166,8 @@ func (n *fakeNetwork) Register(_ context.Context, batch registry.Batch) error {
 	return nil
 }
 
+func (*fakeNetwork) ConfirmRegistrations(context.Context, []ingest.Duty) error { return nil }
+
 func (n *fakeNetwork) RegistrationFor(_ auction.Slot, key auction.PublicKey) (eth.Registration, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

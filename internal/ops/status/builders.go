@@ -41,7 +41,7 @@ func (c BuilderCommand) Run(ctx context.Context, list *builders.List, relay stri
 	case "block":
 		d.Kind, choose = trust.Block, enact
 	case "remove":
-		d.Kind = trust.Listing
+		d.Kind, choose = trust.Removal, func(book *trust.Book) []trust.Entry { return book.Remove(d.Builder, note) }
 	case "unblock":
 		d.Kind = trust.Block
 	case "reinstate":

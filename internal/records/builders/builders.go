@@ -4,12 +4,14 @@
 package builders
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -20,7 +22,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
-var errNotCaughtUp = auction.Refuse(auction.Unavailable, "this relay has yet to hear from its peers which builders may bid")
+var (
+	errNotCaughtUp = auction.Refuse(auction.Unavailable, "this relay has yet to hear from its peers which builders may bid")
+	errStale       = auction.Refuse(auction.Unavailable, "this relay has not heard lately from a quorum which builders may bid")
+)
 
 // Config describes one relay's list.
 type Config struct {
@@ -28,6 +33,7 @@ type Config struct {
 	Self   roster.RelayID
 	Roster *roster.Roster
 	Peers  rpc.Peers
+	Group  *replicated.Group
 	// Simulated is set if this relay has a block simulator.
 	Simulated bool
 	Writable  func() bool
@@ -40,11 +46,18 @@ type List struct {
 	table  *replicated.Table
 	// caughtUp is closed once the list has its peers' decisions and its file's.
 	caughtUp chan struct{}
+	// confirmedAt is a moment before which the book has every confirmed decision. failing is set if the last attempt to move it failed.
+	confirmedAt atomic.Pointer[time.Time]
+	failing     atomic.Bool
+	// imports is used only by Run.
+	imports *importer
 	// work wakes Run.
 	work wait.Signal
 
 	mu   sync.RWMutex
 	book trust.Book
+	// digested is the book's digest, or nil if the book has changed since.
+	digested *uint64
 	// file is the roster file that was last loaded.
 	file trust.File
 	// unsaved are this relay's own decisions that no quorum has confirmed.
@@ -53,9 +66,15 @@ type List struct {
 
 // Open reads the list from disk. Nobody may bid until Run has caught up.
 func Open(c Config) (l *List, err error) {
+	if c.Group = cmp.Or(c.Group, new(replicated.Group)); c.Group.Doubted {
+		if err := forgetImports(c.Dir); err != nil {
+			return nil, err
+		}
+	}
 	l = &List{config: c, caughtUp: make(chan struct{}), work: wait.NewSignal()}
+	l.confirmedAt.Store(new(time.Time))
 	l.table, err = replicated.Open(replicated.Config{
-		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers,
+		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
 		Key: l.heed, Merge: later, Writable: c.Writable, Logger: c.Logger,
 	})
 	if err != nil {
@@ -64,7 +83,8 @@ func Open(c Config) (l *List, err error) {
 	if err := l.table.Each(func(record []byte) { l.heed(record) }); err != nil {
 		return nil, errors.Join(err, l.table.Close())
 	}
-	readAll.Handle(c.Peers, func(context.Context, roster.RelayID, struct{}) (contents, error) { return contents{l.records()}, nil })
+	l.imports = l.newImporter()
+	readAll.Handle(c.Peers, l.answer)
 	return l, nil
 }
 
@@ -83,8 +103,10 @@ func (l *List) heed(record []byte) (key []byte, ok bool) {
 	return key, true
 }
 
+// report is called for each change to the book, under l.mu.
 func (l *List) report(e trust.Entry) {
-	if l.Ready() == nil {
+	l.digested = nil
+	if l.hasCaughtUp() {
 		l.config.Logger.Info("a decision about a builder changed", "builder", e.Builder.String(), "kind", e.Kind, "in_force", e.InForce(), "note", trust.Printable(e.Note))
 	}
 }
@@ -99,28 +121,46 @@ func (l *List) records() [][]byte {
 // Close closes the list's database.
 func (l *List) Close() error { return l.table.Close() }
 
-// SetRoster changes the relays that share the list.
-func (l *List) SetRoster(members *roster.Roster) { l.table.SetRoster(members) }
-
-// Ready fails until the list has caught up.
-func (l *List) Ready() error {
+func (l *List) hasCaughtUp() bool {
 	select {
 	case <-l.caughtUp:
-		return nil
+		return true
 	default:
-		return errNotCaughtUp
+		return false
 	}
 }
 
+func (l *List) age() time.Duration { return time.Since(*l.confirmedAt.Load()) }
+
+// Ready fails until the list has caught up, and whenever it has gone too long without a quorum's word.
+func (l *List) Ready() error {
+	switch {
+	case !l.hasCaughtUp():
+		return errNotCaughtUp
+	case l.age() > lease:
+		return errStale
+	}
+	return nil
+}
+
 // Await gives a list that is catching up the time that one attempt may take.
-func (l *List) Await() {
-	if l.Ready() == nil {
-		return
+func (l *List) Await() { await(l.hasCaughtUp) }
+
+// AwaitReady does the same for one that has been out of touch.
+func (l *List) AwaitReady() { await(func() bool { return l.Ready() == nil }) }
+
+func await(done func() bool) {
+	for start := time.Now(); !done() && time.Since(start) < catchUpPatience; {
+		time.Sleep(10 * time.Millisecond)
 	}
-	select {
-	case <-l.caughtUp:
-	case <-time.After(catchUpPatience):
+}
+
+// doubt returns the refusal to give in place of a final one that rests on the list, if the list may be behind.
+func (l *List) doubt() *auction.Refusal {
+	if l.failing.Load() && l.age() > 2*confirmPeriod {
+		return errStale
 	}
+	return nil
 }
 
 // Standing returns what is in force for a builder.
@@ -132,12 +172,16 @@ func (l *List) Standing(builder auction.PublicKey) trust.Standing {
 
 // Admit says whether a builder is listed, or why its bid may not enter here.
 func (l *List) Admit(builder auction.PublicKey, value auction.Value) (listed bool, refusal *auction.Refusal) {
-	if l.Ready() != nil {
+	if !l.hasCaughtUp() {
 		return false, errNotCaughtUp
+	} else if l.age() > lease {
+		return false, errStale
 	}
 	standing := l.Standing(builder)
-	refusal = standing.Admit(value, l.config.Simulated)
-	return standing.Listed && refusal == nil, refusal
+	if refusal = standing.Admit(value, l.config.Simulated); refusal != nil {
+		return false, cmp.Or(l.doubt(), refusal)
+	}
+	return standing.Listed, nil
 }
 
 // Suspend bans a builder whose block for a slot was invalid, until an operator reinstates it.
@@ -145,16 +189,25 @@ func (l *List) Suspend(builder auction.PublicKey, slot auction.Slot) {
 	l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{trust.Suspend(builder, slot)} })
 }
 
-// Decide puts in force the entries that choose returns, and waits until a quorum has stored them.
+// Decide puts in force the entries that choose returns for a quorum's book, and waits until a quorum has stored them.
 func (l *List) Decide(ctx context.Context, choose func(*trust.Book) []trust.Entry) error {
-	if err := l.Ready(); err != nil {
-		return err
+	if !l.hasCaughtUp() {
+		return errNotCaughtUp
 	}
-	entries := l.decide(choose)
-	if len(entries) == 0 {
+	// What is pushed here meanwhile is a rival, which this decision must not pass for having seen.
+	seen, err := l.readQuorum(ctx, commandPatience)
+	entries := l.decide(func(*trust.Book) []trust.Entry { return choose(seen) })
+	switch {
+	case len(entries) == 0 && err != nil:
+		return fmt.Errorf("no quorum said what is in force: %w", err)
+	case len(entries) == 0:
 		return errors.New("there is no such decision to withdraw: check the key against `tollgate builders`")
+	case err == nil:
+		_, err = l.table.Put(ctx, encode(entries))
+	default:
+		err = errors.Join(err, l.table.Absorb(encode(entries)))
 	}
-	if _, err := l.table.Put(ctx, encode(entries)); err != nil {
+	if err != nil {
 		return fmt.Errorf("the change is in force at this relay, which will keep trying to pass it on, but no quorum has stored it: %w", err)
 	}
 	return nil

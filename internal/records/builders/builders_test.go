@@ -3,6 +3,9 @@ package builders
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
@@ -32,6 +36,7 @@ type relay struct {
 	*List
 	dir        string
 	diskBroken atomic.Bool
+	restored   bool
 	stop       func()
 }
 
@@ -53,7 +58,7 @@ func start(t *testing.T) *network {
 func (n *network) start(t *testing.T, id int, file trust.File) {
 	r := n.relays[id]
 	list, err := Open(Config{
-		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id],
+		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: &replicated.Group{Doubted: r.restored},
 		Writable: func() bool { return !r.diskBroken.Load() }, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
@@ -153,4 +158,132 @@ func TestAnEditMadeWhileTheRelayWasStoppedCounts(t *testing.T) {
 	n.start(t, 4, trust.File{Roster: 1})
 	n.awaitAll(t, auction.BuilderNotAllowed)
 	require.Len(t, n.relays[0].Summary().Differences, 1)
+}
+
+func add(note string) func(*trust.Book) []trust.Entry {
+	return func(book *trust.Book) []trust.Entry {
+		return book.Enact(trust.Decision{Builder: acme, Kind: trust.Listing, Note: note})
+	}
+}
+
+func remove(book *trust.Book) []trust.Entry { return book.Remove(acme, "removed") }
+
+func unblock(book *trust.Book) []trust.Entry { return book.Withdraw(acme, trust.Block) }
+
+// settle waits until every relay has the same list, and returns its answer.
+func (n *network) settle(t *testing.T) auction.Code {
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(n.relays, func(r *relay) bool { return r.digest() != n.relays[0].digest() || r.answer() == auction.Unavailable })
+	}, time.Minute, 5*time.Millisecond)
+	return n.relays[0].answer()
+}
+
+func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
+	n := start(t)
+	n.SetDown(true, 5)
+	require.NoError(t, n.relays[0].Decide(t.Context(), block))
+	n.SetDown(false, 5)
+	require.NoError(t, n.relays[5].Decide(t.Context(), unblock))
+	require.Empty(t, n.settle(t))
+}
+
+func TestARestoredRelayDoesNotRepeatItsFilesEdits(t *testing.T) {
+	n, r := start(t), 4
+	imported := filepath.Join(n.relays[r].dir, importedFile)
+	var backup []byte
+	require.Eventually(t, func() bool { backup, _ = os.ReadFile(imported); return backup != nil }, time.Minute, time.Millisecond)
+	edited := trust.File{Roster: 1}
+	edited.List(acme, trust.Terms{Name: "acme"})
+	n.relays[r].SetFile(edited)
+	require.Eventually(t, func() bool { return n.relays[0].Standing(acme).Name == "acme" }, time.Minute, time.Millisecond)
+	require.NoError(t, n.relays[0].Decide(t.Context(), remove))
+
+	n.relays[r].stop()
+	require.NoError(t, os.WriteFile(imported, backup, 0o600))
+	n.relays[r].restored = true
+	n.start(t, r, edited)
+	require.Equal(t, auction.BuilderNotAllowed, n.settle(t))
+}
+
+func TestARenamedRelayDoesNotBlockAgainAndCanStillLiftItsBlock(t *testing.T) {
+	n := start(t)
+	blocking := func(relay string) trust.File {
+		f := listing()
+		f.Block(acme, relay)
+		return f
+	}
+	restart := func(f trust.File) auction.Code {
+		n.relays[4].stop()
+		n.start(t, 4, f)
+		return n.settle(t)
+	}
+	require.Equal(t, auction.BuilderNotAllowed, restart(blocking("cy")))
+	require.Equal(t, auction.BuilderNotAllowed, restart(blocking("cyril")))
+	require.Empty(t, restart(listing()))
+
+	require.Equal(t, auction.BuilderNotAllowed, restart(blocking("cy")))
+	require.NoError(t, n.relays[0].Decide(t.Context(), unblock))
+	require.Empty(t, restart(blocking("cyrus")))
+}
+
+func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
+	n := start(t)
+	for id := range replicatedtest.Follower {
+		n.SetDown(true, id)
+		n.relays[id].stop()
+	}
+	require.NoError(t, n.relays[4].Decide(t.Context(), block))
+	require.Eventually(t, func() bool { return n.relays[replicatedtest.Follower].answer() == auction.BuilderNotAllowed }, time.Minute, 5*time.Millisecond)
+}
+
+func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
+	n := start(t)
+	require.NoError(t, n.relays[0].Decide(t.Context(), remove))
+	require.NoError(t, n.relays[0].Decide(t.Context(), add("again")))
+	n.awaitAll(t, "")
+	n.SetDown(true, 0, 1, 2, 4, 5)
+	cutOff := n.relays[5]
+	require.Eventually(t, func() bool {
+		_, refusal := cutOff.Admit(auction.PublicKey{2}, auction.Wei(1))
+		return refusal.Code == auction.Unavailable
+	}, time.Minute, 5*time.Millisecond, "a stranger may have been listed")
+	n.awaitAll(t, auction.Unavailable)
+	n.SetDown(false, 0, 1, 2, 4, 5)
+	n.awaitAll(t, "")
+}
+
+func TestAnEditThatARelayFindsLateUndoesNoLaterDecision(t *testing.T) {
+	raised := func(string) trust.File {
+		f := trust.File{Roster: 1}
+		f.List(acme, trust.Terms{MaxBid: auction.Wei(5e18)})
+		return f
+	}
+	blocking := func(relay string) trust.File {
+		f := listing()
+		f.Block(acme, relay)
+		return f
+	}
+	for name, c := range map[string]struct {
+		edit  func(relay string) trust.File
+		later func(*trust.Book) []trust.Entry
+		want  auction.Code
+	}{
+		"removed":   {raised, remove, auction.BuilderNotAllowed},
+		"unblocked": {blocking, unblock, ""},
+		"added":     {func(string) trust.File { return trust.File{Roster: 1} }, add("again"), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t)
+			n.SetDown(true, 5)
+			n.relays[5].stop()
+			was := n.relays[0].digest()
+			n.relays[0].SetFile(c.edit("ada"))
+			require.Eventually(t, func() bool { return n.relays[0].digest() != was }, time.Minute, time.Millisecond)
+			require.NoError(t, n.relays[0].Decide(t.Context(), c.later))
+			n.start(t, 5, c.edit("cy"))
+			n.SetDown(false, 5)
+			require.Equal(t, c.want, n.settle(t))
+		})
+	}
 }

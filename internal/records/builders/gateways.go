@@ -12,16 +12,17 @@ var errNeverListed = auction.Refuse(auction.BuilderNotAllowed, "this builder has
 
 // RevokedBefore returns the moment before which a builder's authorizations of gateways are void.
 func (l *List) RevokedBefore(builder auction.PublicKey) (before time.Time, err error) {
-	if err = l.Ready(); err == nil {
-		l.Read(func(book *trust.Book) { before = time.Unix(book.RevokedBefore(builder), 0) })
+	if !l.hasCaughtUp() {
+		return before, errNotCaughtUp
 	}
-	return before, err
+	l.Read(func(book *trust.Book) { before = time.Unix(book.RevokedBefore(builder), 0) })
+	return before, nil
 }
 
 // Revoke moves that moment up, and waits until a quorum has stored it.
 func (l *List) Revoke(ctx context.Context, builder auction.PublicKey, before time.Time) error {
-	if err := l.Ready(); err != nil {
-		return err
+	if _, err := l.readQuorum(ctx, commandPatience); err != nil {
+		return errStale
 	}
 	var known bool
 	if l.Read(func(book *trust.Book) { known = book.Knows(builder) }); !known {

@@ -18,7 +18,7 @@ type Summary struct {
 
 // Summary sums up this relay's copy.
 func (l *List) Summary() Summary {
-	s := Summary{Digest: l.digest()}
+	s := Summary{Digest: uint32(l.digest() >> 32)}
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	count := func(total *int, is bool) {
@@ -32,16 +32,26 @@ func (l *List) Summary() Summary {
 		count(&s.Blocked, standing.Blocked)
 		count(&s.Suspended, standing.Suspended)
 	}
-	if l.Ready() == nil {
+	if l.hasCaughtUp() {
 		s.Differences = l.book.Differences(l.file)
 	}
 	return s
 }
 
-func (l *List) digest() (sum uint32) {
-	for _, record := range l.records() {
+// digest is worked out once for each change, as peers ask for it every second.
+func (l *List) digest() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.digested == nil {
+		l.digested = new(digestOf(encode(l.book.Entries())))
+	}
+	return *l.digested
+}
+
+func digestOf(records [][]byte) (sum uint64) {
+	for _, record := range records {
 		hash := sha256.Sum256(record)
-		sum += binary.BigEndian.Uint32(hash[:])
+		sum += binary.BigEndian.Uint64(hash[:])
 	}
 	return sum
 }

@@ -24,8 +24,8 @@ type Ledger interface {
 	Find(context.Context, ledger.Query) ([]ledger.Row, error)
 }
 
-// Registry returns a validator's newest registration.
-type Registry func(auction.PublicKey) (eth.Registration, bool)
+// Registry returns a validator's newest registration, or the refusal to give in its place.
+type Registry func(context.Context, auction.PublicKey) (eth.Registration, error)
 
 // Route adds the data API's endpoints to mux.
 func Route(mux *web.Mux, l Ledger, registry Registry) {
@@ -39,9 +39,9 @@ func (registry Registry) lookUp(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return web.Invalid("pubkey", err)
 	}
-	entry, registered := registry(validator)
-	if !registered {
-		return auction.Refuse(auction.Unregistered, "no registration found for validator %s", validator)
+	entry, err := registry(r.Context(), validator)
+	if err != nil {
+		return err
 	}
 	return web.WriteJSON(w, entry)
 }

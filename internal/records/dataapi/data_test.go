@@ -1,6 +1,7 @@
 package dataapi
 
 import (
+	"context"
 	"encoding/json"
 	"net/url"
 	"strings"
@@ -63,7 +64,12 @@ func TestRegistrationLookUp(t *testing.T) {
 	entryJSON, err := json.Marshal(entry)
 	require.NoError(t, err)
 	mux := webtest.NewMux()
-	Route(mux, nil, func(key auction.PublicKey) (eth.Registration, bool) { return entry, key == entry.Validator })
+	Route(mux, nil, func(_ context.Context, key auction.PublicKey) (eth.Registration, error) {
+		if key != entry.Validator {
+			return eth.Registration{}, auction.Refuse(auction.Unregistered, "no registration")
+		}
+		return entry, nil
+	})
 	relay := webtest.Serve(t, mux)
 
 	require.JSONEq(t, string(entryJSON), string(relay.Get(t, lookUpPath+entry.Validator.String(), nil).Body))

@@ -15,13 +15,13 @@ import (
 
 // The delivered blocks are a replicated table of rows, keyed by slot and block hash.
 
-// Deliver records a published block, and returns once a quorum has synced its row.
+// Deliver records a published block, and returns once a quorum has synced its row. If it fails, Run keeps trying.
 func (l *Ledger) Deliver(bid *auction.Bid) error {
 	row, err := rowOf(bid)
-	if err == nil {
-		_, err = l.delivered.Put(context.Background(), [][]byte{row.encode()})
+	if err != nil {
+		return err
 	}
-	return err
+	return l.save(context.Background(), &row)
 }
 
 // DeliveredID names the bid under which this relay knows a block to be delivered. It is zero if there is none.
@@ -31,6 +31,9 @@ func (l *Ledger) DeliveredID(slot auction.Slot, blockHash auction.Hash) (auction
 		return auction.Hash{}, err
 	}
 	row, err := decodeRow(record)
+	if row.isNotice() {
+		return auction.Hash{}, err
+	}
 	return row.ID, err
 }
 
@@ -52,12 +55,16 @@ func deliveredKey(record []byte) ([]byte, bool) {
 	return blockKey(row.Key.Slot, row.Rank.BlockHash), err == nil
 }
 
-// lowerBid chooses between two bids for one block. Each relay reports the most
-// that the proposer can have been served, so the lowest report is the truest.
-func lowerBid(a, b []byte) []byte {
+// truer chooses between two records of one block. Each relay reports the most that the
+// proposer can have been served, so the lowest report is the truest. Any report beats a notice.
+func truer(a, b []byte) []byte {
 	first, _ := decodeRow(a) // the table holds only rows that decode
 	second, _ := decodeRow(b)
-	if cmp.Or(first.Rank.Compare(&second.Rank), bytes.Compare(a, b)) > 0 {
+	order := first.Rank.Compare(&second.Rank)
+	if first.isNotice() {
+		order = -order
+	}
+	if cmp.Or(cmp.Compare(second.ReceivedMs, first.ReceivedMs), order, bytes.Compare(a, b)) > 0 {
 		return b
 	}
 	return a
@@ -65,10 +72,10 @@ func lowerBid(a, b []byte) []byte {
 
 func indexDelivered(batch *pebble.Batch, before, after []byte) (err error) {
 	if replaced, absent := decodeRow(before); absent == nil {
-		err = removeRow(batch, Delivered, &replaced)
+		err = removeRow(batch, replaced.list(), &replaced)
 	}
 	row, undecodable := decodeRow(after)
-	return errors.Join(err, undecodable, addRow(batch, Delivered, &row))
+	return errors.Join(err, undecodable, addRow(batch, row.list(), &row))
 }
 
 // adoptedKey marks a ledger whose delivered rows are all in the replicated table.

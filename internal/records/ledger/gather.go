@@ -85,13 +85,17 @@ func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
 	if errors.Is(ownErr, errTooBroad) {
 		return nil, errTooBroad
 	}
-	members, asked := l.delivered.Roster(), request{Query: q, Have: digestOf(own)}
+	members, err := l.delivered.InForce()
+	if err != nil {
+		return nil, errIncomplete
+	}
+	asked := request{Query: q, Have: digestOf(own)}
 	answers, err := quorum.Call(ctx, members.AllVoters(), members.IsQuorum, patience, func(voter roster.RelayID) ([]Row, error) {
 		if voter == l.config.Self {
 			return own, ownErr
 		}
 		theirs, err := queryCall.Call(ctx, l.config.Peers, voter, asked)
-		if l.charge(len(theirs.Rows) * rowSize); theirs.Same {
+		if l.charge(len(theirs.Rows) * rowSize); theirs.Same && err == nil {
 			return own, nil
 		}
 		return theirs.Rows, err
@@ -115,7 +119,7 @@ func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (
 
 // answer runs a query on this relay's own rows. One runs at a time, so that
 // queries can never take more than one core.
-func (l *Ledger) answer(ctx context.Context, q Query) ([]Row, error) {
+func (l *Ledger) answer(ctx context.Context, q Query) (rows []Row, err error) {
 	select {
 	case l.answering <- struct{}{}:
 		defer func() { <-l.answering }()
@@ -126,8 +130,13 @@ func (l *Ledger) answer(ctx context.Context, q Query) ([]Row, error) {
 		if err := l.indexLatest(q); err != nil {
 			return nil, err
 		}
+		return l.table.find(q)
 	}
-	return l.table.find(q)
+	err = l.delivered.Vouch(func() (err error) {
+		rows, err = l.table.find(q)
+		return err
+	})
+	return rows, err
 }
 
 func digestOf(rows []Row) auction.Hash { return sha256.Sum256(codec.Marshal(&rows)) }

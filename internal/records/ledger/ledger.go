@@ -22,6 +22,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
+// lastRoom is the free space down to which delivered rows are written. They are few, and
+// cannot be had again, so they may use half of what the store leaves.
+const lastRoom = 256 << 20
+
 // Config is what a Ledger works with.
 type Config struct {
 	// Dir is a directory of the ledger's own.
@@ -29,6 +33,7 @@ type Config struct {
 	Self   roster.RelayID
 	Roster *roster.Roster
 	Peers  rpc.Peers
+	Group  *replicated.Group
 	Store  *store.Store
 	// Closed returns the last slot whose auction is over.
 	Closed func() auction.Slot
@@ -49,6 +54,8 @@ type Ledger struct {
 	budget  *rate.Limiter
 	refused atomic.Uint64
 
+	unsaved unsaved
+
 	// indexFrom is the slot from which the sweep of the store goes on downwards. Only Run uses it.
 	indexFrom auction.Slot
 }
@@ -56,8 +63,9 @@ type Ledger struct {
 // Open opens the ledger and sets its handlers on config.Peers.
 func Open(config Config) (*Ledger, error) {
 	delivered, err := replicated.Open(replicated.Config{
-		Name: "ledger", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers,
-		Key: deliveredKey, Merge: lowerBid, Index: indexDelivered, Writable: config.Store.Writable, Logger: config.Logger,
+		Name: "ledger", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers, Group: config.Group,
+		Key: deliveredKey, Merge: truer, Remember: 64, Index: indexDelivered, Logger: config.Logger,
+		Writable: func() bool { return config.Store.Writable() || config.Store.Space().Free > lastRoom },
 	})
 	if err != nil {
 		return nil, err
@@ -66,6 +74,7 @@ func Open(config Config) (*Ledger, error) {
 		config: config, delivered: delivered, table: table{delivered.DB()},
 		asking: make(chan struct{}, maxAsking), answering: make(chan struct{}, 1),
 		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64,
+		unsaved: unsaved{records: map[string]bool{}},
 	}
 	if err := l.adoptRows(); err != nil {
 		config.Logger.Warn("could not share the ledger's older rows; they are still listed, and the next start tries again", "error", err)
@@ -77,9 +86,6 @@ func Open(config Config) (*Ledger, error) {
 
 // Close releases the files.
 func (l *Ledger) Close() error { return l.delivered.Close() }
-
-// SetRoster changes the relays with which the record is shared.
-func (l *Ledger) SetRoster(members *roster.Roster) { l.delivered.SetRoster(members) }
 
 // Refused counts the queries that were over this relay's limits.
 func (l *Ledger) Refused() uint64 { return l.refused.Load() }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
@@ -38,6 +40,9 @@ func newNetwork(tb testing.TB) *network {
 	n := &network{TB: tb, links: replicatedtest.New(tb, members)}
 	for id := range roster.RelayID(len(n.relays)) {
 		n.start(id, tb.TempDir())
+	}
+	for _, r := range n.relays {
+		r.delivered.Refill(tb.Context())
 	}
 	return n
 }
@@ -243,10 +248,74 @@ func FuzzPeerQueries(f *testing.F) {
 // Calling followers too would cost a handshake with each, just as the payload is due.
 func TestTheDeliveringRelayCallsOneVoterARegion(t *testing.T) {
 	n := newNetwork(t)
+	n.links.Settle(t)
+	n.links.Ports[1].Calls.Store(0)
 	require.NoError(t, n.relays[1].Deliver(n.bid(1, 0, 30)))
 	require.Eventually(t, func() bool {
 		held, _ := n.relays[follower].Recent(1)
 		return len(held) == 1
 	}, time.Minute, 5*time.Millisecond)
 	require.LessOrEqual(t, n.links.Ports[1].Calls.Load(), int64(2))
+}
+
+func TestARowThatNoQuorumTookIsSentAgain(t *testing.T) {
+	n := newNetwork(t)
+	n.links.SetDown(true, 0, 1, 2)
+	require.Error(t, n.relays[follower].Deliver(n.bid(5, 0, 10)))
+	n.links.Settle(t)
+	n.links.SetDown(false, 0, 1, 2)
+	n.relays[follower].saveAgain(t.Context())
+	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
+	require.Empty(t, n.relays[follower].unsaved.records)
+}
+
+// rebid stores one block at several values.
+func (n *network) rebid(slot auction.Slot, values []uint64, holders ...int) (bids []*auction.Bid) {
+	attributes := ethtest.Attributes(chain, slot, ethtest.Hash("parent", uint64(slot)), 0)
+	for _, wei := range values {
+		s := ethtest.NewBid(chain, attributes, ethtest.Builder(0), auction.Wei(slices.Max(values))).Submit(ethtest.NewBody(eth.Electra, 1, 500, 0))
+		first := s.Trace.Append(nil)
+		s.Trace.Value = auction.Wei(wei)
+		s.Trace = s.Trace.Signed(chain, ethtest.Builder(0))
+		again, message := s.Trace.Append(nil), len(first)-len(eth.Signature{})
+		frame := bytes.Replace(s.Payload[0].Data, first[:message], again[:message], 1)
+		s.Payload[0] = payload.NewPiece(bytes.Replace(frame, first[message:], again[message:], 1))
+		bid, err := eth.NewValidator(chain).Validate(s.Trace, s.Payload, attributes, ethtest.Registration(chain, 0, chain.GenesisTime))
+		require.NoError(n, err)
+		for _, holder := range holders {
+			require.NoError(n, n.relays[holder].config.Store.Put(bid, s.Payload, time.Unix(100, 0)))
+		}
+		bids = append(bids, bid)
+	}
+	return bids
+}
+
+func TestVotersRecordABlockWhosePublisherDied(t *testing.T) {
+	n := newNetwork(t)
+	bids := n.rebid(5, []uint64{10, 30, 20}, 0, 1)
+	require.NoError(t, n.relays[0].Notice(t.Context(), bids[0]))
+	n.links.Settle(t)
+	n.links.SetDown(true, 0)
+	now := time.Now()
+	seenAt := n.relays[2].settleNotices(t.Context(), nil, now)
+	require.Empty(t, n.find(Delivered, unfiltered), "the publisher may yet report")
+	n.relays[2].settleNotices(t.Context(), seenAt, now.Add(noticePatience))
+	require.Equal(t, []int64{30}, n.find(Delivered, unfiltered), "the proposer may have been served the best")
+
+	require.NoError(t, n.relays[1].Deliver(bids[2]))
+	require.NoError(t, n.relays[1].Notice(t.Context(), bids[0]))
+	require.Equal(t, []int64{20}, n.find(Delivered, unfiltered))
+	require.Empty(t, n.relays[1].settleNotices(t.Context(), nil, now))
+}
+
+func TestAWipedVoterDoesNotAnswerForDeliveredBlocks(t *testing.T) {
+	n := newNetwork(t)
+	n.links.SetDown(true, 2)
+	require.NoError(t, n.relays[0].Deliver(n.bid(5, 0, 10)))
+	n.links.Settle(t)
+	n.links.SetDown(false, 2)
+	n.links.SetDown(true, 0)
+	n.start(1, t.TempDir())
+	_, err := n.relays[2].Find(t.Context(), All(Delivered))
+	requireRefusal(t, err, auction.Unavailable)
 }

@@ -14,6 +14,8 @@ const (
 	Delivered Kind = iota + 1
 	// Received lists the bids that are stored and valid.
 	Received
+	// noticed lists the notices that no report has replaced. Clients cannot ask for it.
+	noticed
 )
 
 // MaxRows is the most that one query may ask for.

@@ -27,7 +27,7 @@ type Row struct {
 	BlockNumber  uint64
 	NumTx        uint64
 	// ReceivedMs is when a holder first stored the bid, in Unix milliseconds.
-	// It is zero for a delivered block.
+	// It is zero for a delivered block, or noticeMark.
 	ReceivedMs int64
 }
 

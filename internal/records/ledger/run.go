@@ -18,6 +18,8 @@ func (l *Ledger) Run(ctx context.Context) {
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
 	syncing.Go(func() { l.delivered.Run(ctx) })
+	syncing.Go(func() { l.keepSaving(ctx) })
+	syncing.Go(func() { l.watchNotices(ctx) })
 	var tended auction.Slot
 	for range wait.Every(ctx, closePoll) {
 		if closed := l.config.Closed(); closed != tended {

@@ -38,11 +38,17 @@ func (t *Table) SetWishes(ctx context.Context, slot auction.Slot, dependentRoot 
 // Wishes returns a proposer's preferences on a branch, as a registration with no timestamp or signature.
 // If it has signed none there, those that it has signed elsewhere will do, as long as they agree.
 func (t *Table) Wishes(slot auction.Slot, dependentRoot auction.Hash, proposer auction.PublicKey) (eth.Registration, bool) {
+	if r, found := t.WishesOn(slot, dependentRoot, proposer); found {
+		return r, true
+	}
+	recipient, gasLimit, found := t.get(wishes, slot, proposer[:keySize/2])
+	return eth.Registration{Validator: proposer, FeeRecipient: recipient, GasLimit: gasLimit}, found
+}
+
+// WishesOn is Wishes for that branch alone.
+func (t *Table) WishesOn(slot auction.Slot, dependentRoot auction.Hash, proposer auction.PublicKey) (eth.Registration, bool) {
 	name := nameOf(proposer, dependentRoot)
 	recipient, gasLimit, found := t.get(wishes, slot, name[:])
-	if !found {
-		recipient, gasLimit, found = t.get(wishes, slot, name[:keySize/2])
-	}
 	return eth.Registration{Validator: proposer, FeeRecipient: recipient, GasLimit: gasLimit}, found
 }
 
@@ -57,9 +63,13 @@ func (t *Table) PaymentCap(slot auction.Slot, proposer auction.PublicKey) (_ eth
 	return eth.Gwei(limit), sent
 }
 
-// Prefetch brings a slot up to date from a majority of regions.
-func (t *Table) Prefetch(ctx context.Context, slot auction.Slot) error {
-	return t.Refresh(ctx, [][]byte{keyFor(wishes, slot), keyFor(paymentCap, slot)})
+// ConfirmSlots makes what is read of some slots no older than what a quorum had confirmed maxAge before the call.
+func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge time.Duration) error {
+	var keys [][]byte
+	for _, slot := range slots {
+		keys = append(keys, keyFor(wishes, slot), keyFor(paymentCap, slot))
+	}
+	return t.Confirm(ctx, keys, maxAge)
 }
 
 func (t *Table) put(ctx context.Context, record []byte) error {

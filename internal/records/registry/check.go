@@ -70,7 +70,7 @@ func (r *Registry) checkFew(entries []*entry, signatures *tally) {
 		} else {
 			ties[e] = checkTie(*e.Registration, held)
 		}
-		if e.refusal == nil && (!known || held != *e.Registration) {
+		if e.differs = !known || held != *e.Registration; e.refusal == nil && e.differs {
 			changed = append(changed, e)
 		}
 	}

@@ -36,7 +36,9 @@ type entry struct {
 	index int // in the request
 	// known is set if the relay held a registration of the validator, and isNew unless that was as late.
 	known, isNew bool
-	refusal      *auction.Refusal
+	// differs is set unless the relay held this very registration.
+	differs bool
+	refusal *auction.Refusal
 }
 
 // Register returns nil once every registration, or one with a later timestamp, is
@@ -81,8 +83,29 @@ func unrefused(entries []*entry) []*entry {
 	return slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.refusal != nil })
 }
 
-// save also refuses the entries that lose a tie with a registration of which this relay had not heard.
+// checkTies asks a quorum before anything is written. A rival that is once stored anywhere may win the merge.
+func (r *Registry) checkTies(ctx context.Context, entries []*entry) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.differs })
+	keys := make([][]byte, len(entries))
+	for i, e := range entries {
+		keys[i] = e.Validator[:]
+	}
+	found, err := r.table.Lookup(ctx, keys)
+	for _, e := range entries {
+		if record := found[string(e.Validator[:])]; record != nil {
+			held, _ := eth.ParseRegistration(record) // the table has checked its length
+			e.refusal = checkTie(*e.Registration, held)
+		}
+	}
+	return err
+}
+
+// save also refuses the entries that lose a tie with a registration that is on its way at the same time.
 func (r *Registry) save(ctx context.Context, entries []*entry) error {
+	if err := r.checkTies(ctx, entries); err != nil {
+		return err
+	}
+	entries = unrefused(entries)
 	records := make([][]byte, len(entries))
 	for i, e := range entries {
 		records[i] = e.SSZ()

@@ -22,6 +22,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
+// lookupLimit is how long a client waits for a quorum's answer.
+const lookupLimit = 3 * time.Second
+
 // Config is what a Registry needs.
 type Config struct {
 	// Dir is a directory of the registry's own.
@@ -30,6 +33,7 @@ type Config struct {
 	Roster  *roster.Roster
 	Network *eth.Network
 	Peers   rpc.Peers
+	Group   *replicated.Group
 	// Validators reports which keys are active or pending validators, as
 	// (*beacon.Client).Validators does.
 	Validators func(ctx context.Context, keys []auction.PublicKey) ([]bool, error)
@@ -56,7 +60,7 @@ func New(config Config) (*Registry, error) {
 	// Keys and signatures do not compress.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	table, err := replicated.Open(replicated.Config{
-		Name: "registrations", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers,
+		Name: "registrations", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers, Group: config.Group,
 		Key: keyOf, Merge: newer, Remember: 1 << 20, Writable: config.Writable, Options: options, Logger: config.Logger,
 	})
 	if err != nil {
@@ -79,14 +83,26 @@ func (r *Registry) Get(validator auction.PublicKey) (eth.Registration, bool) {
 	return registration, err == nil
 }
 
-// Prefetch brings a few validators' registrations up to date from a majority of regions.
-// It lets a restarted or wiped relay serve the next proposers before Run has caught up.
-func (r *Registry) Prefetch(ctx context.Context, validators []auction.PublicKey) error {
+// Confirm makes Get return, for a few validators, nothing older than what a quorum had confirmed maxAge before the call.
+func (r *Registry) Confirm(ctx context.Context, validators []auction.PublicKey, maxAge time.Duration) error {
 	keys := make([][]byte, len(validators))
 	for i := range validators {
 		keys[i] = validators[i][:]
 	}
-	return r.table.Refresh(ctx, keys)
+	return r.table.Confirm(ctx, keys, maxAge)
+}
+
+// Lookup returns a validator's newest registration, as a quorum has it.
+func (r *Registry) Lookup(ctx context.Context, validator auction.PublicKey) (eth.Registration, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupLimit)
+	defer cancel()
+	record, err := r.table.LookupShared(ctx, validator[:])
+	if err != nil {
+		return eth.Registration{}, auction.Refuse(auction.Unavailable, "too few regions answered to know the newest registration")
+	} else if record == nil {
+		return eth.Registration{}, auction.Refuse(auction.Unregistered, "no registration found for validator %s", validator)
+	}
+	return eth.ParseRegistration(record)
 }
 
 // Yield checks signatures on only one core for a while, to leave the rest to a burst of bids.
@@ -94,9 +110,6 @@ func (r *Registry) Yield(pause time.Duration) { r.yieldUntil.Store(new(time.Now(
 
 // Count returns how many validators are registered.
 func (r *Registry) Count() int { return r.table.Count() }
-
-// SetRoster changes the relays with which registrations are shared.
-func (r *Registry) SetRoster(members *roster.Roster) { r.table.SetRoster(members) }
 
 // Run fetches the registrations that this relay has missed, until ctx ends.
 func (r *Registry) Run(ctx context.Context) { r.table.Run(ctx) }

@@ -55,6 +55,9 @@ func newCluster(t testing.TB) *cluster {
 	for _, m := range replicatedtest.Members {
 		c.relays = append(c.relays, open(t, c.Network, m.ID, t.TempDir()))
 	}
+	for _, r := range c.relays {
+		r.table.Refill(t.Context())
+	}
 	return c
 }
 
@@ -180,12 +183,39 @@ func TestUnsignedRegistrationsCostNoLookUpAndFewChecks(t *testing.T) {
 	require.Zero(t, r.Count())
 }
 
-func TestPrefetchFindsWhatOnlyOtherRegionsHold(t *testing.T) {
+func TestConfirmFindsWhatOnlyOtherRegionsHold(t *testing.T) {
 	c, want := newCluster(t), registration(0, 1, 'a')
 	for _, voter := range c.relays[4:] {
 		require.NoError(t, voter.table.Absorb([][]byte{want.SSZ(), registration(1, 1, 'a').SSZ()}))
 	}
-	require.NoError(t, c.relays[follower].Prefetch(t.Context(), []auction.PublicKey{want.Validator, stranger.Public()}))
+	require.NoError(t, c.relays[follower].Confirm(t.Context(), []auction.PublicKey{want.Validator, stranger.Public()}, 0))
 	require.True(t, holds(c.relays[follower], want))
-	require.Equal(t, 1, c.relays[follower].Count())
+	require.Eventually(t, func() bool { return c.relays[follower].Count() == 1 }, time.Minute, time.Millisecond)
+}
+
+func TestARelayThatMissedARegistrationRefusesItsRival(t *testing.T) {
+	c, first := newCluster(t), registration(0, 1, 'a')
+	c.SetDown(true, 5)
+	require.NoError(t, c.register(t, 0, first))
+	c.Settle(t)
+	c.SetDown(true, 0, 1, 2, 4)
+	requireRefusal(t, auction.Unavailable, c.register(t, 5, registration(0, 1, 'y')))
+	c.SetDown(false, 0, 1, 2, 4, 5)
+	requireRefusal(t, auction.Malformed, c.register(t, 5, registration(0, 1, 'z')))
+	requireEventuallyHeld(t, first, c.relays...)
+}
+
+func TestALookupGivesAQuorumsAnswerOrNone(t *testing.T) {
+	c, want := newCluster(t), registration(0, 1, 'a')
+	c.SetDown(true, 5)
+	require.NoError(t, c.register(t, 0, want))
+	c.Settle(t)
+	got, err := c.relays[5].Lookup(t.Context(), want.Validator)
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+	_, err = c.relays[5].Lookup(t.Context(), stranger.Public())
+	requireRefusal(t, auction.Unregistered, err)
+	c.SetDown(true, 0, 1, 2, 4)
+	_, err = c.relays[5].Lookup(t.Context(), stranger.Public())
+	requireRefusal(t, auction.Unavailable, err)
 }

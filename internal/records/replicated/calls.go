@@ -19,6 +19,8 @@ const (
 	patience = 400 * time.Millisecond
 )
 
+var errNoVoter = errors.New("this relay has no seat yet")
+
 // handler answers a call. Every request and every reply is a list of byte strings.
 type handler func(ctx context.Context, request [][]byte) (reply [][]byte, err error)
 
@@ -68,15 +70,35 @@ func (t *Table) callRegion(ctx context.Context, region roster.Region, method str
 }
 
 // callMostRegions calls every region, and joins the replies of the first majority.
-// The other calls carry on, so that slower regions get their copy too.
-func (t *Table) callMostRegions(method string, request [][]byte) ([][]byte, error) {
-	members := t.Roster()
+// The other calls carry on until ctx ends, so that slower regions get their copy too.
+func (t *Table) callMostRegions(ctx context.Context, method string, request [][]byte) ([][]byte, error) {
+	members, err := t.InForce()
+	if err != nil {
+		return nil, err
+	}
 	var regions []roster.Region
 	for region := range members.Regions() {
 		regions = append(regions, region)
 	}
-	replies, err := quorum.Call(t.life, regions, members.MostRegions, 0, func(region roster.Region) ([][]byte, error) {
-		return t.callRegion(t.life, region, method, request)
+	replies, err := quorum.Call(ctx, regions, members.MostRegions, 0, func(region roster.Region) ([][]byte, error) {
+		return t.callRegion(ctx, region, method, request)
+	})
+	return slices.Concat(replies...), err
+}
+
+// callMostVoters does the same with the voters of this relay's region.
+func (t *Table) callMostVoters(ctx context.Context, method string, request [][]byte) ([][]byte, error) {
+	members, err := t.InForce()
+	if err != nil {
+		return nil, err
+	}
+	self, listed := members.Member(t.config.Self)
+	if !listed {
+		return nil, errNoVoter
+	}
+	mostVoters := func(in func(roster.RelayID) bool) bool { return members.MostVoters(self.Region, in) }
+	replies, err := quorum.Call(ctx, members.Voters(self.Region), mostVoters, 0, func(voter roster.RelayID) ([][]byte, error) {
+		return t.call(ctx, voter, method, request)
 	})
 	return slices.Concat(replies...), err
 }

@@ -15,6 +15,7 @@ import (
 // The database holds:
 //
 //	"format"            formatVersion
+//	"PARTIAL"           nothing, while the copy is not whole
 //	'r' bucket key      the key's record
 //	's' bucket          the bucket's summary
 const (
@@ -109,8 +110,8 @@ func (s *summaries) total() (total summary) {
 // Count returns how many records this relay holds.
 func (t *Table) Count() int { return int(t.summaries.total().Count) }
 
-// Get returns this relay's record for a key, or nil if it has none.
-func (t *Table) Get(key []byte) (record []byte, err error) {
+// stored returns the disk's record for a key, or nil if it has none.
+func (t *Table) stored(key []byte) (record []byte, err error) {
 	if len(key) < bucketSize {
 		return nil, errMalformed
 	}
@@ -148,6 +149,7 @@ func (t *Table) merge(records [][]byte) (changed, differing [][]byte, err error)
 	if err != nil || len(offered) == 0 {
 		return nil, nil, err
 	}
+	t.keepUp(offered)
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	changes := map[string]change{}

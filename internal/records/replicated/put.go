@@ -10,7 +10,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/records/quorum"
 )
 
 // Records cross to each region once. The voter that gets them there is their coordinator: it
@@ -29,6 +28,9 @@ const pushInterval = 100 * time.Millisecond
 func (t *Table) Put(ctx context.Context, records [][]byte) (instead [][]byte, err error) {
 	offered, err := t.byKey(records)
 	if err != nil || len(offered) == 0 {
+		return nil, err
+	}
+	if _, err := t.InForce(); err != nil {
 		return nil, err
 	}
 	differing, err := t.replicating.do(ctx, records)
@@ -55,7 +57,7 @@ func (t *Table) replicate(records [][]byte) (differing [][]byte, err error) {
 		here, err = t.hold(t.life, records)
 		held <- err
 	}()
-	elsewhere, err := t.callMostRegions(methodCoordinate, records)
+	elsewhere, err := t.callMostRegions(t.life, methodCoordinate, records)
 	if err != nil {
 		err = fmt.Errorf("no majority of regions took them: %w", err)
 	}
@@ -80,13 +82,7 @@ func (t *Table) replicate(records [][]byte) (differing [][]byte, err error) {
 
 // coordinate returns once most of this region's voters have synced the records.
 func (t *Table) coordinate(records [][]byte) ([][]byte, error) {
-	members := t.Roster()
-	region := members.RegionOf(t.config.Self)
-	mostVoters := func(in func(roster.RelayID) bool) bool { return members.MostVoters(region, in) }
-	replies, err := quorum.Call(t.life, members.Voters(region), mostVoters, 0, func(voter roster.RelayID) ([][]byte, error) {
-		return t.call(t.life, voter, methodHold, records)
-	})
-	return slices.Concat(replies...), err
+	return t.callMostVoters(t.life, methodHold, records)
 }
 
 // hold syncs records and has the new ones passed on to this voter's followers.

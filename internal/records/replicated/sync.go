@@ -14,21 +14,38 @@ import (
 )
 
 const (
-	// methodDigests takes the digest of the asker's whole table. The reply is
-	// empty if the peer's is the same, and otherwise has each bucket's digest.
-	methodDigests = "digests"
+	// methodDigests takes the digest of the asker's whole table. The reply has the peer's
+	// condition and then, unless its table is the same, each bucket's digest.
+	methodDigests = "compare"
 	// methodBuckets takes a list of buckets and replies with their records.
 	methodBuckets = "buckets"
 
 	// bucketsPerCall makes replies of 1.4 MB from a million registrations.
 	bucketsPerCall = 32
+	// maxHandedOn bounds what a follower sends a voter after one pull, as all followers may have the same to send.
+	maxHandedOn = 256
+
+	nearbyPeriod, distantPeriod = time.Second, 3 * time.Second
 )
+
+// condition is what a peer says of its own copy.
+type condition struct {
+	whole bool
+	// keepsUp is set if the copy is settled, takes writes and has lately been compared with another region's.
+	keepsUp bool
+}
+
+func (c condition) encode() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, []bool{c.whole, c.keepsUp}) // it has a fixed size
+	return encoded
+}
 
 // Run fetches the records that this relay has missed, until ctx ends.
 func (t *Table) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { t.keepPulling(ctx, time.Second, t.nearbyVoters) })
-	loops.Go(func() { t.keepPulling(ctx, 3*time.Second, t.distantVoters) })
+	loops.Go(func() { t.keepSettled(ctx) })
+	loops.Go(func() { t.keepPulling(ctx, nearbyPeriod, t.nearbyVoters) })
+	loops.Go(func() { t.keepPulling(ctx, distantPeriod, t.distantVoters) })
 	loops.Wait()
 }
 
@@ -47,65 +64,132 @@ func (t *Table) keepPulling(ctx context.Context, period time.Duration, candidate
 
 // nearbyVoters returns the other voters of this relay's region.
 func (t *Table) nearbyVoters() []roster.RelayID {
-	members := t.Roster()
-	voters := slices.Clone(members.Voters(members.RegionOf(t.config.Self)))
-	return slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == t.config.Self })
+	return slices.DeleteFunc(slices.Clone(t.Roster().AllVoters()), func(id roster.RelayID) bool { return id == t.config.Self || !t.isNearby(id) })
 }
 
-// distantVoters returns the voters of other regions, if this relay votes.
+// distantVoters returns the voters of other regions. A follower does without them while its own keep it up to date.
 func (t *Table) distantVoters() []roster.RelayID {
 	members := t.Roster()
-	self, _ := members.Member(t.config.Self)
-	if !self.Voter {
+	if !members.Votes(t.config.Self) && time.Since(*t.reachedAt.Load()) < distantPeriod {
 		return nil
 	}
-	voters := slices.Clone(members.AllVoters())
-	return slices.DeleteFunc(voters, func(id roster.RelayID) bool { return members.RegionOf(id) == self.Region })
+	return slices.DeleteFunc(slices.Clone(members.AllVoters()), t.isNearby)
+}
+
+func (t *Table) isNearby(voter roster.RelayID) bool {
+	members := t.Roster()
+	self, listed := members.Member(t.config.Self)
+	return listed && members.RegionOf(voter) == self.Region
 }
 
 // Pull fetches the buckets in which a peer's records differ from this relay's.
 func (t *Table) Pull(ctx context.Context, peer roster.RelayID) error {
-	theirs, err := t.call(ctx, peer, methodDigests, [][]byte{t.summaries.total().digest()})
-	if err != nil || len(theirs) == 0 {
-		return err
+	_, err := t.pull(ctx, peer)
+	return err
+}
+
+func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error) {
+	view, round := t.standing.current()
+	reply, err := t.call(ctx, peer, methodDigests, [][]byte{t.summaries.total().digest()})
+	if err != nil {
+		return condition{}, err
 	}
-	if len(theirs) != buckets {
-		return errMalformed
+	if len(reply) != 1 && len(reply) != 1+buckets || len(reply[0]) != 2 {
+		return condition{}, errMalformed
 	}
-	var wanted [][]byte
+	theirs, votes := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0}, view.Roster.Votes(t.config.Self)
+	if digests := reply[1:]; len(digests) > 0 {
+		// Nobody pulls from a follower, so it hands on what a voter lacks.
+		lacked, err := t.fetch(ctx, peer, digests, !votes && theirs.whole && !view.Proposed)
+		if err != nil {
+			return theirs, err
+		}
+		if len(lacked) > 0 {
+			_, err := t.call(ctx, peer, methodHold, lacked)
+			theirs.keepsUp = theirs.keepsUp && err == nil
+		}
+	}
+	t.standing.tookIn(round, peer, theirs.whole)
+	if nearby := t.isNearby(peer); votes && !nearby || !votes && nearby && theirs.keepsUp {
+		t.reachedAt.Store(new(time.Now()))
+	}
+	return theirs, nil
+}
+
+// fetch takes in the buckets that differ from a peer's digests. If asked, it returns some records that the peer lacks.
+func (t *Table) fetch(ctx context.Context, peer roster.RelayID, theirs [][]byte, findLacked bool) (lacked [][]byte, err error) {
 	// Writing in key order spares the database most of its compactions, and the
 	// random start keeps two refills at once from fetching the same buckets.
 	start, empty := rand.N[bucket](buckets), summary{}.digest()
+	var wanted [][]byte
 	for i := range bucket(buckets) {
 		b := (start + i) % buckets
-		if !bytes.Equal(theirs[b], empty) && !bytes.Equal(theirs[b], t.summaries.get(b).digest()) {
+		wantsMore := findLacked && len(lacked) < maxHandedOn
+		switch {
+		case bytes.Equal(theirs[b], t.summaries.get(b).digest()):
+		case !bytes.Equal(theirs[b], empty):
 			wanted = append(wanted, binary.BigEndian.AppendUint16(nil, uint16(b)))
+		case wantsMore:
+			err = t.eachIn(b, b+1, func(record []byte) { lacked = append(lacked, record) })
 		}
-		if len(wanted) == bucketsPerCall || i == buckets-1 && len(wanted) > 0 {
-			records, err := t.call(ctx, peer, methodBuckets, wanted)
-			if err == nil {
-				err = t.Absorb(records)
+		if err == nil && (len(wanted) == bucketsPerCall || i == buckets-1 && len(wanted) > 0) {
+			var records [][]byte
+			if records, err = t.fetchBuckets(ctx, peer, wanted); err == nil && wantsMore {
+				lacked = append(lacked, t.missingFrom(records, wanted)...)
 			}
-			if wanted = nil; err != nil {
-				return err
-			}
+			wanted = nil
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return lacked[:min(len(lacked), maxHandedOn)], nil
+}
+
+// fetchBuckets waits its turn, as a refill pulls from every voter at once.
+func (t *Table) fetchBuckets(ctx context.Context, peer roster.RelayID, numbers [][]byte) ([][]byte, error) {
+	select {
+	case t.fetching <- struct{}{}:
+		defer func() { <-t.fetching }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	records, err := t.call(ctx, peer, methodBuckets, numbers)
+	if err != nil {
+		return nil, err
+	}
+	return records, t.Absorb(records)
+}
+
+// missingFrom returns this relay's records in some buckets that are not among a peer's.
+func (t *Table) missingFrom(theirs, numbers [][]byte) [][]byte {
+	has := make(map[string]bool, len(theirs))
+	for _, record := range theirs {
+		has[string(record)] = true
+	}
+	own, _ := t.readBuckets(t.life, numbers) // the next pull tries again
+	return slices.DeleteFunc(own, func(record []byte) bool { return has[string(record)] })
 }
 
 func (s summary) digest() []byte { return binary.BigEndian.AppendUint64(nil, s.Digest) }
 
-func (t *Table) compareDigests(_ context.Context, request [][]byte) (digests [][]byte, err error) {
+func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]byte, err error) {
 	if len(request) != 1 {
 		return nil, errMalformed
 	}
+	reply = [][]byte{nil}
+	whole := t.standing.isWhole()
 	if !bytes.Equal(request[0], t.summaries.total().digest()) {
 		for b := range bucket(buckets) {
-			digests = append(digests, t.summaries.get(b).digest())
+			reply = append(reply, t.summaries.get(b).digest())
 		}
 	}
-	return digests, nil
+	writable := (t.config.Writable == nil || t.config.Writable()) && t.db.Failure() == nil
+	reply[0] = condition{
+		whole:   whole && t.standing.isWhole(),
+		keepsUp: t.standing.isSettled() && writable && time.Since(*t.reachedAt.Load()) < 4*distantPeriod,
+	}.encode()
+	return reply, nil
 }
 
 func (t *Table) readBuckets(_ context.Context, request [][]byte) (records [][]byte, err error) {

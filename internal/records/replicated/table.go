@@ -2,7 +2,8 @@
 //
 // Each key's record only ever merges with another, so copies converge in any order. A write is
 // synced on a quorum and pushed to everyone, and each relay keeps comparing digests with a voter
-// to fetch whatever it has missed. Peers are trusted: records are checked before Put.
+// to fetch whatever it has missed. A copy may still be of any age, so whatever must not rest on
+// an old record reads a quorum first, by Lookup or Confirm. Peers are trusted: records are checked before Put.
 package replicated
 
 import (
@@ -12,9 +13,9 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -31,6 +32,8 @@ type Config struct {
 	Self   roster.RelayID
 	Roster *roster.Roster
 	Peers  rpc.Peers
+	// Group, if set, keeps Roster up to date.
+	Group *Group
 
 	// Key returns a record's key, or false if the record is malformed. A key has
 	// two bytes at least, and its last two should be evenly spread.
@@ -53,7 +56,7 @@ type Config struct {
 // Table is one relay's copy. It is safe for concurrent use.
 type Table struct {
 	config   Config
-	members  atomic.Pointer[roster.Roster]
+	standing standing
 	handlers map[string]handler
 
 	db *kv.DB
@@ -61,10 +64,18 @@ type Table struct {
 	writing   sync.Mutex
 	summaries summaries
 	durable   durableSet
+	confirmed confirmed
+	// marked is set while the database says that the copy is partial.
+	marked atomic.Bool
+	// fetching has a place for each pull that is fetching buckets.
+	fetching chan struct{}
+	// reachedAt is when a voter last pulled from another region, or a follower from a voter of its own that keeps up.
+	reachedAt atomic.Pointer[time.Time]
 
 	// Each step of a record's way out is done in batches.
 	replicating, coordinating, pushing batcher
-	lookups                            singleflight.Group
+	// So are the look-ups for clients, for followers and for Confirm, and the saving of what they find.
+	sharing, serving, confirming, absorbing batcher
 	// answering is, for each region, the place among its voters of the last to answer.
 	answering [roster.MaxRegions]atomic.Uint32
 
@@ -76,9 +87,15 @@ type Table struct {
 // Open opens the table and sets its handlers on config.Peers.
 func Open(config Config) (t *Table, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	t = &Table{config: config, durable: newDurableSet(config.Remember)}
+	config.Group = cmp.Or(config.Group, new(Group))
+	t = &Table{
+		config: config, durable: newDurableSet(config.Remember), fetching: make(chan struct{}, 2),
+		standing:  standing{self: config.Self, view: View{Roster: config.Roster}, whole: !config.Group.Doubted},
+		confirmed: confirmed{byKey: map[string]confirmation{}},
+	}
+	t.reachedAt.Store(new(time.Now()))
 	t.db, err = kv.Open(kv.Config{
-		Name: config.Name, Dir: config.Dir, Format: formatVersion, Opened: t.summaries.load, Logger: config.Logger,
+		Name: config.Name, Dir: config.Dir, Format: formatVersion, Blank: partialKey, Opened: t.opened, Damaged: t.standing.forget, Logger: config.Logger,
 		Options: cmp.Or(config.Options, &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64}),
 	})
 	if err != nil {
@@ -86,14 +103,17 @@ func Open(config Config) (t *Table, err error) {
 	}
 	t.replicating.work, t.coordinating.work, t.pushing.work = t.replicate, t.coordinate, t.push
 	t.life, t.close = context.WithCancel(context.Background())
-	t.SetRoster(config.Roster)
+	t.sharing.work, t.serving.work = t.lookUpForOthers, t.lookUpForOthers
+	t.confirming.work = func(keys [][]byte) ([][]byte, error) { return nil, t.confirm(t.life, keys) }
+	t.absorbing.work = func(records [][]byte) ([][]byte, error) { return nil, t.Absorb(records) }
+	config.Group.join(t)
 	for region := range t.answering {
 		t.answering[region].Store(uint32(config.Self))
 	}
 	t.handlers = map[string]handler{
 		methodCoordinate: t.coordinating.do, methodHold: t.hold,
 		methodDigests: t.compareDigests, methodBuckets: t.readBuckets,
-		methodLookup: t.lookUp, methodRefresh: t.refreshForPeer,
+		methodLookup: t.lookUp, methodGather: t.gather, methodQuorum: t.lookUpForFollower,
 	}
 	for method, handle := range t.handlers {
 		t.procedure(method).Handle(config.Peers, handle.serve)
@@ -102,12 +122,6 @@ func Open(config Config) (t *Table, err error) {
 	config.Peers.SetUrgency(rpc.Method(t.procedure(methodBuckets)), transport.Background)
 	return t, nil
 }
-
-// SetRoster changes the relays with which the table is shared.
-func (t *Table) SetRoster(members *roster.Roster) { t.members.Store(members) }
-
-// Roster returns the relays with which the table is shared.
-func (t *Table) Roster() *roster.Roster { return t.members.Load() }
 
 // DB is where the owner finds the keys that Config.Index wrote. It may keep others there,
 // if they start with a byte below 'a' and can be made again.

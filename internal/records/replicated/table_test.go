@@ -54,6 +54,9 @@ func newCluster(t testing.TB) *cluster {
 	for _, m := range replicatedtest.Members {
 		c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
 	}
+	for _, r := range c.relays {
+		r.Refill(t.Context())
+	}
 	return c
 }
 
@@ -152,27 +155,51 @@ func TestPullRefillsAWipedRelayAndThenCostsOneCall(t *testing.T) {
 	require.Equal(t, before+1, c.Ports[follower].Calls.Load())
 }
 
-func TestFollowersPullOnlyFromTheirOwnRegion(t *testing.T) {
+func TestAFollowerPullsFromOtherRegionsOnlyWhileItsOwnFailsIt(t *testing.T) {
 	c := newCluster(t)
-	require.Equal(t, []roster.RelayID{0, 1, 2}, c.relays[follower].nearbyVoters())
-	require.Empty(t, c.relays[follower].distantVoters())
+	f := c.relays[follower]
+	require.Equal(t, []roster.RelayID{0, 1, 2}, f.nearbyVoters())
 	require.Equal(t, []roster.RelayID{4, 5}, c.relays[0].distantVoters())
+	afterPulling := func(voter roster.RelayID) []roster.RelayID {
+		f.reachedAt.Store(new(time.Now().Add(-distantPeriod)))
+		_ = f.Pull(t.Context(), voter)
+		return f.distantVoters()
+	}
+	c.relays[0].reachedAt.Store(new(time.Now()))
+	require.Empty(t, afterPulling(0))
+
+	c.SetDown(true, 0)
+	require.Equal(t, []roster.RelayID{4, 5}, afterPulling(0), "its voter is down")
+	c.relays[1].config.Writable = func() bool { return false }
+	require.Equal(t, []roster.RelayID{4, 5}, afterPulling(1), "its voter stores nothing")
+	c.relays[2].reachedAt.Store(new(time.Now().Add(-time.Minute)))
+	require.Equal(t, []roster.RelayID{4, 5}, afterPulling(2), "its voter is cut off")
 }
 
-func TestRefreshFindsWhatOnlyOtherRegionsHold(t *testing.T) {
+func TestAFollowerHandsOnWhatAVoterLacks(t *testing.T) {
+	c := newCluster(t)
+	require.NoError(t, c.relays[0].Absorb(list(record(1, 1), record(2, 9))))
+	require.NoError(t, c.relays[follower].Absorb(list(record(1, 2), record(2, 1), record(3, 1))))
+	require.NoError(t, c.relays[follower].Pull(t.Context(), 0))
+	for _, want := range list(record(1, 2), record(2, 9), record(3, 1)) {
+		require.True(t, holds(c.relays[0], want))
+	}
+}
+
+func TestConfirmFindsWhatOnlyOtherRegionsHold(t *testing.T) {
 	c := newCluster(t)
 	for _, voter := range c.relays[4:] {
 		require.NoError(t, voter.Absorb(list(record(1, 1), record(2, 1))))
 	}
-	require.NoError(t, c.relays[follower].Refresh(t.Context(), list(record(1, 0)[:4], record(9, 0)[:4])))
+	require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(1, 0)[:4], record(9, 0)[:4]), 0))
 	require.True(t, holds(c.relays[follower], record(1, 1)))
-	require.Equal(t, 1, c.relays[follower].Count())
+	require.Eventually(t, func() bool { return c.relays[follower].Count() == 1 }, time.Minute, time.Millisecond)
 	require.LessOrEqual(t, c.Ports[follower].Calls.Load(), int64(2), "a follower goes through its region")
 
 	for _, voter := range c.Ports[:follower] {
 		voter.Frozen.Store(true)
 	}
-	require.NoError(t, c.relays[follower].Refresh(t.Context(), list(record(2, 0)[:4])))
+	require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(2, 0)[:4]), 0))
 	require.True(t, holds(c.relays[follower], record(2, 1)))
 }
 
@@ -208,6 +235,6 @@ func FuzzPeerRequests(f *testing.F) {
 			}
 		}
 		reply, _ := table.compareDigests(t.Context(), list(item))
-		require.Contains(t, []int{0, buckets}, len(reply))
+		require.Contains(t, []int{1, 1 + buckets}, len(reply))
 	})
 }

@@ -2,6 +2,7 @@
 package replicatedtest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -27,8 +28,11 @@ var Members = []roster.Member{
 
 // Network has a port for each member, whose ids count from zero.
 type Network struct {
-	Roster   *roster.Roster
-	Ports    []*Port
+	Roster *roster.Roster
+	Ports  []*Port
+	// Cross, if set, is called as each request and each reply crosses a link, which it may delay or fail.
+	Cross func(ctx context.Context, from, to roster.RelayID) error
+
 	underWay atomic.Int64
 }
 
@@ -67,6 +71,13 @@ func (n *Network) Settle(t testing.TB) {
 	require.Eventually(t, func() bool { return n.underWay.Load() == 0 }, time.Minute, 20*time.Millisecond)
 }
 
+func (n *Network) cross(ctx context.Context, from, to roster.RelayID) error {
+	if n.Cross == nil {
+		return nil
+	}
+	return n.Cross(ctx, from, to)
+}
+
 // Handle implements rpc.Peers.
 func (p *Port) Handle(method rpc.Method, handler rpc.Handler) { p.handlers.Store(method, handler) }
 
@@ -85,7 +96,11 @@ func (p *Port) Call(ctx context.Context, to roster.RelayID, method rpc.Method, r
 	}
 	stored, _ := peer.handlers.Load(method)
 	if handler, ok := stored.(rpc.Handler); ok && !peer.Down.Load() {
-		return handler(ctx, p.id, request)
+		if err := p.network.cross(ctx, p.id, to); err != nil {
+			return nil, err
+		}
+		reply, err := handler(ctx, p.id, request)
+		return reply, cmp.Or(p.network.cross(ctx, to, p.id), err)
 	}
 	return nil, errors.New("down")
 }

@@ -1,0 +1,146 @@
+package builders
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/records/quorum"
+)
+
+// No bid can wait for a quorum's list, so a voter reads one each confirmPeriod, and a follower
+// reads a voter that has. The list is in memory, so this works whatever the state of a disk.
+const (
+	confirmPeriod = time.Second
+	// lease is how old a list may be for bids to be judged by it.
+	lease = 6 * time.Second
+	// catchUpPatience bounds one such read, and commandPatience one for a command.
+	catchUpPatience = time.Second
+	commandPatience = 3 * time.Second
+)
+
+// readAll fetches a peer's whole list in one round trip.
+const readAll rpc.Procedure[question, contents] = "builders.read"
+
+type question struct {
+	// Digest is the asker's, so that a peer with the same list need not send it.
+	Digest uint64
+	// Confirmed asks for a list that a quorum has just confirmed, and not for one voter's part in that.
+	Confirmed bool
+}
+
+type contents struct {
+	Records [][]byte
+	// Age is how long ago the peer's list was confirmed, if that was asked.
+	Age time.Duration
+}
+
+func (l *List) answer(_ context.Context, _ roster.RelayID, q question) (reply contents, err error) {
+	if !q.Confirmed {
+		err = l.table.Counts()
+	} else if reply.Age = l.age(); reply.Age > 2*confirmPeriod {
+		err = errStale
+	}
+	if err == nil && q.Digest != l.digest() {
+		reply.Records = l.records()
+	}
+	return reply, err
+}
+
+func (l *List) keepConfirmed(ctx context.Context) {
+	for pause := confirmPeriod; wait.For(ctx, pause); {
+		if pause = confirmPeriod; l.confirm(ctx) != nil {
+			pause = retryDelay + min(l.turn()/4, confirmPeriod)
+		}
+	}
+}
+
+func (l *List) confirm(ctx context.Context) error {
+	members, err := l.table.InForce()
+	if err == nil && members.Votes(l.config.Self) {
+		_, err = l.readQuorum(ctx, catchUpPatience)
+	} else if err == nil {
+		err = l.readVoter(ctx, members)
+	}
+	l.failing.Store(err != nil)
+	return err
+}
+
+// readQuorum takes in a quorum's lists. It returns them joined with this relay's as that was at the start, even if it fails.
+func (l *List) readQuorum(ctx context.Context, patience time.Duration) (*trust.Book, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	start, counts, own, seen := time.Now(), l.table.Counts(), l.records(), new(trust.Book)
+	mergeInto(seen, own)
+	members, err := l.table.InForce()
+	if err != nil {
+		return seen, err
+	}
+	asked := question{Digest: digestOf(own)}
+	replies, err := quorum.Call(ctx, members.AllVoters(), members.IsQuorum, 0, func(voter roster.RelayID) (contents, error) {
+		if voter == l.config.Self {
+			return contents{}, counts
+		}
+		return readAll.Call(ctx, l.config.Peers, voter, asked)
+	})
+	if err != nil {
+		return seen, errors.Join(errors.New("no quorum answered"), err)
+	}
+	for _, reply := range replies {
+		mergeInto(seen, reply.Records)
+		l.takeIn(reply.Records)
+	}
+	l.confirmedAsOf(start)
+	return seen, nil
+}
+
+// readVoter asks the voters of this follower's region in turn, and then those of the others.
+func (l *List) readVoter(ctx context.Context, members *roster.Roster) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*catchUpPatience)
+	defer cancel()
+	voters := slices.Clone(members.AllVoters())
+	rand.Shuffle(len(voters), reflect.Swapper(voters))
+	nearby := func(id roster.RelayID) bool { return members.RegionOf(id) == members.RegionOf(l.config.Self) }
+	own := slices.DeleteFunc(slices.Clone(voters), func(id roster.RelayID) bool { return !nearby(id) })
+	start, asked := time.Now(), question{Digest: l.digest(), Confirmed: true}
+	inTurn := slices.Concat(own[:min(len(own), 2)], slices.DeleteFunc(voters, nearby))
+	reply, err := hedge.First(ctx, inTurn, catchUpPatience/4, func(ctx context.Context, voter roster.RelayID) (contents, error) {
+		return readAll.Call(ctx, l.config.Peers, voter, asked)
+	})
+	if err == nil {
+		l.takeIn(reply.Records)
+		l.confirmedAsOf(start.Add(-reply.Age))
+	}
+	return err
+}
+
+// takeIn obeys records at once. The table fetches its own copy.
+func (l *List) takeIn(records [][]byte) {
+	for _, record := range records {
+		l.heed(record)
+	}
+}
+
+func mergeInto(book *trust.Book, records [][]byte) {
+	for _, record := range records {
+		if entry, _, ok := decode(record); ok {
+			book.Merge(entry)
+		}
+	}
+}
+
+func (l *List) confirmedAsOf(moment time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if moment.After(*l.confirmedAt.Load()) {
+		l.confirmedAt.Store(&moment)
+	}
+}

@@ -1,0 +1,81 @@
+package replicated
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// View is what a relay knows of those who share its tables.
+type View struct {
+	// Roster need not list this relay, which may be about to join.
+	Roster *roster.Roster
+	// Proposed is set while the roster is not known to be in force. Its voters are then no quorum.
+	Proposed bool
+	// Elect is set if this relay votes in a roster that may take over.
+	Elect bool
+}
+
+// Group is the tables of one relay. They join it as they are opened.
+type Group struct {
+	// Doubted is set if the data folder may be an old copy.
+	Doubted bool
+
+	mu     sync.Mutex
+	view   View
+	tables []*Table
+}
+
+func (g *Group) join(t *Table) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.tables = append(g.tables, t)
+	if g.view.Roster != nil {
+		t.standing.start(g.view)
+	}
+}
+
+// SetView changes the relays with which the tables are shared.
+func (g *Group) SetView(view View) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.view = view
+	for _, t := range g.tables {
+		t.standing.setView(view)
+	}
+}
+
+// Waive takes an operator's word that some voters are gone, and hold nothing that the rest have lost.
+func (g *Group) Waive(gone []roster.RelayID) {
+	for _, t := range g.all() {
+		t.standing.waive(gone)
+	}
+}
+
+// Pending counts the tables that have not been compared with enough voters since
+// the relay started, a table was damaged or the voters changed.
+func (g *Group) Pending() int {
+	return len(slices.DeleteFunc(g.all(), func(t *Table) bool { return t.standing.isSettled() }))
+}
+
+// AwaitRefill gives a voter's tables a moment to become whole, which is all that small ones need.
+// A network whose voters were ready without them could not yet spare one.
+func (g *Group) AwaitRefill(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for _, t := range g.all() {
+		for t.Roster().Votes(t.config.Self) && t.Counts() != nil && wait.For(ctx, 5*time.Millisecond) {
+			continue
+		}
+	}
+}
+
+func (g *Group) all() []*Table {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.tables)
+}

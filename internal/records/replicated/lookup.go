@@ -1,0 +1,136 @@
+package replicated
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+)
+
+// Each of these takes keys, and replies with records for them.
+const (
+	// methodLookup is answered by one voter, methodGather by most of its region's and methodQuorum by a quorum.
+	methodLookup = "lookup"
+	methodGather = "gather"
+	methodQuorum = "quorum"
+)
+
+const (
+	// regionPatience is how long a follower relies on its own region's voters: time to try two.
+	regionPatience = 2*patience - 50*time.Millisecond
+	// fewKeys is the most that a follower has a voter look up for it.
+	fewKeys = 256
+)
+
+// Lookup returns a record, by key, for each key that has one. It is read from a quorum, and so
+// includes every write that was confirmed before the call, whatever the state of this relay's copy.
+//
+// All relays may want the same keys at once, so a follower has a voter do it if it can.
+func (t *Table) Lookup(ctx context.Context, keys [][]byte) (map[string][]byte, error) {
+	members, err := t.InForce()
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	if self, listed := members.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys {
+		nearby, cancel := context.WithTimeout(ctx, regionPatience)
+		defer cancel()
+		if records, err := t.callRegion(nearby, self.Region, methodQuorum, keys); err == nil {
+			return t.takeIn(keys, records)
+		}
+	}
+	records, err := t.callMostRegions(ctx, methodGather, keys)
+	if err != nil {
+		return nil, err
+	}
+	return t.takeIn(keys, records)
+}
+
+// LookupShared is Lookup for one key of a client's choice. Clients share calls, so no number of them floods the voters.
+func (t *Table) LookupShared(ctx context.Context, key []byte) ([]byte, error) {
+	records, err := t.sharing.do(ctx, [][]byte{key})
+	if i := slices.IndexFunc(records, t.hasKey(key)); i >= 0 {
+		return records[i], err
+	}
+	return nil, err
+}
+
+func (t *Table) hasKey(key []byte) func(record []byte) bool {
+	return func(record []byte) bool {
+		its, _ := t.config.Key(record)
+		return bytes.Equal(its, key)
+	}
+}
+
+// takeIn joins the voters' records with this relay's. The disk gets the news if it will take it, and is not waited for.
+func (t *Table) takeIn(keys, records [][]byte) (map[string][]byte, error) {
+	theirs, err := t.byKey(records)
+	if err != nil {
+		return nil, err
+	}
+	found := make(map[string][]byte, len(theirs))
+	var news [][]byte
+	for _, key := range keys {
+		held, _ := t.stored(key) // the quorum's answer stands without it
+		joined := held
+		if group := theirs[string(key)]; group != nil {
+			joined, _ = t.join(held, group)
+		}
+		if joined != nil {
+			found[string(key)] = joined
+		}
+		if !bytes.Equal(joined, held) {
+			news = append(news, joined)
+		}
+	}
+	if len(news) > 0 {
+		t.absorbing.add(news)
+	}
+	return found, nil
+}
+
+// lookUpForOthers is the work of the batch that clients and followers share.
+func (t *Table) lookUpForOthers(keys [][]byte) (records [][]byte, err error) {
+	found, err := t.Lookup(t.life, keys)
+	for _, record := range found {
+		records = append(records, record)
+	}
+	return records, err
+}
+
+func (t *Table) lookUpForFollower(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	if !t.Roster().Votes(t.config.Self) {
+		return nil, errNoVoter
+	}
+	wanted := map[string]bool{}
+	for _, key := range keys {
+		wanted[string(key)] = true
+	}
+	records, err := t.serving.do(ctx, keys)
+	return slices.DeleteFunc(slices.Clone(records), func(record []byte) bool {
+		key, _ := t.config.Key(record)
+		return !wanted[string(key)]
+	}), err
+}
+
+// gather reads most of this region's voters, as coordinate writes to them, and sends each record once.
+func (t *Table) gather(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	records, err := t.callMostVoters(ctx, methodLookup, keys)
+	slices.SortFunc(records, bytes.Compare)
+	return slices.CompactFunc(records, bytes.Equal), err
+}
+
+func (t *Table) lookUp(_ context.Context, keys [][]byte) (records [][]byte, err error) {
+	err = t.Vouch(func() error {
+		for _, key := range keys {
+			held, err := t.stored(key)
+			if err != nil {
+				return err
+			}
+			if held != nil {
+				records = append(records, held)
+			}
+		}
+		return nil
+	})
+	return records, err
+}

@@ -1,0 +1,83 @@
+package replicated
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+)
+
+const (
+	// partialKey is in the database while the copy is not whole.
+	partialKey  = "PARTIAL"
+	refillRetry = 100 * time.Millisecond
+	// refillPoll is how soon a copy notices that it must be settled again.
+	refillPoll = 20 * time.Millisecond
+)
+
+// opened runs each time that the database is opened, which may be after damage.
+func (t *Table) opened(db *pebble.DB) error {
+	mark, err := kv.Get(db, []byte(partialKey))
+	if err != nil {
+		return err
+	}
+	if mark == nil && !t.standing.isWhole() {
+		err = db.Set([]byte(partialKey), nil, pebble.Sync)
+	} else if mark != nil {
+		t.standing.forget()
+	}
+	if err != nil {
+		return err
+	}
+	t.marked.Store(mark != nil || !t.standing.isWhole())
+	return t.summaries.load(db)
+}
+
+// keepSettled settles the copy whenever that is due.
+func (t *Table) keepSettled(ctx context.Context) {
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = refillPoll {
+		t.Refill(ctx)
+	}
+}
+
+// Refill takes in the voters' copies until this voter's is settled, or ctx ends. Run calls it.
+func (t *Table) Refill(ctx context.Context) {
+	voters, round := t.standing.wanted()
+	if len(voters) > 0 {
+		pulling, stop := context.WithCancel(ctx)
+		var pulls sync.WaitGroup
+		for _, voter := range voters {
+			pulls.Go(func() {
+				for pause := refillRetry; ; pause = min(2*pause, time.Second) {
+					if peer, err := t.pull(pulling, voter); err == nil && peer.whole || !wait.For(pulling, pause) {
+						return
+					}
+				}
+			})
+		}
+		for now := round; now == round && !t.standing.isSettled() && wait.For(ctx, refillPoll/4); {
+			_, now = t.standing.current()
+		}
+		stop()
+		pulls.Wait()
+	}
+	if t.marked.Load() {
+		t.unmark()
+	}
+}
+
+// unmark records that the copy is whole. Until that works, a restart merely costs another refill.
+func (t *Table) unmark() {
+	_ = t.db.Write(func(db *pebble.DB) error {
+		if !t.standing.isWhole() {
+			return nil
+		}
+		err := db.Delete([]byte(partialKey), pebble.Sync)
+		t.marked.Store(err != nil)
+		return err
+	})
+}

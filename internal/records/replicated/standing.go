@@ -1,0 +1,194 @@
+package replicated
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// handoverPatience is how long a voter waits for the last roster's copies before the new one's will do.
+const handoverPatience = 2 * time.Second
+
+var (
+	errPartial  = errors.New("this voter's copy is still being refilled")
+	errProposed = errors.New("this relay's roster is not in force yet")
+)
+
+// standing says whether a copy counts toward a quorum's answer.
+//
+// A read meets a write at a voter that took it, which proves nothing if that voter has forgotten.
+// So a copy that is new, damaged or restored is not whole until it has been compared with whole
+// copies that meet every quorum, or else with every voter's. That settles it. A whole copy is
+// settled anew at each start, and when the voters change, as two rosters' quorums need not meet.
+type standing struct {
+	self roster.RelayID
+
+	mu   sync.Mutex
+	view View
+	// previous is the roster that made way at changedAt, until the copy is settled.
+	previous  *roster.Roster
+	changedAt time.Time
+	gone      []roster.RelayID
+
+	whole, settled bool
+	// round tells apart the attempts to settle, and heard has whether each copy that this one has taken in was whole.
+	round int
+	heard map[roster.RelayID]bool
+}
+
+func (s *standing) start(view View) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.view = view
+}
+
+func (s *standing) setView(view View) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before, voted := s.view, s.votes()
+	s.view = view
+	switch {
+	case !before.Proposed && !sameVoters(before.Roster, view.Roster):
+		s.previous, s.changedAt = before.Roster, time.Now()
+		s.unsettle()
+	case before.Proposed != view.Proposed || s.votes() && !voted:
+		s.unsettle()
+	}
+}
+
+func sameVoters(a, b *roster.Roster) bool {
+	moved := func(voter roster.RelayID) bool { return a.RegionOf(voter) != b.RegionOf(voter) }
+	return slices.Equal(a.AllVoters(), b.AllVoters()) && !slices.ContainsFunc(a.AllVoters(), moved)
+}
+
+func (s *standing) votes() bool { return s.view.Elect || s.view.Roster.Votes(s.self) }
+
+func (s *standing) unsettle() { s.settled, s.round, s.heard = false, s.round+1, nil }
+
+// forget notes that the copy may have lost what it once confirmed.
+func (s *standing) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.whole = false
+	s.unsettle()
+}
+
+func (s *standing) waive(gone []roster.RelayID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gone = gone
+}
+
+// wanted returns the voters whose copies could help to settle this one.
+func (s *standing) wanted() (voters []roster.RelayID, round int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.settled || s.view.Proposed || !s.votes() {
+		return nil, s.round
+	}
+	voters = slices.Clone(s.view.Roster.AllVoters())
+	if s.previous != nil {
+		voters = slices.Compact(slices.Sorted(slices.Values(append(voters, s.previous.AllVoters()...))))
+	}
+	return slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == s.self || s.heard[id] }), s.round
+}
+
+// tookIn notes that this copy has all that a peer's had at some time in a round.
+func (s *standing) tookIn(round int, peer roster.RelayID, whole bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if round != s.round || s.settled {
+		return
+	}
+	if s.heard == nil {
+		s.heard = map[roster.RelayID]bool{}
+	}
+	s.heard[peer] = s.heard[peer] || whole
+	s.conclude()
+}
+
+// conclude settles the copy if it has heard enough. Nobody counts on a follower's, so one voter will do for that.
+func (s *standing) conclude() {
+	switch {
+	case s.settled || s.view.Proposed:
+	case !s.votes():
+		s.settled = slices.ContainsFunc(s.view.Roster.AllVoters(), func(id roster.RelayID) bool { return s.heard[id] })
+	case s.previous != nil && s.covers(s.previous), !s.handingOver() && s.covers(s.view.Roster):
+		s.whole, s.settled, s.previous = true, true, nil
+	}
+}
+
+func (s *standing) handingOver() bool {
+	return s.previous != nil && time.Since(s.changedAt) < handoverPatience
+}
+
+// covers reports whether this copy has every write that a roster's quorum confirmed, and that any voter still has.
+func (s *standing) covers(members *roster.Roster) bool {
+	whole := func(id roster.RelayID) bool { return s.heard[id] || id == s.self && s.whole }
+	unheard := func(id roster.RelayID) bool {
+		_, heard := s.heard[id]
+		return !heard && id != s.self && !slices.Contains(s.gone, id)
+	}
+	return members.KeepsACopy(whole) || !slices.ContainsFunc(members.AllVoters(), unheard)
+}
+
+func (s *standing) isSettled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conclude()
+	return s.settled
+}
+
+func (s *standing) isWhole() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.whole
+}
+
+func (s *standing) current() (View, int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.view, s.round
+}
+
+// Roster returns the relays with which the table is shared.
+func (t *Table) Roster() *roster.Roster {
+	view, _ := t.standing.current()
+	return view.Roster
+}
+
+// InForce returns the roster whose voters make a quorum, if this relay knows of one.
+func (t *Table) InForce() (*roster.Roster, error) {
+	view, _ := t.standing.current()
+	if view.Proposed {
+		return nil, errProposed
+	}
+	return view.Roster, nil
+}
+
+// Counts fails unless this copy may answer for a voter in a quorum's read.
+func (t *Table) Counts() error {
+	s := &t.standing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.whole || !s.settled && s.handingOver() {
+		return errPartial
+	}
+	return nil
+}
+
+// Vouch runs a read of this copy that is to count toward a quorum's answer.
+func (t *Table) Vouch(read func() error) error {
+	_, round := t.standing.current()
+	if err := t.Counts(); err != nil {
+		return err
+	}
+	err := read()
+	if _, now := t.standing.current(); err == nil && now != round {
+		return errPartial // the database may have been replaced under it
+	}
+	return err
+}

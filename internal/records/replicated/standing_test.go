@@ -1,0 +1,143 @@
+package replicated
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
+)
+
+func (c *cluster) lookUp(t *testing.T, relay int, want []byte) ([]byte, error) {
+	found, err := c.relays[relay].Lookup(t.Context(), list(want[:4]))
+	return found[string(want[:4])], err
+}
+
+func (c *cluster) restart(t *testing.T, id roster.RelayID, dir string, doubted bool) *Table {
+	require.NoError(t, c.relays[id].Close())
+	c.relays[id] = open(t, c.Network, id, func(config *Config) { config.Dir, config.Group = dir, &Group{Doubted: doubted} })
+	return c.relays[id]
+}
+
+func refillBriefly(t *testing.T, table *Table) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*refillRetry)
+	defer cancel()
+	table.Refill(ctx)
+}
+
+func TestALookupMeetsEveryWrite(t *testing.T) {
+	c := newCluster(t)
+	for _, voter := range []int{1, 2, 4} {
+		require.NoError(t, c.relays[voter].Absorb(list(record(1, 1))))
+	}
+	c.SetDown(true, 4)
+	c.relays[5].answering[0].Store(0)
+	got, err := c.lookUp(t, 5, record(1, 1))
+	require.NoError(t, err)
+	require.Equal(t, record(1, 1), got, "the voter that is asked first has missed it")
+}
+
+func TestAConfirmedRecordNeedsNoDisk(t *testing.T) {
+	c := newCluster(t)
+	full := c.relays[5]
+	full.config.Writable = func() bool { return false }
+	require.NoError(t, put(t, c.relays[0], record(1, 1)))
+	c.Settle(t)
+	require.NoError(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Hour))
+	require.True(t, holds(full, record(1, 1)))
+	require.NoError(t, put(t, c.relays[0], record(1, 2)))
+	requireEventuallyHeld(t, record(1, 2), full)
+
+	c.SetDown(true, 0, 1, 2, 4)
+	require.NoError(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Hour))
+	require.Error(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Nanosecond))
+}
+
+func TestACopyThatMayHaveForgottenCountsOnlyOnceRefilled(t *testing.T) {
+	for name, doubted := range map[string]bool{"wiped": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			c, dir := newCluster(t), t.TempDir()
+			if doubted {
+				c.restart(t, 4, dir, false).Refill(t.Context())
+				c.restart(t, 4, t.TempDir(), false).Refill(t.Context())
+			}
+			c.SetDown(true, 0, 1, 2)
+			require.NoError(t, put(t, c.relays[5], record(1, 1)))
+			c.Settle(t)
+			c.SetDown(false, 0, 1, 2)
+			c.SetDown(true, 5)
+			for _, doubted := range []bool{doubted, false} { // a second start does not forget the doubt
+				refillBriefly(t, c.restart(t, 4, dir, doubted))
+				require.Equal(t, 1, c.relays[4].config.Group.Pending())
+				_, err := c.lookUp(t, 0, record(1, 1))
+				require.Error(t, err)
+			}
+
+			c.SetDown(false, 5)
+			c.relays[4].Refill(t.Context())
+			require.Zero(t, c.relays[4].config.Group.Pending())
+			c.SetDown(true, 5)
+			c.restart(t, 4, dir, false)
+			got, err := c.lookUp(t, 0, record(1, 1))
+			require.NoError(t, err)
+			require.Equal(t, record(1, 1), got)
+		})
+	}
+}
+
+func TestAnOperatorCanLetARefillDoWithoutAVoter(t *testing.T) {
+	c := newCluster(t)
+	c.SetDown(true, 5)
+	wiped := c.restart(t, 4, t.TempDir(), false)
+	wiped.config.Group.Waive([]roster.RelayID{5})
+	wiped.Refill(t.Context())
+	require.NoError(t, wiped.Counts())
+}
+
+func TestAProposedRosterIsNoQuorum(t *testing.T) {
+	c := newCluster(t)
+	for _, r := range c.relays {
+		r.config.Group.SetView(View{Roster: c.Roster, Proposed: true})
+	}
+	require.ErrorIs(t, put(t, c.relays[0], record(1, 1)), errProposed)
+	require.Zero(t, c.relays[0].Count())
+	_, err := c.lookUp(t, 0, record(1, 1))
+	require.ErrorIs(t, err, errProposed)
+}
+
+func TestNewVotersCountOnlyWithWhatTheOldOnesConfirmed(t *testing.T) {
+	members := []roster.Member{{ID: 0}, {ID: 1, Region: 1}, {ID: 2, Region: 2}, {ID: 3}, {ID: 4}, {ID: 5, Region: 1}, {ID: 6, Region: 1}}
+	grown := slices.Clone(members)
+	for i := range members {
+		members[i].Voter, grown[i].Voter = i < 3, true
+	}
+	c := &cluster{Network: replicatedtest.New(t, members)}
+	for _, m := range members {
+		c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
+	}
+	for _, r := range c.relays {
+		r.config.Group.SetView(View{Roster: c.Roster, Elect: true})
+		r.Refill(t.Context())
+	}
+	for _, voter := range c.relays[:2] {
+		require.NoError(t, voter.Absorb(list(record(1, 1))))
+	}
+	next, err := roster.New(grown)
+	require.NoError(t, err)
+	for _, r := range c.relays {
+		r.config.Group.SetView(View{Roster: next})
+		r.standing.changedAt = time.Now().Add(time.Hour) // however slow the machine
+		require.Error(t, r.Counts())
+	}
+	for _, r := range c.relays[3:] {
+		r.Refill(t.Context())
+	}
+	c.SetDown(true, 0, 1, 2)
+	got, err := c.lookUp(t, 3, record(1, 1))
+	require.NoError(t, err)
+	require.Equal(t, record(1, 1), got)
+}

@@ -1,0 +1,15 @@
+# A valid bid got `simulation_failed` after its proposer changed its gas limit
+
+**Found by** a tester of the clients (a model), on running relays of 5c96102.
+
+**How it showed.** The relay's beacon node took 2 s to give the parent block. A bid on the gas limit in force was refused there, and taken elsewhere.
+
+**Cause.** Without the parent's gas limit a bid suits either registration, and the simulator was given the newer.
+
+**Fix.** Such a bid waits up to 2 s for the parent's gas limit, and then gets `unavailable`.
+
+**Test.** `TestAChangedGasLimitIsNotGuessedAt`.
+
+**Failed attempts.** None.
+
+**Cost.** Only an auction in which the gas limit changes is affected.
