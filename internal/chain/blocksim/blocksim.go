@@ -42,7 +42,7 @@ type Block struct {
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
 type Simulator struct {
 	urls []string
-	// preferred is the place in urls of the node that last gave a verdict.
+	// preferred is the place in urls of the node whose verdict last stood.
 	preferred         atomic.Int32
 	places, strangers *semaphore.Weighted
 	http              *http.Client
@@ -80,10 +80,7 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 	if err != nil {
 		return err
 	}
-	tries, headStart := s.tries()
-	verdict, err := hedge.First(ctx, tries, headStart, func(ctx context.Context, try int) (*rpcError, error) {
-		return s.judge(ctx, try%len(s.urls), request)
-	})
+	verdict, err := s.consult(ctx, request)
 	switch {
 	case err != nil:
 		return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)
@@ -91,6 +88,37 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message)
 	}
 	return nil
+}
+
+// consult returns the verdict against a block, or nil if it is good. A node with a wrong state refuses every block, but could
+// not arrive at a block's own roots by mistake. So a refusal stands only if no other node passes the block in time.
+func (s *Simulator) consult(ctx context.Context, request body) (*rpcError, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var refusal atomic.Pointer[rpcError]
+	tries, headStart := s.tries()
+	verdict, err := hedge.First(ctx, tries, headStart, func(ctx context.Context, try int) (*rpcError, error) {
+		node := try % len(s.urls)
+		verdict, err := s.judge(ctx, node, request)
+		switch {
+		case err != nil:
+			return nil, err
+		case verdict == nil && refusal.Load() != nil:
+			s.logger.Warn("a simulator passed a block that another refused, and is now asked first", "simulator", node+1, "refusal", refusal.Load().Message)
+		case verdict != nil && len(s.urls) > 1 && !verdict.isByRule():
+			if refusal.CompareAndSwap(nil, verdict) {
+				s.preferred.Store(int32(node))
+				time.AfterFunc(timeout/2, cancel)
+			}
+			return nil, verdict
+		}
+		s.preferred.Store(int32(node))
+		return verdict, nil
+	})
+	if err != nil && refusal.Load() != nil {
+		return refusal.Load(), nil
+	}
+	return verdict, err
 }
 
 // tries lists places in urls, modulo their number: each node once, the preferred one first. A lone
@@ -112,7 +140,6 @@ func (s *Simulator) judge(ctx context.Context, node int, request body) (verdict 
 	objection, objected := errors.AsType[*rpcError](err)
 	switch {
 	case err == nil || objected && objection.isVerdict():
-		s.preferred.Store(int32(node))
 		return objection, nil
 	case objected:
 		s.logger.Warn("a simulator's error is no known verdict on the block", "simulator", node+1, "code", objection.Code, "message", objection.Message)

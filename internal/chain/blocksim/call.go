@@ -73,7 +73,7 @@ func (s *Simulator) call(ctx context.Context, address string, b body) error {
 func readReply(body io.Reader) error {
 	var reply struct {
 		Version string          `json:"jsonrpc"`
-		Result  json.RawMessage `json:"result"` // "null" for a valid block
+		Result  json.RawMessage `json:"result"`
 		Error   *rpcError       `json:"error"`
 	}
 	switch err := json.NewDecoder(body).Decode(&reply); {
@@ -81,6 +81,14 @@ func readReply(body io.Reader) error {
 		return errors.New("its answer is not JSON-RPC")
 	case reply.Error != nil:
 		return reply.Error
+	case !isPass(reply.Result):
+		return errors.New("its result is not one that reth or geth gives for a valid block")
 	}
 	return nil
+}
+
+// isPass takes null, or the block's value, which some builds of geth give.
+func isPass(result json.RawMessage) bool {
+	var members map[string]json.RawMessage
+	return json.Unmarshal(result, &members) == nil && (members == nil || len(members) == 1 && members["block_value"] != nil)
 }

@@ -45,3 +45,10 @@ func (e *rpcError) isVerdict() bool {
 	says := func(phrase string) bool { return strings.Contains(message, phrase) }
 	return slices.ContainsFunc(verdicts, says) && !slices.ContainsFunc(symptoms, says)
 }
+
+// isByRule reports whether a verdict is on what a block pays or whom it serves. Nodes may differ on that
+// by design, and one that is laxer does not overrule it.
+func (e *rpcError) isByRule() bool {
+	message := strings.ToLower(e.Message)
+	return strings.Contains(message, "payment") || strings.Contains(message, "blacklisted")
+}
