@@ -41,8 +41,8 @@ func (a *API) awaitMoment(r *http.Request, slot auction.Slot) (time.Time, error)
 	if began.Sub(now) > headers.MaxAhead {
 		began = now
 	}
-	// Headers are served for a quarter of the slot.
-	wanted := network.SlotStart(slot).Add(min(delay, network.SlotDuration/4))
+	lastCall := auction.DeadlinesOf(network.SlotDuration, network.AttestationsDue(slot), network.InGloas(slot)).Header
+	wanted := network.SlotStart(slot).Add(min(delay, lastCall))
 	moment := earliest(wanted, began.Add(min(timeout, maxTimeout))).Add(-replyMargin)
 	if !moment.After(began) {
 		return sent, nil

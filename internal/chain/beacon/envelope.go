@@ -29,6 +29,9 @@ func (c *Client) PublishBlock(ctx context.Context, root auction.Hash, block []by
 // give returns Held if the node has a Gloas block, and has not called it an equivocation.
 func (n *node) give(ctx context.Context, root auction.Hash, block []byte) (auction.Verdict, string) {
 	verdict, detail := n.publish(ctx, eth.Gloas, root, block)
+	if verdict == auction.Dropped {
+		verdict = auction.Unproven // it had no payload
+	}
 	switch {
 	case verdict == auction.InvalidPayload || n.calledEquivocation(root):
 		return auction.Rejected, detail // a block holds only its parent's payload to account

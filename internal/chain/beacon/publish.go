@@ -96,7 +96,7 @@ func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Con
 		case a := <-answers:
 			if a.verdict == auction.Broadcast || a.verdict == auction.Held {
 				return a.verdict, ""
-			} else if a.verdict == auction.InvalidPayload && impatient == nil {
+			} else if (a.verdict == auction.InvalidPayload || a.verdict == auction.Dropped) && impatient == nil {
 				impatient = time.After(blamePatience)
 			}
 			verdict, details = max(verdict, a.verdict), append(details, a.detail)

@@ -28,6 +28,8 @@ const (
 type publisher struct {
 	status              int
 	words, held, client string
+	// silent leaves out the body.
+	silent bool
 }
 
 func (p *publisher) feed(t *testing.T) *feed {
@@ -37,7 +39,7 @@ func (p *publisher) feed(t *testing.T) *feed {
 			t.Errorf("wrong request: %s %v", r.URL, r.Header)
 		}
 		w.WriteHeader(p.status)
-		if p.status != http.StatusOK || p.words != "" {
+		if p.status != http.StatusOK && !p.silent || p.words != "" {
 			fmt.Fprintf(w, `{"message":"the node's words: %s"}`, p.words)
 		}
 	})
@@ -83,6 +85,8 @@ func TestPublishVerdicts(t *testing.T) {
 		"a proxy quotes the request":       {[]publisher{{status: 502, words: "Post " + publishPath + ": refused"}}, auction.Unreachable},
 		"a duplicate quotes the request":   {[]publisher{{status: 400, words: publishPath, held: heldOnChain}}, auction.Broadcast},
 		"a proxy has a node's words":       {[]publisher{{status: 502, words: prysmBadPayload}}, auction.Unreachable},
+		"broadcast and not imported":       {[]publisher{{status: 202, silent: true, client: "teku"}}, auction.Dropped},
+		"not looked at":                    {[]publisher{{status: 202, silent: true, client: "Grandine"}}, auction.Unproven},
 		"syncing":                          {[]publisher{syncing}, auction.Unreachable},
 		"one syncing, one rejecting":       {[]publisher{syncing, rejecting}, auction.Rejected},
 		"one importing, one rejecting":     {[]publisher{importing, rejecting}, auction.Unproven},
@@ -95,7 +99,7 @@ func TestPublishVerdicts(t *testing.T) {
 			}
 			verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
 			require.Equal(t, c.want, verdict)
-			if verdict != auction.Broadcast {
+			if verdict != auction.Broadcast && !c.nodes[0].silent {
 				require.Contains(t, detail, "the node's words")
 			}
 		})

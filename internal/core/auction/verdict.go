@@ -18,4 +18,7 @@ const (
 	NoPayload
 	// Held means that a node has imported the block. In Gloas that says nothing of its envelope.
 	Held
+	// Dropped means that a node has validated and broadcast the block, and then failed to import it. That
+	// leaves the payload, which Teku checks last and never names.
+	Dropped
 )

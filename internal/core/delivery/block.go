@@ -17,7 +17,7 @@ const (
 	// A distant proposer gets a shorter one, so that the payload can arrive by
 	// arriveBy. But it can feign distance, so it always gives minHeadStart.
 	minHeadStart = 100 * time.Millisecond
-	arriveBy     = time.Second
+	arriveBy     = auction.DeliveryTime
 	// revealBy ends any head start, when publishing was slow.
 	revealBy = 700 * time.Millisecond
 	// deliveryLimit is how long a request is tried once its slot has started.
@@ -182,6 +182,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 	}
 	switch {
 	case d.Due(b.giveUpAt):
+		d.blameSilently(b)
 		return d.whyUndelivered(b)
 	case s.isEmpty() && s.others && d.Roster.IsQuorum(s.replied):
 		return mismatch

@@ -8,17 +8,16 @@ import (
 )
 
 // A payload that is revealed for a block that is then orphaned gives its builder's transactions away.
-// So it goes out at once only for a block that came in time to reach the attesters, and only within
-// the second that such a block is promised. Any other needs support. The times here are network time.
+// So it goes out at once only for a block that came in time to reach the attesters, and only until
+// they are due to vote. Any other needs support. The times here are network time.
 
-// lateAt leaves a block 500 ms of a 12 s slot to be published and to spread.
 func (d *Deliverer) lateAt(slot auction.Slot) time.Duration {
-	return d.SlotStart(slot) + d.AttestationsDue(slot) - d.SlotDuration/24
+	return d.SlotStart(slot) + d.Deadlines(slot).Block
 }
 
 // lastEnvelope is when an envelope stops being of use.
 func (d *Deliverer) lastEnvelope(slot auction.Slot) time.Duration {
-	return max(d.SlotStart(slot)+d.PayloadDue(slot), d.lateAt(slot)+arriveBy)
+	return max(d.SlotStart(slot)+d.PayloadDue(slot), d.unsupportedBy(slot))
 }
 
 func (d *Deliverer) hasEnvelope(slot auction.Slot) bool { return d.PayloadDue(slot) > 0 }
@@ -33,7 +32,9 @@ func (d *Deliverer) isSupported(b *SignedBlock) bool {
 }
 
 // unsupportedBy is when a timely block's payload may no longer leave without support.
-func (d *Deliverer) unsupportedBy(slot auction.Slot) time.Duration { return d.lateAt(slot) + arriveBy }
+func (d *Deliverer) unsupportedBy(slot auction.Slot) time.Duration {
+	return d.SlotStart(slot) + d.Deadlines(slot).Release
+}
 
 // releaseBy returns until when beacon nodes may be given a claimed block's payload. That one node
 // has taken an envelope lifts no deadline, since that node may have no peers.

@@ -144,6 +144,7 @@ func TestVerdicts(t *testing.T) {
 	}{
 		auction.Unreachable:    {auction.Unavailable, 0},
 		auction.Unproven:       {auction.Unavailable, 0},
+		auction.Dropped:        {auction.Unavailable, 1},
 		auction.Rejected:       {auction.BlockRejected, 0},
 		auction.InvalidPayload: {auction.BlockRejected, 1},
 	} {
@@ -152,6 +153,7 @@ func TestVerdicts(t *testing.T) {
 		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
 		b.runFor(submitPause)
+		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
 		b.runFor(deliveryLimit)
 		require.Equal(t, want.code, emitted[host.Answer](b)[0].Refusal.Code)

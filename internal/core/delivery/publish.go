@@ -31,6 +31,8 @@ type publication struct {
 	verdicts map[roster.RelayID]auction.Verdict
 	// retried is set once the early rejections have been forgotten.
 	retried bool
+	// refused is set once any nodes have found fault with more than the payload, and blamed once the builder has been reported.
+	refused, blamed bool
 	// gravest is the worst that a peer's nodes have said of the block, and reason gives some node's words.
 	gravest auction.Verdict
 	reason  string
@@ -66,32 +68,47 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 	rejection := d.persevere(b, p)
 	if rejection != nil {
 		d.editClaim(b.turn()).rejection = rejection
-		if d.Roster.IsQuorum(p.blames) {
-			for _, bid := range b.search.bids {
-				d.Emit(InvalidPayload{Bid: bid, Detail: p.reason})
-			}
-		}
+	}
+	if d.Roster.IsQuorum(p.blames) && d.Due(p.startedAt+rejectAfter) {
+		d.blame(b, p.reason)
 	}
 	return rejection
 }
 
+// blameSilently reports a block that a quorum's nodes have broadcast and still not imported when time is up.
+// A proposer cannot bring that about: they would have refused a block that was wrong in any other way.
+func (d *Deliverer) blameSilently(b *block) {
+	p := &b.publication
+	failed := func(id roster.RelayID) bool { return p.blames(id) || p.verdicts[id] == auction.Dropped }
+	if !p.refused && d.Roster.IsQuorum(failed) && !d.claimOf(b.turn()).published {
+		d.blame(b, "beacon nodes broadcast the block, and could not import it")
+	}
+}
+
+func (d *Deliverer) blame(b *block, reason string) {
+	if !b.publication.blamed {
+		b.publication.blamed = true
+		for _, bid := range b.search.bids {
+			d.Emit(InvalidPayload{Bid: bid, Detail: reason})
+		}
+	}
+}
+
 // persevere starts each round as it falls due, until a quorum's nodes have rejected the block.
+// That is not final while any nodes have it in hand, since they may yet broadcast it.
 func (d *Deliverer) persevere(b *block, p *publication) *auction.Refusal {
 	if !p.retried && d.Due(p.startedAt+submitPause) {
 		// Those nodes may have been importing the block, so they must say it again.
 		maps.DeleteFunc(p.verdicts, func(_ roster.RelayID, v auction.Verdict) bool { return v == auction.Rejected })
 		p.retried, p.nextRound = true, d.Now
 	}
-	rejected := d.Roster.IsQuorum(p.rejects)
-	if rejected {
-		p.nextRound = max(p.nextRound, p.startedAt+rejectAfter)
-	}
-	roundOver := d.Due(p.nextRound)
-	if rejected && d.Due(p.startedAt+rejectAfter) && (roundOver || len(p.awaited) == 0) {
+	switch {
+	case !d.Roster.IsQuorum(p.rejects):
+		if d.Due(p.nextRound) && (p.alone || d.mayRelease(&b.SignedBlock)) {
+			d.startRound(b, p)
+		}
+	case d.Due(p.startedAt+rejectAfter) && len(p.awaited) == 0:
 		return auction.Refuse(auction.BlockRejected, "beacon nodes rejected the block: %s", p.reason)
-	}
-	if roundOver && (p.alone || d.mayRelease(&b.SignedBlock)) {
-		d.startRound(b, p)
 	}
 	return nil
 }
@@ -166,6 +183,7 @@ func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
 
 func (d *Deliverer) takeVerdict(p *publication, from roster.RelayID, m *message.Published) {
 	p.awaited = slices.DeleteFunc(p.awaited, func(id roster.RelayID) bool { return id == from })
+	p.refused = p.refused || m.Verdict == auction.Rejected
 	if m.Verdict != auction.Unreachable && !p.blames(from) {
 		p.verdicts[from] = m.Verdict
 	}

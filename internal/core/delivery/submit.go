@@ -122,7 +122,7 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 		s.rejected, s.notBefore = verdict == auction.Rejected || verdict == auction.InvalidPayload, d.After(0)
 		if s.rejected {
 			s.notBefore = d.After(submitPause)
-		} else if verdict == auction.Unproven {
+		} else if verdict == auction.Unproven || verdict == auction.Dropped {
 			s.unprovenPause = min(max(2*s.unprovenPause, firstUnprovenPause), lastUnprovenPause)
 			s.notBefore = d.After(s.unprovenPause)
 		}

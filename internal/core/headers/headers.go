@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	askedLate = auction.Refuse(auction.TooLate, "attestations are nearly due, which leaves too little time to sign a header")
+	askedLate = auction.Refuse(auction.TooLate, "too little time is left to sign a header and publish its block before attestations are due")
 	disputed  = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether this parent is on the chain, or on its payload attributes")
 )
 
@@ -97,10 +97,9 @@ func (s *Server) answer(r *request) (answered bool) {
 	return true
 }
 
-// lastCall is the last moment at which a proposer is served. Signed blocks are
-// taken until attestations are due, so it leaves a quarter of that time for signing.
+// lastCall is the last moment at which a proposer is served.
 func (s *Server) lastCall(slot auction.Slot) time.Duration {
-	return s.host.SlotStart(slot) + s.host.AttestationsDue(slot)*3/4
+	return s.host.SlotStart(slot) + s.host.Deadlines(slot).Header
 }
 
 // whyNotServe returns the reason, if any, why this relay cannot name an auction's winner.

@@ -95,7 +95,7 @@ func TestASnapshotMovesUpByItselfAndThenExpires(t *testing.T) {
 }
 
 func TestAProposerIsLeftATwelfthOfTheSlotToSign(t *testing.T) {
-	const lastCall = start + 3*time.Second
+	const lastCall = start + 2*time.Second
 	r := newRelay().at(lastCall).hear(lastCall + ms)
 	bid, snapshot, query := r.store(1, 0), r.Snapshot(), Query{Key: key.Bare(), ToSign: true}
 	served, _ := snapshot.Winner(query, lastCall)

@@ -199,7 +199,7 @@ var convictions = []struct {
 	{"two settled winners", "settled_agreement", splitWinner(ok)},
 	{"every header refused", "answered", refuseAll},
 	{"slow headers", "answered", func(h *history.History) { h.Asks[0].Answered, h.Asks[2].Answered = ht.At(0), ht.At(0) }},
-	{"one feed's fork stops the others", "answered", both(reorgAtA, add(probe("c", 2000, unavailable, 0), probe("c", 2100, unavailable, 0)))},
+	{"one feed's fork stops the others", "answered", both(reorgAtA, add(probe("c", 1700, unavailable, 0), probe("c", 1800, unavailable, 0)))},
 	{"slow restart", "back_in_service", add(ht.Fault(history.Kill, -5000, -4000, "c"), probe("c", -900, unavailable, 0))},
 	{"bid taken after closing time", "closes_on_time", closeAt(-400)},
 	{"two blocks published", "one_block", both(secondBlock, add(history.Publication{At: ht.At(200), Block: ht.Block(20)}))},

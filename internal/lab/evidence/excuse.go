@@ -42,10 +42,11 @@ func (x *Index) excuse(call *history.Call, key history.Key, cutoff history.Time)
 // parent, at a relay on the majority side.
 func (e Excuse) Fair() bool { return e == NoExcuse || e == Impaired }
 
-// AskExcuse returns why a header request was not owed an answer. Headers stop after
-// three quarters of the time that signed blocks have, which leaves time to sign.
+// AskExcuse returns why a header request was not owed an answer. Headers stop in time to be signed and delivered.
 func (x *Index) AskExcuse(ask *history.Ask) Excuse {
-	return x.excuse(&ask.Call, ask.Key, x.Cutoff(ask.Slot).Add(-x.Run.AttestationsDue(ask.Slot)/4))
+	due := x.Run.AttestationsDue(ask.Slot)
+	lastCall := auction.DeadlinesOf(x.Run.SlotDuration, due, x.Run.InGloas(ask.Slot)).Header
+	return x.excuse(&ask.Call, ask.Key, x.Cutoff(ask.Slot).Add(lastCall-due))
 }
 
 // Owed reports whether a header request was owed an answer, and a prompt one.

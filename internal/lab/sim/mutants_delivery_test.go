@@ -11,7 +11,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a block is late when its own slot's attestations are due", Secret, "delivery/deadline.go",
-		"d.AttestationsDue(slot) - d.SlotDuration/24", "d.SlotDuration/3",
+		"d.Deadlines(slot).Block", "d.SlotDuration/3",
 	},
 	{
 		"a late block needs votes", Secret, "delivery/deadline.go",

@@ -54,7 +54,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a header leaves time to sign", InTime, "headers/headers.go",
-		"AttestationsDue(slot)*3/4", "AttestationsDue(slot)*5/4",
+		"Deadlines(slot).Header", "Deadlines(slot).Block",
 	},
 	{
 		"a held reply counts from no later than it was written", Fresh, "message/gossip.go",

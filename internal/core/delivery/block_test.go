@@ -1,0 +1,83 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+func TestAnotherValidatorsBlockClaimsOnlyItsOwnTurn(t *testing.T) {
+	b := newBench()
+	other := auction.Opening{Key: auction.Key{Slot: key.Slot, Attributes: auction.Hash{2}}, Proposer: auction.PublicKey{7}}
+	b.step(func() {
+		b.window.Open(auction.Opening{Key: key})
+		b.window.Open(other)
+		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Proposer: other.Proposer, Root: decoy.Root})
+	})
+	require.True(t, b.Claimed(other.Key))
+	require.False(t, b.Claimed(key))
+
+	b.step(func() { b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Root: onChain.Root}) })
+	require.Equal(t, []auction.Hash{onChain.Root}, sent[*message.ClaimVote](b)[1].Claimed.Roots)
+}
+
+func TestEachRequestHasItsOwnDeadline(t *testing.T) {
+	b := newBench()
+	job := b.claimAndFetch(bidOf(1))
+	b.runFor(2850 * ms)
+	b.step(func() { b.Deliver(2, onChain, false, 0) })
+	b.runFor(300 * ms)
+	b.step(func() { b.Published(job, auction.Broadcast, "") })
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}, {Request: 2, Bid: bidOf(1)}}, emitted[host.Answer](b))
+}
+
+func TestASignedBlocksPayloadIsPinned(t *testing.T) {
+	b := newBench()
+	b.claimAndFetch(bidOf(1))
+	require.Equal(t, []Pin{{bidOf(1)}}, emitted[Pin](b))
+}
+
+func TestNoPayloadFirstLeavesOnceAttestationsAreDue(t *testing.T) {
+	for readyAt, leaves := range map[time.Duration]bool{3999 * ms: true, 4000 * ms: false} {
+		b := newBench()
+		b.runFor(3400 * ms)
+		b.step(func() { b.Deliver(1, onChain, false, 0) })
+		b.runFor(readyAt - 3400*ms)
+		b.supply()
+		b.grant(onChain)
+		require.Equal(t, leaves, len(b.releases()) == 1, readyAt)
+	}
+}
+
+func TestAServedHeaderLeavesTimeToSignAndToDeliver(t *testing.T) {
+	require.Equal(t, auction.Deadlines{Header: 2 * time.Second, Block: 3500 * ms, Release: 4 * time.Second}, newBench().Deadlines(key.Slot))
+}
+
+func TestABlockIsNotCalledRejectedWhileANodeHasItInHand(t *testing.T) {
+	b := newBench()
+	job := b.claimAndFetch(bidOf(1))
+	for range 3 {
+		b.fromVoters(job.news(auction.Rejected, ""))
+		b.runFor(submitPause)
+	}
+	require.Empty(t, emitted[host.Answer](b))
+	b.step(func() { b.Published(job, auction.Broadcast, "") })
+	b.runFor(headStart)
+	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
+}
+
+// A node that has refused a block may call the next copy a duplicate.
+func TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder(t *testing.T) {
+	b := newBench()
+	job := b.claimAndFetch(bidOf(1))
+	b.step(func() { b.Published(job, auction.Rejected, "") })
+	b.everyNodeSays(job, auction.Dropped)
+	b.runFor(deliveryLimit)
+	require.Len(t, emitted[host.Answer](b), 1)
+	require.Empty(t, emitted[InvalidPayload](b))
+}

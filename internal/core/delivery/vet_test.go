@@ -1,0 +1,98 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+var decoy = SignedBlock{Key: key, Root: auction.Hash{8}}
+
+// asVoter makes the bench's relay a voter in what it does about the chain.
+func (b *bench) asVoter() *bench {
+	b.Self.Voter = true
+	return b
+}
+
+// supply answers the latest search, and brings the payload.
+func (b *bench) supply() {
+	asked := sent[*message.Locate](b)
+	b.fromVoters(&message.Located{Locate: *asked[len(asked)-1], OnDisk: []auction.Bid{*bidOf(1)}})
+	b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
+}
+
+func (b *bench) everyNodeSays(job Publish, verdict auction.Verdict) {
+	b.step(func() { b.Published(job, verdict, "") })
+	b.fromVoters(job.news(verdict, ""))
+}
+
+func TestABlockThatNoNodeHoldsClaimsNothing(t *testing.T) {
+	b := newGloasBench(0).asVoter()
+	b.step(func() { b.Deliver(1, decoy, false, 0) })
+	b.supply()
+	for range 3 {
+		b.everyNodeSays(emitted[Publish](b)[0], auction.Rejected)
+		b.runFor(submitPause)
+	}
+	require.Equal(t, auction.BlockRejected, emitted[host.Answer](b)[0].Refusal.Code)
+	require.Empty(t, sent[*message.Claim](b))
+
+	b.sees(false)
+	b.supply()
+	b.grant(onChain)
+	require.Len(t, b.releases(), 1)
+	require.Equal(t, onChain.Root, b.releases()[0].Root)
+}
+
+func TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes(t *testing.T) {
+	b := newGloasBench(0).asVoter()
+	b.step(func() { b.Deliver(1, onChain, false, 0) })
+	b.step(func() { b.Deliver(2, decoy, false, 0) })
+	require.ElementsMatch(t, []host.Answer{{Request: 1, Refusal: equivocation}, {Request: 2, Refusal: equivocation}}, emitted[host.Answer](b))
+	require.True(t, b.Claims()[0].Contested, "peers must hear of it")
+
+	b.sees(false)
+	b.supply()
+	b.runFor(3 * time.Second)
+	require.Empty(t, sent[*message.Claim](b))
+	b.sees(true)
+	b.grant(onChain)
+	require.Len(t, b.releases(), 1)
+}
+
+func TestAVoterGoesOnUntilItsOwnNodeHasTheEnvelope(t *testing.T) {
+	b := newGloasBench(0).asVoter()
+	b.step(func() {
+		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
+	})
+	for attempt, verdict := range []auction.Verdict{auction.Unreachable, auction.Broadcast} {
+		looks := len(emitted[Look](b))
+		b.runFor(submitPause)
+		require.Greater(t, len(emitted[Look](b)), looks)
+		b.sees(false)
+		b.supply()
+		require.Len(t, b.releases(), attempt+1)
+		b.step(func() { b.Published(b.releases()[attempt], verdict, "") })
+	}
+	b.effects = nil
+	b.runFor(slotDuration)
+	require.Empty(t, emitted[Look](b))
+}
+
+func TestVotesThatComeJustInTimeGetTheEnvelope(t *testing.T) {
+	b := newGloasBench(2520 * ms)
+	b.sees(false)
+	b.step(func() { b.Deliver(1, onChain, false, 0) })
+	b.prepare()
+	b.runFor(3200 * ms)
+	require.Empty(t, emitted[host.Answer](b))
+	b.sees(true)
+	b.grant(onChain)
+	b.step(func() { b.Published(b.releases()[0], auction.Broadcast, "") })
+	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
+}
