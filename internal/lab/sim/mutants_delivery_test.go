@@ -71,7 +71,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"blame needs a quorum", Blameless, "delivery/publish.go",
-		"if d.Roster.IsQuorum(p.blames) {", "if p.gravest == auction.InvalidPayload {",
+		"if d.Roster.IsQuorum(p.blames) && ", "if p.gravest == auction.InvalidPayload && ",
 	},
 	{
 		"the record is the bid that was served", Recorded, "delivery/record.go",
