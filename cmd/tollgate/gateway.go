@@ -96,7 +96,7 @@ type gatewayAuthorizeCmd struct {
 	FirmBids bool   `help:"Consent that no bid can be cancelled. rbuilder always asks for cancellations, and is refused without this."`
 }
 
-func (c *gatewayAuthorizeCmd) Run() error {
+func (c *gatewayAuthorizeCmd) Run(ctx context.Context) error {
 	builderKey, err := readBuilderKey()
 	if err != nil {
 		return err
@@ -108,6 +108,8 @@ func (c *gatewayAuthorizeCmd) Run() error {
 	} else if err != nil {
 		return err
 	}
+	// Dates count whole seconds, and `revoke --keep` could not tell this file from the next.
+	wait.Until(ctx, k.Authorization.Issued.Truncate(time.Second).Add(time.Second))
 	fmt.Printf("Wrote %s, with which a gateway can offer the bids of builder %s.\n", c.KeyFile, builderKey.Public())
 	return nil
 }

@@ -30,6 +30,21 @@ func TestARevocationEndsOpenStreams(t *testing.T) {
 	current.requireSaved(t, smallBid(r.network), r)
 }
 
+func TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate(t *testing.T) {
+	t.Parallel()
+	r, key, owner := startRelay(t, networkIn(eth.Electra)), eth.GenerateKey(), ethtest.Builder(0)
+	ahead := stream.Authorize(owner, key.Public(), time.Now().Add(time.Hour))
+	refusal := func() auction.Code {
+		_, err := builder.Dialer{Authorization: &ahead}.Dial(t.Context(), r.direct.URL, key)
+		var refused *builder.RefusedError
+		require.ErrorAs(t, err, &refused)
+		return refused.Code
+	}
+	require.Equal(t, auction.Malformed, refusal())
+	require.NoError(t, builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, owner, time.Now().Add(time.Second)))
+	require.Equal(t, auction.BuilderNotAllowed, refusal())
+}
+
 func TestOnlyTheBuilderCanAuthorizeOrRevoke(t *testing.T) {
 	t.Parallel()
 	r, key, owner := startRelay(t, networkIn(eth.Electra)), eth.GenerateKey(), ethtest.Builder(0)

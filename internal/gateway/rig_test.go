@@ -22,6 +22,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/ingesttest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
@@ -66,6 +67,7 @@ type relay struct {
 	offers         atomic.Int64
 	saved          chan payload.Payload
 	blobs          chan payload.Piece
+	sightings      sync.Map
 	revokedBefore  atomic.Int64
 	unlisted, firm atomic.Bool
 }
@@ -142,6 +144,11 @@ func (r *relay) Blob(_ auction.Slot, blob payload.Piece) {
 
 func (r *relay) GatewaysRevokedBefore(auction.PublicKey) (time.Time, error) {
 	return time.Unix(r.revokedBefore.Load(), 0), nil
+}
+
+func (r *relay) DateAuthorization(a *stream.Authorization) time.Time {
+	firstSeen, _ := r.sightings.LoadOrStore(a.Gateway, min(a.Issued.Unix(), time.Now().Unix()))
+	return time.Unix(firstSeen.(int64), 0)
 }
 
 func (r *relay) RevokeGateways(_ context.Context, _ auction.PublicKey, before time.Time) error {

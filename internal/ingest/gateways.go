@@ -15,10 +15,14 @@ import (
 // future would outlive its revocation, and a revocation would void those yet to come.
 const maxClockLead = 5 * time.Second
 
+var errRevoked = auction.Refuse(auction.BuilderNotAllowed, "the builder has revoked this gateway: authorize a new one")
+
 // Gateways is the part of a Backend that knows which gateways builders have revoked.
 type Gateways interface {
 	// GatewaysRevokedBefore returns the moment before which a builder's authorizations are void.
 	GatewaysRevokedBefore(auction.PublicKey) (time.Time, error)
+	// DateAuthorization returns a signed authorization's date, or the time at which any relay first saw it if that is earlier.
+	DateAuthorization(*stream.Authorization) time.Time
 	// RevokeGateways moves that moment up, and returns once a quorum has stored it.
 	RevokeGateways(ctx context.Context, builder auction.PublicKey, before time.Time) error
 }
@@ -33,10 +37,13 @@ func (a *API) checkAuthorization(given *stream.Authorization) error {
 	case err != nil:
 		return err
 	case given.Issued.Before(revokedBefore):
-		return auction.Refuse(auction.BuilderNotAllowed, "the builder has revoked this gateway: authorize a new one")
+		return errRevoked
 	case !a.backend.ListsBuilder(given.Builder):
 		// Keys are free, so nothing is stored for a stranger, who could therefore never revoke.
 		return auction.Refuse(auction.BuilderNotAllowed, "only a listed builder can authorize a gateway: ask an operator to list %s", given.Builder)
+	// A revocation that keeps this very file has its date.
+	case a.backend.DateAuthorization(given).Before(revokedBefore) && !given.Issued.Equal(revokedBefore):
+		return errRevoked
 	}
 	return a.checkDate("authorization", given.Issued)
 }

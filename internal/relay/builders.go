@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
 
@@ -39,6 +40,11 @@ func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
 // GatewaysRevokedBefore implements ingest.Backend.
 func (r *Relay) GatewaysRevokedBefore(builder auction.PublicKey) (time.Time, error) {
 	return r.builders.RevokedBefore(builder)
+}
+
+// DateAuthorization implements ingest.Backend.
+func (r *Relay) DateAuthorization(a *stream.Authorization) time.Time {
+	return r.builders.Date(a.Builder, a.Gateway, a.Issued, r.networkTime())
 }
 
 // RevokeGateways implements ingest.Backend.

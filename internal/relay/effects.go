@@ -62,7 +62,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
 	case delivery.Delivered:
-		go r.recordDelivery(e.Bid)
+		go r.recordDelivery(e)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
 	case delivery.InvalidPayload:
 		go r.suspendBuilder(e.Bid.Rank.Builder, e.Bid.Key.Slot, e.Detail)

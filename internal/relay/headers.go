@@ -41,7 +41,10 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction
 		return nil, err
 	}
 	if h := &r.headers; h.lastServed.Swap(bid) != bid {
-		go r.driver.step(node.Served{Bid: bid}) // for the record, should its block be bid again
+		go func() { // for the record, should its block be bid again
+			r.driver.step(node.Served{Bid: bid})
+			r.ledger.Served(bid)
+		}()
 	}
 	return header, nil
 }

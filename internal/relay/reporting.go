@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/monitor"
@@ -38,7 +39,8 @@ func (r *Relay) openReporting() (err error) {
 	self := r.setup.Self.ID
 	r.ledger, err = ledger.Open(ledger.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
-		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, AwaitLull: r.awaitLull, Logger: r.log,
+		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot,
+		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
 	})
 	if err != nil {
 		return err
@@ -82,8 +84,12 @@ func (r *Relay) awaitLull(ctx context.Context) {
 
 // recordDelivery is called both where the proposer asked and where the block was
 // published, so that the record outlives either relay.
-func (r *Relay) recordDelivery(bid *auction.Bid) {
-	if err := r.ledger.Deliver(bid); err != nil {
+func (r *Relay) recordDelivery(e delivery.Delivered) {
+	bid, record := e.Bid, r.ledger.Deliver
+	if e.Doubtful {
+		record = r.ledger.Estimate
+	}
+	if err := record(bid); err != nil {
 		r.log.Warn("could not record a delivered block yet", "slot", bid.Key.Slot, "error", err)
 	}
 }

@@ -185,7 +185,7 @@ func TestNewsOfAPublicationOutranksAQuorumsRejection(t *testing.T) {
 	})
 	b.runFor(ms)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
-	require.Equal(t, []Delivered{{bidOf(1)}}, emitted[Delivered](b))
+	require.Equal(t, []Delivered{{Bid: bidOf(1)}}, emitted[Delivered](b))
 }
 
 // The nodes may have been importing the block, and the relay been cut off from the news since.

@@ -49,7 +49,11 @@ type Followed struct {
 
 // Delivered asks for a published block's bid to be recorded. If the block was bid several
 // times, relays may name different bids, and the lowest is the truest: see record.go.
-type Delivered struct{ Bid *auction.Bid }
+type Delivered struct {
+	Bid *auction.Bid
+	// Doubtful is set if a relay that is out of reach may have served a better bid, which it alone knows to be valid.
+	Doubtful bool
+}
 
 // InvalidPayload is news that the execution engines of a quorum have refused a bid's payload.
 type InvalidPayload struct {

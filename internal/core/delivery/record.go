@@ -23,7 +23,7 @@ const (
 //
 // A relay that is silent or has restarted may have served any of them, and then the best is
 // recorded. So a record is never below what the proposer signed, and of two the lower is truer.
-// Only a bid that is known to be valid is ever recorded.
+// Only a bid that is known to be valid is ever recorded, so one that could be too low says so.
 type recording struct {
 	search    *search
 	startedAt time.Duration
@@ -60,7 +60,7 @@ func (d *Deliverer) record(t turn, bid *auction.Bid, s *search) {
 func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 	s := r.search
 	if bid := d.signedFor(r); bid != nil {
-		d.Emit(Delivered{Bid: bid})
+		d.Emit(Delivered{Bid: bid, Doubtful: d.doubts(s, bid)})
 		return true
 	}
 	told := func(id roster.RelayID) bool { return s.replied(id) && len(s.bids) > 0 }
@@ -94,6 +94,13 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 		return best
 	}
 	return nil
+}
+
+// doubts reports whether the proposer may have signed a better bid. One relay's withdrawal
+// does not rule that out, since the same bid may have entered at another.
+func (d *Deliverer) doubts(s *search, bid *auction.Bid) bool {
+	better := func(r replica) bool { return r.bid.Rank.Beats(&bid.Rank) && !s.isValid(r.bid) }
+	return !d.everyRelay(s.remembers) && (!d.Roster.IsQuorum(s.replied) || slices.ContainsFunc(s.copies, better))
 }
 
 // hasBetterStaged reports whether a copy that nobody has withdrawn beats every bid that is known

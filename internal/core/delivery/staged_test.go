@@ -56,8 +56,8 @@ func TestAWrongBodyGivesWayToTheValidOne(t *testing.T) {
 func TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid(t *testing.T) {
 	for name, c := range map[string]struct {
 		withdrawn []auction.Hash
-		want      *auction.Bid
-	}{"in doubt": {nil, bidOf(2)}, "withdrawn": {[]auction.Hash{bidOf(2).ID}, bidOf(1)}} {
+		want      Delivered
+	}{"in doubt": {nil, Delivered{Bid: bidOf(2)}}, "withdrawn": {[]auction.Hash{bidOf(2).ID}, Delivered{Bid: bidOf(1), Doubtful: true}}} {
 		b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
 		b.step(func() { b.Deliver(1, signed, false, 0) })
 		quorum := &message.Located{
@@ -73,6 +73,6 @@ func TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid(t *testing.T) {
 		b.runFor(2 * recordPatience)
 		b.fromVoters(&message.Located{Locate: quorum.Locate, Remembers: true, HeardOf: []auction.Bid{*bidOf(2)}, Served: []auction.Hash{bidOf(2).ID}})
 		b.runFor(recordPatience)
-		require.Equal(t, []Delivered{{Bid: c.want}}, emitted[Delivered](b), name)
+		require.Equal(t, []Delivered{c.want}, emitted[Delivered](b), name)
 	}
 }

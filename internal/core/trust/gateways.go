@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -26,3 +27,30 @@ func (b *Book) RevokedBefore(builder auction.PublicKey) int64 {
 
 // Knows reports whether any decision was ever taken about a builder.
 func (b *Book) Knows(builder auction.PublicKey) bool { return b.pages[builder] != nil }
+
+// Sighting says that a gateway's authorization, which its note names, was shown before its date, and so is no younger
+// than that moment. An earlier moment is a higher version.
+const Sighting Kind = "sighting"
+
+// maxSightings bounds what one builder can have stored.
+const maxSightings = 256
+
+func sighting(builder, gateway auction.PublicKey, issued int64) Decision {
+	return Decision{Builder: builder, Kind: Sighting, Note: fmt.Sprintf("%s %d", gateway, issued)}
+}
+
+// Sight returns the entry for an authorization that is shown before its date, unless it is no news.
+func (b *Book) Sight(builder, gateway auction.PublicKey, issued, now int64) []Entry {
+	if now >= b.MadeBy(builder, gateway, issued) || len(b.InForce(builder, Sighting)) >= maxSightings {
+		return nil
+	}
+	return []Entry{{sighting(builder, gateway, issued), math.MaxUint32 - Revoke(builder, now).Version + 1}}
+}
+
+// MadeBy returns the Unix second by which an authorization is known to have been made.
+func (b *Book) MadeBy(builder, gateway auction.PublicKey, issued int64) int64 {
+	if version := b.versions(builder)[sighting(builder, gateway, issued)]; version > 0 {
+		return revocationsStart + int64((math.MaxUint32-version)/2)
+	}
+	return issued
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/ingesttest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/records/registry"
@@ -84,6 +85,8 @@ func (*fakeNetwork) GatewaysRevokedBefore(auction.PublicKey) (never time.Time, _
 	gatewayLogins.Add(1)
 	return never, nil
 }
+
+func (*fakeNetwork) DateAuthorization(a *stream.Authorization) time.Time { return a.Issued }
 
 func (*fakeNetwork) Blob(auction.Slot, payload.Piece) {}
 

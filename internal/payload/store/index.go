@@ -19,12 +19,14 @@ import (
 //	'b' slot block-hash id    a valid bid's entry
 //	'o' pack                  an open pack's slot, and how much of it is in the index
 //	's' slot block-hash id    a staged bid's entry, which stays beside the valid one
+//	'u' slot block-hash id    nothing, for a valid bid that the ledger has yet to list
 //
 // Bids sort by slot and all else sorts after them, so new tables overlap only the newest old ones.
 const (
 	bidPrefix      = 'b'
 	progressPrefix = 'o'
 	stagedPrefix   = 's'
+	unlistedPrefix = 'u'
 	bidKeySize     = 1 + 8 + 32 + 32
 )
 

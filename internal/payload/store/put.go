@@ -100,7 +100,7 @@ func (s *Store) commit(db *pebble.DB, group []*put) error {
 	defer batch.Close()
 	for slot, puts := range s.unrecorded(db, group) {
 		p, written, err := s.log.append(slot, puts, func(e *entry, value []byte) {
-			_ = batch.Set(e.key(), value, nil) // only an indexed batch can fail
+			enter(batch, e, value)
 		})
 		if err != nil {
 			return fmt.Errorf("write payloads: %w", err)

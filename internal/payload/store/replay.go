@@ -52,7 +52,7 @@ func (s *Store) replay(db *pebble.DB, p *pack) error {
 			}
 			p.slot, p.size = e.Bid.Key.Slot, next
 			if _, absent := getEntry(db, e.key()); absent != nil {
-				_ = batch.Set(e.key(), e.value(), nil) // only an indexed batch can fail
+				enter(batch, e, e.value())
 			}
 		}
 		if batch.Empty() {

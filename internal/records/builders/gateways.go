@@ -33,3 +33,12 @@ func (l *List) Revoke(ctx context.Context, builder auction.PublicKey, before tim
 	}
 	return nil
 }
+
+// Date returns the latest time at which an authorization that is shown now can have been made, and has every relay remember that.
+func (l *List) Date(builder, gateway auction.PublicKey, issued, now time.Time) (madeBy time.Time) {
+	if issued.After(now) {
+		l.decide(func(book *trust.Book) []trust.Entry { return book.Sight(builder, gateway, issued.Unix(), now.Unix()) })
+	}
+	l.Read(func(book *trust.Book) { madeBy = time.Unix(book.MadeBy(builder, gateway, issued.Unix()), 0) })
+	return madeBy
+}

@@ -1,11 +1,13 @@
 package builders
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -23,4 +25,29 @@ func TestARevocationReachesEveryRelayAndIsNeverUndone(t *testing.T) {
 	}
 	n.awaitAll(t, "")
 	require.ErrorIs(t, n.relays[0].Revoke(t.Context(), auction.PublicKey{2}, moment), errNeverListed)
+}
+
+func TestEveryRelayLearnsThatAnAuthorizationIsOlderThanItsDate(t *testing.T) {
+	n, now, gateway := start(t), time.Unix(1_800_000_000, 0), auction.PublicKey{2}
+	issued := now.Add(time.Hour)
+	require.Equal(t, now, n.relays[0].Date(acme, gateway, issued, now))
+	require.Equal(t, now, n.relays[0].Date(acme, gateway, issued, now.Add(time.Minute)))
+	for _, r := range n.relays {
+		require.Eventually(t, func() bool { return r.Date(acme, gateway, issued, issued).Equal(now) }, time.Minute, 5*time.Millisecond)
+		require.Equal(t, issued, r.Date(acme, auction.PublicKey{3}, issued, issued), "another gateway")
+	}
+}
+
+// Nothing tells a file that nobody has shown from one that is made after the revocation.
+func TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead(t *testing.T) {
+	r, now := start(t).relays[0], time.Unix(1_800_000_000, 0)
+	issued := now.Add(time.Hour)
+	require.NoError(t, r.Revoke(t.Context(), acme, now.Add(time.Minute)))
+	before, err := r.RevokedBefore(acme)
+	require.NoError(t, err)
+	var breach error
+	if !r.Date(acme, auction.PublicKey{2}, issued, issued).Before(before) {
+		breach = errors.New("the authorization was made before the revocation, and is good once its date has come")
+	}
+	knownbug.Expect(t, "T12", breach)
 }

@@ -128,6 +128,7 @@ func parseQuery(kind ledger.Kind, values url.Values) (ledger.Query, error) {
 	if limit != nil {
 		q.Limit = int(*limit)
 	}
+	q.PastFirstSlot = kind == ledger.Received && limit == nil
 	return q, nil
 }
 

@@ -29,7 +29,11 @@ func TestDataQueriesAreParsed(t *testing.T) {
 
 	q, err = parseText(ledger.Received, "slot=4")
 	require.NoError(t, err)
-	require.Equal(t, ledger.Query{Kind: ledger.Received, Oldest: 4, Newest: 4, Limit: 500}, q)
+	require.Equal(t, ledger.Query{Kind: ledger.Received, Oldest: 4, Newest: 4, Limit: 500, PastFirstSlot: true}, q)
+
+	q, err = parseText(ledger.Received, "slot=4&limit=500")
+	require.NoError(t, err)
+	require.False(t, q.PastFirstSlot)
 }
 
 func TestBadDataQueriesNameTheMistake(t *testing.T) {

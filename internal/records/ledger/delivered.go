@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -17,11 +16,21 @@ import (
 
 // Deliver records a published block, and returns once a quorum has synced its row. If it fails, Run keeps trying.
 func (l *Ledger) Deliver(bid *auction.Bid) error {
+	return l.record(context.Background(), bid, reportMark)
+}
+
+// Estimate is Deliver for a block of which a better bid may have been served. The relay that did so then raises the row.
+func (l *Ledger) Estimate(bid *auction.Bid) error {
+	return l.record(context.Background(), bid, estimateMark)
+}
+
+func (l *Ledger) record(ctx context.Context, bid *auction.Bid, mark int64) error {
 	row, err := rowOf(bid)
 	if err != nil {
 		return err
 	}
-	return l.save(context.Background(), &row)
+	row.ReceivedMs = mark
+	return l.save(ctx, &row)
 }
 
 // DeliveredID names the bid under which this relay knows a block to be delivered. It is zero if there is none.
@@ -55,16 +64,28 @@ func deliveredKey(record []byte) ([]byte, bool) {
 	return blockKey(row.Key.Slot, row.Rank.BlockHash), err == nil
 }
 
-// truer chooses between two records of one block. Each relay reports the most that the
-// proposer can have been served, so the lowest report is the truest. Any report beats a notice.
+// A delivered block's row has one of these in place of a time. The greater mark is the surer.
+const (
+	noticeMark = iota - 2
+	// estimateMark is on the best bid that is known to be valid, when a better one may have been served.
+	estimateMark
+	// reportMark is on the most that the proposer can have been served.
+	reportMark
+)
+
+// compareTruth puts the truer of two rows of one block first: the surer, and then the lower report or the higher estimate.
+func compareTruth(a, b *Row) int {
+	order := a.Rank.Compare(&b.Rank)
+	if a.ReceivedMs != reportMark {
+		order = -order
+	}
+	return cmp.Or(cmp.Compare(b.ReceivedMs, a.ReceivedMs), order)
+}
+
 func truer(a, b []byte) []byte {
 	first, _ := decodeRow(a) // the table holds only rows that decode
 	second, _ := decodeRow(b)
-	order := first.Rank.Compare(&second.Rank)
-	if first.isNotice() {
-		order = -order
-	}
-	if cmp.Or(cmp.Compare(second.ReceivedMs, first.ReceivedMs), order, bytes.Compare(a, b)) > 0 {
+	if cmp.Or(compareTruth(&first, &second), bytes.Compare(a, b)) > 0 {
 		return b
 	}
 	return a
@@ -84,11 +105,7 @@ var adoptedKey = []byte("ADOPTED")
 // adoptRows takes in the delivered rows of an earlier release, which kept them in
 // the indexes alone, and could keep several for one block. It may be interrupted.
 func (l *Ledger) adoptRows() error {
-	var adopted []byte
-	err := l.table.db.Read(func(db *pebble.DB) (err error) {
-		adopted, err = kv.Get(db, adoptedKey)
-		return err
-	})
+	adopted, err := l.table.claim(adoptedKey)
 	if err != nil || adopted != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
@@ -44,6 +45,8 @@ type request struct {
 type reply struct {
 	Same bool
 	Rows []Row
+	// Partial is set by a voter that may lack bids which it once held, or should hold.
+	Partial bool
 }
 
 // Find answers a query from the whole network, or refuses: it gives no partial answer.
@@ -78,25 +81,34 @@ func (l *Ledger) admit() bool {
 // charge may leave the budget in debt, which later queries wait out.
 func (l *Ledger) charge(bytes int) { l.budget.ReserveN(time.Now(), min(bytes, budgetBurst)) }
 
-// gather waits for every voter, since any may have a row that the others lack, but not for long
-// once it has heard a quorum. An acknowledged bid's holders are a quorum, so any quorum has one.
+// gather waits for every voter, since any may have a row that the others lack, but not for long once it has
+// heard a quorum. An acknowledged bid's holders are a quorum, so any quorum has one, unless it has been lost there.
 func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
-	own, ownErr := l.answer(ctx, q)
-	if errors.Is(ownErr, errTooBroad) {
-		return nil, errTooBroad
-	}
 	members, err := l.delivered.InForce()
 	if err != nil {
 		return nil, errIncomplete
 	}
-	asked := request{Query: q, Have: digestOf(own)}
-	answers, err := quorum.Call(ctx, members.AllVoters(), members.IsQuorum, patience, func(voter roster.RelayID) ([]Row, error) {
-		if voter == l.config.Self {
-			return own, ownErr
+	own, ownErr := l.reply(ctx, q)
+	if errors.Is(ownErr, errTooBroad) {
+		return nil, errTooBroad
+	}
+	var partial sync.Map
+	enough := func(answered func(roster.RelayID) bool) bool {
+		whole := func(voter roster.RelayID) bool { _, lacks := partial.Load(voter); return answered(voter) && !lacks }
+		return members.IsQuorum(whole) || !slices.ContainsFunc(members.AllVoters(), func(voter roster.RelayID) bool { return !answered(voter) })
+	}
+	asked := request{Query: q, Have: digestOf(own.Rows)}
+	answers, err := quorum.Call(ctx, members.AllVoters(), enough, patience, func(voter roster.RelayID) ([]Row, error) {
+		theirs, err := own, ownErr
+		if voter != l.config.Self {
+			theirs, err = queryCall.Call(ctx, l.config.Peers, voter, asked)
+			l.charge(len(theirs.Rows) * rowSize)
 		}
-		theirs, err := queryCall.Call(ctx, l.config.Peers, voter, asked)
-		if l.charge(len(theirs.Rows) * rowSize); theirs.Same && err == nil {
-			return own, nil
+		if theirs.Partial {
+			partial.Store(voter, true)
+		}
+		if theirs.Same {
+			return own.Rows, err
 		}
 		return theirs.Rows, err
 	})
@@ -110,11 +122,17 @@ func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (
 	if err := r.Query.check(); err != nil {
 		return reply{}, err
 	}
-	rows, err := l.answer(ctx, r.Query)
-	if digestOf(rows) == r.Have {
-		return reply{Same: true}, err
+	own, err := l.reply(ctx, r.Query)
+	if digestOf(own.Rows) == r.Have {
+		own.Same, own.Rows = true, nil
 	}
-	return reply{Rows: rows}, err
+	return own, err
+}
+
+func (l *Ledger) reply(ctx context.Context, q Query) (own reply, err error) {
+	own.Partial = q.Kind == Received && !l.hasAllBids()
+	own.Rows, err = l.answer(ctx, q)
+	return own, err
 }
 
 // answer runs a query on this relay's own rows. One runs at a time, so that
@@ -127,7 +145,7 @@ func (l *Ledger) answer(ctx context.Context, q Query) (rows []Row, err error) {
 		return nil, ctx.Err()
 	}
 	if q.Kind == Received {
-		if err := l.indexLatest(q); err != nil {
+		if err := l.indexFor(ctx, q); err != nil {
 			return nil, err
 		}
 		return l.table.find(q)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,8 @@ type Config struct {
 	Store  *store.Store
 	// Closed returns the last slot whose auction is over.
 	Closed func() auction.Slot
+	// Repaired, if set, reports that repair has found the store to lack nothing, under the roster in force.
+	Repaired func() bool
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
 	AwaitLull func(context.Context)
 	Logger    *slog.Logger
@@ -55,6 +58,9 @@ type Ledger struct {
 	refused atomic.Uint64
 
 	unsaved unsaved
+	served  served
+	// indexing is held for each step of indexSome.
+	indexing sync.Mutex
 
 	// indexFrom is the slot from which the sweep of the store goes on downwards. Only Run uses it.
 	indexFrom auction.Slot
@@ -64,7 +70,8 @@ type Ledger struct {
 func Open(config Config) (*Ledger, error) {
 	delivered, err := replicated.Open(replicated.Config{
 		Name: "ledger", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers, Group: config.Group,
-		Key: deliveredKey, Merge: truer, Remember: 64, Index: indexDelivered, Logger: config.Logger,
+		Key: deliveredKey, Merge: truer, Remember: 64, Claims: [][]byte{sweptKey, repairedKey},
+		Index: indexDelivered, Logger: config.Logger,
 		Writable: func() bool { return config.Store.Writable() || config.Store.Space().Free > lastRoom },
 	})
 	if err != nil {
@@ -74,7 +81,7 @@ func Open(config Config) (*Ledger, error) {
 		config: config, delivered: delivered, table: table{delivered.DB()},
 		asking: make(chan struct{}, maxAsking), answering: make(chan struct{}, 1),
 		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64,
-		unsaved: unsaved{records: map[string]bool{}},
+		unsaved: unsaved{records: map[string]bool{}}, served: served{best: map[auction.Hash]Row{}},
 	}
 	if err := l.adoptRows(); err != nil {
 		config.Logger.Warn("could not share the ledger's older rows; they are still listed, and the next start tries again", "error", err)

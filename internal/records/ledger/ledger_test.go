@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,8 @@ type network struct {
 	testing.TB
 	links  *replicatedtest.Network
 	relays [4]*Ledger
+	// refilling is set for a relay whose bids repair has yet to restore.
+	refilling [4]atomic.Bool
 }
 
 const follower = 3
@@ -50,7 +53,8 @@ func newNetwork(tb testing.TB) *network {
 func (n *network) start(id roster.RelayID, dir string) {
 	l, err := Open(Config{
 		Dir: dir, Self: id, Roster: n.links.Roster, Peers: n.links.Ports[id], Store: storetest.Open(n, store.Options{}),
-		Closed: func() auction.Slot { return closedSlot }, AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
+		Repaired: func() bool { return !n.refilling[id].Load() },
+		Closed:   func() auction.Slot { return closedSlot }, AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(n, err)
 	n.Cleanup(func() { require.NoError(n, l.Close()) })
@@ -142,7 +146,7 @@ func TestReceivedBidsMergeFromTheirHolders(t *testing.T) {
 	require.Equal(t, []int64{99}, n.find(Received, inSlot(closedSlot+1)), "an open auction's bids are listed")
 	n.bid(closedSlot+1, 0, 100, 1, 2)
 	for _, r := range n.relays {
-		r.tend(closedSlot)
+		r.tend(t.Context(), closedSlot)
 	}
 	require.Equal(t, []int64{100, 99, 5, 10}, n.find(Received, byBuilder(0)))
 	rows, err := n.relays[1].Find(t.Context(), All(Received))
@@ -163,9 +167,9 @@ func TestRetentionRemovesReceivedRowsOnly(t *testing.T) {
 	r := n.relays[0]
 	require.NoError(t, r.Deliver(n.bid(5, 0, 10, 0)))
 	n.bid(6, 0, 20, 0)
-	r.tend(closedSlot)
+	r.tend(t.Context(), closedSlot)
 	require.NoError(t, r.config.Store.DeleteBefore(6))
-	r.tend(closedSlot)
+	r.tend(t.Context(), closedSlot)
 	require.Equal(t, []int64{20}, n.find(Received, byBuilder(0)))
 	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
 }
@@ -318,4 +322,69 @@ func TestAWipedVoterDoesNotAnswerForDeliveredBlocks(t *testing.T) {
 	n.start(1, t.TempDir())
 	_, err := n.relays[2].Find(t.Context(), All(Delivered))
 	requireRefusal(t, err, auction.Unavailable)
+}
+
+func TestABidIsListedAsSoonAsItIsStored(t *testing.T) {
+	n := newNetwork(t)
+	require.Empty(t, n.find(Received, byBuilder(0)))
+	n.bid(5, 0, 10, 0, 1) // long after its slot, as repair would
+	require.Equal(t, []int64{10}, n.find(Received, byBuilder(0)))
+
+	for id, r := range n.relays[:2] {
+		config := r.config
+		config.Dir = t.TempDir()
+		l, err := Open(config)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, l.Close()) })
+		n.relays[id] = l
+	}
+	require.Equal(t, []int64{10}, n.find(Received, byBuilder(0)), "both holders' ledgers have been deleted")
+}
+
+func TestAWipedVoterCountsForReceivedBidsOnlyBesideAllOthers(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, 0, 1)
+	n.refilling[1].Store(true)
+	n.start(1, t.TempDir())
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
+	n.links.SetDown(true, 0)
+	_, err := n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
+
+	n.bid(5, 0, 10, 1)
+	n.refilling[1].Store(false)
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
+	n.refilling[1].Store(true)
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)), "repair has other work")
+}
+
+func TestAPageGoesPastItsFirstSlot(t *testing.T) {
+	n := newNetwork(t)
+	for wei := range uint64(4) {
+		n.bid(6, 0, 20+wei, int(wei%3), int((wei+1)%3))
+		n.bid(5, 0, 10+wei, int(wei%3), int((wei+1)%3))
+	}
+	page := func(cursor auction.Slot, limit int) []int64 {
+		return n.find(Received, func(q *Query) { q.Newest, q.Limit, q.PastFirstSlot = cursor, limit, true })
+	}
+	require.Equal(t, []int64{23, 22, 21, 20, 13}, page(6, 2))
+	require.Equal(t, []int64{13, 12, 11, 10}, page(5, 2))
+	require.Equal(t, []int64{23, 22, 21, 20, 13, 12}, page(6, 6))
+}
+
+func TestTheRelayThatServedABetterBidRaisesAnEstimate(t *testing.T) {
+	n := newNetwork(t)
+	doubted, sure := n.rebid(5, []uint64{10, 30}), n.rebid(6, []uint64{11, 31})
+	for _, bid := range slices.Concat(doubted, sure) {
+		n.relays[2].Served(bid)
+	}
+	n.links.SetDown(true, 2)
+	require.NoError(t, n.relays[0].Estimate(doubted[0]))
+	require.NoError(t, n.relays[0].Deliver(sure[0]))
+	require.Equal(t, []int64{11, 10}, n.find(Delivered, unfiltered))
+
+	n.links.SetDown(false, 2)
+	require.NoError(t, n.relays[2].delivered.Pull(t.Context(), 0))
+	n.relays[2].raiseEstimates(t.Context())
+	require.Equal(t, []int64{11, 30}, n.find(Delivered, unfiltered))
 }

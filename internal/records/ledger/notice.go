@@ -11,10 +11,8 @@ import (
 
 // It may take seconds to learn at which value a block was signed, and the relay that is finding out may die.
 // So it first stores a notice: a row that says only that the block was published, and is in no answer.
-// If no report replaces that, the voters report the best bid that was received for the block.
+// If nothing replaces that, the voters put the best bid that was received for the block in its place, as an estimate.
 const (
-	// noticeMark is a notice's ReceivedMs.
-	noticeMark = -1
 	// noticePatience is longer than a relay that lives takes to report.
 	noticePatience = 11 * time.Second
 	noticePoll     = 500 * time.Millisecond
@@ -32,12 +30,7 @@ func (r *Row) list() Kind {
 
 // Notice returns once a quorum knows that a bid's block was published, or ctx ends. If it fails, Run keeps trying.
 func (l *Ledger) Notice(ctx context.Context, bid *auction.Bid) error {
-	row, err := rowOf(bid)
-	if err != nil {
-		return err
-	}
-	row.ReceivedMs = noticeMark
-	return l.save(ctx, &row)
+	return l.record(ctx, bid, noticeMark)
 }
 
 func (l *Ledger) watchNotices(ctx context.Context) {
@@ -68,7 +61,7 @@ func (l *Ledger) settleNotices(ctx context.Context, seenAt map[auction.Hash]time
 	return waiting
 }
 
-// settle reports the most that the proposer can have been served: a served bid is on a quorum's disks.
+// settle records the best bid that a quorum has as valid.
 func (l *Ledger) settle(ctx context.Context, notice Row) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -84,6 +77,6 @@ func (l *Ledger) settle(ctx context.Context, notice Row) error {
 			best = bid
 		}
 	}
-	best.ReceivedMs = 0
+	best.ReceivedMs = estimateMark
 	return l.save(ctx, &best)
 }

@@ -48,6 +48,14 @@ type Query struct {
 	Builder  *auction.PublicKey
 	Order    Order
 	Limit    int
+	// PastFirstSlot lets the answer go over Limit, as far as one row of its second slot. A client that
+	// starts each page at the slot where the last one ended then gets every row.
+	PastFirstSlot bool
+}
+
+// isFull reports whether rows, which are in order and not empty, are as many as the query wants.
+func (q Query) isFull(rows []Row) bool {
+	return len(rows) >= q.Limit && (!q.PastFirstSlot || rows[0].Key.Slot != rows[len(rows)-1].Key.Slot)
 }
 
 // All returns the query for as many of a list's newest rows as may be had at once.
@@ -59,6 +67,8 @@ func (q Query) check() error {
 		return auction.Refuse(auction.Malformed, "unknown list or order")
 	case q.Limit < 0 || q.Limit > q.Kind.MaxRows():
 		return auction.Refuse(auction.Malformed, "maximum limit is %d", q.Kind.MaxRows())
+	case q.PastFirstSlot && (q.Kind != Received || q.Limit == 0):
+		return auction.Refuse(auction.Malformed, "only received bids are listed by whole slots")
 	case q.Kind == Received && (q.Order != NewestFirst || q.Proposer != nil):
 		return auction.Refuse(auction.Malformed, "received bids cannot be ordered by value or filtered by proposer")
 	}

@@ -1,26 +1,94 @@
 package ledger
 
 import (
+	"bytes"
+	"context"
+	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
-// sweepBids is about how many older bids are checked for a row in each slot.
+// sweepBids is about how many bids are checked for a row in one step.
 const sweepBids = 2048
 
-// indexLatest gives a row to the bids that a query may want and Run may not have seen:
-// those of its newest slot, and of any slot that has only just closed or is still open.
-func (l *Ledger) indexLatest(q Query) error {
-	_, err := l.indexBids(max(q.Oldest, min(q.Newest, l.config.Closed())), q.Newest, sweepBids)
-	return err
+// The ledger's claims about its received rows.
+var (
+	// sweptKey has the slot from which on every bid has a row, unless the store says that it is unlisted.
+	sweptKey = []byte("SWEPT")
+	// repairedKey has the voters under whom repair last found that this relay's bids were all there.
+	repairedKey = []byte("REPAIRED")
+)
+
+var errIndexing = errors.New("this voter has yet to list some of its bids")
+
+// indexFor gives a row to every bid that a query may want, or fails.
+func (l *Ledger) indexFor(ctx context.Context, q Query) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	for ctx.Err() == nil {
+		if done, err := l.indexSome(q.Oldest, q.Newest); done || err != nil {
+			return err
+		}
+	}
+	return errIndexing
 }
 
-// sweepStore carries on an endless pass over the store, which finds the bids
-// that repair has brought and those that a crash left without a row.
+// indexSome takes one step toward a row for every bid of some slots.
+func (l *Ledger) indexSome(oldest, newest auction.Slot) (done bool, err error) {
+	l.indexing.Lock()
+	defer l.indexing.Unlock()
+	refs, err := l.config.Store.Unlisted(oldest, newest, sweepBids)
+	if err == nil && len(refs) > 0 {
+		if err = l.addRows(refs); err == nil {
+			err = l.config.Store.Listed(refs)
+		}
+	}
+	if err != nil || len(refs) == sweepBids {
+		return false, err
+	}
+	// A ledger that is new, or of an earlier release, is swept once from the top.
+	claim, err := l.table.claim(sweptKey)
+	swept := auction.Slot(math.MaxUint64)
+	if len(claim) == 8 {
+		swept = auction.Slot(binary.BigEndian.Uint64(claim))
+	}
+	switch {
+	case err != nil || swept <= oldest:
+		return err == nil, err
+	case oldest == newest:
+		_, err = l.indexBids(oldest, newest, 1)
+		return err == nil, err
+	}
+	floor, err := l.indexBids(0, swept-1, sweepBids)
+	if err != nil {
+		return false, err
+	}
+	return floor <= oldest, l.table.setClaim(sweptKey, claim, bigEndian(uint64(floor)))
+}
+
+// hasAllBids reports whether this relay's store has every bid that it should, so that a quorum with it in meets every bid's holders.
+func (l *Ledger) hasAllBids() bool {
+	voters, claim := l.delivered.Roster().AllVoters(), []byte(nil)
+	for _, voter := range voters {
+		claim = binary.BigEndian.AppendUint16(claim, uint16(voter))
+	}
+	held, err := l.table.claim(repairedKey)
+	switch {
+	case err == nil && bytes.Equal(held, claim):
+		return true
+	case l.config.Repaired == nil || !l.config.Repaired():
+		return false
+	}
+	_ = l.table.setClaim(repairedKey, held, claim) // or else repair is asked again
+	return true
+}
+
+// sweepStore carries on an endless pass over the store, in case an earlier release has run on it meanwhile.
 func (l *Ledger) sweepStore(closed auction.Slot) error {
 	floor, err := l.indexBids(0, min(l.indexFrom, closed), sweepBids)
 	if err != nil {
@@ -46,22 +114,23 @@ func (l *Ledger) indexBids(oldest, newest auction.Slot, enough int) (floor aucti
 	for _, row := range held {
 		indexed[row.ID] = true
 	}
+	return floor, l.addRows(slices.DeleteFunc(refs, func(ref auction.Ref) bool { return indexed[ref.ID] }))
+}
+
+func (l *Ledger) addRows(refs []auction.Ref) error {
 	var rows []Row
 	for _, ref := range refs {
-		if indexed[ref.ID] {
-			continue
-		}
 		row, err := l.rowFromStore(ref)
 		if err == nil {
 			rows = append(rows, row)
 		} else if !errors.Is(err, store.ErrNotFound) {
-			return floor, err
+			return err
 		}
 	}
 	if len(rows) > 0 && !l.config.Store.Writable() {
-		return floor, kv.ErrUnwritable // what room is left is for the relay's votes
+		return kv.ErrUnwritable // what room is left is for the relay's votes
 	}
-	return floor, l.table.change(Received, addRow, rows)
+	return l.table.change(Received, addRow, rows)
 }
 
 func (l *Ledger) rowFromStore(ref auction.Ref) (Row, error) {

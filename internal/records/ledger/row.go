@@ -27,7 +27,7 @@ type Row struct {
 	BlockNumber  uint64
 	NumTx        uint64
 	// ReceivedMs is when a holder first stored the bid, in Unix milliseconds.
-	// It is zero for a delivered block, or noticeMark.
+	// For a delivered block it is one of the marks.
 	ReceivedMs int64
 }
 
@@ -83,7 +83,7 @@ func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 // merge combines the answers of several relays. The result depends only on the
 // set of rows, and not on who gave which.
 func merge(q Query, rows []Row) []Row {
-	// A received bid keeps its earliest time, and a delivered block its lowest bid.
+	// A received bid keeps its earliest time, and a delivered block its truest row.
 	kept := map[auction.Ref]Row{}
 	for _, row := range rows {
 		name := auction.Ref{Slot: row.Key.Slot, BlockHash: row.Rank.BlockHash}
@@ -91,7 +91,11 @@ func merge(q Query, rows []Row) []Row {
 			name.ID = row.ID
 		}
 		held, seen := kept[name]
-		if !seen || cmp.Or(row.Rank.Compare(&held.Rank), cmp.Compare(row.ReceivedMs, held.ReceivedMs), row.ID.Compare(held.ID)) < 0 {
+		order := cmp.Compare(row.ReceivedMs, held.ReceivedMs)
+		if q.Kind == Delivered {
+			order = compareTruth(&row, &held)
+		}
+		if !seen || cmp.Or(order, row.ID.Compare(held.ID)) < 0 {
 			kept[name] = row
 		}
 	}
@@ -101,5 +105,9 @@ func merge(q Query, rows []Row) []Row {
 	if q.Order == LowestFirst {
 		slices.Reverse(merged)
 	}
-	return merged[:min(len(merged), q.Limit)]
+	end := min(len(merged), q.Limit)
+	for end < len(merged) && end > 0 && !q.isFull(merged[:end]) {
+		end++
+	}
+	return merged[:end]
 }

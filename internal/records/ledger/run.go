@@ -21,16 +21,26 @@ func (l *Ledger) Run(ctx context.Context) {
 	syncing.Go(func() { l.keepSaving(ctx) })
 	syncing.Go(func() { l.watchNotices(ctx) })
 	var tended auction.Slot
+	var compared uint64
 	for range wait.Every(ctx, closePoll) {
 		if closed := l.config.Closed(); closed != tended {
 			tended = closed
-			l.tend(closed)
+			l.tend(ctx, closed)
+		}
+		l.hasAllBids()
+		if digest := l.delivered.Digest(); digest != compared {
+			compared = digest
+			l.raiseEstimates(ctx)
 		}
 	}
 }
 
-func (l *Ledger) tend(closed auction.Slot) {
-	_, err := l.indexBids(closed, closed, 1)
+func (l *Ledger) tend(ctx context.Context, closed auction.Slot) {
+	done, err := l.indexSome(0, closed)
+	for !done && err == nil && ctx.Err() == nil {
+		l.config.AwaitLull(ctx)
+		done, err = l.indexSome(0, closed)
+	}
 	if err := errors.Join(err, l.sweepStore(closed), l.prune()); err != nil {
 		l.config.Logger.Warn("could not update the ledger", "error", err)
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,6 +31,25 @@ func (t *table) change(kind Kind, edit func(*pebble.Batch, Kind, *Row) error, ro
 			}
 			return err
 		})
+	})
+}
+
+// claim returns what is stored under one of the ledger's own keys, or nil.
+func (t *table) claim(key []byte) (value []byte, err error) {
+	err = t.db.Read(func(db *pebble.DB) error {
+		value, err = kv.Get(db, key)
+		return err
+	})
+	return value, err
+}
+
+// setClaim fails if the claim has changed, as it does when the database has been given up.
+func (t *table) setClaim(key, before, after []byte) error {
+	return t.db.Write(func(db *pebble.DB) error {
+		if held, err := kv.Get(db, key); err != nil || !bytes.Equal(held, before) {
+			return cmp.Or(err, errIndexing)
+		}
+		return db.Set(key, after, pebble.Sync)
 	})
 }
 
@@ -63,7 +84,7 @@ func (t *table) find(q Query) (rows []Row, err error) {
 			}
 			row, err := decodeRow(value)
 			if err == nil && q.matches(&row) {
-				if rows = append(rows, row); len(rows) == q.Limit {
+				if rows = append(rows, row); q.isFull(rows) {
 					return kv.ErrStop
 				}
 			}

@@ -110,6 +110,9 @@ func (s *summaries) total() (total summary) {
 // Count returns how many records this relay holds.
 func (t *Table) Count() int { return int(t.summaries.total().Count) }
 
+// Digest changes whenever a record does.
+func (t *Table) Digest() uint64 { return t.summaries.total().Digest }
+
 // stored returns the disk's record for a key, or nil if it has none.
 func (t *Table) stored(key []byte) (record []byte, err error) {
 	if len(key) < bucketSize {

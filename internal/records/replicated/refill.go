@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -25,15 +26,23 @@ func (t *Table) opened(db *pebble.DB) error {
 	if err != nil {
 		return err
 	}
-	if mark == nil && !t.standing.isWhole() {
-		err = db.Set([]byte(partialKey), nil, pebble.Sync)
-	} else if mark != nil {
+	if mark != nil {
 		t.standing.forget()
 	}
-	if err != nil {
-		return err
+	if !t.standing.isWhole() {
+		err = kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) (err error) {
+			for _, key := range t.config.Claims {
+				err = errors.Join(err, batch.Delete(key, nil))
+			}
+			if mark == nil {
+				err = errors.Join(err, batch.Set([]byte(partialKey), nil, nil))
+			}
+			return err
+		})
+		if t.marked.Store(true); err != nil {
+			return err
+		}
 	}
-	t.marked.Store(mark != nil || !t.standing.isWhole())
 	return t.summaries.load(db)
 }
 

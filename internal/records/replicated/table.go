@@ -45,6 +45,8 @@ type Config struct {
 
 	// Index adds keys of the owner's own to the batch that changes a record. Before is nil for a new key.
 	Index func(batch *pebble.Batch, before, after []byte) error
+	// Claims are keys of the owner's own that say what the database has. They are deleted when it may have lost anything.
+	Claims [][]byte
 	// Remember is how many records IsDurable should be able to vouch for.
 	Remember int
 	// Writable stops all writes while it returns false.
