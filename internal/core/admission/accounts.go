@@ -47,6 +47,8 @@ type accountName struct {
 	class   class
 	address string
 	builder auction.PublicKey
+	// suspects is set for an address's second account.
+	suspects bool
 }
 
 // account is what one sender has used.
@@ -60,8 +62,10 @@ type account struct {
 	uploading      bool
 	failures       int
 	// used is the time for which its uploads have run, which sets its place in line.
-	used, disk meter
-	place      *place
+	used meter
+	// disk is shared by the accounts of one address.
+	disk  *meter
+	place *place
 }
 
 // busy reports whether a sender's next upload must wait. A loan asks no scheduler, so the relay too bounds what is unproven.
@@ -164,6 +168,7 @@ func (a *Admission) accountOf(offer *Offer) *account {
 	case offer.Listed:
 		name.class = claimant
 	}
+	name.suspects = name.class != member && a.isSuspect(name.class, offer)
 	return a.open(name, offer.Network)
 }
 
@@ -175,7 +180,11 @@ func provenName(offer *Offer) accountName {
 func (a *Admission) open(name accountName, network uint64) *account {
 	sender := a.accounts[name]
 	if sender == nil {
-		sender = &account{accountName: name, network: network, credit: &a.pools[name.class].credit, used: meter{a.Now}}
+		sender = &account{accountName: name, network: network, credit: &a.pools[name.class].credit, used: meter{a.Now}, disk: &meter{}}
+		other := name
+		if other.suspects = !name.suspects; a.accounts[other] != nil {
+			sender.disk, sender.used, sender.failures = a.accounts[other].disk, a.accounts[other].used, a.accounts[other].failures
+		}
 		if name.class == member {
 			sender.credit = &credit{}
 		}
@@ -209,11 +218,12 @@ func (a *Admission) idle(sender *account) bool {
 
 func (a *Admission) forgetAccounts() {
 	maps.DeleteFunc(a.accounts, func(_ accountName, sender *account) bool { return a.idle(sender) })
+	a.forgetSuspects()
 }
 
 // diskIsSpent reports whether a sender may have nothing more stored for now.
 func (a *Admission) diskIsSpent(sender *account) bool {
-	return sender.class == stranger && (a.spent(sender.disk) || a.spent(a.strangersDisk))
+	return sender.class == stranger && (a.spent(*sender.disk) || a.spent(a.strangersDisk))
 }
 
 func (a *Admission) spent(disk meter) bool { return disk.owed(a.Now) > strangersAhead }

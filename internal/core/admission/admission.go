@@ -71,6 +71,8 @@ type Admission struct {
 	queues             []*queue
 
 	accounts map[accountName]*account
+	// suspects says until when a key counts as one.
+	suspects map[accountName]time.Duration
 	pools    [classes]pool
 	// strangersDisk is what unlisted builders have had stored, at any relay.
 	strangersDisk meter
@@ -85,7 +87,7 @@ type Admission struct {
 func New(h *host.Host, config Config) *Admission {
 	a := &Admission{
 		Host: h, config: config, byRank: newOffers(rankOrder), byDeadline: newOffers(deadlineOrder),
-		uploading: map[host.RequestID]*waiting{}, accounts: map[accountName]*account{},
+		uploading: map[host.RequestID]*waiting{}, accounts: map[accountName]*account{}, suspects: map[accountName]time.Duration{},
 	}
 	for class := range a.pools {
 		a.pools[class] = newPool()

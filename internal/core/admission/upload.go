@@ -179,6 +179,7 @@ func (a *Admission) settle(w *waiting, valid bool, work time.Duration) {
 		sender.failures++
 		sender.used.charge(a.Now, a.Now-w.uploadingSince)
 		a.spend(sender)
+		a.suspect(w)
 	}
 	a.free(w, valid)
 }
