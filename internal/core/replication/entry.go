@@ -169,7 +169,7 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 		// More copies of a loser would only add to whatever is slowing things down.
 		r.Refuse(x.request, Outbid)
 		return true
-	case r.Now-x.started > limit:
+	case r.Now-x.started > usualLimit && r.Now-x.started > r.limit():
 		r.Refuse(x.request, notSaved)
 		return true
 	case !durable && r.overtaken(x.Bid):

@@ -84,7 +84,7 @@ func (r *Replicator) write(name message.Write) *write {
 	}
 	w := &write{Write: name, started: r.Now, hedgeAt: host.Forever}
 	r.writes = append(r.writes, w)
-	r.WakeAt(r.Now + limit)
+	r.WakeAt(r.Now + usualLimit)
 	return w
 }
 
@@ -157,7 +157,7 @@ func (r *Replicator) tickWrites() {
 	if len(r.syncing) > 0 && r.Due(r.syncing[0].started+slowSync) {
 		r.Peers.StrainDisk(r.Now)
 	}
-	r.syncing = slices.DeleteFunc(r.syncing, func(s syncing) bool { return r.Due(s.started + limit) })
+	r.syncing = slices.DeleteFunc(r.syncing, func(s syncing) bool { return r.overdue(s.started) })
 	for _, w := range slices.Clone(r.writes) {
 		if len(w.holding) >= r.Roster.Copies(r.Self.Region) {
 			r.issueIfHeld(w)
@@ -168,7 +168,7 @@ func (r *Replicator) tickWrites() {
 		if w.bid != nil && r.Due(w.hedgeAt) && len(w.holding) > 0 && len(w.holding) < r.Roster.Copies(r.Self.Region) {
 			r.hedge(w)
 		}
-		return r.Due(w.started + limit)
+		return r.overdue(w.started)
 	})
 }
 

@@ -23,8 +23,29 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-// limit is when a replication is given up, and with it the writes that it asked for.
-const limit = 3 * time.Second
+const usualLimit = 3 * time.Second
+
+// limit is when a replication is given up, and with it the writes that it asked for. A bid may wait for three
+// syncs in turn, so while it cannot do without a slow disk it has most of a slot, in which it may still win.
+func (r *Replicator) limit() time.Duration {
+	prompt := func(region roster.Region) bool {
+		able := r.Peers.AbleVoters(region, 0, message.Holds, r.Now)
+		_, prompt := r.Peers.PromptFirst(able, message.PromptDisk, r.Now)
+		return prompt >= r.Roster.Copies(region)
+	}
+	holds := func(region roster.Region) bool {
+		return len(r.Peers.AbleVoters(region, 0, message.Holds, r.Now)) >= r.Roster.Copies(region)
+	}
+	if !r.Roster.MostRegions(prompt) && r.Roster.MostRegions(holds) {
+		return max(usualLimit, r.SlotDuration*3/4)
+	}
+	return usualLimit
+}
+
+// overdue reports whether work that started at a time has reached its limit, and otherwise arranges a tick.
+func (r *Replicator) overdue(started time.Duration) bool {
+	return r.Due(started+usualLimit) && r.Due(started+r.limit())
+}
 
 // Persist is an effect: a payload in memory must be synced to disk. Persisted follows.
 type Persist struct {

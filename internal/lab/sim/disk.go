@@ -24,6 +24,8 @@ type disk struct {
 	restored bool
 
 	slow, failing trouble
+	// syncTime, if set, is what each sync takes. They come one at a time, the latest ending at busyUntil.
+	syncTime, busyUntil time.Duration
 	// damaged is set when synced writes are lost.
 	damaged trouble
 }
@@ -107,6 +109,12 @@ func (d *disk) soundSince(at time.Duration) bool {
 }
 
 func (r *relay) diskTime(usual time.Duration) time.Duration {
+	if d, now := &r.disk, r.world.now; d.syncTime > 0 {
+		if d.busyUntil <= now+d.syncTime { // or it shares the sync that is next
+			d.busyUntil = max(d.busyUntil, now) + d.syncTime
+		}
+		return d.busyUntil - now
+	}
 	if r.disk.slow.active() {
 		return r.world.between(20*ms, 1500*ms)
 	}
