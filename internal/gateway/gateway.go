@@ -55,6 +55,7 @@ func (l Login) Builder() auction.PublicKey {
 
 // Gateway serves one builder's machine.
 type Gateway struct {
+	waiting  wholebody.Waiting
 	config   Config
 	mux      *web.Mux
 	accounts []*account

@@ -69,6 +69,7 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if err := b.Check(best.network, func(auction.PublicKey) bool { return b.account.firmBids || best.Terms().FirmBids }); err != nil {
 		return err
 	}
+	defer b.gateway.waiting.Add(b.Trace.Builder.String(), b.Bid)()
 	b.early = b.account.earlyReads.try(func() { _, _ = b.pieces() })
 	offer := builder.Bid{Pieces: b.pieces}
 	b.Trace.Append(offer.Trace[:0])

@@ -30,6 +30,7 @@ type API struct {
 	strangersPieces *courier.Table
 
 	sessions sessions
+	bodies   wholebody.Waiting
 
 	allowancesMu sync.Mutex
 	allowances   map[allowance]*web.Claim

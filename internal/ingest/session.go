@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/silence"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -42,7 +43,7 @@ type session struct {
 	batch   []*Offer // read, and not yet handed over
 
 	// best is the best of its bids that await an answer, or nil if that has been answered.
-	best atomic.Pointer[standing]
+	best atomic.Pointer[silence.Worth]
 	// chunks counts those that have come for its uploads.
 	chunks atomic.Int64
 
@@ -132,16 +133,15 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	if err != nil {
 		return err
 	}
-	id, slot, bid := record.ID, trace.Slot, &standing{trace.Slot, trace.Value}
-	if best := s.best.Load(); best == nil || bid.beats(best) {
+	id, slot, bid := record.ID, trace.Slot, &silence.Worth{Slot: trace.Slot, Value: trace.Value}
+	if !s.best.Load().Reaches(bid) {
 		s.best.Store(bid)
 	}
 	s.batch = append(s.batch, &Offer{
 		Trace: trace, Sender: s.sender, Network: s.network, Authenticated: true,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
-			ctx, cancel := context.WithCancel(ctx)
+			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
 			defer cancel()
-			go s.yieldIfSilent(ctx, cancel, bid)
 			s.tellShared(id, slot)
 			return s.fetch(ctx, id, slot, arrived)
 		},

@@ -32,6 +32,7 @@ func (a *API) submit(r *http.Request, body *web.Body) error {
 	// Anyone can replay a signed trace, so the address is part of the name.
 	sender := body.Client.Sender()
 	source := sender + " " + bid.Trace.Builder.String()
+	defer a.bodies.Add(source, bid)()
 	answer := make(chan error, 1)
 	var taken atomic.Bool // by Fetch, or by an eviction that comes first
 	offer := &Offer{Trace: bid.Trace, Sender: sender, Network: body.Client.Network(), Throttle: a.mux.Throttle(body.Client), Answer: func(err error) { answer <- err }}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -57,12 +58,18 @@ type Body struct {
 
 	wire  counter
 	ahead []byte // from the wire, and not yet read
+	// reads counts the starts and ends of reads from the wire, so it is odd while one waits.
+	reads atomic.Int64
 }
 
 // NewBody prepares to read a request's body. Call Open next, and Release in any case.
 func NewBody(w http.ResponseWriter, r *http.Request, memory *Limiter) *Body {
 	b := &Body{Client: ClientOf(r), writer: w, request: r}
-	b.wire = counter{body: b, from: r.Body}
+	b.wire = counter{body: b, from: readerFunc(func(p []byte) (int, error) {
+		b.reads.Add(1)
+		defer b.reads.Add(1)
+		return r.Body.Read(p)
+	})}
 	open := context.Background()
 	if conn := connOf(r); conn != nil {
 		open = conn.ctx
@@ -96,6 +103,14 @@ func (b *Body) Open(sszLimit, jsonLimit int) (err error) {
 
 // Context ends if the body or its connection is evicted, but not if the client hangs up.
 func (b *Body) Context() context.Context { return b.ctx }
+
+// Progress returns a number that stands still only while a read waits for the client. It is safe for concurrent use.
+func (b *Body) Progress() int64 {
+	if reads := b.reads.Load(); reads%2 == 1 {
+		return reads
+	}
+	return time.Now().UnixNano()
+}
 
 // Release gives back the memory. It does nothing the second time.
 func (b *Body) Release() {

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/silence"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -47,6 +48,8 @@ type Bid struct {
 	body    *web.Body
 	fork    eth.Fork
 	text    []byte // JSON that was read to its end in search of the trace
+	// anotherWaits is set by Waiting.
+	anotherWaits func() bool
 }
 
 // Open reads as little of a body as it can. If the trace is not at its start, the search takes a turn on mux.
@@ -122,9 +125,14 @@ func (b *Bid) Read(ctx context.Context, uploaded *web.Claim, sight *submission.F
 	if text := b.text; text != nil {
 		b.text = nil
 		err = b.body.Replay(ctx, text, cut)
-	} else {
-		err = b.body.Stream(ctx, cut)
+		return pieces, err
 	}
+	if b.anotherWaits != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = silence.Watch(ctx, b.body.Progress, b.anotherWaits)
+		defer cancel()
+	}
+	err = b.body.Stream(ctx, cut)
 	return pieces, err
 }
 
