@@ -93,13 +93,14 @@ func (n *node) send(ctx context.Context, client *http.Client, method, path strin
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
-	var problem struct{ Message string }
+	var problem struct{ Message *string }
+	message := strings.TrimSpace(string(text))
 	if response.StatusCode/100 == 3 {
-		problem.Message = "a redirect, which is never followed: give the node's own URL"
-	} else if json.Unmarshal(text, &problem) != nil || problem.Message == "" {
-		problem.Message = strings.TrimSpace(string(text))
+		message = "a redirect, which is never followed: give the node's own URL"
+	} else if json.Unmarshal(text, &problem) == nil && problem.Message != nil {
+		message = *problem.Message
 	}
-	return nil, &statusError{status: response.StatusCode, message: problem.Message}
+	return nil, &statusError{status: response.StatusCode, message: message}
 }
 
 // call decodes a JSON reply.

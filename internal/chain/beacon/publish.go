@@ -113,8 +113,11 @@ func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, co
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if n.mayBe("caplin") {
+		asked := time.Now()
 		if err := n.checkValidates(ctx); err != nil {
 			return auction.Unreachable, whyUnreachable(err)
+		} else if time.Since(asked) > retryDelay && !n.unsafe {
+			return auction.Unreachable, "it was slow to say which client it is" // the block may be late by now
 		}
 	}
 	return n.post(ctx, publishPath, sszHeader(fork), contents, func(answer *statusError) auction.Verdict { return n.judge(ctx, root, answer) })

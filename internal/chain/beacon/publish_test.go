@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -174,4 +176,29 @@ func TestAHungNodeDoesNotHoldBackAnothersBlame(t *testing.T) {
 		require.Less(t, time.Since(start), time.Second)
 		time.Sleep(requestTimeout)
 	})
+}
+
+func TestABlockDoesNotWaitForANodeToNameItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := &wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				time.Sleep(2 * time.Second)
+				fmt.Fprint(w, `{"data":{"version":"Lighthouse/v1"}}`)
+			}
+		})}
+		client := &Client{feeds: []*feed{newFeed(slow.node())}}
+		for _, want := range []auction.Verdict{auction.Unreachable, auction.Broadcast} {
+			verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+			require.Equal(t, want, verdict)
+		}
+	})
+}
+
+func TestANodeThatChecksNothingIsNotBelieved(t *testing.T) {
+	client := &Client{feeds: []*feed{new(publisher{status: 200, client: "a fork of Caplin"}).feed(t)}}
+	var breach error
+	if verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block")); verdict == auction.Broadcast {
+		breach = errors.New("a node that answers 200 to anything was given a payload, and believed")
+	}
+	knownbug.Expect(t, "D1", breach)
 }

@@ -65,6 +65,7 @@ type Accounts struct {
 type audit struct {
 	key     auction.Key
 	root    auction.Hash
+	opened  time.Time
 	done    chan struct{}
 	account *stake.Account
 }
@@ -87,7 +88,7 @@ func (a *Accounts) Open(opening auction.Opening) {
 	if err != nil || a.id.Key == nil || !a.id.Network.InGloas(opening.Key.Slot) {
 		return
 	}
-	au := &audit{key: opening.Key, root: attributes.ParentRoot, done: make(chan struct{})}
+	au := &audit{key: opening.Key, root: attributes.ParentRoot, opened: time.Now(), done: make(chan struct{})}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.audits, func(key auction.Key, _ *audit) bool { return key.Slot+keptSlots < au.key.Slot })
@@ -188,7 +189,8 @@ func (a *Accounts) find(wanted func(*audit) bool) (found []audit) {
 	return found
 }
 
-// await returns an auction's account, or nil if that is not ready within patience.
+// await returns an auction's account, or nil if that is not ready within patience of its opening. A bid is tried
+// on each auction of its parent, and one whose root no node has must not hold up every bid for the others.
 func (a *Accounts) await(key auction.Key, patience time.Duration) *stake.Account {
 	a.mu.RLock()
 	au := a.audits[key]
@@ -198,7 +200,7 @@ func (a *Accounts) await(key auction.Key, patience time.Duration) *stake.Account
 	}
 	select {
 	case <-au.done:
-	case <-time.After(patience):
+	case <-time.After(time.Until(au.opened.Add(patience))):
 	}
 	a.mu.RLock()
 	defer a.mu.RUnlock()

@@ -110,6 +110,16 @@ func TestARelayThatLacksTheParentAsksItsPeers(t *testing.T) {
 	require.Error(t, relays[0].admit(a, 71))
 }
 
+func TestOnlyTheFirstBidsWaitForAnAuditThatNeverEnds(t *testing.T) {
+	r := startRelays(t, nil, nil, nil)[0]
+	a, start := r.on(1), time.Now()
+	const bids = 10
+	for range bids {
+		require.ErrorContains(t, r.admit(a, 1), "yet to read")
+	}
+	require.Less(t, time.Since(start), bids*time.Second)
+}
+
 func TestAMissOnOneBranchStopsEveryRelayUntilOneResumes(t *testing.T) {
 	relays := startRelays(t, missedOnce, branch{0: {}}, branch{0: {}})
 	other := relays[1].on(0)

@@ -1,0 +1,58 @@
+package eth_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/gethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func TestAPaymentThatFailsIsRefusedBeforeGloas(t *testing.T) {
+	f := newFixture(eth.Fulu, 0, 0)
+	to, contract := f.bid.FeeRecipient, types.Account{Code: common.FromHex("5f5fa000")}
+	block := gethtest.Build(t, f.bid, ethtest.Wallet, types.GenesisAlloc{common.Address(to): contract}, ethtest.Payment(to, f.bid.Value))
+	require.False(t, block.Paid, "21,000 gas leaves none for the recipient's code")
+
+	var breach error
+	if _, err := f.validate(block.Submission); err == nil && eth.CheckPayment(f.fork, block.Payload) == nil {
+		breach = errors.New("a relay with no simulator takes a block whose payment fails")
+	}
+	knownbug.Expect(t, "D12", breach)
+}
+
+func TestNoOneMemberCanBidTheStake(t *testing.T) {
+	f := newFixture(eth.Gloas, 2000, 0)
+	f.registration.Wallet, f.bid.FeeRecipient, f.bid.Value = ethtest.CoopWallet, ethtest.CoopWallet, auction.Wei(18e18)
+	bid, err := f.validate(f.submit())
+	require.NoError(t, err)
+
+	var breach error
+	if served, err := coop.SignBid(f.network, bid, 0); err == nil && served.Staked {
+		breach = errors.New("the key that every relay holds is enough to bid 18 ETH of the stake")
+	}
+	knownbug.Expect(t, "D14", breach)
+}
+
+func TestABidTakesNoLessWorkForARivalsHavingItsBlob(t *testing.T) {
+	f := newFixture(eth.Fulu, 2000, 1)
+	blobsToCheck := func(builder int) int {
+		s := ethtest.NewBid(f.network, f.attributes, ethtest.Builder(builder), auction.Wei(1)).Submit(f.body)
+		_, unproven, err := f.validator.Summarise(s.Trace, s.Payload, f.attributes, f.registration)
+		require.NoError(t, err)
+		require.NoError(t, f.validator.CheckBlobs(s.Trace.Slot, unproven, nil))
+		return len(unproven)
+	}
+	var breach error
+	if first := blobsToCheck(0); blobsToCheck(1) < first {
+		breach = errors.New("a builder's blob is not checked if a rival has carried it, which the time to answer shows")
+	}
+	knownbug.Expect(t, "D14", breach)
+}

@@ -1,0 +1,19 @@
+# D13: a payload is late or missing in some faults (open)
+
+**Found by** a reader of the project's records (a model).
+
+**How it showed.** With only Grandine nodes, no relay delivers once the publisher has died. Under loss, by a detour or during a roster change, delivery can take over a
+second. One relay once logged a missing envelope that others delivered.
+
+**Cause.** Grandine holds blocks that it has not broadcast, so its holding one proves nothing. Lost packets can defeat any fixed number of tries. The missing envelope was
+never explained.
+
+**Fix.** None for these. An equivocating block that Grandine withheld and one that it broadcast look the same to every other relay, so revealing would leak the first.
+[D2](d2-lone-node.md) and [D8](d8-inherited-deadline.md) each removed a way to miss an envelope, but neither was shown to be that one.
+
+**Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` is expected to fail. The simulator counts the late deliveries under loss and roster changes
+as excused, and no test of their own shows them.
+
+**Failed attempts.** Taking a block's votes as proof was judged on paper. They come at 4 s, when a payload is of no more use to the proposer.
+
+**Cost.** None.

@@ -1,0 +1,20 @@
+# D4: a decoy block took the stake
+
+**Found by** a tester of Gloas (a model).
+
+**How it showed.** A proposer sent a relay an invalid block, and then put a valid one on the chain. Every relay called the second an equivocation, and the stake paid the
+proposer. With two valid blocks in hand, a relay published the first one's envelope.
+
+**Cause.** A block claimed the slot before any node had judged it, and a claim that was won stayed won.
+
+**Fix.** From Gloas on a block goes to the nodes alone first, and claims the slot only once one holds it (`core/delivery/vet.go`). A relay with two of a proposer's blocks
+in hand marks the claim as contested, which gossip spreads, and then only a block with the votes gets an envelope. Two valid blocks that both reach the chain can still
+leave the winner without one, but those are public, and a slashing cancels the debt.
+
+**Tests.** `TestABlockThatNoNodeHoldsClaimsNothing` and `TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes`. The simulator fails an envelope for a block that no
+node holds, and has a mutant for it.
+
+**Failed attempts.** Two were judged on paper. Letting a block with votes take over a claim for the same payload leaves a decoy that names another bid. Giving up a claim
+that a quorum's nodes reject lets two payloads leave if those nodes only lag.
+
+**Cost.** For a block that a proposer sends, the claim now follows the node's import and does not overlap it. A Gloas auction closes only then.

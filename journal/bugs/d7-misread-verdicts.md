@@ -1,0 +1,21 @@
+# D7: beacon nodes' verdicts were misread
+
+**Found by** testers of delivery, of Gloas and of real clients' habits (models).
+
+**How it showed.** A proxy's 502 that quoted the URL was taken for an equivocation. The words "invalid execution payload envelope" suspended an honest builder. A guilty
+one was not suspended beside a hung node, or on Teku.
+
+**Cause.** Words were matched whatever the status, and they matched the request's own name. Blame waited for every node. Teku answers 202 to an invalid payload, and names
+no fault.
+
+**Fix.** `chain/beacon/verdict.go` strips the request's names, and reads a verdict only from 400, or from Prysm's 500. Blame waits 750 ms for the other nodes. If after 3
+s a quorum's nodes have answered a bare 202 and do not hold the block, and none has refused it, its builder is suspended. The proposer is still told `unavailable`, since
+that block may be public.
+
+**Tests.** `TestPublishVerdicts`, `TestEnvelopeVerdicts`, `TestAHungNodeDoesNotHoldBackAnothersBlame`, `TestVerdicts` and
+`TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder`.
+
+**Failed attempts.** The first version knew a bare 202 only by an empty body, and missed one whose JSON has an empty message.
+
+**Cost.** If a quorum's nodes answer that way and cannot import a valid block for 3 s, an honest builder is suspended until an operator reinstates it. Teku's behaviour
+was read from its source by the tester, and not run.
