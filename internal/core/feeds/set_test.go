@@ -84,6 +84,18 @@ func TestAWrongRootDoesNotOutliveAReorg(t *testing.T) {
 	require.Equal(t, auction.Unknown, s.stanceOn(on('a', 'G')), "a peer's, which names an ancestor")
 }
 
+func TestANodesOwnAnnouncementOfAnAncestorsRootDoesNotOutliveAReorg(t *testing.T) {
+	s, f := joined()
+	earlier, wrong := on('g', 'G'), on('a', 'G')
+	earlier.Opening.Key.Slot, earlier.Number, wrong.Number = 9, 108, 109
+	f.Announce(earlier)
+	f.Announce(wrong)
+	f.OnReorg(named('A'), named('B'), 9, 1)
+	f.OnHeader(blockB)
+	require.Equal(t, auction.Doubtful, s.stanceOn(wrong))
+	require.Equal(t, auction.OnChain, s.stanceOn(earlier))
+}
+
 func TestOnlyAPayloadThatIsLeftOutIsAbandoned(t *testing.T) {
 	s, f := joined()
 	full, empty := on('a', 'A'), on('g', 'A')

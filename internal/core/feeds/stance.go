@@ -12,7 +12,7 @@ func (f *Feed) stance(key auction.Key, root auction.Hash, watched roots) auction
 		return f.stanceOnOwn(&f.announced[i], f.isCurrent(i), watched)
 	}
 	stance := f.stanceOn(key, root, watched)
-	if f.stuckBefore(key.Slot) && !(f.Connected && stance >= auction.Doubtful) {
+	if f.stuckBefore(key.Slot) && (!f.Connected || stance < auction.Doubtful) {
 		return auction.Unknown
 	}
 	return stance
@@ -46,7 +46,7 @@ func (f *Feed) stanceOnOwn(a *announcement, current bool, watched roots) auction
 	switch {
 	case b.resolved && b.payload == a.key().Parent && f.buildsAround(a.key(), a.Root):
 		return auction.Withheld
-	case b.standing == neverOnChain && f.forks.droppedSince(a.drops, a.key().Slot):
+	case (b.standing == neverOnChain || f.isMisnamed(a, watched)) && f.forks.droppedSince(a.drops, a.key().Slot):
 		return auction.Doubtful
 	case b.standing == neverOnChain && a.Number == 0 && f.mayLeaveOutOfAny(a.key()):
 		return auction.Doubtful
@@ -54,6 +54,12 @@ func (f *Feed) stanceOnOwn(a *announcement, current bool, watched roots) auction
 		return auction.OnChain
 	}
 	return stance
+}
+
+// isMisnamed reports whether an announcement from before Gloas gives the root of a block that cannot hold its parent hash.
+func (f *Feed) isMisnamed(a *announcement, watched roots) bool {
+	number := f.forks.find(a.Root).number
+	return a.Number != 0 && (number != 0 && number != a.Number || f.hasRival(a.key(), watched, func(b block) bool { return b.parent == a.Root }))
 }
 
 // stanceOn judges an auction by its parent's beacon block.

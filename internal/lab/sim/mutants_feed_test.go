@@ -11,7 +11,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"a reorg takes a node's own wrong root", Abandoned, "feeds/stance.go",
-		"b.standing == neverOnChain && f.forks", "false && f.forks",
+		"(b.standing == neverOnChain || f.isMisnamed", "(false && f.isMisnamed",
 	},
 	{
 		"a doubt under one root covers a parent's other roots", Abandoned, "tips/tip.go",

@@ -29,7 +29,14 @@ func (w *world) checkVouched(p *process, served *bid) {
 // Only an announcement shows that of a Gloas payload, or of a root that is wrong.
 func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool {
 	on, side := w.chain.on[key], w.side(p.relay, since)
-	return slices.ContainsFunc(w.relays, func(r *relay) bool {
+	// A quorum that has another block in the parent's place, or may have had just now, outweighs the rest.
+	elsewhere := func(r *relay) bool {
+		if r.process == nil || r.process.view.head == nil || r.process.view.head.slot+1 < key.Slot {
+			return false
+		}
+		return !r.process.view.head.descendsFrom(on.chainBlock) || r.feed.changedAt > w.now-staleLimit && len(w.chain.parents[key.Slot]) > 1
+	}
+	return !w.isQuorum(elsewhere) && slices.ContainsFunc(w.relays, func(r *relay) bool {
 		if !side(r) || r != p.relay && (!r.Voter || r.process.vouchesFrom > key.Slot || r.process.vouchingSince > since) {
 			return false
 		}
