@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -119,4 +120,16 @@ func TestADisplacedSocketIsClosedBeforeTheNextIsAccepted(t *testing.T) {
 	l.enqueue(second)
 	require.ErrorIs(t, first.SetDeadline(time.Time{}), io.ErrClosedPipe)
 	require.NoError(t, second.SetDeadline(time.Time{}))
+}
+
+func TestIdleConnectionsKeepNobodyOutThoughFewFilesMayBeOpen(t *testing.T) {
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 128, Max: usual.Max}))
+	mux := plainMux()
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
+	server := serve(t, mux)
+	for range 2 * mux.sockets.Total {
+		requireOK(t, send(t, server, plainRequest))
+	}
 }
