@@ -87,6 +87,7 @@ func TestBadSettingsNameTheLineAndTheFix(t *testing.T) {
 		`listen = 9062`:             `listen: should be text in quotes`,
 		`bulk_mbit = "fast"`:        `bulk_mbit: should be a whole number`,
 		`bulk_mbit = 0`:             `bulk_mbit: must be above 0`,
+		`bulk_mbit = 9999999999999`: `bulk_mbit: is too large`,
 		`retention = "30 days"`:     `retention: "30 days" is not a length of time`,
 		`retention = 30`:            `"30" is not a length of time`,
 		`simulator = "geth:8545"`:   `simulator: "geth:8545" is not a URL`,

@@ -108,6 +108,7 @@ func (r *Relay) validate(f *tomlfile.File) {
 		requireURL(f, "simulators", node)
 	}
 	f.Require(r.BulkMbit > 0, "bulk_mbit", "must be above 0: set it a little under this machine's upload rate in Mbit/s")
+	f.Require(r.BulkMbit <= 1_000_000_000, "bulk_mbit", "is too large: it is in Mbit/s")
 	f.Require(r.Drain.Duration >= 0, "drain", `is negative: use a period like "10s"`)
 	f.Require(r.Retention.Duration >= 0, "retention", `is negative: use a period like "720h", or leave it out to keep every bid`)
 }
