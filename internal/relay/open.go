@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
@@ -61,13 +63,15 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		r.simulator = blocksim.New(r.log, settings.Simulators...)
 	}
 
+	patiently := func(open func() error) error { return r.awaitDisk(ctx, position.Head, open) }
 	if r.store, err = r.openStore(ctx, position.Head); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.store.Close)
 
-	epochs, intact, err := r.openEpochs(position)
-	if err != nil {
+	var epochs *membership.Epochs
+	var intact bool
+	if err := patiently(func() (err error) { epochs, intact, err = r.openEpochs(position); return err }); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.dataDir.Close)
@@ -82,28 +86,34 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.handleMessages()
 
 	r.calls = rpc.New(r.transport)
-	r.registry, err = registry.New(registry.Config{
-		Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
-		Peers: r.calls, Group: &r.tables, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+	err = patiently(func() (err error) {
+		r.registry, err = registry.New(registry.Config{
+			Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
+			Peers: r.calls, Group: &r.tables, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+		})
+		return err
 	})
 	if err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.registry.Close)
-	r.preferences, err = preferences.Open(r.network, replicated.Config{
-		Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
+	err = patiently(func() (err error) {
+		r.preferences, err = preferences.Open(r.network, replicated.Config{
+			Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
+		})
+		return err
 	})
 	if err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.preferences.Close)
-	if err := r.openTreasury(); err != nil {
+	if err := patiently(r.openTreasury); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.stakeBook.Close)
 	r.auctions = terms.New(r.beacon, wishes{r}, r.log)
 	closers = append(closers, r.auctions.Close)
-	if err := r.openBuilders(); err != nil {
+	if err := patiently(r.openBuilders); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.builders.Close)
@@ -118,28 +128,44 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.driver = newDriver(epochs, r.now, r.perform, r.headers.snapshot.Store, r.transport.Gather)
 	r.validation = r.newValidation()
 
-	if err := r.openReporting(); err != nil {
+	if err := patiently(r.openReporting); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.ledger.Close, r.openPublic())
 	return closeAll, nil
 }
 
-// openStore waits out a disk that is full or failing, as a running relay would.
-func (r *Relay) openStore(ctx context.Context, head auction.Slot) (*store.Store, error) {
+func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.Store, err error) {
 	chain := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot))
 	options := store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}
+	err = r.awaitDisk(ctx, head, func() (err error) {
+		bids, err = store.Open(filepath.Join(r.setup.Relay.DataDir, "bids"), options)
+		options.KeepFrom = r.keepFromAtStart(head)
+		return err
+	})
+	return bids, err
+}
+
+// keepFromAtStart is for a disk that retention may free. The chain and the clock must both have passed a slot.
+func (r *Relay) keepFromAtStart(head auction.Slot) auction.Slot {
+	return r.timetable.KeepFrom(min(head, r.network.SlotAt(r.wallClock())))
+}
+
+// awaitDisk opens a part of the data folder, and waits out a disk that is full or failing, as a running relay would.
+func (r *Relay) awaitDisk(ctx context.Context, head auction.Slot, open func() error) error {
+	defer r.phase.Store(opening)
 	for {
-		bids, err := store.Open(filepath.Join(r.setup.Relay.DataDir, "bids"), options)
+		err := open()
 		if !kv.IsDiskFault(err) {
-			return bids, err
+			return err
 		}
-		// Retention may be what frees it. The chain and the clock must both have passed a slot.
-		options.KeepFrom = r.timetable.KeepFrom(min(head, r.network.SlotAt(r.wallClock())))
+		if r.store != nil {
+			err = errors.Join(err, r.store.DeleteBefore(r.keepFromAtStart(head)))
+		}
 		r.phase.Store(auction.Refuse(auction.Unavailable, "waiting for the disk to take writes"))
 		r.log.Error("the disk takes no writes", "error", err)
 		if !wait.For(ctx, diskRetry) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }

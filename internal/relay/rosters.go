@@ -77,7 +77,8 @@ func (r *Relay) watchRosters(ctx context.Context) {
 	var logged string
 	for range wait.Every(ctx, filewatch.Poll) {
 		r.passOnWaiver()
-		if held := r.rosters.Load(); held.HomeFingerprint == held.Oldest {
+		held := r.rosters.Load()
+		if r.repairer.SetLatest(held.Latest); held.HomeFingerprint == held.Oldest {
 			repair, settled := r.repairer.Progress(), r.tables.Pending() == 0
 			r.driver.step(membership.Repaired{Roster: held.Oldest, Behind: !repair.CaughtUp || !settled, Whole: repair.Whole && settled})
 		}

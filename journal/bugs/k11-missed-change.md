@@ -10,6 +10,6 @@
 
 **Tests.** `TestAVoterThatMissedAChangeMakesUpAQuorum` and `TestAVoterThatMissedAMoveOfSeatsMakesUpAQuorum` fail without the fix. The simulator's new check `true-witness` fails a voter that takes itself for new to a roster in force under which it had saved a slot on any disk. It held in 3,000 seeds with a change, where it judged 20,762 records, and in 300 with moving seats. It catches the mutant "a wiped folder has no heir". `TestOnlyAFolderWithAnHeirMakesAWitnessUnderAMissedRoster` covers the dropped candidate, and `TestACopyOfAFolderHasNoHeir` the copy.
 
-**Failed attempts.** The check first also counted slots saved under a candidate before it took over, and failed 241 of those seeds. No vote is cast under a roster before then, so the check was wrong.
+**Failed attempts.** The check first also counted slots saved under a candidate before it took over, and failed 241 of those seeds. No vote is cast under a roster before then, so the check was wrong. Later 3 of 3,000 ordinary seeds broke `progress`: a voter that learnt from a peer that it ran on a snapshot saved its record without the heir, but still as a witness. It now saves both doubts.
 
 **Cost.** `voter.json` has one more field. An unmarked snapshot from before a change now passes for a witness under the new roster too, unless a voter in reach has heard from it there. That is the limit which already held within one roster: see [K15](k15-revived-roster.md).

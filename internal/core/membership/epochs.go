@@ -266,6 +266,7 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 			t.Recovery, l.unsaved = e.Record, true
 			continue
 		case recovery.PutBack:
+			t.Recovery.Witness = false
 			l.disinherit()
 			continue
 		case node.Voted:

@@ -75,13 +75,10 @@ func Open(c Config) (l *List, err error) {
 	l.confirmedAt.Store(new(time.Time))
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
-		Key: l.heed, Merge: later, Writable: c.Writable, Logger: c.Logger,
+		Key: l.heed, Load: func(record []byte) { l.heed(record) }, Merge: later, Writable: c.Writable, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, err
-	}
-	if err := l.table.Each(func(record []byte) { l.heed(record) }); err != nil {
-		return nil, errors.Join(err, l.table.Close())
 	}
 	l.imports = l.newImporter()
 	readAll.Handle(c.Peers, l.answer)

@@ -129,12 +129,28 @@ func (t *Table) stored(key []byte) (record []byte, err error) {
 func (t *Table) Each(visit func(record []byte)) error { return t.eachIn(0, buckets, visit) }
 
 func (t *Table) eachIn(from, to bucket, visit func(record []byte)) error {
-	return t.db.Read(func(db *pebble.DB) error {
-		return kv.Scan(db, from.key(recordPrefix), to.key(recordPrefix), kv.Ascending, func(_, record []byte) error {
-			visit(bytes.Clone(record))
-			return nil
-		})
+	return t.db.Read(func(db *pebble.DB) error { return scanRecords(db, from, to, visit) })
+}
+
+func scanRecords(db *pebble.DB, from, to bucket, visit func(record []byte)) error {
+	return kv.Scan(db, from.key(recordPrefix), to.key(recordPrefix), kv.Ascending, func(_, record []byte) error {
+		visit(bytes.Clone(record))
+		return nil
 	})
+}
+
+// loading returns what is to run whenever the database has been opened. Config.Load is part of it until that has worked once.
+func (t *Table) loading() func(*pebble.DB) error {
+	load := t.config.Load
+	return func(db *pebble.DB) error {
+		err := t.opened(db)
+		if err == nil && load != nil {
+			if err = scanRecords(db, 0, buckets, load); err == nil {
+				load = nil
+			}
+		}
+		return err
+	}
 }
 
 // Absorb merges records into this relay's copy alone, and returns once they are synced.

@@ -49,6 +49,8 @@ type Config struct {
 	Claims [][]byte
 	// Remember is how many records IsDurable should be able to vouch for.
 	Remember int
+	// Load, if set, is given each stored record as the table opens. If it meets corrupt data, the table is set aside and refilled.
+	Load func(record []byte)
 	// Writable stops all writes while it returns false.
 	Writable func() bool
 	Options  *pebble.Options
@@ -97,7 +99,7 @@ func Open(config Config) (t *Table, err error) {
 	}
 	t.reachedAt.Store(new(time.Now()))
 	t.db, err = kv.Open(kv.Config{
-		Name: config.Name, Dir: config.Dir, Format: formatVersion, Blank: partialKey, Opened: t.opened, Damaged: t.standing.forget, Logger: config.Logger,
+		Name: config.Name, Dir: config.Dir, Format: formatVersion, Blank: partialKey, Opened: t.loading(), Damaged: t.standing.forget, Logger: config.Logger,
 		Options: cmp.Or(config.Options, &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64}),
 	})
 	if err != nil {

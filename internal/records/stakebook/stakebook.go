@@ -4,7 +4,6 @@ package stakebook
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
@@ -25,11 +24,9 @@ type Table struct {
 func Open(config replicated.Config) (t *Table, err error) {
 	t = new(Table)
 	config.Name, config.Key, config.Merge, config.Remember = "stake", t.heed, merge, 8
+	config.Load = func(record []byte) { t.heed(record) }
 	if t.Table, err = replicated.Open(config); err != nil {
 		return nil, err
-	}
-	if err := t.Each(func(record []byte) { t.heed(record) }); err != nil {
-		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
 }
