@@ -10,6 +10,6 @@
 
 **Tests.** `TestNeitherMostClocksNorMostNodesTakeTheNetworkToAFarSlot`, which failed before the fix.
 
-**Failed attempts.** Refusing such a slot whoever vouches for it was passed over: it looks the same as clocks and nodes that were behind and have been mended.
+**Failed attempts.** At first a relay that had just started had no such limit, and a second tester (a model) showed that one restart let the nodes leap after all. It now goes by network time until a slot opens (`TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem`). Refusing such a slot whoever vouches for it was passed over: it looks the same as clocks and nodes that were behind and have been mended.
 
-**Cost.** None in plain use. **Still open, as N1:** most clocks and most nodes together take the network to the far slot, and so does either at a relay that has seen no slot open since it started. `TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction` is expected to fail.
+**Cost.** None in plain use. **Still open, as N1:** most clocks and most nodes together take the network to the far slot, and so do most clocks and one node at a relay that has seen no slot open since it started. `TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction` is expected to fail.

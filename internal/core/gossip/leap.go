@@ -22,8 +22,11 @@ func (g *Gossip) mayOpen(slot auction.Slot) bool {
 	if slot <= g.window.Newest() {
 		return true
 	}
-	expected := g.pace.slot + auction.Slot((h.Now-g.pace.at)/h.SlotDuration) //nolint:gosec // not negative
-	if g.pace.slot > 0 && slot > expected+leapSlots {
+	expected := h.SlotOnSale(h.NetworkTime)
+	if g.pace.slot > 0 {
+		expected = g.pace.slot + auction.Slot((h.Now-g.pace.at)/h.SlotDuration) //nolint:gosec // not negative
+	}
+	if slot > expected+leapSlots {
 		return g.tips.QuorumIsIn(slot)
 	}
 	return g.tips.QuorumReaches(slot)

@@ -57,3 +57,14 @@ func TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction(t *testing.T) {
 		knownbug.Expect(t, "N1", s.leapt())
 	})
 }
+
+func TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem(t *testing.T) {
+	tell(t, func(s story) {
+		for _, r := range s.relays {
+			s.stop(r, crash, ms)
+		}
+		s.runFor(time.Second)
+		s.leap(only(), everyone)
+		require.NoError(t, s.leapt())
+	})
+}
