@@ -26,7 +26,7 @@ func (s *Story) doubt() string {
 	case gaps == 0:
 	case s.Outcome == Delivered:
 		if gaps == relays && len(next) == 0 {
-			return "the signed block was published, but no relay that answered remembers whether the next slot built on it"
+			return s.Cause + ", and nobody remembers whether the next slot built on it"
 		}
 	case s.Outcome == Missed && len(next) > 0: // the chain itself shows it
 	// Any one relay may have taken a signed block and lost it, unless the block is known or the chain has one for the slot.
