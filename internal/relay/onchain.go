@@ -21,7 +21,7 @@ func (r *Relay) URLs() []string {
 
 func (r *Relay) look(question delivery.Look) {
 	r.beacon.Look(question.Slot, question.Known, question.Support, func(held beacon.Held) {
-		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported}
+		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported, Enveloped: held.Enveloped}
 		if held.Block != nil && r.onChain.CheckOwnBid(held.Block) == nil {
 			unthrottled := func(_ context.Context, check func() error) error { return check() }
 			signed, err := r.authenticate(context.Background(), held.Block, unthrottled)
@@ -64,5 +64,5 @@ func (r *Relay) publishEnvelope(ctx context.Context, job delivery.Publish, p pay
 	if err != nil {
 		return auction.Unreachable, err.Error()
 	}
-	return r.beacon.PublishEnvelope(ctx, block, contents, job.By-r.networkTime().Sub(r.network.GenesisTime))
+	return r.beacon.PublishEnvelope(ctx, block, contents, job.By-r.networkTime().Sub(r.network.GenesisTime), job.Supported)
 }

@@ -6,11 +6,13 @@
 
 **Cause.** The news of one success ended every relay's watch on the slot.
 
-**Fix.** Each voter watches, and tries again, until its own node has taken the envelope or it is due. The news still answers the proposer and frees followers. It no
-longer lifts a deadline in Gloas, since the payload may not be public.
+**Fix.** Each voter watches, and tries again, until each of its own nodes that has the block has taken the envelope, or that is due. The news still answers the proposer
+and frees followers. It no longer lifts a deadline in Gloas, since the payload may not be public.
 
-**Tests.** `TestAVoterGoesOnUntilItsOwnNodeHasTheEnvelope`. The simulator now has nodes without peers, and a mutant for the rule.
+**Tests.** `TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope`. The simulator now has nodes without peers, and a mutant for the rule.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix stopped at one of a relay's nodes. An independent tester (a model) showed that a fallback without peers, shared by every relay, still
+swallowed the envelope.
 
-**Cost.** Every voter whose node has the block fetches the payload and sends the envelope, where the slower ones used to stop.
+**Cost.** Voters ask their nodes for the slot's block until 6 s. Every voter whose node has the block fetches the payload and sends the envelope, where the slower ones
+used to stop.

@@ -8,13 +8,15 @@ proposer. With two valid blocks in hand, a relay published the first one's envel
 **Cause.** A block claimed the slot before any node had judged it, and a claim that was won stayed won.
 
 **Fix.** From Gloas on a block goes to the nodes alone first, and claims the slot only once one holds it (`core/delivery/vet.go`). A relay with two of a proposer's blocks
-in hand marks the claim as contested, which gossip spreads, and then only a block with the votes gets an envelope. Two valid blocks that both reach the chain can still
-leave the winner without one, but those are public, and a slashing cancels the debt.
+in hand marks the claim as contested, which gossip spreads, and then only a block with the votes gets an envelope. A node that once called a block an equivocation gets
+its envelope when it has the votes, which an independent tester (a model) found missing. **Still open:** a valid rival that one node takes first keeps the claim, so the
+winner gets no envelope. A slashing cancels that debt, but none follows by itself if that node has no peers.
 
 **Tests.** `TestABlockThatNoNodeHoldsClaimsNothing` and `TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes`. The simulator fails an envelope for a block that no
-node holds, and has a mutant for it.
+node holds, and has a mutant for it. `TestANodeThatRefusedABlockGetsItsEnvelopeOnceItHasTheVotes` covers the node that changes its mind.
+`TestTheBlockWithTheVotesGetsItsEnvelopeThoughAValidRivalCameFirst` is expected to fail.
 
-**Failed attempts.** Two were judged on paper. Letting a block with votes take over a claim for the same payload leaves a decoy that names another bid. Giving up a claim
-that a quorum's nodes reject lets two payloads leave if those nodes only lag.
+**Failed attempts.** Two were judged on paper. Letting a block with votes take over a claim for the same payload leaves a decoy that names another bid, and nodes that
+have seen both blocks refuse the envelope. Giving up a claim that a quorum's nodes reject lets two payloads leave if those nodes only lag.
 
 **Cost.** For a block that a proposer sends, the claim now follows the node's import and does not overlap it. A Gloas auction closes only then.

@@ -10,6 +10,7 @@
 
 **Tests.** `TestABlockIsNotCalledRejectedWhileANodeHasItInHand`. `TestVerdicts` now has the relay's own node answer its second try.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix stopped trying while it waited, so one dead peer ended the tries at nodes that only lagged.
+`TestASilentPeerDoesNotEndTheTriesAtARejectedBlock` covers that.
 
 **Cost.** If a relay that was asked stays silent, an invalid block gets `unavailable` after 3 s. A relay cannot know of a slow node that another relay asked.

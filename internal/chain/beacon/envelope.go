@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -45,32 +46,56 @@ func (n *node) imports(ctx context.Context, root auction.Hash) bool {
 	ctx, cancel := context.WithTimeout(ctx, importPatience)
 	defer cancel()
 	for wait.For(ctx, importPoll) {
-		if held, err := n.header(ctx, root.String()); err == nil && held.root == root {
+		if n.holds(ctx, root) {
 			return true
 		}
 	}
 	return false
 }
 
-// PublishEnvelope is Publish for Gloas: it gives each node the block, and then the envelope's SSZ contents.
-// A node is sent those only if it holds the block within a time.
-func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, within time.Duration) (verdict auction.Verdict, detail string) {
+func (n *node) holds(ctx context.Context, root auction.Hash) bool {
+	held, err := n.header(ctx, root.String())
+	return err == nil && held.root == root
+}
+
+func (n *node) tookEnvelope(root auction.Hash) bool {
+	taken := n.enveloped.Load()
+	return taken != nil && *taken == root
+}
+
+// PublishEnvelope is Publish for Gloas: it gives the block, and then the envelope's SSZ contents, to each node that has yet to
+// take those. A node is sent them only if it holds the block within a time. If the block has the votes, it no longer matters what a node called it.
+func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, within time.Duration, voted bool) (verdict auction.Verdict, detail string) {
+	if !slices.ContainsFunc(c.feeds, func(f *feed) bool { return !f.node.tookEnvelope(block.Root) }) {
+		return auction.Broadcast, ""
+	}
 	start := time.Now()
 	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) {
-		if verdict, detail := n.give(ctx, block.Root, block.SSZ()); verdict != auction.Held {
+		if n.tookEnvelope(block.Root) {
+			return auction.Unreachable, "it has the envelope already"
+		}
+		if verdict, detail := n.give(ctx, block.Root, block.SSZ()); verdict != auction.Held && (verdict != auction.Rejected || !voted || !n.holds(ctx, block.Root)) {
 			return verdict, detail
 		}
 		if time.Since(start) > within {
 			return auction.Unreachable, "it took the block too late for an envelope"
 		}
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		header := sszHeader(block.Fork)
-		header.Set("Eth-Blob-Data-Included", "true")
-		return n.post(ctx, envelopesPath+"?broadcast_validation=consensus_and_equivocation", header, contents, func(answer *statusError) auction.Verdict {
-			return n.judgeEnvelope(ctx, block.Root, answer)
-		})
+		return n.postEnvelope(ctx, block, contents)
 	})
+}
+
+func (n *node) postEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte) (auction.Verdict, string) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	header := sszHeader(block.Fork)
+	header.Set("Eth-Blob-Data-Included", "true")
+	verdict, detail := n.post(ctx, envelopesPath+"?broadcast_validation=consensus_and_equivocation", header, contents, func(answer *statusError) auction.Verdict {
+		return n.judgeEnvelope(ctx, block.Root, answer)
+	})
+	if verdict == auction.Broadcast {
+		n.enveloped.Store(new(block.Root))
+	}
+	return verdict, detail
 }
 
 // judgeEnvelope reads any answer but a bare 200. It may only mean that another relay's copy came first.

@@ -3,6 +3,7 @@ package beacon
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,10 +71,42 @@ func TestEnvelopeVerdicts(t *testing.T) {
 				c.envelope.ServeHTTP(w, r)
 			})
 			client := &Client{feeds: []*feed{newFeed((&wire{handler: mux}).node())}}
-			verdict, _ := client.PublishEnvelope(t.Context(), &eth.SignedBlock{Fork: eth.Gloas, Root: auction.Hash{1}}, []byte("envelope"), time.Second)
+			verdict, _ := client.PublishEnvelope(t.Context(), &eth.SignedBlock{Fork: eth.Gloas, Root: auction.Hash{1}}, []byte("envelope"), time.Second, false)
 			require.Equal(t, c.want, verdict, name)
 		})
 	}
+}
+
+// taker is a node that holds the block, answers it as told, and counts envelopes.
+type taker struct {
+	block     cannedAnswer
+	envelopes atomic.Int32
+}
+
+func (n *taker) feed() *feed {
+	mux := http.NewServeMux()
+	mux.Handle("GET /eth/v1/node/version", cannedAnswer{200, `{"data":{"version":"Lighthouse/v1"}}`})
+	mux.Handle("GET /eth/v1/beacon/headers/{id}", cannedAnswer{200, fmt.Sprintf(`{%s,"root":"%s","header":{"message":{"slot":"8"}}}}`, heldOnChain, publishedRoot)})
+	mux.Handle("POST /eth/v2/beacon/blocks", &n.block)
+	mux.HandleFunc("POST "+envelopesPath, func(http.ResponseWriter, *http.Request) { n.envelopes.Add(1) })
+	return newFeed((&wire{handler: mux}).node())
+}
+
+func TestANodeThatRefusedABlockGetsItsEnvelopeOnceItHasTheVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peerless, doubting := &taker{block: cannedAnswer{status: 200}}, &taker{block: cannedAnswer{400, "proposer has already been seen"}}
+		client := &Client{network: ethtest.Network(eth.Gloas, time.Now(), 12*time.Second), feeds: []*feed{peerless.feed(), doubting.feed()}}
+		for sent, voted := range []bool{false, true} {
+			client.PublishEnvelope(t.Context(), &eth.SignedBlock{Fork: eth.Gloas, Root: publishedRoot}, []byte("envelope"), time.Second, voted)
+			synctest.Wait()
+			require.EqualValues(t, 1, peerless.envelopes.Load())
+			require.EqualValues(t, sent, doubting.envelopes.Load())
+
+			held, err := client.feeds[1].node.look(client.network, 8, []auction.Hash{publishedRoot}, false)
+			require.NoError(t, err)
+			require.Equal(t, voted, held.Enveloped, "the relay tries again for as long as a look finds a node without it")
+		}
+	})
 }
 
 func TestTheParentsGasLimitIsFoundAcrossTheForkAndPastAWithheldPayload(t *testing.T) {

@@ -22,6 +22,8 @@ type Held struct {
 	Block *eth.SignedBlock
 	// Supported is set if most votes are for it, or before Gloas if its payload is shown to be public.
 	Supported bool
+	// Enveloped is set if the node has taken its envelope from this relay.
+	Enveloped bool
 }
 
 // Look asks each node what it holds for a slot, and does not wait. A node is spared while it
@@ -49,13 +51,13 @@ func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Has
 	if held.Root = header.root; err == nil && header.slot != slot {
 		err = &statusError{status: http.StatusNotFound} // it gave the block before an empty slot
 	}
-	switch {
+	switch held.Enveloped = n.tookEnvelope(held.Root); {
 	case err != nil:
 	case !network.InGloas(slot):
 		held.Supported = n.provesPublic(header)
 	case !slices.Contains(known, held.Root):
 		held.Block, err = n.signedBlock(ctx, network, held.Root)
-	case support:
+	case support && !held.Enveloped:
 		held.Supported, err = n.hasVotes(ctx, slot, held.Root)
 	}
 	return held, err

@@ -43,8 +43,8 @@ type node struct {
 	unsafe bool
 	// client is the node's version in lower case, or nil unless the last request for it was answered.
 	client atomic.Pointer[string]
-	// withheld is the latest block that the node called an equivocation.
-	withheld atomic.Pointer[auction.Hash]
+	// withheld is the latest block that the node called an equivocation, and enveloped the latest whose envelope it took.
+	withheld, enveloped atomic.Pointer[auction.Hash]
 	// looking is set, by slot, while it is asked what it holds, and heard has the votes that it has announced.
 	looking [4]atomic.Bool
 	heard   tally

@@ -81,3 +81,22 @@ func TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder(t *testing.T) {
 	require.Len(t, emitted[host.Answer](b), 1)
 	require.Empty(t, emitted[InvalidPayload](b))
 }
+
+func TestASilentPeerDoesNotEndTheTriesAtARejectedBlock(t *testing.T) {
+	b := newBench()
+	b.hears(message.Publishes, message.Publishes, message.Publishes)
+	job := b.claimAndFetch(bidOf(1))
+	answered := 0
+	for range 10 {
+		for ; answered < len(b.releases()); answered++ {
+			b.step(func() { b.Published(job, auction.Rejected, "") })
+		}
+		for _, id := range b.Roster.AllVoters()[:6] {
+			b.step(func() { b.Receive(host.Direct(id), job.news(auction.Rejected, "")) })
+		}
+		b.runFor(100 * ms)
+	}
+	b.runFor(1500 * ms)
+	require.Empty(t, emitted[host.Answer](b))
+	require.Greater(t, len(b.releases()), answered)
+}

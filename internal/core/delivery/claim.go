@@ -41,8 +41,8 @@ type claim struct {
 
 	// The rest is this relay's own. publishedAt is when it heard of the publication.
 	publishedAt time.Duration
-	// landed is set once its own beacon node has taken the payload, and recorded once it has set about recording the bid.
-	landed, recorded bool
+	// recorded is set once it has set about recording the bid.
+	recorded bool
 	// rejection is the last verdict against the claimed block. It stands once the block may not be tried again.
 	rejection *auction.Refusal
 }

@@ -29,7 +29,8 @@ type publication struct {
 	startedAt, nextRound time.Duration
 	// verdicts has what each relay's beacon nodes last said.
 	verdicts map[roster.RelayID]auction.Verdict
-	// retried is set once the early rejections have been forgotten.
+	// doubtAt is when the rejections so far are next forgotten, and retried is set once they have been.
+	doubtAt time.Duration
 	retried bool
 	// refused is set once any nodes have found fault with more than the payload, and blamed once the builder has been reported.
 	refused, blamed bool
@@ -97,10 +98,10 @@ func (d *Deliverer) blame(b *block, reason string) {
 // persevere starts each round as it falls due, until a quorum's nodes have rejected the block.
 // That is not final while any nodes have it in hand, since they may yet broadcast it.
 func (d *Deliverer) persevere(b *block, p *publication) *auction.Refusal {
-	if !p.retried && d.Due(p.startedAt+submitPause) {
-		// Those nodes may have been importing the block, so they must say it again.
+	if (!p.retried || len(p.awaited) > 0 && d.Roster.IsQuorum(p.rejects)) && d.Due(p.doubtAt) {
+		// Those nodes may have been importing the block, so they must say it again. A silent relay must not end the tries.
 		maps.DeleteFunc(p.verdicts, func(_ roster.RelayID, v auction.Verdict) bool { return v == auction.Rejected })
-		p.retried, p.nextRound = true, d.Now
+		p.retried, p.doubtAt, p.nextRound = true, d.Now+time.Second, d.Now
 	}
 	switch {
 	case !d.Roster.IsQuorum(p.rejects):
@@ -115,12 +116,12 @@ func (d *Deliverer) persevere(b *block, p *publication) *auction.Refusal {
 
 func (d *Deliverer) startRound(b *block, p *publication) {
 	if p.rounds == 0 {
-		p.startedAt, p.verdicts = d.Now, map[roster.RelayID]auction.Verdict{}
+		p.startedAt, p.doubtAt, p.verdicts = d.Now, d.Now+submitPause, map[roster.RelayID]auction.Verdict{}
 	}
 	p.rounds, p.nextRound = p.rounds+1, d.After(publishPatience)
 	job := Publish{PublishFor: message.PublishFor{Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Block: b.Bytes, By: d.lastEnvelope(b.Key.Slot)}}
 	if !p.alone {
-		job.Bid, job.By = b.fetch.bid, d.releaseBy(&b.SignedBlock)
+		job.Bid, job.By, job.Supported = b.fetch.bid, d.releaseBy(&b.SignedBlock), d.isSupported(&b.SignedBlock)
 	}
 	if !slices.Contains(p.awaited, d.Self.ID) {
 		p.awaited = append(p.awaited, d.Self.ID)

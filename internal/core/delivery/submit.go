@@ -52,7 +52,7 @@ func (d *Deliverer) submit(asker host.Route, job Publish) {
 		d.submissions = append(d.submissions, s)
 	}
 	s.askers = slices.DeleteFunc(s.askers, func(other host.Route) bool { return other.Peer == asker.Peer })
-	job.By = max(job.By, s.job.By)
+	job.By, job.Supported = max(job.By, s.job.By), job.Supported || s.job.Supported
 	s.job, s.askers, s.wanted = job, append(s.askers, asker), true
 	d.advanceSubmission(s)
 }
@@ -80,7 +80,7 @@ func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
 		return false
 	}
 	// Whoever asked may not have known of a rival.
-	barred := !s.job.alone() && s.job.By <= d.unsupportedBy(s.job.Slot) && d.awaitsVotes(s.job.turn(), s.job.Root)
+	barred := !s.job.alone() && !s.job.Supported && d.awaitsVotes(s.job.turn(), s.job.Root)
 	allowed := d.NetworkTime < s.job.By && !barred
 	if !allowed && s.underWay <= 0 {
 		// Those who asked hear that nothing was done, and may ask again with a later time.
@@ -105,12 +105,9 @@ func (p *Publish) news(verdict auction.Verdict, detail string) *message.Publishe
 
 // Published reports how a Publish went.
 func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail string) {
-	switch verdict {
-	case auction.NoPayload:
+	if verdict == auction.NoPayload {
 		verdict = auction.Unreachable
 		d.fetchAgain(job.Root)
-	case auction.Broadcast:
-		d.editClaim(job.turn()).landed = true
 	}
 	news, known := job.news(verdict, detail), !job.alone() && d.claimOf(job.turn()).isPublished(job.Root)
 	if known {

@@ -1,11 +1,13 @@
 package delivery
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -65,12 +67,12 @@ func TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes(t *testing.T) {
 	require.Len(t, b.releases(), 1)
 }
 
-func TestAVoterGoesOnUntilItsOwnNodeHasTheEnvelope(t *testing.T) {
+func TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope(t *testing.T) {
 	b := newGloasBench(0).asVoter()
 	b.step(func() {
 		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
 	})
-	for attempt, verdict := range []auction.Verdict{auction.Unreachable, auction.Broadcast} {
+	for attempt, verdict := range []auction.Verdict{auction.Unreachable, auction.Broadcast, auction.Broadcast} {
 		looks := len(emitted[Look](b))
 		b.runFor(submitPause)
 		require.Greater(t, len(emitted[Look](b)), looks)
@@ -80,8 +82,9 @@ func TestAVoterGoesOnUntilItsOwnNodeHasTheEnvelope(t *testing.T) {
 		b.step(func() { b.Published(b.releases()[attempt], verdict, "") })
 	}
 	b.effects = nil
-	b.runFor(slotDuration)
-	require.Empty(t, emitted[Look](b))
+	b.runFor(submitPause)
+	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Enveloped: true}) })
+	require.Empty(t, emitted[host.Send](b))
 }
 
 func TestVotesThatComeJustInTimeGetTheEnvelope(t *testing.T) {
@@ -95,4 +98,16 @@ func TestVotesThatComeJustInTimeGetTheEnvelope(t *testing.T) {
 	b.grant(onChain)
 	b.step(func() { b.Published(b.releases()[0], auction.Broadcast, "") })
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
+}
+
+func TestTheBlockWithTheVotesGetsItsEnvelopeThoughAValidRivalCameFirst(t *testing.T) {
+	b := newGloasBench(0).asVoter()
+	b.sees(true)
+	b.supply()
+	b.grant(decoy)
+	var breach error
+	if b.runFor(slotDuration); len(b.releases()) == 0 {
+		breach = errors.New("no envelope follows, so the stake pays unless the proposer is slashed")
+	}
+	knownbug.Expect(t, "D4", breach)
 }

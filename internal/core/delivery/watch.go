@@ -10,7 +10,7 @@ import (
 
 // From Gloas on a proposer need send its block only to the chain. Events can be lost or come too soon,
 // and relays can be down, so each relay asks its beacon nodes what they hold. A node may take an envelope and
-// pass it to nobody, so each voter goes on until its own node has it. A follower stops once any node has.
+// pass it to nobody, so each voter goes on until each of its own has it. A follower stops once any node has.
 
 const (
 	lookEvery = 100 * time.Millisecond
@@ -30,6 +30,8 @@ type Sighting struct {
 	// Supported is set if revealing its payload is safe: from Gloas on most votes
 	// are for it, and before Gloas the node's having it shows the payload to be public.
 	Supported bool
+	// Enveloped is set if that node has taken the envelope from this relay.
+	Enveloped bool
 }
 
 // Sighted takes one node's answer to a Look.
@@ -40,19 +42,19 @@ func (d *Deliverer) Sighted(news Sighting) {
 	} else if len(s.sightings) < maxBlocksPerTurn {
 		s.sightings = append(s.sightings, news)
 	}
-	if known := s.sighting(news.Root); known != nil && known.Block != nil && d.awaitsEnvelope(news.Slot) && d.isWorthATry(known.Block) {
+	if known := s.sighting(news.Root); known != nil && known.Block != nil && d.awaitsEnvelope(news.Slot) && d.isWorthATry(known.Block, news.Enveloped) {
 		d.follow(*known.Block)
 	}
 	d.Tick()
 }
 
 // isDischarged reports whether this relay has no more to do for a turn's envelope.
-func (d *Deliverer) isDischarged(c claim) bool { return c.landed || c.published && !d.Self.Voter }
+func (d *Deliverer) isDischarged(c claim) bool { return c.published && !d.Self.Voter }
 
 // isWorthATry paces the attempts at a published block, each of which ends once this relay's nodes have been asked.
-func (d *Deliverer) isWorthATry(b *SignedBlock) bool {
+func (d *Deliverer) isWorthATry(b *SignedBlock, enveloped bool) bool {
 	c := d.claimOf(b.turn())
-	return !c.published || !d.isDischarged(c) && d.mayRelease(b) && d.submissionOf(b.Root, false) == nil
+	return !c.published || !enveloped && !d.isDischarged(c) && d.mayRelease(b) && d.submissionOf(b.Root, false) == nil
 }
 
 // owesEnvelope reports whether any of a slot's proposers may need more of this relay.

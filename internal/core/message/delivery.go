@@ -102,6 +102,8 @@ type PublishFor struct {
 	Block    []byte
 	// By is the network time after which it must not.
 	By time.Duration
+	// Supported is set if the block is known to stay on the chain.
+	Supported bool
 }
 
 // Published answers a PublishFor. The first success with a payload also goes to every voter.

@@ -82,6 +82,7 @@ func (p *process) look(question delivery.Look) {
 		return
 	case public != nil && int(p.ID) < len(public.heldAt) && public.heldAt[p.ID] <= w.now:
 		sighting.Root, sighting.Supported = public.Root, question.Support && public.votesAt <= w.now
+		sighting.Enveloped = slices.Contains(public.takenBy, p)
 		if !slices.Contains(question.Known, public.Root) {
 			sighting.Block = &public.SignedBlock
 		}

@@ -27,7 +27,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a voter goes on until its own node has the envelope", Revealed, "delivery/watch.go",
-		"c.landed || c.published && !d.Self.Voter", "c.landed || c.published",
+		"c.published && !d.Self.Voter", "c.published",
 	},
 	{
 		"a Gloas block claims nothing until a node holds it", Secret, "delivery/vet.go",

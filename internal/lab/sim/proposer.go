@@ -34,6 +34,8 @@ type block struct {
 	// importTime is how long other nodes then refuse it, and unprovable is set if they never vouch for it.
 	importTime time.Duration
 	unprovable bool
+	// takenBy lists the runs whose nodes have taken its payload from them.
+	takenBy []*process
 	// blamedBy lists the relays whose nodes have blamed its payload.
 	blamedBy []*relay
 	// publications counts the times that it went to a beacon node.

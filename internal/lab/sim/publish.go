@@ -45,6 +45,9 @@ func (p *process) publish(job delivery.Publish) {
 		w.gossip(signed, 0)
 		wait += signed.importTime / 2 // it too imports the block before it answers
 	}
+	if verdict == auction.Broadcast {
+		signed.takenBy = append(signed.takenBy, p)
+	}
 	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
 	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
 }
