@@ -40,8 +40,9 @@ func sighting(builder, gateway auction.PublicKey, issued int64) Decision {
 }
 
 // Sight returns the entry for an authorization that is shown before its date, unless it is no news.
+// The last revocation may be dated ahead by the same clock, and must not void what is made after it.
 func (b *Book) Sight(builder, gateway auction.PublicKey, issued, now int64) []Entry {
-	if now >= b.MadeBy(builder, gateway, issued) || len(b.InForce(builder, Sighting)) >= maxSightings {
+	if now = max(now, b.RevokedBefore(builder)); now >= b.MadeBy(builder, gateway, issued) || len(b.InForce(builder, Sighting)) >= maxSightings {
 		return nil
 	}
 	return []Entry{{sighting(builder, gateway, issued), math.MaxUint32 - Revoke(builder, now).Version + 1}}

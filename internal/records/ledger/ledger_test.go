@@ -388,3 +388,12 @@ func TestTheRelayThatServedABetterBidRaisesAnEstimate(t *testing.T) {
 	n.relays[2].raiseEstimates(t.Context())
 	require.Equal(t, []int64{11, 30}, n.find(Delivered, unfiltered))
 }
+
+func TestARelayWithNoDiskDoesNotKeepSendingARowThatAQuorumHas(t *testing.T) {
+	n := newNetwork(t)
+	r := n.relays[follower]
+	require.NoError(t, r.delivered.DB().Close())
+	require.NoError(t, r.Deliver(n.bid(5, 0, 10)))
+	require.Empty(t, r.unsaved.records)
+	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
+}

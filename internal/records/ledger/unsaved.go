@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 const (
@@ -24,7 +26,7 @@ type unsaved struct {
 
 func (l *Ledger) save(ctx context.Context, row *Row) error {
 	record := row.encode()
-	_, err := l.delivered.Put(ctx, [][]byte{record})
+	err := l.put(ctx, [][]byte{record})
 	u := &l.unsaved
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -32,6 +34,14 @@ func (l *Ledger) save(ctx context.Context, row *Row) error {
 		u.records[string(record)] = true
 	}
 	return err
+}
+
+// put needs only a quorum: this relay fetches the rows again once its own disk works.
+func (l *Ledger) put(ctx context.Context, records [][]byte) error {
+	if _, err := l.delivered.Put(ctx, records); !errors.Is(err, replicated.ErrNotHere) {
+		return err
+	}
+	return nil
 }
 
 func (l *Ledger) keepSaving(ctx context.Context) {
@@ -49,7 +59,7 @@ func (l *Ledger) saveAgain(ctx context.Context) {
 	for i, record := range waiting {
 		records[i] = []byte(record)
 	}
-	if _, err := l.delivered.Put(ctx, records); err != nil {
+	if l.put(ctx, records) != nil {
 		return
 	}
 	u.mu.Lock()

@@ -20,6 +20,9 @@ const (
 	methodHold       = "hold"
 )
 
+// ErrNotHere is the failure of a Put that a quorum has synced.
+var ErrNotHere = errors.New("this relay's disk did not take them")
+
 // pushInterval spaces a voter's pushes to its followers, of which it may have dozens.
 const pushInterval = 100 * time.Millisecond
 
@@ -61,11 +64,15 @@ func (t *Table) replicate(records [][]byte) (differing [][]byte, err error) {
 	if err != nil {
 		err = fmt.Errorf("no majority of regions took them: %w", err)
 	}
-	if err := errors.Join(err, <-held); err != nil {
-		return nil, err
+	notHere := <-held
+	if err != nil {
+		return nil, errors.Join(err, notHere)
 	}
-	if _, err := t.hold(t.life, elsewhere); err != nil {
-		return nil, err
+	if notHere == nil {
+		_, notHere = t.hold(t.life, elsewhere)
+	}
+	if notHere != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotHere, notHere)
 	}
 	others, err := t.byKey(append(here, elsewhere...))
 	for _, record := range records {

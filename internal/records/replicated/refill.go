@@ -16,8 +16,8 @@ const (
 	// partialKey is in the database while the copy is not whole.
 	partialKey  = "PARTIAL"
 	refillRetry = 100 * time.Millisecond
-	// refillPoll is how soon a copy notices that it must be settled again.
-	refillPoll = 20 * time.Millisecond
+	// unmarkRetry is how often a whole copy tries again to say so on disk.
+	unmarkRetry = 5 * time.Second
 )
 
 // opened runs each time that the database is opened, which may be after damage.
@@ -48,9 +48,19 @@ func (t *Table) opened(db *pebble.DB) error {
 
 // keepSettled settles the copy whenever that is due.
 func (t *Table) keepSettled(ctx context.Context) {
-	for pause := time.Duration(0); wait.For(ctx, pause); pause = refillPoll {
+	for t.Refill(ctx); t.awaitChange(ctx, unmarkRetry); {
 		t.Refill(ctx)
 	}
+}
+
+// awaitChange waits until the copy's standing changes, or for a while, and reports whether ctx is still live.
+func (t *Table) awaitChange(ctx context.Context, limit time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-t.standing.changed:
+	case <-time.After(limit):
+	}
+	return ctx.Err() == nil
 }
 
 // Refill takes in the voters' copies until this voter's is settled, or ctx ends. Run calls it.
@@ -68,11 +78,12 @@ func (t *Table) Refill(ctx context.Context) {
 				}
 			})
 		}
-		for now := round; now == round && !t.standing.isSettled() && wait.For(ctx, refillPoll/4); {
+		for now := round; now == round && !t.standing.isSettled() && t.awaitChange(ctx, refillRetry); {
 			_, now = t.standing.current()
 		}
 		stop()
 		pulls.Wait()
+		t.standing.changed.Raise() // a new round may be due
 	}
 	if t.marked.Load() {
 		t.unmark()

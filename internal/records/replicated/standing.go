@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -25,6 +26,8 @@ var (
 // settled anew at each start, and when the voters change, as two rosters' quorums need not meet.
 type standing struct {
 	self roster.RelayID
+	// changed wakes the refill.
+	changed wait.Signal
 
 	mu   sync.Mutex
 	view View
@@ -66,7 +69,10 @@ func sameVoters(a, b *roster.Roster) bool {
 
 func (s *standing) votes() bool { return s.view.Elect || s.view.Roster.Votes(s.self) }
 
-func (s *standing) unsettle() { s.settled, s.round, s.heard = false, s.round+1, nil }
+func (s *standing) unsettle() {
+	s.settled, s.round, s.heard = false, s.round+1, nil
+	s.changed.Raise()
+}
 
 // forget notes that the copy may have lost what it once confirmed.
 func (s *standing) forget() {
@@ -118,6 +124,7 @@ func (s *standing) conclude() {
 		s.settled = slices.ContainsFunc(s.view.Roster.AllVoters(), func(id roster.RelayID) bool { return s.heard[id] })
 	case s.previous != nil && s.covers(s.previous), !s.handingOver() && s.covers(s.view.Roster):
 		s.whole, s.settled, s.previous = true, true, nil
+		s.changed.Raise()
 	}
 }
 
