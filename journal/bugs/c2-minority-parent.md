@@ -21,5 +21,6 @@ false final refusal. A node that lacks the block would still say nothing.
 **Cost.** No header is served while no node in reach is connected. A parent that only a follower's node has is served only at that follower. Each gossip reply is a byte
 longer for each voter.
 
-**Found by the new rule.** In seed 1000000006051 the nodes gave an ancestor's root by mistake, and went on vouching for it after the true parent had gone. A root whose known
-execution number is not the announced one is now doubted at the next reorg (`TestANodesOwnAnnouncementOfAnAncestorsRootDoesNotOutliveAReorg`).
+**Found by the new rule.** In seed 1000000006051 the nodes gave an ancestor's root by mistake, and went on vouching for it after the true parent had gone. Such a root is now
+doubted once its child, which other nodes gave for the same hash, has gone (`TestANodesOwnAnnouncementOfAnAncestorsRootDoesNotOutliveAReorg`). Doubting every root whose execution
+number does not match also refused parents that had come back.

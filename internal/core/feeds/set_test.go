@@ -90,6 +90,7 @@ func TestANodesOwnAnnouncementOfAnAncestorsRootDoesNotOutliveAReorg(t *testing.T
 	earlier.Opening.Key.Slot, earlier.Number, wrong.Number = 9, 108, 109
 	f.Announce(earlier)
 	f.Announce(wrong)
+	s.watch(on('a', 'A'))
 	f.OnReorg(named('A'), named('B'), 9, 1)
 	f.OnHeader(blockB)
 	require.Equal(t, auction.Doubtful, s.stanceOn(wrong))

@@ -56,10 +56,9 @@ func (f *Feed) stanceOnOwn(a *announcement, current bool, watched roots) auction
 	return stance
 }
 
-// isMisnamed reports whether an announcement from before Gloas gives the root of a block that cannot hold its parent hash.
+// isMisnamed reports whether an announcement from before Gloas gives the root of the block before one that others give, and that has gone.
 func (f *Feed) isMisnamed(a *announcement, watched roots) bool {
-	number := f.forks.find(a.Root).number
-	return a.Number != 0 && (number != 0 && number != a.Number || f.hasRival(a.key(), watched, func(b block) bool { return b.parent == a.Root }))
+	return a.Number != 0 && f.hasRival(a.key(), watched, func(b block) bool { return b.parent == a.Root && b.isOrphaned() })
 }
 
 // stanceOn judges an auction by its parent's beacon block.
