@@ -12,4 +12,4 @@
 
 **Failed attempts.** At first a removed relay answered only the members of the roster that it ran under. One that was cut off as its last slots ended never retired that roster, so it greeted a new voter but gave it no list, and that voter's audit never ended. The simulator's story showed it. Having the leaver audit for itself was considered and not built: a wiped voter does not know a removed relay's key, so the leaver might never reach a quorum.
 
-**Cost.** A removed or replaced key can answer repair until the audit ends. For as long, a read-back of an old bid that nobody has gets `unavailable` and not `unknown_bid`. If a former voter is dead and another disk was lost, `REPAIR` stays above 0 for an hour, after which that voter counts as destroyed. That a disk was refilled is kept in memory, so a wiped voter that restarts again passes for intact.
+**Cost.** A removed or replaced key can answer repair until the audit ends. For as long, a read-back of an old bid that nobody has gets `unavailable` and not `unknown_bid`. If a former voter is dead and another disk was lost, `REPAIR` stays above 0 for an hour, after which that voter counts as destroyed. The store keeps the slot of its last refill in the name of one more empty file.

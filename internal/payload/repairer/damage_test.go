@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 )
@@ -126,5 +127,16 @@ func TestRelaysWithOneRetentionRestoreNothingThatTheyDelete(t *testing.T) {
 		c.settle()
 		_, err := c.relays[2].disk.Record(b.Ref())
 		assert.ErrorIs(t, err, store.ErrNotFound)
+	})
+}
+
+func TestARestartDoesNotPassARefilledDiskOffAsIntact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.start(1, vfs.NewMem())
+		c.settle()
+		time.Sleep(2 * time.Second)
+		c.restart(c.relays[1], c.relays[1].files)
+		c.relays[1].apply(func(m *repair.Machine, _ time.Duration) { assert.Equal(t, lastClosed(), m.WholeFrom()) })
 	})
 }

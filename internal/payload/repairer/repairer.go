@@ -91,7 +91,7 @@ func (r *Repairer) SetRoster(members *roster.Roster, former []repair.Former) {
 	defer r.mu.Unlock()
 	if r.machine != nil {
 		config.WholeFrom = r.machine.WholeFrom()
-	} else if !r.config.Intact {
+	} else if config.WholeFrom = r.config.Store.WholeFrom(); !r.config.Intact {
 		config.WholeFrom = repair.Refilling
 	}
 	r.machine = repair.New(time.Since(r.start), config)
@@ -201,12 +201,16 @@ func (r *Repairer) tickLoop(ctx context.Context) {
 			r.config.Damaged()
 		}
 		closed, sleep := r.config.Closed(), time.Second
+		var wholeFrom auction.Slot
 		r.apply(func(m *repair.Machine, now time.Duration) {
 			r.noteLosses(m)
 			m.Closed(now, closed)
 			m.Tick(now)
-			sleep = m.NextWake() - now
+			sleep, wholeFrom = m.NextWake()-now, m.WholeFrom()
 		})
+		if err := r.config.Store.SetWholeFrom(wholeFrom); err != nil {
+			r.config.Logger.Debug("cannot record a refill", "error", err)
+		}
 		timer.Reset(sleep)
 	}
 }

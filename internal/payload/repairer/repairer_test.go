@@ -87,12 +87,14 @@ func (c *cluster) start(id roster.RelayID, files vfs.FS) { c.startWith(id, files
 
 // startWith calls opened between the opening of the store and the start of repair.
 func (c *cluster) startWith(id roster.RelayID, files vfs.FS, opened func()) {
+	intact := false
 	if old := c.relays[id]; old != nil {
 		old.stop()
+		intact = old.files == files
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
 	opened()
-	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed})
+	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed, Intact: intact})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { r.Run(ctx) })

@@ -81,6 +81,7 @@ type Store struct {
 
 	damage    damage
 	unchecked atomic.Bool
+	whole     wholeness
 
 	written, damaged wait.Signal
 	stop             context.CancelFunc
@@ -131,6 +132,7 @@ func (s *Store) prepare(options Options) error {
 		}
 		defer lock.Close()
 	}
+	s.whole.read(names)
 	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
 	if options.KeepFrom > 0 {
 		_ = s.files.deleteBefore(options.KeepFrom) // DeleteBefore reports what is left

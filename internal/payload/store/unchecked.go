@@ -3,10 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tollgate-relay/tollgate/internal/base/kv"
 )
 
 // uncheckedMarker is an empty file that stays, over any restarts, until every pack has been read.
@@ -18,11 +14,7 @@ func (s *Store) Unchecked() bool { return s.unchecked.Load() }
 // MarkUnchecked notes that the packs may be a copy, and so may not have what the index says.
 func (s *Store) MarkUnchecked() error {
 	s.unchecked.Store(true)
-	file, err := s.files.Create(s.files.PathJoin(s.files.dir, uncheckedMarker), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), kv.SyncDir(s.files, s.files.dir))
+	return s.files.mark(uncheckedMarker)
 }
 
 // MarkChecked notes that every slot has been scrubbed.
