@@ -17,3 +17,6 @@ all failed before the fix. The simulator now draws distant first slots and chang
 **Failed attempts.** None.
 
 **Cost.** A second change waits for the first one's audit, which reads every slot's index. After a restart a voter must audit again before it backs a change.
+
+**The first case.** Its set-up waited for version 3 to take over, which the fix forbids. The changed case demands that the old quorum serves and the other side refuses.
+It fails on 5c96102 and passes now. A second tester (a model) accepted it, and added cases with a near first slot and with a change that 5c96102 had agreed. Both pass.
