@@ -31,8 +31,8 @@ type peer struct {
 	greetedBackAt time.Duration
 	// missed covers the slots that were audited without it. It may hold bids that nobody else does.
 	missed spans
-	// needed is set if those audits prove nothing, since all of a bid's other holders may have been silent or refilling.
-	needed bool
+	// needed are those whose last audit proves nothing, since all of a bid's other holders may have been silent or refilling.
+	needed spans
 }
 
 func (m *Machine) isLive(now time.Duration, id roster.RelayID) bool {
@@ -98,7 +98,7 @@ func (m *Machine) reached(now time.Duration, id roster.RelayID) {
 	for _, slots := range p.missed {
 		m.fallBehind(slots)
 	}
-	p.missed, p.needed = nil, false
+	p.missed, p.needed = nil, nil
 }
 
 // noteAbsent records who took no part in the audit of a page, and whether the page needs them.
@@ -106,6 +106,7 @@ func (m *Machine) noteAbsent(a *audit) {
 	for id, p := range m.peers {
 		if a.inventories[id] == nil && m.votes() {
 			p.missed.add(a.slots)
+			p.needed.remove(a.slots)
 		}
 	}
 	for _, r := range append([]Former{{m.roster, lastSlot}}, m.former...) {
@@ -118,7 +119,7 @@ func (m *Machine) noteAbsent(a *audit) {
 		}
 		for _, id := range r.Roster.AllVoters() {
 			if p := m.peers[id]; p != nil && a.inventories[id] == nil {
-				p.needed = true
+				p.needed.add(a.slots)
 			}
 		}
 	}

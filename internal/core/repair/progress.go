@@ -34,8 +34,8 @@ func (m *Machine) Progress(now time.Duration) Progress {
 			continue
 		}
 		// Once all history has been audited without a voter, its copies have been replaced.
-		if p.needed || m.roster.Votes(id) && !slices.Contains(p.missed, AllSlots) {
-			pending, needed = pending+1, needed || p.needed
+		if len(p.needed) > 0 || m.roster.Votes(id) && !slices.Contains(p.missed, AllSlots) {
+			pending, needed = pending+1, needed || len(p.needed) > 0
 		}
 	}
 	if len(m.due) == 0 && !slices.ContainsFunc(pages, func(p page) bool { return !p.isStuck() }) {

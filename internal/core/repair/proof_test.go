@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -61,15 +63,21 @@ func TestASilentFormerVoterIsWaitedForOnlyIfItMayHaveALastCopy(t *testing.T) {
 	}
 }
 
-func TestAFormerVoterThatIsGoneForGoodIsGivenUp(t *testing.T) {
+// Nothing tells a removed voter that is long away from one that is gone for good.
+func TestARemovedVoterWithALastCopyIsNeverGivenUp(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1, 1)
+	n.addBid(5, 0, 1)
 	n.replace(false)
 	n.voters[0].machine = nil
 	n.wipe(1)
 	n.run(repair.FormerPatience - time.Minute)
-	assert.False(t, n.progress(2).Whole)
+	require.False(t, n.progress(2).Whole)
 	n.run(2 * time.Minute)
-	assert.Equal(t, repair.Progress{CaughtUp: true, Whole: true}, n.progress(2))
+	var breach error
+	if n.progress(2) == (repair.Progress{CaughtUp: true, Whole: true}) {
+		breach = errors.New("nothing is pending, and no voter has the bid")
+	}
+	knownbug.Expect(t, "K2", breach)
 }
 
 func TestAFollowerThatReturnsWithBidsHandsThemOver(t *testing.T) {
@@ -183,5 +191,18 @@ func TestRepairIsNotWholeWhileAPageThatWasSetAsideIsUnderWay(t *testing.T) {
 	for n.voters[0].unlisted = false; !n.progress(2).Whole; n.run(step) {
 		require.Less(t, n.now, 10*time.Minute)
 	}
+	n.requireSafe()
+}
+
+func TestADeadFormerVoterIsDoneWithoutOnceAnIntactOneIsBack(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addSavedBids(200)
+	n.replace(false)
+	n.voters[0].machine, n.voters[1].machine = nil, nil
+	n.run(15 * time.Second)
+	assert.False(t, n.progress(2).Whole)
+	n.start(1)
+	assert.Less(t, n.settle(), 30*time.Second)
+	assert.True(t, n.progress(2).Whole)
 	n.requireSafe()
 }

@@ -48,6 +48,19 @@ func (set *spans) add(s Span) {
 	*set = merged
 }
 
+func (set *spans) remove(s Span) {
+	var rest spans
+	for _, held := range *set {
+		if held.First < s.First {
+			rest = append(rest, Span{First: held.First, Last: min(held.Last, s.First-1)})
+		}
+		if held.Last > s.Last {
+			rest = append(rest, Span{First: max(held.First, s.Last+1), Last: held.Last})
+		}
+	}
+	*set = rest
+}
+
 func (set *spans) takeNewest() Span {
 	last := len(*set) - 1
 	newest := (*set)[last]
