@@ -17,4 +17,9 @@ only these cover the merge.
 **Failed attempts.** Ranking by head slot was judged on paper: a node that hangs ties in a reorg between two blocks of one slot, and wins one that goes back to an older
 block.
 
-**Cost.** One stray node among a relay's several makes that relay refuse the parent that it left. A stray node that every relay lists does so everywhere, for that slot.
+A tester of the fix (a model) broke its first version in six ways, each now a row or test in `feeds/merge_test.go`. A lone node that fell back in a gap was taken to be behind, so its old head was
+served. A dead witness was overruled by a lagging node's repeat. A backup that hung between a reorg and its undoing, came back far behind, or had slow look-ups made its relays refuse. A hung backup
+went on vouching for a block that no other node had, so nodes are now probed (`TestAFrozenNodeVouchesForNothingBesideOneThatAnswers`). A backup that strays still costs the slot
+(`TestAStrayBackupCostsNoSlot`, expected to fail): the relay sees just what it would if its first node were slow to see a true reorg.
+
+**Cost.** Four small requests a second to each node of a relay that has several. One stray node among a relay's several makes that relay refuse the parent that it left. A stray node that every relay lists does so everywhere, for that slot.

@@ -18,3 +18,6 @@ vouch](c2-minority-parent.md). The check judges every served header, whatever ha
 
 **Cost.** In Gloas, if every relay restarts or loses its stream during an auction on the head's payload, that auction serves no header unless a node announces it again.
 The simulator's `available` rule now allows a refusal when no node in reach can vouch: 5 of 1,600 seeds needed that.
+
+A tester (a model) showed that gaps in turn cost the auction too. That stays: each relay's own node may have left the payload out in its gap, whatever the others' nodes said meanwhile.
+`TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay` is expected to fail.

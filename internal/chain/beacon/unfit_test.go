@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/feeds"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
@@ -98,4 +100,29 @@ func TestAttributesWithAnotherSlotsTimestampOpenNoAuction(t *testing.T) {
 	event := `{"version":"fulu","data":{"proposal_slot":"2","payload_attributes":{"timestamp":"12"}}}`
 	require.Error(t, f.apply(fulu, "payload_attributes", []byte(event)))
 	require.Empty(t, set.View().Openings)
+}
+
+func TestAFrozenNodeVouchesForNothingBesideOneThatAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, ahead := startNode(t, plan, chain.ServerOptions{})
+		behind, behindWire := startNode(t, plan, chain.ServerOptions{})
+		var frozen atomic.Bool
+		_, viewAt := follow(t, behindWire, &wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if frozen.Load() {
+				<-r.Context().Done()
+				return
+			}
+			ahead.handler.ServeHTTP(w, r)
+		})})
+		viewAt(plan.Slot(2).Start)
+		behind.Stall()
+		parent := plan.Slot(3).Final()
+		vouched := func(after time.Duration) bool {
+			return auction.WordOn(viewAt(parent.Announced.Add(after)).Words, parent.Attributes.Opening().Key).Stance.IsOnChain()
+		}
+		require.True(t, vouched(time.Second))
+		frozen.Store(true)
+		require.False(t, vouched(2*time.Second))
+	})
 }

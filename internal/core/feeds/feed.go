@@ -49,6 +49,8 @@ func (a *announcement) isNamed() bool    { return a.Opening.Proposer != auction.
 type Feed struct {
 	// Connected says whether the node's events are arriving.
 	Connected bool
+	// Hung is set while it answers no requests, though its stream may be open.
+	Hung bool
 
 	// horizon is the furthest slot that this relay's clock allows to be on sale.
 	horizon auction.Slot
@@ -70,6 +72,9 @@ type Feed struct {
 	// turns counts what all of a set's nodes have said, and spokeAt is that count at this one's last word.
 	turns   *int
 	spokeAt int
+	// movedAt is the count when its head last became another block, which was movedTo.
+	movedAt int
+	movedTo auction.Hash
 }
 
 // New returns the feed of a node that has said nothing.
@@ -106,7 +111,10 @@ func (f *Feed) Joined(head Header, now auction.Slot) {
 }
 
 func (f *Feed) moved() {
-	if f.speak(); f.awaitsHead {
+	if f.speak(); f.forks.head != f.movedTo {
+		f.movedAt, f.movedTo = f.spokeAt, f.forks.head
+	}
+	if f.awaitsHead {
 		f.forks.afterGap()
 		f.joined, f.lacked, f.awaitsHead = max(f.joined, f.HeadSlot()+1), nil, false
 	}
@@ -195,7 +203,7 @@ func (f *Feed) progress() auction.Slot {
 	switch {
 	case !f.Connected:
 		return 0
-	case f.latest == 0:
+	case f.latest == 0 || f.Hung:
 		return 1
 	case f.isAhead():
 		return 2

@@ -180,17 +180,6 @@ func (f *forkChoice) chain() (roots []auction.Hash) {
 	return roots
 }
 
-// isAboveHead reports whether a block descends from the head. A node that comes back from a crash may have yet to reach it again.
-func (f *forkChoice) isAboveHead(b block) bool {
-	for range maxBlocks {
-		if !b.resolved || b.parent == f.head {
-			return b.resolved
-		}
-		b = f.find(b.parent)
-	}
-	return false
-}
-
 func (f *forkChoice) judgeEvent() {
 	before := f.drops
 	f.judge()

@@ -1,41 +1,66 @@
 package feeds
 
-import "github.com/tollgate-relay/tollgate/internal/core/auction"
+import (
+	"slices"
 
-// stance merges what each node says of an auction. A node that hangs looks just like one that
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// stance merges what each node says of an auction. A node that is slow looks just like one that
 // still has the parent, so one that has seen it go outweighs any number that have not.
 func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
-	if len(s.feeds) == 1 {
-		return s.feeds[0].stance(key, root, s.watched)
-	}
-	stances := make([]auction.Stance, len(s.feeds))
 	var vouched, doubted auction.Stance
-	var newestHead auction.Slot
-	var vouchedAt int
-	for i, f := range s.feeds {
-		if stances[i] = f.stance(key, root, s.watched); !stances[i].IsOnChain() {
-			doubted = max(doubted, stances[i])
-			continue
-		}
-		newestHead, vouchedAt = max(newestHead, f.HeadSlot()), max(vouchedAt, f.spokeAt)
-		if vouched != auction.OnChain {
-			vouched = stances[i]
+	var vouchers []*Feed
+	for _, f := range s.feeds {
+		switch stance := f.stance(key, root, s.watched); {
+		case !stance.IsOnChain():
+			doubted = max(doubted, stance)
+		case !s.isOutlived(f):
+			if vouchers = append(vouchers, f); vouched != auction.OnChain {
+				vouched = stance
+			}
 		}
 	}
-	if vouched == auction.Unknown {
+	if len(vouchers) == 0 {
 		return doubted
 	}
 	merged := vouched
-	for i, f := range s.feeds {
-		// A node that has gone is out of date once another has spoken, unless it knows what no other can be asked.
-		outdated := !f.Connected && f.spokeAt < vouchedAt && (stances[i] != auction.Withheld || vouched == auction.OnChain)
+	for _, f := range s.feeds {
+		stance := f.stance(key, root, s.watched)
+		overtakes := func(v *Feed) bool { return v.hasKept(root, f.spokeAt) && stance != auction.Withheld }
+		contradicts := func(v *Feed) bool { return v.HeadSlot() > f.HeadSlot() || v.spokeAt > f.spokeAt }
 		switch {
-		case outdated || !f.objects(key, root, stances[i], s.watched):
-		case f.HeadSlot() < newestHead:
-			merged = max(merged, auction.Doubtful) // it may be the one that hangs
+		case !f.objects(key, root, stance, s.watched) || f.isBehind(key.Slot, root) || slices.ContainsFunc(vouchers, overtakes):
+		case slices.ContainsFunc(vouchers, contradicts):
+			merged = max(merged, auction.Doubtful) // either may be the one that is wrong
 		default:
-			merged = max(merged, auction.Doubtful, stances[i])
+			merged = max(merged, auction.Doubtful, stance)
 		}
 	}
 	return merged
+}
+
+// isOutlived reports whether a node has stopped answering, while another has not.
+func (s *Set) isOutlived(f *Feed) bool {
+	return f.Hung && slices.ContainsFunc(s.feeds, func(other *Feed) bool { return other.Connected && !other.Hung })
+}
+
+// isUnplaced reports whether some node cannot yet say where an auction's parent is, and no other has it on its chain.
+func (s *Set) isUnplaced(key auction.Key, root auction.Hash) bool {
+	placed := func(f *Feed) bool {
+		return !f.isUnplaced(root) && !s.isOutlived(f) && f.stance(key, root, s.watched).IsOnChain()
+	}
+	return slices.ContainsFunc(s.feeds, func(f *Feed) bool { return f.isUnplaced(root) }) && !slices.ContainsFunc(s.feeds, placed)
+}
+
+// hasKept reports whether, since a turn, the node has come back to a block or built on it. Reaching it late shows nothing.
+func (f *Feed) hasKept(root auction.Hash, since int) bool {
+	return f.movedAt > since && (root != f.forks.head || f.forks.find(root).droppedAt > 0)
+}
+
+// isBehind reports whether the node may only have yet to reach a block, as after a crash. It is not if it has had the block, and now builds the slot without.
+func (f *Feed) isBehind(slot auction.Slot, root auction.Hash) bool {
+	b := f.forks.find(root)
+	rebuilds := func(a announcement) bool { return a.stream == f.stream && a.key().Slot == slot && a.Root != root }
+	return b.isOrphaned() && !b.seenToGo && b.slot > f.HeadSlot() && (!b.wasSeen || !slices.ContainsFunc(f.announced, rebuilds))
 }

@@ -1,11 +1,13 @@
 package feeds
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -19,7 +21,7 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 	}{
 		"one hangs as the other sees a reorg": {func(one, other *Feed) { announce(one); announce(other); reorg(other) }, auction.Orphaned},
 		"one announces the slot and dies":     {func(one, other *Feed) { announce(one); one.Connected = false; reorg(other) }, auction.Orphaned},
-		"one is late with the old parent":     {func(one, other *Feed) { reorg(other); announce(one) }, auction.Orphaned},
+		"one is late with the old parent":     {func(one, other *Feed) { reorg(other); announce(one) }, auction.Doubtful},
 		"one hangs on a newer head": {func(one, other *Feed) {
 			announce(one)
 			other.OnReorg(named('A'), named('G'), 8, 1)
@@ -29,11 +31,32 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 			reorg(other)
 			other.Connected = false
 		}, auction.Orphaned},
-		"one strays and dies, and the other goes on": {func(one, other *Feed) {
+		"one sees a reorg and dies, and the other repeats itself": {func(one, other *Feed) {
 			reorg(one)
 			one.Connected = false
 			announce(other)
+		}, auction.Doubtful},
+		"one strays, and the other builds on the parent": {func(one, other *Feed) {
+			announce(other)
+			reorg(one)
+			other.OnHead(named('C'), 10)
 		}, auction.OnChain},
+		"one hangs between a reorg and its undoing": {func(one, other *Feed) {
+			announce(other)
+			reorg(other)
+			reorg(one)
+			other.OnReorg(named('B'), named('A'), 9, 1)
+		}, auction.OnChain},
+		"one comes back on the block before, and builds on that": {func(one, other *Feed) {
+			announce(other)
+			one.Joined(blockG, 9)
+			one.Announce(on('g', 'G'))
+		}, auction.Doubtful},
+		"one stops answering, and the other lacks the block": {func(one, other *Feed) {
+			announce(one)
+			one.Hung, other.forks = true, newForkChoice()
+			other.Joined(blockB, 9)
+		}, auction.Unknown},
 		"one comes back a block behind": {func(one, other *Feed) { announce(one); announce(other); one.Joined(blockG, 9) }, auction.OnChain},
 		"one hangs as the other finds the payload withheld": {func(one, other *Feed) {
 			announce(one)
@@ -69,4 +92,45 @@ func TestAHungNodesWrongRootDoesNotOutliveAnothersReorg(t *testing.T) {
 	sound.Announce(on('a', 'A'))
 	sound.OnReorg(named('A'), named('B'), 9, 1)
 	require.Equal(t, auction.Doubtful, s.stanceOn(on('a', 'X')))
+}
+
+func TestALoneNodeThatFellBackInAGapHasAbandonedTheParent(t *testing.T) {
+	s, f := joined()
+	f.Announce(on('a', 'A'))
+	f.Joined(blockG, 9)
+	require.Equal(t, auction.Orphaned, s.stanceOn(on('a', 'A')))
+}
+
+func TestAConnectedNodeVouchesForItsHeadAfterAMissedSlot(t *testing.T) {
+	s, f := joined()
+	f.Announce(on('g', 'G'))
+	next := on('g', 'G')
+	next.Opening.Key.Slot = 11
+	s.watch(next)
+	require.True(t, s.stanceOn(next).IsOnChain())
+}
+
+func TestOneNodesSlowLookupsHoldUpNoParentThatAnotherHasPlaced(t *testing.T) {
+	s, _ := joined()
+	slow := s.Add(New())
+	slow.Connected = true
+	slow.Joined(blockA, 9)
+	slow.Joined(Header{Root: named('D'), Slot: 11, Parent: named('C')}, 11)
+	s.watch(on('a', 'A'))
+	require.Empty(t, s.View().Unplaced)
+}
+
+// The relay cannot tell this from a first node that is slow to see a true reorg.
+func TestAStrayBackupCostsNoSlot(t *testing.T) {
+	s, sound := joined()
+	stray := s.Add(New())
+	stray.Connected = true
+	stray.Joined(blockA, 9)
+	stray.OnReorg(named('A'), named('B'), 9, 1)
+	sound.Announce(on('a', 'A'))
+	var breach error
+	if !s.stanceOn(on('a', 'A')).IsOnChain() {
+		breach = errors.New("the sound node's parent is not served")
+	}
+	knownbug.Expect(t, "C13", breach)
 }

@@ -97,7 +97,7 @@ func (s *Set) addAnnounced(view *auction.FeedView, f *Feed, latest auction.Slot)
 func (s *Set) addWatched(view *auction.FeedView, f *Feed) {
 	asking := f.stream == 0 || f.awaitsHead || f.Connected && slices.ContainsFunc(s.Wanted(f), func(root auction.Hash) bool { return !slices.Contains(f.lacked, root) })
 	for key, root := range s.watched {
-		if slices.ContainsFunc(s.feeds, func(f *Feed) bool { return f.isUnplaced(root) }) {
+		if s.isUnplaced(key, root) {
 			view.Unplaced = append(view.Unplaced, key.Bare())
 		}
 		word := auction.Word{Key: key, Stance: s.stance(key, root)}

@@ -11,11 +11,10 @@ func (f *Feed) stance(key auction.Key, root auction.Hash, watched roots) auction
 	if i := slices.IndexFunc(f.announced, func(a announcement) bool { return a.key() == key }); i >= 0 {
 		return f.stanceOnOwn(&f.announced[i], f.isCurrent(i), watched)
 	}
-	stance := f.stanceOn(key, root, watched)
-	if f.stuckBefore(key.Slot) && (!f.Connected || stance < auction.Doubtful) {
+	if !f.Connected && f.stuckBefore(key.Slot) {
 		return auction.Unknown
 	}
-	return stance
+	return f.stanceOn(key, root, watched)
 }
 
 // isCurrent reports whether no later announcement has the same slot and parent.
@@ -65,8 +64,6 @@ func (f *Feed) isMisnamed(a *announcement, watched roots) bool {
 func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) auction.Stance {
 	b := f.forks.find(root)
 	switch {
-	case b.standing == orphaned && !b.seenToGo && f.forks.isAboveHead(b):
-		return auction.Unknown
 	case b.standing == orphaned:
 		return auction.Orphaned
 	case b.threatened || f.mayLeaveOut(key, root):

@@ -48,6 +48,6 @@ func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool 
 			return true
 		}
 		isPayload := w.inGloas(on.slot) && key.Parent == on.hash
-		return !on.wrong && !isPayload && r.feed.blockless.absentSince(since-lookupRetry) && v.head.slot+1 >= key.Slot
+		return !on.wrong && !isPayload && r.feed.blockless.absentSince(since-lookupRetry)
 	})
 }
