@@ -21,3 +21,7 @@ The simulator's `available` rule now allows a refusal when no node in reach can 
 
 A tester (a model) showed that gaps in turn cost the auction too. That stays: each relay's own node may have left the payload out in its gap, whatever the others' nodes said meanwhile.
 `TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay` is expected to fail.
+
+**Still open.** In seed 1000000009016 the only announcement that any relay heard gave an ancestor's root, which outlived the true parent. A relay already reads that block for its gas limit, and now
+stops vouching if it holds another hash (`TestARootThatHoldsAnotherParentHashVouchesForNothing`). If the nodes deny the body too, the bid is still served, though no chain could take it. The simulator's
+nodes give no bodies, so it still shows this in about one dense seed of 5,000, and `TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent` is expected to fail.

@@ -16,13 +16,22 @@ import (
 // maxWithheld bounds the search for a parent execution block.
 const maxWithheld = 8
 
+var errMisnamed = errors.New("the parent beacon block holds another execution block")
+
 // ParentGasLimit returns the gas limit of the block that an auction builds on,
 // which its attributes leave out. A peer may have named the block before these
 // nodes have it, so it asks until ctx ends.
 func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes) (limit uint64, err error) {
 	for pause := 20 * time.Millisecond; ; pause *= 2 {
 		limit, err = firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
-			return n.parentGasLimit(ctx, c.network, attributes)
+			limit, err := n.parentGasLimit(ctx, c.network, attributes)
+			if errors.Is(err, errMisnamed) && !c.network.InGloas(attributes.Slot) {
+				c.mu.Lock()
+				c.set.Misnamed(attributes.Opening().Key)
+				c.mu.Unlock()
+				c.changed.Raise()
+			}
+			return limit, err
 		})
 		if err == nil || !wait.For(ctx, pause) {
 			return limit, err
@@ -46,11 +55,14 @@ func (n *node) parentGasLimit(ctx context.Context, network *eth.Network, attribu
 		if err != nil || auction.Hash(execution.Hash) == attributes.ParentHash {
 			return execution.GasLimit, err
 		}
+		if execution.Hash.IsZero() {
+			return 0, errors.New("the parent beacon block names no execution block")
+		}
 		if root = parent; !network.InGloas(slot) {
 			break
 		}
 	}
-	return 0, errors.New("the parent beacon block holds another execution block")
+	return 0, errMisnamed
 }
 
 type executionBlock struct {

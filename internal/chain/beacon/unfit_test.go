@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -124,5 +125,25 @@ func TestAFrozenNodeVouchesForNothingBesideOneThatAnswers(t *testing.T) {
 		require.True(t, vouched(time.Second))
 		frozen.Store(true)
 		require.False(t, vouched(2*time.Second))
+	})
+}
+
+func TestARootThatHoldsAnotherParentHashVouchesForNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		client, viewAt := follow(t, node)
+		viewAt(plan.Slot(3).Start)
+		wrong := *plan.Slot(3).Final().Attributes
+		wrong.ParentRoot = plan.Slot(2).Final().Attributes.ParentRoot
+		key := wrong.Opening().Key
+		client.Watch(key, wrong.ParentRoot)
+		require.True(t, auction.WordOn(viewAt(time.Now()).Words, key).Stance.IsOnChain())
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := client.ParentGasLimit(ctx, &wrong)
+		require.Error(t, err)
+		require.False(t, auction.WordOn(viewAt(time.Now()).Words, key).Stance.IsOnChain())
 	})
 }

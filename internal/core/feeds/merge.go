@@ -21,7 +21,7 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 			}
 		}
 	}
-	if len(vouchers) == 0 {
+	if len(vouchers) == 0 || slices.Contains(s.misnamed, key) {
 		return doubted
 	}
 	merged := vouched

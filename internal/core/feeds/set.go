@@ -16,6 +16,8 @@ type Set struct {
 	feeds   []*Feed // in order of preference
 	watched roots
 	turns   int
+	// misnamed are the latest auctions whose root is known to hold another parent hash.
+	misnamed []auction.Key
 }
 
 // Add takes in a feed, which is believed after the others when they are as far on.
@@ -34,6 +36,13 @@ func (s *Set) Watch(key auction.Key, parentRoot auction.Hash) {
 	s.watched[key] = parentRoot
 	for _, f := range s.feeds {
 		f.opened = max(f.opened, key.Slot)
+	}
+}
+
+// Misnamed notes that an auction's root is not its parent's. That block's place on the chain then vouches for nothing.
+func (s *Set) Misnamed(key auction.Key) {
+	if !slices.Contains(s.misnamed, key) {
+		s.misnamed = appendBounded(s.misnamed, key, maxAnnounced)
 	}
 }
 
