@@ -8,14 +8,15 @@ one was not suspended beside a hung node, or on Teku.
 **Cause.** Words were matched whatever the status, and they matched the request's own name. Blame waited for every node. Teku answers 202 to an invalid payload, and names
 no fault.
 
-**Fix.** `chain/beacon/verdict.go` strips the request's names, and reads a verdict only from 400, or from Prysm's 500. Blame waits 750 ms for the other nodes. If after 3
-s a quorum's nodes have answered a bare 202 and do not hold the block, and none has refused it, its builder is suspended. The proposer is still told `unavailable`, since
-that block may be public.
+**Fix.** `chain/beacon/verdict.go` strips the request's names, and reads a verdict only from 400, or from Prysm's 500. Blame waits 750 ms for the other nodes. If a
+quorum's nodes have answered a bare 202 with their execution clients up, none has refused the block, and it is not on the chain as the slot ends, its builder is
+suspended. The proposer is still told `unavailable`, since that block may be public.
 
 **Tests.** `TestPublishVerdicts`, `TestEnvelopeVerdicts`, `TestAHungNodeDoesNotHoldBackAnothersBlame`, `TestVerdicts` and
 `TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder`.
 
-**Failed attempts.** The first version knew a bare 202 only by an empty body, and missed one whose JSON has an empty message.
+**Failed attempts.** The first version knew a bare 202 only by an empty body, and missed one whose JSON has an empty message. It also judged after 3 s, and an independent
+tester (a model) had a short stall of execution clients suspend an honest builder: `TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder`.
 
-**Cost.** If a quorum's nodes answer that way and cannot import a valid block for 3 s, an honest builder is suspended until an operator reinstates it. Teku's behaviour
-was read from its source by the tester, and not run.
+**Cost.** If a quorum's nodes answer that way and cannot import a valid block for its whole slot, an honest builder is suspended until an operator reinstates it. Teku's
+behaviour was read from its source by the tester, and not run.

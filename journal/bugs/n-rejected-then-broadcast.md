@@ -6,7 +6,8 @@
 
 **Cause.** A quorum's rejections were final while a node still had the block in hand.
 
-**Fix.** They are final only once every relay that was asked has answered. A builder's suspension does not wait for that.
+**Fix.** They are final only once every relay that was asked has answered, and none says that its nodes still have the block. A builder's suspension does not wait for
+that.
 
 **Tests.** `TestABlockIsNotCalledRejectedWhileANodeHasItInHand`. `TestVerdicts` now has the relay's own node answer its second try.
 

@@ -34,6 +34,8 @@ func (n *node) give(ctx context.Context, root auction.Hash, block []byte) (aucti
 		verdict = auction.Unproven // it had no payload
 	}
 	switch {
+	case verdict == auction.Held && n.calledEquivocation(root):
+		return auction.Unproven, detail // it may yet have the votes
 	case verdict == auction.InvalidPayload || n.calledEquivocation(root):
 		return auction.Rejected, detail // a block holds only its parent's payload to account
 	case verdict == auction.Broadcast || verdict == auction.Unproven && n.imports(ctx, root):
@@ -74,7 +76,7 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 		if n.tookEnvelope(block.Root) {
 			return auction.Unreachable, "it has the envelope already"
 		}
-		if verdict, detail := n.give(ctx, block.Root, block.SSZ()); verdict != auction.Held && (verdict != auction.Rejected || !voted || !n.holds(ctx, block.Root)) {
+		if verdict, detail := n.give(ctx, block.Root, block.SSZ()); verdict != auction.Held && (verdict == auction.Unreachable || !voted || !n.holds(ctx, block.Root)) {
 			return verdict, detail
 		}
 		if time.Since(start) > within {

@@ -102,8 +102,8 @@ func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Con
 			verdict, details = max(verdict, a.verdict), append(details, a.detail)
 		case <-impatient:
 			return verdict, strings.Join(details, "; ")
-		case <-ctx.Done():
-			return verdict, strings.Join(append(details, ctx.Err().Error()), "; ")
+		case <-ctx.Done(): // a node that is still at work may yet broadcast it
+			return max(verdict, auction.Unproven), strings.Join(append(details, ctx.Err().Error()), "; ")
 		}
 	}
 	return verdict, strings.Join(details, "; ")

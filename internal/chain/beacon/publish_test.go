@@ -30,8 +30,8 @@ const (
 type publisher struct {
 	status              int
 	words, held, client string
-	// silent leaves out the body.
-	silent bool
+	// silent leaves out the body, and offline is of its execution client.
+	silent, offline bool
 }
 
 func (p *publisher) feed(t *testing.T) *feed {
@@ -52,6 +52,7 @@ func (p *publisher) feed(t *testing.T) *feed {
 		}
 		fmt.Fprintf(w, `{%s,"root":"%s"}}`, p.held, publishedRoot)
 	})
+	mux.Handle("GET /eth/v1/node/syncing", cannedAnswer{200, fmt.Sprintf(`{"data":{"el_offline":%t}}`, p.offline)})
 	mux.HandleFunc("GET /eth/v1/node/version", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `{"data":{"version":"%s/v1"}}`, cmp.Or(p.client, "Lighthouse"))
 	})
@@ -88,6 +89,7 @@ func TestPublishVerdicts(t *testing.T) {
 		"a duplicate quotes the request":   {[]publisher{{status: 400, words: publishPath, held: heldOnChain}}, auction.Broadcast},
 		"a proxy has a node's words":       {[]publisher{{status: 502, words: prysmBadPayload}}, auction.Unreachable},
 		"broadcast and not imported":       {[]publisher{{status: 202, silent: true, client: "teku"}}, auction.Dropped},
+		"not imported, with no engine":     {[]publisher{{status: 202, silent: true, offline: true}}, auction.Unproven},
 		"not looked at":                    {[]publisher{{status: 202, silent: true, client: "Grandine"}}, auction.Unproven},
 		"syncing":                          {[]publisher{syncing}, auction.Unreachable},
 		"one syncing, one rejecting":       {[]publisher{syncing, rejecting}, auction.Rejected},

@@ -56,7 +56,7 @@ func (n *node) judge(ctx context.Context, root auction.Hash, answer *statusError
 		return auction.Held
 	case filled && answer.refuses() && hasStatus(err, http.StatusNotFound):
 		return auction.Rejected
-	case answer.status == http.StatusAccepted && answer.message == "" && hasStatus(err, http.StatusNotFound) && !n.mayBe("grandine"):
+	case answer.status == http.StatusAccepted && answer.message == "" && hasStatus(err, http.StatusNotFound) && !n.mayBe("grandine") && n.checkSynced(ctx) == nil:
 		return auction.Dropped // Grandine says the same of a block that it has not looked at
 	}
 	return answer.unconfirmed(err)

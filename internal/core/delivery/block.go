@@ -181,8 +181,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		}
 	}
 	switch {
-	case d.Due(b.giveUpAt):
-		d.blameSilently(b)
+	case d.Due(b.giveUpAt) && !d.suspects(b):
 		return d.whyUndelivered(b)
 	case s.isEmpty() && s.others && d.Roster.IsQuorum(s.replied):
 		return mismatch

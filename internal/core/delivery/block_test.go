@@ -61,7 +61,10 @@ func TestAServedHeaderLeavesTimeToSignAndToDeliver(t *testing.T) {
 func TestABlockIsNotCalledRejectedWhileANodeHasItInHand(t *testing.T) {
 	b := newBench()
 	job := b.claimAndFetch(bidOf(1))
-	for range 3 {
+	for round := range 5 {
+		if round >= 3 {
+			b.step(func() { b.Published(job, auction.Unproven, "it has not answered") })
+		}
 		b.fromVoters(job.news(auction.Rejected, ""))
 		b.runFor(submitPause)
 	}
@@ -77,7 +80,7 @@ func TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder(t *testing.T) {
 	job := b.claimAndFetch(bidOf(1))
 	b.step(func() { b.Published(job, auction.Rejected, "") })
 	b.everyNodeSays(job, auction.Dropped)
-	b.runFor(deliveryLimit)
+	b.runFor(2 * slotDuration)
 	require.Len(t, emitted[host.Answer](b), 1)
 	require.Empty(t, emitted[InvalidPayload](b))
 }
@@ -99,4 +102,17 @@ func TestASilentPeerDoesNotEndTheTriesAtARejectedBlock(t *testing.T) {
 	b.runFor(1500 * ms)
 	require.Empty(t, emitted[host.Answer](b))
 	require.Greater(t, len(b.releases()), answered)
+}
+
+func TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder(t *testing.T) {
+	b := newBench()
+	b.step(func() { b.window.Ensure(key) })
+	b.everyNodeSays(b.claimAndFetch(bidOf(1)), auction.Dropped)
+	b.runFor(slotDuration - time.Second)
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}}, emitted[host.Answer](b))
+	require.NotEmpty(t, emitted[Look](b))
+	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+	b.runFor(slotDuration)
+	require.Empty(t, emitted[InvalidPayload](b))
+	require.Empty(t, b.blocks)
 }

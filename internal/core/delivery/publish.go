@@ -50,6 +50,16 @@ func (p *publication) rejects(id roster.RelayID) bool {
 	return p.verdicts[id] == auction.Rejected || p.blames(id)
 }
 
+// isOpen reports whether some nodes have the block in hand and have not refused it, so that it may yet be public.
+func (p *publication) isOpen() bool {
+	for _, verdict := range p.verdicts {
+		if verdict == auction.Unproven || verdict == auction.Dropped {
+			return true
+		}
+	}
+	return len(p.awaited) > 0
+}
+
 // publish tries beacon nodes until one has broadcast the block, or a quorum's have rejected it.
 func (d *Deliverer) publish(b *block) *auction.Refusal {
 	host.Assert(b.unlocks(b.fetch.bid), "a payload is released only to its own signed block")
@@ -76,14 +86,20 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 	return rejection
 }
 
-// blameSilently reports a block that a quorum's nodes have broadcast and still not imported when time is up.
-// A proposer cannot bring that about: they would have refused a block that was wrong in any other way.
-func (d *Deliverer) blameSilently(b *block) {
-	p := &b.publication
+// suspects reports whether a block is still to be watched because a quorum's nodes have broadcast it and not imported it.
+// A proposer cannot bring that about: they would have refused a block that was wrong in any other way. Their
+// execution clients may only be slow, so the builder is blamed once the slot has ended and the block is not on the chain.
+func (d *Deliverer) suspects(b *block) bool {
+	p, slot := &b.publication, b.Key.Slot
 	failed := func(id roster.RelayID) bool { return p.blames(id) || p.verdicts[id] == auction.Dropped }
-	if !p.refused && d.Roster.IsQuorum(failed) && !d.claimOf(b.turn()).published {
+	switch {
+	case p.refused || p.blamed || !d.Roster.IsQuorum(failed) || d.claimOf(b.turn()).published:
+	case !d.Due(min(d.Now+d.untilStart(slot+1), p.startedAt+d.SlotDuration)):
+		return true
+	case d.slot(slot).sighting(b.Root) == nil && d.node.FeedConnected():
 		d.blame(b, "beacon nodes broadcast the block, and could not import it")
 	}
+	return false
 }
 
 func (d *Deliverer) blame(b *block, reason string) {
@@ -98,17 +114,17 @@ func (d *Deliverer) blame(b *block, reason string) {
 // persevere starts each round as it falls due, until a quorum's nodes have rejected the block.
 // That is not final while any nodes have it in hand, since they may yet broadcast it.
 func (d *Deliverer) persevere(b *block, p *publication) *auction.Refusal {
-	if (!p.retried || len(p.awaited) > 0 && d.Roster.IsQuorum(p.rejects)) && d.Due(p.doubtAt) {
+	if (!p.retried || p.isOpen() && d.Roster.IsQuorum(p.rejects)) && d.Due(p.doubtAt) {
 		// Those nodes may have been importing the block, so they must say it again. A silent relay must not end the tries.
 		maps.DeleteFunc(p.verdicts, func(_ roster.RelayID, v auction.Verdict) bool { return v == auction.Rejected })
-		p.retried, p.doubtAt, p.nextRound = true, d.Now+time.Second, d.Now
+		p.retried, p.doubtAt, p.nextRound = true, max(d.Now, p.startedAt+rejectAfter)+submitPause, d.Now
 	}
 	switch {
 	case !d.Roster.IsQuorum(p.rejects):
 		if d.Due(p.nextRound) && (p.alone || d.mayRelease(&b.SignedBlock)) {
 			d.startRound(b, p)
 		}
-	case d.Due(p.startedAt+rejectAfter) && len(p.awaited) == 0:
+	case d.Due(p.startedAt+rejectAfter) && !p.isOpen():
 		return auction.Refuse(auction.BlockRejected, "beacon nodes rejected the block: %s", p.reason)
 	}
 	return nil

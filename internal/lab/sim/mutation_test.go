@@ -29,7 +29,9 @@ var stories = map[string]string{
 	"a silent voter vouches for nothing":                       "TestADeadVotersWordKeepsNoParentOnSale",
 	"a voter that was not listening vouches for no payload":    "TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown",
 	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
-	"a vote expires":                                           "TestForgottenVotesAcknowledgeNothing",
+	"a rejection waits for news of a publication":              "TestABlockThatIsOnItsWayIsNotCalledRejected",
+	"a Gloas bid needs a quorum that can publish":              "TestNoGloasBidIsSignedWithoutAQuorumOfBeaconNodes",
+	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 
 // TestMutantsAreCaught removes one rule at a time, and runs its story or seeds until the promise

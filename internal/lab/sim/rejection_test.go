@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
 // blockToSend returns a signed block, as its slot starts.
@@ -76,4 +78,34 @@ func TestLaggingMinorityOfEachRegionCannotRejectABlock(t *testing.T) {
 			s.awaitDelivery(s.deliver(s.blockToSend(), s.follower(tokyo), true))
 		})
 	}
+}
+
+// Other nodes refuse a block while they import it, and its publisher's node may be slow to answer.
+func TestABlockThatIsOnItsWayIsNotCalledRejected(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		// That is too slow for the promised second, which is not the subject here.
+		signed.importTime, signed.unserved = 1600*ms, true
+		s.deliver(signed, s.follower(tokyo), false)
+		s.runFor(40 * ms)
+		second := s.deliver(signed, s.voters(usEast)[0], false)
+		s.runFor(time.Second)
+		s.awaitDelivery(second)
+	})
+}
+
+func TestNoGloasBidIsSignedWithoutAQuorumOfBeaconNodes(t *testing.T) {
+	tell(t, func(s story) {
+		s.gloasFrom = 1
+		b := s.bidEarly()
+		for _, r := range s.list(in(usEast, usWest, euWest)) {
+			s.stallFeed(r, time.Hour)
+		}
+		s.runUntil(s.slotStart(2))
+		var answer host.Answer
+		s.query(s.follower(tokyo), headers.Query{Key: b.Key, ToSign: true}, func(a host.Answer) { answer = a })
+		s.runFor(time.Second)
+		require.NotNil(t, answer.Refusal)
+		require.Contains(t, answer.Refusal.Detail, "no quorum of voters has both")
+	})
 }
