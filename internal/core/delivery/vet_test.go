@@ -100,6 +100,22 @@ func TestVotesThatComeJustInTimeGetTheEnvelope(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
 }
 
+func TestVotesEndThePauseOfNodesThatDoubtedTheBlock(t *testing.T) {
+	b := newGloasBench(time.Second).asVoter()
+	b.sees(false)
+	b.supply()
+	b.grant(onChain)
+	for answered := 0; b.NetworkTime < b.unsupportedBy(key.Slot); b.runFor(10 * ms) {
+		for ; answered < len(b.releases()); answered++ {
+			b.step(func() { b.Published(b.releases()[answered], auction.Unproven, "") })
+		}
+	}
+	b.effects = nil
+	b.sees(true)
+	b.runFor(publishPatience)
+	require.NotEmpty(t, b.releases())
+}
+
 func TestTheBlockWithTheVotesGetsItsEnvelopeThoughAValidRivalCameFirst(t *testing.T) {
 	b := newGloasBench(0).asVoter()
 	b.sees(true)

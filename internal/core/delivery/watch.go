@@ -38,6 +38,9 @@ type Sighting struct {
 func (d *Deliverer) Sighted(news Sighting) {
 	s := d.slot(news.Slot)
 	if known := s.sighting(news.Root); known != nil {
+		if paused := d.submissionOf(news.Root, false); paused != nil && news.Supported && !known.Supported {
+			paused.notBefore, paused.unprovenPause = d.Now, 0 // the votes may change the nodes' answer, and time is short
+		}
 		known.Supported = known.Supported || news.Supported
 	} else if len(s.sightings) < maxBlocksPerTurn {
 		s.sightings = append(s.sightings, news)
