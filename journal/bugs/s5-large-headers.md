@@ -16,7 +16,7 @@ A large header weighs on the window once for each voter. The store takes headers
 |---|---|---|
 | The weight alone | 3.2 to 3.4 s | About 25 to 250 |
 | Requests cut out of the encoded bytes, and a weight for each region | 0.4 to 0.6 s | 0 to 32 |
-| **Requests cut out before encoding, and a weight for each voter** | | 0 |
+| **Requests cut out before encoding, and a weight for each voter** | 0.3 to 0.6 s | 0 |
 
 **Failed attempts.** The first two rows. In the second, copying the requests into each message and out again took about a tenth of the CPU.
 

@@ -44,8 +44,9 @@ type flight struct {
 // flights is a region's window: the bids that have left it, and that the network has yet to store.
 type flights struct {
 	*host.Host
-	list       []*flight
-	launchedAt time.Duration
+	list []*flight
+	// launchedAt is when the latest bid was granted, and shippedAt when the latest had left whole.
+	launchedAt, shippedAt time.Duration
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
@@ -75,7 +76,7 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 	}
 	f.key, f.rank, f.reserved, f.bytes = m.Key, m.Rank, false, f.bytes+m.Bytes
 	if m.ID != (auction.Hash{}) {
-		f.id = m.ID
+		f.id, fs.shippedAt = m.ID, fs.Now
 	}
 	if f.uploadsUntil > 0 {
 		f.uploadsUntil = fs.Now + stall

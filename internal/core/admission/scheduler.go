@@ -113,8 +113,8 @@ func (s *scheduler) grant() {
 		}
 	}
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
-	wait := max(gap(bytes), s.rest())
-	if !s.Due(min(s.launchedAt+wait, max(best.since, s.launchedAt)+wait/haste)) {
+	after := func(from, wait time.Duration) time.Duration { return min(from+wait, max(best.since, from)+wait/haste) }
+	if !s.Due(max(after(s.launchedAt, gap(bytes)), after(s.shippedAt, s.rest()))) {
 		return
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
@@ -125,7 +125,7 @@ func (s *scheduler) grant() {
 	s.WakeAt(s.Now + stall)
 }
 
-// rest is the least time between grants. Each bid that is stored costs every relay some CPU. Once timers
+// rest is the least time between a bid that has left and the next grant. Each bid that is stored costs every relay some CPU. Once timers
 // are late there is none to spare, and it is better that fewer bids are stored than that headers are refused.
 func (s *scheduler) rest() time.Duration {
 	return min(max(s.Peers.Lateness()-usualLateness, 0)*restPerLateness, longestRest)

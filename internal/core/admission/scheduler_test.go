@@ -244,4 +244,10 @@ func TestASchedulerWhoseTimersAreLateGrantsFewerBids(t *testing.T) {
 	assert.InDelta(t, 200*ms, waits(2*ms, true), float64(ms))
 	assert.Equal(t, longestRest, waits(time.Second, true))
 	assert.Equal(t, longestRest/haste, waits(time.Second, false))
+
+	r := newRelay()
+	r.Peers.Woke(r.Now, r.Now-time.Second)
+	r.want(1, 1)
+	r.granted()
+	assert.Equal(t, stall, r.untilGranted(true), "a claim that comes to nothing earns no rest")
 }
