@@ -12,10 +12,17 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
 
-// lateHeaders sends a success's headers only with its first bytes, as Lodestar does for a stream.
+// lateHeaders sends a success's headers only with its first event, as Lodestar does for a stream.
 type lateHeaders struct{ http.ResponseWriter }
 
 func (lateHeaders) Flush() {}
+
+func (w lateHeaders) Write(p []byte) (int, error) {
+	if string(p) == ":\n\n" { // the scripted node's greeting
+		return len(p), nil
+	}
+	return w.ResponseWriter.Write(p)
+}
 
 func (w lateHeaders) WriteHeader(status int) {
 	if status != http.StatusOK {
