@@ -34,6 +34,9 @@ var stories = map[string]string{
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 
+// needsTurmoil has the rules that matter only when several things go wrong with the feeds at once.
+var needsTurmoil = map[string]bool{"a reorg takes the wrong attributes with the right": true}
+
 // TestMutantsAreCaught removes one rule at a time, and runs its story or seeds until the promise
 // that rests on it breaks. Run it with: go test -tags mutation -run Mutants -v -timeout 1h
 func TestMutantsAreCaught(t *testing.T) {
@@ -64,7 +67,10 @@ func (m mutant) hunt(ctx context.Context, t *testing.T) *exec.Cmd {
 	}
 	m.build(ctx, t, "build", "-o", program, "./cmd/simulate")
 	first, every := seedsFor(m.breaks)
-	return exec.CommandContext(ctx, program, "--seeds", fmt.Sprint(first, ":50000"), "--every", fmt.Sprint(every), "--until", string(m.breaks))
+	if needsTurmoil[m.rule] {
+		first = turmoilFrom
+	}
+	return exec.CommandContext(ctx, program, "--seeds", fmt.Sprint(first, ":", first+50000), "--every", fmt.Sprint(every), "--until", string(m.breaks))
 }
 
 // seedsFor leaves out the seeds that never check a property.
