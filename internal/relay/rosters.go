@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -111,5 +112,8 @@ func (r *Relay) saveRosters(records []membership.Record) {
 
 func (r *Relay) rosterProgress() (progress membership.Progress) {
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { progress = l.Progress(now) })
+	if note := r.refillNote(); note != "" && !strings.Contains(progress.Note, "tollgate recover") {
+		progress.Note = strings.TrimSuffix(note+"; "+progress.Note, "; ")
+	}
 	return progress
 }

@@ -2,26 +2,54 @@ package relay
 
 import (
 	"context"
-	"slices"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 // noticeBy is how long after a signed block was sent its answer may wait for the ledger.
 const noticeBy = 500 * time.Millisecond
 
-// shareTables has the tables go by the oldest roster in force, as its members do, even if this relay has yet to join.
+// shareTables moves the tables to a roster as soon as it is sure to take over, which is before its first slot.
+// The old quorum is there to hand them on just then, and confirms nothing afterwards that the new one could miss.
 func (r *Relay) shareTables(epochs []membership.Epoch) {
-	self := r.setup.Self
-	r.tables.SetView(replicated.View{
-		Roster: epochs[0].Members, Proposed: epochs[0].From == membership.Undecided,
-		Elect: slices.ContainsFunc(epochs, func(e membership.Epoch) bool { return e.Members.Votes(self.ID) && e.Keys[self.ID] == self.PeerKey }),
-	})
+	r.tables.SetView(viewOf(r.setup.Self, epochs))
+}
+
+func viewOf(self config.Member, epochs []membership.Epoch) replicated.View {
+	view := replicated.View{Roster: epochs[0].Members, Proposed: true}
+	for _, e := range epochs {
+		view.Elect = view.Elect || e.Members.Votes(self.ID) && e.Keys[self.ID] == self.PeerKey
+		if e.From == membership.Undecided {
+			continue
+		}
+		if !view.Proposed {
+			view.Previous = view.Roster
+		}
+		view.Roster, view.From, view.Proposed = e.Members, e.From, false
+	}
+	return view
+}
+
+// refillNote names the voters without which a table cannot become whole, if it has waited a while.
+func (r *Relay) refillNote() string {
+	table, voters := r.tables.WaitsFor()
+	if len(voters) == 0 {
+		return ""
+	}
+	var names []string
+	for _, voter := range voters {
+		names = append(names, r.nameOf(voter))
+	}
+	return fmt.Sprintf("this voter's copy of the %s does not count until it has been refilled from %s: "+
+		"start any that are down, or if they are gone for good, see `tollgate recover --help`", table, strings.Join(names, ", "))
 }
 
 // passOnWaiver lets the tables do without the voters that `tollgate recover` has named, at any relay.

@@ -130,7 +130,7 @@ func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (
 }
 
 func (l *Ledger) reply(ctx context.Context, q Query) (own reply, err error) {
-	own.Partial = q.Kind == Received && !l.hasAllBids()
+	own.Partial = q.Kind == Received && q.Oldest < max(l.firstSlot, l.delivered.View().From) && !l.hasAllBids()
 	own.Rows, err = l.answer(ctx, q)
 	return own, err
 }

@@ -59,6 +59,8 @@ type Ledger struct {
 
 	unsaved unsaved
 	served  served
+	// firstSlot had not gone on sale when this run began.
+	firstSlot auction.Slot
 	// indexing is held for each step of indexSome.
 	indexing sync.Mutex
 
@@ -80,7 +82,7 @@ func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
 		config: config, delivered: delivered, table: table{delivered.DB()},
 		asking: make(chan struct{}, maxAsking), answering: make(chan struct{}, 1),
-		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64,
+		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64, firstSlot: config.Closed() + 3,
 		unsaved: unsaved{records: map[string]bool{}}, served: served{best: map[auction.Hash]Row{}},
 	}
 	if err := l.adoptRows(); err != nil {

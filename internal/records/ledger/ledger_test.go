@@ -350,6 +350,8 @@ func TestAWipedVoterCountsForReceivedBidsOnlyBesideAllOthers(t *testing.T) {
 	n.links.SetDown(true, 0)
 	_, err := n.relays[2].Find(t.Context(), All(Received))
 	requireRefusal(t, err, auction.Unavailable)
+	n.bid(closedSlot+3, 0, 20, 1, 2)
+	require.Equal(t, []int64{20}, n.find(Received, inSlot(closedSlot+3)), "it has lost nothing since it started")
 
 	n.bid(5, 0, 10, 1)
 	n.refilling[1].Store(false)

@@ -73,15 +73,15 @@ func (l *Ledger) indexSome(oldest, newest auction.Slot) (done bool, err error) {
 
 // hasAllBids reports whether this relay's store has every bid that it should, so that a quorum with it in meets every bid's holders.
 func (l *Ledger) hasAllBids() bool {
-	voters, claim := l.delivered.Roster().AllVoters(), []byte(nil)
-	for _, voter := range voters {
+	view, claim := l.delivered.View(), []byte(nil)
+	for _, voter := range view.Roster.AllVoters() {
 		claim = binary.BigEndian.AppendUint16(claim, uint16(voter))
 	}
 	held, err := l.table.claim(repairedKey)
 	switch {
 	case err == nil && bytes.Equal(held, claim):
 		return true
-	case l.config.Repaired == nil || !l.config.Repaired():
+	case view.Previous != nil || l.config.Repaired == nil || !l.config.Repaired():
 		return false
 	}
 	_ = l.table.setClaim(repairedKey, held, claim) // or else repair is asked again

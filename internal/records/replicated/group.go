@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -14,6 +15,9 @@ import (
 type View struct {
 	// Roster need not list this relay, which may be about to join.
 	Roster *roster.Roster
+	// From is its first slot, and Previous the roster before it, for as long as that has slots to finish.
+	From     auction.Slot
+	Previous *roster.Roster
 	// Proposed is set while the roster is not known to be in force. Its voters are then no quorum.
 	Proposed bool
 	// Elect is set if this relay votes in a roster that may take over.
@@ -60,6 +64,16 @@ func (g *Group) Waive(gone []roster.RelayID) {
 // the relay started, a table was damaged or the voters changed.
 func (g *Group) Pending() int {
 	return len(slices.DeleteFunc(g.all(), func(t *Table) bool { return t.standing.isSettled() }))
+}
+
+// WaitsFor returns a table that has been partial for some seconds, if any has, and the voters that it has yet to take in.
+func (g *Group) WaitsFor() (table string, voters []roster.RelayID) {
+	for _, t := range g.all() {
+		if voters := t.standing.waitsFor(); len(voters) > 0 {
+			return t.config.Name, voters
+		}
+	}
+	return "", nil
 }
 
 // AwaitRefill gives a voter's tables a moment to become whole, which is all that small ones need.

@@ -13,6 +13,9 @@ import (
 // handoverPatience is how long a voter waits for the last roster's copies before the new one's will do.
 const handoverPatience = 2 * time.Second
 
+// refillPatience is how long a refill may take before the operator is told what it waits for.
+const refillPatience = 3 * time.Second
+
 var (
 	errPartial  = errors.New("this voter's copy is still being refilled")
 	errProposed = errors.New("this relay's roster is not in force yet")
@@ -37,6 +40,8 @@ type standing struct {
 	gone      []roster.RelayID
 
 	whole, settled bool
+	// partialSince is when the copy was last found not to be whole.
+	partialSince time.Time
 	// round tells apart the attempts to settle, and heard has whether each copy that this one has taken in was whole.
 	round int
 	heard map[roster.RelayID]bool
@@ -45,7 +50,7 @@ type standing struct {
 func (s *standing) start(view View) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.view = view
+	s.view, s.previous = view, view.Previous
 }
 
 func (s *standing) setView(view View) {
@@ -56,6 +61,9 @@ func (s *standing) setView(view View) {
 	switch {
 	case !before.Proposed && !sameVoters(before.Roster, view.Roster):
 		s.previous, s.changedAt = before.Roster, time.Now()
+		s.unsettle()
+	case before.Proposed && view.Previous != nil:
+		s.previous, s.changedAt = view.Previous, time.Now()
 		s.unsettle()
 	case before.Proposed != view.Proposed || s.votes() && !voted:
 		s.unsettle()
@@ -78,7 +86,7 @@ func (s *standing) unsettle() {
 func (s *standing) forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.whole = false
+	s.whole, s.partialSince = false, time.Now()
 	s.unsettle()
 }
 
@@ -102,17 +110,44 @@ func (s *standing) wanted() (voters []roster.RelayID, round int) {
 	return slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == s.self || s.heard[id] }), s.round
 }
 
-// tookIn notes that this copy has all that a peer's had at some time in a round.
-func (s *standing) tookIn(round int, peer roster.RelayID, whole bool) {
+func (s *standing) waitsFor() []roster.RelayID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if round != s.round || s.settled {
+	if s.whole || s.view.Proposed || !s.view.Roster.Votes(s.self) || time.Since(s.partialSince) < refillPatience {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.view.Roster.AllVoters()), func(id roster.RelayID) bool {
+		_, heard := s.heard[id]
+		return heard || id == s.self || slices.Contains(s.gone, id)
+	})
+}
+
+// spares reports whether this copy is up to date, and its roster gives a relay no seat.
+func (s *standing) spares(relay roster.RelayID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.settled && s.whole && !s.view.Roster.Votes(relay) && (s.view.Previous == nil || !s.view.Previous.Votes(relay))
+}
+
+// tookIn notes that this copy has all that a peer's had at some time in a round.
+func (s *standing) tookIn(round int, peer roster.RelayID, theirs condition) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if round != s.round {
+		return
+	}
+	// No quorum counts on a follower, so it has nothing to have forgotten. A wiped relay's own roster could be out of date.
+	if theirs.sparesAsker && !s.whole && !s.votes() && !s.view.Proposed {
+		s.whole = true
+		s.changed.Raise()
+	}
+	if s.settled {
 		return
 	}
 	if s.heard == nil {
 		s.heard = map[roster.RelayID]bool{}
 	}
-	s.heard[peer] = s.heard[peer] || whole
+	s.heard[peer] = s.heard[peer] || theirs.whole
 	s.conclude()
 }
 
@@ -165,6 +200,12 @@ func (s *standing) current() (View, int) {
 func (t *Table) Roster() *roster.Roster {
 	view, _ := t.standing.current()
 	return view.Roster
+}
+
+// View returns all that is known of them.
+func (t *Table) View() View {
+	view, _ := t.standing.current()
+	return view
 }
 
 // InForce returns the roster whose voters make a quorum, if this relay knows of one.

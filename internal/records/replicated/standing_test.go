@@ -76,6 +76,9 @@ func TestACopyThatMayHaveForgottenCountsOnlyOnceRefilled(t *testing.T) {
 				_, err := c.lookUp(t, 0, record(1, 1))
 				require.Error(t, err)
 			}
+			c.relays[4].standing.partialSince = time.Now().Add(-refillPatience)
+			_, waitsFor := c.relays[4].config.Group.WaitsFor()
+			require.Contains(t, waitsFor, roster.RelayID(5))
 
 			c.SetDown(false, 5)
 			c.relays[4].Refill(t.Context())
@@ -140,4 +143,33 @@ func TestNewVotersCountOnlyWithWhatTheOldOnesConfirmed(t *testing.T) {
 	got, err := c.lookUp(t, 3, record(1, 1))
 	require.NoError(t, err)
 	require.Equal(t, record(1, 1), got)
+}
+
+func TestAFollowerThatWasPromotedWhileStoppedIsNoWipedVoter(t *testing.T) {
+	members := []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}, {ID: 3}}
+	c := &cluster{Network: replicatedtest.New(t, members)}
+	for _, m := range members {
+		c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
+	}
+	for _, r := range c.relays {
+		r.Refill(t.Context())
+	}
+	require.NoError(t, c.relays[3].Pull(t.Context(), 0))
+	c.relays[3].Refill(t.Context())
+
+	members[0].Voter, members[3].Voter = false, true
+	reseated, err := roster.New(members)
+	require.NoError(t, err)
+	c.Roster = reseated
+	c.SetDown(true, 0, 1)
+	require.NoError(t, c.restart(t, 3, c.relays[3].config.Dir, false).Counts())
+
+	// One that only takes itself for a follower has a seat, and may have forgotten what it confirmed there.
+	c.SetDown(false, 1)
+	c.relays[2].config.Group.SetView(View{Roster: reseated})
+	c.relays[2].Refill(t.Context())
+	c.Roster = c.relays[0].Roster()
+	wiped := c.restart(t, 3, t.TempDir(), false)
+	require.NoError(t, wiped.Pull(t.Context(), 2))
+	require.Error(t, wiped.Counts())
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// methodDigests takes the digest of the asker's whole table. The reply has the peer's
+	// methodDigests takes the digest of the asker's whole table, followed by its id. The reply has the peer's
 	// condition and then, unless its table is the same, each bucket's digest.
 	methodDigests = "compare"
 	// methodBuckets takes a list of buckets and replies with their records.
@@ -33,10 +33,12 @@ type condition struct {
 	whole bool
 	// keepsUp is set if the copy is settled, takes writes and has lately been compared with another region's.
 	keepsUp bool
+	// sparesAsker is set if the asker is no voter.
+	sparesAsker bool
 }
 
 func (c condition) encode() []byte {
-	encoded, _ := binary.Append(nil, binary.BigEndian, []bool{c.whole, c.keepsUp}) // it has a fixed size
+	encoded, _ := binary.Append(nil, binary.BigEndian, []bool{c.whole, c.keepsUp, c.sparesAsker}) // it has a fixed size
 	return encoded
 }
 
@@ -90,14 +92,15 @@ func (t *Table) Pull(ctx context.Context, peer roster.RelayID) error {
 
 func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error) {
 	view, round := t.standing.current()
-	reply, err := t.call(ctx, peer, methodDigests, [][]byte{t.summaries.total().digest()})
+	reply, err := t.call(ctx, peer, methodDigests, [][]byte{binary.BigEndian.AppendUint16(t.summaries.total().digest(), uint16(t.config.Self))})
 	if err != nil {
 		return condition{}, err
 	}
-	if len(reply) != 1 && len(reply) != 1+buckets || len(reply[0]) != 2 {
+	if len(reply) != 1 && len(reply) != 1+buckets || len(reply[0]) != 3 {
 		return condition{}, errMalformed
 	}
-	theirs, votes := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0}, view.Roster.Votes(t.config.Self)
+	theirs := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0, sparesAsker: reply[0][2] != 0}
+	votes := view.Roster.Votes(t.config.Self)
 	if digests := reply[1:]; len(digests) > 0 {
 		// Nobody pulls from a follower, so it hands on what a voter lacks.
 		lacked, err := t.fetch(ctx, peer, digests, !votes && theirs.whole && !view.Proposed)
@@ -109,7 +112,7 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 			theirs.keepsUp = theirs.keepsUp && err == nil
 		}
 	}
-	t.standing.tookIn(round, peer, theirs.whole)
+	t.standing.tookIn(round, peer, theirs)
 	if nearby := t.isNearby(peer); votes && !nearby || !votes && nearby && theirs.keepsUp {
 		t.reachedAt.Store(new(time.Now()))
 	}
@@ -177,17 +180,20 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 	if len(request) != 1 {
 		return nil, errMalformed
 	}
+	digest, asker := request[0][:min(len(request[0]), 8)], request[0][min(len(request[0]), 8):]
+	spared := len(asker) == 2 && t.standing.spares(roster.RelayID(binary.BigEndian.Uint16(asker)))
 	reply = [][]byte{nil}
 	whole := t.standing.isWhole()
-	if !bytes.Equal(request[0], t.summaries.total().digest()) {
+	if !bytes.Equal(digest, t.summaries.total().digest()) {
 		for b := range bucket(buckets) {
 			reply = append(reply, t.summaries.get(b).digest())
 		}
 	}
 	writable := (t.config.Writable == nil || t.config.Writable()) && t.db.Failure() == nil
 	reply[0] = condition{
-		whole:   whole && t.standing.isWhole(),
-		keepsUp: t.standing.isSettled() && writable && time.Since(*t.reachedAt.Load()) < 4*distantPeriod,
+		sparesAsker: spared,
+		whole:       whole && t.standing.isWhole(),
+		keepsUp:     t.standing.isSettled() && writable && time.Since(*t.reachedAt.Load()) < 4*distantPeriod,
 	}.encode()
 	return reply, nil
 }

@@ -95,7 +95,7 @@ func Open(config Config) (t *Table, err error) {
 	config.Group = cmp.Or(config.Group, new(Group))
 	t = &Table{
 		config: config, durable: newDurableSet(config.Remember), fetching: make(chan struct{}, 2),
-		standing:  standing{self: config.Self, changed: wait.NewSignal(), view: View{Roster: config.Roster}, whole: !config.Group.Doubted},
+		standing:  standing{self: config.Self, changed: wait.NewSignal(), partialSince: time.Now(), view: View{Roster: config.Roster}, whole: !config.Group.Doubted},
 		confirmed: confirmed{byKey: map[string]confirmation{}},
 	}
 	t.reachedAt.Store(new(time.Now()))
