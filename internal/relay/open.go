@@ -131,6 +131,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if err := patiently(r.openReporting); err != nil {
 		return closeAll, err
 	}
+	r.dataDir.TablesTold()
 	closers = append(closers, r.ledger.Close, r.openPublic())
 	return closeAll, nil
 }

@@ -27,8 +27,8 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	if err != nil {
 		return nil, false, err
 	}
-	r.dataDir, r.tables.Doubted = dir, found.Doubt != ""
-	if intact = found.Doubt == "" && len(found.Records) > 0; !intact {
+	r.dataDir, r.tables.Doubted = dir, dir.TablesDoubted()
+	if intact = found.Doubt == "" && !dir.TablesDoubted() && len(found.Records) > 0; !intact {
 		if err := r.store.MarkUnchecked(); err != nil {
 			r.log.Warn("a restart would cut the check of the stored bids short", "error", err)
 		}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -21,6 +23,8 @@ import (
 const (
 	// lookupLimit bounds one attempt to read the proposer's registration from a quorum, and a bid's wait for it.
 	lookupLimit = 2 * time.Second
+	// A final refusal rests on a look-up of at most refusalAge ago, as the proposer may have registered during a cut.
+	refusalAge  = time.Second
 	lookupRetry = 50 * time.Millisecond
 	// parentPatience is how long an auction's first bids wait for the parent's gas limit.
 	parentPatience = 50 * time.Millisecond
@@ -65,6 +69,9 @@ type terms struct {
 	// It is set, if there was one, once settled is closed. No bid is judged before that.
 	atOpening *eth.Registration
 	settled   chan struct{}
+	// confirmedAt is when the latest look-up that succeeded began. Bids share the later ones.
+	confirmedAt atomic.Pointer[time.Time]
+	lookups     singleflight.Group
 	// unheardOf is set if a majority of regions had no registration either.
 	unheardOf atomic.Bool
 	// parentGasLimit is zero until a beacon node has given it. Bids wait for it
@@ -113,18 +120,50 @@ func (a *Auctions) lookUpParent(t *terms) {
 // lookUpRegistration tries for as long as the auction is held.
 func (a *Auctions) lookUpRegistration(t *terms) {
 	for pause := lookupRetry; a.holds(t); pause = min(2*pause, 5*lookupRetry) {
-		ctx, cancel := context.WithTimeout(context.Background(), lookupLimit)
-		binding, err := a.registry.Confirm(ctx, t.key.Slot, t.attributes.Proposer)
-		if cancel(); err == nil {
-			_, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
+		binding, err := a.confirm(t)
+		if err == nil {
 			t.atOpening = binding
-			t.unheardOf.Store(!registered)
+			t.unheardOf.Store(!a.isRegistered(t))
 			close(t.settled)
+			a.awaitRegistration(t)
 			return
 		}
 		a.logger.Debug("could not read the proposer's registration from a quorum", "slot", t.attributes.Slot, "error", err)
 		time.Sleep(pause)
 	}
+}
+
+func (a *Auctions) confirm(t *terms) (*eth.Registration, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupLimit)
+	defer cancel()
+	start := time.Now()
+	binding, err := a.registry.Confirm(ctx, t.key.Slot, t.attributes.Proposer)
+	if err == nil {
+		t.confirmedAt.Store(&start)
+	}
+	return binding, err
+}
+
+// confirmAgain reports whether a quorum has been read within refusalAge, or can be now.
+func (a *Auctions) confirmAgain(t *terms) bool {
+	if time.Since(*t.confirmedAt.Load()) < refusalAge {
+		return true
+	}
+	_, err, _ := t.lookups.Do("", func() (any, error) { return a.confirm(t) })
+	return err == nil
+}
+
+// awaitRegistration keeps asking about a proposer that has none, since Screen cannot.
+func (a *Auctions) awaitRegistration(t *terms) {
+	for a.holds(t) && !a.isRegistered(t) && a.Newest() == t.key.Slot {
+		time.Sleep(refusalAge / 4)
+		a.confirmAgain(t)
+	}
+}
+
+func (a *Auctions) isRegistered(t *terms) bool {
+	_, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
+	return registered
 }
 
 func (a *Auctions) holds(t *terms) bool {
@@ -155,7 +194,7 @@ func (a *Auctions) openedUnregistered(trace *eth.SignedTrace) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, t := range a.open {
-		if t.unheardOf.Load() && t.key.Bare() == trace.Key().Bare() && t.attributes.Proposer == trace.Proposer {
+		if t.unheardOf.Load() && time.Since(*t.confirmedAt.Load()) < 3*refusalAge && t.key.Bare() == trace.Key().Bare() && t.attributes.Proposer == trace.Proposer {
 			return true
 		}
 	}
@@ -198,6 +237,17 @@ func (a *Auctions) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Regist
 	case <-time.After(lookupLimit):
 		return eth.Registration{}, unconfirmed
 	}
+	registration, err := a.judge(t, trace)
+	switch {
+	case err == nil || errors.Is(err, unknownGasLimit) || trace.Proposer != t.attributes.Proposer:
+		return registration, err
+	case !a.confirmAgain(t):
+		return registration, unconfirmed
+	}
+	return a.judge(t, trace)
+}
+
+func (a *Auctions) judge(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
 	newest, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
 	switch {
 	case registered && t.suitsEitherGasLimit(trace, newest) && !t.awaitParent():

@@ -212,3 +212,22 @@ func TestAChangedGasLimitIsNotGuessedAt(t *testing.T) {
 		require.Equal(t, []eth.Registration{registered}, builtFor)
 	})
 }
+
+func TestAFinalRefusalRestsOnARecentLookup(t *testing.T) {
+	changed := registered
+	changed.FeeRecipient[0]++
+	for _, held := range []*eth.Registration{&registered, nil} {
+		w := &world{}
+		w.here.Store(held)
+		inAuction(t, w, func(t *testing.T, a *Auctions) {
+			synctest.Wait()
+			w.cutOff.Store(true)
+			w.peers.Store(&changed)
+			time.Sleep(5 * time.Second)
+			require.Nil(t, a.Screen(traceFor(attributes, changed)))
+			require.Equal(t, auction.Unavailable, refusalOf(a, traceFor(attributes, changed)))
+			w.cutOff.Store(false)
+			require.Empty(t, refusalOf(a, traceFor(attributes, changed)))
+		})
+	}
+}

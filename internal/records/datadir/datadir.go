@@ -88,6 +88,8 @@ type Dir struct {
 	marker *os.File
 	memory *memory
 
+	tablesDoubted bool
+
 	mu         sync.Mutex
 	generation uint64
 	version    version
@@ -117,6 +119,9 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 	d.version.Digest = digest(rosters)
 	at := last.find(rosters, len(found.Records))
 	doubt := d.doubt(&last, at >= 0, bidsMadeAt, remembered)
+	if d.tablesDoubted, err = doubtTables(path, doubt != ""); err != nil {
+		return nil, found, errors.Join(err, d.memory.close())
+	}
 	if doubt != "" {
 		// A copy may be only in the page cache. It stays in doubt until the seal, so a run that is killed here leaves this to the next.
 		if err := kv.SyncTree(files, path); err != nil {

@@ -355,6 +355,11 @@ func TestAWipedVoterCountsForReceivedBidsOnlyBesideAllOthers(t *testing.T) {
 
 	n.bid(5, 0, 10, 1)
 	n.refilling[1].Store(false)
+	_, err = n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
+	n.links.SetDown(false, 0)
+	n.relays[1].delivered.Refill(t.Context())
+	n.links.SetDown(true, 0)
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
 	n.refilling[1].Store(true)
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)), "repair has other work")

@@ -81,7 +81,8 @@ func (l *Ledger) hasAllBids() bool {
 	switch {
 	case err == nil && bytes.Equal(held, claim):
 		return true
-	case view.Previous != nil || l.config.Repaired == nil || !l.config.Repaired():
+	// Repair takes a copy for intact from its second start on, and the table remembers better.
+	case view.Previous != nil || l.delivered.Counts() != nil || l.config.Repaired == nil || !l.config.Repaired():
 		return false
 	}
 	_ = l.table.setClaim(repairedKey, held, claim) // or else repair is asked again

@@ -31,7 +31,7 @@ func (t *Table) Lookup(ctx context.Context, keys [][]byte) (map[string][]byte, e
 	if err != nil || len(keys) == 0 {
 		return nil, err
 	}
-	if self, listed := members.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys {
+	if self, listed := members.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys && t.isKeptUp() {
 		nearby, cancel := context.WithTimeout(ctx, regionPatience)
 		defer cancel()
 		if records, err := t.callRegion(nearby, self.Region, methodQuorum, keys); err == nil {

@@ -72,11 +72,14 @@ func (t *Table) nearbyVoters() []roster.RelayID {
 // distantVoters returns the voters of other regions. A follower does without them while its own keep it up to date.
 func (t *Table) distantVoters() []roster.RelayID {
 	members := t.Roster()
-	if !members.Votes(t.config.Self) && time.Since(*t.reachedAt.Load()) < distantPeriod {
+	if !members.Votes(t.config.Self) && t.isKeptUp() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(members.AllVoters()), t.isNearby)
 }
+
+// isKeptUp reports whether a follower has lately heard from a voter of its own that keeps up.
+func (t *Table) isKeptUp() bool { return time.Since(*t.reachedAt.Load()) < distantPeriod }
 
 func (t *Table) isNearby(voter roster.RelayID) bool {
 	members := t.Roster()

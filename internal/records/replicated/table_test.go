@@ -191,6 +191,7 @@ func TestConfirmFindsWhatOnlyOtherRegionsHold(t *testing.T) {
 	for _, voter := range c.relays[4:] {
 		require.NoError(t, voter.Absorb(list(record(1, 1), record(2, 1))))
 	}
+	c.relays[follower].reachedAt.Store(new(time.Now().Add(time.Hour)))
 	require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(1, 0)[:4], record(9, 0)[:4]), 0))
 	require.True(t, holds(c.relays[follower], record(1, 1)))
 	require.Eventually(t, func() bool { return c.relays[follower].Count() == 1 }, time.Minute, time.Millisecond)
@@ -201,6 +202,19 @@ func TestConfirmFindsWhatOnlyOtherRegionsHold(t *testing.T) {
 	}
 	require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(2, 0)[:4]), 0))
 	require.True(t, holds(c.relays[follower], record(2, 1)))
+}
+
+func TestAFollowerDoesNotWaitForVotersThatHaveBeenSilent(t *testing.T) {
+	c := newCluster(t)
+	c.relays[follower].reachedAt.Store(new(time.Now().Add(-distantPeriod)))
+	for _, voter := range c.relays[:follower] {
+		voter.procedure(methodQuorum).Handle(voter.config.Peers, func(context.Context, roster.RelayID, message) (message, error) {
+			t.Error("its own region was asked first")
+			return message{}, nil
+		})
+	}
+	_, err := c.lookUp(t, follower, record(1, 1))
+	require.NoError(t, err)
 }
 
 func TestOverLossyLinks(t *testing.T) {
