@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ func anchors(page []byte) (all []string) {
 
 func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	var links int
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/dev/*.md", "journal/*.md", "experiments/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/dev/*.md", "journal/*.md", "journal/bugs/*.md", "experiments/*/*.md"} {
 		pages, err := fs.Glob(project, pattern)
 		require.NoError(t, err)
 		for _, page := range pages {
@@ -50,4 +51,26 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 		}
 	}
 	require.Positive(t, links)
+}
+
+func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+	ids := func(pattern string, text []byte) (found []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
+			found = append(found, string(match[1]))
+		}
+		return found
+	}
+	var marked []string
+	require.NoError(t, fs.WalkDir(project, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(name, "_test.go") {
+			var text []byte
+			text, err = fs.ReadFile(project, name)
+			marked = append(marked, ids(`knownbug\.Expect\([\w.]+, "(\w+)"`, text)...)
+		}
+		return err
+	}))
+	readme, err := fs.ReadFile(project, "README.md")
+	require.NoError(t, err)
+	slices.Sort(marked)
+	require.ElementsMatch(t, slices.Compact(marked), ids(`(?m)^\| \[([A-Z]\d+)\]\(journal/bugs/`, readme))
 }
