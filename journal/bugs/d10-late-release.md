@@ -8,11 +8,11 @@ sign.
 **Cause.** The last header, the last block and the last release had been chosen apart.
 
 **Fix.** `core/auction/deadlines.go` has all three. In a 12 s slot they are 2 s, 3.5 s and 4 s, so a proposer has a second to sign and its block a second to be delivered.
-In Gloas a payload needs votes from 3 s on. Shorter slots, which only test chains have, have no room for that second, and keep the old last release.
+In Gloas a payload needs votes from 3 s on. Shorter slots, which only test chains have, have no room for that second, and keep the old deadlines.
 
 **Tests.** `TestNoPayloadFirstLeavesOnceAttestationsAreDue`, `TestAServedHeaderLeavesTimeToSignAndToDeliver` and `TestAProposerIsLeftATwelfthOfTheSlotToSign`.
 
-**Failed attempts.** Two were judged on paper. Headers until 2.5 s would break the promised second for a header that was served. Refusing blocks after 3 s would lose
-slots and protect nothing.
+**Failed attempts.** Stopping headers earlier in short slots too left the 4 s scenarios no time for their settled round of headers. Two others were judged on paper.
+Headers until 2.5 s would break the promised second for a header that was served. Refusing blocks after 3 s would lose slots and protect nothing.
 
 **Cost.** Before Gloas proposers must ask by 2 s, not 3 s. A block that comes between 3 s and 3.5 s has less than a second to get through a fault.

@@ -20,12 +20,12 @@ type Deadlines struct {
 // A Gloas block that misses them is not lost, since it gets its envelope on its votes.
 func DeadlinesOf(slotDuration, attestationsDue time.Duration, gloas bool) Deadlines {
 	signing := slotDuration / 12
-	d := Deadlines{Block: attestationsDue - slotDuration/24, Release: attestationsDue}
-	if signing < DeliveryTime {
+	d := Deadlines{Header: attestationsDue * 3 / 4, Block: attestationsDue - slotDuration/24, Release: attestationsDue}
+	switch {
+	case signing < DeliveryTime:
 		d.Release = d.Block + DeliveryTime // a test chain's slots have no room for the second
-	}
-	if d.Header = min(d.Block, d.Release-DeliveryTime) - signing; gloas {
-		d.Header = attestationsDue * 3 / 4
+	case !gloas:
+		d.Header = d.Release - DeliveryTime - signing
 	}
 	return d
 }

@@ -56,6 +56,7 @@ func TestABlockThatIsNearlyLateIsBroadcastAloneAndRevealedOnlyOnVotes(t *testing
 	for _, supported := range []bool{true, false} {
 		b := newGloasBench(2980 * ms)
 		b.step(func() { b.Deliver(1, onChain, false, 0) })
+		require.Len(t, emitted[Publish](b), 1)
 		alone := emitted[Publish](b)[0]
 		require.Nil(t, alone.Bid)
 		b.step(func() { b.Published(alone, auction.Held, "") })

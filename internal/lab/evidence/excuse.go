@@ -3,6 +3,7 @@ package evidence
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -42,11 +43,14 @@ func (x *Index) excuse(call *history.Call, key history.Key, cutoff history.Time)
 // parent, at a relay on the majority side.
 func (e Excuse) Fair() bool { return e == NoExcuse || e == Impaired }
 
-// AskExcuse returns why a header request was not owed an answer. Headers stop in time to be signed and delivered.
+// AskExcuse returns why a header request was not owed an answer. Headers stop after three quarters of the time
+// that signed blocks have. Before Gloas a real chain's stop after half, which leaves time to sign and to deliver.
 func (x *Index) AskExcuse(ask *history.Ask) Excuse {
-	due := x.Run.AttestationsDue(ask.Slot)
-	lastCall := auction.DeadlinesOf(x.Run.SlotDuration, due, x.Run.InGloas(ask.Slot)).Header
-	return x.excuse(&ask.Call, ask.Key, x.Cutoff(ask.Slot).Add(lastCall-due))
+	early := x.Run.AttestationsDue(ask.Slot) / 4
+	if !x.Run.InGloas(ask.Slot) && x.Run.SlotDuration >= 12*time.Second {
+		early *= 2
+	}
+	return x.excuse(&ask.Call, ask.Key, x.Cutoff(ask.Slot).Add(-early))
 }
 
 // Owed reports whether a header request was owed an answer, and a prompt one.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -15,6 +16,11 @@ func (w *world) suffices(p *process, slot auction.Slot, works group) bool {
 		return w.isQuorum(works)
 	}
 	return works(p.relay) || slices.ContainsFunc(w.named(w.roster.AllVoters()), works)
+}
+
+// rightlyUnbacked reports whether a header was refused for want of beacon nodes, and the relay may believe so.
+func (w *world) rightlyUnbacked(p *process, slot auction.Slot, refusal *auction.Refusal) bool {
+	return strings.Contains(refusal.Detail, "a working beacon node") && !w.canDeliver(p, slot)
 }
 
 // canDeliver reports whether a relay has had time to learn that enough beacon nodes work.

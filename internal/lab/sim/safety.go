@@ -218,7 +218,7 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	key := q.Key
 	if q.ToSign && w.keepsTimeSince(w.now) {
 		left := w.votesDueAt(key.Slot) - w.now - w.attestationsDue(key.Slot)/4
-		if !w.inGloas(key.Slot) {
+		if !w.inGloas(key.Slot) && w.slotDuration >= 12*time.Second {
 			left = w.promisedBy(key.Slot) - w.now - w.slotDuration/12
 		}
 		if a.Bid != nil && left < -w.clockError() || a.Refusal != nil && a.Refusal.Code == auction.TooLate && left > w.clockError() {
@@ -227,7 +227,7 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	}
 	if a.Refusal != nil {
 		w.checkReorgRefusal(p, key, a.Refusal)
-		if !q.ToSign || w.now < w.slotStart(key.Slot+1)-w.clockError() && w.canDeliver(p, key.Slot) { // a proposer is owed only a refusal once its slot has ended
+		if !q.ToSign || w.now < w.slotStart(key.Slot+1)-w.clockError() && !w.rightlyUnbacked(p, key.Slot, a.Refusal) { // a proposer is owed only a refusal once its slot has ended
 			w.checkAvailable(p, key, a.Refusal, w.now)
 		}
 		return
