@@ -42,7 +42,7 @@ func TestAReorgTakesTheAuctionOnAWrongRootWithIt(t *testing.T) {
 	sleepUntil(parent.Announced.Add(200 * time.Millisecond))
 	n.Feed(tokyo).AnnounceTwin(wrong.Attributes.ParentRoot, false)
 	time.Sleep(settleTime)
-	require.NotEqual(t, http.StatusOK, n.call(t, tokyo, bidsPath, sszType, n.submission(wrong, 9).SSZ()).status)
+	n.insist(t, tokyo, bidsPath, sszType, n.submission(wrong, 9).SSZ()).requireRefusal(t, auction.WrongAttributes)
 
 	sleepUntil(slot.Start)
 	for relay := range n.Relays() {

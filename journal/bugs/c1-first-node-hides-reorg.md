@@ -22,4 +22,7 @@ served. A dead witness was overruled by a lagging node's repeat. A backup that h
 went on vouching for a block that no other node had, so nodes are now probed (`TestAFrozenNodeVouchesForNothingBesideOneThatAnswers`). A backup that strays still costs the slot
 (`TestAStrayBackupCostsNoSlot`, expected to fail): the relay sees just what it would if its first node were slow to see a true reorg.
 
+A further tester (a model) broke the second version. A lagging backup that built on the old parent, or replayed a reorg, cancelled the objection of a node that was answering, and every relay served the
+abandoned parent again. Now only a node that is hung or gone can be overtaken. One row of the test had demanded the wrong answer, and now demands doubt. A second gap also made a node look merely behind.
+
 **Cost.** Four small requests a second to each node of a relay that has several. One stray node among a relay's several makes that relay refuse the parent that it left. A stray node that every relay lists does so everywhere, for that slot.

@@ -24,3 +24,6 @@ longer for each voter.
 **Found by the new rule.** In seed 1000000006051 the nodes gave an ancestor's root by mistake, and went on vouching for it after the true parent had gone. Such a root is now
 doubted once its child, which other nodes gave for the same hash, has gone (`TestANodesOwnAnnouncementOfAnAncestorsRootDoesNotOutliveAReorg`). Doubting every root whose execution
 number does not match also refused parents that had come back.
+
+**Still open.** A tester (a model) gave every relay a common backup node that alone had a block, and went on answering. All served that block's bids. Within one relay that looks just like a first node
+that never had the true parent, and refusing would cost the slot whenever any node is on a rival. `TestAParentThatOnlyABackupEverHadIsNotServed` is expected to fail.

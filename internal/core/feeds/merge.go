@@ -27,7 +27,10 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 	merged := vouched
 	for _, f := range s.feeds {
 		stance := f.stance(key, root, s.watched)
-		overtakes := func(v *Feed) bool { return v.hasKept(root, f.spokeAt) && stance != auction.Withheld }
+		// While a node answers, its objection stands: the other may only be replaying what this one has left behind.
+		overtakes := func(v *Feed) bool {
+			return (f.Hung || !f.Connected) && v.hasKept(root, f.spokeAt) && stance != auction.Withheld
+		}
 		contradicts := func(v *Feed) bool { return v.HeadSlot() > f.HeadSlot() || v.spokeAt > f.spokeAt }
 		switch {
 		case !f.objects(key, root, stance, s.watched) || f.isBehind(key.Slot, root) || slices.ContainsFunc(vouchers, overtakes):
@@ -61,6 +64,8 @@ func (f *Feed) hasKept(root auction.Hash, since int) bool {
 // isBehind reports whether the node may only have yet to reach a block, as after a crash. It is not if it has had the block, and now builds the slot without.
 func (f *Feed) isBehind(slot auction.Slot, root auction.Hash) bool {
 	b := f.forks.find(root)
-	rebuilds := func(a announcement) bool { return a.stream == f.stream && a.key().Slot == slot && a.Root != root }
+	rebuilds := func(a announcement) bool {
+		return (a.stream == f.stream || a.drops >= b.droppedAt) && a.key().Slot == slot && a.Root != root
+	}
 	return b.isOrphaned() && !b.seenToGo && b.slot > f.HeadSlot() && (!b.wasSeen || !slices.ContainsFunc(f.announced, rebuilds))
 }

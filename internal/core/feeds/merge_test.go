@@ -36,17 +36,30 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 			one.Connected = false
 			announce(other)
 		}, auction.Doubtful},
-		"one strays, and the other builds on the parent": {func(one, other *Feed) {
+		"one sees a reorg, and the other builds on the parent": {func(one, other *Feed) {
 			announce(other)
 			reorg(one)
 			other.OnHead(named('C'), 10)
-		}, auction.OnChain},
+		}, auction.Doubtful},
+		"one falls back in a gap, and has another gap": {func(one, other *Feed) {
+			announce(other)
+			one.Joined(blockG, 9)
+			one.Announce(on('g', 'G'))
+			one.Joined(blockG, 9)
+		}, auction.Doubtful},
 		"one hangs between a reorg and its undoing": {func(one, other *Feed) {
 			announce(other)
 			reorg(other)
 			reorg(one)
+			one.Hung = true
 			other.OnReorg(named('B'), named('A'), 9, 1)
 		}, auction.OnChain},
+		"one answers, and has not seen the reorg undone": {func(one, other *Feed) {
+			announce(other)
+			reorg(other)
+			reorg(one)
+			other.OnReorg(named('B'), named('A'), 9, 1)
+		}, auction.Doubtful},
 		"one comes back on the block before, and builds on that": {func(one, other *Feed) {
 			announce(other)
 			one.Joined(blockG, 9)
@@ -133,4 +146,19 @@ func TestAStrayBackupCostsNoSlot(t *testing.T) {
 		breach = errors.New("the sound node's parent is not served")
 	}
 	knownbug.Expect(t, "C13", breach)
+}
+
+// The relay cannot tell this from a first node that has only ever had the rival, which must not cost the slot.
+func TestAParentThatOnlyABackupEverHadIsNotServed(t *testing.T) {
+	s, backup := joined()
+	sound := s.Add(New())
+	sound.Connected = true
+	sound.Joined(blockB, 9)
+	backup.Announce(on('a', 'A'))
+	sound.Announce(on('b', 'B'))
+	var breach error
+	if s.stanceOn(on('a', 'A')).IsOnChain() {
+		breach = errors.New("the backup's parent is served")
+	}
+	knownbug.Expect(t, "C2", breach)
 }

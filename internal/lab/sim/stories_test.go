@@ -223,7 +223,7 @@ func TestWrongClocksDieWithTheirVoters(t *testing.T) {
 }
 
 // Voters never pull from followers, so the opening has to travel with the bid.
-func TestParentKnownOnlyToAFollowersFeedOpensEverywhere(t *testing.T) {
+func TestAParentKnownOnlyToAFollowersFeedTakesBidsEverywhereAndIsServedOnceAVoterHasIt(t *testing.T) {
 	tell(t, func(s story) {
 		key := s.newKey(1)
 		s.follower(tokyo).tell(news{opened: key})
