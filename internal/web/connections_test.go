@@ -129,6 +129,9 @@ func TestIdleConnectionsKeepNobodyOutThoughFewFilesMayBeOpen(t *testing.T) {
 	mux := plainMux()
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
 	server := serve(t, mux)
+	streams, err := mux.connections.Take("streams", mux.sockets.Total*(openBytes+tlsBytes), nil)
+	require.NoError(t, err, "as many streams as there are sockets still have their memory")
+	defer streams.Release()
 	for range 2 * mux.sockets.Total {
 		requireOK(t, send(t, server, plainRequest))
 	}

@@ -57,9 +57,9 @@ func NewMux(log *slog.Logger) *Mux {
 	}
 	half, quarter := max(cores.Count()/2, 1), float64(max(cores.Count(), 2))/4
 	m.sockets = m.Report("connections", &Limiter{What: "connections", Total: maxSockets()})
-	// Only want of memory closes a connection that has been let in, so memory must run out before sockets do.
-	memory := min(connectionMemory, m.sockets.Total*3/4*openBytes)
-	m.connections = m.Report("connections", &Limiter{What: "bytes for connections", Total: memory, Unproved: min(unprovedMemory, memory*2/3)})
+	// Only want of memory closes a connection that has been let in, so strangers' memory must run out before the sockets do.
+	unproved := min(unprovedMemory, m.sockets.Total/2*openBytes)
+	m.connections = m.Report("connections", &Limiter{What: "bytes for connections", Total: connectionMemory, Unproved: unproved})
 	m.unprovedPace, m.provedPace = &Queue{What: "requests", Cores: quarter}, &Queue{What: "requests", Cores: 2 * quarter}
 	m.Checks = m.ReportQueue("cores", &Queue{What: "signatures", Width: half, Cores: float64(half)})
 	m.smallBodies = m.ReportQueue("cores", &Queue{What: "bodies", Width: half, Cores: quarter})

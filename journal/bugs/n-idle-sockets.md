@@ -6,10 +6,10 @@
 
 **Cause.** Only want of memory closes a connection that has been let in, and the sockets ran out first.
 
-**Fix.** The memory for connections shrinks with the limit on files, so that it runs out first.
+**Fix.** The memory for connections below the standing of Builder shrinks with the limit on files, so that they take half of the sockets at most.
 
 **Tests.** `TestIdleConnectionsKeepNobodyOutThoughFewFilesMayBeOpen` fails without it.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix shrank the memory for all connections. A tester of that change (a model) showed that 189 builders' streams over TLS then locked proposers out at 1,024 files. The test now covers that.
 
-**Cost.** None with 8,000 open files or more. The systemd unit allows 65,536.
+**Cost.** None with 6,144 open files or more. With fewer, listed builders' and proposers' own connections can still fill the sockets. The systemd unit allows 65,536.
