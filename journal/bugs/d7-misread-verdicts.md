@@ -18,5 +18,7 @@ suspended. The proposer is still told `unavailable`, since that block may be pub
 **Failed attempts.** The first version knew a bare 202 only by an empty body, and missed one whose JSON has an empty message. It also judged after 3 s, and an independent
 tester (a model) had a short stall of execution clients suspend an honest builder: `TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder`.
 
-**Cost.** If a quorum's nodes answer that way and cannot import a valid block for its whole slot, an honest builder is suspended until an operator reinstates it. Teku's
-behaviour was read from its source by the tester, and not run.
+**Cost.** **Still open,** as an independent tester (a model) showed: only the asked relay's own nodes are looked at after 4 s, so an honest builder is suspended if a
+quorum's import its block later than that and those never do in the slot. `TestPeersAreAskedAgainBeforeABuilderIsBlamedForALateImport` is expected to fail. A guilty
+builder is suspended only as the slot ends, so its next bid can blank the next auction, as in [D14](d14-limits-of-trust.md). Teku's behaviour was read from its source by
+the tester, and not run.

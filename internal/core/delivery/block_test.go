@@ -1,11 +1,13 @@
 package delivery
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -115,4 +117,18 @@ func TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder(t *testing.T) {
 	b.runFor(slotDuration)
 	require.Empty(t, emitted[InvalidPayload](b))
 	require.Empty(t, b.blocks)
+}
+
+func TestPeersAreAskedAgainBeforeABuilderIsBlamedForALateImport(t *testing.T) {
+	b := newBench()
+	b.hears(message.Publishes, message.Publishes, message.Publishes)
+	b.everyNodeSays(b.claimAndFetch(bidOf(1)), auction.Dropped)
+	b.runFor(slotDuration / 2)
+	b.effects = nil
+	b.runFor(slotDuration)
+	var breach error
+	if len(emitted[InvalidPayload](b)) > 0 && len(emitted[host.Send](b))+len(emitted[host.SendPayload](b)) == 0 {
+		breach = errors.New("the builder is suspended on what peers said in the slot's first seconds")
+	}
+	knownbug.Expect(t, "D7", breach)
 }

@@ -10,8 +10,8 @@ var deliveryMutants = []mutant{
 		"if claimed && settled", "if (claimed || !b.ballot.late) && settled",
 	},
 	{
-		"a block is late when its own slot's attestations are due", Secret, "delivery/deadline.go",
-		"d.Deadlines(slot).Block", "d.SlotDuration/3",
+		"a block is late when its own slot's attestations are due", Secret, "auction/deadlines.go",
+		"Block: attestationsDue - slotDuration/24", "Block: slotDuration / 3",
 	},
 	{
 		"a late block needs votes", Secret, "delivery/deadline.go",

@@ -54,7 +54,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a header leaves time to sign", InTime, "headers/headers.go",
-		"Deadlines(slot).Header", "Deadlines(slot).Block",
+		"Deadlines(slot).Header", "AttestationsDue(slot)*5/4",
 	},
 	{
 		"a held reply counts from no later than it was written", Fresh, "message/gossip.go",

@@ -31,6 +31,7 @@ var stories = map[string]string{
 	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
 	"a rejection waits for news of a publication":              "TestABlockThatIsOnItsWayIsNotCalledRejected",
 	"a Gloas bid needs a quorum that can publish":              "TestNoGloasBidIsSignedWithoutAQuorumOfBeaconNodes",
+	"a block is late when its own slot's attestations are due": "TestAGloasBlockIsLateSoonerThanEarlierOnes",
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 

@@ -109,3 +109,14 @@ func TestNoGloasBidIsSignedWithoutAQuorumOfBeaconNodes(t *testing.T) {
 		require.Contains(t, answer.Refusal.Detail, "no quorum of voters has both")
 	})
 }
+
+func TestAGloasBlockIsLateSoonerThanEarlierOnes(t *testing.T) {
+	tell(t, func(s story) {
+		s.gloasFrom = 1
+		signed := s.blockToSend()
+		s.runUntil(s.slotStart(1) + s.slotDuration/3 - 20*ms)
+		s.deliver(signed, s.follower(usEast), false)
+		s.runFor(deliveryLimit)
+		require.False(t, signed.broadcast)
+	})
+}
