@@ -84,6 +84,9 @@ func (s *session) seat(builder auction.PublicKey) (err error) {
 			return memory.Meter(message), memory.Release
 		}
 	}
+	if s.endStream, err = web.ClaimStream(s.request); err != nil {
+		return err
+	}
 	web.Keep(s.request) // streams have a bound of their own
 	s.place, err = s.share.streams.Take(s.account, 1, s.evict)
 	return err

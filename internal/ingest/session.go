@@ -26,21 +26,22 @@ const (
 
 // session is one authenticated builder's stream. Its bids have no goroutines of their own.
 type session struct {
-	api     *API
-	conn    *stream.Conn
-	request *http.Request
-	builder auction.PublicKey
-	source  string
-	sender  string
-	network uint64
-	listed  bool
-	share   share
-	account string // the key to the share
-	place   *web.Claim
-	end     context.CancelCauseFunc
-	evict   func(error) // end, unless the builder is listed
-	records int
-	batch   []*Offer // read, and not yet handed over
+	api       *API
+	conn      *stream.Conn
+	request   *http.Request
+	builder   auction.PublicKey
+	source    string
+	sender    string
+	network   uint64
+	listed    bool
+	share     share
+	account   string // the key to the share
+	place     *web.Claim
+	endStream func()
+	end       context.CancelCauseFunc
+	evict     func(error) // end, unless the builder is listed
+	records   int
+	batch     []*Offer // read, and not yet handed over
 
 	// best is the best of its bids that await an answer, or nil if that has been answered.
 	best atomic.Pointer[silence.Worth]
@@ -62,6 +63,9 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 	s := &session{api: a, conn: stream.NewConn(socket), request: r, sender: client.Sender(), network: client.Network(), end: end, uploads: make(map[uint64]*io.PipeWriter)}
 	defer s.conn.Close()
 	hello, err := s.greet(ctx)
+	if s.endStream != nil {
+		defer s.endStream()
+	}
 	if s.place != nil {
 		defer s.place.Release()
 	}

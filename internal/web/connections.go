@@ -197,6 +197,16 @@ func Reserve(r *http.Request) (end func()) {
 	}
 }
 
+// ClaimStream counts a connection among the streams until end is called. Nothing evicts those, so they must leave proposers some memory.
+func ClaimStream(r *http.Request) (end func(), err error) {
+	c := connOf(r)
+	if c == nil {
+		return func() {}, nil
+	}
+	claim, err := c.mux.streams.Take("", c.least+openBytes, nil)
+	return claim.Release, err
+}
+
 // Pay waits for the sender's turn, for work that costs more than a plain request. It fails if the connection is evicted.
 func Pay(r *http.Request, cost time.Duration) error {
 	if c := connOf(r); c != nil {

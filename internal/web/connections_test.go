@@ -136,3 +136,17 @@ func TestIdleConnectionsKeepNobodyOutThoughFewFilesMayBeOpen(t *testing.T) {
 		requireOK(t, send(t, server, plainRequest))
 	}
 }
+
+func TestStreamsOverTLSLeaveMemoryForProposers(t *testing.T) {
+	mux := plainMux()
+	r := httptest.NewRequestWithContext(withConn(t.Context(), &conn{mux: mux, least: tlsBytes}), http.MethodGet, "/", nil)
+	const head = 2 << 10
+	for range 3072 {
+		if _, err := ClaimStream(r); err != nil {
+			break
+		}
+		_, err := mux.connections.Take("", openBytes+tlsBytes+head, nil)
+		require.NoError(t, err)
+	}
+	require.Greater(t, connectionMemory-mux.connections.holds(), 200*(openBytes+tlsBytes))
+}

@@ -33,7 +33,9 @@ type Mux struct {
 	refused   map[*atomic.Uint64]string
 	discarder discarder
 
-	sockets, connections     *Limiter
+	sockets, connections *Limiter
+	// streams is the part of the connections' memory that may be kept from eviction for long.
+	streams                  *Limiter
 	unprovedPace, provedPace *Queue
 	smallBodies, largeBodies *Queue
 	// These two pace the bodies that are decoded as they arrive.
@@ -60,6 +62,7 @@ func NewMux(log *slog.Logger) *Mux {
 	// Only want of memory closes a connection that has been let in, so strangers' memory must run out before the sockets do.
 	unproved := min(unprovedMemory, m.sockets.Total/2*openBytes)
 	m.connections = m.Report("connections", &Limiter{What: "bytes for connections", Total: connectionMemory, Unproved: unproved})
+	m.streams = m.Report("streams", &Limiter{What: "bytes for streams", Total: connectionMemory * 7 / 8})
 	m.unprovedPace, m.provedPace = &Queue{What: "requests", Cores: quarter}, &Queue{What: "requests", Cores: 2 * quarter}
 	m.Checks = m.ReportQueue("cores", &Queue{What: "signatures", Width: half, Cores: float64(half)})
 	m.smallBodies = m.ReportQueue("cores", &Queue{What: "bodies", Width: half, Cores: quarter})
