@@ -79,6 +79,8 @@ func seedsFor(property Property) (first, every int) {
 	switch property {
 	case NoChurn:
 		return seatsEvery - 2, seatsEvery
+	case OneRoster:
+		return changeEvery - 1, changeEvery
 	case Agreed:
 		return 4, raceEvery
 	case Fair:
