@@ -41,8 +41,8 @@ func (b *Body) newToll(ctx context.Context) *toll {
 	return t
 }
 
-// onWork has the client pay before each read.
-func (t *toll) onWork(from io.Reader) io.Reader {
+// paying has the client pay before each read.
+func (t *toll) paying(from io.Reader) io.Reader {
 	return readerFunc(func(p []byte) (int, error) {
 		if t.count(); t.owed >= tollStep {
 			if t.queue.Pay(t.ctx, t.client, t.owed) != nil {
@@ -53,13 +53,18 @@ func (t *toll) onWork(from io.Reader) io.Reader {
 			}
 			t.owed, t.since = 0, time.Now()
 		}
-		return from.Read(p[:min(len(p), readBytes)])
+		return from.Read(p)
 	})
 }
 
-// onWire is onWork for reads that only wait.
+// onWork is for reads that may yield any amount, and so are kept short.
+func (t *toll) onWork(from io.Reader) io.Reader {
+	return t.paying(readerFunc(func(p []byte) (int, error) { return from.Read(p[:min(len(p), readBytes)]) }))
+}
+
+// onWire is for reads that only wait. They stay whole, since the JSON parser moves all of an unfinished string before each.
 func (t *toll) onWire(from io.Reader) io.Reader {
-	return t.onWork(readerFunc(func(p []byte) (int, error) {
+	return t.paying(readerFunc(func(p []byte) (int, error) {
 		defer func() { t.since = time.Now() }()
 		return from.Read(p)
 	}))
