@@ -11,11 +11,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )
 
@@ -60,7 +60,7 @@ func buildAndRun(m *testing.M) error {
 	if err := build(binary); err != nil {
 		return err
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if testbuild.Race() {
 		checked = binary + "-race"
 		// A relay that exits by itself fails its test.
 		if err := errors.Join(build(checked, "-race"), os.Setenv("GORACE", "halt_on_error=1")); err != nil {

@@ -31,8 +31,12 @@ func Call[T comparable, R any](
 			outcomes <- outcome{target, reply, err}
 		}()
 	}
+	var lingering <-chan time.Time
+	if linger > 0 {
+		lingering = time.After(linger)
+	}
 	err = errTooFew
-	for left, lingering := len(targets), time.After(linger); enough(func(t T) bool { return possible[t] }); {
+	for left := len(targets); enough(func(t T) bool { return possible[t] }); {
 		if (left == 0 || lingering == nil) && enough(func(t T) bool { return answered[t] }) {
 			return replies, nil
 		}
