@@ -7,12 +7,10 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/outbound"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -41,19 +39,18 @@ type Block struct {
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
 type Simulator struct {
-	urls []string
-	// preferred is the place in urls of the node whose verdict last stood.
-	preferred         atomic.Int32
+	urls              []string
+	standings         standings
 	places, strangers *semaphore.Weighted
 	http              *http.Client
 	logger            *slog.Logger
 }
 
-// New returns a simulator that uses the first node until another answers in its place.
+// New returns a simulator that uses the first node that works.
 func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
 		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
-		http: outbound.NewClient(maxBlocks),
+		http: outbound.NewClient(maxBlocks), standings: standings{retryAt: make([]time.Time, len(urls))},
 	}
 }
 
@@ -88,50 +85,6 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message)
 	}
 	return nil
-}
-
-// consult returns the verdict against a block, or nil if it is good. A node with a wrong state refuses every block, but could
-// not arrive at a block's own roots by mistake. So a refusal stands only if no other node passes the block in time.
-func (s *Simulator) consult(ctx context.Context, request body) (*rpcError, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var refusal atomic.Pointer[rpcError]
-	tries, headStart := s.tries()
-	verdict, err := hedge.First(ctx, tries, headStart, func(ctx context.Context, try int) (*rpcError, error) {
-		node := try % len(s.urls)
-		verdict, err := s.judge(ctx, node, request)
-		switch {
-		case err != nil:
-			return nil, err
-		case verdict == nil && refusal.Load() != nil:
-			s.logger.Warn("a simulator passed a block that another refused, and is now asked first", "simulator", node+1, "refusal", refusal.Load().Message)
-		case verdict != nil && len(s.urls) > 1 && !verdict.isByRule():
-			if refusal.CompareAndSwap(nil, verdict) {
-				s.preferred.Store(int32(node))
-				time.AfterFunc(timeout/2, cancel)
-			}
-			return nil, verdict
-		}
-		s.preferred.Store(int32(node))
-		return verdict, nil
-	})
-	if err != nil && refusal.Load() != nil {
-		return refusal.Load(), nil
-	}
-	return verdict, err
-}
-
-// tries lists places in urls, modulo their number: each node once, the preferred one first. A lone
-// node gets a second try, and longer for its first, since doubling a slow node's work makes it slower.
-func (s *Simulator) tries() (places []int, headStart time.Duration) {
-	if len(s.urls) == 1 {
-		return []int{0, 1}, timeout / 2
-	}
-	first := int(s.preferred.Load())
-	for i := range s.urls {
-		places = append(places, first+i)
-	}
-	return places, patience
 }
 
 // judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.

@@ -1,0 +1,109 @@
+package blocksim
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+var (
+	passing   = answering(200, `{"jsonrpc":"2.0","id":1,"result":null}`)
+	underpaid = objecting(-32000, "inaccurate payment 1, expected 2")
+	invalid   = objecting(-32000, "nonce too low")
+)
+
+// inMemory reaches nodes without sockets, so that the clock can be a test's own.
+type inMemory map[string]http.Handler
+
+func (nodes inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	r.Body.Close()
+	reply := httptest.NewRecorder()
+	nodes[r.URL.Host].ServeHTTP(reply, r)
+	return reply.Result(), r.Context().Err()
+}
+
+func pairOf(first, second http.Handler) *Simulator {
+	s := New(slog.New(slog.DiscardHandler), "http://first", "http://second")
+	s.http = &http.Client{Transport: inMemory{"first": first, "second": second}}
+	return s
+}
+
+func after(delay time.Duration, then http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-time.After(delay):
+			then.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	}
+}
+
+func TestAStrictNodeIsAskedFirstAgainOnceItWorks(t *testing.T) {
+	for name, fault := range map[string]http.Handler{"down": faults["down"], "hung": after(time.Hour, passing), "a wrong state": invalid} {
+		synctest.Test(t, func(t *testing.T) {
+			s := pairOf(counted(new(atomic.Int32), fault, underpaid), passing)
+			require.NoError(t, s.Validate(t.Context(), block), name)
+			if name == "hung" {
+				time.Sleep(restTime)
+			}
+			for range 3 {
+				require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)), name)
+			}
+		})
+	}
+}
+
+func TestALaxNodeDoesNotOverruleAStrictOneByBeingFaster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := pairOf(after(900*time.Millisecond, underpaid), passing)
+		for range 3 {
+			require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)))
+		}
+	})
+}
+
+// flood sends blocks 20 ms apart, and counts their answers and those that took long.
+func flood(t *testing.T, s *Simulator, blocks int) (answers map[auction.Code]int, slow int) {
+	var mu sync.Mutex
+	var bids sync.WaitGroup
+	answers = map[auction.Code]int{}
+	for range blocks {
+		bids.Go(func() {
+			start := time.Now()
+			code := codeOf(s.Validate(t.Context(), block))
+			mu.Lock()
+			defer mu.Unlock()
+			if answers[code]++; time.Since(start) >= patience {
+				slow++
+			}
+		})
+		time.Sleep(20 * time.Millisecond)
+	}
+	bids.Wait()
+	return answers, slow
+}
+
+func TestAHungNodeHoldsUpFewBlocks(t *testing.T) {
+	hung := after(time.Hour, passing)
+	for want, nodes := range map[auction.Code][2]http.Handler{auction.SimulationFailed: {invalid, hung}, "": {hung, passing}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := pairOf(nodes[0], nodes[1])
+			require.Equal(t, want, codeOf(s.Validate(t.Context(), block)))
+			answers, slow := flood(t, s, 250)
+			assert.Equal(t, map[auction.Code]int{want: 250}, answers)
+			assert.LessOrEqual(t, slow, 3)
+		})
+	}
+}
