@@ -105,6 +105,32 @@ func TestPreferencesOnADroppedBranchDoNotCount(t *testing.T) {
 	n.bid(t, usEast, slot.Final(), 100*gwei)
 }
 
+func TestABidOnAnotherBranchsPreferencesIsNotServedOnceTheChainsOwnAreHeard(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+	slot := n.Plan.Slot(n.nextAuction().Number + 4)
+	a, dropped := slot.Final().Attributes, eth.Address{0xff}
+	var sendOwn func()
+	for region := range n.Scenario.Network.Regions {
+		sendOwn = n.Feed(region).HoldPreferences(slot.Number)
+		n.Feed(region).SendPreferences(ethtest.PreferencesOn(n.eth, slot.Number, int(a.ProposerIndex), auction.Hash{1}, dropped))
+	}
+
+	sleepUntil(slot.Final().Announced.Add(200 * time.Millisecond))
+	standIn := n.newBid(slot.Final(), 200*gwei)
+	standIn.FeeRecipient = dropped
+	n.insist(t, usEast, bidsPath, sszType, standIn.Submit(n.body(slot.Number, 0)).SSZ()).require(t, http.StatusOK)
+	sendOwn()
+	for relay := range n.Relays() {
+		var got answer
+		for !bytes.Contains(got.body, []byte("the proposer prefers")) {
+			require.True(t, time.Now().Before(slot.Start.Add(n.eth.SlotDuration)), "relay %d never found fault with the bid", relay)
+			time.Sleep(20 * time.Millisecond)
+			got = n.call(t, relay, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true))
+		}
+		got.requireRefusal(t, auction.Unavailable)
+	}
+}
+
 func TestPreferencesAreHeardAgainAfterEveryStreamHasGoneSilent(t *testing.T) {
 	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=2s")
 	for relay := range n.Relays() {

@@ -72,6 +72,18 @@ func (r *Relay) RegistrationFor(slot auction.Slot, proposer auction.PublicKey) (
 	return r.registry.Get(proposer)
 }
 
+// checkRecipient fails for a bid that was saved while another branch's preferences stood in, if the chain's own differ.
+func (r *Relay) checkRecipient(header *eth.SignedBuilderBid) error {
+	if header.Fork < eth.Gloas {
+		return nil
+	}
+	slot := header.Trace.Slot
+	if own, found := r.preferences.WishesOn(slot, r.beacon.DependentRoot(slot), header.Trace.Proposer); found && own.FeeRecipient != header.FeeRecipient {
+		return auction.Refuse(auction.Unavailable, "the best bid pays %s, but on this branch of the chain the proposer prefers %s", header.FeeRecipient, own.FeeRecipient)
+	}
+	return nil
+}
+
 // SetPaymentCap implements serve.Backend.
 func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) error {
 	duties, err := r.beacon.CurrentDuties()

@@ -180,9 +180,10 @@ func (h *Header) Trace() SignedTrace { return h.trace }
 type SignedBuilderBid struct {
 	Fork  Fork
 	Trace SignedTrace
-	// ParentRoot is set from Gloas on, and Staked if the bid commits stake.
-	ParentRoot auction.Hash
-	Staked     bool
+	// ParentRoot and FeeRecipient are set from Gloas on, and Staked if the bid commits stake.
+	ParentRoot   auction.Hash
+	FeeRecipient Address
+	Staked       bool
 
 	ssz  []byte
 	json func() []byte
@@ -225,6 +226,7 @@ func signOffer(network *Network, bid *auction.Bid, sign func(*Header) (signed an
 	})
 	if h.Fork >= Gloas {
 		answer.ParentRoot, answer.Staked = auction.Hash(h.gloasOffer.Bid.ParentBlockRoot), h.gloasOffer.Bid.Value > 0
+		answer.FeeRecipient = Address(h.gloasOffer.Bid.FeeRecipient)
 	}
 	return answer, nil
 }

@@ -72,6 +72,19 @@ func (s *Server) SendPreferences(signed *gloas.SignedProposerPreferences) {
 	s.broadcast([]event{preferencesEvent(signed)})
 }
 
+// HoldPreferences keeps back a slot's planned preferences, which must not have been sent yet, until send is called.
+func (s *Server) HoldPreferences(slot auction.Slot) (send func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	chance := proposal{slot, s.plan.usualProposer(slot)}
+	s.told[chance] = true
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.broadcast([]event{s.preferencesOf(chance, s.current)})
+	}
+}
+
 // Gossip broadcasts a Gloas block as its proposer's own node would. Only this process's nodes hear it,
 // after the time that it returns.
 func (p *Plan) Gossip(block ethtest.BeaconBlock) time.Duration {
