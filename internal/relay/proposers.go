@@ -91,8 +91,11 @@ func (r *Relay) Leader(ctx context.Context, key auction.Key) (*auction.Bid, erro
 }
 
 func (r *Relay) publish(job delivery.Publish) {
-	if job.Bid == nil {
+	if job.Bid == nil && r.network.InGloas(job.Slot) {
 		r.publishAlone(job)
+		return
+	} else if job.Bid == nil {
+		r.driver.step(node.Published{Publish: job, Verdict: r.beacon.Imported(job.Root)})
 		return
 	}
 	start := time.Now()

@@ -8,7 +8,7 @@ proposer. With two valid blocks in hand, a relay published the first one's envel
 **Cause.** A block claimed the slot before any node had judged it, and a claim that was won stayed won.
 
 **Fix.** From Gloas on a block goes to the nodes alone first, and claims the slot only once one holds it (`core/delivery/vet.go`). A relay with two of a proposer's blocks
-in hand marks the claim as contested, which gossip spreads, and then only a block with the votes gets an envelope. A node that once called a block an equivocation gets
+in hand marks the claim as contested, and tells the voters, and then only a block with the votes gets an envelope. A node that once called a block an equivocation gets
 its envelope when it has the votes, which an independent tester (a model) found missing. **Still open:** a valid rival that one node takes first keeps the claim, so the
 winner gets no envelope. A slashing cancels that debt, but none follows by itself if that node has no peers.
 

@@ -9,16 +9,18 @@ one was not suspended beside a hung node, or on Teku.
 no fault.
 
 **Fix.** `chain/beacon/verdict.go` strips the request's names, and reads a verdict only from 400, or from Prysm's 500. Blame waits 750 ms for the other nodes. If a
-quorum's nodes have answered a bare 202 with their execution clients up, none has refused the block, and it is not on the chain as the slot ends, its builder is
-suspended. The proposer is still told `unavailable`, since that block may be public.
+quorum's nodes have answered a bare 202 with their execution clients up, and none has refused the block, it is suspect (`core/delivery/suspect.go`). Every relay then takes
+its builder's bids for the next slot only on that block, so a guilty builder leaves no bid to blank that auction. As the slot ends every voter is asked again, and the
+builder is suspended if a quorum's nodes still lack the block and none has it. The proposer is told `unavailable`, since that block may be public.
 
-**Tests.** `TestPublishVerdicts`, `TestEnvelopeVerdicts`, `TestAHungNodeDoesNotHoldBackAnothersBlame`, `TestVerdicts` and
-`TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder`.
+**Tests.** `TestPublishVerdicts`, `TestEnvelopeVerdicts`, `TestAHungNodeDoesNotHoldBackAnothersBlame`, `TestVerdicts`,
+`TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder`, `TestPeersAreAskedAgainBeforeABuilderIsBlamedForALateImport` and `TestASuspectBuilderMayBidOnlyOnItsOwnBlock`. The
+simulator has such nodes in `TestABuilderIsBlamedOnlyIfItsBlockIsStillNotImportedWhenItsSlotEnds` and `TestABuilderWhoseBlockWasNotImportedCannotBlankTheNextAuction`.
 
 **Failed attempts.** The first version knew a bare 202 only by an empty body, and missed one whose JSON has an empty message. It also judged after 3 s, and an independent
-tester (a model) had a short stall of execution clients suspend an honest builder: `TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder`.
+tester (a model) had a short stall of execution clients suspend an honest builder: `TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder`. The second looked only at the
+asked relay's own nodes after 4 s, so another tester (a model) did the same with one node that was slower than the rest.
 
-**Cost.** **Still open,** as an independent tester (a model) showed: only the asked relay's own nodes are looked at after 4 s, so an honest builder is suspended if a
-quorum's import its block later than that and those never do in the slot. `TestPeersAreAskedAgainBeforeABuilderIsBlamedForALateImport` is expected to fail. A guilty
-builder is suspended only as the slot ends, so its next bid can blank the next auction, as in [D14](d14-limits-of-trust.md). Teku's behaviour was read from its source by
-the tester, and not run.
+**Cost.** An honest builder whose block is imported late and then orphaned sits out one auction. One whose block no voter's node imports within its slot, while they call
+themselves in sync, is suspended: Teku answers an invalid payload in just that way. Claims name their suspects, and are a message of their own. Teku's behaviour was read
+from its source by the tester, and not run.

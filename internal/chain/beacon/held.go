@@ -63,6 +63,22 @@ func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Has
 	return held, err
 }
 
+// Imported returns Held if any node has executed a block, and otherwise Dropped if one that is in sync lacks it.
+func (c *Client) Imported(root auction.Hash) auction.Verdict {
+	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
+	defer cancel()
+	verdict, _ := c.publishEverywhere(ctx, func(_ context.Context, n *node) (auction.Verdict, string) {
+		switch held, err := n.header(ctx, root.String()); {
+		case err == nil && held.root == root && !held.optimistic:
+			return auction.Held, ""
+		case hasStatus(err, http.StatusNotFound) && n.checkSynced(ctx) == nil:
+			return auction.Dropped, ""
+		}
+		return auction.Unreachable, ""
+	})
+	return verdict
+}
+
 func (n *node) signedBlock(ctx context.Context, network *eth.Network, root auction.Hash) (*eth.SignedBlock, error) {
 	response, err := n.open(ctx, http.MethodGet, blocksPath+root.String(), http.Header{"Accept": {sszType}}, nil)
 	if err != nil {

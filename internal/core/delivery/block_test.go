@@ -1,16 +1,15 @@
 package delivery
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 func TestAnotherValidatorsBlockClaimsOnlyItsOwnTurn(t *testing.T) {
@@ -82,6 +81,8 @@ func TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder(t *testing.T) {
 	job := b.claimAndFetch(bidOf(1))
 	b.step(func() { b.Published(job, auction.Rejected, "") })
 	b.everyNodeSays(job, auction.Dropped)
+	b.runFor(slotDuration - inquiryTime)
+	b.stillLack(b.Roster.AllVoters()...)
 	b.runFor(2 * slotDuration)
 	require.Len(t, emitted[host.Answer](b), 1)
 	require.Empty(t, emitted[InvalidPayload](b))
@@ -114,21 +115,59 @@ func TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}}, emitted[host.Answer](b))
 	require.NotEmpty(t, emitted[Look](b))
 	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+	b.runFor(time.Second - inquiryTime)
+	b.stillLack(b.Roster.AllVoters()...)
 	b.runFor(slotDuration)
 	require.Empty(t, emitted[InvalidPayload](b))
 	require.Empty(t, b.blocks)
 }
 
-func TestPeersAreAskedAgainBeforeABuilderIsBlamedForALateImport(t *testing.T) {
-	b := newBench()
-	b.hears(message.Publishes, message.Publishes, message.Publishes)
-	b.everyNodeSays(b.claimAndFetch(bidOf(1)), auction.Dropped)
-	b.runFor(slotDuration / 2)
-	b.effects = nil
-	b.runFor(slotDuration)
-	var breach error
-	if len(emitted[InvalidPayload](b)) > 0 && len(emitted[host.Send](b))+len(emitted[host.SendPayload](b)) == 0 {
-		breach = errors.New("the builder is suspended on what peers said in the slot's first seconds")
+// stillLack has some voters say, as the slot ends, that their nodes do not have the block.
+func (b *bench) stillLack(voters ...roster.RelayID) {
+	for _, id := range voters {
+		b.step(func() {
+			b.Receive(host.Direct(id), &message.Published{Slot: key.Slot, Root: onChain.Root, Alone: true, Verdict: auction.Dropped})
+		})
 	}
-	knownbug.Expect(t, "D7", breach)
+}
+
+func TestPeersAreAskedAgainBeforeABuilderIsBlamedForALateImport(t *testing.T) {
+	for name, c := range map[string]struct {
+		lack, have []roster.RelayID
+		blames     int
+	}{
+		"nobody answers":         {},
+		"no quorum answers":      {lack: []roster.RelayID{0, 1, 2, 3}},
+		"a far node has it":      {lack: []roster.RelayID{0, 1, 2, 3, 4, 5}, have: []roster.RelayID{8}},
+		"a quorum still has not": {lack: []roster.RelayID{0, 1, 3, 4}, blames: 1},
+	} {
+		b := newBench()
+		job := b.claimAndFetch(bidOf(1))
+		b.everyNodeSays(job, auction.Dropped)
+		b.runFor(slotDuration - inquiryTime)
+		require.NotEmpty(t, sent[*message.PublishFor](b), name)
+		b.stillLack(c.lack...)
+		b.runFor(inquiryTime / 2)
+		for _, id := range c.have {
+			b.step(func() { b.Receive(host.Direct(id), (&Publish{PublishFor: job.PublishFor}).news(auction.Held, "")) })
+		}
+		b.runFor(slotDuration)
+		require.Len(t, emitted[InvalidPayload](b), c.blames, name)
+		require.Empty(t, b.blocks, name)
+	}
+}
+
+func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
+	asked, peer := newBench(), newBench()
+	asked.everyNodeSays(asked.claimAndFetch(bidOf(1)), auction.Dropped)
+	peer.step(func() { peer.Receive(host.Direct(9), sent[*message.Claimed](asked)[0]) })
+	rank, beside := bidOf(1).Rank, auction.Key{Slot: key.Slot + 1, Parent: auction.Hash{7}}
+	for _, b := range []*bench{asked, peer} {
+		require.Equal(t, unproved, b.WhyNotBid(beside, rank.Builder))
+		require.Nil(t, b.WhyNotBid(beside, auction.PublicKey{1}))
+		require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot, Parent: rank.BlockHash}, rank.Builder))
+		require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot + 1, Parent: beside.Parent}, rank.Builder))
+		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
+		require.Nil(t, b.WhyNotBid(beside, rank.Builder))
+	}
 }

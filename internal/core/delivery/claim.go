@@ -38,6 +38,7 @@ type claim struct {
 	// roots stops growing at two, since a third could change nothing.
 	roots                []auction.Hash
 	published, contested bool
+	suspects             []message.Suspect
 
 	// The rest is this relay's own. publishedAt is when it heard of the publication.
 	publishedAt time.Duration
@@ -69,8 +70,11 @@ func (d *Deliverer) editClaim(t turn) *claim {
 
 func (d *Deliverer) describeClaim(t turn) message.Claimed {
 	c := d.claimOf(t)
-	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested}
+	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested, Suspects: c.suspects}
 }
+
+// tellVoters passes on what this relay has added to a claim. Gossip would not, since nobody pulls from a follower.
+func (d *Deliverer) tellVoters(t turn) { d.Broadcast(d.Roster.AllVoters(), new(d.describeClaim(t))) }
 
 func (d *Deliverer) isClaimed(t turn) bool { return len(d.claimOf(t).roots) > 0 }
 
@@ -87,7 +91,7 @@ func (d *Deliverer) Claimed(key auction.Key) bool {
 func (d *Deliverer) Claims() (claims []message.Claimed) {
 	for slot, s := range d.slots {
 		for proposer, c := range s.claims {
-			if len(c.roots) > 0 || c.contested {
+			if len(c.roots) > 0 || c.contested || len(c.suspects) > 0 {
 				claims = append(claims, d.describeClaim(turn{slot, proposer}))
 			}
 		}
@@ -105,6 +109,7 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 	}
 	c := d.editClaim(turn{news.Slot, news.Proposer})
 	c.contested = c.contested || news.Contested
+	c.addSuspects(news.Suspects...)
 	for _, root := range news.Roots {
 		switch {
 		case c.published:

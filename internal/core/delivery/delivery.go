@@ -5,6 +5,7 @@
 // the block (publish.go, submit.go). The proposer is answered, and the bid recorded (record.go).
 // From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
 // on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
+// One that nodes broadcast and do not import may cost its builder (suspect.go).
 package delivery
 
 import (
@@ -102,6 +103,8 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 		d.SendPayload(from, m.Ref, reply, host.UrgencyOf(reply))
 	case *message.Claim:
 		d.onClaim(from, m)
+	case *message.Claimed:
+		d.MergeClaim(*m)
 	case *message.SignedBlock:
 		_, _ = d.admit(SignedBlock(*m)) // the sender answers the proposer
 		d.Tick()

@@ -155,6 +155,8 @@ func TestVerdicts(t *testing.T) {
 		b.runFor(submitPause)
 		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
+		b.runFor(slotDuration - submitPause - inquiryTime)
+		b.stillLack(b.Roster.AllVoters()...)
 		b.runFor(slotDuration)
 		require.Equal(t, want.code, emitted[host.Answer](b)[0].Refusal.Code)
 		require.Len(t, emitted[InvalidPayload](b), want.blames)

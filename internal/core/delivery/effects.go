@@ -20,7 +20,8 @@ type Lookup struct {
 // Publish asks for a signed block to be sent to this relay's beacon nodes. Published follows.
 type Publish struct {
 	message.PublishFor
-	// Bid has its payload in memory. It is nil if a Gloas block is to go alone.
+	// Bid has its payload in memory. It is nil if a Gloas block is to go alone. Before Gloas nil asks only
+	// whether the nodes have the block: the verdict is Held if one has, and Dropped if one in sync has not.
 	Bid *auction.Bid
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint

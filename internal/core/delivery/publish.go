@@ -34,6 +34,8 @@ type publication struct {
 	retried bool
 	// refused is set once any nodes have found fault with more than the payload, and blamed once the builder has been reported.
 	refused, blamed bool
+	// reportedIn is the last round in which the voters were told that the block is suspect.
+	reportedIn int
 	// gravest is the worst that a peer's nodes have said of the block, and reason gives some node's words.
 	gravest auction.Verdict
 	reason  string
@@ -83,23 +85,8 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 	if d.Roster.IsQuorum(p.blames) && d.Due(p.startedAt+rejectAfter) {
 		d.blame(b, p.reason)
 	}
+	d.reportSuspects(b)
 	return rejection
-}
-
-// suspects reports whether a block is still to be watched because a quorum's nodes have broadcast it and not imported it.
-// A proposer cannot bring that about: they would have refused a block that was wrong in any other way. Their
-// execution clients may only be slow, so the builder is blamed once the slot has ended and the block is not on the chain.
-func (d *Deliverer) suspects(b *block) bool {
-	p, slot := &b.publication, b.Key.Slot
-	failed := func(id roster.RelayID) bool { return p.blames(id) || p.verdicts[id] == auction.Dropped }
-	switch {
-	case p.refused || p.blamed || !d.Roster.IsQuorum(failed) || d.claimOf(b.turn()).published:
-	case !d.Due(min(d.Now+d.untilStart(slot+1), p.startedAt+d.SlotDuration)):
-		return true
-	case d.slot(slot).sighting(b.Root) == nil && d.node.FeedConnected():
-		d.blame(b, "beacon nodes broadcast the block, and could not import it")
-	}
-	return false
 }
 
 func (d *Deliverer) blame(b *block, reason string) {
@@ -188,6 +175,8 @@ func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
 	for _, b := range d.blocks {
 		switch {
 		case b.Root != m.Root:
+		case m.Alone && !d.hasEnvelope(m.Slot):
+			b.inquiry.take(from, m.Verdict)
 		case m.Verdict == auction.Held:
 			b.vetting.done = true
 		case m.Alone && b.vetting.rounds > 0:

@@ -17,6 +17,7 @@ func (d *Deliverer) contest(signed *SignedBlock) {
 	claimed := slices.ContainsFunc(d.claimOf(t).roots, func(root auction.Hash) bool { return root != signed.Root })
 	if d.hasEnvelope(t.slot) && (inHand || claimed) {
 		d.editClaim(t).contested = true
+		d.tellVoters(t)
 	}
 }
 

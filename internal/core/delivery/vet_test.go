@@ -57,6 +57,7 @@ func TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes(t *testing.T) {
 	b.step(func() { b.Deliver(2, decoy, false, 0) })
 	require.ElementsMatch(t, []host.Answer{{Request: 1, Refusal: equivocation}, {Request: 2, Refusal: equivocation}}, emitted[host.Answer](b))
 	require.True(t, b.Claims()[0].Contested, "peers must hear of it")
+	require.True(t, sent[*message.Claimed](b)[0].Contested, "nobody pulls from a follower")
 
 	b.sees(false)
 	b.supply()
@@ -72,10 +73,14 @@ func TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope(t *testing.T) {
 	b.step(func() {
 		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
 	})
+	b.runFor(time.Second)
+	require.Empty(t, emitted[Publish](b), "its node lacks the block")
+	require.Empty(t, emitted[host.Send](b))
 	for attempt, verdict := range []auction.Verdict{auction.Unreachable, auction.Broadcast, auction.Broadcast} {
 		looks := len(emitted[Look](b))
 		b.runFor(submitPause)
 		require.Greater(t, len(emitted[Look](b)), looks)
+		require.Len(t, emitted[Publish](b), attempt, "nothing goes to a node that has not shown the block")
 		b.sees(false)
 		b.supply()
 		require.Len(t, b.releases(), attempt+1)
@@ -84,6 +89,7 @@ func TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope(t *testing.T) {
 	b.effects = nil
 	b.runFor(submitPause)
 	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Enveloped: true}) })
+	require.Empty(t, emitted[Publish](b))
 	require.Empty(t, emitted[host.Send](b))
 }
 

@@ -1,12 +1,14 @@
 package message
 
 import (
+	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &ClaimVote{}, &PublishFor{}, &Published{})
+var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &PublishFor{}, &Published{})
 
 // SignedBlock is a blinded block that bears the signature of its auction's proposer.
 // As a message, it asks a holder of the payload to deliver the block too.
@@ -85,6 +87,19 @@ type Claimed struct {
 	Published bool
 	// Contested is set, from Gloas on, once a relay has had two of the proposer's blocks in hand.
 	Contested bool
+	// Suspects are the builders of a block that a quorum's beacon nodes have broadcast and not imported.
+	Suspects []Suspect
+}
+
+// Suspect is a builder whose block may be invalid.
+type Suspect struct {
+	Builder   auction.PublicKey
+	BlockHash auction.Hash
+}
+
+// Compare orders suspects by builder, and then by block.
+func (s Suspect) Compare(other Suspect) int {
+	return cmp.Or(bytes.Compare(s.Builder[:], other.Builder[:]), s.BlockHash.Compare(other.BlockHash))
 }
 
 // ClaimVote answers a Claim.
@@ -94,7 +109,7 @@ type ClaimVote struct {
 }
 
 // PublishFor asks a peer to publish a block through its own beacon nodes. For a claimed
-// block it travels with the payload. Without one, it is for a Gloas block alone.
+// block it travels with the payload. Without one, it is for a Gloas block alone, or before Gloas asks only whether they have the block.
 type PublishFor struct {
 	Slot     auction.Slot
 	Proposer auction.PublicKey

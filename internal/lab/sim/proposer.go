@@ -34,6 +34,8 @@ type block struct {
 	// importTime is how long other nodes then refuse it, and unprovable is set if they never vouch for it.
 	importTime time.Duration
 	unprovable bool
+	// importedBy, if set, has nodes broadcast it without a verdict, and says whether a relay's have imported it by now.
+	importedBy group
 	// takenBy lists the runs whose nodes have taken its payload from them.
 	takenBy []*process
 	// blamedBy lists the relays whose nodes have blamed its payload.

@@ -26,7 +26,10 @@ const ownNodeVouchesBy, peersVouchBy = 850 * ms, 500 * ms
 func (p *process) publish(job delivery.Publish) {
 	w := p.world
 	signed := w.ledger.blocks[job.Root]
-	if job.Bid == nil {
+	if job.Bid == nil && !w.inGloas(job.Slot) {
+		p.askAgain(job, signed)
+		return
+	} else if job.Bid == nil {
 		p.publishAlone(job, signed)
 		return
 	}
@@ -52,6 +55,15 @@ func (p *process) publish(job delivery.Publish) {
 	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
 }
 
+// askAgain has the relay's beacon node say whether it has a block that it once did not import.
+func (p *process) askAgain(job delivery.Publish, signed *block) {
+	verdict := auction.Held
+	if !signed.importedBy(p.relay) {
+		verdict, signed.blamedBy = auction.Dropped, append(signed.blamedBy, p.relay)
+	}
+	p.stepAfter(p.world.between(ms, 10*ms), node.Published{Publish: job, Verdict: verdict})
+}
+
 // judge gives a beacon node's verdict, with the habits of real clients.
 func (p *process) judge(signed *block, payload *auction.Bid) auction.Verdict {
 	switch w := p.world; {
@@ -59,6 +71,8 @@ func (p *process) judge(signed *block, payload *auction.Bid) auction.Verdict {
 		return auction.NoPayload
 	case p.feed.stalled.active():
 		return auction.Unreachable
+	case signed.importedBy != nil && !signed.importedBy(p.relay):
+		return auction.Dropped
 	case signed.badPayload, signed.invalid && signed.importTime > 0 && w.chance(0.1):
 		return auction.InvalidPayload
 	case p.feed.lagging.active() && p.feed.rejects < 1 && w.chance(p.feed.rejects):

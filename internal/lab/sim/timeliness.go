@@ -70,7 +70,7 @@ func (w *world) deliveryExcuse(d *attempt, voting group) string {
 	side := w.side(r, since)
 	// A bid's holders are a quorum, so any quorum whose disks are intact has a copy.
 	intact := func(v *relay) bool { return side(v) && v.disk.damaged.absentSince(d.bid.offeredAt) }
-	publishes := func(v *relay) bool { return side(v) && v.feed.soundSince(since-settleTime) }
+	publishes := func(v *relay) bool { return side(v) && v.feed.soundSince(since-settleTime) && d.importedBy == nil }
 	switch {
 	case !side(r):
 		return "the relay itself failed"
