@@ -136,6 +136,9 @@ func (c *Client) Status() []NodeStatus {
 	statuses := make([]NodeStatus, len(c.feeds))
 	for i, f := range c.feeds {
 		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.Connected, Slot: f.Latest(), HeadSlot: f.HeadSlot(), Problem: f.problem, GossipProblem: f.gossipProblem}
+		if f.Connected && f.Ailing {
+			statuses[i].Connected, statuses[i].Problem = false, f.ailment.Error()
+		}
 	}
 	return statuses
 }

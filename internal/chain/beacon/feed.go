@@ -40,6 +40,8 @@ type feed struct {
 	scheduleAt time.Time
 	// unfit says why the node is not known to be on our chain and in sync.
 	unfit error
+	// ailment says why it is Ailing.
+	ailment error
 
 	// lookedUp has the proposers that the duties lacked.
 	duties, lookedUp []Duty

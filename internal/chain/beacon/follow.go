@@ -60,6 +60,7 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 		followers.Go(func() { follower.keepFillingIn(ctx) })
 		followers.Go(func() { follower.keepDuties(ctx) })
 		followers.Go(func() { follower.keepSchedule(ctx) })
+		followers.Go(func() { follower.keepCheckingFitness(ctx) })
 		if len(c.feeds) > 1 {
 			followers.Go(func() { follower.keepProbing(ctx) })
 		}

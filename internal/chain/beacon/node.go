@@ -29,6 +29,7 @@ const (
 
 var (
 	errSyncing    = errors.New("it is still syncing")
+	errELOffline  = errors.New("its execution node is offline")
 	errOtherChain = errors.New("it follows another chain")
 )
 
@@ -135,7 +136,7 @@ func (n *node) checkSynced(ctx context.Context) error {
 	case state.Syncing:
 		return errSyncing
 	case state.ELOffline:
-		return errors.New("its execution node is offline")
+		return errELOffline
 	}
 	return nil
 }

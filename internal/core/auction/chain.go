@@ -14,6 +14,8 @@ type Opening struct {
 type FeedView struct {
 	// Connected is false while no beacon node is reachable and in sync.
 	Connected bool
+	// Ailing is set if those that are connected have since frozen, begun to sync, or lost their execution clients.
+	Ailing bool
 	// Missed is the last slot of which events may have come while nobody listened.
 	Missed Slot
 	// Openings has, for each slot and parent, at most one that is not abandoned.
@@ -24,6 +26,9 @@ type FeedView struct {
 	// Unplaced has the bare keys of the parents that a reorg may have taken, until the node has said how deep it went.
 	Unplaced []Key
 }
+
+// Publishes reports whether some node can be given a block.
+func (v FeedView) Publishes() bool { return v.Connected && !v.Ailing }
 
 // Abandons reports whether the nodes have seen an auction's parent leave the chain.
 func (v FeedView) Abandons(key Key) bool { return WordOn(v.Words, key).Stance.IsAbandoned() }

@@ -51,6 +51,8 @@ type Feed struct {
 	Connected bool
 	// Hung is set while it answers no requests, though its stream may be open.
 	Hung bool
+	// Ailing is set while it could validate no block. What it says of the chain still counts.
+	Ailing bool
 
 	// horizon is the furthest slot that this relay's clock allows to be on sale.
 	horizon auction.Slot

@@ -69,6 +69,7 @@ func (s *Set) View() auction.FeedView {
 	feeds := slices.SortedStableFunc(slices.Values(s.feeds), Compare)
 	best := feeds[0]
 	view := auction.FeedView{Connected: best.Connected, Missed: best.joined}
+	view.Ailing = best.Connected && !slices.ContainsFunc(feeds, func(f *Feed) bool { return f.Connected && !f.Ailing })
 	if best.stream == 0 {
 		view.Missed = math.MaxUint64
 	}

@@ -39,7 +39,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Received:
 		n.unwrap(e.From, e.Message, e.Payload)
 	case Observed:
-		n.feedConnected = e.View.Connected
+		n.feedConnected = e.View.Publishes()
 		n.gossip.Observe(e.View)
 		n.outdateCheckpoint()
 

@@ -1,0 +1,16 @@
+# A staked bid was signed while no beacon node could publish
+
+**Found by** a tester of [D3](d3-undeliverable-bid.md)'s fix (a model), as a lead.
+
+**How it showed.** Every node said `el_offline`, or froze, with its event stream open. Over 4 s later a relay signed a bid from the stake.
+
+**Cause.** A node's health was checked only as its stream opened, so it counted as a publisher until that had been silent for two and a half slots.
+
+**Fix.** Each node is asked twice a second (`chain/beacon/fitness.go`). A relay with none that is fit tells its peers that it cannot publish, and status shows the node as
+down. What the node says of the chain still counts.
+
+**Tests.** `TestANodeThatAilsBehindAnOpenStreamIsNoPublisher`.
+
+**Failed attempts.** None.
+
+**Cost.** Two more requests a second to each node. A fault is seen only after 0.5 s, or 3 s if the node has frozen. No check can cover one that begins after the signing.
