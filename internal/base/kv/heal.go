@@ -130,6 +130,14 @@ func (d *DB) openLocked(prepare func() error) error {
 	} else if d.config.Format != "" {
 		err = d.checkFormat(db)
 	}
+	var lost bool
+	if err == nil && files.blown() == nil {
+		lost, err = d.lostCommits(db)
+	}
+	if err == nil && lost {
+		d.log.Error("the database's log is corrupt; its last writes are to be restored from other relays")
+		d.damaged()
+	}
 	if err == nil && files.blown() == nil && d.config.Opened != nil {
 		err = d.config.Opened(db)
 	}
@@ -140,7 +148,9 @@ func (d *DB) openLocked(prepare func() error) error {
 		}
 		return errors.Join(err, lock.Close())
 	}
-	d.db, d.lock, d.fuse = db, lock, files
+	if d.db, d.lock, d.fuse = db, lock, files; lost {
+		d.writeTally() // Opened has recorded the damage
+	}
 	return nil
 }
 

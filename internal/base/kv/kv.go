@@ -56,6 +56,8 @@ type DB struct {
 	db   *pebble.DB   // nil once closed, and after a failure to reopen
 	lock *pebble.Lock
 	fuse *fuse
+	// tally counts the commits of CommitTallied.
+	tally uint64
 
 	failed  wait.Signal
 	corrupt chan pebble.KeyRange // the keys of a table that Pebble could not read

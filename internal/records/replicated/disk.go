@@ -16,6 +16,7 @@ import (
 //
 //	"format"            formatVersion
 //	"PARTIAL"           nothing, while the copy is not whole
+//	"tally"             package kv's count of the writes
 //	'r' bucket key      the key's record
 //	's' bucket          the bucket's summary
 const (
@@ -186,7 +187,7 @@ func (t *Table) merge(records [][]byte) (changed, differing [][]byte, err error)
 				changes[key], changed = change{before, after}, append(changed, after)
 			}
 		}
-		return t.write(db, changes)
+		return t.write(changes)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -225,12 +226,12 @@ func (t *Table) join(held []byte, records [][]byte) (joined []byte, differs bool
 	return joined, differs
 }
 
-func (t *Table) write(db *pebble.DB, changes map[string]change) error {
+func (t *Table) write(changes map[string]change) error {
 	if len(changes) > 0 && t.config.Writable != nil && !t.config.Writable() {
 		return kv.ErrUnwritable
 	}
 	touched := map[bucket]*summary{}
-	err := kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) (err error) {
+	err := t.db.CommitTallied(func(batch *pebble.Batch) (err error) {
 		for key, c := range changes {
 			b := bucketOf([]byte(key))
 			if touched[b] == nil {

@@ -1,6 +1,7 @@
 package replicated
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -96,4 +97,32 @@ func TestACorruptTableGivesErrorsAndThenStartsAfresh(t *testing.T) {
 	require.Eventually(t, func() bool { return table.Count() == 0 }, time.Minute, 5*time.Millisecond)
 	require.NoError(t, table.Absorb(records))
 	require.Equal(t, len(records), table.Count())
+}
+
+func TestACopyWhoseLogHasLostAWriteIsNotWhole(t *testing.T) {
+	for name, at := range map[string]int{"an early write": 1, "the last write": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			dir := c.relays[4].config.Dir
+			for key := range uint32(3) {
+				require.NoError(t, put(t, c.relays[4], record(0xabcdef00+key, 1)))
+			}
+			c.Settle(t)
+			require.NoError(t, c.relays[4].Close())
+			logs, err := filepath.Glob(filepath.Join(dir, "*.log"))
+			require.NoError(t, err)
+			contents, err := os.ReadFile(slices.Max(logs))
+			require.NoError(t, err)
+			lost := record(0xabcdef00+uint32(at), 1)
+			contents[bytes.Index(contents, lost)] ^= 4
+			require.NoError(t, os.WriteFile(slices.Max(logs), contents, 0o600))
+
+			for range 2 {
+				require.Error(t, c.restart(t, 4, dir, false).Counts())
+			}
+			c.relays[4].Refill(t.Context())
+			require.True(t, holds(c.relays[4], lost))
+			require.NoError(t, c.restart(t, 4, dir, false).Counts())
+		})
+	}
 }
