@@ -57,6 +57,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	}
 	r.rosters.Store(directory.New(r.setup.Self, epochs.List()))
 	r.shareTables(epochs.List())
+	r.passOnHandover(epochs)
 	return epochs, intact, nil
 }
 

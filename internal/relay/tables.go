@@ -33,9 +33,14 @@ func viewOf(self config.Member, epochs []membership.Epoch) replicated.View {
 		if !view.Proposed {
 			view.Previous = view.Roster
 		}
-		view.Roster, view.From, view.Proposed = e.Members, e.From, false
+		view.Roster, view.Serial, view.From, view.Proposed = e.Members, serialOf(e.File), e.From, false
 	}
 	return view
+}
+
+// serialOf orders rosters as File.Compare does.
+func serialOf(file *membership.File) uint64 {
+	return uint64(file.Version)<<32 | uint64(file.Seating.Turn)
 }
 
 // refillNote names the voters without which a table cannot become whole, if it has waited a while.
@@ -55,8 +60,18 @@ func (r *Relay) refillNote() string {
 // passOnWaiver lets the tables do without the voters that `tollgate recover` has named, at any relay.
 func (r *Relay) passOnWaiver() {
 	var gone []roster.RelayID
-	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { gone = l.Gone() })
+	r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
+		gone = l.Gone()
+		r.passOnHandover(l)
+	})
 	r.tables.Waive(gone)
+}
+
+// passOnHandover lets the tables warn a peer that is refilling that its roster may be out of date.
+func (r *Relay) passOnHandover(l *membership.Epochs) {
+	if file := l.Yielding(); file != nil {
+		r.tables.SetYielding(serialOf(file))
+	}
 }
 
 // noticePublished tells a quorum that a block was published, so that its row outlives this relay.

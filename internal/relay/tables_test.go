@@ -28,4 +28,7 @@ func TestTablesGoByTheNewestRosterThatIsSureToTakeOver(t *testing.T) {
 	require.Equal(t, replicated.View{Roster: old.Members, Elect: true}, joiner(old, proposed))
 	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Previous: old.Members, Elect: true}, joiner(old, agreed))
 	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Elect: true}, joiner(agreed))
+
+	old.Version, old.Seating.Turn, agreed.Version = 1, 9, 2
+	require.Greater(t, joiner(old, agreed).Serial, joiner(old, proposed).Serial+1)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -18,6 +19,8 @@ type View struct {
 	// From is its first slot, and Previous the roster before it, for as long as that has slots to finish.
 	From     auction.Slot
 	Previous *roster.Roster
+	// Serial is greater for each later roster. It is zero while Roster is only proposed.
+	Serial uint64
 	// Proposed is set while the roster is not known to be in force. Its voters are then no quorum.
 	Proposed bool
 	// Elect is set if this relay votes in a roster that may take over.
@@ -28,6 +31,9 @@ type View struct {
 type Group struct {
 	// Doubted is set if the data folder may be an old copy.
 	Doubted bool
+
+	// successor is the least Serial that a roster can have which may have taken over unseen.
+	successor atomic.Uint64
 
 	mu     sync.Mutex
 	view   View
@@ -52,6 +58,9 @@ func (g *Group) SetView(view View) {
 		t.standing.setView(view)
 	}
 }
+
+// SetYielding says that the roster with a Serial has accepted a successor.
+func (g *Group) SetYielding(serial uint64) { g.successor.Store(serial + 1) }
 
 // Waive takes an operator's word that some voters are gone, and hold nothing that the rest have lost.
 func (g *Group) Waive(gone []roster.RelayID) {

@@ -18,6 +18,7 @@ const refillPatience = 3 * time.Second
 
 var (
 	errPartial  = errors.New("this voter's copy is still being refilled")
+	errOutdated = errors.New("the peer knows of a later roster")
 	errProposed = errors.New("this relay's roster is not in force yet")
 )
 
@@ -25,7 +26,8 @@ var (
 //
 // A read meets a write at a voter that took it, which proves nothing if that voter has forgotten.
 // So a copy that is new, damaged or restored is not whole until it has been compared with whole
-// copies that meet every quorum, or else with every voter's. That settles it. A whole copy is
+// copies that meet every quorum, or else with every voter's. That settles it. The roster
+// must be the newest, and one of those voters knows if it is not. A whole copy is
 // settled anew at each start, and when the voters change, as two rosters' quorums need not meet.
 type standing struct {
 	self roster.RelayID
@@ -130,11 +132,15 @@ func (s *standing) spares(relay roster.RelayID) bool {
 }
 
 // tookIn notes that this copy has all that a peer's had at some time in a round.
-func (s *standing) tookIn(round int, peer roster.RelayID, theirs condition) {
+// It refuses a peer with a later roster, under which this copy may have confirmed what it has forgotten.
+func (s *standing) tookIn(round int, peer roster.RelayID, theirs condition) (counted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.whole && theirs.newest > s.view.Serial {
+		return false
+	}
 	if round != s.round {
-		return
+		return true
 	}
 	// No quorum counts on a follower, so it has nothing to have forgotten. A wiped relay's own roster could be out of date.
 	if theirs.sparesAsker && !s.whole && !s.votes() && !s.view.Proposed {
@@ -142,13 +148,14 @@ func (s *standing) tookIn(round int, peer roster.RelayID, theirs condition) {
 		s.changed.Raise()
 	}
 	if s.settled {
-		return
+		return true
 	}
 	if s.heard == nil {
 		s.heard = map[roster.RelayID]bool{}
 	}
 	s.heard[peer] = s.heard[peer] || theirs.whole
 	s.conclude()
+	return true
 }
 
 // conclude settles the copy if it has heard enough. Nobody counts on a follower's, so one voter will do for that.
@@ -157,6 +164,7 @@ func (s *standing) conclude() {
 	case s.settled || s.view.Proposed:
 	case !s.votes():
 		s.settled = slices.ContainsFunc(s.view.Roster.AllVoters(), func(id roster.RelayID) bool { return s.heard[id] })
+	case !s.whole && !s.covers(s.view.Roster): // the last roster's voters lack what was confirmed since
 	case s.previous != nil && s.covers(s.previous), !s.handingOver() && s.covers(s.view.Roster):
 		s.whole, s.settled, s.previous = true, true, nil
 		s.changed.Raise()

@@ -173,3 +173,56 @@ func TestAFollowerThatWasPromotedWhileStoppedIsNoWipedVoter(t *testing.T) {
 	require.NoError(t, wiped.Pull(t.Context(), 2))
 	require.Error(t, wiped.Counts())
 }
+
+func TestAWipedVoterIsNotRefilledByTheVotersOfAnOldRoster(t *testing.T) {
+	members := []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}, {ID: 3, Region: 1}}
+	moved := slices.Clone(members)
+	moved[1].Voter, moved[3].Voter = false, true
+	reseated, err := roster.New(moved)
+	require.NoError(t, err)
+	for _, name := range []string{"a peer has the new roster", "a peer has only accepted it", "the wiped voter has both"} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{Network: replicatedtest.New(t, members)}
+			for _, m := range members {
+				c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
+			}
+			for _, r := range c.relays {
+				r.Refill(t.Context())
+			}
+			next := View{Roster: reseated, Serial: 1, Previous: c.Roster}
+			c.relays[3].config.Group.SetView(next)
+			c.relays[3].Refill(t.Context())
+			require.NoError(t, c.relays[3].Absorb(list(record(1, 1)))) // which 0 confirmed with it
+			c.SetDown(true, 3)
+
+			wiped := c.restart(t, 0, t.TempDir(), false)
+			switch name {
+			case "a peer has the new roster":
+				c.relays[2].config.Group.SetView(next)
+			case "a peer has only accepted it":
+				c.relays[2].config.Group.SetYielding(0)
+			default:
+				wiped.config.Group.SetView(next)
+			}
+			_, _ = wiped.Pull(t.Context(), 1), wiped.Pull(t.Context(), 2)
+			require.False(t, wiped.standing.isWhole())
+
+			c.SetDown(false, 3)
+			wiped.config.Group.SetView(next)
+			wiped.Refill(t.Context())
+			require.NoError(t, wiped.Counts())
+			require.True(t, holds(wiped, record(1, 1)))
+		})
+	}
+}
+
+func TestAVoterThatIsCutOffCannotTellAWipedRelayThatItHasNoSeat(t *testing.T) {
+	c := newCluster(t)
+	wiped := c.restart(t, follower, t.TempDir(), false)
+	c.relays[0].reachedAt.Store(new(time.Now().Add(-time.Minute)))
+	require.NoError(t, wiped.Pull(t.Context(), 0))
+	require.Error(t, wiped.Counts())
+	require.NoError(t, c.relays[0].Pull(t.Context(), 4))
+	require.NoError(t, wiped.Pull(t.Context(), 0))
+	require.NoError(t, wiped.Counts())
+}

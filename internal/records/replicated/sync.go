@@ -35,11 +35,15 @@ type condition struct {
 	keepsUp bool
 	// sparesAsker is set if the asker is no voter.
 	sparesAsker bool
+	// newest is the Serial of the last roster that may have taken over, as far as the peer knows.
+	newest uint64
 }
+
+const conditionSize = 3 + 8
 
 func (c condition) encode() []byte {
 	encoded, _ := binary.Append(nil, binary.BigEndian, []bool{c.whole, c.keepsUp, c.sparesAsker}) // it has a fixed size
-	return encoded
+	return binary.BigEndian.AppendUint64(encoded, c.newest)
 }
 
 // Run fetches the records that this relay has missed, until ctx ends.
@@ -99,10 +103,10 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 	if err != nil {
 		return condition{}, err
 	}
-	if len(reply) != 1 && len(reply) != 1+buckets || len(reply[0]) != 3 {
+	if len(reply) != 1 && len(reply) != 1+buckets || len(reply[0]) != conditionSize {
 		return condition{}, errMalformed
 	}
-	theirs := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0, sparesAsker: reply[0][2] != 0}
+	theirs := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0, sparesAsker: reply[0][2] != 0, newest: binary.BigEndian.Uint64(reply[0][3:])}
 	votes := view.Roster.Votes(t.config.Self)
 	if digests := reply[1:]; len(digests) > 0 {
 		// Nobody pulls from a follower, so it hands on what a voter lacks.
@@ -115,7 +119,9 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 			theirs.keepsUp = theirs.keepsUp && err == nil
 		}
 	}
-	t.standing.tookIn(round, peer, theirs)
+	if !t.standing.tookIn(round, peer, theirs) {
+		return theirs, errOutdated
+	}
 	if nearby := t.isNearby(peer); votes && !nearby || !votes && nearby && theirs.keepsUp {
 		t.reachedAt.Store(new(time.Now()))
 	}
@@ -184,7 +190,10 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 		return nil, errMalformed
 	}
 	digest, asker := request[0][:min(len(request[0]), 8)], request[0][min(len(request[0]), 8):]
-	spared := len(asker) == 2 && t.standing.spares(roster.RelayID(binary.BigEndian.Uint16(asker)))
+	view := t.View()
+	// A relay that is cut off may have missed the change that gave the asker a seat.
+	inTouch := time.Since(*t.reachedAt.Load()) < 4*distantPeriod
+	spared := len(asker) == 2 && (inTouch || view.Roster.Regions() == 1) && t.standing.spares(roster.RelayID(binary.BigEndian.Uint16(asker)))
 	reply = [][]byte{nil}
 	whole := t.standing.isWhole()
 	if !bytes.Equal(digest, t.summaries.total().digest()) {
@@ -196,7 +205,8 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 	reply[0] = condition{
 		sparesAsker: spared,
 		whole:       whole && t.standing.isWhole(),
-		keepsUp:     t.standing.isSettled() && writable && time.Since(*t.reachedAt.Load()) < 4*distantPeriod,
+		keepsUp:     t.standing.isSettled() && writable && inTouch,
+		newest:      max(view.Serial, t.config.Group.successor.Load()),
 	}.encode()
 	return reply, nil
 }
