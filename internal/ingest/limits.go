@@ -59,7 +59,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 	}
 	return limiters{
 		listed:         newShare(3072, 512, 1<<20),
-		strangers:      newShare(256, 0, 256<<10),
+		strangers:      newShare(mux.StrangersStreams(), 0, 256<<10),
 		uploaded:       &web.Limiter{What: "bytes uploaded for a slot", PerKey: l.BytesPerSlot},
 		bidMemory:      mux.Report("bid_memory", &web.Limiter{What: "bytes of bids being read", Total: l.BodyMemory, Unproved: l.BodyMemory * 5 / 8}),
 		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: l.BodyMemory, PerKey: l.BodyMemory * 3 / 4}),

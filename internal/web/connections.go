@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // What a connection holds, in bytes.
@@ -18,6 +20,8 @@ const (
 	tlsBytes                         = 32 << 10
 	// lineBytes is for a line of a request's head once it is parsed, besides its text.
 	lineBytes = 100
+	// maxStreamHead is small, as a stream keeps its head for as long as it lasts.
+	maxStreamHead = 8 << 10
 )
 
 // What a connection's work takes of a core.
@@ -203,7 +207,11 @@ func ClaimStream(r *http.Request) (end func(), err error) {
 	if c == nil {
 		return func() {}, nil
 	}
-	claim, err := c.mux.streams.Take("", c.least+openBytes, nil)
+	_, size := measureHead(r)
+	if size > maxStreamHead {
+		return nil, auction.Refuse(auction.TooLarge, "a stream's request may have a head of %d bytes, counting %d more for each line", maxStreamHead, lineBytes)
+	}
+	claim, err := c.mux.streams.Take("", c.least+openBytes+size, nil)
 	return claim.Release, err
 }
 

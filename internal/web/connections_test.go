@@ -137,16 +137,30 @@ func TestIdleConnectionsKeepNobodyOutThoughFewFilesMayBeOpen(t *testing.T) {
 	}
 }
 
-func TestStreamsOverTLSLeaveMemoryForProposers(t *testing.T) {
+func TestStrangersStreamsAndIdleConnectionsTakeHalfOfTheSockets(t *testing.T) {
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1024, Max: usual.Max}))
 	mux := plainMux()
-	r := httptest.NewRequestWithContext(withConn(t.Context(), &conn{mux: mux, least: tlsBytes}), http.MethodGet, "/", nil)
-	const head = 2 << 10
-	for range 3072 {
-		if _, err := ClaimStream(r); err != nil {
-			break
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.LessOrEqual(t, mux.StrangersStreams()+mux.connections.Unproved/openBytes, mux.sockets.Total/2)
+}
+
+func TestStreamsOverTLSLeaveMemoryForProposers(t *testing.T) {
+	for _, lines := range []int{20, 80, 6500} {
+		mux := plainMux()
+		r := httptest.NewRequestWithContext(withConn(t.Context(), &conn{mux: mux, least: tlsBytes}), http.MethodGet, "/", nil)
+		r.Header["A"] = make([]string, lines)
+		_, head := measureHead(r)
+		streams := 0
+		for ; streams < 3072; streams++ {
+			if _, err := ClaimStream(r); err != nil {
+				break
+			}
+			_, err := mux.connections.Take("", openBytes+tlsBytes+head, nil)
+			require.NoError(t, err)
 		}
-		_, err := mux.connections.Take("", openBytes+tlsBytes+head, nil)
-		require.NoError(t, err)
+		require.Greater(t, connectionMemory-mux.connections.holds(), 200*(openBytes+tlsBytes))
+		require.Equal(t, head > maxStreamHead, streams == 0, "a few long heads must not use up the listed builders' streams")
 	}
-	require.Greater(t, connectionMemory-mux.connections.holds(), 200*(openBytes+tlsBytes))
 }

@@ -60,7 +60,7 @@ func NewMux(log *slog.Logger) *Mux {
 	half, quarter := max(cores.Count()/2, 1), float64(max(cores.Count(), 2))/4
 	m.sockets = m.Report("connections", &Limiter{What: "connections", Total: maxSockets()})
 	// Only want of memory closes a connection that has been let in, so strangers' memory must run out before the sockets do.
-	unproved := min(unprovedMemory, m.sockets.Total/2*openBytes)
+	unproved := min(unprovedMemory, (m.sockets.Total/2-m.StrangersStreams())*openBytes)
 	m.connections = m.Report("connections", &Limiter{What: "bytes for connections", Total: connectionMemory, Unproved: unproved})
 	m.streams = m.Report("streams", &Limiter{What: "bytes for streams", Total: connectionMemory * 7 / 8})
 	m.unprovedPace, m.provedPace = &Queue{What: "requests", Cores: quarter}, &Queue{What: "requests", Cores: 2 * quarter}
@@ -74,6 +74,9 @@ func NewMux(log *slog.Logger) *Mux {
 	})
 	return m
 }
+
+// StrangersStreams is how many streams unlisted builders may have, which nothing evicts but each other.
+func (m *Mux) StrangersStreams() int { return max(min(256, m.sockets.Total/8), 1) }
 
 // Know gives an address a standing other than Stranger, until enough others have reached it since.
 func (m *Mux) Know(address Tag, standing Standing) { m.known[standing].Add(address, struct{}{}) }
