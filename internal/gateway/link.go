@@ -13,11 +13,12 @@ import (
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 const (
 	dialTimeout = 3 * time.Second
-	// Attempts to connect start this far apart. A relay that refused the login spent a signature check on it.
+	// Attempts to connect start this far apart. A relay that refused the login spent a signature check on it, but one that is unavailable may not be for long.
 	redialEvery, redialRefusedEvery = 250 * time.Millisecond, 2 * time.Second
 )
 
@@ -77,7 +78,7 @@ func (l *link) run(ctx context.Context) {
 		started, pause := time.Now(), redialEvery
 		err := l.connect(ctx)
 		l.set(nil, err)
-		if _, refused := errors.AsType[*builder.RefusedError](err); refused {
+		if refusal, refused := errors.AsType[*builder.RefusedError](err); refused && refusal.Code != auction.Unavailable {
 			pause = redialRefusedEvery
 		}
 		if ctx.Err() == nil {

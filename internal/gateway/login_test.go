@@ -91,3 +91,10 @@ func TestMistakesInTheConfigAreNamed(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestALoginThatGetsUnavailableIsSoonTriedAgain(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, networkIn(eth.Electra))
+	r.unsure.Store(6) // which would take 12 s at the pace of a final refusal
+	startGateway(t, gateway.Config{}, r).requireSaved(t, smallBid(r.network), r)
+}

@@ -70,6 +70,8 @@ type relay struct {
 	sightings      sync.Map
 	revokedBefore  atomic.Int64
 	unlisted, firm atomic.Bool
+	// unsure is how many logins are still to get unavailable.
+	unsure atomic.Int64
 }
 
 type judge func(context.Context, *ingest.Offer) error
@@ -143,6 +145,9 @@ func (r *relay) Blob(_ auction.Slot, blob payload.Piece) {
 }
 
 func (r *relay) GatewaysRevokedBefore(auction.PublicKey) (time.Time, error) {
+	if r.unsure.Add(-1) >= 0 {
+		return time.Time{}, auction.NoMajority
+	}
 	return time.Unix(r.revokedBefore.Load(), 0), nil
 }
 
