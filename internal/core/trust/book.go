@@ -125,8 +125,9 @@ func (b *Book) Merge(entries ...Entry) (news []Entry) {
 			b.pages[e.Builder] = &page{versions: map[Decision]uint32{}}
 		}
 		p := b.pages[e.Builder]
-		p.versions[e.Decision] = e.Version
-		p.standing, news = standingOf(p.versions), append(news, e)
+		if p.versions[e.Decision], news = e.Version, append(news, e); e.Kind != Sighting {
+			p.standing = standingOf(p.versions)
+		}
 	}
 	return news
 }

@@ -66,7 +66,7 @@ func (l *List) keepConfirmed(ctx context.Context) {
 func (l *List) confirm(ctx context.Context) error {
 	members, err := l.table.InForce()
 	if err == nil && members.Votes(l.config.Self) {
-		_, err = l.readQuorum(ctx, catchUpPatience)
+		_, err = l.askQuorum(ctx, l.digest(), catchUpPatience)
 	} else if err == nil {
 		err = l.readVoter(ctx, members)
 	}
@@ -76,30 +76,37 @@ func (l *List) confirm(ctx context.Context) error {
 
 // readQuorum takes in a quorum's lists. It returns them joined with this relay's as that was at the start, even if it fails.
 func (l *List) readQuorum(ctx context.Context, patience time.Duration) (*trust.Book, error) {
+	own, seen := l.records(), new(trust.Book)
+	mergeInto(seen, own)
+	theirs, err := l.askQuorum(ctx, digestOf(own), patience)
+	mergeInto(seen, theirs)
+	return seen, err
+}
+
+// askQuorum takes in and returns those of a quorum's lists that have another digest. If none has, a list's length costs nothing.
+func (l *List) askQuorum(ctx context.Context, digest uint64, patience time.Duration) (records [][]byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	start, counts, own, seen := time.Now(), l.table.Counts(), l.records(), new(trust.Book)
-	mergeInto(seen, own)
+	start, counts := time.Now(), l.table.Counts()
 	members, err := l.table.InForce()
 	if err != nil {
-		return seen, err
+		return nil, err
 	}
-	asked := question{Digest: digestOf(own)}
 	replies, err := quorum.Call(ctx, members.AllVoters(), members.IsQuorum, 0, func(voter roster.RelayID) (contents, error) {
 		if voter == l.config.Self {
 			return contents{}, counts
 		}
-		return readAll.Call(ctx, l.config.Peers, voter, asked)
+		return readAll.Call(ctx, l.config.Peers, voter, question{Digest: digest})
 	})
 	if err != nil {
-		return seen, errors.Join(errors.New("no quorum answered"), err)
+		return nil, errors.Join(errors.New("no quorum answered"), err)
 	}
 	for _, reply := range replies {
-		mergeInto(seen, reply.Records)
-		l.takeIn(reply.Records)
+		records = append(records, reply.Records...)
 	}
+	l.takeIn(records)
 	l.confirmedAsOf(start)
-	return seen, nil
+	return records, nil
 }
 
 // readVoter asks the voters of this follower's region in turn, and then those of the others.
