@@ -7,13 +7,10 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
-
-// maxClockLead is how far ahead a builder's clock may be. An authorization from the
-// future would outlive its revocation, and a revocation would void those yet to come.
-const maxClockLead = 5 * time.Second
 
 var errRevoked = auction.Refuse(auction.BuilderNotAllowed, "the builder has revoked this gateway: authorize a new one")
 
@@ -49,7 +46,7 @@ func (a *API) checkAuthorization(given *stream.Authorization) error {
 }
 
 func (a *API) checkDate(what string, date time.Time) error {
-	if lead := date.Sub(a.backend.Now()); lead > maxClockLead {
+	if lead := date.Sub(a.backend.Now()); lead > trust.MaxClockLead*time.Second {
 		return auction.Refuse(auction.Malformed, "the %s is dated %s ahead: set your clock, and make another", what, lead.Round(time.Second))
 	}
 	return nil

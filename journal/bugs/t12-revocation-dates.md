@@ -3,14 +3,18 @@
 **Found by** the testers of the guards and of repair (models), on running relays of 5c96102.
 
 **How it showed.** `revoke --keep` left an earlier file of the same second in force. A file dated 10 s ahead was refused, revoked, and then welcomed.
+With a clock up to 5 s fast, the first fix made `revoke --keep` void a file that was made just after the kept one. That was a lead, which a unit test showed.
 
 **Cause.** A revocation goes by the file's own date, in whole seconds.
 
 **Fix.** `gateway authorize` returns only once its second is over. A relay that is shown a file before its date tells every relay when, and a revocation goes by that moment.
+`--keep` spares a file that is at most 5 s ahead, if it is both dated and first shown no earlier than the kept one.
 
-**What is left.** A file that is dated ahead, and that no relay sees before the revocation, is the same bytes as one that is made at its date. Only a new kind of authorization that names the builder's last revocation could tell them apart. That would need a relay in reach to make a key file, and would not help the files that exist.
+**What is left** has no fix while key files are made out of reach of any relay. Take a revocation at noon, and a file dated 13:00 that is first shown at 13:01. Either a fast clock made it at 11:00, or a right one at 13:00.
+Every relay has received the same bytes at the same times, and the second file must be welcomed, so the first is. A revocation after the file's date voids it.
+In the same way, a file of a fast clock that is shown before the kept one may be the older, so `--keep` voids it. A new kind of authorization that names the builder's last revocation would tell them apart, but would not help the files that exist.
 
-**Test.** `TestTwoKeyFilesNeverShareADate`, `TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate` and `TestEveryRelayLearnsThatAnAuthorizationIsOlderThanItsDate`. `TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead` is expected to fail.
+**Test.** `TestTwoKeyFilesNeverShareADate`, `TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate`, `TestARevocationThatKeepsAFileSparesLaterOnesFromTheSameFastClock` and `TestEveryRelayLearnsThatAnAuthorizationIsOlderThanItsDate`. `TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead` is expected to fail.
 
 **Failed attempts.** None.
 

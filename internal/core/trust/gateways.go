@@ -3,6 +3,8 @@ package trust
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -32,6 +34,10 @@ func (b *Book) Knows(builder auction.PublicKey) bool { return b.pages[builder] !
 // than that moment. An earlier moment is a higher version.
 const Sighting Kind = "sighting"
 
+// MaxClockLead is how many seconds ahead a builder's clock may be. An authorization from the
+// future would outlive its revocation, and a revocation would void those yet to come.
+const MaxClockLead = 5
+
 // maxSightings bounds what one builder can have stored.
 const maxSightings = 256
 
@@ -48,10 +54,21 @@ func (b *Book) Sight(builder, gateway auction.PublicKey, issued, now int64) []En
 	return []Entry{{sighting(builder, gateway, issued), math.MaxUint32 - Revoke(builder, now).Version + 1}}
 }
 
-// MadeBy returns the Unix second by which an authorization is known to have been made.
+// MadeBy returns the Unix second by which an authorization is known to have been made, for comparing with RevokedBefore.
 func (b *Book) MadeBy(builder, gateway auction.PublicKey, issued int64) int64 {
-	if version := b.versions(builder)[sighting(builder, gateway, issued)]; version > 0 {
-		return revocationsStart + int64((math.MaxUint32-version)/2)
+	version := b.versions(builder)[sighting(builder, gateway, issued)]
+	if version == 0 {
+		return issued
 	}
-	return issued
+	shown, kept := shownAt(version), b.RevokedBefore(builder)
+	// A revocation that keeps a file has that file's date, which may be of the same fast clock as this one's.
+	noLater := func(e Entry) bool {
+		return strings.HasSuffix(e.Note, fmt.Sprint(" ", kept)) && shownAt(e.Version) <= shown
+	}
+	if shown < kept && kept <= issued && issued-shown <= MaxClockLead && slices.ContainsFunc(b.InForce(builder, Sighting), noLater) {
+		return kept
+	}
+	return shown
 }
+
+func shownAt(version uint32) int64 { return revocationsStart + int64((math.MaxUint32-version)/2) }

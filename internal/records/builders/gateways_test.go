@@ -51,3 +51,28 @@ func TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead(t *testing.T) {
 	}
 	knownbug.Expect(t, "T12", breach)
 }
+
+// The builder's clock is 4 s fast, and it revokes with --keep just after starting two gateways.
+func TestARevocationThatKeepsAFileSparesLaterOnesFromTheSameFastClock(t *testing.T) {
+	r, now := start(t).relays[0], time.Unix(1_800_000_000, 0)
+	at := func(second int) time.Time { return now.Add(time.Duration(second) * time.Second) }
+	files := []struct {
+		name          string
+		issued, shown int
+		void          bool
+	}{
+		{"an earlier file of a faster clock", 5, 0, true},
+		{"the one that is kept", 4, 1, false},
+		{"a later one", 6, 2, false},
+		{"one of a clock that is far ahead", 3600, 2, true},
+	}
+	for i, f := range files {
+		r.Date(acme, auction.PublicKey{byte(i)}, at(f.issued), at(f.shown))
+	}
+	require.NoError(t, r.Revoke(t.Context(), acme, at(4)))
+	for i, f := range files {
+		require.Equal(t, f.void, r.Date(acme, auction.PublicKey{byte(i)}, at(f.issued), at(3)).Before(at(4)), f.name)
+	}
+	require.NoError(t, r.Revoke(t.Context(), acme, at(7)))
+	require.True(t, r.Date(acme, auction.PublicKey{2}, at(6), at(7)).Before(at(4)), "a later revocation goes by the sighting again")
+}
