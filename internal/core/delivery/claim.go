@@ -25,6 +25,10 @@ type turn struct {
 	proposer auction.PublicKey
 }
 
+func (t turn) compare(other turn) int {
+	return cmp.Or(cmp.Compare(t.slot, other.slot), bytes.Compare(t.proposer[:], other.proposer[:]))
+}
+
 func (b *SignedBlock) turn() turn { return turn{b.Key.Slot, b.Proposer} }
 
 // claim is a grow-only set of the signed blocks accepted for a turn. A voter
@@ -39,9 +43,10 @@ type claim struct {
 	roots                []auction.Hash
 	published, contested bool
 	suspects             []message.Suspect
+	sales                []message.Sale
 
-	// The rest is this relay's own. publishedAt is when it heard of the publication.
-	publishedAt time.Duration
+	// The rest is this relay's own. publishedAt is when it heard of the publication, and nextLook when it next looks for one.
+	publishedAt, nextLook time.Duration
 	// recorded is set once it has set about recording the bid.
 	recorded bool
 	// rejection is the last verdict against the claimed block. It stands once the block may not be tried again.
@@ -70,7 +75,10 @@ func (d *Deliverer) editClaim(t turn) *claim {
 
 func (d *Deliverer) describeClaim(t turn) message.Claimed {
 	c := d.claimOf(t)
-	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested, Suspects: c.suspects}
+	if c.published {
+		c.sales = nil // gossip is spared them, as a quorum has them and the publisher has lived to tell
+	}
+	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested, Suspects: c.suspects, Sales: c.sales}
 }
 
 // tellVoters passes on what this relay has added to a claim. Gossip would not, since nobody pulls from a follower.
@@ -97,7 +105,7 @@ func (d *Deliverer) Claims() (claims []message.Claimed) {
 		}
 	}
 	slices.SortFunc(claims, func(a, b message.Claimed) int {
-		return cmp.Or(cmp.Compare(a.Slot, b.Slot), bytes.Compare(a.Proposer[:], b.Proposer[:]))
+		return turn{a.Slot, a.Proposer}.compare(turn{b.Slot, b.Proposer})
 	})
 	return claims
 }
@@ -120,6 +128,7 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 			c.roots = append(slices.Clip(c.roots), root)
 		}
 	}
+	d.addSales(c, news.Sales...)
 }
 
 // onClaim accepts the first signed block that a voter sees for a turn. Voters
@@ -131,6 +140,9 @@ func (d *Deliverer) onClaim(from host.Route, m *message.Claim) {
 	t := turn{m.Slot, m.Proposer}
 	if !m.Probe && !d.isClaimed(t) {
 		d.MergeClaim(message.Claimed{Slot: m.Slot, Proposer: m.Proposer, Roots: []auction.Hash{m.Root}})
+	}
+	if d.claimOf(t).has(m.Root) {
+		d.addSales(d.editClaim(t), m.Sale)
 	}
 	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t)})
 }
@@ -163,7 +175,7 @@ func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 		*v = d.newBallot(b.SignedBlock)
 	}
 	if v.refusal == nil && (v.late || d.mayClaim(b)) && d.Due(v.nextRound) {
-		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late}
+		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late, Sale: b.sale()}
 		d.Canvass(claim, v.votes.Unexpired(d.Now), v.rounds > 1)
 		v.rounds, v.nextRound = v.rounds+1, d.After(claimRetry)
 	}

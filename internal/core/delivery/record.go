@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -27,6 +28,8 @@ const (
 type recording struct {
 	search    *search
 	startedAt time.Duration
+	// standIn is set if another relay has most likely seen to it. This one asks its own records first.
+	standIn bool
 }
 
 // Served notes that a bid's header has been given out. Those after a claim came too late to be signed.
@@ -50,15 +53,33 @@ func (d *Deliverer) record(t turn, bid *auction.Bid, s *search) {
 	}
 	state.recorded = true
 	if s == nil {
-		signed := SignedBlock{Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal}
-		s = d.newSearch(bid.Key.Slot, bid.Rank.BlockHash, signed.unlocks)
+		s = d.searchFor(message.Sale{Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal})
 	}
 	s.nextRound = d.After(0)
 	d.recordings = append(d.recordings, &recording{search: s, startedAt: d.Now})
 }
 
+func (d *Deliverer) recordUnlessDone(t turn, sale message.Sale) {
+	s := d.searchFor(sale)
+	d.editClaim(t).recorded, d.recordings = true, append(d.recordings, &recording{search: s, startedAt: d.Now, standIn: true})
+	d.Send(host.Direct(d.Self.ID), &s.question)
+}
+
+func (d *Deliverer) searchFor(sale message.Sale) *search {
+	signed := SignedBlock{Key: sale.Key, BlockHash: sale.BlockHash, Seal: sale.Seal}
+	return d.newSearch(sale.Key.Slot, sale.BlockHash, signed.unlocks)
+}
+
 func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 	s := r.search
+	if r.standIn {
+		if own := s.replies[d.Self.ID]; own != nil && own.Delivered != (auction.Hash{}) {
+			return true
+		} else if own == nil && !d.Due(r.startedAt+recordPatience) {
+			return false
+		}
+		r.standIn, r.startedAt = false, d.Now
+	}
 	if bid := d.signedFor(r); bid != nil {
 		d.Emit(Delivered{Bid: bid, Doubtful: d.doubts(s, bid)})
 		return true

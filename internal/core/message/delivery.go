@@ -75,6 +75,14 @@ type Claim struct {
 	Root     auction.Hash
 	// Probe asks only what the voter has, and reserves nothing.
 	Probe bool
+	Sale  Sale
+}
+
+// Sale says which bids a signed block is for.
+type Sale struct {
+	Root            auction.Hash
+	Key             auction.Key
+	BlockHash, Seal auction.Hash
 }
 
 // Claimed lists the signed blocks for which a proposer's slot has been reserved. More than
@@ -89,6 +97,8 @@ type Claimed struct {
 	Contested bool
 	// Suspects are the builders of a block that a quorum's beacon nodes have broadcast and not imported.
 	Suspects []Suspect
+	// Sales are those of Roots, before Gloas and until one is published.
+	Sales []Sale
 }
 
 // Suspect is a builder whose block may be invalid.

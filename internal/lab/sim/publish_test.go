@@ -80,6 +80,16 @@ func (s story) publishAndDie(signed *block) {
 	s.killAll(only(signed.publisher.relay))
 }
 
+func TestABlockIsRecordedThoughItsPublisherDiesAndNobodyAsksAgain(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		s.publishAndDie(signed)
+		s.killAll(only(s.voters(usEast)[0]))
+		s.runFor(4 * time.Second)
+		require.Contains(t, s.ledger.recorded, signed.bid)
+	})
+}
+
 // A fixed pause between looks once stepped over the end of the import.
 func TestABlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt(t *testing.T) {
 	for importTime := 50 * ms; importTime <= ownNodeVouchesBy; importTime += 200 * ms {

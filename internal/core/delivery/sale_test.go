@@ -1,0 +1,60 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// afterVoting returns a voter that has granted a claim, and never had the block.
+func afterVoting() *bench {
+	b := newBench().asVoter()
+	b.step(func() {
+		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Root: onChain.Root, Sale: onChain.sale()})
+	})
+	return b
+}
+
+// ownRecordsHave answers the voter's question to itself, and then any to its peers.
+func (b *bench) ownRecordsHave(delivered auction.Hash) {
+	b.step(func() { b.LookedUp(emitted[Lookup](b)[0], nil, nil, delivered) })
+	if len(sent[*message.Locate](b)) > 0 {
+		b.votersHold(message.Located{Remembers: true}, bidOf(1))
+	}
+}
+
+func TestAVoterRecordsAClaimedBlockOnceItsNodeShowsItToBePublic(t *testing.T) {
+	restarted := newBench().asVoter()
+	restarted.step(func() { restarted.MergeClaim(afterVoting().Claims()[0]) })
+	for _, b := range []*bench{afterVoting(), restarted} {
+		b.runFor(time.Second)
+		require.NotEmpty(t, emitted[Look](b))
+		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: decoy.Root, Supported: true}) })
+		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+		require.Empty(t, emitted[Lookup](b))
+
+		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Supported: true}) })
+		b.ownRecordsHave(auction.Hash{})
+		require.Equal(t, []Delivered{{Bid: bidOf(1)}}, emitted[Delivered](b))
+		require.False(t, b.Claims()[0].Published, "the block may not have won the claim")
+	}
+}
+
+func TestAVoterRecordsAPublishedBlockOnlyIfItHasNoRow(t *testing.T) {
+	for _, row := range []auction.Hash{{}, bidOf(1).ID} {
+		b := afterVoting()
+		b.step(func() {
+			b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
+		})
+		b.runFor(salePatience)
+		b.ownRecordsHave(row)
+		require.Equal(t, row == auction.Hash{}, len(emitted[Delivered](b)) == 1)
+		require.Empty(t, emitted[Look](b))
+		require.Zero(t, b.Tasks())
+	}
+}
