@@ -16,6 +16,8 @@ func (c *recoverCmd) Help() string {
 	return `A voter whose disk is empty or a copy waits until a quorum vouches for it, or every voter has replied. ` +
 		`This command tells the voters that are waiting now to do without those that you name. One run at any voter is enough.
 
+Repair likewise waits for a present or former voter that may have the last copy of a bid. Naming it gives up those bids.
+
 First make sure that the named voters are switched off, and ask every member whether the roster has been replaced. ` +
 		`If it has, install the newest roster instead: a voter that is only out of reach may be serving under it.`
 }

@@ -119,9 +119,14 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	closers = append(closers, r.builders.Close)
 
 	r.repairer = repairer.New(repairer.Config{
-		Self: self, Roster: members, Former: r.rosters.Load().Former, Intact: intact,
+		Self: self, Roster: members, Former: r.rosters.Load().Former,
 		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
 	})
+	if !intact {
+		if err := patiently(r.repairer.Doubt); err != nil {
+			return closeAll, err
+		}
+	}
 	r.headers.Signer = serve.NewSigner(serve.SignerConfig{
 		Network: r.network, Key: r.setup.Keys.SigningKey(), Builder: r.onChain.Builder, PaymentCap: r.preferences.PaymentCap,
 	})

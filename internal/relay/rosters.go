@@ -66,7 +66,7 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	r.transport.SetPeers(held.Peers())
 	before := r.rosters.Load()
 	if held.HomeFingerprint != before.HomeFingerprint || held.Oldest != before.Oldest {
-		r.repairer.SetRoster(held.Home.Members(), held.Former)
+		r.repairer.SetRoster(held.Home.Members(), held.HomeFrom, held.Former)
 	} else if held.Former == nil {
 		r.repairer.Release()
 	}
@@ -112,7 +112,8 @@ func (r *Relay) saveRosters(records []membership.Record) {
 }
 
 func (r *Relay) rosterProgress() (progress membership.Progress) {
-	r.driver.inspect(func(l *membership.Epochs, now node.Time) { progress = l.Progress(now) })
+	silent := r.repairer.WaitsFor()
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { progress = l.Progress(now, silent...) })
 	if note := r.refillNote(); note != "" && !strings.Contains(progress.Note, "tollgate recover") {
 		progress.Note = strings.TrimSuffix(note+"; "+progress.Note, "; ")
 	}

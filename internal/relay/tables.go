@@ -57,13 +57,15 @@ func (r *Relay) refillNote() string {
 		"start any that are down, or if they are gone for good, see `tollgate recover --help`", table, strings.Join(names, ", "))
 }
 
-// passOnWaiver lets the tables do without the voters that `tollgate recover` has named, at any relay.
+// passOnWaiver lets the tables and repair do without the voters that `tollgate recover` has named, at any relay.
 func (r *Relay) passOnWaiver() {
 	var gone []roster.RelayID
-	r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
-		gone = l.Gone()
+	var age time.Duration
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) {
+		gone, age = l.Gone(now)
 		r.passOnHandover(l)
 	})
+	r.repairer.Waive(age, gone)
 	r.tables.Waive(gone)
 }
 

@@ -12,6 +12,7 @@
 
 **Failed attempts.** At first a removed relay answered only the members of the roster that it ran under. One that was cut off as its last slots ended never retired that roster, so it greeted a new voter but gave it no list, and that voter's audit never ended. The simulator's story showed it. Having the leaver audit for itself was considered and not built: a wiped voter does not know a removed relay's key, so the leaver might never reach a quorum.
 
-**Cost.** A removed or replaced key can answer repair until the audit ends. For as long, a read-back of an old bid that nobody has gets `unavailable` and not `unknown_bid`. If a former voter is dead and another disk was lost, `REPAIR` stays above 0 for an hour, after which that voter counts as destroyed. The store keeps the slot of its last refill in the name of one more empty file.
+**Cost.** A removed or replaced key can answer repair until the audit ends. For as long, a read-back of an old bid that nobody has gets `unavailable` and not `unknown_bid`. If a former voter is dead and another disk was lost, `REPAIR` stays above 0 until an operator says that the voter is gone. The store keeps the slot of its last refill in the name of one more empty file.
 
-**What is left.** A removed voter that stays out of reach for that hour is never asked again, though it may have the last copy. `TestARemovedVoterWithALastCopyIsNeverGivenUp` is an expected failure. Waiting for ever needs a command by which an operator says that it is gone.
+**A second fix.** The first gave a silent former voter up after an hour, though it might have the last copy. Now no silence is long enough: status names the voter, and only `tollgate recover --without` gives it up.
+`TestARemovedVoterWithALastCopyIsNeverGivenUp` failed before. `TestOnlyAnOperatorGivesUpAVoterThatMayHaveALastCopy` and `TestAnOperatorCanNameAFormerVoter` cover the command.

@@ -41,3 +41,28 @@ func TestAFormerRosterIsKeptOverRestartsUntilRepairIsWhole(t *testing.T) {
 	l.Step(node.Time{}, Repaired{Roster: 2, Whole: true})
 	assert.Empty(t, l.List()[0].Former)
 }
+
+func TestAnOperatorCanNameAFormerVoter(t *testing.T) {
+	for successor, name := range map[string]string{"dee": "cy", "cy": "cy@1"} {
+		read := func(document []byte) (*File, error) {
+			file, err := withoutCy(document)
+			if file.Names = (map[roster.RelayID]string{0: "ada", 1: "bo", 2: "cy"}); file.Version == 2 {
+				file.Names = map[roster.RelayID]string{0: "ada", 1: "bo", 3: successor}
+			}
+			return file, err
+		}
+		installed, err := read([]byte{2})
+		require.NoError(t, err)
+		saved := []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}, Recovery: recovery.Record{Witness: true}}}
+		l, err := New(Config{Node: node.Config{SlotDuration: time.Second}, Installed: installed, Saved: saved, Read: read}, node.Time{})
+		require.NoError(t, err)
+		assert.Contains(t, l.Progress(node.Time{}, 2).Note, "may be at "+name+":")
+
+		waiver, err := l.Waiver([]string{name})
+		require.NoError(t, err)
+		l.Step(node.Time{Mono: time.Second}, waiver)
+		gone, age := l.Gone(node.Time{Mono: 3 * time.Second})
+		assert.Equal(t, []roster.RelayID{2}, gone)
+		assert.Equal(t, 2*time.Second, age)
+	}
+}

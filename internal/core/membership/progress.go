@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,9 +35,12 @@ type Progress struct {
 	Seats string `json:"seats,omitempty"`
 }
 
-// Progress describes the rosters. It has no effects.
-func (l *Epochs) Progress(now node.Time) Progress {
+// Progress describes the rosters, and any silent relays that repair waits for. It has no effects.
+func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	progress := Progress{Note: l.explain(now)}
+	if len(awaited) > 0 && l.waiting() == nil {
+		progress.Note = strings.TrimPrefix(progress.Note+"; "+l.lastCopyNote(awaited), "; ")
+	}
 	if c := l.candidate(); l.planned() {
 		progress.Planned = fmt.Sprintf("version %d (%v) waits for its first slot, %d, and can be withdrawn or replaced until slot %d", c.Version, c.Fingerprint, c.NotBefore, c.NotBefore-agreeAhead-2)
 	}
@@ -147,26 +148,4 @@ func (l *Epochs) waiting() *epoch {
 		}
 	}
 	return nil
-}
-
-// Waiver returns the event by which an operator has the voters go on without some
-// that are gone for good, or the reason why that cannot help.
-func (l *Epochs) Waiver(gone []string) (node.Event, error) {
-	t := cmp.Or(l.waiting(), l.latest())
-	if t == nil || t.node == nil || !l.votesIn(t) {
-		return nil, errors.New("this relay is not a voter of a roster in force: run the command at one that is")
-	}
-	var waived node.Waived
-	for _, name := range gone {
-		voters := t.Members.AllVoters()
-		at := slices.IndexFunc(voters, func(id roster.RelayID) bool { return t.Names[id] == name })
-		if at < 0 || voters[at] == l.config.Node.Self {
-			return nil, fmt.Errorf("%q is not one of the other voters", name)
-		}
-		waived.Gone = append(waived.Gone, voters[at])
-	}
-	if !t.Members.IsQuorum(func(voter roster.RelayID) bool { return !slices.Contains(waived.Gone, voter) }) {
-		return nil, errors.New("the voters that remain are not a quorum: found the network again, as docs/roster-changes.md describes")
-	}
-	return waived, nil
 }

@@ -1,6 +1,10 @@
 package node
 
-import "github.com/tollgate-relay/tollgate/internal/core/roster"
+import (
+	"time"
 
-// Gone returns the voters that an operator has told this run to do without.
-func (n *Node) Gone() []roster.RelayID { return n.recovery.Gone() }
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Gone returns the relays that an operator has told this run to do without, and when.
+func (n *Node) Gone() (gone []roster.RelayID, at time.Duration) { return n.recovery.Gone() }

@@ -1,6 +1,12 @@
 package recovery
 
-import "github.com/tollgate-relay/tollgate/internal/core/roster"
+import (
+	"time"
 
-// Gone returns the voters that an operator has told this run to do without.
-func (r *Recovery) Gone() []roster.RelayID { return r.probe.gone }
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Gone returns the relays that an operator has told this run to do without, and when.
+func (r *Recovery) Gone() (gone []roster.RelayID, at time.Duration) {
+	return r.probe.gone, r.probe.waivedAt
+}

@@ -93,7 +93,7 @@ func (r *Recovery) concludeProbe() {
 
 func (r *Recovery) heardEnough() bool {
 	p := &r.probe
-	if r.record.LostBids && len(p.gone) == 0 {
+	if r.record.LostBids && !slices.ContainsFunc(p.gone, r.host.Roster.Votes) {
 		return false // unless a quorum without it can restore them, going on would hide their loss
 	}
 	needed := func(voter roster.RelayID) bool { return !r.replied(voter) && !slices.Contains(p.gone, voter) }

@@ -16,8 +16,6 @@ const (
 	silentAfter = 3500 * time.Millisecond
 	// GoneAfter is how long a voter may be away before all its copies are replaced.
 	GoneAfter = time.Minute
-	// FormerPatience is how long a former voter is waited for, if it may have the last copy of a bid.
-	FormerPatience = time.Hour
 )
 
 // peer is what is known of another voter, or of a former one.
@@ -33,6 +31,42 @@ type peer struct {
 	missed spans
 	// needed are those whose last audit proves nothing, since all of a bid's other holders may have been silent or refilling.
 	needed spans
+	// waived is set if an operator has said, during its present silence, that its disk is gone for good.
+	waived bool
+}
+
+// isNeeded reports whether it may have the last copy of a bid. No silence is long enough to show that it has not.
+func (p *peer) isNeeded() bool { return len(p.needed) > 0 && !p.waived }
+
+// Waive takes an operator's word, given at an instant, that some relays are gone for good. It is void for one that has replied since.
+func (m *Machine) Waive(at time.Duration, gone []roster.RelayID) {
+	for _, id := range gone {
+		if p := m.peers[id]; p != nil && p.reachedAt <= at {
+			p.waived = true
+		}
+	}
+}
+
+// WaitsFor returns the relays that may have last copies, and have been silent for so long that an operator should know.
+func (m *Machine) WaitsFor(now time.Duration) []roster.RelayID {
+	return slices.DeleteFunc(slices.Clone(m.asked), func(id roster.RelayID) bool {
+		p := m.peers[id]
+		return p == nil || !p.isNeeded() || now-p.reachedAt < GoneAfter
+	})
+}
+
+// noteRefill looks again at what needed a silent relay, once another's refill is over.
+func (m *Machine) noteRefill(id roster.RelayID, refilling bool) {
+	if m.refilling[id] && !refilling {
+		for _, other := range m.asked {
+			if p := m.peers[other]; p != nil {
+				for _, slots := range p.needed {
+					m.due.add(slots)
+				}
+			}
+		}
+	}
+	m.refilling[id] = refilling
 }
 
 func (m *Machine) isLive(now time.Duration, id roster.RelayID) bool {
@@ -61,9 +95,7 @@ func (m *Machine) greet(now time.Duration) {
 		if p.awaited || votes && now-p.reachedAt >= quietLimit {
 			m.ask(now, id, Message{Hello: &Hello{}})
 		}
-		if !votes {
-			p.gone = p.awaited && now-p.askedAt >= FormerPatience
-		} else if !p.gone && now-p.reachedAt >= GoneAfter {
+		if votes && !p.gone && now-p.reachedAt >= GoneAfter {
 			p.gone = true
 			if m.auditorOf(now, 0) == m.self {
 				m.fallBehind(AllSlots)
@@ -93,7 +125,7 @@ func (m *Machine) reached(now time.Duration, id roster.RelayID) {
 	if p == nil {
 		return
 	}
-	p.reachedAt, p.awaited, p.gone = now, false, false
+	p.reachedAt, p.awaited, p.gone, p.waived = now, false, false, false
 	m.assign(now)
 	for _, slots := range p.missed {
 		m.fallBehind(slots)

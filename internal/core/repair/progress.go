@@ -30,12 +30,12 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	}
 	needed := false
 	for id, p := range m.peers {
-		if p.gone || !m.votes() || m.isLive(now, id) && len(p.missed) == 0 {
+		if !m.votes() || m.isLive(now, id) && len(p.missed) == 0 {
 			continue
 		}
 		// Once all history has been audited without a voter, its copies have been replaced.
-		if len(p.needed) > 0 || m.roster.Votes(id) && !slices.Contains(p.missed, AllSlots) {
-			pending, needed = pending+1, needed || len(p.needed) > 0
+		if p.isNeeded() || m.roster.Votes(id) && !p.gone && !slices.Contains(p.missed, AllSlots) {
+			pending, needed = pending+1, needed || p.isNeeded()
 		}
 	}
 	if len(m.due) == 0 && !slices.ContainsFunc(pages, func(p page) bool { return !p.isStuck() }) {
@@ -51,3 +51,12 @@ func (m *Machine) Progress(now time.Duration) Progress {
 
 // WholeFrom returns the slot since which this relay's disk has had all that it should, or Refilling.
 func (m *Machine) WholeFrom() auction.Slot { return m.wholeFrom }
+
+// HandOn returns the WholeFrom for the machine of another roster, whose first slot is given. A refill
+// that ended since then was judged by a roster that was out of date, as a wiped relay's may be.
+func (m *Machine) HandOn(from auction.Slot) auction.Slot {
+	if m.wholeFrom > 0 && m.wholeFrom >= from {
+		return Refilling
+	}
+	return m.wholeFrom
+}

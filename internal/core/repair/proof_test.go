@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -70,14 +68,24 @@ func TestARemovedVoterWithALastCopyIsNeverGivenUp(t *testing.T) {
 	n.replace(false)
 	n.voters[0].machine = nil
 	n.wipe(1)
-	n.run(repair.FormerPatience - time.Minute)
-	require.False(t, n.progress(2).Whole)
-	n.run(2 * time.Minute)
-	var breach error
-	if n.progress(2) == (repair.Progress{CaughtUp: true, Whole: true}) {
-		breach = errors.New("nothing is pending, and no voter has the bid")
-	}
-	knownbug.Expect(t, "K2", breach)
+	n.run(61 * time.Minute)
+	assert.Equal(t, repair.Progress{Pending: 1, CaughtUp: true}, n.progress(2))
+	n.start(0)
+	n.settle()
+	n.requireSafe()
+}
+
+func TestASilentVoterIsNotGivenUpWhileARefillNeedsIt(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addBid(5, 0, 1)
+	n.voters[0].machine = nil
+	n.wipe(1)
+	n.run(2 * repair.GoneAfter)
+	assert.Equal(t, repair.Progress{Pending: 1, CaughtUp: true}, n.progress(1))
+	assert.Equal(t, repair.Refilling, n.voters[1].machine.WholeFrom())
+	n.start(0)
+	n.settle()
+	n.requireSafe()
 }
 
 func TestAFollowerThatReturnsWithBidsHandsThemOver(t *testing.T) {
@@ -205,4 +213,42 @@ func TestADeadFormerVoterIsDoneWithoutOnceAnIntactOneIsBack(t *testing.T) {
 	assert.Less(t, n.settle(), 30*time.Second)
 	assert.True(t, n.progress(2).Whole)
 	n.requireSafe()
+}
+
+func TestOnlyAnOperatorGivesUpAVoterThatMayHaveALastCopy(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		n := newNetwork(t, 1, 1, 1, 1)
+		if removed {
+			n.replace(false)
+		}
+		early := n.now
+		n.run(15 * time.Second)
+		n.start(1)
+		n.settle()
+		n.voters[0].machine = nil
+		n.wipe(1)
+		n.run(2 * repair.GoneAfter)
+		m := n.voters[1].machine
+		m.Waive(early, []roster.RelayID{0})
+		require.Equal(t, []roster.RelayID{0}, m.WaitsFor(n.now), "it has run since")
+		m.Waive(n.now, []roster.RelayID{0})
+		assert.Empty(t, m.WaitsFor(n.now))
+		assert.Equal(t, repair.Progress{CaughtUp: true, Whole: true}, n.progress(1))
+	}
+}
+
+func TestASilentVoterIsNoLongerNeededOnceTheRefillIsOver(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.voters[0].machine = nil
+	n.wipe(1)
+	n.start(2)
+	n.run(2 * repair.GoneAfter)
+	require.False(t, n.progress(2).Whole)
+	n.voters[1].machine.Waive(n.now, []roster.RelayID{0})
+	for range n.voters {
+		n.progress(1)
+		n.closeSlot()
+		n.run(5 * time.Second)
+	}
+	assert.Equal(t, repair.Progress{CaughtUp: true, Whole: true}, n.progress(2))
 }

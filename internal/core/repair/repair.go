@@ -32,7 +32,7 @@ type Config struct {
 	Closed auction.Slot
 	// Former are the earlier rosters whose voters may still have the last copy of a bid.
 	Former []Former
-	// WholeFrom is zero for a disk that is as the last run left it, Refilling for any other, or what the last machine's WholeFrom returns.
+	// WholeFrom is zero for a disk that is as the last run left it, Refilling for any other, or what the last machine's HandOn returns.
 	WholeFrom auction.Slot
 }
 
@@ -58,6 +58,8 @@ type Machine struct {
 	asked   []roster.RelayID
 	peers   map[roster.RelayID]*peer
 	helloAt time.Duration
+	// refilling has what each relay's last inventory said.
+	refilling map[roster.RelayID]bool
 	// unassigned are the slots whose auditor has not been heard from since they closed.
 	unassigned []closedSlot
 
@@ -88,6 +90,7 @@ func New(now time.Duration, config Config) *Machine {
 		latest:    config.Roster,
 		closed:    config.Closed,
 		peers:     map[roster.RelayID]*peer{},
+		refilling: map[roster.RelayID]bool{},
 		helloAt:   now,
 		round:     config.Incarnation,
 		wholeFrom: config.WholeFrom,

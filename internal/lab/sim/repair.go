@@ -48,7 +48,7 @@ func (p *process) followRosters() {
 			config.WholeFrom = repair.Refilling
 		}
 	case r.under != home.Fingerprint || r.oldest != p.terms[0].Fingerprint:
-		config.WholeFrom = r.machine.WholeFrom()
+		config.WholeFrom = r.machine.HandOn(home.From)
 	case home.Former == nil:
 		r.machine.Release()
 		return

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -24,6 +25,7 @@ type Directory struct {
 	// the ledger go by it, and so move on once the last slot before a change is over.
 	Home            *config.Roster
 	HomeFingerprint roster.Fingerprint
+	HomeFrom        auction.Slot
 	// Oldest is the oldest roster in hand, and Former are those before Home whose voters are still sources for repair.
 	Oldest roster.Fingerprint
 	Former []repair.Former
@@ -41,7 +43,7 @@ func New(self config.Member, epochs []membership.Epoch) *Directory {
 		file := seated(epoch.File)
 		d.rosters[epoch.Fingerprint] = file
 		if d.Home == nil && (epoch.Keys[self.ID] == self.PeerKey || i == len(epochs)-1) {
-			d.Home, d.HomeFingerprint, d.Former = file, epoch.Fingerprint, epoch.Sources()
+			d.Home, d.HomeFingerprint, d.HomeFrom, d.Former = file, epoch.Fingerprint, epoch.From, epoch.Sources()
 		}
 		if i == 0 || epoch.From != membership.Undecided {
 			d.Latest = epoch.Members

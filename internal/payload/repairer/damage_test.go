@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 )
@@ -138,5 +139,30 @@ func TestARestartDoesNotPassARefilledDiskOffAsIntact(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.restart(c.relays[1], c.relays[1].files)
 		c.relays[1].apply(func(m *repair.Machine, _ time.Duration) { assert.Equal(t, lastClosed(), m.WholeFrom()) })
+	})
+}
+
+func TestAStartThatEndsBeforeRepairRunsLeavesTheDiskInDoubt(t *testing.T) {
+	disk := storetest.Open(t, store.Options{FS: vfs.NewMem()})
+	config := Config{Roster: threeVoters(t), Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed}
+	require.NoError(t, New(config).Doubt())
+	assert.Equal(t, repair.Refilling, New(config).machine.WholeFrom())
+}
+
+// The wiped relay's file has it as a follower, though it has had a seat since slot 50.
+func TestARefillUnderAnOutdatedRosterDoesNotCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		seated := c.roster
+		var err error
+		c.roster, err = roster.New([]roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1}, {ID: 2, Region: 2, Voter: true}, {ID: 3, Region: 1, Voter: true}})
+		require.NoError(t, err)
+		c.relays[0].stop()
+		c.start(1, vfs.NewMem())
+		time.Sleep(time.Second)
+		require.True(t, c.relays[1].Progress().Whole)
+		c.relays[1].SetRoster(seated, 50, nil)
+		time.Sleep(2 * repair.GoneAfter)
+		assert.False(t, c.relays[1].Progress().Whole, "only the silent voter has the bid")
 	})
 }

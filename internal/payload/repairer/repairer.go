@@ -32,9 +32,7 @@ type Config struct {
 	Self   roster.RelayID
 	Roster *roster.Roster
 	// Former are the earlier rosters whose voters may still have the last copy of a bid.
-	Former []repair.Former
-	// Intact is set if the disk is as the last run left it.
-	Intact  bool
+	Former  []repair.Former
 	Network Network
 	Store   *store.Store
 	// Closed returns the last slot whose auction is over. It is called at least once a second.
@@ -58,6 +56,9 @@ type Repairer struct {
 	wake   wait.Signal
 	done   chan struct{}
 
+	// recording keeps an older WholeFrom from being written over a newer one.
+	recording sync.Mutex
+
 	mu      sync.Mutex
 	machine *repair.Machine
 }
@@ -80,22 +81,48 @@ func New(config Config) *Repairer {
 		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
 	})
 	r.payloads = transfer.New(r.link, config.Store, config.Self, r.arrived, cacheBytes)
-	r.SetRoster(config.Roster, config.Former)
+	r.begin(config.Roster, config.Former, config.Store.WholeFrom())
 	return r
 }
 
-// SetRoster starts again with other voters, from an audit of all history.
-func (r *Repairer) SetRoster(members *roster.Roster, former []repair.Former) {
-	config := repair.Config{Self: r.config.Self, Roster: members, Former: former, Incarnation: rand.Uint64(), Closed: r.config.Closed()}
+// SetRoster starts again with other voters, whose first slot is given, from an audit of all history.
+func (r *Repairer) SetRoster(members *roster.Roster, from auction.Slot, former []repair.Former) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.machine != nil {
-		config.WholeFrom = r.machine.WholeFrom()
-	} else if config.WholeFrom = r.config.Store.WholeFrom(); !r.config.Intact {
-		config.WholeFrom = repair.Refilling
-	}
-	r.machine = repair.New(time.Since(r.start), config)
+	r.begin(members, former, r.machine.HandOn(from))
+}
+
+func (r *Repairer) begin(members *roster.Roster, former []repair.Former, wholeFrom auction.Slot) {
+	r.machine = repair.New(time.Since(r.start), repair.Config{
+		Self: r.config.Self, Roster: members, Former: former, Incarnation: rand.Uint64(), Closed: r.config.Closed(), WholeFrom: wholeFrom,
+	})
 	r.wake.Raise()
+}
+
+// Doubt says that the disk may lack any bid that it once had. It returns once a restart would know that too.
+func (r *Repairer) Doubt() error {
+	r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.AllSlots) })
+	return r.recordRefill()
+}
+
+func (r *Repairer) recordRefill() error {
+	r.recording.Lock()
+	defer r.recording.Unlock()
+	r.mu.Lock()
+	wholeFrom := r.machine.WholeFrom()
+	r.mu.Unlock()
+	return r.config.Store.SetWholeFrom(wholeFrom)
+}
+
+// Waive takes an operator's word, given some time ago, that some relays are gone for good.
+func (r *Repairer) Waive(age time.Duration, gone []roster.RelayID) {
+	r.step(func(m *repair.Machine, now time.Duration) { m.Waive(now-age, gone) })
+}
+
+// WaitsFor returns the relays that have long been silent, and may have the last copies of bids.
+func (r *Repairer) WaitsFor() (silent []roster.RelayID) {
+	r.step(func(m *repair.Machine, now time.Duration) { silent = m.WaitsFor(now) })
+	return silent
 }
 
 // SetLatest names the newest roster that is sure to take over. SetRoster undoes it.
@@ -201,14 +228,13 @@ func (r *Repairer) tickLoop(ctx context.Context) {
 			r.config.Damaged()
 		}
 		closed, sleep := r.config.Closed(), time.Second
-		var wholeFrom auction.Slot
 		r.apply(func(m *repair.Machine, now time.Duration) {
 			r.noteLosses(m)
 			m.Closed(now, closed)
 			m.Tick(now)
-			sleep, wholeFrom = m.NextWake()-now, m.WholeFrom()
+			sleep = m.NextWake() - now
 		})
-		if err := r.config.Store.SetWholeFrom(wholeFrom); err != nil {
+		if err := r.recordRefill(); err != nil {
 			r.config.Logger.Debug("cannot record a refill", "error", err)
 		}
 		timer.Reset(sleep)

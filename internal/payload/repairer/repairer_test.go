@@ -94,7 +94,10 @@ func (c *cluster) startWith(id roster.RelayID, files vfs.FS, opened func()) {
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
 	opened()
-	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed, Intact: intact})
+	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed})
+	if !intact {
+		require.NoError(c.t, r.Doubt())
+	}
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { r.Run(ctx) })
