@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
@@ -29,6 +30,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.payloads.Use(func(c *courier.Courier) { c.Placed(e.Bid.Key.Slot, e.At, eth.BlobNames(e.Bid)...) })
 	case membership.Checkpoint:
 		r.dataDir.Checkpoint(e.Checkpoint)
+	case recovery.PutBack:
+		r.notePutBack()
 	case membership.Save:
 		go r.saveRosters(e.Records)
 	case membership.Changed:

@@ -65,6 +65,8 @@ type Relay struct {
 	phase atomic.Pointer[auction.Refusal]
 	// started is set once the parts below are built.
 	started atomic.Bool
+	// putBack is set from when a peer shows that the data folder is an old one, until all its parts know.
+	putBack atomic.Bool
 
 	beacon      *beacon.Client
 	simulator   *blocksim.Simulator
@@ -148,7 +150,7 @@ func (r *Relay) run(ctx context.Context) error {
 // loops are the parts that run in the background until their context ends, and cannot fail.
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
-		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchRosters,
+		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchRosters, r.awaitVerdict,
 		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },

@@ -55,6 +55,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	if epochs, err = membership.New(c, r.now()); err != nil {
 		return nil, false, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
 	}
+	r.tables.Withhold(epochs.MayBePutBack())
 	r.rosters.Store(directory.New(r.setup.Self, epochs.List()))
 	r.shareTables(epochs.List())
 	r.passOnHandover(epochs)
@@ -101,6 +102,9 @@ func (r *Relay) installRoster() {
 func (r *Relay) saveRosters(records []membership.Record) {
 	stop := r.diskTimer.Start()
 	err := r.faults.disk()
+	if err == nil {
+		err = r.spreadDoubt()
+	}
 	if err == nil {
 		err = r.dataDir.Save(records)
 	}

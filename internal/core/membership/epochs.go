@@ -268,7 +268,6 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 		case recovery.PutBack:
 			t.Recovery.Witness = false
 			l.disinherit()
-			continue
 		case node.Voted:
 			l.voted = true
 			continue

@@ -8,3 +8,6 @@ import (
 
 // Gone returns the relays that an operator has told this run to do without, and when.
 func (n *Node) Gone() (gone []roster.RelayID, at time.Duration) { return n.recovery.Gone() }
+
+// MayBePutBack reports whether a recovery.PutBack can still come.
+func (n *Node) MayBePutBack() bool { return n.recovery.MayBePutBack() }

@@ -172,6 +172,11 @@ func (r *Recovery) Report(to roster.RelayID) message.Recovery {
 	return report
 }
 
+// MayBePutBack reports whether this voter trusts its disk, and has yet to hear enough peers to be sure of it.
+func (r *Recovery) MayBePutBack() bool {
+	return r.host.Self.Voter && r.floor == NoFloor && r.record.Witness
+}
+
 // Heard takes in a peer's State, all the rest of which has been merged.
 func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
 	seat := slices.Index(r.host.Roster.AllVoters(), peer)
@@ -180,7 +185,7 @@ func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
 	}
 	report := &state.Recovery
 	r.record.Peers[seat] = max(r.record.Peers[seat], report.Saved)
-	if r.floor == NoFloor && r.record.Witness && report.YouSaved > r.saved.Slot {
+	if r.MayBePutBack() && report.YouSaved > r.saved.Slot {
 		r.record.Witness = false // the disk was put back in a way that it could not tell
 		r.host.Emit(PutBack{})
 	}

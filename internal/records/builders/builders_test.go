@@ -37,6 +37,7 @@ type relay struct {
 	dir        string
 	diskBroken atomic.Bool
 	restored   bool
+	withheld   bool
 	stop       func()
 }
 
@@ -57,8 +58,10 @@ func start(t *testing.T) *network {
 
 func (n *network) start(t *testing.T, id int, file trust.File) {
 	r := n.relays[id]
+	group := &replicated.Group{Doubted: r.restored}
+	group.Withhold(r.withheld)
 	list, err := Open(Config{
-		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: &replicated.Group{Doubted: r.restored},
+		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: group,
 		Writable: func() bool { return !r.diskBroken.Load() }, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
@@ -188,6 +191,11 @@ func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
 }
 
 func TestARestoredRelayDoesNotRepeatItsFilesEdits(t *testing.T) {
+	t.Run("seen at the start", func(t *testing.T) { restoreAfterAnEdit(t, false) })
+	t.Run("shown by a peer", func(t *testing.T) { restoreAfterAnEdit(t, true) })
+}
+
+func restoreAfterAnEdit(t *testing.T, shownLater bool) {
 	n, r := start(t), 4
 	imported := filepath.Join(n.relays[r].dir, importedFile)
 	var backup []byte
@@ -200,8 +208,12 @@ func TestARestoredRelayDoesNotRepeatItsFilesEdits(t *testing.T) {
 
 	n.relays[r].stop()
 	require.NoError(t, os.WriteFile(imported, backup, 0o600))
-	n.relays[r].restored = true
+	n.relays[r].restored, n.relays[r].withheld = !shownLater, shownLater
 	n.start(t, r, edited)
+	if group := n.relays[r].config.Group; shownLater {
+		require.NoError(t, group.Doubt())
+		group.Withhold(false)
+	}
 	require.Equal(t, auction.BuilderNotAllowed, n.settle(t))
 }
 

@@ -75,6 +75,15 @@ func (i *importer) latest() (file trust.File, changed bool) {
 	return file, file.Roster != i.last.Roster || !slices.Equal(file.Decisions, i.last.Decisions)
 }
 
+// awaitVerdict holds edits back while the last file may prove to be a backup's, and reports whether ctx is still live.
+func (i *importer) awaitVerdict(ctx context.Context) bool {
+	if _, changed := i.latest(); changed && i.config.Group.AwaitVerdict(ctx) {
+		i.last = trust.File{}
+		_ = forgetImports(i.config.Dir) // it is soon replaced
+	}
+	return ctx.Err() == nil
+}
+
 // run judges a changed file by a quorum's book, as a command is judged.
 func (i *importer) run(ctx context.Context) error {
 	if file, changed := i.latest(); changed {

@@ -19,6 +19,9 @@ const (
 func (l *List) Run(ctx context.Context) {
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
+	if !l.imports.awaitVerdict(ctx) {
+		return
+	}
 	_ = l.imports.takeUndated() // before the table changes. What cannot be saved now is saved below.
 	syncing.Go(func() { l.table.Run(ctx) })
 	for l.confirm(ctx) != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
@@ -363,6 +364,24 @@ func TestAWipedVoterCountsForReceivedBidsOnlyBesideAllOthers(t *testing.T) {
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
 	n.refilling[1].Store(true)
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)), "repair has other work")
+}
+
+func TestAVoterThatGetsItsSeatBackIsRepairedAnew(t *testing.T) {
+	n, group := newNetwork(t), new(replicated.Group)
+	config := n.relays[1].config
+	config.Dir, config.Group = t.TempDir(), group
+	returning, err := Open(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, returning.Close()) })
+	returning.delivered.Refill(t.Context())
+	require.True(t, returning.hasAllBids())
+
+	n.bid(5, 0, 10, 0, follower) // its stand-in
+	n.refilling[1].Store(true)
+	group.SetView(replicated.View{Roster: n.links.Roster, From: 10})
+	n.links.SetDown(true, 0)
+	_, err = n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
 }
 
 func TestAPageGoesPastItsFirstSlot(t *testing.T) {

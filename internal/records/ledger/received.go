@@ -20,7 +20,7 @@ const sweepBids = 2048
 var (
 	// sweptKey has the slot from which on every bid has a row, unless the store says that it is unlisted.
 	sweptKey = []byte("SWEPT")
-	// repairedKey has the voters under whom repair last found that this relay's bids were all there.
+	// repairedKey has the first slot and the voters of the roster under which repair last found that this relay's bids were all there.
 	repairedKey = []byte("REPAIRED")
 )
 
@@ -73,7 +73,11 @@ func (l *Ledger) indexSome(oldest, newest auction.Slot) (done bool, err error) {
 
 // hasAllBids reports whether this relay's store has every bid that it should, so that a quorum with it in meets every bid's holders.
 func (l *Ledger) hasAllBids() bool {
-	view, claim := l.delivered.View(), []byte(nil)
+	if l.delivered.Counts() != nil {
+		return false
+	}
+	view := l.delivered.View()
+	claim := bigEndian(uint64(view.From)) // the same voters may come back after others have held bids
 	for _, voter := range view.Roster.AllVoters() {
 		claim = binary.BigEndian.AppendUint16(claim, uint16(voter))
 	}
@@ -81,8 +85,7 @@ func (l *Ledger) hasAllBids() bool {
 	switch {
 	case err == nil && bytes.Equal(held, claim):
 		return true
-	// Repair takes a copy for intact from its second start on, and the table remembers better.
-	case view.Previous != nil || l.delivered.Counts() != nil || l.config.Repaired == nil || !l.config.Repaired():
+	case view.Previous != nil || l.config.Repaired == nil || !l.config.Repaired():
 		return false
 	}
 	_ = l.table.setClaim(repairedKey, held, claim) // or else repair is asked again

@@ -30,7 +30,8 @@ type View struct {
 // Group is the tables of one relay. They join it as they are opened.
 type Group struct {
 	// Doubted is set if the data folder may be an old copy.
-	Doubted bool
+	Doubted           bool
+	withheld, putBack atomic.Bool
 
 	// successor is the least Serial that a roster can have which may have taken over unseen.
 	successor atomic.Uint64

@@ -30,20 +30,23 @@ func (t *Table) opened(db *pebble.DB) error {
 		t.standing.forget()
 	}
 	if !t.standing.isWhole() {
-		err = kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) (err error) {
-			for _, key := range t.config.Claims {
-				err = errors.Join(err, batch.Delete(key, nil))
-			}
-			if mark == nil {
-				err = errors.Join(err, batch.Set([]byte(partialKey), nil, nil))
-			}
-			return err
-		})
-		if t.marked.Store(true); err != nil {
+		if err := t.mark(db); err != nil {
 			return err
 		}
 	}
 	return t.summaries.load(db)
+}
+
+// mark records that the copy is not whole.
+func (t *Table) mark(db *pebble.DB) error {
+	defer t.marked.Store(true)
+	return kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) error {
+		err := batch.Set([]byte(partialKey), nil, nil)
+		for _, key := range t.config.Claims {
+			err = errors.Join(err, batch.Delete(key, nil))
+		}
+		return err
+	})
 }
 
 // keepSettled settles the copy whenever that is due.

@@ -230,7 +230,7 @@ func (t *Table) Counts() error {
 	s := &t.standing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.whole || !s.settled && s.handingOver() {
+	if !s.whole || !s.settled && s.handingOver() || t.config.Group.withheld.Load() {
 		return errPartial
 	}
 	return nil

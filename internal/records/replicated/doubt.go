@@ -1,0 +1,30 @@
+package replicated
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+)
+
+// Withhold keeps the copies from counting while peers may yet show that the data folder is an old one.
+func (g *Group) Withhold(on bool) { g.withheld.Store(on) }
+
+// Doubt says that they have. It returns once every table has that on its disk.
+func (g *Group) Doubt() (err error) {
+	g.putBack.Store(true)
+	for _, t := range g.all() {
+		t.standing.forget()
+		err = errors.Join(err, t.db.Write(t.mark))
+	}
+	return err
+}
+
+// AwaitVerdict waits while the copies are withheld, and reports whether Doubt was called.
+func (g *Group) AwaitVerdict(ctx context.Context) (doubted bool) {
+	for g.withheld.Load() && wait.For(ctx, 5*time.Millisecond) {
+		continue
+	}
+	return g.putBack.Load()
+}
