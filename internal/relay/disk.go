@@ -68,7 +68,7 @@ func (r *Relay) applyRetention(ctx context.Context) {
 	reach := r.timetable.NewReach(min(position.Head, r.network.SlotAt(r.wallClock())), r.now().Mono)
 	for range wait.Every(ctx, diskPoll) {
 		now := r.now()
-		if err := r.store.DeleteBefore(r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))); err != nil {
+		if err := r.repairer.Expire(r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))); err != nil {
 			r.log.Warn("could not delete old bids", "error", err)
 		}
 	}

@@ -6,10 +6,10 @@
 
 **Cause.** Nothing started an audit of the deleted slots.
 
-**Fix.** A voter audits the slots that it deletes, and they are pending from before the deletion begins. Inventories claim one slot less than is kept, or voters with equal retention would restore each slot in the moment between their deletions.
+**Fix.** A voter stops counting an expired slot's bids as copies, audits the slot, and only then deletes it. Inventories claim one slot less than is kept, or voters with equal retention would restore each slot in the moment between their deletions.
 
-**Tests.** `TestWhatOneRelayDeletesIsPendingAtOnceAndRestored` and `TestRelaysWithOneRetentionRestoreNothingThatTheyDelete`.
+**Tests.** `TestRetentionDeletesNoLastCopyThatOthersWouldKeep`, `TestRetentionWaitsForAnAuditOnlyWhileTheDiskHasRoom`, `TestWhatOneRelayDeletesIsPendingAtOnceAndRestored` and `TestRelaysWithOneRetentionRestoreNothingThatTheyDelete`.
 
-**Failed attempts.** None. Auditing before the deletion was not built, since a stuck audit would then fill the disk.
+**Failed attempts.** The first fix audited a slot after its deletion. A voter then still deleted last copies while their other holder was being refilled.
 
-**Cost.** With `retention`, each voter audits one more slot in every slot. Where retentions differ, a bid is a copy short from the deletion until its repair.
+**Cost.** With `retention`, each voter audits one more slot in every slot. The folder grows past its retention while an audit of its oldest slots is due or stuck. A disk that is full or failing deletes without the audit, so that the voter can store bids again.

@@ -20,10 +20,7 @@ type Progress struct {
 
 // Progress says how far repair has got. The caller should ask now and then, since a refill is seen to end here.
 func (m *Machine) Progress(now time.Duration) Progress {
-	pages := m.setAside
-	if m.audit != nil {
-		pages = append(slices.Clip(pages), m.audit.page)
-	}
+	pages := m.pages()
 	pending := len(m.due) + len(m.unassigned)
 	for _, p := range pages {
 		pending += max(1, p.left)
@@ -59,4 +56,23 @@ func (m *Machine) HandOn(from auction.Slot) auction.Slot {
 		return Refilling
 	}
 	return m.wholeFrom
+}
+
+// AuditedBelow returns the first slot that has an audit to come or to finish. No bid before it depends on a copy that has expired here.
+func (m *Machine) AuditedBelow() auction.Slot {
+	first := lastSlot
+	if len(m.due) > 0 {
+		first = m.due[0].First
+	}
+	for _, p := range m.pages() {
+		first = min(first, p.slots.First)
+	}
+	return first
+}
+
+func (m *Machine) pages() []page {
+	if m.audit == nil {
+		return m.setAside
+	}
+	return append(slices.Clip(m.setAside), m.audit.page)
 }

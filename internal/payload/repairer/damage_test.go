@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -115,6 +116,31 @@ func TestWhatOneRelayDeletesIsPendingAtOnceAndRestored(t *testing.T) {
 	})
 }
 
+// The other holder's disk is lost just as one relay's retention reaches the bids.
+func TestRetentionDeletesNoLastCopyThatOthersWouldKeep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 40)
+		c.start(1, vfs.NewMem())
+		for start := time.Now(); c.relays[0].disk.KeepsFrom() < 50; time.Sleep(250 * time.Millisecond) {
+			require.Less(t, time.Since(start), time.Minute)
+			require.NoError(t, c.relays[0].Expire(50))
+		}
+		c.settle()
+		c.requireTwoCopies()
+	})
+}
+
+func TestRetentionWaitsForAnAuditOnlyWhileTheDiskHasRoom(t *testing.T) {
+	for reserve, keepsFrom := range map[uint64]auction.Slot{1: 0, 1 << 62: 50} {
+		disk, err := store.Open(t.TempDir(), store.Options{Reserve: reserve})
+		require.NoError(t, err)
+		cutOff := New(Config{Roster: threeVoters(t), Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
+		require.NoError(t, cutOff.Expire(50))
+		assert.Equal(t, keepsFrom, disk.KeepsFrom())
+		require.NoError(t, disk.Close())
+	}
+}
+
 func TestRelaysWithOneRetentionRestoreNothingThatTheyDelete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, b := newCluster(t, 0), storetest.NewBuilder(2).Block(1)
@@ -158,6 +184,7 @@ func TestARefillUnderAnOutdatedRosterDoesNotCount(t *testing.T) {
 		c.roster, err = roster.New([]roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1}, {ID: 2, Region: 2, Voter: true}, {ID: 3, Region: 1, Voter: true}})
 		require.NoError(t, err)
 		c.relays[0].stop()
+		c.handlers.Delete(roster.RelayID(0))
 		c.start(1, vfs.NewMem())
 		time.Sleep(time.Second)
 		require.True(t, c.relays[1].Progress().Whole)

@@ -165,6 +165,19 @@ func (r *Repairer) noteLosses(m *repair.Machine) {
 	m.Expired(r.config.Store.VouchesFrom())
 }
 
+// Expire deletes the bids before a slot, but only as far as an audit has shown that the voters who
+// keep them longer can do without this copy. A disk that takes no more bids does not wait for that.
+func (r *Repairer) Expire(before auction.Slot) error {
+	disk := r.config.Store
+	if disk.Disown(before); disk.Writable() {
+		r.step(func(m *repair.Machine, _ time.Duration) {
+			r.noteLosses(m)
+			before = min(before, m.AuditedBelow())
+		})
+	}
+	return disk.DeleteBefore(before)
+}
+
 // Yield holds this relay's audits back for a while. It is cheap, and never blocks for long.
 func (r *Repairer) Yield(pause time.Duration) {
 	r.mu.Lock()

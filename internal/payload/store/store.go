@@ -76,7 +76,7 @@ type Store struct {
 	// unsealed is the packs that were replayed when the index was last opened.
 	unsealed []*pack
 
-	// vouchesFrom moves as a deletion begins, and keepsFrom once it is complete.
+	// vouchesFrom moves before a deletion begins, and keepsFrom once it is complete.
 	vouchesFrom, keepsFrom atomic.Uint64
 
 	damage    damage
@@ -177,12 +177,17 @@ func (s *Store) Close() error {
 	return s.index.Close()
 }
 
+// Disown raises VouchesFrom ahead of a deletion. Like DeleteBefore, it is for one caller at a time.
+func (s *Store) Disown(before auction.Slot) {
+	s.vouchesFrom.Store(max(uint64(before), s.vouchesFrom.Load()))
+}
+
 // DeleteBefore deletes every bid of an earlier slot.
 func (s *Store) DeleteBefore(slot auction.Slot) error {
 	if slot <= s.KeepsFrom() {
 		return nil
 	}
-	s.vouchesFrom.Store(max(uint64(slot), s.vouchesFrom.Load()))
+	s.Disown(slot)
 	s.writer <- struct{}{}
 	s.log.trim(slot)
 	<-s.writer
@@ -198,5 +203,5 @@ func (s *Store) DeleteBefore(slot auction.Slot) error {
 // KeepsFrom returns the slot last given to DeleteBefore since Open, or zero.
 func (s *Store) KeepsFrom() auction.Slot { return auction.Slot(s.keepsFrom.Load()) }
 
-// VouchesFrom is KeepsFrom, but counts a deletion that is under way or has failed part way.
+// VouchesFrom is KeepsFrom, but counts a deletion that is due, under way or has failed part way.
 func (s *Store) VouchesFrom() auction.Slot { return auction.Slot(s.vouchesFrom.Load()) }
