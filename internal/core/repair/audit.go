@@ -140,7 +140,7 @@ func (m *Machine) takeInventory(now time.Duration, from roster.RelayID, inventor
 	}
 	first := a.inventories[from] == nil
 	a.inventories[from] = inventory
-	m.noteRefill(from, inventory.WholeFrom == Refilling)
+	m.noteStanding(from, inventory)
 	if from == m.self && !m.votes() && first {
 		if len(inventory.Refs)+len(inventory.Unreadable) == 0 && !inventory.Failed && inventory.Floor <= a.slots.First {
 			m.audit = nil

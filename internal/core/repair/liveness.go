@@ -55,18 +55,23 @@ func (m *Machine) WaitsFor(now time.Duration) []roster.RelayID {
 	})
 }
 
-// noteRefill looks again at what needed a silent relay, once another's refill is over.
-func (m *Machine) noteRefill(id roster.RelayID, refilling bool) {
-	if m.refilling[id] && !refilling {
-		for _, other := range m.asked {
-			if p := m.peers[other]; p != nil {
-				for _, slots := range p.needed {
-					m.due.add(slots)
-				}
+// noteStanding looks again at what needed a silent relay, if another's inventory shows that it may no longer.
+func (m *Machine) noteStanding(id roster.RelayID, inventory *Inventory) {
+	refilling := inventory.WholeFrom == Refilling
+	news := m.refilling[id] && !refilling
+	m.refilling[id] = refilling
+	for _, former := range m.former {
+		if slices.Contains(inventory.Drained, former.Until) && !slices.Contains(m.drained, former.Until) {
+			m.drained, news = append(m.drained, former.Until), true
+		}
+	}
+	for _, other := range m.asked {
+		if p := m.peers[other]; p != nil && news {
+			for _, slots := range p.needed {
+				m.due.add(slots)
 			}
 		}
 	}
-	m.refilling[id] = refilling
 }
 
 func (m *Machine) isLive(now time.Duration, id roster.RelayID) bool {
@@ -146,7 +151,7 @@ func (m *Machine) noteAbsent(a *audit) {
 			inventory := a.inventories[id]
 			return inventory == nil || inventory.Failed || inventory.WholeFrom >= r.Until
 		}
-		if a.slots.First >= r.Until || !r.Roster.IsQuorum(unknown) {
+		if a.slots.First >= r.Until || slices.Contains(m.drained, r.Until) || !r.Roster.IsQuorum(unknown) {
 			continue
 		}
 		for _, id := range r.Roster.AllVoters() {

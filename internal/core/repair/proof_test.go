@@ -252,3 +252,22 @@ func TestASilentVoterIsNoLongerNeededOnceTheRefillIsOver(t *testing.T) {
 	}
 	assert.Equal(t, repair.Progress{CaughtUp: true, Whole: true}, n.progress(2))
 }
+
+// A removed voter that missed the change never learns the new voter's key.
+func TestANewVoterTakesAnothersWordThatAFormerOneIsDrained(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addSavedBids(200)
+	n.cut = func(from, to roster.RelayID) bool { return from == 0 && to == 3 || from == 3 && to == 0 }
+	n.replace(false)
+	n.wipe(1)
+	for _, released := range []bool{false, true} {
+		for range n.voters {
+			n.closeSlot()
+			n.run(10 * time.Second)
+		}
+		require.Equal(t, released, n.progress(3).Whole)
+		require.True(t, n.progress(2).Whole)
+		n.voters[2].machine.Release()
+	}
+	n.requireSafe()
+}

@@ -52,6 +52,8 @@ type Machine struct {
 	closed auction.Slot
 
 	former []Former
+	// drained has the Until of each former roster on which some voter has found that no bid depends.
+	drained []auction.Slot
 	// latest is the newest roster that is sure to take over, whose voters may have started on it before this relay.
 	latest *roster.Roster
 	// asked are the relays whose inventories an audit wants, in order of id, and peers has all of them but this one.
@@ -123,8 +125,11 @@ func (m *Machine) listAsked() {
 // SetLatest names the newest roster that is sure to take over. A relay that is left out of it may never retire its own, and must still be a source.
 func (m *Machine) SetLatest(latest *roster.Roster) { m.latest = latest }
 
-// Release stops asking the former voters.
+// Release stops asking the former voters, once no bid depends on them.
 func (m *Machine) Release() {
+	for _, former := range m.former {
+		m.drained = append(m.drained, former.Until)
+	}
 	m.former = nil
 	m.listAsked()
 	maps.DeleteFunc(m.peers, func(id roster.RelayID, _ *peer) bool { return !m.roster.Votes(id) })
@@ -196,7 +201,7 @@ func (m *Machine) Yield(until time.Duration) { m.yieldUntil = max(m.yieldUntil, 
 
 // Listed completes a List.
 func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *Inventory) {
-	inventory.WholeFrom = m.wholeFrom
+	inventory.WholeFrom, inventory.Drained = m.wholeFrom, slices.Clip(m.drained)
 	m.send(now, auditor, Message{Inventory: inventory})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 // Setup is a relay's three files, found to agree with each other.
@@ -14,7 +15,7 @@ type Setup struct {
 	Keys   *Keys
 	// BuilderKey is nil unless the settings name its file.
 	BuilderKey *eth.SecretKey
-	// Self is the relay's own entry in the roster.
+	// Self is the relay's own entry in the roster, or in the one before if the roster gives it a key that it does not have yet.
 	Self Member
 }
 
@@ -40,10 +41,31 @@ func LoadSetup(path string) (s *Setup, err error) {
 		return nil, fmt.Errorf("%s has no relay named %q: correct the name in %s, or add the relay with `tollgate roster assemble`",
 			s.Relay.Roster, s.Relay.Name, path)
 	}
-	s.Self = s.Roster.Relays[i]
-	if peer, signing := s.Keys.Public(); peer != s.Self.PeerKey || signing != s.Self.SigningKey {
+	if s.Self = s.Roster.Relays[i]; !s.hasKeysOf(s.Self) && !s.findEarlierSelf() {
 		return nil, fmt.Errorf("%s lists other keys for %q than those in %s: use that relay's key file, or put these keys' public half in the roster",
 			s.Relay.Roster, s.Relay.Name, s.Relay.KeyFile)
 	}
 	return s, nil
+}
+
+func (s *Setup) hasKeysOf(m Member) bool {
+	peer, signing := s.Keys.Public()
+	return peer == m.PeerKey && signing == m.SigningKey
+}
+
+// findEarlierSelf is for a file that lists the relay's next keys. Until that has taken over, the data folder has the roster with its present ones.
+func (s *Setup) findEarlierSelf() bool {
+	for _, record := range slices.Backward(datadir.ReadRosters(s.Relay.DataDir)) {
+		held, err := ParseRoster("a saved roster", record.Document)
+		if err != nil || held.Name != s.Roster.Name || held.Version >= s.Roster.Version {
+			continue
+		}
+		for _, m := range held.Relays {
+			if m.Name == s.Self.Name && m.ID != s.Self.ID && s.hasKeysOf(m) {
+				s.Self = m
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -236,6 +236,13 @@ func ReadRun(path string) (string, error) {
 	return last.Run, err
 }
 
+// ReadRosters returns the rosters in a folder, oldest first, without opening it. It finds none in a file that it cannot use.
+func ReadRosters(path string) []membership.Record {
+	last, _ := readSeal(path)
+	found, _, _ := readRosters(path, &last)
+	return found.Records
+}
+
 // seal writes voter.json with a new stamp. The old stamps are gone by the time that it
 // returns, so that putting back only the files that differ cannot revive an older seal.
 func (d *Dir) seal(versions ...version) error {
