@@ -6,9 +6,9 @@
 
 **Cause.** (1) A relay takes its keys and addresses from the installed file alone, and the manual had it install the file early. (2) A public half replaced the whole entry. (3) The flag was a map by name.
 
-**Fix.** (1) The manual now has that relay change its file and keys together. **It still does not start on the new file with its old keys, which is open as N2.** (2) The entry keeps its local address while its address is the same. (3) The flag is a list.
+**Fix.** (1) A relay that the installed file lists with other keys looks for itself in the earlier rosters in its data folder. With an empty folder it still needs the old file, or its new keys. (2) The entry keeps its local address while its address is the same. (3) The flag is a list.
 
-**Tests.** `TestANewKeyKeepsItsRelaysLocalAddress` and `TestABuilderMayBeListedWithSeveralKeys` failed before the fix. `TestARelayRestartsWhileItsNewKeyWaits` is expected to fail.
+**Tests.** `TestARelayRestartsWhileItsNewKeyWaits`, `TestANewKeyKeepsItsRelaysLocalAddress` and `TestABuilderMayBeListedWithSeveralKeys` failed before the fix.
 
 **Failed attempts.** None.
 
