@@ -143,6 +143,7 @@ func (l *Epochs) retire() {
 	if t := l.list[0]; l.superseded(t.File) && (t.node == nil || isIdle(t.node.Status(l.now))) {
 		l.remove(t)
 		l.leaveTo(l.list[0], t)
+		l.passMarks(l.list[0], t)
 	}
 }
 

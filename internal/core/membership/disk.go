@@ -20,7 +20,9 @@ func (l *Epochs) save() {
 	l.saving, l.unsaved = map[*epoch]node.Durable{}, false
 	for _, t := range l.list {
 		l.saving[t] = t.Durable
-		save.Records = append(save.Records, Record{Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: t.formerRecords(), Recovery: t.Recovery})
+		save.Records = append(save.Records, Record{
+			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: t.formerRecords(), Recovery: l.config.Node.Marks.Onto(t.Members, t.Recovery),
+		})
 	}
 	l.effects = append(l.effects, save)
 }

@@ -138,6 +138,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
 		roll: seats.New(config.Node.Self, now.Mono), reseatedAt: now.Mono, wholeSince: now.Mono,
 	}
+	l.config.Node.Marks = recovery.NewMarks()
 	for _, record := range config.Saved {
 		file, err := l.read(record.Document, record.Seating)
 		if err != nil {
@@ -212,6 +213,7 @@ func (l *Epochs) candidate() *epoch {
 
 func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	t := &epoch{Epoch: held, Durable: saved}
+	l.config.Node.Marks.Merge(t.Members, saved.Recovery)
 	if key, listed := t.Keys[l.config.Node.Self]; listed && key == l.config.Key {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()

@@ -51,6 +51,15 @@ func (l *Epochs) inheritance(file *File) (start node.Durable) {
 	return start
 }
 
+// passMarks keeps what was heard of a retired roster's voters, for those whose folders go on under new keys.
+func (l *Epochs) passMarks(next, t *epoch) {
+	for _, voter := range t.Members.AllVoters() {
+		if heir, listed := next.successorOf(voter, t.File); listed {
+			l.config.Node.Marks.Rekey(voter, heir)
+		}
+	}
+}
+
 // successorOf returns the id that a relay of an earlier roster has in this one. A new peer key gives it a new id, under its old name.
 func (c *File) successorOf(id roster.RelayID, before *File) (roster.RelayID, bool) {
 	if key, listed := c.Keys[id]; listed {

@@ -44,6 +44,8 @@ type Config struct {
 	ChainSlot auction.Slot
 	// Saved is what the disk holds.
 	Saved Durable
+	// Marks are shared with the nodes of the relay's other rosters.
+	Marks *recovery.Marks
 	// Seed must differ from one start to the next.
 	Seed uint64
 }
@@ -84,7 +86,7 @@ func New(config Config, now Time) *Node {
 	if slot := config.ChainSlot; slot > 0 {
 		n.clock.Expect(now.Mono, min(max(now.Wall, h.SlotStart(slot-1)), h.SlotStart(slot)))
 	}
-	n.recovery = recovery.New(h, recovering{n}, config.Saved.Recovery, config.ChainSlot)
+	n.recovery = recovery.New(h, recovering{n}, config.Saved.Recovery, config.Marks, config.ChainSlot)
 	n.handover = handover.New(h, n.recovery, config.Saved.Paxos)
 	n.window = window.New(h, n.windowMoved)
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})

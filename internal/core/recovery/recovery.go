@@ -17,6 +17,7 @@
 package recovery
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -44,8 +45,9 @@ type Record struct {
 	Witness bool
 	// Slot is the highest that the voter may vote in.
 	Slot auction.Slot
-	// Peers has the highest Slot that each voter has reported, in roster order.
-	Peers []auction.Slot
+	// Highest is the highest Slot saved under any roster, and Peers the highest that each voter has reported, in roster order.
+	Highest auction.Slot `json:",omitempty"`
+	Peers   []auction.Slot
 	// LostBids is set, until the voter is a witness again, if its bids have gone and its other files have not.
 	LostBids bool `json:",omitempty"`
 	// Heir is the relay that this folder makes a witness under later rosters. It is package membership's to set.
@@ -82,6 +84,7 @@ type Recovery struct {
 	floor auction.Slot
 	// record is what the voter knows, and saved what its disk does.
 	record, saved Record
+	marks         *Marks
 
 	probe     probe
 	nextProbe time.Duration
@@ -91,14 +94,13 @@ type Recovery struct {
 	notInForceAt time.Duration
 }
 
-// New starts a recovery.
-func New(h *host.Host, node Node, saved Record, chainSlot auction.Slot) *Recovery {
+// New starts a recovery. The marks are those of the relay's other rosters, or nil if it has none.
+func New(h *host.Host, node Node, saved Record, marks *Marks, chainSlot auction.Slot) *Recovery {
 	r := &Recovery{
-		host: h, node: node, chainSlot: chainSlot, startedAt: h.Now, floor: NoFloor, record: saved, saved: saved,
+		host: h, node: node, chainSlot: chainSlot, startedAt: h.Now, floor: NoFloor, record: saved, saved: saved, marks: cmp.Or(marks, NewMarks()),
 		probe: newProbe(), nextProbe: h.Now, vouched: map[roster.RelayID]auction.Slot{}, notInForceAt: never,
 	}
-	r.record.Peers = make([]auction.Slot, len(h.Roster.AllVoters()))
-	copy(r.record.Peers, saved.Peers)
+	r.marks.Merge(h.Roster, saved)
 	return r
 }
 
@@ -160,14 +162,11 @@ func (r *Recovery) Tick() {
 // Report returns this relay's part of a State for a peer.
 func (r *Recovery) Report(to roster.RelayID) message.Recovery {
 	report := message.Recovery{
-		Witness: r.record.Witness, Saved: r.saved.Slot, Newest: r.newest(), OnSale: r.onSale(),
+		Witness: r.record.Witness, Saved: r.saved.Slot, Newest: r.newest(), OnSale: r.onSale(), YouSaved: r.marks.peers[to],
 		NotInForce: r.ageOf(r.notInForceAt), Waived: r.ageOf(r.probe.waivedAt),
 	}
 	if report.Waived != nil {
 		report.Gone = r.probe.gone
-	}
-	if seat := slices.Index(r.host.Roster.AllVoters(), to); seat >= 0 {
-		report.YouSaved = r.record.Peers[seat]
 	}
 	return report
 }
@@ -179,13 +178,12 @@ func (r *Recovery) MayBePutBack() bool {
 
 // Heard takes in a peer's State, all the rest of which has been merged.
 func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
-	seat := slices.Index(r.host.Roster.AllVoters(), peer)
-	if !r.host.Self.Voter || seat < 0 || peer == r.host.Self.ID {
+	if !r.host.Self.Voter || !r.host.Roster.Votes(peer) || peer == r.host.Self.ID {
 		return
 	}
 	report := &state.Recovery
-	r.record.Peers[seat] = max(r.record.Peers[seat], report.Saved)
-	if r.MayBePutBack() && report.YouSaved > r.saved.Slot {
+	r.marks.raise(peer, report.Saved)
+	if r.MayBePutBack() && report.YouSaved > r.marks.own {
 		r.record.Witness = false // the disk was put back in a way that it could not tell
 		r.host.Emit(PutBack{})
 	}
@@ -233,15 +231,13 @@ func (r *Recovery) Save() {
 	if newest := r.newest(); r.floor != NoFloor && (newest > r.record.Slot || !r.record.Witness && r.floor <= newest+1) {
 		r.record.Slot, r.record.Witness = newest, r.record.Witness || r.floor <= newest+1
 		r.record.LostBids = r.record.LostBids && !r.record.Witness
-		record := r.record
-		record.Peers = slices.Clone(record.Peers)
-		r.host.Emit(Save{Record: record})
+		r.host.Emit(Save{Record: r.marks.Onto(r.host.Roster, r.record)})
 	}
 }
 
 // Saved reports that a record is synced to disk.
 func (r *Recovery) Saved(record Record) {
 	host.Assert(r.saved.Slot <= record.Slot && record.Slot <= r.record.Slot, "the slot on disk only rises, and only when asked")
-	r.saved = record
+	r.saved, r.marks.own = record, max(r.marks.own, record.Slot)
 	r.node.Recovered()
 }

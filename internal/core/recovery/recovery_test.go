@@ -38,7 +38,7 @@ func (*voter) Recovered()                           {}
 
 func start(disk Record) *voter {
 	v := &voter{now: startedAt, wall: time.Duration(onSale-1) * slotDuration, disk: disk}
-	v.Recovery = New(host.New(rostertest.Voters(1, 1, 1, 1, 1), 0, slotDuration, 1, v.now), v, disk, 0)
+	v.Recovery = New(host.New(rostertest.Voters(1, 1, 1, 1, 1), 0, slotDuration, 1, v.now), v, disk, nil, 0)
 	return v
 }
 

@@ -235,6 +235,38 @@ func TestFoldersRestoredAfterAChangeDoNotReviveTheOldRoster(t *testing.T) {
 	}
 }
 
+// Relay 4 hears from relay 2 after the snapshot, but only under the first roster, and then misses the change to the third.
+func TestWhatAVoterHeardUnderOneRosterUnmasksASnapshotUnderTheNext(t *testing.T) {
+	w := smallCoop(t)
+	w.repairs = true
+	for _, r := range w.list((*relay).up) {
+		r.process.followRosters()
+	}
+	w.passSlots(2)
+	restored, missed := w.relays[2], w.relays[4]
+	backup := len(restored.disk.log)
+	w.passSlots(3)
+	w.cut(only(restored), only(missed), 20*w.slotDuration)
+	w.cut(only(missed), only(restored), 20*w.slotDuration)
+	w.partition(only(missed), 8*w.slotDuration)
+	w.installAt(w.successor(0, 2, 4), 0, 2, 4)
+	w.passSlots(7)
+	w.stop(restored, crash, 5*w.slotDuration)
+	w.passSlots(4)
+	require.EqualValues(t, 2, w.progress(4).Version)
+	w.partition(only(missed), 9*w.slotDuration)
+	w.installAt(w.successor(0, 2, 5), 0, 2, 5)
+	w.passSlots(8)
+	require.EqualValues(t, 3, w.progress(2).Version)
+	w.partition(only(restored, missed), never)
+	restored.installed = w.rosters.epochs[0].File
+	w.stopAndKeep(restored, snapshot, backup, ms)
+	w.passSlots(12)
+	require.EqualValues(t, 2, w.progress(2).Version)
+	assert.Contains(t, w.progress(2).Note, "waits to hear from relay 0:")
+	assert.NotNil(t, missed.process.node.Ready(missed.clocks()))
+}
+
 func TestABareQuorumWithIntactDisksRestartsByItself(t *testing.T) {
 	tell(t, func(s story) {
 		s.save(s.open(1), 1, usEast)

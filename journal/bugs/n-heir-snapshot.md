@@ -1,0 +1,15 @@
+# A snapshot revived a roster although a voter in reach had heard from it since
+
+**Found by** a tester of the operator's tools (a model), on running relays.
+
+**How it showed.** A voter rebooted on an unmarked old folder from version 1, beside one that had missed version 3. Both served under version 2, and two signed blocks got their payloads in one slot.
+
+**Cause.** The fix for [K11](k11-missed-change.md) made a folder a witness under a roster that it had missed. What peers remembered of it was still kept for each roster, and went when that was retired.
+
+**Fix.** The highest slots of a relay and its peers span all rosters, and follow a peer to a new key. Each record in `voter.json` has the relay's own as `Highest`.
+
+**Test.** `TestWhatAVoterHeardUnderOneRosterUnmasksASnapshotUnderTheNext` fails if each roster keeps its own.
+
+**Failed attempts.** None.
+
+**Cost.** None.
