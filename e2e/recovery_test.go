@@ -68,6 +68,28 @@ func TestRestoredFoldersWaitForEveryVoterOrTheOperator(t *testing.T) {
 	n.propose(t, euWest, parent, n.header(t, euNorth, parent))
 }
 
+func TestAQuorumThatLostItsDisksWaitsForTheOperator(t *testing.T) {
+	n := startRegistered(t)
+	n.bid(t, usEast, n.nextAuction().Final(), 100)
+	n.nextAuction()
+	start := n.breakNow(t, scenario.Kill, "us-east-1", "us-west-1", "eu-west-1")
+	for _, relay := range []string{"us-east-1", "us-west-1", "eu-west-1"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, relay, "data")))
+	}
+	require.NoError(t, start())
+	waits := func(s status.Status) bool { return strings.Contains(s.Roster.Note, "a quorum has lost its disks") }
+	n.awaitStatus(t, usEast, waits)
+	n.nextAuction()
+	n.nextAuction()
+	assert.False(t, n.awaitStatus(t, usWest, waits).Ready)
+
+	sh := &shell{t: t, dir: filepath.Join(n.Dir, "tokyo-1"), temp: t.TempDir()}
+	sh.run("recover --config relay.toml --lost-disks")
+	for relay := range n.Relays() {
+		n.awaitReady(t, relay)
+	}
+}
+
 // A power loss just after a copy leaves the names of its files, and none or some of their bytes.
 func TestRelaysRecoverOnCopiesThatNeverReachedTheDisk(t *testing.T) {
 	n := startRegistered(t)

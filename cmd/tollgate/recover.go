@@ -8,13 +8,16 @@ import (
 )
 
 type recoverCmd struct {
-	Config  string   `default:"tollgate.toml" help:"The config file of a running voter on this machine." placeholder:"FILE"`
-	Without []string `required:"" help:"The voters that are gone, as the status names them." placeholder:"NAME"`
+	Config    string   `default:"tollgate.toml" help:"The config file of a running voter on this machine." placeholder:"FILE"`
+	Without   []string `required:"" xor:"why" help:"The voters that are gone, as the status names them." placeholder:"NAME"`
+	LostDisks bool     `required:"" xor:"why" help:"No voter is gone, but the status says that a quorum has lost its disks."`
 }
 
 func (c *recoverCmd) Help() string {
 	return `A voter whose disk is empty or a copy waits until a quorum vouches for it, or every voter has replied. ` +
 		`This command tells the voters that are waiting now to do without those that you name. One run at any voter is enough.
+
+If a quorum has lost its disks, the voters wait for this command even when all have replied.
 
 Repair likewise waits for a present or former voter that may have the last copy of a bid. Naming it gives up those bids.
 

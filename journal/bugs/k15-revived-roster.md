@@ -2,20 +2,22 @@
 
 **Found by** the project's own simulator and notes.
 
-**How it showed.** A quorum of an old roster serves again after a newer one has taken over, so each side can serve a header and release a block. It takes an unmarked block-level snapshot that nobody in reach can contradict, or the loss of every disk of the old roster that knew of the change, or `recover --without` for a voter that still runs. It has been shown only in the simulator.
+**How it showed.** A quorum of an old roster serves again after a newer one has taken over, so each side can serve a header and release a block. It takes an unmarked block-level snapshot that nobody in reach can contradict, or the loss of every disk of the old roster, or `recover --without` for a voter that still runs. It has been shown only in the simulator.
 
 **Cause.** In each case the relays that serve have no record of the change, and can reach nobody who has.
 
-**Fix.** None.
+**Fix.** Only for lost disks, and only if a voter that heard the others vote has kept its own. A quorum that has lost its disks then waits for `tollgate recover --lost-disks`, before which the operator must ask whether the roster has been replaced. The rest has no fix:
 
 - **Snapshot.** To the relays in reach, the run is the same as one in which the voter lost power as the snapshot was taken and the silent voters died. There a quorum with intact disks must restart by itself. No rule can refuse in one run and serve in the other.
-- **Lost disks.** If all the old voters lose their disks, the run is the same as the network's founding. If one keeps its disk, a fix is possible: see below.
+- **Lost disks.** If all the old voters lose their disks, the run is the same as the network's founding. If they are all restored from backups, it is the same as a rollback of the whole network.
 - **Waiver.** A voter that is cut off cannot be told from one that is switched off. The command exists to supply that fact.
 
-**Tests.** `TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster`, `TestDisksLostAroundAChangeReviveNoRoster` and `TestAWrongWaiverRevivesNoRoster` are expected failures.
+**Tests.** `TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster` and `TestAWrongWaiverRevivesNoRoster` are expected failures. `TestDisksLostAroundAChangeReviveNoRoster` was one, and now passes.
+`TestAQuorumThatLostItsDisksWaitsForTheOperator` runs the command on real relays.
 
 **Failed attempts.** Having a witness wait for every voter after a reboot cured the snapshot's test. It failed `TestABareQuorumWithIntactDisksRestartsByItself`, so a power cut would stop the network while any voter is dead.
 
-Having voters wait for an operator when those that lost their disks are a quorum, and another shows that the network has run, cured the lost disks' test. It failed `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and 3 of 400 seeds, since no command gives that consent when no voter is gone. With such a command it is worth trying again.
+The first try at lost disks had no command by which to consent when no voter is gone, and so stopped the network for good.
 
-**Cost.** None.
+**Cost.** A quorum that loses its disks no longer starts by itself if another voter has kept its own. Nor does one that has dropped a roster for a rival file and must take it up again. `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and the
+simulator's seeds that change the roster now give the command when status asks for it. They fail if it is asked for while the disks show no quorum without its records.

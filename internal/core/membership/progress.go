@@ -66,6 +66,8 @@ func (l *Epochs) explain(now node.Time) string {
 	case latest != nil && latest.Recovery.LostBids && l.votesIn(latest):
 		return "this voter's bids/ was emptied or replaced, so it waits for a quorum that has its bids: " +
 			"if there is none, stop it, put bids/ back unless it is lost for good, and delete voter.json"
+	case waiting != nil && len(waiting.node.WaitsFor()) == 0:
+		return "a quorum has lost its disks, and may have forgotten a roster change: install the newest roster, or if this is it, see `tollgate recover --help`"
 	case waiting != nil:
 		return fmt.Sprintf("this voter's disk is empty or a copy, so it waits to hear from %s: start them, or if they are gone for good, see `tollgate recover --help`",
 			waiting.namesOf(waiting.node.WaitsFor()))
@@ -140,10 +142,10 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to install it", c.Version, c.Fingerprint)
 }
 
-// waiting returns the oldest roster in force under which this voter waits for others, if any.
+// waiting returns the oldest roster in force under which this voter waits for others or an operator, if any.
 func (l *Epochs) waiting() *epoch {
 	for _, t := range l.list {
-		if t.decided() && t.node != nil && len(t.node.WaitsFor()) > 0 {
+		if t.decided() && t.node != nil && (len(t.node.WaitsFor()) > 0 || t.node.NeedsConsent()) {
 			return t
 		}
 	}

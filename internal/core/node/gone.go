@@ -11,3 +11,6 @@ func (n *Node) Gone() (gone []roster.RelayID, at time.Duration) { return n.recov
 
 // MayBePutBack reports whether a recovery.PutBack can still come.
 func (n *Node) MayBePutBack() bool { return n.recovery.MayBePutBack() }
+
+// NeedsConsent reports whether this voter waits for an operator, since a quorum has lost its disks.
+func (n *Node) NeedsConsent() bool { return n.recovery.NeedsConsent() }

@@ -47,6 +47,8 @@ type probe struct {
 type reply struct {
 	newest, onSale auction.Slot
 	witness        bool
+	// sawVote is set if it remembers that this voter has voted.
+	sawVote bool
 }
 
 func newProbe() probe {
@@ -59,7 +61,7 @@ func (r *Recovery) noteReply(peer roster.RelayID, report *message.Recovery) {
 	if !heard {
 		first = reply{newest: report.Newest, onSale: report.OnSale}
 	}
-	if first.witness = report.Witness; report.OnSale+farAhead < first.onSale {
+	if first.witness, first.sawVote = report.Witness, report.YouSaved > 0; report.OnSale+farAhead < first.onSale {
 		first.onSale = report.OnSale
 	}
 	// A clock that has gained more slots than this run has lasted was behind at first.
@@ -85,6 +87,9 @@ func (r *Recovery) concludeProbe() {
 	switch p := &r.probe; {
 	case !p.over && r.heardEnough():
 		p.over = true
+		if r.mostForgot() && p.waivedAt == never {
+			p.waivedAt = r.host.Now // or the rest, who start afresh with it, would now take it for one that remembers
+		}
 		r.lowerFloor(r.firstUnsold())
 	case p.over && r.newest()+farAhead < r.floor && r.firstUnsold()+farAhead < r.floor:
 		r.lowerFloor(r.firstUnsold()) // or clocks that were an hour ahead for a moment would cost an hour
@@ -98,7 +103,7 @@ func (r *Recovery) heardEnough() bool {
 	}
 	needed := func(voter roster.RelayID) bool { return !r.replied(voter) && !slices.Contains(p.gone, voter) }
 	if !slices.ContainsFunc(r.host.Roster.AllVoters(), needed) {
-		return r.host.Roster.IsQuorum(r.replied)
+		return r.host.Roster.IsQuorum(r.replied) && !r.NeedsConsent()
 	}
 	if !r.record.Witness {
 		return false
@@ -108,6 +113,25 @@ func (r *Recovery) heardEnough() bool {
 		p.endsAt = r.host.Now + probePatience
 	}
 	return r.host.Due(p.endsAt)
+}
+
+// mostForgot reports whether the voters that are no witnesses, this one among them, are a quorum.
+func (r *Recovery) mostForgot() bool {
+	return !r.record.Witness && r.host.Roster.IsQuorum(func(voter roster.RelayID) bool { return r.replied(voter) && !r.probe.replies[voter].witness })
+}
+
+// NeedsConsent reports whether only an operator can let this voter go on. A quorum of a network that
+// has run has lost its disks, and may have handed over to a roster of which the rest never heard.
+func (r *Recovery) NeedsConsent() bool {
+	if r.floor != NoFloor || r.probe.waivedAt != never || !r.mostForgot() {
+		return false
+	}
+	for _, reply := range r.probe.replies {
+		if reply.witness && reply.sawVote {
+			return true
+		}
+	}
+	return false
 }
 
 // onSale returns the slot that this relay's clock or its beacon nodes say is on sale.
@@ -149,7 +173,7 @@ func (r *Recovery) Waive(gone []roster.RelayID) {
 }
 
 func (r *Recovery) waiveAt(at time.Duration, gone []roster.RelayID) {
-	if at >= r.startedAt && at > r.probe.waivedAt {
+	if at >= r.startedAt && at > r.probe.waivedAt && (len(gone) > 0 || len(r.probe.gone) == 0) {
 		r.probe.gone, r.probe.waivedAt = gone, at
 	}
 }

@@ -187,6 +187,30 @@ func TestAWaiverBindsOnlyTheRunsThatHadBegun(t *testing.T) {
 	assert.False(t, v.KeptAll(onSale+1), "a voter that is gone may have had a bid")
 }
 
+func TestAQuorumThatLostItsDisksNeedsConsentIfTheNetworkHasRun(t *testing.T) {
+	for youSaved, waits := range map[auction.Slot]bool{0: false, onSale: true} {
+		v := start(Record{})
+		v.hear(recovering, 1, 2)
+		v.hear(func(s *message.State) { s.Recovery.YouSaved = youSaved }, 3, 4)
+		require.Equal(t, waits, v.NeedsConsent())
+		require.Equal(t, waits, v.Floor() == NoFloor)
+		v.step(func() { v.Waive(nil) })
+		v.wait(time.Millisecond)
+		assert.Equal(t, onSale+1, v.Floor())
+	}
+}
+
+func TestVotersThatAreAllRestoredTogetherNeedNoConsent(t *testing.T) {
+	first, late := start(copied), start(copied)
+	first.hear(recovering, 1, 2, 3, 4)
+	report := first.Report(1)
+	require.True(t, report.Witness)
+	report.YouSaved = copied.Slot
+	late.hear(func(s *message.State) { s.Recovery = report }, 1)
+	late.hear(recovering, 2, 3, 4)
+	assert.Equal(t, onSale+1, late.Floor())
+}
+
 func TestAWaiverCannotStandInForAQuorum(t *testing.T) {
 	v := start(copied)
 	v.step(func() { v.Waive([]roster.RelayID{2, 3, 4}) })

@@ -186,6 +186,7 @@ func (w *world) finishChange() {
 	for end := slot + settleSlots; slot < end && (len(w.rosters.epochs) == 1 || !w.settled(slot)); slot++ {
 		w.open(slot)
 		w.runUntil(w.slotStart(slot))
+		w.consentIfAsked()
 		// A relay that knows nobody who is still in the network needs the file too.
 		for _, r := range w.list(func(r *relay) bool { return len(w.rosters.epochs) == 1 || !r.up() || slot > end-settleSlots/2 }) {
 			w.install(w.favourite(), r)

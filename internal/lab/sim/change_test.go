@@ -144,7 +144,9 @@ func TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers(t *testing.T) {
 	require.Contains(t, w.progress(0).Note, "waits for word")
 
 	w.installAt(founding, 0, 2)
-	w.passSlots(3)
+	w.passSlots(1)
+	w.consentIfAsked()
+	w.passSlots(2)
 	w.holdSlots(1)
 	w.installAt(next, 0, 2)
 	w.holdSlots(9)

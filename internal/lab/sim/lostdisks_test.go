@@ -410,6 +410,7 @@ func TestWipedVotersLearnOfAChangeFromAnyMember(t *testing.T) {
 	w.runFor(settleTime)
 	assert.EqualValues(t, 2, w.progress(2).Version)
 	assert.EqualValues(t, 2, w.progress(4).Version)
+	w.consentIfAsked()
 	w.passSlots(2)
 	w.holdSlots(1)
 }

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -62,6 +64,26 @@ func (w *world) waiveIfNeeded(core group) {
 	}
 	// The command binds only the runs that had begun a round trip before.
 	w.after(300*ms, func() { w.waive(pick(w.dice, voters...), core.others) })
+}
+
+// consentIfAsked is the command for a quorum that has lost its disks. No lesser loss may need it.
+func (w *world) consentIfAsked() {
+	for _, r := range w.list((*relay).up) {
+		if !strings.Contains(r.process.node.Progress(r.clocks()).Note, "a quorum has lost its disks") {
+			continue
+		}
+		forgot := func(t membership.Epoch) bool {
+			return t.Members.IsQuorum(func(id roster.RelayID) bool {
+				return w.relays[id].disk.restored || !w.relays[id].recordOf(t.File).Recovery.Witness
+			})
+		}
+		if !slices.ContainsFunc(r.process.terms, forgot) {
+			w.violate(Progress, "%v waits for an operator, though no quorum has lost its disks", r)
+		}
+		w.count("checked: only a quorum of lost disks needs consent")
+		w.logf("RECOVER at %v with lost disks", r)
+		r.process.step(node.Waived{})
+	}
 }
 
 func (w *world) waive(at *relay, gone group) {

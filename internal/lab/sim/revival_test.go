@@ -53,7 +53,8 @@ func TestDisksLostAroundAChangeReviveNoRoster(t *testing.T) {
 	w.partition(joiners, never)
 	w.rebuild(w.relays[0], ms)
 	w.rebuild(w.relays[2], ms)
-	knownbug.Expect(t, "K15", w.splitBreach(missed))
+	require.NoError(t, w.splitBreach(missed))
+	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
 }
 
 func TestAWrongWaiverRevivesNoRoster(t *testing.T) {

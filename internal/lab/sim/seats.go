@@ -172,6 +172,7 @@ func (w *world) demandSeatsBack() {
 	for end := soonest + settleSlots*auction.Slot(len(w.regions)); slot < end && (slot < soonest || !back()); slot++ {
 		w.open(slot)
 		w.runUntil(w.slotStart(slot))
+		w.consentIfAsked()
 		// The runbook's cure for voters that have lost their disks and have only the new file.
 		switch slot {
 		case soonest:
