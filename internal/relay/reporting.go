@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/monitor"
@@ -41,6 +42,7 @@ func (r *Relay) openReporting() (err error) {
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
 		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot,
 		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
+		Refilling: func() bool { return r.store.WholeFrom() == repair.Refilling || r.store.Unchecked() },
 	})
 	if err != nil {
 		return err

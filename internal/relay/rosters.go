@@ -100,6 +100,7 @@ func (r *Relay) installRoster() {
 }
 
 func (r *Relay) saveRosters(records []membership.Record) {
+	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { r.passOnHandover(l) })
 	stop := r.diskTimer.Start()
 	err := r.faults.disk()
 	if err == nil {

@@ -31,7 +31,10 @@ func viewOf(self config.Member, epochs []membership.Epoch) replicated.View {
 			continue
 		}
 		if !view.Proposed {
-			view.Previous = view.Roster
+			view.Previous, view.Former = view.Roster, append(view.Former, view.Roster.AllVoters()...)
+		}
+		for _, former := range e.Former {
+			view.Former = append(view.Former, former.Members.AllVoters()...)
 		}
 		view.Roster, view.Serial, view.From, view.Proposed = e.Members, serialOf(e.File), e.From, false
 	}
@@ -61,15 +64,12 @@ func (r *Relay) refillNote() string {
 func (r *Relay) passOnWaiver() {
 	var gone []roster.RelayID
 	var age time.Duration
-	r.driver.inspect(func(l *membership.Epochs, now node.Time) {
-		gone, age = l.Gone(now)
-		r.passOnHandover(l)
-	})
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { gone, age = l.Gone(now) })
 	r.repairer.Waive(age, gone)
 	r.tables.Waive(gone)
 }
 
-// passOnHandover lets the tables warn a peer that is refilling that its roster may be out of date.
+// passOnHandover takes the tables out of a roster's quorums. It must come before this voter says that it has accepted a successor.
 func (r *Relay) passOnHandover(l *membership.Epochs) {
 	if file := l.Yielding(); file != nil {
 		r.tables.SetYielding(serialOf(file))

@@ -26,7 +26,7 @@ func TestTablesGoByTheNewestRosterThatIsSureToTakeOver(t *testing.T) {
 	joiner := func(epochs ...membership.Epoch) replicated.View { return viewOf(config.Member{ID: 4}, epochs) }
 	require.Equal(t, replicated.View{Roster: proposed.Members, Proposed: true, Elect: true}, joiner(proposed))
 	require.Equal(t, replicated.View{Roster: old.Members, Elect: true}, joiner(old, proposed))
-	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Previous: old.Members, Elect: true}, joiner(old, agreed))
+	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Previous: old.Members, Former: old.Members.AllVoters(), Elect: true}, joiner(old, agreed))
 	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Elect: true}, joiner(agreed))
 
 	old.Version, old.Seating.Turn, agreed.Version = 1, 9, 2

@@ -299,3 +299,11 @@ func TestAnEditThatARelayFindsLateUndoesNoLaterDecision(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {
+	n := start(t)
+	n.SetDown(true, 0, 1, 2)
+	require.Eventually(t, func() bool { return n.relays[4].confirm(t.Context()) == nil }, time.Minute, 5*time.Millisecond)
+	n.relays[5].config.Group.SetYielding(0)
+	require.Error(t, n.relays[4].confirm(t.Context()))
+}

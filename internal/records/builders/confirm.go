@@ -35,6 +35,8 @@ type question struct {
 	Digest uint64
 	// Confirmed asks for a list that a quorum has just confirmed, and not for one voter's part in that.
 	Confirmed bool
+	// Serial is that of the roster whose quorum the asker is counting.
+	Serial uint64
 }
 
 type contents struct {
@@ -45,7 +47,7 @@ type contents struct {
 
 func (l *List) answer(_ context.Context, _ roster.RelayID, q question) (reply contents, err error) {
 	if !q.Confirmed {
-		err = l.table.Counts()
+		err = l.table.Under(q.Serial, l.table.Counts)
 	} else if reply.Age = l.age(); reply.Age > 2*confirmPeriod {
 		err = errStale
 	}
@@ -64,11 +66,11 @@ func (l *List) keepConfirmed(ctx context.Context) {
 }
 
 func (l *List) confirm(ctx context.Context) error {
-	members, err := l.table.InForce()
-	if err == nil && members.Votes(l.config.Self) {
+	view, err := l.table.InForce()
+	if err == nil && view.Roster.Votes(l.config.Self) {
 		_, err = l.askQuorum(ctx, l.digest(), catchUpPatience)
 	} else if err == nil {
-		err = l.readVoter(ctx, members)
+		err = l.readVoter(ctx, view.Roster)
 	}
 	l.failing.Store(err != nil)
 	return err
@@ -87,16 +89,17 @@ func (l *List) readQuorum(ctx context.Context, patience time.Duration) (*trust.B
 func (l *List) askQuorum(ctx context.Context, digest uint64, patience time.Duration) (records [][]byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	start, counts := time.Now(), l.table.Counts()
-	members, err := l.table.InForce()
+	start := time.Now()
+	view, err := l.table.InForce()
 	if err != nil {
 		return nil, err
 	}
+	members, counts := view.Roster, l.table.Under(view.Serial, l.table.Counts)
 	replies, err := quorum.Call(ctx, members.AllVoters(), members.IsQuorum, 0, func(voter roster.RelayID) (contents, error) {
 		if voter == l.config.Self {
 			return contents{}, counts
 		}
-		return readAll.Call(ctx, l.config.Peers, voter, question{Digest: digest})
+		return readAll.Call(ctx, l.config.Peers, voter, question{Digest: digest, Serial: view.Serial})
 	})
 	if err != nil {
 		return nil, errors.Join(errors.New("no quorum answered"), err)

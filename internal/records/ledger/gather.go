@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
@@ -40,13 +39,14 @@ var (
 type request struct {
 	Query Query
 	Have  auction.Hash
+	// Serial is that of the roster that the asker takes for the newest.
+	Serial uint64
 }
 
 type reply struct {
-	Same bool
-	Rows []Row
-	// Partial is set by a voter that may lack bids which it once held, or should hold.
-	Partial bool
+	Same    bool
+	Rows    []Row
+	Holding holding
 }
 
 // Find answers a query from the whole network, or refuses: it gives no partial answer.
@@ -81,33 +81,25 @@ func (l *Ledger) admit() bool {
 // charge may leave the budget in debt, which later queries wait out.
 func (l *Ledger) charge(bytes int) { l.budget.ReserveN(time.Now(), min(bytes, budgetBurst)) }
 
-// gather waits for every voter, since any may have a row that the others lack, but not for long once it has
-// heard a quorum. An acknowledged bid's holders are a quorum, so any quorum has one, unless it has been lost there.
+// gather waits for every voter, since any may have a row that the others lack, but not for long once it has heard enough.
 func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
-	members, err := l.delivered.InForce()
+	view, err := l.delivered.InForce()
 	if err != nil {
 		return nil, errIncomplete
 	}
-	own, ownErr := l.reply(ctx, q)
+	own, ownErr := l.reply(ctx, q, view.Serial)
 	if errors.Is(ownErr, errTooBroad) {
 		return nil, errTooBroad
 	}
-	var partial sync.Map
-	enough := func(answered func(roster.RelayID) bool) bool {
-		whole := func(voter roster.RelayID) bool { _, lacks := partial.Load(voter); return answered(voter) && !lacks }
-		return members.IsQuorum(whole) || !slices.ContainsFunc(members.AllVoters(), func(voter roster.RelayID) bool { return !answered(voter) })
-	}
-	asked := request{Query: q, Have: digestOf(own.Rows)}
-	answers, err := quorum.Call(ctx, members.AllVoters(), enough, patience, func(voter roster.RelayID) ([]Row, error) {
+	heard := newCoverage(view, q)
+	asked := request{Query: q, Have: digestOf(own.Rows), Serial: view.Serial}
+	answers, err := quorum.Call(ctx, heard.voters(), heard.enough, patience, func(voter roster.RelayID) ([]Row, error) {
 		theirs, err := own, ownErr
 		if voter != l.config.Self {
 			theirs, err = queryCall.Call(ctx, l.config.Peers, voter, asked)
 			l.charge(len(theirs.Rows) * rowSize)
 		}
-		if theirs.Partial {
-			partial.Store(voter, true)
-		}
-		if theirs.Same {
+		if heard.note(voter, theirs.Holding); theirs.Same {
 			return own.Rows, err
 		}
 		return theirs.Rows, err
@@ -122,16 +114,19 @@ func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (
 	if err := r.Query.check(); err != nil {
 		return reply{}, err
 	}
-	own, err := l.reply(ctx, r.Query)
+	own, err := l.reply(ctx, r.Query, r.Serial)
 	if digestOf(own.Rows) == r.Have {
 		own.Same, own.Rows = true, nil
 	}
 	return own, err
 }
 
-func (l *Ledger) reply(ctx context.Context, q Query) (own reply, err error) {
-	own.Partial = q.Kind == Received && q.Oldest < max(l.firstSlot, l.delivered.View().From) && !l.hasAllBids()
-	own.Rows, err = l.answer(ctx, q)
+func (l *Ledger) reply(ctx context.Context, q Query, serial uint64) (own reply, err error) {
+	err = l.delivered.Under(serial, func() (err error) {
+		own.Holding = l.holdingFor(q)
+		own.Rows, err = l.answer(ctx, q)
+		return err
+	})
 	return own, err
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	Closed func() auction.Slot
 	// Repaired, if set, reports that repair has found the store to lack nothing, under the roster in force.
 	Repaired func() bool
+	// Refilling, if set, reports that the store may lack bids that it once had.
+	Refilling func() bool
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
 	AwaitLull func(context.Context)
 	Logger    *slog.Logger

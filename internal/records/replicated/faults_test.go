@@ -270,7 +270,7 @@ func (s *storm) change() {
 	s.heal()
 	for _, id := range s.random.Perm(len(s.machines)) {
 		m := s.machines[id]
-		m.view = View{Roster: s.links.Roster}
+		m.view = View{Roster: s.links.Roster, Serial: 1}
 		m.table.Load().config.Group.SetView(m.view)
 		time.Sleep(time.Duration(s.random.IntN(20)) * time.Millisecond)
 	}

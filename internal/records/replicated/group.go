@@ -19,6 +19,8 @@ type View struct {
 	// From is its first slot, and Previous the roster before it, for as long as that has slots to finish.
 	From     auction.Slot
 	Previous *roster.Roster
+	// Former are the voters of earlier rosters, for as long as a bid may depend on one that has left.
+	Former []roster.RelayID
 	// Serial is greater for each later roster. It is zero while Roster is only proposed.
 	Serial uint64
 	// Proposed is set while the roster is not known to be in force. Its voters are then no quorum.

@@ -27,14 +27,14 @@ const (
 //
 // All relays may want the same keys at once, so a follower has a voter do it if it can.
 func (t *Table) Lookup(ctx context.Context, keys [][]byte) (map[string][]byte, error) {
-	members, err := t.InForce()
+	view, err := t.InForce()
 	if err != nil || len(keys) == 0 {
 		return nil, err
 	}
-	if self, listed := members.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys && t.isKeptUp() {
+	if self, listed := view.Roster.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys && t.isKeptUp() {
 		nearby, cancel := context.WithTimeout(ctx, regionPatience)
 		defer cancel()
-		if records, err := t.callRegion(nearby, self.Region, methodQuorum, keys); err == nil {
+		if records, err := t.callRegion(nearby, view, self.Region, methodQuorum, keys); err == nil {
 			return t.takeIn(keys, records)
 		}
 	}

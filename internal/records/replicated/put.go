@@ -104,7 +104,7 @@ func (t *Table) hold(_ context.Context, records [][]byte) ([][]byte, error) {
 // push waits for no follower: one that misses it catches up by itself.
 func (t *Table) push(records [][]byte) ([][]byte, error) {
 	for _, follower := range t.followers() {
-		go t.call(t.life, follower, methodHold, records) //nolint:errcheck // as above
+		go t.call(t.life, t.View(), follower, methodHold, records) //nolint:errcheck // as above
 	}
 	wait.For(t.life, pushInterval)
 	return nil, nil

@@ -216,13 +216,13 @@ func (t *Table) View() View {
 	return view
 }
 
-// InForce returns the roster whose voters make a quorum, if this relay knows of one.
-func (t *Table) InForce() (*roster.Roster, error) {
+// InForce is View, but fails unless the roster's voters make a quorum.
+func (t *Table) InForce() (View, error) {
 	view, _ := t.standing.current()
 	if view.Proposed {
-		return nil, errProposed
+		return view, errProposed
 	}
-	return view.Roster, nil
+	return view, nil
 }
 
 // Counts fails unless this copy may answer for a voter in a quorum's read.

@@ -226,3 +226,27 @@ func TestAVoterThatIsCutOffCannotTellAWipedRelayThatItHasNoSeat(t *testing.T) {
 	require.NoError(t, wiped.Pull(t.Context(), 0))
 	require.NoError(t, wiped.Counts())
 }
+
+func TestARelayThatMissedAChangeFindsNoQuorumOfItsOldRoster(t *testing.T) {
+	for name, tell := range map[string]func(*Table){
+		"decided":  func(r *Table) { r.config.Group.SetView(View{Roster: r.Roster(), Serial: 1}) },
+		"accepted": func(r *Table) { r.config.Group.SetYielding(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.SetDown(true, 0, 1, 2)
+			tell(c.relays[5])
+			_, err := c.lookUp(t, 4, record(1, 1))
+			require.Error(t, err)
+			require.Error(t, put(t, c.relays[4], record(1, 1)))
+
+			for _, r := range c.relays[4:] {
+				r.config.Group.SetView(View{Roster: c.Roster, Serial: 1})
+			}
+			require.NoError(t, put(t, c.relays[4], record(1, 1)))
+			got, err := c.lookUp(t, 4, record(1, 1))
+			require.NoError(t, err)
+			require.Equal(t, record(1, 1), got)
+		})
+	}
+}

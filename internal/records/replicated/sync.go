@@ -99,7 +99,7 @@ func (t *Table) Pull(ctx context.Context, peer roster.RelayID) error {
 
 func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error) {
 	view, round := t.standing.current()
-	reply, err := t.call(ctx, peer, methodDigests, [][]byte{binary.BigEndian.AppendUint16(t.summaries.total().digest(), uint16(t.config.Self))})
+	reply, err := t.call(ctx, view, peer, methodDigests, [][]byte{binary.BigEndian.AppendUint16(t.summaries.total().digest(), uint16(t.config.Self))})
 	if err != nil {
 		return condition{}, err
 	}
@@ -115,7 +115,7 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 			return theirs, err
 		}
 		if len(lacked) > 0 {
-			_, err := t.call(ctx, peer, methodHold, lacked)
+			_, err := t.call(ctx, view, peer, methodHold, lacked)
 			theirs.keepsUp = theirs.keepsUp && err == nil
 		}
 	}
@@ -166,7 +166,7 @@ func (t *Table) fetchBuckets(ctx context.Context, peer roster.RelayID, numbers [
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	records, err := t.call(ctx, peer, methodBuckets, numbers)
+	records, err := t.call(ctx, t.View(), peer, methodBuckets, numbers)
 	if err != nil {
 		return nil, err
 	}
@@ -206,7 +206,7 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 		sparesAsker: spared,
 		whole:       whole && t.standing.isWhole(),
 		keepsUp:     t.standing.isSettled() && writable && inTouch,
-		newest:      max(view.Serial, t.config.Group.successor.Load()),
+		newest:      t.newest(),
 	}.encode()
 	return reply, nil
 }

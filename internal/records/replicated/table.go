@@ -120,8 +120,11 @@ func Open(config Config) (t *Table, err error) {
 		methodDigests: t.compareDigests, methodBuckets: t.readBuckets,
 		methodLookup: t.lookUp, methodGather: t.gather, methodQuorum: t.lookUpForFollower,
 	}
-	for method, handle := range t.handlers {
-		t.procedure(method).Handle(config.Peers, handle.serve)
+	for method := range t.handlers {
+		t.procedure(method).Handle(config.Peers, func(ctx context.Context, _ roster.RelayID, request message) (message, error) {
+			reply, err := t.serve(ctx, method, request)
+			return message{Items: reply}, err
+		})
 		config.Peers.SetUrgency(rpc.Method(t.procedure(method)), transport.Normal) // bids go first
 	}
 	config.Peers.SetUrgency(rpc.Method(t.procedure(methodBuckets)), transport.Background)

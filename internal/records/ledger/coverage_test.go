@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
+)
+
+// changeTo has the follower take voter 0's seat from slot 10. Until it is over, the old roster is in hand.
+func (n *network) changeTo(over bool) {
+	next, err := n.links.Roster.WithVoters([]roster.RelayID{1, 2, follower})
+	require.NoError(n, err)
+	view := replicated.View{Roster: next, Serial: 1, From: 10, Previous: n.links.Roster, Former: n.links.Roster.AllVoters()}
+	if over {
+		view.Previous = nil
+	}
+	for _, r := range n.relays {
+		r.config.Group.SetView(view)
+		r.config.Repaired = nil
+	}
+	n.refilling[follower].Store(true)
+}
+
+func TestAQueryAsksTheRosterThatHadItsSlots(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, 0)
+	n.refilling[1].Store(true) // it was the other holder
+	n.changeTo(false)
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
+	require.Equal(t, []int64{10}, n.find(Received, unfiltered))
+
+	n.links.SetDown(true, 0)
+	_, err := n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
+}
+
+func TestAQueryNeedsNoNewVoterThatHasYetToStart(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, 0, 1)
+	n.changeTo(false)
+	n.links.SetDown(true, follower)
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
+	require.Equal(t, []int64{10}, n.find(Received, unfiltered))
+}
+
+func TestTheVotersThatStayedAnswerForALeaverUnlessOneHasLostItsDisk(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, 0, 1)
+	n.changeTo(true)
+	n.links.SetDown(true, 0)
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
+
+	n.refilling[1].Store(true)
+	_, err := n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
+}
+
+func TestARelayThatMissedAChangeAnswersNoQuery(t *testing.T) {
+	n := newNetwork(t)
+	n.links.SetDown(true, 0)
+	n.relays[1].config.Group.SetYielding(0)
+	for _, kind := range []Kind{Delivered, Received} {
+		_, err := n.relays[2].Find(t.Context(), All(kind))
+		requireRefusal(t, err, auction.Unavailable)
+	}
+}
