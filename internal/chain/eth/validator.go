@@ -20,6 +20,8 @@ import (
 type Validator struct {
 	// BlobPatience, if set before use, bounds the wait for a blob's check to start. The bid is then refused as auction.Unavailable.
 	BlobPatience time.Duration
+	// VerifyBlob is kzg.Verify, unless a test replaces it before use.
+	VerifyBlob func(context.Context, Fork, submission.BlobPiece) error
 
 	network      *Network
 	transactions *transactionChecker
@@ -29,7 +31,7 @@ type Validator struct {
 // NewValidator returns a Validator for one network, and starts to load the library that checks blobs.
 func NewValidator(network *Network) *Validator {
 	kzg.Load()
-	v := &Validator{network: network, transactions: newTransactionChecker()}
+	v := &Validator{VerifyBlob: kzg.Verify, network: network, transactions: newTransactionChecker()}
 	v.blobs = newBlobChecker(v.verifyBlob)
 	return v
 }
@@ -41,7 +43,7 @@ func (v *Validator) verifyBlob(fork Fork, piece submission.BlobPiece) error {
 		ctx, cancel = context.WithTimeout(ctx, v.BlobPatience)
 		defer cancel()
 	}
-	return kzg.Verify(ctx, fork, piece)
+	return v.VerifyBlob(ctx, fork, piece)
 }
 
 // Validate checks that p is the block that trace describes, and that it suits

@@ -54,3 +54,18 @@ func TestACheckGivesUpWaitingForACore(t *testing.T) {
 		time.Sleep(time.Hour)
 	})
 }
+
+func TestACheckGivesUpOnALastCoreThatIsStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLanes(2), time.Now()
+		starved := func() error { time.Sleep(time.Hour); return nil }
+		go func() { _ = l.run(t.Context(), starved) }()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, l.run(ctx, starved), ErrNoTime)
+		require.Equal(t, time.Second, time.Since(start))
+		close(l.last)
+		time.Sleep(time.Hour)
+	})
+}

@@ -213,6 +213,17 @@ func TestAProposerThatGivesNoDateWaitsForProofOfThePresent(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.hear(start+ms).answers())
 }
 
+func TestARequestThatFindsTheQueueFullIsRefusedAtOnce(t *testing.T) {
+	r := newRelay().at(start) // which is not fresh yet
+	for id := range host.RequestID(maxWaiting + 1) {
+		r.Ask(id, Query{Key: key.Bare()})
+	}
+	answers := r.answers()
+	require.Equal(t, maxWaiting, r.Waiting())
+	require.Len(t, answers, 1)
+	require.Equal(t, auction.Unavailable, answers[0].Refusal.Code)
+}
+
 func TestADateBindsARequestThatWaitedInTheRelaysOwnQueue(t *testing.T) {
 	r := newRelay().at(start).hear(start + 50*ms)
 	r.store(1, 0)

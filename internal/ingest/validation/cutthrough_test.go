@@ -1,13 +1,19 @@
 package validation
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -33,4 +39,19 @@ func TestLittleOfAHugeUploadLeavesBeforeItIsChecked(t *testing.T) {
 	require.NoError(t, err)
 	w.requireHeld(t, upload, s)
 	require.InDelta(t, uncheckedBytes, w.left, uncheckedBytes/10)
+}
+
+func TestABidWaitsOnceAndForASlotAtMostForItsBlobsCheck(t *testing.T) {
+	w := newWorld(t)
+	NewBlobs(entry, w.Validator, w.Payloads, peers{w}, nil) // which sets the patience
+	var waits atomic.Int32
+	w.Validator.VerifyBlob = func(ctx context.Context, _ eth.Fork, _ submission.BlobPiece) error {
+		waits.Add(1)
+		deadline, bounded := ctx.Deadline()
+		assert.True(t, bounded && time.Until(deadline) <= ownPatience)
+		return kzg.ErrNoTime
+	}
+	_, err := w.run(t, submit(ethtest.NewBody(eth.Fulu, 1, 1000, 1)), nil)
+	require.Equal(t, eth.BlobsUnchecked, err)
+	require.EqualValues(t, 1, waits.Load())
 }

@@ -2,6 +2,7 @@ package abridge
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,4 +103,12 @@ func TestMemoryIsBounded(t *testing.T) {
 		w.links[2].Receive(0, &message.Abridged{Gaps: []message.Gap{{Name: auction.Hash{1}}}})
 	}
 	assert.LessOrEqual(t, len(w.links[2].waiting), maxWaiting)
+}
+
+func TestAMessageThatWouldGrowTooLargeIsDropped(t *testing.T) {
+	w := newWorld(t)
+	fits := &message.Located{OnDisk: slices.Repeat([]auction.Bid{bidWith(1, 9)}, 2)}
+	w.send(0, 1, fits, false)
+	w.send(0, 1, &message.Located{OnDisk: slices.Repeat(fits.OnDisk, maxRestored/sharedBytes)}, false)
+	assert.Equal(t, 1, len(w.got[1])) //nolint:testifylint // Len would print the messages
 }
