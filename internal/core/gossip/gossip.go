@@ -116,6 +116,7 @@ func (g *Gossip) shareHops() {
 func (g *Gossip) Forget() {
 	g.freshness.Forget(g.window.Oldest())
 	g.tips.Forget(g.window.Oldest())
+	g.Visibility.Forget()
 }
 
 // Merge takes in a bid that most regions hold. It is the only way into a register.

@@ -68,7 +68,7 @@ func (t *Table) attemptFor(bid *auction.Bid) *attempt {
 	t.Identify(bid, t.host.Self.ID)
 	a := t.find(message.NameAttempt(bid.ID, t.host.Self.ID))
 	if a.Valid.At == never || a.Valid.Withdrawn {
-		a.heardAt = t.host.Now
+		a.heardAt, a.resumed = t.host.Now, a.Valid.Withdrawn
 		t.raise(a, &a.Valid)
 	}
 	return a
@@ -76,8 +76,12 @@ func (t *Table) attemptFor(bid *auction.Bid) *attempt {
 
 // Vouch stamps this relay's word that a bid is valid. The result goes with that word, and has the stamp in Valid.
 func (t *Table) Vouch(bid *auction.Bid) message.Attempt {
-	a := t.attemptFor(bid)
-	t.stamp(a, &a.Valid, never)
+	a, notBefore := t.attemptFor(bid), never
+	if a.resumed {
+		// The earlier receipts may be enough, and no holder's mark stands behind them. So this word must arrive before its date can be asked for.
+		notBefore = t.Mark() + grace/2
+	}
+	t.stamp(a, &a.Valid, notBefore)
 	return a.news()
 }
 

@@ -6,36 +6,73 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
+// countSplits asks every relay for each date of a span, some time ahead of it, and counts those that get two winners.
+func (s story) countSplits(key auction.Key, span, ahead time.Duration) (splits *int) {
+	splits = new(int)
+	for wait := time.Duration(0); wait < span; wait += 10 * ms {
+		s.after(wait, func() {
+			date, winners := s.now+ahead, map[*bid]bool{}
+			for _, r := range s.relays {
+				s.askHeader(r, key, &date, func(a host.Answer) {
+					if winner := s.ledger.find(a.Bid); a.Refusal == nil && !winners[winner] {
+						winners[winner] = true
+						*splits += len(winners) - 1
+					}
+				})
+			}
+		})
+	}
+	return splits
+}
+
 // splitByACut cuts off a bid's entry relay just before it vouches for the bid, and counts the dates that then have two winners.
-func (s story) splitByACut(span time.Duration) (splits int) {
+func (s story) splitByACut(span time.Duration) int {
 	key, entry := s.open(1), s.voters(usEast)[0]
 	s.save(key, 1, usEast)
 	s.runFor(staleLimit)
 	s.simulation = 600 * ms
 	s.offer(s.newBid(key, 2, 1), entry)
 	s.runFor(250 * ms)
-	for i := range 120 {
-		s.after(time.Duration(i)*10*ms, func() {
-			date, winners := s.now, map[*bid]bool{}
-			for _, r := range s.relays {
-				s.askHeader(r, key, &date, func(a host.Answer) {
-					if winner := s.ledger.find(a.Bid); a.Refusal == nil && !winners[winner] {
-						winners[winner] = true
-						splits += len(winners) - 1
-					}
-				})
-			}
-		})
-	}
+	splits := s.countSplits(key, 1200*ms, 0)
 	s.cut(only(entry), only(entry).others, span)
 	s.cut(only(entry).others, only(entry), span)
 	s.runFor(1500 * ms)
-	return splits
+	return *splits
+}
+
+// The receipts of the first try still count, so the entry relay's word alone makes the bid visible.
+func TestOneWinnerThoughARefusedBidIsSentAgain(t *testing.T) {
+	for _, region := range []roster.Region{usEast, euNorth, tokyo} {
+		for _, simulation := range []time.Duration{0, 150 * ms} {
+			t.Run(fmt.Sprint(region, simulation), func(t *testing.T) {
+				tell(t, func(s story) {
+					key, entry := s.open(1), s.voters(region)[0]
+					s.save(key, 1, usEast)
+					b := s.newBid(key, 2, 1)
+					b.flaw = reverts
+					s.offer(b, entry)
+					s.runFor(1300 * ms)
+					require.NotNil(t, b.refusal)
+
+					b.flaw, b.refusal, s.simulation = nil, nil, simulation
+					s.offer(b, entry)
+					splits := s.countSplits(key, 400*ms, 45*ms)
+					s.runFor(time.Second)
+					require.True(t, b.acked())
+					require.Zero(t, *splits)
+				})
+			})
+		}
+	}
 }
 
 func TestOneWinnerThoughAnIssuerIsCutOffAsItStamps(t *testing.T) {
