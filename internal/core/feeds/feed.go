@@ -136,8 +136,14 @@ func (f *Feed) OnReorg(from, to auction.Hash, slot, depth auction.Slot) {
 	f.lacked = nil
 }
 
-// OnHeader takes the answer about a block that Set.Wanted named.
-func (f *Feed) OnHeader(h Header) { f.forks.onLookedUp(h) }
+// OnHeader takes the answer about a block that Set.Wanted named. In a gap it may be the new head, which the old one would rule out.
+func (f *Feed) OnHeader(h Header) {
+	if next, _ := f.forks.missingHeader(); f.knowsHead() || h.Root == next {
+		f.forks.onLookedUp(h)
+	}
+}
+
+func (f *Feed) knowsHead() bool { return f.Connected && !f.awaitsHead }
 
 // Lacks notes that the node gave no such answer. The block stays wanted, since a node may deny one that it has.
 func (f *Feed) Lacks(root auction.Hash) {

@@ -54,6 +54,8 @@ type block struct {
 	// wasSeen is set once it has been known as the head or its ancestor. DroppedAt is then the count of drops when it was last orphaned.
 	wasSeen   bool
 	droppedAt int
+	// timesDropped counts its own.
+	timesDropped int
 	// placedAt is the count of drops when it was last known as the head or its ancestor.
 	placedAt int
 	// threatened is set from a reorg whose depth covers it until it is placed again.
@@ -197,6 +199,7 @@ func (f *forkChoice) judge() {
 			b.standing, b.wasSeen, b.threatened, b.seenToGo = onChain, true, false, false
 		case b.standing == onChain && slices.ContainsFunc(chain, rulesOut):
 			b.standing, b.droppedAt, f.drops = orphaned, next, next
+			b.timesDropped++
 		}
 	}
 	for _, root := range chain {

@@ -15,7 +15,7 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 		switch stance := f.stance(key, root, s.watched); {
 		case !stance.IsOnChain():
 			doubted = max(doubted, stance)
-		case !s.isOutlived(f):
+		case !s.isOutlived(f) && !s.isOutranked(f, key, root):
 			if vouchers = append(vouchers, f); vouched != auction.OnChain {
 				vouched = stance
 			}
@@ -29,7 +29,7 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 		stance := f.stance(key, root, s.watched)
 		// While a node answers, its objection stands: the other may only be replaying what this one has left behind.
 		overtakes := func(v *Feed) bool {
-			return (f.Hung || !f.Connected) && v.hasKept(root, f.spokeAt) && stance != auction.Withheld
+			return (f.Hung || !f.Connected) && v.hasKept(root, f) && stance != auction.Withheld
 		}
 		contradicts := func(v *Feed) bool { return v.HeadSlot() > f.HeadSlot() || v.spokeAt > f.spokeAt }
 		switch {
@@ -48,6 +48,18 @@ func (s *Set) isOutlived(f *Feed) bool {
 	return f.Hung && slices.ContainsFunc(s.feeds, func(other *Feed) bool { return other.Connected && !other.Hung })
 }
 
+// isOutranked reports whether the first node that answers has another block in a parent's place, and a later one has not
+// seen that block go. Neither has seen a reorg, so only the config's order says which has strayed. Many relays may share a backup.
+func (s *Set) isOutranked(f *Feed, key auction.Key, root auction.Hash) bool {
+	at := slices.IndexFunc(s.feeds, func(f *Feed) bool { return f.Connected && !f.Hung && !f.isAhead() })
+	if at < 0 || s.feeds[at] == f {
+		return false
+	}
+	first := s.feeds[at]
+	rival := f.forks.find(first.forks.head)
+	return first.isElsewhere(key.Slot, root) && first.stance(key, root, s.watched) == auction.Unknown && !rival.seenToGo && !(rival.wasSeen && rival.isOrphaned())
+}
+
 // isUnplaced reports whether some node cannot yet say where an auction's parent is, and no other has it on its chain.
 func (s *Set) isUnplaced(key auction.Key, root auction.Hash) bool {
 	placed := func(f *Feed) bool {
@@ -56,9 +68,12 @@ func (s *Set) isUnplaced(key auction.Key, root auction.Hash) bool {
 	return slices.ContainsFunc(s.feeds, func(f *Feed) bool { return f.isUnplaced(root) }) && !slices.ContainsFunc(s.feeds, placed)
 }
 
-// hasKept reports whether, since a turn, the node has come back to a block or built on it. Reaching it late shows nothing.
-func (f *Feed) hasKept(root auction.Hash, since int) bool {
-	return f.movedAt > since && (root != f.forks.head || f.forks.find(root).droppedAt > 0)
+// hasKept reports whether, since a witness last spoke, the node has come back to a block as often as the
+// witness saw it go, or has built on it further than the witness ever got. Anything less may be a replay.
+func (f *Feed) hasKept(root auction.Hash, witness *Feed) bool {
+	cameBack := f.forks.find(root).timesDropped >= max(witness.forks.find(root).timesDropped, 1)
+	wentOn := root != f.forks.head && f.HeadSlot() > witness.HeadSlot() && !witness.forks.find(f.forks.head).isOrphaned()
+	return f.movedAt > witness.spokeAt && (cameBack || wentOn)
 }
 
 // isBehind reports whether the node may only have yet to reach a block, as after a crash. It is not if it has had the block, and now builds the slot without.

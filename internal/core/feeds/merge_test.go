@@ -54,6 +54,30 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 			one.Hung = true
 			other.OnReorg(named('B'), named('A'), 9, 1)
 		}, auction.OnChain},
+		"one sees three reorgs and dies, and the other replays two": {func(one, other *Feed) {
+			announce(other)
+			for _, f := range []*Feed{one, other} {
+				reorg(f)
+				f.OnReorg(named('B'), named('A'), 9, 1)
+				if f == one {
+					reorg(f)
+					f.Connected = false
+				}
+			}
+		}, auction.Doubtful},
+		"one leaves the parent's child and hangs, and the other reaches that child": {func(one, other *Feed) {
+			announce(other)
+			one.OnHead(named('C'), 10)
+			one.OnReorg(named('C'), named('B'), 9, 2)
+			one.Hung = true
+			other.OnHead(named('C'), 10)
+		}, auction.Doubtful},
+		"one sees a reorg and dies, and the other builds a later slot on the parent": {func(one, other *Feed) {
+			announce(other)
+			reorg(one)
+			one.Connected = false
+			other.OnHead(named('C'), 10)
+		}, auction.OnChain},
 		"one answers, and has not seen the reorg undone": {func(one, other *Feed) {
 			announce(other)
 			reorg(other)
@@ -148,17 +172,33 @@ func TestAStrayBackupCostsNoSlot(t *testing.T) {
 	knownbug.Expect(t, "C13", breach)
 }
 
-// The relay cannot tell this from a first node that has only ever had the rival, which must not cost the slot.
-func TestAParentThatOnlyABackupEverHadIsNotServed(t *testing.T) {
-	s, backup := joined()
-	sound := s.Add(New())
-	sound.Connected = true
-	sound.Joined(blockB, 9)
-	backup.Announce(on('a', 'A'))
-	sound.Announce(on('b', 'B'))
-	var breach error
-	if s.stanceOn(on('a', 'A')).IsOnChain() {
-		breach = errors.New("the backup's parent is served")
+// rivals returns a set whose first node has only ever had B, and whose backup has only ever had A.
+func rivals() (s *Set, first, backup *Feed) {
+	s = new(Set)
+	first, backup = s.Add(New()), s.Add(New())
+	for f, head := range map[*Feed]Header{first: blockB, backup: blockA} {
+		f.Connected = true
+		f.Joined(head, 9)
+		f.OnHeader(blockG)
 	}
-	knownbug.Expect(t, "C2", breach)
+	backup.Announce(on('a', 'A'))
+	first.Announce(on('b', 'B'))
+	return s, first, backup
+}
+
+func TestAParentThatOnlyABackupEverHadIsNotServed(t *testing.T) {
+	s, first, _ := rivals()
+	key := on('a', 'A').Opening.Key
+	require.Equal(t, auction.Word{Key: key, Announced: true, Elsewhere: true}, auction.WordOn(s.View().Words, key))
+	require.Equal(t, auction.OnChain, s.stanceOn(on('b', 'B')), "and the backup costs no slot")
+
+	first.Hung = true
+	require.Equal(t, auction.OnChain, s.stanceOn(on('a', 'A')))
+}
+
+func TestABackupThatHasLeftTheFirstNodesHeadVouchesForItsOwn(t *testing.T) {
+	s, _, backup := rivals()
+	backup.OnReorg(named('A'), named('B'), 9, 1)
+	backup.OnReorg(named('B'), named('A'), 9, 1)
+	require.Equal(t, auction.OnChain, s.stanceOn(on('a', 'A')))
 }

@@ -56,7 +56,7 @@ func (s *Set) Wanted(f *Feed) (wanted []auction.Hash) {
 		wanted = append(wanted, root)
 	}
 	for _, key := range slices.Backward(slices.SortedFunc(maps.Keys(s.watched), auction.Key.Compare)) {
-		if root := s.watched[key]; key.Slot <= f.joined && !f.forks.find(root).resolved && !slices.Contains(wanted, root) {
+		if root := s.watched[key]; f.knowsHead() && key.Slot <= f.joined && !f.forks.find(root).resolved && !slices.Contains(wanted, root) {
 			wanted = append(wanted, root)
 		}
 	}
@@ -99,7 +99,7 @@ func (s *Set) addAnnounced(view *auction.FeedView, f *Feed, latest auction.Slot)
 		hasLiveRival := slices.ContainsFunc(view.Words, func(w auction.Word) bool { return w.Key.Bare() == key.Bare() && !w.Stance.IsAbandoned() })
 		if stance.IsAbandoned() || !hasLiveRival && (f.isCurrent(i) || stance.IsOnChain()) {
 			view.Openings = append(view.Openings, a.Opening)
-			view.Words = append(view.Words, auction.Word{Key: key, Announced: true, Stance: stance})
+			view.Words = append(view.Words, auction.Word{Key: key, Announced: true, Stance: stance, Elsewhere: stance == auction.Unknown && s.isOutranked(f, key, a.Root)})
 		}
 	}
 }

@@ -132,6 +132,23 @@ func TestABlockThatANodeDeniesIsAskedForAgain(t *testing.T) {
 	require.Equal(t, auction.Orphaned, s.stanceOn(missed))
 }
 
+func TestANewHeadIsNotJudgedAgainstTheHeadFromBeforeAGap(t *testing.T) {
+	s, f := joined()
+	next := on('b', 'B')
+	s.watch(next)
+	f.Connected = false
+	require.NotContains(t, s.Wanted(f), blockB.Root)
+	f.OnHeader(blockB)
+	require.Equal(t, auction.Unknown, s.stanceOn(next), "an answer that was on its way as the stream broke")
+
+	f.Opened(9)
+	f.OnHeader(blockB)
+	require.Equal(t, auction.Unknown, s.stanceOn(next), "or as it opened again")
+	f.Placed(blockA)
+	f.Connected = true
+	require.Contains(t, s.Wanted(f), blockB.Root)
+}
+
 func TestTheHeadsOwnHeaderSaysMuchOfABlockThatTheNodeDenies(t *testing.T) {
 	s, f := joined()
 	f.Announce(on('a', 'A'))
