@@ -68,10 +68,16 @@ func (t *Table) attemptFor(bid *auction.Bid) *attempt {
 	t.Identify(bid, t.host.Self.ID)
 	a := t.find(message.NameAttempt(bid.ID, t.host.Self.ID))
 	if a.Valid.At == never || a.Valid.Withdrawn {
-		a.heardAt, a.resumed = t.host.Now, a.Valid.Withdrawn
+		a.heardAt, a.resumed = t.host.Now, a.Valid.Withdrawn || t.startedDuring(bid.Key.Slot)
 		t.raise(a, &a.Valid)
 	}
 	return a
+}
+
+// startedDuring reports whether a slot was on sale already when this run began.
+func (t *Table) startedDuring(slot auction.Slot) bool {
+	h := t.host
+	return slot <= h.SlotOnSale(h.NetworkTime-(h.Now-t.startedAt)-time.Millisecond)
 }
 
 // Vouch stamps this relay's word that a bid is valid. The result goes with that word, and has the stamp in Valid.

@@ -67,7 +67,7 @@ type attempt struct {
 	message.Attempt
 	// heardAt is when this relay first heard of it, or last planned it.
 	heardAt time.Duration
-	// resumed is set once this relay has taken back its withdrawal.
+	// resumed is set if this relay has taken back its withdrawal, or its last run may have tried the bid.
 	resumed bool
 }
 

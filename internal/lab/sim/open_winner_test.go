@@ -52,23 +52,32 @@ func (s story) splitByACut(span time.Duration) int {
 // The receipts of the first try still count, so the entry relay's word alone makes the bid visible.
 func TestOneWinnerThoughARefusedBidIsSentAgain(t *testing.T) {
 	for _, region := range []roster.Region{usEast, euNorth, tokyo} {
-		for _, simulation := range []time.Duration{0, 150 * ms} {
-			t.Run(fmt.Sprint(region, simulation), func(t *testing.T) {
+		for _, c := range []struct {
+			simulation time.Duration
+			restarts   bool
+		}{{0, false}, {150 * ms, false}, {0, true}} {
+			t.Run(fmt.Sprint(region, c), func(t *testing.T) {
 				tell(t, func(s story) {
 					key, entry := s.open(1), s.voters(region)[0]
 					s.save(key, 1, usEast)
 					b := s.newBid(key, 2, 1)
 					b.flaw = reverts
 					s.offer(b, entry)
-					s.runFor(1300 * ms)
+					s.runFor(300 * ms)
 					require.NotNil(t, b.refusal)
+					if c.restarts {
+						s.stop(entry, crash, 10*ms)
+					}
+					s.runFor(time.Second)
 
-					b.flaw, b.refusal, s.simulation = nil, nil, simulation
+					b.flaw, b.refusal, s.simulation = nil, nil, c.simulation
 					s.offer(b, entry)
 					splits := s.countSplits(key, 400*ms, 45*ms)
 					s.runFor(time.Second)
 					require.True(t, b.acked())
-					require.Zero(t, *splits)
+					if *splits > 0 {
+						s.violate(Agreed, "%d dates had two winners", *splits)
+					}
 				})
 			})
 		}
