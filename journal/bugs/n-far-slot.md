@@ -6,10 +6,17 @@
 
 **Cause.** A quorum's clocks or a quorum's nodes sufficed to open any slot, and the window of auctions cannot move back.
 
-**Fix.** A relay counts on by its monotonic clock from the last slot that opened on time. A slot over four ahead of that needs both a quorum's clocks and a quorum's nodes.
+**Fix.** A relay counts on by its monotonic clock from the last slot that opened on time, and opens no slot over four ahead of that. Until one has opened it goes by network time, which only a quorum's clocks and a quorum's nodes together overrule.
+A slot that has left the window, though network time has not passed it, gets `unavailable` and no longer `past_slot`.
 
-**Tests.** `TestNeitherMostClocksNorMostNodesTakeTheNetworkToAFarSlot`, which failed before the fix.
+**Tests.** `TestNeitherMostClocksNorMostNodesTakeTheNetworkToAFarSlot` and `TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction` failed before the fix. Each limit has a mutant.
 
-**Failed attempts.** At first a relay that had just started had no such limit, and a second tester (a model) showed that one restart let the nodes leap after all. It now goes by network time until a slot opens (`TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem`). Refusing such a slot whoever vouches for it was passed over: it looks the same as clocks and nodes that were behind and have been mended.
+**Failed attempts.** At first a relay that had just started had no limit, and a second tester (a model) showed that one restart let the nodes leap after all (`TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem`).
+Then most clocks and most nodes together could still overrule the count, since they look the same as ones that were behind and have been mended. But following them cannot be undone, and refusing can.
 
-**Cost.** None in plain use. **Still open, as N1:** most clocks and most nodes together take the network to the far slot, and so do most clocks and one node at a relay that has seen no slot open since it started. `TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction` is expected to fail.
+**Cost.** If most clocks and most nodes were over four slots behind together and are mended, or every relay's monotonic clock has stopped for that long, no auction opens until one relay is restarted.
+
+**Still open, as N1.** Both cases are refusals at a relay that has seen no slot open since it started, and has nothing else to go by.
+
+- Most clocks and its own node, if far ahead together, take the network to the far slot. That looks just like a long outage (`TestALeapAsEveryRelayStartsEndsNoAuction`).
+- With most clocks over four slots behind, it opens no auction until they are mended. That looks just like right clocks and nodes that are all far ahead (`TestAnAuctionOpensThoughEveryClockIsFarBehindAtTheStart`).

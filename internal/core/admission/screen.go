@@ -73,7 +73,7 @@ func (a *Admission) screen(offer *Offer) *auction.Refusal {
 func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 	switch c := &a.config; {
 	case key.Slot < c.Window.Oldest():
-		return auction.SlotOver
+		return c.Window.WhyOver(key.Slot)
 	case a.TooLate(key.Slot) && !c.Gossip.InTouch():
 		// Alone, a relay has only its own clock, and builders take past_slot as true of every relay.
 		return auction.NoMajority

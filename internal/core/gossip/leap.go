@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
-// leapSlots is how far ahead of the chain's steady pace an auction may be on the word of clocks or nodes alone.
+// leapSlots is how far ahead of the chain's steady pace an auction may be.
 const leapSlots = 4
 
 // pace is the last slot that opened when network time had it on sale. The monotonic clock counts on from there.
@@ -15,21 +16,23 @@ type pace struct {
 	at   time.Duration
 }
 
-// mayOpen reports whether a slot's auction may move the window. That cannot be undone, so
-// a slot which has come sooner than time allows needs both a quorum's clocks and a quorum's nodes.
+// expected returns the latest slot that can be on sale, though the monotonic clock may be 1% slow.
+func (p pace) expected(h *host.Host) auction.Slot {
+	elapsed := h.Now - p.at
+	return p.slot + auction.Slot((elapsed+elapsed/50)/h.SlotDuration) //nolint:gosec // not negative
+}
+
+// mayOpen reports whether a slot's auction may move the window. That cannot be undone, so a slot which has come sooner
+// than the pace allows never does. A relay with no pace yet has only network time, which a quorum's clocks and nodes may overrule.
 func (g *Gossip) mayOpen(slot auction.Slot) bool {
 	h := g.host
 	if slot <= g.window.Newest() {
 		return true
 	}
-	expected := h.SlotOnSale(h.NetworkTime)
-	if g.pace.slot > 0 {
-		expected = g.pace.slot + auction.Slot((h.Now-g.pace.at)/h.SlotDuration) //nolint:gosec // not negative
-	}
-	if slot > expected+leapSlots {
+	if g.pace.slot == 0 && slot > h.SlotOnSale(h.NetworkTime)+leapSlots {
 		return g.tips.QuorumIsIn(slot)
 	}
-	return g.tips.QuorumReaches(slot)
+	return (g.pace.slot == 0 || slot <= g.pace.expected(h)+leapSlots) && g.tips.QuorumReaches(slot)
 }
 
 // keepPace notes the newest slot, if it is the one that network time has on sale.

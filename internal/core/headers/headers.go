@@ -106,7 +106,7 @@ func (s *Server) lastCall(slot auction.Slot) time.Duration {
 func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.Refusal {
 	switch stale := s.host.Now >= choice.FreshUntil; {
 	case slot < s.window.Oldest():
-		return auction.SlotOver
+		return s.window.WhyOver(slot)
 	case s.foreign(slot):
 		return auction.OtherRoster
 	case choice.Standing == tips.Abandoned:

@@ -17,7 +17,10 @@ import (
 // is still being delivered when the next auction opens.
 const pastSlots = 2
 
-var clocksAhead = auction.Refuse(auction.Unavailable, "the relays' clocks are ahead of every beacon node")
+var (
+	clocksAhead = auction.Refuse(auction.Unavailable, "the relays' clocks are ahead of every beacon node")
+	nodesAhead  = auction.Refuse(auction.Unavailable, "a beacon node has announced a slot that is far ahead of the relays' clocks")
+)
 
 // Opened is an effect: news of an auction.
 type Opened struct{ Opening auction.Opening }
@@ -91,6 +94,14 @@ func (w *Window) Doubt(slot auction.Slot, late *auction.Refusal) *auction.Refusa
 		return clocksAhead
 	}
 	return late
+}
+
+// WhyOver returns the refusal for a slot that has left the window. That is not final if network time has yet to pass the slot.
+func (w *Window) WhyOver(slot auction.Slot) *auction.Refusal {
+	if !w.host.TooLate(slot) {
+		return nodesAhead
+	}
+	return auction.SlotOver
 }
 
 // Auctions returns them all, in order of key. Like those below, the list is valid until the window changes.

@@ -1,13 +1,14 @@
 package sim
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // leap has some clocks, and then some beacon nodes, go an hour ahead for a moment.
@@ -25,14 +26,12 @@ func (s story) leap(clocks, nodes group) {
 	s.runFor(time.Second)
 }
 
-// leapt says whether any relay has left the present behind.
-func (s story) leapt() error {
+func (s story) checkInThePresent() {
 	for _, r := range s.relays {
 		if newest := r.process.node.Status(r.clocks()).Newest; newest > s.slotOnSale(s.now)+1 {
-			return fmt.Errorf("%v is in slot %d", r, newest)
+			s.violate(Progress, "%v is in slot %d", r, newest)
 		}
 	}
-	return nil
 }
 
 func TestNeitherMostClocksNorMostNodesTakeTheNetworkToAFarSlot(t *testing.T) {
@@ -44,7 +43,7 @@ func TestNeitherMostClocksNorMostNodesTakeTheNetworkToAFarSlot(t *testing.T) {
 			tell(t, func(s story) {
 				s.save(s.open(1), 1, usEast)
 				s.leap(c.clocks, c.nodes)
-				require.NoError(t, s.leapt())
+				s.checkInThePresent()
 			})
 		})
 	}
@@ -54,8 +53,42 @@ func TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction(t *testing.T) {
 	tell(t, func(s story) {
 		s.save(s.open(1), 1, usEast)
 		s.leap(everyone, everyone)
-		knownbug.Expect(t, "N1", s.leapt())
+		s.checkInThePresent()
 	})
+}
+
+// The relays cannot tell this from having been down for an hour.
+func TestALeapAsEveryRelayStartsEndsNoAuction(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		s.leap(everyone, everyone)
+		s.runFor(clockMemory)
+		b := s.newBid(s.open(s.slotOnSale(s.now)), 1, 1)
+		s.offer(b, s.follower(tokyo))
+		if s.runFor(time.Second); !b.acked() {
+			require.Equal(t, auction.Unavailable, b.refusal.Code, "the slot is not over")
+			breach = b.refusal
+		}
+	})
+	knownbug.Expect(t, "N1", breach)
+}
+
+// The relays cannot tell this from right clocks, and nodes that are all far ahead.
+func TestAnAuctionOpensThoughEveryClockIsFarBehindAtTheStart(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		s.runUntil(s.slotStart(7))
+		for _, r := range s.relays {
+			s.stepClock(r, -6*s.slotDuration, time.Hour)
+			s.stop(r, crash, ms)
+		}
+		s.runFor(time.Second)
+		key, r := s.open(s.slotOnSale(s.now)), s.follower(tokyo)
+		if s.runFor(time.Second); r.process.node.Status(r.clocks()).Newest < key.Slot {
+			breach = errors.New("it has not opened")
+		}
+	})
+	knownbug.Expect(t, "N1", breach)
 }
 
 func TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem(t *testing.T) {
@@ -65,6 +98,6 @@ func TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem(t *testing.T)
 		}
 		s.runFor(time.Second)
 		s.leap(only(), everyone)
-		require.NoError(t, s.leapt())
+		s.checkInThePresent()
 	})
 }
