@@ -19,9 +19,12 @@ vouch](c2-minority-parent.md). The check judges every served header, whatever ha
 **Cost.** In Gloas, if every relay restarts or loses its stream during an auction on the head's payload, that auction serves no header unless a node announces it again.
 The simulator's `available` rule now allows a refusal when no node in reach can vouch: 5 of 1,600 seeds needed that.
 
-A tester (a model) showed that gaps in turn cost the auction too. That stays: each relay's own node may have left the payload out in its gap, whatever the others' nodes said meanwhile.
-`TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay` is expected to fail.
+Gaps in turn cost the auction too, which is part of [C15](c15-lost-preferences.md).
 
-**Still open.** In seed 1000000009016 the only announcement that any relay heard gave an ancestor's root, which outlived the true parent. A relay already reads that block for its gas limit, and now
-stops vouching if it holds another hash (`TestARootThatHoldsAnotherParentHashVouchesForNothing`). If the nodes deny the body too, the bid is still served, though no chain could take it. The simulator's
-nodes give no bodies, so it still shows this in about one dense seed of 5,000, and `TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent` is expected to fail.
+**An ancestor's root.** In seed 1000000009016 the only announcement that any relay heard gave an ancestor's root, which outlived the true parent. A relay reads that block for its gas limit, and
+stops vouching if it holds another hash (`TestARootThatHoldsAnotherParentHashVouchesForNothing`). That left nodes that deny the body. Before Gloas, a root from before the last slot now vouches only once its body
+has shown the parent hash. A node's own announcement counts without that, until the node drops a later block. `TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent` has a mutant, and
+`TestAnOlderRootVouchesOnlyForTheParentHashThatItHolds` covers the look-up. The seed passes. That mutant replaces the one for the narrower rule about a rival root, which the simulator no longer needs and `TestAWrongRootDoesNotOutliveAReorg` covers.
+
+A first version went by events alone, and doubted such a root after any drop. It missed the seed, and refused wrongly in 3 of 1,500 dense seeds.
+The cost is one look-up's wait for a parent that only peers announced, after a missed slot or a late head. If no node gives that body, it is refused.

@@ -25,17 +25,26 @@ func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes)
 	for pause := 20 * time.Millisecond; ; pause *= 2 {
 		limit, err = firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
 			limit, err := n.parentGasLimit(ctx, c.network, attributes)
-			if errors.Is(err, errMisnamed) && !c.network.InGloas(attributes.Slot) {
-				c.mu.Lock()
-				c.set.Misnamed(attributes.Opening().Key)
-				c.mu.Unlock()
-				c.changed.Raise()
+			if (err == nil || errors.Is(err, errMisnamed)) && !c.network.InGloas(attributes.Slot) {
+				c.noteNamed(attributes.Opening().Key, err == nil)
 			}
 			return limit, err
 		})
 		if err == nil || !wait.For(ctx, pause) {
 			return limit, err
 		}
+	}
+}
+
+// noteNamed tells the feeds whether an auction's root holds its parent hash.
+func (c *Client) noteNamed(key auction.Key, rightly bool) {
+	defer c.changed.Raise()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if rightly {
+		c.set.WellNamed(key)
+	} else {
+		c.set.Misnamed(key)
 	}
 }
 

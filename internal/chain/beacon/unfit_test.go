@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/feeds"
@@ -135,7 +136,7 @@ func TestARootThatHoldsAnotherParentHashVouchesForNothing(t *testing.T) {
 		client, viewAt := follow(t, node)
 		viewAt(plan.Slot(3).Start)
 		wrong := *plan.Slot(3).Final().Attributes
-		wrong.ParentRoot = plan.Slot(2).Final().Attributes.ParentRoot
+		wrong.ParentHash = plan.Slot(2).Final().Attributes.ParentHash
 		key := wrong.Opening().Key
 		client.Watch(key, wrong.ParentRoot)
 		require.True(t, auction.WordOn(viewAt(time.Now()).Words, key).Stance.IsOnChain())
@@ -145,5 +146,29 @@ func TestARootThatHoldsAnotherParentHashVouchesForNothing(t *testing.T) {
 		_, err := client.ParentGasLimit(ctx, &wrong)
 		require.Error(t, err)
 		require.False(t, auction.WordOn(viewAt(time.Now()).Words, key).Stance.IsOnChain())
+	})
+}
+
+func TestAnOlderRootVouchesOnlyForTheParentHashThatItHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		client, viewAt := follow(t, node)
+		viewAt(plan.Slot(3).Start)
+		older := plan.Slot(2).Final().Attributes
+		wrong := *plan.Slot(3).Final().Attributes
+		wrong.ParentRoot = older.ParentRoot
+		right := wrong
+		right.ParentHash = older.ParentHash
+		for _, attributes := range []*eth.Attributes{&wrong, &right} {
+			key := attributes.Opening().Key
+			client.Watch(key, attributes.ParentRoot)
+			require.False(t, auction.WordOn(viewAt(time.Now()).Words, key).Stance.IsOnChain(), "before the block has been read")
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			_, _ = client.ParentGasLimit(ctx, attributes)
+			cancel()
+			require.Equal(t, attributes == &right, auction.WordOn(viewAt(time.Now()).Words, key).Stance.IsOnChain())
+		}
 	})
 }

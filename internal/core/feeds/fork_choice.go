@@ -164,6 +164,16 @@ func (f *forkChoice) droppedSince(drops int, before auction.Slot) bool {
 	return false
 }
 
+// droppedAbove is the same for a branch that is still orphaned, and that begins after a slot.
+func (f *forkChoice) droppedAbove(drops int, after, before auction.Slot) bool {
+	for _, b := range f.blocks {
+		if b.wasSeen && b.isOrphaned() && !f.find(b.parent).isOrphaned() && b.droppedAt > drops && after < b.slot && b.slot < before {
+			return true
+		}
+	}
+	return false
+}
+
 // missingHeader names the block whose header would extend the known chain.
 func (f *forkChoice) missingHeader() (root auction.Hash, missing bool) {
 	chain := f.chain()

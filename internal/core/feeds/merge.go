@@ -15,6 +15,7 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 		switch stance := f.stance(key, root, s.watched); {
 		case !stance.IsOnChain():
 			doubted = max(doubted, stance)
+		case !slices.Contains(s.wellNamed, key) && f.mayBeAnAncestors(key, root):
 		case !s.isOutlived(f) && !s.isOutranked(f, key, root):
 			if vouchers = append(vouchers, f); vouched != auction.OnChain {
 				vouched = stance
@@ -57,7 +58,8 @@ func (s *Set) isOutranked(f *Feed, key auction.Key, root auction.Hash) bool {
 	}
 	first := s.feeds[at]
 	rival := f.forks.find(first.forks.head)
-	return first.isElsewhere(key.Slot, root) && first.stance(key, root, s.watched) == auction.Unknown && !rival.seenToGo && !(rival.wasSeen && rival.isOrphaned())
+	sawItGo := rival.seenToGo || rival.wasSeen && rival.isOrphaned()
+	return !sawItGo && first.isElsewhere(key.Slot, root) && first.stance(key, root, s.watched) == auction.Unknown
 }
 
 // isUnplaced reports whether some node cannot yet say where an auction's parent is, and no other has it on its chain.

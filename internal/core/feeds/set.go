@@ -18,6 +18,8 @@ type Set struct {
 	turns   int
 	// misnamed are the latest auctions whose root is known to hold another parent hash.
 	misnamed []auction.Key
+	// wellNamed are those whose root is known to hold theirs.
+	wellNamed []auction.Key
 }
 
 // Add takes in a feed, which is believed after the others when they are as far on.
@@ -43,6 +45,13 @@ func (s *Set) Watch(key auction.Key, parentRoot auction.Hash) {
 func (s *Set) Misnamed(key auction.Key) {
 	if !slices.Contains(s.misnamed, key) {
 		s.misnamed = appendBounded(s.misnamed, key, maxAnnounced)
+	}
+}
+
+// WellNamed notes that an auction's root holds its parent hash.
+func (s *Set) WellNamed(key auction.Key) {
+	if !slices.Contains(s.wellNamed, key) {
+		s.wellNamed = appendBounded(s.wellNamed, key, maxBlocks)
 	}
 }
 

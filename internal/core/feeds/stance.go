@@ -60,6 +60,17 @@ func (f *Feed) isMisnamed(a *announcement, watched roots) bool {
 	return a.Number != 0 && f.hasRival(a.key(), watched, func(b block) bool { return b.parent == a.Root && b.isOrphaned() })
 }
 
+// mayBeAnAncestors reports whether, before Gloas, a root may stand by mistake for a later block that has gone. One of the slot
+// before cannot. Nor can one that the node announced, until it drops such a block.
+func (f *Feed) mayBeAnAncestors(key auction.Key, root auction.Hash) bool {
+	b := f.forks.find(root)
+	if b.slot+1 >= key.Slot || b.number == 0 && (!b.resolved || b.payload != auction.Hash{}) {
+		return false
+	}
+	i := slices.IndexFunc(f.announced, func(a announcement) bool { return a.key() == key })
+	return i < 0 || f.forks.droppedAbove(f.announced[i].drops, b.slot, key.Slot)
+}
+
 // stanceOn judges an auction by its parent's beacon block.
 func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) auction.Stance {
 	b := f.forks.find(root)

@@ -194,8 +194,23 @@ func (p *process) watch(key auction.Key) {
 			p.observe()
 			p.view.watched[key] = true
 			p.settle()
+			p.readBody(key)
 		})
 	})
+}
+
+// readBody asks until the node gives the block that an auction names. One that holds another hash counts as denied, which is the harder case.
+func (p *process) readBody(key auction.Key) {
+	w := p.world
+	switch b := p.feed.blocks[w.chain.on[key].named]; {
+	case b != nil && !p.feed.blockless.active() && !p.feed.stalled.active():
+		if b.hash == key.Parent {
+			p.following.set.WellNamed(key)
+			p.observe()
+		}
+	case w.now < w.slotStart(key.Slot+2) && !w.idle:
+		w.after(lookupRetry, func() { p.run(func() { p.readBody(key) }) })
+	}
 }
 
 // observe gives the node the feed's view if it has changed, and starts the look-ups that it needs.

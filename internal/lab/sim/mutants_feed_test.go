@@ -26,10 +26,6 @@ var feedMutants = []mutant{
 		"old.slot-at < depth", "old.slot-at < 0*depth",
 	},
 	{
-		"an ancestor's root vouches for no orphaned parent", Abandoned, "feeds/stance.go",
-		"f.hasRival(key, watched, block.isOrphaned)", "false",
-	},
-	{
 		"a voter that was down may have missed a withheld payload", Abandoned, "tips/tip.go",
 		"return key.Slot <= t.Missed &&", "return false &&",
 	},
@@ -57,6 +53,18 @@ var feedMutants = []mutant{
 		"only a quorum moves the window", Progress, "tips/reach.go",
 		"return t.quorum(func(tip *Tip) bool { return tip.reaches(slot) })",
 		"return t.own.reaches(slot) && slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.Voter != t.self && tip.reaches(slot) })",
+	},
+	{
+		"no slot opens far ahead of the pace", Progress, "gossip/leap.go",
+		"slot <= g.pace.expected(h)+leapSlots", "true",
+	},
+	{
+		"nodes alone take no new relay to a far slot", Progress, "gossip/leap.go",
+		"g.tips.QuorumIsIn(slot)", "g.tips.QuorumReaches(slot)",
+	},
+	{
+		"an older root must be shown to hold its parent hash", Abandoned, "feeds/stance.go",
+		"if b.slot+1 >= key.Slot ||", "if true ||",
 	},
 	{
 		"a restarted voter heeds a reorg back that it missed", Available, "tips/tip.go",

@@ -93,6 +93,10 @@ var gossipMutants = []mutant{
 		" && m.VisibleBy <= moment", "",
 	},
 	{
+		"a bid that comes again is given time to be heard of", Agreed, "visibility/stamps.go",
+		"if a.resumed {", "if false {",
+	},
+	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",
 		"now < a.freshUntil && ", "",
 	},

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -93,24 +92,4 @@ func TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "C15", breach)
-}
-
-// No relay hears the right root, and the one that is given stays on the chain. These nodes give no block's body, which would show it wrong.
-func TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent(t *testing.T) {
-	var breach error
-	tell(t, func(s story) {
-		s.open(1)
-		s.runUntil(s.slotStart(1))
-		on := s.chain.on[s.newKey(2)]
-		wrong := s.keyOn(2, on.hash, parent{chainBlock: on.chainBlock, named: on.parent.root, wrong: true})
-		s.reorg(wrong)
-		s.save(wrong, 9, usEast)
-		s.reorg(s.newKey(2))
-		s.runFor(time.Second)
-		if s.header(s.follower(tokyo), wrong).Bid != nil {
-			breach = errors.New("a bid on the abandoned parent is served")
-		}
-		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Abandoned })
-	})
-	knownbug.Expect(t, "C5", breach)
 }

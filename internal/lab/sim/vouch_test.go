@@ -102,3 +102,60 @@ func TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown(t *testi
 		s.noneServes(full)
 	})
 }
+
+// Some relay is listening at every moment, and each hears just what it would if the payload still stood.
+func TestNothingIsServedOnAPayloadThatEachNodeLeftOutInAGapOfItsOwn(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		s.reorg(full)
+		s.save(full, 9, usEast)
+		for region := range s.roster.Regions() {
+			for _, r := range s.list(in(region)) {
+				s.breakStream(r, 100*ms)
+			}
+			s.announce(empty, in(region))
+			s.runFor(150 * ms)
+		}
+		s.runFor(staleLimit)
+		s.noneServes(full)
+	})
+}
+
+// misname saves a bid in an auction for which every node gives an ancestor's root. No relay learns from the block's body that it is wrong.
+func (s story) misname() (wrong auction.Key) {
+	s.open(1)
+	s.runUntil(s.slotStart(1))
+	on := s.chain.on[s.newKey(2)]
+	wrong = s.keyOn(2, on.hash, parent{chainBlock: on.chainBlock, named: on.parent.root, wrong: true})
+	s.reorg(wrong)
+	s.save(wrong, 9, usEast)
+	return wrong
+}
+
+func TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent(t *testing.T) {
+	for _, down := range []group{only(), everyone} {
+		t.Run("", func(t *testing.T) {
+			tell(t, func(s story) {
+				wrong := s.misname()
+				for _, r := range s.list(down) {
+					s.stop(r, crash, 120*ms)
+				}
+				s.reorg(s.newKey(2))
+				s.runFor(1500 * ms)
+				s.noneServes(wrong)
+			})
+		})
+	}
+}
+
+func TestALateHeadsParentIsServedThoughEveryRelayHasRestarted(t *testing.T) {
+	tell(t, func(s story) {
+		s.open(1)
+		s.runUntil(s.slotStart(1))
+		s.open(2)
+		b := s.save(s.open(2), 9, usEast)
+		stopping(crash).strike(s.world, everyone, 120*ms)
+		s.runFor(time.Second)
+		s.allServe(b)
+	})
+}
