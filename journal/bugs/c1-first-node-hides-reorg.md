@@ -25,4 +25,7 @@ went on vouching for a block that no other node had, so nodes are now probed (`T
 A further tester (a model) broke the second version. A lagging backup that built on the old parent, or replayed a reorg, cancelled the objection of a node that was answering, and every relay served the
 abandoned parent again. Now only a node that is hung or gone can be overtaken. One row of the test had demanded the wrong answer, and now demands doubt. A second gap also made a node look merely behind.
 
+Reading that fix showed one more way. A backup that replayed old events still overruled a witness that had since died or hung. It must now have come back to the parent as often as the witness saw it go,
+or have built on it past the witness's head. Two more rows failed before that.
+
 **Cost.** Four small requests a second to each node of a relay that has several. One stray node among a relay's several makes that relay refuse the parent that it left. A stray node that every relay lists does so everywhere, for that slot.

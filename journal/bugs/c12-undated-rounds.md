@@ -7,8 +7,8 @@
 **Cause.** Such a request was answered at once from whatever had reached the relay.
 
 **Fix.** A proposer's request with no date is answered as of the moment that the relay reads it, with the same proof as a dated one. **The rest has no fix.** Nothing
-tells two relays that their requests belong to one round, and the winner must change at some moment, which two arrivals can straddle. Coarser moments would make that
-rarer, and serve older bids.
+tells two relays that their requests belong to one round, and the winner must change at some moment, which two arrivals can straddle. P2 forces that change within 400 ms of a better bid. Coarser moments would make a split
+rarer, and serve older bids. Refusing for a while around each change would help only rounds that are shorter than that while, and would refuse throughout a burst.
 
 The case now splits 153 of 787 rounds, on busy cores with a new bid every 20 ms.
 

@@ -14,4 +14,6 @@
 (`TestARelayWhoseNodeHasStrayedServesTheQuorumsParent`, expected to fail), since it cannot tell that from being the first to see a reorg. Refusals under cut links or loss
 were not worked on.
 
-**Cost.** None.
+**Cost.** None from this fix. [C1's](c1-first-node-hides-reorg.md) made one case worse than in 5c96102, which served in it: a backup node that leaves the true parent now costs the slot at every relay that lists it,
+and so everywhere if most regions share it (`TestAStrayBackupCostsNoSlot`, expected to fail). That cannot be undone. Each relay hears the same events and answers as when the backup has seen a true reorg and
+the first nodes are slow, and P3 forbids serving then. Waiting does not help, since nothing bounds how slow a node that answers may be. A backup that never had the true parent [costs nothing](c2-minority-parent.md).

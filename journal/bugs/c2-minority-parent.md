@@ -25,5 +25,7 @@ longer for each voter.
 doubted once its child, which other nodes gave for the same hash, has gone (`TestANodesOwnAnnouncementOfAnAncestorsRootDoesNotOutliveAReorg`). Doubting every root whose execution
 number does not match also refused parents that had come back.
 
-**Still open.** A tester (a model) gave every relay a common backup node that alone had a block, and went on answering. All served that block's bids. Within one relay that looks just like a first node
-that never had the true parent, and refusing would cost the slot whenever any node is on a rival. `TestAParentThatOnlyABackupEverHadIsNotServed` is expected to fail.
+**A shared backup.** A tester (a model) gave every relay a common backup node that alone had a block, and went on answering. All served that block's bids. Neither node has seen a reorg, so only the config's order
+can say which has strayed. A backup now vouches for nothing while the first node that answers has another block in the parent's place, unless the backup has seen that block go.
+So a backup keeps nothing on sale that the first nodes alone would not. `TestAParentThatOnlyABackupEverHadIsNotServed` failed before. It used to list the backup first, and now lists it second.
+If it is most relays' first nodes that have strayed, the network follows them and refuses the backups' parent, as it would with no backups.

@@ -12,7 +12,14 @@ parent.
 **Tests.** `TestNoBidIsSavedOnAttributesThatAQuorumContradicts`, and a rule of the simulator. `TestABidThatIsSavedBeforeAQuorumAnnouncesOtherAttributesIsServed` is expected to fail.
 
 **Failed attempts.** Refusing also while a feed doubts the quorum's attributes cost the first bids after every true reorg between two roots.
-Two ways to close the rest were judged on paper. Saving only on a quorum's attributes takes no bid while most nodes are down or announce late.
-Refusing headers below such a bid lets one wrong node stop the slot.
+
+Two ways to close the rest were built under the simulator, and taken out.
+
+- Saving only on attributes that a quorum announces refused every auction's first bids, and all bids while most nodes were down. 180 of the fixed seeds failed, and most stories.
+  Holding the bids would mend only the first of those, and a hold that ends leaves the bug to nodes that are later still.
+- Refusing headers while a higher bid stands on other attributes ended the bug, and the fixed seeds passed. But one region's wrong nodes then cost the whole network the slot, for the sake of a block that
+  no chain would take. `TestOneRegionsWrongBeaconRootWinsNothing` and `TestRestartsLeaveAWrongNodeInTheMinority` forbid that.
+
+There is no third way. Once a bid has its 200 and a quorum announces otherwise, a relay can serve that invalid block, serve a lower one, or refuse.
 
 **Cost.** When nodes move to a new root for one parent hash with no reorg, as they may in Gloas, bids on the new root get 503 until a quorum's nodes have followed.
