@@ -10,7 +10,7 @@ Such a reply goes as bulk, so it queued, and the next pull asked again. The wind
 **Fix.** Requests of 4 KiB or more are left out of messages and named by their hash (`internal/peer/abridge`). The first relay to speak of them sends them, and any other that lacks them asks.
 A large header weighs on the window once for each voter. The store takes headers of 2 MiB, which is more than the format's 8,192 deposits need.
 
-**Tests.** `TestWhatHeadersShareReachesEachRelayOnce`, `TestALostPartIsAskedForAgainButNotAtOnce`, `TestALargeHeaderWeighsOnceForEachVoter` and `TestTheLargestHeaderFits`.
+**Tests.** `TestWhatHeadersShareReachesEachRelayOnce`, `TestALostPartIsAskedForAgainButNotAtOnce`, `TestAMessageThatWouldGrowTooLargeIsDropped`, `TestALargeHeaderWeighsOnceForEachVoter` and `TestTheLargestHeaderFits`.
 
 | On four shared cores | 1,300 deposits at 100 Mbit/s: slowest bid | 400 deposits, 15 relays: headers refused in each slot, of 300 |
 |---|---|---|

@@ -9,7 +9,7 @@
 **Fix.** It loads at the usual priority unless that can be raised again, and then has 10 s of idle time at most. A bid waits 12 s at most for the library and a core, and then gets `unavailable`.
 Status lists `blobs_unchecked` once a bid has had to wait. The two tests have their blobs again.
 
-**Tests.** `TestACheckGivesUpOnTheLibraryAndLeavesItLoadingAtTheUsualPriority` also runs as an ordinary user, and fails without the fix. `TestACheckGivesUpWaitingForACore` and `TestABlobThatCouldNotBeCheckedIsNotCalledInvalid` cover the deadline.
+**Tests.** `TestACheckGivesUpOnTheLibraryAndLeavesItLoadingAtTheUsualPriority` also runs as an ordinary user, and fails without the fix. `TestACheckGivesUpWaitingForACore`, `TestACheckGivesUpOnALastCoreThatIsStarved`, `TestABidWaitsOnceAndForASlotAtMostForItsBlobsCheck` and `TestABlobThatCouldNotBeCheckedIsNotCalledInvalid` cover the deadline.
 
 **Failed attempts.** A deadline of 8 s refused a bid that could still have won.
 

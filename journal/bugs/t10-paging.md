@@ -1,4 +1,4 @@
-# T10: a slot with over 500 bids could not be listed, and paging never ended
+# T10: a slot with over 500 bids could not be listed, and paging never ended (fixed up to 20,000)
 
 **Found by** the testers of the core and of the clients (models), on running relays of 5c96102.
 
@@ -8,8 +8,11 @@
 
 **Fix.** Without `limit`, a page of received bids has all of its first slot, and a row of the next if there is one. The documented paging then always moves on, and clients need no new parameter.
 
-**Test.** `TestAPageGoesPastItsFirstSlot`.
+**What is left.** A slot with over 20,000 stored bids gets 413, unless the query has a `limit` or a narrower filter. A unit test shows it. It has not been seen on relays, whose pacing stores far fewer over long links.
+A higher bound would let one reply take the memory of every stranger's connection, and a cursor within a slot is no part of the standard API.
+
+**Test.** `TestAPageGoesPastItsFirstSlot`. `TestASlotWithVeryManyBidsCanBeListed` is expected to fail.
 
 **Failed attempts.** None.
 
-**Cost.** Such an answer can have over 500 rows. One that would scan over 20,000 is refused with 413.
+**Cost.** Such an answer can have over 500 rows.

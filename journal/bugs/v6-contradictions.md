@@ -26,5 +26,5 @@
 
 **Failed attempts.** None.
 
-**Not reached.** The small promises that were listed with these: while a voter is down, a signed block for another network's bid waits 3 s for `unavailable`; a client that sends before it reads
-can miss a refusal; and a subscriber that sends no ping is deaf for about 30 s after a relay loses power.
+**The small limits** that were listed with these break no promise, and the pages state each. While a voter is down, a signed block for another network's bid gets `unavailable`, since that voter may have the last copy.
+A client that sends before it reads can miss a refusal, but never a 200. A subscriber that sends no ping cannot tell at once that a relay has lost power, and the stream's page now says what to do. A restart no longer falsifies [a slot's story](v4-slot-stories.md).

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -67,4 +68,23 @@ func TestARelayThatMissedAChangeAnswersNoQuery(t *testing.T) {
 		_, err := n.relays[2].Find(t.Context(), All(kind))
 		requireRefusal(t, err, auction.Unavailable)
 	}
+}
+
+// The cursor is a slot, so a page cannot end within one.
+func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) {
+	r := newNetwork(t).relays[0]
+	rows := make([]Row, maxScan+1)
+	for i := range rows {
+		rows[i] = Row{ID: auction.Hash(auction.Wei(uint64(i))), Key: auction.Key{Slot: 5}}
+	}
+	require.NoError(t, r.table.change(Received, addRow, rows))
+	q := All(Received)
+	q.Oldest, q.Newest = 5, 5
+	best, err := r.Find(t.Context(), q)
+	require.NoError(t, err)
+	require.Len(t, best, q.Limit)
+
+	q.PastFirstSlot = true
+	_, err = r.Find(t.Context(), q)
+	knownbug.Expect(t, "T10", err)
 }

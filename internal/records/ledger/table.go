@@ -14,7 +14,7 @@ import (
 // maxScan bounds the rows that one query may look at.
 const maxScan = 20_000
 
-var errTooBroad = auction.Refuse(auction.TooLarge, "the query would scan over %d rows: leave out order_by, or add a narrower filter", maxScan)
+var errTooBroad = auction.Refuse(auction.TooLarge, "the query would scan over %d rows: leave out order_by, give a limit, or add a narrower filter", maxScan)
 
 // table is the indexes of rows on this relay's disk. Each can be had again from the store or from peers.
 type table struct{ db *kv.DB }
