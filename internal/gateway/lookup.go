@@ -20,8 +20,8 @@ var lookUpPaths = []string{"/relay/v1/builder/validators", "/relay/v1/data/", "/
 const (
 	lookUpPatience = 300 * time.Millisecond
 	lookUpTimeout  = 5 * time.Second
-	// maxLookUpBytes is several times the longest page of the data API.
-	maxLookUpBytes = 2 << 20
+	// maxLookUpBytes fits the longest page of the data API, which has 20,000 rows.
+	maxLookUpBytes = 16 << 20
 	maxReaders     = 64
 )
 

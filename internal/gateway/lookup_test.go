@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 )
@@ -31,4 +32,16 @@ func TestARelaysRateLimitIsPassedOn(t *testing.T) {
 		r.mux.Route(http.MethodGet, path, func(http.ResponseWriter, *http.Request) error { return auction.Refuse(auction.Overloaded, "too many") })
 	}
 	f.Get(t, path, nil).RequireRefusal(t, http.StatusTooManyRequests, auction.Overloaded)
+}
+
+func TestTheDataAPIsLongestPageIsPassedOn(t *testing.T) {
+	const path, rows, rowBytes = "/relay/v1/data/long", 20_000, 800
+	r := startRelay(t, networkIn(eth.Electra))
+	r.mux.Route(http.MethodGet, path, func(w http.ResponseWriter, _ *http.Request) error {
+		_, _ = w.Write(make([]byte, rows*rowBytes))
+		return nil
+	})
+	reply := startGateway(t, gateway.Config{}, r).Get(t, path, nil)
+	require.Equal(t, http.StatusOK, reply.Status)
+	require.Equal(t, rows*rowBytes, len(reply.Body)) //nolint:testifylint // Len would print the body
 }

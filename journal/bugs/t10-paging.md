@@ -13,6 +13,6 @@ A higher bound would let one reply take the memory of every stranger's connectio
 
 **Test.** `TestAPageGoesPastItsFirstSlot`. `TestASlotWithVeryManyBidsCanBeListed` is expected to fail.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix left the gateway passing on 2 MiB at most. A tester of the clients (a model) then got 503 there for a slot of 3,201 bids. It now takes 16 MiB: `TestTheDataAPIsLongestPageIsPassedOn`.
 
 **Cost.** Such an answer can have over 500 rows.
