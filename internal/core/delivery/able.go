@@ -11,6 +11,7 @@ import (
 var (
 	noPublisher = auction.Refuse(auction.Unavailable, "neither this relay nor any voter has a working beacon node, so no block could be published")
 	fewSigners  = auction.Refuse(auction.Unavailable, "no quorum of voters has both the builder's key and a working beacon node, so an envelope might not follow")
+	fewVotes    = auction.Refuse(auction.Unavailable, "too few voters can write to their disks, so a signed block could not claim its slot")
 )
 
 // WhyNotDeliver says why a slot's header must not be signed just now. A proposer that is refused builds its own block.
@@ -19,7 +20,11 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 	able := func(job message.Abilities) func(roster.RelayID) bool {
 		return func(id roster.RelayID) bool { return d.Peers.Able(id, job, d.Now) }
 	}
+	stuck := able(message.Stuck)
+	votes := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) && !stuck(id) }
 	switch {
+	case slices.ContainsFunc(d.Roster.AllVoters(), stuck) && !d.Roster.IsQuorum(votes):
+		return fewVotes
 	case d.hasEnvelope(slot) && !d.Roster.IsQuorum(able(message.Publishes|message.SignsEnvelopes)):
 		return fewSigners
 	case !d.node.FeedConnected() && !slices.ContainsFunc(d.Roster.AllVoters(), able(message.Publishes)):

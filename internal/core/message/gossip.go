@@ -102,6 +102,8 @@ const (
 	PromptDisk
 	// SignsEnvelopes is for a voter that has the key of the network's on-chain builder.
 	SignsEnvelopes
+	// Stuck is no job either. The voter cannot write the newest slot to its disk, and so grants no claim in it.
+	Stuck
 )
 
 // Presence lists the abilities of one region's voters, in roster order.

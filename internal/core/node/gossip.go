@@ -24,6 +24,9 @@ func (n gossiped) Abilities() message.Abilities {
 	if has := n.config.HasBuilderKey; has == nil || has() {
 		abilities |= message.SignsEnvelopes
 	}
+	if n.recovery.IsStuck() {
+		abilities |= message.Stuck
+	}
 	return abilities
 }
 

@@ -37,6 +37,8 @@ const (
 	// counted, with a margin for the rates of two clocks.
 	voteExpiry    = host.VoteLifetime + host.VoteLifetime/20
 	probeInterval = 250 * time.Millisecond
+	// savePatience is how long a disk may take over a record before peers are told.
+	savePatience = 500 * time.Millisecond
 )
 
 // Record is what a voter keeps on disk.
@@ -85,6 +87,8 @@ type Recovery struct {
 	// record is what the voter knows, and saved what its disk does.
 	record, saved Record
 	marks         *Marks
+	// savingSince is when the disk last kept up, or made progress.
+	savingSince time.Duration
 
 	probe     probe
 	nextProbe time.Duration
@@ -120,6 +124,11 @@ func (r *Recovery) Floor() auction.Slot {
 // MayVote reports whether a vote in a slot would build on all earlier ones, and be known of after a power loss.
 func (r *Recovery) MayVote(slot auction.Slot) bool {
 	return r.Floor() <= slot && slot <= r.saved.Slot && r.saved.Witness
+}
+
+// IsStuck reports whether the disk keeps this voter from voting in the newest slot.
+func (r *Recovery) IsStuck() bool {
+	return r.saved.Slot < r.record.Slot && r.host.Now-r.savingSince > savePatience
 }
 
 // Untouched returns a slot from which on this voter has never voted, once it has a floor.
@@ -229,6 +238,9 @@ func (r *Recovery) lowerFloor(to auction.Slot) {
 // A floor ahead of the chain may rest on wrong clocks, and so makes no witness yet.
 func (r *Recovery) Save() {
 	if newest := r.newest(); r.floor != NoFloor && (newest > r.record.Slot || !r.record.Witness && r.floor <= newest+1) {
+		if r.saved.Slot == r.record.Slot {
+			r.savingSince = r.host.Now
+		}
 		r.record.Slot, r.record.Witness = newest, r.record.Witness || r.floor <= newest+1
 		r.record.LostBids = r.record.LostBids && !r.record.Witness
 		r.host.Emit(Save{Record: r.marks.Onto(r.host.Roster, r.record)})
@@ -239,5 +251,6 @@ func (r *Recovery) Save() {
 func (r *Recovery) Saved(record Record) {
 	host.Assert(r.saved.Slot <= record.Slot && record.Slot <= r.record.Slot, "the slot on disk only rises, and only when asked")
 	r.saved, r.marks.own = record, max(r.marks.own, record.Slot)
+	r.savingSince = r.host.Now
 	r.node.Recovered()
 }

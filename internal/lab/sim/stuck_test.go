@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+)
+
+func TestNoHeaderIsSignedWhileTheQuorumNeedsVotersThatCannotWrite(t *testing.T) {
+	tell(t, func(s story) {
+		for _, r := range s.list(in(usWest, tokyo)) {
+			s.failDisk(r, time.Hour)
+		}
+		b := s.bidEarly()
+		ask := func() (answer host.Answer) {
+			s.query(s.follower(usEast), headers.Query{Key: b.Key, ToSign: true}, func(a host.Answer) { answer = a })
+			s.runFor(200 * ms)
+			return answer
+		}
+		s.runFor(staleLimit)
+		require.NotNil(t, ask().Bid)
+
+		s.killAll(in(euWest))
+		s.runUntil(s.slotStart(2))
+		answer := ask()
+		require.NotNil(t, answer.Refusal)
+		require.Contains(t, answer.Refusal.Detail, "too few voters can write")
+	})
+}
