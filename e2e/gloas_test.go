@@ -121,6 +121,25 @@ func TestGloasRequestsAreAuthenticatedAndCapsReachEveryRelay(t *testing.T) {
 	}
 }
 
+func TestARelayThatMissedAPaymentCapSignsNoBidOverIt(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=12s")
+	parent := n.nextAuction().Final()
+	heal := n.breakNow(t, scenario.Cut, "tokyo-1")
+	a := parent.Attributes
+	n.insist(t, euWest, "/eth/v1/builder/builder_preferences/"+a.Proposer.String(), jsonType, ethtest.Encode(&builderapi.BuilderPreferencesRequest{
+		Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: 60}, Auth: n.auth(a, ethtest.URL),
+	}, false)).require(t, http.StatusAccepted)
+	n.bid(t, usEast, parent, 100*gwei)
+	time.Sleep(1500 * time.Millisecond)
+	require.NoError(t, heal())
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		if n.call(t, tokyo, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true)).status != http.StatusServiceUnavailable {
+			break
+		}
+	}
+	require.EqualValues(t, 60, n.payloadBid(t, tokyo, a).Message.ExecutionPayment)
+}
+
 func TestARelayThatMissedTheGossipLearnsPreferencesFromItsPeers(t *testing.T) {
 	n := startNetwork(t, "chain.fork=gloas")
 	n.nextAuction()

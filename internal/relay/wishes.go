@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -14,6 +15,9 @@ import (
 
 // The list of proposers rests on a quorum's word of at most dutiesAge ago, and waits dutiesLimit for one.
 const dutiesAge, dutiesLimit = time.Second, 2 * time.Second
+
+// A Gloas bid is signed on a quorum's word of at most wishesAge ago, and waits wishesLimit for one.
+const wishesAge, wishesLimit = time.Second, 500 * time.Millisecond
 
 // wishes is the relay as a terms.Registry: it reads registrations, or from Gloas on preferences.
 type wishes struct{ *Relay }
@@ -70,6 +74,31 @@ func (r *Relay) RegistrationFor(slot auction.Slot, proposer auction.PublicKey) (
 		return r.preferences.Wishes(slot, r.beacon.DependentRoot(slot), proposer)
 	}
 	return r.registry.Get(proposer)
+}
+
+// knowsWishes reports whether a header may be signed on this relay's copy of a slot's payment cap and preferences.
+// Gossip makes a relay fresh for headers sooner than its tables catch up.
+func (r *Relay) knowsWishes(slot auction.Slot) bool {
+	return !r.network.InGloas(slot) || r.preferences.IsSlotConfirmed(slot, wishesAge)
+}
+
+func (r *Relay) awaitWishes(ctx context.Context, slot auction.Slot) error {
+	ctx, cancel := context.WithTimeout(ctx, wishesLimit)
+	defer cancel()
+	if r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge) != nil {
+		return auction.Refuse(auction.Unavailable, "too few regions answered to know the proposer's payment cap")
+	}
+	return nil
+}
+
+// keepWishesKnown reads a quorum while proposers ask for bids, so that they need not wait for that.
+func (r *Relay) keepWishesKnown(ctx context.Context) {
+	for range wait.Every(ctx, wishesAge/10) {
+		now, third := r.networkTime(), r.network.SlotDuration/3
+		if slot := r.network.SlotAt(now.Add(third)); r.network.InGloas(slot) && now.Before(r.network.SlotStart(slot).Add(third)) {
+			_ = r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge/3) // a request that finds it old tries again
+		}
+	}
 }
 
 // checkRecipient fails for a bid that was saved while another branch's preferences stood in, if the chain's own differ.

@@ -72,6 +72,11 @@ func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge t
 	return t.Confirm(ctx, keys, maxAge)
 }
 
+// IsSlotConfirmed reports whether ConfirmSlots would have nothing to do for a slot.
+func (t *Table) IsSlotConfirmed(slot auction.Slot, maxAge time.Duration) bool {
+	return t.IsConfirmed([][]byte{keyFor(wishes, slot), keyFor(paymentCap, slot)}, maxAge)
+}
+
 func (t *Table) put(ctx context.Context, record []byte) error {
 	// A far slot would hold its place in the ring against all those before it.
 	if slot := slotOf(record); slot >= t.network.SlotAt(time.Now())+ring/2 {

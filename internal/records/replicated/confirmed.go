@@ -33,13 +33,17 @@ func (t *Table) Confirm(ctx context.Context, keys [][]byte, maxAge time.Duration
 	if maxAge == 0 {
 		return t.confirm(ctx, keys)
 	}
-	t.confirmed.mu.RLock()
-	old := slices.ContainsFunc(keys, func(key []byte) bool { return time.Since(t.confirmed.byKey[string(key)].askedAt) > maxAge })
-	t.confirmed.mu.RUnlock()
-	if old {
+	if !t.IsConfirmed(keys, maxAge) {
 		_, err = t.confirming.do(ctx, keys)
 	}
 	return err
+}
+
+// IsConfirmed reports whether a look-up of each key that began at most maxAge ago has succeeded.
+func (t *Table) IsConfirmed(keys [][]byte, maxAge time.Duration) bool {
+	t.confirmed.mu.RLock()
+	defer t.confirmed.mu.RUnlock()
+	return !slices.ContainsFunc(keys, func(key []byte) bool { return time.Since(t.confirmed.byKey[string(key)].askedAt) > maxAge })
 }
 
 func (t *Table) confirm(ctx context.Context, keys [][]byte) error {
