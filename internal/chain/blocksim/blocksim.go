@@ -21,6 +21,8 @@ const (
 	// maxBlocks are simulated at once. Strangers may have maxStrangers of them,
 	// so the rest are always there for listed builders.
 	maxBlocks, maxStrangers = 16, 8
+	// maxAside more may wait for a second opinion.
+	maxAside = 2 * maxBlocks
 	// patience is how long a block waits for a place, and then for one node before it is sent to the next.
 	patience = 500 * time.Millisecond
 	// timeout covers all of that and the answer.
@@ -39,18 +41,19 @@ type Block struct {
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
 type Simulator struct {
-	urls              []string
-	standings         standings
-	places, strangers *semaphore.Weighted
-	http              *http.Client
-	logger            *slog.Logger
+	urls                     []string
+	standings                standings
+	places, strangers, aside *semaphore.Weighted
+	http                     *http.Client
+	logger                   *slog.Logger
 }
 
 // New returns a simulator that uses the first node that works.
 func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
 		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
-		http: outbound.NewClient(maxBlocks), standings: standings{retryAt: make([]time.Time, len(urls))},
+		aside: semaphore.NewWeighted(maxAside),
+		http:  outbound.NewClient(maxBlocks), standings: standings{retryAt: make([]time.Time, len(urls))},
 	}
 }
 
@@ -66,18 +69,25 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 	}
 	queuing, stopQueuing := context.WithTimeout(ctx, patience)
 	defer stopQueuing()
-	for _, queue := range queues {
+	for i, queue := range queues {
 		if queue.Acquire(queuing, 1) != nil {
 			return auction.Refuse(auction.Overloaded, "the block simulator is busy")
 		}
-		defer queue.Release(1)
+		defer func() { queues[i].Release(1) }()
+	}
+	// A refused block waits for a second opinion apart, since that node may have just hung.
+	stepAside := func() {
+		if s.aside.TryAcquire(1) {
+			s.places.Release(1)
+			queues[len(queues)-1] = s.aside
+		}
 	}
 
 	request, err := encodeRequest(block)
 	if err != nil {
 		return err
 	}
-	verdict, err := s.consult(ctx, request)
+	verdict, err := s.consult(ctx, request, stepAside)
 	switch {
 	case err != nil:
 		return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)

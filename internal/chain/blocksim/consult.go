@@ -64,8 +64,8 @@ type hearing struct {
 	failure         error
 }
 
-// consult returns the verdict against a block, or nil if it is good.
-func (s *Simulator) consult(ctx context.Context, request body) (*rpcError, error) {
+// consult returns the verdict against a block, or nil if it is good. It calls refused at most once, when only a second opinion is left.
+func (s *Simulator) consult(ctx context.Context, request body, refused func()) (*rpcError, error) {
 	if len(s.urls) <= 1 {
 		// A lone node gets a second try, and longer for its first, since doubling a slow node's work makes it slower.
 		return hedge.First(ctx, []int{0, 1}[:2*len(s.urls)], timeout/2, func(ctx context.Context, _ int) (*rpcError, error) {
@@ -78,14 +78,14 @@ func (s *Simulator) consult(ctx context.Context, request body) (*rpcError, error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if ruling := h.run(ctx); ruling != nil {
+	if ruling := h.run(ctx, refused); ruling != nil {
 		return ruling, nil
 	}
 	return h.conclude()
 }
 
 // run gathers opinions until no more are needed or can be waited for. It returns a verdict that is final, if one comes.
-func (h *hearing) run(ctx context.Context) *rpcError {
+func (h *hearing) run(ctx context.Context, refused func()) *rpcError {
 	start := time.Now()
 	var closing <-chan time.Time
 	for late := h.askNext(ctx); len(h.awaited) > 0 && (h.passed == nil || slices.Min(h.awaited) < h.passed.node); {
@@ -106,6 +106,7 @@ func (h *hearing) run(ctx context.Context) *rpcError {
 			case h.refused == nil:
 				if h.refused = &o; h.passed == nil {
 					closing = time.After(objectionTime)
+					refused()
 				}
 			}
 			late = h.askNext(ctx)

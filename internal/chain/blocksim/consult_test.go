@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -78,11 +79,12 @@ func TestALaxNodeDoesNotOverruleAStrictOneByBeingFaster(t *testing.T) {
 func flood(t *testing.T, s *Simulator, blocks int) (answers map[auction.Code]int, slow int) {
 	var mu sync.Mutex
 	var bids sync.WaitGroup
-	answers = map[auction.Code]int{}
+	answers, listed := map[auction.Code]int{}, block
+	listed.Listed = true
 	for range blocks {
 		bids.Go(func() {
 			start := time.Now()
-			code := codeOf(s.Validate(t.Context(), block))
+			code := codeOf(s.Validate(t.Context(), listed))
 			mu.Lock()
 			defer mu.Unlock()
 			if answers[code]++; time.Since(start) >= patience {
@@ -106,4 +108,14 @@ func TestAHungNodeHoldsUpFewBlocks(t *testing.T) {
 			assert.LessOrEqual(t, slow, 3)
 		})
 	}
+}
+
+func TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		s := pairOf(counted(&calls, append(slices.Repeat([]http.Handler{invalid}, 2*maxBlocks), passing)...), after(time.Hour, passing))
+		answers, slow := flood(t, s, 2*maxBlocks+5)
+		require.Equal(t, map[auction.Code]int{auction.SimulationFailed: 2 * maxBlocks, "": 5}, answers)
+		require.Equal(t, 2*maxBlocks, slow)
+	})
 }
