@@ -9,10 +9,14 @@ proposer. With two valid blocks in hand, a relay published the first one's envel
 
 **Fix.** From Gloas on a block goes to the nodes alone first, and claims the slot only once one holds it (`core/delivery/vet.go`). A relay with two of a proposer's blocks
 in hand marks the claim as contested, and tells the voters, and then only a block with the votes gets an envelope. A node that once called a block an equivocation gets
-its envelope when it has the votes, which an independent tester (a model) found missing. **Still open:** a valid rival that one node takes first keeps the claim, so the
-winner gets no envelope. A slashing cancels that debt, but none follows by itself if that node has no peers.
+its envelope when it has the votes, which an independent tester (a model) found missing. A block also goes at once to a node in every region, so that it cannot hold the claim
+unseen from a node with no peers. On running relays such a block then reached the chain before its rival, and got its envelope.
 
-**Tests.** `TestABlockThatNoNodeHoldsClaimsNothing` and `TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes`. The simulator fails an envelope for a block that no
+**Still open:** if a valid rival wins the votes all the same, it gets no envelope. Both blocks are then public, and a slashing cancels the debt. No fix keeps the promises.
+By then the first block's payload has left, as P4 demands within a second, and P6 allows no second. Only waiting for the votes, at 3 s, would tell the two apart.
+
+**Tests.** `TestABlockThatMayClaimItsSlotGoesToANodeInEveryRegion`,
+`TestABlockThatNoNodeHoldsClaimsNothing` and `TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes`. The simulator fails an envelope for a block that no
 node holds, and has a mutant for it. `TestANodeThatRefusedABlockGetsItsEnvelopeOnceItHasTheVotes` covers the node that changes its mind.
 `TestTheBlockWithTheVotesGetsItsEnvelopeThoughAValidRivalCameFirst` is expected to fail.
 
@@ -20,3 +24,4 @@ node holds, and has a mutant for it. `TestANodeThatRefusedABlockGetsItsEnvelopeO
 have seen both blocks refuse the envelope. Giving up a claim that a quorum's nodes reject lets two payloads leave if those nodes only lag.
 
 **Cost.** For a block that a proposer sends, the claim now follows the node's import and does not overlap it. A Gloas auction closes only then.
+Each block that a proposer sends crosses to every region, without its payload.

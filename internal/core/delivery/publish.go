@@ -131,7 +131,8 @@ func (d *Deliverer) startRound(b *block, p *publication) {
 		d.submit(host.Direct(d.Self.ID), job)
 	}
 	own := d.submissionOf(b.Root, p.alone)
-	needsPeers := p.rounds > 1 || !d.node.FeedConnected() || own != nil && own.rejected
+	// A block that stayed in one node with no peers could hold the claim unseen, while its rival took the votes and the stake.
+	needsPeers := p.alone || p.rounds > 1 || !d.node.FeedConnected() || own != nil && own.rejected
 	if needsPeers && !d.claimOf(b.turn()).published {
 		for _, region := range d.Peers.Nearest(d.Now) {
 			d.askRegion(p, job, region)

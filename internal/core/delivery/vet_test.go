@@ -51,6 +51,15 @@ func TestABlockThatNoNodeHoldsClaimsNothing(t *testing.T) {
 	require.Equal(t, onChain.Root, b.releases()[0].Root)
 }
 
+func TestABlockThatMayClaimItsSlotGoesToANodeInEveryRegion(t *testing.T) {
+	b := newGloasBench(0).asVoter()
+	b.hears(message.Publishes, message.Publishes, message.Publishes)
+	b.step(func() { b.Deliver(1, decoy, false, 0) })
+	b.step(func() { b.Published(emitted[Publish](b)[0], auction.Held, "") })
+	require.Len(t, sent[*message.PublishFor](b), 3)
+	require.Empty(t, emitted[host.SendPayload](b))
+}
+
 func TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes(t *testing.T) {
 	b := newGloasBench(0).asVoter()
 	b.step(func() { b.Deliver(1, onChain, false, 0) })
