@@ -10,9 +10,14 @@ never explained.
 
 **Fix.** None for these. An equivocating block that Grandine withheld and one that it broadcast look the same to every other relay, so revealing would leak the first.
 [D2](d2-lone-node.md) and [D8](d8-inherited-deadline.md) each removed a way to miss an envelope, but neither was shown to be that one.
+No protocol can bound its time over links that may lose any packet.
 
-**Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` is expected to fail. The simulator counts the late deliveries under loss and roster changes
-as excused, and no test of their own shows them.
+The other two could not be shown. In the simulator, 2,439 deliveries during roster changes with no fault all took under a second, so its checker no longer excuses those.
+It still excuses a change amid faults, because it counts quorums under one roster only. With a region cut down to one link, before or during the delivery, 140 cases took at
+most 720 ms.
+
+**Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` and `TestAPayloadArrivesInASecondThoughMostPacketsAreLost` are expected to fail.
+`TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
 
 **Failed attempts.** Taking a block's votes as proof was judged on paper. They come at 4 s, when a payload is of no more use to the proposer.
 

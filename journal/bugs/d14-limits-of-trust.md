@@ -8,8 +8,14 @@ saved bid blanks its auction.
 **Cause.** The chain knows one builder key, and every relay must be able to sign with it. Each blob is checked and sent once a slot. TCP needs about ten round trips for
 1.5 MB. No header may be lower than an acknowledged bid.
 
-**Fix.** None. The first needs threshold signatures and a shared key ceremony, which is a new design. The third is in the proposer's own connection, and the v2 endpoint
-avoids it. The fourth is the only answer that neither serves a banned builder nor breaks P2.
+**Fix.** None keeps the promises.
+
+- The key: any relay must be able to sign an envelope after the others crash, and that key also signs bids. Only threshold signatures would part the two, with a quorum's
+  round trip in every header and a new key ceremony. Members are trusted not to lie.
+- The blob: a relay that takes as long over a known blob as over a new one must check and send every builder's copy. That is the 15 GB/s that pieces avoid.
+- The v1 reply: its round trips are in the proposer's own TCP connection. The v2 endpoint has no such reply.
+- The banned bid: it was acknowledged, so P2 forbids every lower header, and the ban forbids its own. Only a refusal is left. The bids that it beat were never saved either.
+  A builder whose block is in doubt no longer gets such a bid in: see [D7](d7-misread-verdicts.md).
 
 **Tests.** `TestNoOneMemberCanBidTheStake`, `TestABidTakesNoLessWorkForARivalsHavingItsBlob` and `TestABannedBuildersBidLeavesTheNextBestOnSale` are expected to fail. No
 test shows the slow reply, which needs a kernel that delays packets: [far clients](../far-clients.md) has its measurements.

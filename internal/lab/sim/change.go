@@ -78,7 +78,7 @@ func (w *world) installAt(c *membership.File, ids ...roster.RelayID) {
 
 // runChange changes the roster during auctions, either calmly or amid faults and rivals.
 func (w *world) runChange(calm bool) {
-	w.rosters = rosters{changing: true}
+	w.rosters = rosters{changing: true, calm: calm}
 	w.found(w.drawMembers())
 	if calm {
 		w.slotDuration *= 2

@@ -129,3 +129,13 @@ func TestThreeRegionsInAOneWayRingCarryOn(t *testing.T) {
 	s.bidAndAgree(s.follower(0), s.follower(1), s.voters(2)[0])
 	require.Empty(t, s.violations)
 }
+
+func TestARegionDeliversInASecondThroughItsOnlyLink(t *testing.T) {
+	for _, cutAt := range []time.Duration{0, 50 * ms, 100 * ms} {
+		tell(t, func(s story) {
+			signed := s.blockToSend()
+			s.after(cutAt, func() { s.cutBothWays(in(tokyo), in(usEast, euWest, euNorth)) })
+			s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
+		})
+	}
+}

@@ -27,6 +27,8 @@ type rosters struct {
 	rival *membership.File
 	// changing suspends the checks of speed, which know of only one roster.
 	changing bool
+	// calm is set if nothing fails meanwhile. Every delivery is then still owed in time.
+	calm bool
 }
 
 // writeRoster makes a roster file, to follow another if one is given.

@@ -76,7 +76,7 @@ func (w *world) deliveryExcuse(d *attempt, voting group) string {
 		return "the relay itself failed"
 	case w.net.off || !w.isQuorum(func(v *relay) bool { return side(v) && voting(v) }):
 		return "no quorum was in reach"
-	case w.rosters.changing:
+	case w.rosters.changing && !w.rosters.calm:
 		return "the roster was changing"
 	case !w.net.stormy.absentSince(since):
 		return "links were lossy or slow"

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 )
@@ -16,6 +17,19 @@ func TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt(t *testing.
 		d := s.deliver(signed, s.follower(tokyo), true)
 		if s.runFor(deliveryLimit); d.answer == nil || d.answer.Refusal != nil {
 			breach = errors.New("the block is public, and the proposer does not get its payload")
+		}
+	})
+	knownbug.Expect(t, "D13", breach)
+}
+
+func TestAPayloadArrivesInASecondThoughMostPacketsAreLost(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		s.storm(weather{loss: 0.9}, time.Hour)
+		d := s.deliver(signed, s.follower(tokyo), true)
+		if s.runFor(deliveryLimit); d.answer == nil || d.answer.Refusal != nil {
+			breach = errors.New("the proposer has no payload after a second")
 		}
 	})
 	knownbug.Expect(t, "D13", breach)
