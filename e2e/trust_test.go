@@ -88,6 +88,20 @@ func TestABlockReachesEveryRelayAndOutlivesAStaleRoster(t *testing.T) {
 	offerAt(tokyo).require(t, http.StatusOK)
 }
 
+func TestARelayThatMissedABlockInACutSavesNoBidOfThatBuilder(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=12s")
+	parent := n.nextAuction().Final()
+	n.bid(t, tokyo, parent, 100)
+	better := n.submission(parent, 200).SSZ()
+
+	heal := n.breakNow(t, scenario.Cut, "tokyo")
+	n.builders(t, usEast, "block %s", firstBuilder.Public())
+	time.Sleep(1500 * time.Millisecond) // long enough for the news to be lost, and too short for the list's lease to end
+	require.NoError(t, heal())
+	require.Contains(t, []int{http.StatusForbidden, http.StatusServiceUnavailable}, n.insist(t, tokyo, bidsPath, sszType, better).status)
+	n.offerInTime(t, tokyo, n.plainBid).requireRefusal(t, auction.BuilderNotAllowed)
+}
+
 func TestAnInvalidWinningBlockSuspendsItsBuilderEverywhere(t *testing.T) {
 	n := startRegistered(t, "chain.slot_length=6s")
 	parent := n.nextAuction().Final()

@@ -16,6 +16,11 @@ const diskPoll = 250 * time.Millisecond
 // persist and lookUp each carry out an effect, and give the node the outcome.
 
 func (r *Relay) persist(job replication.Persist) {
+	// The entry relay's list may be behind, but every quorum has a voter that knows of a confirmed ban.
+	if r.builders.Standing(job.Bid.Rank.Builder).Banned() {
+		r.driver.step(node.Persisted{Persist: job})
+		return
+	}
 	write := r.store.Put
 	if job.Staged {
 		write = r.store.Stage
