@@ -78,7 +78,13 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 // watchRosters tells the protocol how far repair has got, and logs each step of a change.
 func (r *Relay) watchRosters(ctx context.Context) {
 	var logged string
+	var joined bool
 	for range wait.Every(ctx, filewatch.Poll) {
+		if !joined { // only once, since the disk may lose bids later
+			if r.driver.inspect(func(l *membership.Epochs, _ node.Time) { joined = l.IsNewcomer() }); joined {
+				r.repairer.Joined()
+			}
+		}
 		r.passOnWaiver()
 		held := r.rosters.Load()
 		if r.repairer.SetLatest(held.Latest); held.HomeFingerprint == held.Oldest {

@@ -13,3 +13,7 @@
 **Failed attempts.** None.
 
 **Cost.** If the silent voters and those that have lost any bid are a quorum, `REPAIR` stays above 0 until an operator acts. Seats still move.
+
+**A fault of the fix.** A tester of that fix (a model) replaced a voter while another was dead, and `REPAIR` never returned to 0, since the new voter's empty disk counted as one that had lost bids.
+It no longer does if the relay started before its roster took over. The old roster then answers for its own slots, so it is kept as a former one even if no voter leaves.
+`TestANewVotersEmptyDiskHasLostNothing` and `TestARosterThatOnlyGainsVotersIsKeptToo` show both. A voter that first starts after the takeover cannot be told from a wiped one.

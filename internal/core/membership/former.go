@@ -8,8 +8,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Former is a roster whose slots ended before Until, and some of whose voters no longer vote. They may
-// have the last copy of a bid, so a voter keeps it until repair has shown that none depends on them.
+// Former is a roster whose slots ended before Until, and that had other voters. Its bids may be on no
+// present voter, or on too few, so a voter keeps it until repair has shown that none depends on it.
 type Former struct {
 	*File
 	Until auction.Slot
@@ -42,12 +42,21 @@ func (l *Epochs) leaveTo(next, t *epoch) {
 	}
 	next.Former = nil
 	for _, former := range all {
-		leaves := func(id roster.RelayID) bool { return !next.Members.Votes(id) }
 		known := func(other Former) bool { return other.Fingerprint == former.Fingerprint }
-		if slices.ContainsFunc(former.Members.AllVoters(), leaves) && !slices.ContainsFunc(next.Former, known) {
+		if !slices.Equal(former.Members.AllVoters(), next.Members.AllVoters()) && !slices.ContainsFunc(next.Former, known) {
 			next.Former = append(next.Former, former)
 		}
 	}
+}
+
+// IsNewcomer reports whether this relay joins with the next roster, and began before that took over. Its empty disk has then lost nothing.
+func (l *Epochs) IsNewcomer() bool {
+	if len(l.list) < 2 {
+		return false
+	}
+	before, next := l.list[len(l.list)-2], l.list[len(l.list)-1]
+	member := func(t *epoch) bool { return t != next && t.node != nil }
+	return !slices.ContainsFunc(l.list, member) && next.follows(before.File) && next.node != nil && next.node.Predates()
 }
 
 // mayLack reports whether a bid of a slot may be on the disk of a relay that does not vote in a roster, and on no voter's.

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 )
 
 // withoutCy reads version 2 as a roster in which relay 3 has taken the place of relay 2.
@@ -65,4 +66,13 @@ func TestAnOperatorCanNameAFormerVoter(t *testing.T) {
 		assert.Equal(t, []roster.RelayID{2}, gone)
 		assert.Equal(t, 2*time.Second, age)
 	}
+}
+
+func TestARosterThatOnlyGainsVotersIsKeptToo(t *testing.T) {
+	grown := fileOf(2)
+	grown.Members = rostertest.Voters(1, 1, 3)
+	l := start(t, Config{Installed: fileOf(1)})
+	next := l.add(Epoch{File: grown, From: 10}, node.Durable{})
+	l.leaveTo(next, l.list[0])
+	assert.Len(t, next.Former, 1)
 }

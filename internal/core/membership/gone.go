@@ -55,7 +55,7 @@ func (e Epoch) sourceNames() map[roster.RelayID]string {
 // lastCopyNote tells an operator of silent relays that repair cannot do without.
 func (l *Epochs) lastCopyNote(silent []roster.RelayID) string {
 	named := File{Names: l.list[0].sourceNames()}
-	return fmt.Sprintf("a disk has lost bids, and the last copies may be at %s: start them, or if their disks are gone for good, see `tollgate recover --help`", named.namesOf(silent))
+	return fmt.Sprintf("a disk is new or has lost bids, and the last copies may be at %s: start them, or if their disks are gone for good, see `tollgate recover --help`", named.namesOf(silent))
 }
 
 // Gone returns the relays that an operator has told this run to do without, under any roster in hand, and how long ago that began.

@@ -14,3 +14,6 @@ func (n *Node) MayBePutBack() bool { return n.recovery.MayBePutBack() }
 
 // NeedsConsent reports whether this voter waits for an operator, since a quorum has lost its disks.
 func (n *Node) NeedsConsent() bool { return n.recovery.NeedsConsent() }
+
+// Predates reports whether this run is known to have begun before the roster took over.
+func (n *Node) Predates() bool { return n.recovery.Predates() }

@@ -226,6 +226,9 @@ func (r *Recovery) NotInForceAt(at time.Duration) {
 	}
 }
 
+// Predates reports whether this run is known to have begun before the roster took over.
+func (r *Recovery) Predates() bool { return r.notInForceAt >= r.startedAt }
+
 func (r *Recovery) lowerFloor(to auction.Slot) {
 	if to < r.floor {
 		r.floor = to

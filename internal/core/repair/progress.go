@@ -49,6 +49,13 @@ func (m *Machine) Progress(now time.Duration) Progress {
 // WholeFrom returns the slot since which this relay's disk has had all that it should, or Refilling.
 func (m *Machine) WholeFrom() auction.Slot { return m.wholeFrom }
 
+// Joined reports that this relay has never had a bid to keep, and so is not refilling. The former roster answers for earlier slots.
+func (m *Machine) Joined() {
+	if m.wholeFrom == Refilling {
+		m.wholeFrom = m.closed
+	}
+}
+
 // HandOn returns the WholeFrom for the machine of another roster, whose first slot is given. A refill
 // that ended since then was judged by a roster that was out of date, as a wiped relay's may be.
 func (m *Machine) HandOn(from auction.Slot) auction.Slot {

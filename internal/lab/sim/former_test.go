@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // Relay 1 replaces relay 0, which is then out of reach for a while. Relay 2, the other holder, loses its disk.
@@ -37,4 +39,28 @@ func TestABidThatOnlyAFormerVoterHasIsNeverDenied(t *testing.T) {
 	w.killAll(only(leaver))
 	assert.Empty(t, w.askBack(b, w.relays[2]))
 	assert.Equal(t, auction.UnknownBid, w.askBack(w.newBid(b.Key, 99, 1), w.relays[2]))
+}
+
+// Relay 4 is dead throughout. It is needed only if a voter of the first roster has lost bids.
+func TestANewVotersEmptyDiskHasLostNothing(t *testing.T) {
+	for name, damaged := range map[string]bool{"intact": false, "damaged": true} {
+		t.Run(name, func(t *testing.T) {
+			w := smallCoop(t)
+			w.repairs = true
+			for _, r := range w.list((*relay).up) {
+				r.process.followRosters()
+			}
+			w.holdSlots(2)
+			w.killAll(only(w.relays[4]))
+			w.installAt(w.successor(1, 2, 4), 0, 1, 2)
+			if w.passSlots(3); damaged {
+				w.relays[2].process.repairer.machine.Damaged(repair.AllSlots)
+			}
+			w.passSlots(9)
+			for _, r := range w.named([]roster.RelayID{1, 2}) {
+				require.EqualValues(t, 2, w.progress(r.ID).Version)
+				require.Equal(t, !damaged, r.process.repairer.machine.Progress(r.clocks().Mono).Whole, r)
+			}
+		})
+	}
 }

@@ -20,6 +20,7 @@ type repairer struct {
 	under, oldest roster.Fingerprint
 	machine       *repair.Machine
 	tickAt        time.Duration
+	joined        bool
 }
 
 // forRepair marks what travels on repair's channel.
@@ -74,6 +75,10 @@ func (r *repairer) tick() {
 			}
 		}
 		r.machine.Closed(now, r.process.closedSlot())
+		if !r.joined && r.process.node.IsNewcomer() {
+			r.joined = true
+			r.machine.Joined()
+		}
 		r.machine.Tick(now)
 		if progress := r.machine.Progress(now); r.process.world.rosters.changing && r.under == r.oldest {
 			r.process.stepAfter(0, membership.Repaired{Roster: r.under, Behind: !progress.CaughtUp, Whole: progress.Whole})

@@ -105,6 +105,9 @@ func (r *Repairer) Doubt() error {
 	return r.recordRefill()
 }
 
+// Joined says that this relay is new to the network, so that its disk has lost nothing.
+func (r *Repairer) Joined() { r.step(func(m *repair.Machine, _ time.Duration) { m.Joined() }) }
+
 func (r *Repairer) recordRefill() error {
 	r.recording.Lock()
 	defer r.recording.Unlock()
