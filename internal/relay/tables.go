@@ -69,10 +69,13 @@ func (r *Relay) passOnWaiver() {
 	r.tables.Waive(gone)
 }
 
-// passOnHandover takes the tables out of a roster's quorums. It must come before this voter says that it has accepted a successor.
+// passOnHandover tells the tables how far a change has got. It must come before this voter says that it has accepted a successor.
 func (r *Relay) passOnHandover(l *membership.Epochs) {
 	if file := l.Yielding(); file != nil {
 		r.tables.SetYielding(serialOf(file))
+	}
+	if file := l.Awaited(); file != nil {
+		r.tables.SetAwaited(serialOf(file))
 	}
 }
 

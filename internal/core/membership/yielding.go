@@ -1,8 +1,19 @@
 package membership
 
+import "slices"
+
 // Yielding returns the latest roster if this relay knows that a voter has accepted its successor, which may then have taken over unseen.
 func (l *Epochs) Yielding() *File {
 	if t := l.latest(); t != nil && (t.Paxos.Accepted.To != 0 || t.Paxos.Chosen.To != 0) {
+		return t.File
+	}
+	return nil
+}
+
+// Awaited returns the latest roster if this run saw it take over from the one before, which is in hand.
+func (l *Epochs) Awaited() *File {
+	t := l.latest()
+	if at := slices.Index(l.list, t); at > 0 && t.node != nil && t.node.Predates() && t.follows(l.list[at-1].File) {
 		return t.File
 	}
 	return nil

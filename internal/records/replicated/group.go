@@ -37,6 +37,7 @@ type Group struct {
 
 	// successor is the least Serial that a roster can have which may have taken over unseen.
 	successor atomic.Uint64
+	awaited   atomic.Pointer[uint64]
 
 	mu     sync.Mutex
 	view   View
@@ -64,6 +65,9 @@ func (g *Group) SetView(view View) {
 
 // SetYielding says that the roster with a Serial has accepted a successor.
 func (g *Group) SetYielding(serial uint64) { g.successor.Store(serial + 1) }
+
+// SetAwaited says that this run began before the roster with a Serial took over.
+func (g *Group) SetAwaited(serial uint64) { g.awaited.Store(&serial) }
 
 // Waive takes an operator's word that some voters are gone, and hold nothing that the rest have lost.
 func (g *Group) Waive(gone []roster.RelayID) {

@@ -30,7 +30,8 @@ var (
 // must be the newest, and one of those voters knows if it is not. A whole copy is
 // settled anew at each start, and when the voters change, as two rosters' quorums need not meet.
 type standing struct {
-	self roster.RelayID
+	self  roster.RelayID
+	group *Group
 	// changed wakes the refill.
 	changed wait.Signal
 
@@ -42,6 +43,8 @@ type standing struct {
 	gone      []roster.RelayID
 
 	whole, settled bool
+	// keptAll is set while the copy has lost nothing since it was opened.
+	keptAll bool
 	// partialSince is when the copy was last found not to be whole.
 	partialSince time.Time
 	// round tells apart the attempts to settle, and heard has whether each copy that this one has taken in was whole.
@@ -88,7 +91,7 @@ func (s *standing) unsettle() {
 func (s *standing) forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.whole, s.partialSince = false, time.Now()
+	s.whole, s.keptAll, s.partialSince = false, false, time.Now()
 	s.unsettle()
 }
 
@@ -164,11 +167,23 @@ func (s *standing) conclude() {
 	case s.settled || s.view.Proposed:
 	case !s.votes():
 		s.settled = slices.ContainsFunc(s.view.Roster.AllVoters(), func(id roster.RelayID) bool { return s.heard[id] })
-	case !s.whole && !s.covers(s.view.Roster): // the last roster's voters lack what was confirmed since
+	case s.mayHaveForgotten() && !s.covers(s.view.Roster): // the last roster's voters lack what was confirmed since
 	case s.previous != nil && s.covers(s.previous), !s.handingOver() && s.covers(s.view.Roster):
 		s.whole, s.settled, s.previous = true, true, nil
 		s.changed.Raise()
 	}
+}
+
+// mayHaveForgotten reports whether the copy may lack a write that it confirmed under the roster in force. A joiner's cannot.
+func (s *standing) mayHaveForgotten() bool {
+	awaited := s.group.awaited.Load()
+	return !s.whole && (!s.keptAll || awaited == nil || *awaited != s.view.Serial)
+}
+
+func (s *standing) opened() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keptAll = true
 }
 
 func (s *standing) handingOver() bool {

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -247,6 +248,35 @@ func TestARelayThatMissedAChangeFindsNoQuorumOfItsOldRoster(t *testing.T) {
 			got, err := c.lookUp(t, 4, record(1, 1))
 			require.NoError(t, err)
 			require.Equal(t, record(1, 1), got)
+		})
+	}
+}
+
+func TestAJoinerIsFilledByTheOldQuorumThoughAVoterIsDown(t *testing.T) {
+	members := []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}, {ID: 3}}
+	for name, damaged := range map[string]bool{"intact": false, "damaged since it started": true} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{Network: replicatedtest.New(t, members)}
+			for _, m := range members {
+				c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
+			}
+			for _, r := range c.relays[:3] {
+				r.Refill(t.Context())
+			}
+			require.NoError(t, c.relays[0].Absorb(list(record(1, 1)))) // which 1 confirmed with it
+			c.SetDown(true, 1)
+			next, err := c.Roster.WithVoters([]roster.RelayID{1, 2, 3})
+			require.NoError(t, err)
+			for _, r := range c.relays {
+				r.config.Group.SetView(View{Roster: next, Serial: 1, Previous: c.Roster})
+			}
+			joiner := c.relays[3]
+			if joiner.config.Group.SetAwaited(1); damaged {
+				joiner.standing.forget()
+			}
+			require.NoError(t, errors.Join(joiner.Pull(t.Context(), 0), joiner.Pull(t.Context(), 2)))
+			require.True(t, holds(joiner, record(1, 1)))
+			require.Equal(t, damaged, joiner.Counts() != nil)
 		})
 	}
 }

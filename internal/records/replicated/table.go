@@ -95,7 +95,7 @@ func Open(config Config) (t *Table, err error) {
 	config.Group = cmp.Or(config.Group, new(Group))
 	t = &Table{
 		config: config, durable: newDurableSet(config.Remember), fetching: make(chan struct{}, 2),
-		standing:  standing{self: config.Self, changed: wait.NewSignal(), partialSince: time.Now(), view: View{Roster: config.Roster}, whole: !config.Group.Doubted},
+		standing:  standing{self: config.Self, group: config.Group, changed: wait.NewSignal(), partialSince: time.Now(), view: View{Roster: config.Roster}, whole: !config.Group.Doubted},
 		confirmed: confirmed{byKey: map[string]confirmation{}},
 	}
 	t.reachedAt.Store(new(time.Now()))
@@ -106,6 +106,7 @@ func Open(config Config) (t *Table, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the %s in %s: %w", config.Name, config.Dir, err)
 	}
+	t.standing.opened()
 	t.replicating.work, t.coordinating.work, t.pushing.work = t.replicate, t.coordinate, t.push
 	t.life, t.close = context.WithCancel(context.Background())
 	t.sharing.work, t.serving.work = t.lookUpForOthers, t.lookUpForOthers
