@@ -154,6 +154,9 @@ Earlier sweeps found about one failure in 25,000 seeds, and one of 40,000 seeds 
 this size proves little. At 6bfceed 12 of 125,000 seeds failed. Two of those were a follower that passed over its own region, and
 the traces of the other ten fit a change of minutes before, which slowed the followers' search. Both are fixed.
 
+Seed 566 failed `progress` at e3c7af6, by a fault of the simulator. A peer had recognised a voter's snapshot, so that voter rightly waited for `recover --without`. The simulator withheld that command,
+because the voter had written its rosters since and so passed for a witness. A snapshot now counts as one until its voter saves a later slot, and with that change the seed passes at that commit.
+
 ## Removing rules
 
 `mutants_test.go` takes out one rule at a time, through a build overlay. Seeds run from 0 until the named promise breaks for a

@@ -22,6 +22,8 @@ type disk struct {
 
 	// restored is set while rosters is as a snapshot left it.
 	restored bool
+	// behind is set while slot is. A voter may write its rosters again long before it has recovered.
+	behind bool
 
 	slow, failing trouble
 	// syncTime, if set, is what each sync takes. They come one at a time, the latest ending at busyUntil.
@@ -48,7 +50,7 @@ func (d *disk) apply(wr *write) {
 	if wr.rosters != nil {
 		d.rosters, d.restored = wr.rosters, false
 		for _, record := range wr.rosters {
-			d.slot = max(d.slot, record.Recovery.Slot)
+			d.slot, d.behind = max(d.slot, record.Recovery.Slot), d.behind && record.Recovery.Slot <= d.slot
 		}
 	}
 	if wr.staged {

@@ -89,6 +89,7 @@ func (w *world) stopAndKeep(r *relay, how damage, keep int, span time.Duration) 
 	if putBack {
 		r.disk.rollBack(keep)
 		r.disk.restored, r.snapshotted = how == snapshot, r.snapshotted || how == snapshot
+		r.disk.behind = how == snapshot
 		r.disk.damaged.flash(w.now)
 	}
 	if how == rollBack {

@@ -58,7 +58,7 @@ func (w *world) runRecovery() {
 // waiveIfNeeded is the operator's command. A quorum of witnesses must do without it.
 func (w *world) waiveIfNeeded(core group) {
 	voters := slices.DeleteFunc(w.named(w.roster.AllVoters()), core.others)
-	if !slices.ContainsFunc(voters, func(r *relay) bool { return !r.isWitness() }) {
+	if !slices.ContainsFunc(voters, func(r *relay) bool { return !r.isWitness() || r.disk.behind }) {
 		w.count("checked: a bare quorum needs no operator")
 		return
 	}
