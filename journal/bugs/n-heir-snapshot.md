@@ -13,3 +13,6 @@
 **Failed attempts.** None.
 
 **Cost.** None.
+
+**A fault of the fix.** A tester of it (a model) saw a former voter with a new disk taken for a snapshot as its seat came back, since peers remembered its old disk and a follower saves no slot.
+A folder that is no witness now takes the newest slot as its own when it gets an heir (`TestANewDiskThatGetsItsSeatBackIsNoSnapshot`).

@@ -27,6 +27,9 @@ func (m *Marks) Merge(members *roster.Roster, saved Record) {
 
 func (m *Marks) raise(peer roster.RelayID, to auction.Slot) { m.peers[peer] = max(m.peers[peer], to) }
 
+// Renew notes that the relay's folder is up to date as of a slot, whatever an earlier folder had saved by then.
+func (m *Marks) Renew(slot auction.Slot) { m.own = max(m.own, slot) }
+
 // Rekey notes that a peer's folder goes on under a new id.
 func (m *Marks) Rekey(before, after roster.RelayID) { m.raise(after, m.peers[before]) }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
@@ -212,6 +213,10 @@ func (p *process) perform(effect host.Effect) {
 		p.checkpoint = e.Checkpoint
 	case membership.Save:
 		p.saveRosters(e)
+	case recovery.PutBack:
+		if !p.snapshotted {
+			p.world.violate(Progress, "%v takes its disk for a snapshot, and none was restored", p)
+		}
 	case membership.Changed:
 		p.noteTerms(e.Epochs)
 	case delivery.Lookup:

@@ -173,6 +173,16 @@ func TestSeatsGoBackOnlyAsFastAsBidsAreRepaired(t *testing.T) {
 	assert.Empty(t, w.askBack(w.ledger.acked[len(w.ledger.acked)-1], w.relays[0]))
 }
 
+func TestANewDiskThatGetsItsSeatBackIsNoSnapshot(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 1)
+	w.stop(w.relays[0], wipe, 8*w.slotDuration)
+	w.passSlots(7)
+	require.Equal(t, 1, w.moves())
+	w.passSlots(12)
+	require.True(t, w.roster.Votes(0))
+	assert.Empty(t, w.violations)
+}
+
 func TestABidWhoseLastCopyHasLostItsSeatIsNotDenied(t *testing.T) {
 	w := movingCoop(t, 1, 3, 1, 1)
 	b, holder := w.ledger.acked[0], w.relays[0]
