@@ -7,14 +7,17 @@ With the second hung, 50 invalid blocks a second held every place, and 202 of 25
 
 **Cause.** The node whose verdict last stood was asked first for ever, and the first pass won. Each refusal waited a second for a node that was known to be silent.
 
-**Fix.** Nodes are asked in their listed order, and a pass waits up to 1 s for those before it (`chain/blocksim/consult.go`). Only a silent node is passed over, and one
-block tries it again after a second. A refusal does not wait for it meanwhile, and before that waits in a place apart.
+**Fix.** Nodes are asked in their listed order, and a pass waits up to 1 s for those before it (`chain/blocksim/consult.go`). Every node is always
+asked. One that was silent while another answered is waited for only 250 ms, except by one block a second. A refusal waits for its second opinion in a place apart, and is
+`unavailable` if it can neither have one nor wait.
 
 **Tests.** `TestAStrictNodeIsAskedFirstAgainOnceItWorks`, `TestALaxNodeDoesNotOverruleAStrictOneByBeingFaster` and `TestAHungNodeHoldsUpFewBlocks`. Two older tests
 demanded that a failed node be skipped, which was the bug.
 
 **Failed attempts.** A version that also rested a node after a wrong refusal was dropped. A builder could have used one disputed block to switch the strict node off.
 The first fix still let the hang's first second hold every place: `TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs`.
+It also skipped a silent node for a second, so an independent tester (a model) got valid bids refused, and a blacklisted one passed, with one slow block:
+`TestOneSlowAnswerTakesAwayNoNodesSay`.
 
-**Cost.** While the first node fails or has a wrong state, each block goes to it and then to the next. While one hangs, a block every two seconds is 1 s late, and the
-others go by the next node's rules.
+**Cost.** While the first node fails or has a wrong state, each block goes to it and then to the next. While it hangs, each block is 250 ms late, and one every two seconds
+1 s late. The next node's rules apply if the first takes longer than that.

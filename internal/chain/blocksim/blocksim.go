@@ -76,11 +76,13 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 		defer func() { queues[i].Release(1) }()
 	}
 	// A refused block waits for a second opinion apart, since that node may have just hung.
-	stepAside := func() {
-		if s.aside.TryAcquire(1) {
-			s.places.Release(1)
-			queues[len(queues)-1] = s.aside
+	stepAside := func() bool {
+		if !s.aside.TryAcquire(1) {
+			return false
 		}
+		s.places.Release(1)
+		queues[len(queues)-1] = s.aside
+		return true
 	}
 
 	request, err := encodeRequest(block)

@@ -2,6 +2,7 @@ package blocksim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,11 +17,13 @@ import (
 const (
 	// objectionTime is how long a node has to contradict another.
 	objectionTime = timeout / 2
-	// restTime is how long a node that has been silent is passed over, before one block tries it again.
-	restTime = time.Second
+	// A node that has been silent while another answered has only restingTime to overrule a pass. After restTime one block gives it the full time again.
+	restingTime, restTime = 250 * time.Millisecond, time.Second
 )
 
-// standings has, for each node that has lately been silent, when it is next tried.
+var errUnchecked = errors.New("one refused the block, and the other is not answering")
+
+// standings has, for each node that is resting, when it is next given its full time.
 type standings struct {
 	mu      sync.Mutex
 	retryAt []time.Time
@@ -32,18 +35,15 @@ func (s *standings) set(node int, retryAt time.Time) {
 	s.retryAt[node] = retryAt
 }
 
-// next takes from a list the first node that is not resting, if there is one.
-func (s *standings) next(unasked *[]int) (node int, resting bool) {
+// rests reports whether a node is resting, as far as one more block is concerned.
+func (s *standings) rests(node int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
-	at := slices.IndexFunc(*unasked, func(node int) bool { return !now.Before(s.retryAt[node]) })
-	resting, at = at < 0, max(at, 0)
-	if node = (*unasked)[at]; !resting && !s.retryAt[node].IsZero() {
+	now, retryAt := time.Now(), s.retryAt[node]
+	if !retryAt.IsZero() && !now.Before(retryAt) {
 		s.retryAt[node] = now.Add(timeout) // other blocks go by this one's result
 	}
-	*unasked = slices.Delete(*unasked, at, at+1)
-	return node, resting
+	return now.Before(retryAt)
 }
 
 // opinion is one node's on a block.
@@ -56,16 +56,19 @@ type opinion struct {
 // hearing is one block's way through several nodes.
 type hearing struct {
 	*Simulator
-	request          body
-	unasked, awaited []int
-	opinions         chan opinion
+	request body
+	asked   int
+	// awaited have yet to answer, and expected are those of them that are not resting.
+	awaited, expected []int
+	opinions          chan opinion
 	// refused is the first refusal that is not final.
 	passed, refused *opinion
 	failure         error
 }
 
-// consult returns the verdict against a block, or nil if it is good. It calls refused at most once, when only a second opinion is left.
-func (s *Simulator) consult(ctx context.Context, request body, refused func()) (*rpcError, error) {
+// consult returns the verdict against a block, or nil if it is good. When only a second opinion is left
+// it calls stepAside, at most once, which reports whether the block has given up its place.
+func (s *Simulator) consult(ctx context.Context, request body, stepAside func() bool) (*rpcError, error) {
 	if len(s.urls) <= 1 {
 		// A lone node gets a second try, and longer for its first, since doubling a slow node's work makes it slower.
 		return hedge.First(ctx, []int{0, 1}[:2*len(s.urls)], timeout/2, func(ctx context.Context, _ int) (*rpcError, error) {
@@ -73,80 +76,82 @@ func (s *Simulator) consult(ctx context.Context, request body, refused func()) (
 		})
 	}
 	h := &hearing{Simulator: s, request: request, opinions: make(chan opinion, len(s.urls))}
-	for node := range s.urls {
-		h.unasked = append(h.unasked, node)
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if ruling := h.run(ctx, refused); ruling != nil {
+	if ruling := h.run(ctx, stepAside); ruling != nil {
 		return ruling, nil
 	}
 	return h.conclude()
 }
 
 // run gathers opinions until no more are needed or can be waited for. It returns a verdict that is final, if one comes.
-func (h *hearing) run(ctx context.Context, refused func()) *rpcError {
-	start := time.Now()
+func (h *hearing) run(ctx context.Context, stepAside func() bool) *rpcError {
+	start, aside := time.Now(), false
 	var closing <-chan time.Time
-	for late := h.askNext(ctx); len(h.awaited) > 0 && (h.passed == nil || slices.Min(h.awaited) < h.passed.node); {
+	for late := h.askNext(ctx); len(h.awaited) > 0 && (h.passed == nil || h.awaited[0] < h.passed.node); {
+		if h.passed == nil && h.refused != nil && !aside && len(h.expected) == 0 {
+			h.refused, h.failure = nil, errUnchecked // or a few invalid blocks would hold every place
+			return nil
+		}
 		select {
 		case o := <-h.opinions:
 			if o.err != nil && ctx.Err() != nil {
 				continue // it was cut short
 			}
-			h.awaited = slices.DeleteFunc(h.awaited, func(node int) bool { return node == o.node })
+			answered := func(node int) bool { return node == o.node }
+			h.awaited, h.expected = slices.DeleteFunc(h.awaited, answered), slices.DeleteFunc(h.expected, answered)
 			h.standings.set(o.node, time.Time{})
 			switch {
 			case o.err != nil:
 				h.failure = o.err
 			case o.verdict == nil:
-				h.passed, closing = &o, time.After(time.Until(start.Add(objectionTime)))
+				h.passed, closing = &o, time.After(max(time.Until(start.Add(h.timeToOverrule(o.node))), time.Nanosecond))
 			case o.verdict.isByRule():
 				return o.verdict
 			case h.refused == nil:
 				if h.refused = &o; h.passed == nil {
-					closing = time.After(objectionTime)
-					refused()
+					closing, aside = time.After(objectionTime), stepAside()
 				}
 			}
 			late = h.askNext(ctx)
 		case <-late:
 			late = h.askNext(ctx)
 		case <-closing:
-			h.giveUp()
+			for _, node := range h.expected {
+				h.standings.set(node, time.Now().Add(restTime))
+			}
 			return nil
 		case <-ctx.Done():
-			if h.failure = ctx.Err(); time.Since(start) > objectionTime {
-				h.giveUp()
-			}
+			h.failure = ctx.Err() // the block may be what is slow, so no node is marked
 			return nil
 		}
 	}
 	return nil
 }
 
-// askNext asks one more node, and returns when that will be late. A refusal does not wait for a node that has
-// lately been silent, or a few invalid blocks would hold every place.
-func (h *hearing) askNext(ctx context.Context) (late <-chan time.Time) {
-	if h.passed != nil || len(h.unasked) == 0 {
-		return nil
+func (h *hearing) timeToOverrule(node int) time.Duration {
+	if len(h.expected) > 0 && h.expected[0] < node {
+		return objectionTime
 	}
-	node, resting := h.standings.next(&h.unasked)
-	if resting && h.refused != nil {
-		return nil
-	}
-	h.awaited = append(h.awaited, node)
-	go func() {
-		verdict, err := h.judge(ctx, node, h.request)
-		h.opinions <- opinion{node, verdict, err}
-	}()
-	return time.After(patience)
+	return restingTime
 }
 
-func (h *hearing) giveUp() {
-	for _, node := range h.awaited {
-		h.standings.set(node, time.Now().Add(restTime))
+// askNext asks the next node, and goes on while they are resting. It returns when the last will be late.
+func (h *hearing) askNext(ctx context.Context) (late <-chan time.Time) {
+	for h.passed == nil && h.asked < len(h.urls) {
+		node := h.asked
+		h.asked, h.awaited = node+1, append(h.awaited, node)
+		resting := h.standings.rests(node)
+		go func() {
+			verdict, err := h.judge(ctx, node, h.request)
+			h.opinions <- opinion{node, verdict, err}
+		}()
+		if !resting {
+			h.expected = append(h.expected, node)
+			return time.After(patience)
+		}
 	}
+	return nil
 }
 
 func (h *hearing) conclude() (*rpcError, error) {

@@ -56,9 +56,6 @@ func TestAStrictNodeIsAskedFirstAgainOnceItWorks(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := pairOf(counted(new(atomic.Int32), fault, underpaid), passing)
 			require.NoError(t, s.Validate(t.Context(), block), name)
-			if name == "hung" {
-				time.Sleep(restTime)
-			}
 			for range 3 {
 				require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)), name)
 			}
@@ -99,13 +96,40 @@ func flood(t *testing.T, s *Simulator, blocks int) (answers map[auction.Code]int
 
 func TestAHungNodeHoldsUpFewBlocks(t *testing.T) {
 	hung := after(time.Hour, passing)
-	for want, nodes := range map[auction.Code][2]http.Handler{auction.SimulationFailed: {invalid, hung}, "": {hung, passing}} {
+	synctest.Test(t, func(t *testing.T) {
+		s := pairOf(hung, passing)
+		require.NoError(t, s.Validate(t.Context(), block))
+		answers, slow := flood(t, s, 250)
+		assert.Equal(t, map[auction.Code]int{"": 250}, answers)
+		assert.LessOrEqual(t, slow, 3)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		s := pairOf(invalid, hung)
+		require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)))
+		answers, _ := flood(t, s, 250)
+		assert.Equal(t, 250, answers[auction.SimulationFailed]+answers[auction.Unavailable], "none waits for a place")
+	})
+}
+
+func TestOneSlowAnswerTakesAwayNoNodesSay(t *testing.T) {
+	const usual = 150 * time.Millisecond
+	slowOnce := func(then http.Handler) http.Handler {
+		return counted(new(atomic.Int32), after(time.Hour, then), after(usual, then))
+	}
+	for name, c := range map[string]struct {
+		first, second http.Handler
+		want          auction.Code
+	}{
+		"the sound one, first":  {slowOnce(passing), invalid, ""},
+		"the sound one, second": {invalid, slowOnce(passing), ""},
+		"the strict one":        {slowOnce(underpaid), passing, auction.SimulationFailed},
+		"both":                  {counted(new(atomic.Int32), after(time.Hour, passing), after(3*usual, underpaid)), slowOnce(passing), auction.SimulationFailed},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			s := pairOf(nodes[0], nodes[1])
-			require.Equal(t, want, codeOf(s.Validate(t.Context(), block)))
-			answers, slow := flood(t, s, 250)
-			assert.Equal(t, map[auction.Code]int{want: 250}, answers)
-			assert.LessOrEqual(t, slow, 3)
+			s := pairOf(c.first, c.second)
+			_ = s.Validate(t.Context(), block)
+			answers, _ := flood(t, s, 10)
+			assert.Equal(t, map[auction.Code]int{c.want: 10}, answers, name)
 		})
 	}
 }
