@@ -11,6 +11,6 @@ down. What the node says of the chain still counts.
 
 **Tests.** `TestANodeThatAilsBehindAnOpenStreamIsNoPublisher`.
 
-**Failed attempts.** None.
+**Failed attempts.** The first version took any quick error for health, and an independent tester (a model) lost stake behind a proxy that answered 503. Only 429 is excused now.
 
 **Cost.** Two more requests a second to each node. A fault is seen only after 0.5 s, or 3 s if the node has frozen. No check can cover one that begins after the signing.

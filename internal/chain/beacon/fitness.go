@@ -3,6 +3,7 @@ package beacon
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -13,24 +14,22 @@ const fitnessEvery = 500 * time.Millisecond
 var errFrozen = errors.New("it has stopped answering requests")
 
 // keepCheckingFitness finds a node that could publish no block, though its stream is open. It
-// takes two requests with no answer, since the pause that cost one may have been this relay's.
+// takes two requests that fail, since the pause that cost one may have been this relay's.
 func (f *follower) keepCheckingFitness(ctx context.Context) {
-	for unanswered := 0; wait.For(ctx, fitnessEvery); {
+	for failures := 0; wait.For(ctx, fitnessEvery); {
 		asking, cancel := context.WithTimeout(ctx, lookTimeout)
 		err := f.feed.node.checkSynced(asking)
-		late := err != nil && asking.Err() != nil
 		cancel()
-		if unanswered++; !late {
-			unanswered = 0
-		}
 		switch {
 		case ctx.Err() != nil:
+		case hasStatus(err, http.StatusTooManyRequests): // a proxy's limit on this request says nothing of the node
 		case err == nil || errors.Is(err, errSyncing) || errors.Is(err, errELOffline):
+			failures = 0
 			f.noteAilment(err)
-		case unanswered >= 2:
-			f.noteAilment(errFrozen)
-		case !late:
-			f.noteAilment(nil) // a proxy's limit on this request says nothing of the node
+		default:
+			if failures++; failures >= 2 {
+				f.noteAilment(errFrozen)
+			}
 		}
 	}
 }

@@ -19,10 +19,11 @@ func TestANodeThatAilsBehindAnOpenStreamIsNoPublisher(t *testing.T) {
 		within  time.Duration
 		problem string
 	}{
-		"no execution client": {saying(`{"data":{"el_offline":true}}`), 600 * time.Millisecond, errELOffline.Error()},
-		"syncing":             {saying(`{"data":{"is_syncing":true}}`), 600 * time.Millisecond, errSyncing.Error()},
-		"frozen":              {func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, 3100 * time.Millisecond, errFrozen.Error()},
-		"only limited":        {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) }, 4 * time.Second, ""},
+		"no execution client":    {saying(`{"data":{"el_offline":true}}`), 600 * time.Millisecond, errELOffline.Error()},
+		"syncing":                {saying(`{"data":{"is_syncing":true}}`), 600 * time.Millisecond, errSyncing.Error()},
+		"frozen":                 {func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, 3100 * time.Millisecond, errFrozen.Error()},
+		"behind a failing proxy": {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }, 1100 * time.Millisecond, errFrozen.Error()},
+		"only limited":           {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) }, 4 * time.Second, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
