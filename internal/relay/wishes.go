@@ -101,14 +101,14 @@ func (r *Relay) keepWishesKnown(ctx context.Context) {
 	}
 }
 
-// checkRecipient fails for a bid that was saved while another branch's preferences stood in, if the chain's own differ.
-func (r *Relay) checkRecipient(header *eth.SignedBuilderBid) error {
+// checkWishes fails for a bid that was saved while another branch's preferences stood in, if the chain's own differ.
+func (r *Relay) checkWishes(key auction.Key, header *eth.SignedBuilderBid) error {
 	if header.Fork < eth.Gloas {
 		return nil
 	}
-	slot := header.Trace.Slot
-	if own, found := r.preferences.WishesOn(slot, r.beacon.DependentRoot(slot), header.Trace.Proposer); found && own.FeeRecipient != header.FeeRecipient {
-		return auction.Refuse(auction.Unavailable, "the best bid pays %s, but on this branch of the chain the proposer prefers %s", header.FeeRecipient, own.FeeRecipient)
+	own, found := r.preferences.WishesOn(key.Slot, r.beacon.DependentRoot(key.Slot), header.Trace.Proposer)
+	if found && (own.FeeRecipient != header.FeeRecipient || r.auctions.CheckGasLimit(key, &header.Trace, own) != nil) {
+		return auction.Refuse(auction.Unavailable, "the best bid was made for another branch of the chain: here the proposer prefers %s and a gas limit of %d", own.FeeRecipient, own.GasLimit)
 	}
 	return nil
 }

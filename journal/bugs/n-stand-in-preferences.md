@@ -7,10 +7,11 @@ that bid.
 
 **Cause.** Preferences were checked only as a bid entered.
 
-**Fix.** A relay checks the winner's fee recipient again before it gives out a Gloas bid, and refuses if the chain's own preferences differ.
+**Fix.** A relay checks the winner's fee recipient and gas limit again before it gives out a Gloas bid, and refuses if the chain's own preferences differ.
 
-**Tests.** `TestABidOnAnotherBranchsPreferencesIsNotServedOnceTheChainsOwnAreHeard`, on running relays.
+**Tests.** `TestABidOnAnotherBranchsPreferencesIsNotServedOnceTheChainsOwnAreHeard`, on running relays, and `TestASavedBidsGasLimitIsJudgedAgain`.
 
-**Failed attempts.** None. Serving the next best would break P2.
+**Failed attempts.** The first version left out the gas limit, and read a copy that could be [stale](n-stale-cap.md), as an independent tester (a model) showed. Serving the
+next best would break P2.
 
 **Cost.** One read of the preferences for each request. The proposer gets no bid unless a better one pays the right address.

@@ -281,6 +281,17 @@ func (t *terms) check(trace *eth.SignedTrace, registration eth.Registration) err
 	return cmp.Or(trace.Suits(t.attributes, registration), trace.CheckGasLimit(t.parentGasLimit.Load(), registration))
 }
 
+// CheckGasLimit says why a saved bid's gas limit does not suit a registration, if its parent's is known.
+func (a *Auctions) CheckGasLimit(key auction.Key, trace *eth.SignedTrace, registration eth.Registration) error {
+	a.mu.Lock()
+	t := a.open[key]
+	a.mu.Unlock()
+	if t == nil {
+		return nil
+	}
+	return trace.CheckGasLimit(t.parentGasLimit.Load(), registration)
+}
+
 // Attributes returns those of every auction for a key's slot and parent.
 func (a *Auctions) Attributes(key auction.Key) (attributes []*eth.Attributes) {
 	for _, t := range a.on(key) {

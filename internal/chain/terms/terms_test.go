@@ -231,3 +231,13 @@ func TestAFinalRefusalRestsOnARecentLookup(t *testing.T) {
 		})
 	}
 }
+
+func TestASavedBidsGasLimitIsJudgedAgain(t *testing.T) {
+	inAuction(t, &world{}, func(t *testing.T, a *Auctions) {
+		synctest.Wait()
+		key, trace, raised := attributes.Opening().Key, traceFor(attributes, registered), registered
+		raised.GasLimit *= 2
+		require.NoError(t, a.CheckGasLimit(key, trace, registered))
+		require.Error(t, a.CheckGasLimit(key, trace, raised))
+	})
+}
