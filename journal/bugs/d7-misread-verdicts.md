@@ -19,7 +19,8 @@ simulator has such nodes in `TestABuilderIsBlamedOnlyIfItsBlockIsStillNotImporte
 
 **Failed attempts.** The first version knew a bare 202 only by an empty body, and missed one whose JSON has an empty message. It also judged after 3 s, and an independent
 tester (a model) had a short stall of execution clients suspend an honest builder: `TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder`. The second looked only at the
-asked relay's own nodes after 4 s, so another tester (a model) did the same with one node that was slower than the rest.
+asked relay's own nodes after 4 s, so another tester (a model) did the same with one node that was slower than the rest. The third left the inquiry to that relay, whose restart
+spared the builder. Each voter now holds it, and any that sees the block clears the suspicion everywhere: `TestVotersJudgeASuspectWhoseRelayHasDied`.
 
 **Cost.** An honest builder whose block is imported late and then orphaned sits out one auction. One whose block no voter's node imports within its slot, while they call
 themselves in sync, is suspended: Teku answers an invalid payload in just that way. Claims name their suspects, and are a message of their own. Teku's behaviour was read

@@ -57,7 +57,6 @@ type block struct {
 	ballot ballot
 	// vetting is of a Gloas block alone, and publication of a block with its payload.
 	vetting, publication publication
-	inquiry              inquiry
 }
 
 // canUse reports whether the block may be published with a copy. A bid can be served before its copies

@@ -171,3 +171,26 @@ func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
 		require.Nil(t, b.WhyNotBid(beside, rank.Builder))
 	}
 }
+
+func TestVotersJudgeASuspectWhoseRelayHasDied(t *testing.T) {
+	asked := newBench()
+	job := asked.claimAndFetch(bidOf(1))
+	asked.everyNodeSays(job, auction.Dropped)
+	suspicion := sent[*message.Claimed](asked)[0]
+
+	importer := newBench().asVoter()
+	importer.step(func() { importer.Receive(host.Direct(9), suspicion) })
+	importer.step(func() { importer.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+	asked.step(func() { asked.Receive(host.Direct(1), job.news(auction.Rejected, "")) })
+	retraction := sent[*message.Claimed](asked)[len(sent[*message.Claimed](asked))-1]
+
+	for news, blames := range map[*message.Claimed]int{suspicion: 1, sent[*message.Claimed](importer)[0]: 0, retraction: 0} {
+		b := newBench().asVoter()
+		b.step(func() { b.Receive(host.Direct(9), suspicion) })
+		b.step(func() { b.Receive(host.Direct(1), news) })
+		b.runFor(slotDuration - inquiryTime)
+		b.stillLack(b.Roster.AllVoters()...)
+		b.runFor(slotDuration)
+		require.Len(t, emitted[InvalidPayload](b), blames)
+	}
+}

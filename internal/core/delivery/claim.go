@@ -40,10 +40,10 @@ func (b *SignedBlock) turn() turn { return turn{b.Key.Slot, b.Proposer} }
 // anyway: it learns them from a quorum, or never votes in that slot again.
 type claim struct {
 	// roots stops growing at two, since a third could change nothing.
-	roots                []auction.Hash
-	published, contested bool
-	suspects             []message.Suspect
-	sales                []message.Sale
+	roots                         []auction.Hash
+	published, contested, cleared bool
+	suspects                      []message.Suspect
+	sales                         []message.Sale
 
 	// The rest is this relay's own. publishedAt is when it heard of the publication, and nextLook when it next looks for one.
 	publishedAt, nextLook time.Duration
@@ -51,6 +51,7 @@ type claim struct {
 	recorded bool
 	// rejection is the last verdict against the claimed block. It stands once the block may not be tried again.
 	rejection *auction.Refusal
+	inquiry   inquiry
 }
 
 func (c claim) isPublished(root auction.Hash) bool { return c.published && c.roots[0] == root }
@@ -78,7 +79,7 @@ func (d *Deliverer) describeClaim(t turn) message.Claimed {
 	if c.published {
 		c.sales = nil // gossip is spared them, as a quorum has them and the publisher has lived to tell
 	}
-	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested, Suspects: c.suspects, Sales: c.sales}
+	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested, Suspects: c.suspects, Sales: c.sales, Cleared: c.cleared}
 }
 
 // tellVoters passes on what this relay has added to a claim. Gossip would not, since nobody pulls from a follower.
@@ -116,8 +117,8 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 		return
 	}
 	c := d.editClaim(turn{news.Slot, news.Proposer})
-	c.contested = c.contested || news.Contested
-	c.addSuspects(news.Suspects...)
+	c.contested, c.cleared = c.contested || news.Contested, c.cleared || news.Cleared
+	d.addSuspects(c, news.Suspects...)
 	for _, root := range news.Roots {
 		switch {
 		case c.published:

@@ -86,9 +86,9 @@ func (d *Deliverer) Tasks() int {
 
 // Tick takes every task as far as it can go. Each event that bears on one ends with it.
 func (d *Deliverer) Tick() {
+	d.followClaims()
 	d.blocks = slices.DeleteFunc(d.blocks, d.advanceBlock)
 	d.readBacks = slices.DeleteFunc(d.readBacks, d.advanceReadBack)
-	d.followSales()
 	d.recordings = slices.DeleteFunc(d.recordings, d.advanceRecording)
 	d.submissions = slices.DeleteFunc(d.submissions, d.advanceSubmission)
 	d.watch()

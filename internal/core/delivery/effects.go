@@ -58,6 +58,7 @@ type Delivered struct {
 
 // InvalidPayload is news that the execution engines of a quorum have refused a bid's payload.
 type InvalidPayload struct {
+	// Bid may have only its slot, builder and block hash.
 	Bid    *auction.Bid
 	Detail string
 }

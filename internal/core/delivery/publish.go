@@ -172,12 +172,13 @@ func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
 	if m.Verdict == auction.Broadcast && !m.Alone {
 		d.MergeClaim(message.Claimed{Slot: m.Slot, Proposer: m.Proposer, Roots: []auction.Hash{m.Root}, Published: true})
 		return
+	} else if m.Alone && !d.hasEnvelope(m.Slot) {
+		d.onInquired(from, m)
+		return
 	}
 	for _, b := range d.blocks {
 		switch {
 		case b.Root != m.Root:
-		case m.Alone && !d.hasEnvelope(m.Slot):
-			b.inquiry.take(from, m.Verdict)
 		case m.Verdict == auction.Held:
 			b.vetting.done = true
 		case m.Alone && b.vetting.rounds > 0:

@@ -30,22 +30,30 @@ func (d *Deliverer) addSales(c *claim, news ...message.Sale) {
 	}
 }
 
-// followSales starts a recording for each claimed block that is public, and may have no row.
-func (d *Deliverer) followSales() {
+// followClaims does what a claim may still need once no block is in hand.
+func (d *Deliverer) followClaims() {
+	unrecorded := func(c *claim) bool { return d.Self.Voter && len(c.sales) > 0 && !c.recorded }
+	unjudged := func(c *claim) bool { return c.isSuspect() && !c.inquiry.over && (d.Self.Voter || c.inquiry.raised) }
 	var open []turn
 	for slot, s := range d.slots {
 		for proposer, c := range s.claims {
-			if d.Self.Voter && len(c.sales) > 0 && !c.recorded {
+			if unrecorded(c) || unjudged(c) {
 				open = append(open, turn{slot, proposer})
 			}
 		}
 	}
 	slices.SortFunc(open, turn.compare)
 	for _, t := range open {
-		d.followSale(t, d.editClaim(t))
+		if c := d.editClaim(t); unrecorded(c) {
+			d.followSale(t, c)
+		}
+		if c := d.editClaim(t); unjudged(c) {
+			d.inquire(t, c)
+		}
 	}
 }
 
+// followSale starts a recording if a claimed block is public, and may have no row.
 func (d *Deliverer) followSale(t turn, c *claim) {
 	if c.published && !d.Due(c.publishedAt+salePatience) {
 		return

@@ -99,17 +99,19 @@ type Claimed struct {
 	Suspects []Suspect
 	// Sales are those of Roots, before Gloas and until one is published.
 	Sales []Sale
+	// Cleared is set once a node has imported the suspects' block, or found another fault in it.
+	Cleared bool
 }
 
 // Suspect is a builder whose block may be invalid.
 type Suspect struct {
-	Builder   auction.PublicKey
-	BlockHash auction.Hash
+	Builder         auction.PublicKey
+	BlockHash, Root auction.Hash
 }
 
 // Compare orders suspects by builder, and then by block.
 func (s Suspect) Compare(other Suspect) int {
-	return cmp.Or(bytes.Compare(s.Builder[:], other.Builder[:]), s.BlockHash.Compare(other.BlockHash))
+	return cmp.Or(bytes.Compare(s.Builder[:], other.Builder[:]), s.BlockHash.Compare(other.BlockHash), s.Root.Compare(other.Root))
 }
 
 // ClaimVote answers a Claim.
