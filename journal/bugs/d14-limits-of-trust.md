@@ -15,7 +15,7 @@ saved bid blanks its auction.
 - The blob: a relay that takes as long over a known blob as over a new one must check and send every builder's copy. That is the 15 GB/s that pieces avoid.
 - The v1 reply: its round trips are in the proposer's own TCP connection. The v2 endpoint has no such reply.
 - The banned bid: it was acknowledged, so P2 forbids every lower header, and the ban forbids its own. Only a refusal is left. The bids that it beat were never saved either.
-  A builder whose block is in doubt no longer gets such a bid in: see [D7](d7-misread-verdicts.md).
+  A builder whose block is in doubt can add no such bid from then on: see [D7](d7-misread-verdicts.md).
 
 **Tests.** `TestNoOneMemberCanBidTheStake`, `TestABidTakesNoLessWorkForARivalsHavingItsBlob` and `TestABannedBuildersBidLeavesTheNextBestOnSale` are expected to fail. No
 test shows the slow reply, which needs a kernel that delays packets: [far clients](../far-clients.md) has its measurements.

@@ -13,4 +13,5 @@ down. What the node says of the chain still counts.
 
 **Failed attempts.** The first version took any quick error for health, and an independent tester (a model) lost stake behind a proxy that answered 503. Only 429 is excused now.
 
-**Cost.** Two more requests a second to each node. A fault is seen only after 0.5 s, or 3 s if the node has frozen. No check can cover one that begins after the signing.
+**Cost.** Two more requests a second to each node. A fault is seen only after 0.5 s, or 3 s if the node has frozen. A 429 changes nothing, so an ailing node stays so until it answers.
+No check can cover one that begins after the signing.

@@ -20,4 +20,4 @@ It also skipped a silent node for a second, so an independent tester (a model) g
 `TestOneSlowAnswerTakesAwayNoNodesSay`.
 
 **Cost.** While the first node fails or has a wrong state, each block goes to it and then to the next. While it hangs, each block is 250 ms late, and one every two seconds
-1 s late. The next node's rules apply if the first takes longer than that.
+1 s late. The next node's rules apply if the first takes longer than that. A first node that is slow, but answers within 1 s, is never passed over: every block waits for it.

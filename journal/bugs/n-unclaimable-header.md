@@ -12,4 +12,4 @@
 
 **Failed attempts.** Letting that voter vote was judged on paper. After a power loss it would not know that it had, and two blocks could be released.
 
-**Cost.** The proposer builds its own block. A voter that dies after the header was served can still leave no quorum.
+**Cost.** The proposer builds its own block, though `/eth/v1/builder/status` stays 200. A voter that dies after the header was served can still leave no quorum.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,7 +22,7 @@ const (
 	// maxBlocks are simulated at once. Strangers may have maxStrangers of them,
 	// so the rest are always there for listed builders.
 	maxBlocks, maxStrangers = 16, 8
-	// maxAside more may wait for a second opinion.
+	// maxAside more may wait for a second opinion, and strangers may have half of those.
 	maxAside = 2 * maxBlocks
 	// patience is how long a block waits for a place, and then for one node before it is sent to the next.
 	patience = 500 * time.Millisecond
@@ -41,19 +42,19 @@ type Block struct {
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
 type Simulator struct {
-	urls                     []string
-	standings                standings
-	places, strangers, aside *semaphore.Weighted
-	http                     *http.Client
-	logger                   *slog.Logger
+	urls                                     []string
+	standings                                standings
+	places, strangers, aside, strangersAside *semaphore.Weighted
+	http                                     *http.Client
+	logger                                   *slog.Logger
 }
 
 // New returns a simulator that uses the first node that works.
 func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
 		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
-		aside: semaphore.NewWeighted(maxAside),
-		http:  outbound.NewClient(maxBlocks), standings: standings{retryAt: make([]time.Time, len(urls))},
+		aside: semaphore.NewWeighted(maxAside), strangersAside: semaphore.NewWeighted(maxAside / 2),
+		http: outbound.NewClient(maxBlocks), standings: standings{retryAt: make([]time.Time, len(urls))},
 	}
 }
 
@@ -63,9 +64,9 @@ func New(logger *slog.Logger, urls ...string) *Simulator {
 func (s *Simulator) Validate(ctx context.Context, block Block) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	queues := []*semaphore.Weighted{s.strangers, s.places}
+	queues, aside := []*semaphore.Weighted{s.strangers, s.places}, []*semaphore.Weighted{s.strangersAside, s.aside}
 	if block.Listed {
-		queues = queues[1:]
+		queues, aside = queues[1:], aside[1:]
 	}
 	queuing, stopQueuing := context.WithTimeout(ctx, patience)
 	defer stopQueuing()
@@ -75,15 +76,8 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 		}
 		defer func() { queues[i].Release(1) }()
 	}
-	// A refused block waits for a second opinion apart, since that node may have just hung.
-	stepAside := func() bool {
-		if !s.aside.TryAcquire(1) {
-			return false
-		}
-		s.places.Release(1)
-		queues[len(queues)-1] = s.aside
-		return true
-	}
+	// A block that one node has judged waits for another apart, since that one may have hung.
+	stepAside := sync.OnceValue(func() bool { return exchange(queues, aside) })
 
 	request, err := encodeRequest(block)
 	if err != nil {
@@ -97,6 +91,23 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message)
 	}
 	return nil
+}
+
+// exchange swaps a place in each queue for one in each of the others, if all have room.
+func exchange(queues, others []*semaphore.Weighted) bool {
+	for i, other := range others {
+		if !other.TryAcquire(1) {
+			for _, taken := range others[:i] {
+				taken.Release(1)
+			}
+			return false
+		}
+	}
+	for i, queue := range queues {
+		queue.Release(1)
+		queues[i] = others[i]
+	}
+	return true
 }
 
 // judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.

@@ -67,7 +67,7 @@ type hearing struct {
 }
 
 // consult returns the verdict against a block, or nil if it is good. When only a second opinion is left
-// it calls stepAside, at most once, which reports whether the block has given up its place.
+// it calls stepAside, which reports whether the block has given up its place.
 func (s *Simulator) consult(ctx context.Context, request body, stepAside func() bool) (*rpcError, error) {
 	if len(s.urls) <= 1 {
 		// A lone node gets a second try, and longer for its first, since doubling a slow node's work makes it slower.
@@ -106,6 +106,7 @@ func (h *hearing) run(ctx context.Context, stepAside func() bool) *rpcError {
 				h.failure = o.err
 			case o.verdict == nil:
 				h.passed, closing = &o, time.After(max(time.Until(start.Add(h.timeToOverrule(o.node))), time.Nanosecond))
+				stepAside()
 			case o.verdict.isByRule():
 				return o.verdict
 			case h.refused == nil:

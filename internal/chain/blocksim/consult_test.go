@@ -73,15 +73,14 @@ func TestALaxNodeDoesNotOverruleAStrictOneByBeingFaster(t *testing.T) {
 }
 
 // flood sends blocks 20 ms apart, and counts their answers and those that took long.
-func flood(t *testing.T, s *Simulator, blocks int) (answers map[auction.Code]int, slow int) {
+func flood(t *testing.T, s *Simulator, block Block, blocks int) (answers map[auction.Code]int, slow int) {
 	var mu sync.Mutex
 	var bids sync.WaitGroup
-	answers, listed := map[auction.Code]int{}, block
-	listed.Listed = true
+	answers = map[auction.Code]int{}
 	for range blocks {
 		bids.Go(func() {
 			start := time.Now()
-			code := codeOf(s.Validate(t.Context(), listed))
+			code := codeOf(s.Validate(t.Context(), block))
 			mu.Lock()
 			defer mu.Unlock()
 			if answers[code]++; time.Since(start) >= patience {
@@ -99,14 +98,14 @@ func TestAHungNodeHoldsUpFewBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := pairOf(hung, passing)
 		require.NoError(t, s.Validate(t.Context(), block))
-		answers, slow := flood(t, s, 250)
+		answers, slow := flood(t, s, block, 250)
 		assert.Equal(t, map[auction.Code]int{"": 250}, answers)
 		assert.LessOrEqual(t, slow, 3)
 	})
 	synctest.Test(t, func(t *testing.T) {
 		s := pairOf(invalid, hung)
 		require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)))
-		answers, _ := flood(t, s, 250)
+		answers, _ := flood(t, s, block, 250)
 		assert.Equal(t, 250, answers[auction.SimulationFailed]+answers[auction.Unavailable], "none waits for a place")
 	})
 }
@@ -128,7 +127,7 @@ func TestOneSlowAnswerTakesAwayNoNodesSay(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := pairOf(c.first, c.second)
 			_ = s.Validate(t.Context(), block)
-			answers, _ := flood(t, s, 10)
+			answers, _ := flood(t, s, block, 10)
 			assert.Equal(t, map[auction.Code]int{c.want: 10}, answers, name)
 		})
 	}
@@ -138,7 +137,9 @@ func TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		var calls atomic.Int32
 		s := pairOf(counted(&calls, append(slices.Repeat([]http.Handler{invalid}, 2*maxBlocks), passing)...), after(time.Hour, passing))
-		answers, slow := flood(t, s, 2*maxBlocks+5)
+		listed := block
+		listed.Listed = true
+		answers, slow := flood(t, s, listed, 2*maxBlocks+5)
 		require.Equal(t, map[auction.Code]int{auction.SimulationFailed: 2 * maxBlocks, "": 5}, answers)
 		require.Equal(t, 2*maxBlocks, slow)
 	})
