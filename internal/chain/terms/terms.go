@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -26,6 +27,8 @@ const (
 	// A final refusal rests on a look-up of at most refusalAge ago, as the proposer may have registered during a cut.
 	refusalAge  = time.Second
 	lookupRetry = 50 * time.Millisecond
+	// lookupOverdue is when an auction's first look-up gets another beside it.
+	lookupOverdue = 500 * time.Millisecond
 	// parentPatience is how long an auction's first bids wait for the parent's gas limit.
 	parentPatience = 50 * time.Millisecond
 )
@@ -120,7 +123,9 @@ func (a *Auctions) lookUpParent(t *terms) {
 // lookUpRegistration tries for as long as the auction is held.
 func (a *Auctions) lookUpRegistration(t *terms) {
 	for pause := lookupRetry; a.holds(t); pause = min(2*pause, 5*lookupRetry) {
-		binding, err := a.confirm(t)
+		// A look-up that one voter refuses, as while a roster changes, may go on to wait out another that is dead.
+		binding, err := hedge.First(context.Background(), []int{1, 2, 3, 4}, lookupOverdue,
+			func(context.Context, int) (*eth.Registration, error) { return a.confirm(t) })
 		if err == nil {
 			t.atOpening = binding
 			t.unheardOf.Store(!a.isRegistered(t))

@@ -28,6 +28,8 @@ type world struct {
 	// unpayable is a parent root on which no bid can pay.
 	unpayable auction.Hash
 	cutOff    atomic.Bool
+	// stuck is how many look-ups are still to wait for a dead voter.
+	stuck atomic.Int32
 	// standsIn is set if what is held was signed for another branch.
 	standsIn bool
 }
@@ -40,7 +42,11 @@ func (w *world) ParentGasLimit(context.Context, *eth.Attributes) (uint64, error)
 	return ethtest.GasLimit, nil
 }
 
-func (w *world) Confirm(context.Context, auction.Slot, auction.PublicKey) (*eth.Registration, error) {
+func (w *world) Confirm(ctx context.Context, _ auction.Slot, _ auction.PublicKey) (*eth.Registration, error) {
+	if w.stuck.Add(-1) >= 0 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	time.Sleep(w.delay)
 	if w.cutOff.Load() {
 		return nil, context.DeadlineExceeded
@@ -239,5 +245,15 @@ func TestASavedBidsGasLimitIsJudgedAgain(t *testing.T) {
 		raised.GasLimit *= 2
 		require.NoError(t, a.CheckGasLimit(key, trace, registered))
 		require.Error(t, a.CheckGasLimit(key, trace, raised))
+	})
+}
+
+func TestALookUpThatWaitsForADeadVoterCostsNoBid(t *testing.T) {
+	w := &world{delay: 200 * time.Millisecond}
+	w.peers.Store(&registered)
+	w.stuck.Store(2)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		require.Empty(t, refusalOf(a, traceFor(attributes, registered)))
+		time.Sleep(lookupLimit)
 	})
 }

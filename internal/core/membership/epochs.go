@@ -54,6 +54,8 @@ type Config struct {
 	// Checkpoint is the last run's last, if it is on hand and the disk is as that run left it.
 	Checkpoint *message.Checkpoint
 	Read       func(document []byte) (*File, error)
+	// Filling, if set, reports that the relay has yet to fetch the records that a voter must have. It must not block.
+	Filling func() bool
 }
 
 // Save is an effect: it asks for records to be synced to disk in place of the last ones. Saved follows.
@@ -244,6 +246,9 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
 		case host.Send:
+			if l.holdsBack(t, e.Message) {
+				continue
+			}
 			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
 			effect = e
 		case host.SendPayload:

@@ -144,3 +144,22 @@ func TestARosterOfAnotherNetworkIsNeitherStartedFromNorAdopted(t *testing.T) {
 	l.Step(node.Time{}, node.Received{From: 1, Message: &message.InForce{Rosters: []message.Epoch{{Document: []byte{2}, From: 10}}}})
 	assert.Equal(t, []Epoch{{File: refounded}}, l.List())
 }
+
+func TestANewVoterMakesUpNoQuorumOfACandidateWhileItIsFilling(t *testing.T) {
+	for _, filling := range []bool{true, false} {
+		l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{1}}}, Filling: func() bool { return filling }})
+		replies := func(under roster.Fingerprint) bool {
+			effects := l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: under, Inner: &message.Pull{}}})
+			return slices.ContainsFunc(effects, func(effect host.Effect) bool {
+				send, _ := effect.(host.Send)
+				sent, ok := send.Message.(*message.Under)
+				if ok {
+					_, ok = sent.Inner.(*message.State)
+				}
+				return ok
+			})
+		}
+		assert.True(t, replies(1))
+		assert.Equal(t, !filling, replies(2))
+	}
+}

@@ -1,6 +1,10 @@
 package membership
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
 
 // Yielding returns the latest roster if this relay knows that a voter has accepted its successor, which may then have taken over unseen.
 func (l *Epochs) Yielding() *File {
@@ -17,4 +21,16 @@ func (l *Epochs) Awaited() *File {
 		return t.File
 	}
 	return nil
+}
+
+// holdsBack keeps a new voter out of a candidate's quorum while it is filling, or the roster would take over with no quorum for records.
+func (l *Epochs) holdsBack(t *epoch, m message.Message) bool {
+	if t.decided() || l.config.Filling == nil || !l.votesIn(t) {
+		return false
+	}
+	if via, ok := m.(*message.Via); ok {
+		m = via.Inner
+	}
+	_, isReply := m.(*message.State)
+	return isReply && l.config.Filling()
 }

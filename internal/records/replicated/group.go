@@ -82,6 +82,11 @@ func (g *Group) Pending() int {
 	return len(slices.DeleteFunc(g.all(), func(t *Table) bool { return t.standing.isSettled() }))
 }
 
+// Filling reports whether any table is not whole.
+func (g *Group) Filling() bool {
+	return slices.ContainsFunc(g.all(), func(t *Table) bool { return !t.standing.isWhole() })
+}
+
 // WaitsFor returns a table that has been partial for some seconds, if any has, and the voters that it has yet to take in.
 func (g *Group) WaitsFor() (table string, voters []roster.RelayID) {
 	for _, t := range g.all() {
