@@ -3,7 +3,7 @@
 **Found by** a tester of the fixes to the tables (a model), on running relays.
 
 **How it showed.** One of three voters was down, and another was replaced, or two were added. An auction's bids got 503 while the joiner's tables filled.
-For a while that lasted [until the voter was back](n-old-roster-refill.md).
+For a while that lasted [until the voter was back](n-old-roster-refill.md), and then still did if the joiner restarted meanwhile.
 
 **Cause.** The voters agreed on the change in 2 s, and the joiner that their new quorum needed took 10 s to fill its tables. And a look-up that met the moment of agreement was refused by one voter, and then waited 2 s for the dead one.
 

@@ -7,9 +7,11 @@
 **Cause.** Pebble takes a bad checksum in its newest log for a write that a crash cut short. It drops that write and all later ones, with no error.
 
 **Fix.** Each write to a table's records is counted in the database and then, once that is synced, in a file beside it. A file that is ahead proves a loss, and the copy is refilled before it counts.
+So is one whose manifest does not read to its end.
 
-**Test.** `TestACopyWhoseLogHasLostAWriteIsNotWhole`.
+**Tests.** `TestACopyWhoseLogHasLostAWriteIsNotWhole`, and `TestACopyWhoseManifestHasLostAFlushIsNotWhole`, which damages each byte in turn.
 
-**Failed attempts.** None. Pebble's newer log format was passed over, since it proves nothing about the last block of a log.
+**Failed attempts.** The count alone missed a flipped bit in the manifest, which costs a flush and leaves the newest count in place. A tester of that change (a model) showed it.
+Pebble's newer log format was passed over, since it proves nothing about the last block of a log.
 
-**Cost.** One small unsynced write for each commit, and a file and a key named `tally`, which earlier releases ignore. The file may be behind after a power loss, so damage to the log's last seconds then still passes for a torn write.
+**Cost.** One small unsynced write for each commit, and a file and a key named `tally`, which earlier releases ignore. The file may be behind after a power loss, so damage to the log's last seconds then still passes for a torn write. A manifest that a crash did tear costs a refill.

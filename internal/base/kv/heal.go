@@ -124,6 +124,7 @@ func (d *DB) openLocked(prepare func() error) error {
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.noteCorruption(files, info) },
 		BackgroundError: func(err error) { d.log.Debug("maintenance failed", "error", err) },
 	}
+	d.checkManifest()
 	db, err := pebble.Open(d.config.Dir, options)
 	if err != nil {
 		err = blameContents(err)
@@ -135,7 +136,7 @@ func (d *DB) openLocked(prepare func() error) error {
 		lost, err = d.lostCommits(db)
 	}
 	if err == nil && lost {
-		d.log.Error("the database's log is corrupt; its last writes are to be restored from other relays")
+		d.log.Error("the database's log or manifest is corrupt; its lost writes are to be restored from other relays")
 		d.damaged()
 	}
 	if err == nil && files.blown() == nil && d.config.Opened != nil {

@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -29,6 +31,30 @@ func (d *DB) CommitTallied(fill func(*pebble.Batch) error) error {
 		d.writeTally()
 	}
 	return err
+}
+
+// checkManifest puts the file ahead if the manifest does not read to its end. Pebble would take that for a torn
+// write too, and forget a whole flush, while the newest log still had the right count.
+func (d *DB) checkManifest() {
+	found, err := pebble.Peek(d.config.Dir, d.files)
+	if err != nil || !found.Exists || d.readTally() == 0 {
+		return
+	}
+	file, err := d.files.Open(found.ManifestFilename)
+	if err != nil {
+		return // nor will Pebble open it
+	}
+	defer file.Close()
+	for edits := record.NewReader(file, 0); err == nil; {
+		var edit io.Reader
+		if edit, err = edits.Next(); err == nil {
+			_, err = io.Copy(io.Discard, edit)
+		}
+	}
+	if !errors.Is(err, io.EOF) && !IsDiskFault(err) {
+		d.tally = math.MaxUint64
+		d.writeTally()
+	}
 }
 
 // lostCommits reports whether a database that has just been opened has fewer commits than were synced.

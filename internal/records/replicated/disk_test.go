@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -124,5 +125,34 @@ func TestACopyWhoseLogHasLostAWriteIsNotWhole(t *testing.T) {
 			require.True(t, holds(c.relays[4], lost))
 			require.NoError(t, c.restart(t, 4, dir, false).Counts())
 		})
+	}
+}
+
+func TestACopyWhoseManifestHasLostAFlushIsNotWhole(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	for key := range uint32(3) { // each start flushes the last one's log
+		table := openAt(t, disk, "/table")
+		table.standing.whole = true
+		table.unmark()
+		require.NoError(t, table.Absorb(list(record(key, 1))))
+		require.NoError(t, table.Close())
+	}
+	found, err := pebble.Peek("/table", disk)
+	require.NoError(t, err)
+	info, err := disk.Stat(found.ManifestFilename)
+	require.NoError(t, err)
+	everything := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))}
+	require.NoError(t, openAt(t, disk.CrashClone(everything), "/table").Counts())
+	for at := range info.Size() {
+		damaged, one := disk.CrashClone(everything), []byte{0}
+		file, err := damaged.OpenReadWrite(found.ManifestFilename, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.ReadAt(one, at)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{one[0] ^ 1<<(at%8)}, at)
+		require.NoError(t, errors.Join(err, file.Close()))
+		table := openAt(t, damaged, "/table")
+		require.True(t, table.Counts() != nil || holds(table, record(0, 1)) && holds(table, record(1, 1)) && holds(table, record(2, 1)), "byte %d", at)
+		require.NoError(t, table.Close())
 	}
 }
