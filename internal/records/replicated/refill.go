@@ -41,7 +41,10 @@ func (t *Table) opened(db *pebble.DB) error {
 func (t *Table) mark(db *pebble.DB) error {
 	defer t.marked.Store(true)
 	return kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) error {
-		err := batch.Set([]byte(partialKey), nil, nil)
+		mark, err := kv.Get(db, []byte(partialKey))
+		if mark == nil {
+			err = errors.Join(err, batch.Set([]byte(partialKey), nil, nil))
+		}
 		for _, key := range t.config.Claims {
 			err = errors.Join(err, batch.Delete(key, nil))
 		}
