@@ -17,7 +17,8 @@
 
 **Failed attempts.** Having a witness wait for every voter after a reboot cured the snapshot's test. It failed `TestABareQuorumWithIntactDisksRestartsByItself`, so a power cut would stop the network while any voter is dead.
 
-The first try at lost disks had no command by which to consent when no voter is gone, and so stopped the network for good.
+The first try at lost disks had no command by which to consent when no voter is gone, and so stopped the network for good. The second ignored the command at a voter that had once been told to do without another,
+as a tester (a model) found (`TestAnEarlierWaiverDoesNotHideConsent`).
 
 **Cost.** A quorum that loses its disks no longer starts by itself if another voter has kept its own. Nor does one that has dropped a roster for a rival file and must take it up again. `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and the
 simulator's seeds that change the roster now give the command when status asks for it. They fail if it is asked for while the disks show no quorum without its records.

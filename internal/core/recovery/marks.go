@@ -30,8 +30,12 @@ func (m *Marks) raise(peer roster.RelayID, to auction.Slot) { m.peers[peer] = ma
 // Renew notes that the relay's folder is up to date as of a slot, whatever an earlier folder had saved by then.
 func (m *Marks) Renew(slot auction.Slot) { m.own = max(m.own, slot) }
 
-// Rekey notes that a peer's folder goes on under a new id.
-func (m *Marks) Rekey(before, after roster.RelayID) { m.raise(after, m.peers[before]) }
+// Rekey notes that a peer's folder may go on under a new id. One that has spoken for itself may be on another machine.
+func (m *Marks) Rekey(before, after roster.RelayID) {
+	if m.peers[after] == 0 {
+		m.raise(after, m.peers[before])
+	}
+}
 
 // Onto returns a roster's record with the marks in it.
 func (m *Marks) Onto(members *roster.Roster, record Record) Record {

@@ -168,7 +168,7 @@ func (r *Recovery) WaitsFor() []roster.RelayID {
 // Waive takes an operator's word that some voters are gone, and remember nothing that the rest
 // have lost. It spreads to the voters that are running now, and binds no later run.
 func (r *Recovery) Waive(gone []roster.RelayID) {
-	r.waiveAt(r.host.Now, gone)
+	r.probe.gone, r.probe.waivedAt = gone, r.host.Now
 	r.host.WakeAt(r.host.Now)
 }
 

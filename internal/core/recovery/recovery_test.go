@@ -211,6 +211,26 @@ func TestVotersThatAreAllRestoredTogetherNeedNoConsent(t *testing.T) {
 	assert.Equal(t, onSale+1, late.Floor())
 }
 
+func TestAnEarlierWaiverDoesNotHideConsent(t *testing.T) {
+	v := start(intact)
+	v.step(func() { v.Waive([]roster.RelayID{4}) })
+	v.wait(time.Hour)
+	v.step(func() { v.Waive(nil) })
+	report := v.Report(1)
+	assert.NotNil(t, report.Waived)
+	assert.Empty(t, report.Gone)
+}
+
+// A new id under an old name may be another machine, beside which the old one runs on.
+func TestANewKeyTakesTheOldOnesMarkOnlyIfItHasNone(t *testing.T) {
+	marks := NewMarks()
+	marks.raise(1, onSale)
+	marks.raise(2, onSale-3)
+	marks.Rekey(1, 2)
+	marks.Rekey(1, 3)
+	assert.Equal(t, []auction.Slot{0, onSale, onSale - 3, onSale, 0}, marks.Onto(rostertest.Voters(1, 1, 1, 1, 1), Record{}).Peers)
+}
+
 func TestAWaiverCannotStandInForAQuorum(t *testing.T) {
 	v := start(copied)
 	v.step(func() { v.Waive([]roster.RelayID{2, 3, 4}) })
