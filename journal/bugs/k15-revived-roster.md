@@ -22,3 +22,4 @@ as a tester (a model) found (`TestAnEarlierWaiverDoesNotHideConsent`).
 
 **Cost.** A quorum that loses its disks no longer starts by itself if another voter has kept its own. Nor does one that has dropped a roster for a rival file and must take it up again. `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and the
 simulator's seeds that change the roster now give the command when status asks for it. They fail if it is asked for while the disks show no quorum without its records.
+A second upgrade after a rollback can need the command too, if most machines remember the newer folders and another does not.
