@@ -14,7 +14,7 @@ No protocol can bound its time over links that may lose any packet.
 
 The other two could not be shown. In the simulator, 2,439 deliveries during roster changes with no fault all took under a second, so its checker no longer excuses those.
 It still excuses a change amid faults, because it counts quorums under one roster only. With a region cut down to one link, before or during the delivery, 140 cases took at
-most 720 ms.
+most 720 ms. An envelope that a tester once saw 2.6 s late did not recur in 80 slots of faults on running relays.
 
 **Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` and `TestAPayloadArrivesInASecondThoughMostPacketsAreLost` are expected to fail.
 `TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.

@@ -20,7 +20,8 @@ simulator has such nodes in `TestABuilderIsBlamedOnlyIfItsBlockIsStillNotImporte
 **Failed attempts.** The first version knew a bare 202 only by an empty body, and missed one whose JSON has an empty message. It also judged after 3 s, and an independent
 tester (a model) had a short stall of execution clients suspend an honest builder: `TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder`. The second looked only at the
 asked relay's own nodes after 4 s, so another tester (a model) did the same with one node that was slower than the rest. The third left the inquiry to that relay, whose restart
-spared the builder. Each voter now holds it, and any that sees the block clears the suspicion everywhere: `TestVotersJudgeASuspectWhoseRelayHasDied`.
+spared the builder. Each voter now holds it, and any that sees the block clears the suspicion everywhere: `TestVotersJudgeASuspectWhoseRelayHasDied`. At first a node that
+held it unexecuted did so too, which spared a guilty builder.
 
 **Cost.** A bid for the next slot that was saved before the block turned suspect still blanks its auction, as in [D14](d14-limits-of-trust.md).
 An honest builder whose block is imported late and then orphaned sits out one auction. One whose block no voter's node imports within its slot, while they call

@@ -114,7 +114,7 @@ func TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder(t *testing.T) {
 	b.runFor(slotDuration - time.Second)
 	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}}, emitted[host.Answer](b))
 	require.NotEmpty(t, emitted[Look](b))
-	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Supported: true}) })
 	b.runFor(time.Second - inquiryTime)
 	b.stillLack(b.Roster.AllVoters()...)
 	b.runFor(slotDuration)
@@ -180,7 +180,7 @@ func TestVotersJudgeASuspectWhoseRelayHasDied(t *testing.T) {
 
 	importer := newBench().asVoter()
 	importer.step(func() { importer.Receive(host.Direct(9), suspicion) })
-	importer.step(func() { importer.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+	importer.step(func() { importer.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Supported: true}) })
 	asked.step(func() { asked.Receive(host.Direct(1), job.news(auction.Rejected, "")) })
 	retraction := sent[*message.Claimed](asked)[len(sent[*message.Claimed](asked))-1]
 
@@ -188,6 +188,7 @@ func TestVotersJudgeASuspectWhoseRelayHasDied(t *testing.T) {
 		b := newBench().asVoter()
 		b.step(func() { b.Receive(host.Direct(9), suspicion) })
 		b.step(func() { b.Receive(host.Direct(1), news) })
+		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) }) // its node has not executed the block
 		b.runFor(slotDuration - inquiryTime)
 		b.stillLack(b.Roster.AllVoters()...)
 		b.runFor(slotDuration)

@@ -111,7 +111,7 @@ func (d *Deliverer) suspects(b *block) bool {
 // inquire follows up a suspicion, and blames the builders if that ends badly.
 func (d *Deliverer) inquire(t turn, c *claim) {
 	q, root := &c.inquiry, c.suspects[0].Root
-	if d.slot(t.slot).sighting(root) != nil {
+	if known := d.slot(t.slot).sighting(root); known != nil && known.Supported { // a node may hold a block that it has not executed
 		d.clear(t)
 		return
 	}
