@@ -40,6 +40,10 @@ func TestAFolderThatPeersKnowToBeOldAnswersNoQuery(t *testing.T) {
 	require.NoError(t, os.RemoveAll(data))
 	require.NoError(t, os.Rename(data+".aside", data))
 	require.NoError(t, startAbsent())
+	require.Eventually(t, func() bool {
+		response, err := (&http.Client{Transport: n.transport}).Get(n.Relays()[usWest].URL)
+		return err == nil && response.Body.Close() == nil
+	}, time.Minute, 50*time.Millisecond, "the relay that is asked listens")
 
 	path := "/relay/v1/data/validator_registration?pubkey=" + registration.Validator.String()
 	for range 2 { // a second start does not forget the doubt
