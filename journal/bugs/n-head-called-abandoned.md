@@ -10,6 +10,7 @@
 
 **Tests.** `TestANewHeadIsNotJudgedAgainstTheHeadFromBeforeAGap`, which failed before the fix. The simulator's nodes answer no look-up in a gap, so it could not find this.
 
-**Failed attempts.** None.
+**Failed attempts.** A second tester (a model) showed the same with a stream that was open, but late or stalled. A block that the node calls canonical, and that no event has reached, is now asked for again
+and not judged (`TestACanonicalBlockThatNoEventHasNamedOutrunsTheStream`). Both of that tester's cases pass.
 
 **Cost.** None.

@@ -12,6 +12,7 @@ the links need, which is further ahead than a date may be. It does so for every 
 
 **Tests.** `TestOneWinnerThoughARefusedBidIsSentAgain` failed before the fix, with and without a restart, and has a mutant. The tester's case now splits 0 of 596 dates.
 
-**Failed attempts.** None. Dropping old receipts was passed over, as a slow disk's bid needs them. Relays that all miss the second `Valid` for 60 ms can still differ, as in [C11](c11-two-winners-for-a-date.md).
+**Failed attempts.** The first version kept only withdrawn attempts. A second tester (a model) resent a bid that had failed with two regions' receipts, and 5 of 446 dates split. Every failed attempt is now kept, and the next
+try's receipts are 60 ms later too (`TestOneWinnerThoughABidThatWasNotSavedIsSentAgain`, which failed before). Dropping old receipts was passed over, as a slow disk's bid needs them. Relays that all miss the second `Valid` for 60 ms can still differ, as in [C11](c11-two-winners-for-a-date.md).
 
 **Cost.** Those bids are visible up to 60 ms later.

@@ -12,6 +12,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/feeds"
 )
 
+var errOutrun = errors.New("the node's chain has a block that its events have yet to reach")
+
 // Watch has Follow report whether an auction's parent is on the chain, even if no node announced that auction.
 func (c *Client) Watch(key auction.Key, parentRoot auction.Hash) {
 	c.mu.Lock()
@@ -65,15 +67,20 @@ func (f *follower) fillInHeaders(ctx context.Context) (failures error) {
 	wanted := f.set.Wanted(f.feed.Feed)
 	f.mu.Unlock()
 	for _, root := range wanted {
-		h, err := f.feed.node.placeOf(ctx, f.network, root.String())
+		h, canonical, err := f.feed.node.lookUp(ctx, f.network, root.String())
+		h.Root = root
+		f.mu.Lock()
+		if err == nil && canonical && f.feed.Outruns(h) {
+			err = errOutrun
+		}
+		if err != nil {
+			f.feed.Lacks(root)
+		}
+		f.mu.Unlock()
 		if err == nil {
-			h.Root = root
 			f.update(func() { f.feed.OnHeader(h) })
 			continue
 		}
-		f.mu.Lock()
-		f.feed.Lacks(root)
-		f.mu.Unlock()
 		f.changed.Raise()
 		failures = errors.Join(failures, err)
 	}
@@ -82,10 +89,15 @@ func (f *follower) fillInHeaders(ctx context.Context) (failures error) {
 
 // placeOf takes "head" or a block root.
 func (n *node) placeOf(ctx context.Context, network *eth.Network, id string) (feeds.Header, error) {
+	h, _, err := n.lookUp(ctx, network, id)
+	return h, err
+}
+
+func (n *node) lookUp(ctx context.Context, network *eth.Network, id string) (_ feeds.Header, canonical bool, err error) {
 	h, err := n.header(ctx, id)
 	var payload executionBlock
 	if err == nil && network.InGloas(h.slot) {
 		payload, err = n.executionBlock(ctx, h.root, true)
 	}
-	return feeds.Header{Root: h.root, Parent: h.parent, Slot: h.slot, Payload: auction.Hash(payload.Hash)}, err
+	return feeds.Header{Root: h.root, Parent: h.parent, Slot: h.slot, Payload: auction.Hash(payload.Hash)}, h.canonical, err
 }

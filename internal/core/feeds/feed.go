@@ -143,6 +143,12 @@ func (f *Feed) OnHeader(h Header) {
 	}
 }
 
+// Outruns reports whether a block that the node calls canonical may be on a branch that its events have yet to reach.
+// Such an answer must not go to OnHeader.
+func (f *Feed) Outruns(h Header) bool {
+	return f.forks.find(h.Root).standing == neverOnChain && h.Parent != f.forks.head && !slices.Contains(f.forks.chain(), h.Root)
+}
+
 func (f *Feed) knowsHead() bool { return f.Connected && !f.awaitsHead }
 
 // Lacks notes that the node gave no such answer. The block stays wanted, since a node may deny one that it has.

@@ -149,6 +149,15 @@ func TestANewHeadIsNotJudgedAgainstTheHeadFromBeforeAGap(t *testing.T) {
 	require.Contains(t, s.Wanted(f), blockB.Root)
 }
 
+func TestACanonicalBlockThatNoEventHasNamedOutrunsTheStream(t *testing.T) {
+	_, f := joined()
+	require.True(t, f.Outruns(blockB), "the old head would rule it out")
+	require.False(t, f.Outruns(blockG))
+	require.False(t, f.Outruns(Header{Root: named('C'), Slot: 10, Parent: named('A')}))
+	f.OnReorg(named('A'), named('B'), 9, 1)
+	require.False(t, f.Outruns(blockB))
+}
+
 func TestTheHeadsOwnHeaderSaysMuchOfABlockThatTheNodeDenies(t *testing.T) {
 	s, f := joined()
 	f.Announce(on('a', 'A'))

@@ -51,6 +51,9 @@ func (t *Table) Plan(bid *auction.Bid, holders placement.Placement) message.Atte
 	for _, group := range holders {
 		if bound, region := a.receipt(group[0]), h.Roster.RegionOf(group[0]); bound.At == never {
 			bound.At = t.after(min(h.Peers.RoundTrip(region)/2+h.Peers.ReachFrom(region, h.Now), (maxLead-1)*time.Millisecond))
+			if a.resumed { // with the earlier receipts, this one may be enough: see Vouch
+				bound.At = max(bound.At, min(t.Mark()+grace/2, t.now()+maxLead-1))
+			}
 		}
 	}
 	t.expect(a)

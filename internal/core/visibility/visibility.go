@@ -54,8 +54,8 @@ type Table struct {
 
 	attempts []*attempt
 	byName   map[message.AttemptName]*attempt
-	// withdrawn has this relay's own withdrawn attempts, once they are no longer news. Their receipts count if the bid comes again.
-	withdrawn map[message.AttemptName]message.Attempt
+	// failed has this relay's own attempts that stored nothing, once they are no longer news. Their receipts count if the bid comes again.
+	failed map[message.AttemptName]message.Attempt
 	// marks has the latest of each voter's, this relay's own included.
 	marks  map[roster.RelayID]message.Milli
 	proved Moments
@@ -67,14 +67,14 @@ type attempt struct {
 	message.Attempt
 	// heardAt is when this relay first heard of it, or last planned it.
 	heardAt time.Duration
-	// resumed is set if this relay has taken back its withdrawal, or its last run may have tried the bid.
+	// resumed is set if this relay has tried the bid before, or its last run may have.
 	resumed bool
 }
 
 // New returns a table that has proved nothing.
 func New(h *host.Host, w *window.Window) *Table {
 	t := &Table{host: h, window: w, startedAt: h.Now, byName: map[message.AttemptName]*attempt{}, marks: map[roster.RelayID]message.Milli{h.Self.ID: never}}
-	t.withdrawn = map[message.AttemptName]message.Attempt{}
+	t.failed = map[message.AttemptName]message.Attempt{}
 	for _, voter := range h.Roster.AllVoters() {
 		t.marks[voter] = never
 	}
@@ -119,9 +119,9 @@ func (t *Table) find(name message.AttemptName) *attempt {
 	a := t.byName[name]
 	if a == nil {
 		a = &attempt{Attempt: message.Attempt{Name: name, Valid: message.Bound{Issuer: name.Entry, At: never}}, heardAt: t.host.Now}
-		if earlier, found := t.withdrawn[name]; found {
-			a.Attempt = earlier
-			delete(t.withdrawn, name)
+		if earlier, found := t.failed[name]; found {
+			a.Attempt, a.resumed = earlier, true
+			delete(t.failed, name)
 		}
 		t.byName[name], t.attempts = a, append(t.attempts, a)
 	}
@@ -227,22 +227,22 @@ func (t *Table) forget() {
 		over := (a.latest() - t.now()).Time().Abs() > 2*lifetime*time.Millisecond
 		if over {
 			delete(t.byName, a.Name)
-			t.keepIfWithdrawn(a)
+			t.keepIfFailed(a)
 		}
 		return over
 	})
 }
 
-func (t *Table) keepIfWithdrawn(a *attempt) {
-	if a.Name.Entry == t.host.Self.ID && a.Valid.Withdrawn && a.latest() < t.now() && a.Bid != nil && t.settledFrom(a) == forever {
+func (t *Table) keepIfFailed(a *attempt) {
+	if a.Name.Entry == t.host.Self.ID && (a.Valid.Withdrawn || a.Valid.Final) && a.latest() < t.now() && a.Bid != nil && t.settledFrom(a) == forever {
 		a.Receipts = slices.DeleteFunc(a.Receipts, func(b message.Bound) bool { return !b.Final })
-		t.withdrawn[a.Name] = a.Attempt
+		t.failed[a.Name] = a.Attempt
 	}
 }
 
 // Forget drops what concerns the slots that have left the window.
 func (t *Table) Forget() {
-	maps.DeleteFunc(t.withdrawn, func(_ message.AttemptName, a message.Attempt) bool { return a.Bid.Key.Slot < t.window.Oldest() })
+	maps.DeleteFunc(t.failed, func(_ message.AttemptName, a message.Attempt) bool { return a.Bid.Key.Slot < t.window.Oldest() })
 }
 
 // FarAhead reports whether only a wrong clock can explain a stamp.

@@ -94,7 +94,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a bid that comes again is given time to be heard of", Agreed, "visibility/stamps.go",
-		"if a.resumed {", "if false {",
+		"notBefore = t.Mark() + grace/2", "",
 	},
 	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",

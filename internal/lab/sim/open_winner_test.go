@@ -84,6 +84,37 @@ func TestOneWinnerThoughARefusedBidIsSentAgain(t *testing.T) {
 	}
 }
 
+// Two regions gave receipts the first time, so the nearest one is now enough.
+func TestOneWinnerThoughABidThatWasNotSavedIsSentAgain(t *testing.T) {
+	t.Parallel()
+	sh := shape{slotDuration: 12 * time.Second, linkPercent: 100}
+	for site := range kestrelRoundTrips {
+		sh.regions = append(sh.regions, region{site: site, voters: 1})
+	}
+	for _, failing := range [][]roster.Region{{tokyo, usWest, usEast}, {euNorth, euWest, usEast}, {usWest, usEast, euWest}} {
+		s := story{newWorld(sh, newDice(1), Trace{}), t}
+		s.startAll()
+		s.runUntil(0)
+		key, entry := s.open(1), s.voters(failing[0])[0]
+		s.runFor(staleLimit)
+		s.offer(s.newBid(key, 1, 1), entry)
+		s.runFor(time.Second)
+		b := s.newBid(key, 2, 1)
+		s.offer(b, entry)
+		for _, r := range s.list(in(failing...)) {
+			s.failDisk(r, 4*time.Second)
+		}
+		s.runFor(6 * time.Second)
+		require.NotNil(t, b.refusal)
+
+		s.offer(b, entry)
+		splits := s.countSplits(key, 400*ms, 45*ms)
+		s.runFor(time.Second)
+		require.True(t, b.acked())
+		require.Zero(t, *splits, "at %v", entry)
+	}
+}
+
 func TestOneWinnerThoughAnIssuerIsCutOffAsItStamps(t *testing.T) {
 	var breach error
 	tell(t, func(s story) {
