@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/logging"
@@ -135,17 +136,28 @@ func (c *gatewayRevokeCmd) Run(ctx context.Context) error {
 		}
 		before = kept.Authorization.Issued
 	}
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
-	defer cancel()
-	_, err = hedge.First(ctx, c.Relay, 2*time.Second, func(ctx context.Context, relay string) (done struct{}, _ error) {
-		return done, builder.Dialer{}.RevokeGateways(ctx, strings.TrimSpace(relay), key, before)
-	})
+	err = c.revoke(ctx, key, before)
+	if err == nil && c.Keep == "" {
+		// A relay takes a revocation that has a file's date for a --keep of it. This one is past any file that was welcome.
+		before = before.Add(trust.MaxClockLead * time.Second)
+		wait.Until(ctx, before.Add(-time.Second))
+		err = c.revoke(ctx, key, before)
+	}
 	if err != nil {
 		return fmt.Errorf("no relay confirmed the revocation, so run this again: %w", err)
 	}
 	wait.Until(ctx, before) // or a key file that is made next would be void too
 	fmt.Printf("Every key file of builder %s from before %s is void.\n", key.Public(), before.UTC().Format(time.RFC3339))
 	return nil
+}
+
+func (c *gatewayRevokeCmd) revoke(ctx context.Context, key *eth.SecretKey, before time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	_, err := hedge.First(ctx, c.Relay, 2*time.Second, func(ctx context.Context, relay string) (done struct{}, _ error) {
+		return done, builder.Dialer{}.RevokeGateways(ctx, strings.TrimSpace(relay), key, before)
+	})
+	return err
 }
 
 type gatewayStatusCmd struct {

@@ -11,6 +11,6 @@ And from the agreement of a key rotation until the new key ran, every such query
 
 **Tests.** `TestAQueryAsksTheRosterThatHadItsSlots`, `TestAQueryNeedsNoNewVoterThatHasYetToStart` and `TestTheVotersThatStayedAnswerForALeaverUnlessOneHasLostItsDisk`.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix missed a voter that is wiped once the old roster is retired. It knows of no leaver, and soon takes its refill for ended. A tester of that change (a model) showed it. A refill that ended under the new roster now counts as one that is under way.
 
 **Cost.** A voter's reply has the ids of former voters. Queries for slots before a change get 503 in that last case, until repair has ended.

@@ -16,6 +16,7 @@ In the same way, a file of a fast clock that is shown before the kept one may be
 
 **Test.** `TestTwoKeyFilesNeverShareADate`, `TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate`, `TestARevocationThatKeepsAFileSparesLaterOnesFromTheSameFastClock` and `TestEveryRelayLearnsThatAnAuthorizationIsOlderThanItsDate`. `TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead` is expected to fail.
 
-**Failed attempts.** None.
+**Failed attempts.** The exception for `--keep` also spared files from a plain `revoke` whose date fell on one of theirs, as a tester of that change (a model) showed.
+The plain command now revokes again 5 s later: `TestAPlainRevocationIsLaterThanAnyFileThatWasWelcome`.
 
-**Cost.** `gateway authorize` takes up to a second. Relays store up to 256 such sightings for a builder.
+**Cost.** `gateway authorize` takes up to a second, and a plain `gateway revoke` up to six. Relays store up to 256 such sightings for a builder.

@@ -12,6 +12,8 @@ import (
 type holding struct {
 	// Partial is set if it may lack bids that it should hold under the newest roster, and Lost if it may lack some that it once held.
 	Partial, Lost bool
+	// Refilled is set if its last refill ended under the newest roster, and so perhaps without the leavers, whom it may not know.
+	Refilled bool
 	// Former are the voters of earlier rosters that the bids may have been stored by.
 	Former []roster.RelayID
 }
@@ -22,7 +24,7 @@ func (l *Ledger) holdingFor(q Query) (h holding) {
 		return h
 	}
 	if q.Oldest < view.From {
-		h.Former = view.Former
+		h.Former, h.Refilled = view.Former, l.config.Store.WholeFrom() >= view.From
 	}
 	h.Partial = q.Oldest < max(l.firstSlot, view.From) && !l.hasAllBids()
 	h.Lost = h.Partial && l.config.Refilling != nil && l.config.Refilling()
@@ -76,9 +78,9 @@ func (c *coverage) enough(answered func(roster.RelayID) bool) bool {
 		return answered(voter) && !lost(voter) && (c.previous != nil || !c.heard[voter].Partial)
 	}
 	// The voters that stay in a change have a copy of every bid between them, until one loses its disk.
-	leaverNeeded := false
+	leaverNeeded, wiped := false, func(voter roster.RelayID) bool { return lost(voter) || c.heard[voter].Refilled }
 	for _, h := range c.heard {
-		leaverNeeded = leaverNeeded || slices.ContainsFunc(h.Former, silent) && slices.ContainsFunc(h.Former, lost)
+		leaverNeeded = leaverNeeded || slices.ContainsFunc(h.Former, silent) && slices.ContainsFunc(h.Former, wiped)
 	}
 	return !slices.ContainsFunc(c.rosters(), func(members *roster.Roster) bool {
 		return !members.IsQuorum(whole) && (leaverNeeded || slices.ContainsFunc(members.AllVoters(), silent))

@@ -58,6 +58,12 @@ func TestTheVotersThatStayedAnswerForALeaverUnlessOneHasLostItsDisk(t *testing.T
 	n.refilling[1].Store(true)
 	_, err := n.relays[2].Find(t.Context(), All(Received))
 	requireRefusal(t, err, auction.Unavailable)
+
+	// One that was wiped after the change knows of no leaver, and soon takes its refill for ended.
+	n.refilling[1].Store(false)
+	require.NoError(t, n.relays[1].config.Store.SetWholeFrom(20))
+	_, err = n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
 }
 
 func TestARelayThatMissedAChangeAnswersNoQuery(t *testing.T) {

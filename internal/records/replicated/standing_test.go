@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
@@ -279,4 +280,27 @@ func TestAJoinerIsFilledByTheOldQuorumThoughAVoterIsDown(t *testing.T) {
 			require.Equal(t, damaged, joiner.Counts() != nil)
 		})
 	}
+}
+
+// A retired roster's leaver answers only repair.
+func TestAJoinerFillsThoughTheLeaverHasGoneAndAVoterHasDied(t *testing.T) {
+	members := []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}, {ID: 3}}
+	c := &cluster{Network: replicatedtest.New(t, members)}
+	for _, m := range members {
+		c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
+	}
+	for _, r := range c.relays[:3] {
+		r.Refill(t.Context())
+	}
+	next, err := c.Roster.WithVoters([]roster.RelayID{1, 2, 3})
+	require.NoError(t, err)
+	for _, r := range c.relays {
+		r.config.Group.SetView(View{Roster: next, Serial: 1, Previous: c.Roster})
+	}
+	c.relays[2].Refill(t.Context())
+	c.SetDown(true, 0, 1)
+	joiner := c.relays[3]
+	joiner.config.Group.SetAwaited(1)
+	require.NoError(t, joiner.Pull(t.Context(), 2))
+	knownbug.Expect(t, "N9", joiner.Counts())
 }
