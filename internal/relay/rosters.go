@@ -47,7 +47,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
 		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: directory.Read,
-		Saved: found.Records, Checkpoint: found.Checkpoint, Filling: r.tables.Filling,
+		Saved: found.Records, Checkpoint: found.Checkpoint, Filling: r.tables.Filling, Forgot: r.tables.Forgot,
 	}
 	if chain.Current > 0 { // or else the chain may not have begun
 		c.Node.ChainSlot = chain.Current + 1

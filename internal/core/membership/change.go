@@ -87,8 +87,10 @@ func (l *Epochs) clearCandidate() {
 // back tells the roster in force which successor this relay wants.
 func (l *Epochs) back() {
 	c, wanted := l.candidate(), l.wanted()
+	// The next roster would not wait for a silent voter that has the last copies of those records.
+	forgot := c != nil && l.config.Forgot != nil && l.config.Forgot()
 	for _, t := range l.list {
-		if c == nil || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair() || l.distant(c) {
+		if c == nil || forgot || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair() || l.distant(c) {
 			l.stepNode(t, node.Backed{})
 			continue
 		}

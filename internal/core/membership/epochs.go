@@ -56,6 +56,8 @@ type Config struct {
 	Read       func(document []byte) (*File, error)
 	// Filling, if set, reports that the relay has yet to fetch the records that a voter must have. It must not block.
 	Filling func() bool
+	// Forgot, if set, reports that a voter may have lost records, and has yet to get them back. It must not block.
+	Forgot func() bool
 }
 
 // Save is an effect: it asks for records to be synced to disk in place of the last ones. Saved follows.

@@ -3,6 +3,7 @@ package replicated
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -27,4 +28,12 @@ func (g *Group) AwaitVerdict(ctx context.Context) (doubted bool) {
 		continue
 	}
 	return g.putBack.Load()
+}
+
+// Forgot reports whether this relay is a voter with a copy that is not whole.
+func (g *Group) Forgot() bool {
+	return slices.ContainsFunc(g.all(), func(t *Table) bool {
+		view, err := t.InForce()
+		return err == nil && view.Roster.Votes(t.config.Self) && !t.standing.isWhole()
+	})
 }
