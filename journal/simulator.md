@@ -31,13 +31,14 @@ block and may announce wrong attributes, and the excuses for lost disks are gone
 | e3f7ae5, with races | 136,000 from 60,000,000 | 1 |
 | 1806fca | 447,000 from 70,000,000 | 1 |
 | 6463468 | 286,000 from 81,000,000 | 0 |
+| 47c217e, with most of the [fixes since the fourth release](bugs) | 12,000 from 200,000,000, and 10,000 dense ones from 1,000,002,000,000 | 0 |
 
 The fixes before 1f3fd12 are in [the feed's rules](feed-rules.md), [missed reorgs](missed-reorgs.md) and [one winner](one-winner.md). Of its six,
 `P3-abandoned` at 30035021, 30668031 and 30910306 was [a withheld payload behind a wrong root](feed-rules.md#three-troubles-at-once), and `available` at 30583037 was [a fault of the check](check-review.md#after-the-last-million).
 The other two are `P5-agreed` at 30046439 and 30978570. Three excuses were narrowed after that sweep.
-Those two and the next, 60128444, are in [one winner](one-winner.md#what-races-found). The last three sweeps were each cut short, so no million has yet passed on one commit.
+Those two and the next, 60128444, are in [one winner](one-winner.md#what-races-found). The sweeps from e3f7ae5 on were each cut short, so no million has yet passed on one commit.
 
-The last failure was `true-record` at 70526230. Two builders bid one block. The better bid was staged at a quorum, but only its own region heard that it was valid, served it, and was then cut off.
+Before 6463468 the last failure was `true-record` at 70526230. Two builders bid one block. The better bid was staged at a quorum, but only its own region heard that it was valid, served it, and was then cut off.
 The rest recorded the other. A record now waits, for up to 10 s, for every relay while a better staged copy is in doubt. Waiting for any such copy would have delayed the record whenever a bid failed simulation
 with a relay down, so a relay also says which staged bids it has withdrawn.
 

@@ -24,3 +24,6 @@ test shows the slow reply, which needs a kernel that delays packets: [far client
 every builder's copy is the traffic that pieces exist to avoid.
 
 **Cost.** None.
+
+A tester of clients (a model) also saw `top_bid` send a blocked builder's saved bid while headers were refused. That is the same open bug, since that bid is still the one to beat.
+Only the stream's description was changed, to say so.

@@ -13,5 +13,6 @@ down. What the node says of the chain still counts.
 
 **Failed attempts.** The first version took any quick error for health, and an independent tester (a model) lost stake behind a proxy that answered 503. Only 429 is excused now.
 
-**Cost.** Two more requests a second to each node. A fault is seen only after 0.5 s, or 3 s if the node has frozen. A 429 changes nothing, so an ailing node stays so until it answers.
+**Cost.** Two more requests a second to each node. A fault is seen only after 0.5 s, or 3 s if the node has frozen. A 429 changes nothing, so an ailing node stays so until it answers: that is **open** as N12, and
+`TestANodeThatRecoversBehindALimitingProxyIsAPublisherAgain` is expected to fail. Taking a 429 for health could sign stake that no node can deliver.
 No check can cover one that begins after the signing.

@@ -21,3 +21,10 @@ It also skipped a silent node for a second, so an independent tester (a model) g
 
 **Cost.** While the first node fails or has a wrong state, each block goes to it and then to the next. While it hangs, each block is 250 ms late, and one every two seconds
 1 s late. The next node's rules apply if the first takes longer than that. A first node that is slow, but answers within 1 s, is never passed over: every block waits for it.
+
+**Still open,** as another tester (a model) showed on running relays. No fix was tried for either, and each has a test that is expected to fail.
+
+- N10: a mark never lapses with time. A strict first node that takes 350 ms was late once, and a slot later five of six blacklisted bids passed
+  (`TestOneSlowAnswerDoesNotLetALaxNodeOverruleASlowerStrictOne`). Letting a mark lapse after a few idle seconds would narrow it.
+- N11: with the second node hung, each refusal waits 1 s for it. Beside four senders of invalid blocks, 18 or 19 of 80 valid bids were late, by up to 2.4 s. `TestAHungNodeHoldsUpFewBlocks`
+  lost its bound on that when refusals began to wait, and `TestRefusalsDoNotWaitForANodeThatIsKnownToHang` has it now.

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
@@ -51,6 +53,30 @@ func TestANodeThatAilsBehindAnOpenStreamIsNoPublisher(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeThatRecoversBehindALimitingProxyIsAPublisherAgain(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		var status atomic.Int32
+		_, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{"/eth/v1/node/syncing": func(w http.ResponseWriter, r *http.Request) {
+			if code := status.Load(); code != 0 {
+				w.WriteHeader(int(code))
+			} else {
+				node.handler.ServeHTTP(w, r)
+			}
+		}}))
+		require.True(t, viewAt(plan.Slot(2).Start).Publishes())
+		status.Store(http.StatusBadGateway)
+		require.False(t, viewAt(time.Now().Add(1300*time.Millisecond)).Publishes())
+		status.Store(http.StatusTooManyRequests)
+		if !viewAt(time.Now().Add(4 * time.Second)).Publishes() {
+			breach = errors.New("a node that answers every other request still counts as down")
+		}
+	})
+	knownbug.Expect(t, "N12", breach)
 }
 
 func TestOnlyAnExecutedBlockIsImportedAndOnlyANodeInSyncLacksOne(t *testing.T) {

@@ -1,6 +1,7 @@
 package blocksim
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -32,7 +34,10 @@ func (nodes inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.Body.Close()
 	reply := httptest.NewRecorder()
 	nodes[r.URL.Host].ServeHTTP(reply, r)
-	return reply.Result(), r.Context().Err()
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return reply.Result(), nil
 }
 
 func pairOf(first, second http.Handler) *Simulator {
@@ -143,4 +148,30 @@ func TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs(t *testing.T) 
 		require.Equal(t, map[auction.Code]int{auction.SimulationFailed: 2 * maxBlocks, "": 5}, answers)
 		require.Equal(t, 2*maxBlocks, slow)
 	})
+}
+
+func TestOneSlowAnswerDoesNotLetALaxNodeOverruleASlowerStrictOne(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		strict := counted(new(atomic.Int32), after(time.Hour, passing), after(350*time.Millisecond, underpaid))
+		s := pairOf(strict, after(300*time.Millisecond, passing))
+		require.NoError(t, s.Validate(t.Context(), block))
+		time.Sleep(12 * time.Second)
+		if answers, _ := flood(t, s, block, 6); answers[""] > 0 {
+			breach = fmt.Errorf("%d of 6 blocks passed that the first node refuses", answers[""])
+		}
+	})
+	knownbug.Expect(t, "N10", breach)
+}
+
+func TestRefusalsDoNotWaitForANodeThatIsKnownToHang(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		s := pairOf(invalid, after(time.Hour, passing))
+		require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)))
+		if answers, slow := flood(t, s, block, 250); answers[auction.SimulationFailed] < 250 || slow > 3 {
+			breach = fmt.Errorf("%d of 250 answers were slow, and they were %v", slow, answers)
+		}
+	})
+	knownbug.Expect(t, "N11", breach)
 }

@@ -1,0 +1,20 @@
+# Suspected bugs that nobody has reproduced
+
+Testers (models) saw these once in a random run, or read them in the code. None has a case that shows it at will, so none has a test.
+
+## Seen on running relays
+
+- Valid bids got a final `wrong_attributes` amid node faults and restarts, 48 in one run and 25 in others. They seem to follow a reorg that keeps the parent hash, before any relay has heard the new attributes. A bid on a new hash waits 500 ms in that case.
+- A brief `abandoned_parent` came during such a reorg, with no gap in the stream. That was before c946f15, which may have ended it.
+- Two Gloas bids at a healthy relay had no answer for 8 s, on overloaded cores.
+
+## Read in the code
+
+- A refilling peer may take the tables of a disk snapshot for whole, until that snapshot is recognised.
+- While a quorum waits for `recover --lost-disks`, its tables may already answer under an outdated roster.
+- A peer that never heard a new machine under an old voter's name may call it a snapshot.
+- A later `revoke --keep` may revive key files of a fast clock that an earlier revocation voided.
+- After a reorg and back on one parent hash, `top_bid` may not send the bid that is served again.
+- A lone stalled node's duties may give a final `wrong_proposer` for Gloas builder preferences.
+- The look-up of a parent doubles its pause with no cap, and vouching can wait for it.
+- A gateway may hold 16 MiB for each of its 64 look-ups.
