@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
 )
 
 func TestTheStakeLosesOneBidAtMost(t *testing.T) {
@@ -17,4 +19,27 @@ func TestTheStakeLosesOneBidAtMost(t *testing.T) {
 	for _, what := range []string{"checked: stake bid", "checked: stake bid after a resume", "stake: reorg", "stake: every relay stops as a payload is missed"} {
 		assert.Positive(t, counts[what], what)
 	}
+}
+
+// Rivals' missed payloads fill the chain's queue of payments, so the network's own leave its balance late.
+func TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain(t *testing.T) {
+	tell(t, func(w story) {
+		const drought = 45
+		s := &stakeWorld{world: w.world, head: &beaconBlock{balance: stake.Reserve + 2*maxStakeBid, revealed: true, root: hashOf(0)}}
+		s.blocks = append(s.blocks, s.head)
+		k, bids := new(bookKeeper), 0
+		for s.slot = 1; s.slot < drought+2*stakeEpoch; s.slot++ {
+			b, account := s.childOf(s.head, s.head.revealed), s.audit(k, s.head)
+			k.book = account.Book
+			b.Builder, b.Value, b.revealed, b.voted = rivalIndex, 1, s.slot > drought, true
+			if b.revealed && account.Admit(k.book, b.BuiltOn, maxStakeBid, maxStakeBid) == nil {
+				b.Builder, b.Value = ourIndex, maxStakeBid
+				s.checkStakeBid(b, account)
+				bids++
+			}
+			b.pending = append(b.pending, b)
+			s.blocks, s.head = append(s.blocks, b), b
+		}
+		assert.Equal(t, 2, bids, "the balance covers two bids")
+	})
 }
