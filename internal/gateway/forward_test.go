@@ -105,11 +105,17 @@ func TestEachBidCanGoToSeveralRelays(t *testing.T) {
 func TestABidThatARelayMayHaveSavedGetsNoFinalRefusal(t *testing.T) {
 	closed := auction.Refuse(auction.AuctionClosed, "the proposer has signed")
 	f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
-	second.refuseWith(closed)
+	// The gateway also turns to the second relay if the first is merely slow, so the order is fixed here.
+	dead := make(chan struct{})
 	first.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
 		_ = first.save(ctx, offer)
 		first.link.kill()
+		close(dead)
 		return nil
+	})
+	second.judgeWith(func(context.Context, *ingest.Offer) error {
+		<-dead
+		return closed
 	})
 	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
 	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusBadRequest, auction.AuctionClosed)
