@@ -19,6 +19,7 @@ type Gateways interface {
 	// GatewaysRevokedBefore returns the moment before which a builder's authorizations are void.
 	GatewaysRevokedBefore(auction.PublicKey) (time.Time, error)
 	// DateAuthorization returns a signed authorization's date, or the time at which any relay first saw it if that is earlier.
+	// One that the last revocation keeps counts as made no earlier than that.
 	DateAuthorization(*stream.Authorization) time.Time
 	// RevokeGateways moves that moment up, and returns once a quorum has stored it.
 	RevokeGateways(ctx context.Context, builder auction.PublicKey, before time.Time) error
@@ -38,8 +39,7 @@ func (a *API) checkAuthorization(given *stream.Authorization) error {
 	case !a.backend.ListsBuilder(given.Builder):
 		// Keys are free, so nothing is stored for a stranger, who could therefore never revoke.
 		return auction.Refuse(auction.BuilderNotAllowed, "only a listed builder can authorize a gateway: ask an operator to list %s", given.Builder)
-	// A revocation that keeps this very file has its date.
-	case a.backend.DateAuthorization(given).Before(revokedBefore) && !given.Issued.Equal(revokedBefore):
+	case a.backend.DateAuthorization(given).Before(revokedBefore):
 		return errRevoked
 	}
 	return a.checkDate("authorization", given.Issued)

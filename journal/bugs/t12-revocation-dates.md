@@ -10,8 +10,9 @@ With a clock up to 5 s fast, the first fix made `revoke --keep` void a file that
 **Fix.** `gateway authorize` returns only once its second is over. A relay that is shown a file before its date tells every relay when, and a revocation goes by that moment.
 `--keep` spares a file that is at most 5 s ahead, if it is both dated and first shown no earlier than the kept one.
 
-**What is left** has no fix while key files are made out of reach of any relay. Take a revocation at noon, and a file dated 13:00 that is first shown at 13:01. Either a fast clock made it at 11:00, or a right one at 13:00.
-Every relay has received the same bytes at the same times, and the second file must be welcomed, so the first is. A revocation after the file's date voids it.
+**What is left** has no fix while two things that the manual promises hold: a key file can be made on any machine, with no word from a relay or from `revoke`, and one that a right clock dates after a revocation is good.
+Take a revocation at noon, and a file dated 13:00 that is first shown at 13:01. Either a fast clock made it at 11:00, or a right one at 13:00. A file is a function of two keys and the clock's reading, so it is the same bytes.
+Every relay has then received the same bytes at the same times. The second file must be welcomed, so the first is. The test that is expected to fail plays both runs, and no rule can pass both halves. A revocation after the file's date voids it.
 In the same way, a file of a fast clock that is shown before the kept one may be the older, so `--keep` voids it. A new kind of authorization that names the builder's last revocation would tell them apart, but would not help the files that exist.
 
 **Test.** `TestTwoKeyFilesNeverShareADate`, `TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate`, `TestARevocationThatKeepsAFileSparesLaterOnesFromTheSameFastClock` and `TestEveryRelayLearnsThatAnAuthorizationIsOlderThanItsDate`. `TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -34,6 +35,9 @@ func (b *Book) Knows(builder auction.PublicKey) bool { return b.pages[builder] !
 // than that moment. An earlier moment is a higher version.
 const Sighting Kind = "sighting"
 
+// voided is the version of a sighting whose authorization is void for good. It is the earliest moment of all.
+const voided = math.MaxUint32
+
 // MaxClockLead is how many seconds ahead a builder's clock may be. An authorization from the
 // future would outlive its revocation, and a revocation would void those yet to come.
 const MaxClockLead = 5
@@ -56,19 +60,44 @@ func (b *Book) Sight(builder, gateway auction.PublicKey, issued, now int64) []En
 
 // MadeBy returns the Unix second by which an authorization is known to have been made, for comparing with RevokedBefore.
 func (b *Book) MadeBy(builder, gateway auction.PublicKey, issued int64) int64 {
-	version := b.versions(builder)[sighting(builder, gateway, issued)]
-	if version == 0 {
-		return issued
+	d := sighting(builder, gateway, issued)
+	if version := b.versions(builder)[d]; version != 0 {
+		return b.sightedMadeBy(Entry{d, version})
 	}
-	shown, kept := shownAt(version), b.RevokedBefore(builder)
+	return issued
+}
+
+func (b *Book) sightedMadeBy(e Entry) int64 {
+	issued, shown, kept := dateOf(e), shownAt(e.Version), b.RevokedBefore(e.Builder)
+	if e.Version == voided || shown >= kept || issued < kept {
+		return shown
+	}
 	// A revocation that keeps a file has that file's date, which may be of the same fast clock as this one's.
-	noLater := func(e Entry) bool {
-		return strings.HasSuffix(e.Note, fmt.Sprint(" ", kept)) && shownAt(e.Version) <= shown
+	isKept := func(other Entry) bool {
+		return dateOf(other) == kept && other.Version != voided && shownAt(other.Version) <= shown
 	}
-	if shown < kept && kept <= issued && issued-shown <= MaxClockLead && slices.ContainsFunc(b.InForce(builder, Sighting), noLater) {
+	if issued == kept || issued-shown <= MaxClockLead && slices.ContainsFunc(b.InForce(e.Builder, Sighting), isKept) {
 		return kept
 	}
 	return shown
+}
+
+// RevokeAgain is Revoke for a builder that may have revoked before. The book keeps only the latest
+// moment, which may seem to keep a file that an earlier one voided, so those files are marked.
+func (b *Book) RevokeAgain(builder auction.PublicKey, before int64) (entries []Entry) {
+	last := b.RevokedBefore(builder)
+	for _, e := range b.InForce(builder, Sighting) {
+		if dateOf(e) >= last && b.sightedMadeBy(e) < last {
+			entries = append(entries, Entry{e.Decision, voided})
+		}
+	}
+	return append(entries, Revoke(builder, before))
+}
+
+func dateOf(sighting Entry) int64 {
+	_, date, _ := strings.Cut(sighting.Note, " ")
+	issued, _ := strconv.ParseInt(date, 10, 64) // only relays write these
+	return issued
 }
 
 func shownAt(version uint32) int64 { return revocationsStart + int64((math.MaxUint32-version)/2) }

@@ -152,3 +152,14 @@ func TestAFastClocksRevocationSparesItsNextAuthorization(t *testing.T) {
 	b.Merge(b.Sight(acme, gateway, now+4, now)...)
 	require.EqualValues(t, now+3, b.MadeBy(acme, gateway, now+4))
 }
+
+func TestAKeptFileStaysGoodThoughItWasShownLongBeforeItsDate(t *testing.T) {
+	const now = 1_800_000_000
+	var b Book
+	gateway := auction.PublicKey{2}
+	b.Merge(b.Sight(acme, gateway, now+3600, now)...)
+	for range 2 {
+		b.Merge(b.RevokeAgain(acme, now+3600)...)
+		require.EqualValues(t, now+3600, b.MadeBy(acme, gateway, now+3600))
+	}
+}

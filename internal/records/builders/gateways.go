@@ -28,7 +28,7 @@ func (l *List) Revoke(ctx context.Context, builder auction.PublicKey, before tim
 	if l.Read(func(book *trust.Book) { known = book.Knows(builder) }); !known {
 		return errNeverListed
 	}
-	if err := l.Decide(ctx, func(*trust.Book) []trust.Entry { return []trust.Entry{trust.Revoke(builder, before.Unix())} }); err != nil {
+	if err := l.Decide(ctx, func(book *trust.Book) []trust.Entry { return book.RevokeAgain(builder, before.Unix()) }); err != nil {
 		return auction.Refuse(auction.Unavailable, "%v", err)
 	}
 	return nil

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
 func TestARevocationReachesEveryRelayAndIsNeverUndone(t *testing.T) {
@@ -38,15 +40,26 @@ func TestEveryRelayLearnsThatAnAuthorizationIsOlderThanItsDate(t *testing.T) {
 	}
 }
 
-// Nothing tells a file that nobody has shown from one that is made after the revocation.
-func TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead(t *testing.T) {
-	r, now := start(t).relays[0], time.Unix(1_800_000_000, 0)
-	issued := now.Add(time.Hour)
-	require.NoError(t, r.Revoke(t.Context(), acme, now.Add(time.Minute)))
+// goodAfterARevocation makes a key file at some moment by a clock that then reads 13:00, and shows it at 13:01. The builder revoked at noon.
+func goodAfterARevocation(t *testing.T, made time.Duration) (good bool, file stream.Authorization) {
+	t.Helper()
+	r, midnight := start(t).relays[0], time.Unix(1_800_000_000, 0)
+	clockLead := 13*time.Hour - made
+	file = stream.Authorize(ethtest.Builder(0), auction.PublicKey{2}, midnight.Add(made+clockLead))
+	require.NoError(t, r.Revoke(t.Context(), acme, midnight.Add(12*time.Hour)))
 	before, err := r.RevokedBefore(acme)
 	require.NoError(t, err)
+	return !r.Date(acme, file.Gateway, file.Issued, midnight.Add(13*time.Hour+time.Minute)).Before(before), file
+}
+
+// No rule can pass this whole test, since relays are given the same bytes at the same times in both of its halves.
+func TestARevocationVoidsAnUnusedAuthorizationThatIsDatedAhead(t *testing.T) {
+	good, madeAfter := goodAfterARevocation(t, 13*time.Hour)
+	require.True(t, good, "a file that is made after the revocation")
+	good, madeBefore := goodAfterARevocation(t, 11*time.Hour)
+	require.Equal(t, madeAfter, madeBefore)
 	var breach error
-	if !r.Date(acme, auction.PublicKey{2}, issued, issued).Before(before) {
+	if good {
 		breach = errors.New("the authorization was made before the revocation, and is good once its date has come")
 	}
 	knownbug.Expect(t, "T12", breach)
@@ -75,4 +88,27 @@ func TestARevocationThatKeepsAFileSparesLaterOnesFromTheSameFastClock(t *testing
 	}
 	require.NoError(t, r.Revoke(t.Context(), acme, at(7)))
 	require.True(t, r.Date(acme, auction.PublicKey{2}, at(6), at(7)).Before(at(4)), "a later revocation goes by the sighting again")
+}
+
+func TestNoRevocationRevivesAnAuthorization(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	at := func(second int) time.Time { return now.Add(time.Duration(second) * time.Second) }
+	for name, file := range map[string]struct{ issued, first, second int }{
+		"one that follows the kept file, from a clock that is 4 s fast": {6, 3, 5},
+		"one whose date is that of a plain revocation's second half":    {8, 3, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, gateway := start(t), auction.PublicKey{2}
+			r := n.relays[0]
+			r.Date(acme, auction.PublicKey{1}, at(5), at(1))
+			r.Date(acme, gateway, at(file.issued), at(2))
+			for _, before := range []time.Time{at(file.first), at(file.second)} {
+				require.NoError(t, r.Revoke(t.Context(), acme, before))
+				require.True(t, r.Date(acme, gateway, at(file.issued), at(10)).Before(before))
+			}
+			for _, other := range n.relays {
+				require.Eventually(t, func() bool { return other.Date(acme, gateway, at(file.issued), at(10)).Before(now) }, time.Minute, 5*time.Millisecond)
+			}
+		})
+	}
 }
