@@ -8,20 +8,31 @@
 
 **Fix.** Such a report is now an estimate, and of two estimates the higher wins. A relay remembers what it served, and raises an estimate that is below that.
 
-**What is left.** The row can still be too high. The signed block is the same bytes at either value, and a relay that has just gone silent cannot be told from one that served the higher header and then died. Writing each served header to a quorum first would not settle it either, since anyone may ask for a header and only the proposer knows which it used. The higher bid was valid for the very same block, so the row never says more than the block was checked to pay.
+Any silent relay also counted as having served the best bid, so one that had been down for days raised the row of every block that was bid again after its header.
+Now it counts only if it could have. A bid is served only once a quorum has its copies, and only by a relay that is fresh. Each reply says when its sender got each copy, and when it last answered each run of each peer.
+If those who reply are a quorum, and none has answered anybody else since 400 ms before the first copy, then nobody else served that bid. This uses only monotonic clocks.
+
+**What is left.** The row can still be too high, in two ways.
+
+1. Somebody else was served the higher header. No relay can do better. Take two runs in which both headers are asked for, as P2 allows anyone to do. In one the proposer got the higher, and in the other a stranger did, or the reply was lost.
+   The signed block is the same bytes, so every relay has the same inputs and writes the same row, which is wrong in one run.
+2. A relay went silent after the higher bid was stored, or up to a second before. Serving a header sends nothing to any peer, so the others have the same inputs whether or not it served that bid.
+   `TestTheRecordIsWhatARelayServedAfterItWasLastHeard` has a relay serve a bid that was made 70 ms after its last message arrived. A relay that is killed at that moment looks the same.
+   Only a quorum's note of each header, before it is given out, would tell them apart. That adds a round trip of up to 180 ms to a request that is promised in 200 ms, and leaves the first way open.
+
+The higher bid was valid for the very same block, so the row never says more than the block was checked to pay.
 
 A row stays too low if a voter stages a higher bid for the block, can no longer send by the time that it proves valid, serves it, and then dies or restarts. The survivors see just what they would if the bid had failed its simulation.
 Simulating it again would not say whether it was served, and so would only turn this case into the first.
 
-**Test.** `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` and `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` are expected to fail.
+**Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` and `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` are expected to fail.
 
-**Failed attempts.** Ruling out a relay that nobody has heard for a while was rejected on paper: one whose replies are lost goes on serving for as long as it is fresh. Two fixes of the low case were built, and run in the simulator:
+**Failed attempts.** Three fixes of the low case were built, and run in the simulator:
 
 | Attempt | Result |
 |---|---|
 | After 10 s, record the best staged bid that nobody has withdrawn | The low case passed, but the row then had a value that the block does not pay: `TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat` failed |
 | Stage no bid for a block that the relay already knows | The row was still low when the two bids were sent within 200 ms, as the relay had not heard of the first. From 300 ms on the higher was no longer served. Every rebid would wait for its simulation before it is copied |
+| Give no receipt for a staged copy, so that a bid is served only once a quorum has it as valid | The cut-off relay no longer served the higher bid. But every simulated bid was served 26 to 64 ms later, and a flood kept an honest bid out for over 1.2 s (seed 242 of `TestFixedSeeds`) |
 
-Not built: serving a staged bid only once a quorum is known to have heard that it is valid. That would end the low case. It adds a round trip before every such bid is visible, and needs a new proof of one winner for a date.
-
-**Cost.** A row's value can rise once, when a cut heals.
+**Cost.** A row's value can rise once, when a cut heals. A look-up's reply has one more field, which is set only if the block may have several bids, and takes about 20 bytes for each peer.

@@ -2,7 +2,7 @@
 //
 // A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
 // claimed from a quorum (claim.go) while the payload is fetched (fetch.go). Beacon nodes publish
-// the block (publish.go, submit.go). The proposer is answered, and the bid recorded (record.go, sale.go).
+// the block (publish.go, submit.go). The proposer is answered, and the bid recorded (record.go, absent.go, sale.go).
 // From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
 // on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
 // One that nodes broadcast and do not import may cost its builder (suspect.go).
@@ -40,6 +40,8 @@ type Deliverer struct {
 	startedAt, nextLook time.Duration
 
 	slots map[auction.Slot]*slotState
+	// answered has when each run of a peer last had a pull answered.
+	answered map[run]time.Duration
 
 	blocks      []*block
 	readBacks   []*readBack
@@ -53,13 +55,15 @@ type slotState struct {
 	claims map[auction.PublicKey]*claim
 	// served has the bids whose headers were given out here, and withdrawn those that were staged from here in vain, by block hash.
 	served, withdrawn map[auction.Hash][]auction.Hash
+	// copied has the bids that this relay was asked to hold, by block hash.
+	copied map[auction.Hash][]copied
 	// sightings are the blocks that this relay's beacon nodes have had.
 	sightings []Sighting
 }
 
 // New returns a Deliverer that remembers nothing.
 func New(h *host.Host, w *window.Window, node Node) *Deliverer {
-	return &Deliverer{Host: h, window: w, node: node, startedAt: h.Now, slots: map[auction.Slot]*slotState{}}
+	return &Deliverer{Host: h, window: w, node: node, startedAt: h.Now, slots: map[auction.Slot]*slotState{}, answered: map[run]time.Duration{}}
 }
 
 // slot returns a slot's state for changing. Changes to a slot that has left the window are lost.
@@ -67,6 +71,7 @@ func (d *Deliverer) slot(slot auction.Slot) *slotState {
 	s := d.slots[slot]
 	if s == nil {
 		s = &slotState{claims: map[auction.PublicKey]*claim{}, served: map[auction.Hash][]auction.Hash{}, withdrawn: map[auction.Hash][]auction.Hash{}}
+		s.copied = map[auction.Hash][]copied{}
 		if slot >= d.window.Oldest() {
 			d.slots[slot] = s
 		}
@@ -77,6 +82,7 @@ func (d *Deliverer) slot(slot auction.Slot) *slotState {
 // Forget drops the slots that have left the window.
 func (d *Deliverer) Forget() {
 	maps.DeleteFunc(d.slots, func(slot auction.Slot, _ *slotState) bool { return slot < d.window.Oldest() })
+	d.forgetAnswers()
 }
 
 // Tasks counts the work in hand.

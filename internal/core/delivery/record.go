@@ -22,8 +22,8 @@ const (
 // it has no value in it, and may have been bid at several. But a proposer takes the best
 // header that it is offered, so the bid is the best that any relay served.
 //
-// A relay that is silent or has restarted may have served any of them, and then the best is
-// recorded. So a record is never below what the proposer signed, and of two the lower is truer.
+// A relay that is silent or has restarted may have served any that came before it was gone (absent.go),
+// and then the best of those is recorded. So a record is never below what the proposer signed, and of two the lower is truer.
 // Only a bid that is known to be valid is ever recorded, so one that could be too low says so.
 type recording struct {
 	search    *search
@@ -98,9 +98,7 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 		return nil
 	}
 	best := s.bids[0]
-	served := s.best(func(bid *auction.Bid) bool {
-		return s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Served, bid.ID) })
-	})
+	served := s.best(s.wasServed)
 	switch {
 	case d.Due(r.startedAt + recordLimit):
 		return best
@@ -112,9 +110,13 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 	case d.everyRelay(s.remembers):
 		return cmp.Or(served, best)
 	case d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied):
-		return best
+		return cmp.Or(s.best(func(bid *auction.Bid) bool { return s.wasServed(bid) || d.absentMayHaveServed(s, bid) }), best)
 	}
 	return nil
+}
+
+func (s *search) wasServed(bid *auction.Bid) bool {
+	return s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Served, bid.ID) })
 }
 
 // doubts reports whether the proposer may have signed a better bid. One relay's withdrawal

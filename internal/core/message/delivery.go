@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &PublishFor{}, &Published{})
@@ -53,6 +54,29 @@ type Located struct {
 	Withdrawn []auction.Hash
 	// Partial is set if the bid may be on the disk of a former voter alone, so that no voter's lack of it proves anything.
 	Partial bool
+	// History is set if the block may have been bid more than once.
+	History *History
+}
+
+// History is what one run of a relay can say of when others could have served a block's bids.
+type History struct {
+	Boot     uint64
+	Uptime   time.Duration
+	Answered []Answered
+	Copied   []Copied
+}
+
+// Answered says how long ago the sender last answered a pull from one run of a relay. A Boot of zero stands for any.
+type Answered struct {
+	Relay roster.RelayID
+	Boot  uint64
+	Age   time.Duration
+}
+
+// Copied says how long ago the sender was first asked to hold a bid.
+type Copied struct {
+	ID  auction.Hash
+	Age time.Duration
 }
 
 // Fetch asks a holder for a payload.

@@ -33,6 +33,7 @@ func (n gossiped) Abilities() message.Abilities {
 func (n gossiped) Describe(to roster.RelayID, state *message.State) {
 	state.Recovery = n.recovery.Report(to)
 	state.Claims = n.delivery.Claims()
+	n.delivery.Answered(to, state.Asked)
 	state.Paxos = n.handover.State()
 }
 

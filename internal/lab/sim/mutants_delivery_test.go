@@ -83,6 +83,10 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a silent relay may have served the best bid", Recorded, "delivery/record.go",
-		"d.Roster.IsQuorum(s.replied):\n\t\treturn best", "d.Roster.IsQuorum(s.replied):\n\t\treturn cmp.Or(served, s.bids[len(s.bids)-1])",
+		"|| d.absentMayHaveServed(s, bid) }), best)", "}), s.bids[len(s.bids)-1])",
+	},
+	{
+		"a relay that has gone silent serves while it is fresh", Recorded, "delivery/absent.go",
+		"firstCopy - freshness.Limit - drift(freshness.Limit)", "firstCopy",
 	},
 }

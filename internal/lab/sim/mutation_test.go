@@ -32,6 +32,7 @@ var stories = map[string]string{
 	"nodes alone take no new relay to a far slot":              "TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem",
 	"an older root must be shown to hold its parent hash":      "TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent",
 	"a bid that comes again is given time to be heard of":      "TestOneWinnerThoughARefusedBidIsSentAgain",
+	"a relay that has gone silent serves while it is fresh":    "TestTheRecordIsWhatARelayServedAfterItWasLastHeard",
 	"a payment may wait in the queue":                          "TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain",
 	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
 	"a rejection waits for news of a publication":              "TestABlockThatIsOnItsWayIsNotCalledRejected",

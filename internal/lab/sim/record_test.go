@@ -11,6 +11,70 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 )
 
+// bidAgainWithout has a block served, and then bid higher a while after some relays have died.
+func (s story) bidAgainWithout(dead group) (served *bid) {
+	served = s.bidEarly()
+	s.offersProposer(s.follower(usEast), served)
+	s.killAll(dead)
+	s.runFor(time.Second)
+	higher := s.rebid(served, 3000, served.builder)
+	s.offer(higher, s.follower(usWest))
+	s.runWhile(func() bool { return !higher.acked() })
+	return served
+}
+
+// recordsInTheEnd delivers a block, and waits as long as a relay does for those that are silent.
+func (s story) recordsInTheEnd(b *bid) {
+	s.runUntil(s.slotStart(b.Key.Slot))
+	s.awaitDelivery(s.deliver(s.sign(b), s.voters(usEast)[1], true))
+	s.runFor(2 * time.Second)
+	require.True(s.t, slices.Equal([]*bid{b}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
+}
+
+func TestTheRecordIsNotAValueBidAfterARelayDied(t *testing.T) {
+	for name, dead := range map[string]func(story) group{
+		"a follower":  func(s story) group { return only(s.follower(euWest)) },
+		"a voter":     func(s story) group { return only(s.voters(euWest)[0]) },
+		"two regions": func(story) group { return in(euWest, euNorth) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s story) { s.recordsInTheEnd(s.bidAgainWithout(dead(s))) })
+		})
+	}
+}
+
+func TestTheRecordIsNotAValueBidWhileARelayRestarted(t *testing.T) {
+	tell(t, func(s story) {
+		away := s.voters(euWest)[0]
+		served := s.bidAgainWithout(only(away))
+		away.down.end(s.now)
+		away.start()
+		s.recordsInTheEnd(served)
+	})
+}
+
+// Nobody hears from the relay once the higher bid exists, but it hears of that bid while it is still fresh.
+func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
+	tell(t, func(s story) { s.recordsInTheEnd(s.serveUnheard()) })
+}
+
+func (s story) serveUnheard() (higher *bid) {
+	first, mute := s.bidEarly(), s.follower(usEast)
+	s.runUntil(s.slotStart(first.Key.Slot) - 300*ms)
+	s.offersProposer(mute, first)
+	s.cut(only(mute), only(mute).others, time.Hour)
+	s.runFor(70 * ms)
+	higher = s.rebid(first, 3000, first.builder)
+	s.offer(higher, s.voters(usEast)[0])
+	for answer := s.header(mute, first.Key); answer.Bid == nil || s.ledger.find(answer.Bid) != higher; answer = s.header(mute, first.Key) {
+		require.Nil(s.t, answer.Refusal)
+		s.runFor(ms)
+	}
+	s.offersProposer(mute, higher)
+	s.killAll(only(mute))
+	return higher
+}
+
 // The signed block is the same at either value, and the relay that died may have served either.
 func TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown(t *testing.T) {
 	var breach error
