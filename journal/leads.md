@@ -14,6 +14,5 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - While a quorum waits for `recover --lost-disks`, its tables may already answer under an outdated roster.
 - A peer that never heard a new machine under an old voter's name may call it a snapshot.
 - After a reorg and back on one parent hash, `top_bid` may not send the bid that is served again.
-- A lone stalled node's duties may give a final `wrong_proposer` for Gloas builder preferences.
 - The look-up of a parent doubles its pause with no cap, and vouching can wait for it.
 - A gateway may hold 16 MiB for each of its 64 look-ups.

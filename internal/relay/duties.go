@@ -33,16 +33,16 @@ func (r *Relay) Duties() (duties []ingest.Duty, err error) {
 	return duties, err
 }
 
-// shareDuties lends this relay's list of proposers to its peers, and borrows one while its own nodes give none.
+// shareDuties lends this relay's list of proposers to its peers, and borrows one while its own nodes give no whole one.
 func (r *Relay) shareDuties(ctx context.Context) {
 	askDuties.Handle(r.calls, func(context.Context, roster.RelayID, struct{}) (lentDuties, error) {
-		if duties := r.beacon.OwnDuties(); duties != nil {
+		if duties, _ := r.beacon.OwnDuties(); duties != nil {
 			return lentDuties{duties}, nil
 		}
 		return lentDuties{}, errNoDuties
 	})
 	for range wait.Every(ctx, r.network.SlotDuration/8) {
-		if r.beacon.OwnDuties() == nil {
+		if _, whole := r.beacon.OwnDuties(); !whole {
 			r.borrowDuties(ctx)
 		}
 	}
@@ -52,10 +52,11 @@ func (r *Relay) borrowDuties(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.network.SlotDuration)
 	defer cancel()
 	voters := slices.DeleteFunc(slices.Clone(r.home().Members().AllVoters()), func(id roster.RelayID) bool { return id == r.setup.Self.ID })
-	lent, err := hedge.First(ctx, voters, lenderPatience, func(ctx context.Context, voter roster.RelayID) (lentDuties, error) {
-		return askDuties.Call(ctx, r.calls, voter, struct{}{})
+	_, _ = hedge.First(ctx, voters, lenderPatience, func(ctx context.Context, voter roster.RelayID) (lentDuties, error) {
+		lent, err := askDuties.Call(ctx, r.calls, voter, struct{}{})
+		if err == nil && !r.beacon.Borrow(lent.Duties) {
+			err = errNoDuties // the next voter may have both epochs
+		}
+		return lent, err
 	})
-	if err == nil {
-		r.beacon.Borrow(lent.Duties)
-	}
 }

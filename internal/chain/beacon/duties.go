@@ -26,51 +26,71 @@ type reading struct {
 // Duties returns the proposers of an epoch and the next, as last heard. The caller must not modify the result.
 func (c *Client) Duties() []Duty { return c.latestDuties().duties }
 
-// CurrentDuties is Duties, unless those were heard too long ago to be this epoch's and the next's.
+// CurrentDuties is Duties, unless those were heard too long ago to be this epoch's and the next's, or lack the slot on sale.
 func (c *Client) CurrentDuties() ([]Duty, error) {
 	r, n := c.latestDuties(), c.network
-	if len(r.duties) == 0 || !c.isRecent(r) && n.Epoch(r.duties[0].Slot) != n.Epoch(n.SlotAt(time.Now())) {
-		return nil, auction.Refuse(auction.Unavailable, "no beacon node, at this relay or any in reach, has said who proposes in this epoch")
+	now := n.SlotAt(time.Now())
+	if len(r.duties) == 0 || !c.isRecent(r) && n.Epoch(r.duties[0].Slot) != n.Epoch(now) || r.duties[len(r.duties)-1].Slot <= now {
+		return nil, auction.Refuse(auction.Unavailable, "no beacon node, at this relay or any in reach, has said who proposes in the coming slots")
 	}
 	return r.duties, nil
 }
 
-// OwnDuties returns those that one of these nodes has just given, or nil.
-func (c *Client) OwnDuties() []Duty {
+// OwnDuties returns those that one of these nodes has just given, or nil, and whether they have the next epoch's.
+func (c *Client) OwnDuties() (_ []Duty, whole bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.ownDuties().duties
+	own := c.ownDuties()
+	return own.duties, c.isWhole(own)
 }
 
-// Borrow takes another relay's OwnDuties, to go by while this one has none.
-func (c *Client) Borrow(duties []Duty) {
+// Borrow takes another relay's OwnDuties, to go by while this one has none as good. It reports whether they have the next epoch's.
+func (c *Client) Borrow(duties []Duty) (whole bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.borrowed = reading{duties, time.Now()}
+	lent := reading{duties, time.Now()}
+	if c.isWhole(lent) || !c.isWhole(c.borrowed) {
+		c.borrowed = lent
+	}
+	return c.isWhole(lent)
 }
 
 // isRecent allows for one poll that fails.
-func (c *Client) isRecent(r reading) bool { return time.Since(r.at) < c.network.SlotDuration*5/8 }
+func (c *Client) isRecent(r reading) bool {
+	return len(r.duties) > 0 && time.Since(r.at) < c.network.SlotDuration*5/8
+}
 
-func (c *Client) ownDuties() reading {
+// isWhole reports whether a reading is recent and has both its epochs.
+func (c *Client) isWhole(r reading) bool {
+	return c.isRecent(r) && c.network.Epoch(r.duties[len(r.duties)-1].Slot) > c.network.Epoch(r.duties[0].Slot)
+}
+
+func (c *Client) ownDuties() (best reading) {
 	for _, f := range ranked(c.feeds) {
-		if r := (reading{f.duties, f.dutiesAt}); len(r.duties) > 0 && f.unfit == nil && c.isRecent(r) {
-			return r
+		switch {
+		case f.unfit != nil || !f.Connected || !c.isRecent(f.believed):
+		case c.isWhole(f.believed):
+			return f.believed
+		case best.duties == nil:
+			best = f.believed
 		}
 	}
-	return reading{}
+	return best
 }
 
 func (c *Client) latestDuties() reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if own := c.ownDuties(); own.duties != nil {
+	own, latest := c.ownDuties(), c.borrowed
+	if c.isWhole(own) || own.duties != nil && !c.isWhole(latest) {
 		return own
 	}
-	latest := c.borrowed
+	if c.isWhole(latest) {
+		return latest
+	}
 	for _, f := range c.feeds {
-		if len(f.duties) > 0 && f.dutiesAt.After(latest.at) {
-			latest = reading{f.duties, f.dutiesAt}
+		if len(f.believed.duties) > 0 && f.believed.at.After(latest.at) {
+			latest = f.believed
 		}
 	}
 	return latest
@@ -98,10 +118,10 @@ func (f *follower) keepDuties(ctx context.Context) {
 
 func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error {
 	f.mu.Lock()
-	unfit, rebranched := f.feed.unfit, f.feed.rebranched
+	unfit, connected, rebranched := f.feed.unfit, f.feed.Connected, f.feed.rebranched
 	f.feed.rebranched = false
 	f.mu.Unlock()
-	if rebranched {
+	if rebranched || !connected {
 		*next = nil
 	}
 	if unfit != nil {
@@ -113,12 +133,21 @@ func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error 
 	if err != nil {
 		return err
 	}
+	if !slices.Equal(duties, *this) {
+		*this, *next = duties, nil
+	}
 	// The next epoch's can cost the node an epoch transition each time, so they are
 	// read again only if they may have changed, or their first slot is on sale.
-	if len(*next) == 0 || !slices.Equal(duties, *this) || f.network.Epoch(slot+1) > epoch {
-		*next, _ = f.feed.node.duties(ctx, f.network, epoch+1) // not every client will say
+	if connected && (len(*next) == 0 || f.network.Epoch(slot+1) > epoch) {
+		if later, err := f.feed.node.duties(ctx, f.network, epoch+1); err == nil { // not every client will say
+			*next = later
+		}
 	}
-	*this = duties
-	f.update(func() { f.feed.duties, f.feed.dutiesAt = slices.Concat(*this, *next), time.Now() })
+	f.update(func() {
+		// A node that has stalled still answers, from an old state.
+		if f.feed.duties = slices.Concat(*this, *next); connected {
+			f.feed.believed = reading{f.feed.duties, time.Now()}
+		}
+	})
 	return nil
 }

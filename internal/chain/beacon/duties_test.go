@@ -12,6 +12,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
 
+func ownDuties(c *Client) []Duty {
+	duties, _ := c.OwnDuties()
+	return duties
+}
+
 func TestPastEpochsDutiesAreRefusedUntilAPeerLendsItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		plan := newPlan(t, chain.Script{}, 1)
@@ -22,14 +27,14 @@ func TestPastEpochsDutiesAreRefusedUntilAPeerLendsItsOwn(t *testing.T) {
 		viewAt(plan.Slot(30).Start)
 		dying.down.Store(true)
 		viewAt(plan.Slot(31).Start)
-		require.Nil(t, client.OwnDuties())
+		require.Nil(t, ownDuties(client))
 		_, err := client.CurrentDuties()
 		require.NoError(t, err, "they are still this epoch's")
 
 		viewAt(plan.Slot(32).Start)
 		_, err = client.CurrentDuties()
 		require.Error(t, err)
-		client.Borrow(peer.OwnDuties())
+		client.Borrow(ownDuties(peer))
 		duties, err := client.CurrentDuties()
 		require.NoError(t, err)
 		require.EqualValues(t, 95, duties[63].Slot, "the peer read them as the epoch began")
@@ -41,7 +46,7 @@ func TestAReorgHasTheNextEpochsDutiesReadAgain(t *testing.T) {
 		plan := newPlan(t, chain.Script{Events: []chain.Event{{Kind: chain.Reorg, Slot: 3, At: seconds(-2)}}}, 1)
 		_, node := startNode(t, plan, chain.ServerOptions{})
 		var reorged atomic.Bool
-		client, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{"/eth/v1/validator/duties/proposer/1": func(w http.ResponseWriter, r *http.Request) {
+		client, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{nextEpochsDuties: func(w http.ResponseWriter, r *http.Request) {
 			if reorged.Load() {
 				node.handler.ServeHTTP(w, r)
 			} else {
@@ -53,5 +58,81 @@ func TestAReorgHasTheNextEpochsDutiesReadAgain(t *testing.T) {
 		reorged.Store(true)
 		viewAt(plan.Slot(3).Start.Add(-time.Second))
 		require.Equal(t, plan.Slot(32).Final().Attributes.ProposerIndex, client.Duties()[32].Index)
+	})
+}
+
+const nextEpochsDuties = "/eth/v1/validator/duties/proposer/1"
+
+// failingNextEpoch is a node that cannot name epoch 1's proposers while failing is set.
+func failingNextEpoch(node *wire, failing *atomic.Bool) *wire {
+	return overlaid(node, map[string]http.HandlerFunc{nextEpochsDuties: func(w http.ResponseWriter, r *http.Request) {
+		if failing.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			node.handler.ServeHTTP(w, r)
+		}
+	}})
+}
+
+func TestTheNextEpochsDutiesOutliveARequestThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		var failing atomic.Bool
+		client, viewAt := follow(t, failingNextEpoch(node, &failing))
+		viewAt(plan.Slot(31).Start)
+		failing.Store(true)
+		viewAt(plan.Slot(32).Start.Add(-time.Second))
+		duties, err := client.CurrentDuties()
+		require.NoError(t, err)
+		require.Len(t, duties, 64)
+	})
+}
+
+func TestTheNextEpochsDutiesComeFromWhoeverHasThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, sound := startNode(t, plan, chain.ServerOptions{})
+		var failing atomic.Bool
+		failing.Store(true)
+		alone, viewAt := follow(t, failingNextEpoch(sound, &failing))
+		backed, _ := follow(t, failingNextEpoch(sound, &failing), sound)
+		viewAt(plan.Slot(30).Start.Add(time.Second))
+		require.Len(t, backed.Duties(), 64)
+		_, err := alone.CurrentDuties()
+		require.NoError(t, err, "the slot on sale is known")
+
+		viewAt(plan.Slot(31).Start.Add(time.Second))
+		_, err = alone.CurrentDuties()
+		require.Error(t, err)
+		short, whole := alone.OwnDuties()
+		require.False(t, whole)
+		require.True(t, alone.Borrow(ownDuties(backed)))
+		require.False(t, alone.Borrow(short))
+		duties, err := alone.CurrentDuties()
+		require.NoError(t, err)
+		require.Len(t, duties, 64)
+	})
+}
+
+func TestAStalledNodeDoesNotSayWhoProposes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		server, stalling := startNode(t, plan, chain.ServerOptions{})
+		_, sound := startNode(t, plan, chain.ServerOptions{})
+		client, viewAt := follow(t, overlaid(stalling, map[string]http.HandlerFunc{
+			"/eth/v1/validator/duties/proposer/2": saying(`{"data":[{"slot":"64","validator_index":"999999"}]}`),
+		}))
+		peer, _ := follow(t, sound)
+		viewAt(plan.Slot(28).Start)
+		server.Stall()
+		viewAt(plan.Slot(33).Start)
+		require.Nil(t, ownDuties(client))
+		_, err := client.CurrentDuties()
+		require.Error(t, err)
+
+		client.Borrow(ownDuties(peer))
+		viewAt(plan.Slot(33).Start.Add(4 * time.Second))
+		require.Equal(t, peer.Duties(), client.Duties())
 	})
 }

@@ -45,7 +45,8 @@ type feed struct {
 
 	// lookedUp has the proposers that the duties lacked.
 	duties, lookedUp []Duty
-	dutiesAt         time.Time
+	// believed is the last that it gave while it was followed.
+	believed reading
 	// rebranched is set when the next epoch's duties may have changed, and dutiesDue has them read at once.
 	rebranched bool
 	dutiesDue  wait.Signal

@@ -213,6 +213,7 @@ func (f *follower) placeHead(ctx context.Context, placed func()) {
 func (f *follower) markConnected() {
 	if !f.feed.Connected {
 		f.logger.Info("following a beacon node", "node", f.feed.node.name)
+		f.feed.dutiesDue.Raise()
 	}
 	f.feed.Connected, f.feed.problem = true, ""
 }
