@@ -8,23 +8,27 @@ With the second hung, 50 invalid blocks a second held every place, and 202 of 25
 **Cause.** The node whose verdict last stood was asked first for ever, and the first pass won. Each refusal waited a second for a node that was known to be silent.
 
 **Fix.** Nodes are asked in their listed order, and a pass waits up to 1 s for those before it (`chain/blocksim/consult.go`). Every node is always
-asked. One that was silent while another answered is waited for only 250 ms, except by one block a second. A refusal waits for its second opinion in a place apart, and is
-`unavailable` if it can neither have one nor wait.
+asked. A refusal waits for its second opinion in a place apart. A node is waited for less only while there is fresh evidence that it has hung (`standing.go`).
+
+Another tester (a model) showed two faults in the first form of that, on running relays.
+
+- N10: the mark of a late node never lapsed, and a block was taken from it after 250 ms, before it could clear the mark. A strict first node that takes 350 ms was late once, and a slot later five of six blacklisted bids passed.
+  Now a slow block among answered ones marks nobody, a mark lapses after two idle seconds, and a marked node that answers a ping has its full second.
+- N11: with the second node hung, each refusal waited 1 s for it, and 18 or 19 of 80 valid bids were late. Now a refusal does not wait for a node that has missed a block, and then another with its ping.
 
 **Tests.** `TestAStrictNodeIsAskedFirstAgainOnceItWorks`, `TestALaxNodeDoesNotOverruleAStrictOneByBeingFaster` and `TestAHungNodeHoldsUpFewBlocks`. Two older tests
-demanded that a failed node be skipped, which was the bug.
+demanded that a failed node be skipped, which was the bug. For N10, `TestOneSlowAnswerDoesNotLetALaxNodeOverruleASlowerStrictOne`, `TestANodeThatIsBackHasItsFullTime` and `TestSlowBlocksAmongOthersDoNotRestANode`.
+For N11, `TestRefusalsDoNotWaitForANodeThatIsKnownToHang` and `TestANodeThatAnswersOnlyPingsHoldsUpFewBlocks`.
 
 **Failed attempts.** A version that also rested a node after a wrong refusal was dropped. A builder could have used one disputed block to switch the strict node off.
 The first fix still let the hang's first second hold every place: `TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs`.
 It also skipped a silent node for a second, so an independent tester (a model) got valid bids refused, and a blacklisted one passed, with one slow block:
-`TestOneSlowAnswerTakesAwayNoNodesSay`.
+`TestOneSlowAnswerTakesAwayNoNodesSay`. Having each refusal wait 250 ms for a hung node judged only 28 of 320 invalid blocks in time, where no wait judged 133.
+Having no marks at all was judged on paper. It is simplest, but while the first node hangs every bid is 1 s late, and a relay passes at most 48 a second.
 
 **Cost.** While the first node fails or has a wrong state, each block goes to it and then to the next. While it hangs, each block is 250 ms late, and one every two seconds
-1 s late. The next node's rules apply if the first takes longer than that. A first node that is slow, but answers within 1 s, is never passed over: every block waits for it.
+1 s late. A first node that is slow, but answers within 1 s, is never passed over: every block waits for it.
 
-**Still open,** as another tester (a model) showed on running relays. No fix was tried for either, and each has a test that is expected to fail.
-
-- N10: a mark never lapses with time. A strict first node that takes 350 ms was late once, and a slot later five of six blacklisted bids passed
-  (`TestOneSlowAnswerDoesNotLetALaxNodeOverruleASlowerStrictOne`). Letting a mark lapse after a few idle seconds would narrow it.
-- N11: with the second node hung, each refusal waits 1 s for it. Beside four senders of invalid blocks, 18 or 19 of 80 valid bids were late, by up to 2.4 s. `TestAHungNodeHoldsUpFewBlocks`
-  lost its bound on that when refusals began to wait, and `TestRefusalsDoNotWaitForANodeThatIsKnownToHang` has it now.
+A hang takes a second to find, or two if the node answers pings, and must be found again after two idle seconds. Blocks wait 1 s meanwhile. So in the tester's case of N11, where five builders share an address
+and with it one upload at a time, 10 of 80 valid bids are still late, by up to 1.4 s. Over streams none is.
+A node that has missed two blocks in turn while it answered pings counts as down until it answers a block, which one that needs over 250 ms may not get to do for two seconds after its recovery.

@@ -43,7 +43,7 @@ type Block struct {
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
 type Simulator struct {
 	urls                                     []string
-	standings                                standings
+	standings                                []standing
 	places, strangers, aside, strangersAside *semaphore.Weighted
 	http                                     *http.Client
 	logger                                   *slog.Logger
@@ -54,7 +54,7 @@ func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
 		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
 		aside: semaphore.NewWeighted(maxAside), strangersAside: semaphore.NewWeighted(maxAside / 2),
-		http: outbound.NewClient(maxBlocks), standings: standings{retryAt: make([]time.Time, len(urls))},
+		http: outbound.NewClient(maxBlocks), standings: make([]standing, len(urls)),
 	}
 }
 
@@ -77,13 +77,13 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 		defer func() { queues[i].Release(1) }()
 	}
 	// A block that one node has judged waits for another apart, since that one may have hung.
-	stepAside := sync.OnceValue(func() bool { return exchange(queues, aside) })
+	stepAside := sync.OnceFunc(func() { exchange(queues, aside) })
 
 	request, err := encodeRequest(block)
 	if err != nil {
 		return err
 	}
-	verdict, err := s.consult(ctx, request, stepAside)
+	verdict, err := s.consult(ctx, block.Fork, request, stepAside)
 	switch {
 	case err != nil:
 		return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)
@@ -94,20 +94,19 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 }
 
 // exchange swaps a place in each queue for one in each of the others, if all have room.
-func exchange(queues, others []*semaphore.Weighted) bool {
+func exchange(queues, others []*semaphore.Weighted) {
 	for i, other := range others {
 		if !other.TryAcquire(1) {
 			for _, taken := range others[:i] {
 				taken.Release(1)
 			}
-			return false
+			return
 		}
 	}
 	for i, queue := range queues {
 		queue.Release(1)
 		queues[i] = others[i]
 	}
-	return true
 }
 
 // judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.

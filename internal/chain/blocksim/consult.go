@@ -4,51 +4,30 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
 // Nodes may differ by design on what a block must pay or whom it may serve, so they are asked in the operator's order.
 // A node with a wrong state refuses every block, but could not arrive at a block's own roots by mistake. So any
 // other refusal stands only if no other node passes the block in time.
 
-const (
-	// objectionTime is how long a node has to contradict another.
-	objectionTime = timeout / 2
-	// A node that has been silent while another answered has only restingTime to overrule a pass. After restTime one block gives it the full time again.
-	restingTime, restTime = 250 * time.Millisecond, time.Second
-)
+// A node has objectionTime to contradict another. One that is resting has only restingTime, unless it answers a ping by then.
+const objectionTime, restingTime = timeout / 2, 250 * time.Millisecond
 
-var errUnchecked = errors.New("one refused the block, and the other is not answering")
-
-// standings has, for each node that is resting, when it is next given its full time.
-type standings struct {
-	mu      sync.Mutex
-	retryAt []time.Time
-}
-
-func (s *standings) set(node int, retryAt time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.retryAt[node] = retryAt
-}
-
-// rests reports whether a node is resting, as far as one more block is concerned.
-func (s *standings) rests(node int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now, retryAt := time.Now(), s.retryAt[node]
-	if !retryAt.IsZero() && !now.Before(retryAt) {
-		s.retryAt[node] = now.Add(timeout) // other blocks go by this one's result
-	}
-	return now.Before(retryAt)
+// question is a block that a node has yet to answer.
+type question struct {
+	rest
+	node    int
+	askedAt time.Time
+	pinged  bool
 }
 
 // opinion is one node's on a block.
 type opinion struct {
-	node    int
+	*question
 	verdict *rpcError
 	err     error
 }
@@ -56,26 +35,27 @@ type opinion struct {
 // hearing is one block's way through several nodes.
 type hearing struct {
 	*Simulator
-	request body
-	asked   int
-	// awaited have yet to answer, and expected are those of them that are not resting.
-	awaited, expected []int
-	opinions          chan opinion
+	fork     eth.Fork
+	request  body
+	asked    int
+	awaited  []*question
+	opinions chan opinion
+	pings    chan *question
 	// refused is the first refusal that is not final.
 	passed, refused *opinion
+	refusedAt       time.Time
 	failure         error
 }
 
-// consult returns the verdict against a block, or nil if it is good. When only a second opinion is left
-// it calls stepAside, which reports whether the block has given up its place.
-func (s *Simulator) consult(ctx context.Context, request body, stepAside func() bool) (*rpcError, error) {
+// consult returns the verdict against a block, or nil if it is good. It calls stepAside when only a second opinion is left.
+func (s *Simulator) consult(ctx context.Context, fork eth.Fork, request body, stepAside func()) (*rpcError, error) {
 	if len(s.urls) <= 1 {
 		// A lone node gets a second try, and longer for its first, since doubling a slow node's work makes it slower.
 		return hedge.First(ctx, []int{0, 1}[:2*len(s.urls)], timeout/2, func(ctx context.Context, _ int) (*rpcError, error) {
 			return s.judge(ctx, 0, request)
 		})
 	}
-	h := &hearing{Simulator: s, request: request, opinions: make(chan opinion, len(s.urls))}
+	h := &hearing{Simulator: s, fork: fork, request: request, opinions: make(chan opinion, len(s.urls)), pings: make(chan *question, len(s.urls))}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if ruling := h.run(ctx, stepAside); ruling != nil {
@@ -85,41 +65,28 @@ func (s *Simulator) consult(ctx context.Context, request body, stepAside func() 
 }
 
 // run gathers opinions until no more are needed or can be waited for. It returns a verdict that is final, if one comes.
-func (h *hearing) run(ctx context.Context, stepAside func() bool) *rpcError {
-	start, aside := time.Now(), false
-	var closing <-chan time.Time
-	for late := h.askNext(ctx); len(h.awaited) > 0 && (h.passed == nil || h.awaited[0] < h.passed.node); {
-		if h.passed == nil && h.refused != nil && !aside && len(h.expected) == 0 {
-			h.refused, h.failure = nil, errUnchecked // or a few invalid blocks would hold every place
-			return nil
-		}
+func (h *hearing) run(ctx context.Context, stepAside func()) *rpcError {
+	for late := h.askNext(ctx); len(h.awaited) > 0; {
 		select {
 		case o := <-h.opinions:
 			if o.err != nil && ctx.Err() != nil {
 				continue // it was cut short
 			}
-			answered := func(node int) bool { return node == o.node }
-			h.awaited, h.expected = slices.DeleteFunc(h.awaited, answered), slices.DeleteFunc(h.expected, answered)
-			h.standings.set(o.node, time.Time{})
-			switch {
-			case o.err != nil:
-				h.failure = o.err
-			case o.verdict == nil:
-				h.passed, closing = &o, time.After(max(time.Until(start.Add(h.timeToOverrule(o.node))), time.Nanosecond))
-				stepAside()
-			case o.verdict.isByRule():
+			h.standings[o.node].answered()
+			if o.verdict != nil && o.verdict.isByRule() {
 				return o.verdict
-			case h.refused == nil:
-				if h.refused = &o; h.passed == nil {
-					closing, aside = time.After(objectionTime), stepAside()
-				}
+			}
+			if h.note(o); o.err == nil {
+				stepAside()
 			}
 			late = h.askNext(ctx)
+		case q := <-h.pings:
+			q.rest, q.pinged = rest{}, true
 		case <-late:
 			late = h.askNext(ctx)
-		case <-closing:
-			for _, node := range h.expected {
-				h.standings.set(node, time.Now().Add(restTime))
+		case <-h.closing():
+			for _, q := range h.awaited {
+				h.standings[q.node].missed(q)
 			}
 			return nil
 		case <-ctx.Done():
@@ -130,26 +97,58 @@ func (h *hearing) run(ctx context.Context, stepAside func() bool) *rpcError {
 	return nil
 }
 
-func (h *hearing) timeToOverrule(node int) time.Duration {
-	if len(h.expected) > 0 && h.expected[0] < node {
-		return objectionTime
+func (h *hearing) note(o opinion) {
+	switch {
+	case o.err != nil:
+		h.failure = o.err
+	case o.verdict == nil:
+		h.passed = &o
+	case h.refused == nil:
+		h.refused, h.refusedAt = &o, time.Now()
 	}
-	return restingTime
+	// Only an earlier node can overrule a pass.
+	h.awaited = slices.DeleteFunc(h.awaited, func(q *question) bool { return q == o.question || h.passed != nil && q.node > h.passed.node })
+}
+
+// closing fires when every awaited node has had its time to contradict the opinion that there is.
+func (h *hearing) closing() <-chan time.Time {
+	if h.passed == nil && h.refused == nil {
+		return nil
+	}
+	wait := time.Nanosecond
+	for _, q := range h.awaited {
+		from, allowed := q.askedAt, objectionTime
+		if h.passed == nil && q.hung {
+			continue // or invalid blocks would keep other senders' bids waiting
+		} else if h.passed == nil && h.refusedAt.After(from) {
+			from = h.refusedAt
+		}
+		if q.resting {
+			allowed = restingTime
+		}
+		wait = max(wait, time.Until(from.Add(allowed)))
+	}
+	return time.After(wait)
 }
 
 // askNext asks the next node, and goes on while they are resting. It returns when the last will be late.
 func (h *hearing) askNext(ctx context.Context) (late <-chan time.Time) {
 	for h.passed == nil && h.asked < len(h.urls) {
-		node := h.asked
-		h.asked, h.awaited = node+1, append(h.awaited, node)
-		resting := h.standings.rests(node)
+		q := &question{node: h.asked, askedAt: time.Now(), rest: h.standings[h.asked].next()}
+		h.asked, h.awaited = h.asked+1, append(h.awaited, q)
 		go func() {
-			verdict, err := h.judge(ctx, node, h.request)
-			h.opinions <- opinion{node, verdict, err}
+			verdict, err := h.judge(ctx, q.node, h.request)
+			h.opinions <- opinion{q, verdict, err}
 		}()
-		if !resting {
-			h.expected = append(h.expected, node)
+		if !q.resting {
 			return time.After(patience)
+		}
+		if !q.stuck {
+			go func() {
+				if _, answered := errors.AsType[*rpcError](h.call(ctx, h.urls[q.node], emptyCall(h.fork))); answered {
+					h.pings <- q
+				}
+			}()
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package blocksim
 
 import (
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -151,27 +149,100 @@ func TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs(t *testing.T) 
 }
 
 func TestOneSlowAnswerDoesNotLetALaxNodeOverruleASlowerStrictOne(t *testing.T) {
-	var breach error
 	synctest.Test(t, func(t *testing.T) {
 		strict := counted(new(atomic.Int32), after(time.Hour, passing), after(350*time.Millisecond, underpaid))
 		s := pairOf(strict, after(300*time.Millisecond, passing))
 		require.NoError(t, s.Validate(t.Context(), block))
 		time.Sleep(12 * time.Second)
-		if answers, _ := flood(t, s, block, 6); answers[""] > 0 {
-			breach = fmt.Errorf("%d of 6 blocks passed that the first node refuses", answers[""])
-		}
+		answers, _ := flood(t, s, block, 6)
+		require.Equal(t, map[auction.Code]int{auction.SimulationFailed: 6}, answers)
 	})
-	knownbug.Expect(t, "N10", breach)
+}
+
+// pingable answers a call with no block at once, as reth and geth do.
+func pingable(blocks http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength == int64(emptyCall(block.Fork).size) {
+			objecting(invalidParams, "invalid params")(w, r)
+		} else {
+			blocks.ServeHTTP(w, r)
+		}
+	}
+}
+
+func TestANodeThatIsBackHasItsFullTime(t *testing.T) {
+	const usual, lapse = 900 * time.Millisecond, 3 * time.Second
+	hung := after(time.Hour, passing)
+	for name, c := range map[string]struct {
+		fault  http.Handler
+		blocks int
+		// The idle times come before a block is sure to wait for it, as the first node and as the second.
+		idle [2]time.Duration
+	}{
+		"after one slow block": {pingable(hung), 1, [2]time.Duration{}},
+		"after a pause":        {hung, 250, [2]time.Duration{0, lapse}},
+		"after it was stuck":   {pingable(hung), 250, [2]time.Duration{lapse, lapse}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var back atomic.Bool
+			returning := func(then http.Handler) http.HandlerFunc {
+				return func(w http.ResponseWriter, r *http.Request) {
+					if back.Load() {
+						pingable(after(usual, then))(w, r)
+					} else {
+						c.fault.ServeHTTP(w, r)
+					}
+				}
+			}
+			for place, s := range []*Simulator{pairOf(returning(underpaid), passing), pairOf(invalid, returning(passing))} {
+				want := []auction.Code{auction.SimulationFailed, ""}[place]
+				back.Store(false)
+				flood(t, s, block, c.blocks)
+				back.Store(true)
+				time.Sleep(c.idle[place])
+				answers, _ := flood(t, s, block, 6)
+				assert.Equal(t, map[auction.Code]int{want: 6}, answers, name)
+			}
+		})
+	}
+}
+
+func TestSlowBlocksAmongOthersDoNotRestANode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		strict := counted(new(atomic.Int32), after(time.Hour, passing), after(290*time.Millisecond, underpaid))
+		listed := block
+		listed.Listed = true
+		answers, _ := flood(t, pairOf(strict, passing), listed, 100)
+		require.Equal(t, map[auction.Code]int{"": 1, auction.SimulationFailed: 99}, answers)
+	})
 }
 
 func TestRefusalsDoNotWaitForANodeThatIsKnownToHang(t *testing.T) {
-	var breach error
 	synctest.Test(t, func(t *testing.T) {
 		s := pairOf(invalid, after(time.Hour, passing))
 		require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)))
-		if answers, slow := flood(t, s, block, 250); answers[auction.SimulationFailed] < 250 || slow > 3 {
-			breach = fmt.Errorf("%d of 250 answers were slow, and they were %v", slow, answers)
+		answers, slow := flood(t, s, block, 250)
+		require.Equal(t, map[auction.Code]int{auction.SimulationFailed: 250}, answers)
+		require.LessOrEqual(t, slow, 3)
+		start := time.Now()
+		for range 20 {
+			require.Equal(t, auction.SimulationFailed, codeOf(s.Validate(t.Context(), block)))
 		}
+		require.Less(t, time.Since(start), objectionTime+restingTime, "at most one waits at all")
 	})
-	knownbug.Expect(t, "N11", breach)
+}
+
+func TestANodeThatAnswersOnlyPingsHoldsUpFewBlocks(t *testing.T) {
+	stuck := pingable(after(time.Hour, passing))
+	for want, nodes := range map[auction.Code][2]http.Handler{"": {stuck, passing}, auction.SimulationFailed: {invalid, stuck}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := pairOf(nodes[0], nodes[1])
+			for range 2 {
+				require.Equal(t, want, codeOf(s.Validate(t.Context(), block)))
+			}
+			answers, slow := flood(t, s, block, 250)
+			assert.Equal(t, map[auction.Code]int{want: 250}, answers)
+			assert.LessOrEqual(t, slow, 3)
+		})
+	}
 }

@@ -9,13 +9,17 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
+func emptyCall(fork eth.Fork) body {
+	return textBody(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, methods[fork]))
+}
+
 // Ping checks that a node knows a fork's method, and objects to a call with no block.
 func Ping(ctx context.Context, address string, fork eth.Fork) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node := New(slog.Default(), address)
 	defer node.http.CloseIdleConnections()
-	err := node.call(ctx, address, textBody(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, methods[fork])))
+	err := node.call(ctx, address, emptyCall(fork))
 	switch objection, objected := errors.AsType[*rpcError](err); {
 	case err == nil:
 		return errors.New("it passed a call with no block in it")
