@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 const fitnessEvery = 500 * time.Millisecond
@@ -16,15 +17,23 @@ var errFrozen = errors.New("it has stopped answering requests")
 // keepCheckingFitness finds a node that could publish no block, though its stream is open. It
 // takes two requests that fail, since the pause that cost one may have been this relay's.
 func (f *follower) keepCheckingFitness(ctx context.Context) {
+	// A node that has called itself unfit shows otherwise only by a block of slot provenFrom or later.
+	var provenFrom auction.Slot
 	for failures := 0; wait.For(ctx, fitnessEvery); {
 		asking, cancel := context.WithTimeout(ctx, lookTimeout)
 		err := f.feed.node.checkSynced(asking)
+		if hasStatus(err, http.StatusTooManyRequests) && (failures > 0 || provenFrom > 0) && f.hasExecutedHead(asking, provenFrom) {
+			err = nil
+		}
 		cancel()
 		switch {
 		case ctx.Err() != nil:
 		case hasStatus(err, http.StatusTooManyRequests): // a proxy's limit on this request says nothing of the node
-		case err == nil || errors.Is(err, errSyncing) || errors.Is(err, errELOffline):
-			failures = 0
+		case err == nil:
+			failures, provenFrom = 0, 0
+			f.noteAilment(nil)
+		case errors.Is(err, errSyncing) || errors.Is(err, errELOffline):
+			failures, provenFrom = 0, f.network.SlotAt(time.Now())+1
 			f.noteAilment(err)
 		default:
 			if failures++; failures >= 2 {
@@ -32,6 +41,12 @@ func (f *follower) keepCheckingFitness(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// hasExecutedHead is another way for a node to show that it has recovered.
+func (f *follower) hasExecutedHead(ctx context.Context, from auction.Slot) bool {
+	head, err := f.feed.node.header(ctx, "head")
+	return err == nil && head.root != auction.Hash{} && !head.optimistic && head.slot >= from
 }
 
 func (f *follower) noteAilment(ailment error) {

@@ -1,7 +1,6 @@
 package beacon
 
 import (
-	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
@@ -56,27 +54,45 @@ func TestANodeThatAilsBehindAnOpenStreamIsNoPublisher(t *testing.T) {
 }
 
 func TestANodeThatRecoversBehindALimitingProxyIsAPublisherAgain(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
-		plan := newPlan(t, chain.Script{}, 1)
-		_, node := startNode(t, plan, chain.ServerOptions{})
-		var status atomic.Int32
-		_, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{"/eth/v1/node/syncing": func(w http.ResponseWriter, r *http.Request) {
-			if code := status.Load(); code != 0 {
-				w.WriteHeader(int(code))
-			} else {
-				node.handler.ServeHTTP(w, r)
+	answering := func(status int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }
+	}
+	failing, limiting, offline := answering(http.StatusBadGateway), answering(http.StatusTooManyRequests), saying(`{"data":{"el_offline":true}}`)
+	for name, c := range map[string]struct {
+		// head answers for the node's head once the limit has begun, unless it is nil.
+		fault, head    http.HandlerFunc
+		soon, nextSlot bool
+	}{
+		"it answers again":            {fault: failing, soon: true, nextSlot: true},
+		"it is still down":            {fault: failing, head: failing},
+		"every request is limited":    {fault: failing, head: limiting},
+		"its execution node is back":  {fault: offline, nextSlot: true},
+		"it follows the chain unseen": {fault: offline, head: saying(`{"execution_optimistic":true,"data":{"root":"` + auction.Hash{1}.String() + `","header":{"message":{"slot":"3"}}}}`)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			plan := newPlan(t, chain.Script{}, 1)
+			_, node := startNode(t, plan, chain.ServerOptions{})
+			var stage atomic.Int32
+			inStages := func(handlers ...http.HandlerFunc) http.HandlerFunc {
+				return func(w http.ResponseWriter, r *http.Request) {
+					if handler := handlers[stage.Load()]; handler != nil {
+						handler(w, r)
+					} else {
+						node.handler.ServeHTTP(w, r)
+					}
+				}
 			}
-		}}))
-		require.True(t, viewAt(plan.Slot(2).Start).Publishes())
-		status.Store(http.StatusBadGateway)
-		require.False(t, viewAt(time.Now().Add(1300*time.Millisecond)).Publishes())
-		status.Store(http.StatusTooManyRequests)
-		if !viewAt(time.Now().Add(4 * time.Second)).Publishes() {
-			breach = errors.New("a node that answers every other request still counts as down")
-		}
-	})
-	knownbug.Expect(t, "N12", breach)
+			_, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{
+				"/eth/v1/node/syncing": inStages(nil, c.fault, limiting), "/eth/v1/beacon/headers/head": inStages(nil, nil, c.head),
+			}))
+			require.True(t, viewAt(plan.Slot(2).Start).Publishes(), name)
+			stage.Store(1)
+			require.False(t, viewAt(time.Now().Add(1300*time.Millisecond)).Publishes(), name)
+			stage.Store(2)
+			require.Equal(t, c.soon, viewAt(time.Now().Add(4*time.Second)).Publishes(), name)
+			require.Equal(t, c.nextSlot, viewAt(plan.Slot(4).Start).Publishes(), name)
+		})
+	}
 }
 
 func TestOnlyAnExecutedBlockIsImportedAndOnlyANodeInSyncLacksOne(t *testing.T) {
