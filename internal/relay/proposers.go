@@ -73,12 +73,15 @@ func (r *Relay) askForPayload(ctx context.Context, request func(host.RequestID) 
 }
 
 func (r *Relay) authenticate(ctx context.Context, block *eth.SignedBlock, throttle web.Throttle) (delivery.SignedBlock, error) {
-	opening, err := serve.Authenticate(ctx, r, block, throttle)
-	if err == nil && block.Fork >= eth.Gloas {
+	proposer, keys, err := serve.Authenticate(ctx, r, block, throttle)
+	if err != nil {
+		return delivery.SignedBlock{}, err
+	}
+	if block.Fork >= eth.Gloas {
 		err = r.onChain.CheckOwnBid(block)
 	}
 	return delivery.SignedBlock{
-		Key: opening.Key, Proposer: opening.Proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(),
+		Key: keys[0], Twins: keys[1:], Proposer: proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(),
 	}, err
 }
 

@@ -28,26 +28,35 @@ type Auctions interface {
 	Leader(context.Context, auction.Key) (*auction.Bid, error)
 }
 
-// Authenticate returns the auction whose attributes a block has, and whose proposer signed it.
-// It checks signatures through throttle.
-func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (auction.Opening, error) {
+// Authenticate returns the auctions whose attributes a block has, and whose proposer signed it. There can be several,
+// since a Gloas block does not show its withdrawals. It checks signatures through throttle.
+func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (proposer auction.PublicKey, keys []auction.Key, err error) {
 	patience, cancel := context.WithTimeout(ctx, auctionPatience)
 	defer cancel()
 	misfits := func(a *eth.Attributes) bool { return block.Fits(a) != nil }
 	for poll := firstPoll; ; poll = min(2*poll, lastPoll) {
-		var err error
-		for _, a := range slices.DeleteFunc(auctions.Announced(block.Key()), misfits) {
+		fitting := slices.DeleteFunc(auctions.Announced(block.Key()), misfits)
+		for _, a := range fitting {
 			if err = throttle(ctx, func() error { return block.Verify(auctions.Network(), a.Proposer) }); err == nil {
-				return a.Opening(), nil
+				return a.Proposer, keysOf(fitting, a.Proposer), nil
 			}
 		}
 		if err != nil {
-			return auction.Opening{}, err
+			return proposer, nil, err
 		}
 		if !wait.For(patience, poll) {
-			return auction.Opening{}, whyNoAuction(ctx, auctions, block)
+			return proposer, nil, whyNoAuction(ctx, auctions, block)
 		}
 	}
+}
+
+func keysOf(announced []*eth.Attributes, proposer auction.PublicKey) (keys []auction.Key) {
+	for _, a := range announced {
+		if a.Proposer == proposer {
+			keys = append(keys, a.Opening().Key)
+		}
+	}
+	return keys
 }
 
 // whyNoAuction gives no final refusal while the news may be on its way, since some proposers would not try again.

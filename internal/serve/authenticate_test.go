@@ -72,10 +72,10 @@ func TestAuthenticate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				relay := announced{network, c.attributes, time.Now().Add(c.after), c.leader}
-				opening, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
+				_, keys, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
 				if c.want == "" {
 					require.NoError(t, err)
-					require.Equal(t, bid.Key, opening.Key)
+					require.Equal(t, []auction.Key{bid.Key}, keys)
 					return
 				}
 				var refusal *auction.Refusal
@@ -84,4 +84,27 @@ func TestAuthenticate(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGloasBlockFitsEveryAuctionOfItsProposerThatDiffersOnlyInWithdrawals(t *testing.T) {
+	network := ethtest.Network(eth.Gloas, time.Now(), 12*time.Second)
+	right := ethtest.Attributes(network, 1, auction.Hash{1}, 0)
+	submitted := ethtest.NewBid(network, right, ethtest.Builder(0), auction.Wei(1)).Submit(ethtest.NewBody(eth.Gloas, 1, 2000, 0))
+	bid, err := eth.NewValidator(network).Validate(submitted.Trace, submitted.Payload, right, ethtest.Registration(network, int(right.ProposerIndex), time.Now()))
+	require.NoError(t, err)
+	served, err := ethtest.OnChainBuilder().SignBid(network, bid, eth.NoCap)
+	require.NoError(t, err)
+	header, err := ethtest.ParsePayloadBid(served.SSZ(), true)
+	require.NoError(t, err)
+	block, err := eth.ParseBeaconBlock(network, header.SignBlock(network, right).SSZ(), true)
+	require.NoError(t, err)
+
+	odd, stranger := *right, *right
+	odd.Withdrawals = append([]eth.Withdrawal{{Amount: 1}}, right.Withdrawals...)
+	stranger.Proposer = ethtest.Builder(0).Public()
+	relay := announced{network: network, attributes: []*eth.Attributes{&odd, &stranger, right}}
+	proposer, keys, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
+	require.NoError(t, err)
+	require.Equal(t, right.Proposer, proposer)
+	require.Equal(t, []auction.Key{odd.Opening().Key, bid.Key}, keys)
 }

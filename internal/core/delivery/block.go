@@ -29,18 +29,32 @@ const (
 
 var (
 	mismatch    = auction.Refuse(auction.BlockMismatch, "the signed block does not match the bid's parent, header, commitments and execution requests")
+	unknownTwin = auction.Refuse(auction.Unavailable, "this relay has yet to hear of the auction in which the block was bid")
 	undelivered = auction.Refuse(auction.Unavailable, "the block could not be claimed and shown to be published in time")
 	otherRoster = auction.Refuse(auction.Unavailable, "this slot belongs to another roster")
 	manyBlocks  = auction.Refuse(auction.Overloaded, "too many signed blocks are waiting for this slot")
 )
 
-// SignedBlock is a blinded block that bears the signature of its auction's proposer.
-type SignedBlock message.SignedBlock
+// SignedBlock is a blinded block that bears the signature of its auction's proposer. message.SignedBlock explains its fields.
+type SignedBlock struct {
+	Key                   auction.Key
+	Proposer              auction.PublicKey
+	BlockHash, Seal, Root auction.Hash
+	Bytes                 []byte
+	// Twins are that proposer's other auctions which the block fits as well. A Gloas block does not show its withdrawals.
+	Twins []auction.Key
+}
+
+func (b *SignedBlock) fits(key auction.Key) bool {
+	return key == b.Key || slices.Contains(b.Twins, key)
+}
+
+func (b *SignedBlock) isFor(bid *auction.Bid) bool {
+	return bid.Rank.BlockHash == b.BlockHash && bid.Seal == b.Seal
+}
 
 // unlocks reports whether the block may have a bid's payload.
-func (b *SignedBlock) unlocks(bid *auction.Bid) bool {
-	return bid.Key == b.Key && bid.Rank.BlockHash == b.BlockHash && bid.Seal == b.Seal
-}
+func (b *SignedBlock) unlocks(bid *auction.Bid) bool { return b.fits(bid.Key) && b.isFor(bid) }
 
 // block is a signed block on its way to being published.
 type block struct {
@@ -98,7 +112,7 @@ func (d *Deliverer) admit(signed SignedBlock) (*block, *auction.Refusal) {
 	var same *block
 	rivals := 0
 	for _, b := range d.blocks {
-		if b.Root == signed.Root && b.Key == signed.Key {
+		if b.Root == signed.Root && (b.fits(signed.Key) || signed.fits(b.Key)) {
 			same = b
 		} else if b.turn() == signed.turn() {
 			rivals++
@@ -110,15 +124,14 @@ func (d *Deliverer) admit(signed SignedBlock) (*block, *auction.Refusal) {
 	case d.node.Inherited(slot):
 		return nil, otherRoster
 	case same != nil && len(same.requests) < maxRequestsPerBlock:
+		same.Twins = append(slices.DeleteFunc(append([]auction.Key{signed.Key}, signed.Twins...), same.fits), same.Twins...)
 		return same, nil
 	case same != nil || rivals >= maxBlocksPerTurn:
 		return nil, manyBlocks
 	}
 	d.contest(&signed)
-	b := &block{
-		SignedBlock: signed, giveUpAt: d.giveUpAt(slot), vetting: publication{alone: true},
-		search: d.newSearch(slot, signed.BlockHash, signed.unlocks), ballot: d.newBallot(signed),
-	}
+	b := &block{SignedBlock: signed, giveUpAt: d.giveUpAt(slot), vetting: publication{alone: true}, ballot: d.newBallot(signed)}
+	b.search = d.newSearch(slot, signed.BlockHash, b.unlocks)
 	d.blocks = append(d.blocks, b)
 	return b, nil
 }
@@ -183,9 +196,12 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 	switch {
 	case d.Due(b.giveUpAt) && !d.suspects(b):
 		return d.whyUndelivered(b)
-	case s.isEmpty() && s.others && d.Roster.IsQuorum(s.replied):
+	case s.isEmpty() && len(s.others) > 0 && d.Roster.IsQuorum(s.replied):
+		if d.hasEnvelope(b.Key.Slot) && slices.ContainsFunc(s.others, b.isFor) {
+			return unknownTwin
+		}
 		return mismatch
-	case s.isEmpty() && !s.others && d.deniedByAll(s) && d.Roster.IsQuorum(s.sure):
+	case s.isEmpty() && len(s.others) == 0 && d.deniedByAll(s) && d.Roster.IsQuorum(s.sure):
 		return unknownBid
 	case s.isEmpty():
 		return nil // claiming now would let a block that another relay won close this auction
@@ -212,6 +228,7 @@ func (d *Deliverer) whyUndelivered(b *block) *auction.Refusal {
 // It need not wait for the payload to cross, and is often nearer to a quorum.
 func (d *Deliverer) forward(b *block, holder host.Route) {
 	if b.fetch.holders.Tries() == 1 && len(b.requests) > 0 && d.Roster.RegionOf(holder.Peer) != d.Self.Region {
-		d.Send(holder, new(message.SignedBlock(b.SignedBlock)))
+		// Twins do not travel, so the block goes under its bid's own key.
+		d.Send(holder, &message.SignedBlock{Key: b.search.any().Key, Proposer: b.Proposer, BlockHash: b.BlockHash, Seal: b.Seal, Root: b.Root, Bytes: b.Bytes})
 	}
 }

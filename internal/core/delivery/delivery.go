@@ -113,7 +113,8 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	case *message.Claimed:
 		d.MergeClaim(*m)
 	case *message.SignedBlock:
-		_, _ = d.admit(SignedBlock(*m)) // the sender answers the proposer
+		signed := SignedBlock{Key: m.Key, Proposer: m.Proposer, BlockHash: m.BlockHash, Seal: m.Seal, Root: m.Root, Bytes: m.Bytes}
+		_, _ = d.admit(signed) // the sender answers the proposer
 		d.Tick()
 	case *message.Located:
 		d.onLocated(from, m)

@@ -25,9 +25,8 @@ type search struct {
 	rounds    int
 	nextRound time.Duration
 
-	// bids are the wanted ones that are known to be valid, best first, and others is set if any that is not wanted has turned up.
-	bids   []*auction.Bid
-	others bool
+	// bids are the wanted ones that are known to be valid, best first, and others those that are not wanted.
+	bids, others []*auction.Bid
 	// hints are the copies that gossip has named, and copies those that their holders have confirmed, staged or not.
 	hints, copies []replica
 	// confirmedAt has when each holder last said that it has a wanted bid.
@@ -64,8 +63,7 @@ func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, wants f
 
 // add files a valid bid, and returns the search's one copy of it. It returns nil for a bid that is not wanted.
 func (s *search) add(bid *auction.Bid) *auction.Bid {
-	if !s.wants(bid) {
-		s.others = true
+	if s.passesOver(bid) {
 		return nil
 	}
 	at, known := slices.BinarySearchFunc(s.bids, bid, func(a, b *auction.Bid) int {
@@ -77,6 +75,15 @@ func (s *search) add(bid *auction.Bid) *auction.Bid {
 	return s.bids[at]
 }
 
+// passesOver files a bid that is not wanted.
+func (s *search) passesOver(bid *auction.Bid) bool {
+	unwanted := !s.wants(bid)
+	if unwanted && !slices.ContainsFunc(s.others, func(other *auction.Bid) bool { return isSame(other, bid) }) {
+		s.others = append(s.others, bid)
+	}
+	return unwanted
+}
+
 // isSame compares roots as well as traces, since a trace can be staged with a wrong body.
 func isSame(a, b *auction.Bid) bool { return a.ID == b.ID && a.Root == b.Root }
 
@@ -85,6 +92,14 @@ func (s *search) isValid(bid *auction.Bid) bool {
 }
 
 func (s *search) isEmpty() bool { return len(s.bids) == 0 && len(s.copies) == 0 }
+
+// any returns a wanted bid, valid or not, of a search that is not empty.
+func (s *search) any() *auction.Bid {
+	if len(s.bids) > 0 {
+		return s.bids[0]
+	}
+	return s.copies[0].bid
+}
 
 // best returns the best bid that passes a test, or nil.
 func (s *search) best(passes func(*auction.Bid) bool) *auction.Bid {
@@ -191,8 +206,7 @@ func (s *search) take(from host.Route, reply *message.Located, now time.Duration
 }
 
 func (s *search) confirm(held replica, now time.Duration) {
-	if !s.wants(held.bid) {
-		s.others = true
+	if s.passesOver(held.bid) {
 		return
 	}
 	s.confirmedAt[held.holder] = now

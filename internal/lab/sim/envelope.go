@@ -84,7 +84,7 @@ func (p *process) look(question delivery.Look) {
 		sighting.Root, sighting.Supported = public.Root, question.Support && public.votesAt <= w.now
 		sighting.Enveloped = slices.Contains(public.takenBy, p)
 		if !slices.Contains(question.Known, public.Root) {
-			sighting.Block = &public.SignedBlock
+			sighting.Block = new(w.authenticated(public.block))
 		}
 	case !w.inGloas(question.Slot) && released != nil && released.broadcast && released.broadcastAt+released.importTime <= w.now:
 		sighting.Root, sighting.Supported = released.Root, !released.unprovable

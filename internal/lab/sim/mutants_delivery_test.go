@@ -55,7 +55,11 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a block unlocks only the bids of its own auction", Secret, "delivery/block.go",
-		"bid.Key == b.Key && ", "",
+		"b.fits(bid.Key) && ", "",
+	},
+	{
+		"a block unlocks its bid in a twin auction", Delivered, "delivery/block.go",
+		" || slices.Contains(b.Twins, key)", "",
 	},
 	{
 		"only a broadcast is proof", Secret, "delivery/submit.go",

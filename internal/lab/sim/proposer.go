@@ -195,6 +195,15 @@ func (w *world) sign(b *bid) *block {
 	return signed
 }
 
+// authenticated is a block as a relay reads it. Every other Gloas block first fits an auction with other withdrawals, which has no bids.
+func (w *world) authenticated(b *block) delivery.SignedBlock {
+	signed := b.SignedBlock
+	if w.inGloas(b.Slot) && numberOf(b.Root)%2 == 0 {
+		signed.Key.Attributes, signed.Twins = auction.Hash{0xff, 0xff}, []auction.Key{b.Key}
+	}
+	return signed
+}
+
 // scatter sends a block to a few relays. In Gloas it most often goes to the chain too, or only there.
 func (w *world) scatter(signed *block, wait time.Duration) {
 	relays := shuffled(w.dice, w.relays)[:pick(w.dice, 1, 2, 3)]
@@ -241,7 +250,7 @@ func (w *world) deliver(signed *block, r *relay, reveal bool) *attempt {
 		w.checkRejection(d, a.Refusal)
 	}}
 	p.ask(sender, func(request host.RequestID) node.Event {
-		return node.Deliver{Request: request, Block: signed.SignedBlock, Reveal: reveal}
+		return node.Deliver{Request: request, Block: w.authenticated(signed), Reveal: reveal}
 	})
 	w.expectDelivery(d)
 	return d
