@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
@@ -82,12 +83,15 @@ func TestAQuorumThatLostItsDisksWaitsForTheOperator(t *testing.T) {
 	n.nextAuction()
 	n.nextAuction()
 	assert.False(t, n.awaitStatus(t, usWest, waits).Ready)
+	query := "/relay/v1/data/validator_registration?pubkey=" + ethtest.Registration(n.eth, 0, time.Now()).Validator.String()
+	n.requireRefusedForAWhile(t, tokyo, query) // a roster that they have forgotten may have a newer one
 
 	sh := &shell{t: t, dir: filepath.Join(n.Dir, "tokyo-1"), temp: t.TempDir()}
 	sh.run("recover --config relay.toml --lost-disks")
 	for relay := range n.Relays() {
 		n.awaitReady(t, relay)
 	}
+	n.insist(t, usEast, query, jsonType, nil).require(t, http.StatusOK)
 }
 
 // A power loss just after a copy leaves the names of its files, and none or some of their bytes.

@@ -32,6 +32,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.dataDir.Checkpoint(e.Checkpoint)
 	case recovery.PutBack:
 		r.notePutBack()
+	case membership.Recovered:
+		r.tables.SetRecovering(false)
 	case membership.Save:
 		go r.saveRosters(e.Records)
 	case membership.Changed:

@@ -120,7 +120,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Roster: members, Former: r.rosters.Load().Former,
-		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, Logger: r.log,
+		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, MayBePutBack: r.tables.Withheld, Logger: r.log,
 	})
 	if !intact {
 		if err := patiently(r.repairer.Doubt); err != nil {

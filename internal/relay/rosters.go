@@ -56,6 +56,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 		return nil, false, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
 	}
 	r.tables.Withhold(epochs.MayBePutBack())
+	r.tables.SetRecovering(true)
 	r.rosters.Store(directory.New(r.setup.Self, epochs.List()))
 	r.shareTables(epochs.List())
 	r.passOnHandover(epochs)

@@ -112,6 +112,7 @@ type Epochs struct {
 
 	// wholeSince is the instant since which the folder is known to have forgotten no roster.
 	wholeSince time.Duration
+	recovered  bool
 
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts
@@ -295,6 +296,7 @@ func (l *Epochs) finish() []host.Effect {
 		l.changed = false
 		l.effects = append(l.effects, Changed{Epochs: l.List()})
 	}
+	l.noteRecovered()
 	if l.voted {
 		l.voted = false
 		l.effects = slices.Insert(l.effects, 0, host.Effect(l.checkpoint()))

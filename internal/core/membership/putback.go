@@ -5,3 +5,15 @@ func (l *Epochs) MayBePutBack() bool {
 	t := l.latest()
 	return t != nil && t.node != nil && t.node.MayBePutBack()
 }
+
+// Recovered is an effect, once in a run: news that this voter has forgotten no promise to a later roster than its latest.
+type Recovered struct{}
+
+func (l *Epochs) noteRecovered() {
+	if l.recovered {
+		return
+	}
+	if t := l.latest(); t != nil && t.node != nil && t.node.HasRecovered() && l.Yielding() == nil {
+		l.recovered, l.effects = true, append(l.effects, Recovered{})
+	}
+}

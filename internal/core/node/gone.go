@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -17,3 +18,6 @@ func (n *Node) NeedsConsent() bool { return n.recovery.NeedsConsent() }
 
 // Predates reports whether this run is known to have begun before the roster took over.
 func (n *Node) Predates() bool { return n.recovery.Predates() }
+
+// HasRecovered reports whether this voter knows from which slot on it remembers all that it did.
+func (n *Node) HasRecovered() bool { return n.recovery.Floor() != recovery.NoFloor }

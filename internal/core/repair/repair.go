@@ -201,7 +201,7 @@ func (m *Machine) Yield(until time.Duration) { m.yieldUntil = max(m.yieldUntil, 
 
 // Listed completes a List.
 func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *Inventory) {
-	inventory.WholeFrom, inventory.Drained = m.wholeFrom, slices.Clip(m.drained)
+	inventory.WholeFrom, inventory.Drained = max(inventory.WholeFrom, m.wholeFrom), slices.Clip(m.drained)
 	m.send(now, auditor, Message{Inventory: inventory})
 }
 

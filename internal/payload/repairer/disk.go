@@ -24,9 +24,15 @@ const (
 	scrubRest = time.Hour
 	// scrubRetry is the pause after a pass that could not check everything.
 	scrubRetry = 10 * time.Second
+	// verdictPatience is how long a disk that may be a snapshot lists nothing, so that a plain reboot does not look like a loss.
+	verdictPatience = 5 * time.Second
 )
 
 func (r *Repairer) list(request repair.List) {
+	doubtful := r.config.MayBePutBack != nil && r.config.MayBePutBack()
+	if doubtful && time.Since(r.start) < verdictPatience {
+		return // the auditor asks again
+	}
 	disk := r.config.Store
 	held, err := disk.Inventory(request.Slots.First, request.Slots.Last, repair.InventorySize)
 	inventory := &repair.Inventory{Round: request.Round, Refs: held.Held, Unreadable: held.Unreadable, Floor: held.Floor, Writable: disk.Writable()}
@@ -37,6 +43,9 @@ func (r *Repairer) list(request repair.List) {
 	if err != nil {
 		r.config.Logger.Warn("cannot list the stored bids", "error", err)
 		inventory = &repair.Inventory{Round: request.Round, Failed: true}
+	}
+	if doubtful {
+		inventory.WholeFrom = repair.Refilling
 	}
 	r.step(func(m *repair.Machine, now time.Duration) { m.Listed(now, request.Auditor, inventory) })
 }

@@ -39,7 +39,9 @@ type Config struct {
 	Closed func() auction.Slot
 	// Damaged, if set, is called when the store has dropped bids as corrupt, or cannot read some.
 	Damaged func()
-	Logger  *slog.Logger
+	// MayBePutBack, if set, reports that peers may yet show the disk to be a snapshot. If they do, Doubt is called first.
+	MayBePutBack func() bool
+	Logger       *slog.Logger
 }
 
 // Repairer is safe for concurrent use.

@@ -22,6 +22,7 @@ const (
 var (
 	errNoVoter     = errors.New("this relay has no seat yet")
 	errOtherRoster = errors.New("the roster is changing")
+	errRecovering  = errors.New("this voter has yet to recover from its restart")
 )
 
 // handler answers a call. Every request and every reply is a list of byte strings.
@@ -44,8 +45,11 @@ func (t *Table) serve(ctx context.Context, method string, request message) (repl
 		err = t.Under(request.Serial, handle)
 	case methodHold:
 		// Records are welcome from anyone, and stay when this relay catches up with a later roster.
+		sure := t.standing.isSure()
 		if handle() == nil && request.Serial < t.newest() {
 			err = errOtherRoster
+		} else if err == nil && !sure {
+			err = errRecovering
 		}
 	default:
 		err = handle()

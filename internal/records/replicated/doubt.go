@@ -12,6 +12,9 @@ import (
 // Withhold keeps the copies from counting while peers may yet show that the data folder is an old one.
 func (g *Group) Withhold(on bool) { g.withheld.Store(on) }
 
+// Withheld reports whether they may.
+func (g *Group) Withheld() bool { return g.withheld.Load() }
+
 // Doubt says that they have. It returns once every table has that on its disk.
 func (g *Group) Doubt() (err error) {
 	g.putBack.Store(true)
@@ -36,4 +39,25 @@ func (g *Group) Forgot() bool {
 		view, err := t.InForce()
 		return err == nil && view.Roster.Votes(t.config.Self) && !t.standing.isWhole()
 	})
+}
+
+// SetRecovering says whether this relay has yet to be sure that it has forgotten no roster change.
+// Until then it may be a voter of a roster that has been replaced, and so is part of no quorum.
+func (g *Group) SetRecovering(on bool) {
+	g.recovering.Store(on)
+	for _, t := range g.all() {
+		t.standing.changed.Raise()
+	}
+}
+
+// inDoubt reports whether the copy may be older than it seems, or its roster may be. The caller holds the lock.
+func (s *standing) inDoubt() bool {
+	return s.group.withheld.Load() || s.group.recovering.Load() && s.view.Roster.Votes(s.self)
+}
+
+// isSure reports whether this relay's roster and promises can be relied on.
+func (s *standing) isSure() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.inDoubt()
 }

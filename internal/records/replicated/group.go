@@ -34,6 +34,7 @@ type Group struct {
 	// Doubted is set if the data folder may be an old copy.
 	Doubted           bool
 	withheld, putBack atomic.Bool
+	recovering        atomic.Bool
 
 	// successor is the least Serial that a roster can have which may have taken over unseen.
 	successor atomic.Uint64

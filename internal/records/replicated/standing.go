@@ -131,7 +131,7 @@ func (s *standing) waitsFor() []roster.RelayID {
 func (s *standing) spares(relay roster.RelayID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.settled && s.whole && !s.view.Roster.Votes(relay) && (s.view.Previous == nil || !s.view.Previous.Votes(relay))
+	return s.settled && s.whole && !s.inDoubt() && !s.view.Roster.Votes(relay) && (s.view.Previous == nil || !s.view.Previous.Votes(relay))
 }
 
 // tookIn notes that this copy has all that a peer's had at some time in a round.
@@ -197,7 +197,8 @@ func (s *standing) covers(members *roster.Roster) bool {
 		_, heard := s.heard[id]
 		return !heard && id != s.self && !slices.Contains(s.gone, id)
 	}
-	return members.KeepsACopy(whole) || !slices.ContainsFunc(members.AllVoters(), unheard)
+	// If too few copies are whole, none of those voters need remember the roster that has the rest.
+	return members.KeepsACopy(whole) || !s.inDoubt() && !slices.ContainsFunc(members.AllVoters(), unheard)
 }
 
 func (s *standing) isSettled() bool {
@@ -245,7 +246,7 @@ func (t *Table) Counts() error {
 	s := &t.standing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.whole || !s.settled && s.handingOver() || t.config.Group.withheld.Load() {
+	if !s.whole || !s.settled && s.handingOver() || s.inDoubt() {
 		return errPartial
 	}
 	return nil

@@ -195,7 +195,7 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 	inTouch := time.Since(*t.reachedAt.Load()) < 4*distantPeriod
 	spared := len(asker) == 2 && (inTouch || view.Roster.Regions() == 1) && t.standing.spares(roster.RelayID(binary.BigEndian.Uint16(asker)))
 	reply = [][]byte{nil}
-	whole := t.standing.isWhole()
+	whole := t.standing.isSure() && t.standing.isWhole()
 	if !bytes.Equal(digest, t.summaries.total().digest()) {
 		for b := range bucket(buckets) {
 			reply = append(reply, t.summaries.get(b).digest())
