@@ -36,7 +36,7 @@ func viewOf(self config.Member, epochs []membership.Epoch) replicated.View {
 		for _, former := range e.Former {
 			view.Former = append(view.Former, former.Members.AllVoters()...)
 		}
-		view.Roster, view.Serial, view.From, view.Proposed = e.Members, serialOf(e.File), e.From, false
+		view.Roster, view.Fingerprint, view.Serial, view.From, view.Proposed = e.Members, e.Fingerprint, serialOf(e.File), e.From, false
 	}
 	return view
 }
@@ -75,7 +75,7 @@ func (r *Relay) passOnHandover(l *membership.Epochs) {
 		r.tables.SetYielding(serialOf(file))
 	}
 	if file := l.Awaited(); file != nil {
-		r.tables.SetAwaited(serialOf(file))
+		r.tables.SetAwaited(file.Fingerprint)
 	}
 }
 

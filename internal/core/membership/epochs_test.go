@@ -163,3 +163,17 @@ func TestANewVoterMakesUpNoQuorumOfACandidateWhileItIsFilling(t *testing.T) {
 		assert.Equal(t, !filling, replies(2))
 	}
 }
+
+func TestAVoterSaysOnceThatItHasRecovered(t *testing.T) {
+	recovered := func(l *Epochs) bool {
+		_, at := find[Recovered](l.Step(node.Time{}, node.Tick{}))
+		return at >= 0
+	}
+	config := Config{Installed: fileOf(1), Saved: []Record{{Document: []byte{1}, Recovery: recovery.Record{Witness: true, Slot: 1}}}}
+	assert.False(t, recovered(start(t, config)), "its disk may be a snapshot")
+
+	config.Checkpoint = &message.Checkpoint{Rosters: []roster.Fingerprint{1}, States: []*message.State{{}}}
+	l := start(t, config)
+	assert.True(t, recovered(l))
+	assert.False(t, recovered(l))
+}

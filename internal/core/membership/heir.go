@@ -48,8 +48,10 @@ func (l *Epochs) inheritance(file *File) (start node.Durable) {
 	if at == 0 || l.list[at-1].Recovery.Heir == nil {
 		return start
 	}
-	if heir, listed := file.successorOf(*l.list[at-1].Recovery.Heir, l.list[at-1].File); listed {
+	before := l.list[at-1]
+	if heir, listed := file.successorOf(*before.Recovery.Heir, before.File); listed {
 		start.Recovery.Heir, start.Recovery.Witness = &heir, file.Members.Votes(heir)
+		start.Recovery.Rekeyed = before.Recovery.Rekeyed || heir != *before.Recovery.Heir
 	}
 	return start
 }

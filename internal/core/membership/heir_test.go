@@ -39,5 +39,7 @@ func TestAFolderPassesToANewKeyOnlyUnderItsOldName(t *testing.T) {
 		next.Members = rostertest.Voters(1, 1, 3)
 		next.Keys, next.Names = map[roster.RelayID][32]byte{0: {}, 1: {}, 3: {3}}, map[roster.RelayID]string{0: "ada", 1: "bo", 3: name}
 		assert.Equal(t, passes, l.inheritance(next).Recovery.Witness, name)
+		assert.Equal(t, passes, l.inheritance(next).Recovery.Rekeyed, name)
+		assert.False(t, l.inheritance(fileOf(2)).Recovery.Rekeyed)
 	}
 }

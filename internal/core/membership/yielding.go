@@ -14,11 +14,12 @@ func (l *Epochs) Yielding() *File {
 	return nil
 }
 
-// Awaited returns the latest roster if this run saw it take over from the one before, which is in hand.
+// Awaited returns the latest roster, or else the candidate, if this run began before it took over from the one before, which is in hand.
 func (l *Epochs) Awaited() *File {
-	t := l.latest()
-	if at := slices.Index(l.list, t); at > 0 && t.node != nil && t.node.Predates() && t.follows(l.list[at-1].File) {
-		return t.File
+	for _, t := range []*epoch{l.latest(), l.candidate()} {
+		if at := slices.Index(l.list, t); at > 0 && t.node != nil && t.node.Predates() && t.follows(l.list[at-1].File) {
+			return t.File
+		}
 	}
 	return nil
 }

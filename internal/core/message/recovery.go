@@ -22,6 +22,8 @@ type Recovery struct {
 	// Waived, if set, is how long ago an operator said to go on without the voters in Gone.
 	Waived *time.Duration
 	Gone   []roster.RelayID
+	// Inherited is set if YouSaved was reported under an earlier key of the asker's name, perhaps by another machine.
+	Inherited bool
 }
 
 // Checkpoint is what a voter would have told a peer that knew nothing, under each roster.

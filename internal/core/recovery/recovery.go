@@ -50,6 +50,10 @@ type Record struct {
 	// Highest is the highest Slot saved under any roster, and Peers the highest that each voter has reported, in roster order.
 	Highest auction.Slot `json:",omitempty"`
 	Peers   []auction.Slot
+	// Inherited lists the voters whose mark in Peers was made under an earlier key, perhaps by another machine.
+	Inherited []roster.RelayID `json:",omitempty"`
+	// Rekeyed is set if this folder has run under an earlier key. It is package membership's to set.
+	Rekeyed bool `json:",omitempty"`
 	// LostBids is set, until the voter is a witness again, if its bids have gone and its other files have not.
 	LostBids bool `json:",omitempty"`
 	// Heir is the relay that this folder makes a witness under later rosters. It is package membership's to set.
@@ -171,7 +175,7 @@ func (r *Recovery) Tick() {
 // Report returns this relay's part of a State for a peer.
 func (r *Recovery) Report(to roster.RelayID) message.Recovery {
 	report := message.Recovery{
-		Witness: r.record.Witness, Saved: r.saved.Slot, Newest: r.newest(), OnSale: r.onSale(), YouSaved: r.marks.peers[to],
+		Witness: r.record.Witness, Saved: r.saved.Slot, Newest: r.newest(), OnSale: r.onSale(), YouSaved: r.marks.peers[to], Inherited: r.marks.inherited[to],
 		NotInForce: r.ageOf(r.notInForceAt), Waived: r.ageOf(r.probe.waivedAt),
 	}
 	if report.Waived != nil {
@@ -191,8 +195,8 @@ func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
 		return
 	}
 	report := &state.Recovery
-	r.marks.raise(peer, report.Saved)
-	if r.MayBePutBack() && report.YouSaved > r.marks.own {
+	r.marks.raise(peer, report.Saved, false)
+	if r.MayBePutBack() && report.YouSaved > r.marks.own && (!report.Inherited || r.record.Rekeyed) {
 		r.record.Witness = false // the disk was put back in a way that it could not tell
 		r.host.Emit(PutBack{})
 	}

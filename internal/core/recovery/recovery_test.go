@@ -224,11 +224,27 @@ func TestAnEarlierWaiverDoesNotHideConsent(t *testing.T) {
 // A new id under an old name may be another machine, beside which the old one runs on.
 func TestANewKeyTakesTheOldOnesMarkOnlyIfItHasNone(t *testing.T) {
 	marks := NewMarks()
-	marks.raise(1, onSale)
-	marks.raise(2, onSale-3)
+	marks.raise(1, onSale, false)
+	marks.raise(2, onSale-3, false)
 	marks.Rekey(1, 2)
 	marks.Rekey(1, 3)
 	assert.Equal(t, []auction.Slot{0, onSale, onSale - 3, onSale, 0}, marks.Onto(rostertest.Voters(1, 1, 1, 1, 1), Record{}).Peers)
+}
+
+func TestAnOldKeysMarkUnmasksOnlyAFolderThatHasHadAnother(t *testing.T) {
+	members := rostertest.Voters(1, 1, 1, 1, 1)
+	heard := NewMarks()
+	heard.raise(9, onSale+3, false)
+	heard.Rekey(9, 1)
+	report := start(heard.Onto(members, intact)).Report(1) // of a peer that has restarted since
+	for _, rekeyed := range []bool{false, true} {
+		v := start(Record{Witness: true, Slot: onSale, Rekeyed: rekeyed})
+		v.hear(func(s *message.State) { s.Recovery = report }, 1)
+		assert.Equal(t, !rekeyed, v.MayBePutBack(), "it is still a witness")
+	}
+
+	heard.raise(1, onSale+4, false)
+	assert.Empty(t, heard.Onto(members, intact).Inherited, "the new key has spoken for itself")
 }
 
 func TestAWaiverCannotStandInForAQuorum(t *testing.T) {

@@ -193,3 +193,22 @@ func TestARefillUnderAnOutdatedRosterDoesNotCount(t *testing.T) {
 		assert.False(t, c.relays[1].Progress().Whole, "only the silent voter has the bid")
 	})
 }
+
+// If relay 1's disk is a snapshot, the silent relay 0 has the last copy of what they saved since.
+func TestADiskThatMayBeASnapshotLetsNoAuditDoWithoutASilentVoter(t *testing.T) {
+	for lasts, whole := range map[time.Duration]bool{verdictPatience / 2: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1)
+			time.Sleep(2 * time.Second) // for the end of the first refill to be recorded
+			c.relays[0].stop()
+			c.handlers.Delete(roster.RelayID(0))
+			for _, r := range c.relays[1:] {
+				c.restart(r, r.files)
+			}
+			c.relays[1].mayBePutBack.Store(true)
+			defer time.AfterFunc(lasts, func() { c.relays[1].mayBePutBack.Store(false) }).Stop()
+			time.Sleep(4 * verdictPatience)
+			assert.Equal(t, whole, c.relays[2].Progress().Whole, lasts)
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +40,8 @@ type relay struct {
 	files   vfs.FS
 	disk    *store.Store
 	stop    func()
+
+	mayBePutBack atomic.Bool
 }
 
 func (r *relay) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) {
@@ -94,7 +97,7 @@ func (c *cluster) startWith(id roster.RelayID, files vfs.FS, opened func()) {
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
 	opened()
-	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed})
+	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed, MayBePutBack: r.mayBePutBack.Load})
 	if !intact {
 		require.NoError(c.t, r.Doubt())
 	}

@@ -15,7 +15,8 @@ import (
 // The database holds:
 //
 //	"format"            formatVersion
-//	"PARTIAL"           nothing, while the copy is not whole
+//	"PARTIAL"           while the copy is not whole: the roster that it joins, or zero or nothing
+//	"CARRIES"           the Serial of the last roster under which it was settled
 //	"tally"             package kv's count of the writes
 //	'r' bucket key      the key's record
 //	's' bucket          the bucket's summary

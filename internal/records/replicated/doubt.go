@@ -20,7 +20,7 @@ func (g *Group) Doubt() (err error) {
 	g.putBack.Store(true)
 	for _, t := range g.all() {
 		t.standing.forget()
-		err = errors.Join(err, t.db.Write(t.mark))
+		err = errors.Join(err, t.db.Write(t.markLoss))
 	}
 	return err
 }
@@ -45,9 +45,7 @@ func (g *Group) Forgot() bool {
 // Until then it may be a voter of a roster that has been replaced, and so is part of no quorum.
 func (g *Group) SetRecovering(on bool) {
 	g.recovering.Store(on)
-	for _, t := range g.all() {
-		t.standing.changed.Raise()
-	}
+	g.wake()
 }
 
 // inDoubt reports whether the copy may be older than it seems, or its roster may be. The caller holds the lock.

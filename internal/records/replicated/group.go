@@ -16,6 +16,8 @@ import (
 type View struct {
 	// Roster need not list this relay, which may be about to join.
 	Roster *roster.Roster
+	// Fingerprint is that roster's.
+	Fingerprint roster.Fingerprint
 	// From is its first slot, and Previous the roster before it, for as long as that has slots to finish.
 	From     auction.Slot
 	Previous *roster.Roster
@@ -38,7 +40,7 @@ type Group struct {
 
 	// successor is the least Serial that a roster can have which may have taken over unseen.
 	successor atomic.Uint64
-	awaited   atomic.Pointer[uint64]
+	awaited   atomic.Uint64
 
 	mu     sync.Mutex
 	view   View
@@ -67,8 +69,18 @@ func (g *Group) SetView(view View) {
 // SetYielding says that the roster with a Serial has accepted a successor.
 func (g *Group) SetYielding(serial uint64) { g.successor.Store(serial + 1) }
 
-// SetAwaited says that this run began before the roster with a Serial took over.
-func (g *Group) SetAwaited(serial uint64) { g.awaited.Store(&serial) }
+// SetAwaited says that this run began before a roster took over, if it has yet.
+func (g *Group) SetAwaited(awaited roster.Fingerprint) {
+	if g.awaited.Swap(uint64(awaited)) != uint64(awaited) {
+		g.wake()
+	}
+}
+
+func (g *Group) wake() {
+	for _, t := range g.all() {
+		t.standing.changed.Raise()
+	}
+}
 
 // Waive takes an operator's word that some voters are gone, and hold nothing that the rest have lost.
 func (g *Group) Waive(gone []roster.RelayID) {

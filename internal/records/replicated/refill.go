@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
@@ -10,51 +11,74 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 const (
 	// partialKey is in the database while the copy is not whole.
 	partialKey  = "PARTIAL"
+	carriesKey  = "CARRIES"
 	refillRetry = 100 * time.Millisecond
-	// unmarkRetry is how often a whole copy tries again to say so on disk.
-	unmarkRetry = 5 * time.Second
+	// markRetry is how often a copy tries again to record its standing.
+	markRetry = 5 * time.Second
 )
 
 // opened runs each time that the database is opened, which may be after damage.
 func (t *Table) opened(db *pebble.DB) error {
 	mark, err := kv.Get(db, []byte(partialKey))
-	if err != nil {
+	carried, also := kv.Get(db, []byte(carriesKey))
+	if err := errors.Join(err, also); err != nil {
 		return err
 	}
-	if mark != nil {
-		t.standing.forget()
-	}
-	if !t.standing.isWhole() {
-		if err := t.mark(db); err != nil {
+	found := lasting{whole: mark == nil, joins: roster.Fingerprint(numberIn(mark)), carries: numberIn(carried)}
+	t.marked.Store(&found)
+	if t.standing.load(found); !t.standing.isWhole() {
+		if err := t.markLoss(db); err != nil {
 			return err
 		}
 	}
 	return t.summaries.load(db)
 }
 
-// mark records that the copy is not whole.
-func (t *Table) mark(db *pebble.DB) error {
-	defer t.marked.Store(true)
-	return kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) error {
-		mark, err := kv.Get(db, []byte(partialKey))
-		if mark == nil {
-			err = errors.Join(err, batch.Set([]byte(partialKey), nil, nil))
-		}
-		for _, key := range t.config.Claims {
+func numberIn(value []byte) (number uint64) {
+	_, _ = binary.Decode(value, binary.BigEndian, &number) // none counts as zero
+	return number
+}
+
+// markLoss records that the copy may have lost anything.
+func (t *Table) markLoss(db *pebble.DB) error { return t.mark(db, t.config.Claims...) }
+
+// mark records the copy's standing, and deletes some keys with that.
+func (t *Table) mark(db *pebble.DB, void ...[]byte) error {
+	t.marking.Lock()
+	defer t.marking.Unlock()
+	now := t.standing.lasting()
+	err := kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) error {
+		err := batch.Set([]byte(carriesKey), binary.BigEndian.AppendUint64(nil, now.carries), nil)
+		for _, key := range void {
 			err = errors.Join(err, batch.Delete(key, nil))
 		}
-		return err
+		if now.whole {
+			return errors.Join(err, batch.Delete([]byte(partialKey), nil))
+		}
+		return errors.Join(err, batch.Set([]byte(partialKey), binary.BigEndian.AppendUint64(nil, uint64(now.joins)), nil))
 	})
+	if t.marked.Store(&now); err != nil {
+		t.marked.Store(nil)
+	}
+	return err
+}
+
+// keepMarked records the standing if it has changed. Until that works, a restart merely costs another refill.
+func (t *Table) keepMarked() {
+	if marked := t.marked.Load(); marked == nil || *marked != t.standing.lasting() {
+		_ = t.db.Write(func(db *pebble.DB) error { return t.mark(db) })
+	}
 }
 
 // keepSettled settles the copy whenever that is due.
 func (t *Table) keepSettled(ctx context.Context) {
-	for t.Refill(ctx); t.awaitChange(ctx, unmarkRetry); {
+	for t.Refill(ctx); t.awaitChange(ctx, markRetry); {
 		t.Refill(ctx)
 	}
 }
@@ -85,25 +109,12 @@ func (t *Table) Refill(ctx context.Context) {
 			})
 		}
 		for now := round; now == round && !t.standing.isSettled() && t.awaitChange(ctx, refillRetry); {
+			t.keepMarked()
 			_, now = t.standing.current()
 		}
 		stop()
 		pulls.Wait()
 		t.standing.changed.Raise() // a new round may be due
 	}
-	if t.marked.Load() {
-		t.unmark()
-	}
-}
-
-// unmark records that the copy is whole. Until that works, a restart merely costs another refill.
-func (t *Table) unmark() {
-	_ = t.db.Write(func(db *pebble.DB) error {
-		if !t.standing.isWhole() {
-			return nil
-		}
-		err := db.Delete([]byte(partialKey), pebble.Sync)
-		t.marked.Store(err != nil)
-		return err
-	})
+	t.keepMarked()
 }

@@ -45,6 +45,10 @@ type standing struct {
 	whole, settled bool
 	// keptAll is set while the copy has lost nothing since it was opened.
 	keptAll bool
+	// joins is a roster under which the copy has lost nothing, as it began to fill before that took over.
+	joins roster.Fingerprint
+	// carries is the Serial of the last roster under which it was settled. It has all that earlier ones confirmed.
+	carries uint64
 	// partialSince is when the copy was last found not to be whole.
 	partialSince time.Time
 	// round tells apart the attempts to settle, and heard has whether each copy that this one has taken in was whole.
@@ -91,7 +95,7 @@ func (s *standing) unsettle() {
 func (s *standing) forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.whole, s.keptAll, s.partialSince = false, false, time.Now()
+	s.whole, s.keptAll, s.joins, s.carries, s.partialSince = false, false, 0, 0, time.Now()
 	s.unsettle()
 }
 
@@ -157,6 +161,10 @@ func (s *standing) tookIn(round int, peer roster.RelayID, theirs condition) (cou
 		s.heard = map[roster.RelayID]bool{}
 	}
 	s.heard[peer] = s.heard[peer] || theirs.whole
+	// A joiner lacks only what earlier rosters confirmed, and their voters may have gone.
+	if theirs.whole && theirs.carries == s.view.Serial && s.isJoiner() && s.votes() {
+		s.settle()
+	}
 	s.conclude()
 	return true
 }
@@ -167,17 +175,59 @@ func (s *standing) conclude() {
 	case s.settled || s.view.Proposed:
 	case !s.votes():
 		s.settled = slices.ContainsFunc(s.view.Roster.AllVoters(), func(id roster.RelayID) bool { return s.heard[id] })
-	case s.mayHaveForgotten() && !s.covers(s.view.Roster): // the last roster's voters lack what was confirmed since
+	case !s.whole && !s.isJoiner() && !s.covers(s.view.Roster): // the last roster's voters lack what was confirmed since
 	case s.previous != nil && s.covers(s.previous), !s.handingOver() && s.covers(s.view.Roster):
-		s.whole, s.settled, s.previous = true, true, nil
-		s.changed.Raise()
+		s.settle()
 	}
 }
 
-// mayHaveForgotten reports whether the copy may lack a write that it confirmed under the roster in force. A joiner's cannot.
-func (s *standing) mayHaveForgotten() bool {
-	awaited := s.group.awaited.Load()
-	return !s.whole && (!s.keptAll || awaited == nil || *awaited != s.view.Serial)
+func (s *standing) settle() {
+	s.whole, s.settled, s.previous, s.carries = true, true, nil, s.view.Serial
+	s.changed.Raise()
+}
+
+// isJoiner reports whether the copy is filling, but has every write that it confirmed under the roster in force.
+func (s *standing) isJoiner() bool {
+	s.noteAwaited()
+	return !s.whole && !s.view.Proposed && s.joins != 0 && s.joins == s.view.Fingerprint
+}
+
+// noteAwaited lets no later roster take the place of the one in force.
+func (s *standing) noteAwaited() {
+	if awaited := roster.Fingerprint(s.group.awaited.Load()); s.keptAll && awaited != 0 && (s.joins == 0 || s.joins != s.view.Fingerprint) {
+		s.joins = awaited
+	}
+}
+
+// lasting is the part of a standing that is kept on disk.
+type lasting struct {
+	whole   bool
+	joins   roster.Fingerprint
+	carries uint64
+}
+
+func (s *standing) lasting() lasting {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.noteAwaited(); s.whole {
+		return lasting{whole: true, carries: s.carries}
+	}
+	return lasting{joins: s.joins}
+}
+
+// load takes in what a database says as it is opened. That stands only if nothing has cast doubt on the copy.
+func (s *standing) load(found lasting) {
+	s.mu.Lock()
+	trusted := s.whole && !s.keptAll
+	s.mu.Unlock()
+	if !found.whole {
+		s.forget()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if trusted {
+		s.joins, s.carries = found.joins, found.carries
+	}
 }
 
 func (s *standing) opened() {

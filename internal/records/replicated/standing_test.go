@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
@@ -269,7 +268,7 @@ func TestAJoinerIsFilledByTheOldQuorumThoughAVoterIsDown(t *testing.T) {
 			next, err := c.Roster.WithVoters([]roster.RelayID{1, 2, 3})
 			require.NoError(t, err)
 			for _, r := range c.relays {
-				r.config.Group.SetView(View{Roster: next, Serial: 1, Previous: c.Roster})
+				r.config.Group.SetView(View{Roster: next, Fingerprint: 1, Serial: 1, Previous: c.Roster})
 			}
 			joiner := c.relays[3]
 			if joiner.config.Group.SetAwaited(1); damaged {
@@ -282,25 +281,94 @@ func TestAJoinerIsFilledByTheOldQuorumThoughAVoterIsDown(t *testing.T) {
 	}
 }
 
+// restartUnder is restart for a relay that knows of a later roster.
+func (c *cluster) restartUnder(t *testing.T, id roster.RelayID, view View, doubted bool) {
+	group, dir := &Group{Doubted: doubted}, c.relays[id].config.Dir
+	group.SetView(view)
+	require.NoError(t, c.relays[id].Close())
+	c.relays[id] = open(t, c.Network, id, func(config *Config) { config.Dir, config.Group = dir, group })
+}
+
 // A retired roster's leaver answers only repair.
 func TestAJoinerFillsThoughTheLeaverHasGoneAndAVoterHasDied(t *testing.T) {
+	const leaver, dead, stayer, joiner = 0, 1, 2, 3
 	members := []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}, {ID: 3}}
-	c := &cluster{Network: replicatedtest.New(t, members)}
-	for _, m := range members {
-		c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
+	for name, fills := range map[string]bool{
+		"plain": true, "both restart": true,
+		"the joiner is restored": false, "the joiner is put back": false, "the joiner starts late": false, "the stayer never heard the old voters": false,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{Network: replicatedtest.New(t, members)}
+			for _, m := range members {
+				c.relays = append(c.relays, open(t, c.Network, m.ID, func(*Config) {}))
+			}
+			for _, r := range c.relays[:joiner] {
+				r.Refill(t.Context())
+			}
+			require.NoError(t, c.relays[leaver].Absorb(list(record(1, 1)))) // which the dead voter confirmed with it
+			if name != "the joiner starts late" {
+				c.relays[joiner].config.Group.SetAwaited(1)
+				c.relays[joiner].Refill(t.Context())
+			}
+			next, err := c.Roster.WithVoters([]roster.RelayID{dead, stayer, joiner})
+			require.NoError(t, err)
+			view := View{Roster: next, Fingerprint: 1, Serial: 1, Previous: c.Roster}
+			for _, r := range c.relays {
+				r.config.Group.SetView(view)
+			}
+			if c.SetDown(true, dead); name != "the stayer never heard the old voters" {
+				c.relays[stayer].Refill(t.Context())
+			}
+			c.SetDown(true, leaver)
+
+			switch view.Previous = nil; name {
+			case "both restart":
+				c.restartUnder(t, stayer, view, false)
+				c.restartUnder(t, joiner, view, false)
+			case "the joiner is restored":
+				c.restartUnder(t, joiner, view, true)
+				c.restartUnder(t, joiner, view, false)
+			case "the joiner is put back":
+				require.NoError(t, c.relays[joiner].config.Group.Doubt())
+				c.restartUnder(t, joiner, view, false)
+			}
+			require.NoError(t, c.relays[joiner].Pull(t.Context(), stayer))
+			require.Equal(t, fills, c.relays[joiner].Counts() == nil)
+			require.True(t, !fills || holds(c.relays[joiner], record(1, 1)))
+		})
 	}
-	for _, r := range c.relays[:3] {
-		r.Refill(t.Context())
+}
+
+func TestAVoterThatHasYetToRecoverIsPartOfNoQuorum(t *testing.T) {
+	for name, doubt := range map[string]func(*Group, bool){"withheld": (*Group).Withhold, "recovering": (*Group).SetRecovering} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			doubted := c.relays[4].config.Group
+			doubt(doubted, true)
+			c.SetDown(true, 0, 1, 2)
+			require.Error(t, put(t, c.relays[5], record(1, 1)))
+			theirs, err := c.relays[5].pull(t.Context(), 4)
+			require.NoError(t, err)
+			require.False(t, theirs.whole)
+
+			doubt(doubted, false)
+			require.NoError(t, put(t, c.relays[5], record(1, 1)))
+		})
 	}
-	next, err := c.Roster.WithVoters([]roster.RelayID{1, 2, 3})
-	require.NoError(t, err)
-	for _, r := range c.relays {
-		r.config.Group.SetView(View{Roster: next, Serial: 1, Previous: c.Roster})
+}
+
+// They may all have forgotten a roster change, and a relay of the new roster have what they lack.
+func TestEveryVotersCopyMakesAWipedOneWholeOnlyOnceItHasRecovered(t *testing.T) {
+	c := newCluster(t)
+	for _, id := range []roster.RelayID{4, 5} {
+		c.restart(t, id, t.TempDir(), false).config.Group.SetRecovering(true)
 	}
-	c.relays[2].Refill(t.Context())
-	c.SetDown(true, 0, 1)
-	joiner := c.relays[3]
-	joiner.config.Group.SetAwaited(1)
-	require.NoError(t, joiner.Pull(t.Context(), 2))
-	knownbug.Expect(t, "N9", joiner.Counts())
+	wiped := c.relays[4]
+	for _, id := range []roster.RelayID{0, 1, 2, 5} {
+		require.NoError(t, wiped.Pull(t.Context(), id))
+	}
+	require.False(t, wiped.standing.isWhole())
+	wiped.config.Group.SetRecovering(false)
+	wiped.Refill(t.Context())
+	require.NoError(t, wiped.Counts())
 }

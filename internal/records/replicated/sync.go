@@ -37,13 +37,15 @@ type condition struct {
 	sparesAsker bool
 	// newest is the Serial of the last roster that may have taken over, as far as the peer knows.
 	newest uint64
+	// carries is the Serial of a roster of whose predecessors' writes the copy has all.
+	carries uint64
 }
 
-const conditionSize = 3 + 8
+const conditionSize = 3 + 8 + 8
 
 func (c condition) encode() []byte {
 	encoded, _ := binary.Append(nil, binary.BigEndian, []bool{c.whole, c.keepsUp, c.sparesAsker}) // it has a fixed size
-	return binary.BigEndian.AppendUint64(encoded, c.newest)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, c.newest), c.carries)
 }
 
 // Run fetches the records that this relay has missed, until ctx ends.
@@ -106,7 +108,7 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 	if len(reply) != 1 && len(reply) != 1+buckets || len(reply[0]) != conditionSize {
 		return condition{}, errMalformed
 	}
-	theirs := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0, sparesAsker: reply[0][2] != 0, newest: binary.BigEndian.Uint64(reply[0][3:])}
+	theirs := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0, sparesAsker: reply[0][2] != 0, newest: numberIn(reply[0][3:]), carries: numberIn(reply[0][11:])}
 	votes := view.Roster.Votes(t.config.Self)
 	if digests := reply[1:]; len(digests) > 0 {
 		// Nobody pulls from a follower, so it hands on what a voter lacks.
@@ -195,7 +197,7 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 	inTouch := time.Since(*t.reachedAt.Load()) < 4*distantPeriod
 	spared := len(asker) == 2 && (inTouch || view.Roster.Regions() == 1) && t.standing.spares(roster.RelayID(binary.BigEndian.Uint16(asker)))
 	reply = [][]byte{nil}
-	whole := t.standing.isSure() && t.standing.isWhole()
+	sure, before := t.standing.isSure(), t.standing.lasting()
 	if !bytes.Equal(digest, t.summaries.total().digest()) {
 		for b := range bucket(buckets) {
 			reply = append(reply, t.summaries.get(b).digest())
@@ -204,7 +206,8 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 	writable := (t.config.Writable == nil || t.config.Writable()) && t.db.Failure() == nil
 	reply[0] = condition{
 		sparesAsker: spared,
-		whole:       whole && t.standing.isWhole(),
+		whole:       sure && before.whole && t.standing.isWhole(),
+		carries:     before.carries,
 		keepsUp:     t.standing.isSettled() && writable && inTouch,
 		newest:      t.newest(),
 	}.encode()

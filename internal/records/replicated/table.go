@@ -70,8 +70,9 @@ type Table struct {
 	summaries summaries
 	durable   durableSet
 	confirmed confirmed
-	// marked is set while the database says that the copy is partial.
-	marked atomic.Bool
+	// marked is the standing that the database is known to have. Marking keeps an older one from being written over a newer.
+	marked  atomic.Pointer[lasting]
+	marking sync.Mutex
 	// fetching has a place for each pull that is fetching buckets.
 	fetching chan struct{}
 	// reachedAt is when a voter last pulled from another region, or a follower from a voter of its own that keeps up.
