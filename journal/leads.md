@@ -10,9 +10,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Read in the code
 
-- A refilling peer may take the tables of a disk snapshot for whole, until that snapshot is recognised.
-- While a quorum waits for `recover --lost-disks`, its tables may already answer under an outdated roster.
-- A peer that never heard a new machine under an old voter's name may call it a snapshot.
 - After a reorg and back on one parent hash, `top_bid` may not send the bid that is served again.
 - The look-up of a parent doubles its pause with no cap, and vouching can wait for it.
 - A gateway may hold 16 MiB for each of its 64 look-ups.

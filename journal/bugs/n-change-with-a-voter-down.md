@@ -1,4 +1,4 @@
-# A roster change with a voter down cost bids (fixed unless it dies during a long fill)
+# A roster change with a voter down cost bids
 
 **Found by** a tester of the fixes to the tables (a model), on running relays.
 
@@ -9,11 +9,16 @@ For a while that lasted [until the voter was back](n-old-roster-refill.md), and 
 
 **Fix.** A new voter makes up no quorum of a roster that has yet to be agreed until its tables are whole. An auction's first look-up gets another beside it every 500 ms.
 
-**What is left.** If the voters that stay are a quorum of the new roster, it is agreed while the joiner fills. If one of them then dies, and the fill outlasts the old roster or the joiner restarts, bids are refused until that voter is back.
-The joiner cannot then show that it has what the old quorum confirmed, as a leaver answers only repair. A tester of this fix (a model) showed it on running relays. Not tried: letting former voters answer the tables, or waiting for every joiner that runs.
+**A second part (N9).** If the voters that stay are a quorum of the new roster, it is agreed while the joiner fills. If one of them then died, and the fill outlasted the old roster or the joiner restarted, bids were refused until that voter was back.
+The joiner could not show that it had what the old quorum confirmed, as a leaver answers only repair. A tester of the first fix (a model) showed it on running relays.
 
-**Tests.** `TestAJoinerFillsThoughTheLeaverHasGoneAndAVoterHasDied` is expected to fail. The fix has `TestANewVoterMakesUpNoQuorumOfACandidateWhileItIsFilling` and `TestALookUpThatWaitsForADeadVoterCostsNoBid`.
+A voter that stays has all of that as soon as it has been compared with the old voters, and now says so. One such voter is enough for a copy that has lost nothing since before the takeover. Each table keeps both facts on disk.
+With 4,000 validators and 180 ms round trips, bids had been refused for all of the 70 s that were watched. They are now taken as soon as the fill ends, also if both voters restart.
+A joiner that first starts after the agreement cannot be told from a wiped voter, and waits like one.
+
+**Tests.** `TestANewVoterMakesUpNoQuorumOfACandidateWhileItIsFilling`, `TestALookUpThatWaitsForADeadVoterCostsNoBid` and `TestAJoinerFillsThoughTheLeaverHasGoneAndAVoterHasDied`.
 
 **Failed attempts.** With the first part alone, one auction of 14 still refused its bid.
 
 **Cost.** A change that needs a joiner is agreed only once that has its tables, which took three more slots of 2 s with 2,000 validators. A slow look-up is made up to four times at once.
+Each comparison of tables has eight more bytes, and each table one more key.

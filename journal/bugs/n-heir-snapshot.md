@@ -17,4 +17,8 @@
 **A fault of the fix.** A tester of it (a model) saw a former voter with a new disk taken for a snapshot as its seat came back, since peers remembered its old disk and a follower saves no slot.
 A folder that is no witness now takes the newest slot as its own when it gets an heir (`TestANewDiskThatGetsItsSeatBackIsNoSnapshot`).
 Another saw the same of a new machine that took an old voter's name and rebooted, since it was given the old machine's mark. A new id now gets that only if it has none of its own
-(`TestANewKeyTakesTheOldOnesMarkOnlyIfItHasNone`). A peer that never heard the new machine can still raise that false alarm, until the machine has voted again. It costs a wait, never an answer.
+(`TestANewKeyTakesTheOldOnesMarkOnlyIfItHasNone`).
+
+A peer that never heard the new machine still raised that false alarm. On running relays, two intact voters of three then waited for the dead third.
+A peer now says whether its mark was made under an earlier key, and such a mark counts only against a folder that has had one (`TestAnOldKeysMarkUnmasksOnlyAFolderThatHasHadAnother`).
+That adds a byte to each `State`, and two optional fields to `voter.json`.
