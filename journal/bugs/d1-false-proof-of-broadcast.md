@@ -8,12 +8,17 @@ one failed version request, a relay took Grandine's holding of a block for a bro
 **Cause.** The HTTP client followed redirects, and any 200 was proof. A failed version request stored an empty name, which was not Grandine's.
 
 **Fix.** No client of a beacon node or simulator follows a redirect. A 200 counts only with no body, or with only a status in it, and an envelope that is looked up must
-name its block. A node that has not said which client it is gets no block and vouches for none. What is left has no fix: a client that broadcasts without checking is
-known only by its name, and a trial with an invalid block would broadcast that block.
+name its block. A node that has not said which client it is gets no block and vouches for none. Caplin and Grandine are recognised anywhere in a version, since a fork or a proxy may put its own name first.
 
-**Tests.** `TestAProxysPageIsNoBroadcast`, `TestANodeThatHasNotNamedItsClientVouchesForNothing` and `TestEnvelopeVerdicts`. `TestANodeThatChecksNothingIsNotBelieved` is
+**Still open:** another node that broadcasts without checking. No request can find it in time. Take a sound node, and one that makes only gossip's checks, as it would behind a proxy that drops the query.
+They answer alike to everything but a block that the slot's proposer has signed and that fails only the state transition. A relay cannot make such a block, and with no beacon state cannot tell
+one from a valid block. So it must give a proposer's block to both nodes or to neither, and the second has made the payload public before it answers.
+
+**Tests.** `TestAProxysPageIsNoBroadcast`, `TestANodeThatHasNotNamedItsClientVouchesForNothing` and `TestEnvelopeVerdicts`, and `TestCaplinIsKnownUnderAnotherName`. `TestANodeThatChecksNothingIsNotBelieved` is
 expected to fail.
 
 **Failed attempts.** Confirming each 200 by a look-up was judged on paper. A node that broadcasts unchecked has given the payload away by then.
+Using only nodes that name one of six known clients was built. It refused the test's node, and on running relays also a sound node with another name, so that no bid was taken.
+It was dropped: the two nodes above have one name, and the only way out for a sound stranger would be `unsafe_publishing`, which lets Caplin in too.
 
 **Cost.** A node's URL that redirects no longer works, and a node must answer `/eth/v1/node/version`.

@@ -58,7 +58,7 @@ func (n *node) checkValidates(ctx context.Context) error {
 // mayBe is true of a node that has not said which client it is.
 func (n *node) mayBe(name string) bool {
 	client := n.client.Load()
-	return client == nil || strings.HasPrefix(*client, name)
+	return client == nil || strings.Contains(*client, name)
 }
 
 // Publish sends a block's SSZ contents to every node, and returns as soon as one

@@ -196,8 +196,15 @@ func TestABlockDoesNotWaitForANodeToNameItsClient(t *testing.T) {
 	})
 }
 
-func TestANodeThatChecksNothingIsNotBelieved(t *testing.T) {
+func TestCaplinIsKnownUnderAnotherName(t *testing.T) {
 	client := &Client{feeds: []*feed{new(publisher{status: 200, client: "a fork of Caplin"}).feed(t)}}
+	verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"))
+	require.Equal(t, auction.Unreachable, verdict)
+	require.Contains(t, detail, ErrNoValidation.Error())
+}
+
+func TestANodeThatChecksNothingIsNotBelieved(t *testing.T) {
+	client := &Client{feeds: []*feed{new(publisher{status: 200, client: "Lighthouse"}).feed(t)}}
 	var breach error
 	if verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block")); verdict == auction.Broadcast {
 		breach = errors.New("a node that answers 200 to anything was given a payload, and believed")
