@@ -7,12 +7,20 @@
 **Cause.** Whether a transfer succeeds depends on the recipient's code. A block before Gloas shows that only in its state and receipts roots, which nobody can check
 without running it.
 
-**Fix.** None is possible at a relay that has no chain state: the same transaction pays one recipient and not another. Nor can such a relay know a block to be valid. A
-simulator closes both gaps, and from Gloas on the access list closes the first.
+**Fix.** None is possible that takes the bids which the docs allow. Take two chains that differ only in whether the fee recipient has code, and on each a block with the same signed
+transfer of 21,000 gas. It pays on the first and fails on the second. The blocks differ only in hashes: the state root, the receipts root, and so the block hash. A relay with no state cannot
+recompute the first, nor the second once the block has any other transaction whose outcome it does not know. So it must take both or refuse both, and the first is an ordinary payment.
+An invalid block is the same case: change one bit of a valid block's state root, and hash and sign it again. A simulator closes both gaps, and from Gloas on the access list closes the first.
 
-**Tests.** `TestAPaymentThatFailsIsRefusedBeforeGloas` has go-ethereum run such a block, and is expected to fail.
+**Tests.** `TestABlockThatPaysAndOneThatDoesNotDifferOnlyInTheirRoots` has go-ethereum run both blocks. `TestAPaymentThatFailsIsRefusedBeforeGloas` is expected to fail.
 
-**Failed attempts.** Two were judged on paper. A floor on the gas refuses ordinary payments, and a contract can still revert. Taking only forwarded payments with gas to
-create the account would work, but refuses every builder that pays directly, as the docs allow, and still lets an invalid block win.
+**Failed attempts.** Refusing both was built: before Gloas only a forwarded payment passed, with 25,000 more gas to create the account. The failed payment was refused. So were six kinds of
+payment that go-ethereum shows to succeed, and on running relays the tester's case refused its honest bid too. It was dropped for three reasons.
+
+- Every builder that pays directly would lose all its bids. By one outside study, half of mainnet's paying blocks do not use the forwarder.
+- It trusts that the forwarder is deployed. On a chain without it the only payment still allowed would go to an empty account, so every bid would pay nothing.
+- An invalid block would still win.
+
+A floor on the gas was judged on paper. It would pass the tester's case, whose honest bid has 60,000. But it refuses ordinary payments, and a contract can revert with any gas.
 
 **Cost.** None.

@@ -8,7 +8,13 @@ second. One relay once logged a missing envelope that others delivered.
 **Cause.** Grandine holds blocks that it has not broadcast, so its holding one proves nothing. Lost packets can defeat any fixed number of tries. The missing envelope was
 never explained.
 
-**Fix.** None for these. An equivocating block that Grandine withheld and one that it broadcast look the same to every other relay, so revealing would leak the first.
+**Fix.** None is possible for the first two.
+
+- Grandine: take two runs in which relay a gives a block to a Grandine node that relay b also uses, and dies before it tells anyone the answer. In the first the node broadcasts the block. In the second it has seen a rival, so it imports the block
+  and withholds it. In both, b finds the block there, executed, and may get 202 for a duplicate. P4 demands the payload in the first, and P6 forbids it in the second. Only votes part them, and those come at 4 s.
+  A relay cannot tell that a node is its alone.
+- Loss: take a run in which every packet of one relay is lost for a second. That has some chance at any rate of loss, and the relay cannot tell it from being cut off, when the brief demands a refusal.
+
 [D2](d2-lone-node.md) and [D8](d8-inherited-deadline.md) each removed a way to miss an envelope, but neither was shown to be that one.
 No protocol can bound its time over links that may lose any packet.
 

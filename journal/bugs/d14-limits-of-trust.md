@@ -10,11 +10,12 @@ saved bid blanks its auction.
 
 **Fix.** None keeps the promises.
 
-- The key: any relay must be able to sign an envelope after the others crash, and that key also signs bids. Only threshold signatures would part the two, with a quorum's
+- The key: the chain takes one signature for a bid and for its envelope. A relay that can sign the envelope alone, after the others crash, can therefore sign a bid alone. Only threshold signatures would part the two, with a quorum's
   round trip in every header and a new key ceremony. Members are trusted not to lie.
-- The blob: a relay that takes as long over a known blob as over a new one must check and send every builder's copy. That is the 15 GB/s that pieces avoid.
-- The v1 reply: its round trips are in the proposer's own TCP connection. The v2 endpoint has no such reply.
-- The banned bid: it was acknowledged, so P2 forbids every lower header, and the ban forbids its own. Only a refusal is left. The bids that it beat were never saved either.
+- The blob: a builder sees whether it is asked for a blob, and how long its bid takes. To hide both, a relay must take, check and send on every builder's copy. That is the 15 GB/s that pieces avoid.
+- The v1 reply: 1.5 MB is about 1,000 packets, and a new TCP connection starts with 10 and doubles them each round trip. That is 7 round trips, or 1.26 s at 180 ms, if the relay takes no time at all. The v2 endpoint has no such reply.
+- The banned bid: a bid is acknowledged, its builder is then blocked, and 400 ms later the proposer asks. There are four answers. A lower bid breaks P2, and so does "no bid". That very bid undoes the block, whose usual
+  reason is that the builder's blocks are invalid, so the proposer would miss its slot. Only a refusal is left, after which it builds its own block. Nor need there be a lower bid: those that it beat were never saved.
   A builder whose block is in doubt can add no such bid from then on: see [D7](d7-misread-verdicts.md).
 
 **Tests.** `TestNoOneMemberCanBidTheStake`, `TestABidTakesNoLessWorkForARivalsHavingItsBlob` and `TestABannedBuildersBidLeavesTheNextBestOnSale` are expected to fail. No
@@ -25,5 +26,5 @@ every builder's copy is the traffic that pieces exist to avoid.
 
 **Cost.** None.
 
-A tester of clients (a model) also saw `top_bid` send a blocked builder's saved bid while headers were refused. That is the same open bug, since that bid is still the one to beat.
-Only the stream's description was changed, to say so.
+A tester of clients (a model) also saw `top_bid` send a blocked builder's saved bid while headers were refused. That follows from the last point. Only a higher bid gives the proposer a header again,
+so the stream must show the price to beat. Hiding it would leave honest builders bidding below it, to be told `outbid`. Only the stream's description was changed, to say so.

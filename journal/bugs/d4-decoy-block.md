@@ -13,7 +13,9 @@ its envelope when it has the votes, which an independent tester (a model) found 
 unseen from a node with no peers. On running relays such a block then reached the chain before its rival, and got its envelope.
 
 **Still open:** if a valid rival wins the votes all the same, it gets no envelope. Both blocks are then public, and a slashing cancels the debt. No fix keeps the promises.
-By then the first block's payload has left, as P4 demands within a second, and P6 allows no second. Only waiting for the votes, at 3 s, would tell the two apart.
+Take two runs in which a valid block A reaches a relay as the slot starts. In the first nothing else happens, so P4 demands A's envelope by 1 s. In the second the proposer makes a valid block B, on another bid,
+public at 1.1 s, and B gets the votes. No relay or node has seen any difference by 1 s, so A's envelope has left in both. B's envelope would then be a second payload for one proposer, which P6 forbids,
+and with none the stake pays. One of P4, P6 and the stake must give way. It is the stake, since that loss alone is bounded by the operators' cap, and is undone by slashing the proposer.
 
 **Tests.** `TestABlockThatMayClaimItsSlotGoesToANodeInEveryRegion`,
 `TestABlockThatNoNodeHoldsClaimsNothing` and `TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes`. The simulator fails an envelope for a block that no
