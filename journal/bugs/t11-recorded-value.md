@@ -12,6 +12,8 @@ Any silent relay also counted as having served the best bid, so one that had bee
 Now it counts only if it could have. A bid is served only once a quorum has its copies, and only by a relay that is fresh. Each reply says when its sender got each copy, and when it last answered each run of each peer.
 If those who reply are a quorum, and none has answered anybody else since 400 ms before the first copy, then nobody else served that bid. This uses only monotonic clocks.
 
+Seed 300029687 of the simulator had a late recording outlast the window, after which relays had forgotten what they served. They now remember that for four slots more, and give no history once it is gone.
+
 **What is left.** The row can still be too high, in two ways.
 
 1. Somebody else was served the higher header. No relay can do better. Take two runs in which both headers are asked for, as P2 allows anyone to do. In one the proposer got the higher, and in the other a stranger did, or the reply was lost.
@@ -25,7 +27,7 @@ The higher bid was valid for the very same block, so the row never says more tha
 A row stays too low if a voter stages a higher bid for the block, can no longer send by the time that it proves valid, serves it, and then dies or restarts. The survivors see just what they would if the bid had failed its simulation.
 Simulating it again would not say whether it was served, and so would only turn this case into the first.
 
-**Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` and `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` are expected to fail.
+**Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` and `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` are expected to fail.
 
 **Failed attempts.** Three fixes of the low case were built, and run in the simulator:
 

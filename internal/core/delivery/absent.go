@@ -17,8 +17,19 @@ import (
 // It serves a bid only after a quorum has copies, and only while it is fresh. If the runs that have replied are a quorum,
 // the rest can be fresh only for a short while after one of these has answered a pull of theirs.
 
-// answersKept is for how many slots a relay tells apart the runs whose pulls it answered.
-const answersKept = 4
+// recalledSlots is for how many slots beyond the window a relay can give a block's history.
+const recalledSlots = 4
+
+type blockName struct {
+	slot auction.Slot
+	hash auction.Hash
+}
+
+// recall has those of a block's bids whose headers this relay gave out, and those that it was asked to hold.
+type recall struct {
+	served []auction.Hash
+	copied []copied
+}
 
 // run is one start of a relay. The zero value stands for any.
 type run struct {
@@ -41,15 +52,20 @@ func (d *Deliverer) Answered(peer roster.RelayID, asked message.Stamp) {
 
 // Copied notes that this relay has been asked to hold a bid.
 func (d *Deliverer) Copied(bid *auction.Bid) {
-	s, block := d.slot(bid.Key.Slot), bid.Rank.BlockHash
-	if !slices.ContainsFunc(s.copied[block], func(c copied) bool { return c.id == bid.ID }) {
-		s.copied[block] = append(s.copied[block], copied{bid.ID, d.Now})
+	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
+	if r := d.recalled[name]; !slices.ContainsFunc(r.copied, func(c copied) bool { return c.id == bid.ID }) {
+		r.copied = append(r.copied, copied{bid.ID, d.Now})
+		d.recalled[name] = r
 	}
 }
 
-func (d *Deliverer) forgetAnswers() {
+func (d *Deliverer) recalls(slot auction.Slot) bool { return slot+recalledSlots >= d.window.Oldest() }
+
+// forgetHistory also stops telling apart the runs that were last answered long ago.
+func (d *Deliverer) forgetHistory() {
+	maps.DeleteFunc(d.recalled, func(name blockName, _ recall) bool { return !d.recalls(name.slot) })
 	for r, at := range d.answered {
-		if r != (run{}) && d.Now-at > answersKept*d.SlotDuration {
+		if r != (run{}) && d.Now-at > 3*recalledSlots*d.SlotDuration {
 			delete(d.answered, r)
 			if latest, found := d.answered[run{}]; !found || at > latest {
 				d.answered[run{}] = at
@@ -58,16 +74,23 @@ func (d *Deliverer) forgetAnswers() {
 	}
 }
 
-func (d *Deliverer) history(slot auction.Slot, block auction.Hash) *message.History {
-	h := &message.History{Boot: d.Boot, Uptime: d.Now - d.startedAt}
+// ranSinceOpening reports whether this run began before a slot's bidding, which starts during the slot before.
+func (d *Deliverer) ranSinceOpening(slot auction.Slot) bool {
+	return d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)
+}
+
+// history is nil once the relay has forgotten what it served, since those who give one are taken at their word on that.
+func (d *Deliverer) history(block blockName) *message.History {
+	if !d.recalls(block.slot) {
+		return nil
+	}
+	h := &message.History{Boot: d.Boot, Uptime: d.Now - d.startedAt, SinceOpening: d.ranSinceOpening(block.slot)}
 	byRun := func(a, b run) int { return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.boot, b.boot)) }
 	for _, r := range slices.SortedFunc(maps.Keys(d.answered), byRun) {
 		h.Answered = append(h.Answered, message.Answered{Relay: r.relay, Boot: r.boot, Age: d.Now - d.answered[r]})
 	}
-	if s := d.slots[slot]; s != nil {
-		for _, c := range s.copied[block] {
-			h.Copied = append(h.Copied, message.Copied{ID: c.id, Age: d.Now - c.at})
-		}
+	for _, c := range d.recalled[block].copied {
+		h.Copied = append(h.Copied, message.Copied{ID: c.id, Age: d.Now - c.at})
 	}
 	return h
 }
@@ -100,7 +123,8 @@ func (d *Deliverer) absentMayHaveServed(s *search, bid *auction.Bid) bool {
 	}
 	staleBy := firstCopy - freshness.Limit - drift(freshness.Limit)
 	witnessed := func(id roster.RelayID) bool {
-		return s.remembers(id) && s.replies[id].History != nil && s.latest(id, s.replies[id].History.Uptime) < staleBy
+		reply := s.replies[id]
+		return reply != nil && reply.History != nil && reply.History.SinceOpening && s.latest(id, reply.History.Uptime) < staleBy
 	}
 	return firstCopy == host.Forever || lastAnswer >= staleBy || !d.Roster.IsQuorum(witnessed)
 }

@@ -40,6 +40,8 @@ type Deliverer struct {
 	startedAt, nextLook time.Duration
 
 	slots map[auction.Slot]*slotState
+	// recalled outlasts the window, as a recording may.
+	recalled map[blockName]recall
 	// answered has when each run of a peer last had a pull answered.
 	answered map[run]time.Duration
 
@@ -53,25 +55,25 @@ type Deliverer struct {
 type slotState struct {
 	// claims has one for each proposer. Two branches of the chain may give a slot to different validators.
 	claims map[auction.PublicKey]*claim
-	// served has the bids whose headers were given out here, and withdrawn those that were staged from here in vain, by block hash.
-	served, withdrawn map[auction.Hash][]auction.Hash
-	// copied has the bids that this relay was asked to hold, by block hash.
-	copied map[auction.Hash][]copied
+	// withdrawn has the bids that were staged from here in vain, by block hash.
+	withdrawn map[auction.Hash][]auction.Hash
 	// sightings are the blocks that this relay's beacon nodes have had.
 	sightings []Sighting
 }
 
 // New returns a Deliverer that remembers nothing.
 func New(h *host.Host, w *window.Window, node Node) *Deliverer {
-	return &Deliverer{Host: h, window: w, node: node, startedAt: h.Now, slots: map[auction.Slot]*slotState{}, answered: map[run]time.Duration{}}
+	return &Deliverer{
+		Host: h, window: w, node: node, startedAt: h.Now,
+		slots: map[auction.Slot]*slotState{}, recalled: map[blockName]recall{}, answered: map[run]time.Duration{},
+	}
 }
 
 // slot returns a slot's state for changing. Changes to a slot that has left the window are lost.
 func (d *Deliverer) slot(slot auction.Slot) *slotState {
 	s := d.slots[slot]
 	if s == nil {
-		s = &slotState{claims: map[auction.PublicKey]*claim{}, served: map[auction.Hash][]auction.Hash{}, withdrawn: map[auction.Hash][]auction.Hash{}}
-		s.copied = map[auction.Hash][]copied{}
+		s = &slotState{claims: map[auction.PublicKey]*claim{}, withdrawn: map[auction.Hash][]auction.Hash{}}
 		if slot >= d.window.Oldest() {
 			d.slots[slot] = s
 		}
@@ -82,7 +84,7 @@ func (d *Deliverer) slot(slot auction.Slot) *slotState {
 // Forget drops the slots that have left the window.
 func (d *Deliverer) Forget() {
 	maps.DeleteFunc(d.slots, func(slot auction.Slot, _ *slotState) bool { return slot < d.window.Oldest() })
-	d.forgetAnswers()
+	d.forgetHistory()
 }
 
 // Tasks counts the work in hand.

@@ -150,10 +150,10 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 	slot := lookup.Slot
 	reply := &message.Located{Locate: lookup.Locate, Delivered: delivered, Sure: d.node.Witnessed(slot), Partial: lookup.Partial}
 	reply.Direct = lookup.asker.Hop == lookup.asker.Peer
-	// Bidding for a slot starts during the one before.
-	reply.Remembers = slot >= d.window.Oldest() && d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)
+	block := blockName{slot, lookup.BlockHash}
+	reply.Remembers, reply.Served = slot >= d.window.Oldest() && d.ranSinceOpening(slot), d.recalled[block].served
 	if s := d.slots[slot]; s != nil {
-		reply.Served, reply.Withdrawn = s.served[lookup.BlockHash], s.withdrawn[lookup.BlockHash]
+		reply.Withdrawn = s.withdrawn[lookup.BlockHash]
 	}
 	for _, bid := range onDisk {
 		reply.OnDisk = append(reply.OnDisk, *bid)
@@ -168,7 +168,7 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 	}
 	// Most blocks have one bid, and need no history. A relay that has missed some of the bidding cannot tell.
 	if known := len(reply.OnDisk) + len(reply.HeardOf); known > 1 || !d.Self.Voter || !reply.Remembers {
-		reply.History = d.history(slot, lookup.BlockHash)
+		reply.History = d.history(block)
 	}
 	d.Send(lookup.asker, reply)
 }

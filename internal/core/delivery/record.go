@@ -34,8 +34,10 @@ type recording struct {
 
 // Served notes that a bid's header has been given out. Those after a claim came too late to be signed.
 func (d *Deliverer) Served(bid *auction.Bid) {
-	if s := d.slot(bid.Key.Slot); !d.Claimed(bid.Key) && !slices.Contains(s.served[bid.Rank.BlockHash], bid.ID) {
-		s.served[bid.Rank.BlockHash] = append(s.served[bid.Rank.BlockHash], bid.ID)
+	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
+	if r := d.recalled[name]; !d.Claimed(bid.Key) && !slices.Contains(r.served, bid.ID) {
+		r.served = append(r.served, bid.ID)
+		d.recalled[name] = r
 	}
 }
 

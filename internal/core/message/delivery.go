@@ -64,6 +64,8 @@ type History struct {
 	Uptime   time.Duration
 	Answered []Answered
 	Copied   []Copied
+	// SinceOpening is set if the run began before the slot's bidding.
+	SinceOpening bool
 }
 
 // Answered says how long ago the sender last answered a pull from one run of a relay. A Boot of zero stands for any.
