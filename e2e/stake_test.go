@@ -195,3 +195,18 @@ func TestACoopRehearsesItsDepositWithItsOwnKey(t *testing.T) {
 	require.Eventually(t, func() bool { return sh.command("status", "--config", configs[0]).Run() == nil }, time.Minute, 200*time.Millisecond)
 	require.Contains(t, sh.run("doctor --config "+configs[0]), "is active, with 1 ETH and the withdrawal address "+owner)
 }
+
+func TestARelayThatIsCutOffRefusesNoPaymentForGood(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=12s", "chain.stake_eth=0.00001")
+	parent := n.nextAuction().Final()
+	a, bid := parent.Attributes, n.submission(parent, 50*gwei).SSZ()
+	n.insist(t, tokyo, bidsPath, sszType, bid).requireRefusal(t, onchain.NotCounted)
+	heal := n.breakNow(t, scenario.Cut, "tokyo-1")
+	n.insist(t, euWest, "/eth/v1/builder/builder_preferences/"+a.Proposer.String(), sszType, ethtest.Encode(&builderapi.BuilderPreferencesRequest{
+		Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: 60}, Auth: n.auth(a, ethtest.URL),
+	}, true)).require(t, http.StatusAccepted)
+	time.Sleep(1100 * time.Millisecond) // a refusal may rest on a quorum's word of the last second
+	n.call(t, tokyo, bidsPath, sszType, bid).require(t, http.StatusServiceUnavailable)
+	require.NoError(t, heal())
+	n.insist(t, tokyo, bidsPath, sszType, bid).require(t, http.StatusOK)
+}

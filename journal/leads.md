@@ -4,7 +4,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Seen on running relays
 
-- Valid bids got a final `wrong_attributes` amid node faults and restarts, 48 in one run and 25 in others. They seem to follow a reorg that keeps the parent hash, before any relay has heard the new attributes. A bid on a new hash waits 500 ms in that case.
 - A brief `abandoned_parent` came during such a reorg, with no gap in the stream. That was before c946f15, which may have ended it.
 - Two Gloas bids at a healthy relay had no answer for 8 s, on overloaded cores.
 

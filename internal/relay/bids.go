@@ -38,7 +38,7 @@ func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
 // offer gives bids to the node. A bid gets a goroutine only if it is to be uploaded.
 func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.Time) {
 	r.beacon.CatchUp() // or a parent that is back on the chain might be called abandoned
-	offers = slices.DeleteFunc(offers, r.refuseHopeless)
+	offers = slices.DeleteFunc(offers, func(offer *ingest.Offer) bool { return r.holdHopeless(ctx, offer, arrived) })
 	r.driver.offer(func(l *membership.Epochs, now node.Time) {
 		for _, offer := range offers {
 			trace := &offer.Trace
@@ -72,13 +72,38 @@ func cutOff(l *membership.Epochs, now node.Time) *auction.Refusal {
 	return nil
 }
 
-// refuseHopeless keeps out of the queue a bid that its trace rules out. It may read the disk, so it runs outside the driver's lock.
-func (r *Relay) refuseHopeless(offer *ingest.Offer) (refused bool) {
-	refusal := cmp.Or(r.auctions.Screen(&offer.Trace), r.treasury.Screen(&offer.Trace))
-	if refusal != nil {
+// holdHopeless keeps out of the queue a bid that its trace rules out. It may read the disk, so it runs outside the driver's lock.
+func (r *Relay) holdHopeless(ctx context.Context, offer *ingest.Offer, arrived time.Time) (held bool) {
+	trace := &offer.Trace
+	if refusal := r.auctions.Screen(trace); refusal != nil {
 		offer.Answer(refusal)
+		return true
 	}
-	return refusal != nil
+	known, refusal := r.knowsPaymentTerms(trace.Slot), r.treasury.Screen(trace)
+	switch {
+	case refusal == nil:
+		return false
+	case known:
+		offer.Answer(refusal)
+	case len(r.auctions.Attributes(trace.Key())) == 0:
+		return false // no stranger may choose what is looked up, and the bid is judged again if its auction opens
+	default:
+		go r.screenAgain(ctx, offer, arrived)
+	}
+	return true
+}
+
+// screenAgain judges a bid on a quorum's word, since the tables that ruled it out may be behind.
+func (r *Relay) screenAgain(ctx context.Context, offer *ingest.Offer, arrived time.Time) {
+	var refusal *auction.Refusal
+	if r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = cutOff(l, now) }); refusal == nil {
+		refusal = asRefusal(r.awaitPaymentTerms(ctx, offer.Trace.Slot))
+	}
+	if refusal = cmp.Or(refusal, r.treasury.Screen(&offer.Trace)); refusal != nil {
+		offer.Answer(refusal)
+		return
+	}
+	r.offer(ctx, []*ingest.Offer{offer}, arrived)
 }
 
 // listenerFor acts on what the node says of an offer. It does so even if the builder
@@ -101,6 +126,7 @@ func (r *Relay) newValidation() *validation.Pipeline {
 	}
 	p := &validation.Pipeline{
 		Network: r.network, Validator: r.validator, Payloads: r.payloads, Admit: r.builders.Admit, SuitedTo: r.auctions.SuitedTo,
+		Announced: r.auctions.Attributes, Under: r.auctions.Under,
 		Blobs: validation.NewBlobs(r.setup.Self.ID, r.validator, r.payloads, r.calls, region),
 	}
 	if r.simulator != nil {

@@ -29,7 +29,31 @@ func (w wishes) Get(slot auction.Slot, proposer auction.PublicKey) (eth.Registra
 }
 
 func (w wishes) Payable(trace *eth.SignedTrace, attributes *eth.Attributes, registration eth.Registration) error {
+	known := w.knowsPaymentTerms(trace.Slot)
+	err := w.treasury.Admit(trace, attributes, registration)
+	if err == nil || known || asRefusal(err).Code == auction.Unavailable {
+		return err
+	}
+	if err := w.awaitPaymentTerms(context.Background(), trace.Slot); err != nil {
+		return err
+	}
 	return w.treasury.Admit(trace, attributes, registration)
+}
+
+// knowsPaymentTerms reports whether a bid may be refused for good on this relay's copy of a slot's payment cap and the stake's book.
+func (r *Relay) knowsPaymentTerms(slot auction.Slot) bool {
+	return !r.network.InGloas(slot) || r.knowsWishes(slot) && r.stakeBook.IsBookConfirmed(wishesAge)
+}
+
+func (r *Relay) awaitPaymentTerms(ctx context.Context, slot auction.Slot) error {
+	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)
+	defer cancel()
+	book := make(chan error, 1)
+	go func() { book <- r.stakeBook.ConfirmBook(ctx, wishesAge) }()
+	if errors.Join(r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge), <-book) != nil {
+		return auction.Refuse(auction.Unavailable, "too few regions answered to know the proposer's payment cap and the state of the stake")
+	}
+	return nil
 }
 
 func (w wishes) Confirm(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) (binding *eth.Registration, err error) {

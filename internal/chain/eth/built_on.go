@@ -1,9 +1,12 @@
 package eth
 
 import (
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -27,4 +30,12 @@ func (v *Validator) BuiltOn(trace SignedTrace, p payload.Payload, announced []*A
 		frame, err := checkFrame(fork, b, trace, a)
 		return err == nil && frame.BlockHash(digest.trieRoot, a.ParentRoot, digest.accessList) == trace.BlockHash
 	}))
+}
+
+const wrongHash = "does not match the payload, which hashes to"
+
+// IsMisfit reports whether Summarise refused a block that may be valid on other attributes.
+func IsMisfit(err error) bool {
+	refusal, refused := errors.AsType[*auction.Refusal](err)
+	return refused && (refusal.Code == auction.WrongAttributes || strings.Contains(refusal.Detail, wrongHash))
 }

@@ -35,6 +35,7 @@ const (
 
 var (
 	unconfirmed     = auction.Refuse(auction.Unavailable, "this relay has yet to hear from a quorum what the slot's proposer has registered")
+	unannounced     = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
 	unknownGasLimit = auction.Refuse(auction.Unavailable, "the proposer has changed its gas limit, and this relay's beacon nodes have not given the parent's")
 )
 
@@ -217,10 +218,7 @@ func (a *Auctions) unregistered(slot auction.Slot) *auction.Refusal {
 // could have been built on. Only its payload can tell them apart.
 func (a *Auctions) SuitedTo(trace *eth.SignedTrace) (attributes []*eth.Attributes, registrations []eth.Registration, err error) {
 	for _, t := range a.on(trace.Key()) {
-		registration, unsuited := a.registrationFor(t, trace)
-		if unsuited == nil {
-			unsuited = a.registry.Payable(trace, t.attributes, registration)
-		}
+		registration, unsuited := a.suit(t, trace)
 		if unsuited == nil {
 			attributes, registrations = append(attributes, t.attributes), append(registrations, registration)
 		} else if err == nil || t.attributes.Proposer == trace.Proposer && !errors.Is(err, unconfirmed) {
@@ -230,7 +228,25 @@ func (a *Auctions) SuitedTo(trace *eth.SignedTrace) (attributes []*eth.Attribute
 	if len(attributes) > 0 {
 		return attributes, registrations, nil
 	}
-	return nil, nil, cmp.Or[error](err, auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent"))
+	return nil, nil, cmp.Or[error](err, unannounced)
+}
+
+// Under is SuitedTo for the one auction that has some attributes.
+func (a *Auctions) Under(trace *eth.SignedTrace, attributes *eth.Attributes) (eth.Registration, error) {
+	for _, t := range a.on(trace.Key()) {
+		if t.attributes == attributes {
+			return a.suit(t, trace)
+		}
+	}
+	return eth.Registration{}, unannounced
+}
+
+func (a *Auctions) suit(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
+	registration, err := a.registrationFor(t, trace)
+	if err == nil {
+		err = a.registry.Payable(trace, t.attributes, registration)
+	}
+	return registration, err
 }
 
 // registrationFor returns the registration that a bid honours. One that changes

@@ -171,6 +171,10 @@ func TestATraceSuitsEveryAuctionOfItsParentAndProposer(t *testing.T) {
 		w.unpayable = otherRoot.ParentRoot
 		suited, _, _ = a.SuitedTo(traceFor(attributes, registered))
 		require.Equal(t, []*eth.Attributes{attributes}, suited, "the stake is judged on each auction's own branch")
+		for _, own := range a.Attributes(attributes.Key()) {
+			_, err = a.Under(traceFor(attributes, registered), own)
+			require.Equal(t, own == suited[0], err == nil, "a block's own auction gives its refusal")
+		}
 	})
 }
 

@@ -40,6 +40,8 @@ type following struct {
 	// early has the openings that no quorum allows yet.
 	early []auction.Opening
 	pace  pace
+	// announcedAt has when the feed came, or came back, to each auction that it announces.
+	announcedAt map[auction.Key]time.Duration
 	// unplaced is that of the latest view.
 	unplaced []auction.Key
 	// listeningSince is Forever while no beacon node is connected.
@@ -60,8 +62,23 @@ func (g *Gossip) Observe(view auction.FeedView) {
 		h.Broadcast(h.Roster.AllVoters(), &message.Reorg{Tip: *tip})
 	}
 	g.early, g.unplaced = slices.Clone(view.Openings), view.Unplaced
+	g.noteAnnounced(view)
 	g.openDue()
 	h.WakeAt(h.Now)
+}
+
+func (g *Gossip) noteAnnounced(view auction.FeedView) {
+	before := g.announcedAt
+	g.announcedAt = make(map[auction.Key]time.Duration, len(view.Openings))
+	for _, opening := range view.Openings {
+		at, known := before[opening.Key]
+		if !known {
+			at = g.host.Now
+		}
+		if !view.Abandons(opening.Key) {
+			g.announcedAt[opening.Key] = at
+		}
+	}
 }
 
 // speak brings this voter's tip up to date, once the voter has learned what its earlier runs said.
@@ -142,10 +159,18 @@ func (g *Gossip) WhyOverruled(key auction.Key) *auction.Refusal {
 	if !g.tips.Overruled(key) || g.Standing(key) == tips.Abandoned {
 		return nil
 	}
-	if a := g.window.Find(key); !a.IsOpen() || g.host.Now-a.OpenedAt < feedLag {
+	if a := g.window.Find(key); !a.IsOpen() || g.host.Now-g.newSince(a) < feedLag {
 		return AheadOfQuorum
 	}
 	return wrongAttributes
+}
+
+// newSince returns when an auction opened, or when this relay's feed came back to it.
+func (g *Gossip) newSince(a *window.Auction) time.Duration {
+	if at, announced := g.announcedAt[a.Key]; announced {
+		return max(at, a.OpenedAt)
+	}
+	return a.OpenedAt
 }
 
 // mayBeBack reports whether only the voters' tips abandon a parent, and no quorum vouches for its slot now. A reorg

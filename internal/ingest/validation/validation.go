@@ -36,6 +36,9 @@ type Pipeline struct {
 	Admit func(auction.PublicKey, auction.Value) (listed bool, refusal *auction.Refusal)
 	// SuitedTo returns the attributes that a trace could have been built on, and the proposer's registration under each.
 	SuitedTo func(*eth.SignedTrace) ([]*eth.Attributes, []eth.Registration, error)
+	// Announced returns the attributes of every auction for a slot and parent, and Under is SuitedTo for one of those.
+	Announced func(auction.Key) []*eth.Attributes
+	Under     func(*eth.SignedTrace, *eth.Attributes) (eth.Registration, error)
 	// Simulate is nil if there is no simulator.
 	Simulate func(context.Context, blocksim.Block) error
 }
@@ -54,7 +57,7 @@ type Job struct {
 // Run makes every check of a bid, the cheapest first, and puts its payload in memory.
 // work is about the time of a core that it took, whatever the outcome.
 func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload, work time.Duration, err error) {
-	trace := &job.Offer.Trace
+	trace, begun := &job.Offer.Trace, time.Now()
 	listed, refusal := p.Admit(trace.Builder, trace.Value)
 	if refusal != nil { // banned while the bid waited
 		return upload, 0, refusal
@@ -85,7 +88,19 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	builtOn := p.Validator.BuiltOn(*trace, pieces, announced)
 	attributes, registration := announced[builtOn], registrations[builtOn]
 	var unproven eth.NewBlobs
-	if upload.Bid, unproven, err = p.Validator.Summarise(*trace, pieces, attributes, registration); err == nil && p.Simulate == nil {
+	upload.Bid, unproven, err = p.Validator.Summarise(*trace, pieces, attributes, registration)
+	if eth.IsMisfit(err) {
+		work += checkingCost(time.Since(started), pieces)
+		if attributes = p.awaitFit(ctx, trace, pieces, announced, begun); attributes == nil {
+			return upload, work, err
+		}
+		if registration, err = p.Under(trace, attributes); err != nil {
+			return upload, work, err
+		}
+		started = time.Now()
+		upload.Bid, unproven, err = p.Validator.Summarise(*trace, pieces, attributes, registration)
+	}
+	if err == nil && p.Simulate == nil {
 		err = eth.CheckPayment(fork, pieces)
 	}
 	if work += checkingCost(time.Since(started), pieces) + time.Duration(len(unproven))*blobCost; err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 )
 
 func (s story) allServe(b *bid) {
@@ -154,5 +155,20 @@ func TestAVoterThatDiesBeforeItRecoversSettlesNoSplit(t *testing.T) {
 		require.True(t, s.isTheAuction(right))
 		require.False(t, s.quorumCouldTell(r.process, right))
 		require.NotNil(t, s.header(r, right).Refusal)
+	})
+}
+
+func TestAttributesThatANodeIsFirstToGoBackToAreNotRefusedForGood(t *testing.T) {
+	tell(t, func(s story) {
+		before := s.open(2)
+		s.runFor(staleLimit)
+		s.mislead(everyone, 2)
+		s.runFor(1100 * ms)
+		s.announce(before, in(tokyo))
+		s.runFor(50 * ms)
+		b := s.newBid(before, 9, 1)
+		s.offer(b, s.follower(tokyo))
+		s.runFor(staleLimit)
+		require.Same(t, gossip.AheadOfQuorum, b.refusal)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -45,6 +46,16 @@ func (t *Table) Book() stake.Book {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.book
+}
+
+// ConfirmBook makes Book no older than what a quorum had confirmed maxAge before the call.
+func (t *Table) ConfirmBook(ctx context.Context, maxAge time.Duration) error {
+	return t.Confirm(ctx, [][]byte{key}, maxAge)
+}
+
+// IsBookConfirmed reports whether ConfirmBook would have nothing to do.
+func (t *Table) IsBookConfirmed(maxAge time.Duration) bool {
+	return t.IsConfirmed([][]byte{key}, maxAge)
 }
 
 // Record puts news in force here, and waits until a quorum has stored the book. It costs nothing if one has.

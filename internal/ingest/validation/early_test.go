@@ -1,0 +1,58 @@
+package validation
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func TestABlockThatFitsNoAuctionWaitsForItsOwn(t *testing.T) {
+	newRoot, newRandao := *attributes, *attributes
+	newRoot.ParentRoot[0]++
+	newRandao.PrevRandao[0]++
+	unaudited := auction.Refuse(auction.Unavailable, "unaudited")
+	for name, test := range map[string]struct {
+		builtOn            *eth.Attributes
+		announcedIn, takes time.Duration
+		unsuited           error
+		want               auction.Code
+	}{
+		"a new root":                     {builtOn: &newRoot, announcedIn: 150 * time.Millisecond, takes: 150 * time.Millisecond},
+		"a new randao":                   {builtOn: &newRandao, announcedIn: 150 * time.Millisecond, takes: 150 * time.Millisecond},
+		"an auction that cannot take it": {builtOn: &newRoot, unsuited: unaudited, want: auction.Unavailable},
+		"a wrong root":                   {builtOn: &newRoot, announcedIn: time.Hour, takes: earlyLimit, want: auction.BadPayload},
+		"a wrong randao":                 {builtOn: &newRandao, announcedIn: time.Hour, takes: earlyLimit, want: auction.WrongAttributes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			s := ethtest.NewBid(network, test.builtOn, ethtest.Builder(0), auction.Wei(100)).Submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
+			w.launched = false
+			synctest.Test(t, func(t *testing.T) {
+				start := time.Now()
+				w.Announced = func(auction.Key) []*eth.Attributes {
+					if time.Since(start) < test.announcedIn {
+						return []*eth.Attributes{attributes}
+					}
+					return []*eth.Attributes{attributes, test.builtOn}
+				}
+				w.Under = func(*eth.SignedTrace, *eth.Attributes) (eth.Registration, error) { return registration, test.unsuited }
+				upload, err := w.run(t, s, nil)
+				require.Equal(t, test.takes, time.Since(start))
+				if test.want == "" {
+					require.NoError(t, err)
+					require.Equal(t, test.builtOn.Opening().Key, upload.Bid.Key)
+					return
+				}
+				var refusal *auction.Refusal
+				require.ErrorAs(t, err, &refusal)
+				require.Equal(t, test.want, refusal.Code)
+			})
+		})
+	}
+}

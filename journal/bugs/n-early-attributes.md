@@ -1,0 +1,16 @@
+# A valid bid on new attributes for the same parent hash got a final refusal
+
+**Found by** a tester of the clients and a tester of the core (models), on running relays of 8308162, from a lead.
+
+**How it showed.** The builder's node had a new head 100 to 150 ms before the relays' nodes, and the parent hash stayed. The bid got `wrong_attributes`, or `bad_payload` if only the root differed, and 200 a second later.
+
+**Cause.** Only a bid on an unknown hash waited. Any other was judged against the first auction that suited its trace, even if its own was open and had only said `unavailable`.
+Attributes that nodes went back to were also final at once, since their second of grace ran from their first opening.
+
+**Fix.** A block that fits none of the auctions tried waits up to 500 ms for one that it fits, and gets that auction's answer. The grace starts again when the relay's own feed comes back to an auction.
+
+**Tests.** `TestABlockThatFitsNoAuctionWaitsForItsOwn` and `TestAttributesThatANodeIsFirstToGoBackToAreNotRefusedForGood`, which fail without the fix.
+
+**Failed attempts.** None. Answering `unavailable` at once was passed over, since a builder on wrong attributes would never be told.
+
+**Cost.** A block with wrong attributes or a wrong hash is refused up to 500 ms later. Meanwhile it holds its sender's turn, as a slow upload does.
