@@ -12,7 +12,7 @@ Any silent relay also counted as having served the best bid, so one that had bee
 Now it counts only if it could have. A bid is served only once a quorum has its copies, and only by a relay that is fresh. Each reply says when its sender got each copy, and when it last answered each run of each peer.
 If those who reply are a quorum, and none has answered anybody else since 400 ms before the first copy, then nobody else served that bid. This uses only monotonic clocks.
 
-Seed 300029687 of the simulator had a late recording outlast the window, after which relays had forgotten what they served. They now remember that for four slots more, and give no history once it is gone.
+Seed 300029687 of the simulator had a late recording outlast the window, after which relays had forgotten what they served. They now remember that for two slots more, and give no history once it is gone.
 
 **What is left.** The row can still be too high, in two ways.
 

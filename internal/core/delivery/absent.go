@@ -18,7 +18,7 @@ import (
 // the rest can be fresh only for a short while after one of these has answered a pull of theirs.
 
 // recalledSlots is for how many slots beyond the window a relay can give a block's history.
-const recalledSlots = 4
+const recalledSlots = 2
 
 type blockName struct {
 	slot auction.Slot
