@@ -10,5 +10,4 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 ## Read in the code
 
 - After a reorg and back on one parent hash, `top_bid` may not send the bid that is served again.
-- The look-up of a parent doubles its pause with no cap, and vouching can wait for it.
 - A gateway may hold 16 MiB for each of its 64 look-ups.

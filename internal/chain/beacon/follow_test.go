@@ -346,6 +346,22 @@ func TestParentGasLimitComesOnlyFromThatVeryBlock(t *testing.T) {
 	})
 }
 
+func TestAParentIsReadSoonAfterANodeComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, w := startNode(t, plan, chain.ServerOptions{})
+		client, err := connect(t.Context(), []*node{w.node()}, quiet)
+		require.NoError(t, err)
+		const outage = 5200 * time.Millisecond
+		start := time.Now()
+		w.down.Store(true)
+		time.AfterFunc(outage, func() { w.down.Store(false) })
+		_, err = client.ParentGasLimit(t.Context(), plan.Slot(1).Final().Attributes)
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(start), outage+2*retryDelay)
+	})
+}
+
 func positionOf(t *testing.T, client *Client) Position {
 	position, err := client.Position(t.Context())
 	require.NoError(t, err)

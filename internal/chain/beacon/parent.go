@@ -22,7 +22,7 @@ var errMisnamed = errors.New("the parent beacon block holds another execution bl
 // which its attributes leave out. A peer may have named the block before these
 // nodes have it, so it asks until ctx ends.
 func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes) (limit uint64, err error) {
-	for pause := 20 * time.Millisecond; ; pause *= 2 {
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 2*retryDelay) {
 		limit, err = firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
 			limit, err := n.parentGasLimit(ctx, c.network, attributes)
 			if (err == nil || errors.Is(err, errMisnamed)) && !c.network.InGloas(attributes.Slot) {
