@@ -18,4 +18,6 @@ parent's attributes, so no relay can learn what none heard. The result is a refu
 Passing the word from relays that were listening to those that were not would serve an abandoned parent. Each node may have left the payload out in its own gap, and every relay then hears just what it would if none had.
 `TestNothingIsServedOnAPayloadThatEachNodeLeftOutInAGapOfItsOwn` is that run. So the refusal stays, as does the simulator's allowance for it, until nodes can be asked which payload they build on.
 
-At 9dddde7, seed 1000000009640 fails `available` in this way, the only one of 15,000 dense seeds. After the outage one node announces the payload under a wrong root, which the check takes for enough and the relays do not.
+**A wrong root after an outage.** At 9dddde7, seed 1000000009640 failed `available`, the only one of 15,000 dense seeds. After the outage one node announced the payload under a wrong root, and that vouched only for the wrong auction.
+A node's last announcement for a slot now shows that it builds on that payload whatever the root, if no gap or reorg has followed. The seed passes at 9dddde7 with this change.
+`TestAPayloadIsServedAfterAnOutageOnceANodeAnnouncesItUnderAWrongRoot` and `TestAPayloadThatIsAnnouncedUnderAnyRootIsNotWithheld` failed without it.

@@ -37,6 +37,20 @@ func (s *Set) stanceOn(a Announcement) auction.Stance {
 
 func (s *Set) watch(a Announcement) { s.Watch(a.Opening.Key, a.Root) }
 
+func TestAPayloadThatIsAnnouncedUnderAnyRootIsNotWithheld(t *testing.T) {
+	s, f := joined()
+	missed := on('a', 'A')
+	s.watch(missed)
+	require.Equal(t, auction.BlockOnChain, s.stanceOn(missed))
+	f.Announce(on('a', 'X'))
+	require.Equal(t, auction.OnChain, s.stanceOn(missed))
+	f.Joined(blockA, 9)
+	require.Equal(t, auction.BlockOnChain, s.stanceOn(missed), "after a gap")
+	f.Announce(on('a', 'X'))
+	f.Announce(on('g', 'X'))
+	require.NotEqual(t, auction.OnChain, s.stanceOn(missed), "once the node builds without it")
+}
+
 func TestAReorgAbandonsAnAuctionThatOnlyPeersAnnounced(t *testing.T) {
 	for name, c := range map[string]struct {
 		latest, head    auction.Slot

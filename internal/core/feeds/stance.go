@@ -85,7 +85,7 @@ func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) aucti
 		return auction.Unknown
 	case root != f.forks.head && f.hasRival(key, watched, block.isOrphaned):
 		return auction.Unknown // a wrong root may be an ancestor's, which outlives the block that was meant
-	case f.mayCarry(b, key.Parent):
+	case f.mayCarry(b, key.Parent) && !f.buildsOn(key):
 		return auction.BlockOnChain
 	}
 	return auction.OnChain
@@ -118,6 +118,16 @@ func (f *Feed) mayCarry(b block, hash auction.Hash) bool {
 		return false // the chain has yet to reach Gloas
 	}
 	return !slices.ContainsFunc(f.announced, func(a announcement) bool { return a.key().Parent == hash && b.wasSeen && a.key().Slot <= b.slot })
+}
+
+// buildsOn reports whether the node's last word on a slot has an auction's parent hash, under any root, with no gap or reorg since.
+func (f *Feed) buildsOn(key auction.Key) bool {
+	for _, a := range slices.Backward(f.announced) {
+		if a.key().Slot == key.Slot {
+			return a.key().Parent == key.Parent && a.stream == f.stream && a.drops == f.forks.drops
+		}
+	}
+	return false
 }
 
 // mayLeaveOut reports whether the node may now build a slot on a block without the payload that an auction needs.

@@ -103,6 +103,19 @@ func TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown(t *testi
 	})
 }
 
+func TestAPayloadIsServedAfterAnOutageOnceANodeAnnouncesItUnderAWrongRoot(t *testing.T) {
+	tell(t, func(s story) {
+		full, _ := s.openInGloas()
+		s.reorg(full)
+		b := s.save(full, 9, usEast)
+		stopping(crash).strike(s.world, everyone, 120*ms)
+		s.runFor(500 * ms)
+		s.mislead(only(s.voters(tokyo)[0]), full.Slot)
+		s.runFor(2 * staleLimit)
+		s.allServe(b)
+	})
+}
+
 // Some relay is listening at every moment, and each hears just what it would if the payload still stood.
 func TestNothingIsServedOnAPayloadThatEachNodeLeftOutInAGapOfItsOwn(t *testing.T) {
 	tell(t, func(s story) {
