@@ -48,6 +48,9 @@ type bid struct {
 	refusal *auction.Refusal
 	// served is set once a proposer has been given its header.
 	served bool
+	// recorder is the first relay to record it as delivered.
+	recorder   *relay
+	recordedAt time.Duration
 }
 
 func (b *bid) acked() bool { return b.ackedAt != never }

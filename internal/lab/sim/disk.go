@@ -195,7 +195,22 @@ func (p *process) lookUp(lookup delivery.Lookup) {
 			found.Staged = append(found.Staged, &b.Bid)
 		}
 	}
+	if row := p.deliveredRow(lookup); row != nil {
+		found.Delivered = row.ID
+	}
 	p.stepAfter(p.diskTime(ms/4), found)
+}
+
+// deliveredRow returns the lowest bid recorded for a block, of those that the tables are sure to have brought here.
+func (p *process) deliveredRow(lookup delivery.Lookup) (row *bid) {
+	w := p.world
+	for _, b := range w.ledger.byBlock[lookup.BlockHash] {
+		arrived := b.recorder != nil && w.now >= b.recordedAt+settleTime && w.steadySince(b.recordedAt) && w.side(p.relay, b.recordedAt)(b.recorder)
+		if arrived && b.Key.Slot == lookup.Slot && (row == nil || row.Rank.Beats(&b.Rank)) {
+			row = b
+		}
+	}
+	return row
 }
 
 // checkWritable tells the node of its disk's state, a little late as in real life.

@@ -151,6 +151,9 @@ func (w *world) checkRecord(p *process, named *auction.Bid) {
 	signed, recorded := w.ledger.released[turnOf(named.Key)], w.ledger.find(named)
 	w.logf("%v records %v", p, recorded)
 	w.ledger.recorded = append(w.ledger.recorded, recorded)
+	if recorded.recorder == nil {
+		recorded.recorder, recorded.recordedAt = p.relay, w.now
+	}
 	if recorded.flaw != nil {
 		w.violate(Recorded, "%v recorded %v, which is invalid", p, recorded)
 	}
