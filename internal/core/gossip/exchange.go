@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
 func (g *Gossip) pull(from host.Route) { g.host.SendExactly(from, g.NewPull(g.depthFor(from.Peer))) }
@@ -38,6 +39,9 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 // this relay thinks of its parent: the asker may know of a reorg back.
 func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 	g.subscribe(from)
+	for _, known := range pull.Auctions {
+		g.mergeNamed(known.Register.Steps...) // not in reply, which a merge may call
+	}
 	switch {
 	case pull.Patient && g.voter != nil && g.voter.hold(from, pull):
 	case pull.Wants != nil && !pull.Patient:
@@ -51,6 +55,7 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	state := g.describe(pull, to.Peer, pull.Depth)
 	asker, _ := g.host.Roster.Member(to.Peer)
 	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter, pull.Depth == register.AllSteps)
+	visibility.Limit(&state.Progress, g.firstLacked(pull))
 	if pull.Depth == register.TopStep {
 		for _, a := range g.window.Auctions() {
 			state.Named = a.Register.AppendNames(state.Named, pull.Unproved)
@@ -64,6 +69,20 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 		}
 	}
 	g.host.SendExactly(own, state)
+}
+
+// firstLacked returns the time of the first step that a pull names and this relay has not merged.
+// It may have taken that step's issuer for dead, so the asker must not count its word past then.
+func (g *Gossip) firstLacked(pull *message.Pull) (at time.Duration) {
+	at = host.Forever
+	for _, known := range pull.Auctions {
+		for _, step := range known.Register.Steps {
+			if r := g.window.Record(step.ID); known.Key.Slot >= g.window.Oldest() && (r == nil || !r.Stored) {
+				at = min(at, step.VisibleAt)
+			}
+		}
+	}
+	return at
 }
 
 func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.Depth) *message.State {

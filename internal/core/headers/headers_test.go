@@ -73,9 +73,9 @@ func (r relay) answers() (answers []host.Answer) {
 }
 
 func TestASnapshotMovesUpByItselfAndThenExpires(t *testing.T) {
-	r := newRelay().at(start + 60*ms).hear(start + 60*ms).at(start)
+	r := newRelay().at(start + 60*ms).refresh().at(start)
 	low, high := r.store(1, start), r.store(2, start+50*ms)
-	snapshot := r.Snapshot()
+	snapshot := r.at(start + 60*ms).hear(start + 60*ms).Snapshot()
 	r.store(3, start)
 
 	for _, c := range []struct {
@@ -169,9 +169,9 @@ func (r relay) hear(mark time.Duration, attempts ...message.Attempt) relay {
 func dated(date time.Duration) Query { return Query{Key: key.Bare(), Moment: &date} }
 
 func TestARelayThatIsBehindWaitsAndThenRefuses(t *testing.T) {
-	r := newRelay().at(start).hear(start - ms)
+	r := newRelay().at(start)
 	low := r.store(1, 0)
-	_, answered := r.Snapshot().Winner(dated(start), start)
+	_, answered := r.hear(start-ms).Snapshot().Winner(dated(start), start)
 	require.False(t, answered)
 	r.Ask(1, dated(start))
 	r.Ask(2, dated(start+10*ms))
@@ -185,9 +185,9 @@ func TestARelayThatIsBehindWaitsAndThenRefuses(t *testing.T) {
 }
 
 func TestADateIsNeverAnsweredWithALaterWinner(t *testing.T) {
-	r := newRelay().at(start).hear(start + 50*ms)
+	r := newRelay().at(start)
 	low, high := r.store(1, 0), r.store(2, start+10*ms)
-	r.at(start+100*ms).Ask(1, dated(start))
+	r.hear(start+50*ms).at(start+100*ms).Ask(1, dated(start))
 	require.Equal(t, []host.Answer{{Request: 1, Bid: low}}, r.answers())
 
 	// The request lay unread while the relay was paused.
@@ -202,15 +202,32 @@ func TestADateIsNeverAnsweredWithALaterWinner(t *testing.T) {
 }
 
 func TestAProposerThatGivesNoDateWaitsForProofOfThePresent(t *testing.T) {
-	r, query := newRelay().at(start).hear(start-ms), Query{Key: key.Bare(), ToSign: true}
+	r, query := newRelay().at(start), Query{Key: key.Bare(), ToSign: true}
 	r.store(1, 0)
-	_, answered := r.Snapshot().Winner(query, start)
+	_, answered := r.hear(start-ms).Snapshot().Winner(query, start)
 	require.False(t, answered)
 	r.Ask(1, query)
 	require.Empty(t, r.answers())
 
 	high := r.at(start+50*ms).store(2, start)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.hear(start+ms).answers())
+}
+
+func TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes(t *testing.T) {
+	r := newRelay().at(start)
+	low := r.store(1, 0)
+	r.hear(start+50*ms).Ask(1, dated(start))
+	require.Equal(t, []host.Answer{{Request: 1, Bid: low}}, r.answers())
+
+	high := r.at(start).store(2, start)
+	r.hear(start+50*ms).Ask(2, dated(start))
+	r.Ask(3, dated(start-ms))
+	require.Equal(t, []host.Answer{{Request: 3, Bid: low}}, r.answers())
+	require.Equal(t, []host.Answer{{Request: 2, Refusal: unproved}}, r.at(start+patience).hear(start+patience).answers())
+
+	const later = start + 250*ms
+	r.at(later).hear(later+ms).Ask(4, dated(later))
+	require.Equal(t, []host.Answer{{Request: 4, Bid: high}}, r.answers())
 }
 
 func TestARequestThatFindsTheQueueFullIsRefusedAtOnce(t *testing.T) {

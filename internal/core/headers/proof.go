@@ -13,7 +13,7 @@ import (
 
 // A date binds a relay if it is within these of the request's arrival. Any other is taken for a wrong clock.
 const (
-	MaxAhead  = 50 * time.Millisecond
+	MaxAhead  = visibility.MaxAhead
 	maxBehind = 150 * time.Millisecond
 )
 

@@ -71,6 +71,8 @@ type Progress struct {
 	Attempts []Attempt
 	// Proved are moments for which the State brings every step that could win.
 	Proved []Span
+	// Void are moments that some relay proved without a step that has come to light since.
+	Void []Span
 }
 
 // Span is the moments from From up to, but not including, To.

@@ -32,7 +32,7 @@ func (t *Table) Proved() Moments {
 	return t.proved
 }
 
-// LastProved returns what Proved last did, at no cost. A moment that is proved stays so.
+// LastProved returns what Proved last did, at no cost. A moment that is proved stays so, unless it is voided.
 func (t *Table) LastProved() Moments { return t.proved }
 
 func (t *Table) adopt(proved []message.Span) {
@@ -40,7 +40,11 @@ func (t *Table) adopt(proved []message.Span) {
 		t.proved = t.proved.with(span)
 	}
 	now := t.now()
-	t.proved = t.proved.without(message.Span{From: -forever, To: now - memory}).without(message.Span{From: now + maxLead, To: forever})
+	past, farAhead := message.Span{From: -forever, To: now - memory}, message.Span{From: now + maxLead, To: forever}
+	t.proved, t.void = t.proved.without(past).without(farAhead), t.void.without(past).without(farAhead)
+	for _, span := range t.void {
+		t.proved = t.proved.without(span)
+	}
 }
 
 // Closed returns the time before which this voter has heard of every attempt that could be visible.
@@ -90,6 +94,7 @@ func (t *Table) FirstUnproved() time.Duration {
 // Describe returns this relay's progress, for a reply that names its steps. A voter can build on the marks
 // and attempts. The moments that are proved hold for a peer only if the reply brings it every step.
 func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
+	p.Void = t.void
 	if withEveryStep {
 		p.Proved = t.Proved()
 	}
@@ -119,6 +124,7 @@ func (t *Table) Absorb(p *message.Progress, unknownAt time.Duration) {
 			t.advance(voter, min(p.Marks[i], message.MilliOf(unknownAt)))
 		}
 	}
+	t.avoid(p.Void...)
 	t.adopt(p.Proved)
 	t.Proved()
 }

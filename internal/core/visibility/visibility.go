@@ -10,7 +10,7 @@
 //     the relay has heard of every attempt that could be visible by then.
 //   - Each of those attempts is in the register, is beaten there, or has an issuer that will stamp it later.
 //
-// Attempts and marks only grow, and spread by gossip.
+// Attempts and marks only grow, and spread by gossip. A moment whose proof turns out wrong is void (void.go).
 package visibility
 
 import (
@@ -57,8 +57,9 @@ type Table struct {
 	// failed has this relay's own attempts that stored nothing, once they are no longer news. Their receipts count if the bid comes again.
 	failed map[message.AttemptName]message.Attempt
 	// marks has the latest of each voter's, this relay's own included.
-	marks  map[roster.RelayID]message.Milli
-	proved Moments
+	marks map[roster.RelayID]message.Milli
+	// No moment of void is in proved.
+	proved, void Moments
 
 	startedAt time.Duration
 }

@@ -97,6 +97,10 @@ var gossipMutants = []mutant{
 		"notBefore = t.Mark() + grace/2", "",
 	},
 	{
+		"a moment that was proved without a step is void", Agreed, "gossip/gossip.go",
+		"g.Visibility.Stepping(r.Bid, visibleAt)", "",
+	},
+	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",
 		"now < a.freshUntil && ", "",
 	},

@@ -33,6 +33,7 @@ var stories = map[string]string{
 	"an older root must be shown to hold its parent hash":      "TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent",
 	"a bid that comes again is given time to be heard of":      "TestOneWinnerThoughARefusedBidIsSentAgain",
 	"a relay that has gone silent serves while it is fresh":    "TestTheRecordIsWhatARelayServedAfterItWasLastHeard",
+	"a moment that was proved without a step is void":          "TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff",
 	"a payment may wait in the queue":                          "TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain",
 	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
 	"a rejection waits for news of a publication":              "TestABlockThatIsOnItsWayIsNotCalledRejected",

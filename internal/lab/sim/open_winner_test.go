@@ -34,19 +34,42 @@ func (s story) countSplits(key auction.Key, span, ahead time.Duration) (splits *
 	return splits
 }
 
-// splitByACut cuts off a bid's entry relay just before it vouches for the bid, and counts the dates that then have two winners.
-func (s story) splitByACut(span time.Duration) int {
-	key, entry := s.open(1), s.voters(usEast)[0]
+// splitByACut cuts a group off some time after a bid has come to one of them, whose simulator
+// takes 200 to 400 ms. It counts the dates that then have two winners.
+func (s story) splitByACut(entry *relay, cutOff group, bothWays bool, after, span time.Duration) int {
+	key := s.open(1)
 	s.save(key, 1, usEast)
 	s.runFor(staleLimit)
-	s.simulation = 600 * ms
+	s.simulation = 400 * ms
 	s.offer(s.newBid(key, 2, 1), entry)
-	s.runFor(250 * ms)
-	splits := s.countSplits(key, 1200*ms, 0)
-	s.cut(only(entry), only(entry).others, span)
-	s.cut(only(entry).others, only(entry), span)
+	s.runFor(after)
+	splits := s.countSplits(key, 1100*ms, 0)
+	if s.cut(cutOff, cutOff.others, span); bothWays {
+		s.cut(cutOff.others, cutOff, span)
+	}
 	s.runFor(1500 * ms)
 	return *splits
+}
+
+// The others take the issuer for dead, and prove the lower bid. It has the higher in its register when it comes back.
+func TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff(t *testing.T) {
+	for _, who := range []string{"voter", "follower", "region"} {
+		t.Run(who, func(t *testing.T) {
+			tell(t, func(s story) {
+				entry := s.voters(usEast)[0]
+				if who == "follower" {
+					entry = s.follower(usEast)
+				}
+				cutOff := only(entry)
+				if who == "region" {
+					cutOff = in(usEast)
+				}
+				if splits := s.splitByACut(entry, cutOff, true, 180*ms, 450*ms); splits > 0 {
+					s.violate(Agreed, "%d dates had two winners", splits)
+				}
+			})
+		})
+	}
 }
 
 // The receipts of the first try still count, so the entry relay's word alone makes the bid visible.
@@ -115,13 +138,19 @@ func TestOneWinnerThoughABidThatWasNotSavedIsSentAgain(t *testing.T) {
 	}
 }
 
+// The issuer's region still hears the others, so it serves the higher bid before any silence could tell it that its stamp was lost.
 func TestOneWinnerThoughAnIssuerIsCutOffAsItStamps(t *testing.T) {
+	t.Parallel()
 	var breach error
-	tell(t, func(s story) {
-		if splits := s.splitByACut(600 * ms); splits > 0 {
+	for after := 200 * ms; breach == nil && after < 500*ms; after += 20 * ms {
+		s := story{newWorld(storyShape(), newDice(0), Trace{}), t}
+		s.startAll()
+		s.runUntil(0)
+		if splits := s.splitByACut(s.voters(tokyo)[0], in(tokyo), false, after, 450*ms); splits > 0 {
 			breach = fmt.Errorf("%d dates had two winners", splits)
 		}
-	})
+		require.Empty(t, s.violations)
+	}
 	knownbug.Expect(t, "C11", breach)
 }
 

@@ -27,17 +27,22 @@ const (
 	tokyo
 )
 
-// tell plays a script from genesis, on five regions of three voters and a follower, with several seeds.
-func tell(t *testing.T, script func(story)) {
-	t.Helper()
-	sideBySide(t)
+// storyShape is five regions of three voters and a follower.
+func storyShape() shape {
 	s := shape{slotDuration: 2 * time.Second, linkPercent: 100}
 	for site := range kestrelRoundTrips {
 		s.regions = append(s.regions, region{site: site, voters: 3, followers: 1})
 	}
+	return s
+}
+
+// tell plays a script from genesis, with several seeds.
+func tell(t *testing.T, script func(story)) {
+	t.Helper()
+	sideBySide(t)
 	for seed := range uint64(2) {
 		var trace strings.Builder
-		w := newWorld(s, newDice(seed), Trace{Writer: &trace})
+		w := newWorld(storyShape(), newDice(seed), Trace{Writer: &trace})
 		t.Cleanup(func() {
 			if t.Failed() {
 				t.Log(trace.String())
