@@ -17,13 +17,14 @@ func (t *Table) Proved() Moments {
 	if t.host.Self.Voter {
 		closed := t.closed()
 		found = found.with(message.Span{From: now - memory, To: closed})
-		// An issuer is taken for dead only once a quorum's news of the time has been handled, and had nothing from it.
-		deadBefore := min(closed, now) - grace
+		// An issuer is taken for dead, or an attempt for lost, only once a quorum's news of the time has been handled, and had nothing of it.
+		heard := min(closed, now)
+		deadBefore := heard - grace
 		if t.host.HeldUpWithin(host.LateTimer) {
 			deadBefore = never // its word may lie unread
 		}
 		for _, a := range t.attempts {
-			if from := t.earliest(a, deadBefore); from < closed && from >= now-lifetime {
+			if from := t.earliest(a, deadBefore); from < closed && from >= heard-lifetime {
 				found = found.without(message.Span{From: from, To: t.settledFrom(a)})
 			}
 		}

@@ -166,6 +166,38 @@ func TestABidWithAllItsStampsIsWaitedForThoughItsIssuersAreSilent(t *testing.T) 
 	assert.False(t, r.at(start+memory).marked(start+memory).proves(start))
 }
 
+func TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews(t *testing.T) {
+	r, stamped := newRelay(), owing(bidOf(5), start)
+	stamped.Receipts[1].Final = true
+	r.Hear(stamped)
+	const late = start + lifetime + 10
+	assert.False(t, r.at(late).marked(late-100).proves(late-101), "the marks are from before a peer may have stored it")
+	assert.True(t, r.marked(late).proves(late-101))
+}
+
+func TestVoidMomentsSpreadAndAreNeverProvedAgain(t *testing.T) {
+	witness, other := newRelay().marked(start), newRelay().marked(start)
+	witness.Stepping(bidOf(5), (start - 50).Time())
+	news := witness.Describe(false, false)
+	other.Absorb(&news, host.Forever)
+	for _, r := range []relay{witness, other} {
+		assert.True(t, r.proves(start-51))
+		assert.False(t, r.marked(start).proves(start-50))
+		r.at(start + 300).marked(start + 300)
+		assert.False(t, r.proves(start+maxLead-1), "marks that were given without the step reach this far")
+		assert.True(t, r.proves(start+maxLead))
+	}
+}
+
+func TestAStepThatChangesNoProvedMomentVoidsNothing(t *testing.T) {
+	r := newRelay().marked(start)
+	r.Stepping(bidOf(5), start.Time())
+	r.store(bidOf(9), start-memory+5)
+	r.Stepping(bidOf(6), (start - 4).Time())
+	r.at(start+10).Stepping(bidOf(7), (start - lifetime).Time())
+	assert.Empty(t, r.Describe(false, false).Void)
+}
+
 func TestNoStampIsEarlierThanAMarkThatWasGiven(t *testing.T) {
 	r := newRelay()
 	mark := r.Mark()

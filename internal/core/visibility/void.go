@@ -17,7 +17,7 @@ const MaxAhead = 50 * time.Millisecond
 // Stepping is called before a step is merged. If that changes a winner which may have been named, it voids the
 // moments from the step until no relay can prove any more with the marks that were given without it.
 func (t *Table) Stepping(bid *auction.Bid, visibleAt time.Duration) {
-	from := message.MilliOf(visibleAt)
+	from := max(message.MilliOf(visibleAt), t.now()-memory)
 	to := t.settledFrom(&attempt{Attempt: message.Attempt{Bid: &message.Contender{Key: bid.Key, ID: bid.ID, Rank: bid.Rank}}})
 	named := min(to, t.after(MaxAhead)+1)
 	if slices.ContainsFunc(t.proved, func(s message.Span) bool { return max(s.From, from) < min(s.To, named) }) {

@@ -78,7 +78,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"proof waits for the stamps that are owed", Agreed, "visibility/proof.go",
-		"from < closed && from >= now-lifetime", "from < never",
+		"from < closed && from >= heard-lifetime", "from < never",
 	},
 	{
 		"marks count only up to a step that is known by name alone", Agreed, "gossip/exchange.go",
