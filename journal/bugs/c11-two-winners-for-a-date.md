@@ -1,32 +1,50 @@
-# C11: two winners for one date when an issuer is cut off as it stamps
+# C11: two winners for one date when an issuer is cut off as it stamps (partly fixed)
 
 **Found by** the simulator, and then a tester of the core (a model).
 
 **How it showed.** About one dated round in 400 had two winners while a region's links kept dropping. In a story that cuts an entry relay off for 600 ms as it vouches for
-a bid, about 27 dates in a row do, at 10 ms steps.
+a bid, about 27 dates in a row did, at 10 ms steps.
 
-**Cause.** The others take the silent issuer for dead, and prove the lower bid. The issuer has the stamp, and serves the higher bid as soon as it hears marks again,
-before the others have heard from it.
+**Cause.** The others take the silent issuer for dead, and prove the lower bid. The issuer has the stamp, and served the higher bid as soon as it heard marks again,
+before the others had heard from it. Also, a relay gave up on an attempt 400 ms after its stamps by its own clock. If it had been cut off meanwhile, it then proved dates with marks from before its peers had stored the bid.
 
-**Fix.** **Open.** A relay that serves the higher bid must know that a quorum heard of it before taking its issuer for dead, or else the others must refuse. The first takes another round of gossip for every step.
-Requests already wait up to 130 of their 180 ms after a crash, so that too ends in refusals.
+**Fix.**
 
-**Tests.** `TestOneWinnerThoughAnIssuerIsCutOffAsItStamps` is expected to fail.
+- A relay that gets a step for a moment that it has proved voids the moments from that step until 211 ms from now, and gossips that span. Nobody answers for them.
+- A pull's steps are merged by name, and the reply's marks and proof stop at the first that is unknown. So an issuer that comes back cannot use the word of those who gave up on it.
+- An attempt lapses by a quorum's marks, and not by the relay's clock.
 
-**Failed attempts.** Taking no issuer for dead, so that relays wait and then refuse while a higher bid is in doubt, was built and measured. It ended the splits for cuts
-of 150 and 300 ms (0 against up to 15 dates). For cuts of 450 to 750 ms they stayed, 10 to 33 against 13 to 29, since a doubt must lapse some time and the stamp can
-always come later. With four relays crashing in a burst, the healthy ones refused 2,137 of 10,800 requests, where `TestAgreement` allows 10. It was taken out.
+| Dates with two winners | Before | After |
+|---|---|---|
+| Simulated: 480 cuts of 50 to 450 ms round a voter, a follower or a region, one way or both, with 110 dates asked of 20 relays in each | 2,874 in 214 cuts | 432 in 64 cuts |
+| Of those, the 96 cuts both ways of 200 ms or more | 975 | 0 |
+| Simulated: 23,440 rounds with one region of three down, and another's relays losing all links for 30 to 280 ms, again and again | 38 | 11. The first two parts alone left 35 |
 
-Voiding was then built in three parts, and measured with 576 cuts of 100 to 750 ms. They cut off a voter, a follower or a region, one way or both, and 110 dates were asked of 20 relays in each.
+**What is left**, in each case that was traced, is a stamp that a cut loses on its way. One side then serves the higher bid before it can know that the other has given up on it. Either it still hears the
+others, as in a one-way cut, or the cut heals just as they give up. Three runs show why one of two costs must be paid to end that.
 
-| Built | Dates with two winners |
+| Run | What happens |
 |---|---|
-| Nothing | 5,476 |
-| A relay that learns of a step for a moment that it has proved voids the dates from then until 211 ms from now, and gossips that span | 3,002 |
-| Also, a pull's steps are merged by name, and the reply's marks stop at the first that is unknown | 237 |
+| 1 | Nothing fails. The issuer's region serves the higher bid as it becomes visible, on marks that were sent before the stamp could have arrived. |
+| 2 | The issuer's region crashes just before the stamp. The others serve the lower bid after the grace. |
+| 3 | The region's packets are lost from just before the stamp. It hears what it does in run 1 until an echo is overdue, and the others hear what they do in run 2. |
 
-The second part ended the splits for cuts both ways of 200 ms or more, and `TestAgreement` refused nothing. Shorter cuts and one-way cuts still split the first dates after the stamp, since marks that
-were on their way carry the issuer past it. The third part had the others refuse the grace's 120 ms of dates. Over 480 cuts of 50 to 450 ms that took the splits from 432 to 107, and not to none.
-With four relays crashing or pausing in a burst it refused 472 to 900 of 2,160 requests, where `TestAgreement` allows 2. All three were taken out, since none ends the bug, and four tests of `core/headers` would have had to change.
+So either every new best bid waits for a quorum's echo when nothing has failed, or the others refuse in run 2. The echo would add about a round trip to a quorum, 70 to 150 ms on Kestrel's links, to requests that give up after 180 ms. It was not built.
+Refusing was built twice, and is below.
 
-**Cost.** None.
+**Tests.** `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff` fails without either of the first two parts, and `TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews` without the third. `TestVoidMomentsSpreadAndAreNeverProvedAgain`,
+`TestAStepThatChangesNoProvedMomentVoidsNothing` and `TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes` cover voiding. `TestOneWinnerThoughAnIssuerIsCutOffAsItStamps` is run 3, and is expected to fail.
+Four tests of `core/headers` used to store their bids after the relay had proved those moments. They now store them first, and expect the same answers.
+
+**Failed attempts.**
+
+| Built | Result |
+|---|---|
+| No issuer is taken for dead, so relays wait and then refuse | No splits for cuts of 150 and 300 ms, but as many for longer ones, since a doubt must lapse some time. With four crashes in a burst, 2,137 of 10,800 requests were refused, where `TestAgreement` allows 10 |
+| Voiding, and the others refuse only the grace's 120 ms of dates | 107 splits for the 432. With four crashes or pauses in a burst, 472 to 900 of 2,160 requests were refused, where it allows 2 |
+| An issuer is dead only once its own region's marks have passed too, or 40 or 200 ms later | 479 or 428 splits. It moves the moment at which a healing cut meets the verdict |
+| A relay pulls at once a step that a pull names and it lacks | 435 splits |
+| Merging a pull's steps while the reply is written | A merge can answer the waiting pulls, so it re-entered their list and crashed in `TestAgreement` |
+
+**Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 30% of requests. `TestAgreement` refuses nothing in any of its cases.
+A `State` has one more field, which an older relay skips.
