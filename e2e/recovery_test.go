@@ -94,6 +94,22 @@ func TestAQuorumThatLostItsDisksWaitsForTheOperator(t *testing.T) {
 	n.insist(t, usEast, query, jsonType, nil).require(t, http.StatusOK)
 }
 
+func TestANetworkThatIsRestoredWholeWaitsForTheOperator(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=2s")
+	for range 3 {
+		n.nextAuction()
+	}
+	require.NoError(t, n.breakNow(t, scenario.Rollback, "all")())
+	for relay := range n.Relays() {
+		n.awaitStatus(t, relay, func(s status.Status) bool { return strings.Contains(s.Roster.Note, "a quorum has lost its disks") })
+	}
+	sh := &shell{t: t, dir: filepath.Join(n.Dir, "tokyo-1"), temp: t.TempDir()}
+	sh.run("recover --config relay.toml --lost-disks")
+	for relay := range n.Relays() {
+		n.awaitReady(t, relay)
+	}
+}
+
 // A power loss just after a copy leaves the names of its files, and none or some of their bytes.
 func TestRelaysRecoverOnCopiesThatNeverReachedTheDisk(t *testing.T) {
 	n := startRegistered(t)

@@ -17,7 +17,7 @@ func (c *recoverCmd) Help() string {
 	return `A voter whose disk is empty or a copy waits until a quorum vouches for it, or every voter has replied. ` +
 		`This command tells the voters that are waiting now to do without those that you name. One run at any voter is enough.
 
-If a quorum has lost its disks, the voters wait for this command even when all have replied.
+If a quorum has lost or restored its disks, the voters wait for this command even when all have replied.
 
 Repair likewise waits for a present or former voter that may have the last copy of a bid. Naming it gives up those bids.
 

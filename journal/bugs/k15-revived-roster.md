@@ -2,24 +2,33 @@
 
 **Found by** the project's own simulator and notes.
 
-**How it showed.** A quorum of an old roster serves again after a newer one has taken over, so each side can serve a header and release a block. It takes an unmarked block-level snapshot that nobody in reach can contradict, or the loss of every disk of the old roster, or `recover --without` for a voter that still runs. It has been shown only in the simulator.
+**How it showed.** A quorum of an old roster serves again after a newer one has taken over, so each side can serve a header and release a block. It takes an unmarked block-level snapshot that nobody in reach can contradict, or the loss of every `voter.json` of the old roster, or `recover --without` for a voter that still runs. It has been shown only in the simulator.
 
 **Cause.** In each case the relays that serve have no record of the change, and can reach nobody who has.
 
-**Fix.** Only for lost disks, and only if a voter that heard the others vote has kept its own. A quorum that has lost its disks then waits for `tollgate recover --lost-disks`, before which the operator must ask whether the roster has been replaced. The rest has no fix:
+**Fix.** For disks that are lost or restored, as long as any old voter's folder remembers another voting. A quorum of such voters then waits for `tollgate recover --lost-disks`, before which the operator must ask whether the roster has been replaced.
+At first only an intact folder's memory counted, so old voters that were all restored from backups ran the old roster by themselves. A backup's memory now counts too.
 
-- **Snapshot.** To the relays in reach, the run is the same as one in which the voter lost power as the snapshot was taken and the silent voters died. There a quorum with intact disks must restart by itself. No rule can refuse in one run and serve in the other.
-- **Lost disks.** If all the old voters lose their disks, the run is the same as the network's founding. If they are all restored from backups, it is the same as a rollback of the whole network.
-- **Waiver.** A voter that is cut off cannot be told from one that is switched off. The command exists to supply that fact.
+**Why the rest has no fix.** A relay acts on its disk, its files, its clock, the chain and the messages that reach it. Each pair of runs below gives some relays the same of all five. Version 1 has voters A, B and C, and version 2 has D in A's place.
 
-**Tests.** `TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster` and `TestAWrongWaiverRevivesNoRoster` are expected failures. `TestDisksLostAroundAChangeReviveNoRoster` was one, and now passes.
-`TestAQuorumThatLostItsDisksWaitsForTheOperator` runs the command on real relays.
+| Part | The run in which they must serve version 1 | The run in which they must not | The same for |
+|---|---|---|---|
+| Snapshot | C is cut off. At time t, A dies and B loses power. Later B boots, and reaches C. They are a quorum with intact disks. | C is cut off. At t, B's disk is snapshotted. A and B hand over to version 2. Later B boots on the snapshot, and reaches only C. | B and C |
+| Empty disks | A, B and C found the network. | They hand over to version 2. All three lose their disks, start on the old file, and do not reach D. | A, B and C |
+| Waiver | C is cut off. A dies, and B loses its disk. B reaches C, and the operator gives A up. | C is cut off. A and B hand over to version 2, and B loses its disk. B reaches only C, and the operator gives A up. | B and C |
+
+Nor can A and B refuse to hand over without C, since to them that is the run in which C has died and must be done without. So only a fact from outside can separate a pair.
+For a snapshot the operator gives it by deleting `voter.json`, and the waiver is itself that fact. For empty disks it would be a command at every founding, which makes the third case of the second. That was not built.
+
+**Tests.** `TestASnapshotFromBeforeAChangeLooksLikeAPowerLoss` and `TestAWrongWaiverLooksLikeARightOne` play both runs of a pair, and check that the disks are equal.
+`TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster`, `TestVotersThatAreAllWipedReviveNoRoster` and `TestAWrongWaiverRevivesNoRoster` are expected failures.
+`TestDisksLostAroundAChangeReviveNoRoster` and `TestVotersThatAreAllRestoredReviveNoRoster` failed before the fix. `TestAQuorumThatLostItsDisksWaitsForTheOperator` and `TestANetworkThatIsRestoredWholeWaitsForTheOperator` run the command on real relays.
 
 **Failed attempts.** Having a witness wait for every voter after a reboot cured the snapshot's test. It failed `TestABareQuorumWithIntactDisksRestartsByItself`, so a power cut would stop the network while any voter is dead.
 
 The first try at lost disks had no command by which to consent when no voter is gone, and so stopped the network for good. The second ignored the command at a voter that had once been told to do without another,
 as a tester (a model) found (`TestAnEarlierWaiverDoesNotHideConsent`).
 
-**Cost.** A quorum that loses its disks no longer starts by itself if another voter has kept its own. Nor does one that has dropped a roster for a rival file and must take it up again. `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and the
+**Cost.** A quorum that loses its disks no longer starts by itself if another voter has kept its own, and a quorum whose folders are restored, moved or given a new owner at once never does. Nor does a quorum that has dropped a roster for a rival file and must take it up again. `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and the
 simulator's seeds that change the roster now give the command when status asks for it. They fail if it is asked for while the disks show no quorum without its records.
 A second upgrade after a rollback can need the command too, if most machines remember the newer folders and another does not.

@@ -6,13 +6,16 @@
 
 **Cause.** A vote is in memory only, so a voter that reboots cannot know the best bid or the claimed block of a slot that was on sale. A quorum is most voters of most regions, and only a quorum can move seats. The slow start is unexplained.
 
-**Fix.** None.
+**Fix.** None. Each part has two runs that give some relays the same disks, clocks, chain and messages, and in one of which any answer would be wrong.
 
-- **Reboot.** Syncing each vote would keep the auction. It would put a second sync in every bid's path, and a snapshot of the disk would then give a stale header with no further fault. It was not built.
-- **Sudden loss.** No fix is possible. With three voters a region, two sets that each have a relay in every region can be cut off from each other, and neither can tell that from the other's death. If both served, each would miss the other's acknowledged bids.
+- **Reboot.** In one run every voter loses power at time t, in an auction whose best bid is 5. In the other every disk is snapshotted at t, a bid of 9 is acknowledged, and the voters boot on the snapshots.
+  The disks are the same whatever is synced, so relays that keep the auction in the first run serve 5 in the second. The same holds for a signed block in place of the 9, and for any slot that was on sale before they booted.
+  Syncing each vote would therefore trade this refusal for a stale header or a second block, wherever a quorum's machines are rolled back. Today that takes [several more faults](../../docs/dev/membership.md#the-limits).
+- **Sudden loss.** Each region has three voters. In one run the first of each survives, and the others die. In the other those are only cut off from them, and acknowledge a bid, as they must, being a quorum.
+  The first voters hear nothing in either run. If they serve in one, they serve a stale header in the other. Another choice of quorums does not help: the second voters can be the survivors just as well, and the two sets share no relay.
 - **1,000 relays.** Not tried, for want of the machines.
 
-**Tests.** `TestAQuorumThatRebootsKeepsTheOpenAuction` and `TestARelayInEveryRegionIsEnoughToServe` are expected failures. The slow start has no test.
+**Tests.** `TestAQuorumThatRebootsKeepsTheOpenAuction` and `TestARelayInEveryRegionIsEnoughToServe` are expected failures. `TestAPowerLossInAnAuctionLooksLikeSnapshotsThatLackItsBids` plays the first pair, and checks that the disks are equal. The slow start has no test.
 
 **Failed attempts.** Letting a witness vote again from the slot on its disk served a stale header in 12 of 400 seeds, where none failed without it.
 

@@ -120,14 +120,14 @@ func (r *Recovery) mostForgot() bool {
 	return !r.record.Witness && r.host.Roster.IsQuorum(func(voter roster.RelayID) bool { return r.replied(voter) && !r.probe.replies[voter].witness })
 }
 
-// NeedsConsent reports whether only an operator can let this voter go on. A quorum of a network that
-// has run has lost its disks, and may have handed over to a roster of which the rest never heard.
+// NeedsConsent reports whether only an operator can let this voter go on. A quorum of a network that has run
+// has empty or restored disks, and may have handed over to a roster of which the rest never heard.
 func (r *Recovery) NeedsConsent() bool {
 	if r.floor != NoFloor || r.probe.waivedAt != never || !r.mostForgot() {
 		return false
 	}
 	for _, reply := range r.probe.replies {
-		if reply.witness && reply.sawVote {
+		if reply.sawVote {
 			return true
 		}
 	}

@@ -200,7 +200,13 @@ func TestAQuorumThatLostItsDisksNeedsConsentIfTheNetworkHasRun(t *testing.T) {
 	}
 }
 
-func TestVotersThatAreAllRestoredTogetherNeedNoConsent(t *testing.T) {
+func TestVotersThatAreAllRestoredNeedConsent(t *testing.T) {
+	v := start(copied)
+	v.hear(func(s *message.State) { recovering(s); s.Recovery.YouSaved = copied.Slot }, 1, 2, 3, 4)
+	assert.True(t, v.NeedsConsent())
+}
+
+func TestAVoterThatStartsAfreshWithOthersNeedsNoConsentOfItsOwn(t *testing.T) {
 	first, late := start(copied), start(copied)
 	first.hear(recovering, 1, 2, 3, 4)
 	report := first.Report(1)

@@ -57,6 +57,40 @@ func TestDisksLostAroundAChangeReviveNoRoster(t *testing.T) {
 	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
 }
 
+// setOldVotersBack changes the roster, and then takes every old voter back to before that, out of the new voter's reach.
+func (w *world) setOldVotersBack(how damage) {
+	w.passSlots(3)
+	first, old := w.latestRoster().File, w.named(w.roster.AllVoters())
+	backups := map[*relay]int{}
+	for _, r := range old {
+		if how != wipe {
+			backups[r] = len(r.disk.log)
+		}
+	}
+	w.installAt(w.successor(1, 2, 4), 0, 1, 2, 4)
+	w.passSlots(8)
+	w.partition(only(old...), never)
+	for _, r := range old {
+		r.installed = first
+		w.stopAndKeep(r, how, backups[r], ms)
+	}
+}
+
+func TestVotersThatAreAllRestoredReviveNoRoster(t *testing.T) {
+	w := smallCoop(t)
+	w.setOldVotersBack(rollBack)
+	require.EqualValues(t, 2, w.progress(1).Version)
+	require.NoError(t, w.splitBreach(w.relays[2]))
+	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
+}
+
+func TestVotersThatAreAllWipedReviveNoRoster(t *testing.T) {
+	w := smallCoop(t)
+	w.setOldVotersBack(wipe)
+	require.EqualValues(t, 2, w.progress(1).Version)
+	knownbug.Expect(t, "K15", w.splitBreach(w.relays[2]))
+}
+
 func TestAWrongWaiverRevivesNoRoster(t *testing.T) {
 	w := smallCoop(t)
 	w.changeBehind4()
