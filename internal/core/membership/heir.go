@@ -21,7 +21,7 @@ func (l *Epochs) nameHeir() {
 	if self := l.config.Node.Self; t.Recovery.Heir == nil || *t.Recovery.Heir != self {
 		t.Recovery.Heir, l.unsaved = &self, true
 		if !t.Recovery.Witness { // it saves no slot, and peers may remember those of a disk that it has lost
-			l.config.Node.Marks.Renew(l.newest())
+			t.node.Renew()
 		}
 	}
 }

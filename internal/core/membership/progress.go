@@ -142,9 +142,10 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to install it", c.Version, c.Fingerprint)
 }
 
-// waiting returns the oldest roster in force under which this voter waits for others or an operator, if any.
+// waiting returns the newest roster in force under which this voter waits for others or an operator, if any.
+// An older one's voters may have left it behind, and it is retired once the newer one runs.
 func (l *Epochs) waiting() *epoch {
-	for _, t := range l.list {
+	for _, t := range slices.Backward(l.list) {
 		if t.decided() && t.node != nil && (len(t.node.WaitsFor()) > 0 || t.node.NeedsConsent()) {
 			return t
 		}

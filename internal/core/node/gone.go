@@ -21,3 +21,6 @@ func (n *Node) Predates() bool { return n.recovery.Predates() }
 
 // HasRecovered reports whether this voter knows from which slot on it remembers all that it did.
 func (n *Node) HasRecovered() bool { return n.recovery.Floor() != recovery.NoFloor }
+
+// Renew notes that this relay's folder is up to date, whatever an earlier one had saved.
+func (n *Node) Renew() { n.recovery.Renew() }

@@ -37,9 +37,6 @@ func (m *Marks) raise(peer roster.RelayID, to auction.Slot, inherited bool) {
 	}
 }
 
-// Renew notes that the relay's folder is up to date as of a slot, whatever an earlier folder had saved by then.
-func (m *Marks) Renew(slot auction.Slot) { m.own = max(m.own, slot) }
-
 // Rekey notes that a peer's folder may go on under a new id. One that has spoken for itself may be on another machine.
 func (m *Marks) Rekey(before, after roster.RelayID) {
 	if m.peers[after] == 0 {

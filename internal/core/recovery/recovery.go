@@ -100,6 +100,8 @@ type Recovery struct {
 	vouched map[roster.RelayID]auction.Slot
 	// notInForceAt is the latest instant at which the roster is known not to have taken over.
 	notInForceAt time.Duration
+	// heardOf is the highest slot that a peer knows of, which after a power loss may be in nobody's window.
+	heardOf auction.Slot
 }
 
 // New starts a recovery. The marks are those of the relay's other rosters, or nil if it has none.
@@ -191,10 +193,11 @@ func (r *Recovery) MayBePutBack() bool {
 
 // Heard takes in a peer's State, all the rest of which has been merged.
 func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
+	report := &state.Recovery
+	r.heardOf = max(r.heardOf, report.Newest)
 	if !r.host.Self.Voter || !r.host.Roster.Votes(peer) || peer == r.host.Self.ID {
 		return
 	}
-	report := &state.Recovery
 	r.marks.raise(peer, report.Saved, false)
 	if r.MayBePutBack() && report.YouSaved > r.marks.own && (!report.Inherited || r.record.Rekeyed) {
 		r.record.Witness = false // the disk was put back in a way that it could not tell
@@ -248,11 +251,17 @@ func (r *Recovery) Save() {
 		if r.saved.Slot == r.record.Slot {
 			r.savingSince = r.host.Now
 		}
+		if !r.record.Witness {
+			r.Renew()
+		}
 		r.record.Slot, r.record.Witness = newest, r.record.Witness || r.floor <= newest+1
 		r.record.LostBids = r.record.LostBids && !r.record.Witness
 		r.host.Emit(Save{Record: r.marks.Onto(r.host.Roster, r.record)})
 	}
 }
+
+// Renew notes that a new or restored folder is up to date, so that what peers remember of an earlier one is not held against it.
+func (r *Recovery) Renew() { r.marks.own = max(r.marks.own, r.newest(), r.heardOf) }
 
 // Saved reports that a record is synced to disk.
 func (r *Recovery) Saved(record Record) {
