@@ -11,3 +11,4 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 - After a reorg and back on one parent hash, `top_bid` may not send the bid that is served again.
 - A gateway may hold 16 MiB for each of its 64 look-ups.
+- A slot's story may say `delivered` for a block that never became any node's head, if the next slot builds on a late block that was never one of this slot's parents.

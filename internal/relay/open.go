@@ -44,7 +44,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	settings, self := r.setup.Relay, r.setup.Self.ID
 
-	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log); err != nil {
+	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log, r.checkStoredChain); err != nil {
 		return closeAll, err
 	}
 	if settings.UnsafePublishing {
@@ -142,14 +142,27 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 }
 
 func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.Store, err error) {
-	chain := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot))
-	options := store.Options{Network: chain, Logger: r.log, Fault: r.faults.disk}
+	options := store.Options{Network: chainOf(r.network), Logger: r.log, Fault: r.faults.disk}
 	err = r.awaitDisk(ctx, head, func() (err error) {
-		bids, err = store.Open(filepath.Join(r.setup.Relay.DataDir, "bids"), options)
+		bids, err = store.Open(r.bidsDir(), options)
 		options.KeepFrom = r.keepFromAtStart(head)
 		return err
 	})
 	return bids, err
+}
+
+func (r *Relay) bidsDir() string { return filepath.Join(r.setup.Relay.DataDir, "bids") }
+
+func chainOf(network *eth.Network) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "%d %s", network.GenesisTime.Unix(), network.GenesisValidatorsRoot))
+}
+
+// checkStoredChain keeps a spare node of another chain from naming this relay's, just because it answers first.
+func (r *Relay) checkStoredChain(network *eth.Network) error {
+	if err := store.CheckChain(r.bidsDir(), chainOf(network)); err != nil {
+		return fmt.Errorf("the store in %s: %w", r.bidsDir(), err)
+	}
+	return nil
 }
 
 // keepFromAtStart is for a disk that retention may free. The chain and the clock must both have passed a slot.

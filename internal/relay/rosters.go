@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
@@ -71,6 +72,11 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 		r.repairer.SetRoster(held.Home.Members(), held.HomeFrom, held.Former)
 	} else if held.Former == nil {
 		r.repairer.Release()
+	}
+	for _, m := range before.Home.Relays {
+		if !slices.ContainsFunc(held.Home.Relays, func(stays config.Member) bool { return stays.Name == m.Name }) {
+			r.slots.Left(m.Name, held.HomeFrom)
+		}
 	}
 	r.shareTables(epochs)
 	r.rosters.Store(held) // last, or the old roster's repair could pass for the new one's

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
@@ -51,7 +52,8 @@ type NodeStatus struct {
 
 // Connect reads the chain's constants from the first node to answer. It keeps
 // trying until ctx ends, unless a node answers with a chain that is of no use.
-func Connect(ctx context.Context, urls []string, logger *slog.Logger) (*Client, error) {
+// A node whose chain fails one of checks is passed over, unless all do.
+func Connect(ctx context.Context, urls []string, logger *slog.Logger, checks ...func(*eth.Network) error) (*Client, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no beacon node is configured")
 	}
@@ -63,10 +65,10 @@ func Connect(ctx context.Context, urls []string, logger *slog.Logger) (*Client, 
 		}
 		nodes = append(nodes, node)
 	}
-	return connect(ctx, nodes, logger)
+	return connect(ctx, nodes, logger, checks...)
 }
 
-func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, error) {
+func connect(ctx context.Context, nodes []*node, logger *slog.Logger, checks ...func(*eth.Network) error) (*Client, error) {
 	c := &Client{logger: logger, changed: wait.NewSignal()}
 	for _, node := range nodes {
 		f := newFeed(node)
@@ -75,7 +77,19 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger) (*Client, 
 	}
 	var cause error
 	for attempt := 0; ; attempt++ {
-		config, err := firstAnswer(ctx, c, (*node).chainConfig)
+		var foreign atomic.Int64
+		config, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (*chainConfig, error) {
+			config, err := n.chainConfig(ctx)
+			if err == nil {
+				if err = config.passes(checks); err != nil {
+					foreign.Add(1)
+				}
+			}
+			return config, err
+		})
+		if foreign.Load() == int64(len(nodes)) {
+			return nil, err
+		}
 		if err == nil {
 			if c.network, err = config.network(); err != nil {
 				return nil, fmt.Errorf("cannot use the beacon node's chain: %w", err)

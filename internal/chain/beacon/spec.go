@@ -128,6 +128,16 @@ func (c *chainConfig) network() (*eth.Network, error) {
 	return network, nil
 }
 
+// passes leaves it to network to say why a chain cannot be read.
+func (c *chainConfig) passes(checks []func(*eth.Network) error) (failed error) {
+	if network, err := c.parse(); err == nil {
+		for _, check := range checks {
+			failed = errors.Join(failed, check(network))
+		}
+	}
+	return failed
+}
+
 func (c *chainConfig) parse() (*eth.Network, error) {
 	if err := c.checkPreset(); err != nil {
 		return nil, err

@@ -172,3 +172,25 @@ func TestAnOlderRootVouchesOnlyForTheParentHashThatItHolds(t *testing.T) {
 		}
 	})
 }
+
+func TestASpareOfAnotherChainDoesNotNameTheChainByAnsweringFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		_, own := startNode(t, plan, chain.ServerOptions{})
+		spare := overlaid(own, map[string]http.HandlerFunc{genesisPath: saying(`{"data":{"genesis_time":"1","genesis_fork_version":"0x10000000"}}`)})
+		isOurs := func(network *eth.Network) error {
+			if network.GenesisTime.Unix() == 1 {
+				return errOtherChain
+			}
+			return nil
+		}
+		own.down.Store(true)
+		time.AfterFunc(5*time.Second, func() { own.down.Store(false) })
+		client, err := connect(t.Context(), []*node{own.node(), spare.node()}, quiet, isOurs)
+		require.NoError(t, err)
+		require.NoError(t, isOurs(client.Network()))
+
+		_, err = connect(t.Context(), []*node{spare.node()}, quiet, isOurs)
+		require.ErrorIs(t, err, errOtherChain)
+	})
+}

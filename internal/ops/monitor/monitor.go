@@ -19,6 +19,10 @@ const (
 	lookEvery = 500 * time.Millisecond
 	// missedSlots is how long a missed slot stays a problem: ten minutes of mainnet.
 	missedSlots = 50
+	// reviewedAtOnce covers the slots in which a relay can have had a part before it was paused.
+	reviewedAtOnce = 3
+	// answerTime is a little more than a signed block is given.
+	answerTime = 4 * time.Second
 )
 
 // Config is what a Monitor watches, and whom it tells.
@@ -84,10 +88,13 @@ func (m *Monitor) Run(ctx context.Context) {
 			c.Recorder.Troubled(closed+1, status.Health{*p})
 		}
 		if closed != logged {
+			if closed > logged+1 {
+				c.Recorder.Slept(logged + 1)
+			}
 			m.closeSlot(closed, &before, &now)
 			go m.reviewBeaconNodes(ctx, closed)
 			// Only the next slot's parent shows what became of a slot.
-			go m.review(ctx, now.Name, logged)
+			go m.reviewAll(ctx, now.Name, logged, closed)
 			logged, before = closed, now
 		}
 	}
@@ -139,6 +146,16 @@ func (m *Monitor) reviewBeaconNodes(ctx context.Context, slot auction.Slot) {
 	} else {
 		m.astray.Store(&status.Mishap{Slot: slot, Cause: fault})
 		m.astraySlots.Add(1)
+	}
+}
+
+// reviewAll has one slot to review, unless the relay has been paused. It then first lets the requests that waited be answered.
+func (m *Monitor) reviewAll(ctx context.Context, self string, first, end auction.Slot) {
+	if end > first+1 && !wait.For(ctx, answerTime) {
+		return
+	}
+	for slot := first; slot < min(end, first+reviewedAtOnce); slot++ {
+		m.review(ctx, self, slot)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"strings"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 const maxAgent = 40
@@ -32,12 +34,13 @@ type arrival struct {
 
 type arrivalKey struct{}
 
-// NoteCallers tells a Recorder, through each proposer's request's context, who sent it and when it came.
+// NoteCallers tells a Recorder, through each proposer's request's context, who sent it and when it came
+// to this machine. A relay that was paused reads it much later.
 func NoteCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, "/eth/") {
 			caller := Caller{networkOf(r.RemoteAddr), clip(r.UserAgent(), maxAgent)}
-			r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{caller, time.Now()}))
+			r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{caller, time.Now().Add(-web.Age(r.Context()))}))
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -2,10 +2,46 @@ package slots
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 )
 
-// gaps counts the relays that cannot say all that came to them: they are silent, or have restarted.
+// Slept notes that the relay has not run since before a slot closed. It may no longer know a signed block for what it is.
+func (r *Recorder) Slept(since auction.Slot) {
+	now := r.now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.awake = now
+	for _, record := range r.records {
+		if record != nil && record.Slot >= since {
+			record.Partial = true
+		}
+	}
+}
+
+// Left notes that a relay is in no roster from a slot on. It can no longer be asked of the slots before.
+func (r *Recorder) Left(relay string, from auction.Slot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.left[relay] = from
+}
+
+// withLeavers adds a silence for each relay that was a member in a slot, and was not asked.
+func (r *Recorder) withLeavers(slot auction.Slot, replies []survey.Reply[[]Record]) []survey.Reply[[]Record] {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, relay := range slices.Sorted(maps.Keys(r.left)) {
+		if slot < r.left[relay] && !slices.ContainsFunc(replies, func(asked survey.Reply[[]Record]) bool { return asked.Relay == relay }) {
+			replies = append(slices.Clip(replies), survey.Reply[[]Record]{Relay: relay})
+		}
+	}
+	return replies
+}
+
+// gaps counts the relays that cannot say all that came to them: they are silent, have restarted, or were paused.
 func (s *Story) gaps() (gaps, relays int) {
 	gaps = len(s.Silent) + len(s.Blank)
 	relays = gaps + len(s.Witnesses)
@@ -30,8 +66,8 @@ func (s *Story) doubt() string {
 		}
 	case s.Outcome == Missed && len(next) > 0: // the chain itself shows it
 	// Any one relay may have taken a signed block and lost it, unless the block is known or the chain has one for the slot.
-	case !mostKnow, s.Outcome != Refused && len(s.blocks()) == 0 && (len(next) == 0 || s.skipped()):
-		return fmt.Sprintf("%d of %d relays have restarted or do not answer, and by what the records have, %s", gaps, relays, s.Cause)
+	case !mostKnow, len(s.blocks()) == 0 && (len(next) == 0 || s.skipped()):
+		return fmt.Sprintf("%d of %d relays have restarted, were paused or do not answer, and by what the records have, %s", gaps, relays, s.Cause)
 	}
 	return ""
 }

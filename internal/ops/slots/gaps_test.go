@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -65,4 +66,70 @@ func TestAReorgAfterTheAuctionLeavesItsBestBid(t *testing.T) {
 
 func TestASlotThatHasYetToComeIsNotCalledOld(t *testing.T) {
 	require.Contains(t, newRelay().story(slot+50, nil, nil).Cause, "it is not over")
+}
+
+func TestABlockIsMissedIfMostRelaysSeeTheChainGoOnWithoutIt(t *testing.T) {
+	block, rival := ours.Rank.BlockHash, auction.Hash{9}
+	reorged := func() *relay {
+		r := newRelay()
+		r.nextBuildsOn(block)
+		r.nextBuildsOn(rival)
+		r.Observe(auction.FeedView{Words: []auction.Word{{Key: auction.Key{Slot: slot + 1, Parent: block}, Stance: auction.Orphaned}}})
+		return r
+	}
+	steady := func() *relay {
+		r := newRelay()
+		r.nextBuildsOn(block)
+		r.Published(ours, 0, auction.Broadcast, "")
+		return r
+	}
+	require.Equal(t, Missed, tell(t, steady(), reorged(), reorged()).Outcome)
+	require.Equal(t, Delivered, tell(t, steady(), steady(), reorged()).Outcome)
+
+	r := reorged()
+	r.now = network.SlotStart(slot + 2)
+	require.Equal(t, Missed, r.OutcomeOf(ledger.Row{Key: key, Rank: ours.Rank}))
+}
+
+func TestASlotIsNotRefusedIfARelayThatMayHaveServedItHasRestarted(t *testing.T) {
+	a, b, c := newRelay(), newRelay(), newRelay()
+	a.restart()
+	b.HeaderAnswered(t.Context(), slot, auction.Rank{}, unavailable)
+	b.nextBuildsOn(key.Parent)
+	require.Equal(t, Unknown, tell(t, a, b, c).Outcome)
+	require.Equal(t, Refused, tell(t, b, c).Outcome)
+}
+
+func TestARelayThatSleptThroughASlotIsNoWitnessThatNoBlockCame(t *testing.T) {
+	a, b, c := newRelay(), newRelay(), newRelay()
+	a.serves()
+	b.nextBuildsOn(key.Parent)
+	a.now = network.SlotStart(slot + 4)
+	a.getsBlock(ours.Rank.BlockHash, unavailable)
+	a.Slept(slot)
+	require.Equal(t, Unknown, tell(t, b, a, c).Outcome)
+}
+
+func TestARelayThatHasLeftIsSilentOnTheSlotsThatItHad(t *testing.T) {
+	r := newRelay()
+	r.nextBuildsOn(key.Parent)
+	r.now = network.SlotStart(slot + 1)
+	replies := []survey.Reply[[]Record]{{Relay: "a", Answer: new(r.Summaries(Span{slot, 1}))}}
+	r.Left("b", slot)
+	require.Equal(t, Unsold, r.story(slot, nil, r.withLeavers(slot, replies)).Outcome)
+	r.Left("c", slot+1)
+	story := r.story(slot, nil, r.withLeavers(slot, replies))
+	require.Equal(t, Unknown, story.Outcome)
+	require.Equal(t, []string{"c"}, story.Silent)
+}
+
+func TestABlockThatWaitedOutALongPauseIsRecorded(t *testing.T) {
+	const paused = 48 * time.Second
+	r := newRelay()
+	r.serves()
+	r.now = r.now.Add(paused)
+	r.BlockAnswered(context.WithValue(t.Context(), arrivalKey{}, arrival{at: time.Now().Add(-paused)}), slot, ours.Rank.BlockHash, true, tooLate)
+	story := tell(t, r)
+	require.Equal(t, Missed, story.Outcome, story.Cause)
+	require.False(t, story.ProposersFault)
 }

@@ -18,7 +18,7 @@ import (
 // Record is what one relay saw of one slot. Its times count from the slot's start, by the voters' clocks.
 type Record struct {
 	Slot auction.Slot `json:"slot"`
-	// Partial is set if the relay started after the slot went on sale, so that an earlier run may have seen more.
+	// Partial is set if the relay started after the slot went on sale, or slept through it, so that more may have come to it.
 	Partial bool     `json:"partial,omitempty"`
 	Parents []Parent `json:"parents,omitempty"`
 	// NextParents are what the next slot's auctions built on, which shows what became of this one.

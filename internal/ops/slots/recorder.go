@@ -34,15 +34,18 @@ const (
 type Recorder struct {
 	network *eth.Network
 	now     func() time.Time
-	started time.Time
 
 	mu      sync.Mutex
 	records [Kept]*Record
+	// awake is when the relay started, or last came out of a long pause.
+	awake time.Time
+	// left has, for each relay that has left the roster, the first slot without it.
+	left map[string]auction.Slot
 }
 
 // NewRecorder takes the time as most voters have it.
 func NewRecorder(network *eth.Network, now func() time.Time) *Recorder {
-	return &Recorder{network: network, now: now, started: now()}
+	return &Recorder{network: network, now: now, awake: now(), left: map[string]auction.Slot{}}
 }
 
 // A change to a slot's record is given the time within that slot.
@@ -52,31 +55,32 @@ func (r *Recorder) update(slot auction.Slot, change change) {
 	now := r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.apply(slot, now, change)
+	r.apply(slot, now, now, change)
 }
 
 // updateWithoutWaiting is for proposers' requests. In a burst, bids can keep the lock for milliseconds.
-func (r *Recorder) updateWithoutWaiting(slot auction.Slot, change change) {
+func (r *Recorder) updateWithoutWaiting(ctx context.Context, slot auction.Slot, change change) {
 	now := r.now()
+	came := now.Add(-time.Since(arrivalOf(ctx).at))
 	if r.mu.TryLock() {
 		defer r.mu.Unlock()
-		r.apply(slot, now, change)
+		r.apply(slot, came, now, change)
 		return
 	}
 	go func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.apply(slot, now, change)
+		r.apply(slot, came, now, change)
 	}()
 }
 
-func (r *Recorder) apply(slot auction.Slot, now time.Time, change change) {
-	if current := r.network.SlotAt(now); slot > current+reach || slot+reach < current {
+func (r *Recorder) apply(slot auction.Slot, came, now time.Time, change change) {
+	if current := r.network.SlotAt(came); slot > current+reach || slot+reach < current {
 		return
 	}
 	record := r.find(slot)
 	if record == nil {
-		record = &Record{Slot: slot, Partial: r.started.After(r.network.SlotStart(slot).Add(-r.network.SlotDuration))}
+		record = &Record{Slot: slot, Partial: r.awake.After(r.network.SlotStart(slot).Add(-r.network.SlotDuration))}
 		r.records[slot%Kept] = record
 		if old := r.find(slot - detailed); old != nil {
 			*old = old.summary()
@@ -194,7 +198,7 @@ func (r *Recorder) BidAnswered(key auction.Key, rank auction.Rank, err error) {
 func (r *Recorder) HeaderAnswered(ctx context.Context, slot auction.Slot, served auction.Rank, err error) {
 	request := requestOf(ctx, served.BlockHash, err)
 	request.Value = Wei(served.Value)
-	r.updateWithoutWaiting(slot, func(record *Record, now status.Millis) {
+	r.updateWithoutWaiting(ctx, slot, func(record *Record, now status.Millis) {
 		record.tally("header", err)
 		record.add(&record.Headers, request, now)
 	})
@@ -203,7 +207,7 @@ func (r *Recorder) HeaderAnswered(ctx context.Context, slot auction.Slot, served
 // BlockAnswered records a signed block. One that is not authentic is only counted, as anybody can send it.
 func (r *Recorder) BlockAnswered(ctx context.Context, slot auction.Slot, block auction.Hash, authentic bool, err error) {
 	request := requestOf(ctx, block, err)
-	r.updateWithoutWaiting(slot, func(record *Record, now status.Millis) {
+	r.updateWithoutWaiting(ctx, slot, func(record *Record, now status.Millis) {
 		record.tally("block", err)
 		if authentic {
 			record.add(&record.Blocks, request, now)

@@ -29,7 +29,7 @@ const (
 	Unsold Outcome = "unsold"
 	// Open means that the slot's block may still come.
 	Open Outcome = "open"
-	// Unknown means that the relays which would know have restarted, or did not answer.
+	// Unknown means that the relays which would know have restarted, were paused, or did not answer.
 	Unknown Outcome = "unknown"
 )
 
@@ -145,6 +145,21 @@ func (s *Story) skipped() (skipped bool) {
 	return skipped
 }
 
+// orphaned reports whether the chain went on without a block, or a reorg took it off. One relay on another fork does not show the latter.
+func (s *Story) orphaned(block common.Hash) bool {
+	against := 0
+	for _, next := range gather(s, func(r *Record) []Parent { return r.NextParents }) {
+		switch {
+		case next.item.Hash != block:
+		case next.item.Abandoned != nil:
+			against++
+		default:
+			against--
+		}
+	}
+	return against > 0 || s.skipped()
+}
+
 // offered reports whether a block is one of this network's. A proposer sends the
 // block that it signs to all of its relays, whichever of them served it.
 func (s *Story) offered(block common.Hash) bool {
@@ -179,14 +194,14 @@ func (s *Story) verdict() (Outcome, string) {
 	signed, isSigned := first(blocks, func(q Request) bool { return s.offered(q.Block) })
 	_, onChain := first(s.leaders(), func(l Leader) bool { return s.builtOn(l.Block) })
 	switch {
-	case (isPublished || isAnswered) && s.skipped():
+	case (isPublished || isAnswered) && s.orphaned(cmp.Or(published.item.Block, answered.item.Block)):
 		return Missed, fmt.Sprintf("the signed block was published by %s, but the next slot did not build on it",
 			moment(cmp.Or(published.item.At+published.item.Took, answered.item.At+answered.item.Took)))
 	case isPublished:
 		return Delivered, fmt.Sprintf("%s published the signed block at %s", published.relay, moment(published.item.At+published.item.Took))
 	case isAnswered:
 		return Delivered, fmt.Sprintf("%s told the proposer at %s that its block was published", answered.relay, moment(answered.item.At+answered.item.Took))
-	case s.sale != nil && s.skipped():
+	case s.sale != nil && s.orphaned(s.sale.Block):
 		return Missed, "the signed block was published, but the next slot did not build on it"
 	case s.sale != nil:
 		return Delivered, "the ledger has the signed block as published, though no relay that answered remembers it"

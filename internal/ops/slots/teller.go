@@ -39,7 +39,7 @@ func NewTeller(
 func (t *Teller) Tell(ctx context.Context, span Span) (stories Stories) {
 	replies := t.survey.Ask(ctx, survey.Patience, t.relays(), span)
 	for _, slot := range span.slots() {
-		story := t.recorder.story(slot, t.sale(slot), replies)
+		story := t.recorder.story(slot, t.sale(slot), t.recorder.withLeavers(slot, replies))
 		if story.Winner != nil {
 			t.name(&story, story.Winner.Bid)
 		}

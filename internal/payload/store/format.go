@@ -34,11 +34,23 @@ func (f files) checkMarkers(network [32]byte) (names []string, err error) {
 		if strings.HasPrefix(name, "format-") && name != formatMarker && !slices.Contains(olderMarkers, name) {
 			return nil, fmt.Errorf("it was written for %s, not %s: run the version of tollgate that wrote it", name, formatMarker)
 		}
+	}
+	return names, errors.Join(err, checkChain(names, network))
+}
+
+// CheckChain fails if a folder has the store of another chain. Whatever else is wrong with it is left to Open.
+func CheckChain(dir string, network [32]byte) error {
+	names, _ := vfs.Default.List(dir)
+	return checkChain(names, network)
+}
+
+func checkChain(names []string, network [32]byte) error {
+	for _, name := range names {
 		if strings.HasPrefix(name, "chain-") && name != chainMarker(network) {
-			return nil, fmt.Errorf("it was written for %s, not %s: check the beacon node, or use another data directory", name, chainMarker(network))
+			return fmt.Errorf("it was written for %s, not %s: check the beacon node, or use another data directory", name, chainMarker(network))
 		}
 	}
-	return names, err
+	return nil
 }
 
 // layOut adds the folders and markers that are not among names.
