@@ -43,8 +43,7 @@ type session struct {
 	records   int
 	batch     []*Offer // read, and not yet handed over
 
-	// best is the best of its bids that await an answer, or nil if that has been answered.
-	best atomic.Pointer[silence.Worth]
+	waiting silence.Waiting
 	// chunks counts those that have come for its uploads.
 	chunks atomic.Int64
 
@@ -138,9 +137,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 		return err
 	}
 	id, slot, bid := record.ID, trace.Slot, &silence.Worth{Slot: trace.Slot, Value: trace.Value}
-	if !s.best.Load().Reaches(bid) {
-		s.best.Store(bid)
-	}
+	s.waiting.Add(bid)
 	s.batch = append(s.batch, &Offer{
 		Trace: trace, Sender: s.sender, Network: s.network, Authenticated: true,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
@@ -151,7 +148,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 		},
 		Answer: func(err error) {
 			inFlight.Release()
-			s.best.CompareAndSwap(bid, nil)
+			s.waiting.Remove(bid)
 			if err == nil && !s.listed {
 				_ = s.place.Renew(web.Served, 1) // so that logins, which are free, cannot displace it
 			}

@@ -34,5 +34,5 @@ func (all *sessions) add(s *session) (remove func()) {
 func (all *sessions) waitsElsewhere(s *session, bid *silence.Worth) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return slices.ContainsFunc(all.of[s.builder], func(other *session) bool { return other != s && other.best.Load().Reaches(bid) })
+	return slices.ContainsFunc(all.of[s.builder], func(other *session) bool { return other != s && other.waiting.HasAsGood(bid) })
 }

@@ -10,6 +10,7 @@
 
 **Tests.** `TestASilentUploadGivesWayOnlyToAsGoodABidOfItsBuilder` and `TestABodyThatStallsGivesWayToItsSendersBetterBid` fail without it. In the first cases the best bid is now saved in 230 to 310 ms.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix remembered only a sender's best waiting bid. If that was refused, a stalled upload again kept the next best out for 2 s, as another tester of the clients (a model) showed.
+Every waiting bid is now remembered: `TestARefusedBidHidesNoOtherFromAStalledUpload`.
 
 **Cost.** A builder that takes over 300 ms to start an upload loses it to its own bid on another connection.

@@ -5,6 +5,7 @@ package silence
 import (
 	"bytes"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -19,9 +20,46 @@ type Worth struct {
 	Value auction.Value
 }
 
-// Reaches reports whether w, which may be nil, is at least as good as another. It may be the same bid, sent again.
-func (w *Worth) Reaches(other *Worth) bool {
-	return w != nil && (w.Slot > other.Slot || w.Slot == other.Slot && bytes.Compare(w.Value[:], other.Value[:]) >= 0)
+// reaches reports whether w is at least as good as another. It may be the same bid, sent again.
+func (w *Worth) reaches(other *Worth) bool {
+	return w.Slot > other.Slot || w.Slot == other.Slot && bytes.Compare(w.Value[:], other.Value[:]) >= 0
+}
+
+// Waiting is a sender's bids that have no answer yet. It has them all, since the best may be the first to be refused.
+// The zero value is empty, and it is safe for concurrent use.
+type Waiting struct {
+	mu   sync.Mutex
+	bids map[*Worth]struct{}
+}
+
+// Add notes a bid.
+func (w *Waiting) Add(bid *Worth) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.bids == nil {
+		w.bids = map[*Worth]struct{}{}
+	}
+	w.bids[bid] = struct{}{}
+}
+
+// Remove notes that a bid has been answered, and reports whether it was the last.
+func (w *Waiting) Remove(bid *Worth) (empty bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.bids, bid)
+	return len(w.bids) == 0
+}
+
+// HasAsGood reports whether another bid waits that is at least as good.
+func (w *Waiting) HasAsGood(bid *Worth) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for other := range w.bids {
+		if other != bid && other.reaches(bid) {
+			return true
+		}
+	}
+	return false
 }
 
 // Watch returns a context for an upload. It ends once progress has stood still for a while, and another bid waits.
