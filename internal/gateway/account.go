@@ -23,6 +23,7 @@ type account struct {
 	links    []*link // in order of preference
 	// earlyReads take bodies in before any relay asks. The upload then waits for no read, and a beaten bid shows its blobs.
 	earlyReads spareTime
+	inService  inService
 }
 
 func newAccount(login Login, config *Config, m *metrics) (*account, error) {

@@ -15,21 +15,23 @@ import (
 )
 
 // lookUpPaths are what a builder asks of a relay besides its bids.
-var lookUpPaths = []string{"/relay/v1/builder/validators", "/relay/v1/data/", "/eth/v1/builder/status"}
+var lookUpPaths = []string{"/relay/v1/builder/validators", "/relay/v1/data/", statusPath}
 
 const (
+	statusPath     = "/eth/v1/builder/status"
 	lookUpPatience = 300 * time.Millisecond
-	lookUpTimeout  = 5 * time.Second
-	// maxLookUpBytes fits the longest page of the data API, which has 20,000 rows.
-	maxLookUpBytes = 16 << 20
-	maxReaders     = 64
+	// lookUpTimeout is for an answer's head, and longLookUpTimeout for all of it.
+	lookUpTimeout, longLookUpTimeout = 5 * time.Second, 30 * time.Second
+	// headBytes is as much of an answer as is held. The rest is passed on as it comes, since a page of the data API has no bound.
+	headBytes  = 1 << 20
+	maxReaders = 64
 )
 
 var errTooManyReaders = auction.Refuse(auction.Overloaded, "the gateway is at its limit of %d look-ups and top-bid subscribers", maxReaders)
 
 func newLookUpClient() *http.Client {
 	client := outbound.NewClient(http.DefaultMaxIdleConnsPerHost)
-	client.Timeout = lookUpTimeout
+	client.Timeout = longLookUpTimeout
 	return client
 }
 
@@ -47,6 +49,8 @@ type lookedUp struct {
 	status      int
 	contentType string
 	body        []byte
+	// rest is set if body is only the head.
+	rest io.Reader
 }
 
 // Error makes an answer the reason to ask another relay.
@@ -71,7 +75,9 @@ func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	target := r.URL.RequestURI()
-	answer, err := hedge.First(r.Context(), relays, lookUpPatience, func(ctx context.Context, relay string) (lookedUp, error) { return g.get(ctx, relay+target) })
+	answer, err := hedge.First(r.Context(), relays, lookUpPatience, func(ctx context.Context, relay string) (lookedUp, error) {
+		return g.get(r.Context(), ctx, relay+target)
+	})
 	if refused, ok := errors.AsType[lookedUp](err); ok && refused.status == http.StatusTooManyRequests {
 		answer = refused
 	} else if err != nil {
@@ -80,10 +86,19 @@ func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", answer.contentType)
 	w.WriteHeader(answer.status)
 	_, _ = w.Write(answer.body)
+	if answer.rest != nil {
+		if _, err := io.Copy(w, answer.rest); err != nil {
+			panic(http.ErrAbortHandler) // or the part would pass for the whole
+		}
+	}
 	return nil
 }
 
-func (g *Gateway) get(ctx context.Context, target string) (answer lookedUp, err error) {
+// get reads an answer's head while it is wanted. The rest can be read until ctx ends.
+func (g *Gateway) get(ctx, wanted context.Context, target string) (answer lookedUp, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(wanted, cancel)()
+	defer time.AfterFunc(lookUpTimeout, cancel).Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return answer, err
@@ -92,9 +107,11 @@ func (g *Gateway) get(ctx context.Context, target string) (answer lookedUp, err 
 	if err != nil {
 		return answer, err
 	}
-	defer response.Body.Close()
+	context.AfterFunc(ctx, func() { _ = response.Body.Close() })
 	answer = lookedUp{status: response.StatusCode, contentType: response.Header.Get("Content-Type")}
-	answer.body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, maxLookUpBytes))
+	if answer.body, err = io.ReadAll(io.LimitReader(response.Body, headBytes)); len(answer.body) == headBytes {
+		answer.rest = response.Body
+	}
 	if err == nil && (answer.status >= http.StatusInternalServerError || answer.status == http.StatusTooManyRequests) {
 		err = answer
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -66,8 +67,13 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := b.Check(best.network, func(auction.PublicKey) bool { return b.account.firmBids || best.Terms().FirmBids }); err != nil {
-		return err
+	var unsure error
+	consents := func(auction.PublicKey) (given bool) {
+		given, unsure = b.gateway.consents(ctx, b.account)
+		return given
+	}
+	if err := b.Check(best.network, consents); err != nil {
+		return cmp.Or(unsure, err)
 	}
 	defer b.gateway.waiting.Add(b.Trace.Builder.String(), b.Bid)()
 	b.early = b.account.earlyReads.try(func() { _, _ = b.pieces() })

@@ -38,7 +38,7 @@ func (a *API) checkAuthorization(given *stream.Authorization) error {
 		return errRevoked
 	case !a.backend.ListsBuilder(given.Builder):
 		// Keys are free, so nothing is stored for a stranger, who could therefore never revoke.
-		return auction.Refuse(auction.BuilderNotAllowed, "only a listed builder can authorize a gateway: ask an operator to list %s", given.Builder)
+		return a.byTheList(auction.Refuse(auction.BuilderNotAllowed, "only a listed builder can authorize a gateway: ask an operator to list %s", given.Builder))
 	case a.backend.DateAuthorization(given).Before(revokedBefore):
 		return errRevoked
 	}

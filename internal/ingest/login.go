@@ -99,7 +99,7 @@ func (a *API) authenticate(ctx context.Context, conn *stream.Conn, client web.Cl
 		return hello, web.Invalid("hello", err)
 	}
 	if !a.backend.AllowsBuilder(hello.Builder) {
-		return hello, auction.Refuse(auction.BuilderNotAllowed, "builder %s may not bid here", hello.Builder)
+		return hello, a.byTheList(auction.Refuse(auction.BuilderNotAllowed, "builder %s may not bid here", hello.Builder))
 	}
 	return hello, a.mux.Check(ctx, client, func() error {
 		if !challenge.Accepts(hello) {
@@ -119,3 +119,6 @@ func exchange(ctx context.Context, conn *stream.Conn, challenge stream.Challenge
 	}
 	return stream.ParseHello(body)
 }
+
+// byTheList returns a final refusal that rests on the builders' list, unless this relay's copy may be behind.
+func (a *API) byTheList(refusal error) error { return cmp.Or(a.backend.Ready(), refusal) }

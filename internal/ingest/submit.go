@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 
@@ -26,6 +27,9 @@ func (a *API) submit(r *http.Request, body *web.Body) error {
 		return err
 	}
 	if err := bid.Check(a.backend.Network(), a.backend.ConsentsToFirmBids); err != nil {
+		if errors.Is(err, wholebody.ErrNoCancellations) {
+			err = a.byTheList(err)
+		}
 		a.backend.TurnedAway(&bid.Trace, err)
 		return err
 	}

@@ -32,7 +32,8 @@ const (
 	consentValue  = "firm-bids"
 )
 
-var errNoCancellations = auction.Refuse("cancellations_disabled",
+// ErrNoCancellations refuses a builder that has not consented to firm bids.
+var ErrNoCancellations = auction.Refuse("cancellations_disabled",
 	"cancellations are disabled: a saved bid stands until it is beaten. To bid on those terms, leave out ?cancellations=1, "+
 		"or send the header %[1]s: %[2]s (in rbuilder, api_token_header = %[2]q), or ask the co-op to set firm_bids in your roster entry",
 	consentHeader, consentValue)
@@ -87,7 +88,7 @@ func (b *Bid) readTrace(mux *web.Mux) error {
 // Check refuses a request that does not suit the network. consents says whether a builder accepts that it cannot cancel.
 func (b *Bid) Check(network *eth.Network, consents func(auction.PublicKey) bool) (err error) {
 	if b.expectsCancellations() && !consents(b.Trace.Builder) {
-		return errNoCancellations
+		return ErrNoCancellations
 	}
 	if b.fork, err = network.ForkAt(b.Trace.Slot); err != nil {
 		return err
