@@ -4,11 +4,9 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Seen on running relays
 
-- A brief `abandoned_parent` came during such a reorg, with no gap in the stream. That was before c946f15, which may have ended it.
+- A brief `abandoned_parent` came during a reorg that kept the parent hash, with no gap in the stream. That was before c946f15, which may have ended it.
 - Two Gloas bids at a healthy relay had no answer for 8 s, on overloaded cores.
 
 ## Read in the code
 
-- After a reorg and back on one parent hash, `top_bid` may not send the bid that is served again.
-- A gateway may hold 16 MiB for each of its 64 look-ups.
 - A slot's story may say `delivered` for a block that never became any node's head, if the next slot builds on a late block that was never one of this slot's parents.

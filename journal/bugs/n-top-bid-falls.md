@@ -12,4 +12,7 @@
 
 **Failed attempts.** None.
 
+A lead said that this might withhold the bid that is served again after a reorg and back on one parent hash. It does not, since the feed compares only bids with the same attributes.
+On running relays and a gateway, the last frame was the served bid after each of three such reorgs.
+
 **Cost.** A scan of a few entries for each new top bid.

@@ -1,4 +1,4 @@
-# T10: a slot with over 500 bids could not be listed, and paging never ended (fixed up to 20,000)
+# T10: a slot with over 500 bids could not be listed, and paging never ended
 
 **Found by** the testers of the core and of the clients (models), on running relays of 5c96102.
 
@@ -7,12 +7,12 @@
 **Cause.** The cursor is a slot, and a page was at most 500 rows.
 
 **Fix.** Without `limit`, a page of received bids has all of its first slot, and a row of the next if there is one. The documented paging then always moves on, and clients need no new parameter.
+A relay gathers such a page 20,000 rows at a time, each part from a quorum, and writes each as it comes. So a page of any length takes the memory of one part.
 
-**What is left.** A slot with over 20,000 stored bids gets 413, unless the query has a `limit` or a narrower filter. A unit test shows it. It has not been seen on relays, whose pacing stores far fewer over long links.
-A higher bound would let one reply take the memory of every stranger's connection, and a cursor within a slot is no part of the standard API.
+**Test.** `TestAPageGoesPastItsFirstSlot`, `TestASlotWithVeryManyBidsCanBeListed` and `TestAListInPartsComesWholeOrBreaksOff`.
 
-**Test.** `TestAPageGoesPastItsFirstSlot`. `TestASlotWithVeryManyBidsCanBeListed` is expected to fail.
+**Failed attempts.** The first fix held a whole page in memory, and so refused a slot of over 20,000 bids with 413.
+It also left the gateway passing on 2 MiB at most. A tester of the clients (a model) then got 503 there for a slot of 3,201 bids.
+Raising that to 16 MiB let a gateway hold as much for each of 64 look-ups. It now holds 1 MiB, and passes the rest on as it comes: `TestALongAnswerIsPassedOnAsItComes`.
 
-**Failed attempts.** The first fix left the gateway passing on 2 MiB at most. A tester of the clients (a model) then got 503 there for a slot of 3,201 bids. It now takes 16 MiB: `TestTheDataAPIsLongestPageIsPassedOn`.
-
-**Cost.** Such an answer can have over 500 rows.
+**Cost.** Such an answer can have over 500 rows. If a relay fails after the first part, or after the first 1 MiB at a gateway, the client's connection is cut and it must ask again.

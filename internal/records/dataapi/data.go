@@ -4,6 +4,7 @@ package dataapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
@@ -18,6 +19,9 @@ import (
 
 // What a row takes of a core, and of memory, on its way to a client.
 const rowCost, rowBytes = 10 * time.Microsecond, 1500
+
+// partTimeout is how long a client has to read each part of a long list.
+const partTimeout = 30 * time.Second
 
 // Ledger answers the data API's queries.
 type Ledger interface {
@@ -94,12 +98,51 @@ func listing[T any](l Ledger, kind ledger.Kind, present func(ledger.Row) T) web.
 		if err := cmp.Or(web.Pay(r, time.Duration(len(rows))*rowCost), web.Hold(r, len(rows)*rowBytes)); err != nil {
 			return err
 		}
-		body := make([]T, len(rows))
-		for i, row := range rows {
-			body[i] = present(row)
+		if _, more := q.Rest(rows); !more {
+			return web.WriteJSON(w, presentAll(rows, present))
 		}
-		return web.WriteJSON(w, body)
+		if writeInParts(w, r, l, q, rows, present) != nil {
+			panic(http.ErrAbortHandler) // it is too late for a refusal, and a part must not pass for the whole
+		}
+		return nil
 	}
+}
+
+func presentAll[T any](rows []ledger.Row, present func(ledger.Row) T) []T {
+	body := make([]T, len(rows))
+	for i, row := range rows {
+		body[i] = present(row)
+	}
+	return body
+}
+
+// writeInParts sends a list of any length in the memory of its first part.
+func writeInParts[T any](w http.ResponseWriter, r *http.Request, l Ledger, q ledger.Query, rows []ledger.Row, present func(ledger.Row) T) error {
+	w.Header().Set("Content-Type", "application/json")
+	for opening := byte('['); len(rows) > 0; opening = ',' {
+		part, err := json.Marshal(presentAll(rows, present))
+		if err != nil {
+			return err
+		}
+		part[0] = opening
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(partTimeout))
+		if _, err := w.Write(part[:len(part)-1]); err != nil {
+			return err
+		}
+		rest, more := q.Rest(rows)
+		if !more {
+			break
+		}
+		q = rest
+		if rows, err = l.Find(r.Context(), q); err != nil {
+			return err
+		}
+		if err := web.Pay(r, time.Duration(len(rows))*rowCost); err != nil {
+			return err
+		}
+	}
+	_, err := w.Write([]byte("]"))
+	return err
 }
 
 func parseQuery(kind ledger.Kind, values url.Values) (ledger.Query, error) {

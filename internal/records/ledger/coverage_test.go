@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -76,21 +76,25 @@ func TestARelayThatMissedAChangeAnswersNoQuery(t *testing.T) {
 	}
 }
 
-// The cursor is a slot, so a page cannot end within one.
 func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) {
-	r := newNetwork(t).relays[0]
-	rows := make([]Row, maxScan+1)
+	n := newNetwork(t)
+	rows := make([]Row, maxScan+4)
 	for i := range rows {
-		rows[i] = Row{ID: auction.Hash(auction.Wei(uint64(i))), Key: auction.Key{Slot: 5}}
+		rows[i] = Row{ID: auction.Hash(auction.Wei(uint64(i))), Key: auction.Key{Slot: auction.Slot(3 + min(i, 2))}}
 	}
-	require.NoError(t, r.table.change(Received, addRow, rows))
+	// No voter has them all, and all have one value.
+	require.NoError(t, n.relays[0].table.change(Received, addRow, rows[:maxScan+3]))
+	require.NoError(t, n.relays[1].table.change(Received, addRow, rows[maxScan:]))
 	q := All(Received)
-	q.Oldest, q.Newest = 5, 5
-	best, err := r.Find(t.Context(), q)
-	require.NoError(t, err)
-	require.Len(t, best, q.Limit)
-
 	q.PastFirstSlot = true
-	_, err = r.Find(t.Context(), q)
-	knownbug.Expect(t, "T10", err)
+	var listed []Row
+	for more := true; more; {
+		part, err := n.relays[0].gather(t.Context(), q)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(part), maxScan)
+		listed = append(listed, part...)
+		q, more = q.Rest(part)
+	}
+	slices.Reverse(listed)
+	require.True(t, slices.Equal(rows[1:], listed), "all of slot 5 and a row of slot 4, but got %d rows", len(listed))
 }

@@ -54,7 +54,7 @@ func (l *Ledger) Find(ctx context.Context, q Query) ([]Row, error) {
 	if err := q.check(); err != nil {
 		return nil, err
 	}
-	if !l.admit() {
+	if !l.admit(q) {
 		l.refused.Add(1)
 		return nil, errBusy
 	}
@@ -65,8 +65,9 @@ func (l *Ledger) Find(ctx context.Context, q Query) ([]Row, error) {
 	return l.gather(ctx, q)
 }
 
-func (l *Ledger) admit() bool {
-	if !l.budget.Allow() {
+// admit lets an answer that has begun go on in debt.
+func (l *Ledger) admit(q Query) bool {
+	if q.After == nil && !l.budget.Allow() {
 		return false
 	}
 	select {

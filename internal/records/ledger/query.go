@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -51,11 +52,26 @@ type Query struct {
 	// PastFirstSlot lets the answer go over Limit, as far as one row of its second slot. A client that
 	// starts each page at the slot where the last one ended then gets every row.
 	PastFirstSlot bool
+	// After is the last row of the part before. An answer that goes past its first slot comes in parts of maxScan rows: see Rest.
+	After *Row
+}
+
+// Rest returns the query for the next part of an answer, unless rows were the last.
+func (q Query) Rest(rows []Row) (rest Query, more bool) {
+	if len(rows) < maxScan || q.isPastFirstSlot(rows) {
+		return q, false
+	}
+	q.After, q.Limit = new(rows[len(rows)-1]), 1
+	return q, true
+}
+
+func (q Query) isPastFirstSlot(rows []Row) bool {
+	return cmp.Or(q.After, &rows[0]).Key.Slot != rows[len(rows)-1].Key.Slot
 }
 
 // isFull reports whether rows, which are in order and not empty, are as many as the query wants.
 func (q Query) isFull(rows []Row) bool {
-	return len(rows) >= q.Limit && (!q.PastFirstSlot || rows[0].Key.Slot != rows[len(rows)-1].Key.Slot)
+	return len(rows) >= q.Limit && (!q.PastFirstSlot || len(rows) == maxScan || q.isPastFirstSlot(rows))
 }
 
 // All returns the query for as many of a list's newest rows as may be had at once.

@@ -73,6 +73,9 @@ func (t *table) find(q Query) (rows []Row, err error) {
 		return nil, nil
 	}
 	lower, upper := q.index().bounds(q.Oldest, q.Newest)
+	if q.After != nil {
+		upper = q.index().key(q.After)
+	}
 	order, seen := kv.Descending, 0
 	if q.Order == LowestFirst {
 		order = kv.Ascending
