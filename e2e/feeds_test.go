@@ -106,18 +106,29 @@ func TestPreferencesOnADroppedBranchDoNotCount(t *testing.T) {
 }
 
 func TestABidOnAnotherBranchsPreferencesIsNotServedOnceTheChainsOwnAreHeard(t *testing.T) {
+	requireStandInRefused(t, func(bid *ethtest.Bid) { bid.FeeRecipient = eth.Address{0xff} })
+}
+
+func TestABidWithAnotherBranchsGasLimitIsNotServedOnceTheChainsOwnIsHeard(t *testing.T) {
+	requireStandInRefused(t, func(bid *ethtest.Bid) { bid.GasLimit++ })
+}
+
+// requireStandInRefused saves an edited bid while another branch's preferences, which ask for just that, stand in.
+func requireStandInRefused(t *testing.T, edit func(*ethtest.Bid)) {
+	t.Helper()
 	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
 	slot := n.Plan.Slot(n.nextAuction().Number + 4)
-	a, dropped := slot.Final().Attributes, eth.Address{0xff}
+	a, standIn := slot.Final().Attributes, n.newBid(slot.Final(), 200*gwei)
+	edit(&standIn)
+	dropped := ethtest.PreferencesOn(n.eth, slot.Number, int(a.ProposerIndex), auction.Hash{1}, standIn.FeeRecipient).Message
+	dropped.TargetGasLimit = standIn.GasLimit
 	var sendOwn func()
 	for region := range n.Scenario.Network.Regions {
 		sendOwn = n.Feed(region).HoldPreferences(slot.Number)
-		n.Feed(region).SendPreferences(ethtest.PreferencesOn(n.eth, slot.Number, int(a.ProposerIndex), auction.Hash{1}, dropped))
+		n.Feed(region).SendPreferences(ethtest.SignPreferences(n.eth, dropped))
 	}
 
 	sleepUntil(slot.Final().Announced.Add(200 * time.Millisecond))
-	standIn := n.newBid(slot.Final(), 200*gwei)
-	standIn.FeeRecipient = dropped
 	n.insist(t, usEast, bidsPath, sszType, standIn.Submit(n.body(slot.Number, 0)).SSZ()).require(t, http.StatusOK)
 	sendOwn()
 	for relay := range n.Relays() {

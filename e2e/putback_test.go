@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -18,6 +20,12 @@ import (
 )
 
 func isSettled(s status.Status) bool { return s.Ready && s.RepairPending == 0 }
+
+// hasRefillMark looks for the file by which a store remembers the slot of its last refill.
+func hasRefillMark(data string, slot any) bool {
+	marks, _ := filepath.Glob(filepath.Join(data, "*", fmt.Sprint("whole-from-", slot)))
+	return len(marks) > 0
+}
 
 // putBack is a network that is down. Only eu-west-1 and eu-north-1 have a registration, which us-east-1
 // confirmed with them. That has an old folder, which was set aside and so keeps its change times, as a snapshot does.
@@ -48,6 +56,7 @@ func startPutBack(t *testing.T) putBack {
 	p.query = "/relay/v1/data/validator_registration?pubkey=" + registration.Validator.String()
 	p.startWest, p.startNorth = n.breakNow(t, scenario.Kill, "eu-west-1"), n.breakNow(t, scenario.Kill, "eu-north-1")
 	p.startOld = n.breakNow(t, scenario.Kill, "us-east-1")
+	require.True(t, hasRefillMark(p.data, "*"), "a later start would take the new folder for one that had lost nothing")
 	require.NoError(t, os.RemoveAll(p.data))
 	require.NoError(t, os.Rename(p.data+".aside", p.data))
 	return p
@@ -80,6 +89,7 @@ func TestAFolderThatPeersKnowToBeOldAnswersNoQuery(t *testing.T) {
 		p.rebootOld(t)
 		p.requireRefusedForAWhile(t, usWest, p.query)
 		p.awaitStatus(t, usEast, func(s status.Status) bool { return s.RepairPending > 0 && s.Roster.Note != "" })
+		require.Eventually(t, func() bool { return hasRefillMark(p.data, repair.Refilling) }, time.Minute, 50*time.Millisecond, "repair would take the old folder for a whole one")
 		p.startOld = p.breakNow(t, scenario.Kill, "us-east-1")
 	}
 	require.NoError(t, errors.Join(p.startOld(), p.startWest(), p.startNorth()))

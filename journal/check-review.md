@@ -156,3 +156,54 @@ Each of the nine new tests fails with its fix taken out.
   what the proposer signed. A unit rig shows it with one reply that withdraws the bid. The record was as wrong before withdrawals were reported.
 - A request that `headerDelay` holds is queued with the standing that its sender had when the hold began. It used to be read when the hold ended.
 - No unit test covers a paced queue's longer rest on full cores. It also applies to the queues for proved clients and for signatures, by up to 20 ms a rest.
+
+## The fixes since 5c96102
+
+Every test, check, mutant and CI step that lost or changed a line from 5c96102 to fbcf3d9 was read by a second reader (a model), who had written none of them.
+
+### Looser, because a fix requires it
+
+| Change | Verdict |
+|---|---|
+| `AskExcuse` owes no header after 2 s of a 12 s slot, where it was 3 s. Two unit tests and a doctored history moved with it | Required by D10, and P4 says so. The simulator fails a header that is served later, and a payload that first leaves after 4 s |
+| `available` excuses `Unvouched`, and a parent that only a follower's node has is served only there | Required by C2, and P3 says so. The excuse is counted, and holds only if no node in reach could vouch or a quorum is elsewhere. `checkVouched` is its counterpart. Any news at a feed in the last 400 ms counts as elsewhere if the slot has two parents, which is wider than it need be |
+| `available` excuses a header that is refused for want of a beacon node | Required by D3. `P4-backed` is its counterpart. Unlike the other excuses it is not counted |
+| One block is released for each proposer, and not for each slot | Required by D9, and P6 says so |
+| 063407f: seeds and two stories give `recover --lost-disks` | Required by K15. Those networks used to come back with no operator. Asking for the command fails the run unless a quorum lacks its records |
+| 9dddde7: `waiveIfNeeded` also waives for a snapshot whose voter has since written its rosters | The old check was wrong, since such a voter must wait. It also waives if no peer has recognised the snapshot, which is wider than it need be. A quorum with intact disks still gets no command |
+| A peerless node's word counts as a broadcast, and ends a follower's duty | Only under that new fault. Other voters still owe the envelope |
+| A failed simulator is no longer skipped by the next bid | Skipping it was [the bug](bugs/n-simulator-order.md). `TestAHungNodeHoldsUpFewBlocks` also lost a bound, which `TestRefusalsDoNotWaitForANodeThatIsKnownToHang` now has |
+| The tests of `Confirm` wait for a record to be counted | The old assertion fails, since the record is now written after the answer. It must still be readable at once |
+| An audit without one voter no longer settles | It must stay pending. The test still demands the second audit |
+| A slot's story may be `unknown` after a restart, a gateway answers 503 for a bid that it has passed on, and a bid on overruled attributes is refused | The old answers were the bugs |
+
+### Looser, and not by need
+
+| Change | Verdict |
+|---|---|
+| c6b79db: the test of strangers' share of the disks runs its relays without the race detector | That is the form in which it was written, and its assertions are the same. With the detector it passed one run, which is too few to put that back |
+| 7d6ab2a dropped the mutant "an ancestor's root vouches for no orphaned parent", and kept the rule | Little is lost. `TestAWrongRootDoesNotOutliveAReorg` fails without the rule |
+| 8308162 and others hunt a mutant with a story, or among the seeds with turmoil | Each must still be caught, but ordinary seeds no longer show that they reach those rules |
+
+### As strict or stricter
+
+- fbcf3d9 fixes the order of events that a gateway's test had assumed, and keeps its assertions. CI runs the same tests with fewer at once, and gives the end-to-end tests under the race detector an hour in place of 30 minutes.
+- C2's test called a node the backup and listed it first. It now lists it second, asserts more, and fails without the fix.
+- 7d6ab2a's test of a root with another hash changed its input, as an older root is now doubted from the start. A new test has the old input.
+- `abandoned_refused` no longer excuses a header served just after a restart. A calm change of roster no longer excuses a late delivery.
+- `d.unserved` exempts only blocks that were exempt as equivocations, and new cases.
+
+### Fixes whose tests had not been seen to fail
+
+Each part was taken out in turn, and the tests of its package were run.
+
+| Fix | Caught as it stood | Not caught, and now tested |
+|---|---|---|
+| D4 | A claim only once a node holds the block, the wait for votes, the block to every region, the envelope to a node that had refused | |
+| A contested claim | Marking it, telling voters, gossiping it | Hearing of it by gossip or a vote, and a rival known only by its claim: `TestARivalThatOnlyPeersHaveSeenAlsoMakesABlockWaitForVotes` |
+| Ailing nodes | The checks of fitness, and a proxy's 503 | That peers are told: `TestARelayWhoseNodesAilTellsItsPeersThatItCannotPublish` |
+| The Gloas gas limit | The check itself | That a relay calls it: `TestABidWithAnotherBranchsGasLimitIsNotServedOnceTheChainsOwnIsHeard` |
+| A disk's second start | Writing and reading the store's mark, and the tables' doubt | That a relay marks an old folder: `TestAFolderThatPeersKnowToBeOldAnswersNoQuery` now fails without that, or without the mark for a new folder |
+
+The case that first showed T11's low row no longer got its higher header, because a cut-off relay now refuses a request with no date (C12). With a date that is a second old, and nothing else changed,
+it passes, and still fails on 5c96102. Its control passes on both.

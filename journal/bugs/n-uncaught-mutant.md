@@ -6,7 +6,7 @@
 
 **Cause.** It needs a long queue of rivals' payments while the balance is nearly spent, which seeds seldom draw. The stake's dice follow the auction's, so any change to the simulator draws them anew.
 
-**Fix.** A story builds that queue, and the mutant is hunted there. The check and the mutant are unchanged. No second reader has checked this change.
+**Fix.** A story builds that queue, and the mutant is hunted there. The check and the mutant are unchanged. [A second reader](../check-review.md#the-fixes-since-5c96102) has checked that.
 
 **Tests.** `TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain` passes, and breaks `stake-covered` with the mutant.
 

@@ -77,6 +77,25 @@ func TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes(t *testing.T) {
 	require.Len(t, b.releases(), 1)
 }
 
+func TestARivalThatOnlyPeersHaveSeenAlsoMakesABlockWaitForVotes(t *testing.T) {
+	contested := message.Claimed{Slot: key.Slot, Contested: true}
+	for name, hear := range map[string]func(*bench){
+		"by gossip": func(b *bench) { b.step(func() { b.MergeClaim(contested) }) },
+		"by a vote": func(b *bench) { b.fromVoters(&message.ClaimVote{Claimed: contested}) },
+		"by its claim": func(b *bench) {
+			b.step(func() { b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{decoy.Root}}) })
+		},
+	} {
+		b := newGloasBench(0).asVoter()
+		hear(b)
+		b.step(func() { b.Deliver(1, onChain, false, 0) })
+		b.sees(false)
+		b.runFor(time.Second)
+		require.Empty(t, sent[*message.Claim](b), name)
+		require.True(t, b.Claims()[0].Contested, name)
+	}
+}
+
 func TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope(t *testing.T) {
 	b := newGloasBench(0).asVoter()
 	b.step(func() {

@@ -31,7 +31,12 @@ func PreferencesOn(network *eth.Network, slot auction.Slot, proposer int, depend
 		DependentRoot: phase0.Root(dependentRoot), ProposalSlot: phase0.Slot(slot), ValidatorIndex: phase0.ValidatorIndex(proposer),
 		FeeRecipient: bellatrix.ExecutionAddress(recipient), TargetGasLimit: GasLimit,
 	}
-	signature := Validator(proposer).Sign(must(message.HashTreeRoot()), network.PreferencesDomain(slot))
+	return SignPreferences(network, message)
+}
+
+// SignPreferences signs preferences with the key of the validator that they name.
+func SignPreferences(network *eth.Network, message *gloas.ProposerPreferences) *gloas.SignedProposerPreferences {
+	signature := Validator(int(message.ValidatorIndex)).Sign(must(message.HashTreeRoot()), network.PreferencesDomain(auction.Slot(message.ProposalSlot)))
 	return &gloas.SignedProposerPreferences{Message: message, Signature: phase0.BLSSignature(signature)}
 }
 
