@@ -211,8 +211,11 @@ func (g *Gossip) Choose(key auction.Key) Choice {
 	if c.Key, c.Standing = g.tips.Choose(rivals, fresh); c.Standing == tips.Live && !fresh.Since(g.tips.VouchedAt(c.Key)) {
 		c.Standing = tips.Unvouched
 	}
-	if c.Standing == tips.Abandoned && (g.tips.Revived(c.Key) || g.mayBeBack(c.Key)) {
-		c.Standing = tips.Disputed // the tips may be behind the chain
+	mayStand := func(rival auction.Key) bool {
+		return g.tips.Revived(rival) || g.mayBeBack(rival) || g.tips.Dissents(c.Key) && !g.tips.Abandons(rival)
+	}
+	if c.Standing == tips.Abandoned && slices.ContainsFunc(rivals, mayStand) {
+		c.Standing = tips.Disputed // the tips may be behind the chain, or differ from the feed only on the root
 	}
 	if c.Standing == tips.Live && slices.Contains(g.unplaced, key.Bare()) {
 		c.Standing = tips.Disputed

@@ -273,7 +273,7 @@ func (t *Table) Choose(rivals []auction.Key, fresh Fresh) (auction.Key, Standing
 	}
 	live := slices.DeleteFunc(slices.Clone(rivals), func(key auction.Key) bool { return t.Judge(key, fresh) == Abandoned })
 	if len(live) == 0 {
-		return rivals[0], Abandoned
+		return t.likeliestBack(rivals), Abandoned
 	}
 	favoured := t.favoured(rivals)
 	if len(favoured) == 0 {
@@ -283,6 +283,17 @@ func (t *Table) Choose(rivals []auction.Key, fresh Fresh) (auction.Key, Standing
 		return favoured[0], t.Judge(favoured[0], fresh)
 	}
 	return live[max(0, slices.IndexFunc(live, t.Announces))], Disputed
+}
+
+// likeliestBack returns the abandoned auction for which a refusal is least sure. An unread bid may be meant for any of them.
+func (t *Table) likeliestBack(rivals []auction.Key) auction.Key {
+	onHearsay := func(key auction.Key) bool { return !t.Abandons(key) }
+	for _, mayBeBack := range []func(auction.Key) bool{t.QuorumAnnounces, t.Revived, onHearsay} {
+		if at := slices.IndexFunc(rivals, mayBeBack); at >= 0 {
+			return rivals[at]
+		}
+	}
+	return rivals[0]
 }
 
 // favoured returns the auction that a quorum announces, or else all that any feed does.

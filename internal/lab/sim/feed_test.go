@@ -79,6 +79,32 @@ func (s story) openInGloas() (full, empty auction.Key) {
 	return full, s.withPayload(full, false)
 }
 
+// The relay has left one twin by its own feed, and the other by the quorum's. Either may have the lower key.
+func TestARelayThatMissedAReorgBackToATwinSendsItsBidsElsewhere(t *testing.T) {
+	for _, turns := range []int{1, 2} {
+		t.Run("", func(t *testing.T) {
+			tell(t, func(s story) {
+				head, r := s.open(1), s.voters(tokyo)[0]
+				twin := s.rivalOf(head)
+				for turn := range turns + 1 {
+					if s.runFor(100 * ms); turn == turns {
+						s.breakStream(r, longestFault)
+					}
+					head, twin = twin, head
+					s.reorg(head)
+				}
+				s.runFor(2 * staleLimit)
+				b := s.newBid(head, 5, 1)
+				s.offer(b, r)
+				s.runFor(staleLimit)
+				require.NotNil(t, b.refusal)
+				require.Equal(t, auction.Unavailable, b.refusal.Code)
+				s.refuses(r, head, auction.Unavailable)
+			})
+		})
+	}
+}
+
 func TestRelaysThatWereDownLearnThatAPayloadWasWithheld(t *testing.T) {
 	tell(t, func(s story) {
 		full, empty := s.openInGloas()
