@@ -21,3 +21,13 @@ Passing the word from relays that were listening to those that were not would se
 **A wrong root after an outage.** At 9dddde7, seed 1000000009640 failed `available`, the only one of 15,000 dense seeds. After the outage one node announced the payload under a wrong root, and that vouched only for the wrong auction.
 A node's last announcement for a slot now shows that it builds on that payload whatever the root, if no gap or reorg has followed. The seed passes at 9dddde7 with this change.
 `TestAPayloadIsServedAfterAnOutageOnceANodeAnnouncesItUnderAWrongRoot` and `TestAPayloadThatIsAnnouncedUnderAnyRootIsNotWithheld` failed without it.
+
+**Six more seeds** failed `available` at 8308162.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 1000003003164 | The wrong root above | Passes with that fix |
+| 1000003001248, 1000003008336 | A quorum's last word was a root that no block has. The check asked for the right auction, which P3 forbids | The check now asks only for what no quorum overrules |
+| 1000003010362 | The one relay that had heard the attributes crashed before the auction opened, which is the outage above | The check now asks only about an auction that some relay has |
+| 300003531 | Checkpoints that began on slow disks were still being written a second after the fault, so no block could have claimed its slot | The check now counts such a voter as stuck until its write is done |
+| 1000003000575 | After a gap, a relay's node left a Gloas parent in a deep reorg and came back without announcing it. Its block is on the chain, but a tip does not say whether its doubt was of the block or of the payload, so it stands | **Open**, and a refusal at that relay alone |

@@ -13,8 +13,10 @@ import (
 
 // disk is a log of synced writes, and the writes that are waiting for a sync.
 type disk struct {
-	log      []*write
-	unsynced []*write
+	// stuckUntil is when the checkpoints that were begun while it was slow are done, which may be long after.
+	stuckUntil time.Duration
+	log        []*write
+	unsynced   []*write
 	// bids, staged, slot and rosters are what the log adds up to.
 	bids, staged map[*bid]bool
 	slot         auction.Slot
@@ -155,7 +157,11 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 	d := &r.disk
 	queued := r.world.volume.queue(d.cost(wr), r.world.now)
 	d.unsynced = append(d.unsynced, wr)
-	r.world.after(queued+r.diskTime(max(3*ms, r.world.costs.sync)), func() {
+	takes := queued + r.diskTime(max(3*ms, r.world.costs.sync))
+	if wr.bid == nil && d.slow.active() {
+		d.stuckUntil = max(d.stuckUntil, r.world.now+takes)
+	}
+	r.world.after(takes, func() {
 		at := slices.Index(d.unsynced, wr)
 		if at < 0 {
 			return

@@ -44,6 +44,11 @@ func (r *relay) newFeedView() feedView {
 	return v
 }
 
+func (v *feedView) announces(key auction.Key) bool {
+	_, live := v.liveSince[key]
+	return live
+}
+
 // remembers returns since when a process has known that its node announces an auction, if it does.
 func (v *feedView) remembers(key auction.Key) (since time.Duration, known bool) {
 	_, live := v.liveSince[key]

@@ -112,7 +112,7 @@ func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Ref
 	}
 	side := w.side(p.relay, since)
 	if w.isQuorum(func(r *relay) bool {
-		return side(r) && r.process.vouchesFrom <= key.Slot && r.process.vouchingSince <= since
+		return side(r) && r.process.vouchesFrom <= key.Slot && r.process.vouchingSince <= since && r.disk.stuckUntil <= askedAt-staleLimit
 	}) && !w.excuses("a refusal by a steady quorum, as feeds may disagree", w.mayBeDisputed(p, key)) {
 		w.violate(Available, "%v refused %s with a steady quorum in reach: %v", p, describeKey(key), refusal)
 	}
