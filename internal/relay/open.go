@@ -179,7 +179,7 @@ func (r *Relay) awaitDisk(ctx context.Context, head auction.Slot, open func() er
 			return err
 		}
 		if r.store != nil {
-			err = errors.Join(err, r.store.DeleteBefore(r.keepFromAtStart(head)))
+			err = errors.Join(err, r.store.Abandon(r.keepFromAtStart(head)))
 		}
 		r.phase.Store(auction.Refuse(auction.Unavailable, "waiting for the disk to take writes"))
 		r.log.Error("the disk takes no writes", "error", err)

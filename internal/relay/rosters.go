@@ -96,7 +96,7 @@ func (r *Relay) watchRosters(ctx context.Context) {
 		held := r.rosters.Load()
 		if r.repairer.SetLatest(held.Latest); held.HomeFingerprint == held.Oldest {
 			repair, settled := r.repairer.Progress(), r.tables.Pending() == 0
-			r.driver.step(membership.Repaired{Roster: held.Oldest, Behind: !repair.CaughtUp || !settled, Whole: repair.Whole && settled})
+			r.driver.step(membership.Repaired{Roster: held.Oldest, Behind: !repair.CaughtUp || !settled, Whole: repair.Whole && settled, AwaitsLeaver: repair.AwaitsLeaver})
 		}
 		if p := r.rosterProgress(); fmt.Sprint(p) != logged {
 			logged = fmt.Sprint(p)

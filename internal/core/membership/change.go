@@ -90,7 +90,7 @@ func (l *Epochs) back() {
 	// The next roster would not wait for a silent voter that has the last copies of those records.
 	forgot := c != nil && l.config.Forgot != nil && l.config.Forgot()
 	for _, t := range l.list {
-		if c == nil || forgot || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair() || l.distant(c) {
+		if c == nil || forgot || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair(c) || l.distant(c) {
 			l.stepNode(t, node.Backed{})
 			continue
 		}
@@ -101,7 +101,10 @@ func (l *Epochs) back() {
 }
 
 // awaitsRepair holds a change back until the last has taken over and is made good. Until then a bid may have one copy.
-func (t *epoch) awaitsRepair() bool { return (t.Seating.Turn > 0 || t.Replaces != 0) && !t.repaired }
+// A file could also remove those who know of a leaver that is awaited. A move takes only dead voters' seats meanwhile.
+func (t *epoch) awaitsRepair(next *epoch) bool {
+	return (t.Seating.Turn > 0 || t.Replaces != 0) && !t.repaired || t.awaitsLeaver && next.Seating.Turn == 0
+}
 
 // distant reports whether it is too soon to agree on a candidate. A roster has one successor,
 // so from that agreement until the first slot no seat can move and no mistake be put right.

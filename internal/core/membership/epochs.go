@@ -87,6 +87,7 @@ type epoch struct {
 	node *node.Node
 	// repaired is set once this run has audited all of history under the roster, and behind while it must do so again.
 	repaired, behind bool
+	awaitsLeaver     bool
 }
 
 func (t *epoch) decided() bool { return t.From != Undecided }

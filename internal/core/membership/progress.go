@@ -130,10 +130,10 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	if err := c.CanReplace(latest.File); err != nil {
 		return fmt.Sprintf("version %d cannot take over, as %v", c.Version, err)
 	}
-	if latest.awaitsRepair() && latest.Seating.Turn > 0 {
+	if latest.awaitsRepair(c) && latest.Seating.Turn > 0 {
 		return fmt.Sprintf("version %d waits until saved bids are repaired, as seats have moved", c.Version)
 	}
-	if latest.awaitsRepair() {
+	if latest.awaitsRepair(c) {
 		return fmt.Sprintf("version %d waits until version %d has taken over and saved bids are repaired", c.Version, latest.Version)
 	}
 	if c.node != nil && c.node.Ready(now) != nil {

@@ -10,6 +10,8 @@ type Repaired struct {
 	Roster roster.Fingerprint
 	// Behind is set while it audits or restores what has been lost, and Whole if no bid depends on a former voter.
 	Behind, Whole bool
+	// AwaitsLeaver is set while a former voter that is silent may have the last copy of a bid.
+	AwaitsLeaver bool
 }
 
 // noteRepaired counts an audit only once the roster before is over, and so can add no bids.
@@ -18,7 +20,7 @@ func (l *Epochs) noteRepaired(news Repaired) {
 	if t.Fingerprint != news.Roster || !t.decided() || t.From > l.oldest {
 		return
 	}
-	t.repaired, t.behind = t.repaired || !news.Behind, news.Behind
+	t.repaired, t.behind, t.awaitsLeaver = t.repaired || !news.Behind, news.Behind, news.AwaitsLeaver
 	if news.Whole && t.Former != nil {
 		t.Former, l.changed, l.unsaved = nil, true, true
 	}
@@ -33,7 +35,7 @@ func (l *Epochs) callRoll(ready bool) {
 	}
 	term := seats.Term{
 		Fingerprint: t.Fingerprint, Listed: t.Listing().Members, Seated: t.Members, Seating: t.Seating,
-		ReplaceAfter: t.ReplaceAfter, Repaired: t.repaired, Behind: t.behind,
+		ReplaceAfter: t.ReplaceAfter, Repaired: t.repaired, Behind: t.behind || t.awaitsLeaver,
 	}
 	if call, to := l.roll.Tick(l.now.Mono, term, ready, ready && bool(l.writable)); call != nil {
 		l.send(to, call)

@@ -33,10 +33,25 @@ type peer struct {
 	needed spans
 	// waived is set if an operator has said, during its present silence, that its disk is gone for good.
 	waived bool
+	// awaits is set if its last inventory awaited a former roster that is unknown here.
+	awaits bool
 }
 
 // isNeeded reports whether it may have the last copy of a bid. No silence is long enough to show that it has not.
 func (p *peer) isNeeded() bool { return len(p.needed) > 0 && !p.waived }
+
+// needs reports whether a relay that voted in a former roster, and does not now, may have the last copy of a bid.
+func (m *Machine) needs(former Former) bool {
+	return slices.ContainsFunc(former.Roster.AllVoters(), func(id roster.RelayID) bool {
+		p := m.peers[id]
+		return p != nil && !m.roster.Votes(id) && p.isNeeded()
+	})
+}
+
+// othersAwait reports whether a live voter awaits a former roster that is unknown here.
+func (m *Machine) othersAwait(now time.Duration) bool {
+	return slices.ContainsFunc(m.roster.AllVoters(), func(id roster.RelayID) bool { return id != m.self && m.peers[id].awaits && m.isLive(now, id) })
+}
 
 // Waive takes an operator's word, given at an instant, that some relays are gone for good. It is void for one that has replied since.
 func (m *Machine) Waive(at time.Duration, gone []roster.RelayID) {
@@ -65,6 +80,11 @@ func (m *Machine) noteStanding(id roster.RelayID, inventory *Inventory) {
 			m.drained, news = append(m.drained, former.Until), true
 		}
 	}
+	if p := m.peers[id]; p != nil && m.votes() {
+		p.awaits = slices.ContainsFunc(inventory.Awaited, func(until auction.Slot) bool {
+			return !slices.Contains(m.drained, until) && !slices.ContainsFunc(m.former, func(former Former) bool { return former.Until == until })
+		})
+	}
 	for _, other := range m.asked {
 		if p := m.peers[other]; p != nil && news {
 			for _, slots := range p.needed {
@@ -92,6 +112,9 @@ func (m *Machine) greet(now time.Duration) {
 		return
 	}
 	m.assign(now)
+	if m.audit == nil && len(m.due) == 0 && m.othersAwait(now) {
+		m.due.add(Span{First: m.closed, Last: m.closed}) // to hear whether they still do
+	}
 	for _, id := range m.asked {
 		p, votes := m.peers[id], m.roster.Votes(id)
 		if p == nil {

@@ -16,6 +16,8 @@ type Progress struct {
 	CaughtUp bool
 	// Whole is set if nothing is out of reach either, so that no bid depends on a former voter.
 	Whole bool
+	// AwaitsLeaver is set while a former voter may have the last copy of a bid. Only the present voters may know of it.
+	AwaitsLeaver bool
 }
 
 // Progress says how far repair has got. The caller should ask now and then, since a refill is seen to end here.
@@ -43,7 +45,10 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	if whole && m.wholeFrom == Refilling {
 		m.wholeFrom = m.closed
 	}
-	return Progress{Pending: pending, CaughtUp: !m.behind, Whole: whole}
+	if m.othersAwait(now) {
+		return Progress{Pending: pending + 1, CaughtUp: !m.behind, AwaitsLeaver: true}
+	}
+	return Progress{Pending: pending, CaughtUp: !m.behind, Whole: whole, AwaitsLeaver: slices.ContainsFunc(m.former, m.needs)}
 }
 
 // WholeFrom returns the slot since which this relay's disk has had all that it should, or Refilling.

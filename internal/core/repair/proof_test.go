@@ -52,7 +52,7 @@ func TestASilentFormerVoterIsWaitedForOnlyIfItMayHaveALastCopy(t *testing.T) {
 		}
 		n.run(2 * repair.GoneAfter)
 		assert.Equal(t, wiped, n.progress(2).Pending > 0)
-		assert.Equal(t, repair.Progress{Pending: n.progress(2).Pending, CaughtUp: true, Whole: !wiped}, n.progress(2))
+		assert.Equal(t, repair.Progress{Pending: n.progress(2).Pending, CaughtUp: true, Whole: !wiped, AwaitsLeaver: wiped}, n.progress(2))
 		if wiped {
 			n.start(0)
 			n.settle()
@@ -69,7 +69,7 @@ func TestARemovedVoterWithALastCopyIsNeverGivenUp(t *testing.T) {
 	n.voters[0].machine = nil
 	n.wipe(1)
 	n.run(61 * time.Minute)
-	assert.Equal(t, repair.Progress{Pending: 1, CaughtUp: true}, n.progress(2))
+	assert.Equal(t, repair.Progress{Pending: 1, CaughtUp: true, AwaitsLeaver: true}, n.progress(2))
 	n.start(0)
 	n.settle()
 	n.requireSafe()
@@ -270,4 +270,37 @@ func TestANewVoterTakesAnothersWordThatAFormerOneIsDrained(t *testing.T) {
 		n.voters[2].machine.Release()
 	}
 	n.requireSafe()
+}
+
+// A voter that starts on an empty disk after the old roster has been retired never learns of that.
+func TestVotersThatKnowOfNoLeaverWaitWhileAnotherAwaitsOne(t *testing.T) {
+	for _, knowerDies := range []bool{false, true} {
+		n := newNetwork(t, 1, 1, 1, 1)
+		n.addBid(5, 0, 1)
+		n.replace(false)
+		former := n.former
+		n.voters[0].machine, n.former = nil, nil
+		n.wipe(1)
+		n.wipe(3)
+		n.run(time.Minute)
+		for id := roster.RelayID(1); id <= 3; id++ {
+			progress := n.progress(id)
+			assert.True(t, progress.AwaitsLeaver && progress.Pending > 0 && !progress.Whole, "relay %d: %+v", id, progress)
+		}
+		if knowerDies {
+			n.voters[2].machine = nil
+			n.run(15 * time.Second)
+			assert.False(t, n.progress(3).AwaitsLeaver, "nobody could end that wait")
+			continue
+		}
+		n.former = former
+		n.start(0)
+		for range 30 {
+			n.run(time.Second)
+			n.progress(2) // as its relay does
+		}
+		n.settle()
+		n.requireSafe()
+		assert.True(t, n.progress(3).Whole)
+	}
 }

@@ -202,6 +202,11 @@ func (m *Machine) Yield(until time.Duration) { m.yieldUntil = max(m.yieldUntil, 
 // Listed completes a List.
 func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *Inventory) {
 	inventory.WholeFrom, inventory.Drained = max(inventory.WholeFrom, m.wholeFrom), slices.Clip(m.drained)
+	for _, former := range m.former {
+		if m.behind || m.needs(former) {
+			inventory.Awaited = append(inventory.Awaited, former.Until)
+		}
+	}
 	m.send(now, auditor, Message{Inventory: inventory})
 }
 

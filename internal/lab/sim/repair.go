@@ -81,7 +81,7 @@ func (r *repairer) tick() {
 		}
 		r.machine.Tick(now)
 		if progress := r.machine.Progress(now); r.process.world.rosters.changing && r.under == r.oldest {
-			r.process.stepAfter(0, membership.Repaired{Roster: r.under, Behind: !progress.CaughtUp, Whole: progress.Whole})
+			r.process.stepAfter(0, membership.Repaired{Roster: r.under, Behind: !progress.CaughtUp, Whole: progress.Whole, AwaitsLeaver: progress.AwaitsLeaver})
 		}
 	})
 }

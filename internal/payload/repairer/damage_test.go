@@ -1,6 +1,7 @@
 package repairer
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -210,5 +211,26 @@ func TestADiskThatMayBeASnapshotLetsNoAuditDoWithoutASilentVoter(t *testing.T) {
 			time.Sleep(4 * verdictPatience)
 			assert.Equal(t, whole, c.relays[2].Progress().Whole, lasts)
 		})
+	}
+}
+
+func TestWhatAFullDiskDeletesUnauditedCountsAsLost(t *testing.T) {
+	for _, atStart := range []bool{false, true} {
+		dir, b := t.TempDir(), storetest.NewBuilder(2).Block(1)
+		disk, err := store.Open(dir, store.Options{Reserve: 1})
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(disk.Put(b.Bid, b.Payload, noon), disk.Close()))
+
+		full := store.Options{Reserve: 1 << 62}
+		if atStart {
+			full.KeepFrom = 50
+		}
+		disk, err = store.Open(dir, full)
+		require.NoError(t, err)
+		cutOff := New(Config{Roster: threeVoters(t), Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
+		require.NoError(t, cutOff.Expire(50))
+		assert.Equal(t, repair.Refilling, cutOff.machine.WholeFrom())
+		assert.Equal(t, repair.Refilling, disk.WholeFrom())
+		require.NoError(t, disk.Close())
 	}
 }

@@ -171,16 +171,27 @@ func (r *Repairer) noteLosses(m *repair.Machine) {
 }
 
 // Expire deletes the bids before a slot, but only as far as an audit has shown that the voters who
-// keep them longer can do without this copy. A disk that takes no more bids does not wait for that.
+// keep them longer can do without this copy. A disk that takes no more bids does not wait for that, and has then lost them.
 func (r *Repairer) Expire(before auction.Slot) error {
-	disk := r.config.Store
-	if disk.Disown(before); disk.Writable() {
-		r.step(func(m *repair.Machine, _ time.Duration) {
-			r.noteLosses(m)
-			before = min(before, m.AuditedBelow())
-		})
+	disk, audited := r.config.Store, before
+	disk.Disown(before)
+	r.step(func(m *repair.Machine, _ time.Duration) {
+		r.noteLosses(m)
+		audited = min(before, m.AuditedBelow())
+	})
+	if disk.Writable() || audited == before {
+		return disk.DeleteBefore(audited)
 	}
-	return disk.DeleteBefore(before)
+	if refs, _, err := disk.Refs(audited, before-1, 1); err == nil && len(refs) == 0 {
+		return disk.DeleteBefore(before)
+	}
+	r.recording.Lock()
+	defer r.recording.Unlock()
+	r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.Span{First: audited, Last: before - 1}) })
+	if r.config.Damaged != nil {
+		r.config.Damaged()
+	}
+	return disk.Abandon(before)
 }
 
 // Yield holds this relay's audits back for a while. It is cheap, and never blocks for long.

@@ -48,7 +48,7 @@ type Options struct {
 	Fault func() error
 	// Reserve is the free space, in bytes, that Put leaves for other writes.
 	Reserve uint64
-	// KeepFrom has Open begin with DeleteBefore, in a way that works on a disk with no byte free.
+	// KeepFrom has Open begin with Abandon, in a way that works on a disk with no byte free.
 	KeepFrom auction.Slot
 	// FS replaces the operating system's files.
 	FS vfs.FS
@@ -135,7 +135,8 @@ func (s *Store) prepare(options Options) error {
 	s.whole.read(names)
 	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
 	if options.KeepFrom > 0 {
-		_ = s.files.deleteBefore(options.KeepFrom) // DeleteBefore reports what is left
+		_ = s.SetWholeFrom(refilling) // Abandon tries both again, and reports what is left
+		_ = s.files.deleteBefore(options.KeepFrom)
 	}
 	return s.files.layOut(options.Network, names)
 }
@@ -151,7 +152,7 @@ func (s *Store) open(options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.DeleteBefore(options.KeepFrom); err != nil {
+	if err := s.Abandon(options.KeepFrom); err != nil {
 		s.logger.Warn("could not delete old bids", "error", err)
 	}
 	return nil

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,9 @@ import (
 
 // wholeMarker names an empty file. A folder without one has been whole from slot 0.
 const wholeMarker = "whole-from-%d"
+
+// refilling is the WholeFrom of a disk that may lack bids which it once had.
+const refilling = auction.Slot(math.MaxUint64)
 
 // wholeness is what the folder says of its last refill.
 type wholeness struct {
@@ -58,6 +62,15 @@ func (s *Store) SetWholeFrom(slot auction.Slot) error {
 	}
 	w.from, w.names = slot, []string{name}
 	return err
+}
+
+// Abandon is DeleteBefore for bids that may have too few other copies, and so counts as a loss of them.
+func (s *Store) Abandon(before auction.Slot) error {
+	if before <= s.KeepsFrom() {
+		return nil
+	}
+	_ = s.SetWholeFrom(refilling) // even that may need the room
+	return errors.Join(s.DeleteBefore(before), s.SetWholeFrom(refilling))
 }
 
 // mark makes an empty file whose name will survive a loss of power.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
@@ -28,6 +29,10 @@ func (l *Ledger) holdingFor(q Query) (h holding) {
 	}
 	h.Partial = q.Oldest < max(l.firstSlot, view.From) && !l.hasAllBids()
 	h.Lost = h.Partial && l.config.Refilling != nil && l.config.Refilling()
+	// A full disk deletes bids before others have enough copies, and their rows go with them.
+	if disk := l.config.Store; disk.WholeFrom() == repair.Refilling && q.Oldest < max(l.firstSlot, disk.VouchesFrom()) {
+		h.Partial, h.Lost = true, true
+	}
 	return h
 }
 

@@ -66,6 +66,16 @@ func TestTheVotersThatStayedAnswerForALeaverUnlessOneHasLostItsDisk(t *testing.T
 	requireRefusal(t, err, auction.Unavailable)
 }
 
+func TestAVoterThatDeletedUnauditedBidsDoesNotAnswerForASilentOne(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, 0)
+	n.links.SetDown(true, 0)
+	require.NoError(t, n.relays[1].config.Store.Abandon(6)) // it was the other holder
+	_, err := n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
+	require.Empty(t, n.find(Received, inSlot(closedSlot+10)))
+}
+
 func TestARelayThatMissedAChangeAnswersNoQuery(t *testing.T) {
 	n := newNetwork(t)
 	n.links.SetDown(true, 0)
