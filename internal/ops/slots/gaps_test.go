@@ -70,7 +70,7 @@ func TestASlotThatHasYetToComeIsNotCalledOld(t *testing.T) {
 
 func TestABlockIsMissedIfMostRelaysSeeTheChainGoOnWithoutIt(t *testing.T) {
 	block, rival := ours.Rank.BlockHash, auction.Hash{9}
-	reorged := func() *relay {
+	reorged := func(rival auction.Hash) *relay {
 		r := newRelay()
 		r.nextBuildsOn(block)
 		r.nextBuildsOn(rival)
@@ -79,14 +79,15 @@ func TestABlockIsMissedIfMostRelaysSeeTheChainGoOnWithoutIt(t *testing.T) {
 	}
 	steady := func() *relay {
 		r := newRelay()
-		r.nextBuildsOn(block)
+		r.Observe(auction.FeedView{Openings: []auction.Opening{{Key: auction.Key{Slot: slot + 1, Parent: block}}}})
 		r.Published(ours, 0, auction.Broadcast, "")
 		return r
 	}
-	require.Equal(t, Missed, tell(t, steady(), reorged(), reorged()).Outcome)
-	require.Equal(t, Delivered, tell(t, steady(), steady(), reorged()).Outcome)
+	require.Equal(t, Missed, tell(t, steady(), reorged(rival), reorged(rival)).Outcome)
+	require.Equal(t, Delivered, tell(t, steady(), steady(), reorged(rival)).Outcome)
+	require.Equal(t, Delivered, tell(t, steady(), steady(), reorged(key.Parent)).Outcome)
 
-	r := reorged()
+	r := reorged(rival)
 	r.now = network.SlotStart(slot + 2)
 	require.Equal(t, Missed, r.OutcomeOf(ledger.Row{Key: key, Rank: ours.Rank}))
 }

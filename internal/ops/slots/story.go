@@ -115,17 +115,31 @@ func (s *Story) leaders() []seen[Leader] {
 	return gather(s, func(r *Record) []Leader { return r.Leaders })
 }
 
-// standing yields the parents that no relay saw a reorg take off the chain.
+// standing yields the parents that no reorg took off the chain.
 func (s *Story) standing(list func(*Record) []Parent) iter.Seq[common.Hash] {
 	return func(yield func(common.Hash) bool) {
 		parents := gather(s, list)
 		for _, p := range parents {
-			_, abandoned := first(parents, func(q Parent) bool { return q.Hash == p.item.Hash && q.Abandoned != nil })
-			if !abandoned && !yield(p.item.Hash) {
+			if !isAbandoned(parents, p.item.Hash) && !yield(p.item.Hash) {
 				return
 			}
 		}
 	}
+}
+
+// isAbandoned believes the relays that saw a block leave the chain, unless more relays' own nodes have kept it.
+func isAbandoned(parents []seen[Parent], block common.Hash) bool {
+	left, kept := 0, 0
+	for _, p := range parents {
+		switch {
+		case p.item.Hash != block:
+		case p.item.Abandoned != nil:
+			left++
+		case p.item.Announced != nil:
+			kept++
+		}
+	}
+	return left > 0 && left >= kept
 }
 
 // builtOn reports whether the next slot's auction was for a child of the block.
@@ -145,19 +159,9 @@ func (s *Story) skipped() (skipped bool) {
 	return skipped
 }
 
-// orphaned reports whether the chain went on without a block, or a reorg took it off. One relay on another fork does not show the latter.
+// orphaned reports whether the chain went on without a block, or a reorg took it off.
 func (s *Story) orphaned(block common.Hash) bool {
-	against := 0
-	for _, next := range gather(s, func(r *Record) []Parent { return r.NextParents }) {
-		switch {
-		case next.item.Hash != block:
-		case next.item.Abandoned != nil:
-			against++
-		default:
-			against--
-		}
-	}
-	return against > 0 || s.skipped()
+	return s.skipped() || isAbandoned(gather(s, func(r *Record) []Parent { return r.NextParents }), block)
 }
 
 // offered reports whether a block is one of this network's. A proposer sends the
