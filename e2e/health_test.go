@@ -198,6 +198,8 @@ func TestEachFaultIsNamedAndRaisesItsAlert(t *testing.T) {
 		})
 		n.requireSays(t, usEast, "status --all", false, `FAIL  too_few_disks: .*disk_refusing: .*Reported by [^\n]*tokyo-1`)
 		n.requireAlerts(t, "Refusing", "DiskRefusing")
+		n.requireLogged(t, usEast, "problem: cannot_deliver")
+		n.call(t, usEast, "/eth/v1/builder/status", jsonType, nil).requireRefusal(t, auction.Unavailable)
 	})
 
 	skew := scenario.Fault{Kind: scenario.ClockOffset, Relays: []string{"eu-west"}}

@@ -40,6 +40,9 @@ func (r *Relay) status() status.Status {
 	s.Voter, s.Roster = member.Voter, r.rosterProgress()
 	protocol := r.protocolStatus()
 	s.Slot, s.Staleness, s.Regions = protocol.Newest, age(protocol.Staleness), r.regionsOf(protocol)
+	if protocol.Undeliverable != nil {
+		s.Undeliverable = protocol.Undeliverable.Error()
+	}
 	s.CurrentSlot, s.Recent, s.Simulators = r.network.SlotAt(r.networkTime()), r.monitor.Recent(), r.simulators.Status()
 	if epoch := r.network.Current().UnsupportedEpoch; epoch != 0 {
 		s.UnsupportedFrom = new(auction.Slot(epoch * r.network.SlotsPerEpoch))

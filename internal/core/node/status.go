@@ -57,7 +57,9 @@ type Status struct {
 	// ClockAhead is how far this relay's wall clock is ahead of network time.
 	ClockAhead time.Duration
 	Skewed     []netclock.Skew
-	Counts     Counts
+	// Undeliverable says why no header is signed, though the relay may be fresh.
+	Undeliverable *auction.Refusal
+	Counts        Counts
 	// Tasks counts the requests and copies in hand, apart from queued bids.
 	Tasks int
 }
@@ -101,6 +103,7 @@ func (n *Node) Status(now Time) Status {
 	status := Status{Newest: n.window.Newest(), CloseAt: n.config.CloseAt, Counts: n.counts()}
 	status.Tasks = n.admission.Tasks() + n.replication.Tasks() + n.headers.Waiting() + n.delivery.Tasks()
 	status.Staleness = n.Now - n.gossip.FreshAt(n.gossip.SlotToServe())
+	status.Undeliverable = n.delivery.WhyNotDeliver(n.gossip.SlotToServe())
 	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
 	for region := range n.Roster.Regions() {
 		staleness := n.Now - n.gossip.RegionFreshAt(region, n.gossip.SlotToServe())

@@ -62,6 +62,7 @@ var checks = []struct {
 	{"no_beacon_node", facts.noBeaconNode, "Bring back a beacon node at any voter. Do not restart relays until one answers."},
 	{"no_auctions", facts.noAuctions, "Check that the beacon nodes are in sync, and send payload attributes."},
 	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},
+	{"cannot_deliver", facts.cannotDeliver, "Run `tollgate status --all` to see which voters lack a disk, a beacon node or the builder's key."},
 	{"simulator_down", facts.simulatorDown, "Start the execution node with its flashbots namespace on, or correct `simulators`."},
 	{"blobs_unchecked", facts.blobsUnchecked, "Give the relay more CPU. It needs about 1.5 s of one core after each start."},
 	{"nobody_may_bid", facts.nobodyMayBid, "Set `simulators`, or list a builder with `tollgate builders add`."},
@@ -175,6 +176,13 @@ func (f facts) noAuctions(found report) {
 func (f facts) tooFewDisks(found report) {
 	if storing := f.working(func(r Region) int { return r.VotersStoring }); f.inTouch() && storing < f.majority() {
 		found("", []Job{TakeBids}, "disks are full or failing, so %s can store bids and %d must", count(storing, "region"), f.majority())
+	}
+}
+
+// cannotDeliver is left out if a problem before it has already said why no header is served.
+func (f facts) cannotDeliver(found report) {
+	if f.Undeliverable != "" && f.Problems.Does(ServeHeaders) && f.refusal == nil {
+		found("", []Job{ServeHeaders, DeliverBlocks}, "%s", f.Undeliverable)
 	}
 }
 

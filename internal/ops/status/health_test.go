@@ -59,6 +59,7 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"most regions cut":            {func(s *Status) { s.Regions = append(s.Regions[:2], Region{Voters: 3}, Region{Voters: 3}) }, errors.New("cut"), []string{Refusing, "region_unreachable"}, Jobs},
 		"a voter down":                {func(s *Status) { r := &s.Regions[1]; r.VotersUp, r.VotersStoring, r.VotersPublishing = 2, 2, 2 }, nil, []string{"voter_down"}, nil},
 		"a voter unseated":            {func(s *Status) { s.Roster.Seats = "standing in: bo" }, nil, []string{"voter_down"}, nil},
+		"most disks stuck":            {func(s *Status) { s.Undeliverable = "stuck" }, nil, []string{"cannot_deliver"}, []Job{ServeHeaders, DeliverBlocks}},
 		"the simulator dead":          {func(s *Status) { s.Simulators[0].Problem = "dead" }, nil, []string{"simulator_down"}, bids},
 		"a spare simulator dead":      {func(s *Status) { s.Simulators = append(s.Simulators, blocksim.NodeStatus{Problem: "dead"}) }, nil, []string{"simulator_down"}, nil},
 		"no simulator, no builders":   {func(s *Status) { s.Simulators, s.Builders.Listed = nil, 0 }, nil, []string{"nobody_may_bid"}, bids},

@@ -57,6 +57,8 @@ type Status struct {
 	// Staleness is how long ago the relay last had all that most regions had. It is nil if it never has.
 	Staleness *Millis  `json:"staleness_ms"`
 	Regions   []Region `json:"regions"`
+	// Undeliverable says why a signed block might not reach the chain, so that no header is served.
+	Undeliverable string `json:"undeliverable,omitempty"`
 	// Terms are the settings that every relay should share.
 	Terms config.Terms `json:"terms"`
 	// Peers lists only the relays with which something is amiss.
