@@ -142,7 +142,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 }
 
 func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.Store, err error) {
-	options := store.Options{Network: chainOf(r.network), Logger: r.log, Fault: r.faults.disk}
+	options := store.Options{Network: r.network.ID(), Logger: r.log, Fault: r.faults.disk}
 	err = r.awaitDisk(ctx, head, func() (err error) {
 		bids, err = store.Open(r.bidsDir(), options)
 		options.KeepFrom = r.keepFromAtStart(head)
@@ -153,13 +153,9 @@ func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.S
 
 func (r *Relay) bidsDir() string { return filepath.Join(r.setup.Relay.DataDir, "bids") }
 
-func chainOf(network *eth.Network) [32]byte {
-	return sha256.Sum256(fmt.Appendf(nil, "%d %s", network.GenesisTime.Unix(), network.GenesisValidatorsRoot))
-}
-
 // checkStoredChain keeps a spare node of another chain from naming this relay's, just because it answers first.
 func (r *Relay) checkStoredChain(network *eth.Network) error {
-	if err := store.CheckChain(r.bidsDir(), chainOf(network)); err != nil {
+	if err := store.CheckChain(r.bidsDir(), network.ID()); err != nil {
 		return fmt.Errorf("the store in %s: %w", r.bidsDir(), err)
 	}
 	return nil

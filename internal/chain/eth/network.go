@@ -7,6 +7,8 @@ package eth
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +61,11 @@ func (n *Network) Current() *Schedule { return cmp.Or(n.revised.Load(), &n.Sched
 
 // Revise puts another schedule in force.
 func (n *Network) Revise(s *Schedule) { n.revised.Store(s) }
+
+// ID tells the chain from all others. Stores are marked with it, so it must never change.
+func (n *Network) ID() [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "%d %s", n.GenesisTime.Unix(), n.GenesisValidatorsRoot))
+}
 
 // Epoch returns the epoch that contains slot.
 func (n *Network) Epoch(slot auction.Slot) uint64 { return uint64(slot) / n.SlotsPerEpoch }

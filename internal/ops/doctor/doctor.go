@@ -29,6 +29,7 @@ func Examine(ctx context.Context, configPath string, out io.Writer) error {
 	e.checkDisk()
 	e.checkSocketBuffer()
 	network := e.checkBeaconNodes(ctx)
+	e.checkFolder(network)
 	e.checkBuilder(ctx, network)
 	e.checkSimulator(ctx, network)
 	e.checkPeers(ctx, network)
