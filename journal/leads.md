@@ -4,7 +4,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Seen on running relays
 
-- A brief `abandoned_parent` came during a reorg that kept the parent hash, with no gap in the stream. That was before c946f15, which may have ended it.
 - Two Gloas bids at a healthy relay had no answer for 8 s, on overloaded cores.
 
 ## Read in the code

@@ -27,6 +27,9 @@ const (
 var dissenting = auction.Refuse(auction.Unavailable,
 	"this relay's beacon node has left this parent, and most regions have yet to say that theirs have: if yours is still on it, bid elsewhere")
 
+// The builder's node may be the first to announce that the reorg has kept the parent hash.
+var unreplaced = auction.Refuse(auction.Unavailable, "a reorg has taken this parent's beacon block, and no beacon node has announced the slot's new parent yet")
+
 // Unvouched refuses a parent that may have left the chain unheard.
 var Unvouched = auction.Refuse(auction.Unavailable, "no connected beacon node, at this relay or any in reach, is known to build on this parent")
 
@@ -150,8 +153,15 @@ func (g *Gossip) WhyAbandoned(key auction.Key) *auction.Refusal {
 		return dissenting
 	case g.mayBeBack(key):
 		return g.WhyStale()
+	case !g.isReplaced(key):
+		return unreplaced
 	}
 	return auction.ParentGone
+}
+
+// isReplaced reports whether some feed has announced a parent that stands, for an auction's slot or a later one.
+func (g *Gossip) isReplaced(key auction.Key) bool {
+	return g.tips.AnyAnnounced(func(other auction.Key) bool { return other.Slot >= key.Slot && g.Standing(other) != tips.Abandoned })
 }
 
 // WhyOverruled returns the refusal, if any, for a bid on attributes that no relay would serve.

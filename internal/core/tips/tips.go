@@ -255,6 +255,11 @@ func (t *Table) Mentions(key auction.Key) bool {
 	return slices.Contains(t.announced, key) || t.any(func(tip *Tip) bool { return tip.on(key).Stance.IsAbandoned() })
 }
 
+// AnyAnnounced reports whether some auction that a feed has live meets a condition.
+func (t *Table) AnyAnnounced(meets func(auction.Key) bool) bool {
+	return slices.ContainsFunc(t.announced, meets)
+}
+
 // AppendAnnounced adds to a set of keys those that any feed announces for a slot and parent.
 func (t *Table) AppendAnnounced(keys []auction.Key, bare auction.Key) []auction.Key {
 	for _, key := range t.announced {

@@ -105,6 +105,27 @@ func TestARelayThatMissedAReorgBackToATwinSendsItsBidsElsewhere(t *testing.T) {
 	}
 }
 
+// A node reports a reorg before it announces the new attributes, which may keep the parent hash.
+func TestABidIsNotCalledAbandonedBeforeAnotherParentIsAnnounced(t *testing.T) {
+	tell(t, func(s story) {
+		twin := s.rivalOf(s.open(1))
+		s.runFor(staleLimit)
+		for _, r := range s.relays {
+			s.breakStream(r, 100*ms)
+		}
+		s.reorg(twin)
+		for _, want := range []auction.Code{auction.Unavailable, auction.AbandonedParent} {
+			s.runFor(staleLimit + 100*ms)
+			b := s.newBid(twin, 5, 1)
+			s.offer(b, s.follower(tokyo))
+			s.runFor(50 * ms)
+			require.NotNil(t, b.refusal)
+			require.Equal(t, want, b.refusal.Code)
+			s.reorg(s.newKey(1))
+		}
+	})
+}
+
 func TestRelaysThatWereDownLearnThatAPayloadWasWithheld(t *testing.T) {
 	tell(t, func(s story) {
 		full, empty := s.openInGloas()
