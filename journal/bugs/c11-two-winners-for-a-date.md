@@ -19,6 +19,7 @@ before the others had heard from it. Also, a relay gave up on an attempt 400 ms 
 | Simulated: 480 cuts of 50 to 450 ms round a voter, a follower or a region, one way or both, with 110 dates asked of 20 relays in each | 2,874 in 214 cuts | 432 in 64 cuts |
 | Of those, the 96 cuts both ways of 200 ms or more | 975 | 0 |
 | Simulated: 23,440 rounds with one region of three down, and another's relays losing all links for 30 to 280 ms, again and again | 38 | 11. The first two parts alone left 35 |
+| The same on seven running relays, on two cores | 6 of 7,844 | 5 of 11,831, which is too few to show a gain |
 
 **What is left**, in each case that was traced, is a stamp that a cut loses on its way. One side then serves the higher bid before it can know that the other has given up on it. Either it still hears the
 others, as in a one-way cut, or the cut heals just as they give up. Three runs show why one of two costs must be paid to end that.
@@ -46,5 +47,5 @@ Four tests of `core/headers` used to store their bids after the relay had proved
 | A relay pulls at once a step that a pull names and it lacks | 435 splits |
 | Merging a pull's steps while the reply is written | A merge can answer the waiting pulls, so it re-entered their list and crashed in `TestAgreement` |
 
-**Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 30% of requests. `TestAgreement` refuses nothing in any of its cases.
+**Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 30% of requests. `TestAgreement` refuses nothing in any of its cases. Twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
 A `State` has one more field, which an older relay skips.
