@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,6 +135,12 @@ func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.
 
 // checkAbsence says why a node's word that its state lacks something is not to be believed.
 func (c *Client) checkAbsence(ctx context.Context, n *node) error {
+	c.mu.Lock()
+	stalled := slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.node == n && f.stalled })
+	c.mu.Unlock()
+	if stalled {
+		return errStalled
+	}
 	if _, err := n.readSchedule(ctx, c.network); err != nil {
 		return err
 	}

@@ -23,11 +23,16 @@ const silentSlots = 2.5
 // headersPatience is how long most nodes take at worst to open a stream.
 const headersPatience = 50 * time.Millisecond
 
-var errSilent = errors.New("it sends no payload attributes")
+var (
+	errSilent  = errors.New("it sends no payload attributes")
+	errStalled = errors.New("it has stalled")
+)
+
+func isStalled(head, now auction.Slot) bool { return head+1 < now }
 
 // WhySilent explains why a node that answers sends no payload attributes, from its head and the slot in progress.
 func WhySilent(head, now auction.Slot) error {
-	if head+1 < now {
+	if isStalled(head, now) {
 		return fmt.Errorf("%w, and has stalled at slot %d", errSilent, head)
 	}
 	return fmt.Errorf("%w, although it follows the chain: a relay's node needs "+
@@ -105,7 +110,8 @@ func (f *follower) keepListening(ctx context.Context) {
 		trusted = !errors.Is(err, errSilent) && !wrongFork
 		f.update(func() {
 			if errors.Is(err, errSilent) {
-				err = WhySilent(f.feed.HeadSlot(), f.network.SlotAt(time.Now()))
+				head, now := f.feed.HeadSlot(), f.network.SlotAt(time.Now())
+				err, f.feed.stalled = WhySilent(head, now), isStalled(head, now)
 			}
 			if f.feed.problem != err.Error() {
 				f.logger.Error("cannot follow a beacon node", "node", f.feed.node.name, "error", err)
@@ -215,7 +221,7 @@ func (f *follower) markConnected() {
 		f.logger.Info("following a beacon node", "node", f.feed.node.name)
 		f.feed.dutiesDue.Raise()
 	}
-	f.feed.Connected, f.feed.problem = true, ""
+	f.feed.Connected, f.feed.stalled, f.feed.problem = true, false, ""
 }
 
 // subscribe follows the head by polling until the stream has opened, since Lodestar answers only with its first event.

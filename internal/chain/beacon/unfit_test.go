@@ -194,3 +194,20 @@ func TestASpareOfAnotherChainDoesNotNameTheChainByAnsweringFirst(t *testing.T) {
 		require.ErrorIs(t, err, errOtherChain)
 	})
 }
+
+func TestAStalledNodeDoesNotSayThatAKeyIsNoValidators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{}, 1)
+		server, node := startNode(t, plan, chain.ServerOptions{})
+		client, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{validatorsPath: saying(`{"data":[]}`)}))
+		viewAt(plan.Slot(2).Start)
+		known, err := client.Validators(t.Context(), ethtest.ValidatorKeys(1))
+		require.NoError(t, err)
+		require.Equal(t, []bool{false}, known)
+
+		server.Stall()
+		viewAt(plan.Slot(6).Start)
+		_, err = client.Validators(t.Context(), ethtest.ValidatorKeys(1))
+		require.Error(t, err)
+	})
+}
