@@ -21,6 +21,9 @@ before the others had heard from it. Also, a relay gave up on an attempt 400 ms 
 | Simulated: 23,440 rounds with one region of three down, and another's relays losing all links for 30 to 280 ms, again and again | 38 | 11. The first two parts alone left 35 |
 | The same on seven running relays, on two cores | 6 of 7,844 | 5 of 11,831, which is too few to show a gain |
 
+**A fault of the second part.** A tester of these fixes (a model) rebooted every voter while a follower ran on. Nobody pulls from a follower, so its upstream lacked its step for good, and it refused every dated header for two slots.
+The reply now asks for the step, and a step of a forfeited slot voids nothing. `TestAFollowerThatOutlivesEveryVotersMemoryProvesLaterDates` failed before that.
+
 **What is left**, in each case that was traced, is a stamp that a cut loses on its way. One side then serves the higher bid before it can know that the other has given up on it. Either it still hears the
 others, as in a one-way cut, or the cut heals just as they give up. Three runs show why one of two costs must be paid to end that.
 
@@ -48,4 +51,4 @@ Four tests of `core/headers` used to store their bids after the relay had proved
 | Merging a pull's steps while the reply is written | A merge can answer the waiting pulls, so it re-entered their list and crashed in `TestAgreement` |
 
 **Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 30% of requests. `TestAgreement` refuses nothing in any of its cases. Twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
-A `State` has one more field, which an older relay skips.
+A `State` has two more fields, which an older relay skips.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -55,7 +56,11 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	state := g.describe(pull, to.Peer, pull.Depth)
 	asker, _ := g.host.Roster.Member(to.Peer)
 	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter, pull.Depth == register.AllSteps)
-	visibility.Limit(&state.Progress, g.firstLacked(pull))
+	for _, step := range g.lacked(pull) {
+		// This relay may have taken the step's issuer for dead, so the asker must not count its word past then.
+		visibility.Limit(&state.Progress, step.VisibleAt)
+		state.Lacked = append(state.Lacked, step.ID)
+	}
 	if pull.Depth == register.TopStep {
 		for _, a := range g.window.Auctions() {
 			state.Named = a.Register.AppendNames(state.Named, pull.Unproved)
@@ -71,18 +76,27 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	g.host.SendExactly(own, state)
 }
 
-// firstLacked returns the time of the first step that a pull names and this relay has not merged.
-// It may have taken that step's issuer for dead, so the asker must not count its word past then.
-func (g *Gossip) firstLacked(pull *message.Pull) (at time.Duration) {
-	at = host.Forever
+// lacked returns the steps that a pull names and this relay has not merged.
+func (g *Gossip) lacked(pull *message.Pull) (steps []register.StepName) {
 	for _, known := range pull.Auctions {
 		for _, step := range known.Register.Steps {
 			if r := g.window.Record(step.ID); known.Key.Slot >= g.window.Oldest() && (r == nil || !r.Stored) {
-				at = min(at, step.VisibleAt)
+				steps = append(steps, step)
 			}
 		}
 	}
-	return at
+	return steps
+}
+
+// supply sends a peer the steps that it lacks. It would never pull them from a follower.
+func (g *Gossip) supply(to host.Route, lacked []auction.Hash) {
+	for _, a := range g.window.Auctions() {
+		for _, step := range a.Register.Steps() {
+			if slices.Contains(lacked, step.Bid.ID) {
+				g.host.Send(to, new(g.describeStep(step)))
+			}
+		}
+	}
 }
 
 func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.Depth) *message.State {
@@ -143,6 +157,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	if unknownAt != host.Forever {
 		h.Send(from, g.NewPull(register.AllSteps)) // its Valid was lost, and proof waits for it
 	}
+	g.supply(from, state.Lacked)
 	g.tips.AdoptAges(state.TipAges, state.WrittenAfter())
 	g.freshness.Adopt(state.Freshness, state.WrittenAfter())
 	g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})

@@ -70,6 +70,8 @@ type State struct {
 	TipAges []byte
 	// Settled is a hint that Network rests on more than the sender's own guess.
 	Settled bool
+	// Lacked are the bids of steps that the pull named, and that the sender wants as Stored.
+	Lacked []auction.Hash
 }
 
 // Path is how a relay reaches one region.

@@ -72,6 +72,23 @@ func TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff(t *testing.T) {
 	}
 }
 
+// Nobody pulls from a follower, and its upstream proves nothing for it past a step that it lacks.
+func TestAFollowerThatOutlivesEveryVotersMemoryProvesLaterDates(t *testing.T) {
+	tell(t, func(s story) {
+		s.save(s.open(1), 9, usEast)
+		s.runFor(staleLimit)
+		stopping(powerLoss).strike(s.world, func(r *relay) bool { return r.Voter }, 120*ms)
+		s.runUntil(s.slotStart(2))
+		b := s.save(s.open(3), 5, usEast)
+		s.runFor(staleLimit)
+		var answer host.Answer
+		s.askHeader(s.follower(tokyo), b.Key, new(s.now), func(a host.Answer) { answer = a })
+		s.runFor(200 * ms)
+		require.Nil(t, answer.Refusal)
+		require.Same(t, b, s.ledger.find(answer.Bid))
+	})
+}
+
 // The receipts of the first try still count, so the entry relay's word alone makes the bid visible.
 func TestOneWinnerThoughARefusedBidIsSentAgain(t *testing.T) {
 	for _, region := range []roster.Region{usEast, euNorth, tokyo} {
