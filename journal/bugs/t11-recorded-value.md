@@ -14,6 +14,9 @@ If those who reply are a quorum, and none has answered anybody else since 400 ms
 
 Seed 300029687 of the simulator had a late recording outlast the window, after which relays had forgotten what they served. They now remember that for two slots more, and give no history once it is gone.
 
+A row also stayed too low if a voter staged a higher bid for the block, could no longer send by the time that it proved valid, served it, and died. The survivors saw just what they would if the bid had failed its simulation.
+Receipts for staged copies now only pace the scheduler. So every bid that is served is on a quorum's disks as valid, and any quorum knows of it.
+
 **What is left.** The row can still be too high, in two ways.
 
 1. Somebody else was served the higher header. No relay can do better. Take two runs in which both headers are asked for, as P2 allows anyone to do. In one the proposer got the higher, and in the other a stranger did, or the reply was lost.
@@ -24,10 +27,8 @@ Seed 300029687 of the simulator had a late recording outlast the window, after w
 
 The higher bid was valid for the very same block, so the row never says more than the block was checked to pay.
 
-A row stays too low if a voter stages a higher bid for the block, can no longer send by the time that it proves valid, serves it, and then dies or restarts. The survivors see just what they would if the bid had failed its simulation.
-Simulating it again would not say whether it was served, and so would only turn this case into the first.
-
-**Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` and `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` are expected to fail.
+**Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` had the cut-off relay serve the higher bid. It now signs whichever that relay serves, and fails if staged copies count.
+`TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` is expected to fail.
 
 **Failed attempts.** Three fixes of the low case were built, and run in the simulator:
 
@@ -35,6 +36,7 @@ Simulating it again would not say whether it was served, and so would only turn 
 |---|---|
 | After 10 s, record the best staged bid that nobody has withdrawn | The low case passed, but the row then had a value that the block does not pay: `TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat` failed |
 | Stage no bid for a block that the relay already knows | The row was still low when the two bids were sent within 200 ms, as the relay had not heard of the first. From 300 ms on the higher was no longer served. Every rebid would wait for its simulation before it is copied |
-| Give no receipt for a staged copy, so that a bid is served only once a quorum has it as valid | The cut-off relay no longer served the higher bid. But every simulated bid was served 26 to 64 ms later, and a flood kept an honest bid out for over 1.2 s (seed 242 of `TestFixedSeeds`) |
+| Give no receipt at all for a staged copy | The low case passed, but the scheduler's window stayed full, and a flood kept an honest bid out for over 1.2 s (seed 242 of `TestFixedSeeds`) |
 
-**Cost.** A row's value can rise once, when a cut heals. A look-up's reply has one more field, which is set only if the block may have several bids, and takes about 20 bytes for each peer.
+**Cost.** Every staged bid is served later, by the way to its holders and a sync: 26 to 64 ms in six simulated runs on Kestrel's links, with a simulator that takes up to 150 ms. The published figures are from before this.
+A row's value can rise once, when a cut heals. A look-up's reply has one more field, which is set only if the block may have several bids, and takes about 20 bytes for each peer.

@@ -36,7 +36,7 @@ type Persisted struct {
 	NotBefore Milli
 }
 
-// Receipt says that most of a region's voters have synced a bid.
+// Receipt says that most of a region's voters have synced a bid. One for a staged copy only frees room in a scheduler's window.
 type Receipt struct {
 	Write   Write
 	Receipt register.Receipt

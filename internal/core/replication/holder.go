@@ -132,21 +132,19 @@ func (r *Replicator) issueIfHeld(w *write) {
 		return
 	}
 	// A quorum that the stamp did not reach would take this relay for dead, while others served the bid.
-	if !r.Peers.HasWayToMost() {
+	if !w.Staged && !r.Peers.HasWayToMost() {
 		return
 	}
 	r.writes = slices.DeleteFunc(r.writes, func(other *write) bool { return other == w })
+	if w.Staged { // only the entry relay's scheduler has a use for it, and it has no stamp
+		r.Broadcast(r.Roster.Voters(r.Roster.RegionOf(w.Entry)), &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region}})
+		return
+	}
 	if w.bid != nil {
 		r.stamps.Identify(w.bid, w.Entry) // a slow write outlasts the memory of its attempt
 	}
 	stamp, news := r.stamps.Issue(message.NameAttempt(w.ID, w.Entry), w.notBefore)
 	receipt := &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region, Holders: w.holding, Everywhere: stamp}, Attempt: news}
-	// The voters have had this region's receipt for the staged copy. Only the entry relay needs to know that it is for good.
-	if f := r.facts[attempt{w.ID, w.Entry}]; !w.Staged && f != nil && f.receipts.Has(r.Self.Region) && !f.durable.Has(r.Self.Region) {
-		f.durable = f.durable.With(r.Self.Region)
-		r.Broadcast([]roster.RelayID{w.Entry}, receipt)
-		return
-	}
 	r.Broadcast(r.Roster.AllVoters(), receipt)
 	if entry, known := r.Roster.Member(w.Entry); known && !entry.Voter {
 		r.Send(host.Direct(entry.ID), receipt)

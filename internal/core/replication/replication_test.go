@@ -134,7 +134,7 @@ func TestABidBecomesVisibleAtOneTimeInWhateverOrderItsFactsCome(t *testing.T) {
 	for _, validEverywhere := range []time.Duration{50 * ms, 400 * ms} {
 		facts := []message.Message{
 			&message.Valid{Bid: *bid, Attempt: message.Attempt{Valid: message.Bound{At: message.MilliOf(validEverywhere), Final: true}}},
-			receipt(0, 100*ms, true), receipt(1, 300*ms, true), receipt(2, 200*ms, true),
+			receipt(0, 100*ms, false), receipt(1, 300*ms, false), receipt(2, 200*ms, false),
 		}
 		for first := range facts {
 			r := newRelay(4)
@@ -160,6 +160,7 @@ func TestStagedCopiesAndVotesAreNotEnoughToAcknowledge(t *testing.T) {
 	effects = append(effects, r.hear(time.Second, 0, receipt(0, 0, false))...)
 	effects = append(effects, r.hear(time.Second, 3, receipt(1, 0, false))...)
 	require.Empty(t, effectsOf[host.Answer](effects))
+	require.Empty(t, r.visibleAt, "nor to serve")
 	assert.Equal(t, []host.Answer{{Request: 9, Bid: bid}}, effectsOf[host.Answer](r.hear(time.Second, 6, receipt(2, 0, false))))
 }
 

@@ -32,7 +32,7 @@ type facts struct {
 	bid        *auction.Bid
 	everywhere time.Duration
 	receipts   register.Receipts
-	// durable are the regions with a receipt for a copy that is not staged.
+	// durable are the regions that are known to hold it, by their receipts or by a vote.
 	durable roster.Regions
 	// firstAt is when the first attempt to store it was heard of, and latestAt the latest.
 	firstAt, latestAt time.Duration
@@ -91,6 +91,10 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 }
 
 func (r *Replicator) onReceipt(m *message.Receipt) {
+	// Were a bid served on staged copies, the one relay that knew it to be valid could sell it and die, and the rest would record another.
+	if m.Write.Staged {
+		return
+	}
 	// A coordinator that has restarted cannot say which bid its stamp is for. For a past slot, the slot is enough.
 	r.stamps.Hear(&m.Attempt)
 	if m.Write.Slot < r.window.Oldest() {
@@ -101,10 +105,7 @@ func (r *Replicator) onReceipt(m *message.Receipt) {
 		r.stamps.Identify(record.Bid, m.Write.Entry)
 	}
 	f := r.factsOf(m.Write.Slot, attempt{m.Write.ID, m.Write.Entry})
-	f.receipts = f.receipts.Add(m.Receipt)
-	if !m.Write.Staged {
-		f.durable = f.durable.With(m.Receipt.Region)
-	}
+	f.receipts, f.durable = f.receipts.Add(m.Receipt), f.durable.With(m.Receipt.Region)
 	r.mergeIfStored(f)
 	r.acknowledgeIfSaved(m.Write.ID)
 }

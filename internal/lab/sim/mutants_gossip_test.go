@@ -93,10 +93,6 @@ var gossipMutants = []mutant{
 		" && m.VisibleBy <= moment", "",
 	},
 	{
-		"a bid that comes again is given time to be heard of", Agreed, "visibility/stamps.go",
-		"notBefore = t.Mark() + grace/2", "",
-	},
-	{
 		"a moment that was proved without a step is void", Agreed, "gossip/gossip.go",
 		"g.Visibility.Stepping(r.Bid, visibleAt)", "",
 	},

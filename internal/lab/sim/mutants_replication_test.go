@@ -14,8 +14,8 @@ var replicationMutants = []mutant{
 		"!x.saved && r.durable(x)", "!x.saved",
 	},
 	{
-		"a staged copy does not count toward an acknowledgement", Durable, "replication/voter.go",
-		"if !m.Write.Staged {", "{",
+		"a staged copy counts for nothing", Recorded, "replication/voter.go",
+		"if m.Write.Staged {", "if false {",
 	},
 	{
 		"a bid is served only once most regions hold it", Durable, "replication/voter.go",
@@ -23,7 +23,7 @@ var replicationMutants = []mutant{
 	},
 	{
 		"a staged bid is not yet valid", Truthful, "replication/entry.go",
-		"r.copyTo(upload, holders, true)", "r.copyTo(upload, holders, true)\nr.learn(upload.Bid, r.stamps.Vouch(upload.Bid).Valid)",
+		"r.copyTo(upload, holders, true)", "r.copyTo(upload, holders, false)\nr.learn(upload.Bid, r.stamps.Vouch(upload.Bid).Valid)",
 	},
 	{
 		"a vote expires", Fresh, "host/votes.go",

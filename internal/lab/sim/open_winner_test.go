@@ -70,6 +70,14 @@ func TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff(t *testing.T) {
 			})
 		})
 	}
+	// The entry relay is cut off too, or it would soon have another region's receipt in place of the last.
+	t.Run("coordinator", func(t *testing.T) {
+		tell(t, func(s story) {
+			if splits := s.splitByACut(s.voters(tokyo)[0], in(tokyo, usEast), true, 290*ms, 450*ms); splits > 0 {
+				s.violate(Agreed, "%d dates had two winners", splits)
+			}
+		})
+	})
 }
 
 // Nobody pulls from a follower, and its upstream proves nothing for it past a step that it lacks.
@@ -155,7 +163,7 @@ func TestOneWinnerThoughABidThatWasNotSavedIsSentAgain(t *testing.T) {
 	}
 }
 
-// The issuer's region still hears the others, so it serves the higher bid before any silence could tell it that its stamp was lost.
+// The issuer is the coordinator of the last receipt. Its region still hears the others, so it serves the higher bid before any silence could tell it that its stamp was lost.
 func TestOneWinnerThoughAnIssuerIsCutOffAsItStamps(t *testing.T) {
 	t.Parallel()
 	var breach error
@@ -163,7 +171,7 @@ func TestOneWinnerThoughAnIssuerIsCutOffAsItStamps(t *testing.T) {
 		s := story{newWorld(storyShape(), newDice(0), Trace{}), t}
 		s.startAll()
 		s.runUntil(0)
-		if splits := s.splitByACut(s.voters(tokyo)[0], in(tokyo), false, after, 450*ms); splits > 0 {
+		if splits := s.splitByACut(s.voters(tokyo)[0], in(usEast), false, after, 450*ms); splits > 0 {
 			breach = fmt.Errorf("%d dates had two winners", splits)
 		}
 		require.Empty(t, s.violations)

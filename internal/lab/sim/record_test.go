@@ -95,30 +95,26 @@ func TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown(t *testing.T) {
 	knownbug.Expect(t, "T11", breach)
 }
 
-// The other relays see just what they would if the bid had failed its simulation, or had never been served.
+// The other relays see just what they would if the better bid had failed its simulation, so its entry relay must not serve it.
 func TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid(t *testing.T) {
-	var breach error
 	tell(t, func(s story) {
 		first, entry := s.bidEarly(), s.voters(usEast)[0]
 		s.runFor(staleLimit)
 		s.simulation = 260 * ms
-		better := s.rebid(first, 3000, honestBuilders)
-		s.offer(better, entry)
+		s.offer(s.rebid(first, 3000, honestBuilders), entry)
 		s.runFor(130 * ms)
 		s.cut(only(entry), only(entry).others, time.Hour)
 		s.runFor(200 * ms)
-		s.offersProposer(entry, better)
+		answer := s.header(entry, first.Key)
+		require.Nil(t, answer.Refusal)
+		signed := s.ledger.find(answer.Bid)
+		s.offersProposer(entry, signed)
 		s.killAll(only(entry))
 		s.runUntil(s.slotStart(first.Key.Slot))
-		s.awaitDelivery(s.deliver(s.sign(better), s.follower(tokyo), true))
+		s.awaitDelivery(s.deliver(s.sign(signed), s.follower(tokyo), true))
 		s.runFor(11 * time.Second)
-		require.NotEmpty(t, s.ledger.recorded)
-		if recorded := s.ledger.recorded[0]; recorded != better {
-			breach = fmt.Errorf("the proposer signed %v, and the record is %v", better, recorded)
-			s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Recorded })
-		}
+		require.True(t, slices.Equal([]*bid{signed}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
 	})
-	knownbug.Expect(t, "T11", breach)
 }
 
 func TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat(t *testing.T) {
