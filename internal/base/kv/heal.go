@@ -117,6 +117,9 @@ func (d *DB) openLocked(prepare func() error) error {
 	if err != nil {
 		return err
 	}
+	if d.hasLostItsManifest() {
+		return errors.Join(errNoManifest, lock.Close())
+	}
 	files := &fuse{FS: d.files, onBlown: d.failed.Raise}
 	options := d.config.Options.Clone()
 	options.FS, options.Lock, options.Logger = files, lock, pebbleLog{d.log}
@@ -153,6 +156,18 @@ func (d *DB) openLocked(prepare func() error) error {
 		d.writeTally() // Opened has recorded the damage
 	}
 	return nil
+}
+
+var errNoManifest = fmt.Errorf("%w: it has logs or tables, but no marker that names its manifest", pebble.ErrCorruption)
+
+// hasLostItsManifest reports whether Pebble would start a new database, and replay an old log into it without the old tables.
+func (d *DB) hasLostItsManifest() bool {
+	found, err := pebble.Peek(d.config.Dir, d.files)
+	if err != nil || found.Exists {
+		return false
+	}
+	names, _ := d.files.List(d.config.Dir) // nor will Pebble open it
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") || strings.HasSuffix(name, ".sst") })
 }
 
 func (d *DB) closeLocked() error {

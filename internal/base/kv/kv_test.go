@@ -3,6 +3,7 @@ package kv_test
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,4 +86,30 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	_, err := kv.Open(newer)
 	require.ErrorContains(t, err, "in format 1, but this version of Tollgate reads format 2")
 	require.NoError(t, get(open(t, disk), 1))
+}
+
+// Pebble would start a new database there, and replay the old log without the old tables.
+func TestADatabaseThatHasLostItsMarkerIsGivenUpWhole(t *testing.T) {
+	disk := vfs.NewMem()
+	db := open(t, disk)
+	require.NoError(t, set(db, 1))
+	require.NoError(t, db.Write((*pebble.DB).Flush))
+	require.NoError(t, set(db, 2))
+	require.NoError(t, db.Close())
+	config, damaged := configFor(disk), false
+	names, err := disk.List(config.Dir)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "marker.manifest.") {
+			require.NoError(t, disk.Remove(disk.PathJoin(config.Dir, name)))
+		}
+	}
+
+	config.Damaged = func() { damaged = true }
+	db, err = kv.Open(config)
+	require.NoError(t, err)
+	defer db.Close()
+	require.True(t, damaged)
+	require.ErrorIs(t, get(db, 2), pebble.ErrNotFound)
+	require.NoError(t, set(db, 3))
 }
