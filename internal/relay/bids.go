@@ -144,7 +144,7 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 	}
 	reached("granted")
 	upload, work, err := r.validation.Run(ctx, validation.Job{
-		Validate: job, Offer: offer, Received: func() { reached("received") },
+		Validate: job, Offer: offer, Arrived: arrived, Received: func() { reached("received") },
 		Left:   func(bytes int) { r.driver.step(node.Left{Request: job.Request, Bytes: bytes}) },
 		Staged: func(upload replication.Upload) { r.driver.step(node.Staged{Request: job.Request, Upload: upload}) },
 	})

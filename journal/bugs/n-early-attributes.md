@@ -7,10 +7,11 @@
 **Cause.** Only a bid on an unknown hash waited. Any other was judged against the first auction that suited its trace, even if its own was open and had only said `unavailable`.
 Attributes that nodes went back to were also final at once, since their second of grace ran from their first opening.
 
-**Fix.** A block that fits none of the auctions tried waits up to 500 ms for one that it fits, and gets that auction's answer. The grace starts again when the relay's own feed comes back to an auction.
+**Fix.** A block that fits none of the auctions tried waits, until 500 ms after it came, for one that it fits, and gets that auction's answer. The grace starts again when the relay's own feed comes back to an auction.
 
 **Tests.** `TestABlockThatFitsNoAuctionWaitsForItsOwn` and `TestAttributesThatANodeIsFirstToGoBackToAreNotRefusedForGood`, which fail without the fix.
 
-**Failed attempts.** None. Answering `unavailable` at once was passed over, since a builder on wrong attributes would never be told.
+**Failed attempts.** The first fix counted the 500 ms from each bid's turn. Ten such bids then kept their builder's best valid one out for over 2 s, as a tester of that change (a model) showed.
+Answering `unavailable` at once was passed over, since a builder on wrong attributes would never be told.
 
 **Cost.** A block with wrong attributes or a wrong hash is refused up to 500 ms later. Meanwhile it holds its sender's turn, as a slow upload does.

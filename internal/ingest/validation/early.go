@@ -15,6 +15,7 @@ const earlyLimit, earlyPoll = 500 * time.Millisecond, 5 * time.Millisecond
 
 // awaitFit returns the attributes of a block that fits none of those tried, or nil. A builder's beacon node may be the
 // first to have a new head. If that keeps the parent hash, admission has taken the bid for one of the old auction.
+// The wait holds its sender's turn, so it counts from the bid's arrival, or those of a queue would add up.
 func (p *Pipeline) awaitFit(ctx context.Context, trace *eth.SignedTrace, pieces payload.Payload, tried []*eth.Attributes, since time.Time) *eth.Attributes {
 	for {
 		others := slices.DeleteFunc(p.Announced(trace.Key()), func(a *eth.Attributes) bool { return slices.Contains(tried, a) })

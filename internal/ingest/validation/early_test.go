@@ -18,21 +18,22 @@ func TestABlockThatFitsNoAuctionWaitsForItsOwn(t *testing.T) {
 	newRandao.PrevRandao[0]++
 	unaudited := auction.Refuse(auction.Unavailable, "unaudited")
 	for name, test := range map[string]struct {
-		builtOn            *eth.Attributes
-		announcedIn, takes time.Duration
-		unsuited           error
-		want               auction.Code
+		builtOn                    *eth.Attributes
+		queued, announcedIn, takes time.Duration
+		unsuited                   error
+		want                       auction.Code
 	}{
-		"a new root":                     {builtOn: &newRoot, announcedIn: 150 * time.Millisecond, takes: 150 * time.Millisecond},
-		"a new randao":                   {builtOn: &newRandao, announcedIn: 150 * time.Millisecond, takes: 150 * time.Millisecond},
-		"an auction that cannot take it": {builtOn: &newRoot, unsuited: unaudited, want: auction.Unavailable},
-		"a wrong root":                   {builtOn: &newRoot, announcedIn: time.Hour, takes: earlyLimit, want: auction.BadPayload},
-		"a wrong randao":                 {builtOn: &newRandao, announcedIn: time.Hour, takes: earlyLimit, want: auction.WrongAttributes},
+		"a new root":                         {builtOn: &newRoot, announcedIn: 150 * time.Millisecond, takes: 150 * time.Millisecond},
+		"a new randao":                       {builtOn: &newRandao, announcedIn: 150 * time.Millisecond, takes: 150 * time.Millisecond},
+		"an auction that cannot take it":     {builtOn: &newRoot, unsuited: unaudited, want: auction.Unavailable},
+		"a wrong root":                       {builtOn: &newRoot, announcedIn: time.Hour, takes: earlyLimit, want: auction.BadPayload},
+		"one that has waited behind another": {builtOn: &newRoot, queued: earlyLimit, announcedIn: time.Hour, want: auction.BadPayload},
+		"a wrong randao":                     {builtOn: &newRandao, announcedIn: time.Hour, takes: earlyLimit, want: auction.WrongAttributes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			s := ethtest.NewBid(network, test.builtOn, ethtest.Builder(0), auction.Wei(100)).Submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
-			w.launched = false
+			w.launched, w.queued = false, test.queued
 			synctest.Test(t, func(t *testing.T) {
 				start := time.Now()
 				w.Announced = func(auction.Key) []*eth.Attributes {

@@ -47,6 +47,8 @@ type Pipeline struct {
 type Job struct {
 	admission.Validate
 	Offer *ingest.Offer
+	// Arrived is when the bid was offered.
+	Arrived time.Time
 	// Left is told of bytes that have gone to the holders, Received is called when the last
 	// byte is in, and Staged if the bid may be stored while its slow checks run.
 	Left     func(bytes int)
@@ -57,7 +59,7 @@ type Job struct {
 // Run makes every check of a bid, the cheapest first, and puts its payload in memory.
 // work is about the time of a core that it took, whatever the outcome.
 func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload, work time.Duration, err error) {
-	trace, begun := &job.Offer.Trace, time.Now()
+	trace := &job.Offer.Trace
 	listed, refusal := p.Admit(trace.Builder, trace.Value)
 	if refusal != nil { // banned while the bid waited
 		return upload, 0, refusal
@@ -91,7 +93,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	upload.Bid, unproven, err = p.Validator.Summarise(*trace, pieces, attributes, registration)
 	if eth.IsMisfit(err) {
 		work += checkingCost(time.Since(started), pieces)
-		if attributes = p.awaitFit(ctx, trace, pieces, announced, begun); attributes == nil {
+		if attributes = p.awaitFit(ctx, trace, pieces, announced, job.Arrived); attributes == nil {
 			return upload, work, err
 		}
 		if registration, err = p.Under(trace, attributes); err != nil {

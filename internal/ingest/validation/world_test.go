@@ -41,7 +41,9 @@ type world struct {
 	*Pipeline
 	// launched says whether its bids have the region's grant.
 	launched bool
-	voters   []roster.RelayID
+	// queued is how long they have waited for their turn.
+	queued time.Duration
+	voters []roster.RelayID
 	// check is how a peer answers when it is asked about a blob.
 	check    func(roster.RelayID) error
 	onStaged func()
@@ -89,7 +91,7 @@ func (w *world) run(t *testing.T, s ethtest.Submission, beforeLastByte func()) (
 		return s.Payload, nil
 	}
 	job := Job{
-		Offer: &ingest.Offer{Trace: s.Trace, Authenticated: true, Fetch: fetch}, Received: func() {},
+		Offer: &ingest.Offer{Trace: s.Trace, Authenticated: true, Fetch: fetch}, Received: func() {}, Arrived: time.Now().Add(-w.queued),
 		Left: func(bytes int) { w.left += bytes }, Staged: func(upload replication.Upload) { w.staged = append(w.staged, upload); w.onStaged() },
 	}
 	if w.launched {
