@@ -65,8 +65,7 @@ func (r *Relay) passOnWaiver() {
 	var gone []roster.RelayID
 	var age time.Duration
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { gone, age = l.Gone(now) })
-	r.repairer.Waive(age, gone)
-	r.tables.Waive(gone)
+	r.tables.Waive(r.repairer.Waive(age, gone))
 }
 
 // passOnHandover tells the tables how far a change has got. It must come before this voter says that it has accepted a successor.

@@ -37,7 +37,7 @@ func (l *Epochs) leaveTo(next, t *epoch) {
 	}
 	all := slices.Concat(next.Former, t.Former)
 	// An empty disk starts from the installed file, whose seats may have moved long ago.
-	if neverRan := t.From == 0 && !t.Recovery.Witness; !neverRan || l.oldest <= next.From+1 {
+	if neverRan := t.From == 0 && !t.Recovery.Witness && t.Recovery.Slot == 0; !neverRan || l.oldest <= next.From+1 {
 		all = append(all, Former{t.File, next.From})
 	}
 	next.Former = nil

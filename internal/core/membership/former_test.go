@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -75,4 +76,16 @@ func TestARosterThatOnlyGainsVotersIsKeptToo(t *testing.T) {
 	next := l.add(Epoch{File: grown, From: 10}, node.Durable{})
 	l.leaveTo(next, l.list[0])
 	assert.Len(t, next.Former, 1)
+}
+
+func TestACopiedFolderKeepsTheFirstRostersVotersAndAnEmptyOneDoesNot(t *testing.T) {
+	for slot, kept := range map[auction.Slot]int{0: 0, 9: 1} {
+		l := start(t, Config{Installed: fileOf(1), Saved: []Record{{Document: []byte{1}, Recovery: recovery.Record{Slot: slot}}}})
+		second, err := withoutCy([]byte{2})
+		require.NoError(t, err)
+		next := l.add(Epoch{File: second, From: 10}, node.Durable{})
+		l.oldest = 20
+		l.leaveTo(next, l.list[0])
+		assert.Len(t, next.Former, kept)
+	}
 }

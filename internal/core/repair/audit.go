@@ -182,7 +182,7 @@ func (m *Machine) decide(now time.Duration) {
 	for _, ref := range census.refs {
 		if (firstLook || a.short[ref]) && census.isShort(ref) {
 			short[ref], newest = true, max(newest, ref.Slot)
-			orders = append(orders, census.plan(ref, a.failures)...)
+			orders = append(orders, census.plan(ref, m.self, a.failures)...)
 		}
 	}
 	unlisted := slices.ContainsFunc(m.asked, func(id roster.RelayID) bool { return a.inventories[id] != nil && a.inventories[id].Failed })

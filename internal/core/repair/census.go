@@ -62,7 +62,12 @@ func (c *census) isShort(ref auction.Ref) bool {
 
 // plan returns the fewest copies that meet the goal, or none if it is out of reach.
 // The bids of a slot go to the same voters, where they share pieces. Each failure changes the choices.
-func (c *census) plan(ref auction.Ref, failures uint64) (orders []copyOrder) {
+func (c *census) plan(ref auction.Ref, auditor roster.RelayID, failures uint64) (orders []copyOrder) {
+	// A new voter may be a stranger to a leaver. The auditor is none, and can pass the bid on.
+	if own := c.inventories[auditor]; failures%2 == 0 && len(c.holders[ref]) > 0 && !slices.ContainsFunc(c.holders[ref], c.roster.Votes) &&
+		c.roster.Votes(auditor) && own != nil && own.Writable && own.KeepsFrom <= ref.Slot {
+		return []copyOrder{{Order: Order{Ref: ref, To: auditor}, holder: c.source(ref, auditor, failures/2)}}
+	}
 	offset := uint64(ref.Slot) + failures
 	var options [][]roster.RelayID
 	for region := range c.roster.Regions() {
@@ -109,11 +114,14 @@ func (c *census) targets(ref auction.Ref, region roster.Region, offset uint64) (
 	return targets[:max(missing, 0)], true
 }
 
-// source returns the lowest holder, from the target's own region if there is one.
+// source returns the lowest holder, from the target's own region if there is one. Voters are tried first.
 func (c *census) source(ref auction.Ref, to roster.RelayID, failures uint64) roster.RelayID {
 	holders := c.holders[ref]
 	if len(holders) == 0 {
 		holders = c.doubtful[ref]
+	}
+	if voting := slices.DeleteFunc(slices.Clone(holders), func(id roster.RelayID) bool { return !c.roster.Votes(id) }); len(voting) > 0 && failures < cheapestTries {
+		holders = voting
 	}
 	near := slices.IndexFunc(holders, func(id roster.RelayID) bool {
 		return c.roster.Votes(id) && c.roster.RegionOf(id) == c.roster.RegionOf(to)

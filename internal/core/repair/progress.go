@@ -72,6 +72,9 @@ func (m *Machine) HandOn(from auction.Slot) auction.Slot {
 
 // AuditedBelow returns the first slot that has an audit to come or to finish. No bid before it depends on a copy that has expired here.
 func (m *Machine) AuditedBelow() auction.Slot {
+	if !m.isMember(m.self) {
+		return 0 // a leaver cannot audit
+	}
 	first := lastSlot
 	if len(m.due) > 0 {
 		first = m.due[0].First

@@ -304,3 +304,35 @@ func TestVotersThatKnowOfNoLeaverWaitWhileAnotherAwaitsOne(t *testing.T) {
 		assert.True(t, n.progress(3).Whole)
 	}
 }
+
+// Only relay 2 has the leaver as a peer.
+func TestALeaversLastCopiesReachVotersThatAreStrangersToIt(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	for slot := range auction.Slot(300) {
+		n.addBid(slot, 0, 1)
+	}
+	n.cut = func(from, to roster.RelayID) bool { return min(from, to) == 0 && max(from, to) != 2 }
+	n.replace(false)
+	n.former = nil
+	n.wipe(1)
+	n.wipe(3)
+	n.run(15 * time.Second)
+	n.requireSafe()
+}
+
+func TestAFollowerAuditsBeforeItDeletesAndALeaverDeletesNothing(t *testing.T) {
+	for _, stays := range []bool{false, true} {
+		n := newNetwork(t, 1, 1, 1, 1)
+		n.replace(stays)
+		n.settle()
+		n.addBid(5, 0)
+		m := n.voters[0].machine
+		n.voters[0].keepsFrom = 6
+		m.Expired(6)
+		require.Zero(t, m.AuditedBelow())
+		if n.run(10 * time.Second); stays {
+			assert.Greater(t, m.AuditedBelow(), auction.Slot(5))
+			n.requireSafe()
+		}
+	}
+}

@@ -190,7 +190,7 @@ func (m *Machine) Damaged(slots Span) {
 
 // Expired reports that this relay is about to delete the bids before a slot. Other voters may keep them for longer.
 func (m *Machine) Expired(before auction.Slot) {
-	if before > m.keepsFrom && m.votes() {
+	if before > m.keepsFrom && m.isMember(m.self) {
 		m.due.add(Span{First: m.keepsFrom, Last: before - 1})
 		m.keepsFrom = before
 	}

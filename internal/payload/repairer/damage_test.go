@@ -2,6 +2,8 @@ package repairer
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -233,4 +235,40 @@ func TestWhatAFullDiskDeletesUnauditedCountsAsLost(t *testing.T) {
 		assert.Equal(t, repair.Refilling, disk.WholeFrom())
 		require.NoError(t, disk.Close())
 	}
+}
+
+func TestADiskWhoseIndexHasGoneHasLostBids(t *testing.T) {
+	for _, removed := range []string{"", "index", "index/*"} {
+		dir := t.TempDir()
+		disk, err := store.Open(dir, store.Options{})
+		require.NoError(t, err)
+		require.NoError(t, disk.Close())
+		if removed != "" {
+			paths, err := filepath.Glob(filepath.Join(dir, removed))
+			require.NotEmpty(t, paths, err)
+			for _, path := range paths {
+				require.NoError(t, os.RemoveAll(path))
+			}
+		}
+		disk, err = store.Open(dir, store.Options{})
+		require.NoError(t, err)
+		assert.Equal(t, removed != "", disk.WholeFrom() == repair.Refilling, removed)
+		require.NoError(t, disk.Close())
+	}
+}
+
+func TestAWaiverEndsForARelayThatHasSpokenSince(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, gone := newCluster(t, 1), []roster.RelayID{0}
+		c.relays[0].stop()
+		c.handlers.Delete(roster.RelayID(0))
+		time.Sleep(time.Minute)
+		require.Equal(t, gone, c.relays[1].Waive(time.Second, gone))
+
+		given := time.Now()
+		c.restart(c.relays[0], c.relays[0].files)
+		c.settle()
+		c.relays[1].SetRoster(c.roster, 200, nil)
+		assert.Empty(t, c.relays[1].Waive(time.Since(given), gone))
+	})
 }

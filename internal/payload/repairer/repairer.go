@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +64,8 @@ type Repairer struct {
 
 	mu      sync.Mutex
 	machine *repair.Machine
+	// heardAt is when each relay last spoke, under any roster.
+	heardAt map[roster.RelayID]time.Duration
 }
 
 // New takes over the network's Repair channel, so it must be called before the network runs.
@@ -78,9 +81,14 @@ func New(config Config) *Repairer {
 		copies: make(chan arrivedCopy),
 		wake:   wait.NewSignal(),
 		done:   make(chan struct{}),
+
+		heardAt: map[roster.RelayID]time.Duration{},
 	}
 	r.link = newLink(config.Network, func(from roster.RelayID, msg repair.Message) {
-		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
+		r.step(func(m *repair.Machine, now time.Duration) {
+			r.heardAt[from] = now
+			m.Receive(now, from, msg)
+		})
 	})
 	r.payloads = transfer.New(r.link, config.Store, config.Self, r.arrived, cacheBytes)
 	r.begin(config.Roster, config.Former, config.Store.WholeFrom())
@@ -119,9 +127,16 @@ func (r *Repairer) recordRefill() error {
 	return r.config.Store.SetWholeFrom(wholeFrom)
 }
 
-// Waive takes an operator's word, given some time ago, that some relays are gone for good.
-func (r *Repairer) Waive(age time.Duration, gone []roster.RelayID) {
-	r.step(func(m *repair.Machine, now time.Duration) { m.Waive(now-age, gone) })
+// Waive takes an operator's word, given some time ago, that some relays are gone for good. It returns those that have not spoken since.
+func (r *Repairer) Waive(age time.Duration, gone []roster.RelayID) (silent []roster.RelayID) {
+	r.step(func(m *repair.Machine, now time.Duration) {
+		m.Waive(now-age, gone)
+		silent = slices.DeleteFunc(slices.Clone(gone), func(id roster.RelayID) bool {
+			at, heard := r.heardAt[id]
+			return heard && at > now-age
+		})
+	})
+	return silent
 }
 
 // WaitsFor returns the relays that have long been silent, and may have the last copies of bids.

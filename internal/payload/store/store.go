@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -134,6 +135,12 @@ func (s *Store) prepare(options Options) error {
 	}
 	s.whole.read(names)
 	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
+	// Only the index knows what the sealed packs hold.
+	if index, err := pebble.Peek(s.files.indexDir(), s.files.FS); slices.Contains(names, formatMarker) && (errors.Is(err, fs.ErrNotExist) || err == nil && !index.Exists) {
+		if err := s.SetWholeFrom(refilling); err != nil {
+			return err
+		}
+	}
 	if options.KeepFrom > 0 {
 		_ = s.SetWholeFrom(refilling) // Abandon tries both again, and reports what is left
 		_ = s.files.deleteBefore(options.KeepFrom)
