@@ -8,7 +8,7 @@ After the second, `REPAIR` was 0 and they got `unknown_bid`, while the leaver ra
 **Cause.** A change waited only for the last one's audit to end, and not for a silent leaver that the audit needed. And new or wiped voters know of no earlier roster, so they took their repair for whole.
 
 **Fix.** While a leaver may have a last copy, voters back no file, and no living voter stands down. Dead voters still lose their seats.
-Each inventory names the former rosters that its sender awaits, and a voter that does not know one of them waits too, for as long as the sender is alive.
+Each inventory names the former rosters that its sender awaits, and a voter that does not know one of them waits too. Its refill does not end meanwhile, so if the sender falls silent, audits wait for that one.
 
 **Tests.** `TestNoFileTakesOverWhileALeaverMayHaveTheLastCopies` and `TestVotersThatKnowOfNoLeaverWaitWhileAnotherAwaitsOne` fail without the fix.
 

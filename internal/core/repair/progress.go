@@ -27,8 +27,10 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	for _, p := range pages {
 		pending += max(1, p.left)
 	}
-	needed := false
+	needed, awaited := false, false
 	for id, p := range m.peers {
+		// A refill outlasts the silence of one that knows of a leaver, so that audits then need that one.
+		awaited = awaited || p.awaits && !p.waived
 		if !m.votes() || m.isLive(now, id) && len(p.missed) == 0 {
 			continue
 		}
@@ -42,7 +44,7 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	}
 	m.unfinished = m.unfinished && len(m.due)+len(pages) > 0
 	whole := !m.unfinished && !needed
-	if whole && m.wholeFrom == Refilling {
+	if whole && !awaited && m.wholeFrom == Refilling {
 		m.wholeFrom = m.closed
 	}
 	if m.othersAwait(now) {

@@ -290,7 +290,11 @@ func TestVotersThatKnowOfNoLeaverWaitWhileAnotherAwaitsOne(t *testing.T) {
 		if knowerDies {
 			n.voters[2].machine = nil
 			n.run(15 * time.Second)
-			assert.False(t, n.progress(3).AwaitsLeaver, "nobody could end that wait")
+			n.run(repair.GoneAfter)
+			assert.False(t, n.progress(1).Whole)
+			assert.Equal(t, []roster.RelayID{2}, n.voters[1].machine.WaitsFor(n.now))
+			n.voters[1].machine.Waive(n.now, []roster.RelayID{2})
+			assert.True(t, n.progress(1).Whole)
 			continue
 		}
 		n.former = former
