@@ -14,7 +14,7 @@ Another tester (a model) showed two faults in the first form of that, on running
 
 - N10: the mark of a late node never lapsed, and a block was taken from it after 250 ms, before it could clear the mark. A strict first node that takes 350 ms was late once, and a slot later five of six blacklisted bids passed.
   Now a slow block among answered ones marks nobody, a mark lapses after two idle seconds, and a marked node that answers a ping has its full second.
-- N11: with the second node hung, each refusal waited 1 s for it, and 18 or 19 of 80 valid bids were late. Now a refusal does not wait for a node that has missed a block, and then another with its ping.
+- N11: with the second node hung, each refusal waited 1 s for it, and 18 or 19 of 80 valid bids were late. Now a refusal waits 250 ms for a marked node that does not answer its ping.
 
 **Tests.** `TestAStrictNodeIsAskedFirstAgainOnceItWorks`, `TestALaxNodeDoesNotOverruleAStrictOneByBeingFaster` and `TestAHungNodeHoldsUpFewBlocks`. Two older tests
 demanded that a failed node be skipped, which was the bug. For N10, `TestOneSlowAnswerDoesNotLetALaxNodeOverruleASlowerStrictOne`, `TestANodeThatIsBackHasItsFullTime` and `TestSlowBlocksAmongOthersDoNotRestANode`.
@@ -23,12 +23,14 @@ For N11, `TestRefusalsDoNotWaitForANodeThatIsKnownToHang` and `TestANodeThatAnsw
 **Failed attempts.** A version that also rested a node after a wrong refusal was dropped. A builder could have used one disputed block to switch the strict node off.
 The first fix still let the hang's first second hold every place: `TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs`.
 It also skipped a silent node for a second, so an independent tester (a model) got valid bids refused, and a blacklisted one passed, with one slow block:
-`TestOneSlowAnswerTakesAwayNoNodesSay`. Having each refusal wait 250 ms for a hung node judged only 28 of 320 invalid blocks in time, where no wait judged 133.
+`TestOneSlowAnswerTakesAwayNoNodesSay`. Not waiting at all for a hung node judged 133 of 320 invalid blocks in time, against 28, and was undone. A tester (a model) showed that
+its return then went unseen for up to a second, in which a first node with a wrong state failed valid bids.
 Having no marks at all was judged on paper. It is simplest, but while the first node hangs every bid is 1 s late, and a relay passes at most 48 a second.
 
 **Cost.** While the first node fails or has a wrong state, each block goes to it and then to the next. While it hangs, each block is 250 ms late, and one every two seconds
-1 s late. A first node that is slow, but answers within 1 s, is never passed over: every block waits for it.
+1 s late. So is each refusal while the second hangs. A first node that is slow, but answers within 1 s, is never passed over: every block waits for it.
 
 A hang takes a second to find, or two if the node answers pings, and must be found again after two idle seconds. Blocks wait 1 s meanwhile. So in the tester's case of N11, where five builders share an address
 and with it one upload at a time, 10 of 80 valid bids are still late, by up to 1.4 s. Over streams none is.
+A refusal stands while the other node is down or silent, so a first node with a wrong state then fails valid bids, as a lone one does.
 A node that has missed two blocks in turn while it answered pings counts as down until it answers a block, which one that needs over 250 ms may not get to do for two seconds after its recovery.

@@ -118,9 +118,7 @@ func (h *hearing) closing() <-chan time.Time {
 	wait := time.Nanosecond
 	for _, q := range h.awaited {
 		from, allowed := q.askedAt, objectionTime
-		if h.passed == nil && q.hung {
-			continue // or invalid blocks would keep other senders' bids waiting
-		} else if h.passed == nil && h.refusedAt.After(from) {
+		if h.passed == nil && h.refusedAt.After(from) {
 			from = h.refusedAt
 		}
 		if q.resting {

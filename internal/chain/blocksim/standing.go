@@ -14,8 +14,6 @@ type rest struct {
 	resting bool
 	// stuck is set once it has answered a ping but not the block beside it, so that pings prove nothing.
 	stuck bool
-	// hung is set once it has let a block's shorter time run out too.
-	hung bool
 }
 
 // standing is what is known of whether a node has hung.
@@ -35,11 +33,7 @@ func (s *standing) answered() {
 func (s *standing) missed(q *question) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.answeredAt.After(q.askedAt):
-	case q.resting:
-		s.rest.hung = s.rest.resting
-	default:
+	if !q.resting && !s.answeredAt.After(q.askedAt) {
 		s.rest.resting, s.rest.stuck, s.retryAt = true, s.rest.stuck || q.pinged, time.Now().Add(restTime)
 	}
 }
