@@ -6,10 +6,10 @@
 
 **Cause.** The doctor only timed the disk.
 
-**Fix.** It reads the store's chain and the rosters' network.
+**Fix.** It reads the store's chain and format, and the rosters' network.
 
 **Tests.** `TestAFolderOfAnotherChainOrNetworkFails` is of the new check. The tester's case passes on running relays.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix left out the format, as a second tester (a model) showed.
 
 **Cost.** None.

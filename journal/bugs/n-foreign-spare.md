@@ -6,10 +6,10 @@
 
 **Cause.** The chain's constants came from whichever node answered first.
 
-**Fix.** A node whose chain is not the store's is passed over. The relay exits only if every node's is another.
+**Fix.** A node whose chain is not the store's, or is of no use, is passed over. The relay exits only if every node's is another.
 
 **Tests.** `TestASpareOfAnotherChainDoesNotNameTheChainByAnsweringFirst` fails without it. The tester's case and its control pass on running relays.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix still exited on a spare of another preset, as a second tester (a model) showed.
 
 **Cost.** None. A relay with an empty folder has nothing to go by, and still takes the first answer. `tollgate doctor` checks each node.

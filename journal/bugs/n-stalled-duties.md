@@ -7,10 +7,11 @@ next epoch, and in Gloas the true proposer's preferences got a final `wrong_prop
 
 **Cause.** A node's duties counted whenever it called itself in sync, which a node without peers does. So the relay never borrowed its peers' list.
 
-**Fix.** Duties count only if the node gave them while it was followed, and they are read again as soon as it is. A stalled node's word that a key is unknown is not believed.
+**Fix.** Duties count only if the node gave them while it was followed and had a recent head or auction, and they are read again as soon as it is followed. A stalled node's word that a key is unknown is not believed.
 
 **Tests.** `TestAStalledNodeDoesNotSayWhoProposes` and `TestAStalledNodeDoesNotSayThatAKeyIsNoValidators` fail without it. The tester's three cases and their controls pass on running relays.
 
 **Failed attempts.** Reading the next epoch again at each connection doubled that costly request at a start. It is now not made until the node is followed.
+The first fix went by the stream's silence alone. A second tester (a model) showed that one dropped stream, or a restart, then had the node believed for another 15 s.
 
-**Cost.** None measured. A stall takes two and a half slots to notice, and until then the node is believed.
+**Cost.** None measured. A stall takes two slots to notice. A node that has lost its peers but goes on announcing auctions looks like a run of missed slots, and is believed.

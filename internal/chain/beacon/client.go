@@ -52,8 +52,7 @@ type NodeStatus struct {
 }
 
 // Connect reads the chain's constants from the first node to answer. It keeps
-// trying until ctx ends, unless a node answers with a chain that is of no use.
-// A node whose chain fails one of checks is passed over, unless all do.
+// trying until ctx ends, unless every node answers with a chain that is of no use, or fails one of checks.
 func Connect(ctx context.Context, urls []string, logger *slog.Logger, checks ...func(*eth.Network) error) (*Client, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no beacon node is configured")
@@ -79,22 +78,22 @@ func connect(ctx context.Context, nodes []*node, logger *slog.Logger, checks ...
 	var cause error
 	for attempt := 0; ; attempt++ {
 		var foreign atomic.Int64
-		config, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (*chainConfig, error) {
+		network, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (*eth.Network, error) {
 			config, err := n.chainConfig(ctx)
-			if err == nil {
-				if err = config.passes(checks); err != nil {
-					foreign.Add(1)
-				}
+			if err != nil {
+				return nil, err
 			}
-			return config, err
+			network, err := config.network(checks...)
+			if err != nil {
+				foreign.Add(1)
+			}
+			return network, err
 		})
 		if foreign.Load() == int64(len(nodes)) {
-			return nil, err
+			return nil, fmt.Errorf("cannot use the beacon node's chain: %w", err)
 		}
 		if err == nil {
-			if c.network, err = config.network(); err != nil {
-				return nil, fmt.Errorf("cannot use the beacon node's chain: %w", err)
-			}
+			c.network = network
 			c.warnOfUnsupportedFork()
 			return c, nil
 		}
@@ -136,7 +135,7 @@ func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.
 // checkAbsence says why a node's word that its state lacks something is not to be believed.
 func (c *Client) checkAbsence(ctx context.Context, n *node) error {
 	c.mu.Lock()
-	stalled := slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.node == n && f.stalled })
+	stalled := slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.node == n && f.isStalled(c.network) })
 	c.mu.Unlock()
 	if stalled {
 		return errStalled

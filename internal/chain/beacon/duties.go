@@ -118,10 +118,10 @@ func (f *follower) keepDuties(ctx context.Context) {
 
 func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error {
 	f.mu.Lock()
-	unfit, connected, rebranched := f.feed.unfit, f.feed.Connected, f.feed.rebranched
+	unfit, following, rebranched := f.feed.unfit, f.feed.Connected && !f.feed.isStalled(f.network), f.feed.rebranched
 	f.feed.rebranched = false
 	f.mu.Unlock()
-	if rebranched || !connected {
+	if rebranched || !following {
 		*next = nil
 	}
 	if unfit != nil {
@@ -138,14 +138,14 @@ func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error 
 	}
 	// The next epoch's can cost the node an epoch transition each time, so they are
 	// read again only if they may have changed, or their first slot is on sale.
-	if connected && (len(*next) == 0 || f.network.Epoch(slot+1) > epoch) {
+	if following && (len(*next) == 0 || f.network.Epoch(slot+1) > epoch) {
 		if later, err := f.feed.node.duties(ctx, f.network, epoch+1); err == nil { // not every client will say
 			*next = later
 		}
 	}
 	f.update(func() {
 		// A node that has stalled still answers, from an old state.
-		if f.feed.duties = slices.Concat(*this, *next); connected {
+		if f.feed.duties = slices.Concat(*this, *next); following {
 			f.feed.believed = reading{f.feed.duties, time.Now()}
 		}
 	})

@@ -134,5 +134,9 @@ func TestAStalledNodeDoesNotSayWhoProposes(t *testing.T) {
 		client.Borrow(ownDuties(peer))
 		viewAt(plan.Slot(33).Start.Add(4 * time.Second))
 		require.Equal(t, peer.Duties(), client.Duties())
+
+		restarted, _ := follow(t, stalling)
+		viewAt(plan.Slot(34).Start)
+		require.Nil(t, ownDuties(restarted))
 	})
 }

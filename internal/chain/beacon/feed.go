@@ -40,8 +40,6 @@ type feed struct {
 	scheduleAt time.Time
 	// unfit says why the node is not known to be on our chain and in sync.
 	unfit error
-	// stalled is set from when it falls silent behind the clock until it is followed again.
-	stalled bool
 	// ailment says why it is Ailing.
 	ailment error
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/feeds"
 )
@@ -28,11 +29,17 @@ var (
 	errStalled = errors.New("it has stalled")
 )
 
-func isStalled(head, now auction.Slot) bool { return head+1 < now }
+func isOld(head, now auction.Slot) bool { return head+1 < now }
+
+// isStalled tells a node that has stopped from one that goes on announcing auctions through missed slots.
+func (f *feed) isStalled(network *eth.Network) bool {
+	now := network.SlotAt(time.Now())
+	return f.HeadSlot() > 0 && isOld(f.HeadSlot(), now) && f.Latest() < now
+}
 
 // WhySilent explains why a node that answers sends no payload attributes, from its head and the slot in progress.
 func WhySilent(head, now auction.Slot) error {
-	if isStalled(head, now) {
+	if isOld(head, now) {
 		return fmt.Errorf("%w, and has stalled at slot %d", errSilent, head)
 	}
 	return fmt.Errorf("%w, although it follows the chain: a relay's node needs "+
@@ -110,8 +117,7 @@ func (f *follower) keepListening(ctx context.Context) {
 		trusted = !errors.Is(err, errSilent) && !wrongFork
 		f.update(func() {
 			if errors.Is(err, errSilent) {
-				head, now := f.feed.HeadSlot(), f.network.SlotAt(time.Now())
-				err, f.feed.stalled = WhySilent(head, now), isStalled(head, now)
+				err = WhySilent(f.feed.HeadSlot(), f.network.SlotAt(time.Now()))
 			}
 			if f.feed.problem != err.Error() {
 				f.logger.Error("cannot follow a beacon node", "node", f.feed.node.name, "error", err)
@@ -221,7 +227,7 @@ func (f *follower) markConnected() {
 		f.logger.Info("following a beacon node", "node", f.feed.node.name)
 		f.feed.dutiesDue.Raise()
 	}
-	f.feed.Connected, f.feed.stalled, f.feed.problem = true, false, ""
+	f.feed.Connected, f.feed.problem = true, ""
 }
 
 // subscribe follows the head by polling until the stream has opened, since Lodestar answers only with its first event.

@@ -117,7 +117,7 @@ func (c *chainConfig) checkPreset() error {
 }
 
 // network fails if the chain is in a fork that this version does not know.
-func (c *chainConfig) network() (*eth.Network, error) {
+func (c *chainConfig) network(checks ...func(*eth.Network) error) (*eth.Network, error) {
 	network, err := c.parse()
 	if err != nil {
 		return nil, err
@@ -125,17 +125,12 @@ func (c *chainConfig) network() (*eth.Network, error) {
 	if unknown := c.unknownForkEpoch(); unknown <= network.Epoch(network.SlotAt(time.Now())) {
 		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork after Gloas since epoch %d: upgrade Tollgate", unknown)
 	}
-	return network, nil
-}
-
-// passes leaves it to network to say why a chain cannot be read.
-func (c *chainConfig) passes(checks []func(*eth.Network) error) (failed error) {
-	if network, err := c.parse(); err == nil {
-		for _, check := range checks {
-			failed = errors.Join(failed, check(network))
+	for _, check := range checks {
+		if err := check(network); err != nil {
+			return nil, err
 		}
 	}
-	return failed
+	return network, nil
 }
 
 func (c *chainConfig) parse() (*eth.Network, error) {

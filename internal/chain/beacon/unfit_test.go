@@ -190,6 +190,10 @@ func TestASpareOfAnotherChainDoesNotNameTheChainByAnsweringFirst(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, isOurs(client.Network()))
 
+		useless := overlaid(own, map[string]http.HandlerFunc{"/eth/v1/config/spec": saying(`{"data":{}}`)})
+		_, err = connect(t.Context(), []*node{useless.node(), own.node()}, quiet)
+		require.NoError(t, err)
+
 		_, err = connect(t.Context(), []*node{spare.node()}, quiet, isOurs)
 		require.ErrorIs(t, err, errOtherChain)
 	})

@@ -10,11 +10,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
-// checkFolder finds data of another chain or another network, on which the relay would not start. The chain is nil if no node answered.
+// checkFolder finds data of another chain, format or network, on which the relay would not start. The chain is nil if no node answered.
 func (e *exam) checkFolder(chain *eth.Network) {
 	dir := e.setup.Relay.DataDir
 	if chain != nil {
-		if err := store.CheckChain(filepath.Join(dir, "bids"), chain.ID()); err != nil {
+		if err := store.CheckFolder(filepath.Join(dir, "bids"), chain.ID()); err != nil {
 			e.fail("folder", fmt.Sprintf("the store in %s: %v", dir, err), "")
 		}
 	}

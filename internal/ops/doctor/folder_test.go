@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,5 +18,8 @@ func TestAFolderOfAnotherChainOrNetworkFails(t *testing.T) {
 	}
 	require.Regexp(t, `^FAIL .*was written for chain-.*\nFAIL .*the installed roster is of "founded-again"`,
 		findings(config.Relay{DataDir: "../../records/released/testdata/3e12890/data"}, check))
-	require.Empty(t, findings(config.Relay{DataDir: t.TempDir()}, check))
+	later := t.TempDir()
+	require.Empty(t, findings(config.Relay{DataDir: later}, check))
+	require.NoError(t, os.MkdirAll(filepath.Join(later, "bids", "format-9"), 0o700))
+	require.Regexp(t, `^FAIL .*was written for format-9`, findings(config.Relay{DataDir: later}, check))
 }

@@ -64,6 +64,8 @@ func (s *Story) doubt() string {
 		if gaps == relays && len(next) == 0 {
 			return s.Cause + ", and nobody remembers whether the next slot built on it"
 		}
+	case s.Outcome == Missed && s.disputed && s.lead <= gaps:
+		return fmt.Sprintf("the signed block was published, but beacon nodes differ on whether the chain kept it, and %d of %d relays have no whole record", gaps, relays)
 	case s.Outcome == Missed && len(next) > 0: // the chain itself shows it
 	// Any one relay may have taken a signed block and lost it, unless the block is known or the chain has one for the slot.
 	case !mostKnow, len(s.blocks()) == 0 && (len(next) == 0 || s.skipped()):

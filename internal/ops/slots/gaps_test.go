@@ -87,6 +87,22 @@ func TestABlockIsMissedIfMostRelaysSeeTheChainGoOnWithoutIt(t *testing.T) {
 	require.Equal(t, Delivered, tell(t, steady(), steady(), reorged(rival)).Outcome)
 	require.Equal(t, Delivered, tell(t, steady(), steady(), reorged(key.Parent)).Outcome)
 
+	blank := newRelay()
+	blank.restart()
+	require.Equal(t, Unknown, tell(t, steady(), blank, reorged(key.Parent)).Outcome)
+
+	// Only the publisher's node has the block, and the others have heard of its auction.
+	without := func() *relay {
+		r := newRelay()
+		r.nextBuildsOn(block)
+		r.Observe(auction.FeedView{Openings: []auction.Opening{{Key: auction.Key{Slot: slot + 1, Parent: key.Parent}}}})
+		r.sale = new(bidOf(key, ours.Rank))
+		return r
+	}
+	require.True(t, tell(t, without()).disputed, "so its review asks the others")
+	require.Equal(t, Missed, tell(t, steady(), without(), without()).Outcome)
+	require.Equal(t, Delivered, tell(t, steady(), steady(), without()).Outcome)
+
 	r := reorged(rival)
 	r.now = network.SlotStart(slot + 2)
 	require.Equal(t, Missed, r.OutcomeOf(ledger.Row{Key: key, Rank: ours.Rank}))

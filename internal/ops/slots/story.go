@@ -58,6 +58,9 @@ type Story struct {
 
 	// due is when a signed block becomes late.
 	due status.Millis
+	// disputed is set if relays' nodes differ on whether the published block is on the chain, and lead is by how many more say that it is not.
+	disputed bool
+	lead     int
 	// sale is the bid that the ledger has as delivered, if any.
 	sale *Bid
 }
@@ -129,7 +132,12 @@ func (s *Story) standing(list func(*Record) []Parent) iter.Seq[common.Hash] {
 
 // isAbandoned believes the relays that saw a block leave the chain, unless more relays' own nodes have kept it.
 func isAbandoned(parents []seen[Parent], block common.Hash) bool {
-	left, kept := 0, 0
+	left, kept := fateOf(parents, block)
+	return left > 0 && left >= kept
+}
+
+// fateOf counts the relays whose own nodes have dropped a block, and those whose nodes still build on it.
+func fateOf(parents []seen[Parent], block common.Hash) (left, kept int) {
 	for _, p := range parents {
 		switch {
 		case p.item.Hash != block:
@@ -139,7 +147,7 @@ func isAbandoned(parents []seen[Parent], block common.Hash) bool {
 			kept++
 		}
 	}
-	return left > 0 && left >= kept
+	return left, kept
 }
 
 // builtOn reports whether the next slot's auction was for a child of the block.
@@ -161,7 +169,23 @@ func (s *Story) skipped() (skipped bool) {
 
 // orphaned reports whether the chain went on without a block, or a reorg took it off.
 func (s *Story) orphaned(block common.Hash) bool {
-	return s.skipped() || isAbandoned(gather(s, func(r *Record) []Parent { return r.NextParents }), block)
+	next := gather(s, func(r *Record) []Parent { return r.NextParents })
+	left, kept := fateOf(next, block)
+	without := s.wentOnWithout(block)
+	s.lead, s.disputed = max(left, without)-kept, kept > 0 && left+without > 0 || without > 0 && s.builtOn(block)
+	// One relay's nodes may just be slow.
+	return s.skipped() || isAbandoned(next, block) || without > max(kept, 1)
+}
+
+// wentOnWithout counts the relays whose own nodes built the next slot on one of this slot's parents, and not on the block.
+func (s *Story) wentOnWithout(block common.Hash) (relays int) {
+	for _, w := range s.Witnesses {
+		own := slices.DeleteFunc(slices.Clone(w.NextParents), func(p Parent) bool { return p.Announced == nil || p.Abandoned != nil })
+		if len(own) > 0 && !slices.ContainsFunc(own, func(p Parent) bool { return p.Hash == block || w.parent(p.Hash) == nil }) {
+			relays++
+		}
+	}
+	return relays
 }
 
 // offered reports whether a block is one of this network's. A proposer sends the

@@ -75,7 +75,7 @@ func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Sto
 	span := Span{slot, 1}
 	story := t.recorder.story(slot, t.sale(slot), []survey.Reply[[]Record]{{Relay: self, Answer: new(t.recorder.Summaries(span))}})
 	_, unsure := first(story.blocks(), func(q Request) bool { return q.Refusal.Code != auction.UnknownBid })
-	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || story.Outcome == Unsold && unsure {
+	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || story.Outcome == Unsold && unsure || story.disputed {
 		return t.Tell(ctx, span)[0]
 	}
 	return story

@@ -44,6 +44,12 @@ func CheckChain(dir string, network [32]byte) error {
 	return checkChain(names, network)
 }
 
+// CheckFolder also fails for a format that this release cannot read.
+func CheckFolder(dir string, network [32]byte) error {
+	_, err := files{vfs.Default, dir}.checkMarkers(network)
+	return err
+}
+
 func checkChain(names []string, network [32]byte) error {
 	for _, name := range names {
 		if strings.HasPrefix(name, "chain-") && name != chainMarker(network) {
