@@ -13,13 +13,15 @@ before the others had heard from it. Also, a relay gave up on an attempt 400 ms 
 - A relay that gets a step for a moment that it has proved voids the moments from that step until 211 ms from now, and gossips that span. Nobody answers for them.
 - A pull's steps are merged by name, and the reply's marks and proof stop at the first that is unknown. So an issuer that comes back cannot use the word of those who gave up on it.
 - An attempt lapses by a quorum's marks, and not by the relay's clock.
+- Nobody is taken for dead for 100 ms after those marks have stalled. The first to come after a cut are from voters that could not have heard the issuer.
 
 | Dates with two winners | Before | After |
 |---|---|---|
 | Simulated: 480 cuts of 50 to 450 ms round a voter, a follower or a region, one way or both, with 110 dates asked of 20 relays in each | 2,874 in 214 cuts | 432 in 64 cuts |
 | Of those, the 96 cuts both ways of 200 ms or more | 975 | 0 |
-| Simulated: 23,440 rounds with one region of three down, and another's relays losing all links for 30 to 280 ms, again and again | 38 | 11. The first two parts alone left 35 |
-| The same on seven running relays, on two cores | 6 of 7,844 | 5 of 11,831, which is too few to show a gain |
+| Simulated: 23,440 rounds with one region of three down, and another's relays losing all links for 30 to 280 ms, again and again | 38 | 35 with two parts, and 11 with three |
+| The same, over 140,640 rounds | | 116 with three parts, and 41 with all |
+| The same on seven running relays, in eight runs of each build side by side | 77 of 28,693 | 44 of 28,805 with three parts, and 18 of 28,747 with all |
 
 **A fault of the second part.** A tester of these fixes (a model) rebooted every voter while a follower ran on. Nobody pulls from a follower, so its upstream lacked its step for good, and it refused every dated header for two slots.
 The reply now asks for the step, and a step of a forfeited slot voids nothing. `TestAFollowerThatOutlivesEveryVotersMemoryProvesLaterDates` failed before that.
@@ -36,9 +38,9 @@ others, as in a one-way cut, or the cut heals just as they give up. Three runs s
 So either every new best bid waits for a quorum's echo when nothing has failed, or the others refuse in run 2. The echo would add about a round trip to a quorum, 70 to 150 ms on Kestrel's links, to requests that give up after 180 ms. It was not built.
 Refusing was built twice, and is below.
 
-**Tests.** `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff` fails without either of the first two parts, and `TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews` without the third. `TestVoidMomentsSpreadAndAreNeverProvedAgain`,
+**Tests.** `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff` fails without either of the first two parts, and `TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews` without the third. `TestTheFirstMarksAfterAStallDoNotShowThatAnIssuerIsDead` covers the fourth. `TestVoidMomentsSpreadAndAreNeverProvedAgain`,
 `TestAStepThatChangesNoProvedMomentVoidsNothing` and `TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes` cover voiding. `TestOneWinnerThoughAnIssuerIsCutOffAsItStamps` is run 3, and is expected to fail.
-Four tests of `core/headers` used to store their bids after the relay had proved those moments. They now store them first, and expect the same answers.
+Four tests of `core/headers` used to store their bids after the relay had proved those moments. They now store them first, and expect the same answers. Four of `core/visibility` let the clock jump with no marks, and now hear marks meanwhile.
 
 **Failed attempts.**
 
@@ -47,8 +49,9 @@ Four tests of `core/headers` used to store their bids after the relay had proved
 | No issuer is taken for dead, so relays wait and then refuse | No splits for cuts of 150 and 300 ms, but as many for longer ones, since a doubt must lapse some time. With four crashes in a burst, 2,137 of 10,800 requests were refused, where `TestAgreement` allows 10 |
 | Voiding, and the others refuse only the grace's 120 ms of dates | 107 splits for the 432. With four crashes or pauses in a burst, 472 to 900 of 2,160 requests were refused, where it allows 2 |
 | An issuer is dead only once its own region's marks have passed too, or 40 or 200 ms later | 479 or 428 splits. It moves the moment at which a healing cut meets the verdict |
+| A voter's mark falls behind while its region does not answer | 99 splits for the 116 |
 | A relay pulls at once a step that a pull names and it lacks | 435 splits |
 | Merging a pull's steps while the reply is written | A merge can answer the waiting pulls, so it re-entered their list and crashed in `TestAgreement` |
 
-**Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 30% of requests. `TestAgreement` refuses nothing in any of its cases. Twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
+**Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 32% of requests. One relay's cut is enough for a void: a tester (a model) sent every bid to a follower that lost its links every 1.5 s, and the voters refused 6% of requests, where 22 rounds had had two winners. `TestAgreement` refuses nothing in any of its cases. Twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
 A `State` has two more fields, which an older relay skips.

@@ -20,8 +20,8 @@ func (t *Table) Proved() Moments {
 		// An issuer is taken for dead, or an attempt for lost, only once a quorum's news of the time has been handled, and had nothing of it.
 		heard := min(closed, now)
 		deadBefore := heard - grace
-		if t.host.HeldUpWithin(host.LateTimer) {
-			deadBefore = never // its word may lie unread
+		if t.justResumed(heard) || t.host.HeldUpWithin(host.LateTimer) {
+			deadBefore = never // its word may be on its way, or lie unread
 		}
 		for _, a := range t.attempts {
 			if from := t.earliest(a, deadBefore); from < closed && from >= heard-lifetime {
@@ -31,6 +31,16 @@ func (t *Table) Proved() Moments {
 	}
 	t.adopt(found)
 	return t.proved
+}
+
+// justResumed notes how far a quorum's news has come, and reports whether it has lately come after a stall.
+// What held that up may have held up an issuer too, or kept its word from the voters that gave the first marks.
+func (t *Table) justResumed(heard message.Milli) bool {
+	if heard > t.heard && t.heard < t.now()-stall {
+		t.resumedAt = t.host.Now
+	}
+	t.heard = heard
+	return t.host.Now-t.resumedAt < stall*time.Millisecond
 }
 
 // LastProved returns what Proved last did, at no cost. A moment that is proved stays so, unless it is voided.

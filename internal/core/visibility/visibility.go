@@ -33,6 +33,8 @@ const (
 	shortestBeat, longestBeat = 4, 20
 	// grace is how far behind a bound must fall for its issuer to be taken for dead.
 	grace = 120
+	// stall is how far behind a quorum's marks must fall for the issuers to be given as long again.
+	stall = 100
 	// maxLead is the furthest ahead that a relay with a right clock stamps.
 	maxLead = maxReach + grace/2 + 1
 	// maxSharedLead is the furthest ahead of its news that a voter's mark is taken to be. A mark that
@@ -61,7 +63,9 @@ type Table struct {
 	// No moment of void is in proved.
 	proved, void Moments
 
-	startedAt time.Duration
+	// heard is how far a quorum's marks had come when last looked at, and resumedAt when they last ended a stall.
+	heard                message.Milli
+	startedAt, resumedAt time.Duration
 }
 
 type attempt struct {

@@ -69,6 +69,14 @@ func (r relay) marked(mark message.Milli, voters ...roster.RelayID) relay {
 	return r
 }
 
+// keptUp hears every voter's marks on time, until a moment.
+func (r relay) keptUp(until message.Milli) relay {
+	for now := r.now(); now <= until; now += 10 {
+		r.at(now).marked(now)
+	}
+	return r
+}
+
 func (r relay) proves(moment message.Milli) bool { return r.Proved().Has(moment.Time()) }
 
 func (r relay) store(bid *auction.Bid, visibleAt message.Milli) {
@@ -135,15 +143,24 @@ func TestALateCopyForAForgottenSlotLeavesNoMomentInDoubt(t *testing.T) {
 func TestAnIssuerIsTakenForDeadOnlyOnceAQuorumHasOutlivedIt(t *testing.T) {
 	r := newRelay()
 	r.Hear(owing(bidOf(5), start))
-	assert.False(t, r.marked(start+10).at(start+grace+50).proves(start), "this relay may be the one that is behind")
+	assert.False(t, r.keptUp(start+80).at(start+grace+50).proves(start), "this relay may be the one that is behind")
 	assert.False(t, r.marked(start+grace).proves(start))
 	assert.True(t, r.marked(start+grace+1).proves(start))
+}
+
+func TestTheFirstMarksAfterAStallDoNotShowThatAnIssuerIsDead(t *testing.T) {
+	r := newRelay()
+	r.Hear(owing(bidOf(5), start))
+	const healed = start + 200
+	assert.False(t, r.keptUp(start+80).at(healed).marked(healed).proves(healed-1))
+	assert.False(t, r.keptUp(healed+stall-10).proves(healed-1))
+	assert.True(t, r.keptUp(healed+stall).proves(healed-1))
 }
 
 func TestARelayThatWasHeldUpTakesNobodyForDeadUntilItHasReadItsNews(t *testing.T) {
 	r := newRelay()
 	r.Hear(owing(bidOf(5), start))
-	assert.False(t, r.pausedUntil(start+grace+1).marked(start+grace+1).proves(start))
+	assert.False(t, r.keptUp(start+50).pausedUntil(start+grace+1).marked(start+grace+1).proves(start))
 	assert.True(t, r.at(start+grace+longestBeat+2).proves(start))
 }
 
@@ -323,14 +340,14 @@ func TestAMarkOverLongLinksDoesNotOutliveAnIssuerThatIsOnTime(t *testing.T) {
 	mark := far.Describe(true, false).Marks[0]
 	r := newRelay()
 	r.Hear(owing(bidOf(5), start))
-	assert.False(t, r.at(start+150).marked(mark).proves(start))
+	assert.False(t, r.keptUp(start+60).at(start+150).marked(mark).proves(start))
 }
 
 func TestAnIssuerNeedNotSpeakWhileAnotherIsLater(t *testing.T) {
 	r, staged := newRelay(), owing(bidOf(5), start)
 	staged.Valid.Final, staged.Receipts[1].Final = false, true
 	r.Hear(staged)
-	assert.False(t, r.at(start+grace).marked(start+grace).proves(start))
+	assert.False(t, r.keptUp(start+grace).proves(start))
 	assert.True(t, r.at(start+grace+1).marked(start+grace+1).proves(start))
 }
 
