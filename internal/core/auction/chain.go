@@ -41,6 +41,8 @@ type Word struct {
 	Stance    Stance
 	// Elsewhere is set if they never had the parent, and have another block in its place.
 	Elsewhere bool
+	// Survived is set in a tip if the node's last word had the parent on its chain, after it had dropped another root for the same hash.
+	Survived bool
 }
 
 // WordOn finds the word on an auction. If there is none, it returns the zero Word.

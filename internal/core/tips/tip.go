@@ -39,7 +39,7 @@ func (t *Tip) announcedParent(key auction.Key) bool {
 
 // dropsRival reports whether the voter announced a parent, has seen it go under some attributes, and does not vouch for these.
 func (t *Tip) dropsRival(key auction.Key) bool {
-	if w := t.on(key); w.Announced || w.Stance.IsOnChain() || key == key.Bare() {
+	if w := t.on(key); w.Announced || w.Survived || w.Stance.IsOnChain() || key == key.Bare() {
 		return false
 	}
 	return t.announcedParent(key) && t.onParent(key, func(w auction.Word) bool { return w.Stance.IsAbandoned() })
@@ -100,9 +100,11 @@ func revise(before, feed []auction.Word, oldest auction.Slot) []auction.Word {
 		if (old.Stance.IsAbandoned() || doubtsPayload(old)) && !w.Stance.IsAbandoned() && !isBack {
 			w.Stance = old.Stance
 		}
+		gone := func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && rival.Stance.IsAbandoned() }
+		w.Survived = w.Stance == auction.Unknown && !w.Elsewhere && (old.Survived || old.Stance.IsOnChain() && slices.ContainsFunc(before, gone))
 		if at := slices.IndexFunc(words, func(held auction.Word) bool { return held.Key == w.Key }); at >= 0 {
 			words[at] = w
-		} else if (w.Announced || w.Stance.IsAbandoned()) && w.Key.Slot >= oldest && len(words) < limit {
+		} else if (w.Announced || w.Survived || w.Stance.IsAbandoned()) && w.Key.Slot >= oldest && len(words) < limit {
 			words = append(words, w)
 		}
 	}

@@ -105,6 +105,24 @@ func TestARelayThatMissedAReorgBackToATwinSendsItsBidsElsewhere(t *testing.T) {
 	}
 }
 
+func TestVotersThatFoundATwinOnTheChainDoNotAbandonItByLosingTheirNodes(t *testing.T) {
+	tell(t, func(s story) {
+		twin, deaf := s.rivalOf(s.open(1)), s.list(in(tokyo).others)
+		s.runFor(staleLimit)
+		for _, r := range deaf {
+			s.breakStream(r, 100*ms)
+		}
+		s.reorg(twin)
+		s.runFor(staleLimit)
+		b := s.save(twin, 5, tokyo)
+		for _, r := range deaf {
+			s.breakStream(r, longestFault)
+		}
+		s.runFor(staleLimit)
+		s.allServe(b)
+	})
+}
+
 // A node reports a reorg before it announces the new attributes, which may keep the parent hash.
 func TestABidIsNotCalledAbandonedBeforeAnotherParentIsAnnounced(t *testing.T) {
 	tell(t, func(s story) {
