@@ -53,5 +53,7 @@ Four tests of `core/headers` used to store their bids after the relay had proved
 | A relay pulls at once a step that a pull names and it lacks | 435 splits |
 | Merging a pull's steps while the reply is written | A merge can answer the waiting pulls, so it re-entered their list and crashed in `TestAgreement` |
 
-**Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 32% of requests. One relay's cut is enough for a void: a tester (a model) sent every bid to a follower that lost its links every 1.5 s, and the voters refused 6% of requests, where 22 rounds had had two winners. `TestAgreement` refuses nothing in any of its cases. Twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
+Not built: a follower that has no vote could stamp its `Valid` afresh when it tries again, so that its cut voids nothing. A voter could not, since it has the step with the old stamp in its own register.
+
+**Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 32% of requests. One relay's cut is enough for a void: a tester (a model) sent every bid to a follower that lost its links every 1.5 s, and the voters refused 6% of requests, where 22 rounds had had two winners. `TestAgreement` refuses nothing in any of its cases. With the first three parts, twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
 A `State` has two more fields, which an older relay skips.
