@@ -29,6 +29,9 @@ For a snapshot the operator gives it by deleting `voter.json`, and the waiver is
 The first try at lost disks had no command by which to consent when no voter is gone, and so stopped the network for good. The second ignored the command at a voter that had once been told to do without another,
 as a tester (a model) found (`TestAnEarlierWaiverDoesNotHideConsent`).
 
+The first try at backups counted any voter's memory. Voters that had all dropped a candidate and taken it up again then waited for the command, with no disk lost, in one fresh seed of 100 with changes that overlap.
+A memory now counts only from a folder that has run under the roster.
+
 **Cost.** A quorum that loses its disks no longer starts by itself if another voter has kept its own, and a quorum whose folders are restored, moved or given a new owner at once never does. Nor does a quorum that has dropped a roster for a rival file and must take it up again. `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and the
 simulator's seeds that change the roster now give the command when status asks for it. They fail if it is asked for while the disks show no quorum without its records.
 A second upgrade after a rollback can need the command too, if most machines remember the newer folders and another does not.

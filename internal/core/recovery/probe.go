@@ -47,7 +47,7 @@ type probe struct {
 type reply struct {
 	newest, onSale auction.Slot
 	witness        bool
-	// sawVote is set if it remembers that this voter has voted.
+	// sawVote is set if it has run under this roster, if only in a backup, and remembers that this voter has voted.
 	sawVote bool
 }
 
@@ -61,7 +61,7 @@ func (r *Recovery) noteReply(peer roster.RelayID, report *message.Recovery) {
 	if !heard {
 		first = reply{newest: report.Newest, onSale: report.OnSale}
 	}
-	if first.witness, first.sawVote = report.Witness, report.YouSaved > 0; report.OnSale+farAhead < first.onSale {
+	if first.witness, first.sawVote = report.Witness, report.YouSaved > 0 && (report.Witness || report.Saved > 0); report.OnSale+farAhead < first.onSale {
 		first.onSale = report.OnSale
 	}
 	// A clock that has gained more slots than this run has lasted was behind at first.

@@ -200,10 +200,13 @@ func TestAQuorumThatLostItsDisksNeedsConsentIfTheNetworkHasRun(t *testing.T) {
 	}
 }
 
+// Voters that have all dropped a candidate, and take it up again, have lost no disk. Their marks are of other rosters.
 func TestVotersThatAreAllRestoredNeedConsent(t *testing.T) {
-	v := start(copied)
-	v.hear(func(s *message.State) { recovering(s); s.Recovery.YouSaved = copied.Slot }, 1, 2, 3, 4)
-	assert.True(t, v.NeedsConsent())
+	for saved, waits := range map[auction.Slot]bool{copied.Slot: true, 0: false} {
+		v := start(Record{Slot: saved})
+		v.hear(func(s *message.State) { recovering(s); s.Recovery.Saved, s.Recovery.YouSaved = saved, copied.Slot }, 1, 2, 3, 4)
+		assert.Equal(t, waits, v.NeedsConsent())
+	}
 }
 
 func TestAVoterThatStartsAfreshWithOthersNeedsNoConsentOfItsOwn(t *testing.T) {
