@@ -30,6 +30,9 @@ The higher bid was valid for the very same block, so the row never says more tha
 **Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` had the cut-off relay serve the higher bid. It now signs whichever that relay serves, and fails if staged copies count.
 `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` is expected to fail.
 
+On five running relays, a block that was bid again 1.5 s after a relay's death was recorded at 9 for 5, and now at 5. With the cut-off relay killed, it had served 9 and the row said 5. It now serves 5.
+A block that is bid again at once after the death is still recorded at 9.
+
 **Failed attempts.** Three fixes of the low case were built, and run in the simulator:
 
 | Attempt | Result |
@@ -38,5 +41,5 @@ The higher bid was valid for the very same block, so the row never says more tha
 | Stage no bid for a block that the relay already knows | The row was still low when the two bids were sent within 200 ms, as the relay had not heard of the first. From 300 ms on the higher was no longer served. Every rebid would wait for its simulation before it is copied |
 | Give no receipt at all for a staged copy | The low case passed, but the scheduler's window stayed full, and a flood kept an honest bid out for over 1.2 s (seed 242 of `TestFixedSeeds`) |
 
-**Cost.** Every staged bid is served later, by the way to its holders and a sync: 26 to 64 ms in six simulated runs on Kestrel's links, with a simulator that takes up to 150 ms. The published figures are from before this.
+**Cost.** Every staged bid is served later, by the way to its holders and a sync: 26 to 63 ms in six simulated runs on Kestrel's links, with a simulator that takes up to 150 ms. The published figures are from before this.
 A row's value can rise once, when a cut heals. A look-up's reply has one more field, which is set only if the block may have several bids, and takes about 20 bytes for each peer.
