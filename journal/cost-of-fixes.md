@@ -1,7 +1,7 @@
 # What the fixes since the fourth release cost
 
-[Performance](../docs/performance.md#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These two came earlier, each alternating with 5c96102 on one 32-core machine.
-All six promises held in every run. Times are in ms at p99.
+[Performance](../docs/performance.md#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These three came earlier, each alternating with 5c96102 on one 32-core machine.
+All six promises held in every run. Times are in ms, at p99 unless a row says otherwise.
 
 | Figure | Seed 11: 5c96102 | 1b14b81 | Seed 12: 5c96102 | 2577d40 |
 |---|---|---|---|---|
@@ -11,3 +11,18 @@ All six promises held in every run. Times are in ms at p99.
 | The whole machine's CPU | | 13% more | | 11% more |
 
 At 2577d40 the links carried about 2.23 million packets, against 1.93 million. The fixes were timed only together, so no figure here belongs to one of them.
+
+The third set, also with seed 12, was at 6a43dbf. Misses are in bold.
+
+| Figure | 5c96102 | 6a43dbf |
+|---|---|---|
+| Bid-to-everywhere, p99 | **220**, 192, 186 | 192, **213**, 187 |
+| Bid answered, p99 | 185, 174, 173 | 174, 179, 173 |
+| getHeader in the burst, p99 | 37, 28, 27 | 35, 33, 29 |
+| Signed block to published, p99 | 128, 115, 112 | 113, 117, 110 |
+| Signed block to payload, slowest | 618, 540, 540 | 538, 536, 539 |
+| A voter's CPU a slot | **1,667, 1,573, 1,493** | **1,742, 1,849, 1,694** |
+| A follower's CPU a slot | **542, 528**, 496 | **563, 602, 551** |
+| Peak memory, MB | 289, 286, 286 | 287, 284, 285 |
+
+There the fixes cost about 10% more CPU. Their cost in time was within the spread of the runs, and no run refused a header or named two winners for a date.
