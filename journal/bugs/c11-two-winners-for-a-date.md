@@ -21,7 +21,7 @@ before the others had heard from it. Also, a relay gave up on an attempt 400 ms 
 | Of those, the 96 cuts both ways of 200 ms or more | 975 | 0 |
 | Simulated: 23,440 rounds with one region of three down, and another's relays losing all links for 30 to 280 ms, again and again | 38 | 35 with two parts, and 11 with three |
 | The same, over 140,640 rounds | | 116 with three parts, and 41 with all |
-| The same on seven running relays, in eight runs of each build side by side | 77 of 28,693 | 44 of 28,805 with three parts, and 18 of 28,747 with all |
+| The same on seven running relays, in ten runs of each build side by side | 113 of 35,871 | 54 of 36,042 with three parts, and 27 of 35,887 with all |
 
 **A fault of the second part.** A tester of these fixes (a model) rebooted every voter while a follower ran on. Nobody pulls from a follower, so its upstream lacked its step for good, and it refused every dated header for two slots.
 The reply now asks for the step, and a step of a forfeited slot voids nothing. `TestAFollowerThatOutlivesEveryVotersMemoryProvesLaterDates` failed before that.
