@@ -57,3 +57,21 @@ func TestABlockThatFitsNoAuctionWaitsForItsOwn(t *testing.T) {
 		})
 	}
 }
+
+func TestASenderWaitsInVainOnlyOnceInAnAuction(t *testing.T) {
+	w, wrong := newWorld(t), *attributes
+	w.launched = false
+	wrong.ParentRoot[0]++
+	misfitOf := func(builder int) ethtest.Submission {
+		return ethtest.NewBid(network, &wrong, ethtest.Builder(builder), auction.Wei(100)).Submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
+	}
+	bids := []ethtest.Submission{misfitOf(0), misfitOf(0), misfitOf(1)}
+	synctest.Test(t, func(t *testing.T) {
+		for i, want := range []time.Duration{earlyLimit, 0, earlyLimit} {
+			start := time.Now()
+			_, err := w.run(t, bids[i], nil)
+			require.True(t, eth.IsMisfit(err))
+			require.Equal(t, want, time.Since(start), "bid %d", i)
+		}
+	})
+}

@@ -41,6 +41,8 @@ type Pipeline struct {
 	Under     func(*eth.SignedTrace, *eth.Attributes) (eth.Registration, error)
 	// Simulate is nil if there is no simulator.
 	Simulate func(context.Context, blocksim.Block) error
+
+	vain vainWaits
 }
 
 // Job is one bid to validate.
@@ -93,7 +95,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	upload.Bid, unproven, err = p.Validator.Summarise(*trace, pieces, attributes, registration)
 	if eth.IsMisfit(err) {
 		work += checkingCost(time.Since(started), pieces)
-		if attributes = p.awaitFit(ctx, trace, pieces, announced, job.Arrived); attributes == nil {
+		if attributes = p.awaitFit(ctx, job, pieces, announced); attributes == nil {
 			return upload, work, err
 		}
 		if registration, err = p.Under(trace, attributes); err != nil {
