@@ -34,4 +34,5 @@ A memory now counts only from a folder that has run under the roster.
 
 **Cost.** A quorum that loses its disks no longer starts by itself if another voter has kept its own, and a quorum whose folders are restored, moved or given a new owner at once never does. Nor does a quorum that has dropped a roster for a rival file and must take it up again. `TestWipedVotersLearnOfAChangeFromAnyMember`, `TestTheOldFileUnsticksAChangeThatOnlyALeaverRemembers` and the
 simulator's seeds that change the roster now give the command when status asks for it. They fail if it is asked for while the disks show no quorum without its records.
-A second upgrade after a rollback can need the command too, if most machines remember the newer folders and another does not.
+A second upgrade after a rollback came to need the command too, as each machine remembered a newer folder. That memory is now ignored if an earlier release has sealed the folder since
+(`TestAFolderThatAnEarlierReleaseHasRunOnSinceIsNotAnOlderOne`).

@@ -32,7 +32,11 @@ func (e Epoch) Sources() (sources []repair.Former) {
 
 // leaveTo passes a retired roster's voters on to the next, as sources.
 func (l *Epochs) leaveTo(next, t *epoch) {
-	if next.node == nil || !l.votesIn(next) {
+	if next.node == nil {
+		return
+	}
+	if !l.votesIn(next) {
+		next.Former = slices.Concat(next.Former, t.Former) // it may be the last to know of them, and get its seat back
 		return
 	}
 	all := slices.Concat(next.Former, t.Former)

@@ -89,3 +89,16 @@ func TestACopiedFolderKeepsTheFirstRostersVotersAndAnEmptyOneDoesNot(t *testing.
 		assert.Len(t, next.Former, kept)
 	}
 }
+
+func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {
+	unseated := fileOf(3)
+	var err error
+	unseated.Members, err = roster.New([]roster.Member{{ID: 0}, {ID: 3, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
+	require.NoError(t, err)
+	l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}}}})
+	next := l.add(Epoch{File: unseated, From: 20}, node.Durable{})
+	l.oldest = 30
+	l.retire()
+	l.Step(node.Time{}, Repaired{Roster: 3, Whole: true})
+	assert.True(t, l.mayLack(next, 5))
+}

@@ -80,8 +80,11 @@ func (m *Machine) noteStanding(id roster.RelayID, inventory *Inventory) {
 			m.drained, news = append(m.drained, former.Until), true
 		}
 	}
-	if p := m.peers[id]; p != nil && m.votes() {
+	if p := m.peers[id]; p != nil && m.votes() && m.roster.Votes(id) {
 		p.awaits = slices.ContainsFunc(inventory.Awaited, func(until auction.Slot) bool {
+			if until == unretired {
+				return !m.isHandingOver() && len(m.former)+len(m.drained) == 0
+			}
 			return !slices.Contains(m.drained, until) && !slices.ContainsFunc(m.former, func(former Former) bool { return former.Until == until })
 		})
 	}

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -339,4 +341,52 @@ func TestAFollowerAuditsBeforeItDeletesAndALeaverDeletesNothing(t *testing.T) {
 			n.requireSafe()
 		}
 	}
+}
+
+// Relay 2 cannot retire the old roster until a quorum of the new one runs.
+func TestARefillWaitsForAVoterThatHasYetToRetireTheLastRoster(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addBid(5, 0, 1)
+	old := n.voters[2].machine
+	n.replace(false)
+	former := n.former
+	n.voters[0].machine, n.voters[2].machine, n.former = nil, old, nil
+	old.SetLatest(n.roster)
+	n.wipe(1)
+	n.wipe(3)
+	n.run(10 * time.Second)
+	assert.False(t, n.progress(1).Whole)
+	assert.Equal(t, repair.Refilling, n.voters[1].machine.WholeFrom())
+
+	n.former = former
+	n.start(0)
+	n.start(2)
+	for range 30 {
+		n.run(time.Second)
+		n.progress(2) // as its relay does
+	}
+	n.settle()
+	n.requireSafe()
+}
+
+// Relay 2 is the last to know of a leaver, and has lost its seat to relay 3.
+func TestRepairIsPendingWhileOnlyAFollowerKnowsOfALeaver(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addBid(5, 0)
+	n.replace(false)
+	var err error
+	n.roster, err = roster.New([]roster.Member{{ID: 3, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 4, Region: 2, Voter: true}, {ID: 2, Region: 2}})
+	require.NoError(t, err)
+	n.voters[0].machine, n.voters = nil, append(n.voters, &voter{})
+	n.start(2)
+	n.former = nil
+	for _, id := range n.roster.AllVoters() {
+		n.wipe(id)
+	}
+	n.run(time.Minute)
+	var breach error
+	if !n.isPending() {
+		breach = errors.New("nothing is pending, and a bid's only copy is at the silent leaver")
+	}
+	knownbug.Expect(t, "N20", breach)
 }

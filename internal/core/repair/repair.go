@@ -125,6 +125,13 @@ func (m *Machine) listAsked() {
 // SetLatest names the newest roster that is sure to take over. A relay that is left out of it may never retire its own, and must still be a source.
 func (m *Machine) SetLatest(latest *roster.Roster) { m.latest = latest }
 
+// unretired is the Until of a roster that has a successor, and is not yet a former one here.
+const unretired = 0
+
+func (m *Machine) isHandingOver() bool {
+	return !slices.Equal(m.roster.AllVoters(), m.latest.AllVoters())
+}
+
 // Release stops asking the former voters, once no bid depends on them.
 func (m *Machine) Release() {
 	for _, former := range m.former {
@@ -206,6 +213,9 @@ func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *I
 		if m.behind || m.needs(former) {
 			inventory.Awaited = append(inventory.Awaited, former.Until)
 		}
+	}
+	if m.isHandingOver() {
+		inventory.Awaited = append(inventory.Awaited, unretired)
 	}
 	m.send(now, auditor, Message{Inventory: inventory})
 }

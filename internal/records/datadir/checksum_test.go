@@ -2,12 +2,16 @@ package datadir
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
@@ -82,5 +86,39 @@ func TestAStartForgetsWhatADamagedFileSays(t *testing.T) {
 			_, found := m.start()
 			require.Equal(t, want, found.Records, damage)
 		}
+	}
+}
+
+// After a rollback the machine's memory still counts the saves of this release's last run.
+func TestAFolderThatAnEarlierReleaseHasRunOnSinceIsNotAnOlderOne(t *testing.T) {
+	for _, ranSince := range []bool{true, false} {
+		m := newMachine(t)
+		memory := m.memory
+		runEarlierRelease := func() {
+			m.reboot() // it has a memory of its own
+			d, _ := m.start()
+			require.NoError(t, errors.Join(d.Save(witnessOf("first", 1)), d.Close()))
+			name := filepath.Join(m.data(), sealFile)
+			text, err := os.ReadFile(name)
+			require.NoError(t, err)
+			unsummed, _, _ := strings.Cut(string(text), sumKey)
+			require.NoError(t, os.WriteFile(name, []byte(unsummed+"}"), 0o600))
+			m.memory = memory
+		}
+		if !ranSince {
+			runEarlierRelease()
+		}
+		m.shell("mv data aside; mkdir data")
+		d, _ := m.start()
+		d.Checkpoint(checkpointOf(1))
+		for slot := range auction.Slot(10) {
+			require.NoError(t, d.Save(witnessOf("first", slot)))
+		}
+		require.NoError(t, d.Close())
+		if m.shell("rm -r data; mv aside data"); ranSince {
+			runEarlierRelease()
+		}
+		_, found := m.start()
+		require.Equal(t, ranSince, found.Doubt == "", found.Doubt)
 	}
 }

@@ -115,6 +115,9 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 	}
 	var remembered image
 	d.memory, remembered = openMemory(volatile, path, owner)
+	if d.memory.predates(last.StampedAt) && sealedByEarlierRelease(path) {
+		remembered = image{} // an earlier release has run on the folder since, and keeps its own memory
+	}
 
 	d.version.Digest = digest(rosters)
 	at := last.find(rosters, len(found.Records))
@@ -295,6 +298,11 @@ func readSeal(path string) (last seal, err error) {
 		return seal{}, fmt.Errorf("read %s: %w", name, err)
 	}
 	return last, nil
+}
+
+func sealedByEarlierRelease(path string) bool {
+	text, err := os.ReadFile(filepath.Join(path, sealFile))
+	return err == nil && !strings.Contains(string(text), sumKey)
 }
 
 // readRosters finds no records in a file that is missing or damaged, which matches no seal that has some.

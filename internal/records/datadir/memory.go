@@ -76,6 +76,12 @@ func Forget(dataDir string, owner []byte) {
 	}
 }
 
+// predates reports whether the image was last written before a file's change time.
+func (m *memory) predates(changedAt int64) bool {
+	writtenAt, err := changeTime(m.path)
+	return err == nil && writtenAt < changedAt
+}
+
 func (m *memory) deleteAbandoned() {
 	others, _ := filepath.Glob(filepath.Join(filepath.Dir(m.path), "*"))
 	for _, other := range others {
