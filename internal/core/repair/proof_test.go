@@ -388,5 +388,5 @@ func TestRepairIsPendingWhileOnlyAFollowerKnowsOfALeaver(t *testing.T) {
 	if !n.isPending() {
 		breach = errors.New("nothing is pending, and a bid's only copy is at the silent leaver")
 	}
-	knownbug.Expect(t, "N20", breach)
+	knownbug.Expect(t, "N13", breach)
 }
