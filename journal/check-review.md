@@ -207,3 +207,37 @@ Each part was taken out in turn, and the tests of its package were run.
 
 The case that first showed T11's low row no longer got its higher header, because a cut-off relay now refuses a request with no date (C12). With a date that is a second old, and nothing else changed,
 it passes, and still fails on 5c96102. Its control passes on both.
+
+## The fixes since fbcf3d9
+
+Every test, check and mutant that lost or changed a line from fbcf3d9 to 959f16d was read by a second reader (a model), who had written none of them and changed none.
+
+### Weaker, because a right fix requires it
+
+| Change | Verdict |
+|---|---|
+| 9c4c92b: `available` asks for no attributes that a quorum overrules | P3 has said so since 5c96102. It is wider than it need be, since a dead voter counts though nobody heard it. Both of its seeds pass if only running voters count |
+| 9c4c92b: a voter is stuck until 400 ms after its slow checkpoint | Required by [68ad0ef](bugs/n-unclaimable-header.md), and its seed fails without the 400 ms. It is not counted, it excuses any `unavailable`, and the conditions do not name this refusal |
+| a3db0cb: the story of a dead relay signs whichever bid is served | Required by T11, as serving the higher was the bug. The record must still be what was signed |
+| a3db0cb: the mutant "a staged bid is not yet valid" also sends its copies as valid | A larger fault, so easier to catch. Staged receipts no longer count, so the old one would show nothing. That was judged on paper |
+| b65bbd0 dropped "at most one refusal waits at all" | Required, since not waiting failed valid bids. The bound was from aca9b62, and N11's own stands. No test now holds a refusal to 250 ms |
+
+### Weaker, and not by need
+
+| Change | Verdict |
+|---|---|
+| 9c4c92b: `available` asks only about an auction that some relay has | Its seed is a real refusal that the conditions do not cover. They excuse what is announced while every relay is down, and here one was up, and crashed 400 ms later. The excuse also goes by what relays have opened, so it would hide a bug that lost an auction everywhere. It belongs with C15, which is open |
+| 2afcc28: C11's two-way cut went from 600 to 450 ms, with other timings | The old story should have stayed. It hides nothing: as it was written it has no split at 2afcc28 or at 959f16d, nor have the new ones with cuts of 600 or 800 ms |
+| a3db0cb dropped the mutant "a bid that comes again is given time to be heard of", and kept the rule | Without the rule every `TestOneWinner` story passes, as do the tests of `visibility`, `replication`, `gossip` and `node`. Either it needs a test or it can go |
+| b3f187d dropped the check that a query with a limit works in a very long slot | The old test passes whole at 959f16d |
+
+Of the four cases of `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff`, only the coordinator's now fails without voiding, and with one of its two seeds.
+
+### As strict
+
+- 2e31a8b changes no check. It gives the simulator a look-up that real relays make, and only for a row that has had a steady second to arrive.
+- Four tests of `headers` stored a bid for a moment that was already proved, which now voids it. They expect the same answers, and a new test has the old order.
+- Four tests of `visibility` now hear marks meanwhile. They fail if the grace moves by 1 ms either way, goes by the relay's clock, or ignores a hold-up.
+- C11's expected failure is now a one-way cut at 15 timings. It shows what is left, and allows no other violation.
+- D1's mock has another name and is still expected to fail. Its old name is now a test that passes.
+- N9's case passes as it was first written, given the view's new fingerprint. The tests of N10, N11, N12, T12 and the old folder assert as much or more.
