@@ -231,6 +231,8 @@ Every test, check and mutant that lost or changed a line from fbcf3d9 to 959f16d
 | a3db0cb dropped the mutant "a bid that comes again is given time to be heard of", and kept the rule | Without the rule every `TestOneWinner` story passes, as do the tests of `visibility`, `replication`, `gossip` and `node`. Either it needs a test or it can go |
 | b3f187d dropped the check that a query with a limit works in a very long slot | The old test passes whole at 959f16d |
 
+The excuse for an auction that no relay has was then removed, only running voters now overrule attributes, and the old story and the query with a limit are back.
+
 Of the four cases of `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff`, only the coordinator's now fails without voiding, and with one of its two seeds.
 
 ### As strict

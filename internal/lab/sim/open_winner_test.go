@@ -97,6 +97,23 @@ func TestAFollowerThatOutlivesEveryVotersMemoryProvesLaterDates(t *testing.T) {
 	})
 }
 
+func TestOneWinnerThoughAnEntryRelayIsCutOffWhileItSimulates(t *testing.T) {
+	tell(t, func(s story) {
+		key, entry := s.open(1), s.voters(usEast)[0]
+		s.save(key, 1, usEast)
+		s.runFor(staleLimit)
+		s.simulation = 600 * ms
+		s.offer(s.newBid(key, 2, 1), entry)
+		s.runFor(250 * ms)
+		splits := s.countSplits(key, 1200*ms, 0)
+		s.cut(only(entry), only(entry).others, 600*ms)
+		s.cut(only(entry).others, only(entry), 600*ms)
+		if s.runFor(1500 * ms); *splits > 0 {
+			s.violate(Agreed, "%d dates had two winners", *splits)
+		}
+	})
+}
+
 // The receipts of the first try still count, so the entry relay's word alone makes the bid visible.
 func TestOneWinnerThoughARefusedBidIsSentAgain(t *testing.T) {
 	for _, region := range []roster.Region{usEast, euNorth, tokyo} {

@@ -36,11 +36,10 @@ func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool 
 		}
 		return !r.process.view.head.descendsFrom(on.chainBlock) || r.feed.changedAt > w.now-staleLimit && len(w.chain.parents[key.Slot]) > 1
 	}
-	// Only a quorum's attributes are served, and a node can be asked only about an auction that some relay still has.
+	// Only a quorum's attributes are served.
 	overrules := func(rival auction.Key) bool {
-		return rival != key && w.isQuorum(func(r *relay) bool { return r.process != nil && r.process.view.announces(rival) })
+		return rival != key && w.isQuorum(func(r *relay) bool { return r.up() && r.process.view.announces(rival) })
 	}
-	held := slices.ContainsFunc(w.relays, func(r *relay) bool { return r.up() && r.process.view.watched[key] })
 	return !w.isQuorum(elsewhere) && !slices.ContainsFunc(w.rivals(key), overrules) && slices.ContainsFunc(w.relays, func(r *relay) bool {
 		if !side(r) || r != p.relay && (!r.Voter || r.process.vouchesFrom > key.Slot || r.process.vouchingSince > since) {
 			return false
@@ -53,6 +52,6 @@ func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool 
 			return true
 		}
 		isPayload := w.inGloas(on.slot) && key.Parent == on.hash
-		return held && !on.wrong && !isPayload && r.feed.blockless.absentSince(since-lookupRetry)
+		return !on.wrong && !isPayload && r.feed.blockless.absentSince(since-lookupRetry)
 	})
 }

@@ -96,6 +96,12 @@ func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) {
 	require.NoError(t, n.relays[0].table.change(Received, addRow, rows[:maxScan+3]))
 	require.NoError(t, n.relays[1].table.change(Received, addRow, rows[maxScan:]))
 	q := All(Received)
+	limited := q
+	limited.Oldest, limited.Newest = 5, 5
+	best, err := n.relays[0].Find(t.Context(), limited)
+	require.NoError(t, err)
+	require.Len(t, best, q.Limit)
+
 	q.PastFirstSlot = true
 	var listed []Row
 	for more := true; more; {
