@@ -206,7 +206,8 @@ Each part was taken out in turn, and the tests of its package were run.
 | A disk's second start | Writing and reading the store's mark, and the tables' doubt | That a relay marks an old folder: `TestAFolderThatPeersKnowToBeOldAnswersNoQuery` now fails without that, or without the mark for a new folder |
 
 The case that first showed T11's low row no longer got its higher header, because a cut-off relay now refuses a request with no date (C12). With a date that is a second old, and nothing else changed,
-it passes, and still fails on 5c96102. Its control passes on both.
+it passed, and still failed on 5c96102. Since a3db0cb that relay rightly never serves the higher bid, so the case now signs whichever is served, and wants exactly that value in the row.
+A tester (a model) wrote that form, and another reader (a model) found it as strict. It fails on 5c96102.
 
 ## The fixes since fbcf3d9
 
