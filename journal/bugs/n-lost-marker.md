@@ -10,6 +10,9 @@
 
 **Tests.** `TestADatabaseThatHasLostItsMarkerIsGivenUpWhole`, which failed before the fix.
 
+**A sibling**, found by a tester of that change (a model): a manifest with a damaged end left the same wrong summaries, and a refill then passed over some records.
+A table that has lost data now counts its records anew: `TestACopyWhoseManifestIsCutShortCountsOnlyWhatItHas`. It is not set aside, since a power cut can tear a manifest at every voter at once.
+
 **Failed attempts.** None.
 
-**Cost.** None that was measured.
+**Cost.** A damaged table reads all of its records as it opens.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -73,16 +74,46 @@ func digestOf(record []byte) uint64 {
 type summaries struct {
 	mu  sync.Mutex
 	all [buckets]summary
+	// doubted is set once the database has lost data, which the stored summaries may still count.
+	doubted atomic.Bool
 }
 
 func (s *summaries) load(db *pebble.DB) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.all[:])
+	if s.doubted.Load() {
+		return s.recount(db)
+	}
 	return kv.Scan(db, bucket(0).key(summaryPrefix), bucket(buckets).key(summaryPrefix), kv.Ascending, func(key, value []byte) error {
 		_, err := binary.Decode(value, binary.BigEndian, &s.all[bucketOf(key)])
 		return err
 	})
+}
+
+// recount makes the summaries anew from the records, or a refill would pass over a bucket that seems complete.
+func (s *summaries) recount(db *pebble.DB) error {
+	err := kv.Scan(db, bucket(0).key(recordPrefix), bucket(buckets).key(recordPrefix), kv.Ascending, func(key, record []byte) error {
+		s.all[bucketOf(key)].replace(nil, record)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) (err error) {
+		for b, one := range &s.all {
+			encoded, _ := binary.Append(nil, binary.BigEndian, one) // numbers always encode
+			err = errors.Join(err, batch.Set(bucket(b).key(summaryPrefix), encoded, nil))
+		}
+		return err
+	})
+	s.doubted.Store(err != nil)
+	return err
+}
+
+func (t *Table) damaged() {
+	t.summaries.doubted.Store(true)
+	t.standing.forget()
 }
 
 func (s *summaries) get(b bucket) summary {

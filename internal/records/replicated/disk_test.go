@@ -156,3 +156,32 @@ func TestACopyWhoseManifestHasLostAFlushIsNotWhole(t *testing.T) {
 		require.NoError(t, table.Close())
 	}
 }
+
+// The newest log's summary of a bucket counts the records that went with the manifest's end, so a refill would pass it over.
+func TestACopyWhoseManifestIsCutShortCountsOnlyWhatItHas(t *testing.T) {
+	disk, keys := vfs.NewMem(), []uint32{0, buckets, 2 * buckets, 3 * buckets} // all of one bucket
+	for _, key := range keys {
+		table := openAt(t, disk, "/table")
+		require.NoError(t, table.Absorb(list(record(key, 1))))
+		require.NoError(t, table.Close())
+	}
+	found, err := pebble.Peek("/table", disk)
+	require.NoError(t, err)
+	info, err := disk.Stat(found.ManifestFilename)
+	require.NoError(t, err)
+	file, err := disk.OpenReadWrite(found.ManifestFilename, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{0xde, 0xad}, info.Size()-2)
+	require.NoError(t, errors.Join(err, file.Close()))
+	for range 2 {
+		table, held := openAt(t, disk, "/table"), 0
+		for _, key := range keys {
+			if holds(table, record(key, 1)) {
+				held++
+			}
+		}
+		require.Less(t, held, len(keys))
+		require.Equal(t, held, table.Count())
+		require.NoError(t, table.Close())
+	}
+}

@@ -101,7 +101,7 @@ func Open(config Config) (t *Table, err error) {
 	}
 	t.reachedAt.Store(new(time.Now()))
 	t.db, err = kv.Open(kv.Config{
-		Name: config.Name, Dir: config.Dir, Format: formatVersion, Blank: partialKey, Opened: t.loading(), Damaged: t.standing.forget, Logger: config.Logger,
+		Name: config.Name, Dir: config.Dir, Format: formatVersion, Blank: partialKey, Opened: t.loading(), Damaged: t.damaged, Logger: config.Logger,
 		Options: cmp.Or(config.Options, &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64}),
 	})
 	if err != nil {
