@@ -274,6 +274,37 @@ func TestANewVoterTakesAnothersWordThatAFormerOneIsDrained(t *testing.T) {
 	n.requireSafe()
 }
 
+// The backup still names a leaver on which no bid depends, and which is gone.
+func TestAnOldBackupDoesNotMakeVotersWaitForADrainedLeaver(t *testing.T) {
+	isLeftPending := func(peersRestart bool) bool {
+		n := newNetwork(t, 1, 1, 1, 1)
+		n.addSavedBids(20)
+		n.replace(false)
+		n.settle()
+		former := n.former
+		n.voters[0].machine, n.former = nil, nil
+		for id := roster.RelayID(2); id <= 3; id++ {
+			if n.voters[id].machine.Release(); peersRestart {
+				n.start(id)
+			}
+		}
+		n.former, n.voters[1].restored = former, true
+		n.start(1)
+		for range 20 {
+			n.closeSlot()
+			n.run(12 * time.Second)
+			n.isPending() // a refill ends only as its progress is read
+		}
+		return n.isPending()
+	}
+	require.False(t, isLeftPending(false))
+	var breach error
+	if isLeftPending(true) {
+		breach = errors.New("REPAIR is above 0 after four minutes")
+	}
+	knownbug.Expect(t, "N14", breach)
+}
+
 // A voter that starts on an empty disk after the old roster has been retired never learns of that.
 func TestVotersThatKnowOfNoLeaverWaitWhileAnotherAwaitsOne(t *testing.T) {
 	for _, knowerDies := range []bool{false, true} {
