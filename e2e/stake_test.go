@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
@@ -153,8 +156,17 @@ func TestAStakeThatBelongsToAnotherAddressIsNeitherBidNorToppedUp(t *testing.T) 
 }
 
 func TestAProposerThatCountsOnlyStakeGetsItsEnvelopes(t *testing.T) {
-	h, _ := play(t, "--scenario", "gloas-stake", "--slots", "5")
-	require.ElementsMatch(t, []uint64{1, 2, 5}, slices.Compact(slices.Sorted(slices.Values(publishedSlots(h)))))
+	sold := []uint64{1, 2, 5}
+	// One seed in 64 has every proposer tell only the chain, which leaves P4's first rule nothing to judge.
+	var seed uint64
+	tellsARelay := func(slot uint64) bool {
+		return traffic.Rand(seed, "chain only", slot).Float64() >= traffic.Kestrel().Proposer.ChainOnlyShare
+	}
+	for seed == 0 || !slices.ContainsFunc(sold, tellsARelay) {
+		seed = rand.Uint64N(1e9)
+	}
+	h, _ := play(t, "--scenario", "gloas-stake", "--slots", "5", "--seed", strconv.FormatUint(seed, 10))
+	require.ElementsMatch(t, sold, slices.Compact(slices.Sorted(slices.Values(publishedSlots(h)))))
 	require.Len(t, h.Resumes, 1)
 	lost := slices.DeleteFunc(slices.Clone(h.Debts), (*history.Debt).Repaid)
 	require.Len(t, lost, 1)

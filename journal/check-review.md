@@ -244,3 +244,8 @@ Of the four cases of `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff`, only th
 - C11's expected failure is now a one-way cut at 15 timings. It shows what is left, and allows no other violation.
 - D1's mock has another name and is still expected to fail. Its old name is now a test that passes.
 - N9's case passes as it was first written, given the view's new fingerprint. The tests of N10, N11, N12, T12 and the old folder assert as much or more.
+
+## The stake's scenario
+
+`TestAProposerThatCountsOnlyStakeGetsItsEnvelopes` failed once, with seed 550860771 and no violation. All three of its proposers had told only the chain, as with one seed in 64, so P4 had no evidence.
+The test now draws again for such a seed. A second reader (a model) found it as strict: it drops only runs that no relay could pass.
