@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -244,6 +245,9 @@ func (f *follower) subscribe(ctx context.Context, trusted bool) (io.ReadCloser, 
 	defer stop()
 	poller.Go(func() { f.pollHead(polling, trusted) })
 	stream, _, err := f.feed.node.openEvents(withSocket(ctx, func(s *eventSocket) { f.feed.socket.Swap(s).release() }), eventsPath)
+	if err == nil || hasStatus(err, http.StatusBadRequest) {
+		f.feed.node.losesQueries.Store(err != nil)
+	}
 	return stream, err
 }
 

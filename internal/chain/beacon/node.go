@@ -44,6 +44,9 @@ type node struct {
 	unsafe bool
 	// client is the node's version in lower case, or nil unless the last request for it was answered.
 	client atomic.Pointer[string]
+	// losesQueries is set from a 400 for the event stream until one opens. Behind a proxy that drops a URL's query,
+	// a node finds no topics, and would make only gossip's checks of a block.
+	losesQueries atomic.Bool
 	// withheld is the latest block that the node called an equivocation, and enveloped the latest whose envelope it took.
 	withheld, enveloped atomic.Pointer[auction.Hash]
 	// looking is set, by slot, while it is asked what it holds, and heard has the votes that it has announced.

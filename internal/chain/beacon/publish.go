@@ -23,44 +23,6 @@ const publishPath = "/eth/v2/beacon/blocks?broadcast_validation=consensus_and_eq
 // blamePatience is how long the other nodes have to contradict one that blames the payload. One of them may be hung.
 const blamePatience = 750 * time.Millisecond
 
-// ErrNoValidation is the problem of a node that ignores broadcast_validation.
-var ErrNoValidation = errors.New("it is Caplin, which broadcasts blocks without validating them, so an invalid block could expose a payload")
-
-// AllowUnsafePublishing lets the client use nodes that have ErrNoValidation.
-// It must come before any call to Follow or Publish.
-func (c *Client) AllowUnsafePublishing() {
-	for _, f := range c.feeds {
-		f.node.unsafe = true
-	}
-}
-
-// checkValidates goes by the client's name, since a node that fails a trial has broadcast the trial block.
-func (n *node) checkValidates(ctx context.Context) error {
-	var reply struct{ Version string }
-	err := n.get(ctx, "/eth/v1/node/version", &reply)
-	if err == nil && reply.Version == "" {
-		err = errors.New("it does not say which client it is")
-	}
-	if err == nil {
-		n.client.Store(new(strings.ToLower(reply.Version)))
-	} else {
-		n.client.Store(nil) // another client may have taken its place
-	}
-	switch {
-	case n.unsafe:
-		return nil
-	case err == nil && n.mayBe("caplin"):
-		return ErrNoValidation
-	}
-	return err
-}
-
-// mayBe is true of a node that has not said which client it is.
-func (n *node) mayBe(name string) bool {
-	client := n.client.Load()
-	return client == nil || strings.Contains(*client, name)
-}
-
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
 // proves it valid and public. The sending outlives ctx. The detail explains any other verdict.
 func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
@@ -112,7 +74,10 @@ func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Con
 func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (auction.Verdict, string) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if n.mayBe("caplin") {
+	if n.losesQueries.Load() && !n.unsafe {
+		return auction.Unreachable, errLosesQueries.Error()
+	}
+	if client := n.client.Load(); client == nil || whyUnsafe(*client) != nil {
 		asked := time.Now()
 		if err := n.checkValidates(ctx); err != nil {
 			return auction.Unreachable, whyUnreachable(err)

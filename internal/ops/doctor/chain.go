@@ -77,6 +77,8 @@ func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFind
 	switch node := awaitAttributes(ctx, client); {
 	case node.Slot > 0:
 		f.finding = fmt.Sprintf("sends payload attributes, for slot %d", node.Slot)
+	case node.Problem == beacon.ErrOldLodestar.Error():
+		f.finding, f.fix = node.Problem, "upgrade it"
 	case node.Problem == beacon.ErrNoValidation.Error():
 		f.finding, f.fix = node.Problem, "use another client, or on a test chain set unsafe_publishing"
 	case time.Now().Before(f.network.GenesisTime):

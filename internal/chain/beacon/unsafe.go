@@ -1,0 +1,75 @@
+package beacon
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The problems of nodes that would make an invalid block's payload public.
+var (
+	ErrNoValidation = errors.New("it is Caplin, which broadcasts blocks without validating them, so an invalid block could expose a payload")
+	ErrOldLodestar  = errors.New("it is Lodestar before 1.47.0, which broadcasts blocks without checking their signatures, so an invalid block could expose a payload")
+	errLosesQueries = errors.New("it refuses the event stream's topics, so a proxy may also drop the query that has a block validated")
+)
+
+var lodestarRelease = regexp.MustCompile(`lodestar/v?(\d+)\.(\d+)`)
+
+// whyUnsafe takes a node's version in lower case. A fork or a proxy may put its own name first.
+func whyUnsafe(client string) error {
+	switch {
+	case strings.Contains(client, "caplin"):
+		return ErrNoValidation
+	case strings.Contains(client, "lodestar") && slices.Compare(releaseOfLodestar(client), []int{1, 47}) < 0:
+		return ErrOldLodestar
+	}
+	return nil
+}
+
+// releaseOfLodestar returns the major and minor version, or nothing.
+func releaseOfLodestar(client string) (release []int) {
+	if match := lodestarRelease.FindStringSubmatch(client); match != nil {
+		for _, digits := range match[1:] {
+			number, _ := strconv.Atoi(digits)
+			release = append(release, number)
+		}
+	}
+	return release
+}
+
+// AllowUnsafePublishing lets the client use nodes that may broadcast an invalid block.
+// It must come before any call to Follow or Publish.
+func (c *Client) AllowUnsafePublishing() {
+	for _, f := range c.feeds {
+		f.node.unsafe = true
+	}
+}
+
+// checkValidates goes by the client's name, since a node that fails a trial has broadcast the trial block.
+func (n *node) checkValidates(ctx context.Context) error {
+	var reply struct{ Version string }
+	err := n.get(ctx, "/eth/v1/node/version", &reply)
+	client := strings.ToLower(reply.Version)
+	if err == nil && client == "" {
+		err = errors.New("it does not say which client it is")
+	}
+	if err == nil {
+		n.client.Store(&client)
+		err = whyUnsafe(client)
+	} else {
+		n.client.Store(nil) // another client may have taken its place
+	}
+	if n.unsafe {
+		return nil
+	}
+	return err
+}
+
+// mayBe is true of a node that has not said which client it is.
+func (n *node) mayBe(name string) bool {
+	client := n.client.Load()
+	return client == nil || strings.Contains(*client, name)
+}
