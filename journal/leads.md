@@ -16,7 +16,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 - A slot's story may say `delivered` for a block that never became any node's head, if the next slot builds on a late block that was never one of this slot's parents.
 - Registrations' timestamps, read-back proofs and the epoch of the duties go by the relay's own clock. A wrong one may give a final 400 or 401.
-- With no simulator, a Gloas bid with a wrong gas limit that is saved before the parent's is known may leave its auction with no header.
 - A node that needs over 5 s for 2,048 keys may never let a large batch register.
 - A wait for attributes that is cancelled counts as one in vain, so that sender's next early bid is refused at once.
 - With five or more voters, a dead peer's word that it awaits a leaver may keep a voter refilling while `REPAIR` is 0.

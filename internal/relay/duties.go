@@ -51,12 +51,15 @@ func (r *Relay) shareDuties(ctx context.Context) {
 func (r *Relay) borrowDuties(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.network.SlotDuration)
 	defer cancel()
-	voters := slices.DeleteFunc(slices.Clone(r.home().Members().AllVoters()), func(id roster.RelayID) bool { return id == r.setup.Self.ID })
-	_, _ = hedge.First(ctx, voters, lenderPatience, func(ctx context.Context, voter roster.RelayID) (lentDuties, error) {
+	_, _ = hedge.First(ctx, r.otherVoters(), lenderPatience, func(ctx context.Context, voter roster.RelayID) (lentDuties, error) {
 		lent, err := askDuties.Call(ctx, r.calls, voter, struct{}{})
 		if err == nil && !r.beacon.Borrow(lent.Duties) {
 			err = errNoDuties // the next voter may have both epochs
 		}
 		return lent, err
 	})
+}
+
+func (r *Relay) otherVoters() []roster.RelayID {
+	return slices.DeleteFunc(slices.Clone(r.home().Members().AllVoters()), func(id roster.RelayID) bool { return id == r.setup.Self.ID })
 }

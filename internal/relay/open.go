@@ -112,6 +112,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.stakeBook.Close)
 	r.auctions = terms.New(r.beacon, wishes{r}, r.log)
+	r.auctions.Simulated, r.auctions.BorrowGasLimit = r.simulator != nil, r.borrowGasLimit
+	askGasLimit.Handle(r.calls, r.lendGasLimit)
 	closers = append(closers, r.auctions.Close)
 	if err := patiently(r.openBuilders); err != nil {
 		return closeAll, err

@@ -10,7 +10,9 @@ one failed version request, a relay took Grandine's holding of a block for a bro
 **Fix.** No client of a beacon node or simulator follows a redirect. A 200 counts only with no body, or with only a status in it, and an envelope that is looked up must
 name its block. A node that has not said which client it is gets no block and vouches for none. Caplin and Grandine are recognised anywhere in a version, since a fork or a proxy may put its own name first.
 
-**Still open:** another node that broadcasts without checking. No request can find it in time. Take a sound node, and one that makes only gossip's checks, as it would behind a proxy that drops the query.
+[Old Lodestars, and nodes behind a proxy that drops queries](n-unchecked-broadcasts.md), were later found to be such nodes, and are refused too.
+
+**Still open:** another node that broadcasts without checking. No request can find it in time. Take a sound node, and one of the same name that reads the query and then makes only gossip's checks.
 They answer alike to everything but a block that the slot's proposer has signed and that fails only the state transition. A relay cannot make such a block, and with no beacon state cannot tell
 one from a valid block. So it must give a proposer's block to both nodes or to neither, and the second has made the payload public before it answers.
 

@@ -36,7 +36,7 @@ const (
 var (
 	unconfirmed     = auction.Refuse(auction.Unavailable, "this relay has yet to hear from a quorum what the slot's proposer has registered")
 	unannounced     = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
-	unknownGasLimit = auction.Refuse(auction.Unavailable, "the proposer has changed its gas limit, and this relay's beacon nodes have not given the parent's")
+	unknownGasLimit = auction.Refuse(auction.Unavailable, "this bid's gas limit cannot be checked yet: no beacon node has given the parent's")
 )
 
 // Chain is a relay's beacon nodes.
@@ -58,6 +58,11 @@ type Registry interface {
 
 // Auctions are the open auctions' terms. They are safe for concurrent use.
 type Auctions struct {
+	// Simulated is set, before use, if a block simulator checks each bid's gas limit too.
+	Simulated bool
+	// BorrowGasLimit, if set before use, asks other relays for their ParentGasLimit.
+	BorrowGasLimit func(context.Context, auction.Key) uint64
+
 	chain    Chain
 	registry Registry
 	logger   *slog.Logger
@@ -82,7 +87,7 @@ type terms struct {
 	// only until parentAwaited is closed.
 	parentGasLimit atomic.Uint64
 	parentAwaited  chan struct{}
-	// parentTried is closed once the look-up has ended.
+	// parentTried is closed once the limit is known, or the look-up has given up.
 	parentTried chan struct{}
 }
 
@@ -105,20 +110,6 @@ func (a *Auctions) Open(opening auction.Opening) {
 	a.chain.Watch(opening.Key, attributes.ParentRoot)
 	go a.lookUpParent(t)
 	go a.lookUpRegistration(t)
-}
-
-func (a *Auctions) lookUpParent(t *terms) {
-	stopWaiting := sync.OnceFunc(func() { close(t.parentAwaited) })
-	defer stopWaiting()
-	defer close(t.parentTried)
-	time.AfterFunc(parentPatience, stopWaiting)
-	ctx, cancel := context.WithTimeout(context.Background(), a.chain.Network().SlotDuration)
-	defer cancel()
-	limit, err := a.chain.ParentGasLimit(ctx, t.attributes)
-	if err != nil {
-		a.logger.Warn("bids' gas limits went unchecked: no beacon node gave the parent block", "slot", t.attributes.Slot, "error", err)
-	}
-	t.parentGasLimit.Store(limit)
 }
 
 // lookUpRegistration tries for as long as the auction is held.
@@ -271,7 +262,7 @@ func (a *Auctions) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Regist
 func (a *Auctions) judge(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
 	newest, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
 	switch {
-	case registered && t.suitsEitherGasLimit(trace, newest) && !t.awaitParent():
+	case registered && (t.suitsEitherGasLimit(trace, newest) || !a.Simulated && t.missesTarget(trace, newest)) && !t.awaitParent():
 		return newest, unknownGasLimit
 	case registered && t.check(trace, newest) == nil:
 		return newest, nil
@@ -281,21 +272,6 @@ func (a *Auctions) judge(t *terms, trace *eth.SignedTrace) (eth.Registration, er
 		return newest, a.unregistered(trace.Slot)
 	}
 	return newest, t.check(trace, newest)
-}
-
-// suitsEitherGasLimit reports that only the parent's gas limit can tell which registration a bid was built for.
-// A simulator that is given the wrong one fails a valid block.
-func (t *terms) suitsEitherGasLimit(trace *eth.SignedTrace, newest eth.Registration) bool {
-	return t.atOpening != nil && t.atOpening.GasLimit != newest.GasLimit &&
-		trace.Suits(t.attributes, newest) == nil && trace.Suits(t.attributes, *t.atOpening) == nil
-}
-
-func (t *terms) awaitParent() (known bool) {
-	select {
-	case <-t.parentTried:
-	case <-time.After(lookupLimit):
-	}
-	return t.parentGasLimit.Load() != 0
 }
 
 func (t *terms) check(trace *eth.SignedTrace, registration eth.Registration) error {

@@ -142,11 +142,12 @@ func TestARegistrationThatChangesBindsFromTheNextAuction(t *testing.T) {
 	})
 }
 
-func TestASlowBeaconNodeHoldsBidsOnlyBriefly(t *testing.T) {
+func TestASlowBeaconNodeHoldsSimulatedBidsOnlyBriefly(t *testing.T) {
 	w, trace := &world{parentDelay: time.Second}, traceFor(attributes, registered)
 	w.here.Store(&registered)
 	trace.GasLimit++
 	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		a.Simulated = true
 		start := time.Now()
 		require.Empty(t, refusalOf(a, trace))
 		require.Equal(t, parentPatience, time.Since(start))

@@ -1,0 +1,16 @@
+# One bid with a wrong gas limit left a Gloas auction with no header
+
+**Found by** a reader of the code (a model), and reproduced on running relays by a tester of the clients and by a developer (models).
+
+**How it showed.** With no simulator, the entry relay's node was slow to give the parent block, or never gave it. A listed builder's bid with a wrong gas limit was saved, and a valid lower bid got `outbid`.
+Every relay that knew the parent then refused the proposer. Before Gloas such a bid would be served, and the proposer's node may drop it.
+
+**Cause.** After 50 ms, an unknown parent passed every gas limit.
+
+**Fix.** With no simulator, a bid waits for the parent's limit unless it has the registered limit itself. A valid block moves its limit by a step at most, so one that has reached the target is right whatever the parent had.
+A relay whose nodes are late takes the limit from a rival auction on the same parent, or from a voter, so one that has lost its nodes still takes bids (`chain/terms/gaslimit.go`).
+
+**Tests.** `TestWithNoSimulatorAGasLimitIsCheckedBeforeItsBidIsTaken` and `TestARivalAuctionOnAnUnknownRootHoldsNoBid`. On running relays, with every node 800 ms slow or with the entry relay's failing, the wrong bid now gets 400 and the valid one is served.
+
+**Cost.** With no simulator, a bid that has not reached the registered limit waits for some relay's node, and gets `unavailable` after 2 s. No node can give the parent of a chain's first block, or one behind nine withheld payloads.
+A block that jumps to the registered limit while the parent's is unknown is invalid, and may still be saved: see [D12](d12-failed-payment.md).
