@@ -41,10 +41,10 @@ type hearing struct {
 	awaited  []*question
 	opinions chan opinion
 	pings    chan *question
-	// refused is the first refusal that is not final.
-	passed, refused *opinion
-	refusedAt       time.Time
-	failure         error
+	// decided is the earliest node's pass or refusal by rule, and refused the first of any other refusals.
+	decided, refused *opinion
+	refusedAt        time.Time
+	failure          error
 }
 
 // consult returns the verdict against a block, or nil if it is good. It calls stepAside when only a second opinion is left.
@@ -58,14 +58,12 @@ func (s *Simulator) consult(ctx context.Context, fork eth.Fork, request body, st
 	h := &hearing{Simulator: s, fork: fork, request: request, opinions: make(chan opinion, len(s.urls)), pings: make(chan *question, len(s.urls))}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if ruling := h.run(ctx, stepAside); ruling != nil {
-		return ruling, nil
-	}
+	h.run(ctx, stepAside)
 	return h.conclude()
 }
 
-// run gathers opinions until no more are needed or can be waited for. It returns a verdict that is final, if one comes.
-func (h *hearing) run(ctx context.Context, stepAside func()) *rpcError {
+// run gathers opinions until no more are needed or can be waited for.
+func (h *hearing) run(ctx context.Context, stepAside func()) {
 	for late := h.askNext(ctx); len(h.awaited) > 0; {
 		select {
 		case o := <-h.opinions:
@@ -73,9 +71,6 @@ func (h *hearing) run(ctx context.Context, stepAside func()) *rpcError {
 				continue // it was cut short
 			}
 			h.standings[o.node].answered()
-			if o.verdict != nil && o.verdict.isByRule() {
-				return o.verdict
-			}
 			if h.note(o); o.err == nil {
 				stepAside()
 			}
@@ -88,37 +83,37 @@ func (h *hearing) run(ctx context.Context, stepAside func()) *rpcError {
 			for _, q := range h.awaited {
 				h.standings[q.node].missed(q)
 			}
-			return nil
+			return
 		case <-ctx.Done():
 			h.failure = ctx.Err() // the block may be what is slow, so no node is marked
-			return nil
+			return
 		}
 	}
-	return nil
 }
 
 func (h *hearing) note(o opinion) {
 	switch {
 	case o.err != nil:
 		h.failure = o.err
-	case o.verdict == nil:
-		h.passed = &o
+	case h.decided != nil && o.node > h.decided.node:
+	case o.verdict == nil || o.verdict.isByRule():
+		h.decided = &o
 	case h.refused == nil:
 		h.refused, h.refusedAt = &o, time.Now()
 	}
-	// Only an earlier node can overrule a pass.
-	h.awaited = slices.DeleteFunc(h.awaited, func(q *question) bool { return q == o.question || h.passed != nil && q.node > h.passed.node })
+	// Only an earlier node can overrule a decision.
+	h.awaited = slices.DeleteFunc(h.awaited, func(q *question) bool { return q == o.question || h.decided != nil && q.node > h.decided.node })
 }
 
 // closing fires when every awaited node has had its time to contradict the opinion that there is.
 func (h *hearing) closing() <-chan time.Time {
-	if h.passed == nil && h.refused == nil {
+	if h.decided == nil && h.refused == nil {
 		return nil
 	}
 	wait := time.Nanosecond
 	for _, q := range h.awaited {
 		from, allowed := q.askedAt, objectionTime
-		if h.passed == nil && h.refusedAt.After(from) {
+		if h.decided == nil && h.refusedAt.After(from) {
 			from = h.refusedAt
 		}
 		if q.resting {
@@ -131,7 +126,7 @@ func (h *hearing) closing() <-chan time.Time {
 
 // askNext asks the next node, and goes on while they are resting. It returns when the last will be late.
 func (h *hearing) askNext(ctx context.Context) (late <-chan time.Time) {
-	for h.passed == nil && h.asked < len(h.urls) {
+	for h.decided == nil && h.asked < len(h.urls) {
 		q := &question{node: h.asked, askedAt: time.Now(), rest: h.standings[h.asked].next()}
 		h.asked, h.awaited = h.asked+1, append(h.awaited, q)
 		go func() {
@@ -154,10 +149,12 @@ func (h *hearing) askNext(ctx context.Context) (late <-chan time.Time) {
 
 func (h *hearing) conclude() (*rpcError, error) {
 	switch {
-	case h.passed != nil && h.refused != nil:
-		h.logger.Warn("a simulator passed a block that another refused", "simulator", h.passed.node+1, "refusal", h.refused.verdict.Message)
+	case h.decided != nil && h.decided.verdict != nil:
+		return h.decided.verdict, nil
+	case h.decided != nil && h.refused != nil:
+		h.logger.Warn("a simulator passed a block that another refused", "simulator", h.decided.node+1, "refusal", h.refused.verdict.Message)
 		return nil, nil
-	case h.passed != nil:
+	case h.decided != nil:
 		return nil, nil
 	case h.refused != nil:
 		return h.refused.verdict, nil

@@ -75,6 +75,14 @@ func TestALaxNodeDoesNotOverruleAStrictOneByBeingFaster(t *testing.T) {
 	})
 }
 
+func TestAStrictNodeDoesNotOverruleAnEarlierOneByBeingFaster(t *testing.T) {
+	for takes, want := range map[time.Duration]auction.Code{900 * time.Millisecond: "", 1100 * time.Millisecond: auction.SimulationFailed} {
+		synctest.Test(t, func(t *testing.T) {
+			require.Equal(t, want, codeOf(pairOf(after(takes, passing), underpaid).Validate(t.Context(), block)))
+		})
+	}
+}
+
 // flood sends blocks 20 ms apart, and counts their answers and those that took long.
 func flood(t *testing.T, s *Simulator, block Block, blocks int) (answers map[auction.Code]int, slow int) {
 	var mu sync.Mutex
