@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
@@ -16,7 +18,8 @@ import (
 
 const (
 	validatorsPath = "/eth/v1/beacon/states/head/validators"
-	keysPerRequest = 2048
+	// A node that is too slow for keysPerRequest is asked for an eighth as many, down to fewestKeys.
+	keysPerRequest, fewestKeys = 2048, 32
 )
 
 type validator struct {
@@ -31,7 +34,7 @@ func (c *Client) Validators(ctx context.Context, keys []auction.PublicKey) ([]bo
 	known := make([]bool, 0, len(keys))
 	for some := range slices.Chunk(keys, keysPerRequest) {
 		found, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (map[auction.PublicKey]bool, error) {
-			found, err := n.activeOrPending(ctx, some)
+			found, err := n.activeOrPendingInTime(ctx, some)
 			if err == nil && slices.ContainsFunc(some, func(key auction.PublicKey) bool { return !found[key] }) {
 				err = c.checkAbsence(ctx, n)
 			}
@@ -45,6 +48,26 @@ func (c *Client) Validators(ctx context.Context, keys []auction.PublicKey) ([]bo
 		}
 	}
 	return known, nil
+}
+
+// activeOrPendingInTime asks about fewer keys at a time once a request has run out of time.
+func (n *node) activeOrPendingInTime(ctx context.Context, keys []auction.PublicKey) (map[auction.PublicKey]bool, error) {
+	all := make(map[auction.PublicKey]bool, len(keys))
+	for most := len(keys); len(keys) > 0; {
+		most = min(most, len(keys))
+		started := time.Now()
+		found, err := n.activeOrPending(ctx, keys[:most])
+		switch {
+		case err == nil:
+			maps.Copy(all, found)
+			keys = keys[most:]
+		case time.Since(started) >= requestTimeout && most > fewestKeys && ctx.Err() == nil:
+			most = max(most/8, fewestKeys)
+		default:
+			return nil, err
+		}
+	}
+	return all, nil
 }
 
 func (n *node) activeOrPending(ctx context.Context, keys []auction.PublicKey) (map[auction.PublicKey]bool, error) {

@@ -268,7 +268,7 @@ func (a *Auctions) judge(t *terms, trace *eth.SignedTrace) (eth.Registration, er
 		return newest, nil
 	case t.atOpening != nil && t.check(trace, *t.atOpening) == nil:
 		return *t.atOpening, nil
-	case !registered:
+	case !registered && trace.Proposer == t.attributes.Proposer:
 		return newest, a.unregistered(trace.Slot)
 	}
 	return newest, t.check(trace, newest)

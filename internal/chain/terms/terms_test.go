@@ -262,3 +262,9 @@ func TestALookUpThatWaitsForADeadVoterCostsNoBid(t *testing.T) {
 		time.Sleep(lookupLimit)
 	})
 }
+
+func TestABidIsNotCalledUnregisteredForAProposerThatItDoesNotName(t *testing.T) {
+	trace := traceFor(attributes, registered)
+	trace.Proposer[0]++
+	inAuction(t, &world{}, func(t *testing.T, a *Auctions) { require.Equal(t, auction.WrongProposer, refusalOf(a, trace)) })
+}

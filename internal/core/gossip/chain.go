@@ -27,7 +27,7 @@ const (
 var dissenting = auction.Refuse(auction.Unavailable,
 	"this relay's beacon node has left this parent, and most regions have yet to say that theirs have: if yours is still on it, bid elsewhere")
 
-// The builder's node may be the first to announce that the reorg has kept the parent hash.
+// The client's node may be the first to announce that the reorg has kept the parent hash.
 var unreplaced = auction.Refuse(auction.Unavailable, "a reorg has taken this parent's beacon block, and no beacon node has announced the slot's new parent yet")
 
 // Unvouched refuses a parent that may have left the chain unheard.
@@ -153,15 +153,22 @@ func (g *Gossip) WhyAbandoned(key auction.Key) *auction.Refusal {
 		return dissenting
 	case g.mayBeBack(key):
 		return g.WhyStale()
-	case !g.isReplaced(key):
+	}
+	return g.WhyGone(key.Slot)
+}
+
+// WhyGone returns the refusal for a slot's parent hash whose every known block has left the chain.
+// It is final once some feed has announced a parent that stands, for that slot or a later one.
+func (g *Gossip) WhyGone(slot auction.Slot) *auction.Refusal {
+	if !g.AnyStands(func(other auction.Key) bool { return other.Slot >= slot }) {
 		return unreplaced
 	}
 	return auction.ParentGone
 }
 
-// isReplaced reports whether some feed has announced a parent that stands, for an auction's slot or a later one.
-func (g *Gossip) isReplaced(key auction.Key) bool {
-	return g.tips.AnyAnnounced(func(other auction.Key) bool { return other.Slot >= key.Slot && g.Standing(other) != tips.Abandoned })
+// AnyStands reports whether some auction that a feed announces, and that is not abandoned, meets a condition.
+func (g *Gossip) AnyStands(meets func(auction.Key) bool) bool {
+	return g.tips.AnyAnnounced(func(key auction.Key) bool { return meets(key) && g.Standing(key) != tips.Abandoned })
 }
 
 // WhyOverruled returns the refusal, if any, for a bid on attributes that no relay would serve.

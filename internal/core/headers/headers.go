@@ -75,6 +75,9 @@ func (s *Server) Ask(id host.RequestID, q Query) {
 func (s *Server) answer(r *request) (answered bool) {
 	h, choice := s.host, s.gossip.Choose(r.Key)
 	refusal := s.whyNotServe(r.Key.Slot, choice)
+	if refusal == auction.ParentGone {
+		refusal = s.gossip.WhyGone(r.Key.Slot)
+	}
 	if refusal == nil && r.ToSign && h.NetworkTime > s.lastCall(r.Key.Slot) {
 		refusal = s.window.Doubt(r.Key.Slot, askedLate)
 	}
@@ -82,7 +85,7 @@ func (s *Server) answer(r *request) (answered bool) {
 		refusal = s.whyNotDeliver(r.Key.Slot)
 	}
 	if refusal == nil && choice.Auction != nil {
-		refusal = r.mismatch(choice.Auction.Opening)
+		refusal = s.whyNotUse(r.Query, choice.Auction)
 	}
 	switch {
 	case refusal == nil && choice.Auction == nil:
@@ -95,6 +98,19 @@ func (s *Server) answer(r *request) (answered bool) {
 		return false
 	}
 	return true
+}
+
+// whyNotUse says why a query cannot use the auction that is served. That is not final while some feed
+// announces the root that it names, since the quorum for another may be of voters that are dead or behind.
+func (s *Server) whyNotUse(q Query, served *window.Auction) *auction.Refusal {
+	refusal := q.mismatch(served.Opening)
+	if refusal != nil && s.gossip.AnyStands(func(key auction.Key) bool {
+		rival := s.window.Find(key)
+		return key.Bare() == q.Key.Bare() && (!rival.IsOpen() || q.mismatch(rival.Opening) == nil)
+	}) {
+		return disputed
+	}
+	return refusal
 }
 
 // lastCall is the last moment at which a proposer is served.

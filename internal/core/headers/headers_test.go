@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+	"github.com/tollgate-relay/tollgate/internal/core/tips"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -108,11 +109,13 @@ func TestAProposerIsLeftATwelfthOfTheSlotToSign(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Refusal: askedLate}, {Request: 2, Bid: bid}}, r.answers())
 }
 
+// wanting names a root, for which an auction's attributes stand in.
+func wanting(root auction.Hash) Query {
+	return Query{Key: key.Bare(), ParentRoot: &root, RootOf: func(served *auction.Opening) (auction.Hash, bool) { return served.Key.Attributes, true }}
+}
+
 func TestAnAskerThatCannotUseTheServedAuctionIsRefusedThoughItIsEmpty(t *testing.T) {
 	r := newRelay().at(start).refresh()
-	wanting := func(wanted auction.Hash) Query {
-		return Query{Key: key.Bare(), ParentRoot: &wanted, RootOf: func(served *auction.Opening) (auction.Hash, bool) { return served.Key.Attributes, true }}
-	}
 	_, answered := r.Snapshot().Winner(wanting(key.Attributes), start)
 	require.True(t, answered)
 	_, answered = r.Snapshot().Winner(wanting(auction.Hash{9}), start)
@@ -257,4 +260,20 @@ func TestARelayJudgesItsHealthByNoSlotThatHasEnded(t *testing.T) {
 	r.gossip.OnState(host.Direct(1), &message.State{Asked: r.host.Stamp(), VouchesFrom: 2})
 	require.False(t, r.gossip.FreshFor(key.Slot))
 	require.True(t, r.gossip.FreshFor(r.gossip.SlotToServe()))
+}
+
+// A quorum's tips may be a dead voter's and one that has missed the event.
+func TestARootThatSomeNodeAnnouncesIsNotCalledUnknown(t *testing.T) {
+	r, head := newRelay().at(start).refresh(), key
+	head.Attributes = auction.Hash{9}
+	for _, voter := range []roster.RelayID{1, 2} {
+		r.gossip.OnReorg(&message.Reorg{Tip: tips.Tip{Voter: voter, Version: 1, Words: []auction.Word{{Key: key, Announced: true, Stance: auction.OnChain}}}})
+	}
+	r.window.Open(auction.Opening{Key: head})
+	r.gossip.Observe(auction.FeedView{Connected: true, Words: []auction.Word{{Key: key, Stance: auction.OnChain}, {Key: head, Announced: true, Stance: auction.OnChain}}})
+	r.Ask(1, wanting(head.Attributes))
+	r.Ask(2, wanting(auction.Hash{10}))
+	require.Equal(t, []host.Answer{{Request: 2, Refusal: wanting(auction.Hash{10}).otherRoot(key.Attributes)}}, r.answers())
+	r.at(start + patience).Update()
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: disputed}}, r.answers())
 }

@@ -75,3 +75,47 @@ func TestASenderWaitsInVainOnlyOnceInAnAuction(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitThatIsCutShortIsNotOneInVain(t *testing.T) {
+	w, early := newWorld(t), *attributes
+	w.launched = false
+	early.ParentRoot[0]++
+	s := ethtest.NewBid(network, &early, ethtest.Builder(0), auction.Wei(100)).Submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
+	synctest.Test(t, func(t *testing.T) {
+		for _, patience := range []time.Duration{earlyLimit / 5, time.Hour} {
+			start := time.Now()
+			w.hangsUpAfter = patience
+			_, err := w.run(t, s, nil)
+			require.Error(t, err)
+			require.Equal(t, min(patience, earlyLimit), time.Since(start))
+		}
+	})
+}
+
+func TestABidForAnotherProposerWaitsForItsAuction(t *testing.T) {
+	misled, s := *attributes, submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
+	misled.Proposer[0]++
+	wrongProposer := auction.Refuse(auction.WrongProposer, "not the slot's")
+	for announcedIn, want := range map[time.Duration]error{150 * time.Millisecond: nil, time.Hour: wrongProposer} {
+		w := newWorld(t)
+		w.launched = false
+		synctest.Test(t, func(t *testing.T) {
+			start, suited := time.Now(), w.SuitedTo
+			w.Announced = func(auction.Key) []*eth.Attributes {
+				if time.Since(start) < announcedIn {
+					return []*eth.Attributes{&misled}
+				}
+				return []*eth.Attributes{&misled, attributes}
+			}
+			w.SuitedTo = func(trace *eth.SignedTrace) ([]*eth.Attributes, []eth.Registration, error) {
+				if time.Since(start) < announcedIn {
+					return nil, nil, wrongProposer
+				}
+				return suited(trace)
+			}
+			_, err := w.run(t, s, nil)
+			require.Equal(t, want, err)
+			require.Equal(t, min(announcedIn, earlyLimit), time.Since(start))
+		})
+	}
+}

@@ -70,7 +70,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	if err != nil {
 		return upload, 0, err
 	}
-	announced, registrations, err := p.SuitedTo(trace)
+	announced, registrations, err := p.awaitSuited(ctx, job)
 	if err != nil {
 		return upload, 0, err
 	}

@@ -1,6 +1,7 @@
 package validation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -43,7 +44,9 @@ type world struct {
 	launched bool
 	// queued is how long they have waited for their turn.
 	queued time.Duration
-	voters []roster.RelayID
+	// hangsUpAfter, if set, is how long their builder waits.
+	hangsUpAfter time.Duration
+	voters       []roster.RelayID
 	// check is how a peer answers when it is asked about a blob.
 	check    func(roster.RelayID) error
 	onStaged func()
@@ -97,7 +100,9 @@ func (w *world) run(t *testing.T, s ethtest.Submission, beforeLastByte func()) (
 	if w.launched {
 		job.Launched, job.Holders = true, holders
 	}
-	upload, _, err := w.Run(t.Context(), job)
+	ctx, cancel := context.WithTimeout(t.Context(), cmp.Or(w.hangsUpAfter, time.Hour))
+	defer cancel()
+	upload, _, err := w.Run(ctx, job)
 	return upload, err
 }
 

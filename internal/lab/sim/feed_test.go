@@ -124,7 +124,7 @@ func TestVotersThatFoundATwinOnTheChainDoNotAbandonItByLosingTheirNodes(t *testi
 }
 
 // A node reports a reorg before it announces the new attributes, which may keep the parent hash.
-func TestABidIsNotCalledAbandonedBeforeAnotherParentIsAnnounced(t *testing.T) {
+func TestAHashIsNotCalledAbandonedBeforeAnotherParentIsAnnounced(t *testing.T) {
 	tell(t, func(s story) {
 		twin := s.rivalOf(s.open(1))
 		s.runFor(staleLimit)
@@ -139,6 +139,7 @@ func TestABidIsNotCalledAbandonedBeforeAnotherParentIsAnnounced(t *testing.T) {
 			s.runFor(50 * ms)
 			require.NotNil(t, b.refusal)
 			require.Equal(t, want, b.refusal.Code)
+			s.refuses(s.follower(tokyo), twin, want)
 			s.reorg(s.newKey(1))
 		}
 	})
