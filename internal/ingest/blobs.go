@@ -33,9 +33,9 @@ func (s *session) offerBlob(ctx context.Context, record stream.Record) error {
 	}
 	switch now := s.api.backend.Network().SlotAt(s.api.backend.Now()); {
 	case offer.Slot < now:
-		return auction.Refuse(auction.PastSlot, "slot %d is over", offer.Slot)
+		return s.api.byTheClock(auction.Refuse(auction.PastSlot, "slot %d is over", offer.Slot))
 	case offer.Slot > now+1:
-		return auction.Refuse(auction.UnknownParent, "blobs are taken for slots %d and %d", now, now+1)
+		return s.api.byTheClock(auction.Refuse(auction.UnknownParent, "blobs are taken for slots %d and %d", now, now+1))
 	}
 	// Answering here puts the answer before any ask for a bid that follows, whose upload can then skip the blob.
 	if s.lend(offer) {

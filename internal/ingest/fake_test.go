@@ -40,6 +40,7 @@ type fakeBackend struct {
 	unconfirmed   error       // why registrations cannot be confirmed
 	duties        []ingest.Duty
 	dutiesUnknown error
+	clockBehind   time.Duration // the relay's own, against network time
 	registrations map[auction.PublicKey]eth.Registration
 
 	bid      func(context.Context, ingest.Offer) error
@@ -78,7 +79,7 @@ func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auctio
 	return b.savedBid(slot, hash, builder)
 }
 
-func (*fakeBackend) Now() time.Time { return time.Now() }
+func (b *fakeBackend) Now() time.Time { return time.Now().Add(b.clockBehind) }
 
 func (b *fakeBackend) ConfirmRegistrations(context.Context, []ingest.Duty) error {
 	return b.unconfirmed

@@ -47,7 +47,7 @@ func (a *API) checkAuthorization(given *stream.Authorization) error {
 
 func (a *API) checkDate(what string, date time.Time) error {
 	if lead := date.Sub(a.backend.Now()); lead > trust.MaxClockLead*time.Second {
-		return auction.Refuse(auction.Malformed, "the %s is dated %s ahead: set your clock, and make another", what, lead.Round(time.Second))
+		return a.byTheClock(auction.Refuse(auction.Malformed, "the %s is dated %s ahead: set your clock, and make another", what, lead.Round(time.Second)))
 	}
 	return nil
 }

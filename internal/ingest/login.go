@@ -122,3 +122,6 @@ func exchange(ctx context.Context, conn *stream.Conn, challenge stream.Challenge
 
 // byTheList returns a final refusal that rests on the builders' list, unless this relay's copy may be behind.
 func (a *API) byTheList(refusal error) error { return cmp.Or(a.backend.Ready(), refusal) }
+
+// byTheClock is the same for one that rests on the time, since a relay that is cut off has only its own clock.
+func (a *API) byTheClock(refusal error) error { return a.byTheList(refusal) }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"time"
 
@@ -98,10 +99,13 @@ func (a *API) holdReply(w http.ResponseWriter, builder auction.PublicKey, size i
 
 func (a *API) permitHolder(r *http.Request, slot auction.Slot, blockHash auction.Hash) (builder auction.PublicKey, err error) {
 	err = a.mux.Check(r.Context(), web.ClientOf(r), func() (err error) {
-		if builder, err = stream.CheckPermit(r.Header.Get("Authorization"), slot, blockHash, time.Now()); err != nil {
-			return auction.Refuse(web.Unauthorized, "%v", err)
+		switch builder, err = stream.CheckPermit(r.Header.Get("Authorization"), slot, blockHash, a.backend.Now()); {
+		case err == nil:
+			return nil
+		case errors.Is(err, stream.ErrPermitLife):
+			return a.byTheClock(auction.Refuse(web.Unauthorized, "%v", err))
 		}
-		return nil
+		return auction.Refuse(web.Unauthorized, "%v", err)
 	})
 	return builder, err
 }

@@ -112,3 +112,18 @@ func TestBuildersThatDoNotReadTheirSavedBidsKeepNoOtherOut(t *testing.T) {
 		require.Less(t, time.Since(start), 10*time.Second)
 	}
 }
+
+func TestAPermitGoesByNetworkTime(t *testing.T) {
+	bid := smallBid(0, 100)
+	backend := holding(bid)
+	backend.clockBehind = time.Hour
+	relay := serve(t, backend, ingest.Limits{})
+	readBack := func(now time.Time) webtest.Reply {
+		permit := stream.SignPermit(ethtest.Builder(0), bid.Trace.Slot, bid.Trace.BlockHash, now.Add(stream.MaxPermitLife))
+		return relay.Get(t, fmt.Sprintf("%s/%d/%s", stream.SavedBidPath, bid.Trace.Slot, bid.Trace.BlockHash), webtest.Headers{"Authorization": permit})
+	}
+	require.Equal(t, http.StatusOK, readBack(backend.Now()).Status)
+	readBack(time.Now()).RequireRefusal(t, 401, "unauthorized")
+	backend.CutOff.Store(true)
+	readBack(time.Now()).RequireRefusal(t, 503, "unavailable")
+}

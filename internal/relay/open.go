@@ -56,6 +56,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	r.phase.Store(opening)
 	r.network = r.beacon.Network()
+	r.beacon.Consult(r.networkTime)
 	r.timetable = timetable.Timetable{SlotDuration: r.network.SlotDuration, Retention: settings.Retention.Duration}
 	r.onChain = &onchain.Identity{Network: r.network, Key: r.setup.BuilderKey, Roster: r.rosterFile.Load}
 	r.validator = eth.NewValidator(r.network)
@@ -89,7 +90,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	err = patiently(func() (err error) {
 		r.registry, err = registry.New(registry.Config{
 			Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,
-			Peers: r.calls, Group: &r.tables, Validators: r.beacon.Validators, Writable: r.store.Writable, Logger: r.log,
+			Peers: r.calls, Group: &r.tables, Validators: r.beacon.Validators, Now: r.networkTime, Ready: r.Ready, Writable: r.store.Writable, Logger: r.log,
 		})
 		return err
 	})
@@ -98,7 +99,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.registry.Close)
 	err = patiently(func() (err error) {
-		r.preferences, err = preferences.Open(r.network, replicated.Config{
+		r.preferences, err = preferences.Open(r.beacon.SlotNow, replicated.Config{
 			Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
 		})
 		return err

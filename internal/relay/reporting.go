@@ -66,6 +66,9 @@ func (r *Relay) openReporting() (err error) {
 
 // networkTime is the time as most voters have it.
 func (r *Relay) networkTime() time.Time {
+	if snapshot := r.headers.snapshot.Load(); snapshot != nil {
+		return r.network.GenesisTime.Add(snapshot.NetworkTime(sinceBoot()))
+	}
 	return r.wallClock().Add(-time.Duration(r.clockAhead.Load()))
 }
 

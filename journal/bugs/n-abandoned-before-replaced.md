@@ -8,8 +8,10 @@
 
 **Fix.** The answer is `unavailable` until some feed announces a parent that stands, for that slot or a later one. If an older parent of the slot still stands, as after a late head, the refusal is final at once, as before.
 
-**Tests.** `TestABidIsNotCalledAbandonedBeforeAnotherParentIsAnnounced`, which failed before the fix.
+That first covered only bids. A tester (a model) then saw `abandoned_parent` for the head's hash at a relay with a gap in its stream, 40 ms after such a reorg. Header requests now follow the same rule, and wait 180 ms for the announcement.
+
+**Tests.** `TestAHashIsNotCalledAbandonedBeforeAnotherParentIsAnnounced`, which failed before each fix.
 
 **Failed attempts.** None.
 
-**Cost.** If no relay hears the new attributes, bids on the old parent get 503 and not 400 until the next slot is announced.
+**Cost.** If no relay hears the new attributes, bids and header requests on the old parent get 503 and not 400 until the next slot is announced.

@@ -32,6 +32,8 @@ type Client struct {
 	set   feeds.Set
 	// borrowed are another relay's duties.
 	borrowed reading
+	// networkTime is nil outside a relay.
+	networkTime func() time.Time
 	// changed wakes the reporter.
 	changed wait.Signal
 }
@@ -135,7 +137,7 @@ func firstAnswer[T any](ctx context.Context, c *Client, ask func(*node, context.
 // checkAbsence says why a node's word that its state lacks something is not to be believed.
 func (c *Client) checkAbsence(ctx context.Context, n *node) error {
 	c.mu.Lock()
-	stalled := slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.node == n && f.isStalled(c.network) })
+	stalled := slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.node == n && f.isStalled(c.slotNow()) })
 	c.mu.Unlock()
 	if stalled {
 		return errStalled

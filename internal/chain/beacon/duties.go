@@ -29,7 +29,7 @@ func (c *Client) Duties() []Duty { return c.latestDuties().duties }
 // CurrentDuties is Duties, unless those were heard too long ago to be this epoch's and the next's, or lack the slot on sale.
 func (c *Client) CurrentDuties() ([]Duty, error) {
 	r, n := c.latestDuties(), c.network
-	now := n.SlotAt(time.Now())
+	now := c.SlotNow()
 	if len(r.duties) == 0 || !c.isRecent(r) && n.Epoch(r.duties[0].Slot) != n.Epoch(now) || r.duties[len(r.duties)-1].Slot <= now {
 		return nil, auction.Refuse(auction.Unavailable, "no beacon node, at this relay or any in reach, has said who proposes in the coming slots")
 	}
@@ -118,7 +118,7 @@ func (f *follower) keepDuties(ctx context.Context) {
 
 func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error {
 	f.mu.Lock()
-	unfit, following, rebranched := f.feed.unfit, f.feed.Connected && !f.feed.isStalled(f.network), f.feed.rebranched
+	unfit, following, rebranched := f.feed.unfit, f.feed.Connected && !f.feed.isStalled(f.slotNow()), f.feed.rebranched
 	f.feed.rebranched = false
 	f.mu.Unlock()
 	if rebranched || !following {
@@ -127,7 +127,7 @@ func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error 
 	if unfit != nil {
 		return unfit
 	}
-	slot := f.network.SlotAt(time.Now())
+	slot := f.SlotNow()
 	epoch := f.network.Epoch(slot)
 	duties, err := f.feed.node.duties(ctx, f.network, epoch)
 	if err != nil {

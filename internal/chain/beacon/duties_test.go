@@ -1,7 +1,9 @@
 package beacon
 
 import (
+	"fmt"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
 
@@ -139,4 +142,34 @@ func TestAStalledNodeDoesNotSayWhoProposes(t *testing.T) {
 		viewAt(plan.Slot(34).Start)
 		require.Nil(t, ownDuties(restarted))
 	})
+}
+
+func TestTheDutiesEpochGoesByTwoOfTheClockThePeersAndTheNode(t *testing.T) {
+	const now, far = 3, 100
+	for name, test := range map[string]struct{ peers, node, want auction.Slot }{
+		"a slow clock": {peers: far, node: far, want: 96},
+		"fast peers":   {peers: far, node: now},
+		"a fast node":  {peers: now, node: far},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				plan := newPlan(t, chain.Script{}, 1)
+				_, sound := startNode(t, plan, chain.ServerOptions{})
+				client, viewAt := follow(t, overlaid(sound, map[string]http.HandlerFunc{"/eth/v1/validator/duties/proposer/{epoch}": func(w http.ResponseWriter, r *http.Request) {
+					epoch, _ := strconv.Atoi(r.PathValue("epoch"))
+					fmt.Fprintf(w, `{"data":[{"slot":"%d"},{"slot":"%d"}]}`, 32*epoch, 32*epoch+31)
+				}}))
+				viewAt(plan.Slot(now).Start)
+				client.Consult(func() time.Time { return plan.Slot(test.peers).Start })
+				client.mu.Lock()
+				client.feeds[0].OnHead(auction.Hash{1}, test.node)
+				client.mu.Unlock()
+				client.feeds[0].dutiesDue.Raise()
+				synctest.Wait()
+				duties, err := client.CurrentDuties()
+				require.NoError(t, err)
+				require.Equal(t, test.want, duties[0].Slot)
+			})
+		})
+	}
 }

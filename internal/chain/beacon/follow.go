@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/feeds"
 )
@@ -33,8 +32,7 @@ var (
 func isOld(head, now auction.Slot) bool { return head+1 < now }
 
 // isStalled tells a node that has stopped from one that goes on announcing auctions through missed slots.
-func (f *feed) isStalled(network *eth.Network) bool {
-	now := network.SlotAt(time.Now())
+func (f *feed) isStalled(now auction.Slot) bool {
 	return f.HeadSlot() > 0 && isOld(f.HeadSlot(), now) && f.Latest() < now
 }
 

@@ -42,7 +42,7 @@ func (c *Client) FollowPreferences(ctx context.Context, to Preferred) {
 	for _, f := range c.feeds {
 		listeners.Go(func() {
 			for ok := true; ok; ok = wait.For(ctx, retryDelay) {
-				if c.network.InGloas(c.network.SlotAt(time.Now()) + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch)) {
+				if c.network.InGloas(c.SlotNow() + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch)) {
 					c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, to))
 				}
 			}
@@ -121,7 +121,7 @@ func (c *Client) onPreferences(ctx context.Context, f *feed, data []byte, to Pre
 // insist tries a step until its slot begins, since no node sends preferences twice.
 func (c *Client) insist(ctx context.Context, slot auction.Slot, try func() error) error {
 	for pause := retryDelay; ; pause = min(2*pause, c.network.SlotDuration/2) {
-		err, now := try(), c.network.SlotAt(time.Now())
+		err, now := try(), c.SlotNow()
 		if err == nil || slot <= now || slot > now+auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch) || !wait.For(ctx, pause) {
 			return err
 		}

@@ -45,8 +45,11 @@ func (s *Server) Snapshot() *Snapshot {
 	return snapshot
 }
 
+// NetworkTime returns that of an instant by the monotonic clock.
+func (s *Snapshot) NetworkTime(now time.Duration) time.Duration { return now + s.networkOffset }
+
 func (s *Snapshot) open(a *servable, now time.Duration) bool {
-	return now < a.freshUntil && now+s.networkOffset <= a.lastCall
+	return now < a.freshUntil && s.NetworkTime(now) <= a.lastCall
 }
 
 // Serves reports whether a proposer would be given an auction's winner.
@@ -60,7 +63,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	if s == nil {
 		return nil, false
 	}
-	networkTime := now + s.networkOffset
+	networkTime := s.NetworkTime(now)
 	q = q.dated(networkTime)
 	for i := range s.auctions {
 		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && q.mismatch(a.opening) == nil {

@@ -138,6 +138,9 @@ func SignPermit(key *bls.SecretKey, slot auction.Slot, blockHash auction.Hash, e
 	return permitScheme + hex.EncodeToString(append(keyAndTime(key.Public(), expires), signature[:]...))
 }
 
+// ErrPermitLife is the one fault of a permit that depends on the time.
+var ErrPermitLife = fmt.Errorf("the request must expire within the next %s; check your clock", MaxPermitLife)
+
 // CheckPermit returns the builder who signed a permit for the given bid.
 func CheckPermit(header string, slot auction.Slot, blockHash auction.Hash, now time.Time) (auction.PublicKey, error) {
 	digits, hasScheme := strings.CutPrefix(header, permitScheme)
@@ -147,7 +150,7 @@ func CheckPermit(header string, slot auction.Slot, blockHash auction.Hash, now t
 	}
 	builder, expiry, signature := cutStatement(permit)
 	if life := expiry.Sub(now); life < 0 || life > MaxPermitLife {
-		return auction.PublicKey{}, fmt.Errorf("the request must expire within the next %s; check your clock", MaxPermitLife)
+		return auction.PublicKey{}, ErrPermitLife
 	}
 	if !bls.Verify(builder, permitRoot(slot, blockHash, expiry), permitDomain, signature) {
 		return auction.PublicKey{}, errors.New("the request's signature is wrong")

@@ -15,15 +15,15 @@ import (
 // Table is one relay's copy. It is safe for concurrent use.
 type Table struct {
 	*replicated.Table
-	network *eth.Network
-	logger  *slog.Logger
+	now    func() auction.Slot
+	logger *slog.Logger
 }
 
-// Open fills in the table's name and rules.
-func Open(network *eth.Network, config replicated.Config) (*Table, error) {
+// Open fills in the table's name and rules. Now gives the slot in progress.
+func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 	config.Name, config.Key, config.Merge, config.Remember = "preferences", keyOf, merge, ring
 	table, err := replicated.Open(config)
-	return &Table{table, network, config.Logger}, err
+	return &Table{table, now, config.Logger}, err
 }
 
 // SetWishes stores on a quorum a proposer's checked preferences for the branch that has a dependent root.
@@ -79,7 +79,7 @@ func (t *Table) IsSlotConfirmed(slot auction.Slot, maxAge time.Duration) bool {
 
 func (t *Table) put(ctx context.Context, record []byte) error {
 	// A far slot would hold its place in the ring against all those before it.
-	if slot := slotOf(record); slot >= t.network.SlotAt(time.Now())+ring/2 {
+	if slot := slotOf(record); slot >= t.now()+ring/2 {
 		return auction.Refuse(auction.WrongProposer, "slot %d is too far ahead to have a proposer", slot)
 	}
 	_, err := t.Put(ctx, [][]byte{record})

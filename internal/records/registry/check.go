@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,11 +63,12 @@ func (r *Registry) checkFew(entries []*entry, signatures *tally) {
 		defer r.alone.Unlock()
 	}
 	var changed []*entry
+	now, ready := r.config.Now(), sync.OnceValue(r.config.Ready)
 	ties := map[*entry]*auction.Refusal{}
 	for _, e := range entries {
 		held, known := r.Get(e.Validator)
 		if e.known, e.isNew = known, !known || e.Timestamp > held.Timestamp; e.isNew {
-			e.refusal = checkTimestamp(e.Timestamp)
+			e.refusal = checkTimestamp(e.Timestamp, now, ready)
 		} else {
 			ties[e] = checkTie(*e.Registration, held)
 		}
@@ -81,11 +83,14 @@ func (r *Registry) checkFew(entries []*entry, signatures *tally) {
 }
 
 // checkTimestamp sets no lower bound, and nor does the spec.
-func checkTimestamp(timestamp uint64) *auction.Refusal {
-	if timestamp > uint64(time.Now().Add(maxClockAhead).Unix()) {
-		return auction.Refuse(auction.Malformed, "timestamp too far in the future")
+func checkTimestamp(timestamp uint64, now time.Time, ready func() error) *auction.Refusal {
+	switch {
+	case timestamp <= uint64(now.Add(maxClockAhead).Unix()):
+		return nil
+	case ready() != nil:
+		return auction.Refuse(auction.Unavailable, "timestamp too far in the future by this relay's clock, which its peers have not confirmed")
 	}
-	return nil
+	return auction.Refuse(auction.Malformed, "timestamp too far in the future")
 }
 
 // checkTie refuses a change that has no later timestamp to show for it. If the last

@@ -37,6 +37,9 @@ type Config struct {
 	// Validators reports which keys are active or pending validators, as
 	// (*beacon.Client).Validators does.
 	Validators func(ctx context.Context, keys []auction.PublicKey) ([]bool, error)
+	// Now gives network time, and Ready says why that may be only this relay's own clock. Give both or neither.
+	Now   func() time.Time
+	Ready func() error
 	// Writable, if set, stops all writes while it returns false.
 	Writable func() bool
 	Logger   *slog.Logger
@@ -55,6 +58,9 @@ type Registry struct {
 // New opens the registry and sets its handlers on config.Peers.
 func New(config Config) (*Registry, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now, config.Ready = time.Now, func() error { return nil }
+	}
 	options := &pebble.Options{CacheSize: 8 << 20, MemTableSize: 4 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Keys and signatures do not compress.

@@ -219,3 +219,15 @@ func TestALookupGivesAQuorumsAnswerOrNone(t *testing.T) {
 	_, err = c.relays[5].Lookup(t.Context(), stranger.Public())
 	requireRefusal(t, auction.Unavailable, err)
 }
+
+func TestTimestampsGoByNetworkTime(t *testing.T) {
+	c := newCluster(t)
+	r, ownClock := c.relays[0], int(time.Since(network.GenesisTime).Seconds())
+	r.config.Now = func() time.Time { return time.Now().Add(time.Hour) }
+	require.NoError(t, c.register(t, 0, registration(0, ownClock+3600, 'a')))
+
+	r.config.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	requireRefusal(t, auction.Malformed, c.register(t, 0, registration(1, ownClock, 'a')))
+	r.config.Ready = func() error { return auction.NoMajority }
+	requireRefusal(t, auction.Unavailable, c.register(t, 0, registration(1, ownClock, 'a')))
+}
