@@ -7,9 +7,10 @@ parent.
 
 **Cause.** A bid was saved in any auction that some feed had opened, while only a quorum's attributes are served.
 
-**Fix.** A validated bid is refused if a quorum announces other attributes: with `unavailable` in its auction's first second, and then with `wrong_attributes`. **Part is open:** a bid that is saved before the quorum has announced, or after a reorg that only a minority follows, is still passed over afterwards.
+**Fix.** A validated bid is refused if a quorum announces other attributes: with `unavailable` in its auction's first second, and then with `wrong_attributes`. The relay checks again as it is about to acknowledge, a round trip to a quorum later, and then answers `unavailable`, since the bid is stored.
+**Part is open:** a bid that is acknowledged before its relay has heard the quorum, or after a reorg that only a minority follows, is still passed over afterwards.
 
-**Tests.** `TestNoBidIsSavedOnAttributesThatAQuorumContradicts`, and a rule of the simulator. `TestABidThatIsSavedBeforeAQuorumAnnouncesOtherAttributesIsServed` is expected to fail.
+**Tests.** `TestNoBidIsSavedOnAttributesThatAQuorumContradicts`, `TestNoBidIsAcknowledgedIfAQuorumAnnouncesOtherAttributesWhileItIsStored`, which failed before the second check, and a rule of the simulator. `TestABidThatIsSavedBeforeAQuorumAnnouncesOtherAttributesIsServed` is expected to fail.
 
 **Failed attempts.** Refusing also while a feed doubts the quorum's attributes cost the first bids after every true reorg between two roots.
 

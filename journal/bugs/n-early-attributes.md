@@ -13,7 +13,7 @@ Attributes that nodes went back to were also final at once, since their second o
 
 **Failed attempts.** The first fix counted the 500 ms from each bid's turn. Ten such bids then kept their builder's best valid one out for over 2 s, as a tester of that change (a model) showed.
 Counting from arrival was not enough while such bids kept coming: valid ones were 3 s late. So a sender now waits in vain only once for a slot and parent: `TestASenderWaitsInVainOnlyOnceInAnAuction`.
-A wait that ended because the builder hung up counted as one in vain too, as a tester (a model) read in the code. It no longer does: `TestAWaitThatIsCutShortIsNotOneInVain` failed before that fix.
+A wait that ended because the builder hung up counted as one in vain too, as a tester of the clients (a model) showed on running relays of 3726ff9. It no longer does: `TestAWaitThatIsCutShortIsNotOneInVain` failed before that fix.
 Answering `unavailable` at once was passed over, since a builder on wrong attributes would never be told.
 
 **Cost.** A block with wrong attributes or a wrong hash is refused up to 500 ms later. Meanwhile it holds its sender's turn, as a slow upload does.

@@ -20,3 +20,6 @@ Then most clocks and most nodes together could still overrule the count, since t
 
 - Most clocks and its own node, if far ahead together, take the network to the far slot. That looks just like a long outage (`TestALeapAsEveryRelayStartsEndsNoAuction`).
 - With most clocks over four slots behind, it opens no auction until they are mended. That looks just like right clocks and nodes that are all far ahead (`TestAnAuctionOpensThoughEveryClockIsFarBehindAtTheStart`).
+
+Counting on from the checkpoint was judged on paper. It would not help after a reboot, which is when clocks are likeliest to be wrong. In the first case it would take away the cure for a wrong count, which is a restart.
+In the second it would sell slots whose signed blocks then wait for those clocks, which is worse for a proposer than a refusal.

@@ -1,6 +1,6 @@
 # A slow beacon node never let a large batch register
 
-**Found by** a tester (a model), in the code. A unit test shows it.
+**Found by** a tester (a model) in the code, and then by a tester of the clients (a model) on running relays of 3726ff9.
 
 **How it showed.** A node that needed 4 ms a key could not answer for 2,048 within a request's 5 s. The batch got `unavailable`, and so did each retry.
 

@@ -27,8 +27,8 @@ const (
 var dissenting = auction.Refuse(auction.Unavailable,
 	"this relay's beacon node has left this parent, and most regions have yet to say that theirs have: if yours is still on it, bid elsewhere")
 
-// The client's node may be the first to announce that the reorg has kept the parent hash.
-var unreplaced = auction.Refuse(auction.Unavailable, "a reorg has taken this parent's beacon block, and no beacon node has announced the slot's new parent yet")
+// Unreplaced is not final, since the client's node may be the first to announce that the reorg has kept the parent hash.
+var Unreplaced = auction.Refuse(auction.Unavailable, "a reorg has taken this parent's beacon block, and no beacon node has announced the slot's new parent yet")
 
 // Unvouched refuses a parent that may have left the chain unheard.
 var Unvouched = auction.Refuse(auction.Unavailable, "no connected beacon node, at this relay or any in reach, is known to build on this parent")
@@ -161,7 +161,7 @@ func (g *Gossip) WhyAbandoned(key auction.Key) *auction.Refusal {
 // It is final once some feed has announced a parent that stands, for that slot or a later one.
 func (g *Gossip) WhyGone(slot auction.Slot) *auction.Refusal {
 	if !g.AnyStands(func(other auction.Key) bool { return other.Slot >= slot }) {
-		return unreplaced
+		return Unreplaced
 	}
 	return auction.ParentGone
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -13,6 +14,14 @@ import (
 type forReplication struct{ n *Node }
 
 func (v forReplication) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
+
+// WhyNotAcknowledge is never final, since the bid is stored and wins if the quorum comes round.
+func (v forReplication) WhyNotAcknowledge(key auction.Key) *auction.Refusal {
+	if v.n.gossip.WhyOverruled(key) != nil {
+		return gossip.AheadOfQuorum
+	}
+	return nil
+}
 
 func (v forReplication) Withdrawn(bid *auction.Bid) { v.n.delivery.Withdrawn(bid) }
 

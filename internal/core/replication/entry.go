@@ -144,7 +144,11 @@ func (r *Replicator) acknowledgeIfSaved(id auction.Hash) {
 		if x.Bid.ID == id && !x.saved && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
 			x.saved, x.nextAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
 			r.Counts.Saved++
-			r.Emit(host.Answer{Request: x.request, Bid: x.Bid})
+			if refusal := r.node.WhyNotAcknowledge(x.Bid.Key); refusal != nil {
+				r.Refuse(x.request, refusal)
+			} else {
+				r.Emit(host.Answer{Request: x.request, Bid: x.Bid})
+			}
 		}
 	}
 }

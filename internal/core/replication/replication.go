@@ -77,6 +77,8 @@ type Node interface {
 	Withdrawn(*auction.Bid)
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
+	// WhyNotAcknowledge says why a bid that has been saved in an auction would not be served.
+	WhyNotAcknowledge(auction.Key) *auction.Refusal
 }
 
 // Counts are totals of the bids that entered at this relay.

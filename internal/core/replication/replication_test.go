@@ -47,6 +47,8 @@ func newRelay(id roster.RelayID) *relay {
 
 func (*relay) Withdrawn(*auction.Bid) {}
 
+func (*relay) WhyNotAcknowledge(auction.Key) *auction.Refusal { return nil }
+
 func (*relay) Vote(auction.Slot) bool { return true }
 
 func (r *relay) Merge(bid *auction.Bid, visibleAt time.Duration) {

@@ -61,6 +61,23 @@ func TestNoBidIsSavedOnAttributesThatAQuorumContradicts(t *testing.T) {
 	})
 }
 
+func TestNoBidIsAcknowledgedIfAQuorumAnnouncesOtherAttributesWhileItIsStored(t *testing.T) {
+	tell(t, func(s story) {
+		right := s.newKey(1)
+		s.announce(right, only())
+		wrong, _ := s.mislead(in(tokyo), 1)
+		s.runFor(50 * ms)
+		s.announce(right, in(tokyo).others)
+		s.runFor(100 * ms)
+		b := s.newBid(wrong, 9, 1)
+		s.offer(b, s.follower(tokyo))
+		s.runFor(time.Second)
+		require.NotEmpty(t, b.syncedAt, "its relay had yet to hear of the quorum")
+		require.NotNil(t, b.refusal)
+		require.Equal(t, auction.Unavailable, b.refusal.Code)
+	})
+}
+
 func TestAnEvenSplitOverAttributesIsRefusedUntilAQuorumSettlesIt(t *testing.T) {
 	tell(t, func(s story) {
 		right := s.open(1)

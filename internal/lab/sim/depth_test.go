@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
@@ -24,6 +25,8 @@ func TestNoHeaderIsServedUntilAReorgsDepthIsKnown(t *testing.T) {
 				r.turnTo(otherFork)
 				if !heard {
 					s.runFor(40 * ms)
+					require.Same(t, gossip.Unreplaced, s.header(r, old).Refusal)
+					r.turnTo(otherFork) // announced again, and now heard
 				}
 				s.refuses(r, old, auction.AbandonedParent)
 			})
@@ -39,7 +42,8 @@ func TestARelayThatMissedAReorgServesNothingUntilItsNodeHasAnswered(t *testing.T
 		r := s.follower(tokyo)
 		s.runFor(300 * ms)
 		r.kill()
-		s.announce(s.newKey(1), only(r))
+		replacement := s.newKey(1)
+		s.announce(replacement, only(r))
 		s.runFor(50 * ms)
 		r.start()
 		for range 2000 {
@@ -47,6 +51,8 @@ func TestARelayThatMissedAReorgServesNothingUntilItsNodeHasAnswered(t *testing.T
 			s.runFor(ms / 20)
 		}
 		require.Empty(t, s.violations)
+		require.Same(t, gossip.Unreplaced, s.header(r, old).Refusal)
+		r.turnTo(replacement) // announced again, and now heard
 		s.refuses(r, old, auction.AbandonedParent)
 	})
 }

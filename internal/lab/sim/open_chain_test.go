@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -92,4 +94,67 @@ func TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "C15", breach)
+}
+
+// Only a quorum can open an auction, and a checkpoint has only those that are open.
+func (s story) bidOnWhatALoneRelayHeard(restarts bool) (breach error) {
+	lone := s.voters(usEast)[0]
+	s.open(1)
+	s.runFor(staleLimit)
+	stopping(crash).strike(s.world, only(lone).others, s.slotStart(3)+500*ms-s.now)
+	s.runUntil(s.slotStart(3))
+	key := s.open(4)
+	if s.runFor(staleLimit); restarts {
+		s.stop(lone, crash, 50*ms)
+	}
+	s.runFor(700 * ms)
+	b := s.newBid(key, 5, 1)
+	s.offer(b, s.follower(tokyo))
+	if s.runFor(600 * ms); !b.acked() {
+		return b.refusal
+	}
+	return nil
+}
+
+func TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart(t *testing.T) {
+	var breach error
+	tell(t, func(s story) { breach = s.bidOnWhatALoneRelayHeard(true) })
+	knownbug.Expect(t, "C15", breach)
+}
+
+func TestAnAuctionThatOnlyALoneRelayHeardOpensWhenTheRestReturn(t *testing.T) {
+	tell(t, func(s story) { require.NoError(t, s.bidOnWhatALoneRelayHeard(false)) })
+}
+
+// The reorg is undone before the node is asked how deep it went, and a tip does not say whether its doubt was of the block or of the payload.
+func (s story) askAfterAFleetingReorg(afterAGap bool) (breach error) {
+	full, _ := s.openInGloas()
+	s.reorg(full)
+	s.save(full, 9, usEast)
+	s.runUntil(s.slotStart(2))
+	r := s.voters(tokyo)[0]
+	if afterAGap {
+		s.breakStream(r, 50*ms)
+	}
+	s.runFor(100 * ms)
+	next := s.open(3)
+	s.runFor(100 * ms)
+	rival := s.newBlock(3, s.chain.on[full].parent)
+	r.turnTo(s.keyOn(3, rival.hash, parent{chainBlock: rival, named: rival.root}))
+	r.turnTo(next)
+	s.runFor(staleLimit)
+	if refusal := s.header(r, full).Refusal; refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func TestAGloasParentOutlastsAGapAndAFleetingReorg(t *testing.T) {
+	var breach error
+	tell(t, func(s story) { breach = s.askAfterAFleetingReorg(true) })
+	knownbug.Expect(t, "N25", breach)
+}
+
+func TestAGloasParentOutlastsAFleetingReorg(t *testing.T) {
+	tell(t, func(s story) { require.NoError(t, s.askAfterAFleetingReorg(false)) })
 }
