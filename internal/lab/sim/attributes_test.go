@@ -17,6 +17,15 @@ func (s story) allServe(b *bid) {
 	}
 }
 
+// storeOverruled gets the best bid stored on attributes that Tokyo announces, before Tokyo hears that a quorum announces others.
+func (s story) storeOverruled(wrong auction.Key) {
+	b := s.newBid(wrong, 9, 1)
+	s.offer(b, s.follower(tokyo))
+	s.runWhile(func() bool { return !b.acked() && b.refusal == nil })
+	require.True(s.t, s.stored(b))
+	require.Same(s.t, gossip.AheadOfQuorum, b.refusal)
+}
+
 func TestAReorgThatKeepsTheExecutionParentDropsItsBids(t *testing.T) {
 	tell(t, func(s story) {
 		before := s.open(1)
@@ -36,7 +45,7 @@ func TestOneRegionsWrongBeaconRootWinsNothing(t *testing.T) {
 		right := s.open(1)
 		wrong, correct := s.mislead(in(tokyo), 1)
 		s.runFor(50 * ms)
-		s.save(wrong, 9, tokyo)
+		s.storeOverruled(wrong)
 		s.allServe(s.save(right, 5, usEast))
 		s.allServe(s.save(right, 6, tokyo))
 		correct()
@@ -69,12 +78,7 @@ func TestNoBidIsAcknowledgedIfAQuorumAnnouncesOtherAttributesWhileItIsStored(t *
 		s.runFor(50 * ms)
 		s.announce(right, in(tokyo).others)
 		s.runFor(100 * ms)
-		b := s.newBid(wrong, 9, 1)
-		s.offer(b, s.follower(tokyo))
-		s.runFor(time.Second)
-		require.NotEmpty(t, b.syncedAt, "its relay had yet to hear of the quorum")
-		require.NotNil(t, b.refusal)
-		require.Equal(t, auction.Unavailable, b.refusal.Code)
+		s.storeOverruled(wrong)
 	})
 }
 

@@ -16,7 +16,7 @@ func TestRestartsLeaveAWrongNodeInTheMinority(t *testing.T) {
 			right := s.open(1)
 			wrong, _ := s.mislead(in(tokyo), 1)
 			s.runFor(50 * ms)
-			s.save(wrong, 9, tokyo)
+			s.storeOverruled(wrong)
 			b := s.save(right, 5, usEast)
 			for _, r := range s.list(in(tokyo).others) {
 				s.stop(r, how, 10*ms)
@@ -44,7 +44,7 @@ func TestAReorgLeavesNoAuctionOnAWrongRoot(t *testing.T) {
 					r.tell(news{opened: wrong})
 				}
 				s.runFor(50 * ms)
-				s.save(wrong, 9, tokyo)
+				s.storeOverruled(wrong)
 				s.reorg(s.newKey(2))
 				s.runFor(staleLimit)
 				for _, r := range s.relays {
