@@ -43,11 +43,11 @@ func TestANodeThatNeverAnswersForKeysIsGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, node := startNode(t, newPlan(t, chain.Script{}, 1), chain.ServerOptions{})
 		client, _ := follow(t, taking(time.Hour, node))
-		for keys, tries := range map[int]time.Duration{1: 1, keysPerRequest: 3} {
+		for keys, takes := range map[int]time.Duration{1: requestTimeout, keysPerRequest: 3 * requestTimeout} {
 			start := time.Now()
 			_, err := client.Validators(t.Context(), ethtest.ValidatorKeys(keys))
 			require.Error(t, err)
-			require.Equal(t, tries*requestTimeout, time.Since(start))
+			require.Equal(t, takes, time.Since(start))
 		}
 	})
 }
