@@ -50,6 +50,7 @@ func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
 	for name, fail := range map[string]func(*testing.T, *relay){
 		"silent":                      func(t *testing.T, r *relay) { r.link.freeze(t) },
 		"cut off from all but itself": func(_ *testing.T, r *relay) { r.tops.CutOff.Store(true) },
+		"ready, but on another fork":  func(*testing.T, *relay) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, first, second := startPair(t, gateway.Config{})

@@ -16,3 +16,5 @@ It also left the gateway passing on 2 MiB at most. A tester of the clients (a mo
 Raising that to 16 MiB let a gateway hold as much for each of 64 look-ups. It now holds 1 MiB, and passes the rest on as it comes: `TestALongAnswerIsPassedOnAsItComes`.
 
 **Cost.** Such an answer can have over 500 rows. If a relay fails after the first part, or after the first 1 MiB at a gateway, the client's connection is cut and it must ask again.
+A tester of the clients (a model) showed that a gateway of 5c96102, which passes on 2 MiB at most, gets 503 for a slot of 3,804 bids where it got the best 500. It still gets those with `limit=500`.
+A relay cannot tell that gateway from a client that pages, so this stays, and the upgrade's steps name it.
