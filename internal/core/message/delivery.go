@@ -63,9 +63,14 @@ type History struct {
 	Boot     uint64
 	Uptime   time.Duration
 	Answered []Answered
-	Copied   []Copied
+	// Copied is left empty. An older release then takes it that a silent relay may have served any bid.
+	Copied []Aged
 	// SinceOpening is set if the run began before the slot's bidding.
 	SinceOpening bool
+	// Echoing is set unless the sender, or a relay that it has lately heard, is of a release that serves without echoes.
+	Echoing bool
+	// Merged says when each bid first raised the sender's register.
+	Merged []Aged
 }
 
 // Answered says how long ago the sender last answered a pull from one run of a relay. A Boot of zero stands for any.
@@ -75,8 +80,8 @@ type Answered struct {
 	Age   time.Duration
 }
 
-// Copied says how long ago the sender was first asked to hold a bid.
-type Copied struct {
+// Aged says how long ago something happened to a bid.
+type Aged struct {
 	ID  auction.Hash
 	Age time.Duration
 }

@@ -41,6 +41,9 @@ func (n gossiped) Absorb(from roster.RelayID, state *message.State) {
 	for _, claimed := range state.Claims {
 		n.delivery.MergeClaim(claimed)
 	}
+	if !state.Progress.Echoing && from != n.Self.ID { // its own checkpoint has no progress
+		n.delivery.HeardOlder()
+	}
 	n.handover.Merge(state.Paxos)
 	n.recovery.Heard(from, state)
 }
@@ -50,6 +53,7 @@ func (n gossiped) Stored(_ *window.Auction, r *window.Record, raised bool) {
 		n.Emit(replication.Placed{Bid: r.Bid, At: r.Holders}) // a voter has heard this from the entry relay
 	}
 	if raised {
+		n.delivery.Merged(r.Bid)
 		n.admission.Stored(r.Bid)
 		n.replication.PayVotes()
 		n.headers.Update()

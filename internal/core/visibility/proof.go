@@ -56,6 +56,7 @@ func (t *Table) adopt(proved []message.Span) {
 	for _, span := range t.void {
 		t.proved = t.proved.without(span)
 	}
+	t.proved = t.withoutUnechoed(t.proved)
 }
 
 // Closed returns the time before which this voter has heard of every attempt that could be visible.
@@ -105,7 +106,10 @@ func (t *Table) FirstUnproved() time.Duration {
 // Describe returns this relay's progress, for a reply that names its steps. A voter can build on the marks
 // and attempts. The moments that are proved hold for a peer only if the reply brings it every step.
 func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
-	p.Void = t.void
+	p.Void, p.Echoing, p.Echoes = t.void, true, t.describeEchoes()
+	if t.host.Self.Voter {
+		t.give(t.markOf(t.host.Self.ID))
+	}
 	if withEveryStep {
 		p.Proved = t.Proved()
 	}
@@ -135,6 +139,7 @@ func (t *Table) Absorb(p *message.Progress, unknownAt time.Duration) {
 			t.advance(voter, min(p.Marks[i], message.MilliOf(unknownAt)))
 		}
 	}
+	t.hearEchoes(p)
 	t.avoid(p.Void...)
 	t.adopt(p.Proved)
 	t.Proved()

@@ -81,7 +81,9 @@ func (r relay) proves(moment message.Milli) bool { return r.Proved().Has(moment.
 
 func (r relay) store(bid *auction.Bid, visibleAt message.Milli) {
 	a, _ := r.window.Learn(bid)
-	a.Register.Merge(register.Step{Bid: bid, VisibleAt: visibleAt.Time(), Deadline: host.Forever})
+	step := register.Step{Bid: bid, VisibleAt: visibleAt.Time(), Deadline: host.Forever}
+	a.Register.Merge(step)
+	r.Stepped(step)
 }
 
 // told runs the timer, and returns the last bound that it made this relay send.
