@@ -69,9 +69,9 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	r.transport.SetPeers(held.Peers())
 	before := r.rosters.Load()
 	if held.HomeFingerprint != before.HomeFingerprint || held.Oldest != before.Oldest {
-		r.repairer.SetRoster(held.Home.Members(), held.HomeFrom, held.Former)
-	} else if held.Former == nil {
-		r.repairer.Release()
+		r.repairer.SetRoster(held.Home.Members(), held.HomeFrom, held.Past)
+	} else {
+		r.repairer.SetPast(held.Past)
 	}
 	for _, m := range before.Home.Relays {
 		if !slices.ContainsFunc(held.Home.Relays, func(stays config.Member) bool { return stays.Name == m.Name }) {

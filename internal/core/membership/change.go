@@ -50,7 +50,7 @@ func (l *Epochs) takeUpWanted() {
 	case file.Replaces == 0 && file == l.installed:
 		l.add(Epoch{File: file}, node.Durable{})
 	default:
-		l.add(Epoch{File: file, From: Undecided}, l.inheritance(file))
+		l.add(Epoch{File: file, From: Undecided, Untraced: true}, l.inheritance(file))
 		l.unsaved = true
 	}
 }
@@ -101,9 +101,9 @@ func (l *Epochs) back() {
 }
 
 // awaitsRepair holds a change back until the last has taken over and is made good. Until then a bid may have one copy.
-// A file could also remove those who know of a leaver that is awaited. A move takes only dead voters' seats meanwhile.
+// A file also waits for a leaver that may have the last. A move takes only dead voters' seats meanwhile.
 func (t *epoch) awaitsRepair(next *epoch) bool {
-	return (t.Seating.Turn > 0 || t.Replaces != 0) && !t.repaired || t.awaitsLeaver && next.Seating.Turn == 0
+	return (t.Seating.Turn > 0 || t.Replaces != 0) && !t.repaired || (t.awaitsLeaver || t.Untraced) && next.Seating.Turn == 0
 }
 
 // distant reports whether it is too soon to agree on a candidate. A roster has one successor,

@@ -8,6 +8,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -37,6 +38,8 @@ type Record struct {
 	From     auction.Slot
 	Paxos    paxos.State    `json:"Pact"`
 	Former   []FormerRecord `json:",omitempty"`
+	// Untraced is absent from the records of earlier releases.
+	Untraced *bool `json:",omitempty"`
 	// Recovery changes every slot, and so is kept apart from rosters.json.
 	Recovery recovery.Record `json:"-"`
 }
@@ -77,6 +80,8 @@ type Epoch struct {
 	From auction.Slot
 	// Former are the rosters before it whose voters are still sources of bids. The slice is never modified.
 	Former []Former
+	// Untraced is set while this relay cannot tell that Former has them all.
+	Untraced bool
 }
 
 type epoch struct {
@@ -88,6 +93,7 @@ type epoch struct {
 	// repaired is set once this run has audited all of history under the roster, and behind while it must do so again.
 	repaired, behind bool
 	awaitsLeaver     bool
+	search           search
 }
 
 func (t *epoch) decided() bool { return t.From != Undecided }
@@ -145,7 +151,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		roll: seats.New(config.Node.Self, now.Mono), reseatedAt: now.Mono, wholeSince: now.Mono,
 	}
 	l.config.Node.Marks = recovery.NewMarks()
-	for _, record := range config.Saved {
+	for i, record := range config.Saved {
 		file, err := l.read(record.Document, record.Seating)
 		if err != nil {
 			return nil, err
@@ -154,7 +160,9 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.add(Epoch{File: file, From: record.From, Former: former}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery})
+		// Under earlier releases only voters kept former rosters, and only those that they had retired.
+		untraced := record.From == Undecided || i > 0 || !file.isFirst() && !file.Members.Votes(config.Node.Self)
+		l.add(Epoch{File: file, From: record.From, Former: former, Untraced: *cmp.Or(record.Untraced, &untraced)}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery})
 	}
 	l.config.Checkpoint = nil // a roster that is dropped and taken up again has moved on from it
 	l.takeUpWanted()

@@ -96,7 +96,7 @@ func (l *Epochs) receive(received node.Received) {
 	case *message.WhichRoster:
 		l.onWhichRoster(received.From, m)
 	case *message.InForce:
-		l.onInForce(m)
+		l.onInForce(received.From, m)
 	case *message.RollCall:
 		if l.find(m.Roster) == nil {
 			l.informants = append(l.informants[:0], received.From)

@@ -58,6 +58,8 @@ func (c *File) Reseated(seating roster.Seating) (*File, error) {
 	return &next, nil
 }
 
+func (c *File) isFirst() bool { return c.Replaces == 0 && c.Seating.Turn == 0 }
+
 // Compare orders rosters as they would take over.
 func (c *File) Compare(other *File) int {
 	return cmp.Or(cmp.Compare(c.Version, other.Version), cmp.Compare(c.Seating.Turn, other.Seating.Turn))

@@ -4,52 +4,52 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // Former is a roster whose slots ended before Until, and that had other voters. Its bids may be on no
-// present voter, or on too few, so a voter keeps it until repair has shown that none depends on it.
+// present voter, or on too few, so every relay keeps it until some voter's repair has shown that none depends on it.
 type Former struct {
 	*File
 	Until auction.Slot
 }
 
 // FormerRecord is what the disk holds of a Former.
-type FormerRecord struct {
-	Document []byte
-	Seating  roster.Seating `json:",omitzero"`
-	Until    auction.Slot
-}
+type FormerRecord = message.Former
 
-// Sources returns an epoch's former rosters as repair sees them.
-func (e Epoch) Sources() (sources []repair.Former) {
+// Past returns an epoch's former rosters as repair sees them.
+func (e Epoch) Past() repair.Past {
+	past := repair.Past{Untraced: e.Untraced}
 	for _, former := range e.Former {
-		sources = append(sources, repair.Former{Roster: former.Members, Until: former.Until})
+		past.Former = append(past.Former, repair.Former{Roster: former.Members, Until: former.Until})
 	}
-	return sources
+	return past
 }
 
-// leaveTo passes a retired roster's voters on to the next, as sources.
+// leaveTo passes a retired roster's voters on to the next, as sources. That traces the next one's past only if no roster came between.
 func (l *Epochs) leaveTo(next, t *epoch) {
-	if next.node == nil {
-		return
+	if !next.Untraced {
+		return // a peer that was behind has told of a roster that is already accounted for
 	}
-	if !l.votesIn(next) {
-		next.Former = slices.Concat(next.Former, t.Former) // it may be the last to know of them, and get its seat back
-		return
-	}
+	// A file follows the one before it however its seats have moved, so only the voters' agreement shows which seating it replaced.
+	direct := next.follows(t.File) && (next.Seating.Turn > 0 || t.Paxos.Accepted.To == next.Fingerprint)
 	all := slices.Concat(next.Former, t.Former)
-	// An empty disk starts from the installed file, whose seats may have moved long ago.
-	if neverRan := t.From == 0 && !t.Recovery.Witness && t.Recovery.Slot == 0; !neverRan || l.oldest <= next.From+1 {
+	if !direct || !slices.Equal(t.Members.AllVoters(), next.Members.AllVoters()) {
 		all = append(all, Former{t.File, next.From})
 	}
-	next.Former = nil
+	l.setPast(next, all, t.Untraced || !direct)
+}
+
+func (l *Epochs) setPast(t *epoch, all []Former, untraced bool) {
+	var kept []Former
 	for _, former := range all {
-		known := func(other Former) bool { return other.Fingerprint == former.Fingerprint }
-		if !slices.Equal(former.Members.AllVoters(), next.Members.AllVoters()) && !slices.ContainsFunc(next.Former, known) {
-			next.Former = append(next.Former, former)
+		if !slices.ContainsFunc(kept, func(other Former) bool { return other.Fingerprint == former.Fingerprint }) {
+			kept = append(kept, former)
 		}
+	}
+	if len(kept) != len(t.Former) || untraced != t.Untraced {
+		t.Former, t.Untraced, l.changed, l.unsaved = kept, untraced, true, true
 	}
 }
 
@@ -65,8 +65,8 @@ func (l *Epochs) IsNewcomer() bool {
 
 // mayLack reports whether a bid of a slot may be on the disk of a relay that does not vote in a roster, and on no voter's.
 func (l *Epochs) mayLack(t *epoch, slot auction.Slot) bool {
-	if slot < t.From && t != l.list[0] {
-		return true // the roster before has yet to be retired
+	if slot < t.From && (t != l.list[0] || t.Untraced) {
+		return true // the roster before has yet to be retired, or to be heard of
 	}
 	return slices.ContainsFunc(t.Former, func(former Former) bool { return slot < former.Until })
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
@@ -31,7 +31,7 @@ func TestAFormerRosterIsKeptOverRestartsUntilRepairIsWhole(t *testing.T) {
 		l.oldest = 20
 		return l
 	}
-	l := startAt([]Record{{Document: []byte{1}, Recovery: recovery.Record{Witness: true}}, {Document: []byte{2}, From: 10}})
+	l := startAt([]Record{{Document: []byte{1}, Paxos: paxos.State{Accepted: paxos.Handover{To: 2, From: 10}}, Recovery: recovery.Record{Witness: true}}, {Document: []byte{2}, From: 10}})
 	save, _ := find[Save](l.Step(node.Time{}, node.Tick{}))
 	require.Len(t, save.Records, 1)
 	assert.Equal(t, []FormerRecord{{Document: []byte{1}, Until: 10}}, save.Records[0].Former)
@@ -73,21 +73,9 @@ func TestARosterThatOnlyGainsVotersIsKeptToo(t *testing.T) {
 	grown := fileOf(2)
 	grown.Members = rostertest.Voters(1, 1, 3)
 	l := start(t, Config{Installed: fileOf(1)})
-	next := l.add(Epoch{File: grown, From: 10}, node.Durable{})
+	next := l.add(Epoch{File: grown, From: 10, Untraced: true}, node.Durable{})
 	l.leaveTo(next, l.list[0])
 	assert.Len(t, next.Former, 1)
-}
-
-func TestACopiedFolderKeepsTheFirstRostersVotersAndAnEmptyOneDoesNot(t *testing.T) {
-	for slot, kept := range map[auction.Slot]int{0: 0, 9: 1} {
-		l := start(t, Config{Installed: fileOf(1), Saved: []Record{{Document: []byte{1}, Recovery: recovery.Record{Slot: slot}}}})
-		second, err := withoutCy([]byte{2})
-		require.NoError(t, err)
-		next := l.add(Epoch{File: second, From: 10}, node.Durable{})
-		l.oldest = 20
-		l.leaveTo(next, l.list[0])
-		assert.Len(t, next.Former, kept)
-	}
 }
 
 func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {
@@ -96,7 +84,7 @@ func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {
 	unseated.Members, err = roster.New([]roster.Member{{ID: 0}, {ID: 3, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
 	require.NoError(t, err)
 	l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}}}})
-	next := l.add(Epoch{File: unseated, From: 20}, node.Durable{})
+	next := l.add(Epoch{File: unseated, From: 20, Untraced: true}, node.Durable{})
 	l.oldest = 30
 	l.retire()
 	l.Step(node.Time{}, Repaired{Roster: 3, Whole: true})

@@ -21,6 +21,9 @@ func (l *Epochs) Waiver(gone []string) (node.Event, error) {
 	}
 	var waived node.Waived
 	names := t.sourceNames()
+	if t.Untraced {
+		maps.Copy(names, t.Names) // a follower may be the last to know of a former roster
+	}
 	ids := slices.Sorted(maps.Keys(names))
 	for _, name := range gone {
 		at := slices.IndexFunc(ids, func(id roster.RelayID) bool { return names[id] == name })

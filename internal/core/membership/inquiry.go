@@ -45,7 +45,8 @@ func (l *Epochs) inquire(ready bool) {
 		voters := l.list[l.random.IntN(len(l.list))].Members.AllVoters()
 		peers = append(peers, voters[l.random.IntN(len(voters))])
 	}
-	l.send(peers, &message.WhichRoster{Known: l.decidedRosters()})
+	past, others := l.askAboutPast()
+	l.send(append(peers, others...), &message.WhichRoster{Known: l.decidedRosters(), Past: past})
 }
 
 func (l *Epochs) votesIn(t *epoch) bool {
@@ -70,7 +71,7 @@ func (l *Epochs) send(to []roster.RelayID, m message.Message) {
 }
 
 func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) {
-	answer := &message.InForce{}
+	answer := &message.InForce{Past: l.tellPast(inquiry.Past)}
 	for _, t := range l.list {
 		knows := func(known paxos.Handover) bool { return known.To == t.Fingerprint && known.From <= t.From }
 		if t.decided() && !slices.ContainsFunc(inquiry.Known, knows) {
@@ -80,13 +81,14 @@ func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster
 	l.send([]roster.RelayID{from}, answer)
 }
 
-func (l *Epochs) onInForce(answer *message.InForce) {
+func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
 	l.answeredAt = l.now.Mono
 	for _, told := range answer.Rosters {
 		if file, err := l.read(told.Document, told.Seating); err == nil {
 			l.adopt(file, told.From)
 		}
 	}
+	l.hearPast(from, answer.Past)
 }
 
 // adopt takes a peer's word that a roster is in force.
@@ -108,5 +110,5 @@ func (l *Epochs) adopt(file *File, from auction.Slot) {
 	if rival := l.candidate(); rival != nil && rival.Compare(file) <= 0 {
 		l.dropCandidate(rival)
 	}
-	l.decide(l.add(Epoch{File: file, From: from}, l.inheritance(file)), from)
+	l.decide(l.add(Epoch{File: file, From: from, Untraced: !file.isFirst()}, l.inheritance(file)), from)
 }

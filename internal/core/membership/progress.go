@@ -41,6 +41,9 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	if len(awaited) > 0 && l.waiting() == nil {
 		progress.Note = strings.TrimPrefix(progress.Note+"; "+l.lastCopyNote(awaited), "; ")
 	}
+	if silent := l.searchWaitsFor(now); len(silent) > 0 && l.waiting() == nil {
+		progress.Note = strings.TrimPrefix(progress.Note+"; "+l.searchNote(silent), "; ")
+	}
 	if c := l.candidate(); l.planned() {
 		progress.Planned = fmt.Sprintf("version %d (%v) waits for its first slot, %d, and can be withdrawn or replaced until slot %d", c.Version, c.Fingerprint, c.NotBefore, c.NotBefore-agreeAhead-2)
 	}

@@ -21,8 +21,8 @@ func (l *Epochs) noteRepaired(news Repaired) {
 		return
 	}
 	t.repaired, t.behind, t.awaitsLeaver = t.repaired || !news.Behind, news.Behind, news.AwaitsLeaver
-	if news.Whole && t.Former != nil && l.votesIn(t) {
-		t.Former, l.changed, l.unsaved = nil, true, true
+	if news.Whole && t.Former != nil && !t.Untraced && l.votesIn(t) {
+		l.setPast(t, nil, false)
 	}
 }
 

@@ -35,11 +35,36 @@ type Promise struct {
 // WhichRoster asks a peer for the rosters in force, if it knows any that the sender does not.
 type WhichRoster struct {
 	Known []paxos.Handover
+	// Past is set if the sender may be waiting for too many former rosters, or too few.
+	Past *PastQuery
+}
+
+// PastQuery says how many rosters before one the sender takes to be undrained, and whether there may be more.
+type PastQuery struct {
+	Roster   roster.Fingerprint
+	Former   uint32
+	Untraced bool
+}
+
+// Past lists the rosters before one whose voters may have the last copy of a bid. Unless it is Untraced, all others are drained.
+type Past struct {
+	Roster   roster.Fingerprint
+	Former   []Former
+	Untraced bool
+}
+
+// Former is a roster whose slots ended before Until.
+type Former struct {
+	Document []byte
+	Seating  roster.Seating `json:",omitzero"`
+	Until    auction.Slot
 }
 
 // InForce answers a WhichRoster.
 type InForce struct {
 	Rosters []Epoch
+	// Past is set if it is news to the one that asked.
+	Past *Past
 }
 
 // Epoch is a roster that has taken over, or is sure to.

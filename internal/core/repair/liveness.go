@@ -33,8 +33,6 @@ type peer struct {
 	needed spans
 	// waived is set if an operator has said, during its present silence, that its disk is gone for good.
 	waived bool
-	// awaits is set if its last inventory awaited a former roster that is unknown here.
-	awaits bool
 }
 
 // isNeeded reports whether it may have the last copy of a bid. No silence is long enough to show that it has not.
@@ -46,11 +44,6 @@ func (m *Machine) needs(former Former) bool {
 		p := m.peers[id]
 		return p != nil && !m.roster.Votes(id) && p.isNeeded()
 	})
-}
-
-// othersAwait reports whether a live voter awaits a former roster that is unknown here.
-func (m *Machine) othersAwait(now time.Duration) bool {
-	return slices.ContainsFunc(m.roster.AllVoters(), func(id roster.RelayID) bool { return id != m.self && m.peers[id].awaits && m.isLive(now, id) })
 }
 
 // Waive takes an operator's word, given at an instant, that some relays are gone for good. It is void for one that has replied since.
@@ -73,23 +66,15 @@ func (m *Machine) WaitsFor(now time.Duration) []roster.RelayID {
 // noteStanding looks again at what needed a silent relay, if another's inventory shows that it may no longer.
 func (m *Machine) noteStanding(id roster.RelayID, inventory *Inventory) {
 	refilling := inventory.WholeFrom == Refilling
-	news := m.refilling[id] && !refilling
+	if m.refilling[id] && !refilling {
+		m.reconsiderNeeds()
+	}
 	m.refilling[id] = refilling
-	for _, former := range m.former {
-		if slices.Contains(inventory.Drained, former.Until) && !slices.Contains(m.drained, former.Until) {
-			m.drained, news = append(m.drained, former.Until), true
-		}
-	}
-	if p := m.peers[id]; p != nil && m.votes() && m.roster.Votes(id) {
-		p.awaits = slices.ContainsFunc(inventory.Awaited, func(until auction.Slot) bool {
-			if until == unretired {
-				return !m.isHandingOver() && len(m.former)+len(m.drained) == 0
-			}
-			return !slices.Contains(m.drained, until) && !slices.ContainsFunc(m.former, func(former Former) bool { return former.Until == until })
-		})
-	}
-	for _, other := range m.asked {
-		if p := m.peers[other]; p != nil && news {
+}
+
+func (m *Machine) reconsiderNeeds() {
+	for _, id := range m.asked {
+		if p := m.peers[id]; p != nil {
 			for _, slots := range p.needed {
 				m.due.add(slots)
 			}
@@ -115,9 +100,6 @@ func (m *Machine) greet(now time.Duration) {
 		return
 	}
 	m.assign(now)
-	if m.audit == nil && len(m.due) == 0 && m.othersAwait(now) {
-		m.due.add(Span{First: m.closed, Last: m.closed}) // to hear whether they still do
-	}
 	for _, id := range m.asked {
 		p, votes := m.peers[id], m.roster.Votes(id)
 		if p == nil {
@@ -172,12 +154,12 @@ func (m *Machine) noteAbsent(a *audit) {
 			p.needed.remove(a.slots)
 		}
 	}
-	for _, r := range append([]Former{{m.roster, lastSlot}}, m.former...) {
+	for _, r := range append([]Former{{m.roster, lastSlot}}, m.past.Former...) {
 		unknown := func(id roster.RelayID) bool {
 			inventory := a.inventories[id]
 			return inventory == nil || inventory.Failed || inventory.WholeFrom >= r.Until
 		}
-		if a.slots.First >= r.Until || slices.Contains(m.drained, r.Until) || !r.Roster.IsQuorum(unknown) {
+		if a.slots.First >= r.Until || !r.Roster.IsQuorum(unknown) {
 			continue
 		}
 		for _, id := range r.Roster.AllVoters() {

@@ -42,10 +42,6 @@ type Inventory struct {
 	Writable bool
 	// KeepsFrom is the slot below which the voter deletes bids.
 	KeepsFrom auction.Slot
-	// Drained names, by their Until, the former rosters on which no bid depends. A new voter may be a stranger to theirs, and unable to ask.
-	Drained []auction.Slot
-	// Awaited names those whose voters the sender still needs, or has yet to audit. A new or wiped voter may not know of them.
-	Awaited []auction.Slot
 }
 
 // Order tells a holder to send a bid to another voter.

@@ -16,7 +16,7 @@ type Progress struct {
 	CaughtUp bool
 	// Whole is set if nothing is out of reach either, so that no bid depends on a former voter.
 	Whole bool
-	// AwaitsLeaver is set while a former voter may have the last copy of a bid. Only the present voters may know of it.
+	// AwaitsLeaver is set while a former voter may have the last copy of a bid.
 	AwaitsLeaver bool
 }
 
@@ -27,10 +27,11 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	for _, p := range pages {
 		pending += max(1, p.left)
 	}
-	needed, awaited := false, false
+	needed := m.past.Untraced
+	if needed {
+		pending++
+	}
 	for id, p := range m.peers {
-		// A refill outlasts the silence of one that knows of a leaver, so that audits then need that one.
-		awaited = awaited || p.awaits && !p.waived
 		if !m.votes() || m.isLive(now, id) && len(p.missed) == 0 {
 			continue
 		}
@@ -44,13 +45,10 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	}
 	m.unfinished = m.unfinished && len(m.due)+len(pages) > 0
 	whole := !m.unfinished && !needed
-	if whole && !awaited && m.wholeFrom == Refilling {
+	if whole && m.wholeFrom == Refilling {
 		m.wholeFrom = m.closed
 	}
-	if m.othersAwait(now) {
-		return Progress{Pending: pending + 1, CaughtUp: !m.behind, AwaitsLeaver: true}
-	}
-	return Progress{Pending: pending, CaughtUp: !m.behind, Whole: whole, AwaitsLeaver: slices.ContainsFunc(m.former, m.needs)}
+	return Progress{Pending: pending, CaughtUp: !m.behind, Whole: whole, AwaitsLeaver: m.past.Untraced || slices.ContainsFunc(m.past.Former, m.needs)}
 }
 
 // WholeFrom returns the slot since which this relay's disk has had all that it should, or Refilling.

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -95,7 +93,7 @@ func TestAFollowerThatReturnsWithBidsHandsThemOver(t *testing.T) {
 	n.replace(true)
 	n.settle()
 	for _, v := range n.voters {
-		v.machine.Release()
+		v.machine.SetPast(n.now, repair.Past{})
 	}
 	n.messages = 0
 	n.start(0)
@@ -269,77 +267,45 @@ func TestANewVoterTakesAnothersWordThatAFormerOneIsDrained(t *testing.T) {
 		}
 		require.Equal(t, released, n.progress(3).Whole)
 		require.True(t, n.progress(2).Whole)
-		n.voters[2].machine.Release()
+		n.voters[3].machine.SetPast(n.now, repair.Past{}) // relay 2 has told it so
 	}
 	n.requireSafe()
 }
 
-// The backup still names a leaver on which no bid depends, and which is gone.
-func TestAnOldBackupDoesNotMakeVotersWaitForADrainedLeaver(t *testing.T) {
-	isLeftPending := func(peersRestart bool) bool {
-		n := newNetwork(t, 1, 1, 1, 1)
-		n.addSavedBids(20)
-		n.replace(false)
-		n.settle()
-		former := n.former
-		n.voters[0].machine, n.former = nil, nil
-		for id := roster.RelayID(2); id <= 3; id++ {
-			if n.voters[id].machine.Release(); peersRestart {
-				n.start(id)
-			}
-		}
-		n.former, n.voters[1].restored = former, true
-		n.start(1)
-		for range 20 {
-			n.closeSlot()
-			n.run(12 * time.Second)
-			n.isPending() // a refill ends only as its progress is read
-		}
-		return n.isPending()
+// A voter that starts on an empty disk after the old roster has been retired must be told of that.
+func TestAVoterWithAnUntracedPastEndsNoRefill(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.addBid(5, 0, 1)
+	n.replace(false)
+	former := n.former
+	n.voters[2].disk, n.former = nil, nil
+	for id := roster.RelayID(1); id <= 3; id++ {
+		n.wipe(id)
+		n.voters[id].machine.SetPast(n.now, repair.Past{Untraced: true})
 	}
-	require.False(t, isLeftPending(false))
-	var breach error
-	if isLeftPending(true) {
-		breach = errors.New("REPAIR is above 0 after four minutes")
+	n.run(time.Minute)
+	for id := roster.RelayID(1); id <= 3; id++ {
+		assert.Equal(t, repair.Progress{Pending: 1, CaughtUp: true, AwaitsLeaver: true}, n.progress(id))
+		assert.Equal(t, repair.Refilling, n.voters[id].machine.WholeFrom())
+		n.voters[id].machine.SetPast(n.now, repair.Past{Former: former})
+		assert.False(t, n.progress(id).Whole)
 	}
-	knownbug.Expect(t, "N14", breach)
+	n.settle()
+	n.requireSafe()
+	assert.True(t, n.progress(3).Whole)
 }
 
-// A voter that starts on an empty disk after the old roster has been retired never learns of that.
-func TestVotersThatKnowOfNoLeaverWaitWhileAnotherAwaitsOne(t *testing.T) {
-	for _, knowerDies := range []bool{false, true} {
-		n := newNetwork(t, 1, 1, 1, 1)
-		n.addBid(5, 0, 1)
-		n.replace(false)
-		former := n.former
-		n.voters[0].machine, n.former = nil, nil
-		n.wipe(1)
-		n.wipe(3)
-		n.run(time.Minute)
-		for id := roster.RelayID(1); id <= 3; id++ {
-			progress := n.progress(id)
-			assert.True(t, progress.AwaitsLeaver && progress.Pending > 0 && !progress.Whole, "relay %d: %+v", id, progress)
-		}
-		if knowerDies {
-			n.voters[2].machine = nil
-			n.run(15 * time.Second)
-			n.run(repair.GoneAfter)
-			assert.False(t, n.progress(1).Whole)
-			assert.Equal(t, []roster.RelayID{2}, n.voters[1].machine.WaitsFor(n.now))
-			n.voters[1].machine.Waive(n.now, []roster.RelayID{2})
-			assert.True(t, n.progress(1).Whole)
-			continue
-		}
-		n.former = former
-		n.start(0)
-		for range 30 {
-			n.run(time.Second)
-			n.progress(2) // as its relay does
-		}
-		n.settle()
-		n.requireSafe()
-		assert.True(t, n.progress(3).Whole)
-	}
+// Relay 0 is a voter of both rosters, and only the former one's bids depended on it.
+func TestNoVoterIsWaitedForOnceAFormerRosterIsDrained(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.former, n.voters[0].machine = []repair.Former{{Roster: n.roster, Until: 10}}, nil
+	n.voters[1].machine = repair.New(n.now, repair.Config{Self: 1, Roster: n.roster, Closed: n.closed, WholeFrom: 20})
+	n.start(2)
+	n.run(2 * repair.GoneAfter)
+	require.False(t, n.progress(2).Whole)
+	n.voters[2].machine.SetPast(n.now, repair.Past{})
+	n.run(10 * time.Second)
+	assert.Equal(t, repair.Progress{CaughtUp: true, Whole: true}, n.progress(2))
 }
 
 // Only relay 2 has the leaver as a peer.
@@ -372,52 +338,4 @@ func TestAFollowerAuditsBeforeItDeletesAndALeaverDeletesNothing(t *testing.T) {
 			n.requireSafe()
 		}
 	}
-}
-
-// Relay 2 cannot retire the old roster until a quorum of the new one runs.
-func TestARefillWaitsForAVoterThatHasYetToRetireTheLastRoster(t *testing.T) {
-	n := newNetwork(t, 1, 1, 1, 1)
-	n.addBid(5, 0, 1)
-	old := n.voters[2].machine
-	n.replace(false)
-	former := n.former
-	n.voters[0].machine, n.voters[2].machine, n.former = nil, old, nil
-	old.SetLatest(n.roster)
-	n.wipe(1)
-	n.wipe(3)
-	n.run(10 * time.Second)
-	assert.False(t, n.progress(1).Whole)
-	assert.Equal(t, repair.Refilling, n.voters[1].machine.WholeFrom())
-
-	n.former = former
-	n.start(0)
-	n.start(2)
-	for range 30 {
-		n.run(time.Second)
-		n.progress(2) // as its relay does
-	}
-	n.settle()
-	n.requireSafe()
-}
-
-// Relay 2 is the last to know of a leaver, and has lost its seat to relay 3.
-func TestRepairIsPendingWhileOnlyAFollowerKnowsOfALeaver(t *testing.T) {
-	n := newNetwork(t, 1, 1, 1, 1)
-	n.addBid(5, 0)
-	n.replace(false)
-	var err error
-	n.roster, err = roster.New([]roster.Member{{ID: 3, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 4, Region: 2, Voter: true}, {ID: 2, Region: 2}})
-	require.NoError(t, err)
-	n.voters[0].machine, n.voters = nil, append(n.voters, &voter{})
-	n.start(2)
-	n.former = nil
-	for _, id := range n.roster.AllVoters() {
-		n.wipe(id)
-	}
-	n.run(time.Minute)
-	var breach error
-	if !n.isPending() {
-		breach = errors.New("nothing is pending, and a bid's only copy is at the silent leaver")
-	}
-	knownbug.Expect(t, "N13", breach)
 }

@@ -30,14 +30,21 @@ type Config struct {
 	Incarnation uint64
 	// Closed is the last slot whose auction is over.
 	Closed auction.Slot
-	// Former are the earlier rosters whose voters may still have the last copy of a bid.
-	Former []Former
+	Past   Past
 	// WholeFrom is zero for a disk that is as the last run left it, Refilling for any other, or what the last machine's HandOn returns.
 	WholeFrom auction.Slot
 }
 
 // Refilling is the WholeFrom of a disk that may lack bids which it once had.
 const Refilling = lastSlot
+
+// Past is what a relay knows of the rosters before its own.
+type Past struct {
+	// Former are those whose voters may still have the last copy of a bid.
+	Former []Former
+	// Untraced is set while there may be more.
+	Untraced bool
+}
 
 // Former is a roster whose slots ended before Until.
 type Former struct {
@@ -51,9 +58,7 @@ type Machine struct {
 	roster *roster.Roster
 	closed auction.Slot
 
-	former []Former
-	// drained has the Until of each former roster on which some voter has found that no bid depends.
-	drained []auction.Slot
+	past Past
 	// latest is the newest roster that is sure to take over, whose voters may have started on it before this relay.
 	latest *roster.Roster
 	// asked are the relays whose inventories an audit wants, in order of id, and peers has all of them but this one.
@@ -99,47 +104,51 @@ func New(now time.Duration, config Config) *Machine {
 	}
 	m.restUntil, m.yieldUntil, m.retryAt = now, now, now
 	if m.votes() {
-		m.former = config.Former
+		m.past = config.Past
 	}
-	m.listAsked()
-	for _, id := range m.asked {
-		if id != m.self {
-			m.peers[id] = &peer{reachedAt: now}
-		}
-	}
+	m.listAsked(now)
 	if m.isMember(m.self) {
 		m.fallBehind(AllSlots)
 	}
 	return m
 }
 
-func (m *Machine) listAsked() {
+func (m *Machine) listAsked(now time.Duration) {
 	m.asked = append(slices.Clone(m.roster.AllVoters()), m.self)
-	for _, former := range m.former {
+	for _, former := range m.past.Former {
 		m.asked = append(m.asked, former.Roster.AllVoters()...)
 	}
 	slices.Sort(m.asked)
 	m.asked = slices.Compact(m.asked)
+	maps.DeleteFunc(m.peers, func(id roster.RelayID, _ *peer) bool { return !slices.Contains(m.asked, id) })
+	for _, id := range m.asked {
+		if id != m.self && m.peers[id] == nil {
+			m.peers[id] = &peer{reachedAt: now}
+		}
+	}
 }
 
 // SetLatest names the newest roster that is sure to take over. A relay that is left out of it may never retire its own, and must still be a source.
 func (m *Machine) SetLatest(latest *roster.Roster) { m.latest = latest }
 
-// unretired is the Until of a roster that has a successor, and is not yet a former one here.
-const unretired = 0
-
-func (m *Machine) isHandingOver() bool {
-	return !slices.Equal(m.roster.AllVoters(), m.latest.AllVoters())
-}
-
-// Release stops asking the former voters, once no bid depends on them.
-func (m *Machine) Release() {
-	for _, former := range m.former {
-		m.drained = append(m.drained, former.Until)
+// SetPast takes news of former rosters. One that is new here calls for an audit of all history.
+func (m *Machine) SetPast(now time.Duration, past Past) {
+	if !m.votes() {
+		return
 	}
-	m.former = nil
-	m.listAsked()
-	maps.DeleteFunc(m.peers, func(id roster.RelayID, _ *peer) bool { return !m.roster.Votes(id) })
+	isNew := func(former Former) bool {
+		return !slices.ContainsFunc(m.past.Former, func(known Former) bool {
+			return known.Until == former.Until && slices.Equal(known.Roster.AllVoters(), former.Roster.AllVoters())
+		})
+	}
+	if slices.ContainsFunc(past.Former, isNew) {
+		m.fallBehind(AllSlots)
+	}
+	drained := len(past.Former) < len(m.past.Former)
+	m.past = past
+	if m.listAsked(now); drained {
+		m.reconsiderNeeds()
+	}
 }
 
 func (m *Machine) fallBehind(slots Span) {
@@ -208,15 +217,7 @@ func (m *Machine) Yield(until time.Duration) { m.yieldUntil = max(m.yieldUntil, 
 
 // Listed completes a List.
 func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *Inventory) {
-	inventory.WholeFrom, inventory.Drained = max(inventory.WholeFrom, m.wholeFrom), slices.Clip(m.drained)
-	for _, former := range m.former {
-		if m.behind || m.needs(former) {
-			inventory.Awaited = append(inventory.Awaited, former.Until)
-		}
-	}
-	if m.isHandingOver() {
-		inventory.Awaited = append(inventory.Awaited, unretired)
-	}
+	inventory.WholeFrom = max(inventory.WholeFrom, m.wholeFrom)
 	m.send(now, auditor, Message{Inventory: inventory})
 }
 

@@ -27,6 +27,9 @@ type disk struct {
 	// behind is set while slot is. A voter may write its rosters again long before it has recovered.
 	behind bool
 
+	// wholeFrom is what repair last said of the bids.
+	wholeFrom auction.Slot
+
 	slow, failing trouble
 	// syncTime, if set, is what each sync takes. They come one at a time, the latest ending at busyUntil.
 	syncTime, busyUntil time.Duration

@@ -42,18 +42,16 @@ func (p *process) followRosters() {
 	if at := slices.IndexFunc(p.terms, func(t membership.Epoch) bool { return memberOf(t.File)(p.relay) }); at >= 0 {
 		home = p.terms[at]
 	}
-	config := repair.Config{Self: p.ID, Roster: home.Members, Former: home.Sources(), Closed: p.closedSlot()}
+	config := repair.Config{Self: p.ID, Roster: home.Members, Past: home.Past(), Closed: p.closedSlot()}
 	switch r := p.repairer; {
 	case r == nil:
-		if p.repairer = (&repairer{process: p}); !p.isWitness() {
+		if p.repairer, config.WholeFrom = (&repairer{process: p}), p.disk.wholeFrom; !p.isWitness() {
 			config.WholeFrom = repair.Refilling
 		}
 	case r.under != home.Fingerprint || r.oldest != p.terms[0].Fingerprint:
 		config.WholeFrom = r.machine.HandOn(home.From)
-	case home.Former == nil:
-		r.machine.Release()
-		return
 	default:
+		r.machine.SetPast(p.clocks().Mono, config.Past)
 		return
 	}
 	r := p.repairer
@@ -83,6 +81,7 @@ func (r *repairer) tick() {
 		if progress := r.machine.Progress(now); r.process.world.rosters.changing && r.under == r.oldest {
 			r.process.stepAfter(0, membership.Repaired{Roster: r.under, Behind: !progress.CaughtUp, Whole: progress.Whole, AwaitsLeaver: progress.AwaitsLeaver})
 		}
+		r.process.disk.wholeFrom = r.machine.WholeFrom()
 	})
 }
 

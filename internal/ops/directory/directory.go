@@ -26,9 +26,9 @@ type Directory struct {
 	Home            *config.Roster
 	HomeFingerprint roster.Fingerprint
 	HomeFrom        auction.Slot
-	// Oldest is the oldest roster in hand, and Former are those before Home whose voters are still sources for repair.
+	// Oldest is the oldest roster in hand, and Past has those before Home, for repair.
 	Oldest roster.Fingerprint
-	Former []repair.Former
+	Past   repair.Past
 	// Latest is the newest roster that is sure to take over, or else the oldest.
 	Latest *roster.Roster
 
@@ -43,7 +43,7 @@ func New(self config.Member, epochs []membership.Epoch) *Directory {
 		file := seated(epoch.File)
 		d.rosters[epoch.Fingerprint] = file
 		if d.Home == nil && (epoch.Keys[self.ID] == self.PeerKey || i == len(epochs)-1) {
-			d.Home, d.HomeFingerprint, d.HomeFrom, d.Former = file, epoch.Fingerprint, epoch.From, epoch.Sources()
+			d.Home, d.HomeFingerprint, d.HomeFrom, d.Past = file, epoch.Fingerprint, epoch.From, epoch.Past()
 		}
 		if i == 0 || epoch.From != membership.Undecided {
 			d.Latest = epoch.Members

@@ -65,5 +65,5 @@ func TestARemovedVoterStaysAPeerForRepairAlone(t *testing.T) {
 	for _, peer := range d.Peers() {
 		assert.Equal(t, peer.ID == 3, peer.RepairOnly)
 	}
-	assert.Len(t, d.Former, 1)
+	assert.Len(t, d.Past.Former, 1)
 }

@@ -191,7 +191,7 @@ func TestARefillUnderAnOutdatedRosterDoesNotCount(t *testing.T) {
 		c.start(1, vfs.NewMem())
 		time.Sleep(time.Second)
 		require.True(t, c.relays[1].Progress().Whole)
-		c.relays[1].SetRoster(seated, 50, nil)
+		c.relays[1].SetRoster(seated, 50, repair.Past{})
 		time.Sleep(2 * repair.GoneAfter)
 		assert.False(t, c.relays[1].Progress().Whole, "only the silent voter has the bid")
 	})
@@ -268,7 +268,7 @@ func TestAWaiverEndsForARelayThatHasSpokenSince(t *testing.T) {
 		given := time.Now()
 		c.restart(c.relays[0], c.relays[0].files)
 		c.settle()
-		c.relays[1].SetRoster(c.roster, 200, nil)
+		c.relays[1].SetRoster(c.roster, 200, repair.Past{})
 		assert.Empty(t, c.relays[1].Waive(time.Since(given), gone))
 	})
 }

@@ -30,10 +30,9 @@ const (
 
 // Config is what a Repairer works with.
 type Config struct {
-	Self   roster.RelayID
-	Roster *roster.Roster
-	// Former are the earlier rosters whose voters may still have the last copy of a bid.
-	Former  []repair.Former
+	Self    roster.RelayID
+	Roster  *roster.Roster
+	Past    repair.Past
 	Network Network
 	Store   *store.Store
 	// Closed returns the last slot whose auction is over. It is called at least once a second.
@@ -91,20 +90,20 @@ func New(config Config) *Repairer {
 		})
 	})
 	r.payloads = transfer.New(r.link, config.Store, config.Self, r.arrived, cacheBytes)
-	r.begin(config.Roster, config.Former, config.Store.WholeFrom())
+	r.begin(config.Roster, config.Past, config.Store.WholeFrom())
 	return r
 }
 
 // SetRoster starts again with other voters, whose first slot is given, from an audit of all history.
-func (r *Repairer) SetRoster(members *roster.Roster, from auction.Slot, former []repair.Former) {
+func (r *Repairer) SetRoster(members *roster.Roster, from auction.Slot, past repair.Past) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.begin(members, former, r.machine.HandOn(from))
+	r.begin(members, past, r.machine.HandOn(from))
 }
 
-func (r *Repairer) begin(members *roster.Roster, former []repair.Former, wholeFrom auction.Slot) {
+func (r *Repairer) begin(members *roster.Roster, past repair.Past, wholeFrom auction.Slot) {
 	r.machine = repair.New(time.Since(r.start), repair.Config{
-		Self: r.config.Self, Roster: members, Former: former, Incarnation: rand.Uint64(), Closed: r.config.Closed(), WholeFrom: wholeFrom,
+		Self: r.config.Self, Roster: members, Past: past, Incarnation: rand.Uint64(), Closed: r.config.Closed(), WholeFrom: wholeFrom,
 	})
 	r.wake.Raise()
 }
@@ -152,11 +151,9 @@ func (r *Repairer) SetLatest(latest *roster.Roster) {
 	r.machine.SetLatest(latest)
 }
 
-// Release stops asking the former voters.
-func (r *Repairer) Release() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.machine.Release()
+// SetPast takes news of former rosters.
+func (r *Repairer) SetPast(past repair.Past) {
+	r.step(func(m *repair.Machine, now time.Duration) { m.SetPast(now, past) })
 }
 
 // Progress is as of now. The network is repaired when nothing is pending at any relay.

@@ -17,6 +17,8 @@ type holding struct {
 	Refilled bool
 	// Former are the voters of earlier rosters that the bids may have been stored by.
 	Former []roster.RelayID
+	// Untraced is set if there may be others.
+	Untraced bool
 }
 
 func (l *Ledger) holdingFor(q Query) (h holding) {
@@ -25,7 +27,7 @@ func (l *Ledger) holdingFor(q Query) (h holding) {
 		return h
 	}
 	if q.Oldest < view.From {
-		h.Former, h.Refilled = view.Former, l.config.Store.WholeFrom() >= view.From
+		h.Former, h.Untraced, h.Refilled = view.Former, view.Untraced, l.config.Store.WholeFrom() >= view.From
 	}
 	h.Partial = q.Oldest < max(l.firstSlot, view.From) && !l.hasAllBids()
 	h.Lost = h.Partial && l.config.Refilling != nil && l.config.Refilling()
@@ -85,7 +87,7 @@ func (c *coverage) enough(answered func(roster.RelayID) bool) bool {
 	// The voters that stay in a change have a copy of every bid between them, until one loses its disk.
 	leaverNeeded, wiped := false, func(voter roster.RelayID) bool { return lost(voter) || c.heard[voter].Refilled }
 	for _, h := range c.heard {
-		leaverNeeded = leaverNeeded || slices.ContainsFunc(h.Former, silent) && slices.ContainsFunc(h.Former, wiped)
+		leaverNeeded = leaverNeeded || h.Untraced || slices.ContainsFunc(h.Former, silent) && slices.ContainsFunc(h.Former, wiped)
 	}
 	return !slices.ContainsFunc(c.rosters(), func(members *roster.Roster) bool {
 		return !members.IsQuorum(whole) && (leaverNeeded || slices.ContainsFunc(members.AllVoters(), silent))

@@ -23,6 +23,8 @@ type View struct {
 	Previous *roster.Roster
 	// Former are the voters of earlier rosters, for as long as a bid may depend on one that has left.
 	Former []roster.RelayID
+	// Untraced is set while Former may lack some.
+	Untraced bool
 	// Serial is greater for each later roster. It is zero while Roster is only proposed.
 	Serial uint64
 	// Proposed is set while the roster is not known to be in force. Its voters are then no quorum.

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+var drainSeeds = flag.Uint64("drain-seeds", 16, "how many seeds TestRepairIsZeroOnlyWhenEveryBidIsSafe plays")
+
+// draining is a network that changes its roster again and again, while disks are lost and leavers are down.
+type draining struct {
+	*world
+	t *testing.T
+	// keeper is in every roster and never loses its disk, as nothing could survive the loss of every record.
+	keeper *relay
+	file   *membership.File
+	spares []*relay
+	bids   []*bid
+}
+
+func newDraining(t *testing.T, seed uint64) *draining {
+	d := newDice(seed)
+	s := shape{slotDuration: 3 * time.Second, linkPercent: 100, repairs: true, replaceAfter: 4 * time.Second}
+	for site := range pick(d, 3, 3, 3, 5) {
+		s.regions = append(s.regions, region{site: site, voters: 1, followers: 4})
+	}
+	n := &draining{world: newWorld(s, d, Trace{}), t: t}
+	var members []roster.Member
+	for _, r := range n.relays {
+		if place := r.ID % 5; place == 0 || place == 1 && n.chance(0.7) {
+			members = append(members, r.Member)
+		} else {
+			n.spares = append(n.spares, r)
+		}
+	}
+	n.rosters = rosters{}
+	n.found(members)
+	n.file, n.keeper = n.latestRoster().File, pick(d, n.voters()...)
+	n.startWithMovingSeats()
+	n.runUntil(0)
+	n.passSlots(3)
+	return n
+}
+
+func (n *draining) voters() []*relay { return n.named(n.roster.AllVoters()) }
+
+// saveBids puts bids of the open auction on bare quorums.
+func (n *draining) saveBids() {
+	slot := n.slotOnSale(n.now)
+	members := n.rosterOf(slot).Members
+	for range 3 {
+		core := n.pickCoreOf(members)
+		holders := n.list(func(r *relay) bool { return core(r) && members.Votes(r.ID) })
+		if slices.ContainsFunc(holders, func(r *relay) bool { return !r.up() || r.process.node.Ready(r.clocks()) != nil }) {
+			continue
+		}
+		b := n.newBid(n.open(slot), uint64(len(n.bids)+1), 1)
+		for _, r := range holders {
+			r.disk.apply(&write{bid: b})
+		}
+		n.bids = append(n.bids, b)
+	}
+}
+
+// replaceVoter writes a file in which a new relay has a voter's seat.
+func (n *draining) replaceVoter() (leaver, joiner *relay) {
+	leaver = pick(n.dice, slices.DeleteFunc(n.voters(), only(n.keeper))...)
+	at := slices.IndexFunc(n.spares, func(r *relay) bool { return r.Region == leaver.Region })
+	if at < 0 || n.latestRoster().Listing() != n.file {
+		return nil, nil
+	}
+	joiner = n.spares[at]
+	n.spares = slices.Delete(n.spares, at, at+1)
+	members := []roster.Member{{ID: joiner.ID, Region: joiner.Region, Voter: true}}
+	for _, r := range n.list(memberOf(n.file)) {
+		if r != leaver {
+			members = append(members, roster.Member{ID: r.ID, Region: r.Region, Voter: n.roster.Votes(r.ID)})
+		}
+	}
+	n.file = n.writeRoster(members, n.file)
+	n.installEverywhere(n.file)
+	return leaver, joiner
+}
+
+func (n *draining) harm(r *relay, how damage, slots int) {
+	if r == n.keeper && how != crash {
+		how = powerLoss
+	}
+	n.stop(r, how, n.between(ms, time.Duration(slots)*n.slotDuration))
+}
+
+func (n *draining) strike() {
+	victim := pick(n.dice, n.list(memberOf(n.latestRoster().File))...)
+	switch n.random.IntN(6) {
+	case 0, 1:
+		leaver, joiner := n.replaceVoter()
+		if leaver == nil {
+			return
+		}
+		for range 8 {
+			if n.latestRoster().Listing() != n.file {
+				n.watch(1)
+			}
+		}
+		if n.chance(0.7) {
+			n.harm(leaver, powerLoss, 60)
+		}
+		for _, r := range []*relay{joiner, pick(n.dice, n.voters()...)} {
+			if n.chance(0.7) && r != n.keeper {
+				n.stop(r, wipe, pick(n.dice, ms, 8*n.slotDuration, 8*n.slotDuration))
+			}
+		}
+		if n.chance(0.4) {
+			n.watch(12)
+			n.harm(n.keeper, powerLoss, 60)
+		}
+	case 2:
+		n.harm(pick(n.dice, n.keeper, pick(n.dice, n.voters()...)), powerLoss, 40)
+	case 3:
+		n.harm(victim, pick(n.dice, wipe, rollBack, rollBack), 3)
+	case 4:
+		n.harm(victim, crash, 1)
+	case 5:
+		n.saveBids()
+	}
+}
+
+// isClear reports whether every voter runs the newest roster alone, with nothing pending.
+func (n *draining) isClear() bool {
+	return !slices.ContainsFunc(n.voters(), func(r *relay) bool {
+		return !r.up() || r.process.terms[0].Fingerprint != n.latestRoster().Fingerprint || r.process.terms[0].From == membership.Undecided ||
+			r.process.repairer.machine.Progress(r.clocks().Mono).Pending > 0
+	})
+}
+
+// watch lets slots pass, and holds each REPAIR of 0 against the disks.
+func (n *draining) watch(slots int) {
+	for range slots {
+		n.passSlots(1)
+		n.consentIfAsked()
+		if !n.isClear() {
+			continue
+		}
+		for _, b := range n.bids {
+			holds := func(r *relay) bool { return r.disk.holds(b) }
+			if len(n.list(holds)) > 0 && !n.isQuorum(holds) {
+				n.t.Fatalf("at %v nothing is pending under %s, and %v is only at %v", n.now, describeRoster(n.latestRoster().File), b, n.list(holds))
+			}
+		}
+	}
+}
+
+// switchOffLeavers is step 5 of a roster change.
+func (n *draining) switchOffLeavers() {
+	if !n.isClear() || n.latestRoster().Listing() != n.file {
+		return
+	}
+	n.watch(1)
+	gone := func(r *relay) bool { return r.installed != nil && !memberOf(n.file)(r) }
+	if n.isClear() {
+		n.killAll(gone)
+		for _, r := range n.list(gone) {
+			r.disk.rollBack(0)
+		}
+	}
+}
+
+func TestRepairIsZeroOnlyWhenEveryBidIsSafe(t *testing.T) {
+	t.Parallel()
+	for seed := range *drainSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			n := newDraining(t, seed)
+			n.saveBids()
+			for range 8 {
+				n.strike()
+				n.watch(n.random.IntN(10))
+				n.switchOffLeavers()
+			}
+			n.heal(everyone)
+			for end := n.now + 2*repairLimit; !n.isClear() && n.now < end; {
+				n.watch(1)
+			}
+			for _, r := range n.voters() {
+				require.True(t, n.isClear(), "all is healed, and %v says %+v, %+v", r, r.process.repairer.machine.Progress(r.clocks().Mono), n.progress(r.ID))
+			}
+		})
+	}
+}
