@@ -111,6 +111,14 @@ func TestAnEmptyDiskSaysForWhomItWaits(t *testing.T) {
 	assert.Contains(t, start(t, Config{Installed: fileOf(1)}).Progress(node.Time{}).Note, "waits to hear from bo, cy:")
 }
 
+func TestAVoterThatWaitsForAnOldKeySaysSo(t *testing.T) {
+	rotated := fileOf(2)
+	rotated.Keys, rotated.Names = map[roster.RelayID][32]byte{0: {}, 1: {}, 3: {1}}, map[roster.RelayID]string{0: "ada", 1: "bo", 3: "cy"}
+	saved := []Record{{Document: []byte{1}}}
+	assert.Contains(t, start(t, Config{Installed: rotated, Saved: saved}).Progress(node.Time{}).Note, "cy can answer only on the old keys")
+	assert.NotContains(t, start(t, Config{Installed: fileOf(2), Saved: saved}).Progress(node.Time{}).Note, "old keys")
+}
+
 func TestAWaiverNamesOtherVotersAndLeavesAQuorum(t *testing.T) {
 	l := start(t, Config{Installed: fileOf(1)})
 	waiver, err := l.Waiver([]string{"cy"})

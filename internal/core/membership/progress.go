@@ -72,8 +72,8 @@ func (l *Epochs) explain(now node.Time) string {
 	case waiting != nil && len(waiting.node.WaitsFor()) == 0:
 		return "a quorum has lost its disks, and may have forgotten a roster change: install the newest roster, or if this is it, see `tollgate recover --help`"
 	case waiting != nil:
-		return fmt.Sprintf("this voter's disk is empty or a copy, so it waits to hear from %s: start them, or if they are gone for good, see `tollgate recover --help`",
-			waiting.namesOf(waiting.node.WaitsFor()))
+		return fmt.Sprintf("this voter's disk is empty or a copy, so it waits to hear from %s: start them, or if they are gone for good, see `tollgate recover --help`%s",
+			waiting.namesOf(waiting.node.WaitsFor()), l.rekeyedNote(waiting))
 	case now.Mono-l.answeredAt > strandedAfter:
 		return "no voter answers: check the links, and ask another member whether this relay is in the current roster"
 	case l.stranger != 0 && now.Mono-l.strangerAt < strangerMemory:
@@ -96,6 +96,19 @@ func (l *Epochs) explain(now node.Time) string {
 		return fmt.Sprintf("the installed file (version %d, %v) is not the roster in force, and is ignored: install a copy of that one, or make its successor with `tollgate roster next`", file.Version, file.Fingerprint)
 	}
 	return l.silenceNote(now, latest)
+}
+
+// rekeyedNote is for the voters of an old roster that are awaited there, and may already run on their next keys.
+func (l *Epochs) rekeyedNote(t *epoch) string {
+	rekeyed := slices.DeleteFunc(slices.Clone(t.node.WaitsFor()), func(id roster.RelayID) bool {
+		heir, listed := l.installed.successorOf(id, t.File)
+		return !listed || heir == id || l.installed.Version <= t.Version
+	})
+	if len(rekeyed) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". This is version %d, in which %s can answer only on the old keys: put those back until version %d takes over, or if they are lost, count that voter as gone",
+		t.Version, t.namesOf(rekeyed), l.installed.Version)
 }
 
 // silenceNote says what will become of the seats of silent voters.

@@ -13,7 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var drainSeeds = flag.Uint64("drain-seeds", 16, "how many seeds TestRepairIsZeroOnlyWhenEveryBidIsSafe plays")
+var drainSeeds = flag.Uint64("drain-seeds", 24, "how many seeds TestRepairIsZeroOnlyWhenEveryBidIsSafe plays")
 
 // draining is a network that changes its roster again and again, while disks are lost and leavers are down.
 type draining struct {
@@ -71,13 +71,13 @@ func (n *draining) saveBids() {
 }
 
 // replaceVoter writes a file in which a new relay has a voter's seat.
-func (n *draining) replaceVoter() (leaver, joiner *relay) {
+func (n *draining) replaceVoter() (leaver *relay) {
 	leaver = pick(n.dice, slices.DeleteFunc(n.voters(), only(n.keeper))...)
 	at := slices.IndexFunc(n.spares, func(r *relay) bool { return r.Region == leaver.Region })
 	if at < 0 || n.latestRoster().Listing() != n.file {
-		return nil, nil
+		return nil
 	}
-	joiner = n.spares[at]
+	joiner := n.spares[at]
 	n.spares = slices.Delete(n.spares, at, at+1)
 	members := []roster.Member{{ID: joiner.ID, Region: joiner.Region, Voter: true}}
 	for _, r := range n.list(memberOf(n.file)) {
@@ -87,50 +87,50 @@ func (n *draining) replaceVoter() (leaver, joiner *relay) {
 	}
 	n.file = n.writeRoster(members, n.file)
 	n.installEverywhere(n.file)
-	return leaver, joiner
+	return leaver
 }
 
-func (n *draining) harm(r *relay, how damage, slots int) {
-	if r == n.keeper && how != crash {
+func (n *draining) harm(r *relay, how damage, span time.Duration) {
+	if r == n.keeper {
 		how = powerLoss
 	}
-	n.stop(r, how, n.between(ms, time.Duration(slots)*n.slotDuration))
+	n.stop(r, how, span)
+}
+
+// changeAmidLosses replaces a voter. As that is agreed the leaver may go down, and others lose their disks.
+func (n *draining) changeAmidLosses() {
+	leaver := n.replaceVoter()
+	for range 8 {
+		if n.latestRoster().Listing() != n.file {
+			n.watch(1)
+		}
+	}
+	if leaver != nil && n.chance(0.8) {
+		n.stop(leaver, powerLoss, never)
+	}
+	odds, late := pick(n.dice, 0.2, 0.5, 1), pick(n.dice, ms, 8*n.slotDuration, 8*n.slotDuration)
+	for _, r := range n.list(memberOf(n.latestRoster().File)) {
+		if n.chance(odds) {
+			n.harm(r, wipe, late)
+		}
+	}
+	n.watch(pick(n.dice, 2, 12, 12))
 }
 
 func (n *draining) strike() {
 	victim := pick(n.dice, n.list(memberOf(n.latestRoster().File))...)
-	switch n.random.IntN(6) {
-	case 0, 1:
-		leaver, joiner := n.replaceVoter()
-		if leaver == nil {
-			return
-		}
-		for range 8 {
-			if n.latestRoster().Listing() != n.file {
-				n.watch(1)
-			}
-		}
-		if n.chance(0.7) {
-			n.harm(leaver, powerLoss, 60)
-		}
-		for _, r := range []*relay{joiner, pick(n.dice, n.voters()...)} {
-			if n.chance(0.7) && r != n.keeper {
-				n.stop(r, wipe, pick(n.dice, ms, 8*n.slotDuration, 8*n.slotDuration))
-			}
-		}
-		if n.chance(0.4) {
-			n.watch(12)
-			n.harm(n.keeper, powerLoss, 60)
-		}
-	case 2:
-		n.harm(pick(n.dice, n.keeper, pick(n.dice, n.voters()...)), powerLoss, 40)
+	switch n.random.IntN(5) {
+	case 0:
+		n.changeAmidLosses()
+	case 1, 2: // for long enough that its seat moves
+		n.harm(pick(n.dice, n.keeper, n.keeper, victim), powerLoss, never)
+		n.watch(10)
 	case 3:
-		n.harm(victim, pick(n.dice, wipe, rollBack, rollBack), 3)
+		n.harm(victim, pick(n.dice, wipe, rollBack), n.upTo(3*n.slotDuration))
 	case 4:
-		n.harm(victim, crash, 1)
-	case 5:
 		n.saveBids()
 	}
+	n.watch(n.random.IntN(4))
 }
 
 // isClear reports whether every voter runs the newest roster alone, with nothing pending.
@@ -158,18 +158,27 @@ func (n *draining) watch(slots int) {
 	}
 }
 
-// switchOffLeavers is step 5 of a roster change.
-func (n *draining) switchOffLeavers() {
-	if !n.isClear() || n.latestRoster().Listing() != n.file {
-		return
-	}
-	n.watch(1)
-	gone := func(r *relay) bool { return r.installed != nil && !memberOf(n.file)(r) }
-	if n.isClear() {
+// finish heals everything, and deletes the leavers' disks once REPAIR allows it.
+func (n *draining) finish() {
+	n.heal(everyone)
+	n.demandClear()
+	if n.latestRoster().Listing() == n.file {
+		n.watch(1)
+		n.demandClear()
+		gone := func(r *relay) bool { return r.installed != nil && !memberOf(n.file)(r) }
 		n.killAll(gone)
 		for _, r := range n.list(gone) {
 			r.disk.rollBack(0)
 		}
+	}
+}
+
+func (n *draining) demandClear() {
+	for end := n.now + 2*repairLimit; !n.isClear() && n.now < end; {
+		n.watch(1)
+	}
+	for _, r := range n.voters() {
+		require.True(n.t, n.isClear(), "all is healed, and %v says %+v, %+v", r, r.process.repairer.machine.Progress(r.clocks().Mono), n.progress(r.ID))
 	}
 }
 
@@ -179,18 +188,23 @@ func TestRepairIsZeroOnlyWhenEveryBidIsSafe(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			n := newDraining(t, seed)
-			n.saveBids()
-			for range 8 {
-				n.strike()
-				n.watch(n.random.IntN(10))
-				n.switchOffLeavers()
-			}
-			n.heal(everyone)
-			for end := n.now + 2*repairLimit; !n.isClear() && n.now < end; {
-				n.watch(1)
-			}
-			for _, r := range n.voters() {
-				require.True(t, n.isClear(), "all is healed, and %v says %+v, %+v", r, r.process.repairer.machine.Progress(r.clocks().Mono), n.progress(r.ID))
+			for range 2 {
+				n.saveBids()
+				n.changeAmidLosses()
+				for range n.random.IntN(4) {
+					n.strike()
+				}
+				n.heal(memberOf(n.file))
+				n.watch(8)
+				n.finish()
+
+				for _, r := range n.voters() {
+					n.stop(r, crash, ms)
+					n.watch(1)
+				}
+				n.harm(pick(n.dice, n.voters()...), rollBack, ms)
+				n.watch(2)
+				n.demandClear()
 			}
 		})
 	}

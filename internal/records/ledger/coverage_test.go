@@ -66,6 +66,19 @@ func TestTheVotersThatStayedAnswerForALeaverUnlessOneHasLostItsDisk(t *testing.T
 	requireRefusal(t, err, auction.Unavailable)
 }
 
+func TestVotersThatCannotNameTheLeaversDoNotAnswerForThem(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, 0)
+	n.changeTo(true)
+	for _, r := range n.relays {
+		view := r.delivered.View()
+		view.Former, view.Untraced = nil, true
+		r.config.Group.SetView(view)
+	}
+	_, err := n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
+}
+
 func TestAVoterThatDeletedUnauditedBidsDoesNotAnswerForASilentOne(t *testing.T) {
 	n := newNetwork(t)
 	n.bid(5, 0, 10, 0)
