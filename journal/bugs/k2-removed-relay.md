@@ -17,4 +17,4 @@
 **A second fix.** The first gave a silent former voter up after an hour, though it might have the last copy. Now no silence is long enough: status names the voter, and only `tollgate recover --without` gives it up.
 `TestARemovedVoterWithALastCopyIsNeverGivenUp` failed before. `TestOnlyAnOperatorGivesUpAVoterThatMayHaveALastCopy` and `TestAnOperatorCanNameAFormerVoter` cover the command.
 On running relays that alone left a new voter waiting for ever, since a removed one that had missed the change did not know its key. So a voter that has let a former roster go says so in its inventories
-(`TestANewVoterTakesAnothersWordThatAFormerOneIsDrained`). It forgets that when it restarts, and the command is then the way out.
+(`TestANewVoterTakesAnothersWordThatAFormerOneIsDrained`). That word is [now on disk](n-unseated-knower.md).

@@ -14,4 +14,4 @@ Each inventory names the former rosters that its sender awaits, and a voter that
 
 **Failed attempts.** None.
 
-**Cost.** If that leaver is gone for good, the next change needs `tollgate recover --without` first. An inventory has one more field.
+**Cost.** If that leaver is gone for good, the next change needs `tollgate recover --without` first. An inventory has one more field. [One rule](n-unseated-knower.md) has since replaced that field and its test.

@@ -15,7 +15,7 @@
 
 **Failed attempts.** Turning to the auditor's disk only after a copy had timed out cost 3 s a page: 36 s in the test, against 10 s.
 
-**Cost.** A voter that is restored from a backup of the first roster may wait for a leaver that is long gone, until the operator gives it up. That was already so for later rosters, and is open as [N14](n-drained-leaver.md).
+**Cost.** A voter that is restored from a backup of the first roster may wait for a leaver that is long gone, until the operator gives it up. That became [N14](n-drained-leaver.md). [One rule](n-unseated-knower.md) has since replaced parts 1 and 3 of this fix, with their tests.
 
 **A gap in the fix.** A tester of it (a model) still got 200 without the bids in 3 runs of 11. The voter that knows cannot retire the old roster until the new one runs, so its first inventories named no former roster, and the others ended their refills.
 An inventory now also says that a roster has yet to be retired (`TestARefillWaitsForAVoterThatHasYetToRetireTheLastRoster`).
