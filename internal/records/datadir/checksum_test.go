@@ -91,22 +91,23 @@ func TestAStartForgetsWhatADamagedFileSays(t *testing.T) {
 
 // After a rollback the machine's memory still counts the saves of this release's last run.
 func TestAFolderThatAnEarlierReleaseHasRunOnSinceIsNotAnOlderOne(t *testing.T) {
-	for _, ranSince := range []bool{true, false} {
-		m := newMachine(t)
+	for _, c := range []struct{ ranSince, earlier bool }{{true, true}, {false, true}, {true, false}} {
+		m, ranSince := newMachine(t), c.ranSince
 		memory := m.memory
-		runEarlierRelease := func() {
+		runElsewhere := func() {
 			m.reboot() // it has a memory of its own
 			d, _ := m.start()
 			require.NoError(t, errors.Join(d.Save(witnessOf("first", 1)), d.Close()))
 			name := filepath.Join(m.data(), sealFile)
 			text, err := os.ReadFile(name)
 			require.NoError(t, err)
-			unsummed, _, _ := strings.Cut(string(text), sumKey)
-			require.NoError(t, os.WriteFile(name, []byte(unsummed+"}"), 0o600))
+			if unsummed, _, _ := strings.Cut(string(text), sumKey); c.earlier {
+				require.NoError(t, os.WriteFile(name, []byte(unsummed+"}"), 0o600))
+			}
 			m.memory = memory
 		}
 		if !ranSince {
-			runEarlierRelease()
+			runElsewhere()
 		}
 		m.shell("mv data aside; mkdir data")
 		d, _ := m.start()
@@ -116,9 +117,9 @@ func TestAFolderThatAnEarlierReleaseHasRunOnSinceIsNotAnOlderOne(t *testing.T) {
 		}
 		require.NoError(t, d.Close())
 		if m.shell("rm -r data; mv aside data"); ranSince {
-			runEarlierRelease()
+			runElsewhere()
 		}
 		_, found := m.start()
-		require.Equal(t, ranSince, found.Doubt == "", found.Doubt)
+		require.Equal(t, ranSince && c.earlier, found.Doubt == "", found.Doubt)
 	}
 }

@@ -122,6 +122,7 @@ func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(part), maxScan)
 		listed = append(listed, part...)
+		require.LessOrEqual(t, len(listed), len(rows), "a part repeats rows")
 		q, more = q.Rest(part)
 	}
 	slices.Reverse(listed)

@@ -232,6 +232,11 @@ func TestQueriesPastTheBudgetAreRefused(t *testing.T) {
 	_, err := r.Find(t.Context(), All(Delivered))
 	requireRefusal(t, err, auction.Overloaded)
 	require.EqualValues(t, 1, r.Refused())
+
+	rest := All(Received)
+	rest.After = new(Row)
+	_, err = r.Find(t.Context(), rest)
+	require.NoError(t, err, "an answer that has begun goes on")
 }
 
 func FuzzPeerQueries(f *testing.F) {
