@@ -23,6 +23,7 @@ func (r *Relay) look(question delivery.Look) {
 	r.beacon.Look(question.Slot, question.Known, question.Support, func(held beacon.Held) {
 		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported, Enveloped: held.Enveloped}
 		if held.Block != nil && r.onChain.CheckOwnBid(held.Block) == nil {
+			r.beacon.NotePublic(held.Block)
 			unthrottled := func(_ context.Context, check func() error) error { return check() }
 			signed, err := r.authenticate(context.Background(), held.Block, unthrottled)
 			if err != nil {
@@ -49,6 +50,8 @@ func (r *Relay) publishAlone(job delivery.Publish) {
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if verdict != auction.Held {
 		r.log.Warn("no beacon node took a block", "slot", job.Slot, "root", job.Root.String(), "reason", detail)
+	} else if block, err := eth.ParseBeaconBlock(r.network, job.Block, true); err == nil {
+		r.beacon.NotePublic(block)
 	}
 }
 

@@ -155,6 +155,7 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) { r.beacon.FollowPreferences(ctx, r.preferences.SetWishes) },
+		func(ctx context.Context) { r.beacon.GuardStake(ctx, r.onChain.CheckOwnBid) },
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },
 	}

@@ -12,7 +12,7 @@ never explained.
 
 - Grandine: take two runs in which relay a gives a block to a Grandine node that relay b also uses, and dies before it tells anyone the answer. In the first the node broadcasts the block. In the second it has seen a rival, so it imports the block
   and withholds it. In both, b finds the block there, executed, and may get 202 for a duplicate. P4 demands the payload in the first, and P6 forbids it in the second. Only votes part them, and those come at 4 s.
-  A relay cannot tell that a node is its alone.
+  A relay cannot tell that a node is its alone. Relays could compare their nodes' peer IDs, which was not built: a balancer hides which node answers, and another relay network may have the same payload and use the same node.
 - Loss: take a run in which every packet of one relay is lost for a second. That has some chance at any rate of loss, and the relay cannot tell it from being cut off, when the brief demands a refusal.
 
 [D2](d2-lone-node.md) and [D8](d8-inherited-deadline.md) each removed a way to miss an envelope, but neither was shown to be that one.

@@ -17,7 +17,12 @@ Take two runs in which a valid block A reaches a relay as the slot starts. In th
 public at 1.1 s, and B gets the votes. No relay or node has seen any difference by 1 s, so A's envelope has left in both. B's envelope would then be a second payload for one proposer, which P6 forbids,
 and with none the stake pays. One of P4, P6 and the stake must give way. It is the stake, since that loss alone is bounded by the operators' cap, and is undone by slashing the proposer.
 
-**Tests.** `TestABlockThatMayClaimItsSlotGoesToANodeInEveryRegion`,
+Nothing did slash it, though, unless some node of the chain saw both blocks and cared to. So a relay now does (`chain/beacon/rivals.go`). It reports only blocks that nodes have taken, which anybody
+could report, and only if the winner has this network's bid, takes stake and has no envelope. `process_proposer_slashing` then removes the pending payment.
+On running relays, with a mock that checks both signatures, all three reported such a proposer, and none did when the first block won. No chain that applies slashings has been run.
+The stake still pays if every relay that saw the first block restarts within two slots, if a reorg changes the winner later, or if no block includes the report in time.
+
+**Tests.** `TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake`, `TestABlockThatMayClaimItsSlotGoesToANodeInEveryRegion`,
 `TestABlockThatNoNodeHoldsClaimsNothing` and `TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes`. The simulator fails an envelope for a block that no
 node holds, and has a mutant for it. `TestANodeThatRefusedABlockGetsItsEnvelopeOnceItHasTheVotes` covers the node that changes its mind.
 `TestTheBlockWithTheVotesGetsItsEnvelopeThoughAValidRivalCameFirst` is expected to fail.
@@ -26,4 +31,5 @@ node holds, and has a mutant for it. `TestANodeThatRefusedABlockGetsItsEnvelopeO
 have seen both blocks refuse the envelope. Giving up a claim that a quorum's nodes reject lets two payloads leave if those nodes only lag.
 
 **Cost.** For a block that a proposer sends, the claim now follows the node's import and does not overlap it. A Gloas auction closes only then.
+A validator that signs twice by accident is slashed too, if its second block takes the stake. Each relay makes one more look-up for a slot that is sold.
 Each block that a proposer sends crosses to every region, without its payload.
