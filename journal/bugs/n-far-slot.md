@@ -7,7 +7,7 @@
 **Cause.** A quorum's clocks or a quorum's nodes sufficed to open any slot, and the window of auctions cannot move back.
 
 **Fix.** A relay counts on by its monotonic clock from the last slot that opened on time, and opens no slot over four ahead of that. Until one has opened it goes by network time, which only a quorum's clocks and a quorum's nodes together overrule.
-A slot that has left the window, though network time has not passed it, gets `unavailable` and no longer `past_slot`.
+A slot that has left the window, though network time has not passed it, gets `unavailable` and no longer `past_slot`. At first that missed the bids that were already in hand (`TestBidsInHandAreNotCalledPastWhenAFarSlotOpens`).
 
 **Tests.** `TestNeitherMostClocksNorMostNodesTakeTheNetworkToAFarSlot` and `TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction` failed before the fix. Each limit has a mutant.
 

@@ -1,6 +1,6 @@
 # One node's wrong proposer index got valid bids a final refusal
 
-**Found by** a tester (a model), who saw it once on running relays. Unit tests show it.
+**Found by** a tester (a model), who saw it once. A tester of the clients (a model) then showed it at will on running relays of 3726ff9, as `wrong_proposer`.
 
 **How it showed.** Five early bids got `proposer_unregistered`, although their proposer had registered.
 

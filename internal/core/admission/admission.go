@@ -147,7 +147,7 @@ func (a *Admission) Forget() {
 	past := func(q *queue) bool { return q.key.Slot < a.config.Window.Oldest() }
 	for _, q := range a.queues {
 		if past(q) {
-			a.refuse(auction.SlotOver, a.takeBelow(q.key, nil)...)
+			a.refuse(a.config.Window.WhyOver(q.key.Slot), a.takeBelow(q.key, nil)...)
 		}
 	}
 	a.queues = slices.DeleteFunc(a.queues, past)

@@ -74,3 +74,16 @@ func BenchmarkOffer(b *testing.B) {
 		})
 	}
 }
+
+func TestBidsInHandAreNotCalledPastWhenAFarSlotOpens(t *testing.T) {
+	r := newRelay()
+	uploading, waiting := r.offer(Offer{Sender: "a", Listed: true}, 5), r.offer(Offer{Sender: "a", Listed: true}, 6)
+	r.wait(10 * ms)
+	require.Equal(t, []host.RequestID{uploading}, r.asked())
+	r.step(func() {
+		r.config.Window.Open(auction.Opening{Key: auction.Key{Slot: 100}})
+		r.Forget()
+		r.Validated(uploading, r.uploadOf(uploading, 0), nil, 0)
+	})
+	require.Equal(t, map[host.RequestID]auction.Code{uploading: auction.Unavailable, waiting: auction.Unavailable}, r.refusals)
+}

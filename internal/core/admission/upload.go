@@ -148,7 +148,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	}
 	switch {
 	case q == nil && w.Key.Slot < a.config.Window.Oldest():
-		a.refuse(auction.SlotOver, w)
+		a.refuse(a.config.Window.WhyOver(w.Key.Slot), w)
 	case q == nil:
 		a.refuse(unannounced, w)
 	case refusal != nil:
