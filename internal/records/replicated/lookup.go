@@ -5,6 +5,9 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // Each of these takes keys, and replies with records for them.
@@ -16,7 +19,7 @@ const (
 )
 
 const (
-	// regionPatience is how long a follower relies on its own region's voters: time to try two.
+	// regionPatience is how long a follower waits for its own region's voters: time to try two.
 	regionPatience = 2*patience - 50*time.Millisecond
 	// fewKeys is the most that a follower has a voter look up for it.
 	fewKeys = 256
@@ -31,18 +34,33 @@ func (t *Table) Lookup(ctx context.Context, keys [][]byte) (map[string][]byte, e
 	if err != nil || len(keys) == 0 {
 		return nil, err
 	}
+	var records [][]byte
 	if self, listed := view.Roster.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys && t.isKeptUp() {
-		nearby, cancel := context.WithTimeout(ctx, regionPatience)
-		defer cancel()
-		if records, err := t.callRegion(nearby, view, self.Region, methodQuorum, keys); err == nil {
-			return t.takeIn(keys, records)
-		}
+		records, err = t.lookUpAsFollower(ctx, view, self.Region, keys)
+	} else {
+		records, err = t.callMostRegions(ctx, methodGather, keys)
 	}
-	records, err := t.callMostRegions(ctx, methodGather, keys)
 	if err != nil {
 		return nil, err
 	}
 	return t.takeIn(keys, records)
+}
+
+// lookUpAsFollower reads the quorum itself too once its region's voter is late. If that is quicker, it relies on them again only after a pull.
+func (t *Table) lookUpAsFollower(ctx context.Context, view View, region roster.Region, keys [][]byte) ([][]byte, error) {
+	return hedge.First(ctx, []string{methodQuorum, methodGather}, patience, func(ctx context.Context, method string) ([][]byte, error) {
+		if method == methodQuorum {
+			// It outlives the look-up, so that the next one starts with a voter that answers.
+			nearby, cancel := context.WithTimeout(t.life, regionPatience)
+			defer cancel()
+			return t.callRegion(nearby, view, region, method, keys)
+		}
+		records, err := t.callMostRegions(ctx, method, keys)
+		if err == nil {
+			t.reachedAt.Store(new(time.Time))
+		}
+		return records, err
+	})
 }
 
 // LookupShared is Lookup for one key of a client's choice. Clients share calls, so no number of them floods the voters.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -215,6 +216,22 @@ func TestAFollowerDoesNotWaitForVotersThatHaveBeenSilent(t *testing.T) {
 	}
 	_, err := c.lookUp(t, follower, record(1, 1))
 	require.NoError(t, err)
+}
+
+func TestAFollowerWaitsOnlyOnceAndBrieflyForVotersThatHaveJustDied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		defer time.Sleep(callTimeout)
+		for _, voter := range c.Ports[:follower] {
+			voter.Frozen.Store(true)
+		}
+		for _, want := range []time.Duration{patience, 0} {
+			start := time.Now()
+			_, err := c.lookUp(t, follower, record(1, 1))
+			require.NoError(t, err)
+			require.Equal(t, want, time.Since(start))
+		}
+	})
 }
 
 func TestOverLossyLinks(t *testing.T) {
