@@ -26,12 +26,14 @@ func (r *Relay) shareTables(epochs []membership.Epoch) {
 func viewOf(self config.Member, epochs []membership.Epoch) replicated.View {
 	view := replicated.View{Roster: epochs[0].Members, Proposed: true}
 	for _, e := range epochs {
-		view.Elect = view.Elect || e.Members.Votes(self.ID) && e.Keys[self.ID] == self.PeerKey
+		view.Elect = view.Elect || e.Members.Votes(self.ID) && lists(e, self)
 		if e.From == membership.Undecided {
 			continue
 		}
 		if !view.Proposed {
 			view.Previous, view.Former = view.Roster, append(view.Former, view.Roster.AllVoters()...)
+			view.Skipped = e.AfterGap
+			view.Undrained = lists(epochs[0], self) && (epochs[0].Untraced || epochs[0].Former != nil)
 		}
 		for _, former := range e.Former {
 			view.Former = append(view.Former, former.Members.AllVoters()...)
@@ -41,6 +43,8 @@ func viewOf(self config.Member, epochs []membership.Epoch) replicated.View {
 	}
 	return view
 }
+
+func lists(e membership.Epoch, self config.Member) bool { return e.Keys[self.ID] == self.PeerKey }
 
 // serialOf orders rosters as File.Compare does.
 func serialOf(file *membership.File) uint64 {

@@ -29,6 +29,10 @@ func TestTablesGoByTheNewestRosterThatIsSureToTakeOver(t *testing.T) {
 	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Previous: old.Members, Former: old.Members.AllVoters(), Elect: true}, joiner(old, agreed))
 	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Elect: true}, joiner(agreed))
 
+	agreed.AfterGap, old.Untraced = true, true
+	view := joiner(old, agreed)
+	require.True(t, view.Skipped && view.Untraced && view.Undrained)
+
 	old.Version, old.Seating.Turn, agreed.Version = 1, 9, 2
 	require.Greater(t, joiner(old, agreed).Serial, joiner(old, proposed).Serial+1)
 }

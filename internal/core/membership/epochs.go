@@ -82,6 +82,8 @@ type Epoch struct {
 	Former []Former
 	// Untraced is set while this relay cannot tell that Former has them all.
 	Untraced bool
+	// AfterGap is set by List if this relay may have missed a roster between the one before and this.
+	AfterGap bool
 }
 
 type epoch struct {
@@ -189,7 +191,11 @@ func (l *Epochs) read(document []byte, seating roster.Seating) (*File, error) {
 func (l *Epochs) List() []Epoch {
 	list := make([]Epoch, len(l.list))
 	for i, t := range l.list {
-		list[i] = t.Epoch
+		if list[i] = t.Epoch; i > 0 && t.decided() {
+			// A relay that joins sees no agreement, but has just been told of both.
+			before := l.list[i-1]
+			list[i].AfterGap = !t.follows(before.File) || before.node != nil && !t.replaced(before)
+		}
 	}
 	return list
 }

@@ -29,16 +29,17 @@ func (e Epoch) Past() repair.Past {
 
 // leaveTo passes a retired roster's voters on to the next, as sources. That traces the next one's past only if no roster came between.
 func (l *Epochs) leaveTo(next, t *epoch) {
-	if !next.Untraced {
-		return // a peer that was behind has told of a roster that is already accounted for
-	}
-	// A file follows the one before it however its seats have moved, so only the voters' agreement shows which seating it replaced.
-	direct := next.follows(t.File) && (next.Seating.Turn > 0 || t.Paxos.Accepted.To == next.Fingerprint)
-	all := slices.Concat(next.Former, t.Former)
+	direct, all := next.replaced(t), slices.Concat(next.Former, t.Former)
 	if !direct || !slices.Equal(t.Members.AllVoters(), next.Members.AllVoters()) {
 		all = append(all, Former{t.File, next.From})
 	}
 	l.setPast(next, all, t.Untraced || !direct)
+}
+
+// replaced reports whether it is known that no roster came between. A file follows the one before
+// it however its seats have moved, so only the voters' agreement shows which seating it replaced.
+func (t *epoch) replaced(before *epoch) bool {
+	return t.follows(before.File) && (t.Seating.Turn > 0 || before.Paxos.Accepted.To == t.Fingerprint)
 }
 
 func (l *Epochs) setPast(t *epoch, all []Former, untraced bool) {

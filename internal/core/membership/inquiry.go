@@ -93,7 +93,8 @@ func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
 
 // adopt takes a peer's word that a roster is in force.
 func (l *Epochs) adopt(file *File, from auction.Slot) {
-	if l.superseded(file) {
+	// After a reboot no slot is known to be over, but a traced past shows that the rosters before it are.
+	if first := l.list[0]; l.superseded(file) || !first.Untraced && first.Compare(file) > 0 {
 		return
 	}
 	if t := l.find(file.Fingerprint); t != nil {

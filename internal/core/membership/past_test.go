@@ -96,3 +96,19 @@ func TestARelayThatMissedTheAgreementHasNotTracedThePast(t *testing.T) {
 		assert.Equal(t, untraced, start(t, Config{Installed: fileOf(2), Saved: save.Records}).list[0].Untraced)
 	}
 }
+
+func TestARebootedRelayTakesNoRetiredRosterBackFromAStalePeer(t *testing.T) {
+	l := startUnderThird(t, false)
+	l.Step(node.Time{}, node.Received{From: 1, Message: &message.InForce{Rosters: []message.Epoch{{Document: []byte{1}}}}})
+	assert.Len(t, l.List(), 1)
+}
+
+func TestARosterThatMayNotHaveReplacedTheOneInHandIsAfterAGap(t *testing.T) {
+	afterGap := func(accepted roster.Fingerprint, next byte) bool {
+		first := Record{Document: []byte{1}, Paxos: paxos.State{Accepted: paxos.Handover{To: accepted}}}
+		return start(t, Config{Installed: fileOf(next), Saved: []Record{first, {Document: []byte{next}, From: 10}}}).List()[1].AfterGap
+	}
+	assert.False(t, afterGap(2, 2))
+	assert.True(t, afterGap(0, 2), "seats may have moved")
+	assert.True(t, afterGap(2, 3))
+}

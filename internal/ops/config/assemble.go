@@ -47,7 +47,6 @@ func (r *Roster) put(m Member) {
 	if !slices.Contains(r.Regions, m.Region) {
 		r.Regions = append(r.Regions, m.Region)
 	}
-	var highest roster.RelayID
 	for i, other := range r.Relays {
 		if other.Name == m.Name {
 			if m.ID = other.ID; m.Address == other.Address { // `tollgate keys` prints no local address
@@ -56,10 +55,18 @@ func (r *Roster) put(m Member) {
 			r.Relays[i] = m
 			return
 		}
-		highest = max(highest, other.ID)
 	}
-	m.ID = highest + 1
+	m.ID = r.highestID() + 1
 	r.Relays = append(r.Relays, m)
+}
+
+// highestID counts the relays that have left, since one that missed their removal still knows their ids by their keys.
+func (r *Roster) highestID() roster.RelayID {
+	highest := r.LastID
+	for _, m := range r.Relays {
+		highest = max(highest, m.ID)
+	}
+	return highest
 }
 
 // Marshal returns the roster as a file, provided that it is valid.

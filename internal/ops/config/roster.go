@@ -19,6 +19,8 @@ type Roster struct {
 	Version   uint32             `toml:"version,omitempty"`
 	Replaces  roster.Fingerprint `toml:"replaces,omitempty"`
 	FirstSlot auction.Slot       `toml:"first_slot,omitempty"`
+	// LastID is the highest id that any version has used, if its relay has left.
+	LastID roster.RelayID `toml:"last_id,omitempty"`
 
 	Regions []string `toml:"regions"`
 	// CloseAt, if set, is how long after a slot's start its auction closes.

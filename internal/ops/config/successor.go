@@ -164,11 +164,14 @@ func (r *Roster) apply(change Change) error {
 // holders of the old key and the new can never both speak for one voter.
 func (r *Roster) renumber(before *Roster) {
 	keys := before.File().Keys
-	highest := slices.MaxFunc(slices.Concat(before.Relays, r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }).ID
+	highest := max(before.highestID(), r.highestID())
 	for i, m := range r.Relays {
 		if key, listed := keys[m.ID]; listed && key != m.PeerKey {
 			highest++
 			r.Relays[i].ID = highest
 		}
+	}
+	if r.LastID = 0; highest > r.highestID() {
+		r.LastID = highest
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,21 @@ func TestNextNamesItsPredecessorAndRenumbersNewKeys(t *testing.T) {
 	assert.EqualValues(t, 900, next.FirstSlot)
 	assert.Equal(t, []string{"a", "b", "c"}, next.Regions)
 	assert.Equal(t, []roster.RelayID{2, 3, 5}, next.Members().AllVoters())
+}
+
+func TestTheIDOfARemovedRelayIsNeverUsedAgain(t *testing.T) {
+	next := firstRoster(t)
+	for _, change := range []Change{{Remove: []string{"d-1"}}, {}} {
+		made, err := next.Next(change)
+		require.NoError(t, err)
+		next = reread(t, made)
+	}
+	for _, region := range []string{"a", "e"} {
+		last, err := next.Next(Change{Halves: halfOf(t, memberIn(region, 9))})
+		require.NoError(t, err)
+		assert.Equal(t, roster.RelayID(5), slices.Max(last.Members().AllVoters()))
+		assert.Zero(t, last.LastID)
+	}
 }
 
 func TestNextRefusesABadChange(t *testing.T) {

@@ -19,6 +19,8 @@ type holding struct {
 	Former []roster.RelayID
 	// Untraced is set if there may be others.
 	Untraced bool
+	// Undrained is set if the last roster had yet to fetch the bids of the one before it.
+	Undrained bool
 }
 
 func (l *Ledger) holdingFor(q Query) (h holding) {
@@ -27,7 +29,8 @@ func (l *Ledger) holdingFor(q Query) (h holding) {
 		return h
 	}
 	if q.Oldest < view.From {
-		h.Former, h.Untraced, h.Refilled = view.Former, view.Untraced, l.config.Store.WholeFrom() >= view.From
+		h.Former, h.Untraced, h.Undrained = view.Former, view.Untraced, view.Undrained
+		h.Refilled = l.config.Store.WholeFrom() >= view.From
 	}
 	h.Partial = q.Oldest < max(l.firstSlot, view.From) && !l.hasAllBids()
 	h.Lost = h.Partial && l.config.Refilling != nil && l.config.Refilling()
@@ -50,7 +53,7 @@ type coverage struct {
 
 func newCoverage(view replicated.View, q Query) *coverage {
 	c := &coverage{newest: view.Roster, heard: map[roster.RelayID]holding{}}
-	if q.Kind == Received && view.Previous != nil && q.Oldest < view.From {
+	if q.Kind == Received && view.Previous != nil && !view.Skipped && q.Oldest < view.From {
 		if c.previous = view.Previous; q.Newest < view.From {
 			c.newest = nil
 		}
@@ -82,7 +85,7 @@ func (c *coverage) enough(answered func(roster.RelayID) bool) bool {
 	lost := func(voter roster.RelayID) bool { return c.heard[voter].Lost }
 	// Beside the last roster, the newest need have only its own slots.
 	whole := func(voter roster.RelayID) bool {
-		return answered(voter) && !lost(voter) && (c.previous != nil || !c.heard[voter].Partial)
+		return answered(voter) && !lost(voter) && (c.previous != nil && !c.heard[voter].Undrained || !c.heard[voter].Partial)
 	}
 	// The voters that stay in a change have a copy of every bid between them, until one loses its disk.
 	leaverNeeded, wiped := false, func(voter roster.RelayID) bool { return lost(voter) || c.heard[voter].Refilled }

@@ -79,6 +79,33 @@ func TestVotersThatCannotNameTheLeaversDoNotAnswerForThem(t *testing.T) {
 	requireRefusal(t, err, auction.Unavailable)
 }
 
+// The follower had the slot's bid under a roster that relay 2 never saw.
+func TestARelayThatSkippedARosterDoesNotTakeTheOneBeforeForTheLast(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, follower)
+	n.changeTo(true)
+	view := n.relays[2].delivered.View()
+	view.Previous, view.Skipped = n.links.Roster, true
+	n.relays[2].config.Group.SetView(view)
+	rows, err := n.relays[2].Find(t.Context(), slotQuery(5))
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+}
+
+// Relays 1 and 2 are a quorum of the last roster, whose own leaver has the bid.
+func TestTheLastRosterDoesNotAnswerForALeaverThatItStillNeeded(t *testing.T) {
+	n := newNetwork(t)
+	n.changeTo(false)
+	for _, r := range n.relays {
+		view := r.delivered.View()
+		view.Former, view.Undrained = append(view.Former, 9), true
+		r.config.Group.SetView(view)
+	}
+	n.refilling[0].Store(true)
+	_, err := n.relays[2].Find(t.Context(), slotQuery(5))
+	requireRefusal(t, err, auction.Unavailable)
+}
+
 func TestAVoterThatDeletedUnauditedBidsDoesNotAnswerForASilentOne(t *testing.T) {
 	n := newNetwork(t)
 	n.bid(5, 0, 10, 0)
@@ -127,4 +154,10 @@ func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) {
 	}
 	slices.Reverse(listed)
 	require.True(t, slices.Equal(rows[1:], listed), "all of slot 5 and a row of slot 4, but got %d rows", len(listed))
+}
+
+func slotQuery(slot auction.Slot) Query {
+	q := All(Received)
+	q.Oldest, q.Newest = slot, slot
+	return q
 }

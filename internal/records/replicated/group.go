@@ -21,6 +21,8 @@ type View struct {
 	// From is its first slot, and Previous the roster before it, for as long as that has slots to finish.
 	From     auction.Slot
 	Previous *roster.Roster
+	// Skipped is set if other rosters may have come between, and Undrained if Previous may itself still need a leaver.
+	Skipped, Undrained bool
 	// Former are the voters of earlier rosters, for as long as a bid may depend on one that has left.
 	Former []roster.RelayID
 	// Untraced is set while Former may lack some.
