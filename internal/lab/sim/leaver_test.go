@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -87,4 +88,32 @@ func TestAnOldBackupDoesNotMakeVotersWaitForADrainedLeaver(t *testing.T) {
 	w.stopAndKeep(w.relays[0], rollBack, backup, ms)
 	n.watch(8)
 	assert.True(t, n.isClear())
+}
+
+// Relay 6 goes back to the first roster, all of whose voters answer. The second's leaver has the bid.
+func TestAVoterThatSkippedARosterDoesNotCallItDrained(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 2)
+	n := &draining{world: w, t: t, bids: w.ledger.acked[:1]}
+	b, leaver, backup := n.bids[0], w.relays[4], len(w.relays[6].disk.log)
+	withVoter := func(id roster.RelayID) *membership.File {
+		return w.writeRoster(append(w.votersOnly(0, id, 6), w.followersOnly(3)...), w.latestRoster().File)
+	}
+	w.demandChange(withVoter(4))
+	n.watch(2)
+	w.installEverywhere(withVoter(5))
+	for len(w.rosters.epochs) == 2 {
+		w.passSlots(1)
+	}
+	w.stop(leaver, powerLoss, never)
+	w.stopAndKeep(w.relays[6], rollBack, backup, 8*w.slotDuration)
+	for _, r := range w.relays {
+		r.disk.drop(b)
+		r.disk.damaged.flash(w.now)
+	}
+	leaver.disk.apply(&write{bid: b})
+	n.watch(30)
+
+	w.heal(only(leaver))
+	n.demandClear()
+	assert.Empty(t, w.askBack(b, w.relays[0]))
 }
