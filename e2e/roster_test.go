@@ -105,8 +105,7 @@ func startUnderLoad(t *testing.T) (*network, <-chan error) {
 func (n *network) rekey(t *testing.T, sh *shell, relay int) {
 	t.Helper()
 	m := n.Roster.Relays[relay]
-	sh.write(m.Name+".toml", sh.run(fmt.Sprintf(
-		"keys --name %s --region %s --address %s --key-file %[1]s/new.toml --signing-key-from %[1]s/keys.toml", m.Name, m.Region, m.Address)))
+	sh.write(m.Name+".toml", newKeys(sh, m))
 	require.NoError(t, os.Rename(filepath.Join(n.Dir, m.Name, "new.toml"), filepath.Join(n.Dir, m.Name, "keys.toml")))
 }
 

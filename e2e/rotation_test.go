@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -14,12 +15,35 @@ func TestARelayRestartsWhileItsNewKeyWaits(t *testing.T) {
 	n := startRegistered(t)
 	n.nextAuction()
 	sh, m := &shell{t: t, dir: n.Dir, temp: t.TempDir()}, n.Roster.Relays[tokyo]
-	sh.write("half.toml", sh.run(fmt.Sprintf(
-		"keys --name %s --region %s --address %s --key-file %[1]s/new.toml --signing-key-from %[1]s/keys.toml", m.Name, m.Region, m.Address)))
+	sh.write("half.toml", newKeys(sh, m))
 	sh.write("roster.toml", sh.run("roster next half.toml --first-slot 1000"))
 	require.NoError(t, n.breakNow(t, scenario.Kill, m.Name)())
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Ready && s.Roster.Version == 1 && s.Roster.Planned != "" })
 
 	n.breakNow(t, scenario.Kill, "us-west-1", "eu-north-1") // so that a quorum needs its vote
 	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}
+
+// Newcomers are numbered in order, so a file without the first gives the second another id.
+func TestANewcomerThatRunsFollowsACorrectedPlan(t *testing.T) {
+	n := startRegistered(t)
+	n.nextAuction()
+	sh := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
+	sh.write("eu-north-1.toml", newKeys(sh, n.Roster.Relays[euNorth]))
+	n.rekey(t, sh, tokyo)
+	corrected := sh.run("roster next tokyo-1.toml")
+	sh.write("roster.toml", sh.run("roster next eu-north-1.toml tokyo-1.toml --first-slot 1000"))
+	require.NoError(t, n.breakNow(t, scenario.Kill, "tokyo-1")())
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Roster.Planned != "" })
+
+	sh.write("roster.toml", corrected)
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Ready && s.Roster.Version == 2 && s.Roster.Note == "" })
+	n.breakNow(t, scenario.Kill, "us-west-1", "eu-north-1") // so that a quorum needs its vote
+	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}
+
+// newKeys writes a relay's next keys beside its present ones, and returns their public half.
+func newKeys(sh *shell, m config.Member) string {
+	return sh.run(fmt.Sprintf(
+		"keys --name %s --region %s --address %s --key-file %[1]s/new.toml --signing-key-from %[1]s/keys.toml", m.Name, m.Region, m.Address))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"runtime/debug"
@@ -23,7 +24,16 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	}
 	limitMemory()
 	cores.Claim(setup.RelaysOnMachine())
-	return relay.Run(ctx, setup, version(), slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
+	for {
+		if err = relay.Run(ctx, setup, version(), log); !errors.Is(err, relay.ErrRestart) {
+			return err
+		}
+		log.Info("restarting", "because", err)
+		if setup, err = config.LoadSetup(c.Config); err != nil {
+			return err
+		}
+	}
 }
 
 // limitMemory has the collector work harder as a relay nears 512 MB, unless GOMEMLIMIT sets another limit.

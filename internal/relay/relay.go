@@ -100,6 +100,9 @@ type Relay struct {
 	reporting
 }
 
+// ErrRestart ends a run that must start again, with its files read afresh.
+var ErrRestart = errors.New("the roster file was corrected before this relay had served")
+
 // Run runs a relay until ctx ends.
 func Run(ctx context.Context, setup *config.Setup, version string, log *slog.Logger) error {
 	settings := setup.Relay
@@ -141,6 +144,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group, failed := errgroup.WithContext(ctx)
 	group.Go(func() error { defer stopBackground(); return r.servePublic(failed) })
 	group.Go(func() error { return r.transport.Run(background) })
+	group.Go(func() error { return r.awaitCorrection(failed) })
 	for _, loop := range r.loops() {
 		group.Go(func() error { loop(background); return nil })
 	}

@@ -9,6 +9,9 @@ import (
 	"syscall"
 
 	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
@@ -37,6 +40,17 @@ func (r *Relay) reloadRoster() {
 		r.installRoster()
 	}
 	r.log.Info("roster reloaded", "listed", len(next.Builders), "blocked", len(next.Blocked))
+}
+
+// awaitCorrection returns ErrRestart once the roster file is one that only a start can take up.
+func (r *Relay) awaitCorrection(ctx context.Context) error {
+	for range wait.Every(ctx, filewatch.Poll) {
+		var restart bool
+		if r.driver.inspect(func(l *membership.Epochs, _ node.Time) { restart = l.NeedsRestart() }); restart {
+			return ErrRestart
+		}
+	}
+	return nil
 }
 
 func (r *Relay) loadCertificate() error {

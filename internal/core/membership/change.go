@@ -14,12 +14,28 @@ const agreeAhead = 8
 func (l *Epochs) install(file *File) {
 	l.installed = file
 	for _, t := range l.list {
-		// Addresses may differ, as they are no part of the fingerprint.
-		if edited, err := file.Reseated(t.Seating); err == nil && edited.Fingerprint == t.Fingerprint {
-			t.File, l.changed, l.unsaved = edited, true, l.unsaved || l.founded
+		if edited, err := t.asEdited(file).Reseated(t.Seating); err == nil {
+			t.File = edited
+		}
+		if t.Listing() == file { // its addresses may differ
+			l.changed, l.unsaved = true, l.unsaved || l.founded
 		}
 	}
 	l.takeUpWanted()
+}
+
+// NeedsRestart reports whether a relay that has yet to serve can take up the installed file only by starting again.
+// That is a newcomer whom a corrected file gives another id, or a founder whose first roster was corrected.
+func (l *Epochs) NeedsRestart() bool {
+	for id, key := range l.installed.Keys {
+		if key != l.config.Key {
+			continue
+		}
+		member := slices.ContainsFunc(l.list, func(t *epoch) bool { return t.decided() && t.node != nil })
+		draft := !l.founded && l.installed.Replaces == 0 && l.latest() != nil && l.latest().Replaces == 0
+		return l.installed.Fingerprint != l.config.Installed.Fingerprint && (draft || !member && id != l.config.Node.Self)
+	}
+	return false
 }
 
 // wanted returns the roster that should take over next, if any. Seats move first, since that is

@@ -181,10 +181,7 @@ func (l *Epochs) read(document []byte, seating roster.Seating) (*File, error) {
 	if file.Network != l.installed.Network {
 		return nil, fmt.Errorf("it has a roster of the network %q, and the installed roster is of %q", file.Network, l.installed.Network)
 	}
-	if file.Fingerprint == l.installed.Fingerprint {
-		file = l.installed
-	}
-	return file.Reseated(seating)
+	return file.asEdited(l.installed).Reseated(seating)
 }
 
 // List returns the rosters in hand, oldest first. There is always one.

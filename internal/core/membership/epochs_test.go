@@ -185,3 +185,52 @@ func TestAVoterSaysOnceThatItHasRecovered(t *testing.T) {
 	assert.True(t, recovered(l))
 	assert.False(t, recovered(l))
 }
+
+// The successor is then the only file that an operator has to edit.
+func TestEditsOfAPlannedFileApplyToTheRosterInForce(t *testing.T) {
+	planned := fileOf(2)
+	planned.NotBefore, planned.CloseAt, planned.ReplaceAfter = 1000, new(-time.Second), time.Hour
+	l := start(t, Config{Installed: planned, Saved: []Record{{Document: []byte{1}}}})
+	assert.Equal(t, planned.CloseAt, l.latest().node.Status(node.Time{}).CloseAt)
+	assert.Equal(t, time.Hour, l.latest().ReplaceAfter)
+
+	edited := *planned
+	edited.ReplaceAfter = time.Minute
+	l.Step(node.Time{}, Installed{File: &edited})
+	assert.Equal(t, time.Minute, l.latest().ReplaceAfter)
+	assert.Equal(t, []byte{1}, l.latest().Document)
+
+	l.Step(node.Time{}, Installed{File: fileOf(1)})
+	assert.Zero(t, l.latest().ReplaceAfter, "the change is withdrawn")
+}
+
+func TestOnlyARelayThatHasYetToServeRestartsForACorrectedFile(t *testing.T) {
+	key := [32]byte{7}
+	listed := func(version byte, fingerprint roster.Fingerprint, as roster.RelayID) *File {
+		file := fileOf(version)
+		file.Fingerprint, file.Keys[as] = fingerprint, key
+		return file
+	}
+	for name, c := range map[string]struct {
+		first, corrected *File
+		saved            []Record
+		restart          bool
+	}{
+		"a draft":                  {listed(1, 1, 0), listed(1, 9, 0), nil, true},
+		"the same draft":           {listed(1, 1, 0), listed(1, 1, 0), nil, false},
+		"a draft without it":       {listed(1, 1, 0), listed(1, 9, 0).without(0), nil, false},
+		"a network that has run":   {listed(1, 1, 0), listed(1, 9, 1), []Record{{Document: []byte{1}}}, false},
+		"a newcomer with a new id": {listed(2, 2, 0), listed(2, 9, 1), []Record{{Document: []byte{1}}}, true},
+		"a newcomer with its id":   {listed(2, 2, 0), listed(2, 9, 0), []Record{{Document: []byte{1}}}, false},
+	} {
+		l := start(t, Config{Key: key, Installed: c.first, Saved: c.saved})
+		assert.False(t, l.NeedsRestart(), name)
+		l.Step(node.Time{}, Installed{File: c.corrected})
+		assert.Equal(t, c.restart, l.NeedsRestart(), name)
+	}
+}
+
+func (c *File) without(id roster.RelayID) *File {
+	delete(c.Keys, id)
+	return c
+}

@@ -58,6 +58,18 @@ func (c *File) Reseated(seating roster.Seating) (*File, error) {
 	return &next, nil
 }
 
+// asEdited returns the operators' file with the installed one's edits, which are no part of a fingerprint.
+// Its successor counts too, since that is the only file to edit while a change is planned.
+func (c *File) asEdited(installed *File) *File {
+	switch listing := *c.Listing(); listing.Fingerprint {
+	case installed.Fingerprint:
+		return installed
+	case installed.Replaces:
+		listing.CloseAt, listing.ReplaceAfter = installed.CloseAt, installed.ReplaceAfter
+		return &listing
+	}
+	return c.Listing()
+}
 func (c *File) isFirst() bool { return c.Replaces == 0 && c.Seating.Turn == 0 }
 
 // Compare orders rosters as they would take over.
