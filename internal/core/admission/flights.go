@@ -39,12 +39,15 @@ type flight struct {
 	uploadsUntil, weighsUntil, lostAt time.Duration
 	// overdueAt is when it is passed over if it is still being uploaded.
 	overdueAt time.Duration
+	// ended is set once it, or a better bid, is stored, or it has been refused.
+	ended bool
 }
 
 // flights is a region's window: the bids that have left it, and that the network has yet to store.
 type flights struct {
 	*host.Host
-	list []*flight
+	list   []*flight
+	ration ration
 	// launchedAt is when the latest bid was granted, and shippedAt when the latest had left whole.
 	launchedAt, shippedAt time.Duration
 }
@@ -75,6 +78,7 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 		f = fs.launch(from, m.Key, m.Rank)
 	}
 	f.key, f.rank, f.reserved, f.bytes = m.Key, m.Rank, false, f.bytes+m.Bytes
+	fs.ration.spend(fs.Now, m.Bytes)
 	if m.ID != (auction.Hash{}) {
 		f.id, fs.shippedAt = m.ID, fs.Now
 	}
@@ -85,7 +89,7 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 		f.uploadsUntil = 0
 	}
 	if m.Returned {
-		f.weighsUntil = 0
+		f.weighsUntil, f.ended = 0, true
 	}
 }
 
@@ -109,17 +113,39 @@ func (fs *flights) passed(stored *auction.Bid) {
 		until = 0
 	}
 	for _, f := range fs.list {
-		if f.key == stored.Key && !f.rank.Beats(&stored.Rank) && f.weighsUntil == f.lostAt {
+		if f.key != stored.Key || f.rank.Beats(&stored.Rank) {
+			continue
+		}
+		if f.weighsUntil == f.lostAt {
 			f.weighsUntil = until
 		}
+		if f.rank == stored.Rank && !f.ended && f.bytes > windowBytes && f.lostAt-fs.Now > lostAfter/2 {
+			fs.ration.loosen()
+		}
+		f.ended = true
 	}
+}
+
+// forget reports whether a flight no longer counts. If a large one left whole and is lost while the cores are full, they are taken to be the cause.
+func (fs *flights) forget(f *flight) bool {
+	if fs.Now < f.lostAt {
+		return false
+	}
+	if !f.ended && f.uploadsUntil == 0 && f.bytes > windowBytes && fs.Peers.CoresFull(fs.Now) {
+		fs.ration.tighten(fs.Now)
+	}
+	return true
 }
 
 // load returns the bytes in flight, when the uploads under way will have stalled, and when either changes by itself.
 func (fs *flights) load() (bytes int, uploadsUntil, changesAt time.Duration) {
-	fs.list = slices.DeleteFunc(fs.list, func(f *flight) bool { return fs.Now >= f.lostAt })
+	fs.list = slices.DeleteFunc(fs.list, fs.forget)
 	changesAt = host.Forever
 	for _, f := range fs.list {
+		// Under a ration its bytes may be late in leaving, and the next bids must not all slip through meanwhile.
+		if until := f.lostAt - lostAfter + fs.ration.cost(fs.Now, windowBytes); f.uploadsUntil > 0 && fs.Now < until {
+			uploadsUntil, changesAt = max(uploadsUntil, until), min(changesAt, until)
+		}
 		if f.uploadsUntil > 0 {
 			// No receipt can return its room. One whose builder has sent nothing costs the network nothing.
 			if fs.Now >= f.overdueAt || f.bytes == 0 && fs.Now >= f.uploadsUntil {

@@ -14,7 +14,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Fourteen builders top each other for two seconds, each with twenty blobs of its own. The relay checks them in the order of asking.
+// Fourteen builders top each other for two seconds, each with twenty blobs of its own. Admission cannot tell
+// which bids bring new blobs, so it asks for them all, and the best may wait behind any of the others.
 func TestTheBestBidIsCheckedInTimeThoughEveryBuilderHasItsOwnBlobs(t *testing.T) {
 	const builders, proofs, burst, gap, inTime = 14, 20 * 20 * ms, 2100 * ms, 10 * ms, 1200 * ms
 	r, checkedAt, proved := newRelay(), map[host.RequestID]time.Duration{}, map[byte]time.Duration{}

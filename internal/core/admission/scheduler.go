@@ -98,7 +98,7 @@ func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
 	bytes, uploadsUntil, changesAt := s.load()
 	s.WakeAt(changesAt)
-	if calm := len(s.wants) == 0 && uploadsUntil == 0 && bytes <= windowBytes && (bytes == 0 || s.rest() == 0); calm != s.lent {
+	if calm := len(s.wants) == 0 && uploadsUntil == 0 && bytes <= windowBytes && (bytes == 0 || s.rest() == 0) && s.ration.priceAt(s.Now) == 0; calm != s.lent {
 		s.lent = calm
 		s.Broadcast(s.borrowers, &message.Loan{Open: calm})
 	}
@@ -114,7 +114,7 @@ func (s *scheduler) grant() {
 	}
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
 	after := func(from, wait time.Duration) time.Duration { return min(from+wait, max(best.since, from)+wait/haste) }
-	if !s.Due(max(after(s.launchedAt, gap(bytes)), after(s.shippedAt, s.rest()))) {
+	if !s.Due(max(after(s.launchedAt, gap(bytes)), after(s.shippedAt, s.rest()), s.ration.paidAt)) {
 		return
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })

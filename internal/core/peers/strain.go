@@ -11,10 +11,12 @@ const (
 	strainMemory = 30 * time.Second
 	// A relay is short of CPU when its timer is usually lateLimit late. One stall counts for no more than four times that.
 	lateLimit = 8 * time.Millisecond
+	// Its cores are full when the timer is usually fullLimit late, and count as full for fullMemory, since that figure swings.
+	fullLimit, fullMemory = 2 * time.Millisecond, 3 * time.Second
 )
 
 // strain is what a relay knows of how well it keeps up with its own work.
-type strain struct{ late, until, diskUntil time.Duration }
+type strain struct{ late, until, diskUntil, fullUntil time.Duration }
 
 // Strain notes that this relay is behind, so that its peers give their work to others for a while.
 func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
@@ -39,7 +41,13 @@ func (v *View) Woke(now, due time.Duration) {
 	if s.late += (min(max(now-due, 0), 4*lateLimit) - s.late) / 16; s.late > lateLimit {
 		v.Strain(now)
 	}
+	if s.late > fullLimit {
+		s.fullUntil = now + fullMemory
+	}
 }
+
+// CoresFull reports whether this relay has just now had no CPU to spare.
+func (v *View) CoresFull(now time.Duration) bool { return now < v.strain.fullUntil }
 
 // Lateness returns how late this relay's timer has usually been of late.
 func (v *View) Lateness() time.Duration { return v.strain.late }

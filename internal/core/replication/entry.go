@@ -17,6 +17,8 @@ const (
 	retrySlack = 60 * time.Millisecond
 	// spreadAfter is how long a saved bid must stay on top to be worth copying to the remaining regions.
 	spreadAfter = 200 * time.Millisecond
+	// With the cores full, an attempt may take slowByte for each new byte, up to slowBid.
+	slowByte, slowBid = 700 * time.Nanosecond, 2 * time.Second
 )
 
 var notSaved = auction.Refuse(auction.Unavailable, "a majority of regions did not confirm the bid in time")
@@ -31,7 +33,8 @@ type replication struct {
 	auction *window.Auction
 	facts   *facts
 	votes   host.Votes
-	started time.Duration
+	// It was first sent at started, and last at attemptedAt.
+	started, attemptedAt time.Duration
 
 	retries int
 	saved   bool
@@ -99,7 +102,7 @@ func (r *Replicator) attempted(x *replication, holders placement.Placement) {
 		wait = max(wait, r.RoundTripTo(group[0]))
 	}
 	x.nextAt = r.After(wait + 2*r.TransferTime(x.NewBytes) + retrySlack)
-	x.votesDue = x.nextAt + r.Peers.Reach(r.Now)
+	x.attemptedAt, x.votesDue = r.Now, x.nextAt+r.Peers.Reach(r.Now)
 	x.relying = slices.DeleteFunc(holders.Relays(), r.seemsDead)
 }
 
@@ -181,6 +184,9 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 		// once, a stall of the disks or links would turn into a flood.
 		x.nextAt, x.relying = r.After(retrySlack), nil
 		return false
+	case !durable && r.stillAtWork(x):
+		x.nextAt = r.After(retrySlack)
+		return false
 	}
 	var asked placement.Placement
 	if !durable {
@@ -190,6 +196,11 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	x.retries++
 	r.attempted(x, asked)
 	return false
+}
+
+// stillAtWork reports whether full cores are enough to explain a large bid's delay.
+func (r *Replicator) stillAtWork(x *replication) bool {
+	return r.Peers.CoresFull(r.Now) && !r.reliesOnTheDead(x) && r.Now < x.attemptedAt+min(time.Duration(x.NewBytes)*slowByte, slowBid)
 }
 
 func (r *Replicator) reliesOnTheDead(x *replication) bool {

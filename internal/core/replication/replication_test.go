@@ -243,3 +243,21 @@ func TestALateReceiptStillNamesItsBid(t *testing.T) {
 	effects := r.hear(3*time.Second, 4, &message.Persisted{Write: message.Write{Slot: bid.Key.Slot, ID: bid.ID}, Synced: true})
 	assert.Equal(t, order.Attempt.Bid, effectsOf[*message.Receipt](effects)[0].Attempt.Bid, "or no relay could tell that it is beaten")
 }
+
+func TestALargeBidIsNotSentAgainWhileFullCoresExplainItsDelay(t *testing.T) {
+	retriedAfter := func(late time.Duration, bytes int) time.Duration {
+		r := newRelay(0)
+		for range 1000 {
+			r.Peers.Woke(time.Second, time.Second-late)
+		}
+		r.step(time.Second, func() { r.Start(1, Upload{Bid: bid, NewBytes: bytes}, r.Choose(3)) })
+		for after := ms; ; after += ms {
+			if r.step(time.Second+after, r.tickReplications); r.Counts.Retries > 0 {
+				return after
+			}
+		}
+	}
+	assert.Less(t, retriedAfter(0, 3_000_000), 500*ms)
+	assert.Equal(t, retriedAfter(0, 1000), retriedAfter(5*ms, 1000))
+	assert.InDelta(t, slowBid, retriedAfter(5*ms, 3_000_000), float64(2*retrySlack))
+}

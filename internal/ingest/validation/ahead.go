@@ -18,7 +18,7 @@ const shareBlob rpc.Procedure[blobRequest, struct{}] = "blob/share"
 // relay of the region asks the same one. If that has no time, the blob waits for a bid.
 func (b *Blobs) Ahead(slot auction.Slot, blob payload.Piece) {
 	holders, voters := b.region(slot)
-	if holders == nil || len(voters) == 0 {
+	if holders == nil || len(voters) == 0 || b.backlog.swamped() {
 		return
 	}
 	// The region's other voters will want it too: for their own builders, for other regions' bids, or as spare holders.
@@ -29,6 +29,9 @@ func (b *Blobs) Ahead(slot auction.Slot, blob payload.Piece) {
 }
 
 func (b *Blobs) takeAhead(ctx context.Context, from roster.RelayID, request blobRequest) error {
+	if b.backlog.swamped() && b.isNew(request.Slot, request.Name) {
+		return errNotNow
+	}
 	neighbours := request.Route[0]
 	taken, first := b.payloads.TakeAhead(request.Slot, request.Name, len(neighbours))
 	if !taken {
@@ -38,11 +41,16 @@ func (b *Blobs) takeAhead(ctx context.Context, from roster.RelayID, request blob
 	if err != nil {
 		return err
 	}
-	b.payloads.Use(func(c *courier.Courier) {
-		c.Placed(request.Slot, []roster.RelayID{from}, blob.Name)
-		c.ForwardThrough(request.Slot, b.self, request.Route, blob)
+	// It is worth sending after its asker has given up, but no faster than blobs can be checked.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), behindAfter)
+	defer cancel()
+	err = b.checkInTurn(ctx, request.Slot, blob, func() {
+		b.payloads.Use(func(c *courier.Courier) {
+			c.Placed(request.Slot, []roster.RelayID{from}, blob.Name)
+			c.ForwardThrough(request.Slot, b.self, request.Route, blob)
+		})
 	})
-	if err = b.validator.CheckBlob(request.Slot, blob); err == nil && first {
+	if err == nil && first {
 		for _, voter := range neighbours {
 			go b.share(voter, request)
 		}

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -42,7 +45,10 @@ type Blobs struct {
 	peers     rpc.Peers
 	region    Region
 	// loaded reports whether this relay's own check would start at once.
-	loaded func() bool
+	loaded  func() bool
+	backlog *backlog
+	// places has one for each core, so that a blob whose asker has given up can leave the queue.
+	places *semaphore.Weighted
 
 	mu sync.Mutex
 	// checking counts the blobs that each voter is checking for this relay.
@@ -60,6 +66,7 @@ type blobRequest struct {
 // NewBlobs has a validator's new blobs checked by neighbours, and checks theirs. It bounds the validator's own waits.
 func NewBlobs(self roster.RelayID, validator *eth.Validator, payloads *transfer.Endpoint, peers rpc.Peers, region Region) *Blobs {
 	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, loaded: kzg.Ready, checking: map[roster.RelayID]int{}}
+	b.backlog, b.places = newBacklog(func() bool { return b.loaded() }), semaphore.NewWeighted(int64(cores.Count()))
 	validator.BlobPatience = ownPatience
 	checkBlob.Handle(peers, b.check)
 	shareBlob.Handle(peers, b.hearShared)
@@ -153,7 +160,33 @@ func (b *Blobs) check(ctx context.Context, from roster.RelayID, request blobRequ
 	}
 	blob, err := b.payloads.Await(ctx, request.Slot, request.Name, from, true)
 	if err == nil {
-		err = b.validator.CheckBlob(request.Slot, blob)
+		err = b.checkInTurn(ctx, request.Slot, blob, func() {})
 	}
 	return struct{}{}, err
+}
+
+// checkInTurn checks a blob for a neighbour, unless this relay is behind or has no core for it before ctx ends. It calls starting first.
+func (b *Blobs) checkInTurn(ctx context.Context, slot auction.Slot, blob payload.Piece, starting func()) error {
+	if b.validator.IsNewBlob(slot, blob) {
+		if b.backlog.behind() || b.places.Acquire(ctx, 1) != nil {
+			return errNotNow
+		}
+		defer b.places.Release(1)
+		defer b.backlog.take(blob.Name)()
+	}
+	starting()
+	return b.validator.CheckBlob(slot, blob)
+}
+
+// await returns once a bid's new blobs may be checked. Call done when they have been.
+func (b *Blobs) await(ctx context.Context, t *ticket, blobs eth.NewBlobs) (done func(), err error) {
+	var names []auction.Hash
+	for _, blob := range blobs {
+		names = append(names, blob.Name)
+	}
+	return b.backlog.await(ctx, t, names, func(name auction.Hash) bool { return b.isNew(t.slot, name) })
+}
+
+func (b *Blobs) isNew(slot auction.Slot, name auction.Hash) bool {
+	return b.validator.IsNewBlob(slot, payload.Piece{Name: name})
 }

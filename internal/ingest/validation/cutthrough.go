@@ -38,6 +38,9 @@ type cutThrough struct {
 
 func (p *Pipeline) newCutThrough(job Job, fork eth.Fork) *cutThrough {
 	slot := job.Offer.Trace.Slot
+	if p.Blobs.backlog.behind() {
+		job.Holders = nil // the bid may bring blobs that this relay has no time for
+	}
 	return &cutThrough{Pipeline: p, job: job, slot: slot, blobSize: fork.BlobPieceSize(), blobsLeft: p.Network.MaxBlobs(slot), seen: map[auction.Hash]bool{}}
 }
 
@@ -61,8 +64,10 @@ func (c *cutThrough) note(piece payload.Piece) {
 	}
 	bytes, check, done := c.Blobs.start(c.slot, piece, c.job.Holders)
 	c.blobsLeft, c.unreported = c.blobsLeft-1, c.unreported+bytes
+	checked := c.Blobs.backlog.take(piece.Name)
 	c.checks.Go(func() {
 		defer done()
+		defer checked()
 		// The bid's own check reports a bad blob, and says which it is.
 		if errors.Is(c.Validator.CheckAhead(c.slot, piece, check), kzg.ErrNoTime) {
 			c.gaveUp.Store(true)

@@ -110,6 +110,10 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	if work += checkingCost(time.Since(started), pieces) + time.Duration(len(unproven))*blobCost; err != nil {
 		return upload, work, err
 	}
+	checked, err := p.Blobs.await(ctx, &ticket{listed, trace.Slot, trace.Rank()}, unproven)
+	if err != nil {
+		return upload, work, err
+	}
 	// Any other bid is kept only once it is valid, so that refused bytes push nothing out of memory.
 	staged := job.Launched && (len(unproven) > 0 || p.Simulate != nil || rest.pending())
 	if staged {
@@ -123,6 +127,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		slow.Go(func() error { return p.Simulate(ctx, block) })
 	}
 	slow.Go(func() error {
+		defer checked()
 		if ahead.checks.Wait(); ahead.gaveUp.Load() {
 			return eth.BlobsUnchecked
 		}

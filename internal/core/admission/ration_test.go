@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+const largeBid = 3_000_000
+
+// lose has five large bids leave and never be stored, while timers are so late.
+func (r *relay) lose(late time.Duration, whole bool) {
+	for wei := range uint64(5) {
+		r.hear(1, &message.Sent{Key: onSale, Rank: rank(1+wei, 1), Bytes: largeBid, Done: whole})
+	}
+	r.lateBy(late)
+	r.lateBy(0) // so that no rest counts
+	r.wait(lostAfter + ms)
+	r.load()
+}
+
+func (r *relay) lateBy(late time.Duration) {
+	for range 1000 {
+		r.Peers.Woke(r.Now, r.Now-late)
+	}
+}
+
+func (r *relay) waitAfterALargeBid() time.Duration {
+	r.ship(1, 10, largeBid)
+	return r.untilGranted(false)
+}
+
+func TestARegionWhoseLargeBidsAreLostToFullCoresSendsFewer(t *testing.T) {
+	waits := func(late time.Duration, whole bool, since time.Duration) time.Duration {
+		r := newRelay()
+		r.lose(late, whole)
+		r.wait(since)
+		return r.waitAfterALargeBid()
+	}
+	assert.InDelta(t, largeBid*mostPrice, waits(5*ms, true, 0), float64(ms))
+	assert.Less(t, waits(0, true, 0), lostAfter, "the cores were not the cause")
+	assert.Less(t, waits(5*ms, false, 0), lostAfter, "only a builder says when its upload ends")
+	assert.Less(t, waits(5*ms, true, priceMemory), lostAfter)
+}
+
+func TestARationLetsNoBidSlipPastAnUploadWhoseBytesAreLate(t *testing.T) {
+	r := newRelay()
+	r.lose(5*ms, true)
+	assert.False(t, r.scheduler.lent)
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(10, 10)})
+	assert.InDelta(t, windowBytes*mostPrice, r.untilGranted(false), float64(ms))
+}
+
+func TestARationEndsOnceLargeBidsAreStoredQuickly(t *testing.T) {
+	r := newRelay()
+	r.lose(5*ms, true)
+	for wei := range uint64(5) {
+		r.ship(1, 6+wei, largeBid)
+		r.store(6 + wei)
+		r.wait(longestDebt)
+	}
+	r.ship(1, 20, largeBid)
+	assert.Less(t, r.untilGranted(false), largeBid*leastPrice)
+}

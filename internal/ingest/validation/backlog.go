@@ -1,0 +1,153 @@
+package validation
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	// behindAfter is more than a relay with CPU to spare takes over a full block's blobs.
+	behindAfter = 400 * time.Millisecond
+	// One that took swampedAfter over a blob takes none ahead of its bid for swampedFor, which outlasts the quiet between slots.
+	swampedAfter, swampedFor = 1500 * time.Millisecond, 30 * time.Second
+	// lineLimit is as long as admission lets a bid wait for a grant.
+	lineLimit, linePoll = 3 * time.Second, 5 * time.Millisecond
+)
+
+// backlog keeps a relay from taking on new blobs faster than it can check them. While it is
+// behind, bids that bring more wait in line, and go on one at a time, the best first.
+type backlog struct {
+	// loaded reports whether a check would start at once, given a core.
+	loaded func() bool
+
+	mu sync.Mutex
+	// inHand has the blobs that are being checked.
+	inHand       map[auction.Hash]*blobInHand
+	line         []*ticket
+	swampedUntil time.Time
+}
+
+type blobInHand struct {
+	since time.Time
+	users int
+	// timed is unset if it had to wait for the library, which says nothing of the cores.
+	timed bool
+}
+
+// ticket is a bid's place in line.
+type ticket struct {
+	listed bool
+	slot   auction.Slot
+	rank   auction.Rank
+}
+
+func newBacklog(loaded func() bool) *backlog {
+	return &backlog{loaded: loaded, inHand: map[auction.Hash]*blobInHand{}}
+}
+
+// behind reports whether new blobs would have to wait.
+func (b *backlog) behind() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.line) > 0 || b.late()
+}
+
+func (b *backlog) late() bool {
+	for _, blob := range b.inHand {
+		if time.Since(blob.since) > behindAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// take notes checks that start whatever the backlog.
+func (b *backlog) take(blobs ...auction.Hash) (done func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.hold(blobs)
+}
+
+func (b *backlog) hold(blobs []auction.Hash) (done func()) {
+	for _, name := range blobs {
+		if b.inHand[name] == nil {
+			b.inHand[name] = &blobInHand{since: time.Now(), timed: b.loaded()}
+		}
+		b.inHand[name].users++
+	}
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		for _, name := range blobs {
+			blob := b.inHand[name]
+			if blob.users--; blob.users > 0 {
+				continue
+			}
+			delete(b.inHand, name)
+			if blob.timed && time.Since(blob.since) > swampedAfter {
+				b.swampedUntil = time.Now().Add(swampedFor)
+			}
+		}
+	}
+}
+
+// swamped reports whether blobs that no bid has yet are to be left alone.
+func (b *backlog) swamped() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Now().Before(b.swampedUntil)
+}
+
+// await takes a bid's blobs in hand once it is their turn. isNew says which still need a check.
+func (b *backlog) await(ctx context.Context, t *ticket, blobs []auction.Hash, isNew func(auction.Hash) bool) (done func(), err error) {
+	defer b.leave(t)
+	start := time.Now()
+	for from := start; ; {
+		if done = b.enter(t, blobs, isNew); done != nil {
+			return done, nil
+		}
+		if !b.loaded() {
+			from = time.Now()
+		}
+		if time.Since(from) >= lineLimit || time.Since(start) >= ownPatience || !wait.For(ctx, linePoll) {
+			return nil, eth.BlobsUnchecked
+		}
+	}
+}
+
+// enter puts a bid in line, and returns nil, unless it may go on.
+func (b *backlog) enter(t *ticket, blobs []auction.Hash, isNew func(auction.Hash) bool) (done func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	adds := slices.ContainsFunc(blobs, func(name auction.Hash) bool { return b.inHand[name] == nil && isNew(name) })
+	if !adds || !b.late() && (len(b.line) == 0 || len(b.inHand) == 0 && !slices.ContainsFunc(b.line, t.yieldsTo)) {
+		return b.hold(blobs)
+	}
+	if !slices.Contains(b.line, t) {
+		b.line = append(b.line, t)
+	}
+	return nil
+}
+
+func (b *backlog) leave(t *ticket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.line = slices.DeleteFunc(b.line, func(other *ticket) bool { return other == t })
+}
+
+// yieldsTo puts listed builders first, since a stranger's value costs nothing to claim.
+func (t *ticket) yieldsTo(other *ticket) bool {
+	switch {
+	case t.listed != other.listed:
+		return other.listed
+	case t.slot != other.slot:
+		return other.slot > t.slot
+	}
+	return other.rank.Beats(&t.rank)
+}
