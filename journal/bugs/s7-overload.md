@@ -16,11 +16,45 @@
 
 **Tests.** `TestASchedulerWhoseTimersAreLateGrantsFewerBids` fails without it. The simulator's timers are never late, so it could not have found this.
 
-**Still open.** Nothing counts the CPU that blobs' proofs take. Fourteen builders with twenty blobs each of their own (`experiments/scenarios/private-blobs.toml`) still stop 15 relays on four cores:
-none of 52,800 bids was saved, and 91% of headers were refused. That load asks for more proofs than the cores can do, and its bids had 2.9 MB like those of the 9 s, so this is the likely cause of those. It has not been shown on separate machines.
-Proofs are checked in the order of asking, also for bids that have been beaten. `TestTheBestBidIsCheckedInTimeThoughEveryBuilderHasItsOwnBlobs` shows the backlog.
-
-**Failed attempts.** The second row. No fix for the proofs was built. Running them at a low priority was passed over, since other programs could then hold bids up.
-The next thing to try is to drop the checks of a beaten bid, and of a blob whose asker has given up.
-
 **Cost.** With late timers a region stores as few as two or three bids a second, and a slot's last bid may wait 100 ms more.
+
+## Large bids with new blobs
+
+**How it showed.** Fourteen builders with twenty blobs each of their own (`experiments/scenarios/private-blobs.toml`) stopped 15 relays on four cores: no bid was saved, and 90% of headers were refused.
+
+**Cause.** Proofs were only part of it, since a build that skipped them collapsed too. Each of these added work just when there was too much:
+
+- The window forgets a bid after 1.5 s, and passes over an upload after 200 ms. Once bids took longer than that, it held nothing back.
+- A late bid was sent again, whole, to every region, about three times a second.
+- An entry relay gave up on a neighbour's check after 150 ms and made it itself, while the neighbour's stayed in its queue for up to 12 s.
+- A bid that failed cost its builder its credit, and its next bids were then checked outside the window.
+- Each slot opened with 200 blobs sent ahead.
+
+The rig added to it. The load and the shaper share the four cores, so the load ran 15 s late, and the shaper dropped most packets, gossip among them.
+
+**Fix.** A scheduler that loses a large bid while its cores are full rations the region's bytes (`core/admission/ration.go`). An entry relay with full cores gives a large bid up to 2 s before it sends it again.
+A relay that is behind with proofs lets bids with new blobs go on one at a time, and sends nothing for those that wait (`ingest/validation/backlog.go`). It drops a check whose asker has given up, and for a while takes no blobs ahead.
+
+Each row is one run of seed 1, on a machine so busy that a proof took about 45 ms. In the last two the devnet's own process had nice -10, which kept the load on time.
+
+| Build | Slots | Bids saved | Headers refused | Blocks delivered |
+|---|---|---|---|---|
+| Before | 4 | 0 | 289 of 320 | 0 |
+| Before, with no proofs at all | 3 | 9 | 283 | 0 |
+| The line for blobs alone | 3 | 10 | 332 of 450 | 0 |
+| The ration and later retries alone | 6 | 0 | 248 of 323 | 0 |
+| Both, nearly as they are now, in two runs | 6 and 4 | 5 and 5 | 163 of 404, and 244 of 441 | 2 and 1 |
+| Before, load on time | 6 | 0 | 172 of 899 | 0 |
+| **Both, load on time** | 6 | 38 | 15 of 906 | 5, each within 750 ms |
+
+**Tests.** Each of these fails without its part of the fix: `TestARegionWhoseLargeBidsAreLostToFullCoresSendsFewer`, `TestARationLetsNoBidSlipPastAnUploadWhoseBytesAreLate`, `TestARationEndsOnceLargeBidsAreStoredQuickly`,
+`TestALargeBidIsNotSentAgainWhileFullCoresExplainItsDelay`, `TestARelayThatIsBehindChecksTheBestBidsBlobsFirstAndShedsTheRest`, `TestAVoterDropsTheBlobsOfAnAskerThatHasGivenUp` and `TestASwampedVoterTakesNoBlobsAheadForAWhile`.
+
+**Still open.** The ration starts only once bids have been lost, so the first slot of an overload got no block, and 1.7% of all headers were refused where the brief allows 1%. With the shaper starved too, about half still are.
+Admission cannot tell which bids bring new blobs, so the best may be shed with the rest: `TestTheBestBidIsCheckedInTimeThoughEveryBuilderHasItsOwnBlobs`. None of this has been run on separate machines.
+
+**Failed attempts.** A rest of 50 ms a millisecond, above. Proofs at nice 10 starved: 22 of 190 uploads were found valid, none was saved, and 18% of headers were refused.
+A ration that went by bytes alone did little, since several bids were granted before the first had reported any. A rest after each late check gained nothing, and was taken out.
+
+**Cost.** Under a full ration a region sends 0.5 MB a second, small bids wait behind large ones for up to 6 s, and a stalled upload holds the region for 1 s.
+With full cores, a large bid whose holder is silent, but not yet taken for dead, is sent again up to 2 s later. A voter that took 1.5 s over a blob takes none ahead for 30 s.
