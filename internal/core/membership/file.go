@@ -70,6 +70,7 @@ func (c *File) asEdited(installed *File) *File {
 	}
 	return c.Listing()
 }
+
 func (c *File) isFirst() bool { return c.Replaces == 0 && c.Seating.Turn == 0 }
 
 // Compare orders rosters as they would take over.
