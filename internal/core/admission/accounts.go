@@ -181,9 +181,8 @@ func (a *Admission) open(name accountName, network uint64) *account {
 	sender := a.accounts[name]
 	if sender == nil {
 		sender = &account{accountName: name, network: network, credit: &a.pools[name.class].credit, used: meter{a.Now}, disk: &meter{}}
-		other := name
-		if other.suspects = !name.suspects; a.accounts[other] != nil {
-			sender.disk, sender.used, sender.failures = a.accounts[other].disk, a.accounts[other].used, a.accounts[other].failures
+		if other := a.accounts[name.other()]; other != nil {
+			sender.disk, sender.used, sender.failures = other.disk, other.used, other.failures
 		}
 		if name.class == member {
 			sender.credit = &credit{}

@@ -94,8 +94,8 @@ func TestTurnsGoToTheSenderThatHasUsedLeastAtItsClasssPace(t *testing.T) {
 	for key := range byte(100) {
 		r.offer(unlisted("greedy", key), 2000)
 	}
-	r.wait(time.Second)
-	require.Equal(t, []host.RequestID{stalls}, r.asked(), "one address uploads one bid at a time")
+	r.wait(slowAfter - ms)
+	require.Equal(t, []host.RequestID{stalls}, r.asked(), "one address uploads one bid at a time, until that is slow")
 
 	r.pools[stranger].work.charge(r.Now, 10*ms)
 	r.finish(stalls, corrupt)

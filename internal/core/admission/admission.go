@@ -130,6 +130,7 @@ func (a *Admission) Tick() {
 			}
 		}
 		a.expire()
+		a.setSlowAside()
 		a.advanceAll()
 	}
 	a.scheduler.grant()

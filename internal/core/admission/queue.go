@@ -37,6 +37,8 @@ type waiting struct {
 	// uploadingSince is when it was asked for, and upload is set once it has been found valid.
 	uploadingSince time.Duration
 	upload         *replication.Upload
+	// aside is set while its slowness alone makes its key a suspect.
+	aside bool
 	// launched is set while the region's window has its bytes, which go to these holders.
 	launched bool
 	holders  placement.Placement

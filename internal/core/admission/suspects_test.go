@@ -58,6 +58,26 @@ func TestBidsThatHangUnderEverNewKeysHoldUpNoOtherAtTheirAddress(t *testing.T) {
 	knownbug.Expect(t, "S8", breach)
 }
 
+func TestASlowBidHoldsUpNoOtherKeyAtItsAddressBeforeItHasFailed(t *testing.T) {
+	r := newRelay()
+	slow := r.offer(unlisted("proxy", 1), 100)
+	next, honest := r.offer(unlisted("proxy", 1), 200), r.offer(unlisted("proxy", 2), 50)
+	r.wait(slowAfter - ms)
+	require.Equal(t, []host.RequestID{slow}, r.asked())
+	r.wait(2 * wantRefresh)
+	require.Equal(t, []host.RequestID{honest}, r.asked())
+
+	r.offer(unlisted("proxy", 3), 60)
+	r.wait(2 * slowAfter)
+	require.Empty(t, r.asked(), "keys buy no more uploads")
+
+	r.finish(slow, nil)
+	assert.False(t, r.isSuspect(stranger, &r.offered[slow]), "it was only slow")
+	r.finish(honest, nil)
+	r.wait(2 * uploadPatience)
+	assert.Contains(t, r.asked(), next)
+}
+
 func TestAnAddressHasOneShareOfTheDisksForBothItsAccounts(t *testing.T) {
 	r := newRelay()
 	r.finish(r.offer(unlisted("a", 1), 1), corrupt)

@@ -171,6 +171,7 @@ func (a *Admission) settle(w *waiting, valid bool, work time.Duration) {
 	}
 	if valid {
 		sender.failures = 0
+		a.acquit(w)
 		sender.used.charge(a.Now, 0) // it is not idle
 		if sender.class == claimant {
 			a.open(provenName(&w.Offer), w.Network)
