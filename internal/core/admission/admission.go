@@ -69,6 +69,8 @@ type Admission struct {
 	byRank, byDeadline *offers
 	uploading          map[host.RequestID]*waiting
 	queues             []*queue
+	// beaten are the unread offers whose refusal waits for a quorum's news.
+	beaten []beaten
 
 	accounts map[accountName]*account
 	// suspects says until when a key counts as one.
@@ -119,6 +121,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 
 // Tick refuses the bids that have waited in vain, and moves the rest along.
 func (a *Admission) Tick() {
+	a.Heard()
 	if a.byRank.Len() > 0 {
 		a.placeEarly()
 		for _, q := range a.queues {
@@ -165,7 +168,7 @@ func (a *Admission) Waiting(key auction.Key) int {
 
 // Tasks counts the bids in hand that are in no queue.
 func (a *Admission) Tasks() int {
-	tasks := a.byRank.Len() + len(a.uploading)
+	tasks := a.byRank.Len() + len(a.uploading) + len(a.beaten)
 	for _, q := range a.queues {
 		tasks -= q.waiting
 	}

@@ -31,16 +31,20 @@ var (
 // Offer takes in a builder's bid, of which nothing has been checked yet.
 func (a *Admission) Offer(offer Offer) {
 	a.Counts.Offers++
+	a.take(offer, a.Now)
+}
+
+func (a *Admission) take(offer Offer, arrived time.Duration) {
 	offer.Key = a.config.Gossip.Place(offer.Key, &offer.Rank)
 	refusal := a.screen(&offer)
-	if closeAt := a.config.CloseAt; refusal == nil && closeAt != nil && a.NetworkTime > a.SlotStart(offer.Key.Slot)+*closeAt {
+	if closeAt := a.config.CloseAt; refusal == nil && closeAt != nil && a.NetworkTime-(a.Now-arrived) > a.SlotStart(offer.Key.Slot)+*closeAt {
 		refusal = pastClosing
 	}
 	if refusal != nil {
-		a.Refuse(offer.Request, refusal)
+		a.refuseUnread(offer, arrived, refusal)
 		return
 	}
-	q, w := a.queueFor(offer.Key), &waiting{Offer: offer, account: a.accountOf(&offer), arrived: a.Now}
+	q, w := a.queueFor(offer.Key), &waiting{Offer: offer, account: a.accountOf(&offer), arrived: arrived}
 	room := a.hasRoom(w.account)
 	a.count(w.account, +1)
 	a.add(q, w)
@@ -63,10 +67,15 @@ func (a *Admission) screen(offer *Offer) *auction.Refusal {
 	if refusal := a.whyShut(offer.Key); refusal != nil {
 		return refusal
 	}
-	if found := a.config.Window.Find(offer.Key); found != nil && found.Outbids(&offer.Rank) {
+	if a.isBeaten(offer) {
 		return replication.Outbid
 	}
 	return nil
+}
+
+func (a *Admission) isBeaten(offer *Offer) bool {
+	found := a.config.Window.Find(offer.Key)
+	return found != nil && found.Outbids(&offer.Rank)
 }
 
 // whyShut returns the reason, if any, why an auction takes no bids at all.
@@ -142,6 +151,10 @@ func (a *Admission) expire() {
 func (a *Admission) refuse(refusal *auction.Refusal, offers ...*waiting) {
 	for _, w := range offers {
 		a.count(w.account, -1)
-		a.Refuse(w.Request, refusal)
+		if w.upload == nil {
+			a.refuseUnread(w.Offer, w.arrived, refusal)
+		} else {
+			a.Refuse(w.Request, refusal)
+		}
 	}
 }

@@ -116,6 +116,7 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.gossip.OnPull(from, m)
 	case *message.State:
 		n.gossip.OnState(from, m)
+		n.admission.Heard()
 		n.headers.Update()
 	case *message.Reorg:
 		n.gossip.OnReorg(m)

@@ -30,19 +30,41 @@ func TestABidThatIsSavedBeforeAQuorumAnnouncesOtherAttributesIsServed(t *testing
 	knownbug.Expect(t, "C6", breach)
 }
 
+// bidOnANewRoot offers a low bid in Tokyo, whose nodes have yet to announce its root. The others' do so a while after the bid.
+func (s story) bidOnANewRoot(announcedAfter time.Duration) *bid {
+	before := s.open(1)
+	s.save(before, 9, usEast)
+	s.runFor(staleLimit)
+	after := s.rivalOf(before)
+	b := s.newBid(after, 5, 1)
+	s.after(staleLimit+announcedAfter, func() { s.announce(after, in(tokyo).others) })
+	s.runFor(staleLimit)
+	s.offer(b, s.follower(tokyo))
+	s.runFor(time.Second)
+	return b
+}
+
 func TestTheOnlyBidOnANewRootIsNotOutbid(t *testing.T) {
+	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(-25*ms).acked()) })
+}
+
+func TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid(t *testing.T) {
+	tell(t, func(s story) {
+		key, r := s.open(1), s.follower(tokyo)
+		s.save(key, 9, usEast)
+		s.runFor(staleLimit)
+		s.cut(only(r), only(r).others, time.Hour)
+		b := s.newBid(key, 5, 1)
+		s.offer(b, r)
+		s.runFor(1200 * ms)
+		require.Equal(t, auction.NoMajority, b.refusal)
+	})
+}
+
+func TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid(t *testing.T) {
 	var breach error
 	tell(t, func(s story) {
-		before := s.open(1)
-		s.save(before, 9, usEast)
-		s.runFor(staleLimit)
-		after := s.rivalOf(before)
-		s.announce(after, in(tokyo).others)
-		s.runFor(25 * ms)
-		b := s.newBid(after, 5, 1)
-		s.offer(b, s.follower(tokyo))
-		s.runFor(staleLimit)
-		if b.refusal != nil && b.refusal.Code == auction.Outbid {
+		if b := s.bidOnANewRoot(300 * ms); b.refusal != nil && b.refusal.Code == auction.Outbid {
 			breach = errors.New("it was called outbid by the old root's bid")
 		}
 	})
