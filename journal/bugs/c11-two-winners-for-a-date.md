@@ -52,6 +52,7 @@ for over 120 ms while its marks still reach a relay that has the early news, and
 | A bid every 20 ms with two of five regions down, the worst p99 of six layouts | 54 ms | 116 ms |
 | Refusals in those runs | 0 | 0 |
 
+On five running relays with the `default` scenario, in one run of each build, getHeader's p99 went from 25 to 73 ms.
 The simulator's excuse for two winners when links fail is deleted, and so is that condition of P5.
 
 **Tests.** `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff` fails without either of the first two parts, and `TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews` without the third. `TestTheFirstMarksAfterAStallDoNotShowThatAnIssuerIsDead` covers the fourth. `TestVoidMomentsSpreadAndAreNeverProvedAgain`,

@@ -365,3 +365,11 @@ func TestFinalStampsMakeAStep(t *testing.T) {
 	step, _ := r.Stamped(news.Name)
 	assert.Equal(t, register.StepName{ID: bid.ID, VisibleAt: start.Time()}, step)
 }
+
+// The run before may have had the receipts, so that this word alone makes the bid visible.
+func TestABidThatMayHaveBeenTriedBeforeIsGivenTimeToBeHeardOf(t *testing.T) {
+	r, onSaleAtStart, later := newRelay(), bidOf(1), bidOf(2)
+	onSaleAtStart.Key.Slot, later.Key.Slot = 0, 3
+	assert.Equal(t, r.Mark()+grace/2, r.Vouch(onSaleAtStart).Valid.At)
+	assert.Equal(t, r.Mark(), r.Vouch(later).Valid.At)
+}
