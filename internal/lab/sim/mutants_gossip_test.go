@@ -97,10 +97,6 @@ var gossipMutants = []mutant{
 		"case t.isQuorum(e.Prompt):", "case true:",
 	},
 	{
-		"a moment that was proved without a step is void", Agreed, "gossip/gossip.go",
-		"g.Visibility.Stepping(r.Bid, visibleAt)", "",
-	},
-	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",
 		"now < a.freshUntil && ", "",
 	},

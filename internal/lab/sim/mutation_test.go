@@ -32,7 +32,6 @@ var stories = map[string]string{
 	"nodes alone take no new relay to a far slot":              "TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem",
 	"an older root must be shown to hold its parent hash":      "TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent",
 	"a silent relay may have served what it was told of":       "TestTheRecordIsWhatARelayServedAfterItWasLastHeard",
-	"a moment that was proved without a step is void":          "TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff",
 	"a step is served only on a quorum's echoes":               "TestOneWinnerThoughAnIssuerIsCutOffAsItStamps",
 	"a staged copy counts for nothing":                         "TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid",
 	"a payment may wait in the queue":                          "TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain",

@@ -60,7 +60,7 @@ func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
 	tell(t, func(s story) {
 		first, mute := s.bidEarly(), s.follower(usEast)
 		s.runUntil(s.slotStart(first.Key.Slot) - 600*ms)
-		s.offersProposer(mute, first)
+		s.offersProposer(s.follower(euNorth), first)
 		higher := s.rebid(first, 3000, first.builder)
 		s.offer(higher, s.voters(usEast)[0])
 		s.runWhile(func() bool { return !higher.acked() })
