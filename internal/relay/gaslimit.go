@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -20,6 +21,9 @@ type (
 
 const askGasLimit rpc.Procedure[parentOf, lentGasLimit] = "beacon.gas_limit"
 
+// gasLenderPatience is short, since bids wait, any voter may be dead, and the call is a few bytes.
+const gasLenderPatience = 10 * time.Millisecond
+
 var errNoGasLimit = errors.New("its beacon nodes have not given the parent block")
 
 func (r *Relay) lendGasLimit(_ context.Context, _ roster.RelayID, parent parentOf) (lentGasLimit, error) {
@@ -29,12 +33,16 @@ func (r *Relay) lendGasLimit(_ context.Context, _ roster.RelayID, parent parentO
 	return lentGasLimit{}, errNoGasLimit
 }
 
-// borrowGasLimit returns zero if no voter has the parent's gas limit.
 func (r *Relay) borrowGasLimit(ctx context.Context, key auction.Key) uint64 {
-	lent, _ := hedge.First(ctx, r.otherVoters(), lenderPatience, func(ctx context.Context, voter roster.RelayID) (lentGasLimit, error) {
+	return askForGasLimit(ctx, r.calls, r.otherVoters(), key)
+}
+
+// askForGasLimit returns zero if no voter has the parent's gas limit.
+func askForGasLimit(ctx context.Context, peers rpc.Peers, voters []roster.RelayID, key auction.Key) uint64 {
+	lent, _ := hedge.First(ctx, voters, gasLenderPatience, func(ctx context.Context, voter roster.RelayID) (lentGasLimit, error) {
 		ctx, cancel := context.WithTimeout(ctx, 2*lenderPatience)
 		defer cancel()
-		return askGasLimit.Call(ctx, r.calls, voter, parentOf{key.Slot, key.Parent})
+		return askGasLimit.Call(ctx, peers, voter, parentOf{key.Slot, key.Parent})
 	})
 	return lent.Limit
 }

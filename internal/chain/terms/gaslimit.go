@@ -25,6 +25,7 @@ func (a *Auctions) lookUpParent(t *terms) {
 		}
 	}
 	time.AfterFunc(parentPatience, stopWaiting)
+	time.AfterFunc(parentLimit, end)
 	ctx, cancel := context.WithTimeout(context.Background(), a.chain.Network().SlotDuration)
 	defer cancel()
 	go func() { learn(a.borrowGasLimit(ctx, t.key)) }()
@@ -69,9 +70,6 @@ func (t *terms) suitsEitherGasLimit(trace *eth.SignedTrace, newest eth.Registrat
 }
 
 func (t *terms) awaitParent() (known bool) {
-	select {
-	case <-t.parentTried:
-	case <-time.After(lookupLimit):
-	}
+	<-t.parentTried
 	return t.parentGasLimit.Load() != 0
 }

@@ -17,7 +17,7 @@ import (
 func TestWithNoSimulatorAGasLimitIsCheckedBeforeItsBidIsTaken(t *testing.T) {
 	raised := registered
 	raised.GasLimit *= 2
-	const slow, dead = time.Second, time.Hour
+	const slow, dead = 800 * time.Millisecond, time.Hour
 	right, wrong := raised.NextGasLimit(ethtest.GasLimit), uint64(ethtest.GasLimit)
 	for name, c := range map[string]struct {
 		node          time.Duration
@@ -30,7 +30,7 @@ func TestWithNoSimulatorAGasLimitIsCheckedBeforeItsBidIsTaken(t *testing.T) {
 		"wrong, with a slow node":   {node: slow, bid: wrong, want: auction.WrongAttributes, answeredAfter: slow},
 		"right, by a peer's node":   {node: dead, lent: ethtest.GasLimit, bid: right, answeredAfter: parentPatience},
 		"wrong, by a peer's node":   {node: dead, lent: ethtest.GasLimit, bid: wrong, want: auction.WrongAttributes, answeredAfter: parentPatience},
-		"with no node":              {node: dead, bid: wrong, want: auction.Unavailable, answeredAfter: parentPatience + lookupLimit},
+		"with no node":              {node: dead, bid: wrong, want: auction.Unavailable, answeredAfter: parentLimit},
 		"the target, with no node":  {node: dead, bid: raised.GasLimit, answeredAfter: parentPatience},
 		"a simulator, with no node": {node: dead, bid: right, simulated: true, answeredAfter: parentPatience},
 	} {
@@ -74,5 +74,23 @@ func TestARivalAuctionOnAnUnknownRootHoldsNoBid(t *testing.T) {
 		trace.GasLimit = raised.NextGasLimit(ethtest.GasLimit)
 		require.Empty(t, refusalOf(a, trace))
 		require.Equal(t, parentPatience, time.Since(start))
+	})
+}
+
+// Each wait holds its sender's turn, and so keeps out that sender's bids on other parents.
+func TestBidsWaitForAParentsGasLimitOnlyInItsAuctionsFirstSecond(t *testing.T) {
+	raised := registered
+	raised.GasLimit *= 2
+	w, trace := &world{parentDelay: 5 * time.Second}, traceFor(attributes, raised)
+	trace.GasLimit = raised.NextGasLimit(ethtest.GasLimit)
+	w.here.Store(&raised)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		start := time.Now()
+		for range 3 {
+			require.Equal(t, auction.Unavailable, refusalOf(a, trace))
+			require.Equal(t, time.Second, time.Since(start))
+		}
+		time.Sleep(w.parentDelay)
+		require.Empty(t, refusalOf(a, trace))
 	})
 }

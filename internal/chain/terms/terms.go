@@ -31,6 +31,8 @@ const (
 	lookupOverdue = 500 * time.Millisecond
 	// parentPatience is how long an auction's first bids wait for the parent's gas limit.
 	parentPatience = 50 * time.Millisecond
+	// parentLimit is the same for those that cannot be judged without it. It counts from the opening, since each holds its sender's turn.
+	parentLimit = time.Second
 )
 
 var (
@@ -87,7 +89,7 @@ type terms struct {
 	// only until parentAwaited is closed.
 	parentGasLimit atomic.Uint64
 	parentAwaited  chan struct{}
-	// parentTried is closed once the limit is known, or the look-up has given up.
+	// parentTried is closed once the limit is known, or its look-up has ended or taken parentLimit.
 	parentTried chan struct{}
 }
 

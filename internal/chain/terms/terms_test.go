@@ -218,6 +218,7 @@ func TestAChangedGasLimitIsNotGuessedAt(t *testing.T) {
 		synctest.Wait()
 		w.here.Store(&changed)
 		require.Equal(t, auction.Unavailable, refusalOf(a, traceFor(attributes, registered)))
+		time.Sleep(w.parentDelay)
 		_, builtFor, err := a.SuitedTo(traceFor(attributes, registered))
 		require.NoError(t, err)
 		require.Equal(t, []eth.Registration{registered}, builtFor)
