@@ -18,13 +18,15 @@ type topMerge struct {
 
 	mu      sync.Mutex
 	sources int
-	sent    map[auction.Key]sentTop
+	sent    map[auction.Key]*sentTop
 }
 
 type sentTop struct {
-	rank   *auction.Rank
+	rank   auction.Rank
 	source int
 	at     time.Time
+	// seen has every bid that any relay has given for the slot and parent.
+	seen map[auction.Rank]bool
 }
 
 // newSource returns the function that takes one relay's frames.
@@ -32,7 +34,7 @@ func (m *topMerge) newSource() func(builder.TopBid) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.sources++; m.sent == nil {
-		m.sent = map[auction.Key]sentTop{}
+		m.sent = map[auction.Key]*sentTop{}
 	}
 	source, given := m.sources, map[auction.Key]*auction.Rank{}
 	return func(top builder.TopBid) {
@@ -40,16 +42,24 @@ func (m *topMerge) newSource() func(builder.TopBid) {
 		defer m.mu.Unlock()
 		key, rank := auction.Key{Slot: top.Slot, Parent: top.Parent}, &auction.Rank{Value: top.Value, BlockHash: top.BlockHash, Builder: top.Builder}
 		maps.DeleteFunc(given, func(other auction.Key, _ *auction.Rank) bool { return other.Slot+1 < key.Slot })
-		maps.DeleteFunc(m.sent, func(_ auction.Key, s sentTop) bool { return time.Since(s.at) >= catchUpTime })
-		if last, recent := m.sent[key]; !recent || last.source == source || rank.Beats(last.rank) || isFirstFall(given[key], rank, last.rank) {
-			m.sent[key] = sentTop{rank, source, time.Now()}
+		maps.DeleteFunc(m.sent, func(other auction.Key, _ *sentTop) bool { return other.Slot+1 < key.Slot })
+		if m.sent[key] == nil {
+			m.sent[key] = &sentTop{source: source, seen: map[auction.Rank]bool{}}
+		}
+		last := m.sent[key]
+		if last.source == source || rank.Beats(&last.rank) || last.fallsTo(rank, given[key]) {
+			last.rank, last.source, last.at = *rank, source, time.Now()
 			m.changed(top)
 		}
-		given[key] = rank
+		given[key], last.seen[*rank] = rank, true
 	}
 }
 
-// isFirstFall tells a relay that is a moment behind from the first to serve a new auction on the same parent hash, whose own top bid falls.
-func isFirstFall(before, now, sent *auction.Rank) bool {
-	return before != nil && before.Beats(now) && !before.Beats(sent)
+// fallsTo tells a relay that is behind from the first to serve a new auction on the same parent hash. Before is its last frame, or nil.
+func (s *sentTop) fallsTo(now, before *auction.Rank) bool {
+	fell := before != nil && before.Beats(now)
+	if s.seen[*now] {
+		return fell && *before == s.rank
+	}
+	return fell && !before.Beats(&s.rank) || time.Since(s.at) >= catchUpTime
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,12 +16,17 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 		relay int
 		wei   uint64
 	}
+	pause := frame{relay: -1}
 	for name, c := range map[string]struct {
 		frames []frame
 		want   []uint64
 	}{
 		"one relay is behind":             {[]frame{{0, 10}, {0, 30}, {1, 10}, {1, 30}, {1, 40}, {0, 40}}, []uint64{10, 30, 40}},
 		"the slower relay falls first":    {[]frame{{0, 30}, {1, 30}, {1, 5}, {1, 7}, {0, 5}, {0, 7}}, []uint64{30, 5, 7}},
+		"one falls after the others":      {[]frame{{0, 50}, {1, 50}, {0, 10}, {0, 60}, {1, 10}, {1, 60}}, []uint64{50, 10, 60}},
+		"the slower relay goes back":      {[]frame{{0, 10}, {1, 10}, {0, 60}, {1, 60}, {1, 10}}, []uint64{10, 60, 10}},
+		"one is seconds late":             {[]frame{{0, 10}, {0, 20}, {0, 30}, pause, {1, 10}, {1, 20}, {1, 30}}, []uint64{10, 20, 30}},
+		"a new relay has a new auction":   {[]frame{{0, 30}, pause, {1, 5}, {1, 7}}, []uint64{30, 5, 7}},
 		"one is still on the old auction": {[]frame{{0, 30}, {1, 30}, {0, 5}, {1, 40}, {1, 5}}, []uint64{30, 5, 40, 5}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -28,6 +34,10 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 			m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value) }}
 			relays := []func(builder.TopBid){m.newSource(), m.newSource()}
 			for _, f := range c.frames {
+				if f == pause {
+					time.Sleep(2 * catchUpTime)
+					continue
+				}
 				relays[f.relay](builder.TopBid{Value: auction.Wei(f.wei)})
 			}
 			for _, wei := range c.want {

@@ -11,5 +11,6 @@
 **Tests.** `TestTopBidsGoOnWhenTheirRelayFails` has a relay that is ready and sends nothing. `TestMergedTopBidsFallOnlyForANewAuction` covers the merge.
 
 **Failed attempts.** Having the relay close such subscriptions was judged on paper. It [cannot tell](c13-two-nodes-of-nine.md) that it has strayed from being the first to see a reorg.
+The first merge went back to beaten bids, as a tester of it (a model) showed on running relays: it took a far relay's fall for the first, and after a second it took any frame. It now remembers the bids that it has seen.
 
 **Cost.** Each subscriber of a gateway holds up to three streams, where it held one. A builder that subscribes at one relay itself still gets no frames from it for that slot.
