@@ -122,6 +122,8 @@ type Epochs struct {
 	// wholeSince is the instant since which the folder is known to have forgotten no roster.
 	wholeSince time.Duration
 	recovered  bool
+	// dropped is a file that this run took part in, and let go for its successor. If it was agreed unseen, nothing has been forgotten.
+	dropped *epoch
 
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts

@@ -28,7 +28,7 @@ func (l *Epochs) nameHeir() {
 
 // disinherit is for a folder that may have held a later roster, and has forgotten it.
 func (l *Epochs) disinherit() {
-	l.wholeSince, l.unsaved = l.now.Mono, true
+	l.wholeSince, l.unsaved, l.dropped = l.now.Mono, true, nil
 	for _, t := range l.list {
 		t.Recovery.Heir = nil
 	}
@@ -39,11 +39,18 @@ func (l *Epochs) dropCandidate(c *epoch) {
 	l.remove(c)
 	if c.Recovery.Slot > 0 {
 		l.disinherit()
+		if c.Recovery.Heir = nil; c.Seating.Turn == 0 && l.installed.Replaces == c.Fingerprint {
+			l.dropped = c
+		}
 	}
 }
 
 // inheritance returns what a roster that is not in hand starts with.
 func (l *Epochs) inheritance(file *File) (start node.Durable) {
+	if c := l.dropped; c != nil && c.Fingerprint == file.Fingerprint {
+		l.dropped = nil
+		return c.Durable // as after a reboot
+	}
 	at, _ := slices.BinarySearchFunc(l.list, file, (*epoch).Compare)
 	if at == 0 || l.list[at-1].Recovery.Heir == nil {
 		return start

@@ -57,3 +57,19 @@ func TestSeatsMoveWhileADistantChangeWaits(t *testing.T) {
 	w.holdSlots(7)
 	assert.Equal(t, []roster.RelayID{1, 2, 4}, w.roster.AllVoters())
 }
+
+// The new voters are a quorum of the second roster. They are given the third before they hear that the second is agreed.
+func TestNewVotersThatDroppedAnAgreedRosterNeedNoOperator(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 2)
+	second := w.successor(0, 1, 2, 3, 4, 5, 6)
+	third := w.writeRoster(w.votersOnly(0, 1, 2, 3, 4, 5, 6, 7, 8), second)
+	w.installEverywhere(second)
+	hasPromised := func(r *relay) bool { return r.disk.rosters[0].Paxos.Promised.Number > 0 }
+	w.runWhile(func() bool { return len(w.list(hasPromised)) == 0 })
+	joiners := []roster.RelayID{1, 2, 4, 5}
+	w.partition(only(w.named(joiners)...), w.slotDuration)
+	w.installAt(third, joiners...)
+	w.passSlots(2)
+	require.Same(t, second, w.latestRoster().File)
+	w.demandChange(third)
+}
