@@ -16,3 +16,6 @@ In Gloas a payload needs votes from 3 s on. Shorter slots, which only test chain
 Headers until 2.5 s would break the promised second for a header that was served. Refusing blocks after 3 s would lose slots and protect nothing.
 
 **Cost.** Before Gloas proposers must ask by 2 s, not 3 s. A block that comes between 3 s and 3.5 s has less than a second to get through a fault.
+
+A tester (a model) saw a paused relay say "sent too late" of a block that was sent in time. The refusal was right, and its words now say only that no relay read the block in time.
+The testers' soak can get the same refusal on cores that compilers keep busy. It waits for a killed relay to exit before it sends the block, and that took up to 6.6 s.

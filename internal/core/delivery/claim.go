@@ -16,7 +16,7 @@ const claimRetry = 100 * time.Millisecond
 
 var (
 	equivocation = auction.Refuse(auction.Equivocation, "the proposer has signed another block for this slot")
-	signedLate   = auction.Refuse(auction.TooLate, "the block was sent too late in its slot")
+	signedLate   = auction.Refuse(auction.TooLate, "it is too late in the slot, and no relay read this block in time")
 )
 
 // turn is one validator's right to propose in a slot.
