@@ -67,6 +67,18 @@ func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
 	}
 }
 
+func TestTopBidsGoOnWhenTheFirstThreeRelaysStrayTogether(t *testing.T) {
+	t.Parallel()
+	network := networkIn(eth.Electra)
+	var relays []*relay
+	for range 4 {
+		relays = append(relays, startRelay(t, network))
+	}
+	f := startGateway(t, gateway.Config{}, relays...)
+	relays[3].setTop(t, 100)
+	f.watchTop(t)(100)
+}
+
 func TestTopBidsComeOnAnyKeyThatCanLogIn(t *testing.T) {
 	t.Parallel()
 	r, unusable := startRelay(t, networkIn(eth.Electra)), gateway.Login{Key: eth.GenerateKey()}

@@ -51,7 +51,9 @@ func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
 func (t *topSources) take(ctx context.Context, s *stream, heard []*stream) {
 	working := len(slices.DeleteFunc(slices.Clone(heard), func(s *stream) bool { return t.open[s] == nil }))
 	since := time.Since(t.refusedAt[s.link])
-	if t.open[s] != nil || working >= maxTopSources || since < redialEvery || working > 0 && since < restTime {
+	// The first few may be one region's, whose beacon nodes can stray together.
+	enough := working >= maxTopSources && s != heard[len(heard)-1]
+	if t.open[s] != nil || enough || since < redialEvery || working > 0 && since < restTime {
 		return
 	}
 	client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: t.merge.newSource(), EndOnNewTerms: true})

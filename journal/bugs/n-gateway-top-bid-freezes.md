@@ -12,5 +12,6 @@
 
 **Failed attempts.** Having the relay close such subscriptions was judged on paper. It [cannot tell](c13-two-nodes-of-nine.md) that it has strayed from being the first to see a reorg.
 The first merge went back to beaten bids, as a tester of it (a model) showed on running relays: it took a far relay's fall for the first, and after a second it took any frame. It now remembers the bids that it has seen.
+The same tester froze it again with the first three relays in one region, whose nodes strayed together. The last relay is now a source too (`TestTopBidsGoOnWhenTheFirstThreeRelaysStrayTogether`). A gateway does not know regions, so it still freezes if all four stray.
 
-**Cost.** Each subscriber of a gateway holds up to three streams, where it held one. A builder that subscribes at one relay itself still gets no frames from it for that slot.
+**Cost.** Each subscriber of a gateway holds about four streams, where it held one. A builder that subscribes at one relay itself still gets no frames from it for that slot.
