@@ -31,6 +31,8 @@ Having no marks at all was judged on paper. It is simplest, but while the first 
 1 s late. So is each refusal while the second hangs. A first node that is slow, but answers within 1 s, is never passed over: every block waits for it.
 
 A hang takes a second to find, or two if the node answers pings, and must be found again after two idle seconds. Blocks wait 1 s meanwhile. So in the tester's case of N11, where five builders share an address
-and with it one upload at a time, 10 of 80 valid bids are still late, by up to 1.4 s. Over streams none is.
+and with it one upload at a time, 10 of 80 valid bids were late, by up to 1.4 s. Over streams none was.
+Since [S8](s8-floods.md)'s last fix a slow bid holds its address for only 400 ms. On five running relays with one faulty key, the slowest of 25 honest bids then took 497 ms, against 1,068.
+With four faulty keys at the address, each new one still holds it for a second: six bids took over 1 s, and up to 1.8 s, against five before. That is the open part of S8.
 A refusal stands while the other node is down or silent, so a first node with a wrong state then fails valid bids, as a lone one does.
 A node that has missed two blocks in turn while it answered pings counts as down until it answers a block, which one that needs over 250 ms may not get to do for two seconds after its recovery.

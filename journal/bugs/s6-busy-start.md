@@ -11,6 +11,8 @@ Status lists `blobs_unchecked` once a bid has had to wait. The two tests have th
 
 **Tests.** `TestACheckGivesUpOnTheLibraryAndLeavesItLoadingAtTheUsualPriority` also runs as an ordinary user, and fails without the fix. `TestACheckGivesUpWaitingForACore`, `TestACheckGivesUpOnALastCoreThatIsStarved`, `TestABidWaitsOnceAndForASlotAtMostForItsBlobsCheck` and `TestABlobThatCouldNotBeCheckedIsNotCalledInvalid` cover the deadline.
 
+The end-to-end tests of blobs and starts, and those that had stepped round this, also pass as the user `nobody`.
+
 **Failed attempts.** A deadline of 8 s refused a bid that could still have won.
 
 **Cost.** An ordinary user's relay spends 1.5 s of a core at its start in competition with its other work.
