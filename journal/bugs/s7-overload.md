@@ -18,6 +18,18 @@
 
 **Cost.** With late timers a region stores as few as two or three bids a second, and a slot's last bid may wait 100 ms more.
 
+**Open again.** [C11](c11-two-winners-for-a-date.md)'s echoes make a header wait for more, which full cores make late. The same command on a busy machine, with the load about 30 ms late in each run:
+
+| Build | Headers refused |
+|---|---|
+| 3726ff9 | 0 of 7,610 |
+| That, with the fixes below | 0 of 12,710 |
+| Just before the echoes (65ea5fd) | 3 of 7,602 |
+| With them | 55 of 7,587 |
+| Later builds, three runs | 105 of 7,617; 347 of 12,701; 1,088 of 12,695 |
+
+The echoes prevent a wrong answer, so they stay. The runs are too few to say whether they explain all of the last row. A longer rest is the next thing to try.
+
 ## Large bids with new blobs
 
 **How it showed.** Fourteen builders with twenty blobs each of their own (`experiments/scenarios/private-blobs.toml`) stopped 15 relays on four cores: no bid was saved, and 90% of headers were refused.
