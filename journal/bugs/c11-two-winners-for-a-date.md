@@ -42,7 +42,11 @@ Giving up on an issuer takes a quorum's marks that are past its bound by the gra
 The wait had been put at a round trip to a quorum. It is less, since a stamp allows for the farthest relay, and the nearest quorum has the step well before it is visible.
 
 A voter judges its marks by what it knew of the attempt when it gave them, or when it first heard of it. That leaves one gap in the argument, which no run has shown: a voter that misses all news of an attempt
-for over 120 ms while its marks still reach a relay that has the early news, and whose first news is a later bound. Relays also await no echo for 3 s after a reply from a build that has none.
+for over 120 ms while its marks still reach a relay that has the early news, and whose first news is a later bound.
+
+**A fault of the echo.** A tester of this fix (a model) ran a bare quorum with one link cut, and every relay refused 11% of dates. Marks lead the clock by up to 104 ms, so a voter gave a doubting mark while a
+stamp was only 20 ms late, and then echoed late. It now holds its mark back until the bound is 70 ms old. The case then refused 0 of 852, with 60 and with 80 ms. `TestABareQuorumWithACutLinkRefusesNoDate` fails without that.
+Giving up on a dead issuer takes longer for it: with four crashes in a burst the p99 wait is 135 ms with 60, and 155 ms with 80. A stamp that is later still can cost a bare quorum about 100 ms of dates. The table is from before this.
 
 | | Without the echo | With it |
 |---|---|---|
@@ -73,4 +77,4 @@ Four tests of `core/headers` used to store their bids after the relay had proved
 Not built: a follower that has no vote could stamp its `Valid` afresh when it tries again, so that its cut voids nothing. A voter could not, since it has the step with the old stamp in its own register.
 
 **Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 32% of requests. One relay's cut is enough for a void: a tester (a model) sent every bid to a follower that lost its links every 1.5 s, and the voters refused 6% of requests, where 22 rounds had had two winners. `TestAgreement` refuses nothing in any of its cases. With the first three parts, twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
-A `State` has four more fields, which an older relay skips. The echoes take about 30 bytes for each step, and their waits are in the table above.
+The wire version is now 5. The echoes take about 30 bytes for each step, and their waits are in the table above.

@@ -48,9 +48,6 @@ func (d *Deliverer) Answered(peer roster.RelayID, asked message.Stamp) {
 	}
 }
 
-// HeardOlder notes a reply from a release that serves without echoes.
-func (d *Deliverer) HeardOlder() { d.olderUntil = d.Now + 3*recalledSlots*d.SlotDuration }
-
 // Merged notes that a bid has raised a register.
 func (d *Deliverer) Merged(bid *auction.Bid) {
 	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
@@ -85,7 +82,7 @@ func (d *Deliverer) history(block blockName) *message.History {
 	if !d.recalls(block.slot) {
 		return nil
 	}
-	h := &message.History{Boot: d.Boot, Uptime: d.Now - d.startedAt, SinceOpening: d.ranSinceOpening(block.slot), Echoing: d.Now >= d.olderUntil}
+	h := &message.History{Boot: d.Boot, SinceOpening: d.ranSinceOpening(block.slot)}
 	byRun := func(a, b run) int { return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.boot, b.boot)) }
 	for _, r := range slices.SortedFunc(maps.Keys(d.answered), byRun) {
 		h.Answered = append(h.Answered, message.Answered{Relay: r.relay, Boot: r.boot, Age: d.Now - d.answered[r]})
@@ -104,9 +101,9 @@ func (d *Deliverer) absentMayHaveServed(s *search, bid *auction.Bid) bool {
 	}
 	toldAbsent := func(reply *message.Located) bool {
 		h := reply.History
-		return h != nil && (!h.Echoing || slices.ContainsFunc(h.Merged, func(m message.Aged) bool {
+		return h != nil && slices.ContainsFunc(h.Merged, func(m message.Aged) bool {
 			return m.ID == bid.ID && slices.ContainsFunc(h.Answered, func(a message.Answered) bool { return a.Age <= m.Age && absent(a) })
-		}))
+		})
 	}
 	witnessed := func(id roster.RelayID) bool {
 		reply := s.replies[id]

@@ -42,8 +42,6 @@ type Deliverer struct {
 	slots map[auction.Slot]*slotState
 	// recalled outlasts the window, as a recording may.
 	recalled map[blockName]recall
-	// olderUntil is when a release that has no echoes can no longer have served a bid that is recalled.
-	olderUntil time.Duration
 	// answered has when each run of a peer last had a pull answered.
 	answered map[run]time.Duration
 

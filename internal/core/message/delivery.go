@@ -61,16 +61,11 @@ type Located struct {
 // History is what one run of a relay can say of when others could have served a block's bids.
 type History struct {
 	Boot     uint64
-	Uptime   time.Duration
 	Answered []Answered
-	// Copied is left empty. An older release then takes it that a silent relay may have served any bid.
-	Copied []Aged
-	// SinceOpening is set if the run began before the slot's bidding.
-	SinceOpening bool
-	// Echoing is set unless the sender, or a relay that it has lately heard, is of a release that serves without echoes.
-	Echoing bool
 	// Merged says when each bid first raised the sender's register.
 	Merged []Aged
+	// SinceOpening is set if the run began before the slot's bidding.
+	SinceOpening bool
 }
 
 // Answered says how long ago the sender last answered a pull from one run of a relay. A Boot of zero stands for any.

@@ -73,9 +73,8 @@ type Progress struct {
 	Proved []Span
 	// Void are moments that some relay proved without a step that has come to light since.
 	Void []Span
-	// Echoing is set by every release that sends Echoes, which has an entry for each step of the sender's registers.
-	Echoing bool
-	Echoes  []Echo
+	// Echoes has an entry for each step of the sender's registers.
+	Echoes []Echo
 }
 
 // EchoName stands for a step, with its bid named as in an AttemptName.

@@ -41,9 +41,6 @@ func (n gossiped) Absorb(from roster.RelayID, state *message.State) {
 	for _, claimed := range state.Claims {
 		n.delivery.MergeClaim(claimed)
 	}
-	if !state.Progress.Echoing && from != n.Self.ID { // its own checkpoint has no progress
-		n.delivery.HeardOlder()
-	}
 	n.handover.Merge(state.Paxos)
 	n.recovery.Heard(from, state)
 }

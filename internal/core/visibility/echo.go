@@ -15,8 +15,9 @@ import (
 // Giving up on a stamp takes a quorum's marks, and a voter that has given such a mark echoes only for the moments after it.
 // The two quorums share a voter, so no moment is proved both with the step and without it.
 
-// olderFor is how long after an older release's reply no echo is waited for, as that release passes none on.
-const olderFor = 3 * time.Second
+// holdBack is how far behind the clock a bound must fall before a voter gives a mark that could have its issuer taken for dead.
+// Marks lead the clock, so it would otherwise do that while the issuer's word was still on its way, and echo late for nothing.
+const holdBack = 70
 
 type echo struct {
 	message.Echo
@@ -28,12 +29,24 @@ func stepName(step register.Step) message.EchoName {
 	return message.EchoName{Bid: message.NameAttempt(step.Bid.ID, 0).Bid, VisibleAt: message.MilliOf(step.VisibleAt)}
 }
 
-// give notes that this voter's mark is about to leave, and the attempts that a peer could give up on with it.
-func (t *Table) give(mark message.Milli) {
-	t.given = max(min(t.given, t.now()+maxLead), mark)
+// give returns the mark that this voter sends, and notes the attempts that a peer could give up on with it.
+func (t *Table) give() message.Milli {
+	mark, now := t.markOf(t.host.Self.ID), t.now()
+	var overdue []*attempt
 	for _, a := range t.attempts {
+		switch at := t.earliest(a, never); {
+		case at >= mark-grace, at >= t.settledFrom(a):
+		case at >= now-holdBack:
+			mark = at + grace
+		default:
+			overdue = append(overdue, a)
+		}
+	}
+	for _, a := range overdue {
 		t.noteDoubt(a, mark)
 	}
+	t.given = max(min(t.given, now+maxLead), mark)
+	return mark
 }
 
 func (t *Table) noteDoubt(a *attempt, mark message.Milli) {
@@ -77,9 +90,6 @@ func (t *Table) hearEcho(news message.Echo) {
 	if e == nil || e.from <= e.Name.VisibleAt {
 		return
 	}
-	if t.olderAt > t.host.Now-olderFor {
-		news.Prompt = ^uint64(0)
-	}
 	e.Prompt |= news.Prompt
 	if news.LateUntil = min(news.LateUntil, t.now()+maxLead); news.LateUntil < e.from && t.isQuorum(e.Prompt|news.Late) {
 		e.Late, e.LateUntil = news.Late, news.LateUntil
@@ -96,18 +106,6 @@ func (t *Table) hearEcho(news message.Echo) {
 
 func (t *Table) isQuorum(seats uint64) bool {
 	return t.host.Roster.IsQuorum(func(voter roster.RelayID) bool { return seats&t.seats[voter] != 0 })
-}
-
-func (t *Table) hearEchoes(p *message.Progress) {
-	if !p.Echoing {
-		t.olderAt = t.host.Now
-		for name := range t.echoes {
-			t.hearEcho(message.Echo{Name: name})
-		}
-	}
-	for _, news := range p.Echoes {
-		t.hearEcho(news)
-	}
 }
 
 // Echoed reports whether a quorum is known to have had a step.
@@ -146,10 +144,14 @@ func (t *Table) describeEchoes() (echoes []message.Echo) {
 	return echoes
 }
 
-// forgetEchoes keeps only those of the steps that are still in a register.
+// forgetEchoes drops those of the steps that have left their registers, once they are many.
 func (t *Table) forgetEchoes() {
-	kept := t.describeEchoes()
-	if len(kept) < len(t.echoes) {
+	steps := 0
+	for _, a := range t.window.Auctions() {
+		steps += len(a.Register.Steps())
+	}
+	if len(t.echoes) > 2*steps {
+		kept := t.describeEchoes()
 		maps.DeleteFunc(t.echoes, func(name message.EchoName, _ *echo) bool {
 			return !slices.ContainsFunc(kept, func(e message.Echo) bool { return e.Name == name })
 		})

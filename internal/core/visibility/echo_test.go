@@ -2,6 +2,7 @@ package visibility
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ import (
 const mostOfOneRegion = 1<<3 | 1<<4
 
 func (r relay) hears(mark message.Milli, echoes ...message.Echo) relay {
-	p := message.Progress{Echoing: true, Echoes: echoes}
+	p := message.Progress{Echoes: echoes}
 	for range 9 {
 		p.Marks = append(p.Marks, mark)
 	}
@@ -31,7 +32,7 @@ func (r relay) ownEcho(t *testing.T) message.Echo {
 
 func TestAStepsMomentsAreProvedOnlyOnAQuorumsEchoes(t *testing.T) {
 	r := newRelay()
-	r.store(bidOf(1), start-20)
+	r.merge(bidOf(1), start-20)
 	name := r.ownEcho(t).Name
 	assert.True(t, r.hears(start).proves(start-21))
 	assert.False(t, r.proves(start-20))
@@ -41,7 +42,7 @@ func TestAStepsMomentsAreProvedOnlyOnAQuorumsEchoes(t *testing.T) {
 
 func TestALateEchoCountsOnlyAfterTheMarksThatWereGivenWithoutItsStep(t *testing.T) {
 	r := newRelay()
-	r.store(bidOf(1), start-20)
+	r.merge(bidOf(1), start-20)
 	name := r.ownEcho(t).Name
 	r.hears(start, message.Echo{Name: name, Prompt: mostOfOneRegion, Late: 1 << 1, LateUntil: start - 10})
 	assert.False(t, r.proves(start-11))
@@ -66,7 +67,7 @@ func TestAVoterEchoesLateIfItsMarkCouldHaveHadTheIssuerTakenForDead(t *testing.T
 				r.Hear(owing(bid, start))
 			}
 			mark := r.at(c.markAt).Describe(true, false).Marks[0]
-			r.store(bid, start+5)
+			r.merge(bid, start+5)
 			want := message.Echo{Name: r.ownEcho(t).Name, Prompt: 1}
 			if c.late {
 				want.Prompt, want.Late, want.LateUntil = 0, 1, mark
@@ -76,12 +77,10 @@ func TestAVoterEchoesLateIfItsMarkCouldHaveHadTheIssuerTakenForDead(t *testing.T
 	}
 }
 
-func TestNoEchoIsAwaitedOnlyWhileAnOlderReleaseReplies(t *testing.T) {
-	r := newRelay()
-	r.store(bidOf(1), start-20)
-	assert.True(t, r.marked(start).proves(start-20))
-
-	later := start + message.MilliOf(olderFor) + 1
-	r.at(later).store(bidOf(2), later-20)
-	assert.False(t, r.hears(later).proves(later-20))
+func TestAVoterHoldsItsMarkBackWhileAnIssuersWordMayBeOnItsWay(t *testing.T) {
+	r, bid := newRelayAfar(180*time.Millisecond), bidOf(1)
+	r.Hear(owing(bid, start))
+	assert.Equal(t, start+grace, r.at(start+holdBack).Describe(true, false).Marks[0])
+	r.merge(bid, start+20)
+	assert.EqualValues(t, 1, r.ownEcho(t).Prompt)
 }

@@ -106,9 +106,10 @@ func (t *Table) FirstUnproved() time.Duration {
 // Describe returns this relay's progress, for a reply that names its steps. A voter can build on the marks
 // and attempts. The moments that are proved hold for a peer only if the reply brings it every step.
 func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
-	p.Void, p.Echoing, p.Echoes = t.void, true, t.describeEchoes()
+	p.Void, p.Echoes = t.void, t.describeEchoes()
+	own := never
 	if t.host.Self.Voter {
-		t.give(t.markOf(t.host.Self.ID))
+		own = t.give() // a follower is given moments that rest on it
 	}
 	if withEveryStep {
 		p.Proved = t.Proved()
@@ -117,7 +118,11 @@ func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
 		return p
 	}
 	for _, voter := range t.host.Roster.AllVoters() {
-		p.Marks = append(p.Marks, t.markOf(voter))
+		mark := own
+		if voter != t.host.Self.ID {
+			mark = t.marks[voter]
+		}
+		p.Marks = append(p.Marks, mark)
 	}
 	for _, a := range t.attempts {
 		if t.open(a) || a.withdrawnSince(t.now()-grace) {
@@ -139,7 +144,9 @@ func (t *Table) Absorb(p *message.Progress, unknownAt time.Duration) {
 			t.advance(voter, min(p.Marks[i], message.MilliOf(unknownAt)))
 		}
 	}
-	t.hearEchoes(p)
+	for _, news := range p.Echoes {
+		t.hearEcho(news)
+	}
 	t.avoid(p.Void...)
 	t.adopt(p.Proved)
 	t.Proved()

@@ -69,8 +69,6 @@ type Table struct {
 	seats  map[roster.RelayID]uint64
 	// given is the latest mark that this voter has sent.
 	given message.Milli
-	// olderAt is when a reply last came from a release that has no echoes.
-	olderAt time.Duration
 
 	// heard is how far a quorum's marks had come when last looked at, and resumedAt when they last ended a stall.
 	heard                message.Milli
@@ -91,7 +89,7 @@ type attempt struct {
 func New(h *host.Host, w *window.Window) *Table {
 	t := &Table{host: h, window: w, startedAt: h.Now, byName: map[message.AttemptName]*attempt{}, marks: map[roster.RelayID]message.Milli{h.Self.ID: never}}
 	t.failed = map[message.AttemptName]message.Attempt{}
-	t.echoes, t.seats, t.given, t.olderAt = map[message.EchoName]*echo{}, map[roster.RelayID]uint64{}, never, -host.Forever
+	t.echoes, t.seats, t.given = map[message.EchoName]*echo{}, map[roster.RelayID]uint64{}, never
 	for seat, voter := range h.Roster.AllVoters() {
 		t.marks[voter], t.seats[voter] = never, 1<<seat
 	}

@@ -101,6 +101,41 @@ func TestAgreement(t *testing.T) {
 	}
 }
 
+// Every voter's echo is then needed, and the detour and the disks make each stamp a little late.
+func TestABareQuorumWithACutLinkRefusesNoDate(t *testing.T) {
+	t.Parallel()
+	sh := shape{slotDuration: 12 * time.Second, linkPercent: 100}
+	for site := range kestrelRoundTrips {
+		sh.regions = append(sh.regions, region{site: site, voters: 1})
+	}
+	s := story{newWorld(sh, newDice(1), Trace{}), t}
+	s.startAll()
+	s.runUntil(0)
+	key, up := s.open(1), s.list(in(usWest, euWest, tokyo))
+	s.killAll(only(up...).others)
+	s.cut(in(euWest), in(tokyo), time.Hour)
+	s.cut(in(tokyo), in(euWest), time.Hour)
+	s.runFor(4 * time.Second)
+	s.costs.sync = 60 * ms
+	refused := 0
+	for i := range 200 {
+		if i%3 == 0 {
+			s.offer(s.newBid(key, uint64(1+i), 1), pick(s.dice, up...))
+		}
+		for _, r := range up {
+			s.askHeader(r, key, new(s.now), func(a host.Answer) {
+				if a.Refusal != nil {
+					refused++
+				}
+			})
+		}
+		s.runFor(20 * ms)
+	}
+	s.runFor(time.Second)
+	assert.Zero(t, refused)
+	assert.Empty(t, s.violations)
+}
+
 // Holders then know a bid only by its copy, and other regions only by its stamps and its name.
 func TestRelaysAgreeThoughEveryValidIsLost(t *testing.T) {
 	tell(t, func(s story) {

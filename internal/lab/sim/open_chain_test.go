@@ -48,6 +48,19 @@ func TestTheOnlyBidOnANewRootIsNotOutbid(t *testing.T) {
 	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(-25*ms).acked()) })
 }
 
+// A quorum's nodes still announce the old root.
+func TestABidOnTheRootThatItsRelayHasJustSeenIsNotOutbid(t *testing.T) {
+	tell(t, func(s story) {
+		before := s.open(1)
+		s.save(before, 9, usEast)
+		s.runFor(staleLimit)
+		after, _ := s.mislead(in(tokyo), 1)
+		s.runFor(50 * ms)
+		s.offer(s.newBid(after, 5, 1), s.follower(tokyo))
+		s.runFor(time.Second)
+	})
+}
+
 func TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid(t *testing.T) {
 	tell(t, func(s story) {
 		key, r := s.open(1), s.follower(tokyo)

@@ -7,7 +7,7 @@ import (
 )
 
 // WireVersion changes whenever relays of two releases could not understand each other.
-const WireVersion = 4
+const WireVersion = 5
 
 // BasePacketSize is the largest UDP payload sent until a path is known to take more. It fits the usual tunnels: an MTU of
 // 1,400 bytes over IPv4, and WireGuard's 1,420 over IPv6.
