@@ -21,7 +21,7 @@ func (l *Epochs) save() {
 	for _, t := range l.list {
 		l.saving[t] = t.Durable
 		save.Records = append(save.Records, Record{
-			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: t.formerRecords(), Untraced: new(t.Untraced),
+			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: t.formerRecords(), After: t.after, Untraced: new(t.Untraced),
 			Recovery: l.config.Node.Marks.Onto(t.Members, t.Recovery),
 		})
 	}

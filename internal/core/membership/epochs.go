@@ -36,8 +36,9 @@ type Record struct {
 	Document []byte
 	Seating  roster.Seating `json:",omitzero"`
 	From     auction.Slot
-	Paxos    paxos.State    `json:"Pact"`
-	Former   []FormerRecord `json:",omitempty"`
+	Paxos    paxos.State        `json:"Pact"`
+	Former   []FormerRecord     `json:",omitempty"`
+	After    roster.Fingerprint `json:",omitzero"`
 	// Untraced is absent from the records of earlier releases.
 	Untraced *bool `json:",omitempty"`
 	// Recovery changes every slot, and so is kept apart from rosters.json.
@@ -90,6 +91,8 @@ type epoch struct {
 	Epoch
 	// Durable is what the node wants on disk.
 	node.Durable
+	// after is the roster that it replaced, if a peer has said so.
+	after roster.Fingerprint
 	// node is nil if this relay is not a member.
 	node *node.Node
 	// repaired is set once this run has audited all of history under the roster, and behind while it must do so again.
@@ -166,7 +169,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		}
 		// Under earlier releases only voters kept former rosters, and only those that they had retired.
 		untraced := record.From == Undecided || i > 0 || !file.isFirst() && !file.Members.Votes(config.Node.Self)
-		l.add(Epoch{File: file, From: record.From, Former: former, Untraced: *cmp.Or(record.Untraced, &untraced)}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery})
+		l.add(Epoch{File: file, From: record.From, Former: former, Untraced: *cmp.Or(record.Untraced, &untraced)}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery}).after = record.After
 	}
 	l.config.Checkpoint = nil // a roster that is dropped and taken up again has moved on from it
 	l.takeUpWanted()

@@ -39,7 +39,7 @@ func (l *Epochs) leaveTo(next, t *epoch) {
 // replaced reports whether it is known that no roster came between. A file follows the one before
 // it however its seats have moved, so only the voters' agreement shows which seating it replaced.
 func (t *epoch) replaced(before *epoch) bool {
-	return t.follows(before.File) && (t.Seating.Turn > 0 || before.Paxos.Accepted.To == t.Fingerprint)
+	return t.follows(before.File) && (t.Seating.Turn > 0 || t.after == before.Fingerprint || before.Paxos.Accepted.To == t.Fingerprint)
 }
 
 func (l *Epochs) setPast(t *epoch, all []Former, untraced bool) {

@@ -72,10 +72,14 @@ func (l *Epochs) send(to []roster.RelayID, m message.Message) {
 
 func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) {
 	answer := &message.InForce{Past: l.tellPast(inquiry.Past)}
-	for _, t := range l.list {
+	for i, t := range l.list {
+		after := t.after
+		if i > 0 && t.replaced(l.list[i-1]) {
+			after = l.list[i-1].Fingerprint
+		}
 		knows := func(known paxos.Handover) bool { return known.To == t.Fingerprint && known.From <= t.From }
 		if t.decided() && !slices.ContainsFunc(inquiry.Known, knows) {
-			answer.Rosters = append(answer.Rosters, message.Epoch{Document: t.Document, Seating: t.Seating, From: t.From})
+			answer.Rosters = append(answer.Rosters, message.Epoch{Document: t.Document, Seating: t.Seating, From: t.From, After: after})
 		}
 	}
 	l.send([]roster.RelayID{from}, answer)
@@ -86,6 +90,9 @@ func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
 	for _, told := range answer.Rosters {
 		if file, err := l.read(told.Document, told.Seating); err == nil {
 			l.adopt(file, told.From)
+			if t := l.find(file.Fingerprint); t != nil && t.after == 0 && told.After != 0 {
+				t.after, l.unsaved = told.After, true
+			}
 		}
 	}
 	l.hearPast(from, answer.Past)

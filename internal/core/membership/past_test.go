@@ -112,3 +112,27 @@ func TestARosterThatMayNotHaveReplacedTheOneInHandIsAfterAGap(t *testing.T) {
 	assert.True(t, afterGap(0, 2), "seats may have moved")
 	assert.True(t, afterGap(2, 3))
 }
+
+// The relays that saw the agreement may all be down by the takeover.
+func TestWordOfARosterSaysWhichOneItReplaced(t *testing.T) {
+	first := Record{Document: []byte{1}, Paxos: paxos.State{Accepted: paxos.Handover{To: 2}}}
+	teller := start(t, Config{Installed: fileOf(2), Saved: []Record{first, {Document: []byte{2}, From: 10}}})
+	send, _ := find[host.Send](teller.Step(node.Time{}, node.Received{From: 1, Message: &message.WhichRoster{}}))
+
+	l := start(t, Config{Installed: fileOf(1), Saved: []Record{{Document: []byte{1}}}})
+	save, _ := find[Save](l.Step(node.Time{}, node.Received{From: 1, Message: send.Message}))
+	l = start(t, Config{Installed: fileOf(2), Saved: save.Records})
+	l.oldest = 20
+	l.retire()
+	require.Len(t, l.list, 1)
+	assert.False(t, l.list[0].Untraced)
+}
+
+func TestARelayThatMissedItsRemovalAndIsAddedAgainSaysToRestart(t *testing.T) {
+	again := fileOf(3)
+	again.Keys = map[roster.RelayID][32]byte{1: {1}, 2: {2}, 3: {}}
+	l := start(t, Config{Installed: fileOf(1), Saved: []Record{{Document: []byte{1}, Recovery: recovery.Record{Witness: true}}}})
+	assert.NotContains(t, l.Progress(node.Time{Mono: time.Minute}).Note, "restart it")
+	l.Step(node.Time{}, Installed{File: again})
+	assert.Contains(t, l.Progress(node.Time{Mono: time.Minute}).Note, "under a new id: restart it")
+}

@@ -72,6 +72,8 @@ type Epoch struct {
 	From     auction.Slot
 	Document []byte
 	Seating  roster.Seating
+	// After is the roster that it replaced, if the sender knows that.
+	After roster.Fingerprint
 }
 
 // RollCall asks a relay whether it is there, and tells it which seating the sender wants to follow a roster, if any.
