@@ -19,7 +19,8 @@ So a relay must give both the same answer. Calling neither `outbid` would have b
 **Tests.** `TestTheOnlyBidOnANewRootIsNotOutbid` and `TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid`. `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid` is expected to fail.
 
 **Failed attempts.** The first build ended the wait as soon as the old auction was shut. News of the reorg comes before that of its new attributes, so the bid got `unavailable`.
+The second let beaten bids take all of a stream's places, and a tester of it (a model) saw 3 of 20 best bids get `overloaded` at 45,000 bids a second. They may now take half (`TestBeatenBidsWaitWithinTheirSendersShare`).
 
-**Cost.** A bid that was beaten when it came used to be answered at once. In the simulator, with 40 relays on Kestrel's links, it now takes 136 ms at the median and 198 ms at p99 in a burst, and 177 and 234 ms in a calm.
+**Cost.** Past about 20,000 beaten bids a second from one sender, the rest get `overloaded`. A beaten body that had to be read whole keeps its memory while it waits. A bid that was beaten when it came used to be answered at once. In the simulator, with 40 relays on Kestrel's links, it now takes 136 ms at the median and 198 ms at p99 in a burst, and 177 and 234 ms in a calm.
 A whole body keeps its connection for that long, and a builder that waits for each answer bids less often. A relay that has just been cut off answers `unavailable` after up to 1 s.
 On five running relays with the `default` scenario, in one run of each build, the p99 of all answers went from 199 to 206 ms. It has not been measured under the full burst.

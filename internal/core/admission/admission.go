@@ -70,7 +70,8 @@ type Admission struct {
 	uploading          map[host.RequestID]*waiting
 	queues             []*queue
 	// beaten are the unread offers whose refusal waits for a quorum's news.
-	beaten []beaten
+	beaten   []beaten
+	beatenOf map[accountName]int
 
 	accounts map[accountName]*account
 	// suspects says until when a key counts as one.
@@ -90,6 +91,7 @@ func New(h *host.Host, config Config) *Admission {
 	a := &Admission{
 		Host: h, config: config, byRank: newOffers(rankOrder), byDeadline: newOffers(deadlineOrder),
 		uploading: map[host.RequestID]*waiting{}, accounts: map[accountName]*account{}, suspects: map[accountName]time.Duration{},
+		beatenOf: map[accountName]int{},
 	}
 	for class := range a.pools {
 		a.pools[class] = newPool()

@@ -11,8 +11,25 @@ import (
 // A trace names no attributes, so an unread bid that seems beaten may be for a new auction on the same parent
 // that is still on its way here. It is called outbid only once a quorum has been heard since it came.
 
-// maxBeaten is five seconds of a burst.
-const maxBeaten = 50_000
+// Beaten bids may take half of the places that streams have for bids in flight, so that a better bid always finds one.
+const maxBeatenOfSender, maxBeatenOfClass = 4096, 4 * 4096
+
+// payers returns the names under which a beaten offer is counted: its sender's, and that of all senders like it.
+func payers(offer *Offer) (sender, all accountName) {
+	if offer.Listed && offer.Authenticated {
+		return accountName{class: member, builder: offer.Rank.Builder}, accountName{class: member}
+	}
+	return accountName{class: claimant, address: offer.Sender}, accountName{class: stranger}
+}
+
+func (a *Admission) countBeaten(offer *Offer, change int) {
+	sender, all := payers(offer)
+	for _, name := range [...]accountName{sender, all} {
+		if a.beatenOf[name] += change; a.beatenOf[name] == 0 {
+			delete(a.beatenOf, name)
+		}
+	}
+}
 
 type beaten struct {
 	Offer
@@ -21,13 +38,14 @@ type beaten struct {
 
 // refuseUnread answers an offer whose payload has not been seen, unless that must wait.
 func (a *Admission) refuseUnread(offer Offer, arrived time.Duration, refusal *auction.Refusal) {
-	switch {
+	switch sender, all := payers(&offer); {
 	case refusal != replication.Outbid || a.config.Gossip.FreshAt(offer.Key.Slot) >= arrived:
 		a.Refuse(offer.Request, refusal)
-	case len(a.beaten) >= maxBeaten:
+	case a.beatenOf[sender] >= maxBeatenOfSender, a.beatenOf[all] >= maxBeatenOfClass:
 		a.Refuse(offer.Request, queueFull)
 	default:
 		a.beaten = append(a.beaten, beaten{offer, arrived})
+		a.countBeaten(&offer, +1)
 	}
 }
 
@@ -39,6 +57,7 @@ func (a *Admission) Heard() {
 		if freshAt < b.arrived && a.Now-freshAt <= cutOffLimit && b.Key.Slot >= a.config.Window.Oldest() {
 			return
 		}
+		a.countBeaten(&b.Offer, -1)
 		a.beaten, b.Key = a.beaten[1:], gossip.Place(b.Key, &b.Rank)
 		if freshAt >= b.arrived && a.isBeaten(&b.Offer) && gossip.Standing(b.Key) < tips.Unvouched {
 			a.Refuse(b.Request, replication.Outbid) // even if the auction has closed meanwhile

@@ -30,6 +30,7 @@ func rank(wei uint64, builder byte) auction.Rank {
 type relay struct {
 	*Admission
 	bar             auction.Rank
+	staleBy         time.Duration
 	offered         []Offer
 	refusals        map[host.RequestID]auction.Code
 	jobs            []Validate
@@ -53,7 +54,7 @@ func (r *relay) Place(key auction.Key, _ *auction.Rank) auction.Key {
 }
 
 func (*relay) Standing(auction.Key) tips.Standing        { return tips.Live }
-func (r *relay) FreshAt(auction.Slot) time.Duration      { return r.Now }
+func (r *relay) FreshAt(auction.Slot) time.Duration      { return r.Now - r.staleBy }
 func (*relay) InTouch() bool                             { return true }
 func (*relay) WhyOverruled(auction.Key) *auction.Refusal { return nil }
 func (*relay) WhyAbandoned(auction.Key) *auction.Refusal { return auction.ParentGone }
