@@ -28,7 +28,7 @@ A node's last announcement for a slot now shows that it builds on that payload w
 |---|---|---|
 | 1000003003164 | The wrong root above | Passes with that fix |
 | 1000003001248, 1000003008336 | A quorum's last word was a root that no block has. The check asked for the right auction, which P3 forbids | The check now asks only for what no quorum overrules |
-| 1000003010362 | The one relay that had heard the attributes crashed 400 ms later, before the auction opened | **Open**. It was excused for a while, and a second reader had that undone. Later changes have moved the seed. `TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart` is its story, and is expected to fail |
+| 1000003010362 | The one relay that had heard the attributes crashed 400 ms later, before the auction opened | **Open**. It was excused for a while, and a second reader had that undone. Later changes have moved the seed. `TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart` is its story, and is expected to fail. Seed 1000007011511 at 687763b looks the same |
 | 300003531 | Checkpoints that began on slow disks were still being written a second after the fault, so no block could have claimed its slot | The check now counts such a voter as stuck until its write is done |
 | 1000003000575 | After a gap, a relay's node left a Gloas parent in a deep reorg and came back without announcing it. Its block is on the chain, but a tip does not say whether its doubt was of the block or of the payload, so it stands | **Open**, as [N25](n-fleeting-reorg.md) |
 

@@ -26,5 +26,8 @@ stops vouching if it holds another hash (`TestARootThatHoldsAnotherParentHashVou
 has shown the parent hash. A node's own announcement counts without that, until the node drops a later block. `TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent` has a mutant, and
 `TestAnOlderRootVouchesOnlyForTheParentHashThatItHolds` covers the look-up. The seed passes. That mutant replaces the one for the narrower rule about a rival root, which the simulator no longer needs and `TestAWrongRootDoesNotOutliveAReorg` covers.
 
+Seed 1000007004481, at 687763b, was served on such a root all the same. A relay that had restarted knew the ancestor only as its head's parent, and its node denied the header. So the block was not known to be from before Gloas, and the rule passed it over.
+The head's header now shows that. `TestAnAncestorWhoseHeaderIsDeniedKeepsNoParentOnSale` failed without this.
+
 A first version went by events alone, and doubted such a root after any drop. It missed the seed, and refused wrongly in 3 of 1,500 dense seeds.
 The cost is one look-up's wait for a parent that only peers announced, after a missed slot or a late head. If no node gives that body, it is refused.

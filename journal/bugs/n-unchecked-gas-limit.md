@@ -17,5 +17,6 @@ A relay whose nodes are late takes the limit from a rival auction on the same pa
 - Each bid waited 2 s of its own, and held its sender's turn. A builder that also bid on a stray parent, whose block no node gave, got no bid saved on the true one. The wait now counts from the auction's opening: `TestBidsWaitForAParentsGasLimitOnlyInItsAuctionsFirstSecond`.
 - Voters were asked 250 ms apart, so dead ones delayed each auction's first bid by 1.7 s. They are now asked 10 ms apart: `TestDeadVotersHardlyDelayAGasLimit`.
 
-**Cost.** With no simulator, a bid that has not reached the registered limit waits for some relay's node, until its auction is a second old, and then gets `unavailable`. The bids that its sender has on other parents wait meanwhile. No node can give the parent of a chain's first block, or one behind nine withheld payloads.
+**Cost.** With no simulator, a bid that has not reached the registered limit waits for some relay's node, until its auction is a second old, and then gets `unavailable`. The bids that its sender has on other parents wait meanwhile.
+With a simulator too, a bid gets `unavailable` if the proposer changes its gas limit during the auction and no node has given the parent after that second. Such a bid used to wait 2 s, with the same harm to its sender's others. No node can give the parent of a chain's first block, or one behind nine withheld payloads.
 A block that jumps to the registered limit while the parent's is unknown is invalid, and may still be saved: see [D12](d12-failed-payment.md).

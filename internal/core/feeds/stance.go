@@ -64,7 +64,7 @@ func (f *Feed) isMisnamed(a *announcement, watched roots) bool {
 // before cannot. Nor can one that the node announced, until it drops such a block.
 func (f *Feed) mayBeAnAncestors(key auction.Key, root auction.Hash) bool {
 	b := f.forks.find(root)
-	if b.slot+1 >= key.Slot || b.number == 0 && (!b.resolved || b.payload != auction.Hash{}) {
+	if b.slot+1 >= key.Slot || b.number == 0 && !f.isBeforeGloas(b) {
 		return false
 	}
 	i := slices.IndexFunc(f.announced, func(a announcement) bool { return a.key() == key })
@@ -114,10 +114,18 @@ func (f *Feed) mayCarry(b block, hash auction.Hash) bool {
 	if b.resolved {
 		return b.payload == hash
 	}
-	if head := f.forks.find(f.forks.head); head.resolved && head.payload == (auction.Hash{}) && b.wasSeen {
-		return false // the chain has yet to reach Gloas
+	if f.isBeforeGloas(b) {
+		return false
 	}
 	return !slices.ContainsFunc(f.announced, func(a announcement) bool { return a.key().Parent == hash && b.wasSeen && a.key().Slot <= b.slot })
+}
+
+// isBeforeGloas reports whether a block's header shows that, or for one that has been on the chain, the head's.
+func (f *Feed) isBeforeGloas(b block) bool {
+	if !b.resolved && b.wasSeen {
+		b = f.forks.find(f.forks.head)
+	}
+	return b.resolved && b.payload == auction.Hash{}
 }
 
 // buildsOn reports whether the node's last word on a slot has an auction's parent hash, under any root, with no gap or reorg since.

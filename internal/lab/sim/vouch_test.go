@@ -161,6 +161,20 @@ func TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent(t *testing.T) {
 	}
 }
 
+// After a restart the ancestor is known only as the head's parent, and its own header is denied.
+func TestAnAncestorWhoseHeaderIsDeniedKeepsNoParentOnSale(t *testing.T) {
+	tell(t, func(s story) {
+		wrong := s.misname()
+		for _, r := range s.relays {
+			s.denyBlocks(r, longestFault)
+			s.stop(r, crash, 120*ms)
+		}
+		s.reorg(s.newKey(2))
+		s.runFor(time.Second)
+		s.noneServes(wrong)
+	})
+}
+
 func TestALateHeadsParentIsServedThoughEveryRelayHasRestarted(t *testing.T) {
 	tell(t, func(s story) {
 		s.open(1)
