@@ -12,6 +12,9 @@ so no peer would talk to it and the new roster took over without that voter. Fou
 **Tests.** `TestANewcomerThatRunsFollowsACorrectedPlan` failed without the fix. `TestOnlyARelayThatHasYetToServeRestartsForACorrectedFile` has the cases. The tester's case of the plan passes.
 In its case of the founders the network now starts on the corrected file. That case still failed, since one founder had met another in the moment between their restarts, and said so for a minute in its status.
 
+**A fault of the fix.** A tester of it (a model) added a leaver again while repair still needed it. It restarted under its new id, so repair and the change waited for each other.
+A former voter now keeps its id until that change is agreed. `TestALeaverThatIsAddedAgainKeepsItsIDUntilThatIsAgreed` failed before that.
+
 **Failed attempts.** None. Refusing the file with a note to restart was passed over, since the change would still go ahead without the voter.
 
 **Cost.** None.

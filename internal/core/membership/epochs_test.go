@@ -234,3 +234,16 @@ func (c *File) without(id roster.RelayID) *File {
 	delete(c.Keys, id)
 	return c
 }
+
+// Repair may still need its copies, and asks for them under its old id.
+func TestALeaverThatIsAddedAgainKeepsItsIDUntilThatIsAgreed(t *testing.T) {
+	removed, added := fileOf(2).without(0), fileOf(3).without(0)
+	added.Keys[4] = [32]byte{}
+	delete(added.Keys, 1)
+	delete(added.Keys, 2)
+	l := start(t, Config{Installed: removed, Saved: []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}}}})
+	l.Step(node.Time{}, Installed{File: added})
+	assert.False(t, l.NeedsRestart())
+	l.decide(l.candidate(), 20)
+	assert.True(t, l.NeedsRestart())
+}
