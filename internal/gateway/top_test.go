@@ -67,11 +67,11 @@ func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
 	}
 }
 
-func TestTopBidsGoOnWhenTheFirstThreeRelaysStrayTogether(t *testing.T) {
+func TestTopBidsGoOnWhileAnyOneRelayGivesThem(t *testing.T) {
 	t.Parallel()
 	network := networkIn(eth.Electra)
 	var relays []*relay
-	for range 4 {
+	for range 5 {
 		relays = append(relays, startRelay(t, network))
 	}
 	f := startGateway(t, gateway.Config{}, relays...)

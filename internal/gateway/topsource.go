@@ -9,10 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 )
 
-const (
-	topCheckEvery = 100 * time.Millisecond
-	maxTopSources = 3
-)
+const topCheckEvery = 100 * time.Millisecond
 
 // streams returns those of the first key that can log in, best first.
 func (g *Gateway) streams() []*stream {
@@ -24,7 +21,7 @@ func (g *Gateway) streams() []*stream {
 	return nil
 }
 
-// topSources takes top bids from several relays, since one whose beacon node has strayed sends none and gives no sign.
+// topSources takes top bids from every relay, since one whose beacon node has strayed sends none and gives no sign.
 // Each has a stream of its own: a listed builder's gets every change where the public websocket skips some.
 type topSources struct {
 	open map[*stream]*builder.Client
@@ -33,7 +30,7 @@ type topSources struct {
 	merge     topMerge
 }
 
-// followTop takes top bids from the best relays that can serve, until ctx ends.
+// followTop takes top bids from the relays that can serve, until ctx ends.
 func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
 	t := &topSources{open: map[*stream]*builder.Client{}, refusedAt: map[*link]time.Time{}, merge: topMerge{changed: changed}}
 	defer t.leave(func(*stream) bool { return true })
@@ -43,17 +40,14 @@ func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
 		replaced := slices.ContainsFunc(heard, func(s *stream) bool { return t.open[s] != nil && t.open[s].Err() == nil })
 		t.leave(func(s *stream) bool { return t.open[s].Err() != nil || replaced && !slices.Contains(heard, s) })
 		for _, s := range heard {
-			t.take(ctx, s, heard)
+			t.take(ctx, s, replaced)
 		}
 	}
 }
 
-func (t *topSources) take(ctx context.Context, s *stream, heard []*stream) {
-	working := len(slices.DeleteFunc(slices.Clone(heard), func(s *stream) bool { return t.open[s] == nil }))
+func (t *topSources) take(ctx context.Context, s *stream, othersWork bool) {
 	since := time.Since(t.refusedAt[s.link])
-	// The first few may be one region's, whose beacon nodes can stray together.
-	enough := working >= maxTopSources && s != heard[len(heard)-1]
-	if t.open[s] != nil || enough || since < redialEvery || working > 0 && since < restTime {
+	if t.open[s] != nil || since < redialEvery || othersWork && since < restTime {
 		return
 	}
 	client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: t.merge.newSource(), EndOnNewTerms: true})
