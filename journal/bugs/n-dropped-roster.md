@@ -12,4 +12,4 @@
 
 **Failed attempts.** Keeping version 2 in place of version 3 was considered and not built: a relay that was down through both changes would not know version 3's relays.
 
-**Cost.** None. If such a quorum also restarts before it hears of the agreement, the record is lost, and it still waits for that command.
+**Cost.** None. If such a quorum also restarts before it hears of the agreement, the record is lost, and it still waits for that command. That is open, as N16: `TestNewVotersThatDroppedAnAgreedRosterAndRestartedNeedNoOperator` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** Once no voter answers, its status says to restart it, which mends it. It does not restart by itself, since it cannot tell that its old roster has ended, and may still be needed there.
 
-**Tests.** `TestARelayThatMissedItsRemovalAndIsAddedAgainSaysToRestart` fails without the fix. The tester's case still fails, since it expects the relay to come back with no restart.
+**Tests.** `TestARelayThatMissedItsRemovalAndIsAddedAgainSaysToRestart` fails without the fix, and ends on an expected failure (N15). The tester's case still fails, since it expects the relay to come back with no restart.
 
 **Failed attempts.** None.
 

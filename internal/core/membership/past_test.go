@@ -1,12 +1,14 @@
 package membership
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -135,4 +137,10 @@ func TestARelayThatMissedItsRemovalAndIsAddedAgainSaysToRestart(t *testing.T) {
 	assert.NotContains(t, l.Progress(node.Time{Mono: time.Minute}).Note, "restart it")
 	l.Step(node.Time{}, Installed{File: again})
 	assert.Contains(t, l.Progress(node.Time{Mono: time.Minute}).Note, "under a new id: restart it")
+
+	var breach error
+	if l.Step(node.Time{Mono: time.Minute}, node.Tick{}); !l.NeedsRestart() {
+		breach = errors.New("it waits for an operator")
+	}
+	knownbug.Expect(t, "N15", breach)
 }

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -58,18 +61,40 @@ func TestSeatsMoveWhileADistantChangeWaits(t *testing.T) {
 	assert.Equal(t, []roster.RelayID{1, 2, 4}, w.roster.AllVoters())
 }
 
-// The new voters are a quorum of the second roster. They are given the third before they hear that the second is agreed.
-func TestNewVotersThatDroppedAnAgreedRosterNeedNoOperator(t *testing.T) {
-	w := movingCoop(t, 1, 3, 1, 2)
-	second := w.successor(0, 1, 2, 3, 4, 5, 6)
-	third := w.writeRoster(w.votersOnly(0, 1, 2, 3, 4, 5, 6, 7, 8), second)
+// dropAgreedRoster gives the new voters, who are a quorum of the second roster, the third before they hear that the second is agreed.
+func (w *world) dropAgreedRoster() (joiners []roster.RelayID, second, third *membership.File) {
+	second = w.successor(0, 1, 2, 3, 4, 5, 6)
+	third = w.writeRoster(w.votersOnly(0, 1, 2, 3, 4, 5, 6, 7, 8), second)
 	w.installEverywhere(second)
 	hasPromised := func(r *relay) bool { return r.disk.rosters[0].Paxos.Promised.Number > 0 }
 	w.runWhile(func() bool { return len(w.list(hasPromised)) == 0 })
-	joiners := []roster.RelayID{1, 2, 4, 5}
+	joiners = []roster.RelayID{1, 2, 4, 5}
 	w.partition(only(w.named(joiners)...), w.slotDuration)
 	w.installAt(third, joiners...)
+	return joiners, second, third
+}
+
+func TestNewVotersThatDroppedAnAgreedRosterNeedNoOperator(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 2)
+	_, second, third := w.dropAgreedRoster()
 	w.passSlots(2)
 	require.Same(t, second, w.latestRoster().File)
 	w.demandChange(third)
+}
+
+func TestNewVotersThatDroppedAnAgreedRosterAndRestartedNeedNoOperator(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 2)
+	joiners, second, _ := w.dropAgreedRoster()
+	w.runFor(w.slotDuration / 2)
+	for _, r := range w.named(joiners) {
+		w.stop(r, powerLoss, ms)
+	}
+	w.passSlots(2)
+	require.Same(t, second, w.latestRoster().File)
+	w.passSlots(2 * settleSlots)
+	var breach error
+	if r := w.relays[joiners[0]]; r.process.node.Ready(r.clocks()) != nil {
+		breach = errors.New(w.progress(joiners[0]).Note)
+	}
+	knownbug.Expect(t, "N16", breach)
 }
