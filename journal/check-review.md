@@ -249,3 +249,53 @@ Of the four cases of `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff`, only th
 
 `TestAProposerThatCountsOnlyStakeGetsItsEnvelopes` failed once, with seed 550860771 and no violation. All three of its proposers had told only the chain, as with one seed in 64, so P4 had no evidence.
 The test now draws again for such a seed. A second reader (a model) found it as strict: it drops only runs that no relay could pass.
+
+## The fixes since 3726ff9
+
+Every test, check, mutant, condition and refitted case that lost or changed a line from 3726ff9 to e414f1d was read by a second reader (a model), who had written none of them.
+Old forms of the tests were run against the new code. The refitted cases were read, and not run again.
+
+### Weaker, because a right fix requires it
+
+| Change | Verdict |
+|---|---|
+| Two stories of a missed reorg expect `unavailable` until another parent is announced, and the conditions say so of headers | The old `abandoned_parent` could be false. They still demand it afterwards, and that nothing is served |
+| Three stories store their bid on wrong attributes with no acknowledgement | Acknowledging it was C6. It must still be stored, and the later checks are the same |
+| A slow beacon node holds a bid for only 50 ms if the relay has a simulator, or the bid has the registered gas limit | Taking the others unchecked was [the bug](bugs/n-unchecked-gas-limit.md) |
+| d7ff768: a slow node takes 800 ms in place of 1 s, and `TestAChangedGasLimitIsNotGuessedAt` sends its second bid later | The longer wait starved the sender's other bids. It is a real loss: a bid that used to wait up to 2 s for the parent now gets 503 once its auction is a second old |
+| A second key at an address waits 400 ms behind a stalled upload, where the test demanded 1 s | That wait was part of S8. A new test holds an address to two uploads |
+| The story of a relay that nobody hears now has it told of the higher bid first | The old one fails, since that relay no longer serves the bid. A new test has the old order and demands that |
+| The mutant "a moment that was proved without a step is void" is dropped, and the rule kept | With the echoes its story has one winner anyway. `TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes` fails without the rule |
+| The mutant of a silent relay is aimed at the new rule | Its old line is gone. It now removes nearly the whole rule and not a margin, so it is easier to catch |
+| P5's conditions allow about 100 ms of dates to be refused after a late stamp, and S7's row has 1% to 9% of headers refused on full cores | Both came with the echoes, which end a wrong answer. The second was 0 at 3726ff9, and no test that is expected to fail shows it |
+| An empty folder keeps the first roster's voters too, and two tests of an inventory's `Awaited` field are gone | That exception and that field were part of N13. The old tests fail, and the simulator has their stories |
+| `first-slot-split` no longer demands that version 3 takes over | That was the bug. If it does not, one side must serve and the other refuse |
+| `upgrade` may give `recover --lost-disks`, and lets a release with the same format start | Required by K15, and only if the status asks. All data must still be there |
+
+### Weaker, and not by need
+
+| Change | Verdict |
+|---|---|
+| 65dd547: `TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited` and `TestARosterThatOnlyGainsVotersIsKeptToo` keep their assertions, but no longer reach their rules | Their rosters now count as untraced, so both pass whatever is kept, as do their old forms. Three faults that they caught at 3726ff9 pass every test of `membership`: dropping the earlier leavers, taking a follower's word that repair is whole, and dropping a roster that only gained voters. The simulator catches the first. With an accepted handover in their set-up they catch all three |
+| 15308b9 hunted the mutant "an unread bid is not outbid by one on other attributes" with a story, since a short sweep missed it | The sweep as it was written catches it at seed 678, in about a minute on three cores. The sweep is back, and the story stays as a test |
+
+### Conditions that are new, for behaviour that is not
+
+These mend the documents, and fix nothing.
+
+- P4's conditions list three cases in which no header is signed. The simulator already excused them.
+- A bid on overruled attributes is refused only once its relay has heard the quorum. The old sentence promised more than relays did, and C6 stays open.
+- Registrations and read-backs go by network time, even when that is wrong. They used to go by one relay's clock.
+
+### As strict or stricter
+
+- P5 has lost its condition on links, and the simulator its excuse for it. C11's expected failure is now a test, with the same 15 cuts. [Its entry](bugs/c11-two-winners-for-a-date.md) names a gap in the argument that no run has shown, and that the conditions do not mention.
+- The expected failures of N13 and N14 are now stories in the simulator, which runs the code that their fix is in. C7's demands an acknowledgement, and what is left of C7 has its own.
+- `known-6` signs whichever header is served, and wants that value in the row. It fails on 5c96102, by its author's run. `known-6b` has the higher value.
+- A block is bid again as soon as relays die, and not a second later. The simulated disk keeps how far it is whole, as a real one does.
+- The rigs of `headers` and `visibility` echo each step, and expect the same answers.
+
+### Time and chance
+
+The new unit tests were run 12 to 60 times each under the race detector, four copies at once on two cores, and none failed. The new stories have fixed seeds and no real clock.
+Two of the gateway's new cases wait on a real one, for up to 10 s a frame. `TestANewcomerThatRunsFollowsACorrectedPlan` runs real relays, and passed three times in three on two busy cores.

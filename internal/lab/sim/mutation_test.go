@@ -33,7 +33,6 @@ var stories = map[string]string{
 	"an older root must be shown to hold its parent hash":      "TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent",
 	"a silent relay may have served what it was told of":       "TestTheRecordIsWhatARelayServedAfterItWasLastHeard",
 	"a step is served only on a quorum's echoes":               "TestOneWinnerThoughAnIssuerIsCutOffAsItStamps",
-	"an unread bid is not outbid by one on other attributes":   "TestABidOnTheRootThatItsRelayHasJustSeenIsNotOutbid",
 	"a staged copy counts for nothing":                         "TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid",
 	"a payment may wait in the queue":                          "TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain",
 	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
