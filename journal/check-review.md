@@ -279,6 +279,8 @@ Old forms of the tests were run against the new code. The refitted cases were re
 | 65dd547: `TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited` and `TestARosterThatOnlyGainsVotersIsKeptToo` keep their assertions, but no longer reach their rules | Their rosters now count as untraced, so both pass whatever is kept, as do their old forms. Three faults that they caught at 3726ff9 pass every test of `membership`: dropping the earlier leavers, taking a follower's word that repair is whole, and dropping a roster that only gained voters. The simulator catches the first. With an accepted handover in their set-up they catch all three |
 | 15308b9 hunted the mutant "an unread bid is not outbid by one on other attributes" with a story, since a short sweep missed it | The sweep as it was written catches it at seed 678, in about a minute on three cores. The sweep is back, and the story stays as a test |
 
+The two tests now have that handover.
+
 ### Conditions that are new, for behaviour that is not
 
 These mend the documents, and fix nothing.

@@ -131,8 +131,9 @@ func (fs *flights) forget(f *flight) bool {
 	if fs.Now < f.lostAt {
 		return false
 	}
-	if !f.ended && f.uploadsUntil == 0 && f.bytes > windowBytes && fs.Peers.CoresFull(fs.Now) {
-		fs.ration.tighten(fs.Now)
+	arrived := fs.Roster.MostRegions(f.receipts.Has) // it waits for its simulator
+	if !f.ended && !arrived && f.uploadsUntil == 0 && f.bytes > windowBytes && fs.Peers.CoresFull(fs.Now) {
+		fs.ration.lost(fs.Now, f.lostAt-lostAfter)
 	}
 	return true
 }

@@ -16,6 +16,8 @@ type ration struct {
 	meter
 	// price is how long each byte that leaves holds the next grant back, until priceEnds.
 	price, priceEnds time.Duration
+	// A loss was noticed at suspectFrom. Bids that leave from then until suspectUntil show whether that was only a stall.
+	suspectFrom, suspectUntil time.Duration
 }
 
 func (r *ration) priceAt(now time.Duration) time.Duration {
@@ -36,8 +38,14 @@ func (r *ration) spend(now time.Duration, bytes int) {
 	}
 }
 
-func (r *ration) tighten(now time.Duration) {
-	r.price, r.priceEnds = min(max(2*r.priceAt(now), leastPrice), mostPrice), now+priceMemory
+// lost tightens the ration, unless the bid may have been lost to one stall with all that were in flight.
+func (r *ration) lost(now, leftAt time.Duration) {
+	switch {
+	case r.priceAt(now) > 0 || r.suspectFrom <= leftAt && leftAt < r.suspectUntil:
+		r.price, r.priceEnds = min(max(2*r.priceAt(now), leastPrice), mostPrice), now+priceMemory
+	case leftAt >= r.suspectUntil:
+		r.suspectFrom, r.suspectUntil = now, now+lostAfter
+	}
 }
 
 func (r *ration) loosen() {

@@ -6,13 +6,20 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 const largeBid = 3_000_000
 
-// lose has five large bids leave and never be stored, while timers are so late.
+// lose has large bids go on being lost.
 func (r *relay) lose(late time.Duration, whole bool) {
+	r.loseOnce(late, whole)
+	r.loseOnce(late, whole)
+}
+
+// loseOnce has five large bids leave and never be stored, while timers are so late.
+func (r *relay) loseOnce(late time.Duration, whole bool) {
 	for wei := range uint64(5) {
 		r.hear(1, &message.Sent{Key: onSale, Rank: rank(1+wei, 1), Bytes: largeBid, Done: whole})
 	}
@@ -64,4 +71,28 @@ func TestARationEndsOnceLargeBidsAreStoredQuickly(t *testing.T) {
 	}
 	r.ship(1, 20, largeBid)
 	assert.Less(t, r.untilGranted(false), largeBid*leastPrice)
+}
+
+// A pause loses every bid in flight, and makes timers late.
+func TestOneStallStartsNoRation(t *testing.T) {
+	r := newRelay()
+	r.loseOnce(5*ms, true)
+	r.wait(2 * lostAfter)
+	r.loseOnce(5*ms, true)
+	assert.Less(t, r.waitAfterALargeBid(), lostAfter)
+}
+
+func TestBidsThatWaitOnlyForTheirSimulatorStartNoRation(t *testing.T) {
+	r := newRelay()
+	r.loseOnce(5*ms, true)
+	id := auction.Hash{1}
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(9, 1), ID: id, Bytes: largeBid, Done: true})
+	for region := range r.Roster.Regions() {
+		r.scheduler.held(id, region)
+	}
+	r.lateBy(5 * ms)
+	r.lateBy(0)
+	r.wait(lostAfter + ms)
+	r.load()
+	assert.Zero(t, r.scheduler.ration.priceAt(r.Now))
 }

@@ -73,6 +73,7 @@ func TestARosterThatOnlyGainsVotersIsKeptToo(t *testing.T) {
 	grown := fileOf(2)
 	grown.Members = rostertest.Voters(1, 1, 3)
 	l := start(t, Config{Installed: fileOf(1)})
+	l.list[0].Paxos.Accepted.To, l.list[0].Untraced = grown.Fingerprint, false
 	next := l.add(Epoch{File: grown, From: 10, Untraced: true}, node.Durable{})
 	l.leaveTo(next, l.list[0])
 	assert.Len(t, next.Former, 1)
@@ -84,9 +85,12 @@ func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {
 	unseated.Members, err = roster.New([]roster.Member{{ID: 0}, {ID: 3, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
 	require.NoError(t, err)
 	l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}}}})
+	l.list[0].Paxos.Accepted.To, l.list[0].Untraced = unseated.Fingerprint, false
 	next := l.add(Epoch{File: unseated, From: 20, Untraced: true}, node.Durable{})
 	l.oldest = 30
 	l.retire()
 	l.Step(node.Time{}, Repaired{Roster: 3, Whole: true})
+	require.False(t, next.Untraced)
 	assert.True(t, l.mayLack(next, 5))
+	assert.Contains(t, next.formerRecords(), FormerRecord{Document: []byte{1}, Until: 10})
 }
