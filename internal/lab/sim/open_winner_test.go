@@ -215,3 +215,14 @@ func TestOneWinnerForARoundWithNoDate(t *testing.T) {
 	})
 	knownbug.Expect(t, "C12", breach)
 }
+
+// Two regions are left of three, 176 ms apart, and a bid becomes visible as it is stamped.
+func TestABareQuorumOnLongLinksEchoesInTime(t *testing.T) {
+	t.Parallel()
+	var breach error
+	for _, v := range Run(1000008022836, Trace{}).Violations {
+		require.Equal(t, Available, v.Property, v)
+		breach = errors.New(v.String())
+	}
+	knownbug.Expect(t, "N20", breach)
+}
