@@ -301,3 +301,5 @@ These mend the documents, and fix nothing.
 
 The new unit tests were run 12 to 60 times each under the race detector, four copies at once on two cores, and none failed. The new stories have fixed seeds and no real clock.
 Two of the gateway's new cases wait on a real one, for up to 10 s a frame. `TestANewcomerThatRunsFollowsACorrectedPlan` runs real relays, and passed three times in three on two busy cores.
+
+The echoes were later [taken out](bugs/c11-two-winners-for-a-date.md). The tests, mutants, excuse and conditions that came or went with them are again as they were at 3726ff9.

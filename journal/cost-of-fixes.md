@@ -1,6 +1,6 @@
 # What the fixes since the fourth release cost
 
-[Performance](../docs/performance.md#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These four came earlier, each alternating with 5c96102 on one 32-core machine.
+[Performance](../docs/performance.md#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These three came earlier, each alternating with 5c96102 on one 32-core machine.
 All six promises held in every run. Times are in ms, at p99 unless a row says otherwise.
 
 | Figure | Seed 11: 5c96102 | 1b14b81 | Seed 12: 5c96102 | 2577d40 |
@@ -27,20 +27,21 @@ The third set, also with seed 12, was at 6a43dbf. Misses are in bold.
 
 There the fixes cost about 10% more CPU. Their cost in time was within the spread of the runs, and no run refused a header or named two winners for a date.
 
-The fourth set, also with seed 12, was at e5c6fde. Misses are in bold.
+## With the echo
 
-| Figure | 5c96102 | e5c6fde |
-|---|---|---|
-| Bid-to-everywhere, p99 | **213**, 189, 192 | 199, 193, 194 |
-| Bid answered, p99 | 182, 173, 173 | 175, 173, 174 |
-| getHeader in the burst, p99 | 30, 26, 24 | 31, 33, 31 |
-| Signed block to published, p99 | 124, 112, 111 | 114, 113, 112 |
-| Signed block to payload, slowest | 570, 542, 538 | 545, 536, 541 |
-| A voter's CPU a slot | **1,706, 1,485, 1,487** | **1,840, 1,716, 1,723** |
-| A follower's CPU a slot | **556**, 495, 498 | **586, 553, 554** |
-| Peak memory, MB | 284, 290, 294 | 289, 301, 292 |
+These runs, with seed 12, were at 832351b. That had [a quorum's echo](bugs/c11-two-winners-for-a-date.md) before each header, which has since been taken out, and [the wait before `outbid`](bugs/c7-false-outbid.md), which stays.
 
-Comparing medians, the fixes there cost a voter 16% more CPU and a follower 11% more, and added 5 ms to getHeader's p99. The medians of the other times and of memory were within the fourth release's range.
-All six runs missed the 170 to which the devnet holds bid-to-everywhere on one machine. In each, none of 2,205 header requests was refused, and all 20 rounds that asked for one date named one winner.
+| Figure | Fourth release | 832351b | Warm-ups: fourth release; 832351b |
+|---|---|---|---|
+| Bid-to-everywhere, p99 | 187, 188, 189 | **202, 203, 219** | **228; 208** |
+| Bid answered, p99 | 173, 173, 173 | **327, 325, 335** | 187; **329** |
+| getHeader in the burst, p99 | 25, 24, 22 | **75, 75, 82** | 32; **78** |
+| Signed block to published, p99 | 111, 113, 113 | 112, 114, 113 | 112; 114 |
+| Signed block to payload, slowest | 537, 538, 552 | 538, 534, 539 | 591; 541 |
+| A voter's CPU a slot | **1,478, 1,483, 1,538** | **1,804, 1,850, 1,978** | **1,739; 1,940** |
+| A follower's CPU a slot | 495, 500, **519** | **573, 591, 634** | **574; 624** |
+| Peak memory, MB | 286, 282, 292 | 289, 289, 277 | 298; 286 |
+| Bids answered `ok` | 1,292, 1,300, 1,287 | 1,276, 1,285, 1,237 | 1,283; 1,272 |
+| Bids answered `outbid` | 26,566, 26,558, 26,571 | 26,582, 26,573, 26,621 | 26,575; 26,586 |
 
-The newest set, at 832351b, was compared only with 5c96102. It has not been timed against 3726ff9.
+No run refused a header or named two winners for a date, and all six promises held. In the third run at 832351b the cores waited 46 s in all for their host.

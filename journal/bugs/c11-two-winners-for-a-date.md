@@ -1,4 +1,4 @@
-# C11: two winners for one date when an issuer is cut off as it stamps
+# C11: two winners for one date when an issuer is cut off as it stamps (partly fixed)
 
 **Found by** the simulator, and then a tester of the core (a model).
 
@@ -8,7 +8,7 @@ a bid, about 27 dates in a row did, at 10 ms steps.
 **Cause.** The others take the silent issuer for dead, and prove the lower bid. The issuer has the stamp, and served the higher bid as soon as it heard marks again,
 before the others had heard from it. Also, a relay gave up on an attempt 400 ms after its stamps by its own clock. If it had been cut off meanwhile, it then proved dates with marks from before its peers had stored the bid.
 
-**Fix.** Four parts made it rare, and the echo below ends it.
+**Fix.**
 
 - A relay that gets a step for a moment that it has proved voids the moments from that step until 211 ms from now, and gossips that span. Nobody answers for them.
 - A pull's steps are merged by name, and the reply's marks and proof stop at the first that is unknown. So an issuer that comes back cannot use the word of those who gave up on it.
@@ -26,7 +26,7 @@ before the others had heard from it. Also, a relay gave up on an attempt 400 ms 
 **A fault of the second part.** A tester of these fixes (a model) rebooted every voter while a follower ran on. Nobody pulls from a follower, so its upstream lacked its step for good, and it refused every dated header for two slots.
 The reply now asks for the step, and a step of a forfeited slot voids nothing. `TestAFollowerThatOutlivesEveryVotersMemoryProvesLaterDates` failed before that.
 
-**What was left**, in each case that was traced, was a stamp that a cut loses on its way. One side then serves the higher bid before it can know that the other has given up on it. Either it still hears the
+**What is left**, in each case that was traced, is a stamp that a cut loses on its way. One side then serves the higher bid before it can know that the other has given up on it. Either it still hears the
 others, as in a one-way cut, or the cut heals just as they give up. Three runs show why one of two costs must be paid to end that.
 
 | Run | What happens |
@@ -37,16 +37,12 @@ others, as in a one-way cut, or the cut heals just as they give up. Three runs s
 
 So either every new best bid waits for a quorum's echo when nothing has failed, or the others refuse in run 2. Refusing was built twice, and is below.
 
-**The echo.** A step is served only once a quorum has echoed it. The echoes are a bit for each voter, and go in the replies that carry marks, so they cost no messages.
+**The echo was built in 65ea5fd and 15308b9, and taken out.** With it a step is served only once a quorum has echoed it. The echoes are a bit for each voter, and go in the replies that carry marks, so they cost no messages.
 Giving up on an issuer takes a quorum's marks that are past its bound by the grace. A voter notes when it gives such a mark, and then echoes that bid only for later moments. The two quorums share a voter.
 The wait had been put at a round trip to a quorum. It is less, since a stamp allows for the farthest relay, and the nearest quorum has the step well before it is visible.
 
 A voter judges its marks by what it knew of the attempt when it gave them, or when it first heard of it. That leaves one gap in the argument, which no run has shown: a voter that misses all news of an attempt
 for over 120 ms while its marks still reach a relay that has the early news, and whose first news is a later bound.
-
-**A fault of the echo.** A tester of this fix (a model) ran a bare quorum with one link cut, and every relay refused 11% of dates. Marks lead the clock by up to 104 ms, so a voter gave a doubting mark while a
-stamp was only 20 ms late, and then echoed late. It now holds its mark back until the bound is 70 ms old. The case then refused 0 of 852, with 60 and with 80 ms. `TestABareQuorumWithACutLinkRefusesNoDate` fails without that.
-Giving up on a dead issuer takes longer for it: with four crashes in a burst the p99 wait is 135 ms with 60, and 155 ms with 80. A stamp that is later still can cost a bare quorum about 100 ms of dates. The table is from before this.
 
 | | Without the echo | With it |
 |---|---|---|
@@ -57,10 +53,14 @@ Giving up on a dead issuer takes longer for it: with four crashes in a burst the
 | Refusals in those runs | 0 | 0 |
 
 On five running relays with the `default` scenario, in one run of each build, getHeader's p99 went from 25 to 73 ms.
-The simulator's excuse for two winners when links fail is deleted, and so is that condition of P5.
+On 40 it went from 24 to 75 ms ([the runs](../cost-of-fixes.md#with-the-echo)).
+
+It ended the split, but one ordinary fault then made every relay refuse. `TestVotersFollowTheLiving` failed in the whole test run. Its first four slots, in which a region loses two voters of three,
+broke P5 in 6 of 34 runs with the echo and in none of 24 without. In each, most or all relays refused the same date. A tester (a model) had already seen up to 11% of dates refused on a bare quorum, which 15308b9 only reduced.
+The likely cause is that a voter doubts an attempt as soon as any one issuer is overdue, even if live issuers then store the bid, and so echoes it late. Keeping that doubt for each issuer is the next thing to try.
 
 **Tests.** `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff` fails without either of the first two parts, and `TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews` without the third. `TestTheFirstMarksAfterAStallDoNotShowThatAnIssuerIsDead` covers the fourth. `TestVoidMomentsSpreadAndAreNeverProvedAgain`,
-`TestAStepThatChangesNoProvedMomentVoidsNothing` and `TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes` cover voiding. `TestOneWinnerThoughAnIssuerIsCutOffAsItStamps` is run 3, and fails without the echo. `core/visibility/echo_test.go` covers its rules.
+`TestAStepThatChangesNoProvedMomentVoidsNothing` and `TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes` cover voiding. `TestOneWinnerThoughAnIssuerIsCutOffAsItStamps` is run 3, and is expected to fail.
 Four tests of `core/headers` used to store their bids after the relay had proved those moments. They now store them first, and expect the same answers. Four of `core/visibility` let the clock jump with no marks, and now hear marks meanwhile.
 
 **Failed attempts.**
@@ -77,4 +77,4 @@ Four tests of `core/headers` used to store their bids after the relay had proved
 Not built: a follower that has no vote could stamp its `Valid` afresh when it tries again, so that its cut voids nothing. A voter could not, since it has the step with the old stamp in its own register.
 
 **Cost.** Each void refuses about 400 ms of dates at every relay, in every auction. Where links kept dropping, refusals rose from 27% to 32% of requests. One relay's cut is enough for a void: a tester (a model) sent every bid to a follower that lost its links every 1.5 s, and the voters refused 6% of requests, where 22 rounds had had two winners. `TestAgreement` refuses nothing in any of its cases. With the first three parts, twenty end-to-end tests, with kills, freezes and partitions among them, voided nothing.
-The wire version is now 5. The echoes take about 30 bytes for each step, and their waits are in the table above.
+A `State` has two more fields, which an older relay skips.

@@ -18,7 +18,7 @@
 
 **Cost.** With late timers a region stores as few as two or three bids a second, and a slot's last bid may wait 100 ms more.
 
-**Open again.** [C11](c11-two-winners-for-a-date.md)'s echoes make a header wait for more, which full cores make late. The same command on a busy machine, with the load about 30 ms late in each run:
+**A relapse.** [C11](c11-two-winners-for-a-date.md)'s echoes made a header wait for more, which full cores made late. The same command on a busy machine, with the load about 30 ms late in each run:
 
 | Build | Headers refused |
 |---|---|
@@ -28,7 +28,7 @@
 | With them | 55 of 7,587 |
 | Later builds, three runs | 105 of 7,617; 347 of 12,701; 1,088 of 12,695 |
 
-The echoes prevent a wrong answer, so they stay. The runs are too few to say whether they explain all of the last row. A longer rest is the next thing to try.
+The runs are too few to say whether the echoes explain all of the last row. They have since been taken out.
 
 ## Large bids with new blobs
 

@@ -9,9 +9,8 @@
 **Fix.** Such a report is now an estimate, and of two estimates the higher wins. A relay remembers what it served, and raises an estimate that is below that.
 
 Any silent relay also counted as having served the best bid, so one that had been down for days raised the row of every block that was bid again after its header.
-Now it counts only if it could have. A bid is served only on [a quorum's echoes](c11-two-winners-for-a-date.md), which travel only in replies to pulls. Each relay says when it merged each bid, and when it last answered each run of each peer.
-If those who reply are a quorum, and none has answered anybody else since it merged the bid, then nobody else served that bid. Each compares two readings of its own monotonic clock.
-Before there were echoes, a relay could serve for 400 ms after its last reply, so one that died up to a second before the higher bid still raised the row.
+Now it counts only if it could have. A bid is served only once a quorum has its copies, and only by a relay that is fresh. Each reply says when its sender got each copy, and when it last answered each run of each peer.
+If those who reply are a quorum, and none has answered anybody else since 400 ms before the first copy, then nobody else served that bid. This uses only monotonic clocks.
 
 Seed 300029687 of the simulator had a late recording outlast the window, after which relays had forgotten what they served. They now remember that for two slots more, and give no history once it is gone.
 
@@ -22,18 +21,17 @@ Receipts for staged copies now only pace the scheduler. So every bid that is ser
 
 1. Somebody else was served the higher header. No relay can do better. Take two runs in which both headers are asked for, as P2 allows anyone to do. In one the proposer got the higher, and in the other a stranger did, or the reply was lost.
    The signed block is the same bytes, so every relay has the same inputs and writes the same row, which is wrong in one run.
-2. A relay went silent after it was told of the higher bid. Serving a header sends nothing to any peer, so the others have the same inputs whether or not it served that bid.
-   Only a quorum's note of each header, before it is given out, would tell them apart. That adds a whole round trip of up to 180 ms to a request that is promised in 200 ms, and leaves the first way open.
-
-The payment in the payload is no evidence, since a block may pay more than its bid says. Refusing a block's second value would turn away the highest signed bid, and two relays can take two values at once.
+2. A relay went silent after the higher bid was stored, or up to a second before. Serving a header sends nothing to any peer, so the others have the same inputs whether or not it served that bid.
+   `TestTheRecordIsWhatARelayServedAfterItWasLastHeard` has a relay serve a bid that was made 70 ms after its last message arrived. A relay that is killed at that moment looks the same.
+   Only a quorum's note of each header, before it is given out, would tell them apart. That adds a round trip of up to 180 ms to a request that is promised in 200 ms, and leaves the first way open.
 
 The higher bid was valid for the very same block, so the row never says more than the block was checked to pay.
 
 **Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` had the cut-off relay serve the higher bid. It now signs whichever that relay serves, and fails if staged copies count.
-The first two now bid again as the relay dies, and `TestARelayThatNobodyHearsServesNoNewValue` has a relay that can only listen. `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` is expected to fail.
+`TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` is expected to fail.
 
 On five running relays, a block that was bid again 1.5 s after a relay's death was recorded at 9 for 5, and now at 5. With the cut-off relay killed, it had served 9 and the row said 5. It now serves 5.
-A block that is bid again at once after the death was recorded at 9 until there were echoes, and is now recorded at 5.
+A block that is bid again at once after the death is still recorded at 9.
 
 **Failed attempts.** Three fixes of the low case were built, and run in the simulator:
 
@@ -42,6 +40,9 @@ A block that is bid again at once after the death was recorded at 9 until there 
 | After 10 s, record the best staged bid that nobody has withdrawn | The low case passed, but the row then had a value that the block does not pay: `TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat` failed |
 | Stage no bid for a block that the relay already knows | The row was still low when the two bids were sent within 200 ms, as the relay had not heard of the first. From 300 ms on the higher was no longer served. Every rebid would wait for its simulation before it is copied |
 | Give no receipt at all for a staged copy | The low case passed, but the scheduler's window stayed full, and a flood kept an honest bid out for over 1.2 s (seed 242 of `TestFixedSeeds`) |
+
+A fourth came with [C11's echo](c11-two-winners-for-a-date.md): a bid is then served only once a quorum has it in its registers, so the survivors can tell whether a silent relay could have known of it.
+The tester's case of a block that is bid again at once after a death passed. It went when the echo was taken out.
 
 **Cost.** Every staged bid is served later, by the way to its holders and a sync: 26 to 63 ms in six simulated runs on Kestrel's links, with a simulator that takes up to 150 ms. The published figures are from before this.
 A row's value can rise once, when a cut heals. A look-up's reply has one more field, which is set only if the block may have several bids, and takes about 20 bytes for each peer.

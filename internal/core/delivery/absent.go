@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // A relay that has died or restarted cannot say what it served, but the others can show that it was gone too soon.
-// It serves a bid only on a quorum's echoes, which travel only in replies to pulls, from relays that have merged the bid.
-// So if the runs that have replied are a quorum, one of them must have merged it and then answered one of the rest.
+// It serves a bid only after a quorum has copies, and only while it is fresh. If the runs that have replied are a quorum,
+// the rest can be fresh only for a short while after one of these has answered a pull of theirs.
 
 // recalledSlots is for how many slots beyond the window a relay can give a block's history.
 const recalledSlots = 2
@@ -23,10 +25,10 @@ type blockName struct {
 	hash auction.Hash
 }
 
-// recall has those of a block's bids whose headers this relay gave out, and those that raised its register.
+// recall has those of a block's bids whose headers this relay gave out, and those that it was asked to hold.
 type recall struct {
 	served []auction.Hash
-	merged []merged
+	copied []copied
 }
 
 // run is one start of a relay. The zero value stands for any.
@@ -35,8 +37,8 @@ type run struct {
 	boot  uint64
 }
 
-// merged is when a bid first raised a register here.
-type merged struct {
+// copied is when a bid's payload came to be stored here.
+type copied struct {
 	id auction.Hash
 	at time.Duration
 }
@@ -48,11 +50,11 @@ func (d *Deliverer) Answered(peer roster.RelayID, asked message.Stamp) {
 	}
 }
 
-// Merged notes that a bid has raised a register.
-func (d *Deliverer) Merged(bid *auction.Bid) {
+// Copied notes that this relay has been asked to hold a bid.
+func (d *Deliverer) Copied(bid *auction.Bid) {
 	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
-	if r := d.recalled[name]; !slices.ContainsFunc(r.merged, func(m merged) bool { return m.id == bid.ID }) {
-		r.merged = append(r.merged, merged{bid.ID, d.Now})
+	if r := d.recalled[name]; !slices.ContainsFunc(r.copied, func(c copied) bool { return c.id == bid.ID }) {
+		r.copied = append(r.copied, copied{bid.ID, d.Now})
 		d.recalled[name] = r
 	}
 }
@@ -82,32 +84,47 @@ func (d *Deliverer) history(block blockName) *message.History {
 	if !d.recalls(block.slot) {
 		return nil
 	}
-	h := &message.History{Boot: d.Boot, SinceOpening: d.ranSinceOpening(block.slot)}
+	h := &message.History{Boot: d.Boot, Uptime: d.Now - d.startedAt, SinceOpening: d.ranSinceOpening(block.slot)}
 	byRun := func(a, b run) int { return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.boot, b.boot)) }
 	for _, r := range slices.SortedFunc(maps.Keys(d.answered), byRun) {
 		h.Answered = append(h.Answered, message.Answered{Relay: r.relay, Boot: r.boot, Age: d.Now - d.answered[r]})
 	}
-	for _, m := range d.recalled[block].merged {
-		h.Merged = append(h.Merged, message.Aged{ID: m.id, Age: d.Now - m.at})
+	for _, c := range d.recalled[block].copied {
+		h.Copied = append(h.Copied, message.Copied{ID: c.id, Age: d.Now - c.at})
 	}
 	return h
 }
 
+// drift is the most by which two relays' monotonic clocks may differ over a span.
+func drift(span time.Duration) time.Duration { return span / 49 }
+
+// latest returns the latest that something can have happened whose age a relay has given.
+func (s *search) latest(from roster.RelayID, age time.Duration) time.Duration {
+	return s.repliedAt[from] - age + drift(age)
+}
+
 // absentMayHaveServed reports whether a run that has not given its history could have served a bid.
 func (d *Deliverer) absentMayHaveServed(s *search, bid *auction.Bid) bool {
-	absent := func(a message.Answered) bool {
-		own := s.replies[a.Relay]
-		return own == nil || own.History == nil || own.History.Boot != a.Boot
+	firstCopy, lastAnswer := host.Forever, freshness.Never
+	for id, reply := range s.replies {
+		if reply.History == nil {
+			continue
+		}
+		for _, c := range reply.History.Copied {
+			if c.ID == bid.ID {
+				firstCopy = min(firstCopy, s.question.Asked.At-c.Age-drift(c.Age))
+			}
+		}
+		for _, a := range reply.History.Answered {
+			if own := s.replies[a.Relay]; own == nil || own.History == nil || own.History.Boot != a.Boot {
+				lastAnswer = max(lastAnswer, s.latest(id, a.Age))
+			}
+		}
 	}
-	toldAbsent := func(reply *message.Located) bool {
-		h := reply.History
-		return h != nil && slices.ContainsFunc(h.Merged, func(m message.Aged) bool {
-			return m.ID == bid.ID && slices.ContainsFunc(h.Answered, func(a message.Answered) bool { return a.Age <= m.Age && absent(a) })
-		})
-	}
+	staleBy := firstCopy - freshness.Limit - drift(freshness.Limit)
 	witnessed := func(id roster.RelayID) bool {
 		reply := s.replies[id]
-		return reply != nil && reply.History != nil && reply.History.SinceOpening
+		return reply != nil && reply.History != nil && reply.History.SinceOpening && s.latest(id, reply.History.Uptime) < staleBy
 	}
-	return s.anyReply(toldAbsent) || !d.Roster.IsQuorum(witnessed)
+	return firstCopy == host.Forever || lastAnswer >= staleBy || !d.Roster.IsQuorum(witnessed)
 }

@@ -32,6 +32,7 @@ type search struct {
 	// confirmedAt has when each holder last said that it has a wanted bid.
 	confirmedAt map[host.Route]time.Duration
 	replies     map[roster.RelayID]*message.Located
+	repliedAt   map[roster.RelayID]time.Duration
 }
 
 // replica is a bid on one relay's disk.
@@ -44,7 +45,7 @@ func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, wants f
 	s := &search{
 		question: message.Locate{Asked: d.Stamp(), Slot: slot, BlockHash: blockHash},
 		wants:    wants, nextRound: d.Now, replies: map[roster.RelayID]*message.Located{},
-		confirmedAt: map[host.Route]time.Duration{},
+		confirmedAt: map[host.Route]time.Duration{}, repliedAt: map[roster.RelayID]time.Duration{},
 	}
 	for _, r := range d.window.RecordsOf(slot, blockHash) {
 		bid := s.add(r.Bid)
@@ -188,7 +189,7 @@ func (s *search) take(from host.Route, reply *message.Located, now time.Duration
 	if reply.Locate != s.question {
 		return
 	}
-	s.replies[from.Peer] = reply
+	s.replies[from.Peer], s.repliedAt[from.Peer] = reply, now
 	if reply.Direct {
 		from = host.Direct(from.Peer)
 	}

@@ -138,7 +138,6 @@ func (g *Gossip) Merge(bid *auction.Bid, visibleAt time.Duration, holders []rost
 	host.Assert(!bid.Rank.Beats(&a.Register.Top().Rank), "a register is at least as high as every bid merged into it")
 	if raised {
 		host.Assert(a.Register.IsStaircase(), "each step of a register is higher than the last, and visible later")
-		g.Visibility.Stepped(step)
 		g.noteRaise()
 		g.push(step)
 	}

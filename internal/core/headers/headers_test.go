@@ -61,8 +61,6 @@ func (r relay) refresh() relay {
 func (r relay) store(wei uint64, visibleAt time.Duration) *auction.Bid {
 	bid := &auction.Bid{ID: auction.Hash{byte(wei)}, Key: key, Rank: auction.Rank{Value: auction.Wei(wei)}}
 	r.gossip.Merge(bid, visibleAt, nil)
-	name := message.EchoName{Bid: message.NameAttempt(bid.ID, 0).Bid, VisibleAt: message.MilliOf(visibleAt)}
-	r.gossip.Visibility.Absorb(&message.Progress{Echoes: []message.Echo{{Name: name, Prompt: 0b111}}}, host.Forever)
 	return bid
 }
 

@@ -35,18 +35,18 @@ type view struct {
 	now, networkTime time.Duration
 }
 
-// winner returns the step that every relay names for a date, or why this one cannot and what it expects.
-func (v view) winner(date time.Duration) (register.Step, *auction.Refusal) {
+// winner returns the bid that every relay names for a date, or why this one cannot and what it expects.
+func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 	// A date that is no longer remembered has the same winner as the horizon, unless a bid became visible in between.
 	asOf := max(date, visibility.Horizon(v.networkTime))
 	step := v.register.Winner(asOf, v.now)
 	switch {
 	case step.Bid != nil && step.VisibleAt > date && !visibility.FarAhead(step.VisibleAt, max(v.networkTime, date)):
-		return register.Step{}, passed
+		return nil, passed
 	case !v.proved.Has(asOf):
-		return step, unproved
+		return step.Bid, unproved
 	}
-	return step, nil
+	return step.Bid, nil
 }
 
 // binds reports whether a query must get the winner of its date or nothing. A relay that
@@ -62,56 +62,29 @@ func (s *Server) binds(q Query) bool {
 	return near(h.NetworkTime) || near(h.Wall) // lopsided queues can put network time out
 }
 
-// viewFor returns what decides a slot's winner as of a date.
-func (s *Server) viewFor(slot auction.Slot, held *register.Register, date time.Duration) view {
-	v := view{held, s.gossip.Visibility.LastProved(), s.host.Now, s.host.NetworkTime}
-	if s.gossip.FreshAsOf(slot, date) {
-		v.now = freshness.Never // no deadline need count
-	}
-	return v
-}
-
-// unbound returns the winner for a query whose date does not count. A burst may never
-// leave the present one in place until it is echoed, so that of the query's arrival will do.
-func (s *Server) unbound(r *request, held *register.Register) register.Step {
-	h := s.host
-	if step := held.Winner(h.NetworkTime, h.Now); r.Moment == nil || s.echoed(step) {
-		return step
-	}
-	arrival := h.NetworkTime - (h.Now - r.askedAt)
-	return held.Winner(arrival, s.viewFor(r.Key.Slot, held, arrival).now)
-}
-
-func (s *Server) echoed(step register.Step) bool {
-	return step.Bid == nil || s.gossip.Visibility.Echoed(step)
-}
-
 // nameWinner answers a query that the relay is fresh for, unless it must wait for proof.
 func (s *Server) nameWinner(r *request, held *register.Register) (answered bool) {
 	h := s.host
-	step, refusal, wanted := register.Step{}, unproved, h.NetworkTime-(h.Now-r.askedAt)
+	bid, refusal := (*auction.Bid)(nil), unproved
 	if r.Moment != nil {
-		step, refusal = s.viewFor(r.Key.Slot, held, *r.Moment).winner(*r.Moment)
+		v := view{held, s.gossip.Visibility.LastProved(), h.Now, h.NetworkTime}
+		if s.gossip.FreshAsOf(r.Key.Slot, *r.Moment) {
+			v.now = freshness.Never // no deadline need count
+		}
+		bid, refusal = v.winner(*r.Moment)
 	}
-	if r.bound {
-		wanted = *r.Moment
-	} else if refusal != nil {
-		step, refusal = s.unbound(r, held), nil
-	}
-	// Whatever the date or the clocks, no header leaves that a quorum does not know of. The delivered row rests on that.
-	if refusal == nil && r.Moment != nil && !s.echoed(step) {
-		refusal = unproved
-	}
-	if refusal == unproved && !h.Due(r.expires) {
-		s.gossip.Hurry(wanted)
+	switch {
+	case refusal != nil && !r.bound:
+		bid, refusal = held.Winner(h.NetworkTime, h.Now).Bid, nil
+	case refusal == unproved && !h.Due(r.expires):
+		s.gossip.Hurry(*r.Moment)
 		return false
+	case refusal != nil:
+		bid = nil
 	}
 	if r.bound && (h.Now > r.askedAt || refusal != nil) {
 		h.Emit(Waited{For: h.Now - r.askedAt, Proved: refusal == nil})
 	}
-	if refusal != nil {
-		step.Bid = nil
-	}
-	h.Emit(host.Answer{Request: r.id, Bid: step.Bid, Refusal: refusal})
+	h.Emit(host.Answer{Request: r.id, Bid: bid, Refusal: refusal})
 	return true
 }

@@ -70,8 +70,8 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 			if q.Moment == nil {
 				return a.register.Winner(networkTime, now).Bid, true
 			}
-			step, refusal := view{&a.register, s.proved, now, networkTime}.winner(*q.Moment)
-			return step.Bid, refusal == nil && (step.Bid == nil || step.VisibleAt <= *q.Moment) // proof says nothing of a later step's echoes
+			bid, refusal := view{&a.register, s.proved, now, networkTime}.winner(*q.Moment)
+			return bid, refusal == nil
 		}
 	}
 	return nil, false

@@ -61,9 +61,9 @@ type Located struct {
 // History is what one run of a relay can say of when others could have served a block's bids.
 type History struct {
 	Boot     uint64
+	Uptime   time.Duration
 	Answered []Answered
-	// Merged says when each bid first raised the sender's register.
-	Merged []Aged
+	Copied   []Copied
 	// SinceOpening is set if the run began before the slot's bidding.
 	SinceOpening bool
 }
@@ -75,8 +75,8 @@ type Answered struct {
 	Age   time.Duration
 }
 
-// Aged says how long ago something happened to a bid.
-type Aged struct {
+// Copied says how long ago the sender was first asked to hold a bid.
+type Copied struct {
 	ID  auction.Hash
 	Age time.Duration
 }

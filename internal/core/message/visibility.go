@@ -73,22 +73,6 @@ type Progress struct {
 	Proved []Span
 	// Void are moments that some relay proved without a step that has come to light since.
 	Void []Span
-	// Echoes has an entry for each step of the sender's registers.
-	Echoes []Echo
-}
-
-// EchoName stands for a step, with its bid named as in an AttemptName.
-type EchoName struct {
-	Bid       [16]byte
-	VisibleAt Milli
-}
-
-// Echo says which voters have merged a step, with a bit for each in roster order.
-// Those in Late answer for it only from LateUntil on.
-type Echo struct {
-	Name         EchoName
-	Prompt, Late uint64
-	LateUntil    Milli
 }
 
 // Span is the moments from From up to, but not including, To.

@@ -141,6 +141,7 @@ func (n *Node) handle(from host.Route, m message.Message) {
 func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bid) {
 	switch m := m.(type) {
 	case *message.Copy:
+		n.delivery.Copied(bid)
 		n.replication.OnCopy(m, bid)
 	default:
 		n.delivery.ReceivePayload(from, m, bid)

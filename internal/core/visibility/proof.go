@@ -56,7 +56,6 @@ func (t *Table) adopt(proved []message.Span) {
 	for _, span := range t.void {
 		t.proved = t.proved.without(span)
 	}
-	t.proved = t.withoutUnechoed(t.proved)
 }
 
 // Closed returns the time before which this voter has heard of every attempt that could be visible.
@@ -106,11 +105,7 @@ func (t *Table) FirstUnproved() time.Duration {
 // Describe returns this relay's progress, for a reply that names its steps. A voter can build on the marks
 // and attempts. The moments that are proved hold for a peer only if the reply brings it every step.
 func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
-	p.Void, p.Echoes = t.void, t.describeEchoes()
-	own := never
-	if t.host.Self.Voter {
-		own = t.give() // a follower is given moments that rest on it
-	}
+	p.Void = t.void
 	if withEveryStep {
 		p.Proved = t.Proved()
 	}
@@ -118,11 +113,7 @@ func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
 		return p
 	}
 	for _, voter := range t.host.Roster.AllVoters() {
-		mark := own
-		if voter != t.host.Self.ID {
-			mark = t.marks[voter]
-		}
-		p.Marks = append(p.Marks, mark)
+		p.Marks = append(p.Marks, t.markOf(voter))
 	}
 	for _, a := range t.attempts {
 		if t.open(a) || a.withdrawnSince(t.now()-grace) {
@@ -143,9 +134,6 @@ func (t *Table) Absorb(p *message.Progress, unknownAt time.Duration) {
 		for i, voter := range voters {
 			t.advance(voter, min(p.Marks[i], message.MilliOf(unknownAt)))
 		}
-	}
-	for _, news := range p.Echoes {
-		t.hearEcho(news)
 	}
 	t.avoid(p.Void...)
 	t.adopt(p.Proved)

@@ -174,7 +174,6 @@ func (t *Table) overdue(a *attempt) bool {
 // Tick tells each region of the stamps that this relay is late with, so that nobody waits long for them.
 func (t *Table) Tick() {
 	t.forget()
-	t.forgetEchoes()
 	if !slices.ContainsFunc(t.attempts, t.overdue) {
 		return
 	}

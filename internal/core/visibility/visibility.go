@@ -3,13 +3,12 @@
 //
 // An entry relay's Valid and each coordinator's receipt are stamped with the time by which they should
 // have reached every relay, and the stamps say when the bid is visible (stamps.go). News can be late, so
-// a relay does not go by its clock. It has proved a moment when three things hold (proof.go):
+// a relay does not go by its clock. It has proved a moment when two things hold (proof.go):
 //
 //   - It has a mark past that moment from a quorum of voters. A voter's mark promises that any bid
 //     it has yet to hear of will be stamped later. A visible bid's holders are a quorum too, so
 //     the relay has heard of every attempt that could be visible by then.
 //   - Each of those attempts is in the register, is beaten there, or has an issuer that will stamp it later.
-//   - A quorum has echoed the step that wins then (echo.go).
 //
 // Attempts and marks only grow, and spread by gossip. A moment whose proof turns out wrong is void (void.go).
 package visibility
@@ -64,12 +63,6 @@ type Table struct {
 	// No moment of void is in proved.
 	proved, void Moments
 
-	// echoes has an entry for each step of a register, and seats has each voter's bit in them.
-	echoes map[message.EchoName]*echo
-	seats  map[roster.RelayID]uint64
-	// given is the latest mark that this voter has sent.
-	given message.Milli
-
 	// heard is how far a quorum's marks had come when last looked at, and resumedAt when they last ended a stall.
 	heard                message.Milli
 	startedAt, resumedAt time.Duration
@@ -81,17 +74,14 @@ type attempt struct {
 	heardAt time.Duration
 	// resumed is set if this relay has tried the bid before, or its last run may have.
 	resumed bool
-	// doubtedUntil is the latest mark of this voter's with which a peer could have given up on it.
-	doubtedUntil message.Milli
 }
 
 // New returns a table that has proved nothing.
 func New(h *host.Host, w *window.Window) *Table {
 	t := &Table{host: h, window: w, startedAt: h.Now, byName: map[message.AttemptName]*attempt{}, marks: map[roster.RelayID]message.Milli{h.Self.ID: never}}
 	t.failed = map[message.AttemptName]message.Attempt{}
-	t.echoes, t.seats, t.given = map[message.EchoName]*echo{}, map[roster.RelayID]uint64{}, never
-	for seat, voter := range h.Roster.AllVoters() {
-		t.marks[voter], t.seats[voter] = never, 1<<seat
+	for _, voter := range h.Roster.AllVoters() {
+		t.marks[voter] = never
 	}
 	return t
 }
@@ -111,16 +101,12 @@ func Horizon(networkTime time.Duration) time.Duration {
 // Hear merges news of an attempt.
 func (t *Table) Hear(news *message.Attempt) {
 	a := t.find(news.Name)
-	unheard := a.latest() == never
 	if a.Bid == nil {
 		a.Bid = news.Bid
 	}
 	merge(&a.Valid, news.Valid)
 	for _, bound := range news.Receipts {
 		merge(a.receipt(bound.Issuer), bound)
-	}
-	if unheard {
-		t.noteDoubt(a, t.given)
 	}
 	t.expect(a)
 }
@@ -137,7 +123,7 @@ func merge(held *message.Bound, news message.Bound) {
 func (t *Table) find(name message.AttemptName) *attempt {
 	a := t.byName[name]
 	if a == nil {
-		a = &attempt{Attempt: message.Attempt{Name: name, Valid: message.Bound{Issuer: name.Entry, At: never}}, heardAt: t.host.Now, doubtedUntil: never}
+		a = &attempt{Attempt: message.Attempt{Name: name, Valid: message.Bound{Issuer: name.Entry, At: never}}, heardAt: t.host.Now}
 		if earlier, found := t.failed[name]; found {
 			a.Attempt, a.resumed = earlier, true
 			delete(t.failed, name)

@@ -79,17 +79,9 @@ func (r relay) keptUp(until message.Milli) relay {
 
 func (r relay) proves(moment message.Milli) bool { return r.Proved().Has(moment.Time()) }
 
-// store merges a step that every voter has echoed.
 func (r relay) store(bid *auction.Bid, visibleAt message.Milli) {
-	r.merge(bid, visibleAt)
-	r.hearEcho(message.Echo{Name: stepName(register.Step{Bid: bid, VisibleAt: visibleAt.Time()}), Prompt: 1<<9 - 1})
-}
-
-func (r relay) merge(bid *auction.Bid, visibleAt message.Milli) {
 	a, _ := r.window.Learn(bid)
-	step := register.Step{Bid: bid, VisibleAt: visibleAt.Time(), Deadline: host.Forever}
-	a.Register.Merge(step)
-	r.Stepped(step)
+	a.Register.Merge(register.Step{Bid: bid, VisibleAt: visibleAt.Time(), Deadline: host.Forever})
 }
 
 // told runs the timer, and returns the last bound that it made this relay send.

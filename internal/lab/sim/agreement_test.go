@@ -101,7 +101,7 @@ func TestAgreement(t *testing.T) {
 	}
 }
 
-// Every voter's echo is then needed, and the detour and the disks make each stamp a little late.
+// Every voter is then needed, and the detour and the disks make each stamp a little late.
 func TestABareQuorumWithACutLinkRefusesNoDate(t *testing.T) {
 	t.Parallel()
 	sh := shape{slotDuration: 12 * time.Second, linkPercent: 100}

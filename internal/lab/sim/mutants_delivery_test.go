@@ -90,7 +90,7 @@ var deliveryMutants = []mutant{
 		"|| d.absentMayHaveServed(s, bid) }), best)", "}), s.bids[len(s.bids)-1])",
 	},
 	{
-		"a silent relay may have served what it was told of", Recorded, "delivery/absent.go",
-		"return s.anyReply(toldAbsent) || ", "return s.anyReply(toldAbsent) && ",
+		"a relay that has gone silent serves while it is fresh", Recorded, "delivery/absent.go",
+		"firstCopy - freshness.Limit - drift(freshness.Limit)", "firstCopy",
 	},
 }

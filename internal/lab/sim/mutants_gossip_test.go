@@ -93,8 +93,8 @@ var gossipMutants = []mutant{
 		" && m.VisibleBy <= moment", "",
 	},
 	{
-		"a step is served only on a quorum's echoes", Agreed, "visibility/echo.go",
-		"case t.isQuorum(e.Prompt):", "case true:",
+		"a moment that was proved without a step is void", Agreed, "gossip/gossip.go",
+		"g.Visibility.Stepping(r.Bid, visibleAt)", "",
 	},
 	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",

@@ -180,17 +180,20 @@ func TestOneWinnerThoughABidThatWasNotSavedIsSentAgain(t *testing.T) {
 	}
 }
 
-// The issuer is the coordinator of the last receipt. Its region still hears the others, so no silence tells it that its stamp was lost.
+// The issuer is the coordinator of the last receipt. Its region still hears the others, so it serves the higher bid before any silence could tell it that its stamp was lost.
 func TestOneWinnerThoughAnIssuerIsCutOffAsItStamps(t *testing.T) {
-	for after := 200 * ms; after < 500*ms; after += 20 * ms {
-		t.Run(after.String(), func(t *testing.T) {
-			tell(t, func(s story) {
-				if splits := s.splitByACut(s.voters(tokyo)[0], in(usEast), false, after, 450*ms); splits > 0 {
-					s.violate(Agreed, "%d dates had two winners", splits)
-				}
-			})
-		})
+	t.Parallel()
+	var breach error
+	for after := 200 * ms; breach == nil && after < 500*ms; after += 20 * ms {
+		s := story{newWorld(storyShape(), newDice(0), Trace{}), t}
+		s.startAll()
+		s.runUntil(0)
+		if splits := s.splitByACut(s.voters(tokyo)[0], in(usEast), false, after, 450*ms); splits > 0 {
+			breach = fmt.Errorf("%d dates had two winners", splits)
+		}
+		require.Empty(t, s.violations)
 	}
+	knownbug.Expect(t, "C11", breach)
 }
 
 // Two requests with no date reach their relays at different moments, and a bid may become visible in between.
@@ -214,15 +217,4 @@ func TestOneWinnerForARoundWithNoDate(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "C12", breach)
-}
-
-// Two regions are left of three, 176 ms apart, and a bid becomes visible as it is stamped.
-func TestABareQuorumOnLongLinksEchoesInTime(t *testing.T) {
-	t.Parallel()
-	var breach error
-	for _, v := range Run(1000008022836, Trace{}).Violations {
-		require.Equal(t, Available, v.Property, v)
-		breach = errors.New(v.String())
-	}
-	knownbug.Expect(t, "N20", breach)
 }

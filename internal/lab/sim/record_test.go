@@ -9,16 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/headers"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
-// bidAgainWithout has a block served, and then bid higher as soon as some relays have died.
+// bidAgainWithout has a block served, and then bid higher a while after some relays have died.
 func (s story) bidAgainWithout(dead group) (served *bid) {
 	served = s.bidEarly()
 	s.offersProposer(s.follower(usEast), served)
 	s.killAll(dead)
+	s.runFor(time.Second)
 	higher := s.rebid(served, 3000, served.builder)
 	s.offer(higher, s.follower(usWest))
 	s.runWhile(func() bool { return !higher.acked() })
@@ -55,50 +53,26 @@ func TestTheRecordIsNotAValueBidWhileARelayRestarted(t *testing.T) {
 	})
 }
 
-// Only the relay that died knows which value it served.
+// Nobody hears from the relay once the higher bid exists, but it hears of that bid while it is still fresh.
 func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
-	tell(t, func(s story) {
-		first, mute := s.bidEarly(), s.follower(usEast)
-		s.runUntil(s.slotStart(first.Key.Slot) - 600*ms)
-		s.offersProposer(s.follower(euNorth), first)
-		higher := s.rebid(first, 3000, first.builder)
-		s.offer(higher, s.voters(usEast)[0])
-		s.runWhile(func() bool { return !higher.acked() })
-		s.runFor(150 * ms)
-		s.cut(only(mute), only(mute).others, time.Hour)
-		require.Same(t, higher, s.ledger.find(s.proposerAsks(mute, first.Key, new(s.now-time.Minute)).Bid))
-		s.killAll(only(mute))
-		s.recordsInTheEnd(higher)
-	})
+	tell(t, func(s story) { s.recordsInTheEnd(s.serveUnheard()) })
 }
 
-func (s story) proposerAsks(r *relay, key auction.Key, date *time.Duration) host.Answer {
-	var answer *host.Answer
-	s.query(r, headers.Query{Key: key, Moment: date, ToSign: true}, func(a host.Answer) { answer = &a })
-	s.runWhile(func() bool { return answer == nil })
-	return *answer
-}
-
-// The relay is still fresh when it hears of the higher bid, but nobody has heard from it since that existed.
-func TestARelayThatNobodyHearsServesNoNewValue(t *testing.T) {
-	for name, date := range map[string]*time.Duration{"no date": nil, "a wrong date": new(time.Hour)} {
-		t.Run(name, func(t *testing.T) {
-			tell(t, func(s story) {
-				first, mute := s.bidEarly(), s.follower(usEast)
-				s.runUntil(s.slotStart(first.Key.Slot) - 600*ms)
-				require.Same(t, first, s.ledger.find(s.proposerAsks(mute, first.Key, date).Bid))
-				s.cut(only(mute), only(mute).others, time.Hour)
-				s.offer(s.rebid(first, 3000, first.builder), s.voters(usEast)[0])
-				for range 50 {
-					s.query(mute, headers.Query{Key: first.Key, Moment: date, ToSign: true}, nil)
-					s.runFor(10 * ms)
-				}
-				s.killAll(only(mute))
-				s.recordsInTheEnd(first)
-				require.False(t, s.ledger.byBlock[first.Rank.BlockHash][1].served)
-			})
-		})
+func (s story) serveUnheard() (higher *bid) {
+	first, mute := s.bidEarly(), s.follower(usEast)
+	s.runUntil(s.slotStart(first.Key.Slot) - 300*ms)
+	s.offersProposer(mute, first)
+	s.cut(only(mute), only(mute).others, time.Hour)
+	s.runFor(70 * ms)
+	higher = s.rebid(first, 3000, first.builder)
+	s.offer(higher, s.voters(usEast)[0])
+	for answer := s.header(mute, first.Key); answer.Bid == nil || s.ledger.find(answer.Bid) != higher; answer = s.header(mute, first.Key) {
+		require.Nil(s.t, answer.Refusal)
+		s.runFor(ms)
 	}
+	s.offersProposer(mute, higher)
+	s.killAll(only(mute))
+	return higher
 }
 
 // The signed block is the same at either value, and the relay that died may have served either.
