@@ -45,3 +45,13 @@ These runs, with seed 12, were at 832351b. That had [a quorum's echo](bugs/c11-t
 | Bids answered `outbid` | 26,566, 26,558, 26,571 | 26,582, 26,573, 26,621 | 26,575; 26,586 |
 
 No run refused a header or named two winners for a date, and all six promises held. In the third run at 832351b the cores waited 46 s in all for their host.
+
+## Without it again
+
+With the echo taken out, at d4389a9, getHeader was as fast as before and bids were still answered late. No run refused a header.
+
+| Figure | Fourth release | d4389a9 |
+|---|---|---|
+| Bid-to-everywhere, p99 | **263**, 196, 195 | 194, 190, 200 |
+| Bid answered, p99 | **205**, 174, 174 | **325, 324, 321** |
+| getHeader in the burst, p99 | 40, 31, 32 | 30, 31, 26 |
