@@ -120,7 +120,7 @@ func (d *DB) openLocked(prepare func() error) error {
 	if d.hasLostItsManifest() {
 		return errors.Join(errNoManifest, lock.Close())
 	}
-	files := &fuse{FS: d.files, onBlown: d.failed.Raise}
+	files := &fuse{FS: measuring{d.files, d}, onBlown: d.failed.Raise}
 	options := d.config.Options.Clone()
 	options.FS, options.Lock, options.Logger = files, lock, pebbleLog{d.log}
 	options.EventListener = &pebble.EventListener{

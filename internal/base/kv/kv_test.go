@@ -1,8 +1,12 @@
 package kv_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -112,4 +116,38 @@ func TestADatabaseThatHasLostItsMarkerIsGivenUpWhole(t *testing.T) {
 	require.True(t, damaged)
 	require.ErrorIs(t, get(db, 2), pebble.ErrNotFound)
 	require.NoError(t, set(db, 3))
+}
+
+// A manifest that ends between two records looks sound, and the newest log still has the right count.
+func TestAManifestThatIsCutAnywhereIsDamage(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	config := configFor(disk)
+	db := open(t, disk)
+	for key := range 3 {
+		require.NoError(t, db.Write((*pebble.DB).Flush))
+		require.NoError(t, set(db, key))
+	}
+	require.NoError(t, db.Close())
+	found, err := pebble.Peek(config.Dir, disk)
+	require.NoError(t, err)
+	file, err := disk.Open(found.ManifestFilename)
+	require.NoError(t, err)
+	manifest, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	for length := range len(manifest) + 1 {
+		cut, damaged := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))}), false
+		file, err := cut.Create(found.ManifestFilename, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(slices.Clone(manifest[:length]))
+		require.NoError(t, errors.Join(err, file.Close()))
+		config.Options.FS, config.Damaged = cut, func() { damaged = true }
+		for start := range 2 {
+			damaged = false
+			db, err := kv.Open(config)
+			require.NoError(t, err)
+			require.NoError(t, db.Close())
+			require.Equal(t, start == 0 && length < len(manifest), damaged, "start %d with %d of %d bytes", start, length, len(manifest))
+		}
+	}
 }

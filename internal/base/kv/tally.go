@@ -4,10 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -33,30 +31,6 @@ func (d *DB) CommitTallied(fill func(*pebble.Batch) error) error {
 	return err
 }
 
-// checkManifest puts the file ahead if the manifest does not read to its end. Pebble would take that for a torn
-// write too, and forget a whole flush, while the newest log still had the right count.
-func (d *DB) checkManifest() {
-	found, err := pebble.Peek(d.config.Dir, d.files)
-	if err != nil || !found.Exists || d.readTally() == 0 {
-		return
-	}
-	file, err := d.files.Open(found.ManifestFilename)
-	if err != nil {
-		return // nor will Pebble open it
-	}
-	defer file.Close()
-	for edits := record.NewReader(file, 0); err == nil; {
-		var edit io.Reader
-		if edit, err = edits.Next(); err == nil {
-			_, err = io.Copy(io.Discard, edit)
-		}
-	}
-	if !errors.Is(err, io.EOF) && !IsDiskFault(err) {
-		d.tally = math.MaxUint64
-		d.writeTally()
-	}
-}
-
 // lostCommits reports whether a database that has just been opened has fewer commits than were synced.
 func (d *DB) lostCommits(db *pebble.DB) (bool, error) {
 	counted, err := Get(db, []byte(tallyName))
@@ -64,24 +38,29 @@ func (d *DB) lostCommits(db *pebble.DB) (bool, error) {
 	return d.readTally() > d.tally, err
 }
 
-func (d *DB) readTally() uint64 {
-	file, err := d.files.Open(d.files.PathJoin(d.config.Dir, tallyName))
+func (d *DB) readTally() uint64 { return decodeTally(d.readNote(tallyName)) }
+
+func (d *DB) writeTally() { d.writeNote(tallyName, encodeTally(d.tally)) }
+
+func (d *DB) readNote(name string) []byte {
+	file, err := d.files.Open(d.files.PathJoin(d.config.Dir, name))
 	if err != nil {
-		return 0
+		return nil
 	}
 	defer file.Close()
-	encoded, _ := io.ReadAll(file) // a part decodes as 0
-	return decodeTally(encoded)
+	note, _ := io.ReadAll(file) // a part decodes as 0
+	return note
 }
 
-func (d *DB) writeTally() {
-	file, err := d.files.OpenReadWrite(d.files.PathJoin(d.config.Dir, tallyName), vfs.WriteCategoryUnspecified)
+// writeNote overwrites a small file beside the database, and does not sync it.
+func (d *DB) writeNote(name string, note []byte) {
+	file, err := d.files.OpenReadWrite(d.files.PathJoin(d.config.Dir, name), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = file.WriteAt(encodeTally(d.tally), 0)
+		_, err = file.WriteAt(note, 0)
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
-		d.log.Debug("cannot count a commit", "error", err)
+		d.log.Debug("cannot count a write", "file", name, "error", err)
 	}
 }
 
