@@ -20,9 +20,13 @@ func (l *Epochs) save() {
 	l.saving, l.unsaved = map[*epoch]node.Durable{}, false
 	for _, t := range l.list {
 		l.saving[t] = t.Durable
+		record := l.config.Node.Marks.Onto(t.Members, t.Recovery)
+		if l.dropped != nil && l.dropped.Roster == t.Replaces {
+			record.Dropped = l.dropped
+		}
 		save.Records = append(save.Records, Record{
 			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: t.formerRecords(), After: t.after, Untraced: new(t.Untraced),
-			Recovery: l.config.Node.Marks.Onto(t.Members, t.Recovery),
+			Recovery: record,
 		})
 	}
 	l.effects = append(l.effects, save)

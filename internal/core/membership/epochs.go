@@ -125,8 +125,8 @@ type Epochs struct {
 	// wholeSince is the instant since which the folder is known to have forgotten no roster.
 	wholeSince time.Duration
 	recovered  bool
-	// dropped is a file that this run took part in, and let go for its successor. If it was agreed unseen, nothing has been forgotten.
-	dropped *epoch
+	// dropped is a file that this folder took part in, and let go for its successor. If it was agreed unseen, nothing has been forgotten.
+	dropped *recovery.Dropped
 
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts
@@ -167,6 +167,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		if err != nil {
 			return nil, err
 		}
+		l.dropped, record.Recovery.Dropped = cmp.Or(record.Recovery.Dropped, l.dropped), nil
 		// Under earlier releases only voters kept former rosters, and only those that they had retired.
 		untraced := record.From == Undecided || i > 0 || !file.isFirst() && !file.Members.Votes(config.Node.Self)
 		l.add(Epoch{File: file, From: record.From, Former: former, Untraced: *cmp.Or(record.Untraced, &untraced)}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery}).after = record.After

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -40,16 +41,16 @@ func (l *Epochs) dropCandidate(c *epoch) {
 	if c.Recovery.Slot > 0 {
 		l.disinherit()
 		if c.Recovery.Heir = nil; c.Seating.Turn == 0 && l.installed.Replaces == c.Fingerprint {
-			l.dropped = c
+			l.dropped = &recovery.Dropped{Roster: c.Fingerprint, Paxos: c.Paxos, Record: l.config.Node.Marks.Onto(c.Members, c.Recovery)}
 		}
 	}
 }
 
 // inheritance returns what a roster that is not in hand starts with.
 func (l *Epochs) inheritance(file *File) (start node.Durable) {
-	if c := l.dropped; c != nil && c.Fingerprint == file.Fingerprint {
+	if c := l.dropped; c != nil && c.Roster == file.Fingerprint {
 		l.dropped = nil
-		return c.Durable // as after a reboot
+		return node.Durable{Paxos: c.Paxos, Recovery: c.Record} // as after a reboot
 	}
 	at, _ := slices.BinarySearchFunc(l.list, file, (*epoch).Compare)
 	if at == 0 || l.list[at-1].Recovery.Heir == nil {

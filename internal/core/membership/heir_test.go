@@ -1,9 +1,11 @@
 package membership
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -31,6 +33,35 @@ func TestOnlyAFolderWithAnHeirMakesAWitnessUnderAMissedRoster(t *testing.T) {
 	// The start drops the candidate, as its file is no longer installed.
 	candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
 	assert.False(t, hearOfSecondRoster(start(t, Config{Installed: fileOf(1), Saved: []Record{heirOf(0), candidate}})).Witness)
+}
+
+func TestADroppedRosterOutlastsARestartButNoCopy(t *testing.T) {
+	candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
+	saveOf := func(l *Epochs) []Record {
+		save, _ := find[Save](l.Step(node.Time{}, Installed{File: fileOf(3)}))
+		text, err := json.Marshal(save.Records[len(save.Records)-1].Recovery)
+		require.NoError(t, err)
+		var read recovery.Record
+		require.NoError(t, json.Unmarshal(text, &read))
+		save.Records[len(save.Records)-1].Recovery = read
+		return save.Records
+	}
+	restart := func(saved []Record) *Epochs { return start(t, Config{Installed: fileOf(3), Saved: saved}) }
+	saved := saveOf(restart(saveOf(restart([]Record{{Document: []byte{1}}, candidate}))))
+	require.Len(t, saved, 2)
+
+	l := restart(saved)
+	l.adopt(fileOf(2), 10)
+	assert.True(t, l.latest().Recovery.Witness)
+	assert.EqualValues(t, 11, l.latest().Recovery.Slot)
+	assert.Nil(t, saveOf(l)[2].Recovery.Dropped, "it is out of date once the roster runs again")
+
+	l = restart(saved)
+	l.disinherit()
+	assert.False(t, hearOfSecondRoster(l).Witness, "a peer has shown the folder to be an old one")
+
+	saved[1].Recovery.Doubt()
+	assert.False(t, hearOfSecondRoster(restart(saved)).Witness)
 }
 
 func TestAFolderPassesToANewKeyOnlyUnderItsOldName(t *testing.T) {

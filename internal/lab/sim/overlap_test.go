@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -84,17 +82,12 @@ func TestNewVotersThatDroppedAnAgreedRosterNeedNoOperator(t *testing.T) {
 
 func TestNewVotersThatDroppedAnAgreedRosterAndRestartedNeedNoOperator(t *testing.T) {
 	w := movingCoop(t, 1, 3, 1, 2)
-	joiners, second, _ := w.dropAgreedRoster()
+	joiners, second, third := w.dropAgreedRoster()
 	w.runFor(w.slotDuration / 2)
 	for _, r := range w.named(joiners) {
 		w.stop(r, powerLoss, ms)
 	}
 	w.passSlots(2)
 	require.Same(t, second, w.latestRoster().File)
-	w.passSlots(2 * settleSlots)
-	var breach error
-	if r := w.relays[joiners[0]]; r.process.node.Ready(r.clocks()) != nil {
-		breach = errors.New(w.progress(joiners[0]).Note)
-	}
-	knownbug.Expect(t, "N16", breach)
+	w.demandChange(third)
 }
