@@ -16,7 +16,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Read in the code
 
-- A table's manifest that is cut exactly between two records may escape the recount.
 - A Gloas proposer's second preferences on one branch may leave its auction with no header.
 - A leaver that is only cut off, and is added again, is told to restart while repair may need it. Repair and the change would then wait for each other.
 - A Gloas block that a node has imported but withheld would count as public in a report for slashing.

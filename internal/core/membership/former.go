@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 )
 
-// Former is a roster whose slots ended before Until, and that had other voters. Its bids may be on no
+// Former is a roster whose slots ended before Until, and that had other quorums. Its bids may be on no
 // present voter, or on too few, so every relay keeps it until some voter's repair has shown that none depends on it.
 type Former struct {
 	*File
@@ -30,7 +30,7 @@ func (e Epoch) Past() repair.Past {
 // leaveTo passes a retired roster's voters on to the next, as sources. That traces the next one's past only if no roster came between.
 func (l *Epochs) leaveTo(next, t *epoch) {
 	direct, all := next.replaced(t), slices.Concat(next.Former, t.Former)
-	if !direct || !slices.Equal(t.Members.AllVoters(), next.Members.AllVoters()) {
+	if !direct || !t.Members.SameQuorums(next.Members) {
 		all = append(all, Former{t.File, next.From})
 	}
 	l.setPast(next, all, t.Untraced || !direct)

@@ -69,14 +69,26 @@ func TestAnOperatorCanNameAFormerVoter(t *testing.T) {
 	}
 }
 
-func TestARosterThatOnlyGainsVotersIsKeptToo(t *testing.T) {
-	grown := fileOf(2)
-	grown.Members = rostertest.Voters(1, 1, 3)
-	l := start(t, Config{Installed: fileOf(1)})
-	l.list[0].Paxos.Accepted.To, l.list[0].Untraced = grown.Fingerprint, false
-	next := l.add(Epoch{File: grown, From: 10, Untraced: true}, node.Durable{})
+// kept reports whether a roster stays a source of bids under the next.
+func kept(t *testing.T, before, after *roster.Roster) bool {
+	t.Helper()
+	first, second := fileOf(1), fileOf(2)
+	first.Members, second.Members = before, after
+	l := start(t, Config{Installed: first})
+	l.list[0].Paxos.Accepted.To, l.list[0].Untraced = second.Fingerprint, false
+	next := l.add(Epoch{File: second, From: 10, Untraced: true}, node.Durable{})
 	l.leaveTo(next, l.list[0])
-	assert.Len(t, next.Former, 1)
+	return len(next.Former) == 1
+}
+
+func TestARosterThatOnlyGainsVotersIsKeptToo(t *testing.T) {
+	assert.True(t, kept(t, rostertest.Voters(1, 1, 1), rostertest.Voters(1, 1, 3)))
+	assert.False(t, kept(t, rostertest.Voters(1, 1, 1), rostertest.Voters(1, 1, 1)))
+}
+
+// Relays 0 and 1 are a quorum of the first, and the other three of the second.
+func TestARosterWhoseVotersOnlyChangeRegionsIsKeptToo(t *testing.T) {
+	assert.True(t, kept(t, rostertest.Voters(1, 1, 3), rostertest.Voters(1, 1, 1, 1, 1)))
 }
 
 func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {

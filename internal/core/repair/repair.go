@@ -138,7 +138,7 @@ func (m *Machine) SetPast(now time.Duration, past Past) {
 	}
 	isNew := func(former Former) bool {
 		return !slices.ContainsFunc(m.past.Former, func(known Former) bool {
-			return known.Until == former.Until && slices.Equal(known.Roster.AllVoters(), former.Roster.AllVoters())
+			return known.Until == former.Until && known.Roster.SameQuorums(former.Roster)
 		})
 	}
 	if slices.ContainsFunc(past.Former, isNew) {

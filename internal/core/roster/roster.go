@@ -134,6 +134,11 @@ func (r *Roster) IsQuorum(in func(RelayID) bool) bool {
 	return r.MostRegions(func(region Region) bool { return r.MostVoters(region, in) })
 }
 
+// SameQuorums reports whether another roster has the same voters in the same regions.
+func (r *Roster) SameQuorums(other *Roster) bool {
+	return slices.EqualFunc(r.voters, other.voters, slices.Equal)
+}
+
 // KeepsACopy reports whether whatever is stored under this roster is sure to be
 // on the disk of at least one of the voters that stay.
 func (r *Roster) KeepsACopy(stays func(RelayID) bool) bool {

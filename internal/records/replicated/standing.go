@@ -68,7 +68,7 @@ func (s *standing) setView(view View) {
 	before, voted := s.view, s.votes()
 	s.view = view
 	switch {
-	case !before.Proposed && !sameVoters(before.Roster, view.Roster):
+	case !before.Proposed && !before.Roster.SameQuorums(view.Roster):
 		s.previous, s.changedAt = before.Roster, time.Now()
 		s.unsettle()
 	case before.Proposed && view.Previous != nil:
@@ -77,11 +77,6 @@ func (s *standing) setView(view View) {
 	case before.Proposed != view.Proposed || s.votes() && !voted:
 		s.unsettle()
 	}
-}
-
-func sameVoters(a, b *roster.Roster) bool {
-	moved := func(voter roster.RelayID) bool { return a.RegionOf(voter) != b.RegionOf(voter) }
-	return slices.Equal(a.AllVoters(), b.AllVoters()) && !slices.ContainsFunc(a.AllVoters(), moved)
 }
 
 func (s *standing) votes() bool { return s.view.Elect || s.view.Roster.Votes(s.self) }
