@@ -1,8 +1,10 @@
 package builders
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
@@ -53,13 +55,37 @@ func (l *List) newImporter() *importer {
 	i := &importer{List: l, path: filepath.Join(l.config.Dir, importedFile), since: l.copyOfBook()}
 	text, err := os.ReadFile(i.path)
 	if err == nil {
-		err = cbor.Unmarshal(text, &i.last)
+		var saved savedCopy
+		saved, err = readCopy(text)
+		i.last, i.dirty = saved.File, err == nil && saved.Sum == nil
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.config.Logger.Warn("cannot tell what has changed in the roster file's builders, so it can only add to them", "error", err)
-		i.last = trust.File{}
 	}
 	return i
+}
+
+// savedCopy is the content of importedFile. Damage to it would pass for an edit of the roster file.
+type savedCopy struct {
+	trust.File
+	// Sum is absent from the copies of earlier releases.
+	Sum []byte `cbor:"sum"`
+}
+
+func sumOf(file trust.File) []byte {
+	text, _ := cbor.Marshal(file) // it holds only plain data
+	sum := sha256.Sum256(text)
+	return sum[:]
+}
+
+func readCopy(text []byte) (saved savedCopy, err error) {
+	if err := cbor.Unmarshal(text, &saved); err != nil {
+		return savedCopy{}, err
+	}
+	if saved.Sum != nil && !bytes.Equal(saved.Sum, sumOf(saved.File)) {
+		return savedCopy{}, errors.New(importedFile + " has a wrong checksum")
+	}
+	return saved, nil
 }
 
 func (l *List) copyOfBook() *trust.Book {
@@ -130,7 +156,7 @@ func (i *importer) saveCopy() error {
 	if err := i.table.Absorb(encode(i.pending)); err != nil {
 		return err
 	}
-	text, _ := cbor.Marshal(i.last) // it holds only plain data
+	text, _ := cbor.Marshal(savedCopy{i.last, sumOf(i.last)}) // it holds only plain data
 	if err := renameio.WriteFile(i.path, text, 0o600, renameio.WithTempDir(i.config.Dir)); err != nil {
 		return err
 	}
