@@ -33,7 +33,7 @@ func (b Builder) Terms() trust.Terms {
 
 // BuildersAt returns what the roster says of builders, as one relay's file.
 func (r *Roster) BuildersAt(relay string) trust.File {
-	f := trust.File{Roster: r.Fingerprint()}
+	f := trust.File{Roster: r.Fingerprint() ^ r.Draft}
 	for _, b := range r.Builders {
 		f.List(auction.PublicKey(b.Key), b.Terms())
 	}

@@ -21,6 +21,8 @@ type Roster struct {
 	FirstSlot auction.Slot       `toml:"first_slot,omitempty"`
 	// LastID is the highest id that any version has used, if its relay has left.
 	LastID roster.RelayID `toml:"last_id,omitempty"`
+	// Draft is random. It tells a file that was made again, and so may list stale builders, from one that was edited.
+	Draft roster.Fingerprint `toml:"draft,omitempty"`
 
 	Regions []string `toml:"regions"`
 	// CloseAt, if set, is how long after a slot's start its auction closes.

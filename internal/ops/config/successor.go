@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -53,7 +54,7 @@ func (r *Roster) Fingerprint() roster.Fingerprint {
 // out the builders, which replicate apart from rosters.
 func (r *Roster) File() *membership.File {
 	shared := *r
-	shared.Builders, shared.Blocked = nil, nil
+	shared.Builders, shared.Blocked, shared.Draft = nil, nil, 0
 	document, err := toml.Marshal(shared)
 	if err != nil {
 		panic(err) // it holds only plain data
@@ -85,6 +86,7 @@ type Change struct {
 func (r *Roster) Next(change Change) (*Roster, error) {
 	next := *r
 	next.Version, next.Replaces, next.FirstSlot = r.Version+1, r.Fingerprint(), change.FirstSlot
+	next.Draft = roster.Fingerprint(rand.Uint64()) //nolint:gosec // a label, not a secret
 	next.Regions, next.Relays = slices.Clone(r.Regions), slices.Clone(r.Relays)
 	if err := next.apply(change); err != nil {
 		return nil, err
