@@ -76,7 +76,10 @@ func TestTopBidsGoOnWhileAnyOneRelayGivesThem(t *testing.T) {
 	}
 	f := startGateway(t, gateway.Config{}, relays...)
 	relays[3].setTop(t, 100)
-	f.watchTop(t)(100)
+	expect := f.watchTop(t)
+	expect(100)
+	relays[4].setTop(t, 200)
+	expect(200)
 }
 
 func TestTopBidsComeOnAnyKeyThatCanLogIn(t *testing.T) {

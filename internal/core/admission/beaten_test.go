@@ -1,28 +1,40 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
+// The shares are those of docs/dev/limits.md: half of the places that streams have for bids in flight.
 func TestBeatenBidsWaitWithinTheirSendersShare(t *testing.T) {
+	const share, sendersInClass = 4096, 4
 	r := newRelay()
 	r.config.Window.Find(onSale).Register.Merge(register.Step{Bid: &auction.Bid{Key: onSale, Rank: rank(9, 3)}})
 	r.staleBy = time.Millisecond
-	for range maxBeatenOfSender {
-		r.offer(listed(1), 1)
+	var waiting []host.RequestID
+	// Anybody can use a listed builder's name, so that must spend none of the builder's share.
+	inItsName := func(address byte) Offer { return inListedName(string('a'+rune(address)), 1) }
+	for _, from := range []func(byte) Offer{inItsName, listed} {
+		for sender := byte(1); sender <= sendersInClass; sender++ {
+			for range share {
+				waiting = append(waiting, r.offer(from(sender), 1))
+			}
+			require.Equal(t, auction.Overloaded, r.refusals[r.offer(from(sender), 1)], "past a sender's share")
+		}
+		require.Equal(t, auction.Overloaded, r.refusals[r.offer(from(sendersInClass+1), 1)], "past a class's share")
 	}
-	assert.Empty(t, r.refusals)
-	extra, others := r.offer(listed(1), 1), r.offer(listed(2), 1)
-	assert.Equal(t, auction.Overloaded, r.refusals[extra])
+	require.False(t, slices.ContainsFunc(waiting, func(bid host.RequestID) bool { return r.refusals[bid] != "" }))
 
 	r.staleBy = 0
 	r.step(r.Heard)
-	assert.Equal(t, auction.Outbid, r.refusals[others])
+	assert.False(t, slices.ContainsFunc(waiting, func(bid host.RequestID) bool { return r.refusals[bid] != auction.Outbid }))
 	assert.Empty(t, r.beatenOf)
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -30,6 +32,7 @@ func TestTheBestBidIsCheckedInTimeThoughEveryBuilderHasItsOwnBlobs(t *testing.T)
 			if proved[builder] == 0 {
 				busyUntil = max(busyUntil, r.Now) + proofs
 				proved[builder] = busyUntil
+				require.Less(t, r.Now-start, proofs, "validation would by now be behind and put the best bid first, which this model leaves out")
 			}
 			checkedAt[request] = proved[builder]
 			r.stage(request)

@@ -64,6 +64,7 @@ func TestARationLetsNoBidSlipPastAnUploadWhoseBytesAreLate(t *testing.T) {
 func TestARationEndsOnceLargeBidsAreStoredQuickly(t *testing.T) {
 	r := newRelay()
 	r.lose(5*ms, true)
+	assert.Equal(t, mostPrice, r.scheduler.ration.priceAt(r.Now))
 	for wei := range uint64(5) {
 		r.ship(1, 6+wei, largeBid)
 		r.store(6 + wei)
@@ -71,6 +72,13 @@ func TestARationEndsOnceLargeBidsAreStoredQuickly(t *testing.T) {
 	}
 	r.ship(1, 20, largeBid)
 	assert.Less(t, r.untilGranted(false), largeBid*leastPrice)
+}
+
+func TestOneRoundOfLossesTightensARationThatHasBegun(t *testing.T) {
+	r := newRelay()
+	r.scheduler.ration.price, r.scheduler.ration.priceEnds = leastPrice, r.Now+priceMemory
+	r.loseOnce(5*ms, true)
+	assert.Equal(t, mostPrice, r.scheduler.ration.priceAt(r.Now))
 }
 
 // A pause loses every bid in flight, and makes timers late.

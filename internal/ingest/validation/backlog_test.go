@@ -2,6 +2,8 @@ package validation
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -82,6 +85,35 @@ func TestARelayThatIsBehindChecksTheBestBidsBlobsFirstAndShedsTheRest(t *testing
 		bids.Wait()
 		assert.EqualValues(t, 2, checks.Load())
 	})
+}
+
+// Fourteen builders bid 10 ms apart, each with 400 ms of proofs of its own, at a relay with one core.
+// All of them are in hand before the relay can know that it is behind, so the line does not put the best first.
+func TestTheBestBidsBlobsAreCheckedInTimeThoughRivalsCameJustBefore(t *testing.T) {
+	const builders, proofs, gap, inTime = 14, 400 * time.Millisecond, 10 * time.Millisecond, 1200 * time.Millisecond
+	var rising []ethtest.Submission
+	for n := range uint64(builders) {
+		rising = append(rising, ownBlob(1+n, 1+n))
+	}
+	var breach error
+	slowWorld(t, proofs, func(t *testing.T, w *world, _ *atomic.Int32) {
+		core, verify := make(chan struct{}, 1), w.Validator.VerifyBlob
+		w.Validator.VerifyBlob = func(ctx context.Context, fork eth.Fork, blob submission.BlobPiece) error {
+			core <- struct{}{}
+			defer func() { <-core }()
+			return verify(ctx, fork, blob)
+		}
+		var rivals sync.WaitGroup
+		for _, s := range rising[:builders-1] {
+			rivals.Go(func() { _, _ = w.launch(t.Context(), s) })
+			time.Sleep(gap)
+		}
+		if took, err := w.launch(t.Context(), rising[builders-1]); err != nil || took > inTime {
+			breach = errors.Join(fmt.Errorf("the best bid took %v", took), err)
+		}
+		rivals.Wait()
+	})
+	knownbug.Expect(t, "S7", breach)
 }
 
 func TestAListedBuildersBlobsGoBeforeThoseOfAStrangersHigherBid(t *testing.T) {
