@@ -13,7 +13,7 @@ import (
 
 // disk is a log of synced writes, and the writes that are waiting for a sync.
 type disk struct {
-	// stuckUntil is when the checkpoints that were begun while it was slow are done, which may be long after.
+	// stuckUntil is when the last write of its rosters that takes over stuckAfter is done, which may be long after it was slow.
 	stuckUntil time.Duration
 	log        []*write
 	unsynced   []*write
@@ -161,7 +161,7 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 	queued := r.world.volume.queue(d.cost(wr), r.world.now)
 	d.unsynced = append(d.unsynced, wr)
 	takes := queued + r.diskTime(max(3*ms, r.world.costs.sync))
-	if wr.bid == nil && d.slow.active() {
+	if wr.bid == nil && d.slow.active() && takes > stuckAfter {
 		d.stuckUntil = max(d.stuckUntil, r.world.now+takes)
 	}
 	r.world.after(takes, func() {

@@ -13,6 +13,8 @@ import (
 type feedView struct {
 	connected bool
 	head      *chainBlock
+	// formerHeads has the heads before it, and when each was left.
+	formerHeads map[*chainBlock]time.Duration
 	// connectedAt is when the stream last opened, and saidSince has the auctions announced on it.
 	connectedAt         time.Duration
 	saidSince           map[auction.Key]bool
@@ -32,6 +34,7 @@ func (r *relay) newFeedView() feedView {
 	v := feedView{
 		said: map[auction.Key]bool{}, watched: map[auction.Key]bool{}, withheld: map[auction.Key]bool{},
 		liveSince: map[auction.Key]time.Duration{}, abandonedSince: map[auction.Key]time.Duration{}, rememberedSince: map[auction.Key]time.Duration{},
+		formerHeads: map[*chainBlock]time.Duration{},
 	}
 	if last := r.process; last != nil && r.Voter {
 		maps.Copy(v.liveSince, last.view.liveSince)
@@ -59,6 +62,9 @@ func (v *feedView) remembers(key auction.Key) (since time.Duration, known bool) 
 // expect is called before a process reads of a new head, and stops the checks that it may make untrue.
 func (p *process) expect(head *chainBlock) {
 	w, v := p.world, &p.view
+	if v.head != nil {
+		v.formerHeads[v.head] = w.now
+	}
 	v.head, p.feed.changedAt = head, w.now
 	maps.DeleteFunc(v.abandonedSince, func(key auction.Key, _ time.Duration) bool { return !p.hasDropped(key) })
 	maps.DeleteFunc(v.liveSince, func(key auction.Key, _ time.Duration) bool {

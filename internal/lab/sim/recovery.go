@@ -55,15 +55,29 @@ func (w *world) runRecovery() {
 	}
 }
 
-// waiveIfNeeded is the operator's command. A quorum of witnesses must do without it.
+// waiveIfNeeded is the operator's command. A quorum of witnesses must do without it, and so must a snapshot that no peer recognises.
 func (w *world) waiveIfNeeded(core group) {
 	voters := slices.DeleteFunc(w.named(w.roster.AllVoters()), core.others)
 	if !slices.ContainsFunc(voters, func(r *relay) bool { return !r.isWitness() || r.disk.behind }) {
 		w.count("checked: a bare quorum needs no operator")
 		return
 	}
+	forgot := slices.ContainsFunc(voters, func(r *relay) bool { return !r.recordOf(w.latestRoster().File).Recovery.Witness })
+	recognised := func(r *relay) bool { return r.up() && r.process.putBack && r.disk.behind }
+	giveUpAt := w.now + settleTime
+	var look func()
+	look = func() {
+		switch {
+		case forgot || slices.ContainsFunc(voters, recognised):
+			w.waive(pick(w.dice, voters...), core.others)
+		case w.now < giveUpAt:
+			w.after(10*ms, look)
+		default:
+			w.count("checked: a snapshot that holds up no quorum needs no operator")
+		}
+	}
 	// The command binds only the runs that had begun a round trip before.
-	w.after(300*ms, func() { w.waive(pick(w.dice, voters...), core.others) })
+	w.after(300*ms, look)
 }
 
 // consentIfAsked is the command for a quorum that has lost its disks. No lesser loss may need it.

@@ -78,6 +78,8 @@ type process struct {
 	startedAt time.Duration
 	killed    bool
 	killedAt  time.Duration
+	// putBack is set once a peer has shown it that its disk is a snapshot.
+	putBack bool
 	// backlog is what came up during a pause.
 	backlog []func()
 	hops    nextHops
@@ -214,7 +216,7 @@ func (p *process) perform(effect host.Effect) {
 	case membership.Save:
 		p.saveRosters(e)
 	case recovery.PutBack:
-		if !p.snapshotted {
+		if p.putBack = true; !p.snapshotted {
 			p.world.violate(Progress, "%v takes its disk for a snapshot, and none was restored", p)
 		}
 	case membership.Changed:

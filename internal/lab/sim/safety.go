@@ -114,7 +114,7 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 		w.checkOverruled(p, b)
 	default:
 		w.checkReorgRefusal(p, b.Key, a.Refusal)
-		if b.builder < honestBuilders {
+		if b.builder < honestBuilders && !w.excuses("a bid, as nobody vouches for an auction that it may be for", a.Refusal == gossip.Unvouched && w.lostItsAuction(p, b)) {
 			w.checkAvailable(p, b.Key, a.Refusal, b.offeredAt)
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -17,6 +18,8 @@ const (
 	rejoinLimit   = 3 * time.Second
 	// settleTime is how long relays get to notice a change before they must agree.
 	settleTime = time.Second
+	// stuckAfter is how long a write may take before its voter is no help to a claim.
+	stuckAfter = 500 * ms
 	usualDrift = 0.0001
 )
 
@@ -111,9 +114,17 @@ func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Ref
 		return
 	}
 	side := w.side(p.relay, since)
-	if w.isQuorum(func(r *relay) bool {
-		return side(r) && r.process.vouchesFrom <= key.Slot && r.process.vouchingSince <= since && r.disk.stuckUntil <= askedAt-staleLimit
-	}) && !w.excuses("a refusal by a steady quorum, as feeds may disagree", w.mayBeDisputed(p, key)) {
+	steady := func(r *relay) bool {
+		return side(r) && r.process.vouchesFrom <= key.Slot && r.process.vouchingSince <= since
+	}
+	if !w.isQuorum(steady) {
+		return
+	}
+	writes := func(r *relay) bool { return steady(r) && r.disk.stuckUntil <= askedAt-staleLimit }
+	if strings.Contains(refusal.Detail, "too few voters can write") && w.excuses("a header, as voters' disks were stuck", !w.isQuorum(writes)) {
+		return
+	}
+	if !w.excuses("a refusal by a steady quorum, as feeds may disagree", w.mayBeDisputed(p, key)) {
 		w.violate(Available, "%v refused %s with a steady quorum in reach: %v", p, describeKey(key), refusal)
 	}
 }

@@ -25,16 +25,38 @@ func (w *world) checkVouched(p *process, served *bid) {
 	}
 }
 
+// hasReached reports whether a relay has been told of a head that a slot could be built on.
+func (r *relay) hasReached(slot auction.Slot) bool {
+	return r.process != nil && r.process.view.head != nil && r.process.view.head.slot+1 >= slot
+}
+
+// lostItsAuction reports whether news may just have put in doubt an auction that nobody vouches for, and in which an unread bid waited.
+// Such a bid has not shown its attributes, so that may be any auction on its parent.
+func (w *world) lostItsAuction(p *process, b *bid) bool {
+	rivals := w.rivals(b.Key)
+	hasNews := func(r *relay) bool { return r.hasReached(b.Key.Slot) && r.feed.changedAt > w.now-staleLimit }
+	unvouched := func(k auction.Key) bool { return !w.canVouch(p, k, b.offeredAt-settleTime) }
+	return len(rivals) > 1 && w.isQuorum(hasNews) && slices.ContainsFunc(rivals, unvouched)
+}
+
 // canVouch reports whether a node in a relay's reach has been able to show since a time that it builds on an auction's parent.
 // Only an announcement shows that of a Gloas payload, or of a root that is wrong.
 func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool {
 	on, side := w.chain.on[key], w.side(p.relay, since)
-	// A quorum that has another block in the parent's place, or may have had just now, outweighs the rest.
+	// A quorum that has another block in the parent's place, or had one just now, outweighs the rest.
+	displaces := func(head *chainBlock) bool {
+		return head.slot+1 >= key.Slot && !head.descendsFrom(on.chainBlock)
+	}
 	elsewhere := func(r *relay) bool {
-		if r.process == nil || r.process.view.head == nil || r.process.view.head.slot+1 < key.Slot {
+		if !r.hasReached(key.Slot) {
 			return false
 		}
-		return !r.process.view.head.descendsFrom(on.chainBlock) || r.feed.changedAt > w.now-staleLimit && len(w.chain.parents[key.Slot]) > 1
+		for head, leftAt := range r.process.view.formerHeads {
+			if leftAt > w.now-staleLimit && displaces(head) {
+				return true
+			}
+		}
+		return displaces(r.process.view.head)
 	}
 	// Only a quorum's attributes are served.
 	overrules := func(rival auction.Key) bool {
