@@ -303,3 +303,30 @@ The new unit tests were run 12 to 60 times each under the race detector, four co
 Two of the gateway's new cases wait on a real one, for up to 10 s a frame. `TestANewcomerThatRunsFollowsACorrectedPlan` runs real relays, and passed three times in three on two busy cores.
 
 The echoes were later [taken out](bugs/c11-two-winners-for-a-date.md). The tests, mutants, excuse and conditions that came or went with them are again as they were at 3726ff9.
+
+## The changes since e414f1d
+
+They were read up to d4389a9 by a second reader (a model), who had written none of them. It then changed the tests and excuses that are named below.
+
+| Change | Verdict |
+|---|---|
+| d4389a9 takes the echoes out | As strict as before them. The simulator's mutants and its check of agreement, the stories of C11 and T11, the tests of `headers` and P5's wording are byte for byte as they were before 65ea5fd. It is weaker than e414f1d, since C11 and part of T11 are open again, and the README says so |
+| 832351b: the ration's tests lose two rounds of bids | Required, since one round was [the bug](bugs/n-ration-after-a-stall.md). They still fail if no ration starts, or if one starts with idle cores or for an unfinished upload. Nothing showed that one round tightens a ration that has begun, and the test of its end passed with no ration at all. Both are now asserted |
+| 832351b: two tests of former rosters | Stricter |
+| 3399d1d: the top bid's test has five relays, and the fourth gives the bid | Stricter for that fix, but the last relay was no longer tried. Now both are |
+| `TestBeatenBidsWaitWithinTheirSendersShare` | It fails without its fix. But it passed with the shares doubled, with no bound on a class, with one pool for both classes, with one account for all addresses, and with a stranger spending a listed builder's share. It now fails for each |
+| S7's expected failure leaves out the line for blobs | Its result stands, since all 14 builders' blobs are in hand after 130 ms and the line starts at 400 ms. It now asserts that. A second test has the real line, and the best bid takes 5.5 s. Neither shows the refused headers of S7's row, which only running relays have |
+
+### Three excuses, narrowed
+
+| Excuse | It was | It is |
+|---|---|---|
+| A stuck disk | Any `unavailable`, after any write that began on a slow disk. It was not counted | Only the refusal that names the disks, after a write of over 500 ms, as P4's conditions say. It is counted. Seed 300003531 still needs it |
+| A quorum is elsewhere, in `canVouch` | Any news at a feed in the last 400 ms, if the slot had two parents | Only a head that had another block in the parent's place in those 400 ms |
+| The operator's command, in `waiveIfNeeded` | Given for any snapshot in the quorum | Given only once a peer has recognised it. In 1,000 seeds that were made to restore many snapshots, 7 quorums got it for that reason, and 22 now came back without it |
+
+The second change failed one of 1,500 dense seeds, 1000041000489, and so part of the old excuse stays, for bids only (`lostItsAuction`).
+An unread bid that is beaten in the served auction may still be meant for a rival one, so P1 forbids `outbid` and it waits there. When news put that rival in doubt, nobody vouched for it, and the bid got `unavailable`.
+That bid could not have won. The refusal's text blames the parent, though another auction on it was being served.
+
+With all three changes, 1,000 seeds from 440,000,000 and 2,000 dense ones from 1,000,042,000,000 passed. Before `lostItsAuction` was added, so did 1,500 from 410,000,000, and 1,000 that were made to have only slow disks.
