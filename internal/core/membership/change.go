@@ -136,6 +136,8 @@ func (l *Epochs) followHandovers() {
 		chosen := t.Paxos.Chosen
 		if next := l.find(chosen.To); next != nil && chosen.From < next.From {
 			l.decide(next, chosen.From)
+		} else if next == nil && l.letGo != nil && l.letGo.Fingerprint == chosen.To {
+			l.adopt(l.letGo, chosen.From)
 		} else if next == nil && chosen.Seating.Turn > 0 {
 			if file, err := t.Reseated(chosen.Seating); err == nil && file.Fingerprint == chosen.To {
 				l.adopt(file, chosen.From)

@@ -127,6 +127,8 @@ type Epochs struct {
 	recovered  bool
 	// dropped is a file that this folder took part in, and let go for its successor. If it was agreed unseen, nothing has been forgotten.
 	dropped *recovery.Dropped
+	// letGo is the last file that was dropped. A vote on it may have been under way, and no relay have it in hand when that ends.
+	letGo *File
 
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts

@@ -38,6 +38,9 @@ func (l *Epochs) disinherit() {
 // dropCandidate forgets a roster that is not known to take over. It may have, and this relay have voted under it.
 func (l *Epochs) dropCandidate(c *epoch) {
 	l.remove(c)
+	if c.Seating.Turn == 0 {
+		l.letGo = c.File
+	}
 	if c.Recovery.Slot > 0 {
 		l.disinherit()
 		if c.Recovery.Heir = nil; c.Seating.Turn == 0 && l.installed.Replaces == c.Fingerprint {

@@ -91,3 +91,16 @@ func TestNewVotersThatDroppedAnAgreedRosterAndRestartedNeedNoOperator(t *testing
 	require.Same(t, second, w.latestRoster().File)
 	w.demandChange(third)
 }
+
+func TestARosterThatEveryRelayDroppedDuringItsVoteTakesOver(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 1)
+	second := w.successor(0, 2, 5)
+	third := w.writeRoster(w.votersOnly(0, 3, 5), second)
+	w.installEverywhere(second)
+	hasPromised := func(r *relay) bool { return r.up() && r.disk.rosters[0].Paxos.Promised.Number > 0 }
+	w.runWhile(func() bool { return len(w.list(hasPromised)) == 0 })
+	w.installEverywhere(third)
+	w.passSlots(2)
+	require.Equal(t, second.Fingerprint, w.latestRoster().Fingerprint)
+	w.demandChange(third)
+}
