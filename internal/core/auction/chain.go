@@ -43,6 +43,9 @@ type Word struct {
 	Elsewhere bool
 	// Survived is set in a tip if the node's last word had the parent on its chain, after it had dropped another root for the same hash.
 	Survived bool
+	// Shaken marks a Doubtful stance if some node has dropped the parent's block, or may have. OnlyShaken adds that
+	// the doubt has no other ground, so that it ends when the block is back.
+	Shaken, OnlyShaken bool
 }
 
 // WordOn finds the word on an auction. If there is none, it returns the zero Word.

@@ -6,6 +6,23 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+// word is what the nodes say of an auction, whoever announced it.
+func (s *Set) word(key auction.Key, root auction.Hash) auction.Word {
+	w := auction.Word{Key: key, Stance: s.stance(key, root)}
+	if w.Stance != auction.Doubtful {
+		return w
+	}
+	otherGround := false
+	for _, f := range s.feeds {
+		b, stance := f.forks.find(root), f.stance(key, root, s.watched)
+		doubts, dropped := stance >= auction.Doubtful || f.objects(key, root, stance, s.watched), b.threatened || b.isOrphaned()
+		w.Shaken = w.Shaken || doubts && dropped
+		otherGround = otherGround || doubts && !dropped || f.mayLeaveOut(key, root)
+	}
+	w.OnlyShaken = w.Shaken && !otherGround
+	return w
+}
+
 // stance merges what each node says of an auction. A node that is slow looks just like one that
 // still has the parent, so one that has seen it go outweighs any number that have not.
 func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
@@ -32,7 +49,10 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 		overtakes := func(v *Feed) bool {
 			return (f.Hung || !f.Connected) && v.hasKept(root, f) && stance != auction.Withheld
 		}
-		contradicts := func(v *Feed) bool { return v.HeadSlot() > f.HeadSlot() || v.spokeAt > f.spokeAt }
+		// A late node speaks last, of a reorg that another has already seen undone.
+		contradicts := func(v *Feed) bool {
+			return v.HeadSlot() > f.HeadSlot() || v.spokeAt > f.spokeAt || stance == auction.Orphaned && v.cameBack(root, f)
+		}
 		switch {
 		case !f.objects(key, root, stance, s.watched) || f.isBehind(key.Slot, root) || slices.ContainsFunc(vouchers, overtakes):
 		case slices.ContainsFunc(vouchers, contradicts):
@@ -73,9 +93,13 @@ func (s *Set) isUnplaced(key auction.Key, root auction.Hash) bool {
 // hasKept reports whether, since a witness last spoke, the node has come back to a block as often as the
 // witness saw it go, or has built on it further than the witness ever got. Anything less may be a replay.
 func (f *Feed) hasKept(root auction.Hash, witness *Feed) bool {
-	cameBack := f.forks.find(root).timesDropped >= max(witness.forks.find(root).timesDropped, 1)
 	wentOn := root != f.forks.head && f.HeadSlot() > witness.HeadSlot() && !witness.forks.find(f.forks.head).isOrphaned()
-	return f.movedAt > witness.spokeAt && (cameBack || wentOn)
+	return f.movedAt > witness.spokeAt && (f.cameBack(root, witness) || wentOn)
+}
+
+// cameBack reports whether a node that has a block on its chain has seen it go as often as a witness has.
+func (f *Feed) cameBack(root auction.Hash, witness *Feed) bool {
+	return f.forks.find(root).timesDropped >= max(witness.forks.find(root).timesDropped, 1)
 }
 
 // isBehind reports whether the node may only have yet to reach a block, as after a crash. It is not if it has had the block, and now builds the slot without.

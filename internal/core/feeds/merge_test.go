@@ -84,6 +84,20 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 			reorg(one)
 			other.OnReorg(named('B'), named('A'), 9, 1)
 		}, auction.Doubtful},
+		"one is late with a reorg that the other has seen undone": {func(one, other *Feed) {
+			announce(other)
+			reorg(other)
+			other.OnReorg(named('B'), named('A'), 9, 1)
+			reorg(one)
+		}, auction.Doubtful},
+		"one sees a third reorg, and the other only two": {func(one, other *Feed) {
+			announce(other)
+			for _, f := range []*Feed{one, other} {
+				reorg(f)
+				f.OnReorg(named('B'), named('A'), 9, 1)
+			}
+			reorg(one)
+		}, auction.Orphaned},
 		"one comes back on the block before, and builds on that": {func(one, other *Feed) {
 			announce(other)
 			one.Joined(blockG, 9)
@@ -117,6 +131,37 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 				require.Equal(t, c.want, s.stanceOn(parent))
 			})
 		}
+	}
+}
+
+func TestAWordSaysWhetherItsDoubtIsOfTheBlock(t *testing.T) {
+	leaveOut := func(f *Feed) { f.Announce(on('g', 'A')) }
+	disagree := func(one, other *Feed) {
+		one.OnReorg(named('A'), named('B'), 9, 1)
+		other.OnHead(named('A'), 9)
+	}
+	for name, c := range map[string]struct {
+		story              func(one, other *Feed)
+		shaken, onlyShaken bool
+	}{
+		"one sees a reorg":           {disagree, true, true},
+		"one leaves the payload out": {func(one, other *Feed) { leaveOut(one); leaveOut(other) }, false, false},
+		"one does both":              {func(one, other *Feed) { leaveOut(one); disagree(one, other) }, true, false},
+		"one reports a deeper reorg": {func(one, _ *Feed) {
+			one.OnHead(named('C'), 10)
+			one.OnReorg(named('C'), named('D'), 10, 2)
+		}, true, true},
+	} {
+		s, one := joined()
+		other := s.Add(New())
+		other.Connected = true
+		other.Joined(blockA, 9)
+		other.OnHeader(blockG)
+		parent := on('a', 'A')
+		s.watch(parent)
+		c.story(one, other)
+		want := auction.Word{Key: parent.Opening.Key, Stance: auction.Doubtful, Shaken: c.shaken, OnlyShaken: c.onlyShaken}
+		require.Equal(t, want, auction.WordOn(s.View().Words, want.Key), name)
 	}
 }
 

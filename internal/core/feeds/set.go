@@ -104,11 +104,11 @@ func (s *Set) addAnnounced(view *auction.FeedView, f *Feed, latest auction.Slot)
 		if key.Slot+openSlots <= latest || key.Slot > latest || !a.isNamed() || auction.WordOn(view.Words, key).Announced {
 			continue
 		}
-		stance := s.stance(key, a.Root)
+		word := s.word(key, a.Root)
 		hasLiveRival := slices.ContainsFunc(view.Words, func(w auction.Word) bool { return w.Key.Bare() == key.Bare() && !w.Stance.IsAbandoned() })
-		if stance.IsAbandoned() || !hasLiveRival && (f.isCurrent(i) || stance.IsOnChain()) {
-			view.Openings = append(view.Openings, a.Opening)
-			view.Words = append(view.Words, auction.Word{Key: key, Announced: true, Stance: stance, Elsewhere: stance == auction.Unknown && s.isOutranked(f, key, a.Root)})
+		if word.Stance.IsAbandoned() || !hasLiveRival && (f.isCurrent(i) || word.Stance.IsOnChain()) {
+			word.Announced, word.Elsewhere = true, word.Stance == auction.Unknown && s.isOutranked(f, key, a.Root)
+			view.Openings, view.Words = append(view.Openings, a.Opening), append(view.Words, word)
 		}
 	}
 }
@@ -119,9 +119,9 @@ func (s *Set) addWatched(view *auction.FeedView, f *Feed) {
 		if s.isUnplaced(key, root) {
 			view.Unplaced = append(view.Unplaced, key.Bare())
 		}
-		word := auction.Word{Key: key, Stance: s.stance(key, root)}
+		word := s.word(key, root)
 		word.Elsewhere = word.Stance == auction.Unknown && f.isElsewhere(key.Slot, root)
-		mayChange := asking && (f.stream == 0 || key.Slot <= f.joined) && (root != f.forks.head || f.awaitsHead) && !word.Stance.IsAbandoned()
+		mayChange := asking && (f.stream == 0 || key.Slot <= f.joined) && (root != f.forks.head || f.awaitsHead) && !word.Stance.IsAbandoned() && !word.Shaken
 		if !mayChange && !auction.WordOn(view.Words, key).Announced {
 			view.Words = append(view.Words, word)
 		}

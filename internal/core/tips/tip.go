@@ -55,11 +55,14 @@ func doubtsPayload(w auction.Word) bool {
 	return w.Stance == auction.Withheld || w.Announced && w.Stance == auction.Doubtful
 }
 
+// isAgainst reports whether a node has dropped a parent, or may have.
+func isAgainst(w auction.Word) bool { return w.Stance.IsAbandoned() || w.Shaken || doubtsPayload(w) }
+
 // doubts counts a voter that announced the parent under any attributes, since a later root takes no doubt of the first away.
 func (t *Tip) doubts(key auction.Key) bool {
 	w := t.on(key)
 	w.Announced = t.announcedParent(key)
-	return w.Stance.IsAbandoned() || doubtsPayload(w) || t.dropsRival(key)
+	return isAgainst(w) || t.dropsRival(key)
 }
 
 // mayHaveMissed reports whether the voter's node may have dropped a parent, or only its payload, unheard.
@@ -97,14 +100,16 @@ func revise(before, feed []auction.Word, oldest auction.Slot) []auction.Word {
 		replaced := slices.ContainsFunc(feed, func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && isLive(rival) })
 		w.Key, w.Announced = old.Key, w.Announced || old.Announced && !replaced
 		isBack := w.Stance == auction.OnChain || old.Stance == auction.Orphaned && w.Stance != auction.Unknown
-		if (old.Stance.IsAbandoned() || doubtsPayload(old)) && !w.Stance.IsAbandoned() && !isBack {
-			w.Stance = old.Stance
+		blockSuffices := old.OnlyShaken || old.Stance == auction.Doubtful && !doubtsPayload(old)
+		if isAgainst(old) && !w.Stance.IsAbandoned() && !isBack && (w.Stance != auction.BlockOnChain || !blockSuffices) {
+			w.OnlyShaken = old.OnlyShaken && (w.OnlyShaken || w.Stance != auction.Doubtful)
+			w.Stance, w.Shaken = old.Stance, old.Shaken || w.Shaken
 		}
 		gone := func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && rival.Stance.IsAbandoned() }
 		w.Survived = w.Stance == auction.Unknown && !w.Elsewhere && (old.Survived || old.Stance.IsOnChain() && slices.ContainsFunc(before, gone))
 		if at := slices.IndexFunc(words, func(held auction.Word) bool { return held.Key == w.Key }); at >= 0 {
 			words[at] = w
-		} else if (w.Announced || w.Survived || w.Stance.IsAbandoned()) && w.Key.Slot >= oldest && len(words) < limit {
+		} else if (w.Announced || w.Survived || isAgainst(w)) && w.Key.Slot >= oldest && len(words) < limit {
 			words = append(words, w)
 		}
 	}

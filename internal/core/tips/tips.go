@@ -41,7 +41,7 @@ type Table struct {
 	speaks bool
 	// announced has, once each, the auctions that any feed announces, and doubted the bare keys of those that any doubts.
 	announced, doubted []auction.Key
-	// revived are the auctions that this relay's feed has abandoned and then found on the chain again.
+	// revived are the auctions that this relay's feed has abandoned, and then found on the chain again or only doubted.
 	revived []auction.Key
 	tips    []Tip // in the order of roster.AllVoters
 	// asOf has, in the same order, an instant at which each voter had no later tip.
@@ -111,7 +111,10 @@ func (t *Table) reviseOwn(wall time.Duration, force bool) {
 			t.revived = append(t.revived, w.Key)
 		}
 	}
-	t.revived = slices.DeleteFunc(t.revived, func(key auction.Key) bool { return !own.on(key).Stance.IsOnChain() })
+	t.revived = slices.DeleteFunc(t.revived, func(key auction.Key) bool {
+		stance := own.on(key).Stance
+		return !stance.IsOnChain() && stance != auction.Doubtful // several nodes come back one by one
+	})
 	// The clock only keeps a voter that has lost its memory from reusing a version.
 	own.Version = max(t.own.Version+1, wall.Microseconds())
 	t.own = own
@@ -226,7 +229,7 @@ func (t *Table) Missed(key auction.Key) (missed bool, since auction.Word) {
 // or has found it there on connecting, which may be later news than the tips from before a restart.
 func (t *Table) Revived(key auction.Key) bool {
 	_, since := t.Missed(key)
-	return slices.Contains(t.revived, key) || since.Stance == auction.OnChain && !since.Announced
+	return slices.Contains(t.revived, key) && t.own.on(key).Stance.IsOnChain() || since.Stance == auction.OnChain && !since.Announced
 }
 
 // QuorumAnnounces reports whether a quorum's feeds have an auction live.

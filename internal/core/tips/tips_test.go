@@ -97,6 +97,55 @@ func TestOwnFeedAbandonsAndRevives(t *testing.T) {
 	}
 }
 
+func TestAParentIsRevivedThoughItsNodesComeBackOneByOne(t *testing.T) {
+	table := started(0)
+	table.Observe(reorged, 0)
+	table.Observe(saying(auction.Word{Key: key, Announced: true, Stance: auction.Doubtful, Shaken: true}), 0)
+	assert.False(t, table.Revived(key))
+	table.Observe(revived, 0)
+	assert.True(t, table.Revived(key))
+}
+
+func TestWhichDoubtsEndWhenTheBlockIsBack(t *testing.T) {
+	var (
+		block    = auction.Word{Stance: auction.Doubtful, Shaken: true, OnlyShaken: true}
+		payload  = auction.Word{Stance: auction.Doubtful}
+		both     = auction.Word{Stance: auction.Doubtful, Shaken: true}
+		withheld = auction.Word{Stance: auction.Withheld}
+		silent   = auction.Word{}
+		back     = auction.Word{Stance: auction.BlockOnChain}
+	)
+	for name, c := range map[string]struct {
+		unannounced bool
+		words       []auction.Word
+		stands      bool
+	}{
+		"of the block":                         {words: []auction.Word{block, back}},
+		"of the block, across a silence":       {words: []auction.Word{block, silent, back}},
+		"of the payload":                       {words: []auction.Word{payload, back}, stands: true},
+		"of both":                              {words: []auction.Word{both, back}, stands: true},
+		"of the payload, then the block":       {words: []auction.Word{payload, block, back}, stands: true},
+		"of the block, the payload, the block": {words: []auction.Word{block, payload, block, back}, stands: true},
+		"a withheld payload, then the block":   {words: []auction.Word{withheld, block, back}, stands: true},
+		"unannounced, and not back":            {unannounced: true, words: []auction.Word{both, silent}, stands: true},
+		"unannounced, and back":                {unannounced: true, words: []auction.Word{both, back}},
+		"unannounced, of a late payload":       {unannounced: true, words: []auction.Word{payload}},
+	} {
+		for _, restarts := range []bool{false, true} {
+			table := started(0)
+			for _, w := range c.words {
+				if last := table.own; restarts {
+					table = started(0)
+					table.Merge(last, 0)
+				}
+				w.Key, w.Announced = key, !c.unannounced
+				table.Observe(saying(w), 0)
+			}
+			assert.Equal(t, c.stands, table.own.doubts(key), "%s, with restarts: %v", name, restarts)
+		}
+	}
+}
+
 func TestLaterTipWinsThoughTheClockStepsBack(t *testing.T) {
 	voter, peer := started(3), started(0)
 	voter.Observe(reorged, time.Minute)

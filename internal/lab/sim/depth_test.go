@@ -81,6 +81,52 @@ func TestANodeThatGivesNoHeadersIsBelievedOnHowDeepItsReorgWent(t *testing.T) {
 	}
 }
 
+func TestARelayThatMissedAnAnnouncementStillBelievesItsReorgsDepth(t *testing.T) {
+	tell(t, func(s story) {
+		r := s.follower(tokyo)
+		old, otherFork, b := s.forkTwoDeep(r)
+		s.stop(r, crash, ms)
+		s.runFor(2 * staleLimit)
+		s.serves(r, b)
+		s.announce(otherFork, only())
+		r.turnTo(otherFork)
+		s.denyBlocks(r, time.Second)
+		s.runFor(50 * ms)
+		s.refuses(r, old, auction.Unavailable)
+	})
+}
+
+// The reorg is undone before the node is asked how deep it went.
+func (s story) askAfterAFleetingReorg(afterAGap bool) (breach error) {
+	full, _ := s.openInGloas()
+	s.reorg(full)
+	s.save(full, 9, usEast)
+	s.runUntil(s.slotStart(2))
+	r := s.voters(tokyo)[0]
+	if afterAGap {
+		s.breakStream(r, 50*ms)
+	}
+	s.runFor(100 * ms)
+	next := s.open(3)
+	s.runFor(100 * ms)
+	rival := s.newBlock(3, s.chain.on[full].parent)
+	r.turnTo(s.keyOn(3, rival.hash, parent{chainBlock: rival, named: rival.root}))
+	r.turnTo(next)
+	s.runFor(staleLimit)
+	if refusal := s.header(r, full).Refusal; refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func TestAGloasParentOutlastsAGapAndAFleetingReorg(t *testing.T) {
+	tell(t, func(s story) { require.NoError(t, s.askAfterAFleetingReorg(true)) })
+}
+
+func TestAGloasParentOutlastsAFleetingReorg(t *testing.T) {
+	tell(t, func(s story) { require.NoError(t, s.askAfterAFleetingReorg(false)) })
+}
+
 // forkTwoDeep has every relay serve a bid on old, which is two blocks deep in a reorg to otherFork.
 // One relay's node has not heard of that fork.
 func (s story) forkTwoDeep(unaware *relay) (old, otherFork auction.Key, b *bid) {

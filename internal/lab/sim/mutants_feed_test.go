@@ -26,6 +26,10 @@ var feedMutants = []mutant{
 		"old.slot-at < depth", "old.slot-at < 0*depth",
 	},
 	{
+		"a doubt of a block needs no announcement", Abandoned, "tips/tip.go",
+		" || w.Shaken || ", " || ",
+	},
+	{
 		"a voter that was down may have missed a withheld payload", Abandoned, "tips/tip.go",
 		"return key.Slot <= t.Missed &&", "return false &&",
 	},

@@ -25,6 +25,7 @@ var stories = map[string]string{
 	"a doubt under one root covers a parent's other roots":     "TestAWrongRootHidesNoWithheldPayload",
 	"a withheld payload takes a node's own wrong root":         "TestAWrongRootHidesNoWithheldPayload",
 	"a reorg's depth is believed until the node gives headers": "TestANodeThatGivesNoHeadersIsBelievedOnHowDeepItsReorgWent",
+	"a doubt of a block needs no announcement":                 "TestARelayThatMissedAnAnnouncementStillBelievesItsReorgsDepth",
 	"an upload that does not end is passed over":               "TestAnUploadThatBreaksOffKeepsNoBetterBidOut",
 	"a silent voter vouches for nothing":                       "TestADeadVotersWordKeepsNoParentOnSale",
 	"a voter that was not listening vouches for no payload":    "TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown",

@@ -160,36 +160,3 @@ func TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart(t *testing.T) {
 func TestAnAuctionThatOnlyALoneRelayHeardOpensWhenTheRestReturn(t *testing.T) {
 	tell(t, func(s story) { require.NoError(t, s.bidOnWhatALoneRelayHeard(false)) })
 }
-
-// The reorg is undone before the node is asked how deep it went, and a tip does not say whether its doubt was of the block or of the payload.
-func (s story) askAfterAFleetingReorg(afterAGap bool) (breach error) {
-	full, _ := s.openInGloas()
-	s.reorg(full)
-	s.save(full, 9, usEast)
-	s.runUntil(s.slotStart(2))
-	r := s.voters(tokyo)[0]
-	if afterAGap {
-		s.breakStream(r, 50*ms)
-	}
-	s.runFor(100 * ms)
-	next := s.open(3)
-	s.runFor(100 * ms)
-	rival := s.newBlock(3, s.chain.on[full].parent)
-	r.turnTo(s.keyOn(3, rival.hash, parent{chainBlock: rival, named: rival.root}))
-	r.turnTo(next)
-	s.runFor(staleLimit)
-	if refusal := s.header(r, full).Refusal; refusal != nil {
-		return refusal
-	}
-	return nil
-}
-
-func TestAGloasParentOutlastsAGapAndAFleetingReorg(t *testing.T) {
-	var breach error
-	tell(t, func(s story) { breach = s.askAfterAFleetingReorg(true) })
-	knownbug.Expect(t, "N25", breach)
-}
-
-func TestAGloasParentOutlastsAFleetingReorg(t *testing.T) {
-	tell(t, func(s story) { require.NoError(t, s.askAfterAFleetingReorg(false)) })
-}
