@@ -40,9 +40,9 @@ var wrongAttributes = auction.Refuse(auction.WrongAttributes, "most regions' bea
 
 // following is what a relay keeps of its own feed, besides its tip.
 type following struct {
-	// early has the openings that no quorum allows yet.
-	early []auction.Opening
-	pace  pace
+	// early has the openings that no quorum allows yet, and inherited those of earlier runs.
+	early, inherited []auction.Opening
+	pace             pace
 	// announcedAt has when the feed came, or came back, to each auction that it announces.
 	announcedAt map[auction.Key]time.Duration
 	// unplaced is that of the latest view.
@@ -95,13 +95,14 @@ func (g *Gossip) speak() {
 // window. Only a quorum can allow that, since a machine's beacon node may go by its wrong clock.
 func (g *Gossip) openDue() {
 	g.speak()
-	g.early = slices.DeleteFunc(g.early, func(opening auction.Opening) bool {
+	open := func(opening auction.Opening) bool {
 		due := g.mayOpen(opening.Key.Slot)
 		if due && len(g.window.InSlot(opening.Key.Slot)) < maxAuctions {
 			g.window.Open(opening)
 		}
 		return due
-	})
+	}
+	g.inherited, g.early = slices.DeleteFunc(g.inherited, open), slices.DeleteFunc(g.early, open)
 	g.keepPace()
 }
 

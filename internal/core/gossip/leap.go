@@ -32,7 +32,18 @@ func (g *Gossip) mayOpen(slot auction.Slot) bool {
 	if g.pace.slot == 0 && slot > h.SlotOnSale(h.NetworkTime)+leapSlots {
 		return g.tips.QuorumIsIn(slot)
 	}
-	return (g.pace.slot == 0 || slot <= g.pace.expected(h)+leapSlots) && g.tips.QuorumReaches(slot)
+	return g.paceAllows(slot) && g.tips.QuorumReaches(slot)
+}
+
+func (g *Gossip) paceAllows(slot auction.Slot) bool {
+	h := g.host
+	return g.pace.slot == 0 || slot <= g.pace.expected(h)+leapSlots
+}
+
+// isTimely reports whether a slot is within one of that on sale, by network time, and is not ahead of the pace.
+func (g *Gossip) isTimely(slot auction.Slot) bool {
+	onSale := g.host.SlotOnSale(g.host.NetworkTime)
+	return slot <= onSale+1 && onSale <= slot+1 && g.paceAllows(slot)
 }
 
 // keepPace notes the newest slot, if it is the one that network time has on sale.

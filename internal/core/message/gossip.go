@@ -72,6 +72,8 @@ type State struct {
 	Settled bool
 	// Lacked are the bids of steps that the pull named, and that the sender wants as Stored.
 	Lacked []auction.Hash
+	// Early, in a checkpoint, has the openings that await a quorum's leave.
+	Early []auction.Opening
 }
 
 // Path is how a relay reaches one region.

@@ -57,6 +57,15 @@ func TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction(t *testing.T) {
 	})
 }
 
+func TestNoCheckpointCarriesAFarSlotPastThePace(t *testing.T) {
+	tell(t, func(s story) {
+		s.save(s.open(1), 1, usEast)
+		s.after(550*ms, func() { stopping(crash).strike(s.world, everyone, ms) })
+		s.leap(everyone, everyone)
+		s.checkInThePresent()
+	})
+}
+
 // The relays cannot tell this from having been down for an hour.
 func TestALeapAsEveryRelayStartsEndsNoAuction(t *testing.T) {
 	var breach error

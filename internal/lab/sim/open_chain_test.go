@@ -131,7 +131,7 @@ func TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay(t *testing.T) {
 	knownbug.Expect(t, "C15", breach)
 }
 
-// Only a quorum can open an auction, and a checkpoint has only those that are open.
+// Only a quorum can open an auction.
 func (s story) bidOnWhatALoneRelayHeard(restarts bool) (breach error) {
 	lone := s.voters(usEast)[0]
 	s.open(1)
@@ -152,9 +152,7 @@ func (s story) bidOnWhatALoneRelayHeard(restarts bool) (breach error) {
 }
 
 func TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart(t *testing.T) {
-	var breach error
-	tell(t, func(s story) { breach = s.bidOnWhatALoneRelayHeard(true) })
-	knownbug.Expect(t, "C15", breach)
+	tell(t, func(s story) { require.NoError(t, s.bidOnWhatALoneRelayHeard(true)) })
 }
 
 func TestAnAuctionThatOnlyALoneRelayHeardOpensWhenTheRestReturn(t *testing.T) {
