@@ -27,10 +27,11 @@ func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 }
 
 // SetWishes stores on a quorum a proposer's checked preferences for the branch that has a dependent root.
+// As in the chain's gossip, the first stand: a node that has restarted may pass on others, which the rest ignore.
 func (t *Table) SetWishes(ctx context.Context, slot auction.Slot, dependentRoot auction.Hash, r eth.Registration) error {
 	name := nameOf(r.Validator, dependentRoot)
-	if recipient, gasLimit, found := t.get(wishes, slot, name[:]); found && recipient == r.FeeRecipient && gasLimit == r.GasLimit {
-		return nil // every relay hears the same gossip
+	if _, _, found := t.get(wishes, slot, name[:]); found {
+		return nil
 	}
 	return t.put(ctx, newRecord(wishes, slot, name, r.FeeRecipient, r.GasLimit))
 }

@@ -1,0 +1,37 @@
+package preferences
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
+)
+
+func TestAProposersFirstPreferencesOnABranchStand(t *testing.T) {
+	n := replicatedtest.New(t, replicatedtest.Members)
+	var tables []*Table
+	for _, m := range replicatedtest.Members {
+		table, err := Open(func() auction.Slot { return 1 }, replicated.Config{Dir: t.TempDir(), Self: m.ID, Roster: n.Roster, Peers: n.Ports[m.ID]})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, table.Close()) })
+		tables = append(tables, table)
+	}
+	for _, table := range tables {
+		table.Refill(t.Context())
+	}
+
+	table := tables[0]
+	first := eth.Registration{Validator: auction.PublicKey{7}, FeeRecipient: eth.Address{1}, GasLimit: 1}
+	second := eth.Registration{Validator: first.Validator, FeeRecipient: eth.Address{2}, GasLimit: 2}
+	branch, other := auction.Hash{1}, auction.Hash{2}
+	require.NoError(t, table.SetWishes(t.Context(), 5, branch, first))
+	for root, want := range map[auction.Hash]eth.Registration{branch: first, other: second} {
+		require.NoError(t, table.SetWishes(t.Context(), 5, root, second))
+		got, _ := table.WishesOn(5, root, first.Validator)
+		require.Equal(t, want, got)
+	}
+}
