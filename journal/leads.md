@@ -8,7 +8,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - One `top_bid` frame was never sent after a reorg, on overloaded cores.
 - A relay that woke from a pause of 10 s took 1.8 s to rejoin and refused a signed block, on overloaded cores. Nine more pauses were clean.
 - After a pause of 9 s, a relay said `abandoned_parent` for a slot with no reorg, past its deadline.
-- With a beacon node 1 s late at every relay, a reorg and back gave a final `abandoned_parent` for the true head.
 - Gloas header requests that came over a third of a slot early took 200 to 450 ms, and some were then refused.
 - A follower failed one read of a registration near a move of seats. About 16,000 later reads were right.
 - A relay's own pause gave two prompt uploads `upload_timed_out`.
@@ -16,7 +15,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Read in the code
 
-- A Gloas proposer's second preferences on one branch may leave its auction with no header.
 - A leaver that is only cut off, and is added again, is told to restart while repair may need it. Repair and the change would then wait for each other.
 - A Gloas block that a node has imported but withheld would count as public in a report for slashing.
 - A pause makes the cores count as full for 3 s, which may delay a large bid's retry by 2 s.

@@ -17,3 +17,6 @@ were not worked on.
 **Cost.** None from this fix. [C1's](c1-first-node-hides-reorg.md) made one case worse than in 5c96102, which served in it: a backup node that leaves the true parent now costs the slot at every relay that lists it,
 and so everywhere if most regions share it (`TestAStrayBackupCostsNoSlot`, expected to fail). That cannot be undone. Each relay hears the same events and answers as when the backup has seen a true reorg and
 the first nodes are slow, and P3 forbids serving then. Waiting does not help, since nothing bounds how slow a node that answers may be. A backup that never had the true parent [costs nothing](c2-minority-parent.md).
+
+**A later attempt.** A build let a relay overrule its own node once a quorum had gone on announcing the parent for a second. It served in the test above, and so broke `P3-abandoned` there, and again at seed 1000000000232, the 233rd tried.
+No other wait would do. In one run the relay's node has strayed. In another it has seen a true reorg, and a quorum's nodes are late by more than the wait. The relay hears the same in both, and P3 forbids serving in the second. So no fix is possible.

@@ -28,11 +28,17 @@ A node's last announcement for a slot now shows that it builds on that payload w
 |---|---|---|
 | 1000003003164 | The wrong root above | Passes with that fix |
 | 1000003001248, 1000003008336 | A quorum's last word was a root that no block has. The check asked for the right auction, which P3 forbids | The check now asks only for what no quorum overrules |
-| 1000003010362 | The one relay that had heard the attributes crashed 400 ms later, before the auction opened | **Open**. It was excused for a while, and a second reader had that undone. Later changes have moved the seed. `TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart` is its story, and is expected to fail. Seed 1000007011511 at 687763b looks the same |
+| 1000003010362 | The one relay that had heard the attributes crashed 400 ms later, before the auction opened | Fixed for a voter, as told below. It was excused for a while, and a second reader had that undone. Later changes have moved the seed. Seed 1000007011511 at 687763b looks the same |
 | 300003531 | Checkpoints that began on slow disks were still being written a second after the fault, so no block could have claimed its slot | The check now counts such a voter as stuck until its write is done |
-| 1000003000575 | After a gap, a relay's node left a Gloas parent in a deep reorg and came back without announcing it. Its block is on the chain, but a tip does not say whether its doubt was of the block or of the payload, so it stands | **Open**, as [N25](n-fleeting-reorg.md) |
+| 1000003000575 | After a gap, a relay's node left a Gloas parent in a deep reorg and came back without announcing it. Its block is on the chain, but a tip does not say whether its doubt was of the block or of the payload, so it stands | Fixed, as [N25](n-fleeting-reorg.md) |
 
 **Asking and keeping.** No node can be asked for what a relay missed. The request for a node's pool of preferences was dropped from the Beacon API (pull request 608, and Lodestar's 9570).
 The one request that would show a payload's status, version 2 of `debug/fork_choice`, was still an open proposal (pull request 615).
-Open auctions are already in the checkpoint, and preferences on disk. That leaves an announcement that a lone relay holds until a quorum allows its slot. Keeping it was not built:
-a checkpoint's auctions open unchecked, so it needs a new field, or one node's far slot could [end every auction](n-far-slot.md).
+Open auctions are already in the checkpoint, and preferences on disk.
+
+**What a lone voter heard.** An announcement waits until a quorum allows its slot, and a restart used to lose it. It now goes into a new field of the checkpoint, and waits again in the next run.
+Only slots near the present are kept, since the next run has no pace, and one node's far slot could [end every auction](n-far-slot.md).
+`TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart` failed before the fix, and `TestNoCheckpointCarriesAFarSlotPastThePace` fails without that limit. A follower, or a machine that reboots, has no checkpoint, and still loses what it alone has heard.
+
+**What has no fix.** Take two runs in which every relay is down while the node sends different preferences, withdrawals or word of a payload. After the outage each request that the Beacon API has gives the same answer in both, so any guess is wrong in one of them.
+A guess would pay a wrong fee recipient or serve a withheld payload. Withdrawals alone could be worked out from a node's whole state, by a copy of the chain's rules, which is no small change.

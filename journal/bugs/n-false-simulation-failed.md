@@ -6,7 +6,7 @@
 
 **Cause.** Without the parent's gas limit a bid suits either registration, and the simulator was given the newer.
 
-**Fix.** Such a bid waits up to 2 s for the parent's gas limit, and then gets `unavailable`.
+**Fix.** Such a bid waits for the parent's gas limit until its auction is a second old, and then gets `unavailable`. [That refusal is by design](n-unchecked-gas-limit.md).
 
 **Test.** `TestAChangedGasLimitIsNotGuessedAt`.
 

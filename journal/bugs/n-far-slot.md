@@ -23,3 +23,9 @@ Then most clocks and most nodes together could still overrule the count, since t
 
 Counting on from the checkpoint was judged on paper. It would not help after a reboot, which is when clocks are likeliest to be wrong. In the first case it would take away the cure for a wrong count, which is a restart.
 In the second it would sell slots whose signed blocks then wait for those clocks, which is worse for a proposer than a refusal.
+
+**A later attempt.** A build counted on from network time at the relay's start, without waiting for a slot to open. The first test then passed, as its leap comes half a second after the start. But if the clocks were six slots behind at the start and were mended a second later,
+the current auction had still not opened three slots on, where today it has. Clocks that are wrong at boot are the likelier fault, so this was not kept. It would not help with a leap before the start either.
+
+No rule can serve in both runs of either pair. A relay that starts and finds clocks and nodes an hour on is in the first case, or has been down for an hour. One that finds its nodes ahead of the clocks is in the second, or has nodes that leapt.
+Only a window that can move back would end the need to choose, and votes and claims rest on its never doing so.

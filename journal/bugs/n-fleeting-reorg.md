@@ -6,11 +6,10 @@
 
 **Cause.** The reorg's depth put the parent in doubt. A tip does not say whether a doubt was of the block or of its payload, and after a gap only a new announcement clears one of the payload.
 
-**Fix.** None. This is **open**, and a refusal at that relay alone.
+**Fix.** A word now says whether its doubt is of the block, and whether it has no other ground. Such a doubt ends when the block is back, even after a restart. Any doubt of the payload, before or meanwhile, stands as it did.
 
-**Tests.** `TestAGloasParentOutlastsAGapAndAFleetingReorg` is expected to fail. Without the gap the story passes: `TestAGloasParentOutlastsAFleetingReorg`.
+**Tests.** `TestAGloasParentOutlastsAGapAndAFleetingReorg` failed before the fix. `TestWhichDoubtsEndWhenTheBlockIsBack` has the doubts that must stand. It was not shown on running relays.
 
 **Failed attempts.** None was built. Clearing the doubt whenever the feed has the block on its chain was judged on paper. It could also clear a true doubt of the payload, from an earlier run or from a node that has since died, and so help to serve an abandoned parent.
-A safe fix needs a stance of its own in the tip, which changes the wire format and the checkpoint.
 
-**Cost.** None.
+**Cost.** Two fields at the end of each word, on the wire and in the checkpoint. A doubt in an older checkpoint counts as one of the payload.

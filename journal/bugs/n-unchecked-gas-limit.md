@@ -20,3 +20,7 @@ A relay whose nodes are late takes the limit from a rival auction on the same pa
 **Cost.** With no simulator, a bid that has not reached the registered limit waits for some relay's node, until its auction is a second old, and then gets `unavailable`. The bids that its sender has on other parents wait meanwhile.
 With a simulator too, a bid gets `unavailable` if the proposer changes its gas limit during the auction and no node has given the parent after that second. Such a bid used to wait 2 s, with the same harm to its sender's others. No node can give the parent of a chain's first block, or one behind nine withheld payloads.
 A block that jumps to the registered limit while the parent's is unknown is invalid, and may still be saved: see [D12](d12-failed-payment.md).
+
+**Why the 503 stays.** Payload attributes do not carry the parent's gas limit, and a bid cannot vouch for it. With 60 million registered, a bid of 36,035,155 is right after a parent of 36,000,000 and wrong after one of 36,035,155, and until some node gives that block a relay hears the same in both runs.
+Taking the bid is the bug above, and a final refusal would be false. So this is the designed refusal, and breaks no promise. [The manual](../../docs/dev/chain.md#gas-limits) states it.
+`TestBidsWaitForAParentsGasLimitOnlyInItsAuctionsFirstSecond` and `TestAChangedGasLimitIsNotGuessedAt` show the 503, and that the same bid is taken once a node answers.
