@@ -36,8 +36,7 @@ func (g *Gossip) mayOpen(slot auction.Slot) bool {
 }
 
 func (g *Gossip) paceAllows(slot auction.Slot) bool {
-	h := g.host
-	return g.pace.slot == 0 || slot <= g.pace.expected(h)+leapSlots
+	return g.pace.slot == 0 || slot <= g.pace.expected(g.host)+leapSlots
 }
 
 // isTimely reports whether a slot is within one of that on sale, by network time, and is not ahead of the pace.

@@ -60,7 +60,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"no slot opens far ahead of the pace", Progress, "gossip/leap.go",
-		"slot <= g.pace.expected(h)+leapSlots", "true",
+		"slot <= g.pace.expected(g.host)+leapSlots", "true",
 	},
 	{
 		"nodes alone take no new relay to a far slot", Progress, "gossip/leap.go",
