@@ -32,7 +32,7 @@ A node's last announcement for a slot now shows that it builds on that payload w
 | 300003531 | Checkpoints that began on slow disks were still being written a second after the fault, so no block could have claimed its slot | The check now counts such a voter as stuck until its write is done |
 | 1000003000575 | After a gap, a relay's node left a Gloas parent in a deep reorg and came back without announcing it. Its block is on the chain, but a tip does not say whether its doubt was of the block or of the payload, so it stands | Fixed, as [N25](n-fleeting-reorg.md) |
 
-**Asking and keeping.** No node can be asked for what a relay missed. The request for a node's pool of preferences was dropped from the Beacon API (pull request 608, and Lodestar's 9570).
+**Asking and keeping.** At first no node could be asked for what a relay missed. The request for a node's pool of preferences was dropped from the Beacon API (pull request 608, and Lodestar's 9570).
 The one request that would show a payload's status, version 2 of `debug/fork_choice`, was still an open proposal (pull request 615).
 Open auctions are already in the checkpoint, and preferences on disk.
 
@@ -40,5 +40,8 @@ Open auctions are already in the checkpoint, and preferences on disk.
 Only slots near the present are kept, since the next run has no pace, and one node's far slot could [end every auction](n-far-slot.md).
 `TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart` failed before the fix, and `TestNoCheckpointCarriesAFarSlotPastThePace` fails without that limit. A follower, or a machine that reboots, has no checkpoint, and still loses what it alone has heard.
 
-**What has no fix.** Take two runs in which every relay is down while the node sends different preferences, withdrawals or word of a payload. After the outage each request that the Beacon API has gives the same answer in both, so any guess is wrong in one of them.
-A guess would pay a wrong fee recipient or serve a withheld payload. Withdrawals alone could be worked out from a node's whole state, by a copy of the chain's rules, which is no small change.
+**Preferences can now be asked for.** A tester of the clients (a model) found that the Beacon API has since gained `GET /eth/v1/beacon/proposer_preferences`. A relay now asks for that list whenever its stream opens, and checks each signature as it does an event's.
+`TestPreferencesThatCameWhileNobodyListenedAreAskedFor` failed before the fix. No real node has been tried. The cost is one request, and up to two epochs of signature checks, each time that the stream opens.
+
+**What is left.** No request gives a parent's withdrawals, short of a node's whole state and a copy of the chain's rules, so an auction that nobody heard stays lost.
+The same tester reports that version 2 of `debug/fork_choice` has been merged. That may end the refusal of a Gloas payload after gaps, and was not built: a misread status would serve a withheld payload, and there is no node here to try it on.

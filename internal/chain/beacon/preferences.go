@@ -20,6 +20,8 @@ const (
 	// Preferences have a stream of their own, since a node from before Gloas refuses any stream that
 	// names them. They come about once an epoch, so the attributes of each slot show that it is alive.
 	preferencesPath = "/eth/v1/events?topics=payload_attributes," + preferencesTopic
+	// knownPreferencesPath lists those of the coming slots, at the clients that have it.
+	knownPreferencesPath = "/eth/v1/beacon/proposer_preferences"
 	// preferencesWorkers bounds the preferences that are in hand for one node.
 	preferencesWorkers = 128
 	// preferencesEpochs is how far ahead proposers send them, and so how long a stream may go without any.
@@ -72,18 +74,25 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 	defer stream.Close()
 	var workers errgroup.Group
 	workers.SetLimit(preferencesWorkers)
+	take := func(signed []byte) {
+		workers.Go(func() error {
+			if err := c.onPreferences(ctx, f, signed, to); err != nil && ctx.Err() == nil {
+				c.logger.Warn("cannot use a proposer's preferences", "node", f.node.name, "error", err)
+			}
+			return nil
+		})
+	}
+	// This is after the stream has opened, so that none falls between.
+	go c.recallPreferences(listening, f, take)
 	patience := time.Duration(preferencesEpochs*c.network.SlotsPerEpoch+1) * c.network.SlotDuration //nolint:gosec // a small number
 	latest := time.Now()
 	err = readEvents(stream, func(topic string, data []byte) error {
 		heard()
 		if topic == preferencesTopic {
 			latest = time.Now()
-			workers.Go(func() error {
-				if err := c.onPreferences(ctx, f, data, to); err != nil && ctx.Err() == nil {
-					c.logger.Warn("cannot use a proposer's preferences", "node", f.node.name, "error", err)
-				}
-				return nil
-			})
+			var e struct{ Data json.RawMessage }
+			_ = json.Unmarshal(data, &e) // what is unreadable is reported as that by its worker
+			take(e.Data)
 		}
 		var problem error
 		if time.Since(latest) > patience {
@@ -95,12 +104,20 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 	return cmp.Or(context.Cause(listening), err)
 }
 
-func (c *Client) onPreferences(ctx context.Context, f *feed, data []byte, to Preferred) error {
-	var e struct{ Data json.RawMessage }
-	if err := json.Unmarshal(data, &e); err != nil {
-		return err
+// recallPreferences asks a node for those that it may have passed on while nobody listened.
+func (c *Client) recallPreferences(ctx context.Context, f *feed, take func(signed []byte)) {
+	var known []json.RawMessage
+	if err := f.node.get(ctx, knownPreferencesPath, &known); err != nil {
+		c.logger.Debug("a beacon node does not list proposer preferences", "node", f.node.name, "error", err)
+		return
 	}
-	preferences, err := eth.ParsePreferences(e.Data)
+	for _, signed := range known {
+		take(signed)
+	}
+}
+
+func (c *Client) onPreferences(ctx context.Context, f *feed, signed []byte, to Preferred) error {
+	preferences, err := eth.ParsePreferences(signed)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
@@ -81,6 +83,30 @@ func TestPreferencesOutlastALookupAndAStoreThatFail(t *testing.T) {
 		mended.Store(true)
 		viewAt(plan.Slot(4).Start)
 		require.True(t, stored.Load())
+	})
+}
+
+func TestPreferencesThatCameWhileNobodyListenedAreAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{Fork: "gloas"}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		missed, forged := ethtest.Preferences(plan.Network(), 20, 1), ethtest.Preferences(plan.Network(), 21, 1)
+		forged.Message.FeeRecipient[0]++
+		client, viewAt := follow(t, &wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/eth/v1/beacon/proposer_preferences" {
+				_ = json.NewEncoder(w).Encode(map[string]any{"version": "gloas", "data": []any{nil, struct{}{}, forged, missed}})
+				return
+			}
+			node.handler.ServeHTTP(w, r)
+		})})
+		var taken [32]atomic.Bool
+		go client.FollowPreferences(t.Context(), func(_ context.Context, slot auction.Slot, _ auction.Hash, _ eth.Registration) error {
+			taken[slot].Store(true)
+			return nil
+		})
+		viewAt(plan.Slot(2).Start)
+		require.True(t, taken[20].Load())
+		require.False(t, taken[21].Load())
 	})
 }
 
