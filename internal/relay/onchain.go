@@ -23,7 +23,6 @@ func (r *Relay) look(question delivery.Look) {
 	r.beacon.Look(question.Slot, question.Known, question.Support, func(held beacon.Held) {
 		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported, Enveloped: held.Enveloped}
 		if held.Block != nil && r.onChain.CheckOwnBid(held.Block) == nil {
-			r.beacon.NotePublic(held.Block)
 			unthrottled := func(_ context.Context, check func() error) error { return check() }
 			signed, err := r.authenticate(context.Background(), held.Block, unthrottled)
 			if err != nil {

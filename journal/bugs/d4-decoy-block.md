@@ -22,7 +22,18 @@ could report, and only if the winner has this network's bid, takes stake and has
 On running relays, with a mock that checks both signatures, all three reported such a proposer, and none did when the first block won. No chain that applies slashings has been run.
 The stake still pays if every relay that saw the first block restarts within two slots, if a reorg changes the winner later, or if no block includes the report in time.
 
-**Tests.** `TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake`, `TestABlockThatMayClaimItsSlotGoesToANodeInEveryRegion`,
+**A later find.** A tester of the clients (a model) took the stake with no report, on running relays. The loser was self-built, or was never a node's head, and relays noted only heads with their own bid.
+No payload had left, but nodes that have seen a rival refuse an envelope for good under `consensus_and_equivocation`, as the Beacon API demands. Three things changed.
+
+- A node that refuses is asked again with `consensus`, once it has heard over 80% of a committee vote for the block. The claim is untouched, so one payload leaves at most.
+- Every block that a look reads is noted, whoever built it.
+- If the winner takes the stake, a node is asked to list the slot's other blocks.
+
+Asking for `consensus` on a bare majority was judged on paper, and would leak. A proposer can split the votes, and the next proposer's boost adds 40% to the rival, so a block is safe only above 70%.
+The other 10% allows for one committee being a sample. The chain charges from 60%, so between 60% and 80% only the report saves the stake. None can be made if the nodes drop the loser
+without importing it: the Beacon API serves no such block. With a mock that honours the parameter, the winner of both cases got its envelope and the stake lost nothing. With two thirds of the votes no payload left, and all three relays reported.
+
+**Tests.** `TestANodeThatHasSeenARivalPublishesOnlyAnUnbeatableBlocksEnvelope`, `TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake`, `TestABlockThatMayClaimItsSlotGoesToANodeInEveryRegion`,
 `TestABlockThatNoNodeHoldsClaimsNothing` and `TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes`. The simulator fails an envelope for a block that no
 node holds, and has a mutant for it. `TestANodeThatRefusedABlockGetsItsEnvelopeOnceItHasTheVotes` covers the node that changes its mind.
 `TestTheBlockWithTheVotesGetsItsEnvelopeThoughAValidRivalCameFirst` is expected to fail.
@@ -31,5 +42,5 @@ node holds, and has a mutant for it. `TestANodeThatRefusedABlockGetsItsEnvelopeO
 have seen both blocks refuse the envelope. Giving up a claim that a quorum's nodes reject lets two payloads leave if those nodes only lag.
 
 **Cost.** For a block that a proposer sends, the claim now follows the node's import and does not overlap it. A Gloas auction closes only then.
-A validator that signs twice by accident is slashed too, if its second block takes the stake. Each relay makes one more look-up for a slot that is sold.
+A validator that signs twice by accident is slashed too, if its second block takes the stake. Each relay makes one more look-up for each slot, and another if its block takes the stake.
 Each block that a proposer sends crosses to every region, without its payload.

@@ -82,16 +82,29 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 		if time.Since(start) > within {
 			return auction.Unreachable, "it took the block too late for an envelope"
 		}
-		return n.postEnvelope(ctx, block, contents)
+		verdict, detail := n.postEnvelope(ctx, block, contents, "consensus_and_equivocation")
+		// A node that has seen a rival refuses for good, and the stake pays for a block that stays without its envelope.
+		if verdict == auction.Rejected && voted && n.isUnbeatable(ctx, block) && time.Since(start) <= within {
+			return n.postEnvelope(ctx, block, contents, "consensus")
+		}
+		return verdict, detail
 	})
 }
 
-func (n *node) postEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte) (auction.Verdict, string) {
+// isUnbeatable reports whether no rival can displace a block, and so leave its payload revealed for nothing.
+func (n *node) isUnbeatable(ctx context.Context, block *eth.SignedBlock) bool {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	sure, _ := n.hasVotes(ctx, block.Slot, block.Root, unbeatable) // the caller tries again
+	return sure
+}
+
+func (n *node) postEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, validation string) (auction.Verdict, string) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	header := sszHeader(block.Fork)
 	header.Set("Eth-Blob-Data-Included", "true")
-	verdict, detail := n.post(ctx, envelopesPath+"?broadcast_validation=consensus_and_equivocation", header, contents, func(answer *statusError) auction.Verdict {
+	verdict, detail := n.post(ctx, envelopesPath+"?broadcast_validation="+validation, header, contents, func(answer *statusError) auction.Verdict {
 		return n.judgeEnvelope(ctx, block.Root, answer)
 	})
 	if verdict == auction.Broadcast {

@@ -3,11 +3,13 @@ package beacon
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -107,6 +109,45 @@ func TestANodeThatRefusedABlockGetsItsEnvelopeOnceItHasTheVotes(t *testing.T) {
 			require.Equal(t, voted, held.Enveloped, "the relay tries again for as long as a look finds a node without it")
 		}
 	})
+}
+
+func TestANodeThatHasSeenARivalPublishesOnlyAnUnbeatableBlocksEnvelope(t *testing.T) {
+	const members = 20
+	for name, c := range map[string]struct {
+		votes   uint64
+		unvoted bool
+		slow    time.Duration
+		want    auction.Verdict
+	}{
+		"over four fifths":           {votes: 17, want: auction.Broadcast},
+		"four fifths":                {votes: 16, want: auction.Rejected},
+		"a bare majority":            {votes: 11, want: auction.Rejected},
+		"no votes were asked for":    {votes: members, unvoted: true, want: auction.Rejected},
+		"they were counted too late": {votes: members, slow: lookTimeout * 3 / 4, want: auction.Rejected},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			block := &eth.SignedBlock{Fork: eth.Gloas, Root: publishedRoot}
+			mux := http.NewServeMux()
+			mux.Handle("GET /eth/v1/node/version", cannedAnswer{200, `{"data":{"version":"Lighthouse/v1"}}`})
+			mux.Handle("POST /eth/v2/beacon/blocks", cannedAnswer{status: 200})
+			mux.HandleFunc("GET /eth/v1/beacon/states/head/committees", func(w http.ResponseWriter, _ *http.Request) {
+				time.Sleep(c.slow)
+				fmt.Fprintf(w, `{"data":[{"validators":[%s"0"]}]}`, strings.Repeat(`"1",`, members-1))
+			})
+			mux.HandleFunc("POST "+envelopesPath, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Query().Get("broadcast_validation") != "consensus" {
+					cannedAnswer{400, `envelope rejected: InternalError("Slashable")`}.ServeHTTP(w, r)
+				}
+			})
+			n := (&wire{handler: mux}).node()
+			for attester := range c.votes {
+				n.heard.add(vote{Attester: attester, Data: voteData{block.Slot, common.Hash(block.Root)}}, block.Slot)
+			}
+			client := &Client{feeds: []*feed{newFeed(n)}}
+			verdict, _ := client.PublishEnvelope(t.Context(), block, []byte("envelope"), lookTimeout/2, !c.unvoted)
+			require.Equal(t, c.want, verdict, name)
+		})
+	}
 }
 
 func TestTheParentsGasLimitIsFoundAcrossTheForkAndPastAWithheldPayload(t *testing.T) {

@@ -35,6 +35,9 @@ func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, fou
 			go func() {
 				defer looking.Store(false)
 				if held, err := n.look(c.network, slot, known, support); err == nil {
+					if held.Block != nil {
+						c.NotePublic(held.Block) // whoever built it, it is evidence against a rival that takes the stake
+					}
 					found(held)
 				} else if !hasStatus(err, http.StatusNotFound) {
 					c.logger.Warn("cannot tell what a beacon node holds for the slot", "node", n.name, "slot", slot, "error", err)
@@ -58,7 +61,7 @@ func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Has
 	case !slices.Contains(known, held.Root):
 		held.Block, err = n.signedBlock(ctx, network, held.Root)
 	case support && !held.Enveloped:
-		held.Supported, err = n.hasVotes(ctx, slot, held.Root)
+		held.Supported, err = n.hasVotes(ctx, slot, held.Root, majority)
 	}
 	return held, err
 }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -66,10 +68,15 @@ func (c *Client) reportRival(ctx context.Context, n *node, block *eth.SignedBloc
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	won, err := n.header(ctx, fmt.Sprint(block.Slot))
-	if err != nil || won.root == block.Root {
+	switch {
+	case err != nil:
 		return err
-	} else if won.slot != block.Slot {
+	case won.slot != block.Slot:
 		return errNoBlock
+	case won.root == block.Root && block.TakesStake() && checkOwn(block) == nil:
+		return c.noteSideBlocks(ctx, n, block)
+	case won.root == block.Root:
+		return nil
 	}
 	rival, err := n.signedBlock(ctx, c.network, won.root)
 	if err != nil || rival.ProposerIndex != block.ProposerIndex || !rival.TakesStake() || checkOwn(rival) != nil {
@@ -90,4 +97,23 @@ func (c *Client) reportRival(ctx context.Context, n *node, block *eth.SignedBloc
 		return nil // another has reported it, or it will never pass
 	}
 	return err
+}
+
+// noteSideBlocks finds the rivals of a slot's winner that were never the node's head. Some clients list none.
+func (c *Client) noteSideBlocks(ctx context.Context, n *node, winner *eth.SignedBlock) error {
+	var listed []struct{ Root common.Hash }
+	if err := n.get(ctx, fmt.Sprint("/eth/v1/beacon/headers?slot=", winner.Slot), &listed); err != nil && !hasStatus(err, http.StatusNotFound) {
+		return err
+	}
+	for _, header := range listed {
+		if root := auction.Hash(header.Root); root != winner.Root {
+			side, err := n.signedBlock(ctx, c.network, root)
+			if err != nil {
+				return err
+			} else if side.Slot == winner.Slot {
+				c.NotePublic(side)
+			}
+		}
+	}
+	return nil
 }

@@ -20,19 +20,42 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+// holdingBoth is a node with two blocks for slot 8. If it reorgs, the first is its head until the slot ends.
+func holdingBoth(network *eth.Network, first, won ethtest.BeaconBlock, reorgs bool) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /eth/v1/beacon/headers/8", func(w http.ResponseWriter, _ *http.Request) {
+		head := won
+		if reorgs && network.SlotAt(time.Now()) <= 8 {
+			head = first
+		}
+		fmt.Fprintf(w, `{%s,"root":"%s","header":{"message":{"slot":"8"}}}}`, heldOnChain, head.Root())
+	})
+	for root, block := range map[auction.Hash]ethtest.BeaconBlock{first.Root(): first, won.Root(): won} {
+		mux.Handle("GET "+blocksPath+root.String(), cannedAnswer{200, string(block.SSZ())})
+	}
+	return mux
+}
+
 func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 	for name, c := range map[string]struct {
 		same, unstaked, foreign, enveloped bool
-		proposer                           int
-		failures, reports                  int32
+		// The loser was the head for a while, or the node only lists it. Otherwise the relay gave it to the node.
+		head, listed      bool
+		proposer          int
+		failures, reports int32
 	}{
-		"it takes the stake":       {reports: 1},
-		"the node fails at first":  {failures: 2, reports: 3},
-		"the same block won":       {same: true},
-		"it has its envelope":      {enveloped: true},
-		"it takes no stake":        {unstaked: true},
-		"it has another's bid":     {foreign: true},
-		"another validator has it": {proposer: 1},
+		"it takes the stake":              {reports: 1},
+		"the node fails at first":         {failures: 2, reports: 3},
+		"the loser was the head":          {head: true, reports: 1},
+		"the loser is only listed":        {listed: true, reports: 1},
+		"only the winner is listed":       {listed: true, same: true},
+		"it is listed, with its envelope": {listed: true, enveloped: true},
+		"another validator's is listed":   {listed: true, proposer: 1},
+		"the same block won":              {same: true},
+		"it has its envelope":             {enveloped: true},
+		"it takes no stake":               {unstaked: true},
+		"it has another's bid":            {foreign: true},
+		"another validator has it":        {proposer: 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			network := ethtest.Network(eth.Gloas, time.Now(), 12*time.Second)
@@ -48,9 +71,10 @@ func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 			}
 
 			var reports atomic.Int32
-			mux, root := http.NewServeMux(), won.Root()
-			mux.Handle("GET /eth/v1/beacon/headers/8", cannedAnswer{200, fmt.Sprintf(`{%s,"root":"%s","header":{"message":{"slot":"8"}}}}`, heldOnChain, root)})
-			mux.Handle("GET "+blocksPath+root.String(), cannedAnswer{200, string(won.SSZ())})
+			mux, root := holdingBoth(network, first, won, c.head), won.Root()
+			if c.listed {
+				mux.Handle("GET /eth/v1/beacon/headers", cannedAnswer{200, fmt.Sprintf(`{"data":[{"root":"%s"},{"root":"%s"}]}`, root, first.Root())})
+			}
 			if c.enveloped {
 				mux.Handle("GET "+envelopesPath+"/"+root.String(), cannedAnswer{200, string(root[:])})
 			}
@@ -75,9 +99,13 @@ func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 				}
 				return nil
 			})
-			block, err := eth.ParseBeaconBlock(network, first.SSZ(), true)
-			require.NoError(t, err)
-			client.NotePublic(block)
+			if c.head || c.listed {
+				client.Look(8, nil, false, func(Held) {})
+			} else {
+				block, err := eth.ParseBeaconBlock(network, first.SSZ(), true)
+				require.NoError(t, err)
+				client.NotePublic(block)
+			}
 			time.Sleep(time.Until(network.SlotStart(20)))
 			require.Equal(t, c.reports, reports.Load(), name)
 		})

@@ -30,6 +30,17 @@ const (
 	maxVotes = 1 << 18
 )
 
+// share is a percentage of a committee.
+type share int
+
+const (
+	majority share = 50
+	// A rival block has the other votes, and the next proposer can add 40% to them. So a block needs over 70%, and the rest allows for the sample.
+	unbeatable share = 80
+)
+
+func (s share) isExceeded(votes, members int) bool { return 100*votes > int(s)*members }
+
 type voteData struct {
 	Slot auction.Slot `json:"slot,string"`
 	Root common.Hash  `json:"beacon_block_root"`
@@ -111,20 +122,20 @@ func (c *Client) listenToVotes(ctx context.Context, n *node) error {
 	})
 }
 
-func (n *node) hasVotes(ctx context.Context, slot auction.Slot, root auction.Hash) (bool, error) {
+func (n *node) hasVotes(ctx context.Context, slot auction.Slot, root auction.Hash, over share) (bool, error) {
 	block := voteData{slot, common.Hash(root)}
-	heard, unheard := n.heardMost(ctx, block)
+	heard, unheard := n.heardMost(ctx, block, over)
 	if heard {
 		return true, nil
 	}
-	pooled, unpooled := n.pooledMost(ctx, block)
+	pooled, unpooled := n.pooledMost(ctx, block, over)
 	if pooled {
 		return true, nil
 	}
 	return false, errors.Join(unheard, unpooled)
 }
 
-func (n *node) heardMost(ctx context.Context, block voteData) (bool, error) {
+func (n *node) heardMost(ctx context.Context, block voteData, over share) (bool, error) {
 	var fullest uint64
 	counts := n.heard.byCommittee(block)
 	for committee, count := range counts {
@@ -137,10 +148,10 @@ func (n *node) heardMost(ctx context.Context, block voteData) (bool, error) {
 	}
 	var committees []struct{ Validators []string }
 	err := n.get(ctx, fmt.Sprintf("/eth/v1/beacon/states/head/committees?slot=%d&index=%d", block.Slot, fullest), &committees)
-	return len(committees) == 1 && 2*counts[fullest] > len(committees[0].Validators), err
+	return len(committees) == 1 && over.isExceeded(counts[fullest], len(committees[0].Validators)), err
 }
 
-func (n *node) pooledMost(ctx context.Context, block voteData) (bool, error) {
+func (n *node) pooledMost(ctx context.Context, block voteData, over share) (bool, error) {
 	var pool struct {
 		Data []struct {
 			Committees string        `json:"committee_bits"`
@@ -165,7 +176,7 @@ func (n *node) pooledMost(ctx context.Context, block voteData) (bool, error) {
 		if all, err := voters.Or(committees[aggregate.Committees]); err == nil {
 			voters = all
 		}
-		if committees[aggregate.Committees] = voters; 2*voters.Count() > voters.Len() {
+		if committees[aggregate.Committees] = voters; over.isExceeded(int(voters.Count()), int(voters.Len())) {
 			return true, nil
 		}
 	}

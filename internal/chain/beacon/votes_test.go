@@ -45,7 +45,7 @@ func TestABlockHasTheVotesOfMostOfOneCommittee(t *testing.T) {
 		for _, v := range c.heard {
 			n.heard.add(v, ours.Slot)
 		}
-		got, err := n.hasVotes(t.Context(), ours.Slot, auction.Hash(ours.Root))
+		got, err := n.hasVotes(t.Context(), ours.Slot, auction.Hash(ours.Root), majority)
 		require.NoError(t, err, name)
 		require.Equal(t, c.want, got, name)
 	}
