@@ -24,7 +24,8 @@ type topMerge struct {
 type sentTop struct {
 	rank   auction.Rank
 	source int
-	at     time.Time
+	// at is when it was sent, and made is when it came top at its relay.
+	at, made time.Time
 	// seen has every bid that any relay has given for the slot and parent.
 	seen map[auction.Rank]bool
 }
@@ -47,8 +48,8 @@ func (m *topMerge) newSource() func(builder.TopBid) {
 			m.sent[key] = &sentTop{source: source, seen: map[auction.Rank]bool{}}
 		}
 		last := m.sent[key]
-		if last.source == source || rank.Beats(&last.rank) || last.fallsTo(rank, given[key]) {
-			last.rank, last.source, last.at = *rank, source, time.Now()
+		if last.source == source || rank.Beats(&last.rank) || last.fallsTo(rank, given[key], top.Time) {
+			last.rank, last.source, last.at, last.made = *rank, source, time.Now(), top.Time
 			m.changed(top)
 		}
 		given[key], last.seen[*rank] = rank, true
@@ -56,10 +57,11 @@ func (m *topMerge) newSource() func(builder.TopBid) {
 }
 
 // fallsTo tells a relay that is behind from the first to serve a new auction on the same parent hash. Before is its last frame, or nil.
-func (s *sentTop) fallsTo(now, before *auction.Rank) bool {
+func (s *sentTop) fallsTo(now, before *auction.Rank, made time.Time) bool {
 	fell := before != nil && before.Beats(now)
 	if s.seen[*now] {
 		return fell && *before == s.rank
 	}
-	return fell && !before.Beats(&s.rank) || time.Since(s.at) >= catchUpTime
+	// A frame may have been held up on its way, and a relay's clock may be ahead, so both times must agree.
+	return fell && !before.Beats(&s.rank) || min(time.Since(s.at), made.Sub(s.made)) >= catchUpTime
 }

@@ -16,7 +16,8 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 		relay int
 		wei   uint64
 	}
-	pause := frame{relay: -1}
+	// Frames that follow a stall were made before it.
+	pause, stall := frame{relay: -1}, frame{relay: -2}
 	for name, c := range map[string]struct {
 		frames []frame
 		want   []uint64
@@ -26,6 +27,8 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 		"one falls after the others":      {[]frame{{0, 50}, {1, 50}, {0, 10}, {0, 60}, {1, 10}, {1, 60}}, []uint64{50, 10, 60}},
 		"the slower relay goes back":      {[]frame{{0, 10}, {1, 10}, {0, 60}, {1, 60}, {1, 10}}, []uint64{10, 60, 10}},
 		"one is seconds late":             {[]frame{{0, 10}, {0, 20}, {0, 30}, pause, {1, 10}, {1, 20}, {1, 30}}, []uint64{10, 20, 30}},
+		"one stream stalls":               {[]frame{{0, 10}, {1, 10}, {0, 30}, stall, {1, 20}, {1, 25}, {1, 30}, {1, 40}}, []uint64{10, 30, 40}},
+		"its first frame stalls":          {[]frame{{0, 30}, stall, {1, 20}, {1, 30}}, []uint64{30}},
 		"a new relay has a new auction":   {[]frame{{0, 30}, pause, {1, 5}, {1, 7}}, []uint64{30, 5, 7}},
 		"one is still on the old auction": {[]frame{{0, 30}, {1, 30}, {0, 5}, {1, 40}, {1, 5}}, []uint64{30, 5, 40, 5}},
 	} {
@@ -33,12 +36,15 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 			var got, want []auction.Value
 			m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value) }}
 			relays := []func(builder.TopBid){m.newSource(), m.newSource()}
+			made := time.Now()
 			for _, f := range c.frames {
-				if f == pause {
-					time.Sleep(2 * catchUpTime)
+				if f == pause || f == stall {
+					if time.Sleep(2 * catchUpTime); f == pause {
+						made = time.Now()
+					}
 					continue
 				}
-				relays[f.relay](builder.TopBid{Value: auction.Wei(f.wei)})
+				relays[f.relay](builder.TopBid{Time: made, Value: auction.Wei(f.wei)})
 			}
 			for _, wei := range c.want {
 				want = append(want, auction.Wei(wei))

@@ -1,0 +1,15 @@
+# A gateway's `top_bid` fell when one relay's stream stalled
+
+**Found by** a tester of the clients (a model), on running relays.
+
+**How it showed.** The connection that carried one relay's top bids stalled for 1.7 s during a burst. The subscriber was then sent 130 and 111, and that relay's whole backlog.
+
+**Cause.** The merge took any new frame that arrived a second after the last one sent, as the first of a new auction. Relays skip different leaders, so a stalled stream has frames that look new.
+
+**Fix.** The frame must also have come top at its relay a second after the last one did at its own (`gateway/topmerge.go`).
+
+**Test.** `TestMergedTopBidsFallOnlyForANewAuction` has two stalls.
+
+**Failed attempts.** Dropping a frame that rises from its relay's last was judged on paper. It misses a stall of an auction's first frame, and can freeze a new auction whose first frame was dropped.
+
+**Cost.** The rule compares two relays' clocks. One that is a second ahead, and also stalls, can still replay beaten bids. One that is behind is slower to show a new auction on the same parent hash, if it gave nothing for the old one.
