@@ -2,6 +2,7 @@ package validation
 
 import (
 	"context"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -33,7 +34,7 @@ func (p *Pipeline) fetch(ctx context.Context, job Job, arrived func(payload.Piec
 	}
 	go func() {
 		defer close(rest.ended)
-		if rest.pieces, rest.err = verifyAndFetch(ctx, p.Network, job.Offer, arrived); rest.err == nil {
+		if rest.pieces, rest.err = verifyAndFetch(ctx, p.Network, job.Offer, time.Now, arrived); rest.err == nil {
 			job.Received()
 		}
 	}()

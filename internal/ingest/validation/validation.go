@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	uploadLimit = 2 * time.Second
+	uploadLimit, uploadStep = 2 * time.Second, 200 * time.Millisecond
 	// What a core spends on reading and hashing a byte, on keeping a piece of any size, and on a blob's proofs.
 	byteCost, pieceCost, blobCost = 10 * time.Nanosecond, 3 * time.Microsecond, 15 * time.Millisecond
 )
@@ -146,13 +146,35 @@ func checkingCost(took time.Duration, pieces payload.Payload) time.Duration {
 	return min(took, perBid+time.Duration(len(pieces))*perPiece+time.Duration(pieces.Size())*perByte)
 }
 
-func verifyAndFetch(ctx context.Context, network *eth.Network, offer *ingest.Offer, arrived func(payload.Piece)) (p payload.Payload, err error) {
+// limitUpload ends a context once the relay has run for uploadLimit. It counts steps, and
+// leaves out one that overran, since the upload may have lain unread while the relay was paused.
+func limitUpload(ctx context.Context, now func() time.Time) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	var count func(left time.Duration)
+	count = func(left time.Duration) {
+		began := now()
+		time.AfterFunc(uploadStep, func() {
+			if took := now().Sub(began); took < 2*uploadStep {
+				left -= took
+			}
+			if left <= 0 {
+				cancel()
+			} else if ctx.Err() == nil {
+				count(left)
+			}
+		})
+	}
+	count(uploadLimit)
+	return ctx, cancel
+}
+
+func verifyAndFetch(ctx context.Context, network *eth.Network, offer *ingest.Offer, now func() time.Time, arrived func(payload.Piece)) (p payload.Payload, err error) {
 	ctx, cancel := context.WithTimeout(ctx, web.BodyTimeout)
 	defer cancel()
 	verify := func() error { return offer.Trace.Verify(network) }
 	// The wait for a signature check is the relay's own, so it takes none of the builder's time.
 	fetch := func(ctx context.Context, from func(context.Context, func(payload.Piece)) (payload.Payload, error)) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, uploadLimit)
+		ctx, cancel := limitUpload(ctx, now)
 		defer cancel()
 		p, err = from(ctx, arrived)
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -174,6 +175,35 @@ func TestTinyPiecesAreNotCheap(t *testing.T) {
 	}
 	_, work, _ := w.Run(t.Context(), Job{Offer: &ingest.Offer{Trace: s.Trace, Authenticated: true, Fetch: fetch}})
 	require.Greater(t, work, 50*time.Millisecond)
+}
+
+func TestAPauseIsNotChargedToAnUpload(t *testing.T) {
+	w, s := newWorld(t), submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0))
+	for name, c := range map[string]struct {
+		pause, upload time.Duration
+		want          error
+	}{
+		"slow":                {upload: uploadLimit + time.Millisecond, want: context.Canceled},
+		"just in time":        {upload: uploadLimit - time.Millisecond},
+		"the relay is paused": {pause: uploadLimit, upload: uploadLimit + uploadStep/2},
+		"it stalls as well":   {pause: uploadLimit, upload: 2 * uploadLimit, want: context.Canceled},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pausedAt := time.Now().Add(uploadStep / 2)
+			now := func() time.Time {
+				if time.Now().After(pausedAt) {
+					return time.Now().Add(c.pause)
+				}
+				return time.Now()
+			}
+			fetch := func(ctx context.Context, _ func(payload.Piece)) (payload.Payload, error) {
+				wait.For(ctx, c.upload)
+				return nil, ctx.Err()
+			}
+			_, err := verifyAndFetch(t.Context(), w.Network, &ingest.Offer{Trace: s.Trace, Authenticated: true, Fetch: fetch}, now, nil)
+			require.Equal(t, c.want, err, name)
+		})
+	}
 }
 
 func TestAPauseIsNotChargedAsWork(t *testing.T) {
