@@ -42,6 +42,21 @@ func TestANewcomerThatRunsFollowsACorrectedPlan(t *testing.T) {
 	n.bid(t, tokyo, n.nextAuction().Final(), 100)
 }
 
+// It is heard only for repair once it has left, so no peer can tell it that it has been added.
+func TestALeaverThatRunsComesBackWhenItIsAddedAgain(t *testing.T) {
+	n := startRegistered(t)
+	n.nextAuction()
+	sh, m := &shell{t: t, dir: n.Dir, temp: t.TempDir()}, n.Roster.Relays[tokyo]
+	sh.write("half.toml", sh.run(fmt.Sprintf("keys --name %s --region %s --address %s --key-file %[1]s/keys.toml", m.Name, m.Region, m.Address)))
+	sh.write("roster.toml", sh.run("roster next --remove tokyo-1"))
+	n.awaitRoster(t, 2, usEast, usWest, euWest, euNorth)
+
+	sh.write("roster.toml", sh.run("roster next half.toml"))
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Ready && s.Roster.Version == 3 && s.Roster.Note == "" })
+	n.breakNow(t, scenario.Kill, "us-west-1", "eu-north-1") // so that a quorum needs its vote
+	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}
+
 // newKeys writes a relay's next keys beside its present ones, and returns their public half.
 func newKeys(sh *shell, m config.Member) string {
 	return sh.run(fmt.Sprintf(

@@ -15,7 +15,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Read in the code
 
-- A leaver that is only cut off, and is added again, is told to restart while repair may need it. Repair and the change would then wait for each other.
 - A Gloas block that a node has imported but withheld would count as public in a report for slashing.
 - A pause makes the cores count as full for 3 s, which may delay a large bid's retry by 2 s.
 - A slot's story may say `delivered` for a block that never became any node's head, if the next slot builds on a late block that was never one of this slot's parents.

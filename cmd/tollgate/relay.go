@@ -26,12 +26,17 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	cores.Claim(setup.RelaysOnMachine())
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
 	for {
-		if err = relay.Run(ctx, setup, version(), log); !errors.Is(err, relay.ErrRestart) {
+		err = relay.Run(ctx, setup, version(), log)
+		restart, again := errors.AsType[*relay.RestartError](err)
+		if !again {
 			return err
 		}
 		log.Info("restarting", "because", err)
 		if setup, err = config.LoadSetup(c.Config); err != nil {
 			return err
+		}
+		if restart.ID != nil {
+			setup.Self.ID = *restart.ID
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -42,12 +43,22 @@ func (r *Relay) reloadRoster() {
 	r.log.Info("roster reloaded", "listed", len(next.Builders), "blocked", len(next.Blocked))
 }
 
-// awaitCorrection returns ErrRestart once the roster file is one that only a start can take up.
-func (r *Relay) awaitCorrection(ctx context.Context) error {
+// awaitCorrection returns a RestartError once the relay needs an id or a first roster that only a start can give it.
+func (r *Relay) awaitCorrection(ctx context.Context) (err error) {
 	for range wait.Every(ctx, filewatch.Poll) {
-		var restart bool
-		if r.driver.inspect(func(l *membership.Epochs, _ node.Time) { restart = l.NeedsRestart() }); restart {
-			return ErrRestart
+		misdialled, alone := r.transport.Misdialled(time.Now())
+		r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
+			switch id, recalled := l.NeedsOldID(misdialled); {
+			case l.NeedsRestart():
+				err = &RestartError{Because: "the roster file was corrected before this relay had served"}
+			case l.NeedsNewID(alone):
+				err = &RestartError{Because: "this relay has been added again, and its peers call only its new id"}
+			case recalled:
+				err = &RestartError{Because: "this relay's peers still call it by its old id", ID: &id}
+			}
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

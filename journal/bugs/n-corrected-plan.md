@@ -9,7 +9,7 @@ so no peer would talk to it and the new roster took over without that voter. Fou
 
 **Fix.** Such a relay starts again by itself, in the same process. That is so only if it has no place in a roster in force, or its network has never run, so a wrong file cannot restart a relay that serves.
 
-**Tests.** `TestANewcomerThatRunsFollowsACorrectedPlan` failed without the fix. `TestOnlyARelayThatHasYetToServeRestartsForACorrectedFile` has the cases. The tester's case of the plan passes.
+**Tests.** `TestANewcomerThatRunsFollowsACorrectedPlan` failed without the fix. `TestOnlyARelayThatHasYetToServeRestartsForACorrectedFile` has the cases. It was later seen to fail with the fix taken out, and with each of the fix's conditions, two of which needed new cases. The tester's case of the plan passes.
 In its case of the founders the network now starts on the corrected file. That case still failed, since one founder had met another in the moment between their restarts, and said so for a minute in its status.
 
 **A fault of the fix.** A tester of it (a model) added a leaver again while repair still needed it. It restarted under its new id, so repair and the change waited for each other.

@@ -24,22 +24,6 @@ func (l *Epochs) install(file *File) {
 	l.takeUpWanted()
 }
 
-// NeedsRestart reports whether a relay that has yet to serve can take up the installed file only by starting again.
-// That is a newcomer whom a corrected file gives another id, or a founder whose first roster was corrected.
-func (l *Epochs) NeedsRestart() bool {
-	for id, key := range l.installed.Keys {
-		if key != l.config.Key {
-			continue
-		}
-		// A leaver's copies are asked for under its old id, until the next change is agreed.
-		source := func(former Former) bool { return l.candidate() != nil && former.Keys[l.config.Node.Self] == key }
-		member := slices.ContainsFunc(l.list, func(t *epoch) bool { return t.decided() && t.node != nil || slices.ContainsFunc(t.Former, source) })
-		draft := !l.founded && l.installed.Replaces == 0 && l.latest() != nil && l.latest().Replaces == 0
-		return l.installed.Fingerprint != l.config.Installed.Fingerprint && (draft || !member && id != l.config.Node.Self)
-	}
-	return false
-}
-
 // wanted returns the roster that should take over next, if any. Seats move first, since that is
 // soon done, and an operator's file may wait for days. One that the network has left behind changes nothing.
 func (l *Epochs) wanted() *File {

@@ -1,14 +1,12 @@
 package membership
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -128,19 +126,4 @@ func TestWordOfARosterSaysWhichOneItReplaced(t *testing.T) {
 	l.retire()
 	require.Len(t, l.list, 1)
 	assert.False(t, l.list[0].Untraced)
-}
-
-func TestARelayThatMissedItsRemovalAndIsAddedAgainSaysToRestart(t *testing.T) {
-	again := fileOf(3)
-	again.Keys = map[roster.RelayID][32]byte{1: {1}, 2: {2}, 3: {}}
-	l := start(t, Config{Installed: fileOf(1), Saved: []Record{{Document: []byte{1}, Recovery: recovery.Record{Witness: true}}}})
-	assert.NotContains(t, l.Progress(node.Time{Mono: time.Minute}).Note, "restart it")
-	l.Step(node.Time{}, Installed{File: again})
-	assert.Contains(t, l.Progress(node.Time{Mono: time.Minute}).Note, "under a new id: restart it")
-
-	var breach error
-	if l.Step(node.Time{Mono: time.Minute}, node.Tick{}); !l.NeedsRestart() {
-		breach = errors.New("it waits for an operator")
-	}
-	knownbug.Expect(t, "N15", breach)
 }

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -76,7 +75,7 @@ func (l *Epochs) explain(now node.Time) string {
 		return fmt.Sprintf("this voter's disk is empty or a copy, so it waits to hear from %s: start them, or if they are gone for good, see `tollgate recover --help`%s",
 			waiting.namesOf(waiting.node.WaitsFor()), l.rekeyedNote(waiting))
 	case now.Mono-l.answeredAt > strandedAfter && l.hasAnotherID():
-		return fmt.Sprintf("no voter answers, and version %d lists this relay under a new id: restart it", file.Version)
+		return fmt.Sprintf("no voter answers, and version %d lists this relay under a new id: it restarts by itself once its peers call only that one, so check the links", file.Version)
 	case now.Mono-l.answeredAt > strandedAfter:
 		return "no voter answers: check the links, and ask another member whether this relay is in the current roster"
 	case l.stranger != 0 && now.Mono-l.strangerAt < strangerMemory:
@@ -99,12 +98,6 @@ func (l *Epochs) explain(now node.Time) string {
 		return fmt.Sprintf("the installed file (version %d, %v) is not the roster in force, and is ignored: install a copy of that one, or make its successor with `tollgate roster next`", file.Version, file.Fingerprint)
 	}
 	return l.silenceNote(now, latest)
-}
-
-// hasAnotherID reports whether the installed file has this relay's key under an id that this run cannot take.
-func (l *Epochs) hasAnotherID() bool {
-	_, listed := l.installed.Keys[l.config.Node.Self]
-	return !listed && slices.Contains(slices.Collect(maps.Values(l.installed.Keys)), l.config.Key)
 }
 
 // rekeyedNote is for the voters of an old roster that are awaited there, and may already run on their next keys.

@@ -22,7 +22,9 @@ type mismatch struct {
 func (p *peer) noteMismatch(g greeting) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.mismatch = mismatch{g.version, time.Now()}
+	if p.mismatch = (mismatch{g.version, time.Now()}); g.version == WireVersion {
+		p.unopened.extend(p.mismatch.at)
+	}
 }
 
 // knock sends a packet that no session opens, to which a relay of any version replies with a hello.

@@ -44,3 +44,26 @@ func TestAFailedHelloCountsOnlyWhileThePeerIsNotHeard(t *testing.T) {
 	b.bob.answerGreeting(forged)
 	require.Empty(t, b.bob.Mismatches())
 }
+
+func TestPacketsForAnotherIDAreTimed(t *testing.T) {
+	b, began := newBench(t), time.Now()
+	misdialled := func(seconds time.Duration) []time.Duration {
+		lasted, alone := b.bob.Misdialled(began.Add(seconds * time.Second))
+		return []time.Duration{lasted / time.Second, alone / time.Second}
+	}
+	_, s := b.greet(1)
+	for second := range time.Duration(13) {
+		packet := b.say(s, "it is me")
+		if second != 8 {
+			packet[len(packet)-1]++
+		}
+		b.bob.receivePacket(packet, began.Add(second*time.Second))
+		if second == 7 {
+			require.Equal(t, []time.Duration{7, 7}, misdialled(7))
+		}
+	}
+	require.Equal(t, []time.Duration{12, 4}, misdialled(14))
+	require.Equal(t, []time.Duration{0, 0}, misdialled(17))
+	b.bob.nudge(b.bob.peer(0), began.Add(20*time.Second))
+	require.Equal(t, []time.Duration{0, 0}, misdialled(20))
+}
