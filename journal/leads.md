@@ -9,7 +9,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - A relay that woke from a pause of 10 s took 1.8 s to rejoin and refused a signed block, on overloaded cores. Nine more pauses were clean.
 - After a pause of 9 s, a relay said `abandoned_parent` for a slot with no reorg, past its deadline.
 - Gloas header requests that came over a third of a slot early took 200 to 450 ms, and some were then refused.
-- A follower failed one read of a registration near a move of seats. About 16,000 later reads were right.
 - A relay's own pause gave two prompt uploads `upload_timed_out`.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
 
@@ -18,3 +17,8 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - A Gloas block that a node has imported but withheld would count as public in a report for slashing.
 - A pause makes the cores count as full for 3 s, which may delay a large bid's retry by 2 s.
 - A slot's story may say `delivered` for a block that never became any node's head, if the next slot builds on a late block that was never one of this slot's parents.
+
+## Explained
+
+- A follower failed one read of a registration near a move of seats. Two followers then made 4,133 reads through eight moves, while the registration kept changing. None was out of date, and 30 got 503:
+  29 within about 0.2 s of a move's agreement, and one 2.8 s after it, at the follower that had just got the seat. A voter that has accepted a successor [refuses the old roster's calls](../docs/dev/records.md#what-a-relay-acts-on), as it must.

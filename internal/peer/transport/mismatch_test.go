@@ -47,17 +47,17 @@ func TestAFailedHelloCountsOnlyWhileThePeerIsNotHeard(t *testing.T) {
 
 func TestPacketsForAnotherIDAreTimed(t *testing.T) {
 	b, began := newBench(t), time.Now()
-	misdialled := func(seconds time.Duration) []time.Duration {
-		lasted, alone := b.bob.Misdialled(began.Add(seconds * time.Second))
+	misdialled := func(seconds int) []time.Duration {
+		lasted, alone := b.bob.Misdialled(began.Add(time.Duration(seconds) * time.Second))
 		return []time.Duration{lasted / time.Second, alone / time.Second}
 	}
 	_, s := b.greet(1)
-	for second := range time.Duration(13) {
+	for second := range 13 {
 		packet := b.say(s, "it is me")
 		if second != 8 {
 			packet[len(packet)-1]++
 		}
-		b.bob.receivePacket(packet, began.Add(second*time.Second))
+		b.bob.receivePacket(packet, began.Add(time.Duration(second)*time.Second))
 		if second == 7 {
 			require.Equal(t, []time.Duration{7, 7}, misdialled(7))
 		}
