@@ -57,7 +57,51 @@ On 40 it went from 24 to 75 ms ([the runs](../cost-of-fixes.md#with-the-echo)).
 
 It ended the split, but one ordinary fault then made every relay refuse. `TestVotersFollowTheLiving` failed in the whole test run. Its first four slots, in which a region loses two voters of three,
 broke P5 in 6 of 34 runs with the echo and in none of 24 without. In each, most or all relays refused the same date. A tester (a model) had already seen up to 11% of dates refused on a bare quorum, which 15308b9 only reduced.
-The likely cause is that a voter doubts an attempt as soon as any one issuer is overdue, even if live issuers then store the bid, and so echoes it late. Keeping that doubt for each issuer is the next thing to try.
+
+**The echo was tried again, with a doubt for each issuer, and was not landed.** The simulator was given that fault: three regions of three voters, 70 to 175 ms apart, of which us-east loses two.
+In each of 60 runs every relay is asked for 130 dates. It showed two causes.
+
+1. A dead coordinator made every voter doubt the whole attempt. A retry then stored the bid elsewhere, and all echoed it late.
+2. Holding marks back for 70 ms left too little of a request's 180 ms to give up on the dead coordinator.
+
+A voter now kept its doubt for each issuer. It echoed in time if it had the final stamps of undoubted issuers that make the step, and otherwise went by the whole attempt. The least doubt among bounds that are not final would be unsafe, since the silent issuer may have stamped.
+An issuer that a retry adds was doubted up to the last mark given before its news. That closes a gap in the first echo's argument, which no run has shown: a peer that knows nothing of the retry can prove the moments before a slow issuer's bound.
+
+| Refusals of 54,600, simulated | A bid every 200 ms | Every 25 ms |
+|---|---|---|
+| No echo (d4389a9) | 626 | 2,095 |
+| The first echo | 2,190 | 6,573 |
+| A doubt for each issuer | 1,177 | 6,336 |
+| That, with marks held back for 45 ms | 680 | 3,066 |
+| That, with none held back | 642 | 2,126 |
+
+Over three layouts, with one or two voters lost, the doubt for each issuer cut the refusals for a late echo from 4,262 to 104. So the first cause is proved, and has a fix.
+But running relays on a busy machine, whose links ran 10 to 50 ms late at p99, then echoed late for live issuers. Each row is the first four slots of the end-to-end test, alternating with d4389a9. The machine's load varied, so compare only within a row.
+
+| Build, each with a doubt for each issuer | Runs that broke P5 | Beside it, with no echo | Refusals | Beside it |
+|---|---|---|---|---|
+| Marks held back for 35 ms | 7 of 12 | 0 of 12 | 60 | 6 |
+| For 70 ms | 4 of 12 | 0 of 12 | 17 | 4 |
+| For 100 ms | 5 of 12 | 0 of 12 | 21 | 4 |
+| For 35 ms, and every stamp up to 60 ms later | 2 of 12 | 2 of 12 | 16 | 8 |
+| For 50 ms, with that margin | 6 of 12 | 2 of 12 | 28 | 8 |
+| The last build: none held back, and a margin only for a far quorum | 12 of 30 | 2 of 30 | 64 | 17 |
+| The same, with the cores overloaded | 23 of 30 | 17 of 30 | 222 | 73 |
+
+A margin on every stamp put bid-to-everywhere's p99 at 277 ms, where `TestKestrelBurstReachesEveryRelay` allows 250. The last build's margin was the way to the issuer's nearest quorum, less 30 ms.
+It passed the tests of the core and the simulator, with run 3 among them, 6,000 fresh seeds, half of them dense, and the testers' cases of two winners and of [a row that is too high](t11-recorded-value.md).
+But [S7](s7-overload.md)'s command refused 31 of 12,684 headers, beside 0 of 12,710. And 45 of its 64 refusals above were because a better bid had fallen due, beside 5 of 17. The margin is the likely cause of those.
+
+**Why it failed.** On a bare quorum 175 ms apart, a voter must choose when to stop waiting for an issuer, and that choice then takes 88 ms and some gossip to reach the others. Three limits share the same slack.
+
+| Choice | What is refused |
+|---|---|
+| Stop waiting early | About 100 ms of dates, at every relay, whenever a live issuer's word is a little late |
+| Stop waiting late | The dates just after a dead issuer's bound, since a request waits only 180 ms |
+| Stamp later, to make room for both | Dates for which P2's 400 ms runs out first, since a relay there is already about 300 ms stale |
+
+Without the echo a relay gives up by its own clock, 120 ms after the bound, and needs no room for the journey. No setting that was tried refused as little, so no small fix is left.
+A redesign might gain the 30 to 60 ms that gossip takes, if voters pushed their marks, echoes and freshness as those change. That was not built. Nor has it been shown that no fix exists: the echo is one, at the price of these refusals.
 
 **Tests.** `TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff` fails without either of the first two parts, and `TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews` without the third. `TestTheFirstMarksAfterAStallDoNotShowThatAnIssuerIsDead` covers the fourth. `TestVoidMomentsSpreadAndAreNeverProvedAgain`,
 `TestAStepThatChangesNoProvedMomentVoidsNothing` and `TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes` cover voiding. `TestOneWinnerThoughAnIssuerIsCutOffAsItStamps` is run 3, and is expected to fail.

@@ -43,6 +43,11 @@ A block that is bid again at once after the death is still recorded at 9.
 
 A fourth came with [C11's echo](c11-two-winners-for-a-date.md): a bid is then served only once a quorum has it in its registers, so the survivors can tell whether a silent relay could have known of it.
 The tester's case of a block that is bid again at once after a death passed. It went when the echo was taken out.
+It passed again with the second echo, which refused too many headers to be landed.
+
+No fix is possible in the recording alone. Without an echo a voter has the higher bid from `Valid` and the receipts, which need no answer, and may serve it until it is stale.
+The survivors get the same messages from a relay that was killed before that bid as from one that could only listen, and served it. They write one row for both, and it is wrong in one.
+So a relay would have to be heard by a quorum before it serves the bid, and that is the echo. Asking it only of a block's second value was considered and not built: the relay may never have heard of the first, which the higher bid replaces in gossip.
 
 **Cost.** Every staged bid is served later, by the way to its holders and a sync: 26 to 63 ms in six simulated runs on Kestrel's links, with a simulator that takes up to 150 ms. The published figures are from before this.
 A row's value can rise once, when a cut heals. A look-up's reply has one more field, which is set only if the block may have several bids, and takes about 20 bytes for each peer.
