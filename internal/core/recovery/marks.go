@@ -14,6 +14,9 @@ type Marks struct {
 	peers map[roster.RelayID]auction.Slot
 	// inherited has the peers whose mark was made under an earlier key.
 	inherited map[roster.RelayID]bool
+	// heardOf is the highest slot that a peer knows of under a roster in which this relay is no witness.
+	// Where it is one, a higher mark of its own would hide a snapshot.
+	heardOf auction.Slot
 }
 
 // NewMarks returns marks that know of nothing.

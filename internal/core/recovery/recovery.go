@@ -204,7 +204,9 @@ func (r *Recovery) MayBePutBack() bool {
 // Heard takes in a peer's State, all the rest of which has been merged.
 func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
 	report := &state.Recovery
-	r.heardOf = max(r.heardOf, report.Newest)
+	if r.heardOf = max(r.heardOf, report.Newest); !r.record.Witness {
+		r.marks.heardOf = max(r.marks.heardOf, r.heardOf)
+	}
 	if !r.host.Self.Voter || !r.host.Roster.Votes(peer) || peer == r.host.Self.ID {
 		return
 	}
@@ -271,7 +273,7 @@ func (r *Recovery) Save() {
 }
 
 // Renew notes that a new or restored folder is up to date, so that what peers remember of an earlier one is not held against it.
-func (r *Recovery) Renew() { r.marks.own = max(r.marks.own, r.newest(), r.heardOf) }
+func (r *Recovery) Renew() { r.marks.own = max(r.marks.own, r.newest(), r.heardOf, r.marks.heardOf) }
 
 // Saved reports that a record is synced to disk.
 func (r *Recovery) Saved(record Record) {

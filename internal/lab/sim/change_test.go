@@ -15,14 +15,20 @@ import (
 // Any of the spares can be followers from the start.
 func smallCoop(t *testing.T, followers ...roster.RelayID) *world {
 	t.Helper()
+	return coopOf(t, []roster.RelayID{0, 2, 4}, followers...)
+}
+
+// coopOf has a region of two relays for each voter.
+func coopOf(t *testing.T, voters []roster.RelayID, followers ...roster.RelayID) *world {
+	t.Helper()
 	sideBySide(t)
 	s := shape{slotDuration: 2 * time.Second, linkPercent: 50}
-	for site := range 3 {
+	for site := range voters {
 		s.regions = append(s.regions, region{site: site, voters: 1, followers: 1})
 	}
 	w := newWorld(s, newDice(1), Trace{})
 	w.rosters = rosters{changing: true}
-	w.found(append(w.votersOnly(0, 2, 4), w.followersOnly(followers...)...))
+	w.found(append(w.votersOnly(voters...), w.followersOnly(followers...)...))
 	w.startAll()
 	w.runUntil(0)
 	t.Cleanup(func() { assert.Empty(t, w.violations) })

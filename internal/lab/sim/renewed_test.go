@@ -2,11 +2,13 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // restoreACandidatesVoter has relay 1 save slots under a roster that stays a candidate, and then come back
@@ -42,6 +44,26 @@ func TestAJoinersRestoredDiskIsNoSnapshotThoughNoAuctionHasOpenedSince(t *testin
 	w.runFor(2 * settleTime)
 	require.True(t, w.relays[1].recordOf(candidate).Recovery.Witness)
 	w.stop(w.relays[1], powerLoss, ms)
+	w.runFor(settleTime)
+	assert.Empty(t, w.violations)
+}
+
+// It becomes the candidate's witness before any peer has told it of a slot under that roster.
+func TestAWipedDiskIsNoSnapshotThoughItStartsWithTheNextRosterInstalled(t *testing.T) {
+	w := coopOf(t, []roster.RelayID{0, 2, 4, 6, 8})
+	w.passSlots(2)
+	w.stop(w.relays[8], crash, longestFault) // so that it is slow to vote under the first roster
+	r, candidate := w.relays[2], w.successor(1, 2, 4, 6, 8)
+	w.rebuild(r, time.Second)
+	r.installed = candidate
+	for range 200 {
+		if w.runFor(10 * ms); r.recordOf(candidate).Recovery.Witness {
+			break
+		}
+	}
+	require.True(t, r.recordOf(candidate).Recovery.Witness)
+	w.stop(r, powerLoss, ms)
+	w.installAt(candidate, 4)
 	w.runFor(settleTime)
 	assert.Empty(t, w.violations)
 }
