@@ -330,3 +330,19 @@ An unread bid that is beaten in the served auction may still be meant for a riva
 That bid could not have won. The refusal's text blames the parent, though another auction on it was being served.
 
 With all three changes, 1,000 seeds from 440,000,000 and 2,000 dense ones from 1,000,042,000,000 passed. Before `lostItsAuction` was added, so did 1,500 from 410,000,000, and 1,000 that were made to have only slow disks.
+
+### A second reading of those changes
+
+Another reader (a model), who had written none of them, read bcfad61, 0a201cb, 59c3791 and three refitted cases. The cases were read, and not run again.
+
+| Change | Verdict |
+|---|---|
+| bcfad61 | Stricter. Every old assertion is kept or implied, and the shares are now numbers in the test, so a changed constant fails it |
+| A stuck disk | Stricter. It needs all that the old excuse did, and more |
+| The operator's command | Stricter. It is given in fewer runs, and never sooner |
+| `lostItsAuction` | Within the old excuse, which covered any slot with two parents while a quorum had news. It is wider than its reason, as it does not ask whether the bid was unread or beaten |
+| A quorum is elsewhere | Stricter, but for one case. A head that was left in a deep reorg of a later slot also excused a slot with one parent, which the old form judged. The old condition of two parents is back beside the new one |
+| 59c3791 | It changes no check, and but for that case it describes the two commits truly |
+| `known-6` | As strict. The row must have exactly the value that was signed, and the control must still get the higher bid. The cut-off relay need no longer serve that bid, which was the bug |
+| `first-slot-split` | Weaker, because the fix requires it. If version 3 takes over, every old check runs. If not, one side must deliver and the other refuse. It no longer reaches an agreed roster whose first slot is far ahead, which only the repository's tests of K9 cover |
+| `upgrade` | As strict for a release with an older format. The marker is read before the new release starts, and any error in reading it demands the refusal. A release that wrote format 3 itself is not checked at that step |

@@ -52,7 +52,7 @@ func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool 
 			return false
 		}
 		for head, leftAt := range r.process.view.formerHeads {
-			if leftAt > w.now-staleLimit && displaces(head) {
+			if leftAt > w.now-staleLimit && displaces(head) && len(w.chain.parents[key.Slot]) > 1 {
 				return true
 			}
 		}
