@@ -45,3 +45,10 @@ Only slots near the present are kept, since the next run has no pace, and one no
 
 **What is left.** No request gives a parent's withdrawals, short of a node's whole state and a copy of the chain's rules, so an auction that nobody heard stays lost.
 The same tester reports that version 2 of `debug/fork_choice` has been merged. That may end the refusal of a Gloas payload after gaps, and was not built: a misread status would serve a withheld payload, and there is no node here to try it on.
+
+**Three more seeds** failed `available` at d4389a9.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 1000010055757, 1000010076284 | The voters that had heard an announcement crashed before a quorum let them open its auction | They pass at d4389a9 with only ec632a8 added, and meet the same faults |
+| 1000010016999 | Every relay had had a gap, so the Gloas parent was refused, as above. One voter's node then announced it again, and the check demanded it of another region less than 30 ms later, which is less than the link takes | The refusal is the open one. That it was reported is a fault of `canVouch`, which dates the new announcement by one from before the restart. The check was left as it is, and later changes have moved the seed |
