@@ -31,6 +31,8 @@ type Config struct {
 	Dir  string
 	// Format, if set, is stored under the key "format". Open refuses a database that has another.
 	Format string
+	// Earlier, if set, is a format that is opened as it is, and marked as Format.
+	Earlier string
 	// Blank, if set with Format, is a key that a new database is given, even if the process dies as it is made.
 	Blank string
 	// Options tunes Pebble. Its FS, if set, replaces the operating system's files.
@@ -184,6 +186,8 @@ func (d *DB) checkFormat(db *pebble.DB) error {
 				return err
 			}
 		}
+		return db.Set([]byte(formatKey), []byte(d.config.Format), pebble.Sync)
+	case d.config.Earlier != "" && string(format) == d.config.Earlier:
 		return db.Set([]byte(formatKey), []byte(d.config.Format), pebble.Sync)
 	}
 	return fmt.Errorf("the folder is in format %s, but this version of Tollgate reads format %s: upgrade, or remove the folder to refill it from peers", format, d.config.Format)

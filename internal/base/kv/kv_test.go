@@ -92,6 +92,22 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	require.NoError(t, get(open(t, disk), 1))
 }
 
+func TestAnEarlierFormatOpensWholeAndIsThenRefusedByItsOwnVersion(t *testing.T) {
+	disk := vfs.NewMem()
+	db := open(t, disk)
+	require.NoError(t, set(db, 1))
+	require.NoError(t, db.Close())
+
+	newer := configFor(disk)
+	newer.Format, newer.Earlier = "2", "1"
+	db, err := kv.Open(newer)
+	require.NoError(t, err)
+	require.NoError(t, get(db, 1))
+	require.NoError(t, db.Close())
+	_, err = kv.Open(configFor(disk))
+	require.ErrorContains(t, err, "in format 2, but this version of Tollgate reads format 1")
+}
+
 // Pebble would start a new database there, and replay the old log without the old tables.
 func TestADatabaseThatHasLostItsMarkerIsGivenUpWhole(t *testing.T) {
 	disk := vfs.NewMem()

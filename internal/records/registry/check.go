@@ -66,11 +66,11 @@ func (r *Registry) checkFew(entries []*entry, signatures *tally) {
 	now, ready := r.config.Now(), sync.OnceValue(r.config.Ready)
 	ties := map[*entry]*auction.Refusal{}
 	for _, e := range entries {
-		held, known := r.Get(e.Validator)
+		held, known, hasMark := r.get(e.Validator)
 		if e.known, e.isNew = known, !known || e.Timestamp > held.Timestamp; e.isNew {
 			e.refusal = checkTimestamp(e.Timestamp, now, ready)
-		} else {
-			ties[e] = checkTie(*e.Registration, held)
+		} else if hasMark { // otherwise what is held may be a write that failed, and a quorum decides
+			ties[e], e.hasMark = checkTie(*e.Registration, held), held == *e.Registration
 		}
 		if e.differs = !known || held != *e.Registration; e.refusal == nil && e.differs {
 			changed = append(changed, e)
@@ -95,8 +95,8 @@ func checkTimestamp(timestamp uint64, now time.Time, ready func() error) *auctio
 
 // checkTie refuses a change that has no later timestamp to show for it. If the last
 // to arrive won, anyone could replay the first, since registrations are public.
-func checkTie(offered, held eth.Registration) *auction.Refusal {
-	if offered.Timestamp != held.Timestamp || offered == held {
+func checkTie(sent, held eth.Registration) *auction.Refusal {
+	if sent.Timestamp != held.Timestamp || sent == held {
 		return nil
 	}
 	return auction.Refuse(auction.Malformed, "fee recipient %s and gas limit %d are already registered with this timestamp: sign the change with a later one",

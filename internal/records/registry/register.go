@@ -38,6 +38,8 @@ type entry struct {
 	known, isNew bool
 	// differs is set unless the relay held this very registration.
 	differs bool
+	// hasMark is set if it held this very one, with the mark.
+	hasMark bool
 	refusal *auction.Refusal
 }
 
@@ -48,9 +50,9 @@ func (r *Registry) Register(ctx context.Context, batch Batch) error {
 		batch.Accepted = func(auction.PublicKey, bool) {}
 	}
 	var entries []*entry
-	record := make([]byte, 0, eth.RegistrationSize)
+	record := make([]byte, 0, eth.RegistrationSize+1)
 	for i := range batch.Entries {
-		if e := &batch.Entries[i]; r.table.IsDurable(e.Append(record)) {
+		if e := &batch.Entries[i]; r.table.IsDurable(marked(*e, record)) {
 			batch.Accepted(e.Validator, false)
 		} else {
 			entries = append(entries, &entry{Registration: e, index: i})
@@ -83,7 +85,7 @@ func unrefused(entries []*entry) []*entry {
 	return slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.refusal != nil })
 }
 
-// checkTies asks a quorum before anything is written. A rival that is once stored anywhere may win the merge.
+// checkTies asks a quorum before anything is written. A rival that is once stored anywhere may beat a record with no mark.
 func (r *Registry) checkTies(ctx context.Context, entries []*entry) error {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.differs })
 	keys := make([][]byte, len(entries))
@@ -93,7 +95,7 @@ func (r *Registry) checkTies(ctx context.Context, entries []*entry) error {
 	found, err := r.table.Lookup(ctx, keys)
 	for _, e := range entries {
 		if record := found[string(e.Validator[:])]; record != nil {
-			held, _ := eth.ParseRegistration(record) // the table has checked its length
+			held, _ := parse(record) // the table has checked its length
 			e.refusal = checkTie(*e.Registration, held)
 		}
 	}
@@ -105,15 +107,23 @@ func (r *Registry) save(ctx context.Context, entries []*entry) error {
 	if err := r.checkTies(ctx, entries); err != nil {
 		return err
 	}
-	entries = unrefused(entries)
+	unmarked := slices.DeleteFunc(unrefused(entries), func(e *entry) bool { return e.hasMark })
+	if err := r.put(ctx, unmarked, offered); err != nil {
+		return err
+	}
+	return r.put(ctx, unrefused(entries), marked)
+}
+
+// put writes to a quorum, and refuses the entries that lose a tie there.
+func (r *Registry) put(ctx context.Context, entries []*entry, encode func(eth.Registration, []byte) []byte) error {
 	records := make([][]byte, len(entries))
 	for i, e := range entries {
-		records[i] = e.SSZ()
+		records[i] = encode(*e.Registration, make([]byte, 0, eth.RegistrationSize+1))
 	}
 	instead, err := r.table.Put(ctx, records)
 	held := map[auction.PublicKey]eth.Registration{}
 	for _, record := range instead {
-		winner, _ := eth.ParseRegistration(record) // the table has checked its length
+		winner, _ := parse(record) // the table has checked its length
 		held[winner.Validator] = winner
 	}
 	for _, e := range entries {

@@ -67,7 +67,7 @@ func New(config Config) (*Registry, error) {
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	table, err := replicated.Open(replicated.Config{
 		Name: "registrations", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers, Group: config.Group,
-		Key: keyOf, Merge: newer, Remember: 1 << 20, Writable: config.Writable, Options: options, Logger: config.Logger,
+		Format: "2", Key: keyOf, Merge: newer, Remember: 1 << 20, Writable: config.Writable, Options: options, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -78,15 +78,20 @@ func New(config Config) (*Registry, error) {
 
 // Get returns a validator's newest registration that this relay holds.
 func (r *Registry) Get(validator auction.PublicKey) (eth.Registration, bool) {
+	registration, known, _ := r.get(validator)
+	return registration, known
+}
+
+func (r *Registry) get(validator auction.PublicKey) (_ eth.Registration, known, hasMark bool) {
 	record, err := r.table.Get(validator[:])
 	if err != nil {
 		r.config.Logger.Error("cannot read a registration", "validator", validator, "error", err)
 	}
 	if record == nil {
-		return eth.Registration{}, false
+		return eth.Registration{}, false, false
 	}
-	registration, err := eth.ParseRegistration(record)
-	return registration, err == nil
+	registration, err := parse(record)
+	return registration, err == nil, isMarked(record)
 }
 
 // Confirm makes Get return, for a few validators, nothing older than what a quorum had confirmed maxAge before the call.
@@ -108,7 +113,7 @@ func (r *Registry) Lookup(ctx context.Context, validator auction.PublicKey) (eth
 	} else if record == nil {
 		return eth.Registration{}, auction.Refuse(auction.Unregistered, "no registration found for validator %s", validator)
 	}
-	return eth.ParseRegistration(record)
+	return parse(record)
 }
 
 // Yield checks signatures on only one core for a while, to leave the rest to a burst of bids.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -85,7 +86,11 @@ func requireRefusal(t *testing.T, code auction.Code, err error) {
 func TestMergeRuleIsCommutativeAssociativeAndIdempotent(t *testing.T) {
 	// Few timestamps and recipients make ties common.
 	from := func(x uint8) []byte {
-		return eth.Registration{Timestamp: uint64(x%3)<<8 | uint64(x/3%2), FeeRecipient: eth.Address{x / 6 % 3}}.SSZ()
+		r := eth.Registration{Timestamp: uint64(x%3)<<8 | uint64(x/3%2), FeeRecipient: eth.Address{x / 6 % 3}}
+		if x/18%2 == 0 {
+			return marked(r, nil)
+		}
+		return offered(r, nil)
 	}
 	require.NoError(t, quick.Check(func(x, y, z uint8) bool {
 		a, b, c := from(x), from(y), from(z)
@@ -230,4 +235,60 @@ func TestTimestampsGoByNetworkTime(t *testing.T) {
 	requireRefusal(t, auction.Malformed, c.register(t, 0, registration(1, ownClock, 'a')))
 	r.config.Ready = func() error { return auction.NoMajority }
 	requireRefusal(t, auction.Unavailable, c.register(t, 0, registration(1, ownClock, 'a')))
+}
+
+func TestARivalThatFailedNeverReplacesAConfirmedRegistration(t *testing.T) {
+	for _, resend := range []bool{false, true} {
+		c, failed, want := newCluster(t), registration(0, 1, 'z'), registration(0, 1, 'a')
+		// Relay 5 is cut off between its look-up and its write.
+		c.SetDown(true, 0, 1, 2, 4)
+		require.Error(t, c.relays[5].put(t.Context(), []*entry{{Registration: &failed}}, offered))
+		require.True(t, holds(c.relays[5], failed))
+		c.SetDown(false, 0, 1, 2, 4)
+		c.SetDown(true, 5)
+		require.NoError(t, c.register(t, 0, want))
+		c.Settle(t)
+		c.SetDown(false, 5)
+		if resend {
+			require.NoError(t, c.register(t, 5, want))
+		}
+		requireRefusal(t, auction.Malformed, c.register(t, 5, failed))
+		for _, r := range c.relays {
+			require.NoError(t, r.table.Pull(t.Context(), 5))
+			require.NoError(t, r.Confirm(t.Context(), []auction.PublicKey{want.Validator}, 0))
+			require.True(t, holds(r, want), "relay %d", r.config.Self)
+		}
+	}
+}
+
+func TestARegistrationOfFormatOneKeepsItsTimestamp(t *testing.T) {
+	c, old := newCluster(t), registration(0, 1, 'm')
+	c.SetDown(true, 5)
+	_, err := c.relays[0].table.Put(t.Context(), [][]byte{old.SSZ()})
+	require.NoError(t, err)
+	c.Settle(t)
+	for _, feeRecipient := range []byte{'a', 'z'} {
+		requireRefusal(t, auction.Malformed, c.register(t, 5, registration(0, 1, feeRecipient)))
+		requireRefusal(t, auction.Malformed, c.register(t, 0, registration(0, 1, feeRecipient)))
+	}
+	require.NoError(t, c.register(t, 0, old))
+	require.NoError(t, c.register(t, 5, old))
+	requireEventuallyHeld(t, old, c.relays...)
+}
+
+func TestOfTwoRivalsOnTheirWayAtOnceTheConfirmedOneStays(t *testing.T) {
+	c, want, rival := newCluster(t), registration(0, 1, 'a'), registration(0, 1, 'z')
+	first, second := []*entry{{Registration: &want}}, []*entry{{Registration: &rival}}
+	// Both look-ups have found nothing, and the two requests now take turns.
+	for _, encode := range []func(eth.Registration, []byte) []byte{offered, marked} {
+		require.NoError(t, c.relays[4].put(t.Context(), unrefused(first), encode))
+		require.NoError(t, c.relays[5].put(t.Context(), unrefused(second), encode))
+	}
+	got, err := c.relays[0].Lookup(t.Context(), want.Validator)
+	require.NoError(t, err)
+	var breach error
+	if first[0].refusal == nil && got != want {
+		breach = errors.New("a confirmed registration was replaced by one with the same timestamp")
+	}
+	knownbug.Expect(t, "T7", breach)
 }

@@ -15,7 +15,7 @@ import (
 
 // The database holds:
 //
-//	"format"            formatVersion
+//	"format"            formatVersion, or Config.Format
 //	"PARTIAL"           while the copy is not whole: the roster that it joins, or zero or nothing
 //	"CARRIES"           the Serial of the last roster under which it was settled
 //	"tally"             package kv's count of the writes

@@ -44,6 +44,8 @@ type Config struct {
 
 	// The rest is optional.
 
+	// Format replaces format 1 for a table that has records which earlier versions cannot read. It must read theirs.
+	Format string
 	// Index adds keys of the owner's own to the batch that changes a record. Before is nil for a new key.
 	Index func(batch *pebble.Batch, before, after []byte) error
 	// Claims are keys of the owner's own that say what the database has. They are deleted when it may have lost anything.
@@ -101,7 +103,8 @@ func Open(config Config) (t *Table, err error) {
 	}
 	t.reachedAt.Store(new(time.Now()))
 	t.db, err = kv.Open(kv.Config{
-		Name: config.Name, Dir: config.Dir, Format: formatVersion, Blank: partialKey, Opened: t.loading(), Damaged: t.damaged, Logger: config.Logger,
+		Name: config.Name, Dir: config.Dir, Format: cmp.Or(config.Format, formatVersion), Earlier: formatVersion,
+		Blank: partialKey, Opened: t.loading(), Damaged: t.damaged, Logger: config.Logger,
 		Options: cmp.Or(config.Options, &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64}),
 	})
 	if err != nil {
