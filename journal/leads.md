@@ -11,6 +11,9 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - Gloas header requests that came over a third of a slot early took 200 to 450 ms, and some were then refused.
 - A relay's own pause gave two prompt uploads `upload_timed_out`.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
+- With one voter on a much shorter `retention`, a query of received bids that took 3.3 s across a cut got 200 without an acknowledged bid. 240 aimed queries were right.
+  The code allows it: `ledger.gather` reads its own rows first and the others' up to 3 s later. A bid that repair copies to a voter already read, and that retention then deletes at one not yet read, is in no reply.
+  `holdingFor` disowns deleted slots only after a full disk, so that voter still counts. Disowning them always would refuse queries of expired slots, and those with no slot, whenever a voter is down.
 
 ## Read in the code
 
