@@ -102,6 +102,18 @@ func TestARelayThatMissedABlockInACutSavesNoBidOfThatBuilder(t *testing.T) {
 	n.offerInTime(t, tokyo, n.plainBid).requireRefusal(t, auction.BuilderNotAllowed)
 }
 
+func TestARelayThatMissedABlockInACutServesNoBidOfThatBuilder(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=12s")
+	parent := n.nextAuction().Final()
+	n.bid(t, tokyo, parent, 100)
+
+	heal := n.breakNow(t, scenario.Cut, "tokyo")
+	n.builders(t, usEast, "block %s", firstBuilder.Public())
+	time.Sleep(3500 * time.Millisecond) // long enough for a read of the list to fail
+	require.NoError(t, heal())
+	n.insist(t, tokyo, headerPath(parent), sszType, nil).requireRefusal(t, auction.BuilderNotAllowed)
+}
+
 func TestAnInvalidWinningBlockSuspendsItsBuilderEverywhere(t *testing.T) {
 	n := startRegistered(t, "chain.slot_length=6s")
 	parent := n.nextAuction().Final()

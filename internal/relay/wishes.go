@@ -106,13 +106,16 @@ func (r *Relay) knowsWishes(slot auction.Slot) bool {
 	return !r.network.InGloas(slot) || r.preferences.IsSlotConfirmed(slot, wishesAge)
 }
 
-func (r *Relay) awaitWishes(ctx context.Context, slot auction.Slot) error {
+// awaitTables brings the tables that a header rests on up to date.
+func (r *Relay) awaitTables(ctx context.Context, slot auction.Slot) error {
 	ctx, cancel := context.WithTimeout(ctx, wishesLimit)
 	defer cancel()
-	if r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge) != nil {
+	bans := make(chan error, 1)
+	go func() { bans <- r.builders.Refresh(ctx) }()
+	if !r.knowsWishes(slot) && r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge) != nil {
 		return auction.Refuse(auction.Unavailable, "too few regions answered to know the proposer's payment cap")
 	}
-	return nil
+	return <-bans
 }
 
 // keepWishesKnown reads a quorum while proposers ask for bids, so that they need not wait for that.

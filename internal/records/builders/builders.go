@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -49,6 +51,10 @@ type List struct {
 	// confirmedAt is a moment before which the book has every confirmed decision. failing is set if the last attempt to move it failed.
 	confirmedAt atomic.Pointer[time.Time]
 	failing     atomic.Bool
+	// tryingSince is when the first attempt since the last success began, or nil.
+	tryingSince atomic.Pointer[time.Time]
+	// refreshing has the requests that cannot wait for the next read share one.
+	refreshing singleflight.Group
 	// imports is used only by Run.
 	imports *importer
 	// work wakes Run.

@@ -2,6 +2,7 @@ package builders
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -44,10 +46,18 @@ type relay struct {
 type network struct {
 	*replicatedtest.Network
 	relays []*relay
+	// followerCut fails every call to or from the follower.
+	followerCut atomic.Bool
 }
 
 func start(t *testing.T) *network {
 	n := &network{Network: replicatedtest.New(t, replicatedtest.Members)}
+	n.Cross = func(_ context.Context, from, to roster.RelayID) error {
+		if n.followerCut.Load() && (from == replicatedtest.Follower || to == replicatedtest.Follower) {
+			return errors.New("cut")
+		}
+		return nil
+	}
 	for id := range n.Ports {
 		n.relays = append(n.relays, &relay{dir: t.TempDir()})
 		n.start(t, id, listing())
@@ -246,6 +256,36 @@ func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
 	}
 	require.NoError(t, n.relays[4].Decide(t.Context(), block))
 	require.Eventually(t, func() bool { return n.relays[replicatedtest.Follower].answer() == auction.BuilderNotAllowed }, time.Minute, 5*time.Millisecond)
+}
+
+func TestAListThatWasOutOfTouchIsRefreshedOnDemand(t *testing.T) {
+	n := start(t)
+	follower := n.relays[replicatedtest.Follower]
+	n.followerCut.Store(true)
+	require.NoError(t, n.relays[4].Decide(t.Context(), block))
+	require.Eventually(t, follower.IsBehind, time.Minute, 5*time.Millisecond)
+	require.ErrorIs(t, follower.Refresh(t.Context()), errStale)
+
+	n.followerCut.Store(false)
+	require.Eventually(t, func() bool { return follower.Refresh(t.Context()) == nil }, time.Minute, 5*time.Millisecond)
+	require.True(t, follower.Standing(acme).Banned())
+}
+
+func TestAListThatMissedABlockAMomentAgoIsKnownToBeBehind(t *testing.T) {
+	n := start(t)
+	follower := n.relays[replicatedtest.Follower]
+	var breach error
+	for try := 0; try < 20 && breach == nil; try++ { // on a busy machine the command may outlast the window
+		n.followerCut.Store(true)
+		require.NoError(t, n.relays[4].Decide(t.Context(), block))
+		if follower.Refresh(t.Context()) == nil && !follower.Standing(acme).Banned() {
+			breach = errors.New("a header would be signed for a builder whose block is confirmed")
+		}
+		n.followerCut.Store(false)
+		require.NoError(t, n.relays[4].Decide(t.Context(), unblock))
+		n.awaitAll(t, "")
+	}
+	knownbug.Expect(t, "T14", breach)
 }
 
 func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	confirmPeriod = time.Second
 	// lease is how old a list may be for bids to be judged by it.
 	lease = 6 * time.Second
+	// slowRead is longer than a read takes, even at a follower that must pass over two dead voters.
+	slowRead = 800 * time.Millisecond
 	// catchUpPatience bounds one such read, and commandPatience one for a command.
 	catchUpPatience = time.Second
 	commandPatience = 3 * time.Second
@@ -65,14 +67,38 @@ func (l *List) keepConfirmed(ctx context.Context) {
 	}
 }
 
+// IsBehind reports whether the list is known to be out of touch. A cut shows in a read that hangs, well before that fails.
+func (l *List) IsBehind() bool {
+	since := l.tryingSince.Load()
+	return l.age() > lease || since != nil && time.Since(*since) > slowRead
+}
+
+// Refresh reads a quorum's word now, if the list is behind.
+func (l *List) Refresh(ctx context.Context) error {
+	if !l.IsBehind() {
+		return nil
+	}
+	select {
+	case read := <-l.refreshing.DoChan("", func() (any, error) { return nil, l.confirm(context.WithoutCancel(ctx)) }):
+		if read.Err == nil {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errStale
+}
+
 func (l *List) confirm(ctx context.Context) error {
+	l.tryingSince.CompareAndSwap(nil, new(time.Now()))
 	view, err := l.table.InForce()
 	if err == nil && view.Roster.Votes(l.config.Self) {
 		_, err = l.askQuorum(ctx, l.digest(), catchUpPatience)
 	} else if err == nil {
 		err = l.readVoter(ctx, view.Roster)
 	}
-	l.failing.Store(err != nil)
+	if l.failing.Store(err != nil); err == nil {
+		l.tryingSince.Store(nil)
+	}
 	return err
 }
 
