@@ -38,6 +38,7 @@ block and may announce wrong attributes, and the excuses for lost disks are gone
 | e414f1d, with [the echo](bugs/c11-two-winners-for-a-date.md) that was then taken out | 20,000 from 350,000,000, and 25,000 dense ones from 1,000,008,000,000, in runs of 5,000 | 1, a refusal by a bare quorum |
 | 687763b | 60,000 | 5. Two were [an abandoned parent](bugs/c5-reorg-in-a-gap.md), since fixed, two look like [C15](bugs/c15-lost-preferences.md), and one came with the echo |
 | d4389a9 | 5,000 from 360,000,000, and 5,000 dense ones from 1,000,009,000,000 | 0 |
+| d4389a9 | 97,500 from 400,000,000, and 97,500 dense ones from 1,000,010,000,000 | 9, all refusals: [a dropped roster](bugs/n-roster-nobody-held.md), [a false snapshot](bugs/n-new-disk-taken-for-a-snapshot.md), two of [N26](bugs/n-unread-blocks.md), one of [C13](bugs/c13-two-nodes-of-nine.md) and three of [C15](bugs/c15-lost-preferences.md). The last, 400093670, was not traced, and passes at 1f00c2d |
 
 The fixes before 1f3fd12 are in [the feed's rules](feed-rules.md), [missed reorgs](missed-reorgs.md) and [one winner](one-winner.md). Of its six,
 `P3-abandoned` at 30035021, 30668031 and 30910306 was [a withheld payload behind a wrong root](feed-rules.md#three-troubles-at-once), and `available` at 30583037 was [a fault of the check](check-review.md#after-the-last-million).
