@@ -93,7 +93,10 @@ func TestACorruptTableGivesErrorsAndThenStartsAfresh(t *testing.T) {
 	contents[len(contents)/2] ^= 1
 	require.NoError(t, os.WriteFile(tables[0], contents, 0o600))
 
-	table = openAt(t, nil, dir)
+	// A compaction could meet the damage first, and the write would then find a fresh table.
+	table = open(t, replicatedtest.New(t, replicatedtest.Members), 0, func(c *Config) {
+		c.Dir, c.Options = dir, &pebble.Options{DisableAutomaticCompactions: true}
+	})
 	require.Error(t, table.Absorb(records))
 	require.Eventually(t, func() bool { return table.Count() == 0 }, time.Minute, 5*time.Millisecond)
 	require.NoError(t, table.Absorb(records))
