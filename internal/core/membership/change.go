@@ -45,7 +45,7 @@ func (l *Epochs) takeUpWanted() {
 		if accepted || file == nil && l.lingers(c) {
 			return
 		}
-		l.dropCandidate(c)
+		l.dropCandidate(c, file)
 	}
 	switch {
 	case file == nil || l.find(file.Fingerprint) != nil:

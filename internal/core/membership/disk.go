@@ -21,7 +21,7 @@ func (l *Epochs) save() {
 	for _, t := range l.list {
 		l.saving[t] = t.Durable
 		record := l.config.Node.Marks.Onto(t.Members, t.Recovery)
-		if l.dropped != nil && l.dropped.Roster == t.Replaces {
+		if t == l.list[len(l.list)-1] {
 			record.Dropped = l.dropped
 		}
 		save.Records = append(save.Records, Record{

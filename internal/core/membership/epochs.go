@@ -125,7 +125,7 @@ type Epochs struct {
 	// wholeSince is the instant since which the folder is known to have forgotten no roster.
 	wholeSince time.Duration
 	recovered  bool
-	// dropped is a file that this folder took part in, and let go for its successor. If it was agreed unseen, nothing has been forgotten.
+	// dropped is the last file that this folder took part in, and let go. If it was agreed unseen, nothing has been forgotten.
 	dropped *recovery.Dropped
 	// letGo is the last file that was dropped. A vote on it may have been under way, and no relay have it in hand when that ends.
 	letGo *File

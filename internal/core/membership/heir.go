@@ -35,25 +35,30 @@ func (l *Epochs) disinherit() {
 	}
 }
 
-// dropCandidate forgets a roster that is not known to take over. It may have, and this relay have voted under it.
-func (l *Epochs) dropCandidate(c *epoch) {
+// dropCandidate lets go of a roster that is not known to take over, for the next if there is one. It may have taken over,
+// and this relay have voted under it. So the last file's record is kept, unless the next is about to need the one that is there.
+func (l *Epochs) dropCandidate(c *epoch, next *File) {
 	l.remove(c)
 	if c.Seating.Turn == 0 {
 		l.letGo = c.File
 	}
-	if c.Recovery.Slot > 0 {
-		l.disinherit()
-		if c.Recovery.Heir = nil; c.Seating.Turn == 0 && l.installed.Replaces == c.Fingerprint {
-			l.dropped = &recovery.Dropped{Roster: c.Fingerprint, Paxos: c.Paxos, Record: l.config.Node.Marks.Onto(c.Members, c.Recovery)}
-		}
+	if c.Recovery.Slot == 0 {
+		return
 	}
+	kept := l.dropped
+	l.disinherit()
+	if needed := kept != nil && next != nil && kept.Roster == next.Fingerprint; c.Seating.Turn == 0 && !needed {
+		c.Recovery.Heir = nil
+		kept = &recovery.Dropped{Roster: c.Fingerprint, Paxos: c.Paxos, Record: l.config.Node.Marks.Onto(c.Members, c.Recovery)}
+	}
+	l.dropped = kept
 }
 
 // inheritance returns what a roster that is not in hand starts with.
 func (l *Epochs) inheritance(file *File) (start node.Durable) {
 	if c := l.dropped; c != nil && c.Roster == file.Fingerprint {
 		l.dropped = nil
-		return node.Durable{Paxos: c.Paxos, Recovery: c.Record} // as after a reboot
+		start = node.Durable{Paxos: c.Paxos, Recovery: c.Record} // as after a reboot
 	}
 	at, _ := slices.BinarySearchFunc(l.list, file, (*epoch).Compare)
 	if at == 0 || l.list[at-1].Recovery.Heir == nil {

@@ -30,9 +30,31 @@ func TestOnlyAFolderWithAnHeirMakesAWitnessUnderAMissedRoster(t *testing.T) {
 	copied.Recovery.Doubt()
 	assert.False(t, hearOfSecondRoster(start(t, Config{Installed: fileOf(1), Saved: []Record{copied}})).Witness)
 
-	// The start drops the candidate, as its file is no longer installed.
+	// The start drops the candidate, as its file is no longer installed. Its record then gives way to another's.
 	candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
-	assert.False(t, hearOfSecondRoster(start(t, Config{Installed: fileOf(1), Saved: []Record{heirOf(0), candidate}})).Witness)
+	l := start(t, Config{Installed: fileOf(1), Saved: []Record{heirOf(0), candidate}})
+	l.install(fileOf(3))
+	l.candidate().Recovery.Slot = 12
+	l.install(fileOf(1))
+	assert.False(t, hearOfSecondRoster(l).Witness)
+}
+
+func TestAWithdrawnRosterGoesOnFromItsOwnRecord(t *testing.T) {
+	for _, witness := range []bool{true, false} {
+		candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: witness, Slot: 11}}
+		l := start(t, Config{Installed: fileOf(1), Saved: []Record{heirOf(0), candidate}})
+		save, _ := find[Save](l.Step(node.Time{}, Installed{File: fileOf(1)}))
+		require.Len(t, save.Records, 1)
+		restart := func() *Epochs { return start(t, Config{Installed: fileOf(1), Saved: save.Records}) }
+
+		record := hearOfSecondRoster(restart())
+		assert.Equal(t, witness, record.Witness)
+		assert.EqualValues(t, 11, record.Slot)
+		assert.Nil(t, record.Heir)
+
+		save.Records[0].Recovery.Doubt()
+		assert.False(t, hearOfSecondRoster(restart()).Witness)
+	}
 }
 
 func TestADroppedRosterOutlastsARestartButNoCopy(t *testing.T) {

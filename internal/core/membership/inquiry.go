@@ -116,7 +116,7 @@ func (l *Epochs) adopt(file *File, from auction.Slot) {
 		return
 	}
 	if rival := l.candidate(); rival != nil && rival.Compare(file) <= 0 {
-		l.dropCandidate(rival)
+		l.dropCandidate(rival, file)
 	}
 	l.decide(l.add(Epoch{File: file, From: from, Untraced: !file.isFirst()}, l.inheritance(file)), from)
 }

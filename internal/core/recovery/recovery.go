@@ -59,7 +59,7 @@ type Record struct {
 	LostBids bool `json:",omitempty"`
 	// Heir is the relay that this folder makes a witness under later rosters. It is package membership's to set.
 	Heir *roster.RelayID `json:",omitempty"`
-	// Dropped is the roster that this one replaces, if the folder let that go unagreed. It is package membership's to set.
+	// Dropped is a roster that the folder let go unagreed, and is in its last record only. It is package membership's to set.
 	Dropped *Dropped `json:",omitempty"`
 }
 

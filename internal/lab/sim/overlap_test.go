@@ -104,3 +104,27 @@ func TestARosterThatEveryRelayDroppedDuringItsVoteTakesOver(t *testing.T) {
 	require.Equal(t, second.Fingerprint, w.latestRoster().Fingerprint)
 	w.demandChange(third)
 }
+
+func TestAChangeThatIsTakenBackDuringItsVoteNeedsNoOperator(t *testing.T) {
+	for name, instead := range map[string]func(w *world, first *membership.File) *membership.File{
+		"withdrawn": func(_ *world, first *membership.File) *membership.File { return first },
+		"corrected": func(w *world, first *membership.File) *membership.File {
+			corrected := w.writeRoster(w.votersOnly(0, 2, 5), first)
+			corrected.NotBefore = distantSlot
+			return corrected
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := movingCoop(t, 1, 3, 1, 1)
+			second := w.successor(0, 2, 5)
+			then := instead(w, w.latestRoster().File)
+			w.installEverywhere(second)
+			hasProposed := func(r *relay) bool { return r.up() && r.disk.rosters[0].Paxos.AcceptedIn.Number > 0 }
+			w.runWhile(func() bool { return len(w.list(hasProposed)) == 0 })
+			w.installEverywhere(then)
+			w.passSlots(2)
+			require.Equal(t, second.Fingerprint, w.latestRoster().Fingerprint)
+			w.demandChange(w.successor(0, 3, 5))
+		})
+	}
+}
