@@ -1,7 +1,11 @@
 # What the fixes since the fourth release cost
 
-[Performance](../docs/performance.md#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These three came earlier, each alternating with 5c96102 on one 32-core machine.
-All six promises held in every run. Times are in ms, at p99 unless a row says otherwise.
+[Performance](../docs/performance.md#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These six sets came earlier, and are given oldest first.
+Each alternated with the fourth release (5c96102) on one 32-core machine. Times are in ms, at p99 unless a row says otherwise.
+
+## Before the wait for `outbid`
+
+All six promises held in every run of these four sets. The first two share a table.
 
 | Figure | Seed 11: 5c96102 | 1b14b81 | Seed 12: 5c96102 | 2577d40 |
 |---|---|---|---|---|
@@ -26,6 +30,22 @@ The third set, also with seed 12, was at 6a43dbf. Misses are in bold.
 | Peak memory, MB | 289, 286, 286 | 287, 284, 285 |
 
 There the fixes cost about 10% more CPU. Their cost in time was within the spread of the runs, and no run refused a header or named two winners for a date.
+
+The fourth set, also with seed 12, was at e5c6fde.
+
+| Figure | 5c96102 | e5c6fde |
+|---|---|---|
+| Bid-to-everywhere, p99 | **213**, 189, 192 | 199, 193, 194 |
+| Bid answered, p99 | 182, 173, 173 | 175, 173, 174 |
+| getHeader in the burst, p99 | 30, 26, 24 | 31, 33, 31 |
+| Signed block to published, p99 | 124, 112, 111 | 114, 113, 112 |
+| Signed block to payload, slowest | 570, 542, 538 | 545, 536, 541 |
+| A voter's CPU a slot | **1,706, 1,485, 1,487** | **1,840, 1,716, 1,723** |
+| A follower's CPU a slot | **556**, 495, 498 | **586, 553, 554** |
+| Peak memory, MB | 284, 290, 294 | 289, 301, 292 |
+
+Comparing medians, the fixes there cost a voter 16% more CPU and a follower 11% more, and added 5 ms to getHeader's p99. The medians of the other times and of memory were within the fourth release's range.
+In each run, none of 2,205 header requests was refused, and all 20 rounds that asked for one date named one winner.
 
 ## With the echo
 
