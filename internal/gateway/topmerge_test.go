@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -52,4 +54,20 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 			require.Equal(t, want, got, name)
 		})
 	}
+}
+
+func TestAStalledStreamReplaysNothingThoughItsRelaysClockIsAhead(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(*testing.T) {
+		m := topMerge{changed: func(top builder.TopBid) {
+			if top.Value != auction.Wei(30) {
+				breach = errors.New("a beaten bid was sent as the top")
+			}
+		}}
+		made := time.Now()
+		m.newSource()(builder.TopBid{Time: made, Value: auction.Wei(30)})
+		time.Sleep(2 * catchUpTime)
+		m.newSource()(builder.TopBid{Time: made.Add(catchUpTime), Value: auction.Wei(20)})
+	})
+	knownbug.Expect(t, "V7", breach)
 }

@@ -12,4 +12,7 @@
 
 **Failed attempts.** Dropping a frame that rises from its relay's last was judged on paper. It misses a stall of an auction's first frame, and can freeze a new auction whose first frame was dropped.
 
-**Cost.** The rule compares two relays' clocks. One that is a second ahead, and also stalls, can still replay beaten bids. One that is behind is slower to show a new auction on the same parent hash, if it gave nothing for the old one.
+**Still open (V7).** The rule compares two relays' clocks. One that is a second ahead, and also stalls, can still replay beaten bids: `TestAStalledStreamReplaysNothingThoughItsRelaysClockIsAhead`.
+A frame does not name its auction's attributes, so the gateway gets just the same from a right clock and a new auction. Learning each clock's lead from earlier frames would narrow this, but was not built.
+
+**Cost.** A relay whose clock is behind is slower to show a new auction on the same parent hash, if it gave nothing for the old one.
