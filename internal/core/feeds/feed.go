@@ -40,10 +40,17 @@ type announcement struct {
 	Announcement
 	// stream and drops are the feed's counts when it came.
 	stream, drops int
+	// returns is how often the node has built the slot without this payload, and come back to it.
+	returns int
 }
 
 func (a *announcement) key() auction.Key { return a.Opening.Key }
 func (a *announcement) isNamed() bool    { return a.Opening.Proposer != auction.PublicKey{} }
+
+// isOn ignores the attributes, whose digest changes once the proposer is named.
+func (a *announcement) isOn(key auction.Key, root auction.Hash) bool {
+	return a.key().Bare() == key.Bare() && a.Root == root
+}
 
 // Feed is what one beacon node has said.
 type Feed struct {
@@ -175,11 +182,22 @@ func (f *Feed) Announce(a Announcement) {
 	if b := f.forks.find(a.Root); b.standing == neverOnChain || b.slot+1 == key.Slot { // an older block's root may be given by mistake
 		f.forks.onAttributes(a.Root, a.Number)
 	}
-	f.announced = slices.DeleteFunc(f.announced, func(old announcement) bool {
-		return old.key().Bare() == key.Bare() && old.Root == a.Root || old.key().Slot > f.latest
-	})
+	returns, isRepeat := f.returnsTo(key, a.Root)
+	if isRepeat && f.buildsAround(key, a.Root) {
+		returns++
+	}
+	f.announced = slices.DeleteFunc(f.announced, func(old announcement) bool { return old.isOn(key, a.Root) || old.key().Slot > f.latest })
 	// Age decides what goes, and not the slot, so that a leap ahead erases nothing that is still on sale.
-	f.announced = appendBounded(f.announced, announcement{a, f.stream, f.forks.drops}, maxAnnounced)
+	f.announced = appendBounded(f.announced, announcement{a, f.stream, f.forks.drops, returns}, maxAnnounced)
+}
+
+func (f *Feed) returnsTo(key auction.Key, root auction.Hash) (returns int, announced bool) {
+	for i := range f.announced {
+		if a := &f.announced[i]; a.isOn(key, root) {
+			return a.returns, true
+		}
+	}
+	return 0, false
 }
 
 // Unnamed returns the latest opening whose proposer's key has to be looked up.

@@ -49,9 +49,10 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 		overtakes := func(v *Feed) bool {
 			return (f.Hung || !f.Connected) && v.hasKept(root, f) && stance != auction.Withheld
 		}
-		// A late node speaks last, of a reorg that another has already seen undone.
+		// A late node speaks last, of a reorg or a withheld payload that another has already seen undone.
 		contradicts := func(v *Feed) bool {
-			return v.HeadSlot() > f.HeadSlot() || v.spokeAt > f.spokeAt || stance == auction.Orphaned && v.cameBack(root, f)
+			undone := stance == auction.Orphaned && v.cameBack(root, f) || stance == auction.Withheld && v.tookBack(key, root, f)
+			return v.HeadSlot() > f.HeadSlot() || v.spokeAt > f.spokeAt || undone
 		}
 		switch {
 		case !f.objects(key, root, stance, s.watched) || f.isBehind(key.Slot, root) || slices.ContainsFunc(vouchers, overtakes):
@@ -100,6 +101,13 @@ func (f *Feed) hasKept(root auction.Hash, witness *Feed) bool {
 // cameBack reports whether a node that has a block on its chain has seen it go as often as a witness has.
 func (f *Feed) cameBack(root auction.Hash, witness *Feed) bool {
 	return f.forks.find(root).timesDropped >= max(witness.forks.find(root).timesDropped, 1)
+}
+
+// tookBack is the same for a payload that a witness now builds without.
+func (f *Feed) tookBack(key auction.Key, root auction.Hash, witness *Feed) bool {
+	own, _ := f.returnsTo(key, root)
+	witnessed, _ := witness.returnsTo(key, root)
+	return own > witnessed
 }
 
 // isBehind reports whether the node may only have yet to reach a block, as after a crash. It is not if it has had the block, and now builds the slot without.

@@ -15,6 +15,7 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 	parent := on('a', 'A')
 	announce := func(f *Feed) { f.Announce(parent) }
 	reorg := func(f *Feed) { f.OnReorg(named('A'), named('B'), 9, 1) }
+	withholdAndBack := func(f *Feed) { f.Announce(on('g', 'A')); announce(f) }
 	for name, c := range map[string]struct {
 		story func(one, other *Feed)
 		want  auction.Stance
@@ -113,6 +114,20 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 			announce(one)
 			announce(other)
 			other.Announce(on('g', 'A'))
+		}, auction.Withheld},
+		"one is late with a withheld payload that the other has taken back": {func(one, other *Feed) {
+			announce(one)
+			announce(other)
+			withholdAndBack(other)
+			one.Announce(on('g', 'A'))
+		}, auction.Doubtful},
+		"one finds the payload withheld twice, and the other only once": {func(one, other *Feed) {
+			for _, f := range []*Feed{one, other} {
+				announce(f)
+				withholdAndBack(f)
+			}
+			announce(other)
+			one.Announce(on('g', 'A'))
 		}, auction.Withheld},
 		"one has yet to get the payload": {func(one, other *Feed) { one.Announce(on('g', 'A')); announce(other) }, auction.OnChain},
 		"both die": {func(one, other *Feed) {
