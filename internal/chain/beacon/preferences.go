@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,15 +39,15 @@ var (
 // It is called concurrently, and once for each node that hears them.
 type Preferred func(ctx context.Context, slot auction.Slot, dependentRoot auction.Hash, wishes eth.Registration) error
 
-// FollowPreferences listens from two epochs before Gloas, until ctx ends.
-func (c *Client) FollowPreferences(ctx context.Context, to Preferred) {
+// FollowPreferences listens from two epochs before Gloas, until ctx ends. Recalled takes those that a node lists, which may be old.
+func (c *Client) FollowPreferences(ctx context.Context, fresh, recalled Preferred) {
 	var listeners sync.WaitGroup
 	defer listeners.Wait()
 	for _, f := range c.feeds {
 		listeners.Go(func() {
 			for ok := true; ok; ok = wait.For(ctx, retryDelay) {
 				if c.network.InGloas(c.SlotNow() + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch)) {
-					c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, to))
+					c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, fresh, recalled))
 				}
 			}
 		})
@@ -64,7 +66,7 @@ func (c *Client) notePreferences(ctx context.Context, f *feed, err error) {
 	}
 }
 
-func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred) error {
+func (c *Client) listenToPreferences(ctx context.Context, f *feed, fresh, recalled Preferred) error {
 	listening, heard, stop := c.untilSilent(ctx, errStreamSilent)
 	defer stop()
 	stream, _, err := f.node.openEvents(listening, preferencesPath)
@@ -74,7 +76,7 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 	defer stream.Close()
 	var workers errgroup.Group
 	workers.SetLimit(preferencesWorkers)
-	take := func(signed []byte) {
+	take := func(signed []byte, to Preferred) {
 		workers.Go(func() error {
 			if err := c.onPreferences(ctx, f, signed, to); err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot use a proposer's preferences", "node", f.node.name, "error", err)
@@ -83,7 +85,7 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 		})
 	}
 	// This is after the stream has opened, so that none falls between.
-	go c.recallPreferences(listening, f, take)
+	go c.recallPreferences(listening, f, func(signed []byte) { take(signed, recalled) })
 	patience := time.Duration(preferencesEpochs*c.network.SlotsPerEpoch+1) * c.network.SlotDuration //nolint:gosec // a small number
 	latest := time.Now()
 	err = readEvents(stream, func(topic string, data []byte) error {
@@ -92,7 +94,7 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 			latest = time.Now()
 			var e struct{ Data json.RawMessage }
 			_ = json.Unmarshal(data, &e) // what is unreadable is reported as that by its worker
-			take(e.Data)
+			take(e.Data, fresh)
 		}
 		var problem error
 		if time.Since(latest) > patience {
@@ -107,13 +109,25 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 // recallPreferences asks a node for those that it may have passed on while nobody listened.
 func (c *Client) recallPreferences(ctx context.Context, f *feed, take func(signed []byte)) {
 	var known []json.RawMessage
-	if err := f.node.get(ctx, knownPreferencesPath, &known); err != nil {
-		c.logger.Debug("a beacon node does not list proposer preferences", "node", f.node.name, "error", err)
+	if err := c.insist(ctx, c.SlotNow()+auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch), func() error {
+		known = nil
+		if err := f.node.get(ctx, knownPreferencesPath, &known); !lacksCall(err) {
+			return err
+		}
+		return nil
+	}); err != nil {
+		c.logger.Debug("a beacon node did not list proposer preferences", "node", f.node.name, "error", err)
 		return
 	}
 	for _, signed := range known {
 		take(signed)
 	}
+}
+
+// lacksCall reports whether an answer is one that a client gives for a path that it does not know.
+func lacksCall(err error) bool {
+	return slices.ContainsFunc([]int{http.StatusBadRequest, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented},
+		func(status int) bool { return hasStatus(err, status) })
 }
 
 func (c *Client) onPreferences(ctx context.Context, f *feed, signed []byte, to Preferred) error {

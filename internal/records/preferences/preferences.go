@@ -36,6 +36,17 @@ func (t *Table) SetWishes(ctx context.Context, slot auction.Slot, dependentRoot 
 	return t.put(ctx, newRecord(wishes, slot, name, r.FeeRecipient, r.GasLimit))
 }
 
+// RecallWishes is SetWishes for preferences of any age. A quorum may long have had others, so it reads one first.
+func (t *Table) RecallWishes(ctx context.Context, slot auction.Slot, dependentRoot auction.Hash, r eth.Registration) error {
+	if _, found := t.WishesOn(slot, dependentRoot, r.Validator); found {
+		return nil
+	}
+	if err := t.ConfirmSlots(ctx, []auction.Slot{slot}, 0); err != nil {
+		return err
+	}
+	return t.SetWishes(ctx, slot, dependentRoot, r)
+}
+
 // Wishes returns a proposer's preferences on a branch, as a registration with no timestamp or signature.
 // If it has signed none there, those that it has signed elsewhere will do, as long as they agree.
 func (t *Table) Wishes(slot auction.Slot, dependentRoot auction.Hash, proposer auction.PublicKey) (eth.Registration, bool) {

@@ -45,6 +45,22 @@ func TestAProposersFirstPreferencesOnABranchStand(t *testing.T) {
 	}
 }
 
+func TestPreferencesThatARelayRecallsOnItsReturnReplaceNone(t *testing.T) {
+	n, tables := openAll(t)
+	branch := auction.Hash{1}
+	n.SetDown(true, 5)
+	require.NoError(t, tables[0].RecallWishes(t.Context(), 5, branch, first))
+	n.Settle(t)
+	n.SetDown(false, 5)
+	require.NoError(t, tables[5].RecallWishes(t.Context(), 5, branch, second))
+	n.Settle(t)
+	for _, table := range tables {
+		require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
+		got, _ := table.WishesOn(5, branch, first.Validator)
+		require.Equal(t, first, got)
+	}
+}
+
 func TestFirstPreferencesStandThoughARelayHearsOnlyTheSecond(t *testing.T) {
 	n, tables := openAll(t)
 	branch := auction.Hash{1}
