@@ -43,8 +43,8 @@ type Word struct {
 	Elsewhere bool
 	// Survived is set in a tip if the node's last word had the parent on its chain, after it had dropped another root for the same hash.
 	Survived bool
-	// Shaken marks a Doubtful stance if some node has dropped the parent's block, or may have. OnlyShaken adds that
-	// the doubt has no other ground, so that it ends when the block is back.
+	// Shaken marks a Doubtful stance that counts with no announcement: some node may have dropped the parent's block, or
+	// a payload that it announced unheard. OnlyShaken adds that the doubt is of the block alone, and ends when that is back.
 	Shaken, OnlyShaken bool
 }
 

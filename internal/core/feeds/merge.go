@@ -16,7 +16,7 @@ func (s *Set) word(key auction.Key, root auction.Hash) auction.Word {
 	for _, f := range s.feeds {
 		b, stance := f.forks.find(root), f.stance(key, root, s.watched)
 		doubts, dropped := stance >= auction.Doubtful || f.objects(key, root, stance, s.watched), b.threatened || b.isOrphaned()
-		w.Shaken = w.Shaken || doubts && dropped
+		w.Shaken = w.Shaken || doubts && (dropped || f.mayHaveWithheld(key, root))
 		otherGround = otherGround || doubts && !dropped || f.mayLeaveOut(key, root)
 	}
 	w.OnlyShaken = w.Shaken && !otherGround

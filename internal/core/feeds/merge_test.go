@@ -129,7 +129,16 @@ func TestEveryNodeHasASayWhateverItsPlaceInTheConfig(t *testing.T) {
 			announce(other)
 			one.Announce(on('g', 'A'))
 		}, auction.Withheld},
-		"one has yet to get the payload": {func(one, other *Feed) { one.Announce(on('g', 'A')); announce(other) }, auction.OnChain},
+		"one may have had the payload in a gap, and builds without it": {func(one, other *Feed) {
+			one.Joined(blockA, 9)
+			one.Announce(on('g', 'A'))
+			announce(other)
+		}, auction.Doubtful},
+		"one has been heard throughout, and has yet to get the payload": {func(one, other *Feed) {
+			one.joined = 9
+			one.Announce(on('g', 'A'))
+			announce(other)
+		}, auction.OnChain},
 		"both die": {func(one, other *Feed) {
 			announce(one)
 			one.Connected, other.Connected = false, false
@@ -160,7 +169,8 @@ func TestAWordSaysWhetherItsDoubtIsOfTheBlock(t *testing.T) {
 		shaken, onlyShaken bool
 	}{
 		"one sees a reorg":           {disagree, true, true},
-		"one leaves the payload out": {func(one, other *Feed) { leaveOut(one); leaveOut(other) }, false, false},
+		"one leaves the payload out": {func(one, other *Feed) { one.joined, other.joined = 9, 9; leaveOut(one); leaveOut(other) }, false, false},
+		"one does so after a gap":    {func(one, _ *Feed) { leaveOut(one) }, true, false},
 		"one does both":              {func(one, other *Feed) { leaveOut(one); disagree(one, other) }, true, false},
 		"one reports a deeper reorg": {func(one, _ *Feed) {
 			one.OnHead(named('C'), 10)

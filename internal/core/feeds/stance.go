@@ -23,12 +23,12 @@ func (f *Feed) isCurrent(i int) bool {
 }
 
 // objects reports whether a node's stance on an auction is a reason to disbelieve another that has it on the chain.
-// That it builds without a payload is none if it never had that payload.
+// That it builds without a payload is none if it is known never to have had that payload.
 func (f *Feed) objects(key auction.Key, root auction.Hash, stance auction.Stance, watched roots) bool {
 	if stance.IsOnChain() {
 		return false
 	}
-	if stance.IsAbandoned() || stance == auction.Doubtful && f.forks.find(root).threatened {
+	if stance.IsAbandoned() || stance == auction.Doubtful && (f.forks.find(root).threatened || f.mayHaveWithheld(key, root)) {
 		return true
 	}
 	for i := range f.announced {
@@ -144,7 +144,12 @@ func (f *Feed) mayLeaveOut(key auction.Key, root auction.Hash) bool {
 	return f.mayCarry(f.forks.find(root), key.Parent) && f.buildsAround(key, root)
 }
 
-// mayLeaveOutOfAny is the same for a root that no block has, which may stand for any block of the slot before.
+// mayHaveWithheld adds that the node may have built on that payload before, in a gap of its stream.
+func (f *Feed) mayHaveWithheld(key auction.Key, root auction.Hash) bool {
+	return key.Slot <= f.joined && f.mayLeaveOut(key, root)
+}
+
+// mayLeaveOutOfAny is mayLeaveOut for a root that no block has, which may stand for any block of the slot before.
 func (f *Feed) mayLeaveOutOfAny(key auction.Key) bool {
 	return slices.ContainsFunc(f.announced, func(a announcement) bool {
 		b := f.forks.find(a.Root)

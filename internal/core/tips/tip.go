@@ -52,7 +52,7 @@ func (t *Tip) abandons(key auction.Key) bool {
 
 // doubtsPayload reports whether a node may have dropped a parent that it built on, although the block is on its chain.
 func doubtsPayload(w auction.Word) bool {
-	return w.Stance == auction.Withheld || w.Announced && w.Stance == auction.Doubtful
+	return w.Stance == auction.Withheld || w.Stance == auction.Doubtful && (w.Announced || w.Shaken && !w.OnlyShaken)
 }
 
 // isAgainst reports whether a node has dropped a parent, or may have.

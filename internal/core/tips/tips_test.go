@@ -128,7 +128,8 @@ func TestWhichDoubtsEndWhenTheBlockIsBack(t *testing.T) {
 		"of the block, the payload, the block": {words: []auction.Word{block, payload, block, back}, stands: true},
 		"a withheld payload, then the block":   {words: []auction.Word{withheld, block, back}, stands: true},
 		"unannounced, and not back":            {unannounced: true, words: []auction.Word{both, silent}, stands: true},
-		"unannounced, and back":                {unannounced: true, words: []auction.Word{both, back}},
+		"unannounced, and back":                {unannounced: true, words: []auction.Word{block, back}},
+		"unannounced, of both":                 {unannounced: true, words: []auction.Word{both, back}, stands: true},
 		"unannounced, of a late payload":       {unannounced: true, words: []auction.Word{payload}},
 	} {
 		for _, restarts := range []bool{false, true} {

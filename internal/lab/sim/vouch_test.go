@@ -134,6 +134,22 @@ func TestNothingIsServedOnAPayloadThatEachNodeLeftOutInAGapOfItsOwn(t *testing.T
 	})
 }
 
+func TestRelaysThatMissedAPayloadsAnnouncementStillHearItWithheld(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		deaf := in(usEast, usWest, euWest)
+		for _, r := range s.list(deaf) {
+			s.breakStream(r, 100*ms)
+		}
+		s.reorg(full)
+		s.runFor(staleLimit)
+		s.allServe(s.save(full, 9, tokyo))
+		s.announce(empty, deaf)
+		s.runFor(staleLimit)
+		s.noneServes(full)
+	})
+}
+
 // misname saves a bid in an auction for which every node gives an ancestor's root. No relay learns from the block's body that it is wrong.
 func (s story) misname() (wrong auction.Key) {
 	s.open(1)
