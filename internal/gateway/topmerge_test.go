@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
@@ -37,7 +38,7 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var got, want []auction.Value
 			m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value) }}
-			relays := []func(builder.TopBid){m.newSource(), m.newSource()}
+			relays := []func(builder.TopBid){m.newSource(new(link)), m.newSource(new(link))}
 			made := time.Now()
 			for _, f := range c.frames {
 				if f == pause || f == stall {
@@ -56,6 +57,35 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 	}
 }
 
+// A new auction's bid of 10 comes top 600 ms after the old one's 120.
+func TestANewAuctionsTopBidOutlastsABrokenStream(t *testing.T) {
+	type source = func(builder.TopBid)
+	for name, story := range map[string]func(open func(relay int) source, old, fresh builder.TopBid){
+		"the relay is dialled again at once": func(open func(int) source, _, fresh builder.TopBid) { open(0)(fresh) },
+		"another is dialled later": func(open func(int) source, _, fresh builder.TopBid) {
+			time.Sleep(catchUpTime)
+			open(1)(fresh)
+		},
+		"another's backlog comes late": func(open func(int) source, old, fresh builder.TopBid) {
+			stalled := open(1)
+			open(0)(fresh)
+			stalled(old)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var got []auction.Value
+			m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value) }}
+			relays := []*link{{}, {}}
+			open := func(relay int) source { return m.newSource(relays[relay]) }
+			old := builder.TopBid{Time: time.Now(), Value: auction.Wei(120)}
+			open(0)(old)
+			time.Sleep(600 * time.Millisecond)
+			story(open, old, builder.TopBid{Time: time.Now(), Value: auction.Wei(10)})
+			assert.Equal(t, []auction.Value{auction.Wei(120), auction.Wei(10)}, got, name)
+		})
+	}
+}
+
 func TestAStalledStreamReplaysNothingThoughItsRelaysClockIsAhead(t *testing.T) {
 	var breach error
 	synctest.Test(t, func(*testing.T) {
@@ -65,9 +95,10 @@ func TestAStalledStreamReplaysNothingThoughItsRelaysClockIsAhead(t *testing.T) {
 			}
 		}}
 		made := time.Now()
-		m.newSource()(builder.TopBid{Time: made, Value: auction.Wei(30)})
+		stalled := m.newSource(new(link))
+		m.newSource(new(link))(builder.TopBid{Time: made, Value: auction.Wei(30)})
 		time.Sleep(2 * catchUpTime)
-		m.newSource()(builder.TopBid{Time: made.Add(catchUpTime), Value: auction.Wei(20)})
+		stalled(builder.TopBid{Time: made.Add(catchUpTime), Value: auction.Wei(20)})
 	})
 	knownbug.Expect(t, "V7", breach)
 }

@@ -50,7 +50,7 @@ func (t *topSources) take(ctx context.Context, s *stream, othersWork bool) {
 	if t.open[s] != nil || since < redialEvery || othersWork && since < restTime {
 		return
 	}
-	client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: t.merge.newSource(), EndOnNewTerms: true})
+	client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: t.merge.newSource(s.link), EndOnNewTerms: true})
 	if err != nil {
 		t.refusedAt[s.link] = time.Now()
 		return
