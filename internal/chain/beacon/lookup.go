@@ -67,10 +67,10 @@ func (f *follower) fillInHeaders(ctx context.Context) (failures error) {
 	wanted := f.set.Wanted(f.feed.Feed)
 	f.mu.Unlock()
 	for _, root := range wanted {
-		h, canonical, err := f.feed.node.lookUp(ctx, f.network, root.String())
+		h, err := f.feed.node.placeOf(ctx, f.network, root.String())
 		h.Root = root
 		f.mu.Lock()
-		if err == nil && canonical && f.feed.Outruns(h) {
+		if err == nil && f.feed.Outruns(h) {
 			err = errOutrun
 		}
 		if err != nil {
@@ -89,15 +89,10 @@ func (f *follower) fillInHeaders(ctx context.Context) (failures error) {
 
 // placeOf takes "head" or a block root.
 func (n *node) placeOf(ctx context.Context, network *eth.Network, id string) (feeds.Header, error) {
-	h, _, err := n.lookUp(ctx, network, id)
-	return h, err
-}
-
-func (n *node) lookUp(ctx context.Context, network *eth.Network, id string) (_ feeds.Header, canonical bool, err error) {
 	h, err := n.header(ctx, id)
 	var payload executionBlock
 	if err == nil && network.InGloas(h.slot) {
 		payload, err = n.executionBlock(ctx, h.root, true)
 	}
-	return feeds.Header{Root: h.root, Parent: h.parent, Slot: h.slot, Payload: auction.Hash(payload.Hash)}, h.canonical, err
+	return feeds.Header{Root: h.root, Parent: h.parent, Slot: h.slot, Payload: auction.Hash(payload.Hash), OffChain: !h.canonical}, err
 }

@@ -25,6 +25,8 @@ type Header struct {
 	Slot         auction.Slot
 	// Payload is the hash of the block's own execution block, from Gloas on.
 	Payload auction.Hash
+	// OffChain is set if the node said that the block is not canonical.
+	OffChain bool
 }
 
 // Announcement is a payload attributes event.
@@ -153,7 +155,7 @@ func (f *Feed) OnHeader(h Header) {
 // Outruns reports whether a block that the node calls canonical may be on a branch that its events have yet to reach.
 // Such an answer must not go to OnHeader.
 func (f *Feed) Outruns(h Header) bool {
-	return f.forks.find(h.Root).standing == neverOnChain && h.Parent != f.forks.head && !slices.Contains(f.forks.chain(), h.Root)
+	return !h.OffChain && f.forks.find(h.Root).standing == neverOnChain && h.Parent != f.forks.head && !slices.Contains(f.forks.chain(), h.Root)
 }
 
 func (f *Feed) knowsHead() bool { return f.Connected && !f.awaitsHead }

@@ -122,9 +122,9 @@ func (f *forkChoice) afterGap() {
 }
 
 // onLookedUp takes the header of a block that the node may have had as its head while nobody listened.
-// The head's child is an exception, as it may only have outrun its event.
+// A canonical child of the head is an exception, as it has only outrun its event.
 func (f *forkChoice) onLookedUp(h Header) {
-	if b := f.block(h.Root); b.standing == neverOnChain && h.Parent != f.head {
+	if b := f.block(h.Root); b.standing == neverOnChain && (h.Parent != f.head || h.OffChain) {
 		b.standing = onChain
 	}
 	f.onHeader(h)

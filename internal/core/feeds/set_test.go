@@ -146,6 +146,18 @@ func TestABlockThatANodeDeniesIsAskedForAgain(t *testing.T) {
 	require.Equal(t, auction.Orphaned, s.stanceOn(missed))
 }
 
+func TestAChildOfTheHeadThatIsOffTheChainMayHaveBeenDroppedInAGap(t *testing.T) {
+	for offChain, want := range map[bool]auction.Stance{true: auction.Orphaned, false: auction.Unknown} {
+		s, f := joined()
+		child := on('c', 'C')
+		s.watch(child)
+		f.OnHeader(Header{Root: named('C'), Slot: 10, Parent: named('A'), Payload: named('c'), OffChain: offChain})
+		require.Equal(t, want, s.stanceOn(child))
+		f.OnHead(named('C'), 10)
+		require.True(t, s.stanceOn(child).IsOnChain())
+	}
+}
+
 func TestANewHeadIsNotJudgedAgainstTheHeadFromBeforeAGap(t *testing.T) {
 	s, f := joined()
 	next := on('b', 'B')
