@@ -51,8 +51,10 @@ type List struct {
 	// confirmedAt is a moment before which the book has every confirmed decision. failing is set if the last attempt to move it failed.
 	confirmedAt atomic.Pointer[time.Time]
 	failing     atomic.Bool
-	// tryingSince is when the first attempt since the last success began, or nil.
-	tryingSince atomic.Pointer[time.Time]
+	// dueBy is when the next attempt should have succeeded.
+	dueBy atomic.Pointer[time.Time]
+	// answered is the voter that this follower last read, or nil.
+	answered atomic.Pointer[roster.RelayID]
 	// refreshing has the requests that cannot wait for the next read share one.
 	refreshing singleflight.Group
 	// imports is used only by Run.
@@ -79,6 +81,7 @@ func Open(c Config) (l *List, err error) {
 	}
 	l = &List{config: c, caughtUp: make(chan struct{}), work: wait.NewSignal()}
 	l.confirmedAt.Store(new(time.Time))
+	l.dueBy.Store(new(time.Time))
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
 		Key: l.heed, Load: func(record []byte) { l.heed(record) }, Merge: later, Writable: c.Writable, Logger: c.Logger,

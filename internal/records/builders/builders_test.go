@@ -48,11 +48,17 @@ type network struct {
 	relays []*relay
 	// followerCut fails every call to or from the follower.
 	followerCut atomic.Bool
+	// While homeHangs is set, the voters of the follower's region never answer it.
+	homeHangs atomic.Bool
 }
 
 func start(t *testing.T) *network {
 	n := &network{Network: replicatedtest.New(t, replicatedtest.Members)}
-	n.Cross = func(_ context.Context, from, to roster.RelayID) error {
+	n.Cross = func(ctx context.Context, from, to roster.RelayID) error {
+		if n.homeHangs.Load() && from == replicatedtest.Follower && to < replicatedtest.Follower {
+			<-ctx.Done()
+			return ctx.Err()
+		}
 		if n.followerCut.Load() && (from == replicatedtest.Follower || to == replicatedtest.Follower) {
 			return errors.New("cut")
 		}
@@ -256,6 +262,24 @@ func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
 	}
 	require.NoError(t, n.relays[4].Decide(t.Context(), block))
 	require.Eventually(t, func() bool { return n.relays[replicatedtest.Follower].answer() == auction.BuilderNotAllowed }, time.Minute, 5*time.Millisecond)
+}
+
+func TestAFollowerWaitsForItsDeadVotersOnlyOnce(t *testing.T) {
+	n := start(t)
+	n.homeHangs.Store(true)
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), catchUpPatience/5)
+		defer cancel()
+		return n.relays[replicatedtest.Follower].confirm(ctx) == nil
+	}, 20*time.Second, 5*time.Millisecond)
+}
+
+// A relay that is frozen starts no read, so none fails or hangs.
+func TestAListWhoseReadIsOverdueIsBehind(t *testing.T) {
+	r := start(t).relays[0]
+	r.stop()
+	time.Sleep(confirmPeriod + slowRead + time.Millisecond)
+	require.True(t, r.IsBehind())
 }
 
 func TestAListThatWasOutOfTouchIsRefreshedOnDemand(t *testing.T) {

@@ -67,11 +67,8 @@ func (l *List) keepConfirmed(ctx context.Context) {
 	}
 }
 
-// IsBehind reports whether the list is known to be out of touch. A cut shows in a read that hangs, well before that fails.
-func (l *List) IsBehind() bool {
-	since := l.tryingSince.Load()
-	return l.age() > lease || since != nil && time.Since(*since) > slowRead
-}
+// IsBehind reports whether the list is known to be out of touch. A cut or a pause shows in a read that is overdue, well before that fails.
+func (l *List) IsBehind() bool { return l.age() > lease || time.Now().After(*l.dueBy.Load()) }
 
 // Refresh reads a quorum's word now, if the list is behind.
 func (l *List) Refresh(ctx context.Context) error {
@@ -79,17 +76,17 @@ func (l *List) Refresh(ctx context.Context) error {
 		return nil
 	}
 	select {
-	case read := <-l.refreshing.DoChan("", func() (any, error) { return nil, l.confirm(context.WithoutCancel(ctx)) }):
-		if read.Err == nil {
-			return nil
-		}
+	case <-l.refreshing.DoChan("", func() (any, error) { return nil, l.confirm(context.WithoutCancel(ctx)) }):
 	case <-ctx.Done():
 	}
-	return errStale
+	if l.IsBehind() { // another read may have ended meanwhile
+		return errStale
+	}
+	return nil
 }
 
 func (l *List) confirm(ctx context.Context) error {
-	l.tryingSince.CompareAndSwap(nil, new(time.Now()))
+	start := time.Now()
 	view, err := l.table.InForce()
 	if err == nil && view.Roster.Votes(l.config.Self) {
 		_, err = l.askQuorum(ctx, l.digest(), catchUpPatience)
@@ -97,7 +94,7 @@ func (l *List) confirm(ctx context.Context) error {
 		err = l.readVoter(ctx, view.Roster)
 	}
 	if l.failing.Store(err != nil); err == nil {
-		l.tryingSince.Store(nil)
+		l.dueBy.Store(new(start.Add(min(time.Since(start), slowRead) + confirmPeriod + slowRead)))
 	}
 	return err
 }
@@ -138,7 +135,7 @@ func (l *List) askQuorum(ctx context.Context, digest uint64, patience time.Durat
 	return records, nil
 }
 
-// readVoter asks the voters of this follower's region in turn, and then those of the others.
+// readVoter asks in turn the voter that answered last, those of this follower's region, and those of the others.
 func (l *List) readVoter(ctx context.Context, members *roster.Roster) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*catchUpPatience)
 	defer cancel()
@@ -148,8 +145,15 @@ func (l *List) readVoter(ctx context.Context, members *roster.Roster) error {
 	own := slices.DeleteFunc(slices.Clone(voters), func(id roster.RelayID) bool { return !nearby(id) })
 	start, asked := time.Now(), question{Digest: l.digest(), Confirmed: true}
 	inTurn := slices.Concat(own[:min(len(own), 2)], slices.DeleteFunc(voters, nearby))
+	if last := l.answered.Load(); last != nil && members.Votes(*last) {
+		inTurn = slices.Concat([]roster.RelayID{*last}, slices.DeleteFunc(inTurn, func(id roster.RelayID) bool { return id == *last }))
+	}
 	reply, err := hedge.First(ctx, inTurn, catchUpPatience/4, func(ctx context.Context, voter roster.RelayID) (contents, error) {
-		return readAll.Call(ctx, l.config.Peers, voter, asked)
+		reply, err := readAll.Call(ctx, l.config.Peers, voter, asked)
+		if err == nil {
+			l.answered.Store(&voter)
+		}
+		return reply, err
 	})
 	if err == nil {
 		l.takeIn(reply.Records)
