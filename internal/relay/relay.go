@@ -165,7 +165,9 @@ func (r *Relay) loops() []func(context.Context) {
 		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
-		func(ctx context.Context) { r.beacon.FollowPreferences(ctx, r.preferences.SetWishes, r.preferences.RecallWishes) },
+		func(ctx context.Context) {
+			r.beacon.FollowPreferences(ctx, r.preferences.SetWishes, r.preferences.RecallWishes)
+		},
 		func(ctx context.Context) { r.beacon.GuardStake(ctx, r.onChain.CheckOwnBid) },
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },
