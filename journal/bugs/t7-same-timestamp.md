@@ -1,6 +1,6 @@
 # T7: a confirmed registration was replaced by a rival with the same timestamp
 
-Fixed for requests that follow each other. Open for two that are on their way at once.
+Partly fixed. Open for two rivals that both get the mark.
 
 **Found by** two testers of the clients (models), on running relays: the first case in 5c96102, and the second in the fix for it.
 
@@ -18,7 +18,7 @@ A marked record has been on a quorum, so every later look-up meets it or somethi
 On running relays the second case lost 5 of 7 confirmed registrations before the mark, and none of 7 with it.
 
 **Still open.** Two rivals can both pass the look-up and the first write, if the one that sorts last comes second. Both are then marked, and the first is replaced though it got 200.
-`TestOfTwoRivalsOnTheirWayAtOnceTheConfirmedOneStays` shows it. A registration that was confirmed in format 1 has no mark until it is sent again, so a rival that had failed before the upgrade can still replace it.
+`TestOfTwoRivalsOnTheirWayAtOnceTheConfirmedOneStays` shows it. A tester of the fix (a model) also reached two marks with one request at a time, through three cuts that each fell within a round trip. A registration that was confirmed in format 1 has no mark until it is sent again, so a rival that had failed before the upgrade can still replace it.
 
 **Failed attempts.** The look-up alone left the second case, and the mark leaves the open one. These were thought through and not built:
 

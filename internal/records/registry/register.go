@@ -40,6 +40,8 @@ type entry struct {
 	differs bool
 	// hasMark is set if it held this very one, with the mark.
 	hasMark bool
+	// later is a record with a later timestamp, if a write met one.
+	later   []byte
 	refusal *auction.Refusal
 }
 
@@ -118,17 +120,23 @@ func (r *Registry) save(ctx context.Context, entries []*entry) error {
 func (r *Registry) put(ctx context.Context, entries []*entry, encode func(eth.Registration, []byte) []byte) error {
 	records := make([][]byte, len(entries))
 	for i, e := range entries {
-		records[i] = encode(*e.Registration, make([]byte, 0, eth.RegistrationSize+1))
+		// A later record may be on a minority, and have hidden a tie. So the quorum gets that, and this gets no mark.
+		if records[i] = e.later; e.later == nil {
+			records[i] = encode(*e.Registration, make([]byte, 0, eth.RegistrationSize+1))
+		}
 	}
 	instead, err := r.table.Put(ctx, records)
-	held := map[auction.PublicKey]eth.Registration{}
+	held := map[auction.PublicKey][]byte{}
 	for _, record := range instead {
 		winner, _ := parse(record) // the table has checked its length
-		held[winner.Validator] = winner
+		held[winner.Validator] = record
 	}
 	for _, e := range entries {
-		if winner, lost := held[e.Validator]; lost {
-			e.refusal = checkTie(*e.Registration, winner)
+		if record := held[e.Validator]; record != nil {
+			winner, _ := parse(record)
+			if e.refusal = checkTie(*e.Registration, winner); winner.Timestamp > e.Timestamp {
+				e.later = record
+			}
 		}
 	}
 	return err

@@ -261,6 +261,21 @@ func TestARivalThatFailedNeverReplacesAConfirmedRegistration(t *testing.T) {
 	}
 }
 
+func TestALaterWriteThatFailedHidesNoTie(t *testing.T) {
+	c, want, rival, later := newCluster(t), registration(0, 1, 'a'), registration(0, 1, 'z'), registration(0, 2, 'm')
+	require.NoError(t, c.register(t, 0, want))
+	c.Settle(t)
+	c.SetDown(true, 0, 1, 2, 4)
+	require.Error(t, c.relays[5].put(t.Context(), []*entry{{Registration: &later}}, offered))
+	c.SetDown(false, 0, 1, 2, 4)
+	require.NoError(t, c.register(t, 5, rival))
+	c.Settle(t)
+
+	c.SetDown(true, 5)
+	require.NoError(t, c.relays[4].Confirm(t.Context(), []auction.PublicKey{want.Validator}, 0))
+	require.True(t, holds(c.relays[4], later))
+}
+
 func TestARegistrationOfFormatOneKeepsItsTimestamp(t *testing.T) {
 	c, old := newCluster(t), registration(0, 1, 'm')
 	c.SetDown(true, 5)
