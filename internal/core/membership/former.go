@@ -69,6 +69,9 @@ func (l *Epochs) mayLack(t *epoch, slot auction.Slot) bool {
 	if slot < t.From && (t != l.list[0] || t.Untraced) {
 		return true // the roster before has yet to be retired, or to be heard of
 	}
+	if t.node.Self.Voter && !t.node.HasRecovered() {
+		return true // it may have forgotten a later roster
+	}
 	return slices.ContainsFunc(t.Former, func(former Former) bool { return slot < former.Until })
 }
 

@@ -155,6 +155,8 @@ func TestVotersThatMissedARecoveryProbeGiveAProposerNoDenial(t *testing.T) {
 		for _, r := range s.list(near) {
 			s.stop(r, wipe, ms)
 		}
+		s.runUntil(s.slotStart(1))
+		s.waive(s.voters(usEast)[0], far) // or they could have forgotten a roster, and would deny nothing
 		s.runUntil(s.slotStart(3))
 		invented := s.newBid(s.open(4), 1, 1)
 		s.runUntil(s.slotStart(4))

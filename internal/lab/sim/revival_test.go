@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -82,6 +83,14 @@ func TestVotersThatAreAllRestoredReviveNoRoster(t *testing.T) {
 	require.EqualValues(t, 2, w.progress(1).Version)
 	require.NoError(t, w.splitBreach(w.relays[2]))
 	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
+}
+
+func TestVotersThatMayHaveForgottenARosterDenyNoBid(t *testing.T) {
+	w := smallCoop(t)
+	w.setOldVotersBack(rollBack)
+	w.passSlots(2)
+	ofTheNewRoster := w.newBid(w.newKey(w.slotOnSale(w.now)-1), 1, 1)
+	require.Equal(t, auction.Unavailable, w.askBack(ofTheNewRoster, w.relays[2]))
 }
 
 func TestVotersThatAreAllWipedReviveNoRoster(t *testing.T) {

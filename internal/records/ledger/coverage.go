@@ -17,7 +17,7 @@ type holding struct {
 	Refilled bool
 	// Former are the voters of earlier rosters that the bids may have been stored by.
 	Former []roster.RelayID
-	// Untraced is set if there may be others.
+	// Untraced is set if there may be others, or a later roster that this voter has forgotten.
 	Untraced bool
 	// Undrained is set if the last roster had yet to fetch the bids of the one before it.
 	Undrained bool
@@ -32,6 +32,7 @@ func (l *Ledger) holdingFor(q Query) (h holding) {
 		h.Former, h.Untraced, h.Undrained = view.Former, view.Untraced, view.Undrained
 		h.Refilled = l.config.Store.WholeFrom() >= view.From
 	}
+	h.Untraced = h.Untraced || !l.delivered.IsSure()
 	h.Partial = q.Oldest < max(l.firstSlot, view.From) && !l.hasAllBids()
 	h.Lost = h.Partial && l.config.Refilling != nil && l.config.Refilling()
 	// A full disk deletes bids before others have enough copies, and their rows go with them.

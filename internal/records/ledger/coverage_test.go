@@ -79,6 +79,17 @@ func TestVotersThatCannotNameTheLeaversDoNotAnswerForThem(t *testing.T) {
 	requireRefusal(t, err, auction.Unavailable)
 }
 
+func TestRestoredVotersThatMayHaveForgottenARosterDoNotAnswerForIt(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(5, 0, 10, follower)
+	for id, r := range n.relays {
+		n.refilling[id].Store(true)
+		r.config.Group.SetRecovering(true)
+	}
+	_, err := n.relays[2].Find(t.Context(), All(Received))
+	requireRefusal(t, err, auction.Unavailable)
+}
+
 // The follower had the slot's bid under a roster that relay 2 never saw.
 func TestARelayThatSkippedARosterDoesNotTakeTheOneBeforeForTheLast(t *testing.T) {
 	n := newNetwork(t)

@@ -53,6 +53,9 @@ func (s *standing) inDoubt() bool {
 	return s.group.withheld.Load() || s.group.recovering.Load() && s.view.Roster.Votes(s.self)
 }
 
+// IsSure reports whether this relay's roster can be relied on to be the newest that it has taken part in.
+func (t *Table) IsSure() bool { return t.standing.isSure() }
+
 // isSure reports whether this relay's roster and promises can be relied on.
 func (s *standing) isSure() bool {
 	s.mu.Lock()
