@@ -34,7 +34,7 @@ type Client struct {
 	borrowed reading
 	// networkTime is nil outside a relay.
 	networkTime func() time.Time
-	// public are the Gloas blocks that GuardStake has yet to compare with the chain, by root.
+	// public are the Gloas blocks of the last two epochs that GuardStake compares with the chain, by root.
 	public map[auction.Hash]*eth.SignedBlock
 	// changed wakes the reporter.
 	changed wait.Signal

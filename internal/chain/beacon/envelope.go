@@ -76,8 +76,10 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 		if n.tookEnvelope(block.Root) {
 			return auction.Unreachable, "it has the envelope already"
 		}
-		if verdict, detail := n.give(ctx, block.Root, block.SSZ()); verdict != auction.Held && (verdict == auction.Unreachable || !voted || !n.holds(ctx, block.Root)) {
-			return verdict, detail
+		if !voted || !n.hasJustShown(block.Root) {
+			if verdict, detail := n.give(ctx, block.Root, block.SSZ()); verdict != auction.Held && (verdict == auction.Unreachable || !voted || !n.holds(ctx, block.Root)) {
+				return verdict, detail
+			}
 		}
 		if time.Since(start) > within {
 			return auction.Unreachable, "it took the block too late for an envelope"
@@ -89,6 +91,13 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 		}
 		return verdict, detail
 	})
+}
+
+// hasJustShown reports whether a node that is known to validate has shown a block since it was last tried with the envelope.
+// Giving it the block again takes up to three requests, for which a slow node has no time after the votes.
+func (n *node) hasJustShown(root auction.Hash) bool {
+	shown, client := n.shown.Swap(nil), n.client.Load()
+	return shown != nil && *shown == root && client != nil && whyUnsafe(*client) == nil && !n.losesQueries.Load()
 }
 
 // isUnbeatable reports whether no rival can displace a block, and so leave its payload revealed for nothing.

@@ -6,13 +6,14 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// lookTimeout keeps one request that hangs from using up the time to reveal a payload.
+// lookTimeout is how long a node has before it is asked again, so that one request that hangs does not use up the time to reveal a payload.
 const lookTimeout = time.Second
 
 // Held is the block that a node has on its chain for a slot.
@@ -27,13 +28,16 @@ type Held struct {
 }
 
 // Look asks each node what it holds for a slot, and does not wait. A node is spared while it
-// has yet to answer the last look at that slot. One that fails is left out, as the caller will look again.
+// has yet to answer the last look at that slot, for up to lookTimeout. That look then goes on beside the next,
+// since the node may only be slow. One that fails is left out, as the caller will look again.
 func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, found func(Held)) {
 	for _, f := range c.feeds {
 		n := f.node
 		if looking := &n.looking[int(slot)%len(n.looking)]; looking.CompareAndSwap(false, true) {
 			go func() {
-				defer looking.Store(false)
+				release := sync.OnceFunc(func() { looking.Store(false) })
+				defer release()
+				defer time.AfterFunc(lookTimeout, release).Stop()
 				if held, err := n.look(c.network, slot, known, support); err == nil {
 					if held.Block != nil {
 						c.NotePublic(held.Block) // whoever built it, it is evidence against a rival that takes the stake
@@ -48,11 +52,13 @@ func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, fou
 }
 
 func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Hash, support bool) (held Held, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	header, err := n.header(ctx, fmt.Sprint(slot))
 	if held.Root = header.root; err == nil && header.slot != slot {
 		err = &statusError{status: http.StatusNotFound} // it gave the block before an empty slot
+	} else if err == nil && slices.Contains(known, held.Root) {
+		n.shown.Store(new(held.Root))
 	}
 	switch held.Enveloped = n.tookEnvelope(held.Root); {
 	case err != nil:

@@ -49,6 +49,8 @@ type node struct {
 	losesQueries atomic.Bool
 	// withheld is the latest block that the node called an equivocation, and enveloped the latest whose envelope it took.
 	withheld, enveloped atomic.Pointer[auction.Hash]
+	// shown is the latest known block that a look has found on its chain, until an envelope relies on that.
+	shown atomic.Pointer[auction.Hash]
 	// looking is set, by slot, while it is asked what it holds, and heard has the votes that it has announced.
 	looking [4]atomic.Bool
 	heard   tally

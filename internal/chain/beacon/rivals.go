@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,8 +22,10 @@ import (
 
 const (
 	slashingsPath = "/eth/v1/beacon/pool/proposer_slashings"
-	// maxPublic is far more blocks than can await their slot's outcome unless the nodes are down.
-	maxPublic = 128
+	// maxPublic is how many blocks of one slot are kept. A report takes only one loser.
+	maxPublic = 8
+	// settledDepth is how many slots a node's chain must have gone on before it is asked no more, since a reorg can change the winner.
+	settledDepth = 4
 )
 
 var errNoBlock = errors.New("it has no block for the slot")
@@ -34,69 +37,93 @@ func (c *Client) NotePublic(block *eth.SignedBlock) {
 	if c.public == nil {
 		c.public = map[auction.Hash]*eth.SignedBlock{}
 	}
-	if len(c.public) < maxPublic {
+	inSlot := 0
+	for _, other := range c.public {
+		if other.Slot == block.Slot {
+			inSlot++
+		}
+	}
+	if inSlot < maxPublic {
 		c.public[block.Root] = block
 	}
 }
 
+// publicBlocks returns the noted blocks for which a report could still cancel a debt, and forgets the rest.
+func (c *Client) publicBlocks(now auction.Slot) map[auction.Hash]*eth.SignedBlock {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.public, func(_ auction.Hash, block *eth.SignedBlock) bool {
+		return now > block.Slot+auction.Slot(2*c.network.SlotsPerEpoch)
+	})
+	return maps.Clone(c.public)
+}
+
 // GuardStake reports each proposer that has replaced a public block with one that takes the stake and has no envelope.
-// checkOwn passes a block whose bid is this network's.
+// checkOwn passes a block whose bid is this network's. No node answers for another: only one may have kept the loser, or have peers.
 func (c *Client) GuardStake(ctx context.Context, checkOwn func(*eth.SignedBlock) error) {
+	var guards sync.WaitGroup
+	defer guards.Wait()
+	for _, f := range c.feeds {
+		guards.Go(func() { c.guardStakeAt(ctx, f, checkOwn) })
+	}
+}
+
+func (c *Client) guardStakeAt(ctx context.Context, f *feed, checkOwn func(*eth.SignedBlock) error) {
+	settled := map[auction.Hash]bool{}
 	for range wait.Every(ctx, c.network.SlotDuration/2) {
+		now := c.network.SlotAt(time.Now())
+		public := c.publicBlocks(now)
+		maps.DeleteFunc(settled, func(root auction.Hash, _ bool) bool { return public[root] == nil })
+		maps.DeleteFunc(public, func(root auction.Hash, block *eth.SignedBlock) bool { return settled[root] || now < block.Slot+2 })
 		c.mu.Lock()
-		public := maps.Clone(c.public)
+		unfit := errors.Is(f.unfit, errSyncing) || errors.Is(f.unfit, errOtherChain)
 		c.mu.Unlock()
+		if unfit || len(public) == 0 {
+			continue
+		}
+		head, err := f.node.header(ctx, "head")
 		for root, block := range public {
-			now := c.network.SlotAt(time.Now())
-			if now < block.Slot+2 {
-				continue // the next block settles which of them won
-			}
-			_, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (none struct{}, err error) {
-				return none, c.reportRival(ctx, n, block, checkOwn)
-			})
-			if err == nil || uint64(now-block.Slot) >= 2*c.network.SlotsPerEpoch {
-				c.mu.Lock()
-				delete(c.public, root)
-				c.mu.Unlock()
+			// The next block settles which of them won, so a node that lacks it cannot say.
+			if err == nil && head.slot > block.Slot {
+				reported, err := c.reportRival(ctx, f.node, block, checkOwn)
+				settled[root] = reported || err == nil && head.slot >= block.Slot+settledDepth
 			}
 		}
 	}
 }
 
-// reportRival returns nil once the node has taken the report, or has shown that none is due.
-func (c *Client) reportRival(ctx context.Context, n *node, block *eth.SignedBlock, checkOwn func(*eth.SignedBlock) error) error {
+// reportRival returns true once the node needs the report no more, and otherwise nil if its chain shows that none is due.
+func (c *Client) reportRival(ctx context.Context, n *node, block *eth.SignedBlock, checkOwn func(*eth.SignedBlock) error) (reported bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	won, err := n.header(ctx, fmt.Sprint(block.Slot))
 	switch {
 	case err != nil:
-		return err
+		return false, err
 	case won.slot != block.Slot:
-		return errNoBlock
+		return false, errNoBlock
 	case won.root == block.Root && block.TakesStake() && checkOwn(block) == nil:
-		return c.noteSideBlocks(ctx, n, block)
+		return false, c.noteSideBlocks(ctx, n, block)
 	case won.root == block.Root:
-		return nil
+		return false, nil
 	}
 	rival, err := n.signedBlock(ctx, c.network, won.root)
 	if err != nil || rival.ProposerIndex != block.ProposerIndex || !rival.TakesStake() || checkOwn(rival) != nil {
-		return err
+		return false, err
 	}
 	if err := n.findEnvelope(ctx, rival.Root); !hasStatus(err, http.StatusNotFound) {
-		return err
+		return false, err
 	}
 	slashing, err := eth.ProposerSlashing(block, rival)
 	if err != nil {
-		return err
+		return false, err
 	}
 	response, err := n.open(ctx, http.MethodPost, slashingsPath, http.Header{"Content-Type": {"application/json"}}, bytes.NewReader(slashing))
 	c.logger.Warn("reporting a proposer that took the stake with a second block", "slot", block.Slot, "proposer", block.ProposerIndex, "node", n.name, "error", err)
 	if err == nil {
-		return response.Close()
-	} else if hasStatus(err, http.StatusBadRequest) {
-		return nil // another has reported it, or it will never pass
+		return true, response.Close()
 	}
-	return err
+	return hasStatus(err, http.StatusBadRequest), err // another has reported it, or it will never pass
 }
 
 // noteSideBlocks finds the rivals of a slot's winner that were never the node's head. Some clients list none.

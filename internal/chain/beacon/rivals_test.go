@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -29,6 +30,9 @@ func holdingBoth(network *eth.Network, first, won ethtest.BeaconBlock, reorgs bo
 			head = first
 		}
 		fmt.Fprintf(w, `{%s,"root":"%s","header":{"message":{"slot":"8"}}}}`, heldOnChain, head.Root())
+	})
+	mux.HandleFunc("GET /eth/v1/beacon/headers/head", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"data":{"header":{"message":{"slot":"%d"}}}}`, network.SlotAt(time.Now()))
 	})
 	for root, block := range map[auction.Hash]ethtest.BeaconBlock{first.Root(): first, won.Root(): won} {
 		mux.Handle("GET "+blocksPath+root.String(), cannedAnswer{200, string(block.SSZ())})
@@ -108,6 +112,62 @@ func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 			}
 			time.Sleep(time.Until(network.SlotStart(20)))
 			require.Equal(t, c.reports, reports.Load(), name)
+		})
+	}
+}
+
+func stakedBlock(network *eth.Network, value phase0.Gwei) ethtest.BeaconBlock {
+	bid := ethtest.PayloadBid{SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: &gloas.ExecutionPayloadBid{Value: value}}}
+	return bid.SignBlock(network, ethtest.Attributes(network, 8, auction.Hash{1}, 0))
+}
+
+func TestNoOneNodeSettlesThatNoReportIsDue(t *testing.T) {
+	type view struct {
+		// The loser is on the node's chain until a slot. A stranded node has no later block till then.
+		loserUntil      auction.Slot
+		stranded, lists bool
+		down            bool
+	}
+	for name, c := range map[string]struct {
+		nodes   []view
+		reports int32
+	}{
+		"only the backup lists the loser":    {[]view{{}, {lists: true}}, 2},
+		"and the first is down":              {[]view{{down: true}, {lists: true}}, 1},
+		"the node is stranded on the loser":  {[]view{{loserUntil: 16, stranded: true}}, 1},
+		"the first is stranded for good":     {[]view{{loserUntil: 999, stranded: true}, {}}, 1},
+		"the next block was built on it":     {[]view{{loserUntil: 11}}, 1},
+		"no node has seen more than a block": {[]view{{}, {}}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := ethtest.Network(eth.Gloas, time.Now(), 12*time.Second)
+				loser, winner := stakedBlock(network, 0), stakedBlock(network, 1)
+				client := &Client{network: network, logger: quiet}
+				var reports atomic.Int32
+				for _, v := range c.nodes {
+					mux := holdingBoth(network, loser, winner, false)
+					mux.HandleFunc("POST "+slashingsPath, func(http.ResponseWriter, *http.Request) { reports.Add(1) })
+					if v.lists {
+						mux.Handle("GET /eth/v1/beacon/headers", cannedAnswer{200, fmt.Sprintf(`{"data":[{"root":"%s"},{"root":"%s"}]}`, winner.Root(), loser.Root())})
+					}
+					node := &wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+						id := path.Base(r.URL.Path)
+						if network.SlotAt(time.Now()) < v.loserUntil && (id == "8" || id == "head" && v.stranded) {
+							fmt.Fprintf(w, `{%s,"root":"%s","header":{"message":{"slot":"8"}}}}`, heldOnChain, loser.Root())
+						} else {
+							mux.ServeHTTP(w, r)
+						}
+					})}
+					node.down.Store(v.down)
+					client.feeds = append(client.feeds, newFeed(node.node()))
+				}
+				go client.GuardStake(t.Context(), func(*eth.SignedBlock) error { return nil })
+				client.Look(8, nil, false, func(Held) {})
+				time.Sleep(time.Until(network.SlotStart(auction.Slot(10 + 2*network.SlotsPerEpoch))))
+				require.Equal(t, c.reports, reports.Load())
+				require.Empty(t, client.publicBlocks(8), "evidence is kept for two epochs")
+			})
 		})
 	}
 }

@@ -53,21 +53,28 @@ type vote struct {
 	Data      voteData
 }
 
-// tally has the votes that a node has announced in the latest two slots.
+type committeeID struct {
+	slot  auction.Slot
+	index uint64
+}
+
+// tally has the votes that a node has announced in the latest two slots, and the sizes that it has given for their committees.
 type tally struct {
 	mu    sync.Mutex
 	slot  auction.Slot
 	votes map[vote]bool
+	sizes map[committeeID]int
 }
 
 func (t *tally) add(v vote, present auction.Slot) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.votes == nil {
-		t.votes = map[vote]bool{}
+		t.votes, t.sizes = map[vote]bool{}, map[committeeID]int{}
 	}
 	if t.slot != present {
 		t.slot = present
+		clear(t.sizes)
 		maps.DeleteFunc(t.votes, func(old vote, _ bool) bool { return old.Data.Slot+1 < present || old.Data.Slot > present })
 	}
 	if len(t.votes) < maxVotes {
@@ -85,6 +92,19 @@ func (t *tally) byCommittee(block voteData) map[uint64]int {
 		}
 	}
 	return counts
+}
+
+func (t *tally) size(id committeeID) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sizes[id]
+}
+
+// noteSize takes a committee from which a vote has been added.
+func (t *tally) noteSize(id committeeID, members int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sizes[id] = members
 }
 
 // FollowVotes listens to each node's votes from Gloas on, until ctx ends.
@@ -122,17 +142,36 @@ func (c *Client) listenToVotes(ctx context.Context, n *node) error {
 	})
 }
 
+// hasVotes asks the pool once the events fall short, or the node is slow to size their committee.
 func (n *node) hasVotes(ctx context.Context, slot auction.Slot, root auction.Hash, over share) (bool, error) {
-	block := voteData{slot, common.Hash(root)}
-	heard, unheard := n.heardMost(ctx, block, over)
-	if heard {
-		return true, nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		most bool
+		err  error
 	}
-	pooled, unpooled := n.pooledMost(ctx, block, over)
-	if pooled {
-		return true, nil
+	answers := make(chan answer, 2)
+	ask := func(source func(context.Context, voteData, share) (bool, error)) bool {
+		most, err := source(ctx, voteData{slot, common.Hash(root)}, over)
+		answers <- answer{most, err}
+		return most
 	}
-	return false, errors.Join(unheard, unpooled)
+	pool := time.AfterFunc(retryDelay, func() { ask(n.pooledMost) })
+	defer pool.Stop()
+	go func() {
+		if !ask(n.heardMost) && pool.Stop() {
+			ask(n.pooledMost)
+		}
+	}()
+	var failures error
+	for range cap(answers) {
+		a := <-answers
+		if a.most {
+			return true, nil
+		}
+		failures = errors.Join(failures, a.err)
+	}
+	return false, failures
 }
 
 func (n *node) heardMost(ctx context.Context, block voteData, over share) (bool, error) {
@@ -146,9 +185,18 @@ func (n *node) heardMost(ctx context.Context, block voteData, over share) (bool,
 	if len(counts) == 0 {
 		return false, nil
 	}
-	var committees []struct{ Validators []string }
-	err := n.get(ctx, fmt.Sprintf("/eth/v1/beacon/states/head/committees?slot=%d&index=%d", block.Slot, fullest), &committees)
-	return len(committees) == 1 && over.isExceeded(counts[fullest], len(committees[0].Validators)), err
+	id := committeeID{block.Slot, fullest}
+	members := n.heard.size(id)
+	if members == 0 {
+		var committees []struct{ Validators []string }
+		err := n.get(ctx, fmt.Sprintf("/eth/v1/beacon/states/head/committees?slot=%d&index=%d", block.Slot, fullest), &committees)
+		if err != nil || len(committees) != 1 {
+			return false, err
+		}
+		members, counts = len(committees[0].Validators), n.heard.byCommittee(block)
+		n.heard.noteSize(id, members)
+	}
+	return members > 0 && over.isExceeded(counts[fullest], members), nil
 }
 
 func (n *node) pooledMost(ctx context.Context, block voteData, over share) (bool, error) {
