@@ -242,6 +242,7 @@ func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	if key, listed := t.Keys[l.config.Node.Self]; listed && key == l.config.Key {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
+		config.LaterInstalled = l.installed.Version > t.Version
 		t.node = node.New(config, l.now)
 	}
 	at, _ := slices.BinarySearchFunc(l.list, t.File, (*epoch).Compare)

@@ -93,6 +93,8 @@ type Node interface {
 type Recovery struct {
 	host *host.Host
 	node Node
+	// LaterInstalled shows that the network has run, even if no folder remembers that.
+	LaterInstalled bool
 	// chainSlot is the slot that the beacon nodes said was on sale at the start.
 	chainSlot auction.Slot
 	startedAt time.Duration

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -83,6 +84,22 @@ func TestVotersThatAreAllRestoredReviveNoRoster(t *testing.T) {
 	require.EqualValues(t, 2, w.progress(1).Version)
 	require.NoError(t, w.splitBreach(w.relays[2]))
 	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
+}
+
+// The operators mark each snapshot by deleting voter.json, and install the newest file.
+func TestVotersWhoseFileIsNewerThanTheirSnapshotsReviveNoRoster(t *testing.T) {
+	w := smallCoop(t)
+	w.setOldVotersBack(rollBack)
+	newest := w.latestRoster().File
+	for _, r := range w.named(w.roster.AllVoters()) {
+		r.installed, r.disk.rosters = newest, slices.Clone(r.disk.rosters)
+		for i := range r.disk.rosters {
+			r.disk.rosters[i].Recovery = recovery.Record{}
+		}
+	}
+	w.passSlots(3)
+	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
+	require.NoError(t, w.splitBreach(w.relays[2]))
 }
 
 func TestVotersThatMayHaveForgottenARosterDenyNoBid(t *testing.T) {
