@@ -2,7 +2,7 @@
 //
 // A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
 // claimed from a quorum (claim.go) while the payload is fetched (fetch.go). Beacon nodes publish
-// the block (publish.go, submit.go). The proposer is answered, and the bid recorded (record.go, absent.go, sale.go).
+// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, absent.go, sale.go).
 // From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
 // on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
 // One that nodes broadcast and do not import may cost its builder (suspect.go).

@@ -126,6 +126,7 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 	}
 	if verdict == auction.Broadcast && !known {
 		d.Broadcast(d.Roster.AllVoters(), news)
+		d.spread(job)
 		d.onPublished(d.Self.ID, news)
 		d.Tick()                           // a block of this relay's own has a search to record from
 		d.record(job.turn(), job.Bid, nil) // if not, the relay that asked may yet crash

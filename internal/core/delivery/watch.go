@@ -110,12 +110,12 @@ func (d *Deliverer) followed(b *block, refusal *auction.Refusal) {
 	}
 }
 
-// watch asks about each slot that awaits its envelope, or has a block that awaits support.
+// watch asks about each slot that awaits its envelope, or has a block that is spare or awaits support.
 func (d *Deliverer) watch() {
 	due := d.Now >= d.nextLook
 	for slot := d.window.Oldest(); slot <= d.window.Newest(); slot++ {
 		support := d.wantsVotes(slot)
-		if !support && !d.owesEnvelope(slot) || !d.Due(d.Now+d.untilStart(slot)) {
+		if !support && !d.owesEnvelope(slot) && !d.hasSpare(slot) || !d.Due(d.Now+d.untilStart(slot)) {
 			continue
 		}
 		if due {
@@ -132,7 +132,9 @@ func (d *Deliverer) watch() {
 
 // standsBy reports whether a block is still left to others, and finishes it if they have published it.
 func (d *Deliverer) standsBy(b *block) bool {
-	if b.standbySince == nil {
+	if d.isSpare(b) {
+		return d.holdsBack(b)
+	} else if b.standbySince == nil {
 		return false
 	}
 	if d.claimOf(b.turn()).isPublished(b.Root) {

@@ -72,6 +72,18 @@ func TestABlockThatOtherNodesAreImportingIsDeliveredEverywhere(t *testing.T) {
 	})
 }
 
+func TestABlockThatANodeWithoutPeersAcceptsStillReachesTheChain(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		signed.peerless = s.voters(usEast)[0]
+		s.awaitDelivery(s.deliver(signed, signed.peerless, false))
+		require.True(t, signed.swallowed)
+		s.runFor(time.Second)
+		require.True(t, signed.broadcast)
+		require.LessOrEqual(t, signed.publications, len(s.relays))
+	})
+}
+
 // publishAndDie has a voter's beacon node broadcast a block, and ends the voter before it hears so.
 func (s story) publishAndDie(signed *block) {
 	publisher := s.voters(usEast)[0]

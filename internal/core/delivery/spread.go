@@ -1,0 +1,44 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// A beacon node with no peers accepts a block, and passes it to nobody. So before Gloas the publisher sends
+// the voters the blinded block, and each whose nodes do not soon have it delivers it to them, once.
+
+// spreadPatience is how long a published block has to reach a relay's nodes by itself.
+const spreadPatience = 500 * time.Millisecond
+
+// spread follows the news that this relay's nodes have accepted a block.
+func (d *Deliverer) spread(job Publish) {
+	if d.hasEnvelope(job.Slot) || d.NetworkTime >= d.unsupportedBy(job.Slot) {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(d.Roster.AllVoters()), func(id roster.RelayID) bool { return id == d.Self.ID })
+	d.Broadcast(others, &message.SignedBlock{
+		Key: job.Bid.Key, Proposer: job.Proposer, BlockHash: job.Bid.Rank.BlockHash, Seal: job.Bid.Seal, Root: job.Root, Bytes: job.Block,
+	})
+}
+
+// isSpare reports whether a published block is in hand only in case this relay's nodes lack it.
+func (d *Deliverer) isSpare(b *block) bool {
+	return !d.hasEnvelope(b.Key.Slot) && len(b.requests) == 0 && b.publication.rounds == 0 && d.claimOf(b.turn()).isPublished(b.Root)
+}
+
+func (d *Deliverer) hasSpare(slot auction.Slot) bool {
+	return slices.ContainsFunc(d.blocks, func(b *block) bool { return b.Key.Slot == slot && d.isSpare(b) })
+}
+
+// holdsBack reports whether a spare block is not to be delivered now, and finishes it if it never is.
+// Its payload may still be secret, so it does not leave once it is too late for votes.
+func (d *Deliverer) holdsBack(b *block) bool {
+	slot := b.Key.Slot
+	b.publication.done = d.slot(slot).sighting(b.Root) != nil || d.NetworkTime >= d.unsupportedBy(slot)
+	return b.publication.done || !d.Due(min(d.claimOf(b.turn()).publishedAt+spreadPatience, d.Now+d.lateAt(slot)-d.NetworkTime))
+}
