@@ -3,6 +3,7 @@ package kzg
 import (
 	"context"
 	_ "embed"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,8 +88,17 @@ func (l *loader) await(ctx context.Context) error {
 	}
 }
 
-// Load starts to load the library in the background, unless that has begun.
-func Load() { library.start() }
+// OnDemand names an environment variable. If it is set, the first check starts the loading, and waits for it.
+// It saves 1.5 s of CPU at each start, and may cost the first bid with blobs its slot. So only a crowded
+// devnet with no blobs sets it. See journal/bugs/n-faults-on-two-cores.md.
+const OnDemand = "TOLLGATE_KZG_ON_DEMAND"
+
+// Load starts to load the library in the background, unless that has begun or is left to the first check.
+func Load() {
+	if os.Getenv(OnDemand) == "" {
+		library.start()
+	}
+}
 
 // Ready reports whether the library has loaded, so that a check need not wait for it.
 func Ready() bool { return library.ready() }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -115,7 +117,19 @@ func New(ctx context.Context, options Options) (*Devnet, error) {
 // Relays lists the relays in the scenario's order.
 func (d *Devnet) Relays() []*Relay { return d.relays }
 
+// relayEnv is what the relays need in their environment, on a machine with so many cores.
+func relayEnv(s *scenario.Scenario, machineCores int) []string {
+	// crowd is the most relays to a core that can all load the KZG library at once, and still serve.
+	const crowd = 3
+	env := []string{"GOMAXPROCS=" + strconv.Itoa(s.Relay.Cores), "MALLOC_ARENA_MAX=1"}
+	if !s.HasBlobs() && len(s.Network.Relays()) > crowd*machineCores {
+		env = append(env, kzg.OnDemand+"=1")
+	}
+	return env
+}
+
 func (d *Devnet) placeRelays() error {
+	env := relayEnv(d.Scenario, runtime.GOMAXPROCS(0))
 	for _, relay := range d.Scenario.Network.Relays() {
 		ports, err := reservePorts()
 		if err != nil {
@@ -125,7 +139,7 @@ func (d *Devnet) placeRelays() error {
 			Relay:   relay,
 			ports:   ports,
 			admin:   NewAdmin(relay.Name, ports.admin),
-			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), cores: d.Scenario.Relay.Cores, crashed: d.fail},
+			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), env: env, crashed: d.fail},
 		})
 	}
 	return nil

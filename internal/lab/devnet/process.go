@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,7 +21,8 @@ const stopGrace = 10 * time.Second
 type process struct {
 	binary string
 	dir    string
-	cores  int
+	// env is added to the devnet's own environment.
+	env []string
 	// crashed is told of an exit that nobody asked for.
 	crashed func(error)
 
@@ -58,7 +58,7 @@ func (p *process) start() error {
 	defer log.Close()
 
 	cmd := exec.Command(p.binary, "relay", "--config", filepath.Join(p.dir, configFile))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.cores), "MALLOC_ARENA_MAX=1")
+	cmd.Env = append(os.Environ(), p.env...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 	c, started := &child{exited: make(chan struct{})}, make(chan error)
 	go p.supervise(cmd, c, started)
