@@ -86,6 +86,10 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 		d.blame(b, p.reason)
 	}
 	d.reportSuspects(b)
+	if rejection != nil && d.awaitsEnvelope(b.Key.Slot) && !p.blamed {
+		// The next sighting tries again, and votes can change the nodes' answer.
+		return auction.Refuse(auction.Unavailable, "beacon nodes have refused the envelope so far, and it may yet be published: %s", p.reason)
+	}
 	return rejection
 }
 

@@ -161,3 +161,25 @@ func TestTheBlockWithTheVotesGetsItsEnvelopeThoughAValidRivalCameFirst(t *testin
 	}
 	knownbug.Expect(t, "D4", breach)
 }
+
+// Nodes that have seen a rival refuse an envelope, until its block has the votes.
+func TestABlockIsNotCalledRejectedWhileItsEnvelopeMayFollow(t *testing.T) {
+	for verdict, want := range map[auction.Verdict]auction.Code{auction.Rejected: auction.Unavailable, auction.InvalidPayload: auction.BlockRejected} {
+		b := newGloasBench(0).asVoter()
+		b.sees(false)
+		b.step(func() { b.Deliver(1, onChain, false, 0) })
+		b.supply()
+		b.grant(onChain)
+		for range 3 {
+			b.everyNodeSays(b.releases()[0], verdict)
+			b.runFor(submitPause)
+		}
+		require.Equal(t, want, emitted[host.Answer](b)[0].Refusal.Code)
+
+		b.effects = nil
+		b.sees(true)
+		b.supply()
+		b.grant(onChain)
+		require.NotEmpty(t, b.releases())
+	}
+}
