@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +59,8 @@ type conn struct {
 	narrow, reserved, released atomic.Bool
 	// serving is set from the end of a request's head until its handler returns.
 	serving atomic.Bool
+	// headDue is set while the read deadline is that of a request's head.
+	headDue atomic.Bool
 	// lines are those of the last read, which may begin the next request.
 	lines   atomic.Int64
 	arrival atomic.Int64
@@ -77,9 +81,19 @@ func (c *conn) pay(cost time.Duration) error {
 	return c.mux.pace(client).Pay(c.ctx, client, cost)
 }
 
+func (c *conn) SetReadDeadline(t time.Time) error {
+	left := time.Until(t)
+	c.headDue.Store(left > 0 && left <= headerTimeout && !c.serving.Load())
+	return c.Conn.SetReadDeadline(t)
+}
+
 // Read charges for a head's lines before net/http parses them, since it keeps them however long the rest takes.
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	// After a pause of the relay's own, the deadline can pass with the rest of the head unread in the socket.
+	if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.headDue.Swap(false) && c.Conn.SetReadDeadline(time.Now().Add(headGrace)) == nil {
+		n, err = c.Conn.Read(p)
+	}
 	if n == 0 {
 		return n, err
 	}

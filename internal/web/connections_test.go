@@ -164,3 +164,39 @@ func TestStreamsOverTLSLeaveMemoryForProposers(t *testing.T) {
 		require.Equal(t, head > maxStreamHead, streams == 0, "a few long heads must not use up the listed builders' streams")
 	}
 }
+
+// pausedSocket reads the start of a head, and is then stopped until after its deadline.
+type pausedSocket struct {
+	net.Conn
+	pause time.Duration
+	reads int
+}
+
+func (s *pausedSocket) Read(p []byte) (int, error) {
+	if s.reads++; s.reads == 1 {
+		p = p[:len("GET /n")]
+	} else if s.reads == 2 {
+		time.Sleep(s.pause)
+	}
+	return s.Conn.Read(p)
+}
+
+func TestAPauseIsNotChargedToAHead(t *testing.T) {
+	mux := plainMux()
+	listener, err := mux.Listen(t.Context(), "127.0.0.1:0", nil)
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, Config: NewServer(mux)}
+	server.Config.ReadHeaderTimeout = time.Second
+	server.Config.ConnState = func(socket net.Conn, state http.ConnState) {
+		if c, ok := socket.(*conn); ok && state == http.StateNew {
+			c.Conn = &pausedSocket{Conn: c.Conn, pause: 1200 * time.Millisecond}
+		}
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	whole, stalled := send(t, server, plainRequest), send(t, server, "GET /now")
+	requireOK(t, whole)
+	require.NoError(t, stalled.SetReadDeadline(time.Now().Add(BodyTimeout)))
+	_, err = io.ReadAll(stalled)
+	require.NoError(t, err, "a head that never ends is still cut off")
+}

@@ -16,6 +16,8 @@ import (
 const (
 	maxHeadBytes  = 16 << 10
 	headerTimeout = 5 * time.Second
+	// headGrace follows headerTimeout, from when the relay notices its end.
+	headGrace = time.Second
 	// BodyTimeout is how long a sender has for a whole request.
 	BodyTimeout  = 15 * time.Second
 	replyTimeout = 30 * time.Second
