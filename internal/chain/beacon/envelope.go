@@ -72,7 +72,8 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 		return auction.Broadcast, ""
 	}
 	start := time.Now()
-	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) {
+	shows := func(ctx context.Context, n *node) bool { return n.findEnvelope(ctx, block.Root) == nil }
+	return c.publishPayload(ctx, block.Root, shows, func(ctx context.Context, n *node) (auction.Verdict, string) {
 		if n.tookEnvelope(block.Root) {
 			return auction.Unreachable, "it has the envelope already"
 		}

@@ -47,6 +47,8 @@ type node struct {
 	// losesQueries is set from a 400 for the event stream until one opens. Behind a proxy that drops a URL's query,
 	// a node finds no topics, and would make only gossip's checks of a block.
 	losesQueries atomic.Bool
+	// frozen is set if the last probe had no answer in time.
+	frozen atomic.Bool
 	// withheld is the latest block that the node called an equivocation, and enveloped the latest whose envelope it took.
 	withheld, enveloped atomic.Pointer[auction.Hash]
 	// shown is the latest known block that a look has found on its chain, until an envelope relies on that.

@@ -16,8 +16,10 @@ func (f *follower) keepProbing(ctx context.Context) {
 	for wait.For(ctx, retryDelay) {
 		asking, cancel := context.WithTimeout(ctx, probePatience)
 		err := f.feed.node.checkSynced(asking)
-		hung := err != nil && asking.Err() != nil || errors.Is(err, errSyncing)
+		frozen := err != nil && asking.Err() != nil
+		hung := frozen || errors.Is(err, errSyncing)
 		cancel()
+		f.feed.node.frozen.Store(frozen)
 		f.mu.Lock()
 		if f.feed.Hung != hung {
 			f.feed.Hung = hung

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,11 @@ const blamePatience = 750 * time.Millisecond
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
 // proves it valid and public. The sending outlives ctx. The detail explains any other verdict.
 func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
-	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) {
+	shows := func(ctx context.Context, n *node) bool {
+		held, err := n.header(ctx, root.String())
+		return err == nil && held.root == root && n.provesPublic(held)
+	}
+	return c.publishPayload(ctx, root, shows, func(ctx context.Context, n *node) (auction.Verdict, string) {
 		verdict, detail := n.publish(ctx, fork, root, contents)
 		if verdict == auction.Held {
 			verdict = auction.Unproven
@@ -40,6 +45,7 @@ var address = regexp.MustCompile(`\w+://[^\s"]+|\d+(\.\d+){3}(:\d+)?|\[[\da-f]*:
 
 func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Context, *node) (auction.Verdict, string)) (verdict auction.Verdict, detail string) {
 	type answer struct {
+		from    *feed
 		verdict auction.Verdict
 		detail  string
 	}
@@ -48,14 +54,23 @@ func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Con
 		go func() {
 			verdict, detail := publish(context.WithoutCancel(ctx), f.node)
 			// The detail may reach the proposer, so it gives a node's place in the config and not its address.
-			answers <- answer{verdict, fmt.Sprintf("node %d: %s", i+1, address.ReplaceAllString(detail, "(an address)"))}
+			answers <- answer{f, verdict, fmt.Sprintf("node %d: %s", i+1, address.ReplaceAllString(detail, "(an address)"))}
 		}()
 	}
 	var details []string
-	var impatient <-chan time.Time
-	for range c.feeds {
+	var impatient, recheck <-chan time.Time
+	for awaited := slices.Clone(c.feeds); len(awaited) > 0; {
+		if verdict == auction.Rejected || verdict == auction.Unproven {
+			recheck = time.After(importPoll)
+		}
 		select {
+		case <-recheck:
+			// The nodes that have answered may vouch at the next try, which must not wait for a frozen one.
+			if !slices.ContainsFunc(awaited, func(f *feed) bool { return !f.node.frozen.Load() }) {
+				return max(verdict, auction.Unproven), strings.Join(append(details, "a node is not answering"), "; ")
+			}
 		case a := <-answers:
+			awaited = slices.DeleteFunc(awaited, func(f *feed) bool { return f == a.from })
 			if a.verdict == auction.Broadcast || a.verdict == auction.Held {
 				return a.verdict, ""
 			} else if (a.verdict == auction.InvalidPayload || a.verdict == auction.Dropped) && impatient == nil {
