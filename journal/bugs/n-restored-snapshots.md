@@ -9,7 +9,9 @@ They started without the other two, agreed on the change a second time, and deli
 
 **Fix.** Such a quorum waits for the operator if a later version of the roster is installed.
 
-**Test.** The simulator's story `TestVotersWhoseFileIsNewerThanTheirSnapshotsReviveNoRoster` fails without the fix. The tester's case and its control pass.
+A slip in writing the test showed a sibling. If just one backup kept its `voter.json`, the others waited on its memory, but it did not, and its start let them go too. A voter now counts its own memory.
+
+**Tests.** The simulator's stories `TestVotersWhoseFileIsNewerThanTheirSnapshotsReviveNoRoster` and `TestOneBackupThatRemembersTheOthersRevivesNoRoster` each fail without their part. The tester's case and its control pass.
 
 **Failed attempts.** None. Waiting whenever `rosters.json` exists would also cover the old file, but every upgrade from a release with no `voter.json` would then need the command. That case stays in [K15](k15-revived-roster.md).
 

@@ -131,7 +131,7 @@ func (r *Recovery) NeedsConsent() bool {
 			return true
 		}
 	}
-	return r.LaterInstalled
+	return r.LaterInstalled || r.sawVotes
 }
 
 // onSale returns the slot that this relay's clock or its beacon nodes say is on sale.

@@ -95,6 +95,8 @@ type Recovery struct {
 	node Node
 	// LaterInstalled shows that the network has run, even if no folder remembers that.
 	LaterInstalled bool
+	// sawVotes is set if this folder had run beside another voter before this start.
+	sawVotes bool
 	// chainSlot is the slot that the beacon nodes said was on sale at the start.
 	chainSlot auction.Slot
 	startedAt time.Duration
@@ -123,6 +125,7 @@ func New(h *host.Host, node Node, saved Record, marks *Marks, chainSlot auction.
 		probe: newProbe(), nextProbe: h.Now, vouched: map[roster.RelayID]auction.Slot{}, notInForceAt: never,
 	}
 	r.marks.Merge(h.Roster, saved)
+	r.sawVotes = saved.Slot > 0 && slices.ContainsFunc(saved.Peers, func(mark auction.Slot) bool { return mark > 0 })
 	return r
 }
 

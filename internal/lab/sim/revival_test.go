@@ -91,15 +91,30 @@ func TestVotersWhoseFileIsNewerThanTheirSnapshotsReviveNoRoster(t *testing.T) {
 	w := smallCoop(t)
 	w.setOldVotersBack(rollBack)
 	newest := w.latestRoster().File
-	for _, r := range w.named(w.roster.AllVoters()) {
-		r.installed, r.disk.rosters = newest, slices.Clone(r.disk.rosters)
-		for i := range r.disk.rosters {
-			r.disk.rosters[i].Recovery = recovery.Record{}
-		}
+	for _, r := range w.named([]roster.RelayID{0, 2, 4}) {
+		r.installed = newest
+		r.deleteVoterFile()
 	}
 	w.passSlots(3)
 	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
 	require.NoError(t, w.splitBreach(w.relays[2]))
+}
+
+func TestOneBackupThatRemembersTheOthersRevivesNoRoster(t *testing.T) {
+	w := smallCoop(t)
+	w.setOldVotersBack(rollBack)
+	w.relays[2].deleteVoterFile()
+	w.relays[4].deleteVoterFile()
+	w.passSlots(3)
+	require.Contains(t, w.progress(2).Note, "a quorum has lost its disks")
+	require.NoError(t, w.splitBreach(w.relays[2]))
+}
+
+func (r *relay) deleteVoterFile() {
+	r.disk.rosters = slices.Clone(r.disk.rosters)
+	for i := range r.disk.rosters {
+		r.disk.rosters[i].Recovery = recovery.Record{}
+	}
 }
 
 func TestVotersThatMayHaveForgottenARosterDenyNoBid(t *testing.T) {
