@@ -18,7 +18,7 @@ import (
 // key, for long enough to measure the links to its peers.
 func ProbeLinks(ctx context.Context, setup *config.Setup, network *eth.Network) ([]status.Link, error) {
 	r := &Relay{setup: setup, network: network, log: slog.New(slog.DiscardHandler)}
-	held := directory.New(setup.Self, []membership.Epoch{{File: setup.Roster.File()}})
+	held := directory.New(setup.Self, []membership.Epoch{{File: setup.Roster.File()}}, setup.Roster)
 	port, err := transport.Listen(r.transportConfig(held))
 	if err != nil {
 		return nil, err

@@ -58,14 +58,14 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	}
 	r.tables.Withhold(epochs.MayBePutBack())
 	r.tables.SetRecovering(true)
-	r.rosters.Store(directory.New(r.setup.Self, epochs.List()))
+	r.rosters.Store(directory.New(r.setup.Self, epochs.List(), r.rosterFile.Load()))
 	r.shareTables(epochs.List())
 	r.passOnHandover(epochs)
 	return epochs, intact, nil
 }
 
 func (r *Relay) rostersChanged(epochs []membership.Epoch) {
-	held := directory.New(r.setup.Self, epochs)
+	held := directory.New(r.setup.Self, epochs, r.rosterFile.Load())
 	r.transport.SetPeers(held.Peers())
 	before := r.rosters.Load()
 	if held.HomeFingerprint != before.HomeFingerprint || held.Oldest != before.Oldest {

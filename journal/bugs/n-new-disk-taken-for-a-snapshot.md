@@ -10,7 +10,7 @@ The mark spans all rosters, but that slot was kept for each. The voter became th
 
 **Fix.** What is heard under any roster in which the relay is no witness counts for the mark. What it hears as a witness does not, since that folder may yet prove to be a snapshot.
 
-**Tests.** `TestAWipedDiskIsNoSnapshotThoughItStartsWithTheNextRosterInstalled` failed before the fix, and the seed passes with the same faults. It was not shown on running relays.
+**Tests.** `TestAWipedDiskIsNoSnapshotThoughItStartsWithTheNextRosterInstalled` failed before the fix, and the seed passes with the same faults. A tester of the fix (a model) then showed it on running relays: in 3 of 3 runs at d4389a9, and in 0 of 3 with the fix.
 
 **Failed attempts.** None.
 

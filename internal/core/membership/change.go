@@ -22,6 +22,13 @@ func (l *Epochs) install(file *File) {
 		}
 	}
 	l.takeUpWanted()
+	l.changed = l.changed || l.behindSeats() // its addresses apply meanwhile
+}
+
+// behindSeats reports whether the installed file would be the candidate, but for a move of seats.
+func (l *Epochs) behindSeats() bool {
+	last := l.list[len(l.list)-1]
+	return last.Seating.Turn > 0 && l.installed.Replaces != 0 && l.installed.Version > last.Version
 }
 
 // wanted returns the roster that should take over next, if any. Seats move first, since that is
@@ -92,7 +99,7 @@ func (l *Epochs) back() {
 	// The next roster would not wait for a silent voter that has the last copies of those records.
 	forgot := c != nil && l.config.Forgot != nil && l.config.Forgot()
 	for _, t := range l.list {
-		if c == nil || forgot || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair(c) || l.distant(c) {
+		if c == nil || forgot || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair(c) || l.distant(c.File) {
 			l.stepNode(t, node.Backed{})
 			continue
 		}
@@ -110,7 +117,7 @@ func (t *epoch) awaitsRepair(next *epoch) bool {
 
 // distant reports whether it is too soon to agree on a candidate. A roster has one successor,
 // so from that agreement until the first slot no seat can move and no mistake be put right.
-func (l *Epochs) distant(c *epoch) bool {
+func (l *Epochs) distant(c *File) bool {
 	return c.Seating.Turn == 0 && c.NotBefore > l.newest()+agreeAhead
 }
 

@@ -203,3 +203,25 @@ func TestEditsOfAPlannedFileApplyToTheRosterInForce(t *testing.T) {
 	l.Step(node.Time{}, Installed{File: fileOf(1)})
 	assert.Zero(t, l.latest().ReplaceAfter, "the change is withdrawn")
 }
+
+func TestAFileStillWaitsWhileSeatsMove(t *testing.T) {
+	planned := fileOf(2)
+	planned.NotBefore = 1000
+	l := start(t, Config{Installed: planned, Saved: []Record{{Document: []byte{1}, Recovery: recovery.Record{Witness: true}}}})
+	l.reseated = reseated(t, fileOf(1))
+	l.Step(node.Time{}, Installed{File: planned})
+	require.Equal(t, l.reseated, l.candidate().File)
+	assert.Contains(t, l.Progress(node.Time{}).Planned, "version 2")
+	assert.Empty(t, l.Progress(node.Time{}).Note)
+
+	_, at := find[Changed](l.Step(node.Time{}, Installed{File: fileOf(2)}))
+	assert.NotEqual(t, -1, at, "its addresses may differ")
+	assert.Equal(t, "version 2 waits until seats have moved", l.Progress(node.Time{}).Note)
+}
+
+func reseated(t *testing.T, file *File) *File {
+	t.Helper()
+	next, err := file.Reseated(roster.Seating{Turn: 1, Voters: "0 1 2"})
+	require.NoError(t, err)
+	return next
+}

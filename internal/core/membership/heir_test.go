@@ -86,6 +86,21 @@ func TestADroppedRosterOutlastsARestartButNoCopy(t *testing.T) {
 	assert.False(t, hearOfSecondRoster(restart(saved)).Witness)
 }
 
+func TestDroppingASeatingLeavesTheDroppedRecordAlone(t *testing.T) {
+	candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
+	l := start(t, Config{Installed: fileOf(1), Saved: []Record{heirOf(0), candidate}})
+	l.reseated = reseated(t, fileOf(1))
+	l.takeUpWanted()
+	l.candidate().Recovery.Slot, l.reseated = 12, nil
+	l.takeUpWanted()
+	require.Nil(t, l.candidate())
+
+	assert.Equal(t, fileOf(2).Fingerprint, l.letGo.Fingerprint)
+	record := hearOfSecondRoster(l)
+	assert.True(t, record.Witness)
+	assert.EqualValues(t, 11, record.Slot)
+}
+
 func TestAFolderPassesToANewKeyOnlyUnderItsOldName(t *testing.T) {
 	for name, passes := range map[string]bool{"cy": true, "dee": false} {
 		l, next := start(t, Config{Installed: fileOf(1), Saved: []Record{heirOf(2)}}), fileOf(2)

@@ -44,7 +44,7 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	if silent := l.searchWaitsFor(now); len(silent) > 0 && l.waiting() == nil {
 		progress.Note = strings.TrimPrefix(progress.Note+"; "+l.searchNote(silent), "; ")
 	}
-	if c := l.candidate(); l.planned() {
+	if c := l.next(); l.planned() {
 		progress.Planned = fmt.Sprintf("version %d (%v) waits for its first slot, %d, and can be withdrawn or replaced until slot %d", c.Version, c.Fingerprint, c.NotBefore, c.NotBefore-agreeAhead-2)
 	}
 	if t := l.latest(); t != nil {
@@ -56,8 +56,19 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	return progress
 }
 
+// next returns the change that an operator waits for, if any.
+func (l *Epochs) next() *File {
+	if l.behindSeats() {
+		return l.installed
+	}
+	if c := l.candidate(); c != nil {
+		return c.File
+	}
+	return nil
+}
+
 func (l *Epochs) planned() bool {
-	c, latest := l.candidate(), l.latest()
+	c, latest := l.next(), l.latest()
 	return c != nil && latest != nil && l.distant(c) && c.CanReplace(latest.File) == nil
 }
 
@@ -94,6 +105,8 @@ func (l *Epochs) explain(now node.Time) string {
 		return fmt.Sprintf("seats move at slot %d, and the voters before finish their slots", latest.From)
 	case l.list[0] != latest:
 		return fmt.Sprintf("version %d takes over from slot %d, and version %d finishes the slots before", latest.Version, latest.From, l.list[0].Version)
+	case l.behindSeats() && !l.planned():
+		return fmt.Sprintf("version %d waits until seats have moved", file.Version)
 	case file.Fingerprint != latest.Listing().Fingerprint && !l.planned():
 		return fmt.Sprintf("the installed file (version %d, %v) is not the roster in force, and is ignored: install a copy of that one, or make its successor with `tollgate roster next`", file.Version, file.Fingerprint)
 	}

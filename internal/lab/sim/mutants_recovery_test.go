@@ -31,7 +31,7 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"no change is agreed long before its first slot", Progress, "membership/change.go",
-		" || l.distant(c) {", " {",
+		" || l.distant(c.File) {", " {",
 	},
 	{
 		"a wiped folder has no heir", TrueWitness, "membership/heir.go",

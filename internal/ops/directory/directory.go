@@ -36,8 +36,8 @@ type Directory struct {
 	peers   map[roster.RelayID]transport.Peer
 }
 
-// New makes one relay's directory from its epochs, oldest first.
-func New(self config.Member, epochs []membership.Epoch) *Directory {
+// New makes one relay's directory from its epochs, oldest first, and its installed file.
+func New(self config.Member, epochs []membership.Epoch, installed *config.Roster) *Directory {
 	d := &Directory{rosters: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
 	for i, epoch := range epochs {
 		file := seated(epoch.File)
@@ -55,8 +55,21 @@ func New(self config.Member, epochs []membership.Epoch) *Directory {
 			d.addLeavers(self, seated(former.File))
 		}
 	}
+	if installed.Version > epochs[len(epochs)-1].Version {
+		d.readdress(self, installed)
+	}
 	d.Oldest = epochs[0].Fingerprint
 	return d
+}
+
+// readdress goes by a file that waits behind a move of seats. It is not in hand meanwhile, but only it can be edited.
+func (d *Directory) readdress(self config.Member, waiting *config.Roster) {
+	for _, m := range waiting.Relays {
+		if peer, listed := d.peers[m.ID]; listed && peer.Key == m.PeerKey {
+			peer.Region, peer.Address = regionOf(self, m), m.AddressFrom(self.Region)
+			d.peers[m.ID] = peer
+		}
+	}
 }
 
 func seated(held *membership.File) *config.Roster {
