@@ -57,6 +57,21 @@ func TestALeaverThatRunsComesBackWhenItIsAddedAgain(t *testing.T) {
 	n.bid(t, tokyo, n.nextAuction().Final(), 100)
 }
 
+// The two still hear each other under their old ids.
+func TestTwoLeaversComeBackTogether(t *testing.T) {
+	n := startRegistered(t)
+	n.nextAuction()
+	sh := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
+	for _, m := range []config.Member{n.Roster.Relays[euNorth], n.Roster.Relays[tokyo]} {
+		sh.write(m.Name+".toml", sh.run(fmt.Sprintf("keys --name %s --region %s --address %s --key-file %[1]s/keys.toml", m.Name, m.Region, m.Address)))
+	}
+	sh.write("roster.toml", sh.run("roster next --remove eu-north-1 --remove tokyo-1"))
+	n.awaitRoster(t, 2, usEast, usWest, euWest)
+
+	sh.write("roster.toml", sh.run("roster next eu-north-1.toml tokyo-1.toml"))
+	n.awaitRoster(t, 3, euNorth, tokyo)
+}
+
 // newKeys writes a relay's next keys beside its present ones, and returns their public half.
 func newKeys(sh *shell, m config.Member) string {
 	return sh.run(fmt.Sprintf(

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
@@ -46,10 +47,12 @@ func (r *Relay) reloadRoster() {
 // awaitCorrection returns a RestartError once the relay needs an id or a first roster that only a start can give it.
 func (r *Relay) awaitCorrection(ctx context.Context) (err error) {
 	for range wait.Every(ctx, filewatch.Poll) {
-		misdialled, alone := r.transport.Misdialled(time.Now())
+		var callers []roster.RelayID
+		r.driver.inspect(func(l *membership.Epochs, _ node.Time) { callers = l.Callers() })
+		misdialled, alone := r.transport.Misdialled(time.Now(), callers)
 		r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
 			switch id, recalled := l.NeedsOldID(misdialled); {
-			case l.NeedsRestart():
+			case l.NeedsRestart() || l.NeedsCorrectedID(misdialled):
 				err = &RestartError{Because: "the roster file was corrected before this relay had served"}
 			case l.NeedsNewID(alone):
 				err = &RestartError{Because: "this relay has been added again, and its peers call only its new id"}

@@ -18,5 +18,6 @@ On running relays a leaver came back by itself whether it had missed its removal
 
 **Failed attempts.** At first the status only said to restart it. That advice led to the second case, as would a restart after 10 s of silence.
 Then only hellos that failed were counted. A peer that has a session with an earlier run sends none, so a relay that had gone back to its old id stayed there.
+It then counted the packets of every peer: see [two leavers](n-two-leavers.md).
 
 **Cost.** About 12 s for each change of id. Anybody can send packets that do not open, and so restart a relay that has two ids. None that serves is restarted.

@@ -12,9 +12,39 @@ import (
 // under the old one, and the change that gives it the new one waits for that. No peer tells a leaver
 // anything, so it goes by their packets, which it cannot open if they are meant for the id that it is not using.
 
-// NeedsRestart reports whether a relay that has yet to serve can take up the installed file only by starting again.
-// That is a newcomer whom a corrected file gives another id, or a founder whose first roster was corrected.
-func (l *Epochs) NeedsRestart() bool {
+// Callers returns the peers whose packets say which id is wanted: those of the roster that the installed file replaces,
+// since they repair and vote on it, or else the file's own. Other leavers and newcomers may be as much in the dark as this relay.
+func (l *Epochs) Callers() []roster.RelayID {
+	file := l.installed
+	for _, t := range l.list {
+		if t.Listing().Fingerprint == l.installed.Replaces {
+			file = t.File
+		}
+	}
+	return slices.Sorted(maps.Keys(file.Keys))
+}
+
+// NeedsRestart reports whether a relay that has yet to serve must start again at once, to take up the installed file.
+func (l *Epochs) NeedsRestart() bool { return l.corrected() && !l.mayBeAgreed() }
+
+// NeedsCorrectedID is for a newcomer that has held back, and whose peers call the id of the corrected file.
+// It takes how long such packets have kept coming.
+func (l *Epochs) NeedsCorrectedID(misdialled time.Duration) bool {
+	return misdialled > strandedAfter && l.corrected()
+}
+
+// mayBeAgreed reports whether this relay ran a file until a vote on it could begin. If that file is chosen,
+// its quorum may need this relay, which can hear of that only under the id that it has.
+func (l *Epochs) mayBeAgreed() bool {
+	file, latest := l.letGo, l.latest()
+	if file == nil || latest == nil || l.dropped == nil || l.dropped.Roster != file.Fingerprint {
+		return false
+	}
+	return file.follows(latest.File) && file.NotBefore <= l.dropped.Record.Slot+1+agreeAhead // the voters may be a slot ahead
+}
+
+// corrected is true of a newcomer whom a corrected file gives another id, and of a founder whose first roster was corrected.
+func (l *Epochs) corrected() bool {
 	for id, key := range l.installed.Keys {
 		if key != l.config.Key {
 			continue

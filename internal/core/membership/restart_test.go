@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 )
@@ -110,4 +112,40 @@ func TestALeaverThatStartedOnItsNewIDGoesBackWhileTheOldIsCalled(t *testing.T) {
 		_, needed = c.l.NeedsOldID(strandedAfter)
 		assert.False(t, needed, name)
 	}
+}
+
+func TestTheStatusOfARelayThatMissedItsRemovalNamesItsNewID(t *testing.T) {
+	noteWith := func(installed byte) string {
+		return startReadded(t, 0, installed, Record{Document: []byte{1}, Recovery: recovery.Record{Witness: true}}).Progress(node.Time{Mono: time.Minute}).Note
+	}
+	assert.Contains(t, noteWith(1), "no voter answers: check the links")
+	assert.Contains(t, noteWith(3), "version 3 lists this relay under a new id: it restarts by itself")
+}
+
+func TestNoOtherLeaverOrNewcomerSaysWhichIDIsWanted(t *testing.T) {
+	first, second := Record{Document: []byte{1}}, Record{Document: []byte{2}, From: 10}
+	assert.Equal(t, []roster.RelayID{1, 2, 3}, startReadded(t, 0, 3, first).Callers(), "it missed version 2")
+	assert.Equal(t, []roster.RelayID{1, 2}, startReadded(t, 3, 3, first, second).Callers())
+}
+
+func TestANewcomerKeepsItsIDWhileTheFileThatWasCorrectedMayBeAgreed(t *testing.T) {
+	key := [32]byte{7}
+	correct := func(firstSlot auction.Slot) (*Epochs, *File) {
+		first, corrected := fileOf(2), fileOf(2)
+		first.Keys[0], first.NotBefore = key, firstSlot
+		corrected.Keys[1], corrected.Fingerprint = key, 9
+		candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
+		l := start(t, Config{Key: key, Installed: first, Saved: []Record{{Document: []byte{1}}, candidate}})
+		l.Step(node.Time{}, Installed{File: corrected})
+		return l, first
+	}
+	l, _ := correct(21)
+	assert.True(t, l.NeedsRestart(), "no vote can have begun")
+
+	l, first := correct(20)
+	assert.False(t, l.NeedsRestart() || l.NeedsCorrectedID(strandedAfter))
+	assert.True(t, l.NeedsCorrectedID(time.Minute))
+	l.adopt(first, 20)
+	assert.True(t, l.latest().Recovery.Witness)
+	assert.False(t, l.NeedsRestart() || l.NeedsCorrectedID(time.Minute))
 }

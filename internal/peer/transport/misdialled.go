@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
 
 // streak is a time in which a peer has kept sending hellos that fail, or packets that no session opens.
 // A handshake soon ends that, unless they are meant for this relay under another id.
@@ -15,11 +19,15 @@ func (s *streak) extend(now time.Time) {
 	s.last = now
 }
 
-// Misdialled returns the length of the longest streak that has not ended, and for how much of that no peer at all has been heard.
-func (t *Transport) Misdialled(now time.Time) (lasted, alone time.Duration) {
+// Misdialled returns the length of the longest streak from any of some peers that has not ended, and for how much of that none of them has been heard.
+func (t *Transport) Misdialled(now time.Time, by []roster.RelayID) (lasted, alone time.Duration) {
 	var heard time.Time
 	var streaks []streak
-	for _, p := range *t.peers.Load() {
+	for _, id := range by {
+		p := t.peer(id)
+		if p == nil {
+			continue
+		}
 		p.mu.Lock()
 		if p.unopened.lasts(now) {
 			streaks = append(streaks, p.unopened)

@@ -48,7 +48,7 @@ func TestAFailedHelloCountsOnlyWhileThePeerIsNotHeard(t *testing.T) {
 func TestPacketsForAnotherIDAreTimed(t *testing.T) {
 	b, began := newBench(t), time.Now()
 	misdialled := func(seconds int) []time.Duration {
-		lasted, alone := b.bob.Misdialled(began.Add(time.Duration(seconds) * time.Second))
+		lasted, alone := b.bob.Misdialled(began.Add(time.Duration(seconds)*time.Second), []roster.RelayID{0})
 		return []time.Duration{lasted / time.Second, alone / time.Second}
 	}
 	_, s := b.greet(1)
@@ -66,4 +66,18 @@ func TestPacketsForAnotherIDAreTimed(t *testing.T) {
 	require.Equal(t, []time.Duration{0, 0}, misdialled(17))
 	b.bob.nudge(b.bob.peer(0), began.Add(20*time.Second))
 	require.Equal(t, []time.Duration{0, 0}, misdialled(20))
+}
+
+func TestOnlyThePeersThatAreAskedAboutCountAsCallers(t *testing.T) {
+	b, began := newBench(t), time.Now()
+	b.bob.SetPeers([]Peer{b.bob.peer(0).Peer, {ID: 7, Address: b.bob.peer(0).Address}})
+	end := began.Add(12 * time.Second)
+	b.bob.peer(0).unopened, b.bob.peer(7).heard = streak{began, end}, end
+	misdialled := func(by ...roster.RelayID) []time.Duration {
+		lasted, alone := b.bob.Misdialled(end, by)
+		return []time.Duration{lasted / time.Second, alone / time.Second}
+	}
+	require.Equal(t, []time.Duration{12, 0}, misdialled(0, 7))
+	require.Equal(t, []time.Duration{12, 12}, misdialled(0, 9))
+	require.Equal(t, []time.Duration{0, 0}, misdialled(7))
 }
