@@ -14,4 +14,7 @@ Where the correction was the one to be agreed, a newcomer that held back restart
 
 **Failed attempts.** None.
 
-**Cost.** Those 10 s, for a correction in the last slots before a change. A newcomer that saved no slot under the first file, that gets a second correction meanwhile, or that its operator restarts on the correction, still takes the corrected id. If the first file is chosen, install that one there.
+**Cost.** Those 10 s, for a correction in the last slots before a change.
+
+**Still open (N32).** A newcomer that saved no slot under the first file, that gets a second correction meanwhile, or that its operator restarts on the correction, still takes the corrected id. If the first file is chosen, install that one there.
+`TestANewcomerKeepsItsIDThroughASecondCorrection` is expected to fail.

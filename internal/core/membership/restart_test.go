@@ -1,12 +1,14 @@
 package membership
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
@@ -148,4 +150,21 @@ func TestANewcomerKeepsItsIDWhileTheFileThatWasCorrectedMayBeAgreed(t *testing.T
 	l.adopt(first, 20)
 	assert.True(t, l.latest().Recovery.Witness)
 	assert.False(t, l.NeedsRestart() || l.NeedsCorrectedID(time.Minute))
+}
+
+func TestANewcomerKeepsItsIDThroughASecondCorrection(t *testing.T) {
+	key, first := [32]byte{7}, fileOf(2)
+	first.Keys[0], first.NotBefore = key, 20
+	candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
+	l := start(t, Config{Key: key, Installed: first, Saved: []Record{{Document: []byte{1}}, candidate}})
+	for _, fingerprint := range []roster.Fingerprint{9, 10} {
+		corrected := fileOf(2)
+		corrected.Keys[1], corrected.Fingerprint = key, fingerprint
+		l.Step(node.Time{}, Installed{File: corrected})
+	}
+	var breach error
+	if l.NeedsRestart() {
+		breach = errors.New("it leaves the only id under which it can hear that the first file was agreed")
+	}
+	knownbug.Expect(t, "N32", breach)
 }
