@@ -2,13 +2,16 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
@@ -119,4 +122,30 @@ func TestABidThatARelayMayHaveSavedGetsNoFinalRefusal(t *testing.T) {
 	})
 	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
 	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusBadRequest, auction.AuctionClosed)
+}
+
+func TestListingMoreRelaysLosesNoBidOnASlowUplink(t *testing.T) {
+	t.Parallel()
+	const size, oneCopy, uploadLimit = 2 << 20, 1600 * time.Millisecond, 2 * time.Second
+	network := networkIn(eth.Electra)
+	relays := []*relay{startRelay(t, network), startRelay(t, network), startRelay(t, network)}
+	f := startGateway(t, gateway.Config{PrivateBlobs: true}, relays...)
+	uplink := make(chan struct{}, 1) // taken in turns
+	for _, r := range relays {
+		r.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+			ctx, cancel := context.WithTimeout(ctx, uploadLimit)
+			defer cancel()
+			return r.save(ctx, offer)
+		})
+		r.link.pace.Store(new(func(bytes int) {
+			uplink <- struct{}{}
+			time.Sleep(oneCopy * time.Duration(bytes) / size)
+			<-uplink
+		}))
+	}
+	var breach error
+	if reply := f.bid(t, newBid(network, 100, ethtest.NewBody(eth.Electra, 1, size, 0))); reply.Status != http.StatusOK {
+		breach = fmt.Errorf("no relay failed, and the bid got %d: %s", reply.Status, reply.Body)
+	}
+	knownbug.Expect(t, "V8", breach)
 }

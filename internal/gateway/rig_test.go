@@ -165,6 +165,8 @@ func (r *relay) RevokeGateways(_ context.Context, _ auction.PublicKey, before ti
 type link struct {
 	net.Listener
 	sent atomic.Int64 // towards the relay
+	// pace, if set, returns once so many bytes may go towards the relay.
+	pace atomic.Pointer[func(bytes int)]
 
 	flowing sync.RWMutex
 	mu      sync.Mutex
@@ -202,6 +204,9 @@ func (l *link) carry(to, from net.Conn, count *atomic.Int64) {
 	defer to.Close()
 	for buffer := make([]byte, 64<<10); ; {
 		n, err := from.Read(buffer)
+		if pace := l.pace.Load(); pace != nil && count == &l.sent {
+			(*pace)(n)
+		}
 		l.flowing.RLock()
 		count.Add(int64(n))
 		l.flowing.RUnlock()

@@ -16,4 +16,7 @@ On running relays the tester's case now gets the block to all three nodes, each 
 **Failed attempts.** None. Always asking a peer in the first round was considered, but it sends a payload across regions for every block.
 
 **Cost.** One blinded block to each voter from each relay that publishes before it hears of another, and a look every 100 ms at a voter's nodes until the block is there, for 500 ms at most.
-A node that is slower than that is sent the block once. A relay does not know which of its nodes has the block, so a node without peers that every voter lists can still hide it.
+A node that is slower than that is sent the block once.
+
+**Still open (N31).** A relay does not know which of its nodes has the block, so a node without peers that every voter lists can still hide it.
+The simulator's story `TestABlockReachesTheChainThoughEveryVoterListsTheNodeWithoutPeers` shows it.

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -106,6 +108,40 @@ func TestASlowNodeGetsTheEnvelopeOfABlockWithTheVotes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASlowNodeGetsTheEnvelopeOfABlockThatOnlyJustGotTheVotes(t *testing.T) {
+	const ms = time.Millisecond
+	const blockAt, envelopeDue = 2800 * ms, 6000 * ms
+	getsEnvelope := func(eachRequest time.Duration) bool {
+		var enveloped, voted atomic.Bool
+		synctest.Test(t, func(t *testing.T) {
+			network := ethtest.Network(eth.Gloas, time.Now(), 12*time.Second)
+			n := votedNode(stakedBlock(network, 1), true, func(*http.Request) time.Duration { return eachRequest }, func() { enveloped.Store(true) })
+			client := &Client{network: network, logger: quiet, feeds: []*feed{newFeed(n)}}
+
+			var block atomic.Pointer[eth.SignedBlock]
+			for by := time.Now().Add(envelopeDue - blockAt); time.Now().Before(by); time.Sleep(100 * ms) {
+				var known []auction.Hash
+				if b := block.Load(); b != nil {
+					known = append(known, b.Root)
+				}
+				client.Look(8, known, true, func(held Held) {
+					if block.CompareAndSwap(nil, held.Block); held.Supported && !voted.Swap(true) {
+						client.PublishEnvelope(t.Context(), block.Load(), []byte("envelope"), time.Until(by), true)
+					}
+				})
+			}
+			time.Sleep(2 * requestTimeout)
+		})
+		return enveloped.Load()
+	}
+	require.True(t, getsEnvelope(310*ms))
+	var breach error
+	if !getsEnvelope(900 * ms) {
+		breach = errors.New("the block has the votes, and its node is sent no envelope")
+	}
+	knownbug.Expect(t, "N30", breach)
 }
 
 func TestOnlyAVotedBlockAtAValidatingNodeIsNotGivenAgain(t *testing.T) {
