@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,12 +69,10 @@ func (n *network) lodestar(t *testing.T, relay int, format string, job object) {
 	job["relay"], job["format"], job["validatorsRoot"] = n.Relays()[relay].URL, format, n.eth.GenesisValidatorsRoot.String()
 	spec := object{
 		"GENESIS_FORK_VERSION": hexutil.Bytes(n.eth.GenesisVersion[:]),
-		"ELECTRA_FORK_VERSION": hexutil.Bytes(n.eth.ElectraVersion[:]),
-		"FULU_FORK_VERSION":    hexutil.Bytes(n.eth.FuluVersion[:]),
-		"FULU_FORK_EPOCH":      fmt.Sprint(n.eth.FuluEpoch),
 	}
-	if n.eth.GloasEpoch == 0 {
-		spec["GLOAS_FORK_VERSION"], spec["GLOAS_FORK_EPOCH"] = hexutil.Bytes(n.eth.GloasVersion[:]), "0"
+	for fork, at := range n.eth.Forks {
+		name := strings.ToUpper(fork.String())
+		spec[name+"_FORK_VERSION"], spec[name+"_FORK_EPOCH"] = hexutil.Bytes(at.Version[:]), fmt.Sprint(at.Epoch)
 	}
 	for _, fork := range []string{"ALTAIR", "BELLATRIX", "CAPELLA", "DENEB", "ELECTRA"} {
 		spec[fork+"_FORK_EPOCH"] = "0"

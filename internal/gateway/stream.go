@@ -51,16 +51,12 @@ func newStream(ctx context.Context, client *builder.Client, l *link) (*stream, e
 	if len(forks) == 0 {
 		return nil, errOldRelay
 	}
-	start := func(name string) uint64 {
-		if slot, scheduled := forks[name]; scheduled {
-			return uint64(slot)
+	network := &eth.Network{SlotsPerEpoch: 1, Schedule: eth.Schedule{Forks: map[eth.Fork]eth.Activation{}, UnsupportedEpoch: uint64(forks[wire.UnsupportedFork])}}
+	for fork := range eth.Forks() {
+		if slot, scheduled := forks[fork.String()]; scheduled {
+			network.Forks[fork] = eth.Activation{Epoch: uint64(slot)}
 		}
-		return eth.Never
 	}
-	network := &eth.Network{SlotsPerEpoch: 1, Schedule: eth.Schedule{
-		ElectraEpoch: start(eth.Electra.String()), FuluEpoch: start(eth.Fulu.String()), GloasEpoch: start(eth.Gloas.String()),
-		UnsupportedEpoch: start(wire.UnsupportedFork),
-	}}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	pinged := time.Now()

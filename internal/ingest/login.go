@@ -60,10 +60,11 @@ func (a *API) review(ctx context.Context, hello stream.Hello, terms string) erro
 func (a *API) terms(builder auction.PublicKey, listed bool) string {
 	network := a.backend.Network()
 	schedule, forks := network.Current(), map[string]auction.Slot{}
-	for name, epoch := range map[string]uint64{
-		eth.Electra.String(): schedule.ElectraEpoch, eth.Fulu.String(): schedule.FuluEpoch, eth.Gloas.String(): schedule.GloasEpoch,
-		stream.UnsupportedFork: cmp.Or(schedule.UnsupportedEpoch, eth.Never),
-	} {
+	epochs := map[string]uint64{stream.UnsupportedFork: cmp.Or(schedule.UnsupportedEpoch, eth.Never)}
+	for fork, at := range schedule.Forks {
+		epochs[fork.String()] = at.Epoch
+	}
+	for name, epoch := range epochs {
 		if epoch < eth.Never/network.SlotsPerEpoch {
 			forks[name] = auction.Slot(epoch * network.SlotsPerEpoch)
 		}

@@ -23,7 +23,7 @@ const mainnetSpec = `{"SECONDS_PER_SLOT":"12","SLOTS_PER_EPOCH":"32","TERMINAL_T
 
 func mainnetWith(t *testing.T, laterForks string) (*eth.Network, error) {
 	config := chainConfig{genesis: genesis{Time: 1606824023}}
-	require.NoError(t, json.Unmarshal([]byte(mainnetSpec), &config.spec))
+	require.NoError(t, config.readSpec([]byte(mainnetSpec)))
 	require.NoError(t, json.Unmarshal([]byte(`[{"current_version":"0x00000000","epoch":"0"},{"current_version":"0x04000000","epoch":"269568"},
 		{"current_version":"0x05000000","epoch":"364032"},{"current_version":"0x06000000","epoch":"411392"}`+laterForks+`]`), &config.schedule))
 	return config.network()
@@ -54,8 +54,8 @@ func TestUnknownForkIsRefused(t *testing.T) {
 func TestTestnetSpec(t *testing.T) {
 	var config chainConfig
 	require.NoError(t, json.Unmarshal([]byte(`{"genesis_time":"1742213400","genesis_fork_version":"0x10000910"}`), &config.genesis))
-	require.NoError(t, json.Unmarshal([]byte(`{"SLOT_DURATION_MS":"12000","SLOTS_PER_EPOCH":"32","BLOB_SCHEDULE":null,
-		"ELECTRA_FORK_VERSION":"0x60000910","ELECTRA_FORK_EPOCH":"2048","FULU_FORK_VERSION":"0x70000910","FULU_FORK_EPOCH":"50688"}`), &config.spec))
+	require.NoError(t, config.readSpec([]byte(`{"SLOT_DURATION_MS":"12000","SLOTS_PER_EPOCH":"32","BLOB_SCHEDULE":null,
+		"ELECTRA_FORK_VERSION":"0x60000910","ELECTRA_FORK_EPOCH":"2048","FULU_FORK_VERSION":"0x70000910","FULU_FORK_EPOCH":"50688"}`)))
 	require.NoError(t, json.Unmarshal([]byte(`[{"current_version":"0x80000910","epoch":"99000000"},
 		{"current_version":"0x70000910","epoch":"50688"},{"current_version":"0x60000910","epoch":"2048"},
 		{"current_version":"0x50000910","epoch":"0"},{"current_version":"0x10000910","epoch":"0"}]`), &config.schedule))

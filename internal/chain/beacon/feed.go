@@ -103,9 +103,6 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 	return nil
 }
 
-// knownLabels are those of the forks up to Gloas, in order.
-var knownLabels = []string{"deneb", eth.Electra.String(), eth.Fulu.String(), eth.Gloas.String()}
-
 // checkFork lets an event carry an earlier fork's label, since some clients take it from
 // the parent's state. A node that has really missed the fork shows that in its spec.
 func (f *feed) checkFork(network *eth.Network, slot auction.Slot, label string) error {
@@ -113,10 +110,10 @@ func (f *feed) checkFork(network *eth.Network, slot auction.Slot, label string) 
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(knownLabels[:slices.Index(knownLabels, fork.String())+1], strings.ToLower(label)) {
+	if named, err := eth.ParseFork(label); named > fork || err != nil && !strings.EqualFold(label, "deneb") {
 		return auction.Refuse(auction.UnknownFork, "slot %d is in fork %.32q, but the spec says %s: upgrade Tollgate, or the other beacon nodes", slot, label, fork)
 	}
-	if s, epoch := f.schedule, network.Epoch(slot); s != nil && (fork == eth.Fulu && epoch < s.FuluEpoch || fork == eth.Gloas && epoch < s.GloasEpoch) {
+	if f.schedule != nil && fork > eth.Electra && network.Epoch(slot) < f.schedule.Start(fork) {
 		return auction.Refuse(auction.UnknownFork, "its spec does not have slot %d in %s, as the other nodes' do: upgrade it", slot, fork)
 	}
 	return nil

@@ -33,7 +33,7 @@ func (f *follower) refreshSchedule(ctx context.Context) error {
 		f.feed.schedule, f.feed.scheduleAt = schedule, time.Now()
 		if agreed := scheduleOf(f.feeds, time.Now().Add(-specSlots*f.network.SlotDuration)); !reflect.DeepEqual(agreed, f.network.Current()) {
 			f.network.Revise(agreed)
-			f.logger.Info("the chain's schedule has changed", "fulu_epoch", agreed.FuluEpoch, "gloas_epoch", agreed.GloasEpoch, "blob_limits", agreed.BlobSchedule)
+			f.logger.Info("the chain's schedule has changed", "forks", agreed.Forks, "blob_limits", agreed.BlobSchedule)
 			f.warnOfUnsupportedFork()
 		}
 	})
@@ -41,8 +41,8 @@ func (f *follower) refreshSchedule(ctx context.Context) error {
 }
 
 func (c *Client) warnOfUnsupportedFork() {
-	if epoch := c.network.Current().UnsupportedEpoch; epoch != 0 {
-		c.logger.Warn("the chain has scheduled a fork that this version cannot serve: upgrade Tollgate before it", "epoch", epoch)
+	if s := c.network.Current(); s.UnsupportedEpoch != 0 {
+		c.logger.Warn("the chain has scheduled a fork that this version cannot serve: upgrade Tollgate before it", "epoch", s.UnsupportedEpoch, "fork", s.UnsupportedName)
 	}
 }
 
@@ -65,13 +65,7 @@ func scheduleOf(feeds []*feed, since time.Time) *eth.Schedule {
 }
 
 func changesIn(s *eth.Schedule) int {
-	changes := len(s.BlobSchedule)
-	if s.FuluEpoch != eth.Never {
-		changes++
-	}
-	if s.GloasEpoch != eth.Never {
-		changes++
-	}
+	changes := len(s.BlobSchedule) + len(s.Forks)
 	if s.UnsupportedEpoch != 0 {
 		changes++
 	}

@@ -20,7 +20,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-const genesisPath = "/eth/v1/beacon/genesis"
+const (
+	genesisPath = "/eth/v1/beacon/genesis"
+	epochSuffix = "_FORK_EPOCH"
+)
 
 type genesis struct {
 	Time           int64       `json:"genesis_time,string"`
@@ -47,23 +50,16 @@ func (n *number) UnmarshalJSON(text []byte) error {
 type chainConfig struct {
 	genesis genesis
 	spec    struct {
-		SecondsPerSlot  number  `json:"SECONDS_PER_SLOT"`
-		SlotMillis      number  `json:"SLOT_DURATION_MS"`
-		SlotsPerEpoch   number  `json:"SLOTS_PER_EPOCH"`
-		ElectraVersion  version `json:"ELECTRA_FORK_VERSION"`
-		ElectraEpoch    *number `json:"ELECTRA_FORK_EPOCH"`
-		FuluVersion     version `json:"FULU_FORK_VERSION"`
-		FuluEpoch       *number `json:"FULU_FORK_EPOCH"`
-		GloasVersion    version `json:"GLOAS_FORK_VERSION"`
-		GloasEpoch      *number `json:"GLOAS_FORK_EPOCH"`
-		HezeEpoch       *number `json:"HEZE_FORK_EPOCH"`
-		MaxBlobsElectra number  `json:"MAX_BLOBS_PER_BLOCK_ELECTRA"`
+		SecondsPerSlot  number `json:"SECONDS_PER_SLOT"`
+		SlotMillis      number `json:"SLOT_DURATION_MS"`
+		SlotsPerEpoch   number `json:"SLOTS_PER_EPOCH"`
+		MaxBlobsElectra number `json:"MAX_BLOBS_PER_BLOCK_ELECTRA"`
 		BlobSchedule    []struct {
 			Epoch    number `json:"EPOCH"`
 			MaxBlobs number `json:"MAX_BLOBS_PER_BLOCK"`
 		} `json:"BLOB_SCHEDULE"`
 	}
-	// values is the whole spec, for checkPreset.
+	// values is the whole spec, for the preset and the forks.
 	values   map[string]json.RawMessage
 	schedule []scheduledFork
 }
@@ -82,10 +78,14 @@ func (n *node) chainConfig(ctx context.Context) (*chainConfig, error) {
 	if err := n.get(ctx, "/eth/v1/config/spec", &spec); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(json.Unmarshal(spec, &config.spec), json.Unmarshal(spec, &config.values)); err != nil {
+	if err := config.readSpec(spec); err != nil {
 		return nil, fmt.Errorf("its spec: %w", err)
 	}
 	return config, n.get(ctx, "/eth/v1/config/fork_schedule", &config.schedule)
+}
+
+func (c *chainConfig) readSpec(spec []byte) error {
+	return cmp.Or(json.Unmarshal(spec, &c.spec), json.Unmarshal(spec, &c.values))
 }
 
 // mainnetPreset has the sizes that shape the SSZ types which a relay decodes and
@@ -122,8 +122,8 @@ func (c *chainConfig) network(checks ...func(*eth.Network) error) (*eth.Network,
 	if err != nil {
 		return nil, err
 	}
-	if unknown := c.unknownForkEpoch(); unknown <= network.Epoch(network.SlotAt(time.Now())) {
-		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork after Gloas since epoch %d: upgrade Tollgate", unknown)
+	if unknown, _ := c.unknownFork(network.Forks); unknown <= network.Epoch(network.SlotAt(time.Now())) {
+		return nil, auction.Refuse(auction.UnknownFork, "it has been in a fork that this version does not know since epoch %d: upgrade Tollgate", unknown)
 	}
 	for _, check := range checks {
 		if err := check(network); err != nil {
@@ -137,21 +137,17 @@ func (c *chainConfig) parse() (*eth.Network, error) {
 	if err := c.checkPreset(); err != nil {
 		return nil, err
 	}
+	forks, err := c.scheduledForks()
+	if err != nil {
+		return nil, err
+	}
 	network := &eth.Network{
 		GenesisTime:           time.Unix(c.genesis.Time, 0),
 		SlotDuration:          cmp.Or(time.Duration(c.spec.SlotMillis)*time.Millisecond, time.Duration(c.spec.SecondsPerSlot)*time.Second),
 		SlotsPerEpoch:         uint64(c.spec.SlotsPerEpoch),
 		GenesisVersion:        eth.Version(c.genesis.Version),
 		GenesisValidatorsRoot: auction.Hash(c.genesis.ValidatorsRoot),
-		Schedule: eth.Schedule{
-			ElectraVersion:  eth.Version(c.spec.ElectraVersion),
-			ElectraEpoch:    epochOrNever(c.spec.ElectraEpoch),
-			FuluVersion:     eth.Version(c.spec.FuluVersion),
-			FuluEpoch:       epochOrNever(c.spec.FuluEpoch),
-			GloasVersion:    eth.Version(c.spec.GloasVersion),
-			GloasEpoch:      epochOrNever(c.spec.GloasEpoch),
-			MaxBlobsElectra: int(c.spec.MaxBlobsElectra),
-		},
+		Schedule:              eth.Schedule{Forks: forks, MaxBlobsElectra: int(c.spec.MaxBlobsElectra)},
 	}
 	for _, limit := range c.spec.BlobSchedule {
 		network.BlobSchedule = append(network.BlobSchedule, eth.BlobLimit{Epoch: uint64(limit.Epoch), MaxBlobs: int(limit.MaxBlobs)})
@@ -159,56 +155,72 @@ func (c *chainConfig) parse() (*eth.Network, error) {
 	if network.SlotDuration <= 0 || network.SlotsPerEpoch == 0 {
 		return nil, errors.New("its spec lacks SECONDS_PER_SLOT or SLOTS_PER_EPOCH")
 	}
-	if network.ElectraEpoch == eth.Never {
-		return nil, auction.Refuse(auction.UnknownFork, "it has no Electra fork, and Tollgate supports only Electra, Fulu and Gloas")
+	if network.Start(eth.Electra) == eth.Never {
+		return nil, auction.Refuse(auction.UnknownFork, "it has no Electra fork, and Tollgate supports none before it")
 	}
 	if network.MaxBlobs(network.SlotAt(time.Now())) == 0 {
 		return nil, errors.New("its spec lacks MAX_BLOBS_PER_BLOCK_ELECTRA or BLOB_SCHEDULE")
 	}
-	for name, fork := range c.scheduledForks() {
-		if fork == (version{}) {
-			return nil, fmt.Errorf("its spec has %[1]s_FORK_EPOCH but lacks %[1]s_FORK_VERSION", name)
-		}
-	}
-	if unknown := c.unknownForkEpoch(); unknown != eth.Never {
-		network.UnsupportedEpoch = unknown
+	if epoch, name := c.unknownFork(forks); epoch != eth.Never {
+		network.UnsupportedEpoch, network.UnsupportedName = epoch, name
 	}
 	return network, nil
 }
 
-// scheduledForks returns, by name, the versions of the supported forks that have an epoch. The others'
-// may be missing from the spec, and must not be read as zero, which is mainnet's genesis version.
-func (c *chainConfig) scheduledForks() map[string]version {
-	forks := map[string]version{}
-	add := func(name string, v version, epoch *number) {
-		if epochOrNever(epoch) != eth.Never {
-			forks[name] = v
+// forkNamed returns what the spec says of a fork. One that has no epoch may lack a version too.
+func (c *chainConfig) forkNamed(name string) (fork scheduledFork, err error) {
+	fork.Epoch = number(eth.Never)
+	for key, into := range map[string]any{name + epochSuffix: &fork.Epoch, name + "_FORK_VERSION": &fork.Version} {
+		if value, given := c.values[key]; given && string(value) != "null" && json.Unmarshal(value, into) != nil {
+			return fork, fmt.Errorf("its spec has a malformed %s", key)
 		}
 	}
-	add("ELECTRA", c.spec.ElectraVersion, c.spec.ElectraEpoch)
-	add("FULU", c.spec.FuluVersion, c.spec.FuluEpoch)
-	add("GLOAS", c.spec.GloasVersion, c.spec.GloasEpoch)
-	return forks
+	return fork, nil
 }
 
-// unknownForkEpoch returns when the first fork after Gloas starts, whatever its name.
-func (c *chainConfig) unknownForkEpoch() uint64 {
-	epoch, known := epochOrNever(c.spec.HezeEpoch), slices.Collect(maps.Values(c.scheduledForks()))
-	for _, fork := range c.schedule {
+// scheduledForks returns the supported forks that have an epoch.
+func (c *chainConfig) scheduledForks() (map[eth.Fork]eth.Activation, error) {
+	forks := map[eth.Fork]eth.Activation{}
+	for fork := range eth.Forks() {
+		name := strings.ToUpper(fork.String())
+		switch at, err := c.forkNamed(name); {
+		case err != nil:
+			return nil, err
+		case uint64(at.Epoch) == eth.Never:
+		case at.Version == version{}: // which is mainnet's genesis version
+			return nil, fmt.Errorf("its spec has %[1]s_FORK_EPOCH but lacks %[1]s_FORK_VERSION", name)
+		default:
+			forks[fork] = eth.Activation{Epoch: uint64(at.Epoch), Version: eth.Version(at.Version)}
+		}
+	}
+	return forks, nil
+}
+
+// unknownFork returns the first scheduled fork that this version cannot serve. Some clients
+// put a fork in their spec before their fork schedule has it, and only the spec names it.
+func (c *chainConfig) unknownFork(known map[eth.Fork]eth.Activation) (epoch uint64, name string) {
+	epoch, electra := eth.Never, known[eth.Electra]
+	isNew := func(fork scheduledFork) bool {
 		// The API promises no order. Among forks of Electra's own epoch, later ones have higher versions.
-		order := cmp.Or(cmp.Compare(uint64(fork.Epoch), epochOrNever(c.spec.ElectraEpoch)), bytes.Compare(fork.Version[:], c.spec.ElectraVersion[:]))
-		if order > 0 && !slices.Contains(known, fork.Version) {
-			epoch = min(epoch, uint64(fork.Epoch))
+		order := cmp.Or(cmp.Compare(uint64(fork.Epoch), electra.Epoch), bytes.Compare(fork.Version[:], electra.Version[:]))
+		return order > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(known)), func(a eth.Activation) bool { return a.Version == eth.Version(fork.Version) })
+	}
+	for _, key := range slices.Sorted(maps.Keys(c.values)) {
+		if prefix, isFork := strings.CutSuffix(key, epochSuffix); isFork {
+			fork, err := c.forkNamed(prefix)
+			// An epoch with no version of its own may be a client's name for some feature.
+			certain := strings.EqualFold(prefix, eth.Izar) || fork.Version != version{} && isNew(fork)
+			if err == nil && certain && uint64(fork.Epoch) < epoch {
+				epoch, name = uint64(fork.Epoch), fmt.Sprintf("%.32s", strings.ToLower(prefix))
+			}
 		}
 	}
-	return epoch
-}
-
-func epochOrNever(epoch *number) uint64 {
-	if epoch == nil {
-		return eth.Never
+	for _, fork := range c.schedule {
+		if isNew(fork) && uint64(fork.Epoch) < epoch {
+			epoch, name = uint64(fork.Epoch), ""
+		}
 	}
-	return uint64(*epoch)
+	return epoch, name
 }
 
 // readSchedule also guards against a list of nodes that mixes networks.

@@ -15,12 +15,6 @@ import (
 
 const maxReplySize = 64 << 10
 
-var methods = map[eth.Fork]string{
-	eth.Electra: "flashbots_validateBuilderSubmissionV4",
-	eth.Fulu:    "flashbots_validateBuilderSubmissionV5",
-	eth.Gloas:   "flashbots_validateBuilderSubmissionV6",
-}
-
 // body is a request that can be read any number of times.
 type body struct {
 	size int
@@ -41,7 +35,7 @@ func encodeRequest(block Block) (body, error) {
 	_, _ = io.CopyN(io.Discard, submission, int64(len("{")))
 	const closing = "]}"
 	opening := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
-		methods[block.Fork], block.RegisteredGasLimit, block.ParentRoot)
+		block.Fork.ValidationMethod(), block.RegisteredGasLimit, block.ParentRoot)
 	return body{size: len(opening) + submission.Len() + len(closing), open: func() io.Reader {
 		return io.MultiReader(strings.NewReader(opening), submission.Clone(), strings.NewReader(closing))
 	}}, nil

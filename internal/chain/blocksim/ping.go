@@ -10,7 +10,7 @@ import (
 )
 
 func emptyCall(fork eth.Fork) body {
-	return textBody(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, methods[fork]))
+	return textBody(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[]}`, fork.ValidationMethod()))
 }
 
 // Ping checks that a node knows a fork's method, and objects to a call with no block.

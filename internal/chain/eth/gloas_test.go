@@ -153,7 +153,7 @@ func TestRequestAuth(t *testing.T) {
 
 func TestPreferencesForTheForksFirstEpochMayHaveEitherVersion(t *testing.T) {
 	fulu, crossing := newFixture(eth.Fulu, 2000, 0), newFixture(eth.Gloas, 2000, 0)
-	crossing.network.GloasEpoch = 3
+	ethtest.Schedule(crossing.network, eth.Gloas, 3)
 	verify := func(signedOn *eth.Network, slot auction.Slot) error {
 		preferences, err := eth.ParsePreferences(ethtest.Encode(ethtest.Preferences(signedOn, slot, proposerIndex), false))
 		require.NoError(t, err)

@@ -1,5 +1,5 @@
 // Package eth is the relay's edge towards Ethereum: wire formats, signatures
-// and block validation for the Electra, Fulu and Gloas forks. Everything behind it
+// and block validation for each fork from Electra on. Everything behind it
 // sees only an auction.Bid and a payload.Payload.
 //
 // Errors caused by a client's input are *auction.Refusal values.
@@ -18,15 +18,6 @@ import (
 // Version tells one fork of one network from all others in a signature.
 type Version [4]byte
 
-// Never is the epoch of a fork that is not scheduled.
-const Never = ^uint64(0)
-
-// BlobLimit is the most blobs that a block may carry from an epoch on.
-type BlobLimit struct {
-	Epoch    uint64
-	MaxBlobs int
-}
-
 // Network holds the constants of one chain. Its methods are safe for concurrent use.
 type Network struct {
 	GenesisTime           time.Time
@@ -38,22 +29,6 @@ type Network struct {
 	// Schedule is the first that was known. Current returns the one in force.
 	Schedule
 	revised atomic.Pointer[Schedule]
-}
-
-// Schedule is the part of a chain's spec that grows as its nodes are upgraded.
-type Schedule struct {
-	ElectraVersion Version
-	ElectraEpoch   uint64
-	FuluVersion    Version
-	FuluEpoch      uint64
-	GloasVersion   Version
-	GloasEpoch     uint64
-	// UnsupportedEpoch is when the first fork that this version does not know starts. Zero means Never.
-	UnsupportedEpoch uint64
-
-	// MaxBlobsElectra holds until an entry of BlobSchedule replaces it in Fulu.
-	MaxBlobsElectra int
-	BlobSchedule    []BlobLimit
 }
 
 // Current returns the schedule in force, which must not be modified.
@@ -72,21 +47,18 @@ func (n *Network) Epoch(slot auction.Slot) uint64 { return uint64(slot) / n.Slot
 
 // ForkAt returns the fork in force at slot, and refuses unsupported ones.
 func (n *Network) ForkAt(slot auction.Slot) (Fork, error) {
-	switch s, epoch := n.Current(), n.Epoch(slot); {
-	case s.UnsupportedEpoch != 0 && epoch >= s.UnsupportedEpoch:
+	s, epoch := n.Current(), n.Epoch(slot)
+	if s.UnsupportedEpoch != 0 && epoch >= s.UnsupportedEpoch {
 		return 0, auction.Refuse(auction.UnknownFork, "slot %d belongs to an unsupported fork, which this version does not know", slot)
-	case epoch >= s.GloasEpoch:
-		return Gloas, nil
-	case epoch >= s.FuluEpoch:
-		return Fulu, nil
-	case epoch >= s.ElectraEpoch:
-		return Electra, nil
+	}
+	if fork := s.ForkIn(epoch); fork.Known() {
+		return fork, nil
 	}
 	return 0, auction.Refuse(auction.UnknownFork, "slot %d belongs to an unsupported fork before Electra", slot)
 }
 
 // InGloas reports whether slot is in Gloas or a later fork.
-func (n *Network) InGloas(slot auction.Slot) bool { return n.Epoch(slot) >= n.Current().GloasEpoch }
+func (n *Network) InGloas(slot auction.Slot) bool { return n.Epoch(slot) >= n.Current().Start(Gloas) }
 
 // AttestationsDue returns how far into slot validators vote. A block that comes later is late.
 func (n *Network) AttestationsDue(slot auction.Slot) time.Duration {
@@ -119,7 +91,7 @@ func (n *Network) MaxBlobs(slot auction.Slot) int {
 	s, epoch := n.Current(), n.Epoch(slot)
 	current := BlobLimit{MaxBlobs: s.MaxBlobsElectra}
 	for _, limit := range s.BlobSchedule {
-		if epoch >= s.FuluEpoch && epoch >= limit.Epoch && limit.Epoch >= current.Epoch {
+		if epoch >= s.Start(Fulu) && epoch >= limit.Epoch && limit.Epoch >= current.Epoch {
 			current = limit
 		}
 	}
@@ -148,14 +120,8 @@ func (n *Network) RequestAuthDomain() Domain {
 }
 
 func (n *Network) domainAt(purpose [4]byte, slot auction.Slot) Domain {
-	s, epoch := n.Current(), n.Epoch(slot)
-	version := s.ElectraVersion
-	if epoch >= s.GloasEpoch {
-		version = s.GloasVersion
-	} else if epoch >= s.FuluEpoch {
-		version = s.FuluVersion
-	}
-	return newDomain(purpose, version, n.GenesisValidatorsRoot)
+	s := n.Current()
+	return newDomain(purpose, s.Forks[max(s.ForkIn(n.Epoch(slot)), Electra)].Version, n.GenesisValidatorsRoot)
 }
 
 func newDomain(purpose [4]byte, version Version, validatorsRoot auction.Hash) (domain Domain) {

@@ -22,8 +22,7 @@ func TestScheduleOfForksAndBlobs(t *testing.T) {
 	network := &eth.Network{
 		SlotsPerEpoch: 10,
 		Schedule: eth.Schedule{
-			GloasEpoch:   eth.Never,
-			ElectraEpoch: 1, FuluEpoch: 2, UnsupportedEpoch: 5, FuluVersion: eth.Version{6},
+			Forks: map[eth.Fork]eth.Activation{eth.Electra: {Epoch: 1}, eth.Fulu: {Epoch: 2, Version: eth.Version{6}}}, UnsupportedEpoch: 5,
 			MaxBlobsElectra: 9, BlobSchedule: []eth.BlobLimit{{Epoch: 4, MaxBlobs: 21}, {Epoch: 3, MaxBlobs: 15}},
 		},
 	}

@@ -22,12 +22,14 @@ const (
 	Electra         = submission.Electra
 	Fulu            = submission.Fulu
 	Gloas           = submission.Gloas
+	Newest          = submission.Newest
 	SignedTraceSize = submission.SignedTraceSize
 	PrefixSize      = submission.PrefixSize
 )
 
 // See the packages that these come from.
 var (
+	Forks          = submission.Forks
 	ParseFork      = submission.ParseFork
 	SplitSSZ       = submission.SplitSSZ
 	JoinSSZ        = submission.JoinSSZ

@@ -31,11 +31,7 @@ func (f *Foresight) blobsFor(fork Fork, requestsAt int) []payload.Piece {
 
 // noRequests encodes the fork's empty lists of execution requests.
 func (f Fork) noRequests() []byte {
-	lists := 3
-	if f >= Gloas {
-		lists = 5
-	}
-	return Container(make([]Rope, lists)...).Bytes()
+	return Container(make([]Rope, f.RequestLists())...).Bytes()
 }
 
 // lastKnown returns the longest run of known blobs with which a bundle ends.

@@ -29,14 +29,6 @@ const (
 	blobGasUsedAt = PrefixSize + 512
 )
 
-// ProofsPerBlob is all that tells a Fulu submission from an Electra one.
-func (f Fork) ProofsPerBlob() int {
-	if f == Electra {
-		return 1
-	}
-	return 128
-}
-
 // BlobPieceSize is the length of each blob's piece.
 func (f Fork) BlobPieceSize() int { return PointSize + f.ProofsPerBlob()*PointSize + blobSize }
 

@@ -33,13 +33,6 @@ var (
 // slotNumberAt is the field's place in a Gloas execution payload.
 const slotNumberAt = 532
 
-func (f Fork) executionLayout() layout {
-	if f >= Gloas {
-		return gloasLayout
-	}
-	return executionLayout
-}
-
 // allVariable is the layout of a list, or container, of n variable-size fields.
 func allVariable(n int) layout {
 	l := layout{fixedSize: n * offsetSize, offsetsAt: make([]int, n)}

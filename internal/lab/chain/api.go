@@ -102,20 +102,20 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 		"SECONDS_PER_SLOT":            text(n.SlotDuration.Seconds()),
 		"SLOTS_PER_EPOCH":             text(n.SlotsPerEpoch),
 		"GENESIS_FORK_VERSION":        versionText(n.GenesisVersion),
-		"ELECTRA_FORK_VERSION":        versionText(n.ElectraVersion),
-		"ELECTRA_FORK_EPOCH":          text(n.ElectraEpoch),
-		"FULU_FORK_VERSION":           versionText(n.FuluVersion),
-		"FULU_FORK_EPOCH":             text(n.FuluEpoch),
-		"GLOAS_FORK_VERSION":          versionText(n.GloasVersion),
-		"GLOAS_FORK_EPOCH":            text(n.GloasEpoch),
-		"HEZE_FORK_EPOCH":             text(cmp.Or(s.plan.script.UnknownForkEpoch, eth.Never)),
+		"IZAR_FORK_EPOCH":             text(cmp.Or(s.plan.script.UnknownForkEpoch, eth.Never)),
 		"MAX_BLOBS_PER_BLOCK_ELECTRA": text(n.MaxBlobsElectra),
 		"BLOB_SCHEDULE":               blobSchedule,
 		"DOMAIN_BEACON_PROPOSER":      "0x00000000",
 		"DOMAIN_APPLICATION_BUILDER":  "0x00000001",
 	}
+	for fork := range eth.Forks() {
+		name := strings.ToUpper(fork.String())
+		spec[name+"_FORK_VERSION"], spec[name+"_FORK_EPOCH"] = versionText(n.Forks[fork].Version), text(n.Start(fork))
+	}
 	if s.plan.script.Mainnet && !s.plan.script.HasGloas() { // as a node that has never heard of later forks
-		maps.DeleteFunc(spec, func(key string, _ any) bool { return strings.HasPrefix(key, "GLOAS") || strings.HasPrefix(key, "HEZE") })
+		maps.DeleteFunc(spec, func(key string, _ any) bool {
+			return strings.HasPrefix(key, "GLOAS") || strings.HasPrefix(key, "HEZE") || strings.HasPrefix(key, "IZAR")
+		})
 	}
 	writeData(w, spec)
 }
@@ -132,10 +132,10 @@ func (s *Server) getForkSchedule(w http.ResponseWriter, _ *http.Request) {
 	for _, early := range s.plan.earlyForks() {
 		fork(early.version, early.epoch)
 	}
-	fork(n.ElectraVersion, n.ElectraEpoch)
-	fork(n.FuluVersion, n.FuluEpoch)
-	if s.plan.script.HasGloas() {
-		fork(n.GloasVersion, n.GloasEpoch)
+	for f := range eth.Forks() {
+		if at, scheduled := n.Forks[f]; scheduled {
+			fork(at.Version, at.Epoch)
+		}
 	}
 	writeData(w, schedule)
 }

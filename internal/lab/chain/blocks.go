@@ -29,15 +29,11 @@ func (p *Plan) newNetwork(genesis time.Time) *eth.Network {
 		return p.mainnet(genesis)
 	}
 	network := ethtest.Network(eth.Fulu, genesis, p.script.SlotLength.Duration)
-	if p.script.HasGloas() {
-		network = ethtest.Network(eth.Gloas, genesis, p.script.SlotLength.Duration)
-		network.GloasEpoch = p.script.GloasEpoch
+	clear(network.Forks)
+	for fork, epoch := range p.script.forkEpochs() {
+		ethtest.Schedule(network, fork, epoch)
 	}
-	network.SlotsPerEpoch, network.FuluEpoch = p.script.SlotsPerEpoch, p.script.FuluEpoch
-	if p.script.Fork == "electra" && network.FuluEpoch == 0 {
-		network.FuluEpoch = eth.Never
-	}
-	network.BlobSchedule[0].Epoch = network.FuluEpoch
+	network.SlotsPerEpoch, network.BlobSchedule[0].Epoch = p.script.SlotsPerEpoch, network.Start(eth.Fulu)
 	return network
 }
 

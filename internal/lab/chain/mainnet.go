@@ -19,18 +19,20 @@ func (p *Plan) earlyForks() []earlyFork {
 	return []earlyFork{{version: eth.Version{0x20, 0, 0, 0x38}}, {version: eth.Version{0x30, 0, 0, 0x38}}, {version: eth.Version{0x40, 0, 0, 0x38}}, {version: eth.Version{0x50, 0, 0, 0x38}}}
 }
 
-// mainnet returns that chain's constants. Gloas has no epoch there yet, so a script in Gloas has it start an epoch before now.
+// mainnet returns that chain's constants. A script in Gloas or later has those forks start an epoch before now.
 func (p *Plan) mainnet(now time.Time) *eth.Network {
 	validators, _ := eth.ParseHash("0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95")
 	n := &eth.Network{
 		GenesisTime: time.Unix(1606824023, 0), GenesisValidatorsRoot: validators, SlotDuration: 12 * time.Second, SlotsPerEpoch: 32,
 		Schedule: eth.Schedule{
-			ElectraVersion: eth.Version{5}, ElectraEpoch: 364032, FuluVersion: eth.Version{6}, FuluEpoch: 411392, GloasEpoch: eth.Never,
+			Forks:           map[eth.Fork]eth.Activation{eth.Electra: {Epoch: 364032, Version: eth.Version{5}}, eth.Fulu: {Epoch: 411392, Version: eth.Version{6}}},
 			MaxBlobsElectra: 9, BlobSchedule: []eth.BlobLimit{{Epoch: 412672, MaxBlobs: 15}, {Epoch: 419072, MaxBlobs: 21}},
 		},
 	}
-	if p.script.HasGloas() {
-		n.GloasVersion, n.GloasEpoch = eth.Version{7}, n.Epoch(n.SlotAt(now))-1
+	for fork := range p.script.forkEpochs() {
+		if fork >= eth.Gloas {
+			n.Forks[fork] = eth.Activation{Epoch: n.Epoch(n.SlotAt(now)) - 1, Version: eth.Version{byte(fork)}}
+		}
 	}
 	return n
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
@@ -30,7 +31,7 @@ type Script struct {
 	FuluEpoch uint64 `toml:"fulu_epoch"`
 	// GloasEpoch, if set, changes fork from Fulu to Gloas then.
 	GloasEpoch uint64 `toml:"gloas_epoch"`
-	// UnknownForkEpoch, if set, has the nodes announce a fork after Gloas. The chain itself does not change.
+	// UnknownForkEpoch, if set, has the nodes announce Izar, which relays do not serve. The chain itself does not change.
 	UnknownForkEpoch uint64 `toml:"unknown_fork_epoch"`
 	// StakeETH, if set, is what the on-chain builder has beyond the 1 ETH that it cannot bid. The chain then keeps its
 	// balance, the network bids from it, and proposers count nothing else. All nodes must run in one process.
@@ -133,8 +134,21 @@ func (s Script) WithDefaults() Script {
 	return s
 }
 
-// HasGloas reports whether the chain is ever in Gloas.
-func (s Script) HasGloas() bool { return s.Fork == "gloas" || s.GloasEpoch > 0 }
+// forkEpochs returns when each of the chain's forks starts.
+func (s Script) forkEpochs() map[eth.Fork]uint64 {
+	epochs := map[eth.Fork]uint64{eth.Electra: 0, eth.Fulu: s.FuluEpoch, eth.Gloas: s.GloasEpoch}
+	named, _ := eth.ParseFork(s.Fork)
+	for fork := eth.Newest; fork > named && epochs[fork] == 0; fork-- {
+		delete(epochs, fork)
+	}
+	return epochs
+}
+
+// HasGloas reports whether the chain is ever in Gloas or a later fork.
+func (s Script) HasGloas() bool {
+	_, scheduled := s.forkEpochs()[eth.Gloas]
+	return scheduled
+}
 
 // HasStake reports whether the on-chain builder has stake to bid.
 func (s Script) HasStake() bool { return s.StakeETH > 0 }

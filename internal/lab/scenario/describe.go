@@ -15,7 +15,7 @@ func (s *Scenario) Describe(seed uint64, network *eth.Network, first auction.Slo
 		Scenario: s.Name, Seed: seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration,
 		CloseAt: s.Relay.ClosingTime(), Targets: s.Targets, Hardware: s.hardware(),
 	}
-	if epoch := network.Current().GloasEpoch; epoch != eth.Never {
+	if epoch := network.Current().Start(eth.Gloas); epoch != eth.Never {
 		run.GloasSlot = new(epoch * network.SlotsPerEpoch)
 	}
 	run.BurstStart, run.BurstEnd = s.Traffic.BurstSpan()

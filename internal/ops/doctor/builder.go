@@ -14,7 +14,7 @@ import (
 
 // checkBuilder compares the roster's on-chain builder with the chain's. checkFork has reported a roster with none.
 func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
-	if network == nil || network.Current().GloasEpoch == eth.Never {
+	if network == nil || network.Current().Start(eth.Gloas) == eth.Never {
 		return
 	}
 	if _, maxBid := e.setup.Roster.Stake(); maxBid == 0 {

@@ -111,10 +111,10 @@ func (e *exam) checkFork(network *eth.Network) {
 		e.fail("fork", err.Error(), "use a version of Tollgate that supports this fork")
 	case network.UnsupportedEpoch != 0:
 		e.warn("fork", fmt.Sprintf("this version cannot serve the fork at epoch %d", network.UnsupportedEpoch), "upgrade Tollgate before then")
-	case network.GloasEpoch != eth.Never && noBuilder != nil && fork >= eth.Gloas:
+	case network.Start(eth.Gloas) != eth.Never && noBuilder != nil && fork >= eth.Gloas:
 		e.fail("fork", "the chain is on Gloas, but "+noBuilder.Error(), setUpGloas)
-	case network.GloasEpoch != eth.Never && noBuilder != nil:
-		e.warn("fork", fmt.Sprintf("Gloas comes at epoch %d, and %v", network.GloasEpoch, noBuilder), setUpGloas)
+	case network.Start(eth.Gloas) != eth.Never && noBuilder != nil:
+		e.warn("fork", fmt.Sprintf("Gloas comes at epoch %d, and %v", network.Start(eth.Gloas), noBuilder), setUpGloas)
 	default:
 		e.pass("fork", fmt.Sprintf("the chain is on %s, with slots of %s", fork, network.SlotDuration))
 	}

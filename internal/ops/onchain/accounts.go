@@ -155,7 +155,7 @@ func (a *Accounts) read(ctx context.Context, root auction.Hash) (none stake.Acco
 		return none, err
 	}
 	epoch := auction.Slot(network.SlotsPerEpoch)
-	builder := stake.Builder{Index: entry.Index, Balance: entry.Balance, Since: auction.Slot(max(entry.Epoch, network.Current().GloasEpoch)) * epoch}
+	builder := stake.Builder{Index: entry.Index, Balance: entry.Balance, Since: auction.Slot(max(entry.Epoch, network.Current().Start(eth.Gloas))) * epoch}
 	return stake.Audit(a.books.Book(), builder, root, epoch, func(root auction.Hash) (stake.Block, error) {
 		b, err := a.block(ctx, root)
 		return b.Block, err

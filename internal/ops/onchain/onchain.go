@@ -86,7 +86,7 @@ func (id *Identity) WhyNotServe(slot auction.Slot) error {
 
 // Status returns Gloas's first slot, if it is scheduled, and what would stop the relay from bidding in it.
 func (id *Identity) Status(now time.Time) (from *auction.Slot, problem string) {
-	epoch := id.Network.Current().GloasEpoch
+	epoch := id.Network.Current().Start(eth.Gloas)
 	if epoch == eth.Never {
 		return nil, ""
 	}

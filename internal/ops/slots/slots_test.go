@@ -22,7 +22,7 @@ import (
 const slot = 100
 
 var (
-	network     = &eth.Network{GenesisTime: time.Unix(1e9, 0), SlotDuration: 12 * time.Second, SlotsPerEpoch: 32, Schedule: eth.Schedule{GloasEpoch: eth.Never}}
+	network     = &eth.Network{GenesisTime: time.Unix(1e9, 0), SlotDuration: 12 * time.Second, SlotsPerEpoch: 32, Schedule: eth.Schedule{Forks: map[eth.Fork]eth.Activation{eth.Fulu: {}}}}
 	key         = auction.Key{Slot: slot, Parent: auction.Hash{1}}
 	ours        = bidFor(7)
 	unavailable = auction.Refuse(auction.Unavailable, "no quorum")

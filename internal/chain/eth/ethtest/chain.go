@@ -33,20 +33,23 @@ func Network(fork eth.Fork, genesis time.Time, slotDuration time.Duration) *eth.
 		GenesisVersion:        eth.Version{0x10, 0, 0, 0x38},
 		GenesisValidatorsRoot: Hash("validators", 0),
 		Schedule: eth.Schedule{
-			ElectraVersion:  eth.Version{0x60, 0, 0, 0x38},
-			FuluVersion:     eth.Version{0x70, 0, 0, 0x38},
-			GloasVersion:    eth.Version{0x80, 0, 0, 0x38},
+			Forks:           map[eth.Fork]eth.Activation{},
 			MaxBlobsElectra: 9,
 			BlobSchedule:    []eth.BlobLimit{{MaxBlobs: 21}},
 		},
 	}
-	if fork < eth.Gloas {
-		network.GloasVersion, network.GloasEpoch = eth.Version{}, eth.Never
+	for f := eth.Electra; f <= fork; f++ {
+		Schedule(network, f, 0)
 	}
 	if fork == eth.Electra {
-		network.FuluEpoch, network.BlobSchedule = eth.Never, nil
+		network.BlobSchedule = nil
 	}
 	return network
+}
+
+// Schedule has a fork start at an epoch, on a network that is not in use yet.
+func Schedule(network *eth.Network, fork eth.Fork, epoch uint64) {
+	network.Forks[fork] = eth.Activation{Epoch: epoch, Version: eth.Version{byte(fork+1) << 4, 0, 0, 0x38}}
 }
 
 // Hash returns a pseudo-random hash.
