@@ -111,7 +111,7 @@ func TestFoundingANetwork(t *testing.T) {
 	sh.write("roster.toml", sh.run("roster assemble --name co-op ada.toml bo.toml cy.toml"))
 	assert.Contains(t, sh.run("roster validate"), "needs 2 of its 3 regions")
 
-	setup, err := config.LoadSetup(sh.write("relay.toml", "name = 'ada'\nbeacon_nodes = ['http://localhost:5052']"))
+	setup, err := config.LoadSetup(sh.write("relay.toml", "name = 'ada'\nsimulator = 'none'\nbeacon_nodes = ['http://localhost:5052']"))
 	require.NoError(t, err)
 	assert.Equal(t, setup.Self.SigningKey, setup.Roster.Relays[1].SigningKey)
 	assert.NotEqual(t, setup.Self.SigningKey, setup.Roster.Relays[2].SigningKey)

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 // Deployment places a scenario's relays on separate machines, with no shaper.
@@ -73,7 +75,7 @@ func (d *Deployment) site(root string, relay scenario.Relay, host string, port i
 	s.settings.PeerListen = s.settings.Listen
 	s.settings.AdminListen = loopback(port + 1)
 	s.settings.BeaconNodes = []string{d.Beacons[int(relay.Region)%len(d.Beacons)]}
-	s.settings.Simulator = d.Simulator
+	s.settings.Simulator = cmp.Or(d.Simulator, config.NoSimulator)
 	if d.DataRoot != "" {
 		s.settings.DataDir = filepath.Join(d.DataRoot, relay.Name)
 	}

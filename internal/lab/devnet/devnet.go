@@ -170,7 +170,7 @@ func (d *Devnet) writeFiles() (err error) {
 		}
 		s.settings.Listen, s.settings.PeerListen, s.settings.AdminListen = r.ports.public, r.ports.public, r.ports.admin
 		s.settings.BeaconNodes = []string{d.BeaconURL(r.Region)}
-		s.settings.Simulator = d.Simulator
+		s.settings.Simulator = cmp.Or(d.Simulator, config.NoSimulator)
 		return s
 	})
 	if d.Roster, err = writeNetwork(d.Dir, d.Scenario, sites, &d.Options); err != nil {

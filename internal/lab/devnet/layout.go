@@ -65,7 +65,7 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, options *Opti
 	for i := range s.Traffic.AllBuilders() {
 		builder := config.Builder{Name: fmt.Sprint("test-", i), Key: config.PublicKey(ethtest.Builder(i).Public())}
 		if s.Traffic.Replays() { // a trace may hold bids above the default cap
-			builder.MaxBid = &config.Ether{20: 1} // 2^88 wei, more than there is
+			builder.MaxBid = new(config.MostEther)
 		}
 		r.Builders = append(r.Builders, builder)
 	}

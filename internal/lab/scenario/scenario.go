@@ -92,7 +92,7 @@ func Load(nameOrPath string, overrides ...string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	files[len(files)-1].Resolve(&s.Traffic.Trace)
+	files[len(files)-1].Resolve("traffic.trace", &s.Traffic.Trace)
 	builtIn := len(files)
 	if !slices.Contains(Names(), nameOrPath) {
 		builtIn--

@@ -146,7 +146,9 @@ func TestReplacingARelayKeepsItsID(t *testing.T) {
 func TestSetupChecksThatTheFilesAgree(t *testing.T) {
 	dir := t.TempDir()
 	write(t, dir, "roster.toml", found(t, dir))
-	load := func(text string) (*config.Setup, error) { return config.LoadSetup(write(t, dir, "relay.toml", text)) }
+	load := func(text string) (*config.Setup, error) {
+		return config.LoadSetup(write(t, dir, "relay.toml", "simulator = 'none'\n"+text))
+	}
 
 	setup, err := load(minimal + `key_file = "a.keys"`)
 	require.NoError(t, err)

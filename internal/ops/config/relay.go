@@ -7,11 +7,15 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"regexp"
 	"strconv"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
+
+// NoSimulator is the setting by which an operator takes listed builders' blocks on trust.
+const NoSimulator = "none"
 
 // Relay is one relay's settings.
 type Relay struct {
@@ -42,7 +46,7 @@ type Relay struct {
 	// Simulators are the URLs of block validation JSON-RPC servers, in order of
 	// preference. Without one, only listed builders may bid.
 	Simulators []string `toml:"simulators,omitempty"`
-	// Simulator names a single one. Load puts it first in Simulators.
+	// Simulator is NoSimulator, or a single one, which Load puts first in Simulators.
 	Simulator string `toml:"simulator,omitempty"`
 
 	// BulkMbit is the fastest that payloads are sent to other relays, in Mbit/s.
@@ -76,16 +80,27 @@ func Load(path string) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Simulator == "" && len(r.Simulators) == 0 {
+		r.Simulator = os.Getenv("TOLLGATE_SIMULATOR")
+	}
 	r.validate(f)
+	f.Resolve("data_dir", &r.DataDir)
+	f.Resolve("roster", &r.Roster)
+	f.Resolve("key_file", &r.KeyFile)
+	f.Resolve("builder_key_file", &r.BuilderKeyFile)
+	f.Resolve("tls_cert", &r.TLSCert)
+	f.Resolve("tls_key", &r.TLSKey)
 	if err := f.Err(); err != nil {
 		return nil, err
 	}
-	if r.Simulator != "" {
+	if r.Simulator != "" && r.Simulator != NoSimulator {
 		r.Simulators = append([]string{r.Simulator}, r.Simulators...)
 	}
-	f.Resolve(&r.DataDir, &r.Roster, &r.KeyFile, &r.BuilderKeyFile, &r.TLSCert, &r.TLSKey)
 	return &r, nil
 }
+
+// monthsOrMinutes matches a period whose last unit is m, with no hours before it.
+var monthsOrMinutes = regexp.MustCompile(`^(\d+y)?[\d.]+m$`)
 
 func (r *Relay) validate(f *tomlfile.File) {
 	f.Require(r.Name != "", "name", "missing: set it to this relay's name in the roster")
@@ -101,7 +116,9 @@ func (r *Relay) validate(f *tomlfile.File) {
 	for _, node := range r.BeaconNodes {
 		requireURL(f, "beacon_nodes", node)
 	}
-	if r.Simulator != "" {
+	if r.Simulator == NoSimulator {
+		f.Require(len(r.Simulators) == 0, "simulator", "says there is none, but simulators lists some: keep one of the two keys")
+	} else if r.Simulator != "" {
 		requireURL(f, "simulator", r.Simulator)
 	}
 	for _, node := range r.Simulators {
@@ -111,6 +128,8 @@ func (r *Relay) validate(f *tomlfile.File) {
 	f.Require(r.BulkMbit <= 1_000_000_000, "bulk_mbit", "is too large: it is in Mbit/s")
 	f.Require(r.Drain.Duration >= 0, "drain", `is negative: use a period like "10s"`)
 	f.Require(r.Retention.Duration >= 0, "retention", `is negative: use a period like "720h", or leave it out to keep every bid`)
+	f.Require(!monthsOrMinutes.MatchString(f.Written("retention")), "retention",
+		`%q could be minutes or months: write days, like "90d", or seconds, like "180s"`, f.Written("retention"))
 }
 
 func requireListener(f *tomlfile.File, key, address string) {

@@ -62,16 +62,21 @@ func LoadRoster(path string) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ParseRoster(path, text)
+	return parseRoster(path, text, (*Roster).validateUnits)
 }
 
-// ParseRoster is LoadRoster for a document in memory.
+// ParseRoster reads a roster that relays have agreed on, which must open even if a slip in its units got through.
 func ParseRoster(name string, text []byte) (*Roster, error) {
+	return parseRoster(name, text, func(*Roster, *tomlfile.File) {})
+}
+
+func parseRoster(name string, text []byte, alsoCheck func(*Roster, *tomlfile.File)) (*Roster, error) {
 	var r Roster
 	f, err := tomlfile.Parse(name, text, &r)
 	if err != nil {
 		return nil, err
 	}
+	alsoCheck(&r, f)
 	if err := r.validate(f); err != nil {
 		return nil, err
 	}

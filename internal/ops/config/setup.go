@@ -25,6 +25,10 @@ func LoadSetup(path string) (s *Setup, err error) {
 	if s.Relay, err = Load(path); err != nil {
 		return nil, err
 	}
+	if s.Relay.Simulator == "" && len(s.Relay.Simulators) == 0 {
+		return nil, fmt.Errorf(`%s names no block simulator, and without one an invalid block can win: set simulator = "http://localhost:8545", `+
+			`or set simulator = %q to take listed builders' blocks on trust`, path, NoSimulator)
+	}
 	if s.Roster, err = LoadRoster(s.Relay.Roster); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ import (
 func lineOf(text []byte, key string) int {
 	lines := keyLines(text)
 	for _, scope := range scopes(key) {
-		if line, ok := lines[scope]; ok {
+		if line, ok := lines[strings.ToLower(scope)]; ok {
 			return line
 		}
 	}
@@ -93,7 +93,7 @@ func keyOf(parser *unstable.Parser, node *unstable.Node) (key string, line int) 
 		parts = append(parts, string(it.Node().Data))
 		line = parser.Shape(it.Node().Raw).Start.Line
 	}
-	return strings.Join(parts, "."), line
+	return strings.ToLower(strings.Join(parts, ".")), line // the decoder ignores case
 }
 
 func withoutIndexes(key string) string {

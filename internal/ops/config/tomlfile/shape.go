@@ -14,7 +14,8 @@ func readsText(t reflect.Type) bool {
 }
 
 // checkShape refuses a list or a table in place of text. The decoder would fill
-// a key's or an amount's bytes from it, and so skip the checks of their text.
+// a key's or an amount's bytes from it, and so skip the checks of their text. It also
+// refuses keys that differ only in case, of which the decoder would keep the last.
 func (f *File) checkShape(key string, value any, t reflect.Type) {
 	for t != nil && t.Kind() == reflect.Pointer {
 		t = t.Elem()
@@ -30,9 +31,12 @@ func (f *File) checkShape(key string, value any, t reflect.Type) {
 			f.checkShape(key+"."+strconv.Itoa(i), entry, t.Elem())
 		}
 	case isTable:
-		fields := fieldsOf(t)
+		fields, spelt := fieldsOf(t), map[string]string{}
 		for _, name := range slices.Sorted(maps.Keys(table)) {
-			f.checkShape(key+"."+name, table[name], fields[strings.ToLower(name)]) // the decoder ignores case
+			field := strings.ToLower(name)
+			f.Require(spelt[field] == "", (key + "." + name)[1:], "is also set as %q: keep one of them", spelt[field])
+			spelt[field] = name
+			f.checkShape(key+"."+name, table[name], fields[field])
 		}
 	}
 }

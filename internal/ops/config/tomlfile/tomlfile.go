@@ -24,6 +24,7 @@ import (
 type File struct {
 	name     string
 	text     []byte
+	values   map[string]any
 	problems []error
 }
 
@@ -47,11 +48,10 @@ func Parse(name string, text []byte, into any) (*File, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into); err != nil {
 		return nil, f.explain(err, into)
 	}
-	var plain map[string]any
-	if err := toml.Unmarshal(text, &plain); err != nil {
+	if err := toml.Unmarshal(text, &f.values); err != nil {
 		return nil, f.explain(err, into)
 	}
-	if f.checkShape("", plain, reflect.TypeOf(into)); f.Err() != nil {
+	if f.checkShape("", f.values, reflect.TypeOf(into)); f.Err() != nil {
 		return nil, f.Err()
 	}
 	return f, nil
@@ -107,13 +107,23 @@ func (f *File) add(line int, message string) {
 // Err returns every problem recorded, or nil.
 func (f *File) Err() error { return errors.Join(f.problems...) }
 
-// Resolve makes each relative path relative to the file's own folder.
-func (f *File) Resolve(paths ...*string) {
-	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(filepath.Dir(f.name), *path)
+// Written returns the text of a top-level key as it was typed, or nothing.
+func (f *File) Written(key string) string {
+	for name, value := range f.values {
+		if text, ok := value.(string); ok && strings.EqualFold(name, key) {
+			return text
 		}
 	}
+	return ""
+}
+
+// Resolve makes the relative path at a key count from the file's own folder.
+func (f *File) Resolve(key string, path *string) {
+	if *path == "" || filepath.IsAbs(*path) {
+		return
+	}
+	f.Require(!strings.ContainsAny((*path)[:1], "~$%"), key, "%q is not expanded as a shell would: write the whole path, or %q if that is its name", *path, "./"+*path)
+	*path = filepath.Join(filepath.Dir(f.name), *path)
 }
 
 // Create writes a value to a file that must not exist yet, and syncs it, since it may be the only copy of a key.
