@@ -1,4 +1,4 @@
-# D12: with no simulator, a bid whose payment fails can win (open)
+# D12: with no simulator, a bid whose payment fails can win (a limit)
 
 **Found by** a reader of the project's records, and a tester of beacon nodes (models).
 
@@ -38,4 +38,5 @@ payment that go-ethereum shows to succeed, and on running relays the tester's ca
 
 A floor on the gas was judged on paper. It would pass the tester's case, whose honest bid has 60,000. But it refuses ordinary payments, and a contract can revert with any gas.
 
-**Cost.** None.
+**The safer default.** Leaving the simulator out of the settings was enough to run this risk. A relay now refuses to start unless it has one or says `simulator = "none"` (`TestARelayWithNoSimulatorMustSaySo`).
+Commands that only read the admin address, such as `status`, still take the old file.

@@ -85,7 +85,7 @@ func BenchmarkSteps(b *testing.B) {
 		{"ethtest/Transactions250KB", func() { ethtest.Transactions(1, 250, 1000) }},
 		{"ethtest/NewBlob", func() { ethtest.NewBlob(f.fork, 1) }},
 		{"ethtest/Digest", func() { f.body.Digest() }},
-		{"CheckPayment", func() { _ = eth.CheckPayment(f.fork, s.Payload) }},
+		{"CheckPayment", func() { _ = f.network.CheckPayment(f.fork, s.Payload) }},
 		{"ethtest/Sign", func() { f.bid.Sign(digest) }},
 	} {
 		b.Run(step.name, func(b *testing.B) {

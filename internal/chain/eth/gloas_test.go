@@ -34,7 +34,7 @@ func TestBidBecomesAPublishableEnvelope(t *testing.T) {
 	for blobs, isSSZ := range map[int]bool{0: true, 2: false} {
 		f := newFixture(eth.Gloas, 200_000, blobs)
 		s := f.submit()
-		require.NoError(t, eth.CheckPayment(eth.Gloas, s.Payload))
+		require.NoError(t, f.network.CheckPayment(eth.Gloas, s.Payload))
 		bid, offered := f.offer(t, s, eth.NoCap, isSSZ)
 		require.Equal(t, s.Trace.Value, offered.Value())
 

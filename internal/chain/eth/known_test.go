@@ -24,7 +24,7 @@ func TestAPaymentThatFailsIsRefusedBeforeGloas(t *testing.T) {
 	require.False(t, block.Paid, "21,000 gas leaves none for the recipient's code")
 
 	var breach error
-	if _, err := f.validate(block.Submission); err == nil && eth.CheckPayment(f.fork, block.Payload) == nil {
+	if _, err := f.validate(block.Submission); err == nil && f.network.CheckPayment(f.fork, block.Payload) == nil {
 		breach = errors.New("a relay with no simulator takes a block whose payment fails")
 	}
 	knownbug.Expect(t, "D12", breach)

@@ -21,6 +21,9 @@ import (
 // its call data names, without running the recipient's code, and only in a block with the timestamp named there.
 var Forwarder = Address(common.HexToAddress("0xFEEEEEE44046c3f61a8CC081E0918eF0de0a7ffC"))
 
+// MainnetValidatorsRoot names the one chain that is known to have the Forwarder.
+var MainnetValidatorsRoot = auction.Hash(common.HexToHash("0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95"))
+
 // forwarderGas is what the forwarder's code costs before Gloas, if the recipient's account exists.
 const forwarderGas = 7638
 
@@ -35,7 +38,7 @@ func ForwarderCall(timestamp uint64, recipient Address) []byte {
 //
 // A payment can fail and leave its block valid. From Gloas on, the access list shows whether it
 // did, so a block that passes either pays or is invalid. Before Gloas nothing in the block shows it.
-func CheckPayment(fork Fork, p payload.Payload) error {
+func (n *Network) CheckPayment(fork Fork, p payload.Payload) error {
 	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return err
@@ -44,14 +47,14 @@ func CheckPayment(fork Fork, p payload.Payload) error {
 	if err != nil {
 		return err
 	}
-	if flaw := paymentFlaw(frame, b); flaw != "" {
+	if flaw := n.paymentFlaw(frame, b); flaw != "" {
 		return auction.Refuse(auction.BadPayload, "this relay has no simulator, so the block's last transaction must send %s wei to %s, "+
 			"directly or through the forwarder at %s, but it %s", frame.Trace.Value, frame.Trace.FeeRecipient, Forwarder, flaw)
 	}
 	return nil
 }
 
-func paymentFlaw(frame *Frame, b *submission.Body) string {
+func (n *Network) paymentFlaw(frame *Frame, b *submission.Body) string {
 	last, recipient := new(types.Transaction), frame.Trace.FeeRecipient
 	if len(b.Transactions) == 0 || last.UnmarshalBinary(b.Transactions[len(b.Transactions)-1].Data) != nil {
 		return "is missing or malformed"
@@ -61,6 +64,8 @@ func paymentFlaw(frame *Frame, b *submission.Body) string {
 	switch {
 	case forwarded && !bytes.Equal(last.Data(), ForwarderCall(frame.Execution.Timestamp, recipient)):
 		return "does not give the forwarder this block's timestamp and that recipient"
+	case forwarded && !n.hasForwarder(frame.Fork, b):
+		return "pays the forwarder's address, where this chain is not known to have that contract"
 	case !forwarded && (last.To() == nil || Address(*last.To()) != recipient):
 		return "has another recipient"
 	case last.Value().Cmp(frame.Trace.Value.Big()) < 0:
@@ -83,6 +88,16 @@ func paymentFlaw(frame *Frame, b *submission.Body) string {
 		return "moves no money, by the block's access list"
 	}
 	return ""
+}
+
+// hasForwarder judges by a block whose last transaction pays that address. The contract keeps nothing, and an
+// empty account keeps it all. Only an access list shows which happened.
+func (n *Network) hasForwarder(fork Fork, b *submission.Body) bool {
+	if fork < Gloas {
+		return n.GenesisValidatorsRoot == MainnetValidatorsRoot
+	}
+	_, kept := balancesAround(b.AccessList.Bytes(), Forwarder, len(b.Transactions))
+	return kept == nil || kept.Sign() == 0
 }
 
 // leastGas is the gas below which a payment is sure to fail. From Gloas on it need not be exact, since the outcome is checked.

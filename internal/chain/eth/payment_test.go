@@ -23,7 +23,7 @@ func TestABlockMustEndWithItsPayment(t *testing.T) {
 		f.bid.Payment = last
 		s := f.submit()
 		f.accept(t, s)
-		return eth.CheckPayment(f.fork, s.Payload)
+		return f.network.CheckPayment(f.fork, s.Payload)
 	}
 	require.NoError(t, check(ethtest.Payment(to, value)))
 	require.NoError(t, check(ethtest.Payment(to, auction.Wei(2e18))), "paying more is allowed")
@@ -106,6 +106,7 @@ func TestThePaymentCheckAgreesWithExecution(t *testing.T) {
 		for _, fork := range c.forks {
 			t.Run(fmt.Sprint(name, "/", fork), func(t *testing.T) {
 				f, coinbase := newFixture(fork, 0, 0), ethtest.Wallet
+				f.network.GenesisValidatorsRoot = eth.MainnetValidatorsRoot
 				if c.isCoinbase {
 					coinbase = to
 				}
@@ -119,13 +120,27 @@ func TestThePaymentCheckAgreesWithExecution(t *testing.T) {
 
 				_, err := f.validate(block.Submission)
 				require.NoError(t, err)
-				if err := eth.CheckPayment(fork, block.Payload); c.pays {
+				if err := f.network.CheckPayment(fork, block.Payload); c.pays {
 					require.NoError(t, err)
 				} else {
 					requireRefusal(t, err, auction.BadPayload, "last transaction")
 				}
 			})
 		}
+	}
+}
+
+func TestAPaymentToAForwarderThatTheChainLacksIsRefused(t *testing.T) {
+	for _, fork := range []eth.Fork{eth.Fulu, eth.Gloas} {
+		t.Run(fork.String(), func(t *testing.T) {
+			f := newFixture(fork, 0, 0)
+			payment := ethtest.Payment(eth.Forwarder, f.bid.Value, func(tx *types.DynamicFeeTx) {
+				tx.Data, tx.Gas = eth.ForwarderCall(f.attributes.Timestamp, f.bid.FeeRecipient), 300_000
+			})
+			block := gethtest.Build(t, f.bid, ethtest.Wallet, types.GenesisAlloc{common.Address(eth.Forwarder): {}}, payment)
+			require.True(t, block.Paid && block.Gain.Sign() == 0, "the transfer succeeds, and the proposer gains nothing")
+			requireRefusal(t, f.network.CheckPayment(fork, block.Payload), auction.BadPayload, "this chain")
+		})
 	}
 }
 

@@ -105,7 +105,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		upload.Bid, unproven, err = p.Validator.Summarise(*trace, pieces, attributes, registration)
 	}
 	if err == nil && p.Simulate == nil {
-		err = eth.CheckPayment(fork, pieces)
+		err = p.Network.CheckPayment(fork, pieces)
 	}
 	if work += checkingCost(time.Since(started), pieces) + time.Duration(len(unproven))*blobCost; err != nil {
 		return upload, work, err

@@ -21,9 +21,8 @@ func (p *Plan) earlyForks() []earlyFork {
 
 // mainnet returns that chain's constants. A script in Gloas or later has those forks start an epoch before now.
 func (p *Plan) mainnet(now time.Time) *eth.Network {
-	validators, _ := eth.ParseHash("0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95")
 	n := &eth.Network{
-		GenesisTime: time.Unix(1606824023, 0), GenesisValidatorsRoot: validators, SlotDuration: 12 * time.Second, SlotsPerEpoch: 32,
+		GenesisTime: time.Unix(1606824023, 0), GenesisValidatorsRoot: eth.MainnetValidatorsRoot, SlotDuration: 12 * time.Second, SlotsPerEpoch: 32,
 		Schedule: eth.Schedule{
 			Forks:           map[eth.Fork]eth.Activation{eth.Electra: {Epoch: 364032, Version: eth.Version{5}}, eth.Fulu: {Epoch: 411392, Version: eth.Version{6}}},
 			MaxBlobsElectra: 9, BlobSchedule: []eth.BlobLimit{{Epoch: 412672, MaxBlobs: 15}, {Epoch: 419072, MaxBlobs: 21}},
