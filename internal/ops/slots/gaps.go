@@ -43,14 +43,23 @@ func (r *Recorder) withLeavers(slot auction.Slot, replies []survey.Reply[[]Recor
 
 // gaps counts the relays that cannot say all that came to them: they are silent, have restarted, or were paused.
 func (s *Story) gaps() (gaps, relays int) {
-	gaps = len(s.Silent) + len(s.Blank)
-	relays = gaps + len(s.Witnesses)
+	absent := len(s.Silent) + len(s.Blank)
+	return absent + len(s.partial()), absent + len(s.Witnesses)
+}
+
+func (s *Story) partial() (relays []string) {
 	for _, w := range s.Witnesses {
 		if w.Partial {
-			gaps++
+			relays = append(relays, w.Relay)
 		}
 	}
-	return gaps, relays
+	return relays
+}
+
+// firstHand leaves out what partial records have of the auction, since their relays may only have caught up on it from a peer.
+func firstHand[T any](s *Story, all []seen[T]) []seen[T] {
+	partial := s.partial()
+	return slices.DeleteFunc(slices.Clone(all), func(item seen[T]) bool { return slices.Contains(partial, item.relay) })
 }
 
 // doubt says why the records do not prove the outcome that they suggest, if they do not.

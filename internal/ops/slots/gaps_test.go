@@ -2,6 +2,7 @@ package slots
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,4 +150,23 @@ func TestABlockThatWaitedOutALongPauseIsRecorded(t *testing.T) {
 	story := tell(t, r)
 	require.Equal(t, Missed, story.Outcome, story.Cause)
 	require.False(t, story.ProposersFault)
+}
+
+func TestARestartedRelaysRecordIsToldAsPartial(t *testing.T) {
+	a, b := newRelay(), newRelay()
+	b.Observe(auction.FeedView{Openings: []auction.Opening{{Key: key}}})
+	b.Leading(ours)
+	a.BidAnswered(key, ours.Rank, nil)
+	a.now = a.now.Add(1500 * time.Millisecond)
+	a.restart()
+	a.Opened(auction.Opening{Key: key})
+	a.Leading(ours)
+	for _, story := range []Story{tell(t, b, a), tell(t, a)} {
+		var page strings.Builder
+		require.NoError(t, story.Write(&page))
+		require.Contains(t, page.String(), "Only part of the slot is on record at a")
+		require.Contains(t, page.String(), "of at least 1 received and 1 saved")
+		require.NotContains(t, page.String(), "not announced")
+		require.NotRegexp(t, `1\.5|1500`, page.String(), "the restart's time")
+	}
 }

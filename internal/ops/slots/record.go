@@ -110,7 +110,7 @@ type Step struct {
 	After status.Millis `json:"after_ms"`
 }
 
-// Request stands for the requests of one caller that got the same answer. Its times are the first one's.
+// Request stands for the requests of one caller that got the same answer. Its times are of the one nearest the slot's start.
 type Request struct {
 	Caller Caller        `json:"caller"`
 	At     status.Millis `json:"at_ms"`

@@ -232,7 +232,9 @@ func (r *Record) add(list *[]Request, request Request, answered status.Millis) {
 		if q.Caller.Network != request.Caller.Network {
 			continue
 		} else if q.alike() == request.alike() {
-			q.Count++
+			if q.Count++; request.offCenter() < q.offCenter() {
+				q.At, q.Took, q.Refusal = request.At, request.Took, request.Refusal
+			}
 			return
 		}
 		if held++; farthest == nil || q.offCenter() > farthest.offCenter() {

@@ -61,14 +61,25 @@ func (s *Story) sources() (lines []string) {
 	if len(s.Blank) > 0 && len(s.Witnesses) > 0 {
 		lines = append(lines, fmt.Sprintf("No record at %s.", status.Some(s.Blank)))
 	}
+	if partial := s.partial(); len(partial) > 0 {
+		lines = append(lines, fmt.Sprintf("Only part of the slot is on record at %s, after a restart or a pause.", status.Some(partial)))
+	}
 	return lines
 }
 
-func (s *Story) sections() []section {
+func (s *Story) bidsHeading() string {
 	var offered, saved int
 	for _, witness := range s.Witnesses {
 		offered, saved = offered+witness.Offered, saved+witness.Saved
 	}
+	if gaps, _ := s.gaps(); gaps == 0 {
+		return fmt.Sprintf("Best bids, of %d received and %d saved", offered, saved)
+	}
+	led := len(groups(s.leaders(), func(l Leader) Bid { return l.Bid }))
+	return fmt.Sprintf("Best bids, of at least %d received and %d saved", max(offered, led), max(saved, led))
+}
+
+func (s *Story) sections() []section {
 	header := func(q Request) string {
 		if q.Block == (common.Hash{}) {
 			return "no bid"
@@ -77,7 +88,7 @@ func (s *Story) sections() []section {
 	}
 	return slices.DeleteFunc([]section{
 		{"Parents", s.parentItems()},
-		{fmt.Sprintf("Best bids, of %d received and %d saved", offered, saved), s.bidItems()},
+		{s.bidsHeading(), s.bidItems()},
 		{"Requests for a header", requestItems(s.headers(), header)},
 		{"Signed blocks", requestItems(s.blocks(), func(q Request) string { return "block " + short(q.Block) + " delivered" })},
 		{"Publishing", s.publicationItems()},
@@ -110,7 +121,10 @@ func relaysOf[T any](group []seen[T]) string {
 }
 
 // spread words when the first and the last relay saw something.
-func spread[T any](group []seen[T], at func(T) status.Millis) string {
+func spread[T any](s *Story, group []seen[T], at func(T) status.Millis) string {
+	if group = firstHand(s, group); len(group) == 0 {
+		return "at a time that no whole record has"
+	}
 	order := func(a, b seen[T]) int { return cmp.Compare(at(a.item), at(b.item)) }
 	earliest, latest := slices.MinFunc(group, order), slices.MaxFunc(group, order)
 	if len(group) == 1 {
@@ -122,12 +136,12 @@ func spread[T any](group []seen[T], at func(T) status.Millis) string {
 func (s *Story) parentItems() (items []item) {
 	for _, group := range groups(gather(s, func(r *Record) []Parent { return r.Parents }), func(p Parent) common.Hash { return p.Hash }) {
 		p := group[0].item
-		parent := newItem(short(p.Hash), "proposer %#x…, opened %s", p.Proposer[:4], spread(group, func(p Parent) status.Millis { return p.Opened }))
-		if heard := slices.DeleteFunc(slices.Clone(group), func(p seen[Parent]) bool { return p.item.Announced != nil }); len(heard) > 0 {
+		parent := newItem(short(p.Hash), "proposer %#x…, opened %s", p.Proposer[:4], spread(s, group, func(p Parent) status.Millis { return p.Opened }))
+		if heard := slices.DeleteFunc(firstHand(s, group), func(p seen[Parent]) bool { return p.item.Announced != nil }); len(heard) > 0 {
 			parent.add("not announced by the beacon nodes of %s", relaysOf(heard))
 		}
 		if gone := slices.DeleteFunc(group, func(p seen[Parent]) bool { return p.item.Abandoned == nil }); len(gone) > 0 {
-			parent.add("abandoned in a reorg %s", spread(gone, func(p Parent) status.Millis { return *p.Abandoned }))
+			parent.add("abandoned in a reorg %s", spread(s, gone, func(p Parent) status.Millis { return *p.Abandoned }))
 		}
 		items = append(items, parent)
 	}
@@ -161,7 +175,7 @@ func (s *Story) bidItems() (items []item) {
 			}
 		}
 		if led := slices.DeleteFunc(slices.Clone(leaders), func(l seen[Leader]) bool { return l.item.Bid != bid.Bid }); len(led) > 0 {
-			course.add("became the best %s", spread(led, func(l Leader) status.Millis { return l.Visible }))
+			course.add("became the best %s", spread(s, led, func(l Leader) status.Millis { return l.Visible }))
 		}
 		items = append(items, course)
 	}

@@ -97,7 +97,7 @@ func (t *Teller) ReviewBeaconNodes(ctx context.Context, slot auction.Slot) (faul
 func (r *Record) beaconFault(patience status.Millis, others func() []survey.Reply[[]Record]) string {
 	for _, p := range r.Parents {
 		switch {
-		case p.Abandoned != nil:
+		case p.Abandoned != nil || r.Partial:
 		case p.Announced == nil && mostAnnounced(others(), p.Hash):
 			return fmt.Sprintf("they never announced parent %s, which most regions did, so they are far behind or on another fork", short(p.Hash))
 		case p.Announced != nil && *p.Announced-p.Opened > patience:

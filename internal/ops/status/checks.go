@@ -40,6 +40,9 @@ func (p Problem) IsHindsight() bool {
 	return slices.Contains([]string{bidsFailing, bidsRefused, bidsSlow, slotMissed, proposerFailed}, p.Check)
 }
 
+// IsSlowDisk reports whether a problem is a voter's slow disk.
+func (p Problem) IsSlowDisk() bool { return p.Check == diskSlow }
+
 type facts struct {
 	*Status
 	refusal error
