@@ -115,6 +115,9 @@ func TestGloasRequestsAreAuthenticatedAndCapsReachEveryRelay(t *testing.T) {
 	setCap(a, &stranger).require(t, http.StatusUnauthorized)
 	setCap(&stranger, &stranger).requireRefusal(t, auction.WrongProposer)
 	setCap(a, a).require(t, http.StatusAccepted)
+	n.call(t, tokyo, "/eth/v1/builder/builder_preferences/"+a.Proposer.String(), sszType, ethtest.Encode(&builderapi.BuilderPreferencesRequest{
+		Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: 1<<64 - 1}, Auth: n.auth(a, ethtest.URL),
+	}, true)).require(t, http.StatusAccepted) // a replay
 	time.Sleep(settleTime)
 	for relay := range n.Relays() {
 		require.EqualValues(t, 60, n.payloadBid(t, relay, a).Message.ExecutionPayment)

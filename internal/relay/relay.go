@@ -166,7 +166,7 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) {
-			r.beacon.FollowPreferences(ctx, r.preferences.SetWishes, r.preferences.RecallWishes)
+			r.beacon.FollowPreferences(ctx, r.preferences.SetWishes)
 		},
 		func(ctx context.Context) { r.beacon.GuardStake(ctx, r.onChain.CheckOwnBid) },
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },

@@ -47,8 +47,8 @@ func (b *fakeBackend) Register(_ context.Context, batch registry.Batch) error {
 
 func (*fakeBackend) URLs() []string { return []string{ethtest.URL} }
 
-func (*fakeBackend) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) error {
-	return errors.ErrUnsupported // its chain is not in Gloas
+func (*fakeBackend) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) (bool, error) {
+	return true, errors.ErrUnsupported // its chain is not in Gloas
 }
 
 func start(t *testing.T, backend *fakeBackend) *webtest.Server {

@@ -58,8 +58,9 @@ func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return nil
 	}
-	if err = a.backend.SetPaymentCap(r.Context(), auth.Slot, proposer, paymentCap); err == nil {
-		a.signs.heardFrom(proposer, web.ClientOf(r).Tag(), true)
+	isFirst, err := a.backend.SetPaymentCap(r.Context(), auth.Slot, proposer, paymentCap)
+	if err == nil {
+		a.signs.heardFrom(proposer, web.ClientOf(r).Tag(), isFirst)
 		w.WriteHeader(http.StatusAccepted)
 	}
 	return err

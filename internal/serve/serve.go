@@ -35,8 +35,8 @@ type Backend interface {
 
 	// URLs are those by which proposers know the network's relays.
 	URLs() []string
-	// SetPaymentCap stores an authenticated validator's cap, if it proposes the slot.
-	SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) error
+	// SetPaymentCap stores an authenticated validator's cap, if it proposes the slot. Any but the first is ignored, as it may be a replay.
+	SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) (isFirst bool, _ error)
 }
 
 // Limits on one request, after decompression.

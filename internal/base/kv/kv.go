@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,8 +32,8 @@ type Config struct {
 	Dir  string
 	// Format, if set, is stored under the key "format". Open refuses a database that has another.
 	Format string
-	// Earlier, if set, is a format that is opened as it is, and marked as Format.
-	Earlier string
+	// Earlier are the formats that are opened as they are, and marked as Format.
+	Earlier []string
 	// Blank, if set with Format, is a key that a new database is given, even if the process dies as it is made.
 	Blank string
 	// Options tunes Pebble. Its FS, if set, replaces the operating system's files.
@@ -187,7 +188,7 @@ func (d *DB) checkFormat(db *pebble.DB) error {
 			}
 		}
 		return db.Set([]byte(formatKey), []byte(d.config.Format), pebble.Sync)
-	case d.config.Earlier != "" && string(format) == d.config.Earlier:
+	case slices.Contains(d.config.Earlier, string(format)):
 		return db.Set([]byte(formatKey), []byte(d.config.Format), pebble.Sync)
 	}
 	return fmt.Errorf("the folder is in format %s, but this version of Tollgate reads format %s: upgrade, or remove the folder to refill it from peers", format, d.config.Format)

@@ -99,7 +99,7 @@ func TestAnEarlierFormatOpensWholeAndIsThenRefusedByItsOwnVersion(t *testing.T) 
 	require.NoError(t, db.Close())
 
 	newer := configFor(disk)
-	newer.Format, newer.Earlier = "2", "1"
+	newer.Format, newer.Earlier = "2", []string{"1"}
 	db, err := kv.Open(newer)
 	require.NoError(t, err)
 	require.NoError(t, get(db, 1))

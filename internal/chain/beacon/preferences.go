@@ -39,15 +39,15 @@ var (
 // It is called concurrently, and once for each node that hears them.
 type Preferred func(ctx context.Context, slot auction.Slot, dependentRoot auction.Hash, wishes eth.Registration) error
 
-// FollowPreferences listens from two epochs before Gloas, until ctx ends. Recalled takes those that a node lists, which may be old.
-func (c *Client) FollowPreferences(ctx context.Context, fresh, recalled Preferred) {
+// FollowPreferences listens from two epochs before Gloas, until ctx ends.
+func (c *Client) FollowPreferences(ctx context.Context, to Preferred) {
 	var listeners sync.WaitGroup
 	defer listeners.Wait()
 	for _, f := range c.feeds {
 		listeners.Go(func() {
 			for ok := true; ok; ok = wait.For(ctx, retryDelay) {
 				if c.network.InGloas(c.SlotNow() + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch)) {
-					c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, fresh, recalled))
+					c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, to))
 				}
 			}
 		})
@@ -66,7 +66,7 @@ func (c *Client) notePreferences(ctx context.Context, f *feed, err error) {
 	}
 }
 
-func (c *Client) listenToPreferences(ctx context.Context, f *feed, fresh, recalled Preferred) error {
+func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred) error {
 	listening, heard, stop := c.untilSilent(ctx, errStreamSilent)
 	defer stop()
 	stream, _, err := f.node.openEvents(listening, preferencesPath)
@@ -76,7 +76,7 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, fresh, recall
 	defer stream.Close()
 	var workers errgroup.Group
 	workers.SetLimit(preferencesWorkers)
-	take := func(signed []byte, to Preferred) {
+	take := func(signed []byte) {
 		workers.Go(func() error {
 			if err := c.onPreferences(ctx, f, signed, to); err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot use a proposer's preferences", "node", f.node.name, "error", err)
@@ -85,7 +85,7 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, fresh, recall
 		})
 	}
 	// This is after the stream has opened, so that none falls between.
-	go c.recallPreferences(listening, f, func(signed []byte) { take(signed, recalled) })
+	go c.recallPreferences(listening, f, take)
 	patience := time.Duration(preferencesEpochs*c.network.SlotsPerEpoch+1) * c.network.SlotDuration //nolint:gosec // a small number
 	latest := time.Now()
 	err = readEvents(stream, func(topic string, data []byte) error {
@@ -94,7 +94,7 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, fresh, recall
 			latest = time.Now()
 			var e struct{ Data json.RawMessage }
 			_ = json.Unmarshal(data, &e) // what is unreadable is reported as that by its worker
-			take(e.Data, fresh)
+			take(e.Data)
 		}
 		var problem error
 		if time.Since(latest) > patience {

@@ -48,7 +48,7 @@ func TestASilentStreamOfPreferencesIsReportedAndOpenedAgain(t *testing.T) {
 		go client.FollowPreferences(t.Context(), func(_ context.Context, slot auction.Slot, _ auction.Hash, _ eth.Registration) error {
 			latest.Store(uint64(slot))
 			return nil
-		}, nil)
+		})
 		viewAt(plan.Slot(2).Start)
 		stream.Load().Store(true)
 		viewAt(plan.Slot(4).Start)
@@ -78,7 +78,7 @@ func TestPreferencesOutlastALookupAndAStoreThatFail(t *testing.T) {
 			}
 			stored.CompareAndSwap(false, slot == 4)
 			return nil
-		}, nil)
+		})
 		viewAt(plan.Slot(3).Start.Add(-plan.Network().SlotDuration / 2))
 		mended.Store(true)
 		viewAt(plan.Slot(4).Start)
@@ -105,8 +105,7 @@ func TestPreferencesThatCameWhileNobodyListenedAreAskedFor(t *testing.T) {
 			node.handler.ServeHTTP(w, r)
 		})})
 		var taken [32]atomic.Bool
-		ignore := func(context.Context, auction.Slot, auction.Hash, eth.Registration) error { return nil }
-		go client.FollowPreferences(t.Context(), ignore, func(_ context.Context, slot auction.Slot, _ auction.Hash, _ eth.Registration) error {
+		go client.FollowPreferences(t.Context(), func(_ context.Context, slot auction.Slot, _ auction.Hash, _ eth.Registration) error {
 			taken[slot].Store(true)
 			return nil
 		})
@@ -124,7 +123,7 @@ func TestANodeThatPassesOnNoPreferencesIsReported(t *testing.T) {
 			r.URL.RawQuery = strings.TrimSuffix(r.URL.RawQuery, ","+preferencesTopic)
 			node.handler.ServeHTTP(w, r)
 		})})
-		go client.FollowPreferences(t.Context(), nil, nil)
+		go client.FollowPreferences(t.Context(), nil)
 		viewAt(plan.Slot(8).Start)
 		require.Empty(t, client.Status()[0].GossipProblem)
 		viewAt(plan.Slot(10).Start)

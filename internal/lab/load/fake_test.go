@@ -180,8 +180,8 @@ func (n *fakeNetwork) RegistrationFor(_ auction.Slot, key auction.PublicKey) (et
 
 func (*fakeNetwork) URLs() []string { return nil }
 
-func (*fakeNetwork) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) error {
-	return errors.ErrUnsupported // its chain is not in Gloas
+func (*fakeNetwork) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) (bool, error) {
+	return true, errors.ErrUnsupported // its chain is not in Gloas
 }
 
 func (*fakeNetwork) PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms { return nil }

@@ -1,14 +1,20 @@
 // Package preferences keeps, at every relay, what proposers ask for their slots from Gloas on.
 // Event streams do not replay, and a proposer tells its payment cap to one relay only.
+//
+// Neither message has a timestamp, and a cap is not even signed. So the first of each stands, and only a chosen value is ever read.
 package preferences
 
 import (
 	"context"
 	"log/slog"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/choice"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
@@ -21,7 +27,7 @@ type Table struct {
 
 // Open fills in the table's name and rules. Now gives the slot in progress.
 func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
-	config.Name, config.Key, config.Merge, config.Remember = "preferences", keyOf, merge, ring
+	config.Name, config.Format, config.Key, config.Merge, config.Remember = "preferences", format, keyOf, merge, ring
 	table, err := replicated.Open(config)
 	return &Table{table, now, config.Logger}, err
 }
@@ -29,22 +35,10 @@ func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 // SetWishes stores on a quorum a proposer's checked preferences for the branch that has a dependent root.
 // As in the chain's gossip, the first stand: a node that has restarted may pass on others, which the rest ignore.
 func (t *Table) SetWishes(ctx context.Context, slot auction.Slot, dependentRoot auction.Hash, r eth.Registration) error {
-	name := nameOf(r.Validator, dependentRoot)
-	if _, _, found := t.get(wishes, slot, name[:]); found {
-		return nil
-	}
-	return t.put(ctx, newRecord(wishes, slot, name, r.FeeRecipient, r.GasLimit))
-}
-
-// RecallWishes is SetWishes for preferences of any age. A quorum may long have had others, so it reads one first.
-func (t *Table) RecallWishes(ctx context.Context, slot auction.Slot, dependentRoot auction.Hash, r eth.Registration) error {
 	if _, found := t.WishesOn(slot, dependentRoot, r.Validator); found {
 		return nil
 	}
-	if err := t.ConfirmSlots(ctx, []auction.Slot{slot}, 0); err != nil {
-		return err
-	}
-	return t.SetWishes(ctx, slot, dependentRoot, r)
+	return t.offer(ctx, wishes, slot, newEntry(nameOf(r.Validator, dependentRoot), r.FeeRecipient, r.GasLimit))
 }
 
 // Wishes returns a proposer's preferences on a branch, as a registration with no timestamp or signature.
@@ -64,9 +58,9 @@ func (t *Table) WishesOn(slot auction.Slot, dependentRoot auction.Hash, proposer
 	return eth.Registration{Validator: proposer, FeeRecipient: recipient, GasLimit: gasLimit}, found
 }
 
-// SetPaymentCap stores on a quorum the most that a slot's proposer counts of a promised payment.
+// SetPaymentCap stores on a quorum the most that a slot's proposer counts of a promised payment, unless another cap came first.
 func (t *Table) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) error {
-	return t.put(ctx, newRecord(paymentCap, slot, proposer, eth.Address{}, uint64(limit)))
+	return t.offer(ctx, paymentCap, slot, newEntry(proposer, eth.Address{}, uint64(limit)))
 }
 
 // PaymentCap returns the cap that a proposer has sent, if it has.
@@ -75,13 +69,29 @@ func (t *Table) PaymentCap(slot auction.Slot, proposer auction.PublicKey) (_ eth
 	return eth.Gwei(limit), sent
 }
 
+// Settled returns a record of each kind for which something is chosen in a slot. Relays that act on the same values get the same bytes.
+func (t *Table) Settled(slot auction.Slot) (records [][]byte) {
+	for _, k := range []kind{wishes, paymentCap} {
+		if record := chosenIn(t.record(k, slot), slot); record != nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
 // ConfirmSlots makes what is read of some slots no older than what a quorum had confirmed maxAge before the call.
 func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge time.Duration) error {
 	var keys [][]byte
 	for _, slot := range slots {
 		keys = append(keys, keyFor(wishes, slot), keyFor(paymentCap, slot))
 	}
-	return t.Confirm(ctx, keys, maxAge)
+	if err := t.Confirm(ctx, keys, maxAge); err != nil {
+		return err
+	}
+	if maxAge == 0 { // an auction is opening, and must not take its proposer to have no preferences
+		t.finish(ctx, slots...)
+	}
+	return nil
 }
 
 // IsSlotConfirmed reports whether ConfirmSlots would have nothing to do for a slot.
@@ -89,19 +99,56 @@ func (t *Table) IsSlotConfirmed(slot auction.Slot, maxAge time.Duration) bool {
 	return t.IsConfirmed([][]byte{keyFor(wishes, slot), keyFor(paymentCap, slot)}, maxAge)
 }
 
-func (t *Table) put(ctx context.Context, record []byte) error {
+// Run keeps the copy in step, and finishes the choices whose writers have gone, until ctx ends.
+func (t *Table) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { t.Table.Run(ctx) })
+	for range wait.Every(ctx, time.Second) {
+		now := t.now()
+		t.finish(ctx, now, now+1, now+2, now+3)
+	}
+}
+
+func (t *Table) finish(ctx context.Context, slots ...auction.Slot) {
+	var places []*replicated.Place
+	for _, slot := range slots {
+		for _, k := range []kind{wishes, paymentCap} {
+			for _, entry := range slices.DeleteFunc(entriesOf(t.record(k, slot), slot), choice.State.IsChosen) {
+				places = append(places, placeOf(k, slot, entry))
+			}
+		}
+	}
+	if err := t.Choose(ctx, places); err != nil {
+		t.logger.Debug("cannot settle a proposer's preferences yet", "error", err)
+	}
+}
+
+// offer returns once a quorum has the value that stands for an entry's name.
+func (t *Table) offer(ctx context.Context, k kind, slot auction.Slot, entry []byte) error {
 	// A far slot would hold its place in the ring against all those before it.
-	if slot := slotOf(record); slot >= t.now()+ring/2 {
+	if slot >= t.now()+ring/2 {
 		return auction.Refuse(auction.WrongProposer, "slot %d is too far ahead to have a proposer", slot)
 	}
-	_, err := t.Put(ctx, [][]byte{record})
+	place := placeOf(k, slot, choice.Offer(entry, time.Now().UnixNano()))
+	if held, found := place.Find(t.record(k, slot)); found {
+		place.State = place.State.Merge(held)
+	}
+	err := t.Choose(ctx, []*replicated.Place{place})
+	if err == nil && !place.State.IsChosen() {
+		return auction.Refuse(auction.Unavailable, "there is no room for more preferences for slot %d", slot)
+	}
 	return err
 }
 
-func (t *Table) get(k kind, slot auction.Slot, prefix []byte) (address [20]byte, number uint64, found bool) {
+func (t *Table) record(k kind, slot auction.Slot) []byte {
 	record, err := t.Get(keyFor(k, slot))
 	if err != nil {
 		t.logger.Error("cannot read a proposer's preferences", "slot", slot, "error", err)
 	}
-	return find(record, slot, prefix)
+	return record
+}
+
+func (t *Table) get(k kind, slot auction.Slot, prefix []byte) (address [20]byte, number uint64, found bool) {
+	return find(t.record(k, slot), slot, prefix)
 }

@@ -1,12 +1,13 @@
 package preferences
 
 import (
-	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -45,22 +46,6 @@ func TestAProposersFirstPreferencesOnABranchStand(t *testing.T) {
 	}
 }
 
-func TestPreferencesThatARelayRecallsOnItsReturnReplaceNone(t *testing.T) {
-	n, tables := openAll(t)
-	branch := auction.Hash{1}
-	n.SetDown(true, 5)
-	require.NoError(t, tables[0].RecallWishes(t.Context(), 5, branch, first))
-	n.Settle(t)
-	n.SetDown(false, 5)
-	require.NoError(t, tables[5].RecallWishes(t.Context(), 5, branch, second))
-	n.Settle(t)
-	for _, table := range tables {
-		require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
-		got, _ := table.WishesOn(5, branch, first.Validator)
-		require.Equal(t, first, got)
-	}
-}
-
 func TestFirstPreferencesStandThoughARelayHearsOnlyTheSecond(t *testing.T) {
 	n, tables := openAll(t)
 	branch := auction.Hash{1}
@@ -70,11 +55,57 @@ func TestFirstPreferencesStandThoughARelayHearsOnlyTheSecond(t *testing.T) {
 	n.SetDown(false, 5)
 	require.NoError(t, tables[5].SetWishes(t.Context(), 5, branch, second))
 	n.Settle(t)
-	require.NoError(t, tables[0].ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
-
-	var breach error
-	if got, _ := tables[0].WishesOn(5, branch, first.Validator); got != first {
-		breach = fmt.Errorf("the stored preferences now pay %s", got.FeeRecipient)
+	for _, table := range tables {
+		require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
+		got, _ := table.WishesOn(5, branch, first.Validator)
+		require.Equal(t, first, got)
 	}
-	knownbug.Expect(t, "C16", breach)
+}
+
+func requireCap(t *testing.T, tables []*Table, want eth.Gwei) {
+	for _, table := range tables {
+		require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
+		got, sent := table.PaymentCap(5, first.Validator)
+		require.True(t, sent)
+		require.Equal(t, want, got)
+	}
+}
+
+func TestTheFirstCapStandsAndLaterOnesAreIgnored(t *testing.T) {
+	n, tables := openAll(t)
+	n.SetDown(true, 5)
+	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 60))
+	n.Settle(t)
+	n.SetDown(false, 5)
+	require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, eth.NoCap))
+	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 0))
+	requireCap(t, tables, 60)
+}
+
+func TestAFloodOfRivalCapsEndsWithOneThatNeverChanges(t *testing.T) {
+	_, tables := openAll(t)
+	var flood errgroup.Group
+	seen := make([]eth.Gwei, 120)
+	for i := range seen {
+		flood.Go(func() error {
+			table := tables[i%len(tables)]
+			err := table.SetPaymentCap(t.Context(), 5, first.Validator, eth.Gwei(1+i))
+			seen[i], _ = table.PaymentCap(5, first.Validator)
+			return err
+		})
+	}
+	require.NoError(t, flood.Wait())
+	require.Len(t, slices.Compact(seen), 1)
+	requireCap(t, tables, seen[0])
+}
+
+func TestACapThatFailedInACutIsSettledOnceTheCutEnds(t *testing.T) {
+	n, tables := openAll(t)
+	n.SetDown(true, 0, 1, 2, 4)
+	require.Error(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, 60))
+	require.Eventually(t, func() bool { return tables[5].Count() == 1 }, time.Minute, time.Millisecond)
+	_, sent := tables[5].PaymentCap(5, first.Validator)
+	require.False(t, sent)
+	n.SetDown(false, 0, 1, 2, 4)
+	requireCap(t, append(tables[5:], tables...), 60)
 }

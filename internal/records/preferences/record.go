@@ -7,30 +7,33 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/choice"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 // A record is all that is known of one kind for one slot:
 //
-//	1 byte    the kind
+//	1 byte    the kind, plus withBallots unless every entry is chosen. Format 1 has only chosen ones
 //	8 bytes   the slot
-//	the rest  entries, each a name and a value, in order of name
+//	the rest  entries in order of name, each a name, a value and perhaps the ballots of its choice
 //
 // A cap's name is its proposer's key. That of preferences has half of the key, and then as much of their dependent root.
 // A later slot takes the place of one that is ring slots older, so the table never grows.
 const (
-	ring = 1024
+	format      = 2
+	ring        = 1024
+	withBallots = 0x80
 
 	headSize  = 1 + 8
 	keySize   = len(auction.PublicKey{})
 	valueSize = 20 + 8
 	entrySize = keySize + valueSize
-	// maxEntries allows for a proposer on each of several forks of the chain.
-	maxEntries = 8
+	// maxEntries allows for a proposer on each of many forks of the chain.
+	maxEntries = 64
 )
 
 type kind byte
 
-// Values are big-endian, so that byte order is numeric order.
 const (
 	wishes     kind = iota // a fee recipient and a gas limit
 	paymentCap             // 20 zeros and an amount of gwei
@@ -46,48 +49,108 @@ func nameOf(proposer auction.PublicKey, dependentRoot auction.Hash) auction.Publ
 	return proposer
 }
 
-func newRecord(k kind, slot auction.Slot, name auction.PublicKey, address [20]byte, number uint64) []byte {
-	head := binary.BigEndian.AppendUint64([]byte{byte(k)}, uint64(slot))
-	return binary.BigEndian.AppendUint64(slices.Concat(head, name[:], address[:]), number)
+func newEntry(name auction.PublicKey, address [20]byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Concat(name[:], address[:]), number)
 }
+
+func byName(x, y choice.State) int { return bytes.Compare(x.Value[:keySize], y.Value[:keySize]) }
+
+func isOpen(entry choice.State) bool { return !entry.IsChosen() }
+
+func encode(k kind, slot auction.Slot, entries ...choice.State) []byte {
+	record, open := binary.BigEndian.AppendUint64([]byte{byte(k)}, uint64(slot)), slices.ContainsFunc(entries, isOpen)
+	for _, entry := range entries {
+		if open {
+			record[0] |= withBallots
+			record = entry.Append(record)
+		} else {
+			record = append(record, entry.Value...)
+		}
+	}
+	return record
+}
+
+func kindOf(record []byte) kind { return kind(record[0] &^ withBallots) }
 
 func slotOf(record []byte) auction.Slot { return auction.Slot(binary.BigEndian.Uint64(record[1:])) }
 
-func entriesOf(record []byte) [][]byte {
-	return slices.Collect(slices.Chunk(record[headSize:], entrySize))
+func layoutOf(record []byte) (size int, decode func([]byte) choice.State) {
+	if record[0]&withBallots != 0 {
+		return entrySize + choice.BallotsSize, choice.Decode
+	}
+	return entrySize, choice.Chosen
+}
+
+// entriesOf returns a slot's entries. The record may be nil or another slot's.
+func entriesOf(record []byte, slot auction.Slot) (entries []choice.State) {
+	if record == nil || slotOf(record) != slot {
+		return nil
+	}
+	size, decode := layoutOf(record)
+	for entry := range slices.Chunk(record[headSize:], size) {
+		entries = append(entries, decode(entry))
+	}
+	return entries
 }
 
 func keyOf(record []byte) (key []byte, ok bool) {
-	if len(record) <= headSize || (len(record)-headSize)%entrySize != 0 {
+	if len(record) <= headSize {
 		return nil, false
 	}
-	return keyFor(kind(record[0]), slotOf(record)), true
+	size, _ := layoutOf(record)
+	return keyFor(kindOf(record), slotOf(record)), (len(record)-headSize)%size == 0
 }
 
-// find returns the value of the entries whose names start with a prefix, if they agree. The record may be nil or another slot's.
-func find(record []byte, slot auction.Slot, prefix []byte) (address [20]byte, number uint64, found bool) {
-	if record == nil || slotOf(record) != slot {
-		return address, 0, false
+// chosenIn returns a record of the entries that are chosen for a slot, or nil if none is.
+func chosenIn(record []byte, slot auction.Slot) []byte {
+	entries := slices.DeleteFunc(entriesOf(record, slot), isOpen)
+	if len(entries) == 0 {
+		return nil
 	}
-	entries := slices.DeleteFunc(entriesOf(record), func(entry []byte) bool { return !bytes.HasPrefix(entry, prefix) })
-	entries = slices.CompactFunc(entries, func(x, y []byte) bool { return bytes.Equal(x[keySize:], y[keySize:]) })
+	return encode(kindOf(record), slot, entries...)
+}
+
+// find returns the value of the chosen entries whose names start with a prefix, if they agree.
+func find(record []byte, slot auction.Slot, prefix []byte) (address [20]byte, number uint64, found bool) {
+	entries := slices.DeleteFunc(entriesOf(record, slot), func(e choice.State) bool { return isOpen(e) || !bytes.HasPrefix(e.Value, prefix) })
+	entries = slices.CompactFunc(entries, func(x, y choice.State) bool { return bytes.Equal(x.Value[keySize:], y.Value[keySize:]) })
 	if len(entries) != 1 {
 		return address, 0, false
 	}
-	value := entries[0][keySize:]
+	value := entries[0].Value[keySize:]
 	return [20]byte(value), binary.BigEndian.Uint64(value[len(address):]), true
 }
 
-// merge keeps the later slot, and in one slot each name's greatest value. Neither message has
-// a timestamp. A cap is not signed, and this way a replayed request cannot lower a bid.
+// placeOf returns the place of an entry's name in a slot.
+func placeOf(k kind, slot auction.Slot, entry choice.State) *replicated.Place {
+	return &replicated.Place{
+		State:  entry,
+		Record: func(state choice.State) []byte { return encode(k, slot, state) },
+		Find: func(record []byte) (choice.State, bool) {
+			entries := entriesOf(record, slot)
+			if at, found := slices.BinarySearchFunc(entries, entry, byName); found {
+				return entries[at], true
+			}
+			return choice.State{}, false
+		},
+	}
+}
+
+// merge keeps the later slot, and in one slot merges each name's choice.
 func merge(a, b []byte) []byte {
-	if order := cmp.Compare(slotOf(a), slotOf(b)); order > 0 {
+	slot := slotOf(a)
+	if order := cmp.Compare(slot, slotOf(b)); order > 0 {
 		return a
 	} else if order < 0 {
 		return b
 	}
-	entries := append(entriesOf(a), entriesOf(b)...)
-	slices.SortFunc(entries, func(x, y []byte) int { return cmp.Or(bytes.Compare(x[:keySize], y[:keySize]), bytes.Compare(y, x)) })
-	entries = slices.CompactFunc(entries, func(x, y []byte) bool { return bytes.Equal(x[:keySize], y[:keySize]) })
-	return slices.Concat(a[:headSize], slices.Concat(entries[:min(len(entries), maxEntries)]...))
+	entries := entriesOf(a, slot)
+	for _, entry := range entriesOf(b, slot) {
+		if at, found := slices.BinarySearchFunc(entries, entry, byName); found {
+			entries[at] = entries[at].Merge(entry)
+		} else {
+			entries = slices.Insert(entries, at, entry)
+		}
+	}
+	return encode(kindOf(a), slot, entries[:min(len(entries), maxEntries)]...)
 }

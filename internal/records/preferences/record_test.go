@@ -7,7 +7,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/choice"
 )
+
+func newRecord(k kind, slot auction.Slot, name auction.PublicKey, address [20]byte, number uint64) []byte {
+	return encode(k, slot, choice.Chosen(newEntry(name, address, number)))
+}
+
+func TestARecordOfFormatOneIsChosenAndKeepsItsBytes(t *testing.T) {
+	stored := []byte{0: 1, 8: 5, 9: 7, 84: 60}
+	replay := encode(paymentCap, 5, choice.Offer(newEntry(auction.PublicKey{7}, [20]byte{}, 99), 0).Begin())
+	require.Equal(t, stored, merge(replay, stored))
+	_, limit, _ := find(stored, 5, []byte{7})
+	require.EqualValues(t, 60, limit)
+	_, _, found := find(replay, 5, []byte{7})
+	require.False(t, found, "an offer is not acted on")
+}
+
+func FuzzRecords(f *testing.F) {
+	f.Add(newRecord(wishes, 5, auction.PublicKey{1}, [20]byte{}, 1), encode(wishes, 5, choice.Offer(make([]byte, entrySize), 1).Begin()))
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		key, ok := keyOf(a)
+		if other, also := keyOf(b); ok && also && string(key) == string(other) {
+			merged, ok := keyOf(merge(a, b))
+			require.True(t, ok)
+			require.Equal(t, key, merged)
+		}
+	})
+}
 
 func TestEachBranchHasItsOwnPreferences(t *testing.T) {
 	proposer := auction.PublicKey{7, 47: 7}
@@ -31,6 +58,7 @@ func TestRecordsMergeAlikeInAnyOrder(t *testing.T) {
 	for proposer := range byte(maxEntries + 3) {
 		for _, limit := range []uint64{1, 256, 255} {
 			records = append(records, newRecord(paymentCap, 5+ring, auction.PublicKey{proposer}, [20]byte{}, limit))
+			records = append(records, encode(paymentCap, 5+ring, choice.Offer(newEntry(auction.PublicKey{proposer}, [20]byte{}, 2*limit), 1).Begin()))
 		}
 	}
 	var first []byte
@@ -47,7 +75,7 @@ func TestRecordsMergeAlikeInAnyOrder(t *testing.T) {
 		require.Equal(t, first, merged)
 	}
 
-	require.Len(t, entriesOf(first), maxEntries)
+	require.Len(t, entriesOf(first, 5+ring), maxEntries)
 	_, limit, _ := find(first, 5+ring, []byte{0})
 	require.EqualValues(t, 256, limit)
 	_, _, found := find(first, 5, []byte{0})

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/choice"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
@@ -40,8 +43,6 @@ type entry struct {
 	differs bool
 	// hasMark is set if it held this very one, with the mark.
 	hasMark bool
-	// later is a record with a later timestamp, if a write met one.
-	later   []byte
 	refusal *auction.Refusal
 }
 
@@ -70,6 +71,7 @@ func (r *Registry) checkAndSave(ctx context.Context, batch Batch, entries []*ent
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(4)
 	var signatures tally
+	arrived := r.config.Now()
 	for stage := range slices.Chunk(entries, stageSize) {
 		if err := r.check(ctx, batch.Client, stage, &signatures); err != nil {
 			return cmp.Or(saving.Wait(), err)
@@ -78,7 +80,7 @@ func (r *Registry) checkAndSave(ctx context.Context, batch Batch, entries []*ent
 		for _, e := range valid {
 			batch.Accepted(e.Validator, e.isNew)
 		}
-		saving.Go(func() error { return r.save(ctx, valid) })
+		saving.Go(func() error { return r.save(ctx, valid, arrived) })
 	}
 	return saving.Wait()
 }
@@ -87,59 +89,26 @@ func unrefused(entries []*entry) []*entry {
 	return slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.refusal != nil })
 }
 
-// checkTies asks a quorum before anything is written. A rival that is once stored anywhere may beat a record with no mark.
-func (r *Registry) checkTies(ctx context.Context, entries []*entry) error {
-	entries = slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.differs })
-	keys := make([][]byte, len(entries))
+// save refuses the entries whose timestamps a rival has.
+func (r *Registry) save(ctx context.Context, entries []*entry, arrived time.Time) error {
+	places := make([]*replicated.Place, len(entries))
 	for i, e := range entries {
-		keys[i] = e.Validator[:]
-	}
-	found, err := r.table.Lookup(ctx, keys)
-	for _, e := range entries {
-		if record := found[string(e.Validator[:])]; record != nil {
-			held, _ := parse(record) // the table has checked its length
-			e.refusal = checkTie(*e.Registration, held)
+		state := choice.Offer(e.SSZ(), arrived.UnixNano()+int64(e.index))
+		if e.hasMark {
+			state = choice.Chosen(state.Value)
 		}
+		places[i] = placeOf(state)
 	}
-	return err
-}
-
-// save also refuses the entries that lose a tie with a registration that is on its way at the same time.
-func (r *Registry) save(ctx context.Context, entries []*entry) error {
-	if err := r.checkTies(ctx, entries); err != nil {
+	if err := r.table.Choose(ctx, places); err != nil {
 		return err
 	}
-	unmarked := slices.DeleteFunc(unrefused(entries), func(e *entry) bool { return e.hasMark })
-	if err := r.put(ctx, unmarked, offered); err != nil {
-		return err
-	}
-	return r.put(ctx, unrefused(entries), marked)
-}
-
-// put writes to a quorum, and refuses the entries that lose a tie there.
-func (r *Registry) put(ctx context.Context, entries []*entry, encode func(eth.Registration, []byte) []byte) error {
-	records := make([][]byte, len(entries))
-	for i, e := range entries {
-		// A later record may be on a minority, and have hidden a tie. So the quorum gets that, and this gets no mark.
-		if records[i] = e.later; e.later == nil {
-			records[i] = encode(*e.Registration, make([]byte, 0, eth.RegistrationSize+1))
+	for i, place := range places {
+		if place.State.IsChosen() {
+			chosen, _ := parse(place.State.Value) // the table has checked its length
+			entries[i].refusal = checkTie(*entries[i].Registration, chosen)
 		}
 	}
-	instead, err := r.table.Put(ctx, records)
-	held := map[auction.PublicKey][]byte{}
-	for _, record := range instead {
-		winner, _ := parse(record) // the table has checked its length
-		held[winner.Validator] = record
-	}
-	for _, e := range entries {
-		if record := held[e.Validator]; record != nil {
-			winner, _ := parse(record)
-			if e.refusal = checkTie(*e.Registration, winner); winner.Timestamp > e.Timestamp {
-				e.later = record
-			}
-		}
-	}
-	return err
+	return nil
 }
 
 // nameRefused sums up the bad entries. The code is Unavailable if a retry could

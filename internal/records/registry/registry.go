@@ -67,7 +67,7 @@ func New(config Config) (*Registry, error) {
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	table, err := replicated.Open(replicated.Config{
 		Name: "registrations", Dir: config.Dir, Self: config.Self, Roster: config.Roster, Peers: config.Peers, Group: config.Group,
-		Format: "2", Key: keyOf, Merge: newer, Remember: 1 << 20, Writable: config.Writable, Options: options, Logger: config.Logger,
+		Format: format, Key: keyOf, Merge: newer, Remember: 1 << 20, Writable: config.Writable, Options: options, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

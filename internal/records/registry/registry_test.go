@@ -4,17 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/quick"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/choice"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
@@ -87,10 +88,8 @@ func TestMergeRuleIsCommutativeAssociativeAndIdempotent(t *testing.T) {
 	// Few timestamps and recipients make ties common.
 	from := func(x uint8) []byte {
 		r := eth.Registration{Timestamp: uint64(x%3)<<8 | uint64(x/3%2), FeeRecipient: eth.Address{x / 6 % 3}}
-		if x/18%2 == 0 {
-			return marked(r, nil)
-		}
-		return offered(r, nil)
+		begun := choice.Offer(r.SSZ(), int64(1+x/72)).Begin()
+		return [][]byte{marked(r, nil), r.SSZ(), recordOf(begun), recordOf(begun.Next(begun))}[x/18%4]
 	}
 	require.NoError(t, quick.Check(func(x, y, z uint8) bool {
 		a, b, c := from(x), from(y), from(z)
@@ -240,10 +239,10 @@ func TestTimestampsGoByNetworkTime(t *testing.T) {
 func TestARivalThatFailedNeverReplacesAConfirmedRegistration(t *testing.T) {
 	for _, resend := range []bool{false, true} {
 		c, failed, want := newCluster(t), registration(0, 1, 'z'), registration(0, 1, 'a')
-		// Relay 5 is cut off between its look-up and its write.
 		c.SetDown(true, 0, 1, 2, 4)
-		require.Error(t, c.relays[5].put(t.Context(), []*entry{{Registration: &failed}}, offered))
-		require.True(t, holds(c.relays[5], failed))
+		require.Error(t, c.register(t, 5, failed))
+		requireEventuallyHeld(t, failed, c.relays[5])
+		c.Settle(t)
 		c.SetDown(false, 0, 1, 2, 4)
 		c.SetDown(true, 5)
 		require.NoError(t, c.register(t, 0, want))
@@ -266,7 +265,8 @@ func TestALaterWriteThatFailedHidesNoTie(t *testing.T) {
 	require.NoError(t, c.register(t, 0, want))
 	c.Settle(t)
 	c.SetDown(true, 0, 1, 2, 4)
-	require.Error(t, c.relays[5].put(t.Context(), []*entry{{Registration: &later}}, offered))
+	require.Error(t, c.register(t, 5, later))
+	requireEventuallyHeld(t, later, c.relays[5])
 	c.SetDown(false, 0, 1, 2, 4)
 	require.NoError(t, c.register(t, 5, rival))
 	c.Settle(t)
@@ -291,19 +291,21 @@ func TestARegistrationOfFormatOneKeepsItsTimestamp(t *testing.T) {
 	requireEventuallyHeld(t, old, c.relays...)
 }
 
+// Package choice tries every order of their writes.
 func TestOfTwoRivalsOnTheirWayAtOnceTheConfirmedOneStays(t *testing.T) {
-	c, want, rival := newCluster(t), registration(0, 1, 'a'), registration(0, 1, 'z')
-	first, second := []*entry{{Registration: &want}}, []*entry{{Registration: &rival}}
-	// Both look-ups have found nothing, and the two requests now take turns.
-	for _, encode := range []func(eth.Registration, []byte) []byte{offered, marked} {
-		require.NoError(t, c.relays[4].put(t.Context(), unrefused(first), encode))
-		require.NoError(t, c.relays[5].put(t.Context(), unrefused(second), encode))
+	c := newCluster(t)
+	for second := range 20 {
+		rivals := []eth.Registration{registration(0, second, 'a'), registration(0, second, 'z')}
+		var answers [2]error
+		var requests sync.WaitGroup
+		for i, rival := range rivals {
+			requests.Go(func() { answers[i] = c.register(t, 4+i, rival) })
+		}
+		requests.Wait()
+		got, err := c.relays[0].Lookup(t.Context(), rivals[0].Validator)
+		require.NoError(t, err)
+		winner := slices.Index(rivals, got)
+		require.NoError(t, answers[winner])
+		requireRefusal(t, auction.Malformed, answers[1-winner])
 	}
-	got, err := c.relays[0].Lookup(t.Context(), want.Validator)
-	require.NoError(t, err)
-	var breach error
-	if first[0].refusal == nil && got != want {
-		breach = errors.New("a confirmed registration was replaced by one with the same timestamp")
-	}
-	knownbug.Expect(t, "T7", breach)
 }

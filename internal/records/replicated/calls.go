@@ -41,7 +41,7 @@ func (t *Table) serve(ctx context.Context, method string, request message) (repl
 		return err
 	}
 	switch method {
-	case methodCoordinate, methodGather, methodLookup:
+	case methodCoordinate, methodCanvass, methodVote, methodGather, methodLookup:
 		err = t.Under(request.Serial, handle)
 	case methodHold:
 		// Records are welcome from anyone, and stay when this relay catches up with a later roster.

@@ -15,14 +15,13 @@ import (
 
 // The database holds:
 //
-//	"format"            formatVersion, or Config.Format
+//	"format"            1, or Config.Format
 //	"PARTIAL"           while the copy is not whole: the roster that it joins, or zero or nothing
 //	"CARRIES"           the Serial of the last roster under which it was settled
 //	"tally"             package kv's count of the writes
 //	'r' bucket key      the key's record
 //	's' bucket          the bucket's summary
 const (
-	formatVersion = "1"
 	recordPrefix  = 'r'
 	summaryPrefix = 's'
 )

@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +46,7 @@ type Config struct {
 	// The rest is optional.
 
 	// Format replaces format 1 for a table that has records which earlier versions cannot read. It must read theirs.
-	Format string
+	Format int
 	// Index adds keys of the owner's own to the batch that changes a record. Before is nil for a new key.
 	Index func(batch *pebble.Batch, before, after []byte) error
 	// Claims are keys of the owner's own that say what the database has. They are deleted when it may have lost anything.
@@ -81,7 +82,7 @@ type Table struct {
 	reachedAt atomic.Pointer[time.Time]
 
 	// Each step of a record's way out is done in batches.
-	replicating, coordinating, pushing batcher
+	replicating, coordinating, pushing, balloting, canvassing batcher
 	// So are the look-ups for clients, for followers and for Confirm, and the saving of what they find.
 	sharing, serving, confirming, absorbing batcher
 	// answering is, for each region, the place among its voters of the last to answer.
@@ -102,8 +103,12 @@ func Open(config Config) (t *Table, err error) {
 		confirmed: confirmed{byKey: map[string]confirmation{}},
 	}
 	t.reachedAt.Store(new(time.Now()))
+	var earlier []string
+	for format := 1; format < config.Format; format++ {
+		earlier = append(earlier, strconv.Itoa(format))
+	}
 	t.db, err = kv.Open(kv.Config{
-		Name: config.Name, Dir: config.Dir, Format: cmp.Or(config.Format, formatVersion), Earlier: formatVersion,
+		Name: config.Name, Dir: config.Dir, Format: strconv.Itoa(max(config.Format, 1)), Earlier: earlier,
 		Blank: partialKey, Opened: t.loading(), Damaged: t.damaged, Logger: config.Logger,
 		Options: cmp.Or(config.Options, &pebble.Options{CacheSize: 4 << 20, MemTableSize: 1 << 20, MaxOpenFiles: 64}),
 	})
@@ -112,6 +117,7 @@ func Open(config Config) (t *Table, err error) {
 	}
 	t.standing.opened()
 	t.replicating.work, t.coordinating.work, t.pushing.work = t.replicate, t.coordinate, t.push
+	t.balloting.work, t.canvassing.work = t.ballot, t.canvass
 	t.life, t.close = context.WithCancel(context.Background())
 	t.sharing.work, t.serving.work = t.lookUpForOthers, t.lookUpForOthers
 	t.confirming.work = func(keys [][]byte) ([][]byte, error) { return nil, t.confirm(t.life, keys) }
@@ -121,7 +127,7 @@ func Open(config Config) (t *Table, err error) {
 		t.answering[region].Store(uint32(config.Self))
 	}
 	t.handlers = map[string]handler{
-		methodCoordinate: t.coordinating.do, methodHold: t.hold,
+		methodCoordinate: t.coordinating.do, methodHold: t.hold, methodCanvass: t.canvassing.do, methodVote: t.vote,
 		methodDigests: t.compareDigests, methodBuckets: t.readBuckets,
 		methodLookup: t.lookUp, methodGather: t.gather, methodQuorum: t.lookUpForFollower,
 	}
