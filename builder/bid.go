@@ -80,6 +80,9 @@ type Bid struct {
 	// Trace must name the key that the client dialled as. Its signature may be all zero,
 	// and the relay then takes it from the pieces.
 	Trace SignedTrace
+	// ParentRoot is the beacon block that the bid is built on. It may be left zero, but then
+	// Outbid comes later, and may be for another root that has the same parent hash.
+	ParentRoot Hash
 	// Pieces returns the submission as Cut divides it. It is called at most
 	// once, and holds up the connection's other uploads while it runs. The
 	// pieces must not change afterwards.

@@ -64,12 +64,12 @@ func (c *Client) Submit(ctx context.Context, submission []byte) (Answer, error) 
 	if err != nil {
 		return Answer{}, err
 	}
-	return c.await(ctx, &trace, func(fork string) ([]Piece, error) { return Cut(fork, submission) })
+	return c.await(ctx, &Bid{Trace: trace}, func(fork string) ([]Piece, error) { return Cut(fork, submission) })
 }
 
 // SubmitBid is Submit for a bid whose payload is produced on demand.
 func (c *Client) SubmitBid(ctx context.Context, bid Bid) (Answer, error) {
-	return c.await(ctx, &bid.Trace, func(string) ([]Piece, error) { return bid.Pieces() })
+	return c.await(ctx, &bid, func(string) ([]Piece, error) { return bid.Pieces() })
 }
 
 // Send offers a bid and returns at once. Unless it returns an error, answered
@@ -77,7 +77,7 @@ func (c *Client) SubmitBid(ctx context.Context, bid Bid) (Answer, error) {
 // goroutine that reads the connection, so it must not block.
 func (c *Client) Send(bid Bid, answered func(Answer, error)) error {
 	pieces := bid.Pieces
-	return c.sendBid(&bid.Trace, func(string) ([]Piece, error) { return pieces() }, answered)
+	return c.sendBid(&bid, func(string) ([]Piece, error) { return pieces() }, answered)
 }
 
 // Terms returns what the relay said as the stream opened. The caller must not change them.
@@ -103,13 +103,13 @@ func (c *Client) Close() error {
 	return nil
 }
 
-func (c *Client) await(ctx context.Context, trace *SignedTrace, produce producer) (Answer, error) {
+func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer, error) {
 	type outcome struct {
 		answer Answer
 		err    error
 	}
 	ended := make(chan outcome, 1)
-	if err := c.sendBid(trace, produce, func(answer Answer, err error) { ended <- outcome{answer, err} }); err != nil {
+	if err := c.sendBid(bid, produce, func(answer Answer, err error) { ended <- outcome{answer, err} }); err != nil {
 		return Answer{}, err
 	}
 	select {
@@ -120,8 +120,12 @@ func (c *Client) await(ctx context.Context, trace *SignedTrace, produce producer
 	}
 }
 
-func (c *Client) sendBid(trace *SignedTrace, produce producer, answered func(Answer, error)) error {
-	return c.send(stream.Record{Kind: stream.KindBid, Body: trace[:]}, trace.Slot(), produce, answered)
+func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
+	offered := stream.Bid{SignedTrace: bid.Trace[:]}
+	if c.terms.Roots {
+		offered.ParentRoot = bid.ParentRoot
+	}
+	return c.send(offered.Record(), bid.Trace.Slot(), produce, answered)
 }
 
 // send numbers a bid or a blob, and queues it.

@@ -63,6 +63,8 @@ type Backend interface {
 // Answer is called. It returns promptly when its context ends, and its errors are *auction.Refusal.
 type Offer struct {
 	Trace eth.SignedTrace
+	// ParentRoot, unless zero, is the beacon block that the builder says it built on.
+	ParentRoot auction.Hash
 	// Sender is the remote address, and Network is the block that it is in.
 	Sender  string
 	Network uint64

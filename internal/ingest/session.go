@@ -125,7 +125,8 @@ func (s *session) handle(ctx context.Context, record stream.Record) error {
 
 // admit adds a bid to the batch, which is handed over once it is full or its message has been read.
 func (s *session) admit(ctx context.Context, record stream.Record) error {
-	trace, err := eth.ParseSignedTrace(record.Body)
+	offered := stream.SplitBid(record.Body)
+	trace, err := eth.ParseSignedTrace(offered.SignedTrace)
 	if err != nil {
 		return err
 	}
@@ -139,7 +140,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	id, slot, bid := record.ID, trace.Slot, &silence.Worth{Slot: trace.Slot, Value: trace.Value}
 	s.waiting.Add(bid)
 	s.batch = append(s.batch, &Offer{
-		Trace: trace, Sender: s.sender, Network: s.network, Authenticated: true,
+		Trace: trace, ParentRoot: offered.ParentRoot, Sender: s.sender, Network: s.network, Authenticated: true,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
 			defer cancel()

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
@@ -43,6 +44,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			SlotDuration:    r.network.SlotDuration,
 			AttestationsDue: r.network.AttestationsDue,
 			PayloadDue:      r.network.PayloadDue,
+			ParentRootOf:    eth.ParentRootOf,
 			HasBuilderKey:   func() bool { return r.rosterFile.Load().CheckBuilderKey(r.setup.BuilderKey) == nil },
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
 			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret

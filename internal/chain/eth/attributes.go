@@ -54,6 +54,15 @@ func (a *Attributes) Opening() auction.Opening {
 	return auction.Opening{Key: key, Proposer: a.Proposer, Attributes: packed}
 }
 
+// ParentRootOf returns the beacon root in an opening's attributes, or zero if they are malformed.
+func ParentRootOf(opening auction.Opening) auction.Hash {
+	attributes, err := ParseAttributes(opening)
+	if err != nil {
+		return auction.Hash{}
+	}
+	return attributes.ParentRoot
+}
+
 var errBadOpening = errors.New("opening holds malformed payload attributes")
 
 // ParseAttributes undoes Opening.

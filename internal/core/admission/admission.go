@@ -25,7 +25,8 @@ import (
 
 // Gossip is what admission needs to know of the other relays' news.
 type Gossip interface {
-	Place(auction.Key, *auction.Rank) auction.Key
+	Place(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) auction.Key
+	QuorumAnnounces(auction.Key) bool
 	Standing(auction.Key) tips.Standing
 	FreshAt(auction.Slot) time.Duration
 	InTouch() bool
@@ -69,8 +70,8 @@ type Admission struct {
 	byRank, byDeadline *offers
 	uploading          map[host.RequestID]*waiting
 	queues             []*queue
-	// beaten are the unread offers whose refusal waits for a quorum's news.
-	beaten   []beaten
+	// beaten are the unread offers whose refusal waits for a quorum's news, in order of arrival.
+	beaten   []*beaten
 	beatenOf map[accountName]int
 
 	accounts map[accountName]*account

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -9,7 +11,7 @@ import (
 )
 
 // A trace names no attributes, so an unread bid that seems beaten may be for a new auction on the same parent
-// that is still on its way here. It is called outbid only once a quorum has been heard since it came.
+// that is still on its way here. Unless it names its root, it is called outbid only once a quorum has been heard since it came.
 
 // Beaten bids may take half of the places that streams have for bids in flight, so that a better bid always finds one.
 const maxBeatenOfSender, maxBeatenOfClass = 4096, 4 * 4096
@@ -39,14 +41,21 @@ type beaten struct {
 // refuseUnread answers an offer whose payload has not been seen, unless that must wait.
 func (a *Admission) refuseUnread(offer Offer, arrived time.Duration, refusal *auction.Refusal) {
 	switch sender, all := payers(&offer); {
-	case refusal != replication.Outbid || a.config.Gossip.FreshAt(offer.Key.Slot) >= arrived:
+	case refusal != replication.Outbid || a.isPlacedSurely(&offer) || a.config.Gossip.FreshAt(offer.Key.Slot) >= arrived:
 		a.Refuse(offer.Request, refusal)
 	case a.beatenOf[sender] >= maxBeatenOfSender, a.beatenOf[all] >= maxBeatenOfClass:
 		a.Refuse(offer.Request, queueFull)
 	default:
-		a.beaten = append(a.beaten, beaten{offer, arrived})
+		// An offer that has queued for a grant came before those at the back, and its news comes sooner.
+		at := sort.Search(len(a.beaten), func(i int) bool { return a.beaten[i].arrived > arrived })
+		a.beaten = slices.Insert(a.beaten, at, &beaten{offer, arrived})
 		a.countBeaten(&offer, +1)
 	}
+}
+
+// isPlacedSurely needs a quorum as well as a name, since a wrong node may give the right root with other attributes.
+func (a *Admission) isPlacedSurely(offer *Offer) bool {
+	return offer.ParentRoot != (auction.Hash{}) && a.config.Gossip.QuorumAnnounces(offer.Key)
 }
 
 // Heard screens again the beaten offers that have waited for a quorum's news, or can wait no longer.
@@ -58,7 +67,7 @@ func (a *Admission) Heard() {
 			return
 		}
 		a.countBeaten(&b.Offer, -1)
-		a.beaten, b.Key = a.beaten[1:], gossip.Place(b.Key, &b.Rank)
+		a.beaten[0], a.beaten, b.Key = nil, a.beaten[1:], a.place(&b.Offer)
 		if freshAt >= b.arrived && a.isBeaten(&b.Offer) && gossip.Standing(b.Key) < tips.Unvouched {
 			a.Refuse(b.Request, replication.Outbid) // even if the auction has closed meanwhile
 		} else {

@@ -38,3 +38,31 @@ func TestBeatenBidsWaitWithinTheirSendersShare(t *testing.T) {
 	assert.False(t, slices.ContainsFunc(waiting, func(bid host.RequestID) bool { return r.refusals[bid] != auction.Outbid }))
 	assert.Empty(t, r.beatenOf)
 }
+
+func TestABidThatIsBeatenInTheQueueDoesNotWaitBehindLaterOnes(t *testing.T) {
+	r, best := newRelay(), &auction.Bid{Key: onSale, Rank: rank(9, 3)}
+	r.bar, r.staleBy = best.Rank, 150*ms
+	queued := r.offer(listed(1), 5)
+	r.wait(100 * ms)
+	r.config.Window.Find(onSale).Register.Merge(register.Step{Bid: best})
+	later := r.offer(listed(2), 5)
+	r.step(func() { r.Stored(best) })
+	r.wait(60 * ms)
+	r.step(r.Heard)
+	assert.Equal(t, auction.Outbid, r.refusals[queued])
+	assert.Empty(t, r.refusals[later])
+}
+
+func TestABidMustBeBuiltOnTheRootThatItNames(t *testing.T) {
+	r, named := newRelay(), listed(1)
+	named.ParentRoot = auction.Hash{7}
+	bid := r.offer(named, 5)
+	r.wait(100 * ms)
+	require.Empty(t, r.asked(), "no auction has that root")
+	r.ParentRootOf = func(auction.Opening) auction.Hash { return named.ParentRoot }
+	r.step(func() { r.config.Window.Open(auction.Opening{Key: auction.Key{Slot: 1, Attributes: auction.Hash{2}}}) })
+	r.wait(100 * ms)
+	require.Equal(t, []host.RequestID{bid}, r.asked())
+	r.finish(bid, nil)
+	assert.Equal(t, auction.WrongAttributes, r.refusals[bid])
+}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ type Offer struct {
 	Request host.RequestID
 	Key     auction.Key
 	Rank    auction.Rank
+	// ParentRoot, unless zero, is the beacon block that the builder says it built on.
+	ParentRoot auction.Hash
 	// Sender is the address that the offer came from, and Network the block of addresses that it is in.
 	Sender  string
 	Network uint64
@@ -109,11 +112,19 @@ func (a *Admission) queueFor(key auction.Key) *queue {
 	return q
 }
 
+// earlyKey is where offers wait for their auction to open. The root is hashed, so that no builder can make it an auction's key.
+func earlyKey(key auction.Key, root auction.Hash) auction.Key {
+	if key = key.Bare(); root != (auction.Hash{}) {
+		key.Attributes = sha256.Sum256(root[:])
+	}
+	return key
+}
+
 // add has an offer wait in a queue or, with nil, for its auction to open.
 func (a *Admission) add(q *queue, w *waiting) {
 	w.queue, w.deadline = q, w.arrived+waitLimit
 	if q == nil {
-		w.Key, w.deadline = w.Key.Bare(), w.arrived+earlyLimit
+		w.Key, w.deadline = earlyKey(w.Key, w.ParentRoot), w.arrived+earlyLimit
 	}
 	a.byRank.ReplaceOrInsert(w)
 	a.byDeadline.ReplaceOrInsert(w)

@@ -26,7 +26,7 @@ func TestEveryOfferEndsOnceWhateverTheOrderOfEvents(t *testing.T) {
 			is := func(other host.RequestID) bool { return other == request }
 			running, launched = slices.DeleteFunc(running, is), slices.DeleteFunc(launched, is)
 			upload := r.uploadOf(request, dice.IntN(2)*5_000_000)
-			upload.Bid.Key = r.Place(r.offered[request].Key, nil)
+			upload.Bid.Key = r.Place(r.offered[request].Key, auction.Hash{}, nil)
 			r.step(func() { r.Validated(request, upload, refusal, ms) })
 		}
 		collect := func() {

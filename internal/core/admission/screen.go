@@ -23,6 +23,7 @@ var (
 	pastClosing = auction.Refuse(auction.AuctionClosed, "the auction's closing time has passed")
 	attested    = auction.Refuse(auction.AuctionClosed, "by the relays' clocks, attestations are due")
 	unannounced = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
+	misnamed    = auction.Refuse(auction.WrongAttributes, "the block is not built on the parent beacon root that the bid names")
 	queueFull   = auction.Refuse(auction.Overloaded, "too many bids are waiting")
 	diskSpent   = auction.Refuse(auction.Overloaded, "unlisted builders have used their share of the disks for the next few seconds")
 	waitedLong  = auction.Refuse(auction.Unavailable, "the bid waited too long to be uploaded")
@@ -35,7 +36,7 @@ func (a *Admission) Offer(offer Offer) {
 }
 
 func (a *Admission) take(offer Offer, arrived time.Duration) {
-	offer.Key = a.config.Gossip.Place(offer.Key, &offer.Rank)
+	offer.Key = a.place(&offer)
 	refusal := a.screen(&offer)
 	if closeAt := a.config.CloseAt; refusal == nil && closeAt != nil && a.NetworkTime-(a.Now-arrived) > a.SlotStart(offer.Key.Slot)+*closeAt {
 		refusal = pastClosing
@@ -60,6 +61,10 @@ func (a *Admission) take(offer Offer, arrived time.Duration) {
 	if q != nil {
 		a.advance(q)
 	}
+}
+
+func (a *Admission) place(offer *Offer) auction.Key {
+	return a.config.Gossip.Place(offer.Key, offer.ParentRoot, &offer.Rank)
 }
 
 // screen returns the reason, if any, why an offer can be answered unread.
@@ -105,9 +110,10 @@ func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 // placeEarly queues the offers that came before their auction opened, if it now has.
 func (a *Admission) placeEarly() {
 	for _, open := range a.config.Window.Auctions() {
-		bare := open.Key.Bare()
-		if w := a.lowestOf(bare); w != nil && w.queue == nil && a.queueFor(a.config.Gossip.Place(bare, &w.Rank)) != nil {
-			a.evict(bare, nil, unannounced)
+		for _, key := range [...]auction.Key{open.Key.Bare(), earlyKey(open.Key, open.ParentRoot)} {
+			if w := a.lowestOf(key); w != nil && w.queue == nil && a.queueFor(a.place(&w.Offer)) != nil {
+				a.evict(key, nil, unannounced)
+			}
 		}
 	}
 }
@@ -116,7 +122,7 @@ func (a *Admission) placeEarly() {
 func (a *Admission) evict(key auction.Key, rank *auction.Rank, refusal *auction.Refusal) {
 	for _, w := range a.takeBelow(key, rank) {
 		if w.upload == nil {
-			w.Key = a.config.Gossip.Place(w.Key, &w.Rank)
+			w.Key = a.place(&w.Offer)
 		}
 		if other := a.queueFor(w.Key); other != nil && other != w.queue {
 			a.requeue(other, w)

@@ -134,6 +134,9 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 		// Only the payload shows which attributes the bid was built on.
 		w.Key, w.upload = upload.Bid.Key, &upload
 		refusal = a.config.Gossip.WhyOverruled(w.Key)
+		if found := a.config.Window.Find(w.Key); found.IsOpen() && !found.Suits(w.ParentRoot) {
+			refusal = misnamed
+		}
 	}
 	q := a.queueFor(w.Key)
 	if q != nil && refusal == nil && w.launched && a.screen(&w.Offer) == nil && !a.config.Replicator.Bar(w.Key).Beats(&w.Rank) {

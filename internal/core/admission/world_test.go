@@ -46,15 +46,18 @@ func newRelay() *relay {
 	return r
 }
 
-func (r *relay) Place(key auction.Key, _ *auction.Rank) auction.Key {
-	if rivals := r.config.Window.Rivals(key); len(rivals) > 0 {
-		return rivals[0].Key
+func (r *relay) Place(key auction.Key, root auction.Hash, _ *auction.Rank) auction.Key {
+	for _, rival := range r.config.Window.Rivals(key) {
+		if rival.Suits(root) {
+			return rival.Key
+		}
 	}
 	return key.Bare()
 }
 
 func (*relay) Standing(auction.Key) tips.Standing        { return tips.Live }
 func (r *relay) FreshAt(auction.Slot) time.Duration      { return r.Now - r.staleBy }
+func (*relay) QuorumAnnounces(auction.Key) bool          { return true }
 func (*relay) InTouch() bool                             { return true }
 func (*relay) WhyOverruled(auction.Key) *auction.Refusal { return nil }
 func (*relay) WhyAbandoned(auction.Key) *auction.Refusal { return auction.ParentGone }

@@ -268,23 +268,31 @@ func (g *Gossip) catchingUp(a *window.Auction) bool {
 // Place returns the auction in which a bid waits to be validated, which alone shows what attributes
 // it was built on. The bid is beaten only if it is in each auction that it may belong to.
 //
-// The key is bare if the bid should wait for news: no feed has announced its parent,
+// The key is bare if the bid should wait for news: no feed has announced its parent and the root, if any, that it names,
 // or this relay's has seen it come back, and a quorum's have yet to.
-func (g *Gossip) Place(key auction.Key, rank *auction.Rank) auction.Key {
-	key = g.likeliest(key, rank)
+func (g *Gossip) Place(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) auction.Key {
+	key = g.likeliest(key, parentRoot, rank)
 	if g.tips.Revived(key) && g.Standing(key) == tips.Abandoned {
 		return key.Bare()
 	}
 	return key
 }
 
-func (g *Gossip) likeliest(key auction.Key, rank *auction.Rank) auction.Key {
-	if rivals := g.rivals(key); len(rivals) == 1 {
-		return rivals[0]
+// QuorumAnnounces reports whether a quorum's feeds are known to have an auction live.
+func (g *Gossip) QuorumAnnounces(key auction.Key) bool { return g.tips.QuorumAnnounces(key) }
+
+func (g *Gossip) likeliest(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) auction.Key {
+	suited := slices.DeleteFunc(g.rivals(key), func(rival auction.Key) bool { return !g.window.Find(rival).Suits(parentRoot) })
+	if len(suited) == 0 {
+		return key.Bare()
+	}
+	first := suited[0]
+	if len(suited) == 1 {
+		return first
 	}
 	couldWin := func(key auction.Key) bool {
 		a := g.window.Find(key)
-		return (a == nil || !a.Outbids(rank)) && g.Standing(key) != tips.Abandoned
+		return a.Suits(parentRoot) && (a == nil || !a.Outbids(rank)) && g.Standing(key) != tips.Abandoned
 	}
 	served := g.Choose(key)
 	if couldWin(served.Key) {
@@ -296,6 +304,9 @@ func (g *Gossip) likeliest(key auction.Key, rank *auction.Rank) auction.Key {
 		if (isNew || served.Standing != tips.Live || g.tips.Announces(rival)) && couldWin(rival) {
 			return rival
 		}
+	}
+	if !served.Auction.Suits(parentRoot) {
+		return first
 	}
 	return served.Key
 }

@@ -34,6 +34,8 @@ type Host struct {
 	AttestationsDue func(auction.Slot) time.Duration
 	// PayloadDue returns how far into a slot its envelope must be out. It is zero for a slot that has none.
 	PayloadDue func(auction.Slot) time.Duration
+	// ParentRootOf reads the beacon root from an opening's attributes. It is zero unless replaced.
+	ParentRootOf func(auction.Opening) auction.Hash
 
 	// The clocks at the current event. Now is monotonic, and the others count from genesis.
 	Now, Wall, NetworkTime time.Duration
@@ -57,6 +59,7 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 		Roster: r, Self: self, Peers: peers.NewView(r, self), Boot: seed, SlotDuration: slotDuration, Now: now, wake: now, heldUpAt: now, pausedAt: now,
 		AttestationsDue: func(auction.Slot) time.Duration { return slotDuration / 3 },
 		PayloadDue:      func(auction.Slot) time.Duration { return 0 },
+		ParentRootOf:    func(auction.Opening) auction.Hash { return auction.Hash{} },
 		Random:          rand.New(rand.NewPCG(seed, uint64(id))), //nolint:gosec // picks peers, and must replay from a seed
 	}
 }

@@ -34,6 +34,8 @@ type Config struct {
 	SlotDuration time.Duration
 	// AttestationsDue and PayloadDue, if set, replace the host's.
 	AttestationsDue, PayloadDue func(auction.Slot) time.Duration
+	// ParentRootOf does too.
+	ParentRootOf func(auction.Opening) auction.Hash
 	// HasBuilderKey, if set, says whether the relay can sign envelopes just now.
 	HasBuilderKey func() bool
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
@@ -83,6 +85,9 @@ func New(config Config, now Time) *Node {
 	h := host.New(config.Roster, config.Self, config.SlotDuration, config.Seed, now.Mono)
 	if config.AttestationsDue != nil {
 		h.AttestationsDue, h.PayloadDue = config.AttestationsDue, config.PayloadDue
+	}
+	if config.ParentRootOf != nil {
+		h.ParentRootOf = config.ParentRootOf
 	}
 	n := &Node{Host: h, config: config, clock: netclock.New(h.Self.Voter), writable: true}
 	if slot := config.ChainSlot; slot > 0 {

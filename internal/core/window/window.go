@@ -37,12 +37,19 @@ type Auction struct {
 	// Opening is nil while only a bid has told of the auction.
 	Opening  *auction.Opening
 	OpenedAt time.Duration
-	Register register.Register
-	Records  []*Record
+	// ParentRoot is the beacon block that the opening names.
+	ParentRoot auction.Hash
+	Register   register.Register
+	Records    []*Record
 }
 
 // IsOpen reports whether a beacon node has announced the auction, which may be nil.
 func (a *Auction) IsOpen() bool { return a != nil && a.Opening != nil }
+
+// Suits reports whether a bid that names a parent root, or with zero none, may be for the auction, which may be nil.
+func (a *Auction) Suits(parentRoot auction.Hash) bool {
+	return parentRoot == auction.Hash{} || a.IsOpen() && a.ParentRoot == parentRoot
+}
 
 // Outbids reports whether a bid that beats a rank is stored.
 func (a *Auction) Outbids(rank *auction.Rank) bool {
@@ -164,7 +171,7 @@ func (w *Window) moveTo(newest auction.Slot) {
 // Open starts an auction that some relay's feed has announced.
 func (w *Window) Open(opening auction.Opening) {
 	if a := w.Ensure(opening.Key); a != nil && a.Opening == nil {
-		a.Opening, a.OpenedAt = &opening, w.host.Now
+		a.Opening, a.OpenedAt, a.ParentRoot = &opening, w.host.Now, w.host.ParentRootOf(opening)
 		w.host.Emit(Opened{Opening: opening})
 		w.host.WakeAt(w.host.Now) // bids may be waiting for it
 	}

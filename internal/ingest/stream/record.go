@@ -38,7 +38,7 @@ const (
 const (
 	// KindHello answers the challenge. Its body is a Hello.
 	KindHello Kind = 0x81
-	// KindBid offers a bid. Its body is the signed trace.
+	// KindBid offers a bid. Its body is the signed trace, and perhaps a root: see Bid.
 	KindBid Kind = 0x82
 	// KindChunk carries the next bytes of an upload.
 	KindChunk Kind = 0x83

@@ -13,7 +13,7 @@ import (
 // UnsupportedFork is the name in Terms.Forks for the first fork that the relay does not know.
 const UnsupportedFork = "unsupported"
 
-const blobsWord, firmBidsWord = "blobs", "firm-bids"
+const blobsWord, firmBidsWord, rootsWord = "blobs", "firm-bids", "roots"
 
 // Terms are what a relay tells a builder in the detail of a Welcome.
 type Terms struct {
@@ -21,6 +21,8 @@ type Terms struct {
 	Blobs bool
 	// FirmBids is set if the builder is listed as accepting that it cannot cancel.
 	FirmBids bool
+	// Roots lets a bid name its parent beacon root.
+	Roots bool
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
 }
@@ -34,6 +36,9 @@ func (t Terms) String() string {
 	if t.FirmBids {
 		words = append(words, firmBidsWord)
 	}
+	if t.Roots {
+		words = append(words, rootsWord)
+	}
 	for _, name := range slices.Sorted(maps.Keys(t.Forks)) {
 		words = append(words, fmt.Sprintf("%s=%d", name, t.Forks[name]))
 	}
@@ -44,6 +49,7 @@ func (t Terms) String() string {
 func ParseTerms(detail string) Terms {
 	words := strings.Fields(detail)
 	t := Terms{Blobs: slices.Contains(words, blobsWord), FirmBids: slices.Contains(words, firmBidsWord), Forks: map[string]auction.Slot{}}
+	t.Roots = slices.Contains(words, rootsWord)
 	for _, word := range words {
 		name, number, _ := strings.Cut(word, "=")
 		if slot, err := strconv.ParseUint(number, 10, 64); err == nil {
