@@ -125,10 +125,11 @@ func (m *Machine) putAside(now time.Duration) {
 func (m *Machine) query(now time.Duration) {
 	a := m.audit
 	a.queriedAt, a.decideAt = now, now+answerTime
+	_, counted := m.backlogOf(a.slots)
 	for _, id := range m.asked {
 		// A follower looks at its own disk first, since it rarely has any bid.
 		if a.inventories[id] == nil && (m.votes() || id == m.self || a.inventories[m.self] != nil) {
-			m.ask(now, id, Message{Query: &Query{Round: m.round, Slots: a.slots}})
+			m.ask(now, id, Message{Query: &Query{Round: m.round, Slots: a.slots, Count: !counted}})
 		}
 	}
 }
@@ -143,6 +144,7 @@ func (m *Machine) takeInventory(now time.Duration, from roster.RelayID, inventor
 	m.noteStanding(from, inventory)
 	if from == m.self && !m.votes() && first {
 		if len(inventory.Refs)+len(inventory.Unreadable) == 0 && !inventory.Failed && inventory.Floor <= a.slots.First {
+			m.noteBacklog(a, a.slots.First)
 			m.audit = nil
 			return
 		}
@@ -211,7 +213,7 @@ func (m *Machine) narrowToPage() {
 	for _, inventory := range a.inventories {
 		floor = max(floor, inventory.Floor)
 	}
-	if floor > a.slots.First {
+	if m.noteBacklog(a, floor); floor > a.slots.First {
 		m.due.add(Span{First: a.slots.First, Last: floor - 1})
 		a.slots.First, m.behind = floor, m.behind || a.isStuck()
 	}

@@ -24,6 +24,8 @@ type Hello struct{ Reply bool }
 type Query struct {
 	Round uint64
 	Slots Span
+	// Count asks for the inventory's Older.
+	Count bool
 }
 
 // Inventory answers a Query, starting from its last slot.
@@ -42,6 +44,8 @@ type Inventory struct {
 	Writable bool
 	// KeepsFrom is the slot below which the voter deletes bids.
 	KeepsFrom auction.Slot
+	// Older is about how many bids the query's slots have below Floor, if it asked for that.
+	Older uint32
 }
 
 // Order tells a holder to send a bid to another voter.

@@ -171,8 +171,10 @@ func (v *voter) inventory(query repair.Query) *repair.Inventory {
 			continue
 		}
 		if refs := inventory.Refs; len(refs) >= enough && refs[len(refs)-1].Slot != ref.Slot {
-			inventory.Floor = ref.Slot + 1
-			break
+			if inventory.Floor = max(inventory.Floor, ref.Slot+1); query.Count {
+				inventory.Older++
+			}
+			continue
 		}
 		if slices.Contains(v.unreadable, ref) {
 			inventory.Unreadable = append(inventory.Unreadable, ref)

@@ -10,7 +10,7 @@ import (
 // Progress is how far one relay's repair has got.
 type Progress struct {
 	// Pending is zero only when this relay knows of nothing that is short of copies or unknown. It counts the
-	// bids that are short, the spans of slots that have yet to be listed, and the silent relays that may have bids.
+	// bids that are short, the copies and spans of slots that have yet to be listed, and the silent relays that may have bids.
 	Pending int
 	// CaughtUp is set if all that was lost has been audited, and has been restored unless that is out of reach for now.
 	CaughtUp bool
@@ -26,6 +26,9 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	pending := len(m.due) + len(m.unassigned)
 	for _, p := range pages {
 		pending += max(1, p.left)
+	}
+	for _, b := range m.backlogs {
+		pending += b.copies
 	}
 	needed := m.past.Untraced
 	if needed {

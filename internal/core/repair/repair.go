@@ -71,6 +71,7 @@ type Machine struct {
 	unassigned []closedSlot
 
 	due        spans
+	backlogs   []backlog
 	audit      *audit // nil between audits
 	round      uint64
 	restUntil  time.Duration // no audit starts or resumes before this

@@ -26,6 +26,8 @@ const (
 	scrubRetry = 10 * time.Second
 	// verdictPatience is how long a disk that may be a snapshot lists nothing, so that a plain reboot does not look like a loss.
 	verdictPatience = 5 * time.Second
+	// countedExactly bounds the time that an inventory takes, however long the history.
+	countedExactly = 100_000
 )
 
 func (r *Repairer) list(request repair.List) {
@@ -39,6 +41,10 @@ func (r *Repairer) list(request repair.List) {
 	if from := disk.VouchesFrom(); from > 0 {
 		// Voters with one retention delete a slot at slightly different times, and must not restore it in between.
 		inventory.KeepsFrom = from + 1
+	}
+	if request.Count && held.Floor > request.Slots.First {
+		older, _ := disk.Count(request.Slots.First, held.Floor-1, countedExactly) // listing those slots will meet any error
+		inventory.Older = uint32(older)
 	}
 	if err != nil {
 		r.config.Logger.Warn("cannot list the stored bids", "error", err)
