@@ -161,7 +161,7 @@ func TestARestartedRelaysRecordIsToldAsPartial(t *testing.T) {
 	a.restart()
 	a.Opened(auction.Opening{Key: key})
 	a.Leading(ours)
-	for _, story := range []Story{tell(t, b, a), tell(t, a)} {
+	for _, story := range []Story{tell(t, a, b), tell(t, a)} {
 		var page strings.Builder
 		require.NoError(t, story.Write(&page))
 		require.Contains(t, page.String(), "Only part of the slot is on record at a")
