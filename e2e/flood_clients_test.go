@@ -177,11 +177,12 @@ func (s *siege) askOften(junk [][]byte) {
 		s.start(flood{"header polls", 200 / s.share, oneAddress(1), always(get(headerPath(s.parent))), false, every})
 		return
 	}
+	const version = "Eth-Consensus-Version: gloas" // or else a forgery costs no signature check
 	forged := ethtest.RequestAuth(s.eth, a.Slot, validators, ethtest.URL)
 	preferences := &builderapi.BuilderPreferencesRequest{Preferences: new(builderapi.BuilderPreferences), Auth: forged}
 	s.start(
-		flood{"forged preferences", 2000 / s.share, scattered(4), always(post("/eth/v1/builder/builder_preferences/"+a.Proposer.String(), ethtest.Encode(preferences, true), 0)), false, every},
-		flood{"forged bid requests", 2000 / s.share, scattered(5), always(post(payloadBidPath(a), ethtest.Encode(forged, true), 0)), false, every},
+		flood{"forged preferences", 2000 / s.share, scattered(4), always(post("/eth/v1/builder/builder_preferences/"+a.Proposer.String(), ethtest.Encode(preferences, true), 0, version)), false, every},
+		flood{"forged bid requests", 2000 / s.share, scattered(5), always(post(payloadBidPath(a), ethtest.Encode(forged, true), 0, version)), false, every},
 	)
 }
 

@@ -60,13 +60,20 @@ func (r *Relay) reached(step string, key auction.Key, rank auction.Rank, arrived
 	r.slots.Reached(key, rank, step, after)
 }
 
-func (m measured) Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (header *eth.SignedBuilderBid, err error) {
-	defer m.metrics.Header.Observe(time.Now(), &err)
-	var served auction.Rank
-	if header, err = m.Relay.Header(ctx, key, parentRoot, proposer, asOf); header != nil {
+func (m measured) Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
+	return m.NextHeader(ctx, key, parentRoot, proposer, asOf, nil, true)
+}
+
+func (m measured) NextHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time, held *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error) {
+	start, served := time.Now(), auction.Rank{}
+	header, err := m.Relay.Header(ctx, key, parentRoot, proposer, asOf)
+	if header != nil {
 		served = header.Trace.Rank()
 	}
-	m.slots.HeaderAnswered(ctx, key.Slot, served, err)
+	if isLast || header != nil && header != held || err != nil && asRefusal(err).Code != auction.Unavailable {
+		m.metrics.Header.Observe(start, &err)
+		m.slots.HeaderAnswered(ctx, key.Slot, served, err)
+	}
 	return header, err
 }
 

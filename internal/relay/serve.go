@@ -32,7 +32,7 @@ func (r *Relay) openPublic() (closeAll func() error) {
 	self := r.setup.Self
 	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey)})
 	r.ingest = ingest.New(r.public, measured{r}, ingest.Limits{})
-	return func() error { r.ingest.Close(); return nil }
+	return func() error { r.proposers.Close(); r.ingest.Close(); return nil }
 }
 
 // servePublic serves until ctx ends. Then it reports unready while it goes on

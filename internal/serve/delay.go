@@ -4,50 +4,77 @@ import (
 	"cmp"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 const (
+	delayParameter = "headerDelay"
 	// replyMargin is left for the answer to reach the proposer. It is the same at
 	// every relay, however near, so that relays asked together choose one moment.
 	replyMargin = 200 * time.Millisecond
-	// usualTimeout is mev-boost's, for a caller that does not state its own.
-	usualTimeout = 950 * time.Millisecond
-	maxTimeout   = 3 * time.Second
+	// usualTimeout is mev-boost's, and gloasTimeout the builder specs', for a caller that does not state its own.
+	usualTimeout, gloasTimeout = 950 * time.Millisecond, 500 * time.Millisecond
+	maxTimeout                 = 3 * time.Second
 )
+
+// timing is what a request says of when it wants its answer.
+type timing struct {
+	// sent is its date, or zero. began is when its timeout started.
+	sent, began time.Time
+	timeout     time.Duration
+	// wanted is the time that headerDelay names, and at the latest the slot's last call.
+	wanted               time.Time
+	hasTimeout, hasDelay bool
+}
+
+// timingOf is given no auth before Gloas.
+func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth) timing {
+	network, now := a.backend.Network(), a.backend.Now()
+	t := timing{sent: sentAt(r)}
+	// A caller whose clock is well ahead has no more time for that. A date that binds is kept, so that relays choose one moment.
+	if t.began = cmp.Or(t.sent, now); t.began.Sub(now) > headers.MaxAhead {
+		t.began = now
+	}
+	switch t.timeout, t.hasTimeout = milliseconds(r.Header.Get("X-Timeout-Ms")); {
+	case t.hasTimeout:
+	case network.InGloas(slot):
+		t.timeout = gloasTimeout
+	default:
+		t.timeout = usualTimeout
+	}
+	delay, asked := milliseconds(r.URL.Query().Get(delayParameter))
+	if !asked {
+		delay, asked = delayIn(auth)
+	}
+	if lastCall := auction.DeadlinesOf(network.SlotDuration, network.AttestationsDue(slot), network.InGloas(slot)).Header; !asked || delay > lastCall {
+		delay = lastCall
+	}
+	t.wanted, t.hasDelay = network.SlotStart(slot).Add(delay), asked
+	return t
+}
+
+// delayIn reads headerDelay from the auth's data, since Prysm drops the query of a builder's URL.
+func delayIn(auth eth.RequestAuth) (delay time.Duration, asked bool) {
+	if text, found := strings.CutPrefix(auth.Parameters(), delayParameter+"="); found {
+		return milliseconds(text)
+	}
+	return 0, false
+}
 
 // awaitMoment returns the moment as of which to answer a request for a header, once it
 // has come. That is when the request was sent, unless it asks for a delay. Zero means now.
-func (a *API) awaitMoment(r *http.Request, slot auction.Slot) (time.Time, error) {
-	sent := sentAt(r)
-	if r.URL.RawQuery == "" {
-		return sent, nil
+func (a *API) awaitMoment(r *http.Request, t timing) (time.Time, error) {
+	moment := earliest(t.wanted, t.began.Add(min(t.timeout, maxTimeout))).Add(-replyMargin)
+	if !t.hasDelay || !moment.After(t.began) {
+		return t.sent, nil
 	}
-	delay, asked := milliseconds(r.URL.Query().Get("headerDelay"))
-	if !asked {
-		return sent, nil
-	}
-	timeout, stated := milliseconds(r.Header.Get("X-Timeout-Ms"))
-	if !stated {
-		timeout = usualTimeout
-	}
-	network, now := a.backend.Network(), a.backend.Now()
-	// A caller whose clock is well ahead has no more time for that. A date that binds is kept, so that relays choose one moment.
-	began := cmp.Or(sent, now)
-	if began.Sub(now) > headers.MaxAhead {
-		began = now
-	}
-	lastCall := auction.DeadlinesOf(network.SlotDuration, network.AttestationsDue(slot), network.InGloas(slot)).Header
-	wanted := network.SlotStart(slot).Add(min(delay, lastCall))
-	moment := earliest(wanted, began.Add(min(timeout, maxTimeout))).Add(-replyMargin)
-	if !moment.After(began) {
-		return sent, nil
-	}
-	return moment, web.PayAfter(r, moment.Sub(now), web.RequestCost)
+	return moment, web.PayAfter(r, moment.Sub(a.backend.Now()), web.RequestCost)
 }
 
 // milliseconds reads a hint, so a proposer that garbles it is served as one that left it out.

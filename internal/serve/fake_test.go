@@ -61,3 +61,7 @@ func start(t *testing.T, backend *fakeBackend) *webtest.Server {
 func smallBid(builder int, value uint64) ethtest.Submission {
 	return ethtest.NewBid(network, attributes, ethtest.Builder(builder), auction.Wei(value)).Submit(ethtest.NewBody(eth.Electra, 1, 8<<10, 0))
 }
+
+func (b *fakeBackend) NextHeader(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, asOf time.Time, _ *eth.SignedBuilderBid, _ bool) (*eth.SignedBuilderBid, error) {
+	return b.Header(ctx, key, root, proposer, asOf)
+}

@@ -17,11 +17,13 @@ func (a *API) status(http.ResponseWriter, *http.Request) error {
 	return nil
 }
 
-// bidRequest is what getHeader and getExecutionPayloadBid have in common.
+// bidRequest is what all requests for a bid have in common.
 type bidRequest struct {
 	key      auction.Key
 	proposer auction.PublicKey
 	wantsSSZ bool
+	// parentRoot is nil before Gloas.
+	parentRoot *auction.Hash
 }
 
 func (a *API) readBidRequest(r *http.Request, flow eth.Flow) (request bidRequest, err error) {
@@ -33,6 +35,13 @@ func (a *API) readBidRequest(r *http.Request, flow eth.Flow) (request bidRequest
 	}
 	if request.wantsSSZ, err = web.AcceptsSSZ(r); err != nil {
 		return request, err
+	}
+	if flow == eth.Envelopes {
+		root, err := eth.ParseHash(r.PathValue("parent_root"))
+		if err != nil {
+			return request, web.Invalid("parent_root", err)
+		}
+		request.parentRoot = &root
 	}
 	_, err = a.backend.Network().ForkOn(request.key.Slot, flow)
 	return request, err
@@ -64,11 +73,15 @@ func (a *API) getHeader(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	asOf, err := a.awaitMoment(r, request.key.Slot)
+	return a.serveBid(w, r, request, eth.RequestAuth{})
+}
+
+func (a *API) serveBid(w http.ResponseWriter, r *http.Request, request bidRequest, auth eth.RequestAuth) error {
+	asOf, err := a.awaitMoment(r, a.timingOf(r, request.key.Slot, auth))
 	if err != nil {
 		return err
 	}
-	bid, err := a.backend.Header(r.Context(), request.key, nil, request.proposer, asOf)
+	bid, err := a.backend.Header(r.Context(), request.key, request.parentRoot, request.proposer, asOf)
 	if err == nil {
 		a.answer(w, r, request, bid)
 	}

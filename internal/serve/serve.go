@@ -27,6 +27,8 @@ type Backend interface {
 	// Header returns the best bid as of the given time, or as of now if that is
 	// zero. It returns nil and no error if there is no bid. parentRoot is nil before Gloas.
 	Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
+	// NextHeader is Header for a stream, which has sent held. Only a new bid, or the last answer, counts as a request.
+	NextHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time, held *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error)
 	// Unblind publishes a signed block, or from Gloas on its envelope. With reveal it also returns the payload,
 	// which will need transit to reach the proposer. It checks the signature through throttle.
 	Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error)
@@ -56,12 +58,19 @@ type API struct {
 	memory  *web.Limiter
 	signs   *signs
 	replies payloadReplies
+
+	streams *web.Limiter
+	// lifetime ends the streams, which the HTTP server has let go of.
+	lifetime context.Context //nolint:containedctx // It is the API's own.
+	end      context.CancelFunc
 }
 
 // New adds the proposers' endpoints to mux.
 func New(mux *web.Mux, backend Backend) *API {
 	a := &API{backend: backend, mux: mux, signs: newSigns()}
 	a.memory = mux.Report("proposer_memory", &web.Limiter{What: "bytes of proposers' requests", Total: bodyMemory})
+	a.streams = mux.Report("streams", &web.Limiter{What: "bid streams", PerKey: streamsPerProposer, Total: recentProposers * streamsPerProposer})
+	a.lifetime, a.end = context.WithCancel(context.Background())
 	mux.Route(http.MethodGet, "/eth/v1/builder/status", a.status)
 	mux.Route(http.MethodPost, "/eth/v1/builder/validators", a.registerValidators)
 	mux.Route(http.MethodGet, "/eth/v1/builder/header/{slot}/{parent_hash}/{pubkey}", a.getHeader)
@@ -69,6 +78,10 @@ func New(mux *web.Mux, backend Backend) *API {
 	mux.Route(http.MethodPost, "/eth/v2/builder/blinded_blocks", a.publishBlock(eth.ParseBlindedBlock))
 	mux.Route(http.MethodPost, "/eth/v1/builder/builder_preferences/{pubkey}", a.submitPreferences)
 	mux.Route(http.MethodPost, "/eth/v1/builder/execution_payload_bid/{slot}/{parent_hash}/{parent_root}/{pubkey}", a.getPayloadBid)
+	mux.Route(http.MethodGet, "/eth/v1/builder/execution_payload_bid_stream/{slot}/{parent_hash}/{parent_root}/{pubkey}", a.streamBids)
 	mux.Route(http.MethodPost, "/eth/v1/builder/beacon_blocks", a.publishBlock(eth.ParseBeaconBlock))
 	return a
 }
+
+// Close ends the bid streams.
+func (a *API) Close() { a.end() }

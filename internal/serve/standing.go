@@ -25,9 +25,11 @@ type signs struct {
 	homes map[uint32]web.Tag
 }
 
+const recentProposers = 8
+
 func newSigns() *signs {
 	return &signs{
-		seals: lru.NewCache[auction.Hash, struct{}](1 << 12), proposing: lru.NewCache[auction.PublicKey, struct{}](8),
+		seals: lru.NewCache[auction.Hash, struct{}](1 << 12), proposing: lru.NewCache[auction.PublicKey, struct{}](recentProposers),
 		seed: maphash.MakeSeed(), homes: map[uint32]web.Tag{},
 	}
 }

@@ -86,6 +86,15 @@ func CheckVersion(r *http.Request, fork eth.Fork) error {
 	return nil
 }
 
+// RequireVersion refuses a request whose version header is missing, or names no fork that is served.
+func RequireVersion(r *http.Request) error {
+	version := r.Header.Get(versionHeader)
+	if _, err := eth.ParseFork(version); err != nil {
+		return auction.Refuse(auction.UnknownFork, "%s must name the body's fork, and is %.32q", versionHeader, version)
+	}
+	return nil
+}
+
 // SlotAndHashIn reads the slot and the named hash from a request's path.
 func SlotAndHashIn(r *http.Request, hashName string) (auction.Slot, auction.Hash, error) {
 	slot, err := strconv.ParseUint(r.PathValue("slot"), 10, 64)

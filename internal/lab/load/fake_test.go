@@ -185,3 +185,7 @@ func (*fakeNetwork) SetPaymentCap(context.Context, auction.Slot, auction.PublicK
 }
 
 func (*fakeNetwork) PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms { return nil }
+
+func (n *fakeNetwork) NextHeader(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, asOf time.Time, _ *eth.SignedBuilderBid, _ bool) (*eth.SignedBuilderBid, error) {
+	return n.Header(ctx, key, root, proposer, asOf)
+}

@@ -42,8 +42,23 @@ func SignPreferences(network *eth.Network, message *gloas.ProposerPreferences) *
 
 // RequestAuth returns a proposer's signed auth for its requests to the builder that data names.
 func RequestAuth(network *eth.Network, slot auction.Slot, proposer int, data string) *builderapi.SignedRequestAuth {
+	return SignAuth(network, slot, Validator(proposer), data)
+}
+
+// DelegatedAuth returns a sidecar's auth for a host, which holds the proposer's consent to the sidecar's key.
+func DelegatedAuth(network *eth.Network, slot auction.Slot, proposer int, host string) *builderapi.SignedRequestAuth {
+	key := Delegate().Public()
+	consent := RequestAuth(network, slot, proposer, string(key[:])).Signature
+	return SignAuth(network, slot, Delegate(), fmt.Sprintf("%s?delegate=0x%x&signature=0x%x", host, key[:], consent[:]))
+}
+
+// Delegate is the sidecar's key, which is no validator's.
+func Delegate() *eth.SecretKey { return Builder(0) }
+
+// SignAuth is RequestAuth under any key.
+func SignAuth(network *eth.Network, slot auction.Slot, key *eth.SecretKey, data string) *builderapi.SignedRequestAuth {
 	message := &builderapi.RequestAuth{Data: []byte(data), Slot: uint64(slot)}
-	signature := Validator(proposer).Sign(must(ssz.HashTreeRoot(message)), network.RequestAuthDomain())
+	signature := key.Sign(must(ssz.HashTreeRoot(message)), network.RequestAuthDomain())
 	return &builderapi.SignedRequestAuth{Message: message, Signature: phase0.BLSSignature(signature)}
 }
 

@@ -1,0 +1,137 @@
+package serve
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+const (
+	// streamMargin is left for the last message to arrive. It is below replyMargin, since one
+	// that comes too late costs the proposer only what it added to the one before.
+	streamMargin = 100 * time.Millisecond
+	// These two keep a stream within the 1,024 messages that Lighthouse reads.
+	streamStep, longestStream = 10 * time.Millisecond, 10 * time.Second
+	streamsPerProposer        = 16
+	// streamOvertime is how long after its last moment a stream may wait, for proof of the winner or for a slow reader.
+	streamOvertime = time.Second
+	// bidMessage is a message's first byte.
+	bidMessage = 0x01
+)
+
+// bidStream is a run of bid requests that the relay makes on a proposer's behalf. So each message is a served
+// bid like any other. The last is as of a moment that the request alone decides, and so is the same at every relay.
+type bidStream struct {
+	*API
+	bidRequest
+	last time.Time
+	// sent is the bid that the proposer holds.
+	sent *eth.SignedBuilderBid
+}
+
+// streamBids refuses all that it can before the upgrade, since a client then asks over HTTP, and after it does not.
+func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
+	s, err := a.readStreamRequest(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), max(s.last.Sub(a.backend.Now()), 0)+streamOvertime)
+	defer cancel()
+	defer context.AfterFunc(a.lifetime, cancel)()
+	first := s.look(ctx, earliest(a.backend.Now(), s.last))
+	if first.err != nil {
+		return first.err
+	} else if first.bid == nil && !a.signs.proposing.Contains(s.proposer) { // anybody can sign auth for a key of their own
+		return auction.Refuse(auction.Unavailable, "this relay knows of no auction that %s proposes", s.proposer)
+	}
+	place, err := a.streams.Take(s.proposer.String(), 1, nil)
+	if err != nil {
+		return err
+	}
+	defer place.Release()
+	web.Keep(r)
+	// Any origin will do, since no cookie or address grants anything here.
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
+	if err != nil {
+		return nil //nolint:nilerr // Accept has answered.
+	}
+	a.mux.Know(web.ClientOf(r).Tag(), web.Served)
+	status, reason := s.run(socket.CloseRead(ctx), socket, first)
+	_ = socket.Close(status, string(reason))
+	return nil
+}
+
+func (a *API) readStreamRequest(r *http.Request) (*bidStream, error) {
+	request, err := a.readBidRequest(r, eth.Envelopes)
+	if err != nil {
+		return nil, err
+	}
+	auth, err := a.authenticateHandshake(r, request)
+	if err != nil {
+		return nil, err
+	}
+	t := a.timingOf(r, request.key.Slot, auth)
+	length := earliest(t.wanted, t.began.Add(t.timeout)).Sub(t.began)
+	switch {
+	case t.sent.IsZero() || !t.hasTimeout:
+		return nil, auction.Refuse(auction.Malformed, "a bid stream needs Date-Milliseconds and X-Timeout-Ms")
+	case length > longestStream:
+		return nil, auction.Refuse(auction.Malformed, "X-Timeout-Ms may be at most %d for a bid stream", longestStream.Milliseconds())
+	}
+	return &bidStream{API: a, bidRequest: request, last: t.began.Add(max(length-streamMargin, 0))}, nil
+}
+
+// sight is the answer to one of a stream's requests.
+type sight struct {
+	bid    *eth.SignedBuilderBid
+	err    error
+	isLast bool
+}
+
+func (s *bidStream) look(ctx context.Context, moment time.Time) sight {
+	bid, err := s.backend.NextHeader(ctx, s.key, s.parentRoot, s.proposer, moment, s.sent, moment.Equal(s.last))
+	return sight{bid, err, moment.Equal(s.last)}
+}
+
+// lookAgain gives up on an earlier moment when the last one comes, or a wait for proof would make that late too.
+func (s *bidStream) lookAgain(ctx context.Context) sight {
+	if left := s.last.Sub(s.backend.Now()); left > 0 {
+		early, cancel := context.WithTimeout(ctx, left)
+		defer cancel()
+		return s.look(early, s.last.Add(-left))
+	}
+	return s.look(ctx, s.last)
+}
+
+// run sends each new winner. It ends normally only if the proposer holds the winner as of the last moment.
+func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight) (websocket.StatusCode, auction.Code) {
+	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx) {
+		if seen.err != nil {
+			if code := s.mux.RefusalOf(seen.err).Code; code != auction.Unavailable {
+				return websocket.StatusPolicyViolation, code
+			}
+		} else if seen.isLast {
+			return websocket.StatusNormalClosure, ""
+		}
+		if seen.isLast || !wait.For(ctx, min(streamStep, s.last.Sub(s.backend.Now()))) {
+			break
+		}
+	}
+	return websocket.StatusTryAgainLater, auction.Unavailable
+}
+
+func (s *bidStream) send(ctx context.Context, socket *websocket.Conn, bid *eth.SignedBuilderBid) error {
+	if bid == nil || s.sent != nil && bytes.Equal(bid.SSZ(), s.sent.SSZ()) {
+		return nil
+	}
+	s.sent = bid
+	return socket.Write(ctx, websocket.MessageBinary, append([]byte{bidMessage, byte(bid.Fork)}, bid.SSZ()...))
+}

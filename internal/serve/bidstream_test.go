@@ -1,0 +1,184 @@
+package serve_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+func handshake(a *eth.Attributes, auth *builderapi.SignedRequestAuth, sent, timeout int) *http.Request {
+	request := httptest.NewRequest(http.MethodGet, gloasPath("execution_payload_bid_stream", a), nil)
+	request.Header = http.Header{
+		"Date-Milliseconds": {fmt.Sprint(intoSlot(sent).UnixMilli())}, "X-Timeout-Ms": {fmt.Sprint(timeout)},
+		"X-Request-Auth": {base64.StdEncoding.EncodeToString(ethtest.Encode(auth, true))},
+	}
+	return request
+}
+
+// piped is a response that turns into one end of a pipe.
+type piped struct {
+	*httptest.ResponseRecorder
+	upgraded chan *http.Response
+}
+
+func (p piped) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	near, far := net.Pipe()
+	p.upgraded <- &http.Response{StatusCode: p.Code, Header: p.Header(), Body: far}
+	return near, bufio.NewReadWriter(bufio.NewReader(near), bufio.NewWriter(near)), nil
+}
+
+func (r *gloasRelay) RoundTrip(request *http.Request) (*http.Response, error) {
+	w := piped{httptest.NewRecorder(), make(chan *http.Response)}
+	go func() {
+		defer close(w.upgraded)
+		r.mux.ServeHTTP(w, request.Clone(context.Background()))
+	}()
+	if response := <-w.upgraded; response != nil {
+		return response, nil
+	}
+	return nil, errors.New(w.Body.String())
+}
+
+// open does as Lighthouse does, a second before the slot.
+func (r *gloasRelay) open(t *testing.T) *websocket.Conn {
+	t.Helper()
+	request := handshake(gloasSlot, ethtest.DelegatedAuth(gloas, gloasSlot.Slot, 0, "relay.test"), -1000, 1000)
+	options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: r}, HTTPHeader: request.Header}
+	socket, _, err := websocket.Dial(t.Context(), ethtest.URL+request.URL.Path, options) //nolint:bodyclose // It is the socket.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.CloseNow() })
+	return socket
+}
+
+// readAll tells each message's value, and the stream's end, with their times.
+func readAll(t *testing.T, socket *websocket.Conn) (events []string) {
+	t.Helper()
+	for {
+		kind, message, err := socket.Read(t.Context())
+		at := time.Since(intoSlot(0)).Milliseconds()
+		if closed, ok := errors.AsType[websocket.CloseError](err); ok {
+			return append(events, fmt.Sprintf("close %d%s at %d", closed.Code, closed.Reason, at))
+		}
+		require.NoError(t, err)
+		require.Equal(t, websocket.MessageBinary, kind)
+		require.Equal(t, []byte{1, 7}, message[:2])
+		bid, err := ethtest.ParsePayloadBid(message[2:], true)
+		require.NoError(t, err)
+		events = append(events, fmt.Sprintf("%d at %d", bid.Counted(eth.NoCap), at))
+	}
+}
+
+func TestABidStreamSendsEachWinnerUpToOneMoment(t *testing.T) {
+	type change struct {
+		from int
+		bid  *eth.SignedBuilderBid
+		err  error
+	}
+	one, two, three, cutOff := gloasBid(t, 1), gloasBid(t, 2), gloasBid(t, 3), auction.Refuse(auction.Unavailable, "cut off")
+	rising := []change{{-2000, one, nil}, {-100, two, nil}, {-99, three, nil}}
+	for name, c := range map[string]struct {
+		arrives int
+		changes []change
+		want    []string
+	}{
+		"a near relay":       {-997, rising, []string{"1 at -997", "2 at -100", "close 1000 at -100"}},
+		"a far relay":        {-911, rising, []string{"1 at -911", "2 at -100", "close 1000 at -100"}},
+		"a late handshake":   {-20, rising, []string{"2 at -20", "close 1000 at -20"}},
+		"no bid":             {-1000, nil, []string{"close 1000 at -100"}},
+		"a first bid":        {-1000, []change{{-505, one, nil}}, []string{"1 at -500", "close 1000 at -100"}},
+		"a cut that heals":   {-1000, []change{rising[0], {-800, nil, cutOff}, {-300, two, nil}}, []string{"1 at -1000", "2 at -300", "close 1000 at -100"}},
+		"a cut that lasts":   {-1000, []change{rising[0], {-800, nil, cutOff}}, []string{"1 at -1000", "close 1013unavailable at -100"}},
+		"a parent that goes": {-1000, []change{rising[0], {-800, nil, auction.ParentGone}}, []string{"1 at -1000", "close 1008abandoned_parent at -800"}},
+	} {
+		inSlot(t, c.arrives, func(t *testing.T) {
+			r := newGloasRelay(func(ms int) (*eth.SignedBuilderBid, error) {
+				for _, latest := range slices.Backward(c.changes) {
+					if latest.from <= ms {
+						return latest.bid, latest.err
+					}
+				}
+				return nil, nil
+			})
+			require.Equal(t, c.want, readAll(t, r.open(t)), name)
+		})
+	}
+}
+
+func TestABidStreamIsRefusedBeforeItOpens(t *testing.T) {
+	inSlot(t, -11_000, func(t *testing.T) {
+		r, auth, stranger := newGloasRelay(noBid), authFor("relay.test"), ethtest.Attributes(gloas, gloasSlot.Slot, gloasSlot.ParentHash, 1)
+		strangers := ethtest.RequestAuth(gloas, gloasSlot.Slot, 1, "relay.test")
+		for _, name := range []string{"Date-Milliseconds", "X-Timeout-Ms", "X-Request-Auth"} {
+			request := handshake(gloasSlot, auth, -11_000, 500)
+			request.Header.Del(name)
+			require.Contains(t, r.answer(t, request).RequireRefusal(t, http.StatusBadRequest, auction.Malformed), name)
+		}
+		require.Contains(t, r.answer(t, handshake(gloasSlot, auth, -11_000, 10_001)).RequireRefusal(t, http.StatusBadRequest, auction.Malformed), "at most 10000")
+		r.answer(t, handshake(gloasSlot, authFor("rival.test"), -11_000, 500)).RequireRefusal(t, http.StatusBadRequest, "wrong_request_auth")
+		r.answer(t, handshake(gloasSlot, ethtest.RequestAuth(gloas, 6, 0, "relay.test"), -11_000, 500)).RequireRefusal(t, http.StatusBadRequest, "wrong_request_auth")
+		r.answer(t, handshake(gloasSlot, strangers, -11_000, 500)).RequireRefusal(t, http.StatusUnauthorized, web.Unauthorized)
+		r.answer(t, handshake(stranger, strangers, -11_000, 500)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		r = newGloasRelay(func(int) (*eth.SignedBuilderBid, error) { return nil, auction.ParentGone })
+		r.answer(t, handshake(gloasSlot, auth, -11_000, 500)).RequireRefusal(t, http.StatusBadRequest, auction.ParentGone.Code)
+	})
+}
+
+func TestBidStreamsAreBoundedInNumberAndTime(t *testing.T) {
+	bid := gloasBid(t, 1)
+	inSlot(t, -1000, func(t *testing.T) {
+		r := newGloasRelay(func(int) (*eth.SignedBuilderBid, error) { return bid, nil })
+		for range 16 {
+			r.open(t) // and never read
+		}
+		r.answer(t, handshake(gloasSlot, authFor("relay.test"), -1000, 1000)).RequireRefusal(t, http.StatusTooManyRequests, auction.Overloaded)
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		require.Equal(t, []string{"1 at 1000", "close 1000 at 1000"}, readAll(t, r.open(t)))
+	})
+}
+
+func TestBidStreamsEndWithTheRelay(t *testing.T) {
+	inSlot(t, -1000, func(t *testing.T) {
+		r := newGloasRelay(noBid)
+		socket := r.open(t)
+		r.api.Close()
+		_, _, err := socket.Read(t.Context())
+		require.Error(t, err)
+		require.NotEqual(t, websocket.StatusNormalClosure, websocket.CloseStatus(err))
+		require.WithinDuration(t, intoSlot(-1000), time.Now(), 0)
+	})
+}
+
+func FuzzBidStreamHandshake(f *testing.F) {
+	good := handshake(gloasSlot, authFor("relay.test?headerDelay=5"), 0, 500).Header
+	f.Add(good.Get("X-Request-Auth"), good.Get("Date-Milliseconds"), "500", "headerDelay=9")
+	signed, _ := base64.StdEncoding.DecodeString(good.Get("X-Request-Auth"))
+	f.Fuzz(func(t *testing.T, auth, date, timeout, query string) {
+		r := newGloasRelay(func(int) (*eth.SignedBuilderBid, error) {
+			sent, _ := base64.StdEncoding.DecodeString(auth)
+			require.Equal(t, signed, sent, "only what the proposer signed reaches the auction")
+			return nil, auction.ParentGone
+		})
+		request := httptest.NewRequest(http.MethodGet, gloasPath("execution_payload_bid_stream", gloasSlot), nil)
+		request.URL.RawQuery, request.Header = query, http.Header{"X-Request-Auth": {auth}, "Date-Milliseconds": {date}, "X-Timeout-Ms": {timeout}}
+		require.Contains(t, []int{http.StatusBadRequest, http.StatusUnauthorized}, r.answer(t, request).Status)
+	})
+}

@@ -1,0 +1,98 @@
+package serve
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// wrongAuth refuses request auth that was made for another builder or slot.
+const wrongAuth auction.Code = "wrong_request_auth"
+
+// authenticate checks that a request's body holds proposer's auth for this network, or answers with the reason why not.
+func (a *API) authenticate(w http.ResponseWriter, r *http.Request, proposer auction.PublicKey, urgent bool, parse func(body []byte, isSSZ bool) (eth.RequestAuth, error)) (auth eth.RequestAuth, ok bool) {
+	body := web.NewBody(w, r, a.memory)
+	defer body.Release()
+	if !urgent {
+		body.Client.Standing = web.Unlikely
+	}
+	// Any known fork will do. Auth has one form, and Prysm and Commit-Boost call that Gloas whatever the slot's fork is.
+	err := web.RequireVersion(r)
+	if err == nil {
+		err = body.Open(maxAuthBytes, maxAuthBytes)
+	}
+	if err == nil {
+		err = a.mux.Decode(body, func(data []byte) (err error) {
+			if auth, err = parse(data, body.IsSSZ); err != nil {
+				return err
+			}
+			return a.checkAddressee(auth)
+		})
+	}
+	if err == nil {
+		err = a.checkSigner(body.Context(), body.Client, auth, proposer)
+	}
+	if err != nil {
+		a.mux.Refuse(body, a.mux.ReplyTo(err))
+	}
+	return auth, err == nil
+}
+
+// parseAuthFor reads the auth of a request for a slot's bid.
+func parseAuthFor(slot auction.Slot, data []byte, isSSZ bool) (eth.RequestAuth, error) {
+	auth, err := eth.ParseRequestAuth(data, isSSZ)
+	if err == nil && auth.Slot != slot {
+		err = auction.Refuse(wrongAuth, "the request auth is for slot %d, not %d", auth.Slot, slot)
+	}
+	return auth, err
+}
+
+// authenticateHandshake is authenticate for a websocket, whose request has no body.
+func (a *API) authenticateHandshake(r *http.Request, request bidRequest) (auth eth.RequestAuth, err error) {
+	const name = "X-Request-Auth"
+	data, err := base64.StdEncoding.DecodeString(r.Header.Get(name))
+	if err != nil || len(data) == 0 {
+		return auth, web.Invalid(name, errors.New("want the signed request auth's SSZ, in base64 with padding"))
+	}
+	if auth, err = parseAuthFor(request.key.Slot, data, true); err != nil {
+		return auth, err
+	}
+	if err = a.checkAddressee(auth); err != nil {
+		return auth, err
+	}
+	client := web.ClientOf(r)
+	if !a.signs.proposing.Contains(request.proposer) {
+		client.Standing = web.Unlikely
+	}
+	return auth, a.checkSigner(r.Context(), client, auth, request.proposer)
+}
+
+// checkAddressee refuses auth that is for another builder, or asks for what this network does not do.
+func (a *API) checkAddressee(auth eth.RequestAuth) error {
+	_, delays := delayIn(auth)
+	switch parameters := auth.Parameters(); {
+	case !slices.ContainsFunc(a.backend.URLs(), auth.Names):
+		return auction.Refuse(wrongAuth, "the request auth is for %.100q, which is none of this network's URLs %q", auth.Data, a.backend.URLs())
+	case strings.Contains(parameters, "delegate="):
+		return auction.Refuse(wrongAuth, "delegated request auth must be HOST?delegate=0xKEY&signature=0xSIGNATURE, in lower-case hex")
+	case parameters != "" && !delays:
+		return auction.Refuse(wrongAuth, "the request auth asks for %.100q, and this network honours no parameters but %s", parameters, delayParameter)
+	}
+	return nil
+}
+
+func (a *API) checkSigner(ctx context.Context, client web.Client, auth eth.RequestAuth, proposer auction.PublicKey) error {
+	return a.mux.Check(ctx, client, func() error {
+		if !auth.SignedBy(a.backend.Network(), proposer) {
+			return auction.Refuse(web.Unauthorized, "the request auth is not signed by %s, or by its delegate for slot %d", proposer, auth.Slot)
+		}
+		return nil
+	})
+}
