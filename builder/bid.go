@@ -90,7 +90,7 @@ type Bid struct {
 }
 
 // Cut divides a SubmitBlockRequest in SSZ into pieces, which may point into
-// it. fork is "electra", "fulu" or "gloas".
+// it. fork is "electra", "fulu", "gloas" or "heze".
 func Cut(fork string, submission []byte) ([]Piece, error) {
 	parsed, err := ssz.ParseFork(fork)
 	if err != nil {

@@ -23,7 +23,7 @@ import (
 )
 
 func TestEveryEncodingOfEveryForkArrivesWhole(t *testing.T) {
-	for _, fork := range []eth.Fork{eth.Electra, eth.Fulu, eth.Gloas} {
+	for fork := range eth.Forks() {
 		t.Run(fork.String(), func(t *testing.T) {
 			t.Parallel()
 			r := startRelay(t, networkIn(fork))

@@ -45,7 +45,7 @@ func (r *Relay) followed(slot auction.Slot, blockHash auction.Hash, err error) {
 func (r *Relay) publishAlone(job delivery.Publish) {
 	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
 	defer cancel()
-	verdict, detail := r.beacon.PublishBlock(ctx, job.Root, job.Block)
+	verdict, detail := r.beacon.PublishBlock(ctx, job.Slot, job.Root, job.Block)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if verdict != auction.Held {
 		r.log.Warn("no beacon node took a block", "slot", job.Slot, "root", job.Root.String(), "reason", detail)

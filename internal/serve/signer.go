@@ -27,9 +27,10 @@ type Signer struct {
 
 type signOnce = func() (*eth.SignedBuilderBid, error)
 
-// signing is all that a signed header depends on. Only the bid matters before Gloas.
+// signing is all that a signed header depends on. Only the bid and fork matter before Gloas.
 type signing struct {
 	bid        auction.Ref
+	fork       eth.Fork
 	builder    eth.OnChainBuilder
 	paymentCap eth.Gwei
 }
@@ -42,6 +43,7 @@ func NewSigner(config SignerConfig) *Signer {
 // Sign returns a bid's signed header.
 func (s *Signer) Sign(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 	c, key := &s.config, signing{bid: bid.Ref()}
+	key.fork, _ = c.Network.ForkAt(bid.Key.Slot) // which may be moved
 	sign := func() (*eth.SignedBuilderBid, error) { return eth.SignBid(c.Network, c.Key, bid) }
 	if c.Network.InGloas(bid.Key.Slot) {
 		header, err := eth.ParseHeader(bid)

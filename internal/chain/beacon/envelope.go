@@ -23,13 +23,14 @@ const (
 )
 
 // PublishBlock gives each node a Gloas block, which has no payload to give away. It returns Held as soon as one has the block.
-func (c *Client) PublishBlock(ctx context.Context, root auction.Hash, block []byte) (verdict auction.Verdict, detail string) {
-	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) { return n.give(ctx, root, block) })
+func (c *Client) PublishBlock(ctx context.Context, slot auction.Slot, root auction.Hash, block []byte) (verdict auction.Verdict, detail string) {
+	fork := c.network.Current().ForkIn(c.network.Epoch(slot))
+	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) { return n.give(ctx, fork, root, block) })
 }
 
 // give returns Held if the node has a Gloas block, and has not called it an equivocation.
-func (n *node) give(ctx context.Context, root auction.Hash, block []byte) (auction.Verdict, string) {
-	verdict, detail := n.publish(ctx, eth.Gloas, root, block)
+func (n *node) give(ctx context.Context, fork eth.Fork, root auction.Hash, block []byte) (auction.Verdict, string) {
+	verdict, detail := n.publish(ctx, fork, root, block)
 	if verdict == auction.Dropped {
 		verdict = auction.Unproven // it had no payload
 	}
@@ -78,7 +79,7 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 			return auction.Unreachable, "it has the envelope already"
 		}
 		if !voted || !n.hasJustShown(block.Root) {
-			if verdict, detail := n.give(ctx, block.Root, block.SSZ()); verdict != auction.Held && (verdict == auction.Unreachable || !voted || !n.holds(ctx, block.Root)) {
+			if verdict, detail := n.give(ctx, block.Fork, block.Root, block.SSZ()); verdict != auction.Held && (verdict == auction.Unreachable || !voted || !n.holds(ctx, block.Root)) {
 				return verdict, detail
 			}
 		}

@@ -3,6 +3,7 @@ package eth
 import (
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -51,6 +52,8 @@ type SignedBlock struct {
 	// One of these is set.
 	blinded *apielectra.SignedBlindedBeaconBlock
 	bid     *gloas.SignedExecutionPayloadBid
+	// header goes with bid.
+	header *phase0.BeaconBlockHeader
 }
 
 // Key returns the auction whose bid the block takes.

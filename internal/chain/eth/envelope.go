@@ -2,42 +2,79 @@ package eth
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/go-json-experiment/json"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/bls"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-// ParseBeaconBlock decodes a signed Gloas block.
+const (
+	signedBeaconBlock = "signed beacon block"
+	// messageAt is where a signed block or envelope has its message in SSZ: after that offset and the signature.
+	messageAt = 4 + bls.SignatureSize
+)
+
+// ParseBeaconBlock decodes a signed block from Gloas on, as the fork of its slot has it.
 func ParseBeaconBlock(network *Network, body []byte, isSSZ bool) (*SignedBlock, error) {
-	const what = "signed beacon block"
-	signed, encoded, err := decode[gloas.SignedBeaconBlock](what, body, isSSZ)
+	slot, err := BlockSlot(body, isSSZ)
+	if err != nil {
+		return nil, submission.Malformed(signedBeaconBlock, err)
+	}
+	fork, err := network.ForkOn(slot, Envelopes)
 	if err != nil {
 		return nil, err
 	}
-	block := signed.Message
-	bid := block.Body.SignedExecutionPayloadBid
-	b := &SignedBlock{
-		Slot:          auction.Slot(block.Slot),
-		ProposerIndex: uint64(block.ProposerIndex),
-		ParentRoot:    auction.Hash(block.ParentRoot),
-		ParentHash:    auction.Hash(bid.Message.ParentBlockHash),
-		BlockHash:     auction.Hash(bid.Message.BlockHash),
-		Seal:          sealOf(*bid.Message),
-		signature:     Signature(signed.Signature),
-		bid:           bid,
-		ssz:           encoded,
-	}
-	if b.Root, err = block.HashTreeRoot(); err != nil {
-		return nil, submission.Malformed(what, err)
-	}
-	if b.Fork, err = network.ForkOn(b.Slot, Envelopes); err != nil {
+	block, err := containers[fork].block(body, isSSZ)
+	if err != nil {
 		return nil, err
 	}
-	return b, nil
+	header, bid := block.header, block.bid.Message
+	if auction.Slot(header.Slot) != slot { // the library reads JSON names in any case
+		return nil, submission.Malformed(signedBeaconBlock, errors.New("it has two slots"))
+	}
+	if header.BodyRoot, err = ssz.HashTreeRoot(block.body); err != nil {
+		return nil, submission.Malformed(signedBeaconBlock, err)
+	}
+	return &SignedBlock{
+		Fork:          fork,
+		Slot:          slot,
+		ProposerIndex: uint64(header.ProposerIndex),
+		ParentRoot:    auction.Hash(header.ParentRoot),
+		ParentHash:    auction.Hash(bid.ParentBlockHash),
+		BlockHash:     auction.Hash(bid.BlockHash),
+		Root:          rootOf(&header),
+		Seal:          sealOf(*bid),
+		signature:     Signature(block.signature),
+		bid:           block.bid,
+		header:        &header,
+		ssz:           block.ssz,
+	}, nil
+}
+
+// BlockSlot reads only the slot of a signed block, which is in the same place in every fork.
+func BlockSlot(body []byte, isSSZ bool) (auction.Slot, error) {
+	if isSSZ {
+		if len(body) < messageAt+8 || binary.LittleEndian.Uint32(body) != messageAt {
+			return 0, errNotCanonical
+		}
+		return auction.Slot(binary.LittleEndian.Uint64(body[messageAt:])), nil
+	}
+	var signed struct {
+		Message struct {
+			Slot *uint64 `json:"slot,string"`
+		} `json:"message"`
+	}
+	if err := json.Unmarshal(body, &signed); err != nil || signed.Message.Slot == nil {
+		return 0, cmp.Or(err, errIncomplete)
+	}
+	return auction.Slot(*signed.Message.Slot), nil
 }
 
 func bidFits(bid *gloas.ExecutionPayloadBid, a *Attributes) bool {
@@ -60,24 +97,24 @@ func SignEnvelope(network *Network, key *SecretKey, block *SignedBlock, p payloa
 	if err != nil {
 		return nil, err
 	}
-	envelope := &gloas.ExecutionPayloadEnvelope{
-		Payload:               new(gloas.ExecutionPayload),
-		ExecutionRequests:     new(gloas.ExecutionRequests),
-		BuilderIndex:          block.bid.Message.BuilderIndex,
-		BeaconBlockRoot:       phase0.Root(block.Root),
-		ParentBeaconBlockRoot: phase0.Root(block.ParentRoot),
+	envelope := envelopeOf[Requests]{
+		Payload: new(gloas.ExecutionPayload), BuilderIndex: block.bid.Message.BuilderIndex,
+		BlockRoot: phase0.Root(block.Root), ParentRoot: phase0.Root(block.ParentRoot),
 	}
-	if err := cmp.Or(envelope.Payload.UnmarshalSSZ(b.Execution().Bytes()), envelope.ExecutionRequests.UnmarshalSSZ(b.Frame.Requests)); err != nil {
+	envelope.Requests, err = readRequests(block.Fork, func(into any) error { return unmarshalCanonical(b.Frame.Requests, into) })
+	if err := cmp.Or(err, envelope.Payload.UnmarshalSSZ(b.Execution().Bytes())); err != nil {
 		return nil, submission.Malformed("execution payload", err)
 	}
 	if hash := auction.Hash(envelope.Payload.BlockHash); hash != block.BlockHash {
 		return nil, auction.Refuse(auction.BlockMismatch, "the signed block is for block hash %s, not %s", block.BlockHash, hash)
 	}
-	signature := key.Sign(rootOf(envelope), network.BeaconBuilderDomain(block.Slot))
-	signed, err := ssz.MarshalSSZ(&gloas.SignedExecutionPayloadEnvelope{Message: envelope, Signature: phase0.BLSSignature(signature)})
+	message := containers[block.Fork].requests.envelope(envelope)
+	signature := key.Sign(rootOf(message), network.BeaconBuilderDomain(block.Slot))
+	encoded, err := ssz.MarshalSSZ(message)
 	if err != nil {
 		return nil, err
 	}
+	signed := submission.Rope{binary.LittleEndian.AppendUint32(nil, messageAt), signature[:], encoded}
 	_, proofs, blobs := submission.BlobColumns(b.Blobs)
-	return submission.Container(submission.Rope{signed}, proofs, blobs).Bytes(), nil
+	return submission.Container(signed, proofs, blobs).Bytes(), nil
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/attestantio/go-eth2-client/spec/electra"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -32,14 +30,9 @@ func newFixture(fork eth.Fork, transactionBytes, blobs int) *fixture {
 	network := ethtest.Network(fork, genesis, 12*time.Second)
 	attributes := ethtest.Attributes(network, 100, ethtest.Hash("parent", 0), proposerIndex)
 	bid := ethtest.NewBid(network, attributes, ethtest.Builder(0), auction.Wei(1e18))
-	bid.Requests = &gloas.ExecutionRequests{
-		Deposits:       []*electra.DepositRequest{{WithdrawalCredentials: make([]byte, 32), Amount: 32e9, Index: 5}},
-		Consolidations: []*electra.ConsolidationRequest{{SourceAddress: [20]byte{1}}, {SourceAddress: [20]byte{2}}},
-	}
+	bid.Requests = ethtest.Requests(fork)
 	if fork >= eth.Gloas {
 		bid.AccessListBytes = 3000
-		bid.Requests.BuilderDeposits = []*gloas.BuilderDepositRequest{{WithdrawalCredentials: make([]byte, 32), Amount: 1e9}}
-		bid.Requests.BuilderExits = []*gloas.BuilderExitRequest{{SourceAddress: [20]byte{3}}}
 	}
 	return &fixture{
 		fork:         fork,

@@ -6,7 +6,6 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -23,8 +22,7 @@ type Frame struct {
 	// Execution has the fields that every fork has, and SlotNumber the one that Gloas adds.
 	Execution  *deneb.ExecutionPayload
 	SlotNumber uint64
-	// Requests has none for builders before Gloas.
-	Requests *gloas.ExecutionRequests
+	Requests   *Requests
 }
 
 // ParseFrame accepts only the one encoding that SSZ would give the frame.

@@ -31,10 +31,16 @@ func (f *fixture) offer(tb testing.TB, s ethtest.Submission, paymentCap eth.Gwei
 
 // The envelope is decoded and hashed by go-eth2-client and go-ethereum.
 func TestBidBecomesAPublishableEnvelope(t *testing.T) {
+	for fork := eth.Gloas; fork.Known(); fork++ {
+		t.Run(fork.String(), func(t *testing.T) { bidBecomesAnEnvelope(t, fork) })
+	}
+}
+
+func bidBecomesAnEnvelope(t *testing.T, fork eth.Fork) {
 	for blobs, isSSZ := range map[int]bool{0: true, 2: false} {
-		f := newFixture(eth.Gloas, 200_000, blobs)
+		f := newFixture(fork, 200_000, blobs)
 		s := f.submit()
-		require.NoError(t, f.network.CheckPayment(eth.Gloas, s.Payload))
+		require.NoError(t, f.network.CheckPayment(fork, s.Payload))
 		bid, offered := f.offer(t, s, eth.NoCap, isSSZ)
 		require.Equal(t, s.Trace.Value, offered.Value())
 
@@ -50,7 +56,7 @@ func TestBidBecomesAPublishableEnvelope(t *testing.T) {
 
 		contents, err := eth.SignEnvelope(f.network, coop.Key, block, s.Payload)
 		require.NoError(t, err)
-		envelope, err := ethtest.ParseEnvelope(contents)
+		envelope, err := ethtest.ParseEnvelope(fork, contents)
 		require.NoError(t, err)
 		require.NoError(t, envelope.Check(f.network, signed, f.attributes, coop.Key.Public()))
 	}

@@ -68,7 +68,7 @@ func newBid(attributes *Attributes, registration Registration, p payload.Payload
 		o := newGloasOffer(frame, attributes.ParentRoot, registration, commitments)
 		offer, seal = o, sealOf(*o.Bid)
 	} else {
-		offer = newOffer(frame.header(transactionsRoot), commitments, narrowRequests(frame.Requests))
+		offer = newOffer(frame.header(transactionsRoot), commitments, frame.Requests.Electra())
 		seal = rootOf(offer)
 	}
 	encoded, err := ssz.MarshalSSZ(offer)
@@ -207,6 +207,10 @@ func signOffer(network *Network, bid *auction.Bid, sign func(*Header) (signed an
 	h, err := ParseHeader(bid)
 	if err != nil {
 		return nil, err
+	}
+	// A fork may have been moved since the bid was taken, or its relay's nodes may have missed one. Its payload would be invalid.
+	if fork, err := network.ForkAt(bid.Key.Slot); err != nil || fork != h.Fork {
+		return nil, auction.Refuse(auction.Unavailable, "the best bid was built for %s, which this relay's beacon nodes do not have slot %d in", h.Fork, bid.Key.Slot)
 	}
 	builderChecked := make(chan error, 1)
 	go func() { builderChecked <- h.trace.Verify(network) }()

@@ -36,7 +36,7 @@ func newGloasOffer(f *Frame, parentRoot auction.Hash, registration Registration,
 		GasLimit:              e.GasLimit,
 		Slot:                  phase0.Slot(f.Trace.Slot),
 		BlobKZGCommitments:    commitments,
-		ExecutionRequestsRoot: phase0.Root(rootOf(f.Requests)),
+		ExecutionRequestsRoot: phase0.Root(rootOf(f.requests())),
 	}}
 }
 

@@ -3,65 +3,55 @@ package eth
 import (
 	"errors"
 
-	"github.com/attestantio/go-eth2-client/spec/electra"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// From Gloas on SSZ sets no limit on a list, and the gossip rules do.
+// Requests holds the execution requests of any fork. The lists that a fork lacks are empty.
+type Requests = heze.ExecutionRequests
+
+// From Gloas on a list's limit is no part of its SSZ type.
 const (
 	maxWithdrawalRequests     = 16
 	maxConsolidationRequests  = 2
 	maxBuilderDepositRequests = 64
 	maxBuilderExitRequests    = 16
+	maxKeyRequests            = 1024
 )
 
 var errTooManyRequests = errors.New("a list of execution requests is over its limit")
 
 // readRequests has read decode a fork's own container of execution requests.
-func readRequests(fork Fork, read func(into any) error) (*gloas.ExecutionRequests, error) {
-	if fork < Gloas {
-		var r electra.ExecutionRequests
-		err := read(&r)
-		return WidenRequests(&r), err
+func readRequests(fork Fork, read func(into any) error) (*Requests, error) {
+	if !fork.Known() {
+		return nil, auction.Refuse(auction.UnknownFork, "unsupported %s", fork)
 	}
-	var r gloas.ExecutionRequests
-	err := read(&r)
+	r, err := containers[fork].requests.read(read)
 	if len(r.Withdrawals) > maxWithdrawalRequests || len(r.Consolidations) > maxConsolidationRequests ||
-		len(r.BuilderDeposits) > maxBuilderDepositRequests || len(r.BuilderExits) > maxBuilderExitRequests {
+		len(r.BuilderDeposits) > maxBuilderDepositRequests || len(r.BuilderExits) > maxBuilderExitRequests ||
+		len(r.ValidatorKeys) > maxKeyRequests || len(r.BuilderKeys) > maxKeyRequests {
 		err = errTooManyRequests
 	}
-	return &r, err
+	return r, err
 }
 
 // requests returns the execution requests in the container of the frame's fork.
-func (f *Frame) requests() any {
-	if f.Fork < Gloas {
-		return narrowRequests(f.Requests)
-	}
-	return f.Requests
-}
-
-// WidenRequests puts requests from before Gloas in that fork's container.
-func WidenRequests(r *electra.ExecutionRequests) *gloas.ExecutionRequests {
-	return &gloas.ExecutionRequests{Deposits: r.Deposits, Withdrawals: r.Withdrawals, Consolidations: r.Consolidations}
-}
-
-func narrowRequests(r *gloas.ExecutionRequests) *electra.ExecutionRequests {
-	return &electra.ExecutionRequests{Deposits: r.Deposits, Withdrawals: r.Withdrawals, Consolidations: r.Consolidations}
-}
+func (f *Frame) requests() any { return containers[f.Fork].requests.wrap(f.Requests) }
 
 // FlatRequests gives execution requests the form that EIP-7685 hashes: for each
 // type, its number followed by its requests.
-func FlatRequests(r *gloas.ExecutionRequests) [][]byte {
+func FlatRequests(r *Requests) [][]byte {
 	return [][]byte{
 		flatten(0, r.Deposits), flatten(1, r.Withdrawals), flatten(2, r.Consolidations), flatten(3, r.BuilderDeposits), flatten(4, r.BuilderExits),
+		flatten(5, r.ValidatorKeys), flatten(6, r.BuilderKeys),
 	}
 }
 
-func flatten[R interface{ MarshalSSZTo([]byte) ([]byte, error) }](requestType byte, requests []R) []byte {
+func flatten[R any](requestType byte, requests []*R) []byte {
 	flat := []byte{requestType}
 	for _, request := range requests {
-		flat, _ = request.MarshalSSZTo(flat) // decoding has checked the only length that could be wrong
+		encoded, _ := ssz.MarshalSSZ(request) // decoding has checked the lengths
+		flat = append(flat, encoded...)
 	}
 	return flat
 }

@@ -22,6 +22,7 @@ const (
 	Electra         = submission.Electra
 	Fulu            = submission.Fulu
 	Gloas           = submission.Gloas
+	Heze            = submission.Heze
 	Newest          = submission.Newest
 	SignedTraceSize = submission.SignedTraceSize
 	PrefixSize      = submission.PrefixSize

@@ -31,7 +31,7 @@ func foresee(t *testing.T, fork eth.Fork, body []byte, size int, valid ...payloa
 
 func TestForesightGivesThePayloadOfTheBytesOrFails(t *testing.T) {
 	const blobSize = 131072
-	for _, fork := range []eth.Fork{eth.Electra, eth.Fulu, eth.Gloas} {
+	for fork := range eth.Forks() {
 		network := ethtest.Network(fork, time.Unix(1_700_000_000, 0), 12*time.Second)
 		s := ethtest.NewBid(network, ethtest.Attributes(network, 7, auction.Hash{1}, 0), ethtest.Builder(0), auction.Wei(1e9)).Submit(ethtest.NewBody(fork, 1, 3000, 2))
 		body, blobs := s.SSZ(), s.Payload[len(s.Payload)-2:]

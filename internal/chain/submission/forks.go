@@ -17,6 +17,7 @@ const (
 	Electra Fork = 5
 	Fulu    Fork = 6
 	Gloas   Fork = 7
+	Heze    Fork = 8
 )
 
 // rules are what differs between forks. docs/dev/forks.md says how to add one.
@@ -34,6 +35,7 @@ var forks = [...]rules{
 	Electra: {name: "electra", proofsPerBlob: 1, execution: executionLayout, requestLists: 3, validation: 4},
 	Fulu:    {name: "fulu", proofsPerBlob: 128, execution: executionLayout, requestLists: 3, validation: 5},
 	Gloas:   {name: "gloas", proofsPerBlob: 128, execution: gloasLayout, requestLists: 5, validation: 6},
+	Heze:    {name: "heze", proofsPerBlob: 128, execution: gloasLayout, requestLists: 7, validation: 6},
 }
 
 // Newest is the last fork that this version serves.

@@ -37,6 +37,8 @@ func (p *Plan) newNetwork(genesis time.Time) *eth.Network {
 	return network
 }
 
+func (p *Plan) forkAt(slot auction.Slot) eth.Fork { return p.network.ForkIn(p.network.Epoch(slot)) }
+
 // digest is the chain's source of randomness.
 func (p *Plan) digest(labels ...any) auction.Hash {
 	return sha256.Sum256(fmt.Appendln(nil, p.seed, labels))

@@ -18,10 +18,11 @@ func (s *Server) publishEnvelope(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
 	arrived := history.Now()
 	var envelope *ethtest.Envelope
+	fork, _ := eth.ParseFork(r.Header.Get("Eth-Consensus-Version"))
 	if err == nil {
-		envelope, err = ethtest.ParseEnvelope(body)
+		envelope, err = ethtest.ParseEnvelope(fork, body)
 	}
-	if err != nil || r.Header.Get("Eth-Blob-Data-Included") != "true" || r.Header.Get("Eth-Consensus-Version") != eth.Gloas.String() {
+	if err != nil || r.Header.Get("Eth-Blob-Data-Included") != "true" || fork != s.plan.forkAt(auction.Slot(envelope.Message().Payload.SlotNumber)) {
 		writeError(w, http.StatusBadRequest, "cannot decode the envelope")
 		return
 	}
@@ -62,7 +63,7 @@ func (p *Plan) checkEnvelope(envelope *ethtest.Envelope, b *importedBlock) error
 	if bytes.HasPrefix(envelope.Message().Payload.ExtraData, []byte(InvalidExtraData)) {
 		return errInvalidPayload
 	}
-	return checkBlobs(eth.Gloas, b.Bid().Message.BlobKZGCommitments, envelope.Blobs, envelope.KZGProofs)
+	return checkBlobs(b.Fork(), b.Bid().Message.BlobKZGCommitments, envelope.Blobs, envelope.KZGProofs)
 }
 
 // getEnvelope answers in SSZ.
@@ -74,6 +75,6 @@ func (s *Server) getEnvelope(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusNotFound, "envelope not found")
 	} else {
 		w.Header().Set("Content-Type", sszType)
-		_, _ = w.Write(ethtest.Encode(b.envelope.SignedExecutionPayloadEnvelope, true))
+		_, _ = w.Write(ethtest.Encode(b.envelope.Signed, true))
 	}
 }

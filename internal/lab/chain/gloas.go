@@ -58,18 +58,18 @@ func (s *Server) greet(sub *subscriber) {
 
 func (s *Server) preferencesOf(chance proposal, st step) event {
 	proposer, root := int(chance.proposer), s.dependentRoot(s.plan.network.Epoch(chance.slot), st)
-	return preferencesEvent(ethtest.PreferencesOn(s.plan.network, chance.slot, proposer, root, ethtest.FeeRecipient(proposer)))
+	return s.preferencesEvent(ethtest.PreferencesOn(s.plan.network, chance.slot, proposer, root, ethtest.FeeRecipient(proposer)))
 }
 
-func preferencesEvent(signed *gloas.SignedProposerPreferences) event {
-	return event{preferencesTopic, object{"version": eth.Gloas, "data": signed}}
+func (s *Server) preferencesEvent(signed *gloas.SignedProposerPreferences) event {
+	return event{preferencesTopic, object{"version": s.plan.forkAt(auction.Slot(signed.Message.ProposalSlot)), "data": signed}}
 }
 
 // SendPreferences has the node pass on preferences besides those of the plan.
 func (s *Server) SendPreferences(signed *gloas.SignedProposerPreferences) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.broadcast([]event{preferencesEvent(signed)})
+	s.broadcast([]event{s.preferencesEvent(signed)})
 }
 
 // HoldPreferences keeps back a slot's planned preferences, which must not have been sent yet, until send is called.
@@ -103,9 +103,8 @@ func (p *Plan) GossipSlowly(block ethtest.BeaconBlock, takes time.Duration) {
 }
 
 // publishBeaconBlock records nothing, since a Gloas block gives away no payload.
-func (s *Server) publishBeaconBlock(w http.ResponseWriter, body []byte) {
-	block := ethtest.BeaconBlock{SignedBeaconBlock: new(gloas.SignedBeaconBlock)}
-	err := block.UnmarshalSSZ(body)
+func (s *Server) publishBeaconBlock(w http.ResponseWriter, fork eth.Fork, body []byte) {
+	block, err := ethtest.ParseBeaconBlock(fork, body)
 	if err == nil {
 		err = s.importBlock(block)
 	}
@@ -118,7 +117,7 @@ func (s *Server) publishBeaconBlock(w http.ResponseWriter, body []byte) {
 // importBlock takes a proposer's first valid block for a slot. A second only proves that it has equivocated.
 func (s *Server) importBlock(b ethtest.BeaconBlock) error {
 	slot, root := auction.Slot(b.Message.Slot), b.Root()
-	if err := s.plan.checkTiming(slot, eth.Gloas); err != nil {
+	if err := s.plan.checkTiming(slot, b.Fork()); err != nil {
 		return err
 	}
 	parent, known := s.plan.Slot(slot).Parent(b.Bid().ParentHash())

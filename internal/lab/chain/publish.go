@@ -31,7 +31,7 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
 	arrived := history.Now()
 	if fork, _ := eth.ParseFork(r.Header.Get("Eth-Consensus-Version")); err == nil && fork >= eth.Gloas {
-		s.publishBeaconBlock(w, body)
+		s.publishBeaconBlock(w, fork, body)
 		return
 	}
 	var contents *blockContents

@@ -22,7 +22,7 @@ import (
 type Script struct {
 	// SlotLength is a whole number of seconds, as block timestamps are.
 	SlotLength tomlfile.Duration `toml:"slot_length"`
-	// Fork is "electra", "fulu" or "gloas".
+	// Fork is "electra", "fulu", "gloas" or "heze".
 	Fork string `toml:"fork"`
 	// Mainnet gives the chain mainnet's genesis, versions and fork epochs, and starts it at the present slot.
 	// Only tests that play the clients themselves can use it, so no file can set it.
@@ -31,6 +31,8 @@ type Script struct {
 	FuluEpoch uint64 `toml:"fulu_epoch"`
 	// GloasEpoch, if set, changes fork from Fulu to Gloas then.
 	GloasEpoch uint64 `toml:"gloas_epoch"`
+	// HezeEpoch, if set, changes fork from Gloas to Heze then.
+	HezeEpoch uint64 `toml:"heze_epoch"`
 	// UnknownForkEpoch, if set, has the nodes announce Izar, which relays do not serve. The chain itself does not change.
 	UnknownForkEpoch uint64 `toml:"unknown_fork_epoch"`
 	// StakeETH, if set, is what the on-chain builder has beyond the 1 ETH that it cannot bid. The chain then keeps its
@@ -136,7 +138,7 @@ func (s Script) WithDefaults() Script {
 
 // forkEpochs returns when each of the chain's forks starts.
 func (s Script) forkEpochs() map[eth.Fork]uint64 {
-	epochs := map[eth.Fork]uint64{eth.Electra: 0, eth.Fulu: s.FuluEpoch, eth.Gloas: s.GloasEpoch}
+	epochs := map[eth.Fork]uint64{eth.Electra: 0, eth.Fulu: s.FuluEpoch, eth.Gloas: s.GloasEpoch, eth.Heze: s.HezeEpoch}
 	named, _ := eth.ParseFork(s.Fork)
 	for fork := eth.Newest; fork > named && epochs[fork] == 0; fork-- {
 		delete(epochs, fork)
@@ -164,9 +166,12 @@ func (s Script) Validate() error {
 		}
 	}
 	require(slot > 0 && slot%time.Second == 0, "slot_length must be a whole number of seconds, not %s", s.SlotLength)
-	require(s.Fork == "electra" || s.Fork == "fulu" || s.Fork == "gloas", `fork must be "electra", "fulu" or "gloas", not %q`, s.Fork)
+	fork, _ := eth.ParseFork(s.Fork)
+	require(fork.Known() && s.Fork == fork.String(), `fork must be "electra", "fulu", "gloas" or "heze", not %q`, s.Fork)
 	require(s.GloasEpoch == 0 || s.Fork == "fulu" && s.GloasEpoch >= s.FuluEpoch, `gloas_epoch needs fork = "fulu", and must not come before fulu_epoch`)
-	require(s.FuluEpoch == 0 || s.Fork != "gloas", `fulu_epoch cannot go with fork = "gloas"`)
+	require(s.FuluEpoch == 0 || fork < eth.Gloas, "fulu_epoch cannot go with fork = %q", s.Fork)
+	require(s.HezeEpoch == 0 || (fork == eth.Gloas || s.GloasEpoch > 0) && s.HezeEpoch >= s.GloasEpoch,
+		`heze_epoch needs fork = "gloas" or a gloas_epoch, and must not come before that`)
 	require(s.StakeETH == 0 || s.StakeETH > 0 && s.StakeETH <= 1e6 && s.HasGloas(), "stake_eth must be from 0 to 1000000, and needs a chain with Gloas")
 	require(s.Validators >= 2, "validators must be at least 2, not %d", s.Validators)
 	require(headAfter > 0 && headAfter <= slot/2, "head_after must lie in the first half of a slot, not at %s", s.HeadAfter)

@@ -173,6 +173,9 @@ func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey
 	if network.InGloas(slot) {
 		intent.Value, intent.AccessListBytes = wholeGwei(intent.Value), r.config.Traffic.AccessListBytes
 	}
+	if fork, _ := network.ForkAt(slot); fork >= eth.Heze && slot%2 == 0 { // the others have seven empty lists
+		intent.Requests = ethtest.Requests(fork)
+	}
 	if recipient, listed := recipients[intent.Attributes.Proposer]; listed {
 		intent.FeeRecipient = recipient
 	}

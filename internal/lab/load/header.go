@@ -80,11 +80,11 @@ func (c *relayClient) getHeader(ctx context.Context, ask headerRequest) *headerR
 		header:  http.Header{"Accept": {accept(!ask.json)}},
 		timeout: headerTimeout,
 	}
-	if c.network.InGloas(parent.Slot) {
+	if fork, _ := c.network.ForkAt(parent.Slot); fork >= eth.Gloas {
 		r.path = fmt.Sprintf("/eth/v1/builder/execution_payload_bid/%d/%s/%s/%s", parent.Slot, parent.ParentHash, parent.ParentRoot, parent.Proposer)
 		r.body = bytes.NewReader(c.auth(authKey{parent.Slot, parent.ProposerIndex, ask.json}))
 		r.header.Set("Content-Type", mediaType(!ask.json))
-		r.header.Set(versionHeader, eth.Gloas.String())
+		r.header.Set(versionHeader, fork.String())
 	}
 	if ask.dated {
 		h.record.Date = history.At(ask.due.Truncate(time.Millisecond))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
@@ -105,7 +106,7 @@ func Load(nameOrPath string, overrides ...string) (*Scenario, error) {
 		files = append(files, file)
 	}
 	s.Chain = s.Chain.WithDefaults()
-	if s.Chain.Fork == "gloas" && !files[builtIn:].Set("chain.slot_length") {
+	if fork, _ := eth.ParseFork(s.Chain.Fork); fork >= eth.Gloas && !files[builtIn:].Set("chain.slot_length") {
 		s.Chain.SlotLength.Duration = lengthInGloas(s.Chain.SlotLength.Duration)
 	}
 	if err := s.validate(files); err != nil {

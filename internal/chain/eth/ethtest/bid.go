@@ -8,7 +8,6 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/capella"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -34,7 +33,7 @@ type Bid struct {
 	// ExtraData, if set, replaces the usual.
 	ExtraData string
 	// Requests may be nil.
-	Requests *gloas.ExecutionRequests
+	Requests *eth.Requests
 	// Payment, if set, ends the block in place of a transfer of Value to FeeRecipient.
 	Payment payload.Piece
 	// AccessListBytes is about how long the access list is, from Gloas on.
@@ -63,7 +62,7 @@ func (b Bid) Sign(digest Digest) Signed {
 	a := b.Attributes
 	frame := eth.Frame{Fork: must(b.Network.ForkAt(a.Slot)), SlotNumber: uint64(a.Slot), Execution: b.execution(digest), Requests: b.Requests}
 	if frame.Requests == nil {
-		frame.Requests = &gloas.ExecutionRequests{}
+		frame.Requests = &eth.Requests{}
 	}
 	if b.Payment.Data == nil {
 		b.Payment = Payment(b.FeeRecipient, b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce = uint64(a.Slot) })

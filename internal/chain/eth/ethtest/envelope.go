@@ -6,35 +6,53 @@ import (
 
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/heze"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // Envelope is a payload as a beacon node receives it from Gloas on. Like Published,
 // it is decoded and hashed by the libraries alone.
 type Envelope struct {
-	apigloas.SignedExecutionPayloadEnvelopeContents
+	// Signed is the signed envelope, in its fork's container.
+	Signed    any
+	KZGProofs []deneb.KZGProof
+	Blobs     []deneb.Blob
+
+	message   *EnvelopeMessage
+	signature phase0.BLSSignature
+	// These are in their fork's containers, for hashing.
+	ownMessage, ownRequests any
 }
 
 // ParseEnvelope decodes the SSZ body of a request to publish an envelope with its blobs.
-func ParseEnvelope(encoded []byte) (*Envelope, error) {
-	e := new(Envelope)
-	return e, e.UnmarshalSSZ(encoded)
+func ParseEnvelope(fork eth.Fork, encoded []byte) (*Envelope, error) {
+	if fork >= eth.Heze {
+		return parseHezeEnvelope(encoded)
+	}
+	var contents apigloas.SignedExecutionPayloadEnvelopeContents
+	if err := contents.UnmarshalSSZ(encoded); err != nil {
+		return nil, err
+	}
+	signed := contents.SignedExecutionPayloadEnvelope
+	m := signed.Message
+	return &Envelope{
+		Signed: signed, KZGProofs: contents.KZGProofs, Blobs: contents.Blobs, signature: signed.Signature, ownMessage: m, ownRequests: m.ExecutionRequests,
+		message: &EnvelopeMessage{m.Payload, heze.FromGloas(m.ExecutionRequests), m.BuilderIndex, m.BeaconBlockRoot, m.ParentBeaconBlockRoot},
+	}, nil
 }
 
 // Message returns what the builder signed.
-func (e *Envelope) Message() *gloas.ExecutionPayloadEnvelope {
-	return e.SignedExecutionPayloadEnvelope.Message
-}
+func (e *Envelope) Message() *EnvelopeMessage { return e.message }
 
 // Check makes the checks of verify_execution_payload_envelope, and counts the blobs and proofs. It does not verify the proofs.
 func (e *Envelope) Check(network *eth.Network, block BeaconBlock, a *eth.Attributes, builder auction.PublicKey) error {
 	message, bid := e.Message(), block.Bid().Message
-	root, rootErr := message.HashTreeRoot()
-	requestsRoot, requestsErr := message.ExecutionRequests.HashTreeRoot()
-	signature := eth.Signature(e.SignedExecutionPayloadEnvelope.Signature)
+	root, rootErr := ssz.HashTreeRoot(e.ownMessage)
+	requestsRoot, requestsErr := ssz.HashTreeRoot(e.ownRequests)
+	signature := eth.Signature(e.signature)
 	switch p, blobs := message.Payload, len(bid.BlobKZGCommitments); {
 	case rootErr != nil || requestsErr != nil:
 		return errors.Join(rootErr, requestsErr)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/heze"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -119,12 +120,17 @@ func (b PayloadBid) Check(network *eth.Network, a *eth.Attributes, builder aucti
 	return nil
 }
 
-// BeaconBlock is a signed Gloas block. Tests may change it and call Sign again.
-type BeaconBlock struct{ *gloas.SignedBeaconBlock }
+// BeaconBlock is a signed block from Gloas on. Tests may change it and call Sign again.
+// In Heze it is still held in Gloas's container, and is encoded and hashed in Heze's.
+type BeaconBlock struct {
+	*gloas.SignedBeaconBlock
+	// hezeRequests, in Heze, stands in for the body's ParentExecutionRequests.
+	hezeRequests *heze.ExecutionRequests
+}
 
 // SignBlock wraps the bid in a block, and signs that with the key of Validator(ProposerIndex).
 func (b PayloadBid) SignBlock(network *eth.Network, attributes *eth.Attributes) BeaconBlock {
-	block := BeaconBlock{&gloas.SignedBeaconBlock{Message: &gloas.BeaconBlock{
+	block := BeaconBlock{SignedBeaconBlock: &gloas.SignedBeaconBlock{Message: &gloas.BeaconBlock{
 		Slot:          phase0.Slot(attributes.Slot),
 		ProposerIndex: phase0.ValidatorIndex(attributes.ProposerIndex),
 		ParentRoot:    phase0.Root(attributes.ParentRoot),
@@ -135,6 +141,9 @@ func (b PayloadBid) SignBlock(network *eth.Network, attributes *eth.Attributes) 
 			ParentExecutionRequests:   &gloas.ExecutionRequests{},
 		},
 	}}}
+	if fork, _ := network.ForkAt(attributes.Slot); fork >= eth.Heze {
+		block.hezeRequests = new(heze.ExecutionRequests)
+	}
 	block.Sign(network, Validator(int(attributes.ProposerIndex)))
 	return block
 }
@@ -145,16 +154,29 @@ func (b BeaconBlock) Sign(network *eth.Network, key *eth.SecretKey) {
 }
 
 // Root returns the beacon block root.
-func (b BeaconBlock) Root() auction.Hash { return must(b.Message.HashTreeRoot()) }
+func (b BeaconBlock) Root() auction.Hash {
+	if b.Fork() >= eth.Heze {
+		return must(ssz.HashTreeRoot(b.inHeze().Message))
+	}
+	return must(b.Message.HashTreeRoot())
+}
 
 // Bid returns the bid that the block takes.
 func (b BeaconBlock) Bid() PayloadBid { return PayloadBid{b.Message.Body.SignedExecutionPayloadBid} }
 
 // SSZ returns the body of a request to the beacon blocks endpoint.
-func (b BeaconBlock) SSZ() []byte { return must(b.MarshalSSZ()) }
+func (b BeaconBlock) SSZ() []byte {
+	if b.Fork() >= eth.Heze {
+		return Encode(b.inHeze(), true)
+	}
+	return must(b.MarshalSSZ())
+}
 
 // JSON returns the body of a request to the beacon blocks endpoint.
 func (b BeaconBlock) JSON() []byte {
+	if b.Fork() >= eth.Heze {
+		return b.hezeJSON()
+	}
 	decoded := new(gloas.SignedBeaconBlock) // which has empty lists for nil ones
 	_ = decoded.UnmarshalSSZ(b.SSZ())
 	return must(decoded.MarshalJSON())

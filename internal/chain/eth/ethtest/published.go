@@ -7,12 +7,12 @@ import (
 
 	apifulu "github.com/attestantio/go-eth2-client/api/v1/fulu"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/heze"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -71,10 +71,10 @@ func (p *Published) Check(network *eth.Network, a *eth.Attributes) error {
 	case len(p.Contents.Blobs) != blobs || len(p.Contents.KZGProofs) != proofs:
 		return fmt.Errorf("block has %d commitments, %d blobs and %d proofs", blobs, len(p.Contents.Blobs), len(p.Contents.KZGProofs))
 	}
-	return checkExecution(executableData(body.ExecutionPayload), body.BlobKZGCommitments, eth.WidenRequests(body.ExecutionRequests), a)
+	return checkExecution(executableData(body.ExecutionPayload), body.BlobKZGCommitments, heze.FromElectra(body.ExecutionRequests), a)
 }
 
-func checkExecution(data engine.ExecutableData, commitments []deneb.KZGCommitment, requests *gloas.ExecutionRequests, a *eth.Attributes) error {
+func checkExecution(data engine.ExecutableData, commitments []deneb.KZGCommitment, requests *eth.Requests, a *eth.Attributes) error {
 	versionedHashes := make([]common.Hash, len(commitments))
 	for i, commitment := range commitments {
 		versionedHashes[i] = common.Hash(eth.VersionedHash(commitment[:]))

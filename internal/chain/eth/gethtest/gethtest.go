@@ -8,7 +8,6 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/consensus"
@@ -139,7 +138,7 @@ func execute(tb testing.TB, c chain, world *state.StateDB, header *types.Header,
 
 func sign(tb testing.TB, bid ethtest.Bid, fork eth.Fork, block *types.Block, transactions []payload.Piece) ethtest.Submission {
 	tb.Helper()
-	frame := eth.Frame{Fork: fork, SlotNumber: uint64(bid.Attributes.Slot), Requests: &gloas.ExecutionRequests{}, Execution: &deneb.ExecutionPayload{
+	frame := eth.Frame{Fork: fork, SlotNumber: uint64(bid.Attributes.Slot), Requests: &eth.Requests{}, Execution: &deneb.ExecutionPayload{
 		ParentHash: phase0.Hash32(block.ParentHash()), FeeRecipient: bellatrix.ExecutionAddress(block.Coinbase()), StateRoot: phase0.Root(block.Root()),
 		ReceiptsRoot: phase0.Root(block.ReceiptHash()), LogsBloom: block.Bloom(), PrevRandao: block.MixDigest(), BlockNumber: block.NumberU64(),
 		GasLimit: block.GasLimit(), GasUsed: block.GasUsed(), Timestamp: block.Time(), BaseFeePerGas: uint256.MustFromBig(block.BaseFee()),

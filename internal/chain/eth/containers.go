@@ -1,0 +1,91 @@
+package eth
+
+import (
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+)
+
+// containers is the half of the fork table that needs Ethereum's libraries. Package submission has the other.
+var containers = [Newest + 1]struct {
+	requests requestsType
+	// block is nil for a fork with blinded blocks.
+	block func(body []byte, isSSZ bool) (*beaconBlock, error)
+}{
+	Electra: {requests: electraRequests},
+	Fulu:    {requests: electraRequests},
+	Gloas:   {requests: gloasRequests, block: decodeGloasBlock},
+	Heze:    {requests: hezeRequests, block: decodeHezeBlock},
+}
+
+// requestsType is a fork's own container of execution requests, and of what holds them.
+type requestsType interface {
+	read(decode func(into any) error) (*Requests, error)
+	wrap(r *Requests) any
+	envelope(e envelopeOf[Requests]) any
+}
+
+var (
+	electraRequests = requestsOf[electra.ExecutionRequests]{heze.FromElectra, (*Requests).Electra}
+	gloasRequests   = requestsOf[gloas.ExecutionRequests]{heze.FromGloas, (*Requests).Gloas}
+	hezeRequests    = requestsOf[Requests]{unchanged, unchanged}
+)
+
+func unchanged(r *Requests) *Requests { return r }
+
+type requestsOf[R any] struct {
+	widen  func(*R) *Requests
+	narrow func(*Requests) *R
+}
+
+func (t requestsOf[R]) read(decode func(into any) error) (*Requests, error) {
+	r := new(R)
+	err := decode(r)
+	return t.widen(r), err
+}
+
+func (t requestsOf[R]) wrap(r *Requests) any { return t.narrow(r) }
+
+func (t requestsOf[R]) envelope(e envelopeOf[Requests]) any {
+	return &envelopeOf[R]{e.Payload, t.narrow(e.Requests), e.BuilderIndex, e.BlockRoot, e.ParentRoot}
+}
+
+// envelopeOf is an ExecutionPayloadEnvelope, in which only the requests differ between forks.
+type envelopeOf[R any] struct {
+	Payload      *gloas.ExecutionPayload `ssz-index:"0"`
+	Requests     *R                      `ssz-index:"1"`
+	BuilderIndex gloas.BuilderIndex      `ssz-index:"2"`
+	BlockRoot    phase0.Root             `ssz-index:"3"`
+	ParentRoot   phase0.Root             `ssz-index:"4"`
+}
+
+// beaconBlock is what a relay reads of any fork's block. The header's body root is not filled in.
+type beaconBlock struct {
+	header    phase0.BeaconBlockHeader
+	body      any
+	bid       *gloas.SignedExecutionPayloadBid
+	signature phase0.BLSSignature
+	ssz       []byte
+}
+
+func decodeGloasBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
+	signed, encoded, err := decode[gloas.SignedBeaconBlock](signedBeaconBlock, body, isSSZ)
+	if err != nil {
+		return nil, err
+	}
+	m := signed.Message
+	header := phase0.BeaconBlockHeader{Slot: m.Slot, ProposerIndex: m.ProposerIndex, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot}
+	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded}, nil
+}
+
+func decodeHezeBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
+	signed, encoded, err := decode[heze.SignedBeaconBlock](signedBeaconBlock, body, isSSZ)
+	if err != nil {
+		return nil, err
+	}
+	m := signed.Message
+	header := phase0.BeaconBlockHeader{Slot: m.Slot, ProposerIndex: m.ProposerIndex, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot}
+	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded}, nil
+}

@@ -1,0 +1,34 @@
+package ethtest
+
+import (
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+)
+
+// Requests returns some execution requests, with each type that Gloas and Heze add if the fork has it.
+func Requests(fork eth.Fork) *eth.Requests {
+	r := &eth.Requests{
+		Deposits:       []*electra.DepositRequest{{WithdrawalCredentials: make([]byte, 32), Amount: 32e9, Index: 5}},
+		Consolidations: []*electra.ConsolidationRequest{{SourceAddress: [20]byte{1}}, {SourceAddress: [20]byte{2}}},
+	}
+	if fork >= eth.Gloas {
+		r.BuilderDeposits = []*gloas.BuilderDepositRequest{{WithdrawalCredentials: make([]byte, 32), Amount: 1e9}}
+		r.BuilderExits = []*gloas.BuilderExitRequest{{SourceAddress: [20]byte{3}}}
+	}
+	if fork >= eth.Heze {
+		source := random("key requests", 0)
+		field := func(size int) []byte {
+			data := make([]byte, size)
+			must(source.Read(data))
+			return data
+		}
+		for range 2 {
+			r.ValidatorKeys = append(r.ValidatorKeys, &heze.ValidatorKeyRequest{SourceAddress: field(20), Validator: field(48), Data: field(80), SweepThreshold: 300})
+		}
+		r.BuilderKeys = []*heze.BuilderKeyRequest{{SourceAddress: field(20), Builder: field(48), Data: field(40)}}
+	}
+	return r
+}
