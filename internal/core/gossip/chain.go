@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -239,6 +240,9 @@ func (g *Gossip) Choose(key auction.Key) Choice {
 		c.Standing = tips.Disputed
 	}
 	if c.Auction = g.window.Find(c.Key); c.Auction != nil && g.catchingUp(c.Auction) {
+		c.Standing = tips.Disputed
+	}
+	if c.Standing == tips.Live && len(rivals) > 1 && g.undercuts(cmp.Or(c.Auction, &window.Auction{Key: c.Key}), fresh) {
 		c.Standing = tips.Disputed
 	}
 	return c

@@ -59,7 +59,7 @@ type Valid struct {
 	Opening *auction.Opening
 }
 
-// Vote says that the sender's register is at least as high as a bid.
+// Vote says that the sender's register is at least as high as a bid, and that it backs the bid's attributes.
 type Vote struct {
 	Asked Stamp
 	ID    auction.Hash

@@ -13,7 +13,13 @@ import (
 // forReplication implements replication.Node.
 type forReplication struct{ n *Node }
 
-func (v forReplication) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
+func (v forReplication) Vote(key auction.Key) bool {
+	if !v.n.gossip.Backs(key) || !v.n.vote(key.Slot) {
+		return false
+	}
+	v.n.gossip.Back(key)
+	return true
+}
 
 // WhyNotAcknowledge is never final, since the bid is stored and wins if the quorum comes round.
 func (v forReplication) WhyNotAcknowledge(key auction.Key) *auction.Refusal {

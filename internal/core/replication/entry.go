@@ -170,6 +170,9 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	case x.saved:
 		r.copyToTheRest(x, 0)
 		return true
+	case durable && r.node.WhyNotAcknowledge(x.Bid.Key) != nil:
+		r.Refuse(x.request, r.node.WhyNotAcknowledge(x.Bid.Key)) // its votes will not come
+		return true
 	case durable && !r.Due(x.votesDue):
 		return false
 	case beaten && !durable:

@@ -75,8 +75,8 @@ type Node interface {
 	Merge(bid *auction.Bid, visibleAt time.Duration)
 	// Withdrawn hears of a staged bid that this relay does not vouch for.
 	Withdrawn(*auction.Bid)
-	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
-	Vote(auction.Slot) bool
+	// Vote reports whether this relay may vote in an auction, and if so notes that it has.
+	Vote(auction.Key) bool
 	// WhyNotAcknowledge says why a bid that has been saved in an auction would not be served.
 	WhyNotAcknowledge(auction.Key) *auction.Refusal
 }
@@ -126,6 +126,7 @@ func (r *Replicator) Receive(from host.Route, m message.Message) {
 
 // Tick tries again whatever is late.
 func (r *Replicator) Tick() {
+	r.PayVotes()
 	r.tickReplications()
 	r.tickWrites()
 }

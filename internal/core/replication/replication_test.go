@@ -49,7 +49,7 @@ func (*relay) Withdrawn(*auction.Bid) {}
 
 func (*relay) WhyNotAcknowledge(auction.Key) *auction.Refusal { return nil }
 
-func (*relay) Vote(auction.Slot) bool { return true }
+func (*relay) Vote(auction.Key) bool { return true }
 
 func (r *relay) Merge(bid *auction.Bid, visibleAt time.Duration) {
 	r.visibleAt = append(r.visibleAt, visibleAt)

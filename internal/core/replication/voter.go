@@ -129,11 +129,11 @@ func (r *Replicator) mergeIfStored(f *facts) {
 	}
 }
 
-// PayVotes votes for each bid that its register has caught up with.
+// PayVotes votes for each bid that its register has caught up with, in the auctions that it may vote in.
 func (r *Replicator) PayVotes() {
 	r.owed = slices.DeleteFunc(r.owed, func(owed owedVote) bool {
 		bid := owed.facts.bid
-		if bid.Rank.Beats(r.storedRank(bid.Key)) || !r.node.Vote(bid.Key.Slot) {
+		if bid.Rank.Beats(r.storedRank(bid.Key)) || !r.node.Vote(bid.Key) {
 			return r.Now-owed.heardAt > host.VoteLifetime
 		}
 		r.Send(owed.to, &message.Vote{Asked: owed.asked, ID: bid.ID, Durable: owed.facts.durable})

@@ -20,6 +20,8 @@ type Tip struct {
 	Missed auction.Slot
 	// Words are in order of key.
 	Words []auction.Word
+	// Backed are the auctions in which the voter has voted, and that it has never known a quorum to announce.
+	Backed []auction.Key
 }
 
 func (t *Tip) on(key auction.Key) auction.Word { return auction.WordOn(t.Words, key) }

@@ -68,6 +68,7 @@ func (t *Table) Observe(view auction.FeedView, wall time.Duration) (reorged *Tip
 	before := t.own
 	t.heard.Missed, t.heard.Words = view.Missed, view.Words
 	t.reviseOwn(wall, false)
+	t.settle(wall)
 	turned := func(w auction.Word) bool { return before.doubts(w.Key) != t.own.doubts(w.Key) }
 	if tip := t.tipOf(t.self); tip != nil && t.speaks && slices.ContainsFunc(t.own.Words, turned) {
 		return new(*tip)
@@ -94,9 +95,11 @@ func (t *Table) Merge(tip Tip, wall time.Duration) bool {
 	*held = tip
 	if tip.Voter == t.self {
 		t.own.Words, t.own.Version = revise(tip.Words, t.own.Words, t.oldest), tip.Version+runGap
+		t.heard.Backed = union(t.heard.Backed, tip.Backed)
 		t.reviseOwn(wall, true)
 	}
 	t.index()
+	t.settle(wall)
 	return true
 }
 
@@ -199,16 +202,20 @@ func (t *Table) Judge(key auction.Key, fresh Fresh) Standing {
 	if !fresh.Since(t.VouchedAt(key)) {
 		return Unvouched
 	}
-	// A fresh region with no witness has no majority of them. In any other, a voter that is silent may be one.
-	witness := func(voter roster.RelayID) bool { return mayHaveSeen(t.tipOf(voter)) }
-	mayBeMost := func(region roster.Region) bool {
-		return (t.roster.Count(region, witness) > 0 || !fresh.Since(fresh.Region(region))) &&
-			t.roster.MostVoters(region, func(voter roster.RelayID) bool { return witness(voter) || !fresh.Since(t.heardAt(voter)) })
-	}
-	if t.roster.MostRegions(mayBeMost) || mayHaveSeen(&t.own) {
+	if t.mayBeQuorum(mayHaveSeen, fresh) || mayHaveSeen(&t.own) {
 		return Disputed
 	}
 	return Live
+}
+
+// mayBeQuorum reports whether a quorum's tips may meet a condition. A fresh region with
+// no witness has no majority of them. In any other, a voter that is silent may be one.
+func (t *Table) mayBeQuorum(meets func(*Tip) bool, fresh Fresh) bool {
+	witness := func(voter roster.RelayID) bool { return meets(t.tipOf(voter)) }
+	return t.roster.MostRegions(func(region roster.Region) bool {
+		return (t.roster.Count(region, witness) > 0 || !fresh.Since(fresh.Region(region))) &&
+			t.roster.MostVoters(region, func(voter roster.RelayID) bool { return witness(voter) || !fresh.Since(t.heardAt(voter)) })
+	})
 }
 
 // Announces reports whether this relay's own feed has an auction live.

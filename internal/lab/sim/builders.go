@@ -32,6 +32,7 @@ type bid struct {
 	sender    string
 	network   uint64
 	wholeBody bool
+	namesRoot bool
 	// Transactions with one ID are the same piece. cut is the payload, once it has been needed.
 	transactions []traffic.Tx
 	blobs        []auction.Hash
@@ -142,12 +143,16 @@ func (w *world) offer(b *bid, r *relay) {
 	p := r.process
 	b.entry = r
 	w.logf("%v is offered %v", r, b)
+	var root auction.Hash
+	if b.namesRoot {
+		root = w.chain.on[b.Key].named
+	}
 	bidder := &request{what: "bid"}
 	bidder.upload = func(job admission.Validate) { p.upload(job, b) }
 	bidder.answered = func(a host.Answer) { w.checkBidAnswer(p, b, a) }
 	p.ask(bidder, func(request host.RequestID) node.Event {
 		return node.Offer{
-			Request: request, Key: b.Key.Bare(), Rank: b.Rank, Sender: b.sender, Network: b.network,
+			Request: request, Key: b.Key.Bare(), Rank: b.Rank, ParentRoot: root, Sender: b.sender, Network: b.network,
 			Listed: b.builder != unlistedBuilder && b.builder < madeUpBuilders, Authenticated: !b.wholeBody,
 		}
 	})
@@ -183,7 +188,7 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 		wei, builder, flaw = wei*1000, honestBuilders+w.random.IntN(hostileBuilders), pick(w.dice, flaws...)
 	}
 	b := w.newBid(key, wei, builder)
-	b.flaw, b.wholeBody = flaw, w.chance(0.2)
+	b.flaw, b.wholeBody, b.namesRoot = flaw, w.chance(0.2), builder%2 == 1
 	b.fill(pick(w.dice, sharedBytes, sharedBytes, payloadBytes))
 	if w.chance(0.3) {
 		b.blobs = []auction.Hash{blobOf(slot, w.random.IntN(2)).Name}

@@ -26,6 +26,14 @@ var replicationMutants = []mutant{
 		"r.copyTo(upload, holders, true)", "r.copyTo(upload, holders, false)\nr.learn(upload.Bid, r.stamps.Vouch(upload.Bid).Valid)",
 	},
 	{
+		"a vote waits for the voter's own node", Attributes, "node/replication.go",
+		"!v.n.gossip.Backs(key) || ", "",
+	},
+	{
+		"a bid on a minority's attributes is not undercut", Fresh, "node/replication.go",
+		"v.n.gossip.Back(key)", "",
+	},
+	{
 		"a vote expires", Fresh, "host/votes.go",
 		"return voted && now-at < VoteLifetime", "return voted && at <= now",
 	},

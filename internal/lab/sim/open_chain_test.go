@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,34 +8,74 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
-func TestABidThatIsSavedBeforeAQuorumAnnouncesOtherAttributesIsServed(t *testing.T) {
-	var breach error
+// misleadTokyoFirst has Tokyo's nodes announce wrong attributes while all others are silent.
+func (s story) misleadTokyoFirst() (right, wrong auction.Key) {
+	s.runUntil(s.slotStart(1) - time.Second)
+	right = s.newKey(2)
+	s.announce(right, only())
+	wrong, _ = s.mislead(in(tokyo), 2)
+	s.runFor(50 * ms)
+	return right, wrong
+}
+
+func TestNoBidIsAcknowledgedOnAttributesThatSlowerNodesGoOnToContradict(t *testing.T) {
 	tell(t, func(s story) {
-		right := s.newKey(1)
-		s.announce(right, only())
-		wrong, _ := s.mislead(in(tokyo), 1)
+		right, wrong := s.misleadTokyoFirst()
+		s.after(700*ms, func() { s.announce(right, in(tokyo).others) })
+		high := s.newBid(wrong, 9, 1)
+		s.offer(high, s.follower(tokyo))
+		s.runFor(1200 * ms)
+		require.True(t, s.stored(high))
+		if high.acked() {
+			s.violate(Attributes, "%v was acknowledged, though most nodes were working and had not announced it", high)
+		}
+		require.Same(t, gossip.AheadOfQuorum, high.refusal)
+		s.allServe(s.save(right, 5, usEast))
+	})
+}
+
+func TestABidIsAcknowledgedAsSoonAsSlowerNodesAgree(t *testing.T) {
+	tell(t, func(s story) {
+		s.runFor(staleLimit)
+		key := s.newKey(2)
+		s.announce(key, in(tokyo))
+		agreeAt := s.now + 500*ms
+		s.at(agreeAt, func() { s.announce(key, in(tokyo).others) })
 		s.runFor(50 * ms)
-		high := s.save(wrong, 9, tokyo)
+		require.InDelta(t, agreeAt+100*ms, s.save(key, 9, tokyo).ackedAt, float64(100*ms))
+	})
+}
+
+func TestNoLowerBidIsServedThanOneThatWasSavedWhileMostNodesWereSilent(t *testing.T) {
+	tell(t, func(s story) {
+		right, wrong := s.misleadTokyoFirst()
+		s.save(wrong, 9, tokyo)
 		s.announce(right, in(tokyo).others)
 		s.runFor(50 * ms)
 		s.save(right, 5, usEast)
 		s.runFor(staleLimit)
-		if served := s.header(s.follower(usEast), right).Bid; served != nil && high.Rank.Beats(&served.Rank) {
-			breach = errors.New("a lower bid is served for the slot and parent of an acknowledged one")
-		}
+		s.refuses(s.follower(usEast), right, auction.Unavailable)
+		stopping(crash).strike(s.world, in(usEast, usWest, euWest), 50*ms)
+		s.runFor(staleLimit + 200*ms)
+		s.refuses(s.follower(usEast), right, auction.Unavailable)
+		higher := s.save(right, 10, usEast)
+		s.runFor(staleLimit)
+		s.allServe(higher)
 	})
-	knownbug.Expect(t, "C6", breach)
 }
 
 // bidOnANewRoot offers a low bid in Tokyo, whose nodes have yet to announce its root. The others' do so a while after the bid.
-func (s story) bidOnANewRoot(announcedAfter time.Duration) *bid {
+func (s story) bidOnANewRoot(announcedAfter time.Duration, namesRoot bool) *bid {
 	before := s.open(1)
 	s.save(before, 9, usEast)
 	s.runFor(staleLimit)
 	after := s.rivalOf(before)
 	b := s.newBid(after, 5, 1)
+	b.namesRoot = namesRoot
 	s.after(staleLimit+announcedAfter, func() { s.announce(after, in(tokyo).others) })
 	s.runFor(staleLimit)
 	s.offer(b, s.follower(tokyo))
@@ -45,7 +84,7 @@ func (s story) bidOnANewRoot(announcedAfter time.Duration) *bid {
 }
 
 func TestTheOnlyBidOnANewRootIsNotOutbid(t *testing.T) {
-	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(-25*ms).acked()) })
+	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(-25*ms, false).acked()) })
 }
 
 // A quorum's nodes still announce the old root.
@@ -75,13 +114,23 @@ func TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid(t *testing.T) {
 }
 
 func TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid(t *testing.T) {
-	var breach error
+	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(250*ms, true).acked()) })
+}
+
+func TestABidOnARootThatNoNodeAnnouncesIsNotOutbid(t *testing.T) {
+	tell(t, func(s story) { require.Equal(t, auction.UnknownParent, s.bidOnANewRoot(time.Hour, true).refusal.Code) })
+}
+
+func TestABidThatNamesItsRootIsOutbidAtOnce(t *testing.T) {
 	tell(t, func(s story) {
-		if b := s.bidOnANewRoot(300 * ms); b.refusal != nil && b.refusal.Code == auction.Outbid {
-			breach = errors.New("it was called outbid by the old root's bid")
-		}
+		key := s.open(1)
+		s.save(key, 9, usEast)
+		s.runFor(staleLimit)
+		b := s.newBid(key, 5, 1)
+		b.namesRoot = true
+		s.offer(b, s.follower(tokyo))
+		require.Same(t, replication.Outbid, b.refusal)
 	})
-	knownbug.Expect(t, "C7", breach)
 }
 
 func TestAnAuctionThatIsAnnouncedWhileEveryRelayIsDownTakesBids(t *testing.T) {

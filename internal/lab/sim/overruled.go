@@ -26,3 +26,31 @@ func (w *world) checkNotOverruled(p *process, b *bid) {
 		w.violate(Attributes, "%v acknowledged %v, though a quorum announces other attributes", p, b)
 	}
 }
+
+// unquorate returns the acknowledged bids for a key's slot and parent whose attributes no quorum has ever announced.
+// It leaves out those that a reorg has touched, and in Gloas, where a proposer names its root, those on another root.
+func (w *world) unquorate(key auction.Key) (bids []*bid) {
+	for _, rival := range w.rivals(key) {
+		sameParent := !w.inGloas(key.Slot) || w.chain.on[rival].named == w.chain.on[key].named
+		if rival != key && sameParent && !w.ledger.reorged[rival] && !w.underSomeRoster(only(w.ledger.announcers[rival]...), most) {
+			bids = append(bids, w.ledger.byKey[rival]...)
+		}
+	}
+	return slices.DeleteFunc(bids, func(b *bid) bool { return !b.acked() })
+}
+
+// checkNotUndercut holds P2 across the attributes of one parent.
+func (w *world) checkNotUndercut(p *process, key auction.Key, served *bid) {
+	for _, b := range w.unquorate(key) {
+		if w.count("checked: a bid on a minority's attributes"); b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
+			w.violate(Fresh, "%v served %v, but %v was acknowledged on other attributes %v earlier", p, served, b, w.now-b.ackedAt)
+		}
+	}
+}
+
+// hasNoTrueAnswer reports whether any header from an auction would fail checkNotUndercut.
+func (w *world) hasNoTrueAnswer(key auction.Key) bool {
+	return slices.ContainsFunc(w.unquorate(key), func(high *bid) bool {
+		return !slices.ContainsFunc(w.ledger.byKey[key], func(b *bid) bool { return b.ackedAt <= w.now-settleTime && b.Rank.Beats(&high.Rank) })
+	})
+}

@@ -121,11 +121,11 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 }
 
 // checkOutbid demands a better bid on the same attributes. An unread bid does not show its own,
-// so any may do if the relay had no cause to expect those: its feed lacks them, and most regions' have.
+// so any with the root that it names may do if the relay had no cause to expect those: its feed lacks them, and most regions' have.
 func (w *world) checkOutbid(p *process, b *bid) {
 	keys := []auction.Key{b.Key}
 	if _, live := p.view.liveSince[b.Key]; (!live || !p.view.said[b.Key]) && !w.settledOn(p, b.Key) || w.ledger.reorged[b.Key] {
-		keys = w.rivals(b.Key)
+		keys = slices.DeleteFunc(w.rivals(b.Key), func(k auction.Key) bool { return b.namesRoot && w.chain.on[k].named != w.chain.on[b.Key].named })
 	}
 	for _, key := range keys {
 		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool { return w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
@@ -271,6 +271,9 @@ func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 		if b.Key == owed && b.ackedAt <= w.now-staleLimit && (served == nil || b.Rank.Beats(&served.Rank)) {
 			w.violate(Fresh, "%v served %v, but %v was acknowledged %v earlier", p, served, b, w.now-b.ackedAt)
 		}
+	}
+	if len(rivals) > 1 && owed != key {
+		w.checkNotUndercut(p, owed, served)
 	}
 	if served == nil {
 		return

@@ -124,6 +124,9 @@ func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Ref
 	if strings.Contains(refusal.Detail, "too few voters can write") && w.excuses("a header, as voters' disks were stuck", !w.isQuorum(writes)) {
 		return
 	}
+	if strings.Contains(refusal.Detail, "beacon nodes disagree") && w.excuses("a header, as a higher bid was acknowledged on other attributes", slices.ContainsFunc(w.rivals(key), w.hasNoTrueAnswer)) {
+		return
+	}
 	if !w.excuses("a refusal by a steady quorum, as feeds may disagree", w.mayBeDisputed(p, key)) {
 		w.violate(Available, "%v refused %s with a steady quorum in reach: %v", p, describeKey(key), refusal)
 	}

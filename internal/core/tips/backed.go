@@ -1,0 +1,43 @@
+package tips
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// While most beacon nodes are down or silent, bids are acknowledged on the word of the few that are left, and
+// a quorum's may later contradict it. Each voter's tip says where it has voted in that way, so every fresh relay knows.
+
+// Back notes that this voter is about to vote in an auction.
+func (t *Table) Back(key auction.Key, wall time.Duration) {
+	if !slices.Contains(t.heard.Backed, key) && !t.QuorumAnnounces(key) {
+		t.heard.Backed = union(t.heard.Backed, []auction.Key{key})
+		t.reviseOwn(wall, true)
+	}
+}
+
+// settle takes back the note of each auction that a quorum announces, or that is over.
+func (t *Table) settle(wall time.Duration) {
+	settled := func(key auction.Key) bool { return key.Slot < t.oldest || t.QuorumAnnounces(key) }
+	if slices.ContainsFunc(t.heard.Backed, settled) {
+		t.heard.Backed = slices.DeleteFunc(slices.Clone(t.heard.Backed), settled)
+		t.reviseOwn(wall, true)
+	}
+}
+
+// MayBeBacked reports whether a bid may have been acknowledged in an auction that no quorum has announced.
+func (t *Table) MayBeBacked(key auction.Key, fresh Fresh) bool {
+	backs := func(tip *Tip) bool { return slices.Contains(tip.Backed, key) }
+	return t.any(backs) && t.mayBeQuorum(backs, fresh)
+}
+
+// AnnouncesParent reports whether this relay's own feed has a key's slot and parent live, under any attributes.
+func (t *Table) AnnouncesParent(key auction.Key) bool { return t.own.onParent(key, isLive) }
+
+func union(a, b []auction.Key) []auction.Key {
+	keys := slices.Concat(a, b)
+	slices.SortFunc(keys, auction.Key.Compare)
+	return slices.Compact(keys)
+}
