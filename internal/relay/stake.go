@@ -1,10 +1,14 @@
 package relay
 
 import (
+	"context"
 	"path/filepath"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/records/stakebook"
@@ -24,4 +28,17 @@ func (r *Relay) openTreasury() (err error) {
 // PaymentTerms implements ingest.Backend.
 func (r *Relay) PaymentTerms(slot auction.Slot, proposer auction.PublicKey) *eth.PaymentTerms {
 	return r.treasury.Terms(slot, proposer)
+}
+
+func (r *Relay) gossipBids(ctx context.Context) {
+	crier := onchain.Crier{
+		Accounts: r.treasury.Accounts, Now: r.networkTime, Monotonic: sinceBoot, RosterOf: r.rosterOf,
+		Serves: r.Serves, Header: r.Header, Publish: r.beacon.PublishBid, Log: r.log,
+	}
+	crier.Run(ctx)
+}
+
+func (r *Relay) rosterOf(slot auction.Slot) (members *roster.Roster) {
+	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { members = l.Serving(slot) })
+	return members
 }

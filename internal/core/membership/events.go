@@ -111,6 +111,14 @@ func (l *Epochs) receive(received node.Received) {
 // the slots before it: it holds their bids, and refuses to auction them.
 func (l *Epochs) serving(slot auction.Slot) *epoch { return cmp.Or(l.ownerOf(slot), l.list[0]) }
 
+// Serving returns the roster under which this relay serves a slot, or nil if it does not.
+func (l *Epochs) Serving(slot auction.Slot) *roster.Roster {
+	if t := l.ownerOf(slot); t != nil && t.node != nil {
+		return t.Members
+	}
+	return nil
+}
+
 // NextWake returns the monotonic time at which a Tick is next due. Any event may move it.
 func (l *Epochs) NextWake() time.Duration {
 	wake := l.nextInquiry

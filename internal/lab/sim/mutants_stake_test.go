@@ -10,4 +10,9 @@ var stakeMutants = []mutant{
 	{"unread blocks stop the stake", OneLoss, "stake/stake.go", "book.Audited < a.Unread {", "book.Audited > a.Unread && a.Unread > 0 {"},
 	{"unread blocks are not audited", OneLoss, "stake/stake.go", "a.Unread, found = oldest, Book{Missed: found.Missed}", "a.Unread = oldest"},
 	{"a resume accepts no later miss", OneLoss, "stake/stake.go", "Resumed: a.Book.Missed}", "Resumed: a.Book.Missed + 8}"},
+	{"a turn to gossip has one owner", BidLimit, "stake/turns.go", "ownerOf(o.Roster, o.Slot, turn) == t.self", "ownerOf(o.Roster, o.Slot, turn) <= t.self"},
+	{"a turn to gossip is taken once", BidLimit, "stake/turns.go", "come > t.taken[o.Topic].turns", "come > 0"},
+	{"a relay that has just started gossips nothing", BidLimit, "stake/turns.go", "o.Uptime < t.slotDuration*3/2 || ", ""},
+	{"debts lower the limit on gossip", BidLimit, "stake/turns.go", "(a.Balance - min(a.Balance, a.Owed)) / ether", "a.Balance / ether"},
+	{"the reserve counts towards the limit on gossip", Gossiped, "stake/turns.go", "(a.Balance - min(a.Balance, a.Owed)) / ether", "a.Free() / ether"},
 }

@@ -96,7 +96,7 @@ func seedsFor(property Property) (first, every int) {
 		return 4, raceEvery
 	case Fair:
 		return 2, floodEvery
-	case Covered, OneLoss:
+	case Covered, OneLoss, BidLimit, Gossiped:
 		return 1, gloasEvery
 	default:
 		return 0, 1

@@ -166,6 +166,9 @@ func (s *stakeWorld) proposeOn(parent *beaconBlock) {
 		if account.Admit(k.book, b.BuiltOn, value, maxStakeBid) == nil {
 			b.Builder, b.Value, b.revealed = ourIndex, value, b.revealed && !s.chance(s.missRate)
 			s.checkStakeBid(b, account)
+			if s.slot%3 == 0 {
+				s.gossipOn(b, account)
+			}
 		}
 	}
 	if b.Builder == ourIndex && !b.revealed && s.chance(0.3) {

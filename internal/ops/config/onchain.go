@@ -27,6 +27,14 @@ type OnChainBuilder struct {
 	// Wallet and MaxStakeBid turn on bids from the stake, for blocks that pay the wallet.
 	Wallet      *Address `toml:"wallet,omitempty"`
 	MaxStakeBid *Ether   `toml:"max_stake_bid_eth,omitempty"`
+	// GossipBids is true unless set. Without it only proposers that list a relay see the stake's bids.
+	GossipBids *bool `toml:"gossip_bids,omitempty"`
+}
+
+// GossipsBids reports whether bids from the stake are offered on the gossip network too.
+func (r *Roster) GossipsBids() bool {
+	b := r.OnChainBuilder
+	return b != nil && b.Wallet != nil && (b.GossipBids == nil || *b.GossipBids)
 }
 
 // Stake returns the wallet and the limit for one bid, or zeros if the network bids no stake.

@@ -63,11 +63,12 @@ type Accounts struct {
 
 // audit is one auction's. Its account is set before done is closed.
 type audit struct {
-	key     auction.Key
-	root    auction.Hash
-	opened  time.Time
-	done    chan struct{}
-	account *stake.Account
+	key      auction.Key
+	root     auction.Hash
+	proposer auction.PublicKey
+	opened   time.Time
+	done     chan struct{}
+	account  *stake.Account
 }
 
 // NewAccounts also answers peers that ask for one.
@@ -88,7 +89,7 @@ func (a *Accounts) Open(opening auction.Opening) {
 	if err != nil || a.id.Key == nil || !a.id.Network.InGloas(opening.Key.Slot) {
 		return
 	}
-	au := &audit{key: opening.Key, root: attributes.ParentRoot, opened: time.Now(), done: make(chan struct{})}
+	au := &audit{key: opening.Key, root: attributes.ParentRoot, proposer: attributes.Proposer, opened: time.Now(), done: make(chan struct{})}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.audits, func(key auction.Key, _ *audit) bool { return key.Slot+keptSlots < au.key.Slot })

@@ -1,0 +1,81 @@
+package onchain
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+)
+
+// cryEvery is how often a relay looks for its turn, and winnerPatience how long it then waits to be sure of the winner.
+const cryEvery, winnerPatience = 20 * time.Millisecond, 200 * time.Millisecond
+
+// Crier offers the best bid on the gossip network, for proposers that list no builder.
+type Crier struct {
+	Accounts *Accounts
+	// Now is network time, and Monotonic keeps counting through pauses.
+	Now       func() time.Time
+	Monotonic func() time.Duration
+	// RosterOf returns the roster that serves a slot, or nil if this relay is not in it.
+	RosterOf func(auction.Slot) *roster.Roster
+	// Serves reports whether an auction is the one on sale.
+	Serves func(auction.Key) bool
+	// Header is what a proposer would call, so a gossiped bid keeps every promise that a served one does.
+	Header  func(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
+	Publish func(context.Context, *eth.SignedBuilderBid) error
+	Log     *slog.Logger
+}
+
+// Run takes this relay's turns until ctx ends.
+func (c *Crier) Run(ctx context.Context) {
+	id := c.Accounts.id
+	turns, started := stake.NewTurns(c.Accounts.self, id.Network.SlotDuration), c.Monotonic()
+	untilSlot := func(au *audit) time.Duration { return id.Network.SlotStart(au.key.Slot).Sub(c.Now()) }
+	occasion := func(au *audit) stake.Occasion {
+		return stake.Occasion{
+			Topic:  stake.Topic{Slot: au.key.Slot, Parent: au.key.Parent, ParentRoot: au.root},
+			Roster: c.RosterOf(au.key.Slot), Account: *au.account, UntilSlot: untilSlot(au), Uptime: c.Monotonic() - started,
+		}
+	}
+	var posts sync.WaitGroup
+	defer posts.Wait()
+	for range wait.Every(ctx, cryEvery) {
+		if !id.Roster().GossipsBids() {
+			continue
+		}
+		for _, au := range c.Accounts.find(func(au *audit) bool { return au.account != nil }) {
+			if !turns.InSeason(untilSlot(&au)) || !c.Serves(au.key) || !turns.Has(occasion(&au)) {
+				continue
+			}
+			// Only a served bid shows that this relay has the slot's true roster, so the occasion is read again.
+			if bid := c.stakedWinner(ctx, &au); bid != nil && turns.Take(occasion(&au), eth.InGwei(bid.Trace.Value)) {
+				posts.Go(func() { c.publish(ctx, bid) })
+			}
+		}
+	}
+}
+
+// stakedWinner returns nil if the best bid pays its proposer itself. That proposer has sent a cap, and so lists the network.
+func (c *Crier) stakedWinner(ctx context.Context, au *audit) *eth.SignedBuilderBid {
+	ctx, cancel := context.WithTimeout(ctx, winnerPatience)
+	defer cancel()
+	if bid, err := c.Header(ctx, au.key.Bare(), &au.root, au.proposer, time.Time{}); err == nil && bid != nil && bid.Staked {
+		return bid
+	}
+	return nil
+}
+
+func (c *Crier) publish(ctx context.Context, bid *eth.SignedBuilderBid) {
+	log := c.Log.With("slot", bid.Trace.Slot, "block", bid.Trace.BlockHash.String(), "gwei", eth.InGwei(bid.Trace.Value))
+	if err := c.Publish(ctx, bid); err != nil {
+		log.Info("no beacon node gossiped a bid", "reason", err)
+	} else {
+		log.Info("bid gossiped")
+	}
+}
