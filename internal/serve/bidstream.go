@@ -43,10 +43,10 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), max(s.last.Sub(a.backend.Now()), 0)+streamOvertime)
+	ctx, cancel := context.WithTimeout(r.Context(), max(s.left(), 0)+streamOvertime)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()
-	first := s.look(ctx, earliest(a.backend.Now(), s.last))
+	first := s.look(ctx, s.left() <= 0)
 	if first.err != nil {
 		return first.err
 	} else if first.bid == nil && !a.signs.proposing.Contains(s.proposer) { // anybody can sign auth for a key of their own
@@ -96,20 +96,28 @@ type sight struct {
 	isLast bool
 }
 
-func (s *bidStream) look(ctx context.Context, moment time.Time) sight {
-	bid, err := s.backend.NextHeader(ctx, s.key, s.parentRoot, s.proposer, moment, s.sent, moment.Equal(s.last))
-	return sight{bid, err, moment.Equal(s.last)}
+// look names a date only for the last moment, since relays must agree on a date's winner, which can take time.
+func (s *bidStream) look(ctx context.Context, isLast bool) sight {
+	var asOf time.Time
+	if isLast {
+		asOf = s.last
+	}
+	bid, err := s.backend.NextHeader(ctx, s.key, s.parentRoot, s.proposer, asOf, s.sent, isLast)
+	return sight{bid, err, isLast}
 }
 
-// lookAgain gives up on an earlier moment when the last one comes, or a wait for proof would make that late too.
+// lookAgain gives up on an earlier moment when the last one comes, or that would be late too.
 func (s *bidStream) lookAgain(ctx context.Context) sight {
-	if left := s.last.Sub(s.backend.Now()); left > 0 {
-		early, cancel := context.WithTimeout(ctx, left)
-		defer cancel()
-		return s.look(early, s.last.Add(-left))
+	left := s.left()
+	if left <= 0 {
+		return s.look(ctx, true)
 	}
-	return s.look(ctx, s.last)
+	early, cancel := context.WithTimeout(ctx, left)
+	defer cancel()
+	return s.look(early, false)
 }
+
+func (s *bidStream) left() time.Duration { return s.last.Sub(s.backend.Now()) }
 
 // run sends each new winner. It ends normally only if the proposer holds the winner as of the last moment.
 func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight) (websocket.StatusCode, auction.Code) {
@@ -121,7 +129,7 @@ func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight)
 		} else if seen.isLast {
 			return websocket.StatusNormalClosure, ""
 		}
-		if seen.isLast || !wait.For(ctx, min(streamStep, s.last.Sub(s.backend.Now()))) {
+		if seen.isLast || !wait.For(ctx, min(streamStep, s.left())) {
 			break
 		}
 	}

@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -43,7 +44,7 @@ func (*gloasRelay) SetPaymentCap(context.Context, auction.Slot, auction.PublicKe
 func newGloasRelay(winner func(ms int) (*eth.SignedBuilderBid, error)) *gloasRelay {
 	r := &gloasRelay{mux: webtest.NewMux()}
 	r.header = func(_ auction.Key, _ auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
-		return winner(int(asOf.Sub(intoSlot(0)).Milliseconds()))
+		return winner(int(cmp.Or(asOf, time.Now()).Sub(intoSlot(0)).Milliseconds()))
 	}
 	r.api = serve.New(r.mux, r)
 	r.api.Opened(gloasSlot.Opening())

@@ -36,6 +36,10 @@ func ask(relay string, ms int, kind history.AskKind, served history.Rank) histor
 	return history.Ask{Call: call(relay, ms, ms+5, history.OK), Key: key, Kind: kind, Served: served, ServedParent: key.Parent}
 }
 
+func gossiped(served history.Rank) history.Offer {
+	return history.Offer{At: at(0), Key: key, Served: served, Gossip: &history.Gossip{Limit: 1}}
+}
+
 func faulty(kind history.FaultKind, from, to int, relays ...string) history.Fault {
 	return history.Fault{Kind: kind, Start: at(from), End: at(to), Relays: relays}
 }
@@ -172,6 +176,11 @@ var doctored = []struct {
 		twin.Root = other
 		h.Add(history.Signing{At: at(0), Block: twin}, history.Publication{At: at(300), Region: "A", Block: twin})
 	}},
+	{"a streamed bid with a flaw", "P3-offer", adding(history.Offer{At: at(0), Key: key, Served: high, Flaw: "bad signature"})},
+	{"a streamed bid that nobody sent", "P3-offer", adding(history.Offer{At: at(0), Key: key, Served: rank(3)})},
+	{"a stale streamed bid", "P3-offer", adding(history.Offer{Since: at(-400), At: at(0), Key: key, Served: low})},
+	{"too many gossiped bids", "gossip-limit", adding(gossiped(low), gossiped(high))},
+	{"one bid gossiped twice", "", adding(gossiped(low), gossiped(low))},
 	{"a bad signature", "well-formed", func(h *record) { h.Asks[2].Outcome = history.BadAnswer }},
 }
 

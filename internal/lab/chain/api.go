@@ -47,6 +47,7 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("POST /eth/v1/beacon/states/{state}/builders", s.postBuilders)
 	mux.HandleFunc("GET /eth/v1/config/deposit_contract", s.getDepositContract)
 	mux.HandleFunc("POST /deposit", s.postDeposit)
+	mux.HandleFunc("POST /eth/v1/beacon/execution_payload_bids", s.publishBid)
 	mux.HandleFunc("POST /eth/v1/beacon/execution_payload_envelopes", s.publishEnvelope)
 	mux.HandleFunc("GET /eth/v1/beacon/execution_payload_envelopes/{id}", s.getEnvelope)
 	return mux

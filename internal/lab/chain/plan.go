@@ -27,6 +27,7 @@ type Plan struct {
 	checked    checkedBlocks
 	gossiped   gossipedBlocks
 	builder    builder
+	market     market
 	// servers are those of this process, which hear of each other's Gloas blocks.
 	servers []*Server
 }

@@ -35,6 +35,7 @@ var promises = []struct {
 	{"P3", "only the requested, live parent is served", []rule{
 		{"right_parent", "headers are well formed and on the requested parent", rightParent},
 		{"really_offered", "every header and top bid is a valid bid of that auction", reallyOffered},
+		{"sound_offers", "every streamed or gossiped bid is a valid bid of that auction", soundOffers},
 		{"abandoned_refused", "requests on an abandoned parent are refused", abandonedRefused},
 	}},
 	{"P4", "a signed header's payload is delivered", []rule{
@@ -42,6 +43,7 @@ var promises = []struct {
 		{"revealed", "a block seen on the chain gets its envelope within 1 s", revealed},
 		{"exact_payload", "the payload is the one that was bid", exactPayload},
 		{"stake_repaid", "the stake owes no more than its blocks paid, unless a fault explains it", stakeRepaid},
+		{"gossip_limit", "relays together gossip no more bids than the builder may", gossipLimit},
 		{"stake_stops", "no stake is bid after a loss, until an operator resumes", stakeStops},
 	}},
 	{"P5", "every relay names the same winner, promptly", []rule{

@@ -119,6 +119,11 @@ var convictions = []struct {
 	name, rule string
 	doctor     edit
 }{
+	{"a streamed bid with a flaw", "sound_offers", add(streamed(251, 30, "bad signature"))},
+	{"a streamed bid that nobody sent", "sound_offers", add(streamed(251, 99, ""))},
+	{"a stale streamed bid", "sound_offers", add(streamed(251, 20, ""))},
+	{"too many gossiped bids", "gossip_limit", add(gossiped(20, 1), gossiped(30, 1))},
+	{"no envelope for a gossiped bid", "revealed", both(noEnvelope, func(h *history.History) { h.Asks = nil; h.Add(gossiped(30, 1)) })},
 	{"stake underpaid", "stake_repaid", add(debt(0, 29))},
 	{"stake lost with no fault", "stake_repaid", both(noEnvelope, add(debt(0, 0)))},
 	{"stake lost for a block that a relay was sent", "stake_repaid", both(sentInVain, add(debt(0, 0)))},

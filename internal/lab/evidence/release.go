@@ -38,6 +38,9 @@ func indexReleases(h *history.History) map[uint64]*Release {
 			of(ask.Slot).served[ask.Served.BlockHash] = true
 		}
 	}
+	for _, offer := range h.Offers {
+		of(offer.Slot).served[offer.Served.BlockHash] = true
+	}
 	return releases
 }
 

@@ -154,7 +154,15 @@ type Ask struct {
 	Served Rank `json:"served,omitzero"`
 	// ServedParent is the parent hash inside the answer, never copied from the request.
 	ServedParent Hash `json:"served_parent,omitzero"`
+	// Form says how it asked, if not plainly.
+	Form string `json:"form,omitempty"`
+	// Early is when an answered request left, if it asked to wait for a later moment. Date, Due and Sent
+	// are then that moment, so that its answer must be as fresh and as prompt as one to a request sent then.
+	Early Time `json:"early,omitzero"`
 }
+
+// Left returns when the request's first byte left.
+func (a *Ask) Left() Time { return cmp.Or(a.Early, a.Sent) }
 
 // Ping is a status request sent beside a header request in the burst. It shows
 // what the machines and the network take when the relay has nothing to do.
@@ -185,7 +193,7 @@ type Signing struct {
 	At Time `json:"at"`
 	Block
 	Parent Hash `json:"parent"`
-	// Relay served the header.
+	// Relay served the header. It is empty for a bid from the gossip network.
 	Relay string `json:"relay,omitempty"`
 	// Invalid says what is deliberately wrong with the block, if anything.
 	Invalid string `json:"invalid,omitempty"`

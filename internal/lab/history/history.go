@@ -8,6 +8,7 @@ type History struct {
 	Run          Run
 	Bids         []*Bid
 	Asks         []*Ask
+	Offers       []*Offer
 	Tops         []*Top
 	Signings     []*Signing
 	Deliveries   []*Delivery
@@ -22,7 +23,7 @@ type History struct {
 	Resumes      []*Resume
 }
 
-// Record is a Run, Bid, Ask, Top, Signing, Delivery, ReadBack, Publication,
+// Record is a Run, Bid, Ask, Offer, Top, Signing, Delivery, ReadBack, Publication,
 // ChainEvent, Fault, Sample, Timings, Ping, Debt or Resume, or a pointer to one.
 type Record interface{ line() Line }
 
@@ -31,6 +32,7 @@ type Line struct {
 	Run         *Run         `json:"run,omitempty"`
 	Bid         *Bid         `json:"bid,omitempty"`
 	Ask         *Ask         `json:"ask,omitempty"`
+	Offer       *Offer       `json:"offer,omitempty"`
 	Top         *Top         `json:"top,omitempty"`
 	Signing     *Signing     `json:"signing,omitempty"`
 	Delivery    *Delivery    `json:"delivery,omitempty"`
@@ -51,6 +53,7 @@ func LineOf(record Record) Line { return record.line() }
 func (r Run) line() Line         { return Line{Run: &r} }
 func (b Bid) line() Line         { return Line{Bid: &b} }
 func (a Ask) line() Line         { return Line{Ask: &a} }
+func (o Offer) line() Line       { return Line{Offer: &o} }
 func (t Top) line() Line         { return Line{Top: &t} }
 func (s Signing) line() Line     { return Line{Signing: &s} }
 func (d Delivery) line() Line    { return Line{Delivery: &d} }
@@ -77,6 +80,7 @@ func (h *History) add(line Line) {
 	}
 	appendIfSet(&h.Bids, line.Bid)
 	appendIfSet(&h.Asks, line.Ask)
+	appendIfSet(&h.Offers, line.Offer)
 	appendIfSet(&h.Tops, line.Top)
 	appendIfSet(&h.Signings, line.Signing)
 	appendIfSet(&h.Deliveries, line.Delivery)

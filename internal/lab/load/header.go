@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 )
 
 // headerTimeout is mev-boost's.
@@ -48,14 +49,17 @@ type headerRequest struct {
 	// dated sends the due time as Date-Milliseconds.
 	dated bool
 	json  bool
+	// A form that waits leaves ahead of due, and asks to be answered as of then.
+	form  traffic.Asking
 	kind  history.AskKind
 	round int
 }
 
 type headerReply struct {
 	headerRequest
-	record history.Ask
-	answer *reply
+	record   history.Ask
+	answer   *reply
+	messages []streamed
 	// header is set by check, if a good one was served.
 	header offered
 }
@@ -67,35 +71,66 @@ type offered interface {
 	Value() auction.Value
 }
 
+// leaves returns when the request should be sent.
+func (ask *headerRequest) leaves() time.Time { return ask.due.Add(-waitingOf(ask.form).lead()) }
+
 // getHeader only fetches. The reply is complete once it has been checked.
 func (c *relayClient) getHeader(ctx context.Context, ask headerRequest) *headerReply {
-	parent := ask.parent
-	h := &headerReply{
-		headerRequest: ask,
-		record:        history.Ask{Call: history.Call{Due: history.At(ask.due)}, Key: keyRecord(parent.Key()), Kind: ask.kind, Round: ask.round},
+	h := &headerReply{headerRequest: ask}
+	record := &h.record
+	*record = history.Ask{Call: history.Call{Due: history.At(ask.leaves())}, Key: keyRecord(ask.parent.Key()), Kind: ask.kind, Round: ask.round}
+	if ask.dated {
+		record.Date = history.At(ask.due.Truncate(time.Millisecond))
 	}
+	if ask.form != traffic.AskPlain {
+		record.Form = string(ask.form)
+	}
+	if ask.form.Streams() {
+		c.followBids(ctx, h, c.requestFor(ask))
+	} else if h.answer = exchange(ctx, c.http, c.requestFor(ask), &record.Call, http.StatusOK, http.StatusNoContent); h.answer != nil && h.answer.status == http.StatusNoContent {
+		record.Outcome, h.answer = history.NoBid, nil
+	}
+	if ask.leaves().Before(ask.due) && (record.Outcome == history.OK || record.Outcome == history.NoBid) {
+		record.Due = min(history.At(ask.due), record.Answered)
+		record.Early, record.Sent = record.Sent, max(record.Sent, record.Due)
+	}
+	return h
+}
+
+func (c *relayClient) requestFor(ask headerRequest) request {
+	parent, waits := ask.parent, waitingOf(ask.form)
 	r := request{
 		relay:   ask.relay,
 		path:    fmt.Sprintf("/eth/v1/builder/header/%d/%s/%s", parent.Slot, parent.ParentHash, parent.Proposer),
 		header:  http.Header{"Accept": {accept(!ask.json)}},
-		timeout: headerTimeout,
+		timeout: waits.lead() + headerTimeout,
 	}
-	if fork, _ := c.network.ForkAt(parent.Slot); fork >= eth.Gloas {
-		r.path = fmt.Sprintf("/eth/v1/builder/execution_payload_bid/%d/%s/%s/%s", parent.Slot, parent.ParentHash, parent.ParentRoot, parent.Proposer)
-		r.body = bytes.NewReader(c.auth(authKey{parent.Slot, parent.ProposerIndex, ask.json}))
-		r.header.Set("Content-Type", mediaType(!ask.json))
+	if fork, _ := c.network.ForkAt(parent.Slot); c.network.InGloas(parent.Slot) {
+		endpoint, json := "execution_payload_bid", ask.json
+		if ask.form.Streams() {
+			endpoint, json = "execution_payload_bid_stream", false
+		}
+		r.path = fmt.Sprintf("/eth/v1/builder/%s/%d/%s/%s/%s", endpoint, parent.Slot, parent.ParentHash, parent.ParentRoot, parent.Proposer)
+		r.body = bytes.NewReader(c.auth(authKey{parent.Slot, parent.ProposerIndex, json, ask.form.Delegates()}))
+		r.header.Set("Content-Type", mediaType(!json))
 		r.header.Set(versionHeader, fork.String())
 	}
+	if ask.form == traffic.AskDelayed {
+		r.path += fmt.Sprint("?headerDelay=", max(ask.due.Add(waits.margin).Sub(c.network.SlotStart(parent.Slot)), 0).Milliseconds())
+	}
 	if ask.dated {
-		h.record.Date = history.At(ask.due.Truncate(time.Millisecond))
-		r.header.Set("Date-Milliseconds", strconv.FormatInt(ask.due.UnixMilli(), 10))
-		r.header.Set("X-Timeout-Ms", strconv.FormatInt(headerTimeout.Milliseconds(), 10))
+		r.header.Set("Date-Milliseconds", strconv.FormatInt(ask.leaves().UnixMilli(), 10))
+		r.header.Set("X-Timeout-Ms", strconv.FormatInt(cmp.Or(waits.timeout, headerTimeout).Milliseconds(), 10))
 	}
-	h.answer = exchange(ctx, c.http, r, &h.record.Call, http.StatusOK, http.StatusNoContent)
-	if h.answer != nil && h.answer.status == http.StatusNoContent {
-		h.record.Outcome, h.answer = history.NoBid, nil
+	return r
+}
+
+func (h *headerReply) checkAndRecord(chain Chain, recorder *history.Recorder) {
+	h.check(chain)
+	recorder.Record(&h.record)
+	for _, message := range h.messages {
+		recorder.Record(h.offerIn(message, chain))
 	}
-	return h
 }
 
 // check reads the served header, if there is one, and judges it as mev-boost does.
@@ -129,13 +164,16 @@ func (h *headerReply) parse(chain Chain) (_ offered, check func() error, err err
 }
 
 type authKey struct {
-	slot     auction.Slot
-	proposer uint64
-	json     bool
+	slot            auction.Slot
+	proposer        uint64
+	json, delegated bool
 }
 
 func (c *relayClient) auth(key authKey) []byte {
 	sign, known := c.auths.LoadOrStore(key, sync.OnceValue(func() []byte {
+		if key.delegated {
+			return ethtest.Encode(ethtest.DelegatedAuth(c.network, key.slot, int(key.proposer), ethtest.Host), !key.json)
+		}
 		return ethtest.Encode(ethtest.RequestAuth(c.network, key.slot, int(key.proposer), ethtest.URL), !key.json)
 	}))
 	if !known {

@@ -39,6 +39,8 @@ type round struct {
 	at     time.Time
 	// parent is nil for whichever the proposer would ask for at the time.
 	parent *eth.Attributes
+	// mixed asks each relay in another of the proposers' forms, for one moment.
+	mixed bool
 }
 
 // prober asks relays for headers, from inside their regions.
@@ -110,6 +112,10 @@ func (p *prober) plannedRounds(slot auction.Slot) (rounds []round) {
 		steady := min(settings.Steady.Duration(), p.chain.Network().SlotDuration*2/3)
 		rounds = append(rounds, round{kind: history.Probe, number: i, at: start.Add(traffic.Between(rng, burstStart-steady, burstStart))})
 	}
+	if len(settings.Proposer.Forms) > 0 && p.chain.Network().InGloas(slot) {
+		at := start.Add(traffic.Between(rng, burstStart, burstEnd).Truncate(time.Millisecond))
+		rounds = append(rounds, round{kind: history.SameDate, number: settings.Probes.BurstRounds, at: at, mixed: true})
+	}
 	return rounds
 }
 
@@ -147,11 +153,15 @@ func (p *prober) warm(ctx context.Context, at time.Time) {
 }
 
 func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
-	if !wait.Until(ctx, r.at) {
+	begins := r.at
+	if r.mixed {
+		begins = begins.Add(-waitingOf(traffic.AskStream).lead())
+	}
+	if !wait.Until(ctx, begins) {
 		return
 	}
 	if r.parent == nil {
-		if r.parent = p.chain.proposerOn(slot, r.at); r.parent == nil {
+		if r.parent = p.chain.proposerOn(slot, begins); r.parent == nil {
 			return
 		}
 	}
@@ -162,7 +172,10 @@ func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
 			request := headerRequest{relay: p.config.Relays[relay], parent: r.parent, kind: r.kind, round: r.number}
 			request.due = r.at.Add(time.Duration(relay%2) * spreads[r.kind])
 			request.dated = r.kind == history.SameDate || spreads[r.kind] > 0
-			if !wait.Until(ctx, request.due) {
+			if form := p.config.Traffic.Proposer.AskingIn(slot + auction.Slot(relay)); r.mixed && form != traffic.AskGossip {
+				request.form = usable(form, p.chain.Network(), slot, r.at)
+			}
+			if !wait.Until(ctx, request.leaves()) {
 				return
 			}
 			if r.kind == history.NoDate {
@@ -178,8 +191,7 @@ func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
 	waitForCalm(ctx, p.chain.Network(), p.config, 0)
 	for _, reply := range replies {
 		if reply != nil {
-			reply.check(p.chain)
-			p.config.Recorder.Record(&reply.record)
+			reply.checkAndRecord(p.chain, p.config.Recorder)
 		}
 	}
 }

@@ -102,7 +102,9 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 		p.config.Logger.Warn("cannot sign: the slot's proposer does not use a test key", "slot", slot)
 		return
 	}
-	if hook := p.config.Hooks.OnHeader; hook != nil {
+	if serving < 0 {
+		plan.chainOnly = true // it knows of no relay
+	} else if hook := p.config.Hooks.OnHeader; hook != nil {
 		hook(slot, serving, entryOf(served.header.BlockHash()))
 	}
 
@@ -133,8 +135,10 @@ func (p *proposal) sendTime() time.Time {
 	}
 }
 
-// fetchHeader returns the first good header and the relay that served it, or nil.
+// fetchHeader returns the first good header, or nil, and the relay that served it, or -1.
 func (p *proposal) fetchHeader(ctx context.Context, at time.Time) (served *headerReply, serving int) {
+	form := usable(p.config.Traffic.Proposer.AskingIn(p.slot), p.chain.Network(), p.slot, at)
+	ahead := p.askAhead(ctx, form, at)
 	if !wait.Until(ctx, at.Add(-warmAhead)) {
 		return nil, -1
 	}
@@ -146,14 +150,23 @@ func (p *proposal) fetchHeader(ctx context.Context, at time.Time) (served *heade
 	if parent == nil || ctx.Err() != nil {
 		return nil, -1
 	}
-	served, serving = firstSuccess(&p.calls, p.relays, 1, headerPatience, func(relay int) (*headerReply, bool) {
-		request := headerRequest{relay: p.config.Relays[relay], parent: parent, due: at, dated: true, json: p.json, kind: history.Proposer}
-		if relay != p.relays[0] {
-			request.due = time.Now()
+	prompt := traffic.AskPlain
+	if form.Delegates() {
+		prompt = traffic.AskDelegated
+	} else if form == traffic.AskGossip {
+		if served = p.gossiped(parent); served != nil {
+			return served, -1
 		}
-		h := p.client.getHeader(ctx, request)
-		h.check(p.chain)
-		p.config.Recorder.Record(&h.record)
+	}
+	served, serving = firstSuccess(&p.calls, p.relays, 1, headerPatience, func(relay int) (h *headerReply, _ bool) {
+		if relay == p.relays[0] {
+			if h = <-ahead; h == nil {
+				h = p.ask(ctx, relay, parent, prompt, at)
+			}
+		}
+		if h == nil || h.parent != parent {
+			h = p.ask(ctx, relay, parent, prompt, time.Now())
+		}
 		return h, h.header != nil || h.record.Outcome == history.NoBid
 	})
 	if served == nil || served.header == nil {

@@ -73,6 +73,7 @@ func onlySlot(h *history.History, slot uint64) *history.History {
 		Run: h.Run, Faults: h.Faults, ChainEvents: h.ChainEvents, Debts: h.Debts, Resumes: h.Resumes,
 		Bids:         evidence.Filter(h.Bids, func(b *history.Bid) bool { return b.Slot == slot }),
 		Asks:         evidence.Filter(h.Asks, func(a *history.Ask) bool { return a.Slot == slot }),
+		Offers:       evidence.Filter(h.Offers, func(o *history.Offer) bool { return o.Slot == slot }),
 		Tops:         evidence.Filter(h.Tops, func(t *history.Top) bool { return t.Slot == slot }),
 		Publications: evidence.Filter(h.Publications, func(p *history.Publication) bool { return p.Slot == slot }),
 		Signings:     evidence.Filter(h.Signings, func(s *history.Signing) bool { return s.Slot == slot }),

@@ -18,8 +18,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// URL is what proposers call a test network, whichever relay they reach.
-const URL = "https://relay.test"
+// Host and URL are what proposers call a test network, whichever relay they reach.
+const (
+	Host = "relay.test"
+	URL  = "https://" + Host
+)
 
 // Preferences returns the signed preferences of a slot's proposer, which are those of its Registration.
 func Preferences(network *eth.Network, slot auction.Slot, proposer int) *gloas.SignedProposerPreferences {

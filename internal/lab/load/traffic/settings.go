@@ -170,6 +170,8 @@ type Proposer struct {
 	JSONShare    float64 `toml:"json_share"`
 	// From Gloas on it broadcasts its block, and in ChainOnlyShare of slots tells no relay.
 	ChainOnlyShare float64 `toml:"chain_only_share"`
+	// Forms take turns, a slot each. Probes then ask one more round in each slot, in all of them at once.
+	Forms []Asking `toml:"forms"`
 	// The shares of slots in which it misbehaves.
 	SignTwiceShare float64 `toml:"sign_twice_share"`
 	InvalidShare   float64 `toml:"invalid_share"`
@@ -259,6 +261,7 @@ func (s *Settings) Validate() error {
 		within("the number of encodings", len(s.Encodings), 1, 100),
 		within("whole_body_mbit", s.WholeBodyMbit, 0, 1_000_000),
 		s.Mixed.validate(s),
+		s.Proposer.validateForms(),
 		within("hostile.stall", s.Hostile.Stall, 0, 1000),
 		within("hostile.drip", s.Hostile.Drip, 0, 1000),
 		within("hostile.corrupt", s.Hostile.Corrupt, 0, 1000),
