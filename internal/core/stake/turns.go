@@ -12,7 +12,7 @@ import (
 // those bids is a turn, which the slot's roster gives to one voter. That takes no messages, and so holds in a partition.
 
 // turnLeads say how long before its slot each turn comes, in milliseconds. A small stake gets only the first few.
-var turnLeads = [...]time.Duration{500, 250, 1000, 100, 375, 750, 175, 2000}
+var turnLeads = [...]int64{500, 250, 1000, 100, 375, 750, 175, 2000}
 
 // BidLimit is at most the consensus specs' get_builder_bid_limit, since Owed is at least what is pending.
 func (a Account) BidLimit() int {
@@ -67,7 +67,7 @@ func (t *Turns) Has(o Occasion) bool {
 	}
 	come := 0
 	for turn, lead := range turnLeads[:min(len(turnLeads), o.Account.BidLimit())] {
-		if o.UntilSlot <= lead*time.Millisecond && ownerOf(o.Roster, o.Slot, turn) == t.self {
+		if o.UntilSlot.Milliseconds() <= lead && ownerOf(o.Roster, o.Slot, turn) == t.self {
 			come++
 		}
 	}
