@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 )
 
@@ -90,13 +92,22 @@ func (n *network) lodestar(t *testing.T, relay int, format string, job object) {
 // Lodestar's types check every signing root: the auth's and block's at the relay, the rest in gloas.js.
 func TestGloasProposerOnLodestar(t *testing.T) {
 	needLodestar(t)
-	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", "traffic.blobs=1")
+	takeBidsOnLodestar(t, eth.Gloas)
+}
+
+func TestHezeProposerOnLodestar(t *testing.T) {
+	needLodestar(t)
+	takeBidsOnLodestar(t, eth.Heze)
+}
+
+func takeBidsOnLodestar(t *testing.T, fork eth.Fork) {
+	n := startNetwork(t, "chain.fork="+fork.String(), "chain.slot_length=6s", "traffic.blobs=1")
 	for _, format := range []string{"ssz", "json"} {
 		t.Run(format, func(t *testing.T) {
 			slot := n.nextAuction()
 			duty := slot.Final().Attributes
 			bid := n.newBid(slot.Final(), 100*gwei)
-			bid.AccessListBytes = 5000
+			bid.AccessListBytes, bid.Requests = 5000, ethtest.Requests(fork)
 			submission := bid.Submit(n.body(slot.Number, 1))
 			n.insist(t, usEast, bidsPath, sszType, submission.SSZ()).require(t, http.StatusOK)
 			time.Sleep(settleTime)
@@ -104,6 +115,7 @@ func TestGloasProposerOnLodestar(t *testing.T) {
 			builderKey := ethtest.OnChainBuilder().Key.Public().String()
 			n.lodestar(t, euWest, format, object{"takeBid": object{
 				"slot": slot.Number, "startsAt": slot.Start.UnixMilli(), "url": ethtest.URL, "payment": 100,
+				"fork": fork, "requestsHash": types.CalcRequestsHash(eth.FlatRequests(bid.Requests)),
 				"proposerIndex": duty.ProposerIndex, "secretKey": ethtest.ValidatorSecret(int(duty.ProposerIndex)),
 				"parentHash": duty.ParentHash.String(), "parentRoot": duty.ParentRoot.String(), "builderKey": builderKey,
 				"beaconNode": n.BeaconURL(euWest), "preferences": ethtest.Preferences(n.eth, slot.Number, int(duty.ProposerIndex)),

@@ -42,7 +42,7 @@ const relay = getClient({ baseUrl: job.relay, globalInit }, { config });
 (await relay.status()).assertOk();
 if (job.register) await register(job.register);
 if (job.propose) await propose(job.propose);
-if (job.takeBid) await takeBid(relay, config, globalInit, job.takeBid);
+if (job.takeBid) await takeBid(relay, job.relay, config, globalInit, job.takeBid);
 
 /** @param {Validator[]} validators */
 async function register(validators) {
