@@ -44,8 +44,8 @@ func (r *Relay) status() status.Status {
 		s.Undeliverable = protocol.Undeliverable.Error()
 	}
 	s.CurrentSlot, s.Recent, s.Simulators = r.network.SlotAt(r.networkTime()), r.monitor.Recent(), r.simulators.Status()
-	if epoch := r.network.Current().UnsupportedEpoch; epoch != 0 {
-		s.UnsupportedFrom = new(auction.Slot(epoch * r.network.SlotsPerEpoch))
+	if schedule := r.network.Current(); schedule.UnsupportedEpoch != 0 {
+		s.UnsupportedFrom, s.UnsupportedFork = new(auction.Slot(schedule.UnsupportedEpoch*r.network.SlotsPerEpoch)), schedule.UnsupportedName
 	}
 	s.Builders.Summary = r.builders.Summary()
 	if s.GloasFrom, s.GloasProblem = r.onChain.Status(r.wallClock()); s.GloasFrom != nil {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,7 @@ const (
 // Block is what a node needs to judge a bid.
 type Block struct {
 	Fork               eth.Fork
+	Upgrade            Upgrade
 	Payload            payload.Payload
 	ParentRoot         auction.Hash
 	RegisteredGasLimit uint64
@@ -44,6 +46,7 @@ type Block struct {
 type Simulator struct {
 	urls                                     []string
 	standings                                []standing
+	upgrades                                 []atomic.Pointer[upgraded]
 	places, strangers, aside, strangersAside *semaphore.Weighted
 	http                                     *http.Client
 	logger                                   *slog.Logger
@@ -54,7 +57,7 @@ func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
 		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
 		aside: semaphore.NewWeighted(maxAside), strangersAside: semaphore.NewWeighted(maxAside / 2),
-		http: outbound.NewClient(maxBlocks), standings: make([]standing, len(urls)),
+		http: outbound.NewClient(maxBlocks), standings: make([]standing, len(urls)), upgrades: make([]atomic.Pointer[upgraded], len(urls)),
 	}
 }
 
@@ -111,11 +114,16 @@ func exchange(queues, others []*semaphore.Weighted) {
 
 // judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.
 func (s *Simulator) judge(ctx context.Context, node int, request body) (verdict *rpcError, err error) {
-	err = s.call(ctx, s.urls[node], request)
+	if err = s.checkUpgrade(ctx, node, request.fork, request.upgrade); err == nil {
+		err = s.call(ctx, s.urls[node], request)
+	}
 	objection, objected := errors.AsType[*rpcError](err)
 	switch {
 	case err == nil || objected && objection.isVerdict():
 		return objection, nil
+	case objected && objection.Code == methodNotFound:
+		err = lacksMethod(request.fork)
+		s.logger.Warn("a simulator gave no verdict", "simulator", node+1, "error", err)
 	case objected:
 		s.logger.Warn("a simulator's error is no known verdict on the block", "simulator", node+1, "code", objection.Code, "message", objection.Message)
 	case !errors.Is(ctx.Err(), context.Canceled):

@@ -216,7 +216,7 @@ func FuzzAnErrorNeverPasses(f *testing.F) {
 	f.Add(`{"code":1,"message":"bad"}`)
 	f.Add(`"bad"`)
 	f.Fuzz(func(t *testing.T, problem string) {
-		err := readReply(strings.NewReader(`{"jsonrpc":"2.0","error":` + problem + `}`))
+		_, err := readReply(strings.NewReader(`{"jsonrpc":"2.0","error":` + problem + `}`))
 		if json.Valid([]byte(problem)) && strings.TrimSpace(problem) != "null" {
 			require.Error(t, err)
 		}

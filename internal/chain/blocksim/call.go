@@ -19,6 +19,9 @@ const maxReplySize = 64 << 10
 type body struct {
 	size int
 	open func() io.Reader
+	// A node must know these to judge the block in it.
+	fork    eth.Fork
+	upgrade Upgrade
 }
 
 func textBody(text string) body {
@@ -36,35 +39,43 @@ func encodeRequest(block Block) (body, error) {
 	const closing = "]}"
 	opening := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
 		block.Fork.ValidationMethod(), block.RegisteredGasLimit, block.ParentRoot)
-	return body{size: len(opening) + submission.Len() + len(closing), open: func() io.Reader {
+	return body{fork: block.Fork, upgrade: block.Upgrade, size: len(opening) + submission.Len() + len(closing), open: func() io.Reader {
 		return io.MultiReader(strings.NewReader(opening), submission.Clone(), strings.NewReader(closing))
 	}}, nil
 }
 
 // call returns an *rpcError if the node answered with one.
 func (s *Simulator) call(ctx context.Context, address string, b body) error {
+	result, err := s.ask(ctx, address, b)
+	if err == nil && !isPass(result) {
+		return errors.New("its result is not one that reth or geth gives for a valid block")
+	}
+	return err
+}
+
+func (s *Simulator) ask(ctx context.Context, address string, b body) (json.RawMessage, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, b.open())
 	if err != nil {
-		return errors.New("its URL is malformed")
+		return nil, errors.New("its URL is malformed")
 	}
 	request.ContentLength = int64(b.size)
 	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(b.open()), nil }
 	request.Header.Set("Content-Type", "application/json")
 	response, err := s.http.Do(request)
 	if withURL, ok := errors.AsType[*url.Error](err); ok && withURL.Timeout() {
-		return errors.New("it timed out")
+		return nil, errors.New("it timed out")
 	} else if err != nil {
 		// Builders read this error, and the details would show them the node's address.
-		return errors.New("it cannot be reached")
+		return nil, errors.New("it cannot be reached")
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("it answered with status %d", response.StatusCode)
+		return nil, fmt.Errorf("it answered with status %d", response.StatusCode)
 	}
 	return readReply(io.LimitReader(response.Body, maxReplySize))
 }
 
-func readReply(body io.Reader) error {
+func readReply(body io.Reader) (json.RawMessage, error) {
 	var reply struct {
 		Version string          `json:"jsonrpc"`
 		Result  json.RawMessage `json:"result"`
@@ -72,13 +83,11 @@ func readReply(body io.Reader) error {
 	}
 	switch err := json.NewDecoder(body).Decode(&reply); {
 	case err != nil || reply.Version != "2.0" || reply.Result == nil && reply.Error == nil:
-		return errors.New("its answer is not JSON-RPC")
+		return nil, errors.New("its answer is not JSON-RPC")
 	case reply.Error != nil:
-		return reply.Error
-	case !isPass(reply.Result):
-		return errors.New("its result is not one that reth or geth gives for a valid block")
+		return nil, reply.Error
 	}
-	return nil
+	return reply.Result, nil
 }
 
 // isPass takes null, or the block's value, which some builds of geth give.

@@ -15,6 +15,10 @@ func emptyCall(fork eth.Fork) body {
 
 // Ping checks that a node knows a fork's method, and objects to a call with no block.
 func Ping(ctx context.Context, address string, fork eth.Fork) error {
+	return ping(ctx, address, fork, Upgrade{})
+}
+
+func ping(ctx context.Context, address string, fork eth.Fork, upgrade Upgrade) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node := New(slog.Default(), address)
@@ -24,7 +28,9 @@ func Ping(ctx context.Context, address string, fork eth.Fork) error {
 	case err == nil:
 		return errors.New("it passed a call with no block in it")
 	case objected && objection.Code == invalidParams:
-		return nil
+		return node.checkUpgrade(ctx, 0, fork, upgrade)
+	case objected && objection.Code == methodNotFound:
+		return fmt.Errorf("%w (%s)", lacksMethod(fork), objection.Message)
 	case objected:
 		return errors.New(objection.Message)
 	}

@@ -19,6 +19,8 @@ type NodeStatus struct {
 	URL string `json:"url"`
 	// Problem is empty unless the node failed its last ping.
 	Problem string `json:"problem,omitempty"`
+	// Unready is empty unless it does not know a fork that is scheduled.
+	Unready string `json:"unready,omitempty"`
 }
 
 // Watcher pings simulators, so that a dead one is found before a bid needs it.
@@ -38,27 +40,33 @@ func NewWatcher(urls []string) *Watcher {
 	return w
 }
 
-// Run pings each node for the fork of the next slot, until ctx ends.
+// Run pings each node for the fork of the next slot and those to come, until ctx ends.
 func (w *Watcher) Run(ctx context.Context, network *eth.Network) {
 	var pingers sync.WaitGroup
 	defer pingers.Wait()
 	for i, address := range w.urls {
 		pingers.Go(func() {
 			for again := true; again; again = wait.For(ctx, pingEvery) {
-				if fork, err := network.ForkAt(network.SlotAt(time.Now()) + 1); err == nil {
-					w.note(i, Ping(ctx, address, fork))
+				slot := network.SlotAt(time.Now()) + 1
+				if _, err := network.ForkAt(slot); err != nil {
+					continue
+				}
+				if err := PingFor(ctx, address, network, slot); err != nil {
+					w.note(i, err.Error(), "")
+				} else if unknown := Unready(ctx, address, network, slot); unknown != nil {
+					w.note(i, "", unknown.Error())
+				} else {
+					w.note(i, "", "")
 				}
 			}
 		})
 	}
 }
 
-func (w *Watcher) note(node int, err error) {
+func (w *Watcher) note(node int, problem, unready string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.nodes[node].Problem = ""; err != nil {
-		w.nodes[node].Problem = err.Error()
-	}
+	w.nodes[node].Problem, w.nodes[node].Unready = problem, unready
 }
 
 // Status describes each node, in the configured order.

@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // InvalidExtraData at the start of a payload's extra data stands for a flaw that
@@ -21,7 +24,11 @@ const InvalidExtraData = "invalid"
 
 // Simulator stands in for an execution node that simulates blocks. It passes
 // each one after a delay, unless it is marked with InvalidExtraData.
-type Simulator struct{ Delay time.Duration }
+type Simulator struct {
+	Delay time.Duration
+	// Network, if set, returns the chain whose forks it gives for eth_config, or nil if there is none yet.
+	Network func() *eth.Network
+}
 
 // Serve answers on a listener until ctx ends.
 func (s Simulator) Serve(ctx context.Context, listener net.Listener) error {
@@ -55,6 +62,8 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		reply["error"] = object{"code": -32700, "message": err.Error()}
+	case call.Method == "eth_config" && s.Network != nil && s.Network() != nil:
+		reply["result"] = forkTimes(s.Network())
 	case !strings.HasPrefix(call.Method, "flashbots_validateBuilderSubmissionV"):
 		reply["error"] = object{"code": -32601, "message": "method not found"}
 	case len(call.Params) != 1 || call.Params[0].GasLimit == 0 || len(call.Params[0].ParentRoot) == 0:
@@ -65,6 +74,23 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		reply["result"] = nil
 	}
 	writeJSON(w, http.StatusOK, reply)
+}
+
+func forkTimes(network *eth.Network) object {
+	times := object{"current": object{"activationTime": 0}, "next": nil, "last": nil}
+	for fork := range eth.Forks() {
+		epoch := network.Start(fork)
+		if epoch == eth.Never || epoch == 0 {
+			continue
+		}
+		at := network.SlotStart(auction.Slot(epoch * network.SlotsPerEpoch))
+		if config := (object{"activationTime": at.Unix()}); at.Before(time.Now()) {
+			times["current"] = config
+		} else if times["last"] = config; times["next"] == nil {
+			times["next"] = config
+		}
+	}
+	return times
 }
 
 // withoutLongStrings reads JSON and empties its transactions and blobs. Decoding

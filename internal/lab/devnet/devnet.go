@@ -64,12 +64,13 @@ type Devnet struct {
 	// Plan is the scripted chain, once started. It stays nil with an outside beacon node.
 	Plan *chain.Plan
 
-	relays   group
-	feeds    []*feed // by region
-	shaper   *shaper.Shaper
-	chain    load.Chain
-	network  *eth.Network
-	faultIDs atomic.Int64
+	relays    group
+	feeds     []*feed // by region
+	shaper    *shaper.Shaper
+	chain     load.Chain
+	network   *eth.Network
+	simulated atomic.Pointer[eth.Network] // the same, for the mock simulator, which starts before the chain
+	faultIDs  atomic.Int64
 	// first is the first slot for the load, once started.
 	first auction.Slot
 

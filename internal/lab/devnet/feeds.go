@@ -42,7 +42,7 @@ func (d *Devnet) openFeeds() error {
 
 // openSimulator serves the scenario's mock simulator, unless there is an outside one.
 func (d *Devnet) openSimulator() error {
-	mock := chain.Simulator{Delay: d.Scenario.Relay.SimulatorDelay.Duration}
+	mock := chain.Simulator{Delay: d.Scenario.Relay.SimulatorDelay.Duration, Network: d.simulated.Load}
 	if d.Simulator != "" || mock.Delay == 0 && !d.Scenario.Chain.HasStake() && !d.Undeposited {
 		return nil
 	}
@@ -64,6 +64,7 @@ func (d *Devnet) startChain(genesis time.Time) (err error) {
 	}
 	if err == nil {
 		d.network = d.chain.Network()
+		d.simulated.Store(d.network)
 	}
 	return err
 }

@@ -76,3 +76,16 @@ func TestNoDepositIsSignedBeforeTheFork(t *testing.T) {
 	require.ErrorContains(t, err, "not on Gloas yet")
 	require.Contains(t, builderFindings(t, client, nil), "default settings will take none")
 }
+
+func TestForksAheadAreWarnedOf(t *testing.T) {
+	_, client := startChain(t, chain.Script{Fork: "gloas", HezeEpoch: 1000, UnknownForkEpoch: 2000}, eth.GenerateKey())
+	require.Regexp(t, "WARN .*at epoch 2000 Izar will exit the builder", builderFindings(t, client, nil))
+
+	old := httptest.NewServer(chain.Simulator{Network: func() *eth.Network { return ethtest.Network(eth.Gloas, time.Now(), time.Second) }})
+	defer old.Close()
+	found := findings(config.Relay{Simulators: []string{old.URL}}, func(e *exam) {
+		e.checkFork(client.Network())
+		e.checkSimulator(t.Context(), client.Network())
+	})
+	require.Regexp(t, `(?s)WARN .*the fork izar at epoch 2000.*FAIL .*the chain is on Gloas, but.*WARN .*does not know the fork heze`, found)
+}

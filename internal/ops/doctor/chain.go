@@ -106,11 +106,13 @@ func awaitAttributes(ctx context.Context, client *beacon.Client) beacon.NodeStat
 func (e *exam) checkFork(network *eth.Network) {
 	const setUpGloas = "after the fork, set the network up as an on-chain builder, as docs/gloas.md says: a deposit made before it can be lost"
 	noBuilder := e.setup.Roster.CheckBuilderKey(e.setup.BuilderKey)
+	if network.UnsupportedEpoch != 0 {
+		name := strings.TrimSpace("the fork " + network.UnsupportedName)
+		e.warn("fork", fmt.Sprintf("this version cannot serve %s at epoch %d", name, network.UnsupportedEpoch), "upgrade Tollgate before then")
+	}
 	switch fork, err := network.ForkAt(network.SlotAt(time.Now()) + 1); {
 	case err != nil:
 		e.fail("fork", err.Error(), "use a version of Tollgate that supports this fork")
-	case network.UnsupportedEpoch != 0:
-		e.warn("fork", fmt.Sprintf("this version cannot serve the fork at epoch %d", network.UnsupportedEpoch), "upgrade Tollgate before then")
 	case network.Start(eth.Gloas) != eth.Never && noBuilder != nil && fork >= eth.Gloas:
 		e.fail("fork", "the chain is on Gloas, but "+noBuilder.Error(), setUpGloas)
 	case network.Start(eth.Gloas) != eth.Never && noBuilder != nil:
@@ -141,9 +143,25 @@ func (e *exam) checkSimulator(ctx context.Context, network *eth.Network) {
 		if err := blocksim.Ping(ctx, address, fork); err != nil {
 			e.fail("simulator", hostOf(address)+": "+err.Error(), "point simulators at execution nodes that serve the flashbots JSON-RPC namespace")
 		} else {
-			e.pass("simulator", hostOf(address)+" validates "+fork.String()+" blocks")
+			e.checkSimulatorsForks(ctx, address, network, fork)
 		}
 	}
+}
+
+// checkSimulatorsForks is for a simulator that has the present fork's method.
+func (e *exam) checkSimulatorsForks(ctx context.Context, address string, network *eth.Network, fork eth.Fork) {
+	const fix = "upgrade the execution node, and turn on its eth and flashbots namespaces"
+	if network != nil {
+		slot := network.SlotAt(time.Now()) + 1
+		if err := blocksim.PingFor(ctx, address, network, slot); err != nil {
+			e.fail("simulator", hostOf(address)+": "+err.Error(), fix)
+			return
+		}
+		if unknown := blocksim.Unready(ctx, address, network, slot); unknown != nil {
+			e.warn("simulator", hostOf(address)+": "+unknown.Error(), fix)
+		}
+	}
+	e.pass("simulator", hostOf(address)+" validates "+fork.String()+" blocks")
 }
 
 // hostOf leaves out the parts of a URL in which hosted nodes carry a secret.

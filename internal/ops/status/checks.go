@@ -62,6 +62,8 @@ var checks = []struct {
 	{"certificate_expiring", facts.certificateExpiring, "Renew the certificate. The relay picks up the new files by itself."},
 	{"fork_unsupported", facts.forkUnsupported, "Upgrade Tollgate to a version that supports this fork."},
 	{"gloas_not_set_up", facts.gloasNotSetUp, "After the fork, follow the set-up in docs/gloas.md. A deposit made before it can be lost."},
+	{"simulator_unready", facts.simulatorUnready, "Upgrade the execution node before the fork, and turn on its eth and flashbots namespaces."},
+	{"builder_key_ending", facts.builderKeyEnding, "See Izar in docs/gloas.md."},
 	{"no_beacon_node", facts.noBeaconNode, "Bring back a beacon node at any voter. Do not restart relays until one answers."},
 	{"no_auctions", facts.noAuctions, "Check that the beacon nodes are in sync, and send payload attributes."},
 	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},
@@ -122,12 +124,6 @@ func (f facts) certificateExpiring(found report) {
 		found("expired", Jobs, "the TLS certificate expired on %s", expiry.Format(time.DateOnly))
 	case expiry.Sub(f.Time) < CertificateNotice:
 		found("", nil, "the TLS certificate expires on %s", expiry.Format(time.DateOnly))
-	}
-}
-
-func (f facts) forkUnsupported(found report) {
-	if fork := f.UnsupportedFrom; fork != nil {
-		found("", when(f.CurrentSlot >= *fork, Jobs...), "this version cannot serve the fork that begins at slot %d", *fork)
 	}
 }
 

@@ -86,6 +86,8 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"a missed slot":                 {func(s *Status) { s.Recent.Missed = &Mishap{Slot: 5} }, nil, []string{slotMissed}, nil},
 		"a certificate near death":      {func(s *Status) { s.CertificateExpires = s.Time.Add(day) }, nil, []string{"certificate_expiring"}, nil},
 		"an expired certificate":        {func(s *Status) { s.CertificateExpires = s.Time.Add(-day) }, nil, []string{"certificate_expiring"}, Jobs},
+		"a simulator without Heze":      {func(s *Status) { s.Simulators = []blocksim.NodeStatus{{Unready: "no heze"}} }, nil, []string{"simulator_unready"}, nil},
+		"Izar ahead":                    {func(s *Status) { s.UnsupportedFrom, s.UnsupportedFork = new(auction.Slot(99)), "izar" }, nil, []string{"fork_unsupported", "builder_key_ending"}, nil},
 		"Gloas ahead with no key":       {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(99)), "no key" }, nil, []string{"gloas_not_set_up"}, nil},
 		"Gloas begun with no key":       {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(6)), "no key" }, nil, []string{"gloas_not_set_up"}, Jobs},
 		"an unknown fork ahead":         {func(s *Status) { s.UnsupportedFrom = new(auction.Slot(99)) }, nil, []string{"fork_unsupported"}, nil},

@@ -53,7 +53,9 @@ type Status struct {
 	Stake *onchain.Stake `json:"stake,omitempty"`
 	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.
 	UnsupportedFrom *auction.Slot `json:"unsupported_from_slot,omitempty"`
-	Recent          Recent        `json:"recent"`
+	// UnsupportedFork is its name, if the beacon nodes give one.
+	UnsupportedFork string `json:"unsupported_fork,omitempty"`
+	Recent          Recent `json:"recent"`
 	// Staleness is how long ago the relay last had all that most regions had. It is nil if it never has.
 	Staleness *Millis  `json:"staleness_ms"`
 	Regions   []Region `json:"regions"`

@@ -1,0 +1,28 @@
+package status
+
+import (
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
+)
+
+func (f facts) forkUnsupported(found report) {
+	if from := f.UnsupportedFrom; from != nil {
+		found("", when(f.CurrentSlot >= *from, Jobs...), "this version cannot serve %s that begins at slot %d", strings.TrimSpace("the fork "+f.UnsupportedFork), *from)
+	}
+}
+
+func (f facts) simulatorUnready(found report) {
+	for _, node := range f.Simulators {
+		if node.Unready != "" {
+			found(node.URL, nil, "the block simulator at %s is not ready: %s", node.URL, node.Unready)
+		}
+	}
+}
+
+func (f facts) builderKeyEnding(found report) {
+	if f.UnsupportedFork == eth.Izar && f.UnsupportedFrom != nil && f.CurrentSlot < *f.UnsupportedFrom {
+		found("", nil, "at slot %d %s", *f.UnsupportedFrom, onchain.KeyEnding)
+	}
+}
