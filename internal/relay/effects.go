@@ -38,6 +38,11 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.saveRosters(e.Records)
 	case membership.Changed:
 		r.rostersChanged(e.Epochs)
+		r.repairer.Follow(e.Repair)
+	case membership.Joined:
+		r.repairer.Joined()
+	case membership.Review:
+		go r.review(e)
 	case delivery.Lookup:
 		go r.lookUp(e)
 	case delivery.Publish:

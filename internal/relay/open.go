@@ -122,7 +122,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	closers = append(closers, r.builders.Close)
 
 	r.repairer = repairer.New(repairer.Config{
-		Self: self, Roster: members, Past: r.rosters.Load().Past,
+		Self: self, Term: epochs.RepairTerm(),
 		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, MayBePutBack: r.tables.Withheld, Logger: r.log,
 	})
 	if !intact {

@@ -70,36 +70,25 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	held := directory.New(r.setup.Self, epochs, r.rosterFile.Load())
 	r.transport.SetPeers(held.Peers())
 	before := r.rosters.Load()
-	if held.HomeFingerprint != before.HomeFingerprint || held.Oldest != before.Oldest {
-		r.repairer.SetRoster(held.Home.Members(), held.HomeFrom, held.Past)
-	} else {
-		r.repairer.SetPast(held.Past)
-	}
 	for _, m := range before.Home.Relays {
 		if !slices.ContainsFunc(held.Home.Relays, func(stays config.Member) bool { return stays.Name == m.Name }) {
 			r.slots.Left(m.Name, held.HomeFrom)
 		}
 	}
 	r.shareTables(epochs)
-	r.rosters.Store(held) // last, or the old roster's repair could pass for the new one's
+	r.rosters.Store(held)
 }
 
-// watchRosters tells the protocol how far repair has got, and logs each step of a change.
-func (r *Relay) watchRosters(ctx context.Context) {
+// review answers the protocol's question of how far repair and the tables have got.
+func (r *Relay) review(e membership.Review) {
+	r.tables.Waive(r.repairer.Waive(e.GoneFor, e.Gone))
+	r.driver.step(membership.Reviewed{Repair: r.repairer.Progress(), TablesPending: r.tables.Pending() > 0})
+}
+
+// logRosters logs each step of a change.
+func (r *Relay) logRosters(ctx context.Context) {
 	var logged string
-	var joined bool
 	for range wait.Every(ctx, filewatch.Poll) {
-		if !joined { // only once, since the disk may lose bids later
-			if r.driver.inspect(func(l *membership.Epochs, _ node.Time) { joined = l.IsNewcomer() }); joined {
-				r.repairer.Joined()
-			}
-		}
-		r.passOnWaiver()
-		held := r.rosters.Load()
-		if r.repairer.SetLatest(held.Latest); held.HomeFingerprint == held.Oldest {
-			repair, settled := r.repairer.Progress(), r.tables.Pending() == 0
-			r.driver.step(membership.Repaired{Roster: held.Oldest, Behind: !repair.CaughtUp || !settled, Whole: repair.Whole && settled, AwaitsLeaver: repair.AwaitsLeaver})
-		}
 		if p := r.rosterProgress(); fmt.Sprint(p) != logged {
 			logged = fmt.Sprint(p)
 			r.log.Info("roster", "version", p.Version, "fingerprint", p.Fingerprint, "from_slot", p.From, "note", p.Note, "seats", p.Seats)

@@ -8,8 +8,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
@@ -63,14 +61,6 @@ func (r *Relay) refillNote() string {
 	}
 	return fmt.Sprintf("this voter's copy of the %s does not count until it has been refilled from %s: "+
 		"start any that are down, or if they are gone for good, see `tollgate recover --help`", table, strings.Join(names, ", "))
-}
-
-// passOnWaiver lets the tables and repair do without the voters that `tollgate recover` has named, at any relay.
-func (r *Relay) passOnWaiver() {
-	var gone []roster.RelayID
-	var age time.Duration
-	r.driver.inspect(func(l *membership.Epochs, now node.Time) { gone, age = l.Gone(now) })
-	r.tables.Waive(r.repairer.Waive(age, gone))
 }
 
 // passOnHandover tells the tables how far a change has got. It must come before this voter says that it has accepted a successor.

@@ -78,6 +78,7 @@ func (l *Epochs) tend() {
 	}
 	l.nameHeir()
 	l.inquire(ready)
+	l.review.move(reviewIdle, reviewDue)
 }
 
 // clearCandidate spares the candidate's voters a recovery. Had it taken over, a quorum

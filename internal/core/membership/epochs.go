@@ -24,6 +24,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -72,7 +73,10 @@ type Save struct{ Records []Record }
 type Checkpoint struct{ *message.Checkpoint }
 
 // Changed is an effect: news that the rosters in hand, oldest first, are now these.
-type Changed struct{ Epochs []Epoch }
+type Changed struct {
+	Epochs []Epoch
+	Repair repair.Term
+}
 
 // Epoch is a roster in hand.
 type Epoch struct {
@@ -129,6 +133,9 @@ type Epochs struct {
 	dropped *recovery.Dropped
 	// letGo is the last file that was dropped. A vote on it may have been under way, and no relay have it in hand when that ends.
 	letGo *File
+
+	review review
+	joined bool
 
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts
@@ -239,7 +246,7 @@ func (l *Epochs) candidate() *epoch {
 func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	t := &epoch{Epoch: held, Durable: saved}
 	l.config.Node.Marks.Merge(t.Members, saved.Recovery)
-	if key, listed := t.Keys[l.config.Node.Self]; listed && key == l.config.Key {
+	if t.lists(l.config.Node.Self, l.config.Key) {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
 		config.LaterInstalled = l.installed.Version > t.Version
@@ -315,9 +322,11 @@ func (l *Epochs) finish() []host.Effect {
 	}
 	if l.changed {
 		l.changed = false
-		l.effects = append(l.effects, Changed{Epochs: l.List()})
+		l.effects = append(l.effects, Changed{Epochs: l.List(), Repair: l.RepairTerm()})
+		l.review.move(reviewAsked, reviewOutdated)
 	}
 	l.noteRecovered()
+	l.askForReview()
 	if l.voted {
 		l.voted = false
 		l.effects = slices.Insert(l.effects, 0, host.Effect(l.checkpoint()))

@@ -32,8 +32,8 @@ func (l *Epochs) Step(now node.Time, event node.Event) []host.Effect {
 		l.install(e.File)
 	case Saved:
 		l.saved(e.Synced)
-	case Repaired:
-		l.noteRepaired(e)
+	case Reviewed:
+		l.reviewed(e)
 	case node.Received:
 		l.receive(e)
 	case node.Request:

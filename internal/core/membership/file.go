@@ -71,6 +71,11 @@ func (c *File) asEdited(installed *File) *File {
 	return c.Listing()
 }
 
+func (c *File) lists(id roster.RelayID, key [32]byte) bool {
+	listed, found := c.Keys[id]
+	return found && listed == key
+}
+
 func (c *File) isFirst() bool { return c.Replaces == 0 && c.Seating.Turn == 0 }
 
 // Compare orders rosters as they would take over.

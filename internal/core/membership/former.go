@@ -54,8 +54,8 @@ func (l *Epochs) setPast(t *epoch, all []Former, untraced bool) {
 	}
 }
 
-// IsNewcomer reports whether this relay joins with the next roster, and began before that took over. Its empty disk has then lost nothing.
-func (l *Epochs) IsNewcomer() bool {
+// isNewcomer reports whether this relay joins with the next roster, and began before that took over. Its empty disk has then lost nothing.
+func (l *Epochs) isNewcomer() bool {
 	if len(l.list) < 2 {
 		return false
 	}

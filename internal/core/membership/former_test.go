@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 )
@@ -20,6 +21,11 @@ func withoutCy(document []byte) (file *File, err error) {
 		file.Members, err = roster.New([]roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 3, Region: 2, Voter: true}})
 	}
 	return file, err
+}
+
+func (l *Epochs) answer(to review, whole bool) {
+	l.review = to
+	l.Step(l.now, Reviewed{Repair: repair.Progress{Whole: whole}})
 }
 
 func TestAFormerRosterIsKeptOverRestartsUntilRepairIsWhole(t *testing.T) {
@@ -37,10 +43,10 @@ func TestAFormerRosterIsKeptOverRestartsUntilRepairIsWhole(t *testing.T) {
 	assert.Equal(t, []FormerRecord{{Document: []byte{1}, Until: 10}}, save.Records[0].Former)
 
 	l = startAt(save.Records)
-	l.Step(node.Time{}, Repaired{Roster: 1, Whole: true})
-	l.Step(node.Time{}, Repaired{Roster: 2})
+	l.answer(reviewOutdated, true)
+	l.answer(reviewAsked, false)
 	assert.Len(t, l.List()[0].Former, 1)
-	l.Step(node.Time{}, Repaired{Roster: 2, Whole: true})
+	l.answer(reviewAsked, true)
 	assert.Empty(t, l.List()[0].Former)
 }
 
@@ -101,7 +107,7 @@ func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {
 	next := l.add(Epoch{File: unseated, From: 20, Untraced: true}, node.Durable{})
 	l.oldest = 30
 	l.retire()
-	l.Step(node.Time{}, Repaired{Roster: 3, Whole: true})
+	l.answer(reviewAsked, true)
 	require.False(t, next.Untraced)
 	assert.True(t, l.mayLack(next, 5))
 	assert.Contains(t, next.formerRecords(), FormerRecord{Document: []byte{1}, Until: 10})

@@ -37,7 +37,7 @@ func TestOnlyATracedPastReplacesAnotherAndOnlyALongerOne(t *testing.T) {
 	l := startUnderThird(t, true)
 	assert.True(t, l.mayLack(l.list[0], 5))
 	l.hear(1, true, firstRoster)
-	l.Step(l.now, Repaired{Roster: 3, Whole: true})
+	l.answer(reviewAsked, true)
 	assert.Equal(t, []FormerRecord{firstRoster}, l.list[0].formerRecords())
 	require.True(t, l.list[0].Untraced)
 

@@ -1,30 +1,6 @@
 package membership
 
-import (
-	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
-)
-
-// Repaired is an event: how far this relay's repair has got under a roster. It is due at least once a second.
-type Repaired struct {
-	Roster roster.Fingerprint
-	// Behind is set while it audits or restores what has been lost, and Whole if no bid depends on a former voter.
-	Behind, Whole bool
-	// AwaitsLeaver is set while a former voter that is silent may have the last copy of a bid.
-	AwaitsLeaver bool
-}
-
-// noteRepaired counts an audit only once the roster before is over, and so can add no bids.
-func (l *Epochs) noteRepaired(news Repaired) {
-	t := l.list[0]
-	if t.Fingerprint != news.Roster || !t.decided() || t.From > l.oldest {
-		return
-	}
-	t.repaired, t.behind, t.awaitsLeaver = t.repaired || !news.Behind, news.Behind, news.AwaitsLeaver
-	if news.Whole && t.Former != nil && !t.Untraced && l.votesIn(t) {
-		l.setPast(t, nil, false)
-	}
-}
+import "github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 
 // callRoll keeps track of who is there, and of the seating that a quorum wants next.
 func (l *Epochs) callRoll(ready bool) {

@@ -47,12 +47,17 @@ func (m *Machine) needs(former Former) bool {
 }
 
 // Waive takes an operator's word, given at an instant, that some relays are gone for good. It is void for one that has replied since.
-func (m *Machine) Waive(at time.Duration, gone []roster.RelayID) {
+// It returns those that have not spoken since.
+func (m *Machine) Waive(at time.Duration, gone []roster.RelayID) (silent []roster.RelayID) {
 	for _, id := range gone {
 		if p := m.peers[id]; p != nil && p.reachedAt <= at {
 			p.waived = true
 		}
+		if spoke, heard := m.heardAt[id]; !heard || spoke <= at {
+			silent = append(silent, id)
+		}
 	}
+	return silent
 }
 
 // WaitsFor returns the relays that may have last copies, and have been silent for so long that an operator should know.

@@ -73,7 +73,7 @@ func newNetwork(t *testing.T, seed uint64, votersByRegion ...int) *network {
 }
 
 func (n *network) start(id roster.RelayID) {
-	v, config := n.voters[id], repair.Config{Self: id, Roster: n.roster, Past: repair.Past{Former: n.former}, Incarnation: n.random.Uint64(), Closed: n.closed}
+	v, config := n.voters[id], repair.Config{Self: id, Term: repair.Term{Roster: n.roster, Past: repair.Past{Former: n.former}}, Incarnation: n.random.Uint64(), Closed: n.closed}
 	if v.restored {
 		config.WholeFrom = repair.Refilling
 	}

@@ -64,15 +64,6 @@ func (m *Machine) Joined() {
 	}
 }
 
-// HandOn returns the WholeFrom for the machine of another roster, whose first slot is given. A refill
-// that ended since then was judged by a roster that was out of date, as a wiped relay's may be.
-func (m *Machine) HandOn(from auction.Slot) auction.Slot {
-	if m.wholeFrom > 0 && m.wholeFrom >= from {
-		return Refilling
-	}
-	return m.wholeFrom
-}
-
 // AuditedBelow returns the first slot that has an audit to come or to finish. No bid before it depends on a copy that has expired here.
 func (m *Machine) AuditedBelow() auction.Slot {
 	if !m.isMember(m.self) {

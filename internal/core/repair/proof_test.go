@@ -299,7 +299,7 @@ func TestAVoterWithAnUntracedPastEndsNoRefill(t *testing.T) {
 func TestNoVoterIsWaitedForOnceAFormerRosterIsDrained(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1, 1)
 	n.former, n.voters[0].machine = []repair.Former{{Roster: n.roster, Until: 10}}, nil
-	n.voters[1].machine = repair.New(n.now, repair.Config{Self: 1, Roster: n.roster, Closed: n.closed, WholeFrom: 20})
+	n.voters[1].machine = repair.New(n.now, repair.Config{Self: 1, Term: repair.Term{Roster: n.roster}, Closed: n.closed, WholeFrom: 20})
 	n.start(2)
 	n.run(2 * repair.GoneAfter)
 	require.False(t, n.progress(2).Whole)

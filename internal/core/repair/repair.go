@@ -22,16 +22,15 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Config describes one relay's run under one roster.
+// Config describes one relay's run, as it starts.
 type Config struct {
-	Self   roster.RelayID
-	Roster *roster.Roster
+	Self roster.RelayID
+	Term
 	// Incarnation is random, so that answers meant for an earlier run are ignored.
 	Incarnation uint64
 	// Closed is the last slot whose auction is over.
 	Closed auction.Slot
-	Past   Past
-	// WholeFrom is zero for a disk that is as the last run left it, Refilling for any other, or what the last machine's HandOn returns.
+	// WholeFrom is zero for a disk that is as the last run left it, and Refilling for any other.
 	WholeFrom auction.Slot
 }
 
@@ -57,6 +56,10 @@ type Machine struct {
 	self   roster.RelayID
 	roster *roster.Roster
 	closed auction.Slot
+	// home and oldest are the Term's.
+	home, oldest roster.Fingerprint
+	// heardAt is when each relay last spoke, under any roster.
+	heardAt map[roster.RelayID]time.Duration
 
 	past Past
 	// latest is the newest roster that is sure to take over, whose voters may have started on it before this relay.
@@ -95,7 +98,10 @@ func New(now time.Duration, config Config) *Machine {
 	m := &Machine{
 		self:      config.Self,
 		roster:    config.Roster,
-		latest:    config.Roster,
+		latest:    config.latest(),
+		home:      config.Home,
+		oldest:    config.Oldest,
+		heardAt:   map[roster.RelayID]time.Duration{},
 		closed:    config.Closed,
 		peers:     map[roster.RelayID]*peer{},
 		refilling: map[roster.RelayID]bool{},
@@ -128,9 +134,6 @@ func (m *Machine) listAsked(now time.Duration) {
 		}
 	}
 }
-
-// SetLatest names the newest roster that is sure to take over. A relay that is left out of it may never retire its own, and must still be a source.
-func (m *Machine) SetLatest(latest *roster.Roster) { m.latest = latest }
 
 // SetPast takes news of former rosters. One that is new here calls for an audit of all history.
 func (m *Machine) SetPast(now time.Duration, past Past) {
@@ -231,6 +234,7 @@ func (m *Machine) Copied(now time.Duration, auditor roster.RelayID, stored Store
 
 // Receive takes a message from another relay. One that has left the roster may only answer.
 func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
+	m.heardAt[from] = now
 	switch {
 	case msg.Hello != nil && from != m.self:
 		m.hear(now, from, msg.Hello)

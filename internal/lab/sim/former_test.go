@@ -16,7 +16,7 @@ func TestABidThatOnlyAFormerVoterHasIsNeverDenied(t *testing.T) {
 	w := smallCoop(t)
 	w.repairs = true
 	for _, r := range w.list((*relay).up) {
-		r.process.followRosters()
+		r.process.startRepair()
 	}
 	w.holdSlots(2)
 	w.passSlots(4)
@@ -48,7 +48,7 @@ func TestANewVotersEmptyDiskHasLostNothing(t *testing.T) {
 			w := smallCoop(t)
 			w.repairs = true
 			for _, r := range w.list((*relay).up) {
-				r.process.followRosters()
+				r.process.startRepair()
 			}
 			w.holdSlots(2)
 			w.killAll(only(w.relays[4]))

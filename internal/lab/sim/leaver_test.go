@@ -14,19 +14,8 @@ import (
 // Two more changes would leave no voter that knows of the leaver.
 func TestNoFileTakesOverWhileALeaverMayHaveTheLastCopies(t *testing.T) {
 	w := movingCoop(t, 1, 3, 1, 1)
-	b, leaver := w.ledger.acked[0], w.relays[4]
-	second := w.successor(0, 2, 5)
-	w.installEverywhere(second)
-	for len(w.rosters.epochs) == 1 {
-		w.passSlots(1)
-	}
-	w.stop(leaver, powerLoss, never)
-	for _, r := range w.relays {
-		r.disk.drop(b)
-		r.disk.damaged.flash(w.now)
-	}
-	leaver.disk.apply(&write{bid: b})
-	w.stop(w.relays[0], wipe, ms)
+	b := w.strandAtLeaver()
+	second := w.latestRoster().File
 	w.passSlots(8)
 
 	third := w.successor(0, 3, 5)

@@ -242,7 +242,7 @@ func TestWhatAVoterHeardUnderOneRosterUnmasksASnapshotUnderTheNext(t *testing.T)
 	w := smallCoop(t)
 	w.repairs = true
 	for _, r := range w.list((*relay).up) {
-		r.process.followRosters()
+		r.process.startRepair()
 	}
 	w.passSlots(2)
 	restored, missed := w.relays[2], w.relays[4]

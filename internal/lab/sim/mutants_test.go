@@ -21,7 +21,7 @@ type mutant struct {
 	old, new string
 }
 
-var mutants = slices.Concat(admissionMutants, feedMutants, replicationMutants, gossipMutants, deliveryMutants, recoveryMutants, seatsMutants, stakeMutants)
+var mutants = slices.Concat(admissionMutants, feedMutants, replicationMutants, gossipMutants, deliveryMutants, recoveryMutants, rostersMutants, seatsMutants, stakeMutants)
 
 // build runs a go command that compiles, with the rule removed.
 func (m mutant) build(ctx context.Context, t *testing.T, command string, args ...string) {

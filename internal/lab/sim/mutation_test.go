@@ -43,7 +43,11 @@ var stories = map[string]string{
 	"a rejection waits for news of a publication":              "TestABlockThatIsOnItsWayIsNotCalledRejected",
 	"a Gloas bid needs a quorum that can publish":              "TestNoGloasBidIsSignedWithoutAQuorumOfBeaconNodes",
 	"a block is late when its own slot's attestations are due": "TestAGloasBlockIsLateSoonerThanEarlierOnes",
-	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
+	"a review from before a change counts for nothing":         "TestALateReviewForgetsNoLeaver",
+	"repair starts again under another roster":                 "TestALateReviewForgetsNoLeaver",
+	"a former roster is kept until repair is whole":            "TestALateReviewForgetsNoLeaver",
+	"repair hears that a leaver is given up":                   "TestTheNextChangeGoesAheadOnceALeaverIsGivenUp",
+	"a vote expires":                                           "TestForgottenVotesAcknowledgeNothing",
 }
 
 // needsTurmoil has the rules that matter only when several things go wrong with the feeds at once.

@@ -80,6 +80,8 @@ type process struct {
 	killedAt  time.Duration
 	// putBack is set once a peer has shown it that its disk is a snapshot.
 	putBack bool
+	// untold is what repair would have been told, had it run.
+	untold []host.Effect
 	// backlog is what came up during a pause.
 	backlog []func()
 	hops    nextHops
@@ -128,7 +130,7 @@ func (r *relay) start() {
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
 	p.follow()
 	p.checkWritable()
-	p.followRosters()
+	p.startRepair()
 	w.expectReady(p)
 }
 
@@ -221,6 +223,9 @@ func (p *process) perform(effect host.Effect) {
 		}
 	case membership.Changed:
 		p.noteTerms(e.Epochs)
+		p.tellRepair(e)
+	case membership.Joined, membership.Review:
+		p.tellRepair(e)
 	case delivery.Lookup:
 		p.lookUp(e)
 	case delivery.Publish:

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // repairLimit outlasts the wait before a silent voter's copies are replaced.
@@ -16,11 +16,8 @@ const repairLimit = repair.GoneAfter + time.Minute
 // repairer drives a relay's repair machine, as package repairer does.
 type repairer struct {
 	process *process
-	// under is the roster that the machine runs under, and oldest the oldest in hand as it began.
-	under, oldest roster.Fingerprint
-	machine       *repair.Machine
-	tickAt        time.Duration
-	joined        bool
+	machine *repair.Machine
+	tickAt  time.Duration
 }
 
 // forRepair marks what travels on repair's channel.
@@ -33,31 +30,40 @@ func (p *process) knew(peer *relay) bool {
 	})
 }
 
-// followRosters starts repair afresh, unless it is running under the right roster already.
-func (p *process) followRosters() {
-	w, home := p.world, p.terms[len(p.terms)-1]
+func (p *process) startRepair() {
+	w := p.world
 	if !w.repairs {
 		return
 	}
-	if at := slices.IndexFunc(p.terms, func(t membership.Epoch) bool { return memberOf(t.File)(p.relay) }); at >= 0 {
-		home = p.terms[at]
+	config := repair.Config{Self: p.ID, Term: p.node.RepairTerm(), Closed: p.closedSlot(), WholeFrom: p.disk.wholeFrom, Incarnation: w.random.Uint64() / 2}
+	if !p.isWitness() {
+		config.WholeFrom = repair.Refilling
 	}
-	config := repair.Config{Self: p.ID, Roster: home.Members, Past: home.Past(), Closed: p.closedSlot()}
-	switch r := p.repairer; {
-	case r == nil:
-		if p.repairer, config.WholeFrom = (&repairer{process: p}), p.disk.wholeFrom; !p.isWitness() {
-			config.WholeFrom = repair.Refilling
-		}
-	case r.under != home.Fingerprint || r.oldest != p.terms[0].Fingerprint:
-		config.WholeFrom = r.machine.HandOn(home.From)
-	default:
-		r.machine.SetPast(p.clocks().Mono, config.Past)
+	p.repairer = &repairer{process: p, machine: repair.New(p.clocks().Mono, config), tickAt: never}
+	w.after(0, p.repairer.tick)
+	for _, effect := range p.untold {
+		p.tellRepair(effect)
+	}
+}
+
+// tellRepair carries out one of package membership's effects, once repair runs.
+func (p *process) tellRepair(effect host.Effect) {
+	r := p.repairer
+	if r == nil {
+		p.untold = append(p.untold, effect)
 		return
 	}
-	r := p.repairer
-	config.Incarnation = w.random.Uint64() / 2
-	r.under, r.oldest, r.machine, r.tickAt = home.Fingerprint, p.terms[0].Fingerprint, repair.New(p.clocks().Mono, config), never
-	w.after(0, r.tick)
+	r.step(func(now time.Duration) {
+		switch e := effect.(type) {
+		case membership.Changed:
+			r.machine.Follow(now, e.Repair)
+		case membership.Joined:
+			r.machine.Joined()
+		case membership.Review:
+			r.machine.Waive(now-e.GoneFor, e.Gone)
+			p.stepAfter(p.world.rosters.reviewTime, membership.Reviewed{Repair: r.machine.Progress(now)})
+		}
+	})
 }
 
 func (p *process) closedSlot() auction.Slot {
@@ -67,20 +73,8 @@ func (p *process) closedSlot() auction.Slot {
 func (r *repairer) tick() {
 	r.step(func(now time.Duration) {
 		r.tickAt = never
-		for _, t := range r.process.terms {
-			if t.From != membership.Undecided {
-				r.machine.SetLatest(t.Members)
-			}
-		}
 		r.machine.Closed(now, r.process.closedSlot())
-		if !r.joined && r.process.node.IsNewcomer() {
-			r.joined = true
-			r.machine.Joined()
-		}
 		r.machine.Tick(now)
-		if progress := r.machine.Progress(now); r.process.world.rosters.changing && r.under == r.oldest {
-			r.process.stepAfter(0, membership.Repaired{Roster: r.under, Behind: !progress.CaughtUp, Whole: progress.Whole, AwaitsLeaver: progress.AwaitsLeaver})
-		}
 		r.process.disk.wholeFrom = r.machine.WholeFrom()
 	})
 }

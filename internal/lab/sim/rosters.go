@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -29,6 +30,8 @@ type rosters struct {
 	changing bool
 	// calm is set if nothing fails meanwhile. Every delivery is then still owed in time.
 	calm bool
+	// reviewTime is how old repair's word is when the protocol hears it.
+	reviewTime time.Duration
 }
 
 // writeRoster makes a roster file, to follow another if one is given.
@@ -139,9 +142,7 @@ func (p *process) saveRosters(save membership.Save) {
 // noteTerms checks what a relay takes to be in force against what any other has.
 func (p *process) noteTerms(terms []membership.Epoch) {
 	w := p.world
-	if p.terms = terms; p.repairer != nil {
-		p.followRosters()
-	}
+	p.terms = terms
 	for _, t := range terms {
 		at := slices.IndexFunc(w.rosters.epochs, func(known membership.Epoch) bool { return known.Compare(t.File) == 0 })
 		switch {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
-	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
@@ -21,16 +20,9 @@ const (
 
 // Directory is the rosters in hand, as files. It is never modified once made.
 type Directory struct {
-	// Home is the oldest that lists this relay, or else the newest. Repair, registrations and
-	// the ledger go by it, and so move on once the last slot before a change is over.
-	Home            *config.Roster
-	HomeFingerprint roster.Fingerprint
-	HomeFrom        auction.Slot
-	// Oldest is the oldest roster in hand, and Past has those before Home, for repair.
-	Oldest roster.Fingerprint
-	Past   repair.Past
-	// Latest is the newest roster that is sure to take over, or else the oldest.
-	Latest *roster.Roster
+	// Home is what membership.Home picks, and HomeFrom its first slot.
+	Home     *config.Roster
+	HomeFrom auction.Slot
 
 	rosters map[roster.Fingerprint]*config.Roster
 	peers   map[roster.RelayID]transport.Peer
@@ -39,15 +31,9 @@ type Directory struct {
 // New makes one relay's directory from its epochs, oldest first, and its installed file.
 func New(self config.Member, epochs []membership.Epoch, installed *config.Roster) *Directory {
 	d := &Directory{rosters: map[roster.Fingerprint]*config.Roster{}, peers: map[roster.RelayID]transport.Peer{}}
-	for i, epoch := range epochs {
+	for _, epoch := range epochs {
 		file := seated(epoch.File)
 		d.rosters[epoch.Fingerprint] = file
-		if d.Home == nil && (epoch.Keys[self.ID] == self.PeerKey || i == len(epochs)-1) {
-			d.Home, d.HomeFingerprint, d.HomeFrom, d.Past = file, epoch.Fingerprint, epoch.From, epoch.Past()
-		}
-		if i == 0 || epoch.From != membership.Undecided {
-			d.Latest = epoch.Members
-		}
 		d.addPeers(self, file, epoch)
 	}
 	for _, epoch := range epochs {
@@ -58,7 +44,8 @@ func New(self config.Member, epochs []membership.Epoch, installed *config.Roster
 	if installed.Version > epochs[len(epochs)-1].Version {
 		d.readdress(self, installed)
 	}
-	d.Oldest = epochs[0].Fingerprint
+	home := membership.Home(epochs, self.ID, self.PeerKey)
+	d.Home, d.HomeFrom = d.rosters[home.Fingerprint], home.From
 	return d
 }
 

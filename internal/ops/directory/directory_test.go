@@ -68,7 +68,6 @@ func TestARemovedVoterStaysAPeerForRepairAlone(t *testing.T) {
 	for _, peer := range d.Peers() {
 		assert.Equal(t, peer.ID == 3, peer.RepairOnly)
 	}
-	assert.Len(t, d.Past.Former, 1)
 }
 
 func TestAFileThatWaitsBehindAMoveOfSeatsGivesTheAddresses(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
@@ -71,7 +72,7 @@ func repairOverUDP(b *testing.B, disks [3]*store.Store) {
 	var repairers []*Repairer
 	for id, link := range links {
 		link.SetPeers(peers)
-		r := New(Config{Self: roster.RelayID(id), Roster: members, Network: link, Store: disks[id], Closed: lastClosed})
+		r := New(Config{Self: roster.RelayID(id), Term: repair.Term{Roster: members}, Network: link, Store: disks[id], Closed: lastClosed})
 		repairers = append(repairers, r)
 		running.Go(func() { assert.NoError(b, link.Run(ctx)) })
 		running.Go(func() { r.Run(ctx) })

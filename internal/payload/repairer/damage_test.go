@@ -137,7 +137,7 @@ func TestRetentionWaitsForAnAuditOnlyWhileTheDiskHasRoom(t *testing.T) {
 	for reserve, keepsFrom := range map[uint64]auction.Slot{1: 0, 1 << 62: 50} {
 		disk, err := store.Open(t.TempDir(), store.Options{Reserve: reserve})
 		require.NoError(t, err)
-		cutOff := New(Config{Roster: threeVoters(t), Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
+		cutOff := New(Config{Term: repair.Term{Roster: threeVoters(t)}, Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
 		require.NoError(t, cutOff.Expire(50))
 		assert.Equal(t, keepsFrom, disk.KeepsFrom())
 		require.NoError(t, disk.Close())
@@ -173,7 +173,7 @@ func TestARestartDoesNotPassARefilledDiskOffAsIntact(t *testing.T) {
 
 func TestAStartThatEndsBeforeRepairRunsLeavesTheDiskInDoubt(t *testing.T) {
 	disk := storetest.Open(t, store.Options{FS: vfs.NewMem()})
-	config := Config{Roster: threeVoters(t), Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed}
+	config := Config{Term: repair.Term{Roster: threeVoters(t)}, Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed}
 	require.NoError(t, New(config).Doubt())
 	assert.Equal(t, repair.Refilling, New(config).machine.WholeFrom())
 }
@@ -191,7 +191,7 @@ func TestARefillUnderAnOutdatedRosterDoesNotCount(t *testing.T) {
 		c.start(1, vfs.NewMem())
 		time.Sleep(time.Second)
 		require.True(t, c.relays[1].Progress().Whole)
-		c.relays[1].SetRoster(seated, 50, repair.Past{})
+		c.relays[1].Follow(repair.Term{Roster: seated, From: 50, Home: 2})
 		time.Sleep(2 * repair.GoneAfter)
 		assert.False(t, c.relays[1].Progress().Whole, "only the silent voter has the bid")
 	})
@@ -229,7 +229,7 @@ func TestWhatAFullDiskDeletesUnauditedCountsAsLost(t *testing.T) {
 		}
 		disk, err = store.Open(dir, full)
 		require.NoError(t, err)
-		cutOff := New(Config{Roster: threeVoters(t), Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
+		cutOff := New(Config{Term: repair.Term{Roster: threeVoters(t)}, Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
 		require.NoError(t, cutOff.Expire(50))
 		assert.Equal(t, repair.Refilling, cutOff.machine.WholeFrom())
 		assert.Equal(t, repair.Refilling, disk.WholeFrom())
@@ -268,7 +268,7 @@ func TestAWaiverEndsForARelayThatHasSpokenSince(t *testing.T) {
 		given := time.Now()
 		c.restart(c.relays[0], c.relays[0].files)
 		c.settle()
-		c.relays[1].SetRoster(c.roster, 200, repair.Past{})
+		c.relays[1].Follow(repair.Term{Roster: c.roster, From: 200, Home: 2})
 		assert.Empty(t, c.relays[1].Waive(time.Since(given), gone))
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -31,8 +30,7 @@ const (
 // Config is what a Repairer works with.
 type Config struct {
 	Self    roster.RelayID
-	Roster  *roster.Roster
-	Past    repair.Past
+	Term    repair.Term
 	Network Network
 	Store   *store.Store
 	// Closed returns the last slot whose auction is over. It is called at least once a second.
@@ -63,8 +61,6 @@ type Repairer struct {
 
 	mu      sync.Mutex
 	machine *repair.Machine
-	// heardAt is when each relay last spoke, under any roster.
-	heardAt map[roster.RelayID]time.Duration
 }
 
 // New takes over the network's Repair channel, so it must be called before the network runs.
@@ -80,32 +76,20 @@ func New(config Config) *Repairer {
 		copies: make(chan arrivedCopy),
 		wake:   wait.NewSignal(),
 		done:   make(chan struct{}),
-
-		heardAt: map[roster.RelayID]time.Duration{},
 	}
 	r.link = newLink(config.Network, func(from roster.RelayID, msg repair.Message) {
-		r.step(func(m *repair.Machine, now time.Duration) {
-			r.heardAt[from] = now
-			m.Receive(now, from, msg)
-		})
+		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
 	})
 	r.payloads = transfer.New(r.link, config.Store, config.Self, r.arrived, cacheBytes)
-	r.begin(config.Roster, config.Past, config.Store.WholeFrom())
+	r.machine = repair.New(time.Since(r.start), repair.Config{
+		Self: config.Self, Term: config.Term, Incarnation: rand.Uint64(), Closed: config.Closed(), WholeFrom: config.Store.WholeFrom(),
+	})
 	return r
 }
 
-// SetRoster starts again with other voters, whose first slot is given, from an audit of all history.
-func (r *Repairer) SetRoster(members *roster.Roster, from auction.Slot, past repair.Past) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.begin(members, past, r.machine.HandOn(from))
-}
-
-func (r *Repairer) begin(members *roster.Roster, past repair.Past, wholeFrom auction.Slot) {
-	r.machine = repair.New(time.Since(r.start), repair.Config{
-		Self: r.config.Self, Roster: members, Past: past, Incarnation: rand.Uint64(), Closed: r.config.Closed(), WholeFrom: wholeFrom,
-	})
-	r.wake.Raise()
+// Follow takes news of the rosters.
+func (r *Repairer) Follow(term repair.Term) {
+	r.step(func(m *repair.Machine, now time.Duration) { m.Follow(now, term) })
 }
 
 // Doubt says that the disk may lack any bid that it once had. It returns once a restart would know that too.
@@ -128,13 +112,7 @@ func (r *Repairer) recordRefill() error {
 
 // Waive takes an operator's word, given some time ago, that some relays are gone for good. It returns those that have not spoken since.
 func (r *Repairer) Waive(age time.Duration, gone []roster.RelayID) (silent []roster.RelayID) {
-	r.step(func(m *repair.Machine, now time.Duration) {
-		m.Waive(now-age, gone)
-		silent = slices.DeleteFunc(slices.Clone(gone), func(id roster.RelayID) bool {
-			at, heard := r.heardAt[id]
-			return heard && at > now-age
-		})
-	})
+	r.step(func(m *repair.Machine, now time.Duration) { silent = m.Waive(now-age, gone) })
 	return silent
 }
 
@@ -142,18 +120,6 @@ func (r *Repairer) Waive(age time.Duration, gone []roster.RelayID) (silent []ros
 func (r *Repairer) WaitsFor() (silent []roster.RelayID) {
 	r.step(func(m *repair.Machine, now time.Duration) { silent = m.WaitsFor(now) })
 	return silent
-}
-
-// SetLatest names the newest roster that is sure to take over. SetRoster undoes it.
-func (r *Repairer) SetLatest(latest *roster.Roster) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.machine.SetLatest(latest)
-}
-
-// SetPast takes news of former rosters.
-func (r *Repairer) SetPast(past repair.Past) {
-	r.step(func(m *repair.Machine, now time.Duration) { m.SetPast(now, past) })
 }
 
 // Progress is as of now. The network is repaired when nothing is pending at any relay.

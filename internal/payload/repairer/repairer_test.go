@@ -97,7 +97,7 @@ func (c *cluster) startWith(id roster.RelayID, files vfs.FS, opened func()) {
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
 	opened()
-	r.Repairer = New(Config{Self: id, Roster: c.roster, Network: r, Store: r.disk, Closed: lastClosed, MayBePutBack: r.mayBePutBack.Load})
+	r.Repairer = New(Config{Self: id, Term: repair.Term{Roster: c.roster}, Network: r, Store: r.disk, Closed: lastClosed, MayBePutBack: r.mayBePutBack.Load})
 	if !intact {
 		require.NoError(c.t, r.Doubt())
 	}
