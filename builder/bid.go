@@ -83,6 +83,10 @@ type Bid struct {
 	// ParentRoot is the beacon block that the bid is built on. It may be left zero, but then
 	// Outbid comes later, and may be for another root that has the same parent hash.
 	ParentRoot Hash
+	// RootSigned is set if the signature covers ParentRoot, as in the Gloas layout of helix and ultra sound.
+	RootSigned bool
+	// Trustless is set if the block pays the network's wallet, while Trace names the proposer: the bid type trustless-full.
+	Trustless bool
 	// Pieces returns the submission as Cut divides it. It is called at most
 	// once, and holds up the connection's other uploads while it runs. The
 	// pieces must not change afterwards.
@@ -99,9 +103,16 @@ func Cut(fork string, submission []byte) ([]Piece, error) {
 	return ssz.SplitSSZ(parsed, submission)
 }
 
+// BidOf reads the start of a SubmitBlockRequest in SSZ. It leaves Trustless and Pieces to the caller.
+func BidOf(submission []byte) (Bid, error) {
+	signed, err := ssz.ReadSigned(submission)
+	return Bid{Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != Hash{}}, err
+}
+
 // TraceOf reads the signed trace at the start of a SubmitBlockRequest in SSZ.
 func TraceOf(submission []byte) (SignedTrace, error) {
-	return ssz.SignedTrace(submission)
+	bid, err := BidOf(submission)
+	return bid.Trace, err
 }
 
 // Answer is the relay's last word on a bid.

@@ -60,11 +60,11 @@ func start(conn *stream.Conn, welcome stream.Answer, dialer Dialer, relayURL str
 // An error means that there was no answer, and the bid may be saved all the
 // same. Ending ctx stops the wait but does not withdraw the bid.
 func (c *Client) Submit(ctx context.Context, submission []byte) (Answer, error) {
-	trace, err := TraceOf(submission)
+	bid, err := BidOf(submission)
 	if err != nil {
 		return Answer{}, err
 	}
-	return c.await(ctx, &Bid{Trace: trace}, func(fork string) ([]Piece, error) { return Cut(fork, submission) })
+	return c.await(ctx, &bid, func(fork string) ([]Piece, error) { return Cut(fork, submission) })
 }
 
 // SubmitBid is Submit for a bid whose payload is produced on demand.
@@ -121,7 +121,7 @@ func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer,
 }
 
 func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
-	offered := stream.Bid{SignedTrace: bid.Trace[:]}
+	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless}
 	if c.terms.Roots {
 		offered.ParentRoot = bid.ParentRoot
 	}

@@ -25,20 +25,20 @@ var otherLayouts = []struct {
 		ssz := s.SSZ()
 		return slices.Concat(ssz[:len(ssz)-5*4], bytes.Repeat([]byte{3 * 4, 0, 0, 0}, 3))
 	}},
-	{"helix's parent root in the trace", sszType, func(_ *testing.T, s ethtest.Submission) []byte {
+	{"a parent root that the offsets leave out", sszType, func(_ *testing.T, s ethtest.Submission) []byte {
 		return slices.Insert(s.SSZ(), submission.TraceSize, make([]byte, 32)...)
 	}},
 	{"a payload with no access list", sszType, func(t *testing.T, s ethtest.Submission) []byte {
 		sections, err := submission.CutSections(eth.Gloas, s.SSZ())
 		require.NoError(t, err)
-		frame, err := submission.JoinFrame(eth.Fulu, [eth.SignedTraceSize]byte(s.Trace.Append(nil)), sections.DenebExecution(), 0, sections.Requests)
+		frame, err := submission.JoinFrame(eth.Fulu, s.Trace.Encoded(), sections.DenebExecution(), 0, sections.Requests)
 		require.NoError(t, err)
 		return frame
 	}},
 	{"alloy 2.4.1's three lists of requests", jsonType, reshaped(func(s map[string]any) {
 		maps.DeleteFunc(s["execution_requests"].(map[string]any), func(list string, _ any) bool { return list == "builder_deposits" || list == "builder_exits" })
 	})},
-	{"helix's parent root in the trace", jsonType, reshaped(func(s map[string]any) {
+	{"a parent root inside the trace", jsonType, reshaped(func(s map[string]any) {
 		s["message"].(map[string]any)["parent_block_root"] = auction.Hash{1}.String()
 	})},
 	{"ultra sound's access list beside the payload", jsonType, reshaped(func(s map[string]any) {

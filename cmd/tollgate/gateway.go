@@ -40,6 +40,7 @@ type gatewayRunCmd struct {
 	gatewayRelays
 	SendTo       int        `default:"1" env:"TOLLGATE_SEND_TO" placeholder:"N" help:"Send each bid to the first N relays that work."`
 	Listen       string     `default:"127.0.0.1:9065" env:"TOLLGATE_LISTEN" placeholder:"HOST:PORT" help:"Where the builder reaches the gateway, by default ${default}. Let nobody else reach it."`
+	TCPListen    string     `name:"tcp-listen" env:"TOLLGATE_TCP_LISTEN" placeholder:"HOST:PORT" help:"Also take bids here, in the TCP protocol of helix and ultra sound. Let nobody else reach it."`
 	KeyFile      []string   `default:"gateway-key.toml" env:"TOLLGATE_KEY_FILES" placeholder:"FILE" help:"What authorize made, by default ${default}. Repeat it for each of the builder's keys."`
 	BuilderKey   bool       `help:"Log in with the secret key in BUILDER_KEY, in place of a key file. An unlisted builder must."`
 	PrivateBlobs bool       `env:"TOLLGATE_PRIVATE_BLOBS" help:"Send no blob ahead of its bid, since other listed builders could tell that it was sent."`
@@ -52,7 +53,14 @@ func (c *gatewayRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	logger := slog.New(logging.LimitRepeats(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
-	g, err := gateway.New(gateway.Config{Relays: c.Relay, SendTo: c.SendTo, Logins: logins, PrivateBlobs: c.PrivateBlobs, Logger: logger})
+	settings := gateway.Config{Relays: c.Relay, SendTo: c.SendTo, Logins: logins, PrivateBlobs: c.PrivateBlobs, Logger: logger}
+	if c.TCPListen != "" {
+		if settings.TCP, err = gateway.Listen(ctx, c.TCPListen); err != nil {
+			return fmt.Errorf("%w: stop what holds the port, or change --tcp-listen", err)
+		}
+		logger = logger.With("tcp", settings.TCP.Addr().String())
+	}
+	g, err := gateway.New(settings)
 	if err != nil {
 		return err
 	}

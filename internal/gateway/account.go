@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -24,10 +25,11 @@ type account struct {
 	// earlyReads take bodies in before any relay asks. The upload then waits for no read, and a beaten bid shows its blobs.
 	earlyReads spareTime
 	inService  inService
+	cache      *hydration.Cache
 }
 
 func newAccount(login Login, config *Config, m *metrics) (*account, error) {
-	a := &account{builder: login.Builder(), firmBids: login.FirmBids, sendTo: config.SendTo}
+	a := &account{builder: login.Builder(), firmBids: login.FirmBids, sendTo: config.SendTo, cache: hydration.NewCache(cacheBytes)}
 	for _, relayURL := range config.Relays {
 		l, err := newLink(relayURL, login, config.Logger, m)
 		if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	wire "github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -29,6 +30,8 @@ type Config struct {
 	SendTo int
 	// Logins has one for each key that the builder bids with.
 	Logins []Login
+	// TCP, unless nil, is where Serve takes bids in the TCP protocol.
+	TCP net.Listener
 	// PrivateBlobs keeps blobs from being sent ahead, which other listed builders could notice.
 	PrivateBlobs bool
 	// BodyMemory bounds the bodies that have been read and await their answers. Zero means 192 MiB.
@@ -92,7 +95,9 @@ func New(config Config) (*Gateway, error) {
 		g.accounts = append(g.accounts, a)
 	}
 	g.mux.Route(http.MethodPost, wholebody.Path, g.submitBlock)
-	g.mux.Route(http.MethodGet, topBidPath, g.topBids)
+	for path := range wire.TopPaths {
+		g.mux.Route(http.MethodGet, path, g.topBids)
+	}
 	for _, path := range lookUpPaths {
 		g.mux.Route(http.MethodGet, path, g.lookUp)
 	}
@@ -113,10 +118,24 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 			links.Go(func() { l.run(connected) })
 		}
 	}
+	if g.config.TCP != nil {
+		var served sync.WaitGroup
+		defer served.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		served.Go(func() { g.serveTCP(ctx, connected, g.config.TCP) })
+	}
 	// A web page that is open on this machine could otherwise post forged bids, which relays hold against the builder.
 	server := web.NewServer(http.NewCrossOriginProtection().Handler(g.mux))
 	server.BaseContext = func(net.Listener) context.Context { return connected }
 	return web.Serve(ctx, server, listener, g.config.Logger)
+}
+
+func (g *Gateway) accountFor(key auction.PublicKey) (*account, error) {
+	if a := g.accountOf(key); a != nil {
+		return a, nil
+	}
+	return nil, auction.Refuse(auction.BuilderNotAllowed, "this gateway is not authorized for builder %s: run `tollgate gateway authorize` with its key", key)
 }
 
 // accountOf returns nil for a builder that the gateway does not serve.

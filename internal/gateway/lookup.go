@@ -12,10 +12,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/outbound"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 )
 
 // lookUpPaths are what a builder asks of a relay besides its bids.
-var lookUpPaths = []string{"/relay/v1/builder/validators", "/relay/v1/data/", statusPath}
+var lookUpPaths = []string{"/relay/v1/builder/validators", "/relay/v1/data/", ingest.BidCapsPath, statusPath}
 
 const (
 	statusPath     = "/eth/v1/builder/status"

@@ -138,6 +138,8 @@ func (r *relay) RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registrati
 	return ethtest.Registration(r.network, 0, r.network.GenesisTime), true
 }
 
+func (*relay) BidCaps(slot auction.Slot) (eth.BidCaps, error) { return eth.BidCaps{Slot: slot}, nil }
+
 func (*relay) PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms { return nil }
 
 func (r *relay) Blob(_ auction.Slot, blob payload.Piece) {
@@ -240,6 +242,7 @@ func (l *link) freeze(t testing.TB) (thaw func()) {
 type front struct {
 	*webtest.Server
 	*gateway.Gateway
+	tcp string
 }
 
 func authorized() gateway.Login {
@@ -263,6 +266,9 @@ func launchGateway(t testing.TB, config gateway.Config, relays ...*relay) *front
 	if config.Logger = slog.New(slog.DiscardHandler); config.Logins == nil {
 		config.Logins = []gateway.Login{authorized()}
 	}
+	tcp, err := gateway.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	config.TCP = tcp
 	g, err := gateway.New(config)
 	require.NoError(t, err)
 	listener, err := gateway.Listen(t.Context(), "127.0.0.1:0")
@@ -278,7 +284,7 @@ func launchGateway(t testing.TB, config gateway.Config, relays ...*relay) *front
 		server.Client().CloseIdleConnections()
 		require.NoError(t, <-served)
 	})
-	return &front{&webtest.Server{Server: server}, g}
+	return &front{&webtest.Server{Server: server}, g, tcp.Addr().String()}
 }
 
 func (f *front) problems() (all string) {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -58,8 +57,8 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if b.Bid, err = wholebody.Open(r, b.body, b.gateway.mux); err != nil {
 		return err
 	}
-	if b.account = b.gateway.accountOf(b.Trace.Builder); b.account == nil {
-		return auction.Refuse(auction.BuilderNotAllowed, "this gateway is not authorized for builder %s: run `tollgate gateway authorize` with its key", b.Trace.Builder)
+	if b.account, err = b.gateway.accountFor(b.Trace.Builder); err != nil {
+		return err
 	}
 	// A bid goes on though its sender hangs up, as it would at a relay.
 	ctx := b.body.Context()
@@ -67,19 +66,22 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	var unsure error
-	consents := func(auction.PublicKey) (given bool) {
-		given, unsure = b.gateway.consents(ctx, b.account)
-		return given
+	if err := b.Check(best.network); err != nil {
+		return err
 	}
-	if err := b.Check(best.network, consents); err != nil {
-		return cmp.Or(unsure, err)
+	var notFirm error
+	if wholebody.ExpectsCancellations(r) {
+		notFirm = wholebody.ErrNoCancellations
+	}
+	if wholebody.IsDehydrated(r) {
+		return b.submitDehydrated(ctx, notFirm)
+	}
+	if err := b.gateway.checkConsent(ctx, b.account, notFirm); err != nil {
+		return err
 	}
 	defer b.gateway.waiting.Add(b.Trace.Builder.String(), b.Bid)()
 	b.early = b.account.earlyReads.try(func() { _, _ = b.pieces() })
-	offer := builder.Bid{Pieces: b.pieces}
-	b.Trace.Append(offer.Trace[:0])
-	return b.account.forward(ctx, offer)
+	return (&offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pieces: b.pieces}).forward(ctx)
 }
 
 func (b *bid) pieces() ([]builder.Piece, error) {
@@ -94,16 +96,12 @@ func (b *bid) read() {
 	b.payload, b.err = b.Read(ctx, nil, nil, nil)
 }
 
-// sendBlobsAhead follows the bid's answer. Any sooner, they would race its own upload, or slow the bid that beats it.
 func (b *bid) sendBlobsAhead() {
-	if b.err != nil || b.payload == nil || b.gateway.config.PrivateBlobs {
+	if b.err != nil || b.payload == nil {
 		return
 	}
 	if sorted, err := submission.Sort(b.Fork(), b.payload); err == nil {
-		open := b.account.streams()
-		for _, s := range open[:min(len(open), b.account.sendTo)] {
-			s.sendAhead(b.Trace.Slot, sorted.Blobs)
-		}
+		b.gateway.sendAhead(b.account, b.Trace.Slot, sorted.Blobs)
 	}
 }
 

@@ -10,11 +10,8 @@ import (
 	wire "github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
-const (
-	topBidPath = "/relay/v1/builder/top_bid"
-	// topBacklog is how many frames a subscriber may fall behind before it loses the oldest.
-	topBacklog = 64
-)
+// topBacklog is how many frames a subscriber may fall behind before it loses the oldest.
+const topBacklog = 64
 
 // topBids serves the top-bid websocket, which stays open while the relays behind it come and go.
 func (g *Gateway) topBids(w http.ResponseWriter, r *http.Request) error {
@@ -41,7 +38,7 @@ func (g *Gateway) topBids(w http.ResponseWriter, r *http.Request) error {
 		case <-ctx.Done():
 			return nil
 		case frame := <-frames:
-			if socket.Write(ctx, websocket.MessageBinary, frame) != nil {
+			if socket.Write(ctx, websocket.MessageBinary, wire.TopFrameAt(r.URL.Path, frame)) != nil {
 				return nil //nolint:nilerr // The subscriber has gone.
 			}
 		}

@@ -52,6 +52,8 @@ type Backend interface {
 	RegistrationFor(auction.Slot, auction.PublicKey) (eth.Registration, bool)
 	// PaymentTerms returns how a slot's proposer can be paid, or nil before Gloas.
 	PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms
+	// BidCaps says how much stake a slot's bid may take.
+	BidCaps(auction.Slot) (eth.BidCaps, error)
 	// Duties lists the proposers of this epoch and the next, registered or not. It refuses if it does not know them.
 	Duties() ([]Duty, error)
 }
@@ -68,6 +70,8 @@ type Offer struct {
 	// Sender is the remote address, and Network is the block that it is in.
 	Sender  string
 	Network uint64
+	// Trustless is set for a trustless-full bid. The backend names the wallet in Trace.
+	Trustless bool
 	// Authenticated is set if the sender has proved that it is the builder.
 	Authenticated bool
 	// Throttle paces the check of the signature. It is nil if Authenticated.

@@ -174,4 +174,8 @@ func validated(t testing.TB, s ethtest.Submission) *auction.Bid {
 	return bid
 }
 
+func (*fakeBackend) BidCaps(slot auction.Slot) (eth.BidCaps, error) {
+	return eth.BidCaps{Slot: slot}, nil
+}
+
 func (*fakeBackend) PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms { return nil }

@@ -49,7 +49,10 @@ func New(mux *web.Mux, backend Backend, limits Limits) *API {
 	a.top = newTopFeed(a.lifetime, backend)
 	mux.Route(http.MethodGet, "/relay/v1/builder/validators", a.duties)
 	mux.Route(http.MethodPost, wholebody.Path, a.submitBlock)
-	mux.Route(http.MethodGet, "/relay/v1/builder/top_bid", a.topBids)
+	mux.Route(http.MethodGet, BidCapsPath, a.bidCaps)
+	for path := range stream.TopPaths {
+		mux.Route(http.MethodGet, path, a.topBids)
+	}
 	mux.Route(http.MethodGet, stream.Path, a.openStream)
 	mux.Route(http.MethodGet, stream.SavedBidPath+"/{slot}/{block_hash}", a.savedBid)
 	mux.Route(http.MethodPost, stream.RevocationPath, a.revokeGateways)

@@ -14,7 +14,7 @@ import (
 )
 
 // dutiesCost and dutiesBytes are for reading and encoding two epochs' registrations.
-const dutiesCost, dutiesBytes = time.Millisecond, 48 << 10
+const dutiesCost, dutiesBytes = time.Millisecond, 56 << 10
 
 // readingTime is how long a saved bid that is being sent is sure of its memory.
 const readingTime = time.Second
@@ -22,10 +22,11 @@ const readingTime = time.Second
 // duties lists the coming slots whose proposers are registered.
 func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	type row struct {
-		Slot    auction.Slot      `json:"slot,string"`
-		Index   uint64            `json:"validator_index,string"`
-		Entry   eth.Registration  `json:"entry"`
-		Payment *eth.PaymentTerms `json:"payment,omitempty"`
+		Slot        auction.Slot      `json:"slot,string"`
+		Index       uint64            `json:"validator_index,string"`
+		Entry       eth.Registration  `json:"entry"`
+		Payment     *eth.PaymentTerms `json:"payment,omitempty"`
+		Preferences preferences       `json:"preferences"`
 	}
 	if err := cmp.Or(web.Pay(r, dutiesCost), web.Hold(r, dutiesBytes)); err != nil {
 		return err
@@ -40,7 +41,8 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	rows := []row{}
 	for _, duty := range duties {
 		if entry, registered := a.backend.RegistrationFor(duty.Slot, duty.Proposer); registered {
-			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry, Payment: a.backend.PaymentTerms(duty.Slot, duty.Proposer)})
+			payment := a.backend.PaymentTerms(duty.Slot, duty.Proposer)
+			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry, Payment: payment, Preferences: preferencesFor(r, payment)})
 		}
 	}
 	return web.WriteJSON(w, rows)

@@ -130,6 +130,9 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	if err != nil {
 		return err
 	}
+	if offered.RootSigned {
+		trace.ParentRoot = offered.ParentRoot
+	}
 	if builder := trace.Builder; builder != s.builder {
 		return auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the stream is %s's", builder, s.source)
 	}
@@ -140,7 +143,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	id, slot, bid := record.ID, trace.Slot, &silence.Worth{Slot: trace.Slot, Value: trace.Value}
 	s.waiting.Add(bid)
 	s.batch = append(s.batch, &Offer{
-		Trace: trace, ParentRoot: offered.ParentRoot, Sender: s.sender, Network: s.network, Authenticated: true,
+		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
 			defer cancel()

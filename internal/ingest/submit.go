@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"sync/atomic"
 
@@ -22,14 +21,18 @@ func (a *API) submitBlock(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) submit(r *http.Request, body *web.Body) error {
+	if wholebody.IsDehydrated(r) {
+		return wholebody.ErrDehydrated
+	}
 	bid, err := wholebody.Open(r, body, a.mux)
 	if err != nil {
 		return err
 	}
-	if err := bid.Check(a.backend.Network(), a.backend.ConsentsToFirmBids); err != nil {
-		if errors.Is(err, wholebody.ErrNoCancellations) {
-			err = a.byTheList(err)
-		}
+	err = bid.Check(a.backend.Network())
+	if wholebody.ExpectsCancellations(r) && !a.backend.ConsentsToFirmBids(bid.Trace.Builder) {
+		err = a.byTheList(wholebody.ErrNoCancellations)
+	}
+	if err != nil {
 		a.backend.TurnedAway(&bid.Trace, err)
 		return err
 	}
@@ -39,7 +42,10 @@ func (a *API) submit(r *http.Request, body *web.Body) error {
 	defer a.bodies.Add(source, bid)()
 	answer := make(chan error, 1)
 	var taken atomic.Bool // by Fetch, or by an eviction that comes first
-	offer := &Offer{Trace: bid.Trace, Sender: sender, Network: body.Client.Network(), Throttle: a.mux.Throttle(body.Client), Answer: func(err error) { answer <- err }}
+	offer := &Offer{
+		Trace: bid.Trace, ParentRoot: bid.Trace.ParentRoot, Trustless: bid.Trustless,
+		Sender: sender, Network: body.Client.Network(), Throttle: a.mux.Throttle(body.Client), Answer: func(err error) { answer <- err },
+	}
 	offer.Fetch = func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 		if taken.Swap(true) {
 			return nil, context.Cause(body.Context())

@@ -208,7 +208,9 @@ func (a *API) topBids(w http.ResponseWriter, r *http.Request) error {
 		_ = stream.KeepAlive(ctx, socket)
 		cancel()
 	}()
-	_ = a.top.follow(ctx, follower{leaves: true}, func(frame []byte) error { return socket.Write(ctx, websocket.MessageBinary, frame) })
+	_ = a.top.follow(ctx, follower{leaves: true}, func(frame []byte) error {
+		return socket.Write(ctx, websocket.MessageBinary, stream.TopFrameAt(r.URL.Path, frame))
+	})
 	return nil
 }
 

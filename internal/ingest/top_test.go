@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"context"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -38,6 +39,22 @@ func TestATopBidIsSentOnlyWhileItsAuctionIsServed(t *testing.T) {
 	require.Equal(t, live.Rank.Value, next())
 	backend.Gone.Clear()
 	require.Equal(t, abandoned.Rank.Value, next(), "a second reorg has brought it back")
+}
+
+func TestV2OfTopBidsCountsNanoseconds(t *testing.T) {
+	backend := &fakeBackend{}
+	relay := serve(t, backend, ingest.Limits{})
+	backend.publishTop(validated(t, smallBid(0, 900)))
+	frameAt := func(path string) []byte {
+		_, frame, err := relay.openSocket(t, path).Read(t.Context())
+		require.NoError(t, err)
+		return frame
+	}
+	want := frameAt(topBidPath)
+	require.Equal(t, want, frameAt("/ws/v1/top_bid"))
+	binary.LittleEndian.PutUint64(want, binary.LittleEndian.Uint64(want)*1e6)
+	require.Equal(t, want, frameAt("/ws/v2/top_bid"))
+	require.Equal(t, want, frameAt("/relay/v2/builder/top_bid"))
 }
 
 func TestARelayThatCannotServeEndsOnlyTheSubscriptionsThatCanMove(t *testing.T) {

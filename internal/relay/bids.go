@@ -76,7 +76,11 @@ func cutOff(l *membership.Epochs, now node.Time) *auction.Refusal {
 // holdHopeless keeps out of the queue a bid that its trace rules out. It may read the disk, so it runs outside the driver's lock.
 func (r *Relay) holdHopeless(ctx context.Context, offer *ingest.Offer, arrived time.Time) (held bool) {
 	trace := &offer.Trace
-	if refusal := r.auctions.Screen(trace); refusal != nil {
+	var wrongType *auction.Refusal
+	if offer.Trustless {
+		wrongType = r.treasury.NameWallet(trace)
+	}
+	if refusal := cmp.Or(wrongType, r.auctions.Screen(trace)); refusal != nil {
 		offer.Answer(refusal)
 		return true
 	}

@@ -42,3 +42,11 @@ func (r *Relay) rosterOf(slot auction.Slot) (members *roster.Roster) {
 	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { members = l.Serving(slot) })
 	return members
 }
+
+// BidCaps implements ingest.Backend.
+func (r *Relay) BidCaps(slot auction.Slot) (eth.BidCaps, error) {
+	if err := r.Ready(); err != nil { // its stake may have been stopped, or spent
+		return eth.BidCaps{}, err
+	}
+	return r.treasury.BidCaps(slot)
+}

@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -24,19 +22,14 @@ const (
 	// minClaimBytes stands for the memory of a request, however little of it has come.
 	minClaimBytes = 4 << 10
 	// readBytes is how much an inflater takes from the socket at a time.
-	readBytes = 64 << 10
-	// maxPeekBytes is far more than any compressor writes before a body's first bytes.
-	maxPeekBytes = 64 << 10
-	chunkBytes   = 32 << 10
+	readBytes  = 64 << 10
+	chunkBytes = 32 << 10
 	// smallBodyBytes is decoded in a few milliseconds, and is more than a real signed block has.
 	smallBodyBytes = 512 << 10
 )
 
-var (
-	inflaters = sync.Pool{New: func() any { return new(gzip.Reader) }}
-	// chunks hold a body until all of it has come, so that one which never does leaves no garbage.
-	chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
-)
+// chunks hold a body until all of it has come, so that one which never does leaves no garbage.
+var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 // Body is a request's body, decompressed and within a size limit. It claims memory
 // only for bytes that have arrived, and other bodies may evict it.
@@ -49,7 +42,7 @@ type Body struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	limit   int
-	gzipped bool
+	packing *packing // nil for a plain body
 
 	ctx    context.Context //nolint:containedctx // Read takes none.
 	cancel context.CancelCauseFunc
@@ -90,12 +83,9 @@ func (b *Body) Open(sszLimit, jsonLimit int) (err error) {
 	if b.request.ContentLength > int64(b.limit) {
 		return TooLarge(b.limit)
 	}
-	switch encoding := b.request.Header.Get("Content-Encoding"); strings.ToLower(encoding) {
-	case "", "identity":
-	case "gzip":
-		b.gzipped = true
-	default:
-		return auction.Refuse(unsupportedMedia, "Content-Encoding %q is not gzip", encoding)
+	encoding := strings.ToLower(b.request.Header.Get("Content-Encoding"))
+	if b.packing = packings[encoding]; b.packing == nil && encoding != "" && encoding != "identity" {
+		return auction.Refuse(unsupportedMedia, "Content-Encoding %q is not gzip or zstd", encoding)
 	}
 	b.held = minClaimBytes
 	return b.memory.Renew(b.Client.Standing, b.held)
@@ -124,18 +114,18 @@ func (b *Body) Release() {
 
 // Peek returns the first size bytes, or all of a shorter body, without consuming them.
 func (b *Body) Peek(size int) ([]byte, error) {
-	if !b.gzipped {
+	if b.packing == nil {
 		err := b.readAhead(size)
 		return b.ahead[:min(size, len(b.ahead))], err
 	}
 	// Given only a little input, an inflater does little work, and is never kept by a stalled sender.
-	const gzipOverhead = 512
-	for wanted := size + gzipOverhead; ; wanted *= 2 {
+	const overhead = 512
+	for wanted := size + overhead; ; wanted *= 2 {
 		if err := b.readAhead(wanted); err != nil {
 			return nil, err
 		}
-		prefix, err := inflateAtMost(b.ahead, size)
-		if !errors.Is(err, io.ErrUnexpectedEOF) || b.wire.ended || wanted > maxPeekBytes {
+		prefix, err := b.packing.inflateAtMost(b.ahead, size)
+		if !errors.Is(err, io.ErrUnexpectedEOF) || b.wire.ended || wanted > b.packing.peekBytes {
 			return prefix, b.explain(err)
 		}
 	}
@@ -157,14 +147,18 @@ func (b *Body) Stream(ctx context.Context, read func(io.Reader) error) (err erro
 		}
 	}()
 	wire := io.MultiReader(bytes.NewReader(b.ahead), &b.wire)
-	if b.IsSSZ && !b.gzipped {
+	if b.IsSSZ && b.packing == nil {
 		return read(wire) // the connection has paid for each byte
 	}
 	t := b.newToll(b.ctx)
 	defer t.end()
-	if !b.gzipped {
+	if b.packing == nil {
 		return read(t.onWire(wire))
 	}
+	if err := b.memory.Grow(b.packing.memory); err != nil {
+		return err
+	}
+	defer func() { _ = b.memory.Grow(-b.packing.memory) }()
 	return b.inflate(bufio.NewReaderSize(t.onWire(wire), readBytes), func(plain io.Reader) error { return read(t.onWork(plain)) })
 }
 
@@ -176,12 +170,7 @@ func (b *Body) Replay(ctx context.Context, text []byte, read func(io.Reader) err
 }
 
 func (b *Body) inflate(packed io.Reader, read func(io.Reader) error) error {
-	inflater, _ := inflaters.Get().(*gzip.Reader)
-	defer inflaters.Put(inflater)
-	if err := inflater.Reset(packed); err != nil {
-		return b.explain(err)
-	}
-	return read(&counter{body: b, from: inflater})
+	return b.packing.inflate(packed, func(plain io.Reader) error { return read(&counter{body: b, from: plain}) })
 }
 
 // Decode waits for the whole body, and calls decode with it in the sender's turn.
@@ -215,7 +204,7 @@ func (m *Mux) Decode(b *Body, decode func([]byte) error) error {
 var errLarge = errors.New("the body is not small")
 
 func (b *Body) decode(wire [][]byte, limit int, decode func([]byte) error) error {
-	if !b.gzipped {
+	if b.packing == nil {
 		return decode(bytes.Join(wire, nil))
 	}
 	return b.inflate(new(net.Buffers(slices.Clone(wire))), func(plain io.Reader) error {
@@ -234,19 +223,6 @@ func (b *Body) decode(wire [][]byte, limit int, decode func([]byte) error) error
 func (b *Body) readAhead(size int) (err error) {
 	b.ahead, err = io.ReadAll(io.MultiReader(bytes.NewReader(b.ahead), io.LimitReader(&b.wire, int64(size-len(b.ahead)))))
 	return err
-}
-
-func inflateAtMost(packed []byte, size int) ([]byte, error) {
-	inflater, _ := inflaters.Get().(*gzip.Reader)
-	defer inflaters.Put(inflater)
-	if err := inflater.Reset(bytes.NewReader(packed)); err != nil {
-		return nil, err
-	}
-	plain, err := io.ReadAll(io.LimitReader(inflater, int64(size)))
-	if len(plain) == size {
-		return plain, nil
-	}
-	return plain, err
 }
 
 // counter holds the bytes that pass through it against its body's limit and memory.
@@ -293,14 +269,11 @@ var errTimedOut = auction.Refuse(auction.UploadTimedOut, "the body did not arriv
 
 // explain turns a failed read into a refusal.
 func (b *Body) explain(err error) error {
-	if _, explained := errors.AsType[*auction.Refusal](err); explained || err == nil {
-		return err
-	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		b.cancel(errTimedOut)
 		return context.Cause(b.ctx)
 	}
-	return auction.Refuse(auction.Malformed, "cannot read the body: %v", err)
+	return unreadable(err)
 }
 
 // TooLarge refuses a body that is over its limit.

@@ -38,6 +38,8 @@ type Block struct {
 	Payload            payload.Payload
 	ParentRoot         auction.Hash
 	RegisteredGasLimit uint64
+	// Wallet, if set, must be paid in place of the trace's fee recipient.
+	Wallet eth.Address
 	// Listed is set if a listed builder signed the bid.
 	Listed bool
 }

@@ -31,7 +31,7 @@ func textBody(text string) body {
 // encodeRequest splices two members into the submission's JSON, which is
 // megabytes of hex and too costly to decode and encode again.
 func encodeRequest(block Block) (body, error) {
-	submission, err := eth.SubmissionJSON(block.Fork, block.Payload)
+	submission, err := eth.SimulationJSON(block.Fork, block.Payload, block.Wallet)
 	if err != nil {
 		return body{}, err
 	}

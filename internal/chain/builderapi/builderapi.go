@@ -34,6 +34,18 @@ func (t *BidTrace) UnmarshalJSON(text []byte) error {
 		"slot", "parent_hash", "block_hash", "builder_pubkey", "proposer_pubkey", "proposer_fee_recipient", "gas_limit", "gas_used", "value")
 }
 
+// GloasBidTrace is what a builder signs in the layout that helix and ultra sound have in common.
+type GloasBidTrace struct {
+	Trace      *BidTrace   `json:"trace"`
+	ParentRoot phase0.Root `json:"parent_block_root"`
+}
+
+// UnmarshalJSON requires every field.
+func (t *GloasBidTrace) UnmarshalJSON(text []byte) error {
+	type fields GloasBidTrace
+	return unmarshalWhole(text, (*fields)(t), "trace", "parent_block_root")
+}
+
 // BuilderBid is the header that a proposer is offered before Gloas.
 type BuilderBid struct {
 	Header             *deneb.ExecutionPayloadHeader `json:"header"`

@@ -58,7 +58,7 @@ func (f *Frame) SSZ() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return submission.JoinFrame(f.Fork, [SignedTraceSize]byte(f.Trace.Append(nil)), execution, f.SlotNumber, requests)
+	return submission.JoinFrame(f.Fork, f.Trace.Encoded(), execution, f.SlotNumber, requests)
 }
 
 // BlockHash computes the execution block hash from the frame, the root of the

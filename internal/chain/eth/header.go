@@ -22,16 +22,19 @@ import (
 // Bid.Header is, in order:
 //
 //	1 byte          the fork
-//	4 bytes         the number of transactions
+//	3 bytes         the number of transactions
+//	1 byte          the size of the trace's extension, which is zero before format 4
 //	2 bytes         the number of blobs
 //	332 bytes       the builder's signed trace
+//	0 or 52 bytes   its extension
 //	32 bytes each   the names of the blobs' pieces
 //	the rest        the offer in SSZ: a BuilderBid, or from Gloas on a gloasOffer
 const (
 	headerTxCountAt   = 1
-	headerBlobCountAt = headerTxCountAt + 4
+	headerExtendedAt  = headerTxCountAt + 3
+	headerBlobCountAt = headerExtendedAt + 1
 	headerTraceAt     = headerBlobCountAt + 2
-	headerBlobNamesAt = headerTraceAt + SignedTraceSize
+	headerExtensionAt = headerTraceAt + SignedTraceSize
 )
 
 var (
@@ -56,7 +59,9 @@ func bidID(trace SignedTrace, root auction.Hash) auction.Hash {
 func newBid(attributes *Attributes, registration Registration, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
 	header := binary.LittleEndian.AppendUint32([]byte{byte(frame.Fork)}, uint32(len(b.Transactions)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.Blobs)))
-	header = frame.Trace.Append(header)
+	extension := frame.Trace.extension()
+	header = append(frame.Trace.Append(header), extension...)
+	header[headerExtendedAt] = byte(len(extension))
 	commitments := make([]deneb.KZGCommitment, len(b.Blobs))
 	for i, blob := range b.Blobs {
 		header = append(header, blob.Name[:]...)
@@ -88,14 +93,15 @@ func newBid(attributes *Attributes, registration Registration, p payload.Payload
 
 // cutHeader finds the parts of a Bid.Header that vary in size.
 func cutHeader(header []byte) (blobNames, offer []byte, err error) {
-	if len(header) < headerBlobNamesAt {
+	if len(header) < headerExtensionAt {
 		return nil, nil, errTruncatedHeader
 	}
-	offerAt := headerBlobNamesAt + len(auction.Hash{})*int(binary.LittleEndian.Uint16(header[headerBlobCountAt:]))
+	blobNamesAt := headerExtensionAt + int(header[headerExtendedAt])
+	offerAt := blobNamesAt + len(auction.Hash{})*int(binary.LittleEndian.Uint16(header[headerBlobCountAt:]))
 	if len(header) < offerAt {
 		return nil, nil, errTruncatedHeader
 	}
-	return header[headerBlobNamesAt:offerAt], header[offerAt:], nil
+	return header[blobNamesAt:offerAt], header[offerAt:], nil
 }
 
 // BlobNames returns the names of a bid's blobs' pieces. A truncated header has none.
@@ -135,11 +141,18 @@ func ParseHeader(bid *auction.Bid) (*Header, error) {
 	if err != nil {
 		return nil, err
 	}
-	trace := bid.Header[headerTraceAt:headerBlobNamesAt]
+	trace := bid.Header[headerTraceAt:headerExtensionAt]
 	h := &Header{
 		Fork:  Fork(bid.Header[0]),
-		NumTx: int(binary.LittleEndian.Uint32(bid.Header[headerTxCountAt:])),
+		NumTx: int(binary.LittleEndian.Uint32(bid.Header[headerTxCountAt:]) % (1 << 24)),
 		trace: decodeTrace(trace[:submission.TraceSize], trace[submission.TraceSize:]),
+	}
+	switch extension := bid.Header[headerExtensionAt:][:bid.Header[headerExtendedAt]]; len(extension) {
+	case 0:
+	case extensionSize:
+		h.trace.ParentRoot, h.trace.Wallet = auction.Hash(extension), Address(extension[len(auction.Hash{}):])
+	default:
+		return nil, fmt.Errorf("bid header has an unknown extension of %d bytes", len(extension))
 	}
 	var blockHash phase0.Hash32
 	err = guarded(func() (err error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	hex "github.com/tmthrgd/go-hex"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -25,7 +24,7 @@ import (
 // library's own types would scan it again at each level of nesting, so they get
 // only the small fields.
 type submissionJSON struct {
-	Message   *builderapi.BidTrace `json:"message,omitzero"`
+	Message   *messageJSON         `json:"message,omitzero"`
 	Execution *executionJSON       `json:"execution_payload"`
 	Bundle    *bundleJSON          `json:"blobs_bundle"`
 	Requests  jsontext.Value       `json:"execution_requests,omitzero"`
@@ -127,11 +126,24 @@ func ReadJSON(fork Fork, from io.Reader, recent *submission.RecentBlobs, arrived
 	return submission.Assemble(frame, accessList, recast[[]byte](s.Execution.Transactions), blobs)
 }
 
+// FrameFromJSON encodes the frame of a submission that lacks its transactions, access list and blobs bundle.
+func FrameFromJSON(fork Fork, text []byte) (frame []byte, err error) {
+	s := submissionJSON{Execution: &executionJSON{AccessList: new(hexBytes)}, Bundle: new(bundleJSON)}
+	err = guarded(func() (err error) {
+		if err = json.Unmarshal(text, &s); err == nil {
+			frame, err = s.frame(fork)
+		}
+		return err
+	})
+	return frame, err
+}
+
 func (s *submissionJSON) frame(fork Fork) ([]byte, error) {
 	if s.Message == nil || s.Execution == nil || s.Bundle == nil || s.Requests.Kind() != '{' || s.Signature == nil {
 		return nil, errIncomplete
 	}
-	f := &Frame{Fork: fork, Trace: traceOf(s.Message, *s.Signature), Execution: new(deneb.ExecutionPayload)}
+	f := &Frame{Fork: fork, Trace: SignedTrace(*s.Message), Execution: new(deneb.ExecutionPayload)}
+	f.Trace.Signature = Signature(*s.Signature)
 	if fork >= Gloas {
 		if s.Execution.AccessList == nil || s.Execution.SlotNumber == nil {
 			return nil, errors.New("a gloas execution payload needs block_access_list and slot_number")

@@ -2,6 +2,7 @@ package eth
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	hex "github.com/tmthrgd/go-hex"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -26,6 +28,16 @@ type span struct{ text, hex []byte }
 
 // SubmissionJSON returns the submission that was split into p.
 func SubmissionJSON(fork Fork, p payload.Payload) (*JSONText, error) {
+	return submissionText(fork, p, func(*messageJSON) {})
+}
+
+// SimulationJSON is SubmissionJSON as a simulator takes it. That knows only reth's layout, checks no signature,
+// and looks for a payment to the trace's fee recipient, so wallet replaces that unless it is zero.
+func SimulationJSON(fork Fork, p payload.Payload, wallet Address) (*JSONText, error) {
+	return submissionText(fork, p, func(m *messageJSON) { m.ParentRoot, m.FeeRecipient = auction.Hash{}, cmp.Or(wallet, m.FeeRecipient) })
+}
+
+func submissionText(fork Fork, p payload.Payload, edit func(*messageJSON)) (*JSONText, error) {
 	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return nil, err
@@ -34,6 +46,7 @@ func SubmissionJSON(fork Fork, p payload.Payload) (*JSONText, error) {
 	if err != nil {
 		return nil, err
 	}
+	edit(outline.Message)
 	text, err := json.Marshal(outline, json.Deterministic(true))
 	if err != nil {
 		return nil, err
@@ -48,6 +61,15 @@ func JoinJSON(fork Fork, p payload.Payload) ([]byte, error) {
 		return nil, err
 	}
 	return text.bytes(), nil
+}
+
+// FrameJSON encodes a submission with its long lists left empty.
+func FrameJSON(fork Fork, b *submission.Body) ([]byte, error) {
+	outline, err := newOutline(fork, b)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(outline)
 }
 
 // newOutline returns a submission with its long lists left empty.
@@ -68,7 +90,7 @@ func newOutline(fork Fork, b *submission.Body) (*submissionJSON, error) {
 		return nil, err
 	}
 	return &submissionJSON{
-		Message:   frame.Trace.message(),
+		Message:   new(messageJSON(frame.Trace)),
 		Execution: execution,
 		Bundle:    new(bundleJSON),
 		Requests:  requests,

@@ -10,20 +10,35 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // MessageFromJSON reads the trace, with no signature, from the start of a JSON
 // submission. It fails if prefix ends before the "message" member does.
 func MessageFromJSON(prefix []byte) (SignedTrace, error) {
-	var message builderapi.BidTrace
-	if err := readMember(prefix, "message", &message); err != nil {
-		return SignedTrace{}, err
+	var message messageJSON
+	err := readMember(prefix, "message", &message)
+	return SignedTrace(message), err
+}
+
+// messageJSON is a submission's message, in either layout.
+type messageJSON SignedTrace
+
+func (m *messageJSON) MarshalJSON() ([]byte, error) { return json.Marshal(SignedTrace(*m).message()) }
+
+func (m *messageJSON) UnmarshalJSON(text []byte) error {
+	message := builderapi.GloasBidTrace{Trace: new(builderapi.BidTrace)}
+	if _, err := findMember(text, "parent_block_root"); err != nil {
+		if err := message.Trace.UnmarshalJSON(text); err != nil {
+			return err
+		}
+	} else if err := message.UnmarshalJSON(text); err != nil {
+		return Gloas.WrongLayout("submission message", err)
+	} else if err := submission.CheckParentRoot(auction.Hash(message.ParentRoot)); err != nil {
+		return err
 	}
-	// Such a trace's signature would fail, which would not tell its builder why.
-	if value, _ := findMember(prefix, "message"); bytes.Contains(value, []byte(`"parent_block_root"`)) {
-		return SignedTrace{}, Gloas.WrongLayout("submission message", errors.New("it has a parent_block_root"))
-	}
-	return traceOf(&message, phase0.BLSSignature{}), nil
+	*m = messageJSON(unsignedTrace(message.Trace, message.ParentRoot))
+	return nil
 }
 
 // TraceFromJSON reads the signed trace of a JSON submission, wherever it is.

@@ -74,11 +74,6 @@ type PaymentTerms struct {
 	MaxStakeBid Gwei   `json:"max_stake_bid,string"`
 }
 
-// Pays reports whether the block pays the network's wallet, which is zero if it has none.
-func (t SignedTrace) Pays(wallet Address) bool {
-	return wallet != Address{} && t.FeeRecipient == wallet
-}
-
 // OnChainBuilder is the co-op's entry in the beacon state's list of builders.
 type OnChainBuilder struct {
 	Key   *SecretKey
@@ -93,7 +88,7 @@ func (b OnChainBuilder) SignBid(network *Network, bid *auction.Bid, paymentCap G
 		switch {
 		case h.Fork < Gloas || sealOf(*offer) != bid.Seal || auction.Slot(offer.Slot) != h.trace.Slot:
 			return nil, errBrokenSeal
-		case offer.Value == 0 && Address(offer.FeeRecipient) == h.trace.FeeRecipient:
+		case offer.Value == 0 && Address(offer.FeeRecipient) == h.trace.Payee():
 			offer.ExecutionPayment = phase0.Gwei(min(paid, paymentCap))
 		case Gwei(offer.Value) != paid:
 			return nil, errBrokenSeal

@@ -33,6 +33,11 @@ type SignedTrace struct {
 	GasUsed      uint64
 	Value        auction.Value
 	Signature    Signature
+	// ParentRoot is set in the common layout of Gloas, whose signature covers it.
+	ParentRoot auction.Hash
+	// Wallet is set by the relay for a trustless-full bid, whose block pays that in place of FeeRecipient.
+	// It is not signed, and is not in the payload.
+	Wallet Address
 }
 
 // ParseSignedTrace reads what Append wrote.
@@ -43,13 +48,27 @@ func ParseSignedTrace(b []byte) (SignedTrace, error) {
 	return decodeTrace(b[:submission.TraceSize], b[submission.TraceSize:]), nil
 }
 
-// TraceFromPrefix reads the trace from the first PrefixSize bytes of an SSZ submission.
+// TraceFromPrefix reads the trace from the fixed part of an SSZ submission.
 func TraceFromPrefix(b []byte) (SignedTrace, error) {
-	signed, err := submission.SignedTrace(b)
+	signed, err := submission.ReadSigned(b)
 	if err != nil {
 		return SignedTrace{}, err
 	}
-	return ParseSignedTrace(signed[:])
+	return TraceOf(signed), nil
+}
+
+// TraceOf decodes a submission's message.
+func TraceOf(signed submission.Signed) SignedTrace {
+	t := decodeTrace(signed.Trace[:submission.TraceSize], signed.Trace[submission.TraceSize:])
+	t.ParentRoot = signed.ParentRoot
+	return t
+}
+
+// Encoded undoes TraceOf.
+func (t SignedTrace) Encoded() (signed submission.Signed) {
+	t.Append(signed.Trace[:0])
+	signed.ParentRoot = t.ParentRoot
+	return signed
 }
 
 func decodeTrace(message, signature []byte) SignedTrace {
@@ -84,9 +103,20 @@ func (t SignedTrace) Append(dst []byte) []byte {
 	return append(dst, t.Signature[:]...)
 }
 
-// ID names the bid. It covers the signature, so a forgery cannot take a real bid's name.
+// extensionSize is the length of an extension that is not empty.
+const extensionSize = len(auction.Hash{}) + len(Address{})
+
+// extension encodes what Append leaves out. It is empty if that is zero, so older bids keep their names.
+func (t SignedTrace) extension() []byte {
+	if t.ParentRoot == (auction.Hash{}) && t.Wallet == (Address{}) {
+		return nil
+	}
+	return slices.Concat(t.ParentRoot[:], t.Wallet[:])
+}
+
+// ID names the bid. It covers the signature and the wallet, so neither a forgery nor a replay as another type can take a real bid's name.
 func (t SignedTrace) ID() auction.Hash {
-	return sha256.Sum256(t.Append(make([]byte, 0, SignedTraceSize)))
+	return sha256.Sum256(append(t.Append(make([]byte, 0, SignedTraceSize+extensionSize)), t.extension()...))
 }
 
 // Key returns the auction that the bid is for.
@@ -112,7 +142,15 @@ func (t SignedTrace) Verify(network *Network) error {
 	return nil
 }
 
-func (t SignedTrace) message() *builderapi.BidTrace {
+// message returns what the signature is on.
+func (t SignedTrace) message() any {
+	if t.ParentRoot == (auction.Hash{}) {
+		return t.bidTrace()
+	}
+	return &builderapi.GloasBidTrace{Trace: t.bidTrace(), ParentRoot: phase0.Root(t.ParentRoot)}
+}
+
+func (t SignedTrace) bidTrace() *builderapi.BidTrace {
 	return &builderapi.BidTrace{
 		Slot:         uint64(t.Slot),
 		ParentHash:   phase0.Hash32(t.Parent),
@@ -126,7 +164,7 @@ func (t SignedTrace) message() *builderapi.BidTrace {
 	}
 }
 
-func traceOf(message *builderapi.BidTrace, signature phase0.BLSSignature) SignedTrace {
+func unsignedTrace(message *builderapi.BidTrace, parentRoot phase0.Root) SignedTrace {
 	return SignedTrace{
 		Slot:         auction.Slot(message.Slot),
 		Parent:       auction.Hash(message.ParentHash),
@@ -137,6 +175,6 @@ func traceOf(message *builderapi.BidTrace, signature phase0.BLSSignature) Signed
 		GasLimit:     message.GasLimit,
 		GasUsed:      message.GasUsed,
 		Value:        message.Value.Bytes32(),
-		Signature:    Signature(signature),
+		ParentRoot:   auction.Hash(parentRoot),
 	}
 }

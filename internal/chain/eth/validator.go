@@ -79,6 +79,9 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := v.network.checkBidType(trace, registration.Wallet, *frame, b); err != nil {
+		return nil, nil, err
+	}
 	if limit := v.network.MaxBlobs(trace.Slot); len(b.Blobs) > limit {
 		return nil, nil, auction.Refuse(auction.BadPayload, "block has %d blobs, over the limit of %d", len(b.Blobs), limit)
 	}
@@ -92,6 +95,7 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 	if unproven, err = v.blobs.match(trace.Slot, b.Blobs, digest.versionedHashes); err != nil {
 		return nil, nil, err
 	}
+	frame.Trace = trace // which has the wallet
 	bid, err = newBid(attributes, registration, p, b, frame, digest.sszRoot)
 	return bid, unproven, err
 }
@@ -157,7 +161,9 @@ func (t SignedTrace) Suits(attributes *Attributes, registration Registration) er
 		return auction.Refuse(auction.WrongProposer, "proposer_pubkey is %s, but the slot's proposer is %s", t.Proposer, attributes.Proposer)
 	case registration.Validator != t.Proposer:
 		return auction.Refuse(auction.Unregistered, "proposer %s is not registered", t.Proposer)
-	case t.FeeRecipient != registration.FeeRecipient && !t.Pays(registration.Wallet):
+	case t.Wallet != Address{} && t.Wallet != registration.Wallet:
+		return auction.Refuse(auction.Unavailable, "the network's wallet changed while the bid waited")
+	case t.FeeRecipient != registration.FeeRecipient && !t.asSigned().Pays(registration.Wallet):
 		return auction.Refuse(auction.WrongFeeRecipient, "fee recipient is %s, but the proposer registered %s", t.FeeRecipient, registration.FeeRecipient)
 	case t.Value == auction.Value{}:
 		return auction.Refuse(auction.BadPayload, "bid has zero value")
@@ -192,7 +198,7 @@ func (f *Frame) matchesTrace(trace SignedTrace) error {
 		return auction.Refuse(auction.BadPayload, "%s is %v in the payload but %v in the trace", field, inPayload, inTrace)
 	}
 	switch e := f.Execution; {
-	case f.Trace != trace:
+	case f.Trace != trace.asSigned():
 		return auction.Refuse(auction.BadPayload, "payload carries another signed trace than the bid's")
 	case auction.Hash(e.BlockHash) != trace.BlockHash:
 		return differs("block hash", auction.Hash(e.BlockHash), trace.BlockHash)
@@ -211,6 +217,8 @@ func (f *Frame) matchesAttributes(a *Attributes) error {
 		return auction.Refuse(auction.WrongAttributes, "incorrect %s: got %v, want %v", field, got, want)
 	}
 	switch e := f.Execution; {
+	case f.Trace.ParentRoot != auction.Hash{} && f.Trace.ParentRoot != a.ParentRoot:
+		return auction.Refuse(auction.WrongAttributes, "unknown parent beacon block root %s: the block must be built on it", f.Trace.ParentRoot)
 	case e.Timestamp != a.Timestamp:
 		return incorrect("timestamp", e.Timestamp, a.Timestamp)
 	case e.PrevRandao != a.PrevRandao:

@@ -25,8 +25,8 @@ const (
 	blobSize   = 131072
 	// PointSize is the length of a KZG commitment or proof.
 	PointSize = 48
-	// blobGasUsedAt is the field's place in an SSZ submission.
-	blobGasUsedAt = PrefixSize + 512
+	// blobGasUsedAt is the field's place in an execution payload.
+	blobGasUsedAt = 512
 )
 
 // BlobPieceSize is the length of each blob's piece.
@@ -87,11 +87,11 @@ func Assemble(frame []byte, accessList, transactions [][]byte, blobs []payload.P
 	for _, data := range slices.Concat(Rope{frame}, accessList, transactions) {
 		pieces = append(pieces, payload.NewPiece(data))
 	}
-	return checked(append(pieces, blobs...), len(blobs))
+	return Checked(append(pieces, blobs...), len(blobs))
 }
 
-// checked returns pieces that end in so many blobs, if the frame agrees and they are within the limits.
-func checked(p payload.Payload, blobs int) (payload.Payload, error) {
+// Checked returns pieces that end in so many blobs, if the frame agrees and they are within the limits.
+func Checked(p payload.Payload, blobs int) (payload.Payload, error) {
 	if want := blobsPaidFor(p[0].Data); want != uint64(blobs) {
 		return nil, auction.Refuse(auction.BadPayload, "blob_gas_used pays for %d blobs, but the bundle has %d", want, blobs)
 	}
@@ -102,7 +102,7 @@ func checked(p payload.Payload, blobs int) (payload.Payload, error) {
 // in SSZ, where each transaction has an offset besides its bytes.
 func CheckSize(p payload.Payload) error {
 	transactions := max(len(p)-1, 0)
-	if transactions > 0 && len(p[0].Data) >= blobGasUsedAt+8 {
+	if transactions > 0 && len(p[0].Data) >= PrefixSizeOf(p[0].Data)+blobGasUsedAt+8 {
 		transactions -= int(min(blobsPaidFor(p[0].Data), uint64(transactions)))
 	}
 	if len(p) > payload.MaxPieces || p.Size()+transactions*offsetSize > payload.MaxBytes {
@@ -112,7 +112,7 @@ func CheckSize(p payload.Payload) error {
 }
 
 func blobsPaidFor(frame []byte) uint64 {
-	return binary.LittleEndian.Uint64(frame[blobGasUsedAt:]) / GasPerBlob
+	return binary.LittleEndian.Uint64(frame[PrefixSizeOf(frame)+blobGasUsedAt:]) / GasPerBlob
 }
 
 // Body is a piece list sorted by kind.

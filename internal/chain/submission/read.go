@@ -33,27 +33,30 @@ func ReadSSZ(fork Fork, from io.Reader, recent *RecentBlobs, sight *Foresight, a
 	defer r.release()
 	r.from.Reset(from)
 	r.fork, r.pieces, r.recent, r.arrived = fork, make(payload.Payload, 1), recent, arrived
+	prefix, err := r.from.Peek(PrefixSize)
+	outerLayout := layoutOf(prefix)
+	r.err = cmp.Or(err, fork.checkLayout(outerLayout))
 	// The requests come last, so their size is not known until the input ends.
-	outerFixed, outer := r.open("submission", submissionLayout, math.MaxInt)
+	outerFixed, outer := r.open("submission", outerLayout, math.MaxInt)
 	if r.err == nil && outer[0]+outer[1] > payload.MaxBytes {
 		return nil, ErrTooManyPieces
 	}
 	innerFixed, inner := r.open(fork.String()+" execution payload", fork.executionLayout(), outer[0])
-	frame := Sections{fork: fork, Whole: outerFixed, execution: innerFixed, extraData: r.take(inner[0])}
+	frame := Sections{fork: fork, layout: outerLayout, Whole: outerFixed, execution: innerFixed, extraData: r.take(inner[0])}
 	r.transactions(inner[1])
-	frame.withdrawals = r.take(inner[2])
+	frame.Withdrawals = r.take(inner[2])
 	if fork >= Gloas {
 		r.accessList(inner[3])
 	}
-	blobs, foreseen := r.blobs(outer[1], sight.blobsFor(fork, PrefixSize+outer[0]+outer[1]))
+	blobs, foreseen := r.blobs(outer[1], sight.blobsFor(fork, outerLayout.fixedSize+outer[0]+outer[1]))
 	if frame.Requests = fork.noRequests(); foreseen == 0 {
 		frame.Requests = r.rest()
 	}
 	if r.err != nil {
 		return nil, r.refusal()
 	}
-	r.pieces[0] = r.piece((&Body{Frame: &frame}).join().Bytes())
-	pieces, err := checked(r.pieces, blobs)
+	r.pieces[0] = r.piece(frame.Frame())
+	pieces, err := Checked(r.pieces, blobs)
 	if err != nil || foreseen == 0 {
 		return pieces, err
 	}

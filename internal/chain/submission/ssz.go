@@ -26,8 +26,9 @@ type layout struct {
 
 var (
 	submissionLayout = layout{PrefixSize, []int{236, 240, 244}} // execution payload, blobs bundle, requests
-	executionLayout  = layout{528, []int{436, 504, 508}}        // extra data, transactions, withdrawals
-	gloasLayout      = layout{540, []int{436, 504, 508, 528}}   // those, and the access list
+	commonLayout     = layout{CommonPrefixSize, []int{268, 272, 276}}
+	executionLayout  = layout{528, []int{436, 504, 508}}      // extra data, transactions, withdrawals
+	gloasLayout      = layout{540, []int{436, 504, 508, 528}} // those, and the access list
 )
 
 // slotNumberAt is the field's place in a Gloas execution payload.
@@ -74,6 +75,14 @@ func (l layout) cut(b []byte) ([][]byte, error) {
 	}
 	return fields, err
 }
+
+// CutFields returns the variable fields of a container, given the size of its fixed part and where its offsets are.
+func CutFields(b []byte, fixedSize int, offsetsAt ...int) ([][]byte, error) {
+	return layout{fixedSize, offsetsAt}.cut(b)
+}
+
+// CutItems undoes Container.
+func CutItems(b []byte, count int) ([][]byte, error) { return allVariable(count).cut(b) }
 
 // join encodes a container from its variable fields. The rest of the fixed
 // part comes from the start of template, which is nil if there is none.

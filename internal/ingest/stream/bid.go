@@ -12,20 +12,42 @@ type Bid struct {
 	SignedTrace []byte
 	// ParentRoot is the beacon block that the bid is built on. It is left out if it is zero.
 	ParentRoot auction.Hash
+	// RootSigned says that the signature covers ParentRoot, and Trustless that the bid is trustless-full.
+	RootSigned, Trustless bool
 }
+
+// A byte of flags follows the root, unless none is set.
+const rootSignedFlag, trustlessFlag = 1, 2
 
 // Record encodes the bid, which has yet to be given its ID.
 func (b Bid) Record() Record {
+	var flags byte
+	if b.RootSigned {
+		flags |= rootSignedFlag
+	}
+	if b.Trustless {
+		flags |= trustlessFlag
+	}
+	if flags != 0 {
+		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], []byte{flags})}
+	}
 	if b.ParentRoot == (auction.Hash{}) {
 		return Record{Kind: KindBid, Body: b.SignedTrace}
 	}
 	return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:])}
 }
 
-// SplitBid takes the root, if there is one, off a record's body. Whoever parses the trace checks its size.
+// SplitBid takes any root and flags off a record's body. Whoever parses the trace checks its size, and so refuses unknown flags.
 func SplitBid(body []byte) Bid {
-	if len(body) != submission.SignedTraceSize+len(auction.Hash{}) {
+	const flagsAt = submission.SignedTraceSize + len(auction.Hash{})
+	var flags byte
+	if len(body) == flagsAt+1 && body[flagsAt] <= rootSignedFlag|trustlessFlag {
+		flags = body[flagsAt]
+	} else if len(body) != flagsAt {
 		return Bid{SignedTrace: body}
 	}
-	return Bid{SignedTrace: body[:submission.SignedTraceSize], ParentRoot: auction.Hash(body[submission.SignedTraceSize:])}
+	return Bid{
+		SignedTrace: body[:submission.SignedTraceSize], ParentRoot: auction.Hash(body[submission.SignedTraceSize:]),
+		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0,
+	}
 }

@@ -105,7 +105,7 @@ func (e *examples) bids(t *testing.T, builder *bls.SecretKey) {
 	for _, offsetAt := range []int{436, 504, 508} {
 		order.PutUint32(execution[offsetAt:], uint32(len(execution)))
 	}
-	frame, err := submission.JoinFrame(eth.Fulu, [eth.SignedTraceSize]byte(trace.Append(nil)), execution, 0, submission.Container(nil, nil, nil).Bytes())
+	frame, err := submission.JoinFrame(eth.Fulu, trace.Encoded(), execution, 0, submission.Container(nil, nil, nil).Bytes())
 	require.NoError(t, err)
 	whole := submission.JoinSSZ(eth.Fulu, payload.Payload{{Data: frame}, {Data: []byte("first")}, {Data: []byte("second")}})
 	pieces, err := submission.SplitSSZ(eth.Fulu, whole)

@@ -3,6 +3,8 @@
 package wholebody
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -44,6 +46,8 @@ var recentBlobs submission.RecentBlobs
 type Bid struct {
 	// Trace has no signature if that lies behind the payload, as it usually does in JSON.
 	Trace eth.SignedTrace
+	// Trustless is set for a trustless-full bid.
+	Trustless bool
 
 	request *http.Request
 	body    *web.Body
@@ -55,16 +59,20 @@ type Bid struct {
 
 // Open reads as little of a body as it can. If the trace is not at its start, the search takes a turn on mux.
 func Open(r *http.Request, body *web.Body, mux *web.Mux) (*Bid, error) {
-	b := &Bid{request: r, body: body}
-	if err := body.Open(payload.MaxBytes, MaxJSONBytes); err != nil {
+	trustless, err := IsTrustless(r.Header.Get(BidTypeHeader))
+	if err := cmp.Or(body.Open(payload.MaxBytes, MaxJSONBytes), err); err != nil {
 		return nil, err
 	}
+	b := &Bid{Trustless: trustless, request: r, body: body}
 	return b, b.readTrace(mux)
 }
 
 func (b *Bid) readTrace(mux *web.Mux) error {
 	if b.body.IsSSZ {
 		prefix, err := b.body.Peek(eth.PrefixSize)
+		if size := submission.PrefixSizeOf(prefix); err == nil && size > eth.PrefixSize {
+			prefix, err = b.body.Peek(size)
+		}
 		if err == nil {
 			b.Trace, err = eth.TraceFromPrefix(prefix)
 		}
@@ -85,21 +93,12 @@ func (b *Bid) readTrace(mux *web.Mux) error {
 	})
 }
 
-// Check refuses a request that does not suit the network. consents says whether a builder accepts that it cannot cancel.
-func (b *Bid) Check(network *eth.Network, consents func(auction.PublicKey) bool) (err error) {
-	if b.expectsCancellations() && !consents(b.Trace.Builder) {
-		return ErrNoCancellations
-	}
+// Check refuses a request that does not suit its slot's fork.
+func (b *Bid) Check(network *eth.Network) (err error) {
 	if b.fork, err = network.ForkAt(b.Trace.Slot); err != nil {
 		return err
 	}
 	return web.CheckVersion(b.request, b.fork)
-}
-
-// expectsCancellations reports whether the sender may think that a later bid will replace this one.
-func (b *Bid) expectsCancellations() bool {
-	wish := b.request.URL.Query().Get("cancellations")
-	return wish != "" && wish != "0" && wish != "false" && b.request.Header.Get(consentHeader) != consentValue
 }
 
 // Fork is known once Check has passed.
@@ -123,18 +122,35 @@ func (b *Bid) Read(ctx context.Context, uploaded *web.Claim, sight *submission.F
 		}
 		return err
 	}
+	err = b.stream(ctx, cut)
+	return pieces, err
+}
+
+// ReadAll is Read for a body that must be decoded in another way.
+func (b *Bid) ReadAll(ctx context.Context) (body []byte, err error) {
+	err = b.stream(ctx, func(from io.Reader) (err error) {
+		body, err = io.ReadAll(from)
+		return err
+	})
+	return body, err
+}
+
+// Cut is Read for an SSZ body that did not come by HTTP.
+func Cut(fork eth.Fork, body []byte) (payload.Payload, error) {
+	return submission.ReadSSZ(fork, bytes.NewReader(body), &recentBlobs, nil, nil)
+}
+
+func (b *Bid) stream(ctx context.Context, read func(io.Reader) error) error {
 	if text := b.text; text != nil {
 		b.text = nil
-		err = b.body.Replay(ctx, text, cut)
-		return pieces, err
+		return b.body.Replay(ctx, text, read)
 	}
 	if b.anotherWaits != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = silence.Watch(ctx, b.body.Progress, b.anotherWaits)
 		defer cancel()
 	}
-	err = b.body.Stream(ctx, cut)
-	return pieces, err
+	return b.body.Stream(ctx, read)
 }
 
 // Reword puts a refusal as builders expect. rbuilder goes by the text, and

@@ -189,3 +189,5 @@ func (*fakeNetwork) PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTe
 func (n *fakeNetwork) NextHeader(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, asOf time.Time, _ *eth.SignedBuilderBid, _ bool) (*eth.SignedBuilderBid, error) {
 	return n.Header(ctx, key, root, proposer, asOf)
 }
+
+func (*fakeNetwork) BidCaps(auction.Slot) (eth.BidCaps, error) { return eth.BidCaps{}, nil }

@@ -14,11 +14,15 @@ import (
 )
 
 // A store's format and chain are kept in the names of empty files, where they cannot be torn.
-const formatMarker = "format-3"
+const formatMarker = "format-4"
 
 // olderMarkers are for stores that open as they are. Format 1 has no open packs and no staged bids,
 // and in both a bid's ID names only its trace. Their releases could not read a bid whose ID names its root too.
-var olderMarkers = []string{"format-1", "format-2"}
+// Format 3's releases could not read a bid in the common layout of Gloas, or a trustless one.
+var olderMarkers = []string{"format-1", "format-2", indexedMarker}
+
+// indexedMarker is the first format in which a missing index means a loss.
+const indexedMarker = "format-3"
 
 func chainMarker(network [32]byte) string { return "chain-" + hex.EncodeToString(network[:8]) }
 

@@ -136,7 +136,8 @@ func (s *Store) prepare(options Options) error {
 	s.whole.read(names)
 	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
 	// Only the index knows what the sealed packs hold.
-	if index, err := pebble.Peek(s.files.indexDir(), s.files.FS); slices.Contains(names, formatMarker) && (errors.Is(err, fs.ErrNotExist) || err == nil && !index.Exists) {
+	hadIndex := slices.Contains(names, formatMarker) || slices.Contains(names, indexedMarker)
+	if index, err := pebble.Peek(s.files.indexDir(), s.files.FS); hadIndex && (errors.Is(err, fs.ErrNotExist) || err == nil && !index.Exists) {
 		if err := s.SetWholeFrom(refilling); err != nil {
 			return err
 		}

@@ -28,6 +28,10 @@ type Bid struct {
 	FeeRecipient eth.Address
 	GasLimit     uint64
 	Value        auction.Value
+	// Common chooses the layout of helix and ultra sound, from Gloas on.
+	Common bool
+	// Wallet, if set, is paid in place of FeeRecipient, as in a trustless-full bid.
+	Wallet eth.Address
 	// Nonce gives another block hash to an otherwise equal bid. So do Builder and Value.
 	Nonce uint64
 	// ExtraData, if set, replaces the usual.
@@ -65,7 +69,7 @@ func (b Bid) Sign(digest Digest) Signed {
 		frame.Requests = &eth.Requests{}
 	}
 	if b.Payment.Data == nil {
-		b.Payment = Payment(b.FeeRecipient, b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce = uint64(a.Slot) })
+		b.Payment = Payment(cmp.Or(b.Wallet, b.FeeRecipient), b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce = uint64(a.Slot) })
 	}
 	var list func() []byte
 	var listHash auction.Hash
@@ -81,6 +85,10 @@ func (b Bid) Sign(digest Digest) Signed {
 
 // Trace signs the bid for a finished block.
 func (b Bid) Trace(block *deneb.ExecutionPayload) eth.SignedTrace {
+	var root auction.Hash
+	if b.Common && b.Network.InGloas(b.Attributes.Slot) {
+		root = b.Attributes.ParentRoot
+	}
 	return eth.SignedTrace{
 		Slot:         b.Attributes.Slot,
 		Parent:       b.Attributes.ParentHash,
@@ -90,6 +98,8 @@ func (b Bid) Trace(block *deneb.ExecutionPayload) eth.SignedTrace {
 		GasLimit:     block.GasLimit,
 		GasUsed:      block.GasUsed,
 		Value:        b.Value,
+		ParentRoot:   root,
+		Wallet:       b.Wallet,
 	}.Signed(b.Network, b.Builder)
 }
 
@@ -99,7 +109,7 @@ func (b Bid) accessList(paymentIndex int) []byte {
 			b.Executed(yield)
 		}
 	})
-	return withCredit(list, b.FeeRecipient, paymentIndex, b.Value)
+	return withCredit(list, cmp.Or(b.Wallet, b.FeeRecipient), paymentIndex, b.Value)
 }
 
 // Withdrawals returns those of the bid's attributes, as a block has them.

@@ -1,0 +1,138 @@
+package hydration
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// UnknownKey refuses a bid that names an item which the cache lacks.
+const UnknownKey auction.Code = "unknown_key"
+
+// Cache holds what one builder has sent. Keys can be made to collide, so no other may share it. It is safe for concurrent use.
+//
+// Each item that a bid brings or names goes into the young generation. When that is full, or a
+// later slot begins, it becomes the old one. So only an item that has long been unused is lost.
+type Cache struct {
+	generationBytes int
+
+	mu         sync.Mutex
+	slot       auction.Slot
+	young, old map[name]payload.Piece
+	youngBytes int
+}
+
+// name has two whole words, which a map hashes in one step.
+type name struct{ kind, key uint64 }
+
+// NewCache returns a cache that holds about so many bytes at most.
+func NewCache(limit int) *Cache {
+	return &Cache{generationBytes: limit / 2, young: map[name]payload.Piece{}}
+}
+
+// Feed keeps a bid's new items, whatever becomes of the bid, and says why it cannot be made whole.
+func (c *Cache) Feed(b *Bid) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if b.Trace.Slot > c.slot {
+		c.slot = b.Trace.Slot
+		c.age()
+	}
+	for kind := range kinds {
+		for _, item := range b.lists[kind].fresh {
+			c.put(name{uint64(kind), kind.Key(item.Data)}, item)
+		}
+	}
+	return c.resolve(b, func(Kind, payload.Piece) {})
+}
+
+// Pieces makes a bid that has been fed whole. Until then the bid holds only its keys, so many may wait in little memory.
+func (c *Cache) Pieces(b *Bid) (payload.Payload, error) {
+	var items [kinds]payload.Payload
+	c.mu.Lock()
+	err := c.resolve(b, func(kind Kind, item payload.Piece) { items[kind] = append(items[kind], item) })
+	c.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	frame := *b.frame
+	frame.Withdrawals = items[Withdrawals][0].Data
+	pieces := payload.Payload{payload.NewPiece(frame.Frame())}
+	if b.fork >= eth.Gloas {
+		runs, err := submission.CutAccessList(rlpList(items[Account]))
+		if err != nil {
+			return nil, err
+		}
+		for _, run := range runs {
+			pieces = append(pieces, payload.NewPiece(run))
+		}
+	}
+	return submission.Checked(slices.Concat(pieces, items[Transaction], items[Blob]), len(items[Blob]))
+}
+
+func rlpList(items payload.Payload) []byte {
+	encoder := rlp.NewEncoderBuffer(nil)
+	defer func() { _ = encoder.Flush() }() // which only frees it
+	list := encoder.List()
+	for _, item := range items {
+		_, _ = encoder.Write(item.Data)
+	}
+	encoder.ListEnd(list)
+	return encoder.ToBytes()
+}
+
+// resolve gives found each of a block's items in order.
+func (c *Cache) resolve(b *Bid, found func(Kind, payload.Piece)) error {
+	size := 0
+	for kind := range kinds {
+		fresh := b.lists[kind].fresh
+		for i, key := range b.lists[kind].keys {
+			var item payload.Piece
+			switch {
+			case key != nextNew:
+				var known bool
+				if item, known = c.get(name{uint64(kind), key}); !known {
+					return auction.Refuse(UnknownKey, "hydration: unknown %s at index %d: forget what you have sent, and send this bid in full", kind, i)
+				}
+			case len(fresh) == 0:
+				return auction.Refuse(auction.Malformed, "hydration: %s at index %d has no new item left", kind, i)
+			default:
+				item, fresh = fresh[0], fresh[1:]
+			}
+			// Naming one item many times can make a small bid a large block.
+			if size += len(item.Data); size > payload.MaxBytes {
+				return submission.ErrTooManyPieces
+			}
+			found(kind, item)
+		}
+	}
+	return nil
+}
+
+func (c *Cache) get(n name) (item payload.Piece, known bool) {
+	if item, known = c.young[n]; !known {
+		if item, known = c.old[n]; known {
+			c.put(n, item)
+		}
+	}
+	return item, known
+}
+
+func (c *Cache) put(n name, item payload.Piece) {
+	if replaced, known := c.young[n]; known {
+		c.youngBytes -= len(replaced.Data) + itemOverhead
+	}
+	size := len(item.Data) + itemOverhead
+	if c.youngBytes+size > c.generationBytes {
+		c.age()
+	}
+	c.young[n], c.youngBytes = item, c.youngBytes+size
+}
+
+func (c *Cache) age() { c.old, c.young, c.youngBytes = c.young, map[name]payload.Piece{}, 0 }

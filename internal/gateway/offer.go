@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// offer is a bid on its way to the relays, whatever form it came in.
+type offer struct {
+	account   *account
+	trace     eth.SignedTrace
+	trustless bool
+	pieces    func() ([]payload.Piece, error)
+}
+
+func (o *offer) forward(ctx context.Context) error {
+	signed := o.trace.Encoded()
+	return o.account.forward(ctx, builder.Bid{
+		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Pieces: o.pieces,
+	})
+}
+
+// sendAhead follows a bid's answer. Any sooner, its blobs would race its own upload, or slow the bid that beats it.
+func (g *Gateway) sendAhead(a *account, slot auction.Slot, blobs []payload.Piece) {
+	if g.config.PrivateBlobs || len(blobs) == 0 {
+		return
+	}
+	open := a.streams()
+	for _, s := range open[:min(len(open), a.sendTo)] {
+		s.sendAhead(slot, blobs)
+	}
+}

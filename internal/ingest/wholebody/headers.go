@@ -1,0 +1,48 @@
+package wholebody
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// The headers of helix and ultra sound that say what a body is.
+const (
+	BidTypeHeader = "X-Bid-Type"
+	HydrateHeader = "X-Hydrate"
+)
+
+// The bid types. A trusted block pays the proposer, and a trustless-full one the network's wallet.
+// A trustless-partial one is backed by its builder's own stake, whose key a relay would have to hold.
+const (
+	Trusted          = "trusted"
+	TrustlessFull    = "trustless-full"
+	TrustlessPartial = "trustless-partial"
+)
+
+// ErrDehydrated is a relay's answer to a dehydrated bid. It would have to read every beaten body to keep the cache.
+var ErrDehydrated = auction.Refuse(auction.Malformed, "a relay takes only whole bodies: send dehydrated ones to `tollgate gateway`")
+
+// IsTrustless reads a bid type, and refuses those that are not on offer.
+func IsTrustless(bidType string) (bool, error) {
+	switch strings.ToLower(bidType) {
+	case "", Trusted:
+		return false, nil
+	case TrustlessFull:
+		return true, nil
+	}
+	return false, auction.Refuse(eth.WrongBidType, "bid type not supported: %.32q is not %s or %s", bidType, Trusted, TrustlessFull)
+}
+
+// IsDehydrated goes by the header's presence, whatever its value, as helix does.
+func IsDehydrated(r *http.Request) bool {
+	return r.Header.Values(HydrateHeader) != nil || strings.EqualFold(r.Header.Get("X-Submission-Type"), "dehydrated")
+}
+
+// ExpectsCancellations reports whether the sender may think that a later bid will replace this one.
+func ExpectsCancellations(r *http.Request) bool {
+	wish := r.URL.Query().Get("cancellations")
+	return wish != "" && wish != "0" && wish != "false" && r.Header.Get(consentHeader) != consentValue
+}
