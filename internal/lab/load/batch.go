@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/big"
 	"runtime"
@@ -44,6 +45,7 @@ type offer struct {
 	novel traffic.Size
 	size  traffic.Size
 	draft *forge.Draft
+	form  traffic.Form
 	// signed is set ahead if the chain is foreseen.
 	signed *forge.Bid
 	// links go with Relays, for a bid on the streaming API.
@@ -59,10 +61,12 @@ func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew
 		if len(bid.Relays) == 0 || l.config.shardOf(bid.Builder) != l.config.Shard {
 			continue
 		}
+		form := l.config.Traffic.FormOf(slot, &bid)
+		bid.Encoding = cmp.Or(form.Encoding, bid.Encoding)
 		if l.config.StandardOnly && bid.Encoding == "" {
 			bid.Encoding = traffic.SSZ
 		}
-		b.offers = append(b.offers, &offer{Bid: bid, serial: serial, size: bid.Size()})
+		b.offers = append(b.offers, &offer{Bid: bid, serial: serial, size: bid.Size(), form: form})
 		orders = append(orders, forge.Order{Serial: serial, Builder: bid.Builder, Txs: bid.Txs, Blobs: bid.Blobs})
 	}
 	drafts, err := forge.Drafts(ctx, crew, forge.Slot{Seed: l.config.Seed, Number: slot, Fork: fork}, orders)
@@ -97,7 +101,7 @@ func (r *run) ready(ctx, connected context.Context, slot auction.Slot) (*batch, 
 		for _, relay := range o.Relays {
 			if o.Encoding == "" {
 				o.links = append(o.links, r.streams.open(connected, route{o.Builder, relay}))
-			} else if r.config.usesGateway(&o.Bid) {
+			} else if r.config.usesGateway(o) {
 				if err := r.startGateway(connected, route{o.Builder, relay}); err != nil {
 					return nil, err
 				}
@@ -179,7 +183,11 @@ func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey
 	if recipient, listed := recipients[intent.Attributes.Proposer]; listed {
 		intent.FeeRecipient = recipient
 	}
-	if network.InGloas(slot) && r.chain.staked() {
+	switch intent.Common = o.form.Common; {
+	case !network.InGloas(slot) || !r.chain.staked():
+	case intent.Common:
+		intent.Wallet = ethtest.CoopWallet
+	default:
 		intent.FeeRecipient = ethtest.CoopWallet
 	}
 	return o.draft.Sign(intent)

@@ -39,6 +39,7 @@ type bidding struct {
 	settled chan bool
 	// honest and hostile count the bids that await an answer.
 	honest, hostile sync.WaitGroup
+	dehydrators     sync.Map // by route
 
 	mu      sync.Mutex
 	pending map[*attempt]struct{}
@@ -129,7 +130,7 @@ func (b *bidding) send(ctx context.Context, o *offer) {
 		a := &attempt{offer: o, relay: relay, record: b.newRecord(o, relay)}
 		b.begin(a)
 		if o.Encoding != "" {
-			go func() { b.end(a, b.upload(ctx, a)) }()
+			go func() { b.end(a, b.submit(ctx, a)) }()
 			continue
 		}
 		o.links[i].send(a.streamedBid(ctx), func(answer builder.Answer, err error) {
@@ -153,7 +154,10 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 		NewBytes:  o.novel.Bytes(),
 		NewBlobs:  o.novel.Blobs,
 	}
-	if b.config.usesGateway(&o.Bid) {
+	if o.form.Encoding != "" {
+		record.Client = o.form.Name
+	}
+	if b.config.usesGateway(o) {
 		record.WholeBody, record.Client = false, record.Client+" by gateway"
 	}
 	if o.Conduct == traffic.Corrupt {
@@ -245,5 +249,8 @@ func (a *attempt) streamedBid(ctx context.Context) builder.Bid {
 		}
 	}}
 	bid.Trace.Append(streamed.Trace[:0])
+	if root := bid.Trace.ParentRoot; root != (auction.Hash{}) {
+		streamed.ParentRoot, streamed.RootSigned, streamed.Trustless = root, true, a.offer.isTrustless()
+	}
 	return streamed
 }

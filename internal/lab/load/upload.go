@@ -23,28 +23,21 @@ const (
 var errStalled = errors.New("the builder stalled on purpose")
 
 // upload sends a whole-body bid to the standard endpoint.
-func (b *bidding) upload(ctx context.Context, a *attempt) error {
-	bid, conduct, encoding := a.offer.signed, a.offer.Conduct, a.offer.Encoding
-	if conduct == traffic.Corrupt {
-		bid = bid.Corrupted()
-	}
-	parts, err := bid.Encode(encoding)
-	if err != nil {
+func (b *bidding) upload(ctx context.Context, a *attempt, sent *dehydrator) error {
+	var parts [][]byte
+	if err := a.offer.encode(sent, func(encoded [][]byte) { parts = encoded }); err != nil {
 		return err
 	}
 	r := request{
 		relay:  b.endpointFor(a),
 		path:   wholebody.Path,
-		header: http.Header{"Content-Type": {mediaType(encoding.IsSSZ())}, versionHeader: {bid.Fork().String()}},
+		header: a.offer.header(),
 		body:   new(net.Buffers(parts)),
 	}
 	for _, part := range parts {
 		r.size += len(part)
 	}
-	if encoding.IsGzip() {
-		r.header.Set("Content-Encoding", "gzip")
-	}
-	if conduct == traffic.Stall || conduct == traffic.Drip {
+	if conduct := a.offer.Conduct; conduct == traffic.Stall || conduct == traffic.Drip {
 		rest := &slowReader{ctx: ctx, source: r.body, drip: conduct == traffic.Drip, until: time.Now().Add(stallTime)}
 		r.body = io.MultiReader(io.LimitReader(r.body, hostilePrefix), rest)
 	}

@@ -20,7 +20,7 @@ func (b *Bid) Encode(encoding traffic.Encoding) (parts [][]byte, err error) {
 		parts = b.Parts()
 	} else {
 		parts = make([][]byte, 1)
-		parts[0], err = eth.JoinJSON(b.Fork(), b.unnamedPieces())
+		parts[0], err = eth.JoinJSON(b.Fork(), b.UnnamedPieces())
 	}
 	if err != nil || !encoding.IsGzip() {
 		return parts, err

@@ -175,7 +175,7 @@ func (b *Bid) Content() history.Hash {
 
 // Pieces makes the payload for the streaming API.
 func (b *Bid) Pieces() payload.Payload {
-	pieces := b.unnamedPieces()
+	pieces := b.UnnamedPieces()
 	for i, piece := range pieces {
 		if piece.Name == (auction.Hash{}) {
 			pieces[i] = payload.NewPiece(piece.Data)
@@ -185,9 +185,10 @@ func (b *Bid) Pieces() payload.Payload {
 }
 
 // Parts makes the SSZ submission, as slices to be read in order.
-func (b *Bid) Parts() [][]byte { return eth.JoinSSZParts(b.Fork(), b.unnamedPieces()) }
+func (b *Bid) Parts() [][]byte { return eth.JoinSSZParts(b.Fork(), b.UnnamedPieces()) }
 
-func (b *Bid) unnamedPieces() payload.Payload {
+// UnnamedPieces is Pieces without the hashing of transactions.
+func (b *Bid) UnnamedPieces() payload.Payload {
 	body := b.draft.body()
 	if b.corrupt {
 		data := body.Transactions[0].Data

@@ -128,6 +128,8 @@ type Settings struct {
 	Encodings      []Encoding `toml:"encodings"`
 	// Gateway has honest builders post their whole bodies to gateways of their own.
 	Gateway bool `toml:"gateway"`
+	// Forms, if any, are taken in turn by the honest builders. See Form.
+	Forms []string `toml:"forms"`
 	// WholeBodyMbit, if set, is the bandwidth that a region's builders have for
 	// whole bodies. Generated bids that do not fit use the streaming API.
 	WholeBodyMbit int `toml:"whole_body_mbit"`
@@ -262,6 +264,7 @@ func (s *Settings) Validate() error {
 		within("whole_body_mbit", s.WholeBodyMbit, 0, 1_000_000),
 		s.Mixed.validate(s),
 		s.Proposer.validateForms(),
+		s.validateForms(),
 		within("hostile.stall", s.Hostile.Stall, 0, 1000),
 		within("hostile.drip", s.Hostile.Drip, 0, 1000),
 		within("hostile.corrupt", s.Hostile.Corrupt, 0, 1000),
