@@ -47,6 +47,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log, r.checkStoredChain); err != nil {
 		return closeAll, err
 	}
+	r.beacon.TrustClients(settings.TrustedClients)
 	if settings.UnsafePublishing {
 		r.beacon.AllowUnsafePublishing()
 	}

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func (i importer) feed() *feed {
 		}
 		fmt.Fprintf(w, `{%s,"root":"%s"}}`, heldOnChain, publishedRoot)
 	})
-	mux.Handle("GET /eth/v1/node/version", cannedAnswer{200, fmt.Sprintf(`{"data":{"version":"%s/v1"}}`, i.client)})
+	mux.Handle("GET /eth/v1/node/version", cannedAnswer{200, fmt.Sprintf(`{"data":{"version":"%s/v1"}}`, cmp.Or(i.client, "Lighthouse"))})
 	return newFeed((&wire{handler: mux}).node())
 }
 

@@ -99,7 +99,7 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 // Giving it the block again takes up to three requests, for which a slow node has no time after the votes.
 func (n *node) hasJustShown(root auction.Hash) bool {
 	shown, client := n.shown.Swap(nil), n.client.Load()
-	return shown != nil && *shown == root && client != nil && whyUnsafe(*client) == nil && !n.losesQueries.Load()
+	return shown != nil && *shown == root && client != nil && n.whyUnsafe(*client) == nil && !n.losesQueries.Load()
 }
 
 // isUnbeatable reports whether no rival can displace a block, and so leave its payload revealed for nothing.

@@ -40,8 +40,9 @@ type node struct {
 	name string
 	// streams is for event streams, and http for everything else.
 	http, streams *http.Client
-	// unsafe lifts checkValidates.
-	unsafe bool
+	// unsafe lifts checkValidates, and trusted adds to the clients that pass it.
+	unsafe  bool
+	trusted []string
 	// client is the node's version in lower case, or nil unless the last request for it was answered.
 	client atomic.Pointer[string]
 	// losesQueries is set from a 400 for the event stream until one opens. Behind a proxy that drops a URL's query,

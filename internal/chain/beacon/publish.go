@@ -92,7 +92,7 @@ func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, co
 	if n.losesQueries.Load() && !n.unsafe {
 		return auction.Unreachable, errLosesQueries.Error()
 	}
-	if client := n.client.Load(); client == nil || whyUnsafe(*client) != nil {
+	if client := n.client.Load(); client == nil || n.whyUnsafe(*client) != nil {
 		asked := time.Now()
 		if err := n.checkValidates(ctx); err != nil {
 			return auction.Unreachable, whyUnreachable(err)

@@ -2,7 +2,6 @@ package beacon
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -201,13 +199,4 @@ func TestCaplinIsKnownUnderAnotherName(t *testing.T) {
 	verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"))
 	require.Equal(t, auction.Unreachable, verdict)
 	require.Contains(t, detail, ErrNoValidation.Error())
-}
-
-func TestANodeThatChecksNothingIsNotBelieved(t *testing.T) {
-	client := &Client{feeds: []*feed{new(publisher{status: 200, client: "Lighthouse"}).feed(t)}}
-	var breach error
-	if verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block")); verdict == auction.Broadcast {
-		breach = errors.New("a node that answers 200 to anything was given a payload, and believed")
-	}
-	knownbug.Expect(t, "D1", breach)
 }

@@ -3,6 +3,7 @@ package beacon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -13,18 +14,26 @@ import (
 var (
 	ErrNoValidation = errors.New("it is Caplin, which broadcasts blocks without validating them, so an invalid block could expose a payload")
 	ErrOldLodestar  = errors.New("it is Lodestar before 1.47.0, which broadcasts blocks without checking their signatures, so an invalid block could expose a payload")
-	errLosesQueries = errors.New("it refuses the event stream's topics, so a proxy may also drop the query that has a block validated")
+	// ErrUnknownClient ends the problem of a node whose client nobody has vouched for.
+	ErrUnknownClient = errors.New("is not known to validate a block before it broadcasts it, so an invalid block could expose a payload: if it does, name it in trusted_clients")
+	errLosesQueries  = errors.New("it refuses the event stream's topics, so a proxy may also drop the query that has a block validated")
 )
+
+// knownClients broadcast no block that fails the validation that a relay asks for. The last is the scripted chain.
+var knownClients = []string{"lighthouse", "prysm", "teku", "nimbus", "lodestar", "grandine", "tollgate"}
 
 var lodestarRelease = regexp.MustCompile(`lodestar/v?(\d+)\.(\d+)`)
 
 // whyUnsafe takes a node's version in lower case. A fork or a proxy may put its own name first.
-func whyUnsafe(client string) error {
+func (n *node) whyUnsafe(client string) error {
+	isNamed := func(name string) bool { return strings.Contains(client, strings.ToLower(name)) }
 	switch {
 	case strings.Contains(client, "caplin"):
 		return ErrNoValidation
 	case strings.Contains(client, "lodestar") && slices.Compare(releaseOfLodestar(client), []int{1, 47}) < 0:
 		return ErrOldLodestar
+	case !slices.ContainsFunc(knownClients, isNamed) && !slices.ContainsFunc(n.trusted, isNamed):
+		return fmt.Errorf("its client, %.80q, %w", client, ErrUnknownClient)
 	}
 	return nil
 }
@@ -48,6 +57,14 @@ func (c *Client) AllowUnsafePublishing() {
 	}
 }
 
+// TrustClients lets the client use nodes whose versions contain one of some names, unless they are known to be unsafe.
+// It must come before any call to Follow or Publish.
+func (c *Client) TrustClients(names []string) {
+	for _, f := range c.feeds {
+		f.node.trusted = names
+	}
+}
+
 // checkValidates goes by the client's name, since a node that fails a trial has broadcast the trial block.
 func (n *node) checkValidates(ctx context.Context) error {
 	var reply struct{ Version string }
@@ -58,7 +75,7 @@ func (n *node) checkValidates(ctx context.Context) error {
 	}
 	if err == nil {
 		n.client.Store(&client)
-		err = whyUnsafe(client)
+		err = n.whyUnsafe(client)
 	} else {
 		n.client.Store(nil) // another client may have taken its place
 	}

@@ -14,6 +14,31 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
 
+// takesAnything returns a client whose one node answers 200 to any block, and counts those.
+func takesAnything(version string) (*Client, *atomic.Int64) {
+	w, blocks := counted(&wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprintf(w, `{"data":{"version":%q}}`, version)
+		}
+	})}, "/eth/v2/beacon/blocks")
+	return &Client{feeds: []*feed{newFeed(w.node())}}, blocks
+}
+
+func TestAnUnknownClientIsSentNoBlockUnlessItIsTrusted(t *testing.T) {
+	for version, problem := range map[string]string{
+		"Stranger/v1":         `its client, "stranger/v1", ` + ErrUnknownClient.Error(),
+		"Caplin/3.5.5":        ErrNoValidation.Error(),
+		"proxy/v2 friend/v1":  "",
+		"Nimbus/v26.12.1-abc": "",
+	} {
+		client, blocks := takesAnything(version)
+		client.TrustClients([]string{"Friend", "Caplin"})
+		_, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"))
+		require.Contains(t, detail, problem)
+		require.Equal(t, problem == "", blocks.Load() == 1, version)
+	}
+}
+
 func TestALodestarThatSkipsSignaturesIsSentNoBlock(t *testing.T) {
 	for version, safe := range map[string]bool{
 		"Lodestar/v1.44.0/0aa4715":   false,
@@ -26,12 +51,7 @@ func TestALodestarThatSkipsSignaturesIsSentNoBlock(t *testing.T) {
 		"Lodestar/v2.0.0":            true,
 	} {
 		t.Run(version, func(t *testing.T) {
-			w, blocks := counted(&wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.Method == http.MethodGet {
-					fmt.Fprintf(w, `{"data":{"version":%q}}`, version)
-				}
-			})}, "/eth/v2/beacon/blocks")
-			client := &Client{feeds: []*feed{newFeed(w.node())}}
+			client, blocks := takesAnything(version)
 			for sent := range 2 { // before and after its name is known
 				verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
 				if safe {

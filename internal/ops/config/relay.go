@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
@@ -41,6 +42,8 @@ type Relay struct {
 
 	// BeaconNodes are Beacon API URLs in order of preference.
 	BeaconNodes []string `toml:"beacon_nodes"`
+	// TrustedClients names further beacon clients that validate a block before they broadcast it.
+	TrustedClients []string `toml:"trusted_clients,omitempty"`
 	// UnsafePublishing allows beacon nodes that broadcast a block without validating it.
 	UnsafePublishing bool `toml:"unsafe_publishing,omitempty"`
 	// Simulators are the URLs of block validation JSON-RPC servers, in order of
@@ -70,7 +73,19 @@ func Defaults() Relay {
 		AdminListen: "127.0.0.1:9064",
 		BulkMbit:    500,
 		Drain:       tomlfile.Duration{Duration: time.Second},
+
+		TrustedClients: listInEnvironment("TOLLGATE_TRUSTED_CLIENTS"),
 	}
+}
+
+// listInEnvironment reads a variable whose items are separated by commas.
+func listInEnvironment(variable string) (items []string) {
+	for item := range strings.SplitSeq(os.Getenv(variable), ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
 }
 
 // Load reads a relay's settings. Paths in the result are usable as they are.
@@ -115,6 +130,9 @@ func (r *Relay) validate(f *tomlfile.File) {
 	f.Require(len(r.BeaconNodes) > 0, "beacon_nodes", `missing: list at least one, like ["http://localhost:5052"]`)
 	for _, node := range r.BeaconNodes {
 		requireURL(f, "beacon_nodes", node)
+	}
+	for _, name := range r.TrustedClients {
+		f.Require(len(strings.TrimSpace(name)) >= 3, "trusted_clients", "%q would match almost any client: give the name with which the node's /eth/v1/node/version starts", name)
 	}
 	if r.Simulator == NoSimulator {
 		f.Require(len(r.Simulators) == 0, "simulator", "says there is none, but simulators lists some: keep one of the two keys")

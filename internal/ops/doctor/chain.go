@@ -70,6 +70,7 @@ func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFind
 		cause, _, _ := strings.Cut(err.Error(), "\n")
 		return beaconFinding{finding: cause, fix: "start the node with its HTTP API on, or correct beacon_nodes"}
 	}
+	client.TrustClients(e.setup.Relay.TrustedClients)
 	if e.setup.Relay.UnsafePublishing {
 		client.AllowUnsafePublishing()
 	}
@@ -81,6 +82,8 @@ func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFind
 		f.finding, f.fix = node.Problem, "upgrade it"
 	case node.Problem == beacon.ErrNoValidation.Error():
 		f.finding, f.fix = node.Problem, "use another client, or on a test chain set unsafe_publishing"
+	case strings.HasSuffix(node.Problem, beacon.ErrUnknownClient.Error()):
+		f.finding, f.fix = node.Problem, "use a client that docs/beacon-nodes.md lists, or add this one's name to trusted_clients"
 	case time.Now().Before(f.network.GenesisTime):
 		f.finding = "answers, but its chain has not begun"
 	case node.Problem != "" && !strings.Contains(node.Problem, "payload attributes"):

@@ -33,19 +33,34 @@ func TestTheOddClockOutIsBlamed(t *testing.T) {
 	}
 }
 
-func TestCaplinFailsUnlessAllowed(t *testing.T) {
+func nodeCalled(t *testing.T, version string) (check func(*exam), settings config.Relay) {
+	t.Helper()
 	plan, err := chain.NewPlan(chain.Script{SlotLength: tomlfile.Duration{Duration: time.Second}}, 1, time.Now())
 	require.NoError(t, err)
-	node := chain.NewServer(plan, chain.ServerOptions{Caplin: true})
+	node := chain.NewServer(plan, chain.ServerOptions{Caplin: version == "Caplin"})
 	go node.Play(t.Context())
-	server := httptest.NewServer(node.Handler())
+	mux := http.NewServeMux()
+	mux.Handle("/", node.Handler())
+	mux.HandleFunc("/eth/v1/node/version", func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write([]byte(`{"data":{"version":"` + version + `"}}`))
+	})
+	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	check := func(e *exam) { e.checkBeaconNodes(t.Context()) }
+	return func(e *exam) { e.checkBeaconNodes(t.Context()) }, config.Relay{BeaconNodes: []string{server.URL}}
+}
 
-	settings := config.Relay{BeaconNodes: []string{server.URL}}
+func TestCaplinFailsUnlessAllowed(t *testing.T) {
+	check, settings := nodeCalled(t, "Caplin")
 	require.Regexp(t, `^FAIL .*it is Caplin.*\n.*use another client`, findings(settings, check))
 	settings.UnsafePublishing = true
 	require.Regexp(t, `^ok .*sends payload attributes.*\nWARN .*\n.*remove unsafe_publishing`, findings(settings, check))
+}
+
+func TestAnUnknownClientFailsUnlessTrusted(t *testing.T) {
+	check, settings := nodeCalled(t, "Stranger/v1")
+	require.Regexp(t, `^FAIL .*"stranger/v1".*\n.*add this one's name to trusted_clients`, findings(settings, check))
+	settings.TrustedClients = []string{"Stranger"}
+	require.Regexp(t, `^ok .*sends payload attributes`, findings(settings, check))
 }
 
 func TestASimulatorMustKnowTheMethodAndObjectToNonsense(t *testing.T) {
