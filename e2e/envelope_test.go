@@ -23,9 +23,9 @@ func TestAnEnvelopeFollowsFromWhatTheNodesHold(t *testing.T) {
 		late, down bool
 	}{
 		"the block is announced before it can be read": {habit: "chain.store_time=100ms"},
-		"nodes answer 500 to a block that they have":   {habit: "chain.lodestar=true"},
-		"every relay is down":                          {habit: "chain.lodestar=false", down: true},
-		"it comes late, with votes":                    {habit: "chain.lodestar=true", late: true},
+		"nodes answer 500 to a block that they have":   {habit: "chain.client=lodestar"},
+		"every relay is down":                          {habit: "chain.client=lighthouse", down: true},
+		"it comes late, with votes":                    {habit: "chain.client=lodestar", late: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", c.habit)

@@ -115,7 +115,7 @@ func TestARelayThatMissedABlockInACutServesNoBidOfThatBuilder(t *testing.T) {
 }
 
 func TestAnInvalidWinningBlockSuspendsItsBuilderEverywhere(t *testing.T) {
-	n := startRegistered(t, "chain.slot_length=6s")
+	n := startRegistered(t, "chain.slot_length=6s", "chain.client=lighthouse")
 	parent := n.nextAuction().Final()
 	bid := n.newBid(parent, 100)
 	bid.ExtraData = chain.InvalidExtraData
@@ -214,7 +214,7 @@ func (n *network) disksWith(t *testing.T, data []byte) (count int) {
 }
 
 func TestASuspendedBuildersSavedBidIsNotServed(t *testing.T) {
-	n := startRegistered(t, "chain.slot_length=6s", "chain.head_after=200ms")
+	n := startRegistered(t, "chain.slot_length=6s", "chain.head_after=200ms", "chain.client=lighthouse")
 	offerInvalid := func() *chain.Parent {
 		parent := n.nextAuction().Final()
 		bid := n.newBid(parent, 100)
@@ -228,8 +228,13 @@ func TestASuspendedBuildersSavedBidIsNotServed(t *testing.T) {
 	next := offerInvalid()
 	n.insist(t, usWest, blocksV1, sszType, signed.SSZ()).requireRefusal(t, auction.BlockRejected)
 
-	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Builders.Suspended == 1 })
+	// The suspension comes only as the slot ends, and the next proposer may ask before that.
+	sleepUntil(n.eth.SlotStart(next.Attributes.Slot).Add(-time.Second))
 	n.insist(t, tokyo, headerPath(next), sszType, nil).requireRefusal(t, auction.BuilderNotAllowed)
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Builders.Suspended == 1 })
 	n.builders(t, tokyo, "reinstate %s", firstBuilder.Public())
-	n.header(t, tokyo, next)
+	later := n.nextAuction().Final()
+	n.bid(t, tokyo, later, 100)
+	time.Sleep(settleTime)
+	n.header(t, tokyo, later)
 }

@@ -54,7 +54,7 @@ func (c *chainCmd) Run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 
 	fmt.Printf("chain of %s: --seed %d --genesis %d\n", region, c.Seed, genesis)
-	node := chain.NewServer(plan, chain.ServerOptions{Region: region, Recorder: recorder})
+	node := chain.NewServer(plan, chain.ServerOptions{Region: region, Place: slices.Index(s.Network.Regions, region), Recorder: recorder})
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return listenAndServe(ctx, "beacon node", c.Listen, node.Serve) })
 	if c.SimulatorListen != "" {

@@ -49,6 +49,10 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.publish(e)
 	case delivery.Look:
 		r.look(e)
+	case delivery.Examine:
+		go r.examine(e)
+	case delivery.Suspicion:
+		r.suspects.of(e.Slot).Store(&e)
 	case delivery.Pin:
 		r.payloads.Use(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 	case delivery.Followed:

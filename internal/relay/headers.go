@@ -42,7 +42,7 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction
 		return nil, err
 	}
 	winner := headers.Winner{Builder: r.builders.Standing(bid.Rank.Builder), Proposer: header.Trace.Proposer, ParentRoot: header.ParentRoot}
-	if err := cmp.Or(asError(q.Vet(winner)), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
+	if err := cmp.Or(asError(q.Vet(winner)), r.suspects.whyNotSell(bid), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
 		return nil, err
 	}
 	if h := &r.headers; h.lastServed.Swap(bid) != bid {

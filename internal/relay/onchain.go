@@ -21,7 +21,7 @@ func (r *Relay) URLs() []string {
 
 func (r *Relay) look(question delivery.Look) {
 	r.beacon.Look(question.Slot, question.Known, question.Support, func(held beacon.Held) {
-		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported, Enveloped: held.Enveloped}
+		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported, Enveloped: held.Enveloped, Everywhere: held.Everywhere}
 		if held.Block != nil && r.onChain.CheckOwnBid(held.Block) == nil {
 			unthrottled := func(_ context.Context, check func() error) error { return check() }
 			signed, err := r.authenticate(context.Background(), held.Block, unthrottled)

@@ -53,7 +53,7 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool
 	} else {
 		answer, err = r.driver.ask(ctx, deliver)
 	}
-	if err == nil && answer.Bid != nil {
+	if err == nil && answer.Bid != nil && !answer.Unexecuted {
 		r.awaitNotice(ctx, answer.Bid, start.Add(-transit))
 	}
 	return p, err
@@ -94,11 +94,8 @@ func (r *Relay) Leader(ctx context.Context, key auction.Key) (*auction.Bid, erro
 }
 
 func (r *Relay) publish(job delivery.Publish) {
-	if job.Bid == nil && r.network.InGloas(job.Slot) {
+	if job.Bid == nil {
 		r.publishAlone(job)
-		return
-	} else if job.Bid == nil {
-		r.driver.step(node.Published{Publish: job, Verdict: r.beacon.Imported(job.Root)})
 		return
 	}
 	start := time.Now()
@@ -108,7 +105,7 @@ func (r *Relay) publish(job delivery.Publish) {
 	}
 	r.slots.Published(job.Bid, time.Since(start), verdict, detail)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
-	if verdict != auction.Broadcast {
+	if !verdict.IsPublic() {
 		r.log.Warn("block not published", "slot", job.Bid.Key.Slot, "root", job.Root.String(), "reason", detail)
 	}
 }

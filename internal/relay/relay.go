@@ -92,6 +92,7 @@ type Relay struct {
 	driver   *driver
 	auctions *terms.Auctions
 	headers  servedHeaders
+	suspects suspects
 	onChain  *onchain.Identity
 	treasury *onchain.Treasury
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.

@@ -36,8 +36,6 @@ type Client struct {
 	networkTime func() time.Time
 	// public are the Gloas blocks of the last two epochs that GuardStake compares with the chain, by root.
 	public map[auction.Hash]*eth.SignedBlock
-	// blamed is the latest block whose payload a node blamed, and proved the latest that one broadcast, until that is reported.
-	blamed, proved atomic.Pointer[auction.Hash]
 	// changed wakes the reporter.
 	changed wait.Signal
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -25,12 +24,17 @@ const (
 // PublishBlock gives each node a Gloas block, which has no payload to give away. It returns Held as soon as one has the block.
 func (c *Client) PublishBlock(ctx context.Context, slot auction.Slot, root auction.Hash, block []byte) (verdict auction.Verdict, detail string) {
 	fork := c.network.Current().ForkIn(c.network.Epoch(slot))
-	return c.publishEverywhere(ctx, func(ctx context.Context, n *node) (auction.Verdict, string) { return n.give(ctx, fork, root, block) })
+	return c.publishEverywhere(ctx, root, func(ctx context.Context, n *node) (auction.Verdict, string) { return n.give(ctx, fork, root, block) })
 }
 
 // give returns Held if the node has a Gloas block, and has not called it an equivocation.
 func (n *node) give(ctx context.Context, fork eth.Fork, root auction.Hash, block []byte) (auction.Verdict, string) {
-	verdict, detail := n.publish(ctx, fork, root, block)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if problem := n.whyNotPublish(ctx); problem != "" {
+		return auction.Unreachable, problem
+	}
+	verdict, detail := n.postBlock(ctx, fork, root, block)
 	if verdict == auction.Dropped {
 		verdict = auction.Unproven // it had no payload
 	}
@@ -39,7 +43,7 @@ func (n *node) give(ctx context.Context, fork eth.Fork, root auction.Hash, block
 		return auction.Unproven, detail // it may yet have the votes
 	case verdict == auction.InvalidPayload || n.calledEquivocation(root):
 		return auction.Rejected, detail // a block holds only its parent's payload to account
-	case verdict == auction.Broadcast || verdict == auction.Unproven && n.imports(ctx, root):
+	case verdict.IsPublic() || verdict == auction.Unproven && n.imports(ctx, root):
 		return auction.Held, ""
 	}
 	return verdict, detail
@@ -62,19 +66,14 @@ func (n *node) holds(ctx context.Context, root auction.Hash) bool {
 }
 
 func (n *node) tookEnvelope(root auction.Hash) bool {
-	taken := n.enveloped.Load()
-	return taken != nil && *taken == root
+	return n.answers.to(root).verdict.IsPublic()
 }
 
 // PublishEnvelope is Publish for Gloas: it gives the block, and then the envelope's SSZ contents, to each node that has yet to
 // take those. A node is sent them only if it holds the block within a time. If the block has the votes, it no longer matters what a node called it.
 func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, within time.Duration, voted bool) (verdict auction.Verdict, detail string) {
-	if !slices.ContainsFunc(c.feeds, func(f *feed) bool { return !f.node.tookEnvelope(block.Root) }) {
-		return auction.Broadcast, ""
-	}
 	start := time.Now()
-	shows := func(ctx context.Context, n *node) bool { return n.findEnvelope(ctx, block.Root) == nil }
-	return c.publishPayload(ctx, block.Root, shows, func(ctx context.Context, n *node) (auction.Verdict, string) {
+	return c.publishPayload(ctx, block.Root, func(ctx context.Context, n *node) (auction.Verdict, string) {
 		if n.tookEnvelope(block.Root) {
 			return auction.Unreachable, "it has the envelope already"
 		}
@@ -98,8 +97,8 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 // hasJustShown reports whether a node that is known to validate has shown a block since it was last tried with the envelope.
 // Giving it the block again takes up to three requests, for which a slow node has no time after the votes.
 func (n *node) hasJustShown(root auction.Hash) bool {
-	shown, client := n.shown.Swap(nil), n.client.Load()
-	return shown != nil && *shown == root && client != nil && n.whyUnsafe(*client) == nil && !n.losesQueries.Load()
+	shown := n.shown.Swap(nil)
+	return shown != nil && *shown == root && n.isKnownSafe() && !n.losesQueries.Load() && !n.peerless.Load()
 }
 
 // isUnbeatable reports whether no rival can displace a block, and so leave its payload revealed for nothing.
@@ -111,31 +110,32 @@ func (n *node) isUnbeatable(ctx context.Context, block *eth.SignedBlock) bool {
 }
 
 func (n *node) postEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, validation string) (auction.Verdict, string) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	header := sszHeader(block.Fork)
+	header, p := sszHeader(block.Fork), payloadOf{root: block.Root, enveloped: true}
 	header.Set("Eth-Blob-Data-Included", "true")
-	verdict, detail := n.post(ctx, envelopesPath+"?broadcast_validation="+validation, header, contents, func(answer *statusError) auction.Verdict {
-		return n.judgeEnvelope(ctx, block.Root, answer)
+	return n.handOver(ctx, p, func(ctx context.Context) (auction.Verdict, string) {
+		return n.post(ctx, envelopesPath+"?broadcast_validation="+validation, header, contents, func(answer *statusError) auction.Verdict {
+			return n.judgeEnvelope(ctx, p, answer)
+		})
 	})
-	if verdict == auction.Broadcast {
-		n.enveloped.Store(new(block.Root))
-	}
-	return verdict, detail
 }
 
 // judgeEnvelope reads any answer but a bare 200. It may only mean that another relay's copy came first.
-func (n *node) judgeEnvelope(ctx context.Context, root auction.Hash, answer *statusError) auction.Verdict {
+func (n *node) judgeEnvelope(ctx context.Context, p payloadOf, answer *statusError) auction.Verdict {
 	switch {
 	case answer.refuses() && answer.says(saysEquivocation):
 		return auction.Rejected
 	case answer.blamesPayload():
 		return auction.InvalidPayload
 	}
-	if err := n.findEnvelope(ctx, root); err != nil {
-		return answer.unconfirmed(err)
+	taken := answer.status == http.StatusAccepted && answer.message == "" || answer.says(saysNotAdded) || answer.says(saysDuplicate)
+	found, err := n.findPayload(ctx, p, false)
+	switch {
+	case err == nil:
+		return max(found, auction.Relayed)
+	case taken && isAbsence(err):
+		return auction.Dropped
 	}
-	return auction.Broadcast
+	return answer.unconfirmed(err)
 }
 
 func (n *node) findEnvelope(ctx context.Context, root auction.Hash) error {

@@ -43,23 +43,25 @@ func TestEnvelopeVerdicts(t *testing.T) {
 		block, header, envelope, held cannedAnswer
 		want                          auction.Verdict
 	}{
-		"both accepted":               {ok, absent, ok, absent, auction.Broadcast},
-		"the proposer's block first":  {cannedAnswer{status: 202}, imported, ok, absent, auction.Broadcast},
-		"another relay's copy first":  {ok, absent, cannedAnswer{400, "duplicate"}, found, auction.Broadcast},
-		"500 for a known block":       {cannedAnswer{500, "BLOCK_ERROR_ALREADY_KNOWN"}, imported, ok, absent, auction.Broadcast},
-		"500 for a known envelope":    {ok, absent, cannedAnswer{500, "ALREADY_KNOWN"}, found, auction.Broadcast},
-		"202 alone":                   {ok, absent, cannedAnswer{status: 202}, absent, auction.Unproven},
-		"a proxy's page":              {ok, absent, page, page, auction.Unreachable},
-		"an equivocation, found late": {ok, absent, cannedAnswer{400, "equivocation"}, absent, auction.Rejected},
-		"an invalid payload":          {ok, absent, cannedAnswer{400, "invalid execution payload"}, absent, auction.InvalidPayload},
-		"an invalid envelope":         {ok, absent, cannedAnswer{400, "Invalid execution payload envelope: bad signature"}, absent, auction.Rejected},
-		"a syncing node":              {ok, absent, cannedAnswer{status: 503}, absent, auction.Unreachable},
-		"500 for an unknown block":    {block: cannedAnswer{status: 500}, header: absent, want: auction.Unreachable},
-		"202 for a block not held":    {block: cannedAnswer{status: 202}, header: absent, want: auction.Unproven},
-		"an exit that came already":   {block: cannedAnswer{400, "ExitInvalid: AlreadyExited"}, header: absent, want: auction.Unproven},
-		"an invalid block":            {block: cannedAnswer{400, "bad state root"}, header: absent, want: auction.Rejected},
-		"an equivocating block":       {block: cannedAnswer{400, "equivocation"}, header: imported, want: auction.Rejected},
-		"the parent's payload":        {block: cannedAnswer{400, "invalid execution payload"}, header: absent, want: auction.Rejected},
+		"both accepted":                 {ok, absent, ok, absent, auction.Relayed},
+		"the proposer's block first":    {cannedAnswer{status: 202}, imported, ok, absent, auction.Relayed},
+		"another relay's copy first":    {ok, imported, cannedAnswer{400, "duplicate"}, found, auction.Broadcast},
+		"500 for a known block":         {cannedAnswer{500, "BLOCK_ERROR_ALREADY_KNOWN"}, imported, ok, absent, auction.Relayed},
+		"500 for a known envelope":      {ok, imported, cannedAnswer{500, "ALREADY_KNOWN"}, found, auction.Broadcast},
+		"202 alone":                     {ok, absent, cannedAnswer{status: 202}, absent, auction.Dropped},
+		"accepted and imported":         {ok, imported, ok, found, auction.Broadcast},
+		"202 with the engine's refusal": {ok, absent, cannedAnswer{202, "envelope import failed: RejectedByExecutionEngine"}, absent, auction.InvalidPayload},
+		"a proxy's page":                {ok, absent, page, page, auction.Unreachable},
+		"an equivocation, found late":   {ok, absent, cannedAnswer{400, "equivocation"}, absent, auction.Rejected},
+		"an invalid payload":            {ok, absent, cannedAnswer{400, "invalid execution payload"}, absent, auction.InvalidPayload},
+		"an invalid envelope":           {ok, absent, cannedAnswer{400, "Invalid execution payload envelope: bad signature"}, absent, auction.Rejected},
+		"a syncing node":                {ok, absent, cannedAnswer{status: 503}, absent, auction.Unreachable},
+		"500 for an unknown block":      {block: cannedAnswer{status: 500}, header: absent, want: auction.Unreachable},
+		"202 for a block not held":      {block: cannedAnswer{status: 202}, header: absent, want: auction.Unproven},
+		"an exit that came already":     {block: cannedAnswer{400, "ExitInvalid: AlreadyExited"}, header: absent, want: auction.Unproven},
+		"an invalid block":              {block: cannedAnswer{400, "bad state root"}, header: absent, want: auction.Rejected},
+		"an equivocating block":         {block: cannedAnswer{400, "equivocation"}, header: imported, want: auction.Rejected},
+		"the parent's payload":          {block: cannedAnswer{400, "invalid execution payload"}, header: absent, want: auction.Rejected},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			mux := http.NewServeMux()
@@ -119,7 +121,7 @@ func TestANodeThatHasSeenARivalPublishesOnlyAnUnbeatableBlocksEnvelope(t *testin
 		slow    time.Duration
 		want    auction.Verdict
 	}{
-		"over four fifths":           {votes: 17, want: auction.Broadcast},
+		"over four fifths":           {votes: 17, want: auction.Relayed},
 		"four fifths":                {votes: 16, want: auction.Rejected},
 		"a bare majority":            {votes: 11, want: auction.Rejected},
 		"no votes were asked for":    {votes: members, unvoted: true, want: auction.Rejected},

@@ -10,9 +10,39 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-const fitnessEvery = 500 * time.Millisecond
+const (
+	fitnessEvery = 500 * time.Millisecond
+	// envelopePace is how long a request may take from Gloas on. Four in turn, and a claim, must fit between the votes and the envelope.
+	envelopePace = 600 * time.Millisecond
+)
 
-var errFrozen = errors.New("it has stopped answering requests")
+var (
+	errFrozen  = errors.New("it has stopped answering requests")
+	errSlow    = errors.New("it answers too slowly for a late block's envelope to follow in time")
+	errNoPeers = errors.New("it has no peers")
+)
+
+// countPeers leaves a node that does not say, as behind some proxies, to be taken as connected. So is a test chain's only node.
+func (n *node) countPeers(ctx context.Context) {
+	var peers struct{ Connected string }
+	if err := n.get(ctx, "/eth/v1/node/peer_count", &peers); ctx.Err() == nil {
+		n.peerless.Store(err == nil && peers.Connected == "0" && !n.unsafe)
+	}
+}
+
+// checkAble says why a node could not publish just now.
+func (f *follower) checkAble(ctx context.Context) error {
+	n, asked := f.feed.node, time.Now()
+	if err := n.checkSynced(ctx); err != nil {
+		return err
+	} else if time.Since(asked) > envelopePace && f.network.InGloas(f.network.SlotAt(asked)+1) {
+		return errSlow
+	}
+	if n.countPeers(ctx); n.peerless.Load() {
+		return errNoPeers
+	}
+	return nil
+}
 
 // keepCheckingFitness finds a node that could publish no block, though its stream is open. It
 // takes two requests that fail, since the pause that cost one may have been this relay's.
@@ -21,7 +51,7 @@ func (f *follower) keepCheckingFitness(ctx context.Context) {
 	var provenFrom auction.Slot
 	for failures := 0; wait.For(ctx, fitnessEvery); {
 		asking, cancel := context.WithTimeout(ctx, lookTimeout)
-		err := f.feed.node.checkSynced(asking)
+		err := f.checkAble(asking)
 		if hasStatus(err, http.StatusTooManyRequests) && (failures > 0 || provenFrom > 0) && f.hasExecutedHead(asking, provenFrom) {
 			err = nil
 		}
@@ -35,8 +65,12 @@ func (f *follower) keepCheckingFitness(ctx context.Context) {
 		case errors.Is(err, errSyncing) || errors.Is(err, errELOffline):
 			failures, provenFrom = 0, f.network.SlotAt(time.Now())+1
 			f.noteAilment(err)
+		case errors.Is(err, errNoPeers):
+			f.noteAilment(err)
 		default:
-			if failures++; failures >= 2 {
+			if failures++; failures >= 2 && errors.Is(err, errSlow) {
+				f.noteAilment(err)
+			} else if failures >= 2 {
 				f.noteAilment(errFrozen)
 			}
 		}

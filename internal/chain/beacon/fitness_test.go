@@ -95,20 +95,28 @@ func TestANodeThatRecoversBehindALimitingProxyIsAPublisherAgain(t *testing.T) {
 	}
 }
 
-func TestOnlyAnExecutedBlockIsImportedAndOnlyANodeInSyncLacksOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		plan := newPlan(t, chain.Script{}, 1)
-		_, node := startNode(t, plan, chain.ServerOptions{})
-		known, unknown := plan.Slot(2).Final().Attributes.ParentRoot, auction.Hash{1}
-		sound, viewAt := follow(t, node)
-		offline, _ := follow(t, overlaid(node, map[string]http.HandlerFunc{
-			"/eth/v1/node/syncing":                     saying(`{"data":{"el_offline":true}}`),
-			"/eth/v1/beacon/headers/" + known.String(): saying(`{"execution_optimistic":true,"data":{"root":"` + known.String() + `"}}`),
-		}))
-		viewAt(plan.Slot(2).Start)
-		require.Equal(t, auction.Held, sound.Imported(known))
-		require.Equal(t, auction.Dropped, sound.Imported(unknown))
-		require.Equal(t, auction.Unreachable, offline.Imported(known))
-		require.Equal(t, auction.Unreachable, offline.Imported(unknown))
-	})
+func TestANodeWithNoPeersOrTooSlowForAnEnvelopeIsNoPublisher(t *testing.T) {
+	for name, c := range map[string]struct {
+		fork    string
+		takes   time.Duration
+		problem error
+	}{
+		"no peers":          {"fulu", 0, errNoPeers},
+		"slow in Gloas":     {"gloas", 700 * time.Millisecond, errSlow},
+		"quick enough":      {"gloas", 550 * time.Millisecond, nil},
+		"slow before Gloas": {"fulu", 700 * time.Millisecond, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			plan := newPlan(t, chain.Script{Fork: c.fork}, 1)
+			server, node := startNode(t, plan, chain.ServerOptions{})
+			if c.takes == 0 {
+				server.LosePeers()
+			}
+			client, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{"/eth/v1/node/syncing": after(c.takes, node.handler)}))
+			require.Equal(t, c.problem == nil, viewAt(plan.Slot(2).Start).Publishes(), name)
+			if c.problem != nil {
+				require.Equal(t, c.problem.Error(), client.Status()[0].Problem)
+			}
+		})
+	}
 }

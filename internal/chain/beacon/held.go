@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -25,6 +27,8 @@ type Held struct {
 	Supported bool
 	// Enveloped is set if the node has taken its envelope from this relay.
 	Enveloped bool
+	// Everywhere is set if every node that works has shown it.
+	Everywhere bool
 }
 
 // Look asks each node what it holds for a slot, and does not wait. A node is spared while it
@@ -33,6 +37,16 @@ type Held struct {
 func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, found func(Held)) {
 	for _, f := range c.feeds {
 		n := f.node
+		if c.network.InGloas(slot) {
+			// A node announces votes only for a block that it holds, so no request need stand between them and the envelope.
+			n.sizeEarly(slot)
+			for _, root := range known {
+				if support && !n.tookEnvelope(root) && n.heard.exceeds(voteData{slot, common.Hash(root)}, majority) {
+					n.shown.Store(&root)
+					go found(Held{Root: root, Supported: true})
+				}
+			}
+		}
 		if looking := &n.looking[int(slot)%len(n.looking)]; looking.CompareAndSwap(false, true) {
 			go func() {
 				release := sync.OnceFunc(func() { looking.Store(false) })
@@ -42,6 +56,7 @@ func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, fou
 					if held.Block != nil {
 						c.NotePublic(held.Block) // whoever built it, it is evidence against a rival that takes the stake
 					}
+					held.Everywhere = c.isShownEverywhere(held.Root)
 					found(held)
 				} else if !hasStatus(err, http.StatusNotFound) {
 					c.logger.Warn("cannot tell what a beacon node holds for the slot", "node", n.name, "slot", slot, "error", err)
@@ -51,13 +66,22 @@ func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, fou
 	}
 }
 
+func (c *Client) isShownEverywhere(root auction.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.feeds, func(f *feed) bool {
+		shown := f.node.shown.Load()
+		return f.Connected && !f.Ailing && (shown == nil || *shown != root)
+	})
+}
+
 func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Hash, support bool) (held Held, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	header, err := n.header(ctx, fmt.Sprint(slot))
 	if held.Root = header.root; err == nil && header.slot != slot {
 		err = &statusError{status: http.StatusNotFound} // it gave the block before an empty slot
-	} else if err == nil && slices.Contains(known, held.Root) {
+	} else if err == nil && (slices.Contains(known, held.Root) || !network.InGloas(slot)) {
 		n.shown.Store(new(held.Root))
 	}
 	switch held.Enveloped = n.tookEnvelope(held.Root); {
@@ -70,22 +94,6 @@ func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Has
 		held.Supported, err = n.hasVotes(ctx, slot, held.Root, majority)
 	}
 	return held, err
-}
-
-// Imported returns Held if any node has executed a block, and otherwise Dropped if one that is in sync lacks it.
-func (c *Client) Imported(root auction.Hash) auction.Verdict {
-	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
-	defer cancel()
-	verdict, _ := c.publishEverywhere(ctx, func(_ context.Context, n *node) (auction.Verdict, string) {
-		switch held, err := n.header(ctx, root.String()); {
-		case err == nil && held.root == root && !held.optimistic:
-			return auction.Held, ""
-		case hasStatus(err, http.StatusNotFound) && n.checkSynced(ctx) == nil:
-			return auction.Dropped, ""
-		}
-		return auction.Unreachable, ""
-	})
-	return verdict
 }
 
 func (n *node) signedBlock(ctx context.Context, network *eth.Network, root auction.Hash) (*eth.SignedBlock, error) {

@@ -1,7 +1,6 @@
 package beacon
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -137,11 +135,7 @@ func TestASlowNodeGetsTheEnvelopeOfABlockThatOnlyJustGotTheVotes(t *testing.T) {
 		return enveloped.Load()
 	}
 	require.True(t, getsEnvelope(310*ms))
-	var breach error
-	if !getsEnvelope(900 * ms) {
-		breach = errors.New("the block has the votes, and its node is sent no envelope")
-	}
-	knownbug.Expect(t, "N30", breach)
+	require.True(t, getsEnvelope(900*ms))
 }
 
 func TestOnlyAVotedBlockAtAValidatingNodeIsNotGivenAgain(t *testing.T) {

@@ -50,8 +50,11 @@ type node struct {
 	losesQueries atomic.Bool
 	// frozen is set if the last probe had no answer in time.
 	frozen atomic.Bool
-	// withheld is the latest block that the node called an equivocation, and enveloped the latest whose envelope it took.
-	withheld, enveloped atomic.Pointer[auction.Hash]
+	// peerless is set if it last said that it has no peers.
+	peerless atomic.Bool
+	// withheld is the latest block that the node called an equivocation.
+	withheld atomic.Pointer[auction.Hash]
+	answers  answers
 	// shown is the latest known block that a look has found on its chain, until an envelope relies on that.
 	shown atomic.Pointer[auction.Hash]
 	// looking is set, by slot, while it is asked what it holds, and heard has the votes that it has announced.
@@ -76,6 +79,8 @@ func newNode(address string) (*node, error) {
 type statusError struct {
 	status  int
 	message string
+	// wellFormed is set if the body is an error of the Beacon API.
+	wellFormed bool
 }
 
 func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.message) }
@@ -102,14 +107,20 @@ func (n *node) send(ctx context.Context, client *http.Client, method, path strin
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
-	var problem struct{ Message *string }
+	var problem struct {
+		Message *string
+		// Stacktraces is where Nimbus gives its reason.
+		Stacktraces []string
+	}
 	message := strings.TrimSpace(string(text))
 	if response.StatusCode/100 == 3 {
 		message = "a redirect, which is never followed: give the node's own URL"
 	} else if json.Unmarshal(text, &problem) == nil && problem.Message != nil {
-		message = *problem.Message
+		if message = *problem.Message; len(problem.Stacktraces) == 1 {
+			message += ": " + problem.Stacktraces[0]
+		}
 	}
-	return nil, &statusError{status: response.StatusCode, message: message}
+	return nil, &statusError{status: response.StatusCode, message: message, wellFormed: problem.Message != nil}
 }
 
 // call decodes a JSON reply.
@@ -133,12 +144,19 @@ func (n *node) get(ctx context.Context, path string, data any) error {
 	return n.call(ctx, http.MethodGet, path, nil, &struct{ Data any }{data})
 }
 
+type syncState struct {
+	Syncing    bool `json:"is_syncing"`
+	Optimistic bool `json:"is_optimistic"`
+	ELOffline  bool `json:"el_offline"`
+}
+
+func (n *node) syncState(ctx context.Context) (state syncState, err error) {
+	err = n.get(ctx, "/eth/v1/node/syncing", &state)
+	return state, err
+}
+
 func (n *node) checkSynced(ctx context.Context) error {
-	var state struct {
-		Syncing   bool `json:"is_syncing"`
-		ELOffline bool `json:"el_offline"`
-	}
-	switch err := n.get(ctx, "/eth/v1/node/syncing", &state); {
+	switch state, err := n.syncState(ctx); {
 	case err != nil:
 		return err
 	case state.Syncing:

@@ -21,85 +21,136 @@ import (
 // Anything laxer would let a proposer get an invalid or rival block's payload revealed.
 const publishPath = "/eth/v2/beacon/blocks?broadcast_validation=consensus_and_equivocation"
 
-// blamePatience is how long the other nodes have to contradict one that blames the payload. One of them may be hung.
-const blamePatience = 750 * time.Millisecond
+const (
+	// publishTimeout is longer than a node waits for its engine, so that a slow one's answer is heard.
+	publishTimeout = 12 * time.Second
+	// hungAfter is how long the answers so far wait for nodes that are not at work on the payload.
+	hungAfter = 750 * time.Millisecond
+	// confirmPatience is how long the news of a publication waits for the node to show the payload. Examine finds it otherwise.
+	confirmPatience = 50 * time.Millisecond
+)
 
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
-// proves it valid and public. The sending outlives ctx. The detail explains any other verdict.
+// has validated it and made it public. The sending outlives ctx. The detail explains any other verdict.
 func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
-	shows := func(ctx context.Context, n *node) bool {
-		held, err := n.header(ctx, root.String())
-		return err == nil && held.root == root && n.provesPublic(held)
-	}
-	return c.publishPayload(ctx, root, shows, func(ctx context.Context, n *node) (auction.Verdict, string) {
-		verdict, detail := n.publish(ctx, fork, root, contents)
-		if verdict == auction.Held {
-			verdict = auction.Unproven
+	return c.publishPayload(ctx, root, func(ctx context.Context, n *node) (auction.Verdict, string) {
+		if problem := n.whyNotPublish(ctx); problem != "" {
+			return auction.Unreachable, problem
 		}
-		return verdict, detail
+		return n.handOver(ctx, payloadOf{root: root}, func(ctx context.Context) (auction.Verdict, string) {
+			return n.postBlock(ctx, fork, root, contents)
+		})
 	})
+}
+
+// publishPayload is publishEverywhere, and also counts an answer that came too late for an earlier try.
+func (c *Client) publishPayload(ctx context.Context, root auction.Hash, publish func(context.Context, *node) (auction.Verdict, string)) (auction.Verdict, string) {
+	verdict, detail := c.publishEverywhere(ctx, root, publish)
+	for _, f := range c.feeds {
+		if said := f.node.answers.to(root).verdict; said.IsPublic() {
+			verdict, detail = max(verdict, said), ""
+		} else if f.node.isWorkingOn(root) {
+			verdict = max(verdict, auction.Unproven)
+		}
+	}
+	return verdict, detail
+}
+
+// handOver has post give the node a payload, and remembers the answer.
+func (n *node) handOver(ctx context.Context, p payloadOf, post func(context.Context) (auction.Verdict, string)) (verdict auction.Verdict, detail string) {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	answered := n.answers.await(p.root)
+	defer func() { answered(verdict) }()
+	switch verdict, detail = post(ctx); verdict {
+	case auction.Held:
+		verdict = auction.Unproven
+	case auction.Unproven, auction.Dropped, auction.Rejected:
+		if n.answers.to(p.root).verdict == auction.InvalidPayload {
+			verdict, detail = auction.InvalidPayload, "its execution engine has refused the payload"
+		}
+	case auction.Relayed:
+		ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+		defer cancel()
+		if found, _ := n.findPayload(ctx, p, false); found.IsImported() {
+			verdict = auction.Broadcast
+		}
+	}
+	return verdict, detail
 }
 
 // address matches a URL or an IP address, such as a node quotes for its execution client, or a proxy for the node.
 var address = regexp.MustCompile(`\w+://[^\s"]+|\d+(\.\d+){3}(:\d+)?|\[[\da-f]*:[\da-f:]+\](:\d+)?`)
 
-func (c *Client) publishEverywhere(ctx context.Context, publish func(context.Context, *node) (auction.Verdict, string)) (verdict auction.Verdict, detail string) {
-	type answer struct {
+func (c *Client) publishEverywhere(ctx context.Context, root auction.Hash, publish func(context.Context, *node) (auction.Verdict, string)) (verdict auction.Verdict, detail string) {
+	type reply struct {
 		from    *feed
 		verdict auction.Verdict
 		detail  string
 	}
-	answers := make(chan answer, len(c.feeds))
+	answers := make(chan reply, len(c.feeds))
 	for i, f := range c.feeds {
 		go func() {
 			verdict, detail := publish(context.WithoutCancel(ctx), f.node)
 			// The detail may reach the proposer, so it gives a node's place in the config and not its address.
-			answers <- answer{f, verdict, fmt.Sprintf("node %d: %s", i+1, address.ReplaceAllString(detail, "(an address)"))}
+			answers <- reply{f, verdict, fmt.Sprintf("node %d: %s", i+1, address.ReplaceAllString(detail, "(an address)"))}
 		}()
 	}
 	var details []string
-	var impatient, recheck <-chan time.Time
+	var recheck <-chan time.Time
+	start := time.Now()
 	for awaited := slices.Clone(c.feeds); len(awaited) > 0; {
-		if verdict == auction.Rejected || verdict == auction.Unproven {
+		if verdict != auction.Unreachable {
 			recheck = time.After(importPoll)
 		}
 		select {
 		case <-recheck:
 			// The nodes that have answered may vouch at the next try, which must not wait for a frozen one.
-			if !slices.ContainsFunc(awaited, func(f *feed) bool { return !f.node.frozen.Load() }) {
-				return max(verdict, auction.Unproven), strings.Join(append(details, "a node is not answering"), "; ")
+			blamed := verdict == auction.InvalidPayload || verdict == auction.Dropped
+			mayAnswer := func(f *feed) bool {
+				if blamed {
+					return time.Since(start) < hungAfter || f.node.isWorkingOn(root)
+				}
+				return !f.node.frozen.Load()
+			}
+			if !slices.ContainsFunc(awaited, mayAnswer) {
+				if !blamed {
+					verdict = auction.Unproven
+				}
+				return verdict, strings.Join(append(details, "a node is not answering"), "; ")
 			}
 		case a := <-answers:
 			awaited = slices.DeleteFunc(awaited, func(f *feed) bool { return f == a.from })
-			if a.verdict == auction.Broadcast || a.verdict == auction.Held {
+			if a.verdict >= auction.Held {
 				return a.verdict, ""
-			} else if (a.verdict == auction.InvalidPayload || a.verdict == auction.Dropped) && impatient == nil {
-				impatient = time.After(blamePatience)
 			}
 			verdict, details = max(verdict, a.verdict), append(details, a.detail)
-		case <-impatient:
-			return verdict, strings.Join(details, "; ")
 		case <-ctx.Done(): // a node that is still at work may yet broadcast it
-			return max(verdict, auction.Unproven), strings.Join(append(details, ctx.Err().Error()), "; ")
+			return auction.Unproven, strings.Join(append(details, ctx.Err().Error()), "; ")
 		}
 	}
 	return verdict, strings.Join(details, "; ")
 }
 
-func (n *node) publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (auction.Verdict, string) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+// whyNotPublish is empty for a node that may be sent a block.
+func (n *node) whyNotPublish(ctx context.Context) string {
 	if n.losesQueries.Load() && !n.unsafe {
-		return auction.Unreachable, errLosesQueries.Error()
+		return errLosesQueries.Error()
+	} else if n.peerless.Load() {
+		return errNoPeers.Error()
 	}
-	if client := n.client.Load(); client == nil || n.whyUnsafe(*client) != nil {
+	if !n.isKnownSafe() {
 		asked := time.Now()
 		if err := n.checkValidates(ctx); err != nil {
-			return auction.Unreachable, whyUnreachable(err)
+			return whyUnreachable(err)
 		} else if time.Since(asked) > retryDelay && !n.unsafe {
-			return auction.Unreachable, "it was slow to say which client it is" // the block may be late by now
+			return "it was slow to say which client it is" // the block may be late by now
 		}
 	}
+	return ""
+}
+
+func (n *node) postBlock(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (auction.Verdict, string) {
 	return n.post(ctx, publishPath, sszHeader(fork), contents, func(answer *statusError) auction.Verdict { return n.judge(ctx, root, answer) })
 }
 
@@ -118,13 +169,13 @@ func sszHeader(fork eth.Fork) http.Header {
 	return http.Header{"Content-Type": {sszType}, "Eth-Consensus-Version": {fork.String()}}
 }
 
-// post takes a bare 200 as proof that the body is valid and public, and leaves other answers to judge.
+// post takes a bare 200 as proof that the body has passed consensus's checks and is public, and leaves other answers to judge.
 func (n *node) post(ctx context.Context, path string, header http.Header, body []byte, judge func(*statusError) auction.Verdict) (auction.Verdict, string) {
 	response, err := n.open(ctx, http.MethodPost, path, header, bytes.NewReader(body))
 	if err == nil {
 		defer response.Close()
 		if text, unread := io.ReadAll(io.LimitReader(response, maxErrorSize)); unread == nil && isBare(text) {
-			return auction.Broadcast, ""
+			return auction.Relayed, ""
 		}
 		err = &statusError{status: http.StatusOK, message: "a page that may be a proxy's"}
 	}

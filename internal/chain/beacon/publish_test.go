@@ -67,7 +67,8 @@ func TestPublishVerdicts(t *testing.T) {
 		nodes []publisher
 		want  auction.Verdict
 	}{
-		"imported":                         {[]publisher{{status: 200}}, auction.Broadcast},
+		"imported":                         {[]publisher{{status: 200, held: heldOnChain}}, auction.Broadcast},
+		"200 before its engine has run":    {[]publisher{{status: 200, held: heldUnexecuted, client: "Grandine"}}, auction.Relayed},
 		"accepted unseen":                  {[]publisher{{status: 202}}, auction.Unproven},
 		"accepted as a duplicate":          {[]publisher{{status: 202, held: heldOnChain}}, auction.Broadcast},
 		"refused as a duplicate":           {[]publisher{{status: 400, held: heldOnChain}}, auction.Broadcast},
@@ -92,7 +93,7 @@ func TestPublishVerdicts(t *testing.T) {
 		"syncing":                          {[]publisher{syncing}, auction.Unreachable},
 		"one syncing, one rejecting":       {[]publisher{syncing, rejecting}, auction.Rejected},
 		"one importing, one rejecting":     {[]publisher{importing, rejecting}, auction.Unproven},
-		"one of three broadcasts it":       {[]publisher{syncing, rejecting, {status: 200}}, auction.Broadcast},
+		"one of three broadcasts it":       {[]publisher{syncing, rejecting, {status: 200, held: heldOnChain}}, auction.Broadcast},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client := new(Client)
@@ -101,7 +102,7 @@ func TestPublishVerdicts(t *testing.T) {
 			}
 			verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
 			require.Equal(t, c.want, verdict)
-			if verdict != auction.Broadcast && !c.nodes[0].silent {
+			if !verdict.IsPublic() && !c.nodes[0].silent {
 				require.Contains(t, detail, "the node's words")
 			}
 		})
@@ -187,7 +188,7 @@ func TestABlockDoesNotWaitForANodeToNameItsClient(t *testing.T) {
 			}
 		})}
 		client := &Client{feeds: []*feed{newFeed(slow.node())}}
-		for _, want := range []auction.Verdict{auction.Unreachable, auction.Broadcast} {
+		for _, want := range []auction.Verdict{auction.Unreachable, auction.Relayed} {
 			verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
 			require.Equal(t, want, verdict)
 		}

@@ -85,6 +85,11 @@ func (n *node) checkValidates(ctx context.Context) error {
 	return err
 }
 
+func (n *node) isKnownSafe() bool {
+	client := n.client.Load()
+	return client != nil && n.whyUnsafe(*client) == nil
+}
+
 // mayBe is true of a node that has not said which client it is.
 func (n *node) mayBe(name string) bool {
 	client := n.client.Load()

@@ -55,7 +55,7 @@ func TestALodestarThatSkipsSignaturesIsSentNoBlock(t *testing.T) {
 			for sent := range 2 { // before and after its name is known
 				verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
 				if safe {
-					require.Equal(t, auction.Broadcast, verdict)
+					require.Equal(t, auction.Relayed, verdict)
 					require.EqualValues(t, sent+1, blocks.Load())
 				} else {
 					require.Zero(t, blocks.Load())

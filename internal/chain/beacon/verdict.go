@@ -12,9 +12,11 @@ import (
 
 // The Beacon API has no codes for why a block was refused, so these are the clients' own words.
 var (
-	saysInvalidPayload = regexp.MustCompile(`(?i)RejectedByExecutionEngine|INVALID\w* payload from execution engine|invalid execution payload|execution payload is invalid`)
+	saysInvalidPayload = regexp.MustCompile(`(?i)RejectedByExecutionEngine|EXECUTION_ENGINE_INVALID|INVALID\w* payload from execution engine|invalid execution payload|execution payload is invalid`)
 	saysEquivocation   = regexp.MustCompile(`(?i)equivoc|slashable|repeat_?proposal|proposer has already been seen`)
 	saysDuplicate      = regexp.MustCompile(`(?i)duplicate|already`)
+	// Nimbus says this of an envelope that it has broadcast, and not imported.
+	saysNotAdded = regexp.MustCompile(`envelope failed to add to the chain`)
 	// Prysm calls any second block of a slot an equivocation, even the same one, and does not import it.
 	saysSlotFilled = regexp.MustCompile(`already exists in fork choice`)
 	// namesRequest matches the words for what was sent, which say nothing of what is wrong with it.
@@ -29,9 +31,9 @@ func (e *statusError) says(words *regexp.Regexp) bool {
 	return words.MatchString(namesRequest.ReplaceAllString(e.message, "request"))
 }
 
-// blamesPayload allows for Prysm, which says so with 500.
+// blamesPayload allows for Prysm, which says so with 500, and Lighthouse, which says so of an envelope with 202.
 func (e *statusError) blamesPayload() bool {
-	return (e.refuses() || e.status == http.StatusInternalServerError) && e.says(saysInvalidPayload)
+	return (e.refuses() || e.status == http.StatusInternalServerError || e.status == http.StatusAccepted) && e.says(saysInvalidPayload)
 }
 
 func (e *statusError) refuses() bool { return e.status == http.StatusBadRequest }
@@ -76,7 +78,7 @@ func (e *statusError) unconfirmed(lookup error) auction.Verdict {
 // provesPublic reports whether a block that the node holds is valid, and came by gossip or left by it.
 // Grandine imports blocks that it has not broadcast.
 func (n *node) provesPublic(held header) bool {
-	return held.canonical && !held.optimistic && !n.mayBe("grandine") && !n.calledEquivocation(held.root)
+	return held.canonical && !held.optimistic && !n.peerless.Load() && !n.mayBe("grandine") && !n.calledEquivocation(held.root)
 }
 
 func (n *node) calledEquivocation(root auction.Hash) bool {

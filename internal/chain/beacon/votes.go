@@ -64,6 +64,9 @@ type tally struct {
 	slot  auction.Slot
 	votes map[vote]bool
 	sizes map[committeeID]int
+	// unsized is the committee of the present slot's first vote, until its size is asked for.
+	unsized *committeeID
+	begun   auction.Slot
 }
 
 func (t *tally) add(v vote, present auction.Slot) {
@@ -80,6 +83,28 @@ func (t *tally) add(v vote, present auction.Slot) {
 	if len(t.votes) < maxVotes {
 		t.votes[v] = true
 	}
+	if v.Data.Slot == present && t.begun != present {
+		t.begun, t.unsized = present, &committeeID{present, v.Committee}
+	}
+}
+
+func (t *tally) takeUnsized(slot auction.Slot) (id *committeeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.begun == slot {
+		id, t.unsized = t.unsized, nil
+	}
+	return id
+}
+
+// exceeds reports whether a block has over a share of the votes of a committee whose size is known.
+func (t *tally) exceeds(block voteData, over share) bool {
+	for committee, votes := range t.byCommittee(block) {
+		if members := t.size(committeeID{block.Slot, committee}); members > 0 && over.isExceeded(votes, members) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *tally) byCommittee(block voteData) map[uint64]int {
@@ -185,18 +210,28 @@ func (n *node) heardMost(ctx context.Context, block voteData, over share) (bool,
 	if len(counts) == 0 {
 		return false, nil
 	}
-	id := committeeID{block.Slot, fullest}
-	members := n.heard.size(id)
-	if members == 0 {
-		var committees []struct{ Validators []string }
-		err := n.get(ctx, fmt.Sprintf("/eth/v1/beacon/states/head/committees?slot=%d&index=%d", block.Slot, fullest), &committees)
-		if err != nil || len(committees) != 1 {
+	if id := (committeeID{block.Slot, fullest}); n.heard.size(id) == 0 && !n.heard.exceeds(block, over) {
+		if err := n.sizeCommittee(ctx, id); err != nil {
 			return false, err
 		}
-		members, counts = len(committees[0].Validators), n.heard.byCommittee(block)
-		n.heard.noteSize(id, members)
 	}
-	return members > 0 && over.isExceeded(counts[fullest], members), nil
+	return n.heard.exceeds(block, over), nil
+}
+
+// sizeEarly asks for a committee's size once its votes begin, and does not wait.
+func (n *node) sizeEarly(slot auction.Slot) {
+	if id := n.heard.takeUnsized(slot); id != nil {
+		go n.sizeCommittee(context.Background(), *id) //nolint:errcheck // heardMost asks again
+	}
+}
+
+func (n *node) sizeCommittee(ctx context.Context, id committeeID) error {
+	var committees []struct{ Validators []string }
+	err := n.get(ctx, fmt.Sprintf("/eth/v1/beacon/states/head/committees?slot=%d&index=%d", id.slot, id.index), &committees)
+	if err == nil && len(committees) == 1 {
+		n.heard.noteSize(id, len(committees[0].Validators))
+	}
+	return err
 }
 
 func (n *node) pooledMost(ctx context.Context, block voteData, over share) (bool, error) {

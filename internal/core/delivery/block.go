@@ -157,7 +157,7 @@ func (d *Deliverer) advanceBlock(b *block) (finished bool) {
 		case refusal != nil:
 			d.Refuse(r.id, refusal)
 		case p.done && (!r.reveal || d.Due(r.revealAt(p.doneAt))):
-			d.Emit(host.Answer{Request: r.id, Bid: b.fetch.bid})
+			d.Emit(host.Answer{Request: r.id, Bid: b.fetch.bid, Unexecuted: !d.claimOf(b.turn()).isImported(b.Root)})
 		case !p.done && d.Due(r.giveUpAt):
 			d.Refuse(r.id, d.whyUndelivered(b))
 		default:
@@ -194,7 +194,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		}
 	}
 	switch {
-	case d.Due(b.giveUpAt) && !d.suspects(b):
+	case d.Due(b.giveUpAt):
 		return d.whyUndelivered(b)
 	case s.isEmpty() && len(s.others) > 0 && d.Roster.IsQuorum(s.replied):
 		if d.hasEnvelope(b.Key.Slot) && slices.ContainsFunc(s.others, b.isFor) {

@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 func TestAnotherValidatorsBlockClaimsOnlyItsOwnTurn(t *testing.T) {
@@ -75,19 +74,6 @@ func TestABlockIsNotCalledRejectedWhileANodeHasItInHand(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
 }
 
-// A node that has refused a block may call the next copy a duplicate.
-func TestABlockThatAnyNodeRefusedIsNotBlamedOnItsBuilder(t *testing.T) {
-	b := newBench()
-	job := b.claimAndFetch(bidOf(1))
-	b.step(func() { b.Published(job, auction.Rejected, "") })
-	b.everyNodeSays(job, auction.Dropped)
-	b.runFor(slotDuration - inquiryTime)
-	b.stillLack(b.Roster.AllVoters()...)
-	b.runFor(2 * slotDuration)
-	require.Len(t, emitted[host.Answer](b), 1)
-	require.Empty(t, emitted[InvalidPayload](b))
-}
-
 func TestASilentPeerDoesNotEndTheTriesAtARejectedBlock(t *testing.T) {
 	b := newBench()
 	b.hears(message.Publishes, message.Publishes, message.Publishes)
@@ -105,93 +91,4 @@ func TestASilentPeerDoesNotEndTheTriesAtARejectedBlock(t *testing.T) {
 	b.runFor(1500 * ms)
 	require.Empty(t, emitted[host.Answer](b))
 	require.Greater(t, len(b.releases()), answered)
-}
-
-func TestABlockThatNodesImportLateIsNotBlamedOnItsBuilder(t *testing.T) {
-	b := newBench()
-	b.step(func() { b.window.Ensure(key) })
-	b.everyNodeSays(b.claimAndFetch(bidOf(1)), auction.Dropped)
-	b.runFor(slotDuration - time.Second)
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}}, emitted[host.Answer](b))
-	require.NotEmpty(t, emitted[Look](b))
-	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Supported: true}) })
-	b.runFor(time.Second - inquiryTime)
-	b.stillLack(b.Roster.AllVoters()...)
-	b.runFor(slotDuration)
-	require.Empty(t, emitted[InvalidPayload](b))
-	require.Empty(t, b.blocks)
-}
-
-// stillLack has some voters say, as the slot ends, that their nodes do not have the block.
-func (b *bench) stillLack(voters ...roster.RelayID) {
-	for _, id := range voters {
-		b.step(func() {
-			b.Receive(host.Direct(id), &message.Published{Slot: key.Slot, Root: onChain.Root, Alone: true, Verdict: auction.Dropped})
-		})
-	}
-}
-
-func TestPeersAreAskedAgainBeforeABuilderIsBlamedForALateImport(t *testing.T) {
-	for name, c := range map[string]struct {
-		lack, have []roster.RelayID
-		blames     int
-	}{
-		"nobody answers":         {},
-		"no quorum answers":      {lack: []roster.RelayID{0, 1, 2, 3}},
-		"a far node has it":      {lack: []roster.RelayID{0, 1, 2, 3, 4, 5}, have: []roster.RelayID{8}},
-		"a quorum still has not": {lack: []roster.RelayID{0, 1, 3, 4}, blames: 1},
-	} {
-		b := newBench()
-		job := b.claimAndFetch(bidOf(1))
-		b.everyNodeSays(job, auction.Dropped)
-		b.runFor(slotDuration - inquiryTime)
-		require.NotEmpty(t, sent[*message.PublishFor](b), name)
-		b.stillLack(c.lack...)
-		b.runFor(inquiryTime / 2)
-		for _, id := range c.have {
-			b.step(func() { b.Receive(host.Direct(id), (&Publish{PublishFor: job.PublishFor}).news(auction.Held, "")) })
-		}
-		b.runFor(slotDuration)
-		require.Len(t, emitted[InvalidPayload](b), c.blames, name)
-		require.Empty(t, b.blocks, name)
-	}
-}
-
-func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
-	asked, peer := newBench(), newBench()
-	asked.everyNodeSays(asked.claimAndFetch(bidOf(1)), auction.Dropped)
-	peer.step(func() { peer.Receive(host.Direct(9), sent[*message.Claimed](asked)[0]) })
-	rank, beside := bidOf(1).Rank, auction.Key{Slot: key.Slot + 1, Parent: auction.Hash{7}}
-	for _, b := range []*bench{asked, peer} {
-		require.Equal(t, unproved, b.WhyNotBid(beside, rank.Builder))
-		require.Nil(t, b.WhyNotBid(beside, auction.PublicKey{1}))
-		require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot, Parent: rank.BlockHash}, rank.Builder))
-		require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot + 1, Parent: beside.Parent}, rank.Builder))
-		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
-		require.Nil(t, b.WhyNotBid(beside, rank.Builder))
-	}
-}
-
-func TestVotersJudgeASuspectWhoseRelayHasDied(t *testing.T) {
-	asked := newBench()
-	job := asked.claimAndFetch(bidOf(1))
-	asked.everyNodeSays(job, auction.Dropped)
-	suspicion := sent[*message.Claimed](asked)[0]
-
-	importer := newBench().asVoter()
-	importer.step(func() { importer.Receive(host.Direct(9), suspicion) })
-	importer.step(func() { importer.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Supported: true}) })
-	asked.step(func() { asked.Receive(host.Direct(1), job.news(auction.Rejected, "")) })
-	retraction := sent[*message.Claimed](asked)[len(sent[*message.Claimed](asked))-1]
-
-	for news, blames := range map[*message.Claimed]int{suspicion: 1, sent[*message.Claimed](importer)[0]: 0, retraction: 0} {
-		b := newBench().asVoter()
-		b.step(func() { b.Receive(host.Direct(9), suspicion) })
-		b.step(func() { b.Receive(host.Direct(1), news) })
-		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) }) // its node has not executed the block
-		b.runFor(slotDuration - inquiryTime)
-		b.stillLack(b.Roster.AllVoters()...)
-		b.runFor(slotDuration)
-		require.Len(t, emitted[InvalidPayload](b), blames)
-	}
 }

@@ -42,17 +42,20 @@ type claim struct {
 	// roots stops growing at two, since a third could change nothing.
 	roots                         []auction.Hash
 	published, contested, cleared bool
-	suspects                      []message.Suspect
-	sales                         []message.Sale
+	// imported are the blocks whose payloads some node has executed and kept.
+	imported []auction.Hash
+	suspects []message.Suspect
+	sales    []*sale
 
-	// The rest is this relay's own. publishedAt is when it heard of the publication, and nextLook when it next looks for one.
-	publishedAt, nextLook time.Duration
+	// The rest is this relay's own. The times are when it heard of the publication and of the import.
+	publishedAt, importedAt time.Duration
 	// recorded is set once it has set about recording the bid.
 	recorded bool
 	// rejection is the last verdict against the claimed block. It stands once the block may not be tried again.
 	rejection *auction.Refusal
-	inquiry   inquiry
 }
+
+func (c claim) isImported(root auction.Hash) bool { return slices.Contains(c.imported, root) }
 
 func (c claim) isPublished(root auction.Hash) bool { return c.published && c.roots[0] == root }
 
@@ -76,10 +79,16 @@ func (d *Deliverer) editClaim(t turn) *claim {
 
 func (d *Deliverer) describeClaim(t turn) message.Claimed {
 	c := d.claimOf(t)
-	if c.published {
-		c.sales = nil // gossip is spared them, as a quorum has them and the publisher has lived to tell
+	news := message.Claimed{
+		Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested, Imported: c.imported, Suspects: c.suspects, Cleared: c.cleared,
 	}
-	return message.Claimed{Slot: t.slot, Proposer: t.proposer, Roots: c.roots, Published: c.published, Contested: c.contested, Suspects: c.suspects, Sales: c.sales, Cleared: c.cleared}
+	for _, s := range c.sales {
+		// Gossip is spared the rest, as a quorum has them and the publisher has lived to tell.
+		if !c.published || c.has(s.Root) && !c.isImported(s.Root) {
+			news.Sales = append(news.Sales, s.Sale)
+		}
+	}
+	return news
 }
 
 // tellVoters passes on what this relay has added to a claim. Gossip would not, since nobody pulls from a follower.
@@ -100,7 +109,7 @@ func (d *Deliverer) Claimed(key auction.Key) bool {
 func (d *Deliverer) Claims() (claims []message.Claimed) {
 	for slot, s := range d.slots {
 		for proposer, c := range s.claims {
-			if len(c.roots) > 0 || c.contested || len(c.suspects) > 0 {
+			if len(c.roots) > 0 || c.contested || len(c.imported) > 0 || len(c.suspects) > 0 {
 				claims = append(claims, d.describeClaim(turn{slot, proposer}))
 			}
 		}
@@ -118,7 +127,12 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 	}
 	c := d.editClaim(turn{news.Slot, news.Proposer})
 	c.contested, c.cleared = c.contested || news.Contested, c.cleared || news.Cleared
-	d.addSuspects(c, news.Suspects...)
+	c.addSuspects(news.Suspects)
+	for _, root := range news.Imported {
+		if !c.isImported(root) && len(c.imported) < maxBlocksPerTurn {
+			c.imported, c.importedAt = append(slices.Clip(c.imported), root), d.After(0)
+		}
+	}
 	for _, root := range news.Roots {
 		switch {
 		case c.published:
@@ -130,6 +144,7 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 		}
 	}
 	d.addSales(c, news.Sales...)
+	d.reviewSuspicion(news.Slot)
 }
 
 // onClaim accepts the first signed block that a voter sees for a turn. Voters

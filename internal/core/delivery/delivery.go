@@ -5,7 +5,7 @@
 // the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, absent.go, sale.go).
 // From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
 // on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
-// One that nodes broadcast and do not import may cost its builder (suspect.go).
+// A payload that no node imports gets no record, and costs its builder (trial.go, suspect.go).
 package delivery
 
 import (
@@ -59,6 +59,7 @@ type slotState struct {
 	withdrawn map[auction.Hash][]auction.Hash
 	// sightings are the blocks that this relay's beacon nodes have had.
 	sightings []Sighting
+	suspicion Suspicion
 }
 
 // New returns a Deliverer that remembers nothing.
@@ -94,7 +95,7 @@ func (d *Deliverer) Tasks() int {
 
 // Tick takes every task as far as it can go. Each event that bears on one ends with it.
 func (d *Deliverer) Tick() {
-	d.followClaims()
+	d.followSales()
 	d.blocks = slices.DeleteFunc(d.blocks, d.advanceBlock)
 	d.readBacks = slices.DeleteFunc(d.readBacks, d.advanceReadBack)
 	d.recordings = slices.DeleteFunc(d.recordings, d.advanceRecording)
@@ -126,6 +127,9 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 		d.Tick()
 	case *message.Published:
 		d.onPublished(from.Peer, m)
+		d.Tick()
+	case *message.Testimony:
+		d.onTestimony(from.Peer, m)
 		d.Tick()
 	case *message.PublishFor:
 		d.submit(from, Publish{PublishFor: *m})

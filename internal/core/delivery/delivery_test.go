@@ -148,15 +148,16 @@ func TestVerdicts(t *testing.T) {
 		auction.Rejected:       {auction.BlockRejected, 0},
 		auction.InvalidPayload: {auction.BlockRejected, 1},
 	} {
-		b := newBench()
+		b := newBench().asVoter()
 		job := b.claimAndFetch(bidOf(1))
 		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
 		b.runFor(submitPause)
 		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
-		b.runFor(slotDuration - submitPause - inquiryTime)
-		b.stillLack(b.Roster.AllVoters()...)
+		b.runFor(slotDuration - submitPause - closingTime)
+		b.testify(verdict, b.Roster.AllVoters()...)
+		b.supply()
 		b.runFor(slotDuration)
 		require.Equal(t, want.code, emitted[host.Answer](b)[0].Refusal.Code)
 		require.Len(t, emitted[InvalidPayload](b), want.blames)
@@ -183,7 +184,7 @@ func TestNewsOfAPublicationOutranksAQuorumsRejection(t *testing.T) {
 	b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: auction.Rejected})
 	b.runFor(rejectAfter - submitPause - ms)
 	b.step(func() {
-		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{job.Root}, Published: true})
+		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{job.Root}, Published: true, Imported: []auction.Hash{job.Root}})
 	})
 	b.runFor(ms)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))

@@ -20,8 +20,7 @@ type Lookup struct {
 // Publish asks for a signed block to be sent to this relay's beacon nodes. Published follows.
 type Publish struct {
 	message.PublishFor
-	// Bid has its payload in memory. It is nil if a Gloas block is to go alone. Before Gloas nil asks only
-	// whether the nodes have the block: the verdict is Held if one has, and Dropped if one in sync has not.
+	// Bid has its payload in memory. It is nil if a Gloas block is to go alone.
 	Bid *auction.Bid
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
@@ -42,6 +41,17 @@ type Look struct {
 	Support bool
 }
 
+// Examine asks what this relay's beacon nodes have made of a claimed block's payload. Examined follows.
+type Examine struct {
+	Slot     auction.Slot
+	Proposer auction.PublicKey
+	Root     auction.Hash
+	// Final is set as the slot ends, and from then on.
+	Final bool
+	// Roster is for the caller to note which node asked.
+	Roster roster.Fingerprint
+}
+
 // Followed is news of how an attempt at a block on the chain went.
 type Followed struct {
 	Block   SignedBlock
@@ -56,9 +66,8 @@ type Delivered struct {
 	Doubtful bool
 }
 
-// InvalidPayload is news that the execution engines of a quorum have refused a bid's payload.
+// InvalidPayload is news that a quorum's beacon nodes were given a bid's payload, and that none imported it within its slot.
 type InvalidPayload struct {
-	// Bid may have only its slot, builder and block hash.
 	Bid    *auction.Bid
 	Detail string
 }

@@ -183,6 +183,15 @@ func (d *Deliverer) onLocated(from host.Route, reply *message.Located) {
 	for _, r := range d.recordings {
 		r.search.take(from, reply, d.Now)
 	}
+	if s := d.slots[reply.Locate.Slot]; s != nil {
+		for _, c := range s.claims {
+			for _, sale := range c.sales {
+				if sale.search != nil {
+					sale.search.take(from, reply, d.Now)
+				}
+			}
+		}
+	}
 }
 
 func (s *search) take(from host.Route, reply *message.Located, now time.Duration) {

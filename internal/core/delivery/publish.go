@@ -32,10 +32,6 @@ type publication struct {
 	// doubtAt is when the rejections so far are next forgotten, and retried is set once they have been.
 	doubtAt time.Duration
 	retried bool
-	// refused is set once any nodes have found fault with more than the payload, and blamed once the builder has been reported.
-	refused, blamed bool
-	// reportedIn is the last round in which the voters were told that the block is suspect.
-	reportedIn int
 	// gravest is the worst that a peer's nodes have said of the block, and reason gives some node's words.
 	gravest auction.Verdict
 	reason  string
@@ -65,6 +61,9 @@ func (p *publication) isOpen() bool {
 // publish tries beacon nodes until one has broadcast the block, or a quorum's have rejected it.
 func (d *Deliverer) publish(b *block) *auction.Refusal {
 	host.Assert(b.unlocks(b.fetch.bid), "a payload is released only to its own signed block")
+	if b.publication.rounds == 0 {
+		d.MergeClaim(message.Claimed{Slot: b.Key.Slot, Proposer: b.Proposer, Roots: []auction.Hash{b.Root}, Sales: []message.Sale{b.sale()}})
+	}
 	p, claim := &b.publication, d.claimOf(b.turn())
 	if p.rounds == 0 && d.mayRelease(&b.SignedBlock) {
 		// Even a published block goes to this relay's nodes, from which it spreads the faster.
@@ -73,7 +72,7 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 	switch {
 	case claim.isPublished(b.Root):
 		p.done, p.doneAt = true, claim.publishedAt
-		d.record(b.turn(), b.fetch.bid, b.search)
+		d.recordOnImport(b.turn(), b.Root, b.fetch.bid, b.search)
 		return nil
 	case p.rounds == 0:
 		return nil
@@ -82,24 +81,11 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 	if rejection != nil {
 		d.editClaim(b.turn()).rejection = rejection
 	}
-	if d.Roster.IsQuorum(p.blames) && d.Due(p.startedAt+rejectAfter) {
-		d.blame(b, p.reason)
-	}
-	d.reportSuspects(b)
-	if rejection != nil && d.awaitsEnvelope(b.Key.Slot) && !p.blamed {
+	if rejection != nil && d.awaitsEnvelope(b.Key.Slot) && !d.Roster.IsQuorum(p.blames) {
 		// The next sighting tries again, and votes can change the nodes' answer.
 		return auction.Refuse(auction.Unavailable, "beacon nodes have refused the envelope so far, and it may yet be published: %s", p.reason)
 	}
 	return rejection
-}
-
-func (d *Deliverer) blame(b *block, reason string) {
-	if !b.publication.blamed {
-		b.publication.blamed = true
-		for _, bid := range b.search.bids {
-			d.Emit(InvalidPayload{Bid: bid, Detail: reason})
-		}
-	}
 }
 
 // persevere starts each round as it falls due, until a quorum's nodes have rejected the block.
@@ -173,11 +159,12 @@ func (d *Deliverer) askRegion(p *publication, job Publish, region roster.Region)
 }
 
 func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
-	if m.Verdict == auction.Broadcast && !m.Alone {
-		d.MergeClaim(message.Claimed{Slot: m.Slot, Proposer: m.Proposer, Roots: []auction.Hash{m.Root}, Published: true})
-		return
-	} else if m.Alone && !d.hasEnvelope(m.Slot) {
-		d.onInquired(from, m)
+	if m.Verdict.IsPublic() && !m.Alone {
+		news := message.Claimed{Slot: m.Slot, Proposer: m.Proposer, Roots: []auction.Hash{m.Root}, Published: true}
+		if m.Verdict.IsImported() {
+			news.Imported = news.Roots
+		}
+		d.MergeClaim(news)
 		return
 	}
 	for _, b := range d.blocks {
@@ -195,7 +182,6 @@ func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
 
 func (d *Deliverer) takeVerdict(p *publication, from roster.RelayID, m *message.Published) {
 	p.awaited = slices.DeleteFunc(p.awaited, func(id roster.RelayID) bool { return id == from })
-	p.refused = p.refused || m.Verdict == auction.Rejected
 	if m.Verdict != auction.Unreachable && !p.blames(from) {
 		p.verdicts[from] = m.Verdict
 	}

@@ -2,69 +2,99 @@ package delivery
 
 import (
 	"slices"
-	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
-// A relay can die after its beacon node has broadcast a block, and before it has written or told of that. A quorum has
-// the claim by then, so the claim says what was sold, and each voter sees to the record. From Gloas on they deliver the block themselves.
+// A relay can die after its beacon node has broadcast a payload, and before it has written or told of that. A quorum has
+// the claim by then, so the claim says what was sold, and each voter follows the sale until it has a row or is void.
+// It gets a row once its payload is public and imported. No answer to a publication shows the second: see trial.go.
 
-const (
-	// saleLookEvery is how often a voter looks for a claimed block that nobody has called published.
-	saleLookEvery = 500 * time.Millisecond
-	// salePatience is how long the record of a published block is left to those who published it.
-	salePatience = 2 * recordPatience
-)
+// salePatience is how long the record of an imported block is left to those who published it.
+const salePatience = 2 * recordPatience
+
+// sale is one of a claim's blocks.
+type sale struct {
+	message.Sale
+	trial
+	// given is set once this relay's nodes have been sent the payload, and shown once they have shown it to be public.
+	given, shown bool
+	// bid is set if this relay has had a part in publishing it.
+	bid *auction.Bid
+	// settled is set once there is no more to do for it.
+	settled bool
+}
 
 func (b *SignedBlock) sale() message.Sale {
 	return message.Sale{Root: b.Root, Key: b.Key, BlockHash: b.BlockHash, Seal: b.Seal}
 }
 
+// sale names the bid's own auction, which may be one of the block's twins.
+func (b *block) sale() message.Sale {
+	s := b.SignedBlock.sale()
+	s.Key = b.search.any().Key
+	return s
+}
+
 // addSales keeps those of the claim's own blocks.
 func (d *Deliverer) addSales(c *claim, news ...message.Sale) {
-	for _, sale := range news {
-		if c.has(sale.Root) && !slices.Contains(c.sales, sale) && !d.hasEnvelope(sale.Key.Slot) {
-			c.sales, c.nextLook = append(slices.Clip(c.sales), sale), d.After(saleLookEvery)
+	for _, s := range news {
+		if c.has(s.Root) && !slices.ContainsFunc(c.sales, func(known *sale) bool { return known.Sale == s }) {
+			c.sales = append(c.sales, &sale{Sale: s, trial: d.newTrial(s.Key.Slot)})
 		}
 	}
 }
 
-// followClaims does what a claim may still need once no block is in hand.
-func (d *Deliverer) followClaims() {
-	unrecorded := func(c *claim) bool { return d.Self.Voter && len(c.sales) > 0 && !c.recorded }
-	unjudged := func(c *claim) bool { return c.isSuspect() && !c.inquiry.over && (d.Self.Voter || c.inquiry.raised) }
+func (c claim) salesOf(root auction.Hash) []*sale {
+	return slices.DeleteFunc(slices.Clone(c.sales), func(s *sale) bool { return s.Root != root })
+}
+
+// recordOnImport has a bid that this relay has seen published recorded, now or once a node imports it.
+func (d *Deliverer) recordOnImport(t turn, root auction.Hash, bid *auction.Bid, s *search) {
+	c := d.editClaim(t)
+	if c.isImported(root) {
+		d.record(t, bid, s)
+		return
+	}
+	for _, sale := range c.salesOf(root) {
+		sale.bid = bid
+	}
+}
+
+// followSales does what a claim may still need once no block is in hand.
+func (d *Deliverer) followSales() {
+	isOpen := func(s *sale) bool { return !s.settled && (d.Self.Voter || s.given || s.bid != nil) }
 	var open []turn
 	for slot, s := range d.slots {
 		for proposer, c := range s.claims {
-			if unrecorded(c) || unjudged(c) {
+			if slices.ContainsFunc(c.sales, isOpen) {
 				open = append(open, turn{slot, proposer})
 			}
 		}
 	}
 	slices.SortFunc(open, turn.compare)
 	for _, t := range open {
-		if c := d.editClaim(t); unrecorded(c) {
-			d.followSale(t, c)
-		}
-		if c := d.editClaim(t); unjudged(c) {
-			d.inquire(t, c)
+		c := d.editClaim(t)
+		for _, s := range c.sales {
+			s.settled = s.settled || isOpen(s) && d.followSale(t, c, s)
 		}
 	}
 }
 
-// followSale starts a recording if a claimed block is public, and may have no row.
-func (d *Deliverer) followSale(t turn, c *claim) {
-	if c.published && !d.Due(c.publishedAt+salePatience) {
-		return
+func (d *Deliverer) followSale(t turn, c *claim, s *sale) (settled bool) {
+	published := c.isPublished(s.Root)
+	if !c.isImported(s.Root) || !published && !s.shown {
+		return d.try(t, c, s)
 	}
-	for _, sale := range c.sales {
-		if known := d.slot(t.slot).sighting(sale.Root); c.isPublished(sale.Root) || !c.published && known != nil && known.Supported {
-			d.recordUnlessDone(t, sale)
-		}
+	switch {
+	case c.recorded:
+	case s.bid != nil:
+		d.record(t, s.bid, nil)
+	case published && !d.Due(max(c.publishedAt, c.importedAt)+salePatience):
+		return false
+	default:
+		d.recordUnlessDone(t, s.Sale)
 	}
-	if !c.published && !c.recorded && d.Due(c.nextLook) && d.Due(d.Now+d.untilStart(t.slot)) {
-		d.Emit(Look{Slot: t.slot, Support: true})
-		c.nextLook = d.After(saleLookEvery)
-	}
+	return true
 }

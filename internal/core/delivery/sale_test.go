@@ -33,12 +33,12 @@ func TestAVoterRecordsAClaimedBlockOnceItsNodeShowsItToBePublic(t *testing.T) {
 	restarted.step(func() { restarted.MergeClaim(afterVoting().Claims()[0]) })
 	for _, b := range []*bench{afterVoting(), restarted} {
 		b.runFor(time.Second)
-		require.NotEmpty(t, emitted[Look](b))
-		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: decoy.Root, Supported: true}) })
-		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+		asked := emitted[Examine](b)[0]
+		b.step(func() { b.Examined(Examine{Slot: key.Slot, Root: decoy.Root}, auction.Broadcast) })
+		b.step(func() { b.Examined(asked, auction.Held) })
 		require.Empty(t, emitted[Lookup](b))
 
-		b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Supported: true}) })
+		b.step(func() { b.Examined(asked, auction.Broadcast) })
 		b.ownRecordsHave(auction.Hash{})
 		require.Equal(t, []Delivered{{Bid: bidOf(1)}}, emitted[Delivered](b))
 		require.False(t, b.Claims()[0].Published, "the block may not have won the claim")
@@ -49,12 +49,12 @@ func TestAVoterRecordsAPublishedBlockOnlyIfItHasNoRow(t *testing.T) {
 	for _, row := range []auction.Hash{{}, bidOf(1).ID} {
 		b := afterVoting()
 		b.step(func() {
-			b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
+			b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true, Imported: []auction.Hash{onChain.Root}})
 		})
 		b.runFor(salePatience)
 		b.ownRecordsHave(row)
 		require.Equal(t, row == auction.Hash{}, len(emitted[Delivered](b)) == 1)
-		require.Empty(t, emitted[Look](b))
+		require.Empty(t, emitted[Examine](b))
 		require.Zero(t, b.Tasks())
 	}
 }

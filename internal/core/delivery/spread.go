@@ -10,7 +10,7 @@ import (
 )
 
 // A beacon node with no peers accepts a block, and passes it to nobody. So before Gloas the publisher sends
-// the voters the blinded block, and each whose nodes do not soon have it delivers it to them, once.
+// the voters the blinded block, and each delivers it once, unless every one of its nodes soon has it.
 
 // spreadPatience is how long a published block has to reach a relay's nodes by itself.
 const spreadPatience = 500 * time.Millisecond
@@ -39,6 +39,7 @@ func (d *Deliverer) hasSpare(slot auction.Slot) bool {
 // Its payload may still be secret, so it does not leave once it is too late for votes.
 func (d *Deliverer) holdsBack(b *block) bool {
 	slot := b.Key.Slot
-	b.publication.done = d.slot(slot).sighting(b.Root) != nil || d.NetworkTime >= d.unsupportedBy(slot)
+	known := d.slot(slot).sighting(b.Root)
+	b.publication.done = known != nil && known.Everywhere || d.NetworkTime >= d.unsupportedBy(slot)
 	return b.publication.done || !d.Due(min(d.claimOf(b.turn()).publishedAt+spreadPatience, d.Now+d.lateAt(slot)-d.NetworkTime))
 }

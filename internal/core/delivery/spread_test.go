@@ -50,10 +50,10 @@ func TestAVoterWhoseNodesLackAPublishedBlockGivesItToThemOnce(t *testing.T) {
 	require.Zero(t, b.Tasks())
 }
 
-func TestAVoterWhoseNodeHasAPublishedBlockDoesNoMore(t *testing.T) {
+func TestAVoterWhoseNodesAllHaveAPublishedBlockDoesNoMore(t *testing.T) {
 	b := newBench().asVoter()
 	b.hearsOfAPublication()
-	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
+	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Everywhere: true}) })
 	b.runFor(slotDuration)
 	require.Len(t, emitted[Look](b), 1)
 	require.Empty(t, sent[*message.Locate](b))

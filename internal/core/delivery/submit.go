@@ -87,6 +87,10 @@ func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
 		d.answer(s, s.job.news(auction.Unreachable, ""))
 	} else if allowed && (s.wanted || isLastLook) {
 		d.Emit(s.job)
+		for _, sale := range d.claimOf(s.job.turn()).salesOf(s.job.Root) {
+			sale.given = sale.given || !s.job.alone()
+			d.WakeAt(max(sale.nextExamination, d.Now))
+		}
 		s.wanted, s.underWay, s.begunAt, s.notBefore = false, s.underWay+1, d.Now, d.After(submitPause)
 	}
 	return s.underWay <= 0 && (s.unprovenPause == 0 || d.Due(s.notBefore+submitPause))
@@ -109,9 +113,13 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 		verdict = auction.Unreachable
 		d.fetchAgain(job.Root)
 	}
-	news, known := job.news(verdict, detail), !job.alone() && d.claimOf(job.turn()).isPublished(job.Root)
-	if known {
-		news = job.news(auction.Broadcast, "") // nodes that say otherwise are importing it, or lagging
+	c := d.claimOf(job.turn())
+	news, known := job.news(verdict, detail), !job.alone() && c.isPublished(job.Root)
+	// Nodes that say less than is known are importing it, or lagging.
+	if known && c.isImported(job.Root) {
+		news = job.news(auction.Broadcast, "")
+	} else if known {
+		news = job.news(max(verdict, auction.Relayed), "")
 	}
 	if s := d.submissionOf(job.Root, job.alone()); s != nil {
 		d.answer(s, news)
@@ -124,11 +132,13 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 			s.notBefore = d.After(s.unprovenPause)
 		}
 	}
-	if verdict == auction.Broadcast && !known {
+	if verdict.IsPublic() && (!known || verdict.IsImported() && !c.isImported(job.Root)) {
 		d.Broadcast(d.Roster.AllVoters(), news)
-		d.spread(job)
+		if !known {
+			d.spread(job)
+		}
 		d.onPublished(d.Self.ID, news)
-		d.Tick()                           // a block of this relay's own has a search to record from
-		d.record(job.turn(), job.Bid, nil) // if not, the relay that asked may yet crash
+		d.Tick()                                             // a block of this relay's own has a search to record from
+		d.recordOnImport(job.turn(), job.Root, job.Bid, nil) // if not, the relay that asked may yet crash
 	}
 }

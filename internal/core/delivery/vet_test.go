@@ -99,7 +99,7 @@ func TestARivalThatOnlyPeersHaveSeenAlsoMakesABlockWaitForVotes(t *testing.T) {
 func TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope(t *testing.T) {
 	b := newGloasBench(0).asVoter()
 	b.step(func() {
-		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true})
+		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true, Imported: []auction.Hash{onChain.Root}})
 	})
 	b.runFor(time.Second)
 	require.Empty(t, emitted[Publish](b), "its node lacks the block")

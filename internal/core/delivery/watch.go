@@ -32,6 +32,8 @@ type Sighting struct {
 	Supported bool
 	// Enveloped is set if that node has taken the envelope from this relay.
 	Enveloped bool
+	// Everywhere is set, before Gloas, if each of the relay's working nodes has shown it.
+	Everywhere bool
 }
 
 // Sighted takes one node's answer to a Look.
@@ -41,7 +43,7 @@ func (d *Deliverer) Sighted(news Sighting) {
 		if paused := d.submissionOf(news.Root, false); paused != nil && news.Supported && !known.Supported {
 			paused.notBefore, paused.unprovenPause = d.Now, 0 // the votes may change the nodes' answer, and time is short
 		}
-		known.Supported = known.Supported || news.Supported
+		known.Supported, known.Everywhere = known.Supported || news.Supported, known.Everywhere || news.Everywhere
 	} else if len(s.sightings) < maxBlocksPerTurn {
 		s.sightings = append(s.sightings, news)
 	}

@@ -288,6 +288,9 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 		case delivery.Lookup:
 			e.Roster, e.Partial = t.Fingerprint, l.mayLack(t, e.Slot)
 			effect = e
+		case delivery.Examine:
+			e.Roster = t.Fingerprint
+			effect = e
 		case delivery.Publish:
 			e.Roster = t.Fingerprint
 			effect = e

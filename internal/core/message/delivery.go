@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &PublishFor{}, &Published{})
+var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &PublishFor{}, &Published{}, &Testimony{})
 
 // SignedBlock is a blinded block that bears the signature of its auction's proposer.
 // As a message, it asks a holder of the payload to deliver the block too.
@@ -121,11 +121,13 @@ type Claimed struct {
 	Published bool
 	// Contested is set, from Gloas on, once a relay has had two of the proposer's blocks in hand.
 	Contested bool
-	// Suspects are the builders of a block that a quorum's beacon nodes have broadcast and not imported.
+	// Imported are the blocks whose payloads a beacon node has executed and kept.
+	Imported []auction.Hash
+	// Suspects are the builders of a block that a quorum's beacon nodes have been given and not imported.
 	Suspects []Suspect
-	// Sales are those of Roots, before Gloas and until one is published.
+	// Sales are those of Roots, until one is published and imported.
 	Sales []Sale
-	// Cleared is set once a node has imported the suspects' block, or found another fault in it.
+	// Cleared is set once a node has found a fault in the suspects' block that is not theirs.
 	Cleared bool
 }
 
@@ -168,4 +170,14 @@ type Published struct {
 	Alone   bool
 	Verdict auction.Verdict
 	Detail  string
+}
+
+// Testimony tells the voters what the sender's beacon nodes have made of a claimed block's payload.
+type Testimony struct {
+	Slot     auction.Slot
+	Proposer auction.PublicKey
+	Root     auction.Hash
+	Verdict  auction.Verdict
+	// Final is set if they were asked as the slot ended, or later.
+	Final bool
 }

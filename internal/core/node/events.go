@@ -69,6 +69,8 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
 	case Sighted:
 		n.delivery.Sighted(e.Sighting)
+	case Examined:
+		n.delivery.Examined(e.Examine, e.Verdict)
 	case ReadBack:
 		n.delivery.ReadBack(e.Request, e.Slot, e.BlockHash, e.Builder)
 	case LookedUp:
@@ -215,6 +217,14 @@ type Published struct {
 }
 
 func (e Published) AskedBy() roster.Fingerprint { return e.Publish.Roster }
+
+// Examined reports what an Examine found.
+type Examined struct {
+	Examine delivery.Examine
+	Verdict auction.Verdict
+}
+
+func (e Examined) AskedBy() roster.Fingerprint { return e.Examine.Roster }
 
 // Recovery and membership.
 

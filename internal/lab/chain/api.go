@@ -31,6 +31,7 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("GET /eth/v1/config/spec", s.getSpec)
 	mux.HandleFunc("GET /eth/v1/config/fork_schedule", s.getForkSchedule)
 	mux.HandleFunc("GET /eth/v1/node/syncing", s.getSyncing)
+	mux.HandleFunc("GET /eth/v1/node/peer_count", s.getPeerCount)
 	mux.HandleFunc("GET /eth/v1/node/version", s.getVersion)
 	mux.HandleFunc("GET /eth/v1/beacon/headers/{id}", s.getHeader)
 	mux.HandleFunc("GET /eth/v1/beacon/blinded_blocks/{id}", s.getBlindedBlock)
@@ -73,11 +74,9 @@ func writeError(w http.ResponseWriter, status int, message string) {
 func versionText(version eth.Version) string { return hexutil.Encode(version[:]) }
 
 func (s *Server) getVersion(w http.ResponseWriter, _ *http.Request) {
-	version := "Tollgate/scripted"
+	version := s.habits().version + " (Tollgate/scripted)"
 	if s.options.Caplin {
 		version = "Caplin/3.5.5 linux/amd64"
-	} else if s.plan.script.Grandine {
-		version = "Grandine/1.0.0"
 	}
 	writeData(w, object{"version": version})
 }

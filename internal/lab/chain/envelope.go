@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -30,7 +31,7 @@ func (s *Server) publishEnvelope(w http.ResponseWriter, r *http.Request) {
 	err = s.importEnvelope(envelope, sha256.Sum256(body), r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
 	name := history.Block{Slot: message.Payload.SlotNumber, BlockHash: history.Hash(message.Payload.BlockHash), Root: history.Hash(message.BeaconBlockRoot)}
 	s.recordPublication(arrived, name, history.ContentOf(envelope.Blobs, envelope.KZGProofs), err)
-	s.answerPublisher(w, err)
+	s.answerPublisher(w, err, s.habits().knownEnvelope, s.habits().badEnvelope)
 }
 
 func (s *Server) importEnvelope(envelope *ethtest.Envelope, digest auction.Hash, checkEquivocation bool) error {
@@ -40,20 +41,25 @@ func (s *Server) importEnvelope(envelope *ethtest.Envelope, digest auction.Hash,
 	if b == nil {
 		return errors.New("the envelope's block has not been seen")
 	}
-	if err := s.plan.checked.once(digest, func() error { return s.plan.checkEnvelope(envelope, b) }); err != nil {
-		return err
+	failure := s.plan.checked.once(digest, func() error { return s.plan.checkEnvelope(envelope, b) })
+	if failure != nil && !errors.Is(failure, errInvalidPayload) {
+		return failure
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case b.envelope != nil:
-		return errDuplicate
-	case checkEquivocation && s.equivocated[proposal{b.parent.Attributes.Slot, uint64(b.Message.ProposerIndex)}]:
+	switch habits := s.habits(); {
+	case b.seen != nil && failure != nil && habits.knownEnvelope == success:
+		return failure // it runs each copy
+	case b.seen != nil:
+		return errors.Join(errDuplicate, failure)
+	case checkEquivocation && !habits.gossipOnly && s.equivocated[proposal{b.parent.Attributes.Slot, b.parent.Attributes.ProposerIndex}]:
 		return errEquivocation
+	case failure == nil:
+		b.envelope = envelope
 	}
-	b.envelope = envelope
-	return nil
+	b.seen, b.seenAt = envelope, time.Now()
+	return failure
 }
 
 func (p *Plan) checkEnvelope(envelope *ethtest.Envelope, b *importedBlock) error {
@@ -71,10 +77,10 @@ func (s *Server) getEnvelope(w http.ResponseWriter, r *http.Request) {
 	root, _ := eth.ParseHash(r.PathValue("id"))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if b := s.imported[root]; b == nil || b.envelope == nil {
+	if b := s.imported[root]; b == nil || b.envelope == nil && (!s.habits().hasty || time.Since(b.seenAt) > s.executionTime()) {
 		writeError(w, http.StatusNotFound, "envelope not found")
 	} else {
 		w.Header().Set("Content-Type", sszType)
-		_, _ = w.Write(ethtest.Encode(b.envelope.Signed, true))
+		_, _ = w.Write(ethtest.Encode(b.seen.Signed, true))
 	}
 }

@@ -28,6 +28,9 @@ type importedBlock struct {
 	parent *Parent
 	// envelope is nil until one has been accepted.
 	envelope *ethtest.Envelope
+	// seen is the first that passed every check but execution, and seenAt when it came.
+	seen   *ethtest.Envelope
+	seenAt time.Time
 	// at is when the node imported it, and votes counts those that it has heard for it.
 	at    time.Time
 	votes uint64
@@ -111,7 +114,7 @@ func (s *Server) publishBeaconBlock(w http.ResponseWriter, fork eth.Fork, body [
 	if err == nil {
 		s.plan.Gossip(block)
 	}
-	s.answerPublisher(w, err)
+	s.answerPublisher(w, err, s.habits().knownBlock, s.habits().badPayload)
 }
 
 // importBlock takes a proposer's first valid block for a slot. A second only proves that it has equivocated.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -29,7 +30,11 @@ type proposal struct {
 
 func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
-	arrived := history.Now()
+	arrived, habits := history.Now(), s.habits()
+	if habits.gossipOnly && cmp.Or(r.URL.Query().Get("broadcast_validation"), "gossip") != "gossip" {
+		writeError(w, http.StatusInternalServerError, "Only `gossip` broadcast_validation option supported")
+		return
+	}
 	if fork, _ := eth.ParseFork(r.Header.Get("Eth-Consensus-Version")); err == nil && fork >= eth.Gloas {
 		s.publishBeaconBlock(w, fork, body)
 		return
@@ -50,20 +55,22 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 	}
 	name := history.Block{Slot: uint64(contents.Slot), BlockHash: history.Hash(contents.BlockHash), Root: history.Hash(contents.Root)}
 	s.recordPublication(arrived, name, history.ContentOf(contents.Contents.Blobs, contents.Contents.KZGProofs), err)
-	s.answerPublisher(w, err)
+	if errors.Is(err, errInvalidPayload) && habits.importsFirst {
+		s.keepOffChain(contents)
+	}
+	s.answerPublisher(w, err, habits.knownBlock, habits.badPayload)
 }
 
-func (s *Server) answerPublisher(w http.ResponseWriter, err error) {
-	switch {
-	case err == nil || s.options.Caplin:
-		w.WriteHeader(http.StatusOK)
-	case errors.Is(err, errDuplicate) && s.plan.script.Lodestar:
-		writeError(w, http.StatusInternalServerError, "BLOCK_ERROR_ALREADY_KNOWN")
-	case errors.Is(err, errDuplicate) && !s.options.RefuseDuplicates, errors.Is(err, errUnknownParent) && s.plan.script.Grandine:
-		w.WriteHeader(http.StatusAccepted)
-	default:
-		writeError(w, http.StatusBadRequest, err.Error())
-	}
+func (s *Server) keepOffChain(c *blockContents) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.store(c)
+}
+
+// store is called with s.mu held.
+func (s *Server) store(c *blockContents) {
+	parent, _ := s.plan.Slot(c.Slot).Parent(c.ParentHash)
+	s.blocks[c.Root] = &block{root: c.Root, slot: c.Slot, number: parent.block.number + 1, parent: parent.block}
 }
 
 // accept imports a valid block. It counts as canonical, but never becomes the head, which the script alone sets.
@@ -75,7 +82,7 @@ func (s *Server) accept(c *blockContents, checkEquivocation bool) error {
 		return errDuplicate
 	}
 	_, taken := s.proposed[chance]
-	if taken && checkEquivocation && !s.plan.script.Grandine {
+	if taken && checkEquivocation && !s.habits().importsFirst {
 		return errEquivocation
 	}
 	var verdict error
@@ -89,9 +96,8 @@ func (s *Server) accept(c *blockContents, checkEquivocation bool) error {
 			verdict = errDuplicate
 		}
 	}
-	parent, _ := s.plan.Slot(c.Slot).Parent(c.ParentHash)
 	s.proposed[chance] = c.Root
-	s.blocks[c.Root] = &block{root: c.Root, slot: c.Slot, number: parent.block.number + 1, parent: parent.block}
+	s.store(c)
 	return verdict
 }
 
@@ -124,7 +130,7 @@ func (g *gossipedBlocks) age(root auction.Hash) (age time.Duration, known bool) 
 
 func (s *Server) recordPublication(arrived history.Time, block history.Block, content history.Hash, verdict error) {
 	publication := history.Publication{At: arrived, Region: s.options.Region, Block: block, Content: content}
-	if verdict != nil && !errors.Is(verdict, errDuplicate) && !errors.Is(verdict, errImporting) {
+	if errors.Is(verdict, errInvalidPayload) || verdict != nil && !errors.Is(verdict, errDuplicate) && !errors.Is(verdict, errImporting) {
 		publication.Rejected = verdict.Error()
 	}
 	s.options.Recorder.Record(publication)

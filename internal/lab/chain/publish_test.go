@@ -89,7 +89,7 @@ func TestPublishing(t *testing.T) {
 }
 
 func TestClientsHabits(t *testing.T) {
-	plan, err := NewPlan(Script{Grandine: true, ImportTime: tomlfile.Duration{Duration: time.Hour}}, 1, testGenesis)
+	plan, err := NewPlan(Script{Client: "grandine", ImportTime: tomlfile.Duration{Duration: time.Hour}}, 1, testGenesis)
 	require.NoError(t, err)
 	recorder := history.InMemory()
 	first, second := NewServer(plan, ServerOptions{Recorder: recorder}), NewServer(plan, ServerOptions{Recorder: recorder})

@@ -10,6 +10,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -54,11 +56,8 @@ type Script struct {
 	MissRate float64 `toml:"miss_rate"`
 	// FeedLag delays everything that a region's beacon node says.
 	FeedLag map[string]tomlfile.Duration `toml:"feed_lag"`
-	// Grandine gives the nodes that client's habits. They answer 202 to a block with an
-	// unknown parent, and import an equivocating one before they refuse it. Neither is broadcast.
-	Grandine bool `toml:"grandine"`
-	// Lodestar gives them that client's. They answer 500 to a block that they have, and pool no single votes.
-	Lodestar bool `toml:"lodestar"`
+	// Client gives every node one client's habits. By default the regions have a mix.
+	Client string `toml:"client"`
 	// StoreTime is how long after announcing a Gloas block a node answers 404 for it.
 	StoreTime tomlfile.Duration `toml:"store_time"`
 	// ImportTime, if set, has the nodes of one process gossip blocks. Each takes
@@ -173,6 +172,7 @@ func (s Script) Validate() error {
 	require(s.HezeEpoch == 0 || (fork == eth.Gloas || s.GloasEpoch > 0) && s.HezeEpoch >= s.GloasEpoch,
 		`heze_epoch needs fork = "gloas" or a gloas_epoch, and must not come before that`)
 	require(s.StakeETH == 0 || s.StakeETH > 0 && s.StakeETH <= 1e6 && s.HasGloas(), "stake_eth must be from 0 to 1000000, and needs a chain with Gloas")
+	require(s.Client == "" || clients[s.Client].version != "", "client must be one of %q, not %q", slices.Sorted(maps.Keys(clients)), s.Client)
 	require(s.Validators >= 2, "validators must be at least 2, not %d", s.Validators)
 	require(headAfter > 0 && headAfter <= slot/2, "head_after must lie in the first half of a slot, not at %s", s.HeadAfter)
 	for _, rate := range []float64{s.ReorgRate, s.ReorgBackRate, s.MissRate} {

@@ -26,9 +26,8 @@ type ServerOptions struct {
 	Recorder *history.Recorder
 	// OnPublish, if set, also gets each block that is published.
 	OnPublish func(history.Publication)
-	// RefuseDuplicates answers a block that the node already has with 400, as
-	// some clients do, instead of 202.
-	RefuseDuplicates bool
+	// Place is the region's among all, which decides its client.
+	Place int
 	// Caplin imitates Erigon's beacon node. It reads only the first topics parameter, sends
 	// payload attributes only with a new head and in the Engine API's form, and answers 200
 	// to an invalid block.
@@ -39,8 +38,8 @@ type ServerOptions struct {
 type Server struct {
 	plan    *Plan
 	options ServerOptions
-	// deniesDuties is set by DenyDuties.
-	deniesDuties atomic.Bool
+	// deniesDuties is set by DenyDuties, and peerless by LosePeers.
+	deniesDuties, peerless atomic.Bool
 
 	mu sync.Mutex
 	// current is the latest step emitted.

@@ -55,7 +55,7 @@ func (s *Server) getPooledVotes(w http.ResponseWriter, r *http.Request) {
 	b, pool := s.publishedIn(r.URL.Query().Get("slot")), []object{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if b != nil && s.imported[b.root] != nil && !s.plan.script.Lodestar {
+	if b != nil && s.imported[b.root] != nil && !s.habits().poolsNoVotes {
 		voters := bitfield.NewBitlist(committeeSize)
 		for member := range s.imported[b.root].votes {
 			voters.SetBitAt(member, true)

@@ -75,7 +75,7 @@ func (d *Devnet) startScript(genesis time.Time) (err error) {
 	}
 	d.Plan.SetBuilder(d.BuilderKey.Public(), !d.Undeposited)
 	for i, f := range d.feeds {
-		f.server = chain.NewServer(d.Plan, chain.ServerOptions{Region: d.Scenario.Network.Regions[i], Recorder: d.Recorder})
+		f.server = chain.NewServer(d.Plan, chain.ServerOptions{Region: d.Scenario.Network.Regions[i], Place: i, Recorder: d.Recorder})
 		d.serve(func(ctx context.Context) error { return f.server.Serve(ctx, f.listener) })
 	}
 	d.chain = load.Scripted(d.Plan)

@@ -86,8 +86,8 @@ func (p *process) look(question delivery.Look) {
 		if !slices.Contains(question.Known, public.Root) {
 			sighting.Block = new(w.authenticated(public.block))
 		}
-	case !w.inGloas(question.Slot) && released != nil && released.broadcast && released.broadcastAt+released.importTime <= w.now:
-		sighting.Root, sighting.Supported = released.Root, !released.unprovable
+	case !w.inGloas(question.Slot) && released != nil && released.broadcast && !released.badPayload && released.broadcastAt+released.importTime <= w.now:
+		sighting.Root, sighting.Supported, sighting.Everywhere = released.Root, !released.unprovable, true
 	default:
 		return
 	}

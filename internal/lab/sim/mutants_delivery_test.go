@@ -63,7 +63,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"only a broadcast is proof", Secret, "delivery/submit.go",
-		"	if known {", "	if known || verdict == auction.Unproven && !job.alone() {",
+		"	} else if known {", "	} else if known || verdict == auction.Unproven && !job.alone() {",
 	},
 	{
 		"a rejection waits for news of a publication", Rejection, "delivery/publish.go",
@@ -74,8 +74,20 @@ var deliveryMutants = []mutant{
 		"lastLook = arriveBy - 100*time.Millisecond", "lastLook = 2 * arriveBy",
 	},
 	{
-		"blame needs a quorum", Blameless, "delivery/publish.go",
-		"if d.Roster.IsQuorum(p.blames) && ", "if p.gravest == auction.InvalidPayload && ",
+		"blame needs a quorum", Blameless, "delivery/trial.go",
+		"m := s.testimony[id]\n", "m := s.testimony[d.Self.ID]\n",
+	},
+	{
+		"blame waits for the slot's end", Blameless, "delivery/trial.go",
+		"start + max(d.SlotDuration, deliveryLimit+closingTime)", "start + time.Second",
+	},
+	{
+		"one import acquits a builder", Blameless, "delivery/claim.go",
+		"if !c.isImported(root) && len(c.imported)", "if news.Published && !c.isImported(root) && len(c.imported)",
+	},
+	{
+		"a row needs an import", Recorded, "delivery/publish.go",
+		"if m.Verdict.IsImported() {", "if m.Verdict.IsPublic() {",
 	},
 	{
 		"the record is the bid that was served", Recorded, "delivery/record.go",

@@ -19,6 +19,7 @@ type block struct {
 	invalid bool
 	// badPayload is set if they will blame its payload.
 	badPayload bool
+	execution
 	// unserved is set if no relay gave the proposer this bid, which may never have been stored.
 	unserved bool
 	// stray is set if it is another validator's, on a branch that the chain does not follow.
@@ -141,6 +142,9 @@ func (w *world) signAndSend(served *bid, does mischief) {
 	signed, wait := w.sign(served), time.Duration(0)
 	if w.chance(0.3) {
 		signed.importTime, signed.unprovable = w.upTo(700*ms), w.chance(0.3)
+	}
+	if n := numberOf(signed.Root); n%3 == 0 {
+		signed.hasty = time.Duration(1+n%7) * 100 * ms
 	}
 	switch does {
 	case honest:

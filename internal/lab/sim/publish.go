@@ -26,10 +26,7 @@ const ownNodeVouchesBy, peersVouchBy = 850 * ms, 500 * ms
 func (p *process) publish(job delivery.Publish) {
 	w := p.world
 	signed := w.ledger.blocks[job.Root]
-	if job.Bid == nil && !w.inGloas(job.Slot) {
-		p.askAgain(job, signed)
-		return
-	} else if job.Bid == nil {
+	if job.Bid == nil {
 		p.publishAlone(job, signed)
 		return
 	}
@@ -51,17 +48,9 @@ func (p *process) publish(job delivery.Publish) {
 	if verdict == auction.Broadcast {
 		signed.takenBy = append(signed.takenBy, p)
 	}
+	verdict = signed.answer(p, verdict)
 	w.logf("%v publishes block %d: verdict %d in %v", p, numberOf(job.Root), verdict, wait)
 	p.stepAfter(wait, node.Published{Publish: job, Verdict: verdict, Detail: "invalid block"})
-}
-
-// askAgain has the relay's beacon node say whether it has a block that it once did not import.
-func (p *process) askAgain(job delivery.Publish, signed *block) {
-	verdict := auction.Held
-	if !signed.importedBy(p.relay) {
-		verdict, signed.blamedBy = auction.Dropped, append(signed.blamedBy, p.relay)
-	}
-	p.stepAfter(p.world.between(ms, 10*ms), node.Published{Publish: job, Verdict: verdict})
 }
 
 // judge gives a beacon node's verdict, with the habits of real clients.
@@ -73,7 +62,9 @@ func (p *process) judge(signed *block, payload *auction.Bid) auction.Verdict {
 		return auction.Unreachable
 	case signed.importedBy != nil && !signed.importedBy(p.relay):
 		return auction.Dropped
-	case signed.badPayload, signed.invalid && signed.importTime > 0 && w.chance(0.1):
+	case signed.badPayload:
+		return signed.answerOfBadPayload(p)
+	case signed.invalid && signed.importTime > 0 && w.chance(0.1):
 		return auction.InvalidPayload
 	case p.feed.lagging.active() && p.feed.rejects < 1 && w.chance(p.feed.rejects):
 		return pick(w.dice, auction.Rejected, auction.Rejected, auction.Unproven, auction.InvalidPayload)
@@ -111,16 +102,6 @@ func (w *world) checkRejection(d *attempt, refusal *auction.Refusal) {
 	}
 }
 
-func (w *world) checkBlame(p *process, blamed *auction.Bid) {
-	w.count("checked: blame")
-	for _, signed := range w.ledger.blocks {
-		if signed.BlockHash == blamed.Rank.BlockHash && w.underSomeRoster(only(signed.blamedBy...), most) {
-			return
-		}
-	}
-	w.violate(Blameless, "%v blamed %v, whose payload no quorum has refused", p, w.ledger.find(blamed))
-}
-
 // rebid makes another bid for the very same block.
 func (w *world) rebid(original *bid, wei uint64, builder int) *bid {
 	b := w.copyBid(original)
@@ -154,7 +135,7 @@ func (w *world) checkRecord(p *process, named *auction.Bid) {
 	if recorded.recorder == nil {
 		recorded.recorder, recorded.recordedAt = p.relay, w.now
 	}
-	if recorded.flaw != nil {
+	if recorded.flaw != nil || signed.badPayload {
 		w.violate(Recorded, "%v recorded %v, which is invalid", p, recorded)
 	}
 	if w.ledger.signed[signed.turn()] > 1 || signed.stray {

@@ -59,8 +59,9 @@ func TestRequestsForARejectedBlockShareItsPublications(t *testing.T) {
 	})
 }
 
+// A rejection can take 1.5 s, after which no payload may leave in a short slot.
 func TestBlockThatLaggingNodesRejectedIsDeliveredWhenSentAgain(t *testing.T) {
-	tell(t, func(s story) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
 		signed := s.blockToSend()
 		s.rejectAt(everyone)
 		s.awaitRejection(s.deliver(signed, s.follower(tokyo), true))

@@ -232,6 +232,8 @@ func (p *process) perform(effect host.Effect) {
 		p.publish(e)
 	case delivery.Look:
 		p.look(e)
+	case delivery.Examine:
+		p.examine(e)
 	case delivery.Pin:
 		p.carrier.Pin(e.Bid.Ref())
 	case delivery.Delivered:

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
@@ -38,9 +36,5 @@ func escapesSharedNode(t *testing.T, listedBy group) bool {
 func TestABlockReachesTheChainThoughEveryVoterListsTheNodeWithoutPeers(t *testing.T) {
 	sideBySide(t)
 	require.True(t, escapesSharedNode(t, in(usEast, usWest)))
-	var breach error
-	if !escapesSharedNode(t, func(r *relay) bool { return r.Voter }) {
-		breach = errors.New("the proposer was told that its block is published, and no sound node was sent it")
-	}
-	knownbug.Expect(t, "N31", breach)
+	require.True(t, escapesSharedNode(t, func(r *relay) bool { return r.Voter }))
 }

@@ -39,10 +39,17 @@ func storyShape() shape {
 // tell plays a script from genesis, with several seeds.
 func tell(t *testing.T, script func(story)) {
 	t.Helper()
+	tellInSlotsOf(t, storyShape().slotDuration, script)
+}
+
+func tellInSlotsOf(t *testing.T, length time.Duration, script func(story)) {
+	t.Helper()
 	sideBySide(t)
 	for seed := range uint64(2) {
 		var trace strings.Builder
-		w := newWorld(storyShape(), newDice(seed), Trace{Writer: &trace})
+		shape := storyShape()
+		shape.slotDuration = length
+		w := newWorld(shape, newDice(seed), Trace{Writer: &trace})
 		t.Cleanup(func() {
 			if t.Failed() {
 				t.Log(trace.String())

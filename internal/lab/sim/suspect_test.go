@@ -43,3 +43,49 @@ func TestABuilderWhoseBlockWasNotImportedCannotBlankTheNextAuction(t *testing.T)
 		require.True(t, honest.acked())
 	})
 }
+
+func TestAnInvalidPayloadCostsItsBuilderAndGetsNoRowWhateverNodesAnswer(t *testing.T) {
+	for _, gloas := range []bool{true, false} {
+		tell(t, func(s story) {
+			if gloas {
+				s.gloasFrom = 1
+			}
+			signed, asked := s.blockToSend(), s.relays[0]
+			signed.invalid, signed.badPayload, signed.hasty = true, true, 300*ms
+			s.awaitDelivery(s.deliver(signed, asked, false))
+			s.killAll(only(asked))
+			s.runFor(5 * time.Second)
+			require.Empty(t, s.violations)
+			require.NotZero(t, s.counts["checked: blame"])
+			require.Empty(t, s.ledger.recorded)
+		})
+	}
+}
+
+func TestAPayloadThatNodesExecuteSlowlyGetsItsRowThoughItsPublisherDies(t *testing.T) {
+	tell(t, func(s story) {
+		s.gloasFrom = 1
+		signed, asked := s.blockToSend(), s.follower(usEast)
+		signed.hasty = 2500 * ms
+		s.awaitDelivery(s.deliver(signed, asked, false))
+		s.killAll(only(asked))
+		require.Empty(t, s.ledger.recorded)
+		s.runFor(5 * time.Second)
+		require.Empty(t, s.violations)
+		require.Zero(t, s.counts["checked: blame"])
+		require.Contains(t, s.ledger.recorded, signed.bid)
+	})
+}
+
+func TestOneNodesImportOutweighsAQuorumOfBrokenOnes(t *testing.T) {
+	tell(t, func(s story) {
+		signed, importedAt := s.blockToSend(), s.slotStart(1)+2*time.Second
+		signed.importedBy = func(r *relay) bool { return r == s.voters(tokyo)[0] && s.now > importedAt }
+		for _, r := range s.relays {
+			s.deliver(signed, r, false)
+		}
+		s.runFor(6 * time.Second)
+		require.Empty(t, s.violations)
+		require.Zero(t, s.counts["checked: blame"])
+	})
+}

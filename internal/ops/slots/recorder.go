@@ -255,7 +255,7 @@ func (r *Record) add(list *[]Request, request Request, answered status.Millis) {
 // Published records an attempt to publish.
 func (r *Recorder) Published(bid *auction.Bid, took time.Duration, verdict auction.Verdict, detail string) {
 	var problem string
-	if verdict != auction.Broadcast {
+	if !verdict.IsPublic() {
 		problem = cmp.Or(detail, "no beacon node answered")
 	}
 	r.update(bid.Key.Slot, func(record *Record, now status.Millis) {

@@ -3,7 +3,6 @@ package beacon
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -64,31 +62,32 @@ func TestBlameWaitsForANodeThatHasTheBlockInHand(t *testing.T) {
 	}{
 		"it validates slowly":       {importer{takes: takes}, auction.Broadcast},
 		"it imports another's copy": {importer{takes: takes, gossiped: true}, auction.Broadcast},
-		"it may have withheld it":   {importer{takes: takes, gossiped: true, client: "Grandine"}, auction.InvalidPayload},
+		"it may have withheld it":   {importer{takes: takes, gossiped: true, client: "Grandine"}, auction.Unproven},
 		"it agrees in the end":      {importer{takes: takes, blames: true}, auction.InvalidPayload},
-		"it never imports it":       {importer{gossiped: true, blames: true}, auction.InvalidPayload},
+		"it never imports it":       {importer{gossiped: true, blames: true}, auction.Unproven},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client, start := &Client{feeds: []*feed{c.other.feed(), importer{blames: true}.feed()}}, time.Now()
 			second := make(chan auction.Verdict, 1)
 			time.AfterFunc(500*time.Millisecond, func() { second <- publishOnce(t, client) })
 			first, took := publishOnce(t, client), time.Since(start)
-			require.Equal(t, []auction.Verdict{c.want, c.want}, []auction.Verdict{first, <-second}, name)
+			require.Equal(t, auction.Unproven, <-second, name)
+			require.Contains(t, []auction.Verdict{auction.Unproven, c.want}, first, name)
+			time.Sleep(takes)
+			require.Equal(t, c.want, publishOnce(t, client), name)
 			require.LessOrEqual(t, took, 2*time.Second, name)
 		})
 	}
 }
 
 func TestBlameWaitsForANodeHoweverSlowItIs(t *testing.T) {
-	var breach error
 	synctest.Test(t, func(t *testing.T) {
-		client := &Client{feeds: []*feed{importer{takes: 2500 * time.Millisecond}.feed(), importer{blames: true}.feed()}}
-		if publishOnce(t, client) == auction.InvalidPayload {
-			breach = errors.New("a payload was blamed, and then broadcast")
+		client := &Client{feeds: []*feed{importer{takes: 10 * time.Second}.feed(), importer{blames: true}.feed()}}
+		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(600 * time.Millisecond) {
+			require.Equal(t, auction.Unproven, publishOnce(t, client))
 		}
-		time.Sleep(requestTimeout)
+		require.Equal(t, auction.Broadcast, publishOnce(t, client))
 	})
-	knownbug.Expect(t, "N35", breach)
 }
 
 // probed has a relay find that a node does not answer in time.
