@@ -4,7 +4,9 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -72,6 +74,19 @@ func TestMutantsAreCaught(t *testing.T) {
 			t.Logf("%s", found)
 		})
 	}
+}
+
+// build runs a go command that compiles, with the rule removed.
+func (m mutant) build(ctx context.Context, t *testing.T, command string, args ...string) {
+	t.Helper()
+	dir := t.TempDir()
+	mutated, overlay := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json")
+	index, err := json.Marshal(map[string]any{"Replace": map[string]string{m.path(t): mutated}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(mutated, []byte(m.source(t)), 0o600))
+	require.NoError(t, os.WriteFile(overlay, index, 0o600))
+	output, err := exec.CommandContext(ctx, "go", append([]string{command, "-overlay", overlay, "-ldflags=-s"}, args...)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
 // hunt returns the command that looks for the mutant's violation.
