@@ -10,9 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
@@ -23,21 +21,9 @@ import (
 // checked. It is too slow for blob proofs, and for a network under load.
 var binary, checked string
 
-// coresPerTest keeps networks that run side by side from slowing each other.
-const coresPerTest = 4
-
-var parallelTests sync.Map
-
-// sideBySide is t.Parallel for helpers, of which a test may call several.
-func sideBySide(t *testing.T) {
-	if _, already := parallelTests.LoadOrStore(t, true); !already {
-		t.Parallel()
-	}
-}
-
 func TestMain(m *testing.M) {
-	_, _ = fmt.Fprint(io.Discard, any(relay.Run))                                         // links the relay in, so that a change to it voids cached results
-	_ = flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresPerTest, 1))) // a default, which Parse may replace
+	_, _ = fmt.Fprint(io.Discard, any(relay.Run)) // links the relay in, so that a change to it voids cached results
+	_ = flag.Set("test.parallel", "1000")         // tests take turns by the cores that they need, unless Parse replaces this
 	flag.Parse()
 	if testing.Short() {
 		return

@@ -79,7 +79,9 @@ func quietScenario(t testing.TB, overrides ...string) *scenario.Scenario {
 
 func startScenario(t testing.TB, s *scenario.Scenario, simulator string) *network {
 	t.Helper()
-	if test, ok := t.(*testing.T); ok {
+	if test, ok := t.(*testing.T); ok && s.HasBlobs() {
+		reserve(test, busyCores)
+	} else if ok {
 		sideBySide(test)
 	}
 	executable := checked
