@@ -111,7 +111,7 @@ func (t *Treasury) check(trace *eth.SignedTrace, account *stake.Account) *auctio
 	book, value := t.books.Book(), eth.InGwei(trace.Value)
 	switch notOurs := t.id.checkOwner(); {
 	case !trace.Pays(wallet):
-		return auction.Refuse(stake.Refused, "the block pays %s, which is not the wallet in this relay's roster", trace.FeeRecipient)
+		return auction.Refuse(stake.Refused, "the block pays %s, which is not the wallet in this relay's roster", trace.Payee())
 	case notOurs != nil:
 		return auction.Refuse(stake.Refused, "%v", notOurs)
 	case account != nil:
