@@ -115,6 +115,17 @@ func TestEveryFormReachesTheRelayWithItsRootAndType(t *testing.T) {
 	}
 }
 
+// Its offset moves the first one, by which a whole body's layout is known.
+func TestADehydratedBodyMayHaveATransactionsRoot(t *testing.T) {
+	for _, fork := range []eth.Fork{eth.Fulu, eth.Gloas} {
+		r := startRelay(t, networkIn(fork))
+		bid := commonBid(r.network, 0, 100)
+		body := (&hydrationtest.Sender{UltraSound: true}).SSZ(fork, hydration.V1, bid.Payload)
+		require.Empty(t, string(startGateway(t, gateway.Config{}, r).Post(t, wholebody.Path, withHeader(webtest.SendSSZ, "X-Hydrate", "true"), body).Body))
+		require.Equal(t, bid.Payload.Root(), receive(t, r.saved).Root())
+	}
+}
+
 func TestWhatIsNotOnOfferIsRefusedByName(t *testing.T) {
 	r, f := startFirm(t, gateway.Config{})
 	body, tcp := commonBid(r.network, 0, 100).SSZ(), f.dialTCP(t, 0)

@@ -174,9 +174,9 @@ func (s *tcpSession) decode(ctx context.Context, b *heldBid, header tcpbids.Head
 	return b.hydrateFrom(dehydrated)
 }
 
-// forkOf reads the trace with which every SSZ body starts, and refuses another builder's.
+// forkOf also refuses another builder's bid.
 func (s *tcpSession) forkOf(ctx context.Context, body []byte) (eth.Fork, error) {
-	trace, err := eth.ParseSignedTrace(body[:min(len(body), eth.SignedTraceSize)])
+	trace, err := eth.BareTrace(body)
 	if err != nil {
 		return 0, err
 	}

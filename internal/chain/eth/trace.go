@@ -57,6 +57,14 @@ func TraceFromPrefix(b []byte) (SignedTrace, error) {
 	return TraceOf(signed), nil
 }
 
+// BareTrace reads only the BidTrace, with which every SSZ submission starts, dehydrated or not.
+func BareTrace(b []byte) (SignedTrace, error) {
+	if len(b) < submission.TraceSize {
+		return SignedTrace{}, auction.Refuse(auction.Malformed, "submission is truncated at %d bytes", len(b))
+	}
+	return decodeTrace(b, new(Signature)[:]), nil
+}
+
 // TraceOf decodes a submission's message.
 func TraceOf(signed submission.Signed) SignedTrace {
 	t := decodeTrace(signed.Trace[:submission.TraceSize], signed.Trace[submission.TraceSize:])

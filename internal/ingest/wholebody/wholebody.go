@@ -70,6 +70,10 @@ func Open(r *http.Request, body *web.Body, mux *web.Mux) (*Bid, error) {
 func (b *Bid) readTrace(mux *web.Mux) error {
 	if b.body.IsSSZ {
 		prefix, err := b.body.Peek(eth.PrefixSize)
+		if err == nil && IsDehydrated(b.request) {
+			b.Trace, err = eth.BareTrace(prefix) // the rest depends on the fork
+			return err
+		}
 		if size := submission.PrefixSizeOf(prefix); err == nil && size > eth.PrefixSize {
 			prefix, err = b.body.Peek(size)
 		}
