@@ -54,7 +54,7 @@ func (s *shell) write(name, text string) string {
 // startIdle starts a devnet with no load, and returns its relays' URLs.
 func (s *shell) startIdle() (*exec.Cmd, []string) {
 	s.t.Helper()
-	cmd := s.command("devnet", "--no-load", "--endpoints", "endpoints.txt")
+	cmd := s.command("devnet", "--scenario", "default", "--no-load", "--endpoints", "endpoints.txt")
 	cmd.Stdout, cmd.Stderr = s.t.Output(), s.t.Output()
 	require.NoError(s.t, cmd.Start())
 	var text []byte

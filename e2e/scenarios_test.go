@@ -43,7 +43,7 @@ func publishedSlots(h *history.History) (slots []uint64) {
 }
 
 func TestDefaultScenarioWritesItsReport(t *testing.T) {
-	h, sh := play(t, "--slots", "3", "--seed", "7")
+	h, sh := play(t, "--scenario", "default", "--slots", "3", "--seed", "7")
 	assert.Subset(t, publishedSlots(h), []uint64{1, 2, 3})
 	assert.NotEmpty(t, h.Samples)
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 // genesisDelay gives relays time to connect before the first auction opens.
@@ -29,6 +30,7 @@ type chainCmd struct {
 	Listen   string   `default:"127.0.0.1:5052" help:"Address of the Beacon API."`
 	History  string   `type:"path" placeholder:"FILE" help:"Record the chain's events and published blocks in this file."`
 
+	BuilderKey      string        `placeholder:"FILE" help:"Have the on-chain builder with this key active from Gloas on."`
 	SimulatorListen string        `placeholder:"ADDRESS" help:"Also run a mock block simulator at this address."`
 	SimulatorDelay  time.Duration `default:"50ms" help:"Time that the mock simulator takes for a block."`
 }
@@ -53,6 +55,13 @@ func (c *chainCmd) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 
+	if c.BuilderKey != "" {
+		key, err := config.LoadBuilderKey(c.BuilderKey)
+		if err != nil {
+			return err
+		}
+		plan.SetBuilder(key.Public(), true)
+	}
 	fmt.Printf("chain of %s: --seed %d --genesis %d\n", region, c.Seed, genesis)
 	node := chain.NewServer(plan, chain.ServerOptions{Region: region, Place: slices.Index(s.Network.Regions, region), Recorder: recorder})
 	servers, ctx := errgroup.WithContext(ctx)

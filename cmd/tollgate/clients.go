@@ -15,17 +15,19 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/load"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 // clientFlags are what the load and proposer commands have in common.
 type clientFlags struct {
 	scenarioFlags `embed:""`
 
-	Seed      uint64 `default:"1" help:"Seed of the run. Every machine of a run needs the same."`
-	Genesis   int64  `xor:"chain" placeholder:"UNIX-SECONDS" help:"Start of the scripted chain, as given to tollgate chain. Give this or --beacon."`
-	Beacon    string `xor:"chain" placeholder:"URL" help:"Follow this beacon node in place of the scripted chain."`
-	Endpoints string `required:"" type:"existingfile" placeholder:"FILE" help:"The relays, one a line: URL [REGION [NAME]]."`
-	History   string `required:"" type:"path" placeholder:"FILE" help:"Record every request and answer in this file."`
+	Seed       uint64 `default:"1" help:"Seed of the run. Every machine of a run needs the same."`
+	Genesis    int64  `xor:"chain" placeholder:"UNIX-SECONDS" help:"Start of the scripted chain, as given to tollgate chain. Give this or --beacon."`
+	Beacon     string `xor:"chain" placeholder:"URL" help:"Follow this beacon node in place of the scripted chain."`
+	BuilderKey string `placeholder:"FILE" help:"With --beacon, expect bids from the on-chain builder with this key, as given to tollgate chain."`
+	Endpoints  string `required:"" type:"existingfile" placeholder:"FILE" help:"The relays, one a line: URL [REGION [NAME]]."`
+	History    string `required:"" type:"path" placeholder:"FILE" help:"Record every request and answer in this file."`
 
 	FirstSlot        uint64        `help:"First slot to play. Default: the first whose auction has not opened."`
 	Slots            int           `help:"Number of slots. Default: the scenario's."`
@@ -91,7 +93,7 @@ func (c *clientFlags) relays(s *scenario.Scenario) ([]load.Relay, error) {
 
 func (c *clientFlags) chain(ctx context.Context, s *scenario.Scenario, logger *slog.Logger) (load.Chain, error) {
 	if c.Beacon != "" {
-		return load.Follow(ctx, c.Beacon, logger)
+		return c.follow(ctx, logger)
 	}
 	// A plan is played out slot by slot, so a mistyped time would fill the memory.
 	const oldest = 7 * 24 * time.Hour
@@ -116,3 +118,23 @@ func (c *clientFlags) describe(s *scenario.Scenario, config *load.Config, follow
 	}
 	return run
 }
+
+func (c *clientFlags) follow(ctx context.Context, logger *slog.Logger) (load.Chain, error) {
+	followed, err := load.Follow(ctx, c.Beacon, logger)
+	if err != nil || c.BuilderKey == "" {
+		return followed, err
+	}
+	key, err := config.LoadBuilderKey(c.BuilderKey)
+	if err != nil {
+		return nil, err
+	}
+	return withBuilder{followed, key.Public()}, nil
+}
+
+// withBuilder is a chain whose on-chain builder is not the usual test one.
+type withBuilder struct {
+	load.Chain
+	key auction.PublicKey
+}
+
+func (c withBuilder) BuilderKey() auction.PublicKey { return c.key }

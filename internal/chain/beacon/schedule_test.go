@@ -101,3 +101,28 @@ func TestAnEventMayCarryThePreviousForksLabel(t *testing.T) {
 	f.schedule = &ethtest.Network(eth.Electra, fulu.GenesisTime, fulu.SlotDuration).Schedule
 	require.ErrorContains(t, f.hear("electra", 3), "upgrade it", "this node has really missed the fork")
 }
+
+func TestAForkThatIsMovedOrCalledOffLeavesNoTrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{Fork: "gloas"}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		upgraded, override := respecified(node)
+		client, viewAt := follow(t, upgraded)
+		before := client.Network().Current()
+		for i, epoch := range []uint64{2, 3, eth.Never} {
+			override(values{"HEZE_FORK_EPOCH": fmt.Sprint(epoch), "HEZE_FORK_VERSION": "0x08000000"})
+			viewAt(plan.Slot(auction.Slot(2 * (i + 1))).Start)
+			require.Equal(t, epoch, client.Network().Current().Start(eth.Heze))
+		}
+		require.Equal(t, before, client.Network().Current())
+	})
+}
+
+func TestAnUnknownForkIsFoundByItsName(t *testing.T) {
+	client, err := connect(t.Context(), []*node{mainnet.node(values{
+		"JABBAH_FORK_EPOCH": "99000000", "JABBAH_FORK_VERSION": "0x0a000000", "EIP7594_FORK_EPOCH": "411392",
+	})}, quiet)
+	require.NoError(t, err)
+	require.EqualValues(t, 99000000, client.Network().UnsupportedEpoch)
+	require.Equal(t, "jabbah", client.Network().UnsupportedName)
+}
