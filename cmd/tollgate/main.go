@@ -16,6 +16,7 @@ type commands struct {
 	Status         statusCmd         `cmd:"" help:"Say what works and what is wrong, at one relay or at all."`
 	Slot           slotCmd           `cmd:"" help:"Tell what happened in a slot, as all relays saw it."`
 	Doctor         doctorCmd         `cmd:"" help:"Check a set-up, and name the fix for what is wrong."`
+	Found          foundCmd          `cmd:"" help:"Start a new network, once all of its voters are running."`
 	Recover        recoverCmd        `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
 	Keys           keysCmd           `cmd:"" help:"Make a relay's keys, and print their public half."`
 	BuilderKey     builderKeyCmd     `cmd:"" help:"Make the key with which the network bids from Gloas on."`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -15,6 +16,7 @@ import (
 type rosterCmd struct {
 	Assemble rosterAssembleCmd `cmd:"" help:"Print a roster made from members' public halves."`
 	Next     rosterNextCmd     `cmd:"" help:"Print the roster that takes over from a running network's."`
+	Refound  rosterRefoundCmd  `cmd:"" help:"Print the first roster of a network that takes the place of one that cannot go on."`
 	Validate rosterValidateCmd `cmd:"" help:"Check a roster and sum it up."`
 }
 
@@ -46,6 +48,9 @@ func (c *rosterAssembleCmd) Run() (err error) {
 			return err
 		}
 	}
+	if c.Name != "" && c.Name != r.Name {
+		r.Found(time.Now().Add(config.FoundWithin))
+	}
 	if r.Name = cmp.Or(c.Name, r.Name); r.Name == "" {
 		return errors.New("name a new network with --name, or an existing roster with --from")
 	}
@@ -69,26 +74,47 @@ func printRoster(r *config.Roster) error {
 	return err
 }
 
+// rosterEdits are the ways in which a roster may differ from the one that it is made from.
+type rosterEdits struct {
+	From    string   `default:"roster.toml" placeholder:"FILE" help:"The roster in force."`
+	Remove  []string `placeholder:"NAME" help:"Remove a relay. May be repeated."`
+	Promote []string `placeholder:"NAME" help:"Make a relay a voter. May be repeated."`
+	Demote  []string `placeholder:"NAME" help:"Make a relay a follower. May be repeated."`
+	Halves  []string `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed, for relays that join or have new keys."`
+}
+
+func (e *rosterEdits) print(derive func(*config.Roster, config.Change) (*config.Roster, error)) error {
+	r, err := config.LoadRoster(e.From)
+	if err == nil {
+		r, err = derive(r, config.Change{Halves: e.Halves, Remove: e.Remove, Promote: e.Promote, Demote: e.Demote})
+	}
+	if err != nil {
+		return err
+	}
+	return printRoster(r)
+}
+
 type rosterNextCmd struct {
-	From      string       `default:"roster.toml" placeholder:"FILE" help:"The roster in force."`
+	Edits     rosterEdits  `embed:""`
 	FirstSlot auction.Slot `placeholder:"SLOT" help:"Take over no sooner than this slot. The default is as soon as a quorum has installed it."`
-	Remove    []string     `placeholder:"NAME" help:"Remove a relay. May be repeated."`
-	Promote   []string     `placeholder:"NAME" help:"Make a relay a voter. May be repeated."`
-	Demote    []string     `placeholder:"NAME" help:"Make a relay a follower. May be repeated."`
 	Voting    []string     `placeholder:"NAME" help:"The relays that vote now, if 'tollgate status' says that seats have moved."`
-	Halves    []string     `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed, for relays that join or have new keys."`
 }
 
 func (c *rosterNextCmd) Run() error {
-	r, err := config.LoadRoster(c.From)
-	if err != nil {
-		return err
-	}
-	next, err := r.Next(config.Change{FirstSlot: c.FirstSlot, Halves: c.Halves, Remove: c.Remove, Promote: c.Promote, Demote: c.Demote, Voting: c.Voting})
-	if err != nil {
-		return err
-	}
-	return printRoster(next)
+	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
+		change.FirstSlot, change.Voting = c.FirstSlot, c.Voting
+		return r.Next(change)
+	})
+}
+
+type rosterRefoundCmd struct {
+	Edits rosterEdits `embed:""`
+}
+
+func (c *rosterRefoundCmd) Run() error {
+	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
+		return r.Refounded(change, time.Now().Add(config.FoundWithin))
+	})
 }
 
 type rosterValidateCmd struct {

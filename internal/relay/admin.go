@@ -43,6 +43,7 @@ func (r *Relay) adminHandler() http.Handler {
 	}))
 	secret := func() string { return r.dataDir.Run() }
 	mux.Handle("POST /recover", r.onceStarted(status.ChangeHandler(secret, r.waive)))
+	mux.Handle("POST /found", r.onceStarted(status.ChangeHandler(secret, r.found)))
 	mux.Handle("POST /stake/resume", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, _ struct{}) (onchain.Stake, error) {
 		return r.treasury.Resume(ctx)
 	})))
@@ -64,12 +65,22 @@ func (r *Relay) adminHandler() http.Handler {
 }
 
 // waive serves `tollgate recover`.
-func (r *Relay) waive(_ context.Context, gone []string) (_ struct{}, err error) {
-	var waiver node.Event
-	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { waiver, err = l.Waiver(gone) })
+func (r *Relay) waive(_ context.Context, gone []string) (struct{}, error) {
+	return r.obey(func(l *membership.Epochs) (node.Event, error) { return l.Waiver(gone) }, "an operator says to go on without voters that are gone", "voters", gone)
+}
+
+// found serves `tollgate found`.
+func (r *Relay) found(context.Context, struct{}) (struct{}, error) {
+	return r.obey((*membership.Epochs).Founding, "an operator says that the network is new")
+}
+
+// obey gives the protocol an operator's command, unless it refuses.
+func (r *Relay) obey(command func(*membership.Epochs) (node.Event, error), news string, details ...any) (_ struct{}, err error) {
+	var event node.Event
+	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { event, err = command(l) })
 	if err == nil {
-		r.driver.step(waiver)
-		r.log.Warn("an operator says to go on without voters that are gone", "voters", gone)
+		r.driver.step(event)
+		r.log.Warn(news, details...)
 	}
 	return struct{}{}, err
 }

@@ -191,7 +191,7 @@ func (r *Relay) awaitDisk(ctx context.Context, head auction.Slot, open func() er
 
 func (r *Relay) transportConfig(held *directory.Directory) transport.Config {
 	// Relays that follow different chains must not take each other's word.
-	identity := fmt.Sprintf("%s %d %s", r.setup.Roster.Name, r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot)
+	identity := fmt.Sprintf("%s %d %s", r.setup.Roster.Network(), r.network.GenesisTime.Unix(), r.network.GenesisValidatorsRoot)
 	return transport.Config{
 		Self:              r.setup.Self.ID,
 		Region:            directory.Nearby,

@@ -28,8 +28,8 @@ func watchFiles(ctx context.Context, reload func(), paths ...string) {
 // relays to the protocol, unless the file is bad.
 func (r *Relay) reloadRoster() {
 	next, err := config.LoadRoster(r.setup.Relay.Roster)
-	if err == nil && next.Name != r.setup.Roster.Name {
-		err = fmt.Errorf("%s is the roster of %q, but this relay is in %q", r.setup.Relay.Roster, next.Name, r.setup.Roster.Name)
+	if err == nil && next.Network() != r.setup.Roster.Network() && !r.redrafts(next) {
+		err = fmt.Errorf("%s is the roster of %q, but this relay is in %q", r.setup.Relay.Roster, next.Network(), r.setup.Roster.Network())
 	}
 	if err != nil {
 		r.rosterProblem.Store(new(err.Error()))
@@ -42,6 +42,14 @@ func (r *Relay) reloadRoster() {
 		r.installRoster()
 	}
 	r.log.Info("roster reloaded", "listed", len(next.Builders), "blocked", len(next.Blocked))
+}
+
+// redrafts reports whether a file is the first roster, assembled again before the network has run.
+func (r *Relay) redrafts(next *config.Roster) (draft bool) {
+	if r.started.Load() && next.Name == r.setup.Roster.Name && next.Replaces == 0 {
+		r.driver.inspect(func(l *membership.Epochs, _ node.Time) { draft = l.IsDraft() })
+	}
+	return draft
 }
 
 // awaitCorrection returns a RestartError once the relay needs an id or a first roster that only a start can give it.

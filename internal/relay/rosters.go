@@ -55,6 +55,9 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	if chain.Current > 0 { // or else the chain may not have begun
 		c.Node.ChainSlot = chain.Current + 1
 	}
+	if by := r.rosterFile.Load().FoundBy; by != nil {
+		c.Node.FoundBy = r.network.SlotAt(*by) + 2 // the next to go on sale then
+	}
 	if epochs, err = membership.New(c, r.now()); err != nil {
 		return nil, false, fmt.Errorf("rosters.json: %w: install the current roster and delete this file, to fetch it again from peers", err)
 	}

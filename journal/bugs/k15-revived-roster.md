@@ -1,4 +1,4 @@
-# K15: a snapshot, lost disks or a wrong waiver can revive an old roster (open)
+# K15: a snapshot, lost disks or a wrong waiver can revive an old roster (fixed where it can be)
 
 **Found by** the project's own simulator and notes.
 
@@ -18,10 +18,20 @@ At first only an intact folder's memory counted, so old voters that were all res
 | Waiver | C is cut off. A dies, and B loses its disk. B reaches C, and the operator gives A up. | C is cut off. A and B hand over to version 2, and B loses its disk. B reaches only C, and the operator gives A up. | B and C |
 
 Nor can A and B refuse to hand over without C, since to them that is the run in which C has died and must be done without. So only a fact from outside can separate a pair.
-For a snapshot the operator gives it by deleting `voter.json`, and the waiver is itself that fact. For empty disks it would be a command at every founding, which makes the third case of the second. That was not built.
+For a snapshot the operator gives it by deleting `voter.json`, and the waiver is itself that fact. For empty disks it is a command at every founding.
+
+**The founding.** A quorum with no records now always needs an operator's word, under any roster. `tollgate found` gives it for a new network. `tollgate roster assemble` and `roster refound` give it for ten minutes, as `found_by`, and write a random `identity`.
+The time is judged by the median of the voters' clocks, so one wrong clock founds nothing. A file of an earlier release has no `found_by`, and never founds a network by itself.
+
+| Option | Verdict |
+|---|---|
+| A random identity in the file, and nothing more | It keeps two foundings apart. Wiped voters still have the old file, so it does not stop this bug |
+| An identity that the voters draw as they found | The revived network gets another, and serves beside the real one with the same signing keys |
+| Always wait for `tollgate found` | No gap. Every script that assembles a roster and starts relays would hang, and so would every independent test |
+| The word lasts ten minutes | Chosen. What is left is a network that changes its roster and loses every old voter's disk within ten minutes of being assembled |
 
 **Tests.** `TestASnapshotFromBeforeAChangeLooksLikeAPowerLoss` and `TestAWrongWaiverLooksLikeARightOne` play both runs of a pair, and check that the disks are equal.
-`TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster`, `TestVotersThatAreAllWipedReviveNoRoster` and `TestAWrongWaiverRevivesNoRoster` are expected failures.
+`TestASnapshotThatNobodyInReachCanContradictRevivesNoRoster` and `TestAWrongWaiverRevivesNoRoster` are expected failures. `TestVotersThatAreAllWipedReviveNoRoster` was one until the founding had a command, which `TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand` runs on real relays.
 `TestDisksLostAroundAChangeReviveNoRoster` and `TestVotersThatAreAllRestoredReviveNoRoster` failed before the fix. `TestAQuorumThatLostItsDisksWaitsForTheOperator` and `TestANetworkThatIsRestoredWholeWaitsForTheOperator` run the command on real relays.
 
 **Failed attempts.** Having a witness wait for every voter after a reboot cured the snapshot's test. It failed `TestABareQuorumWithIntactDisksRestartsByItself`, so a power cut would stop the network while any voter is dead.

@@ -250,6 +250,9 @@ func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
 		config.LaterInstalled = l.installed.Version > t.Version
+		if !t.isFirst() {
+			config.FoundBy = 0
+		}
 		t.node = node.New(config, l.now)
 	}
 	at, _ := slices.BinarySearchFunc(l.list, t.File, (*epoch).Compare)

@@ -20,7 +20,7 @@ type File struct {
 	// Document is what is saved and passed to peers. Config.Read makes a File of it.
 	Document    []byte
 	Fingerprint roster.Fingerprint
-	// Network is the name of the network, which no successor changes.
+	// Network is the full name of the network, which no successor changes.
 	Network string
 	Version uint32
 	// Replaces is zero for a network's first roster, which needs nobody to make way.

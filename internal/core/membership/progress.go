@@ -80,6 +80,8 @@ func (l *Epochs) explain(now node.Time) string {
 	case latest != nil && latest.Recovery.LostBids && l.votesIn(latest):
 		return "this voter's bids/ was emptied or replaced, so it waits for a quorum that has its bids: " +
 			"if there is none, stop it, put bids/ back unless it is lost for good, and delete voter.json"
+	case waiting != nil && len(waiting.node.WaitsFor()) == 0 && l.looksNew(waiting):
+		return "no voter remembers this network: if it is new, run `tollgate found`, and if a quorum has lost its disks, see `tollgate recover --help`"
 	case waiting != nil && len(waiting.node.WaitsFor()) == 0:
 		return "a quorum has lost its disks, and may have forgotten a roster change: install the newest roster, or if this is it, see `tollgate recover --help`"
 	case waiting != nil:

@@ -52,8 +52,7 @@ func (l *Epochs) corrected() bool {
 		// A leaver's copies are asked for under its old id, until the next change is agreed.
 		source := func(former Former) bool { return l.candidate() != nil && former.Keys[l.config.Node.Self] == key }
 		member := slices.ContainsFunc(l.list, func(t *epoch) bool { return t.decided() && t.node != nil || slices.ContainsFunc(t.Former, source) })
-		draft := !l.founded && l.installed.Replaces == 0 && l.latest() != nil && l.latest().Replaces == 0
-		return l.installed.Fingerprint != l.config.Installed.Fingerprint && (draft || !member && id != l.config.Node.Self)
+		return l.installed.Fingerprint != l.config.Installed.Fingerprint && (l.IsDraft() || !member && id != l.config.Node.Self)
 	}
 	return false
 }

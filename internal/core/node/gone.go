@@ -24,3 +24,6 @@ func (n *Node) HasRecovered() bool { return n.recovery.Floor() != recovery.NoFlo
 
 // Renew notes that this relay's folder is up to date, whatever an earlier one had saved.
 func (n *Node) Renew() { n.recovery.Renew() }
+
+// KnowsOfAPast reports whether anything in reach shows that the network has run.
+func (n *Node) KnowsOfAPast() bool { return n.recovery.KnowsOfAPast() }

@@ -48,6 +48,8 @@ type Config struct {
 	Saved Durable
 	// LaterInstalled says that the operator has installed a later version of the roster.
 	LaterInstalled bool
+	// FoundBy is the last slot from which voters that all have empty disks may begin by themselves.
+	FoundBy auction.Slot
 	// Marks are shared with the nodes of the relay's other rosters.
 	Marks *recovery.Marks
 	// Seed must differ from one start to the next.
@@ -94,7 +96,7 @@ func New(config Config, now Time) *Node {
 		n.clock.Expect(now.Mono, min(max(now.Wall, h.SlotStart(slot-1)), h.SlotStart(slot)))
 	}
 	n.recovery = recovery.New(h, recovering{n}, config.Saved.Recovery, config.Marks, config.ChainSlot)
-	n.recovery.LaterInstalled = config.LaterInstalled
+	n.recovery.LaterInstalled, n.recovery.FoundBy = config.LaterInstalled, config.FoundBy
 	n.handover = handover.New(h, n.recovery, config.Saved.Paxos)
 	n.window = window.New(h, n.windowMoved)
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})

@@ -120,12 +120,17 @@ func (r *Recovery) mostForgot() bool {
 	return !r.record.Witness && r.host.Roster.IsQuorum(func(voter roster.RelayID) bool { return r.replied(voter) && !r.probe.replies[voter].witness })
 }
 
-// NeedsConsent reports whether only an operator can let this voter go on. A quorum of a network that has run
-// has empty or restored disks, and may have handed over to a roster of which the rest never heard.
+// NeedsConsent reports whether only an operator can let this voter go on. A quorum has empty or restored disks, and
+// may have handed over to a roster of which the rest never heard. It has not if the network is only now being founded.
 func (r *Recovery) NeedsConsent() bool {
 	if r.floor != NoFloor || r.probe.waivedAt != never || !r.mostForgot() {
 		return false
 	}
+	return r.firstUnsold() > r.FoundBy || r.KnowsOfAPast()
+}
+
+// KnowsOfAPast reports whether anything in reach shows that the network has run.
+func (r *Recovery) KnowsOfAPast() bool {
 	for _, reply := range r.probe.replies {
 		if reply.sawVote {
 			return true

@@ -95,6 +95,8 @@ type Recovery struct {
 	node Node
 	// LaterInstalled shows that the network has run, even if no folder remembers that.
 	LaterInstalled bool
+	// FoundBy is the last slot from which a quorum with no records may begin without an operator.
+	FoundBy auction.Slot
 	// sawVotes is set if this folder had run beside another voter before this start.
 	sawVotes bool
 	// chainSlot is the slot that the beacon nodes said was on sale at the start.

@@ -39,6 +39,7 @@ func (*voter) Recovered()                           {}
 func start(disk Record) *voter {
 	v := &voter{now: startedAt, wall: time.Duration(onSale-1) * slotDuration, disk: disk}
 	v.Recovery = New(host.New(rostertest.Voters(1, 1, 1, 1, 1), 0, slotDuration, 1, v.now), v, disk, nil, 0)
+	v.FoundBy = NoFloor
 	return v
 }
 
@@ -280,4 +281,14 @@ func TestAClockThatIsPutRightCorrectsItsFirstAnswer(t *testing.T) {
 	v.step(func() { v.Waive([]roster.RelayID{4}) })
 	v.wait(time.Millisecond)
 	assert.Equal(t, onSale+3, v.Floor(), "only one of those slots can have gone on sale since the start")
+}
+
+func TestEmptyDisksFoundANetworkOnlyInTimeByMostClocks(t *testing.T) {
+	for peersSay, founds := range map[auction.Slot]bool{onSale: true, onSale + 1: false} {
+		v := start(Record{})
+		v.FoundBy = onSale + 1
+		v.hear(func(s *message.State) { recovering(s); s.Recovery.OnSale = peersSay }, 1, 2, 3, 4)
+		assert.Equal(t, founds, v.Floor() != NoFloor)
+		assert.Equal(t, !founds, v.NeedsConsent())
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -50,6 +51,7 @@ func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
 func writeNetwork(root string, s *scenario.Scenario, sites []site, options *Options) (*config.Roster, error) {
 	signer := eth.GenerateKey()
 	r := &config.Roster{Name: "devnet", Regions: s.Network.Regions, CloseAt: s.Relay.CloseAt, ReplaceAfter: s.Relay.ReplaceAfter}
+	r.Found(time.Now().Add(24 * time.Hour)) // a layout may wait for its machines
 	if s.Chain.HasGloas() {
 		r.OnChainBuilder = onChainBuilder(s.Chain, options)
 	}

@@ -2,6 +2,10 @@ package sim
 
 var rostersMutants = []mutant{
 	{
+		"empty disks found a network only for a while", OneRoster, "recovery/probe.go",
+		"r.firstUnsold() > r.FoundBy || ", "",
+	},
+	{
 		"a review from before a change counts for nothing", Kept, "membership/epochs.go",
 		"l.review.move(reviewAsked, reviewOutdated)", "",
 	},

@@ -50,7 +50,8 @@ var stories = map[string]string{
 	"repair starts again under another roster":                 "TestALateReviewForgetsNoLeaver",
 	"a former roster is kept until repair is whole":            "TestALateReviewForgetsNoLeaver",
 	"repair hears that a leaver is given up":                   "TestTheNextChangeGoesAheadOnceALeaverIsGivenUp",
-	"a vote expires":                                           "TestForgottenVotesAcknowledgeNothing",
+	"empty disks found a network only for a while":             "TestVotersThatAreAllWipedReviveNoRoster",
+	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 
 // needsTurmoil has the rules that matter only when several things go wrong with the feeds at once.

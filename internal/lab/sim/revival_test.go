@@ -129,7 +129,10 @@ func TestVotersThatAreAllWipedReviveNoRoster(t *testing.T) {
 	w := smallCoop(t)
 	w.setOldVotersBack(wipe)
 	require.EqualValues(t, 2, w.progress(1).Version)
-	knownbug.Expect(t, "K15", w.splitBreach(w.relays[2]))
+	if err := w.splitBreach(w.relays[2]); err != nil {
+		t.Fatalf("VIOLATION of %s: %v", OneRoster, err)
+	}
+	require.Contains(t, w.progress(2).Note, "no voter remembers this network")
 }
 
 func TestAWrongWaiverRevivesNoRoster(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // OneRoster is the promise that a roster has one successor, and a slot one roster.
 const OneRoster Property = "one-roster"
 
+// foundBy is the last slot from which the first roster begins with no operator.
+const foundBy = 3
+
 // rosters is every roster that has been written, and what has truly become of them.
 type rosters struct {
 	// written is in order of fingerprint, from 1.
@@ -105,7 +108,7 @@ func (p *process) newEpochs() *membership.Epochs {
 		Node: node.Config{
 			Self: p.ID, SlotDuration: w.slotDuration, AttestationsDue: w.attestationsDue, PayloadDue: w.payloadDue,
 			ParentRootOf:   func(o auction.Opening) auction.Hash { return w.chain.on[o.Key].named },
-			BytesPerSecond: bytesPerSecond, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(),
+			BytesPerSecond: bytesPerSecond, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(), FoundBy: foundBy,
 		},
 		Installed: p.installed, Saved: p.disk.rosters, Checkpoint: p.checkpoint,
 		Read: func(document []byte) (*membership.File, error) { return w.fileOf(document), nil },

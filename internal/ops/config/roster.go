@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -14,6 +15,10 @@ import (
 type Roster struct {
 	// Name keeps networks apart: relays with different names do not talk.
 	Name string `toml:"name"`
+	// Identity is random, and does the same for networks of one name. Those of the first releases have none.
+	Identity roster.Fingerprint `toml:"identity,omitempty"`
+	// FoundBy is when the voters of a first roster stop taking empty disks for a new network.
+	FoundBy *time.Time `toml:"found_by,omitempty"`
 	// Version counts from 1. Each later one names the roster that it Replaces, and
 	// takes over at FirstSlot or as soon after as that roster's voters agree.
 	Version   uint32             `toml:"version,omitempty"`

@@ -61,7 +61,7 @@ func (s *Setup) hasKeysOf(m Member) bool {
 func (s *Setup) findEarlierSelf() bool {
 	for _, record := range slices.Backward(datadir.ReadRosters(s.Relay.DataDir)) {
 		held, err := ParseRoster("a saved roster", record.Document)
-		if err != nil || held.Name != s.Roster.Name || held.Version >= s.Roster.Version {
+		if err != nil || held.Network() != s.Roster.Network() || held.Version >= s.Roster.Version {
 			continue
 		}
 		for _, m := range held.Relays {

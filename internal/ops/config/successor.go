@@ -43,7 +43,7 @@ func (r *Roster) validateSuccession(f *tomlfile.File) {
 // out names, addresses, signing keys and builders, which can be edited in place.
 func (r *Roster) Fingerprint() roster.Fingerprint {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%q %d %v %d\n", r.Name, r.Version, r.Replaces, r.FirstSlot)
+	fmt.Fprintf(hash, "%q %d %v %d\n", r.Network(), r.Version, r.Replaces, r.FirstSlot)
 	for _, m := range slices.SortedFunc(slices.Values(r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }) {
 		fmt.Fprintf(hash, "%d %d %t %x\n", m.ID, r.RegionOf(m), m.Voter, m.PeerKey[:])
 	}
@@ -54,13 +54,13 @@ func (r *Roster) Fingerprint() roster.Fingerprint {
 // out the builders, which replicate apart from rosters.
 func (r *Roster) File() *membership.File {
 	shared := *r
-	shared.Builders, shared.Blocked, shared.Draft = nil, nil, 0
+	shared.Builders, shared.Blocked, shared.Draft, shared.FoundBy = nil, nil, 0, nil
 	document, err := toml.Marshal(shared)
 	if err != nil {
 		panic(err) // it holds only plain data
 	}
 	c := &membership.File{
-		Document: document, Fingerprint: r.Fingerprint(), Network: r.Name, Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
+		Document: document, Fingerprint: r.Fingerprint(), Network: r.Network(), Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
 		Members: r.members, ReplaceAfter: r.replaceAfter(), Keys: map[roster.RelayID][32]byte{}, Names: map[roster.RelayID]string{},
 	}
 	for _, m := range r.Relays {
@@ -84,14 +84,11 @@ type Change struct {
 
 // Next returns the successor of a loaded roster.
 func (r *Roster) Next(change Change) (*Roster, error) {
-	next := *r
-	next.Version, next.Replaces, next.FirstSlot = r.Version+1, r.Fingerprint(), change.FirstSlot
-	next.Draft = roster.Fingerprint(rand.Uint64()) //nolint:gosec // a label, not a secret
-	next.Regions, next.Relays = slices.Clone(r.Regions), slices.Clone(r.Relays)
-	if err := next.apply(change); err != nil {
+	next, err := r.changed(change)
+	if err != nil {
 		return nil, err
 	}
-	next.renumber(r)
+	next.Version, next.Replaces, next.FirstSlot = r.Version+1, r.Fingerprint(), change.FirstSlot
 	if err := next.validate(tomlfile.Unwritten("the new roster")); err != nil {
 		return nil, err
 	}
@@ -102,6 +99,17 @@ func (r *Roster) Next(change Change) (*Roster, error) {
 	if err := next.File().CanReplace(inForce); err != nil {
 		return nil, fmt.Errorf("%w (if seats have moved, pass the Voting line of `tollgate status` to --voting)", err)
 	}
+	return next, nil
+}
+
+func (r *Roster) changed(change Change) (*Roster, error) {
+	next := *r
+	next.Draft = roster.Fingerprint(rand.Uint64()) //nolint:gosec // a label, not a secret
+	next.Regions, next.Relays, next.FoundBy = slices.Clone(r.Regions), slices.Clone(r.Relays), nil
+	if err := next.apply(change); err != nil {
+		return nil, err
+	}
+	next.renumber(r)
 	return &next, nil
 }
 

@@ -19,8 +19,8 @@ func (e *exam) checkFolder(chain *eth.Network) {
 		}
 	}
 	for _, record := range datadir.ReadRosters(dir) {
-		if held, err := config.ParseRoster("rosters.json", record.Document); err == nil && held.Name != e.setup.Roster.Name {
-			e.fail("folder", fmt.Sprintf("rosters.json in %s is of the network %q, and the installed roster is of %q", dir, held.Name, e.setup.Roster.Name),
+		if held, err := config.ParseRoster("rosters.json", record.Document); err == nil && held.Network() != e.setup.Roster.Network() {
+			e.fail("folder", fmt.Sprintf("rosters.json in %s is of the network %q, and the installed roster is of %q", dir, held.Network(), e.setup.Roster.Network()),
 				"install the current roster, and delete rosters.json if the network was founded again")
 			return
 		}

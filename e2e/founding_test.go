@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+func TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand(t *testing.T) {
+	n := startNetwork(t, "chain.slot_length=2s")
+	sh := &shell{t: t, dir: filepath.Join(n.Dir, "tokyo-1"), temp: t.TempDir()}
+	refused := func(args ...string) string {
+		output, err := sh.command(append(args, "--config", "relay.toml")...).CombinedOutput()
+		require.Error(t, err)
+		return string(output)
+	}
+	assert.Contains(t, refused("found"), "founded already")
+
+	start := n.breakNow(t, scenario.Wipe, "all")
+	aged := *n.Roster
+	aged.FoundBy = new(n.eth.GenesisTime.Add(-time.Hour))
+	text, err := aged.Marshal()
+	require.NoError(t, err)
+	sh.write("../roster.toml", string(text))
+	sleepUntil(n.eth.SlotStart(2))
+	require.NoError(t, start())
+	waits := func(s status.Status) bool { return strings.Contains(s.Roster.Note, "run `tollgate found`") }
+	for relay := range n.Relays() {
+		assert.False(t, n.awaitStatus(t, relay, waits).Ready)
+	}
+	sh.run("found --config relay.toml")
+	for relay := range n.Relays() {
+		n.awaitReady(t, relay)
+	}
+
+	n.breakNow(t, scenario.Kill, "all")
+	sh.write("../roster.toml", sh.run("roster refound --from ../roster.toml"))
+	assert.Contains(t, refused("relay"), "it has a roster of the network")
+}

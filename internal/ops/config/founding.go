@@ -1,0 +1,35 @@
+package config
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// FoundWithin is long enough for a script to start a network, and too short for one to change its roster and lose every disk.
+const FoundWithin = 10 * time.Minute
+
+// Found makes a roster the first of a new network, whose voters start on empty disks by themselves until a time.
+func (r *Roster) Found(by time.Time) {
+	r.Identity, r.FoundBy = roster.Fingerprint(rand.Uint64()), new(by.UTC().Truncate(time.Second)) //nolint:gosec // a label, not a secret
+	r.Version, r.Replaces, r.FirstSlot = 1, 0, 0
+}
+
+// Refounded returns the first roster of a network that takes the place of a loaded roster's.
+func (r *Roster) Refounded(change Change, by time.Time) (*Roster, error) {
+	next, err := r.changed(change)
+	if err == nil {
+		next.Found(by)
+	}
+	return next, err
+}
+
+// Network returns the network's full name. Relays talk, and start on a folder, only if they agree on it.
+func (r *Roster) Network() string {
+	if r.Identity == 0 {
+		return r.Name
+	}
+	return fmt.Sprintf("%s (%v)", r.Name, r.Identity)
+}
