@@ -77,3 +77,11 @@ func TestReorgs(t *testing.T) {
 	// Slot 9 is missed. In 3, 4, 5 and 12 the new parent may have no bid yet.
 	assert.Subset(t, publishedSlots(h), []uint64{1, 2, 6, 7, 8, 10, 11, 13, 14, 15, 16})
 }
+
+// The devnet fails the run unless the level rises.
+func TestARollingUpgradeSellsEverySlot(t *testing.T) {
+	h, _ := play(t, "--scenario", "upgrade")
+	for slot := range uint64(16) {
+		assert.Contains(t, publishedSlots(h), slot+1)
+	}
+}

@@ -39,6 +39,8 @@ func (r *Relay) perform(effect host.Effect) {
 	case membership.Changed:
 		r.rostersChanged(e.Epochs)
 		r.repairer.Follow(e.Repair)
+	case membership.Risen:
+		go r.log.Info("the level has risen", "to", e.To)
 	case membership.Joined:
 		r.repairer.Joined()
 	case membership.Review:

@@ -198,6 +198,7 @@ func (r *Relay) transportConfig(held *directory.Directory) transport.Config {
 		PrivateKey:        r.setup.Keys.Peer,
 		Listen:            r.setup.Relay.PeerListen,
 		Network:           sha256.Sum256([]byte(identity)),
+		Versions:          r.setup.Relay.Offers(),
 		Peers:             held.Peers(),
 		BulkBitsPerSecond: int64(r.setup.Relay.BulkMbit) * 1_000_000,
 		Logger:            r.log,

@@ -53,6 +53,7 @@ func (r *Relay) redrafts(next *config.Roster) (draft bool) {
 }
 
 // awaitCorrection returns a RestartError once the relay needs an id or a first roster that only a start can give it.
+// It returns another error once the relay needs another release.
 func (r *Relay) awaitCorrection(ctx context.Context) (err error) {
 	for range wait.Every(ctx, filewatch.Poll) {
 		var callers []roster.RelayID
@@ -60,6 +61,8 @@ func (r *Relay) awaitCorrection(ctx context.Context) (err error) {
 		misdialled, alone := r.transport.Misdialled(time.Now(), callers)
 		r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
 			switch id, recalled := l.NeedsOldID(misdialled); {
+			case l.Outdated() != nil:
+				err = l.Outdated()
 			case l.NeedsRestart() || l.NeedsCorrectedID(misdialled):
 				err = &RestartError{Because: "the roster file was corrected before this relay had served"}
 			case l.NeedsNewID(alone):

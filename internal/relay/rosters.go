@@ -49,7 +49,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
 			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},
-		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: directory.Read,
+		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: directory.Read, Offers: r.setup.Relay.Offers(),
 		Saved: found.Records, Checkpoint: found.Checkpoint, Filling: r.tables.Filling, Forgot: r.tables.Forgot,
 	}
 	if chain.Current > 0 { // or else the chain may not have begun

@@ -11,10 +11,9 @@
 //
 // Bytes in an array or a slice stand for themselves.
 //
-// A field may be added at the end of any struct, however deeply nested, without
-// breaking a rolling upgrade. An older relay skips it, and a newer one reads zero
-// where it is absent, so zero must mean "as before". Fields may be renamed, but
-// moving, retyping or removing one needs a new wire version.
+// A field may be added at the end of any struct, however deeply nested. An older relay
+// skips it, and a newer one reads zero where it is absent, so zero must mean "as before".
+// No field that has been released may be moved, retyped or removed: see docs/upgrades.md.
 package codec
 
 import (

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -27,6 +28,8 @@ type Host struct {
 	Self   roster.Member
 	Peers  *peers.View
 	Random *rand.Rand
+	// Level is the roster's. Every peer that this node hears works at the same.
+	Level level.Level
 	// Boot tells this run of the relay from its others.
 	Boot         uint64
 	SlotDuration time.Duration

@@ -129,10 +129,10 @@ func (l *Epochs) followHandovers() {
 		if next := l.find(chosen.To); next != nil && chosen.From < next.From {
 			l.decide(next, chosen.From)
 		} else if next == nil && l.letGo != nil && l.letGo.Fingerprint == chosen.To {
-			l.adopt(l.letGo, chosen.From)
+			l.adopt(l.letGo, chosen.From, t.Level)
 		} else if next == nil && chosen.Seating.Turn > 0 {
 			if file, err := t.Reseated(chosen.Seating); err == nil && file.Fingerprint == chosen.To {
-				l.adopt(file, chosen.From)
+				l.adopt(file, chosen.From, t.Level)
 			}
 		}
 	}
@@ -141,7 +141,7 @@ func (l *Epochs) followHandovers() {
 // decide records a roster's first slot, and fences the rosters before it.
 func (l *Epochs) decide(t *epoch, from auction.Slot) {
 	t.From, l.changed, l.unsaved = min(t.From, from), true, true
-	l.stepNode(t, node.TakesOver{From: t.From})
+	l.stepNode(t, node.TakesOver{From: t.From, Level: t.Level})
 	for i := 1; i < len(l.list); i++ {
 		if before, next := l.list[i-1], l.list[i]; next.decided() {
 			l.stepNode(before, node.Replaced{By: paxos.Handover{To: next.Fingerprint, From: next.From}})

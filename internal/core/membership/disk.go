@@ -26,10 +26,10 @@ func (l *Epochs) save() {
 		}
 		save.Records = append(save.Records, Record{
 			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: t.formerRecords(), After: t.after, Untraced: new(t.Untraced),
-			Recovery: record,
+			Recovery: record, Level: t.savedLevel(),
 		})
 	}
-	l.effects = append(l.effects, save)
+	l.effects, l.levelSaving = append(l.effects, save), LevelOn(save.Records)
 }
 
 func (l *Epochs) saved(synced bool) {
@@ -40,7 +40,9 @@ func (l *Epochs) saved(synced bool) {
 		}
 	}
 	l.saving = nil
-	if !synced {
+	if synced {
+		l.levelOnDisk = l.levelSaving
+	} else {
 		l.unsaved, l.retrySave = true, l.now.Mono+saveRetry
 	}
 }

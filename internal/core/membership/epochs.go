@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/handover"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -40,6 +41,7 @@ type Record struct {
 	Paxos    paxos.State        `json:"Pact"`
 	Former   []FormerRecord     `json:",omitempty"`
 	After    roster.Fingerprint `json:",omitzero"`
+	Level    level.Level        `json:",omitzero"`
 	// Untraced is absent from the records of earlier releases.
 	Untraced *bool `json:",omitempty"`
 	// Recovery changes every slot, and so is kept apart from rosters.json.
@@ -52,6 +54,8 @@ type Config struct {
 	Node node.Config
 	// Key is this relay's public peer key.
 	Key [32]byte
+	// Offers, if set, takes the place of the release's range of levels.
+	Offers level.Range
 	// Installed is the operator's roster file.
 	Installed *File
 	// Saved is what the last Save left on disk.
@@ -83,6 +87,8 @@ type Epoch struct {
 	*File
 	// From is its first slot, or Undecided.
 	From auction.Slot
+	// Level is final once From is decided.
+	Level level.Level
 	// Former are the rosters before it whose voters are still sources of bids. The slice is never modified.
 	Former []Former
 	// Untraced is set while this relay cannot tell that Former has them all.
@@ -137,6 +143,9 @@ type Epochs struct {
 	review review
 	joined bool
 
+	// risen is the last level that was announced, and levelSaving what levelOnDisk is once the Save under way is synced.
+	risen, levelOnDisk, levelSaving level.Level
+
 	// retired adds up the counts of the nodes that have gone.
 	retired node.Counts
 
@@ -166,6 +175,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
 		roll: seats.New(config.Node.Self, now.Mono), reseatedAt: now.Mono, wholeSince: now.Mono,
 	}
+	l.config.Offers, l.levelOnDisk, l.risen = cmp.Or(config.Offers, level.Supported()), LevelOn(config.Saved), level.First
 	l.config.Node.Marks = recovery.NewMarks()
 	for i, record := range config.Saved {
 		file, err := l.read(record.Document, record.Seating)
@@ -179,7 +189,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		l.dropped, record.Recovery.Dropped = cmp.Or(record.Recovery.Dropped, l.dropped), nil
 		// Under earlier releases only voters kept former rosters, and only those that they had retired.
 		untraced := record.From == Undecided || i > 0 || !file.isFirst() && !file.Members.Votes(config.Node.Self)
-		l.add(Epoch{File: file, From: record.From, Former: former, Untraced: *cmp.Or(record.Untraced, &untraced)}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery}).after = record.After
+		l.add(Epoch{File: file, From: record.From, Level: record.Level, Former: former, Untraced: *cmp.Or(record.Untraced, &untraced)}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery}).after = record.After
 	}
 	l.config.Checkpoint = nil // a roster that is dropped and taken up again has moved on from it
 	l.takeUpWanted()
@@ -246,7 +256,8 @@ func (l *Epochs) candidate() *epoch {
 func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	t := &epoch{Epoch: held, Durable: saved}
 	l.config.Node.Marks.Merge(t.Members, saved.Recovery)
-	if t.lists(l.config.Node.Self, l.config.Key) {
+	t.Level = max(t.Level, t.Seating.RisesTo, level.First)
+	if t.lists(l.config.Node.Self, l.config.Key) && t.Level <= l.config.Offers.Newest {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
 		config.LaterInstalled = l.installed.Version > t.Version
@@ -258,10 +269,11 @@ func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	at, _ := slices.BinarySearchFunc(l.list, t.File, (*epoch).Compare)
 	l.list = slices.Insert(l.list, at, t)
 	l.changed = true
+	l.passLevelsOn()
 	if c := l.config.Checkpoint; c != nil && slices.Contains(c.Rosters, t.Fingerprint) {
 		l.stepNode(t, node.Resume{Checkpoint: c.States[slices.Index(c.Rosters, t.Fingerprint)]})
 	}
-	l.stepNode(t, node.TakesOver{From: t.From})
+	l.stepNode(t, node.TakesOver{From: t.From, Level: t.Level})
 	l.stepNode(t, l.writable)
 	l.stepNode(t, l.observed)
 	return t
@@ -283,10 +295,10 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 			if l.holdsBack(t, e.Message) {
 				continue
 			}
-			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
+			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message, Level: t.Level}
 			effect = e
 		case host.SendPayload:
-			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message}
+			e.Message = &message.Under{Roster: t.Fingerprint, Inner: e.Message, Level: t.Level}
 			effect = e
 		case delivery.Lookup:
 			e.Roster, e.Partial = t.Fingerprint, l.mayLack(t, e.Slot)
@@ -332,6 +344,7 @@ func (l *Epochs) finish() []host.Effect {
 		l.review.move(reviewAsked, reviewOutdated)
 	}
 	l.noteRecovered()
+	l.noteRisen()
 	l.askForReview()
 	if l.voted {
 		l.voted = false

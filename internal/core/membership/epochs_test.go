@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
@@ -150,7 +151,7 @@ func TestARosterOfAnotherNetworkIsNeitherStartedFromNorAdopted(t *testing.T) {
 
 	l := start(t, Config{Installed: refounded})
 	l.Step(node.Time{}, node.Received{From: 1, Message: &message.InForce{Rosters: []message.Epoch{{Document: []byte{2}, From: 10}}}})
-	assert.Equal(t, []Epoch{{File: refounded}}, l.List())
+	assert.Equal(t, []Epoch{{File: refounded, Level: level.First}}, l.List())
 }
 
 func TestANewVoterMakesUpNoQuorumOfACandidateWhileItIsFilling(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
@@ -88,8 +89,9 @@ func (l *Epochs) receive(received node.Received) {
 	switch m := received.Message.(type) {
 	case *message.Under:
 		t := l.find(m.Roster)
-		if t == nil {
+		if t == nil || max(m.Level, level.First) != t.Level {
 			l.informants = append(l.informants[:0], received.From)
+			return
 		}
 		received.Message = m.Inner
 		l.stepNode(t, received)

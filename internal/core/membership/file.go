@@ -49,7 +49,11 @@ func (c *File) Reseated(seating roster.Seating) (*File, error) {
 		return c.Listing(), nil
 	}
 	next := *c.Listing()
-	sum := sha256.Sum256(fmt.Appendf(nil, "%v %d %q %q", next.Fingerprint, seating.Turn, seating.Voters, seating.Silent))
+	text := fmt.Appendf(nil, "%v %d %q %q", next.Fingerprint, seating.Turn, seating.Voters, seating.Silent)
+	if seating.RisesTo != 0 {
+		text = fmt.Appendf(text, " %d", seating.RisesTo)
+	}
+	sum := sha256.Sum256(text)
 	next.Fingerprint, next.Seating, next.listing = roster.Fingerprint(binary.BigEndian.Uint64(sum[:])), seating, c.Listing()
 	var err error
 	if next.Members, err = next.Members.WithVoters(seating.Voters.IDs()); err != nil {

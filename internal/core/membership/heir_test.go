@@ -73,7 +73,7 @@ func TestADroppedRosterOutlastsARestartButNoCopy(t *testing.T) {
 	require.Len(t, saved, 2)
 
 	l := restart(saved)
-	l.adopt(fileOf(2), 10)
+	l.adopt(fileOf(2), 10, 0)
 	assert.True(t, l.latest().Recovery.Witness)
 	assert.EqualValues(t, 11, l.latest().Recovery.Slot)
 	assert.Nil(t, saveOf(l)[2].Recovery.Dropped, "it is out of date once the roster runs again")

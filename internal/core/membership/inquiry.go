@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
@@ -79,7 +80,7 @@ func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster
 		}
 		knows := func(known paxos.Handover) bool { return known.To == t.Fingerprint && known.From <= t.From }
 		if t.decided() && !slices.ContainsFunc(inquiry.Known, knows) {
-			answer.Rosters = append(answer.Rosters, message.Epoch{Document: t.Document, Seating: t.Seating, From: t.From, After: after})
+			answer.Rosters = append(answer.Rosters, message.Epoch{Document: t.Document, Seating: t.Seating, From: t.From, After: after, Level: t.Level})
 		}
 	}
 	l.send([]roster.RelayID{from}, answer)
@@ -89,7 +90,7 @@ func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
 	l.answeredAt = l.now.Mono
 	for _, told := range answer.Rosters {
 		if file, err := l.read(told.Document, told.Seating); err == nil {
-			l.adopt(file, told.From)
+			l.adopt(file, told.From, told.Level)
 			if t := l.find(file.Fingerprint); t != nil && t.after == 0 && told.After != 0 {
 				t.after, l.unsaved = told.After, true
 			}
@@ -99,12 +100,13 @@ func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
 }
 
 // adopt takes a peer's word that a roster is in force.
-func (l *Epochs) adopt(file *File, from auction.Slot) {
+func (l *Epochs) adopt(file *File, from auction.Slot, at level.Level) {
 	// After a reboot no slot is known to be over, but a traced past shows that the rosters before it are.
 	if first := l.list[0]; l.superseded(file) || !first.Untraced && first.Compare(file) > 0 {
 		return
 	}
 	if t := l.find(file.Fingerprint); t != nil {
+		l.raise(t, at)
 		l.decide(t, from)
 		return
 	}
@@ -118,5 +120,5 @@ func (l *Epochs) adopt(file *File, from auction.Slot) {
 	if rival := l.candidate(); rival != nil && rival.Compare(file) <= 0 {
 		l.dropCandidate(rival, file)
 	}
-	l.decide(l.add(Epoch{File: file, From: from, Untraced: !file.isFirst()}, l.inheritance(file)), from)
+	l.decide(l.add(Epoch{File: file, From: from, Level: at, Untraced: !file.isFirst()}, l.inheritance(file)), from)
 }

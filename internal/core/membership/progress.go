@@ -49,7 +49,7 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	}
 	if t := l.latest(); t != nil {
 		progress.Version, progress.Fingerprint, progress.From = t.Version, t.Listing().Fingerprint, t.From
-		if progress.Moves = t.Seating.Turn; progress.Moves > 0 {
+		if progress.Moves = t.Seating.Turn - t.Seating.Rises; progress.Moves > 0 {
 			progress.Voters, progress.Seats = t.names(t.Members.AllVoters()), describeSeats(t.File)
 		}
 	}
@@ -75,6 +75,8 @@ func (l *Epochs) planned() bool {
 func (l *Epochs) explain(now node.Time) string {
 	latest, waiting, file := l.latest(), l.waiting(), l.installed
 	switch {
+	case l.Outdated() != nil:
+		return l.Outdated().Error()
 	case latest != nil && latest.node == nil && l.candidate() == nil:
 		return fmt.Sprintf("this relay is not in version %d: switch it off once the others have finished repair, or restart it with its new keys", latest.Version)
 	case latest != nil && latest.Recovery.LostBids && l.votesIn(latest):
@@ -95,6 +97,8 @@ func (l *Epochs) explain(now node.Time) string {
 		return fmt.Sprintf("another relay runs roster %v, with the same version as this one: the network may be split, so see docs/roster-changes.md at once", l.stranger)
 	case latest == nil:
 		return fmt.Sprintf("version %d waits for word from a relay of the roster that it replaces", file.Version)
+	case latest.Paxos.Accepted.Seating.RisesTo != 0:
+		return fmt.Sprintf("a quorum has yet to agree to raise the level from slot %d", latest.Paxos.Accepted.From)
 	case latest.Paxos.Accepted.Seating.Turn > 0:
 		return fmt.Sprintf("a quorum has yet to agree to move seats from slot %d", latest.Paxos.Accepted.From)
 	case latest.Paxos.Chosen.To != 0:
@@ -103,10 +107,14 @@ func (l *Epochs) explain(now node.Time) string {
 		return fmt.Sprintf("a quorum has yet to promise slot %d to roster %v", latest.Paxos.Accepted.From, latest.Paxos.Accepted.To)
 	case l.candidate() != nil && l.candidate().Seating.Turn == 0 && !l.planned():
 		return l.candidateNote(now, latest, l.candidate())
+	case l.list[0] != latest && latest.Seating.RisesTo != 0:
+		return fmt.Sprintf("the level rises to %d at slot %d", latest.Level, latest.From)
 	case l.list[0] != latest && latest.Seating.Turn > 0:
 		return fmt.Sprintf("seats move at slot %d, and the voters before finish their slots", latest.From)
 	case l.list[0] != latest:
 		return fmt.Sprintf("version %d takes over from slot %d, and version %d finishes the slots before", latest.Version, latest.From, l.list[0].Version)
+	case l.behindSeats() && !l.planned() && l.list[len(l.list)-1].Seating.RisesTo != 0:
+		return fmt.Sprintf("version %d waits until the level has risen", file.Version)
 	case l.behindSeats() && !l.planned():
 		return fmt.Sprintf("version %d waits until seats have moved", file.Version)
 	case file.Fingerprint != latest.Listing().Fingerprint && !l.planned():
@@ -164,7 +172,7 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 		return fmt.Sprintf("version %d cannot take over, as %v", c.Version, err)
 	}
 	if latest.awaitsRepair(c) && latest.Seating.Turn > 0 {
-		return fmt.Sprintf("version %d waits until saved bids are repaired, as seats have moved", c.Version)
+		return fmt.Sprintf("version %d waits until saved bids are repaired, as seats have moved or the level has risen", c.Version)
 	}
 	if latest.awaitsRepair(c) {
 		return fmt.Sprintf("version %d waits until version %d has taken over and saved bids are repaired", c.Version, latest.Version)

@@ -11,7 +11,7 @@ func (l *Epochs) callRoll(ready bool) {
 	}
 	term := seats.Term{
 		Fingerprint: t.Fingerprint, Listed: t.Listing().Members, Seated: t.Members, Seating: t.Seating,
-		ReplaceAfter: t.ReplaceAfter, Repaired: t.repaired, Behind: t.behind || t.awaitsLeaver,
+		Level: t.Level, Offers: l.config.Offers.Newest, ReplaceAfter: t.ReplaceAfter, Repaired: t.repaired, Behind: t.behind || t.awaitsLeaver,
 	}
 	if call, to := l.roll.Tick(l.now.Mono, term, ready, ready && bool(l.writable)); call != nil {
 		l.send(to, call)

@@ -147,7 +147,7 @@ func TestANewcomerKeepsItsIDWhileTheFileThatWasCorrectedMayBeAgreed(t *testing.T
 	l, first := correct(20)
 	assert.False(t, l.NeedsRestart() || l.NeedsCorrectedID(strandedAfter))
 	assert.True(t, l.NeedsCorrectedID(time.Minute))
-	l.adopt(first, 20)
+	l.adopt(first, 20, 0)
 	assert.True(t, l.latest().Recovery.Witness)
 	assert.False(t, l.NeedsRestart() || l.NeedsCorrectedID(time.Minute))
 }

@@ -2,6 +2,7 @@ package message
 
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -12,6 +13,8 @@ var _ = kinds.Add(&Under{}, &Prepare{}, &Promise{}, &WhichRoster{}, &InForce{}, 
 type Under struct {
 	Roster roster.Fingerprint
 	Inner  Message
+	// Level is what the sender takes the roster's to be.
+	Level level.Level
 }
 
 // Prepare tells a voter of the sender's Paxos state, and asks for a Promise. As
@@ -74,6 +77,7 @@ type Epoch struct {
 	Seating  roster.Seating
 	// After is the roster that it replaced, if the sender knows that.
 	After roster.Fingerprint
+	Level level.Level
 }
 
 // RollCall asks a relay whether it is there, and tells it which seating the sender wants to follow a roster, if any.
@@ -90,4 +94,6 @@ type Present struct {
 	Steady, Repaired bool
 	// Hears has the voters that have lately answered the sender's own calls.
 	Hears []roster.RelayID
+	// Offers is the highest level at which the sender will work.
+	Offers level.Level
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -87,6 +88,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.recovery.NotInForceAt(e.At)
 	case TakesOver:
 		n.handover.SetFirst(e.From)
+		n.Level = e.Level
 	case Backed:
 		n.handover.Back(e.Successor, e.Viable)
 	case Replaced:
@@ -237,8 +239,11 @@ type Waived struct{ Gone []roster.RelayID }
 // NotInForce is proof that the node's roster had not taken over at a monotonic time.
 type NotInForce struct{ At time.Duration }
 
-// TakesOver says from which slot on bids are stored under the node's roster.
-type TakesOver struct{ From auction.Slot }
+// TakesOver says from which slot on bids are stored under the node's roster, and at which level.
+type TakesOver struct {
+	From  auction.Slot
+	Level level.Level
+}
 
 // Backed says which successor the operator wants, if any, and whether a quorum of it is running.
 type Backed struct {

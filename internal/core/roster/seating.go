@@ -5,16 +5,21 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 // Seating says who votes, once the voters have moved seats without an operator. The zero
 // value leaves that as the roster file lists it.
 type Seating struct {
-	// Turn counts the moves since the file took over.
+	// Turn counts the moves and rises since the file took over.
 	Turn   uint32
 	Voters Set
 	// Silent has the file's voters that lost their seats by their silence, and have not got them back.
 	Silent Set
+	// Rises counts the turns that only raised the level. RisesTo is set if this is one.
+	Rises   uint32      `json:",omitzero"`
+	RisesTo level.Level `json:",omitzero"`
 }
 
 // Set is relays' ids in ascending order, as text, so that it can be compared and agreed on.

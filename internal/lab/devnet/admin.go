@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
 
@@ -45,13 +46,14 @@ type status struct {
 		From   uint64   `json:"from_slot"`
 		Voters []string `json:"voters"`
 	} `json:"roster"`
-	PeakMemoryBytes uint64        `json:"peak_memory_bytes"`
-	CPUSeconds      float64       `json:"cpu_seconds"`
-	Goroutines      int           `json:"goroutines"`
-	OpenFiles       int           `json:"open_files"`
-	Sessions        int           `json:"sessions"`
-	RepairPending   int           `json:"repair_pending"`
-	Stake           onchain.Stake `json:"stake"`
+	Level           membership.Levels `json:"level"`
+	PeakMemoryBytes uint64            `json:"peak_memory_bytes"`
+	CPUSeconds      float64           `json:"cpu_seconds"`
+	Goroutines      int               `json:"goroutines"`
+	OpenFiles       int               `json:"open_files"`
+	Sessions        int               `json:"sessions"`
+	RepairPending   int               `json:"repair_pending"`
+	Stake           onchain.Stake     `json:"stake"`
 }
 
 // injected is the body of PUT /faults.

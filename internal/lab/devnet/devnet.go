@@ -70,6 +70,8 @@ type Devnet struct {
 	chain     load.Chain
 	network   *eth.Network
 	simulated atomic.Pointer[eth.Network] // the same, for the mock simulator, which starts before the chain
+	// upgrading keeps one change of release from overtaking another.
+	upgrading sync.Mutex
 	faultIDs  atomic.Int64
 	// first is the first slot for the load, once started.
 	first auction.Slot

@@ -35,7 +35,7 @@ func (d *Devnet) breakWith(ctx context.Context, f *scenario.Fault, c cast) (Heal
 	case scenario.Corrupt:
 		return d.stop(history.Corrupt, relays, syscall.SIGKILL, func(r *Relay) error { return damagePayloads(r.process.dataPath()) })
 	case scenario.Restart:
-		return d.rollingRestart(ctx, relays)
+		return d.rollingRestart(ctx, relays, f.Level)
 	case scenario.Rollback:
 		return d.rollBack(relays)
 	case scenario.Freeze:
@@ -71,6 +71,9 @@ func describe(f *scenario.Fault, relays group) string {
 	}
 	if f.For.Duration != 0 && f.Kind != scenario.Restart {
 		text += fmt.Sprintf(" for %s", f.For)
+	}
+	if f.Level != 0 {
+		text += fmt.Sprintf(", to offer level %d", f.Level)
 	}
 	if f.On != "" {
 		text += fmt.Sprintf(", on %s", f.On)
@@ -110,19 +113,6 @@ func (d *Devnet) stop(kind history.FaultKind, relays group, signal syscall.Signa
 			return tamper(r)
 		})
 	})
-}
-
-func (d *Devnet) rollingRestart(ctx context.Context, relays group) (Heal, error) {
-	for _, r := range relays {
-		start, err := d.stop(history.Kill, group{r}, syscall.SIGTERM, nil)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(start(), r.admin.awaitReady(ctx)); err != nil {
-			return nil, err
-		}
-	}
-	return healAll(), nil
 }
 
 // rollBack copies the disks now. Healing restarts the relays on those copies.

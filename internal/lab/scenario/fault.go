@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
@@ -25,6 +26,9 @@ type Fault struct {
 
 	// InTurn strikes the relays one at a time, each once repair has made good the last loss.
 	InTurn bool `toml:"in_turn"`
+
+	// Level, if set, is the highest that relays offer after a Restart, as if they ran another release.
+	Level level.Level `toml:"level,omitempty"`
 
 	// By is the offset of a clock, or the delay that a disk or a link adds.
 	By tomlfile.Duration `toml:"by"`
@@ -115,6 +119,7 @@ func (f *Fault) validate(files tomlfile.Layers, prefix string, network *Network)
 	files.Require(f.By.Duration != 0 || f.Kind != ClockOffset && f.Kind != SlowDisk, prefix+"by", `missing: write a time, like "500ms"`)
 	files.Require(f.By.Duration >= 0 || f.Kind == ClockOffset, prefix+"by", "must not be negative")
 	files.Require(f.Mbit >= 0, prefix+"mbit", "must not be negative")
+	files.Require(f.Level == 0 || f.Kind == Restart && f.Level >= level.First, prefix+"level", "needs kind = %q, and is at least %d", Restart, level.First)
 	requireShare(files, prefix+"loss", f.Loss)
 }
 

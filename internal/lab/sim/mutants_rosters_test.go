@@ -21,4 +21,32 @@ var rostersMutants = []mutant{
 		"repair hears that a leaver is given up", Progress, "membership/review.go",
 		"Gone: gone,", "Gone: gone[:0],",
 	},
+	{
+		"a rise waits for the followers", OneLevel, "membership/seats/seats.go",
+		"rising || t.Seated.Count", "rising && false || t.Seated.Count",
+	},
+	{
+		"the level rises to the lowest offer", OneLevel, "membership/seats/rise.go",
+		"RisesTo: to}", "RisesTo: to + 1}",
+	},
+	{
+		"a roster keeps the level of the one before", OneLevel, "membership/epochs.go",
+		"l.passLevelsOn()", "",
+	},
+	{
+		"word of a roster has its level", OneLevel, "membership/inquiry.go",
+		"After: after, Level: t.Level}", "After: after}",
+	},
+	{
+		"nodes talk only at one level", OneLevel, "membership/events.go",
+		"max(m.Level, level.First) != t.Level", "m.Level < level.First",
+	},
+	{
+		"a relay runs no roster above its levels", OneLevel, "membership/epochs.go",
+		" && t.Level <= l.config.Offers.Newest", "",
+	},
+	{
+		"a level is on disk before its formats", OneLevel, "membership/levels.go",
+		" && t.Level <= l.levelOnDisk", "",
+	},
 }

@@ -51,7 +51,14 @@ var stories = map[string]string{
 	"a former roster is kept until repair is whole":            "TestALateReviewForgetsNoLeaver",
 	"repair hears that a leaver is given up":                   "TestTheNextChangeGoesAheadOnceALeaverIsGivenUp",
 	"empty disks found a network only for a while":             "TestVotersThatAreAllWipedReviveNoRoster",
-	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
+	"a rise waits for the followers":                           "TestAFollowerHoldsARiseBackUnlessItIsGone",
+	"the level rises to the lowest offer":                      "TestAnUpgradeAndTheWayBackSellEverySlot",
+	"a roster keeps the level of the one before":               "TestALevelOutlastsMovesNewFilesAndLostDisks",
+	"word of a roster has its level":                           "TestALevelOutlastsMovesNewFilesAndLostDisks",
+	"nodes talk only at one level":                             "TestAVoterThatDoesNotKnowTheLevelCastsNoVote",
+	"a relay runs no roster above its levels":                  "TestAFollowerHoldsARiseBackUnlessItIsGone",
+	"a level is on disk before its formats":                    "TestAFailingDiskGetsNoNewFormat",
+	"a vote expires":                                           "TestForgottenVotesAcknowledgeNothing",
 }
 
 // needsTurmoil has the rules that matter only when several things go wrong with the feeds at once.

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -35,6 +36,7 @@ type relay struct {
 	disk    disk
 	feed    feed
 	machine machine
+	release release
 	// installed is its roster file, if it has one.
 	installed *membership.File
 	// checkpoint is the latest that its next run would find, and memoryIntact whether the machine has stayed up since.
@@ -75,6 +77,7 @@ type process struct {
 	node      *membership.Epochs
 	terms     []membership.Epoch
 	repairer  *repairer
+	offers    level.Range
 	startedAt time.Duration
 	killed    bool
 	killedAt  time.Duration
@@ -113,18 +116,19 @@ type request struct {
 }
 
 func (r *relay) start() {
-	if r.up() || r.down.active() || r.installed == nil {
+	if r.up() || r.down.active() || r.installed == nil || r.release.offers().Admit(membership.LevelOn(r.disk.rosters)) != nil {
 		return
 	}
 	w := r.world
 	p := &process{
-		relay: r, startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64,
+		relay: r, offers: r.release.offers(), startedAt: w.now, tickAt: never, vouchesFrom: math.MaxUint64,
 		proofs: map[auction.Hash]*proof{}, requests: map[host.RequestID]*request{}, view: r.newFeedView(),
 	}
 	if r.memoryIntact && r.isWitness() {
 		// It must resume, so the checks of speed count on it as they did before.
 		p.vouchesFrom, p.vouchingSince = r.process.vouchesFrom, w.now
 	}
+	r.release.highestRun = max(r.release.highestRun, p.offers.Newest)
 	p.carrier, p.node = newCarrier(p), p.newEpochs()
 	r.process, r.memoryIntact = p, true
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
@@ -206,6 +210,7 @@ func (p *process) tick() {
 func (p *process) perform(effect host.Effect) {
 	switch e := effect.(type) {
 	case host.Send:
+		p.checkSent(e.Message)
 		p.send(e)
 	case peers.Hops:
 		p.hops = nextHops{e, p.world.now}
@@ -224,6 +229,8 @@ func (p *process) perform(effect host.Effect) {
 	case membership.Changed:
 		p.noteTerms(e.Epochs)
 		p.tellRepair(e)
+	case membership.Risen:
+		p.checkRisen(e)
 	case membership.Joined, membership.Review:
 		p.tellRepair(e)
 	case delivery.Lookup:

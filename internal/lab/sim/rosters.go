@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -59,7 +60,7 @@ func (w *world) writeRoster(members []roster.Member, before *membership.File) *m
 // found makes a roster the network's first, and installs it at its members.
 func (w *world) found(members []roster.Member) {
 	first := w.writeRoster(members, nil)
-	w.roster, w.rosters.epochs = first.Members, []membership.Epoch{{File: first}}
+	w.roster, w.rosters.epochs = first.Members, []membership.Epoch{{File: first, Level: level.First}}
 	w.rosters.worked = map[auction.Slot]roster.Fingerprint{}
 	for _, r := range w.relays {
 		r.installed = nil
@@ -110,7 +111,7 @@ func (p *process) newEpochs() *membership.Epochs {
 			ParentRootOf:   func(o auction.Opening) auction.Hash { return w.chain.on[o.Key].named },
 			BytesPerSecond: bytesPerSecond, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(), FoundBy: foundBy,
 		},
-		Installed: p.installed, Saved: p.disk.rosters, Checkpoint: p.checkpoint,
+		Offers: p.offers, Installed: p.installed, Saved: p.disk.rosters, Checkpoint: p.checkpoint,
 		Read: func(document []byte) (*membership.File, error) { return w.fileOf(document), nil },
 	}, p.clocks())
 	if err != nil {
@@ -146,15 +147,22 @@ func (p *process) saveRosters(save membership.Save) {
 func (p *process) noteTerms(terms []membership.Epoch) {
 	w := p.world
 	p.terms = terms
+	p.exitIfOutdated()
 	for _, t := range terms {
+		if t.From == membership.Undecided {
+			continue
+		}
+		p.checkLevel(t)
 		at := slices.IndexFunc(w.rosters.epochs, func(known membership.Epoch) bool { return known.Compare(t.File) == 0 })
 		switch {
-		case t.From == membership.Undecided:
 		case at < 0:
 			w.logf("%v finds that %s takes over from slot %d", p, describeRoster(t.File), t.From)
 			w.count("roster: taken over")
 			if before := w.latestRoster(); t.Compare(before.File) > 0 && t.From < before.From {
 				w.violate(OneRoster, "%s takes over from slot %d, which %s never had", describeRoster(t.File), t.From, describeRoster(before.File))
+			}
+			if t.Seating.RisesTo != 0 {
+				w.checkRise(t)
 			}
 			if t.Seating.Turn > 0 {
 				w.checkMove(w.latestRoster().File, t.File)

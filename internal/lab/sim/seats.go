@@ -39,6 +39,12 @@ func seatsShape(d dice) shape {
 
 // runSeats has relays die, return and flap amid other faults. Then all are healed, and must get their seats back.
 func (w *world) runSeats() {
+	w.harmSeats()
+	w.demandSeatsBack()
+	w.demandService()
+}
+
+func (w *world) harmSeats() {
 	w.startWithMovingSeats()
 	c, end := &w.chaos, w.slotStart(seatsSlots)
 	c.sparesLastRecord, c.rewinds = true, w.chance(0.3)
@@ -70,7 +76,9 @@ func (w *world) runSeats() {
 
 	w.logf("HEAL everyone")
 	w.heal(everyone)
-	w.demandSeatsBack()
+}
+
+func (w *world) demandService() {
 	w.demandAuction(everyone, w.slotOnSale(w.now))
 	w.demandSavedBids(only(w.named(w.roster.AllVoters())...))
 	w.runDown()

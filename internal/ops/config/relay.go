@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
@@ -58,6 +59,10 @@ type Relay struct {
 	Retention tomlfile.Duration `toml:"retention"`
 	// Drain is how long a relay that is stopping goes on serving while it reports unready.
 	Drain tomlfile.Duration `toml:"drain"`
+	// MaxLevel, if set, keeps the network from rising above a level, so that its relays can go back to an earlier release.
+	MaxLevel level.Level `toml:"max_level,omitempty"`
+	// PretendLevel has a test relay offer a level that no release has yet, and that adds nothing.
+	PretendLevel level.Level `toml:"pretend_level,omitempty"`
 	// FaultInjection lets the admin listener skew the clock and break the disk.
 	FaultInjection bool `toml:"fault_injection,omitempty"`
 }
@@ -122,6 +127,7 @@ func (r *Relay) validate(f *tomlfile.File) {
 	f.Require(r.DataDir != "", "data_dir", "empty: name a folder for saved bids")
 	f.Require(r.Roster != "", "roster", "empty: name the file that `tollgate roster assemble` made")
 	f.Require(r.KeyFile != "", "key_file", "empty: name the file that `tollgate keys` made")
+	r.validateLevels(f)
 	requireListener(f, "listen", r.Listen)
 	requireListener(f, "peer_listen", r.PeerListen)
 	requireListener(f, "admin_listen", r.AdminListen)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
@@ -39,6 +40,9 @@ func LoadSetup(path string) (s *Setup, err error) {
 		if s.BuilderKey, err = LoadBuilderKey(s.Relay.BuilderKeyFile); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.Relay.Offers().Admit(membership.LevelOn(datadir.ReadRosters(s.Relay.DataDir))); err != nil {
+		return nil, err // before anything opens a format that it may not know
 	}
 	i := slices.IndexFunc(s.Roster.Relays, func(m Member) bool { return m.Name == s.Relay.Name })
 	if i < 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 const (
@@ -122,7 +123,7 @@ func inTurn(relays []config.Member, last *roster.RelayID) (picked []config.Membe
 }
 
 // Peers returns the relays with which something is amiss. It takes the wire versions of those whose hellos fail.
-func (c *RollCall) Peers(mismatches map[roster.RelayID]uint8) (peers []status.Peer) {
+func (c *RollCall) Peers(mismatches map[roster.RelayID]transport.Mismatch) (peers []status.Peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.relays() {

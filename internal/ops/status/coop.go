@@ -18,6 +18,7 @@ type Brief struct {
 	Ready      bool                `json:"ready"`
 	Problems   Health              `json:"problems"`
 	Roster     membership.Progress `json:"roster"`
+	Level      membership.Levels   `json:"level"`
 	ClockAhead Millis              `json:"clock_ahead_ms"`
 	Disk       Disk                `json:"disk"`
 	// RepairPending must be zero everywhere before any disk is wiped.
@@ -29,7 +30,7 @@ type Brief struct {
 // Brief sums up a status. It leaves out what the relay has heard of its peers, who speak for themselves.
 func (s Status) Brief() Brief {
 	own := slices.DeleteFunc(slices.Clone(s.Problems), func(p Problem) bool { return p.Check == peerTrouble })
-	return Brief{s.Voter, s.Version, s.Ready, own, s.Roster, s.ClockAhead, s.Disk, s.RepairPending, s.Builders.Digest}
+	return Brief{s.Voter, s.Version, s.Ready, own, s.Roster, s.Level, s.ClockAhead, s.Disk, s.RepairPending, s.Builders.Digest}
 }
 
 // Coop is the body of GET /relays: what each relay in the roster says of itself.
@@ -50,13 +51,13 @@ func (c Coop) Write(out io.Writer) error {
 	problems, reporters := c.problems()
 	fmt.Fprintf(out, "%d of %d relays are ready%s\n\n", c.Ready(), len(c), problems.summary())
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "RELAY\tREGION\tROLE\tVERSION\tROSTER\tCLOCK\tDISK FREE\tREPAIR\tHEALTH")
+	fmt.Fprintln(w, "RELAY\tREGION\tROLE\tVERSION\tLEVEL\tROSTER\tCLOCK\tDISK FREE\tREPAIR\tHEALTH")
 	for _, reply := range c {
 		fmt.Fprintf(w, "%s\t%s\t", reply.Relay, reply.Region)
 		if b := reply.Answer; b == nil {
-			fmt.Fprintln(w, "\t\t\t\t\t\tNO ANSWER")
+			fmt.Fprintln(w, "\t\t\t\t\t\t\tNO ANSWER")
 		} else {
-			fmt.Fprintf(w, "%s\t%s\tv%d %v\t%s\t%s\t%d\t%s\n", role(b.Voter), b.Version, b.Roster.Version, b.Roster.Fingerprint,
+			fmt.Fprintf(w, "%s\t%s\t%s\tv%d %v\t%s\t%s\t%d\t%s\n", role(b.Voter), b.Version, describeLevel(b.Level), b.Roster.Version, b.Roster.Fingerprint,
 				b.ClockAhead.Signed(), Gigabytes(b.Disk.FreeBytes), b.RepairPending, b.Problems.Verdict())
 		}
 	}
@@ -65,6 +66,16 @@ func (c Coop) Write(out io.Writer) error {
 	}
 	writeProblems(out, problems, func(place int) []string { return reporters[problems[place].Detail] })
 	return nil
+}
+
+func describeLevel(l membership.Levels) string {
+	switch {
+	case l.InForce == 0:
+		return "unknown"
+	case l.Offers.Newest > l.InForce:
+		return fmt.Sprintf("%d, offers %d", l.InForce, l.Offers.Newest)
+	}
+	return fmt.Sprint(l.InForce)
 }
 
 // summary keeps a count of ready relays from passing for the whole truth.

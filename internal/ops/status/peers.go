@@ -36,12 +36,12 @@ func NewReport(terms config.Terms, health Health) Report {
 	})}
 }
 
-// Mismatch words the failure of a peer's hello, which named a wire version.
-func Mismatch(version uint8) string {
-	if version == transport.WireVersion {
-		return "the handshake fails, so the two rosters' names, a peer key or the chain differ"
+// Mismatch words the failure of a peer's hello.
+func Mismatch(m transport.Mismatch) string {
+	if m.Theirs == m.Ours {
+		return "the handshake fails, so the two rosters' names or identities, a peer key or the chain differ"
 	}
-	return fmt.Sprintf("the wire version is %d there, and %d here", version, transport.WireVersion)
+	return fmt.Sprintf("the wire version is %d there, and %d here", m.Theirs, m.Ours)
 }
 
 func (f facts) peersThat(are func(Peer) bool) (names []string) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
@@ -41,6 +42,7 @@ type Status struct {
 	Problems Health `json:"problems"`
 
 	Roster membership.Progress `json:"roster"`
+	Level  membership.Levels   `json:"level"`
 
 	// Slot is that of the newest auction.
 	Slot auction.Slot `json:"slot"`
@@ -67,6 +69,8 @@ type Status struct {
 	Peers []Peer `json:"peers,omitempty"`
 	// Sessions counts the relays with which this one has agreed keys, whether or not they are still up.
 	Sessions int `json:"sessions"`
+	// WireVersions counts them by the highest version that both ends know.
+	WireVersions map[level.Level]int `json:"wire_versions"`
 	// ClockAhead is measured against the median of the voters' clocks.
 	ClockAhead   Millis                `json:"clock_ahead_ms"`
 	SkewedClocks []Skew                `json:"skewed_clocks"`

@@ -34,6 +34,9 @@ func (s *Status) Write(out io.Writer) error {
 	if n := len(s.Builders.Differences); n > 0 {
 		fmt.Fprintf(w, "Builders\tNOTE: %s (1 of %d: see `tollgate builders`)\n", s.Builders.Differences[0], n)
 	}
+	if s.Version != "" {
+		fmt.Fprintf(w, "Release\t%s\nLevel\t%s\n", s.Version, strings.TrimSuffix(describeLevel(s.Level)+": "+s.Level.Note, ": "))
+	}
 	if r := s.Roster; r.Version > 0 {
 		fmt.Fprintf(w, "Roster\tversion %d (%v), from slot %d\n", r.Version, r.Fingerprint, r.From)
 	}

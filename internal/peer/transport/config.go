@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/crypto/curve25519"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -62,6 +63,8 @@ type Config struct {
 	Listen     string   // UDP host:port
 	Network    [32]byte // relays talk only if they agree on this
 	Peers      []Peer   // an entry for Self is ignored
+	// Versions, if set, takes the place of the release's range.
+	Versions level.Range
 	// BulkBitsPerSecond caps bulk traffic to all peers together. Zero means the default.
 	BulkBitsPerSecond int64
 	Logger            *slog.Logger // nil discards

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 const (
@@ -120,16 +122,14 @@ func (t *Transport) answerGreeting(g greeting) bool {
 	case p == nil:
 		return false
 	case g.version != WireVersion:
-		p.noteMismatch(g)
-		t.complain(p, "peer speaks another wire version: run the same release on both relays", "ours", WireVersion, "theirs", g.version)
+		t.refuse(p, Mismatch{Ours: WireVersion, Theirs: level.Level(g.version)})
 		return false
 	case g.kind == packetWelcome:
 		return t.acceptWelcome(p, g)
 	}
 	welcome, err := t.welcome(p, g)
 	if err != nil {
-		p.noteMismatch(g)
-		t.complain(p, "handshake failed: check that both relays have the same roster, network and keys", "error", err)
+		t.refuse(p, err)
 		return false
 	}
 	t.writeNow(p, welcome)

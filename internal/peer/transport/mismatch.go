@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"errors"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -13,16 +15,31 @@ const (
 	mismatchMemory = attemptLifetime
 )
 
-// mismatch is the last hello that could not be answered.
-type mismatch struct {
-	version uint8
-	at      time.Time
+// Mismatch is why a peer's hello fails: the two relays' nearest wire versions. If those
+// are equal, the relays differ on a key, the network's name or the chain.
+type Mismatch struct{ Ours, Theirs level.Level } //nolint:errname // mostly news for an operator
+
+func (m Mismatch) Error() string {
+	return "peer speaks another wire version: upgrade the relay that has the lower one"
 }
 
-func (p *peer) noteMismatch(g greeting) {
+// mismatch is the last hello that could not be answered.
+type mismatch struct {
+	why Mismatch
+	at  time.Time
+}
+
+// refuse notes why a hello gets no answer.
+func (t *Transport) refuse(p *peer, err error) {
+	why, ofVersions := errors.AsType[Mismatch](err)
+	if ofVersions {
+		t.complain(p, why.Error(), "ours", why.Ours, "theirs", why.Theirs)
+	} else {
+		t.complain(p, "handshake failed: check that both relays have the same roster, network and keys", "error", err)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mismatch = (mismatch{g.version, time.Now()}); g.version == WireVersion {
+	if p.mismatch = (mismatch{why, time.Now()}); !ofVersions {
 		p.unopened.extend(p.mismatch.at)
 	}
 }
@@ -35,15 +52,14 @@ func (t *Transport) knock(p *peer, unanswered time.Duration) {
 	}
 }
 
-// Mismatches returns the wire version of each peer whose hellos arrive and fail. If that is
-// WireVersion, the two relays differ on a key, the network's name or the chain. Anybody can
+// Mismatches returns each peer whose hellos arrive and fail. Anybody can
 // forge a hello, so one counts only while nothing authentic comes from that peer.
-func (t *Transport) Mismatches() map[roster.RelayID]uint8 {
-	versions := map[roster.RelayID]uint8{}
+func (t *Transport) Mismatches() map[roster.RelayID]Mismatch {
+	versions := map[roster.RelayID]Mismatch{}
 	for id, p := range *t.peers.Load() {
 		p.mu.Lock()
 		if time.Since(p.mismatch.at) < mismatchMemory && p.mismatch.at.Sub(p.heard) > quietAfter {
-			versions[id] = p.mismatch.version
+			versions[id] = p.mismatch.why
 		}
 		p.mu.Unlock()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -30,14 +31,14 @@ func TestAPeerThatIgnoresHellosIsMadeToShowItsVersion(t *testing.T) {
 	}
 	_, err = old.WriteToUDPAddrPort(greeting{kind: packetHello, version: WireVersion - 1, from: 1}.append(nil), upgraded.Addr())
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return upgraded.Mismatches()[1] == WireVersion-1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return upgraded.Mismatches()[1].Theirs == WireVersion-1 }, time.Minute, time.Millisecond)
 }
 
 func TestAFailedHelloCountsOnlyWhileThePeerIsNotHeard(t *testing.T) {
 	b := newBench(t)
 	forged := greeting{kind: packetHello, version: WireVersion, from: 0}
 	b.bob.answerGreeting(forged)
-	require.Equal(t, map[roster.RelayID]uint8{0: WireVersion}, b.bob.Mismatches())
+	require.Equal(t, map[roster.RelayID]Mismatch{0: {}}, b.bob.Mismatches())
 
 	_, s := b.greet(1)
 	require.True(t, b.bob.receivePacket(b.say(s, "it is me"), time.Now()))
@@ -80,4 +81,25 @@ func TestOnlyThePeersThatAreAskedAboutCountAsCallers(t *testing.T) {
 	require.Equal(t, []time.Duration{12, 0}, misdialled(0, 7))
 	require.Equal(t, []time.Duration{12, 12}, misdialled(0, 9))
 	require.Equal(t, []time.Duration{0, 0}, misdialled(7))
+}
+
+func TestAHandshakeAgreesOnTheHighestVersionThatBothKnow(t *testing.T) {
+	b := newBench(t)
+	b.alice.self.versions, b.bob.self.versions = level.Range{Oldest: 6, Newest: 8}, level.Range{Oldest: 7, Newest: 9}
+	_, s := b.greet(1)
+	require.True(t, b.deliver(b.say(s, "it is me")))
+	require.EqualValues(t, 8, s.version)
+	require.Equal(t, map[level.Level]int{8: 1}, b.bob.Versions())
+}
+
+func TestRangesThatDoNotMeetAreNamed(t *testing.T) {
+	for theirs, want := range map[level.Range]Mismatch{{Oldest: 6, Newest: 7}: {Ours: 8, Theirs: 7}, {Oldest: 11, Newest: 12}: {Ours: 9, Theirs: 11}} {
+		b := newBench(t)
+		b.alice.self.versions, b.bob.self.versions = theirs, level.Range{Oldest: 8, Newest: 9}
+		a := &attempt{}
+		b.alice.composeHello(b.alice.peer(1), a)
+		hello, _ := parseGreeting(a.hello)
+		require.False(t, b.bob.answerGreeting(hello))
+		require.Equal(t, want, b.bob.Mismatches()[0])
+	}
 }

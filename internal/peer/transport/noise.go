@@ -10,6 +10,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -17,9 +18,10 @@ var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.
 
 // identity is what a relay brings to a handshake.
 type identity struct {
-	id      roster.RelayID
-	key     noise.DHKey
-	network [32]byte
+	id       roster.RelayID
+	key      noise.DHKey
+	network  [32]byte
+	versions level.Range
 }
 
 // exchange is one side of a Noise KK handshake, in which each side knows the other's static key.
@@ -31,11 +33,13 @@ type exchange struct {
 	state     *noise.HandshakeState
 	// From the peer's message. Its wall clock only ranks candidates, so a wrong one locks nobody out.
 	peerEpoch, peerClock uint64
+	version              level.Level
 	// Set once both messages have passed.
 	fromInitiator, fromResponder *noise.CipherState
 }
 
-const introductionSize = 16
+// introductionSize is that of the epoch, the clock and the range of versions. A later release may add to them.
+const introductionSize = 18
 
 func (i *identity) newExchange(p *peer, id uint16, initiator bool) (*exchange, error) {
 	first, second := i.id, p.ID
@@ -61,6 +65,7 @@ func (e *exchange) write() (packet []byte, err error) {
 	}
 	introduction := binary.BigEndian.AppendUint64(nil, e.peer.epoch)
 	introduction = binary.BigEndian.AppendUint64(introduction, uint64(time.Now().UnixNano()))
+	introduction = append(introduction, byte(e.self.versions.Oldest), byte(e.self.versions.Newest))
 	g.noise, e.fromInitiator, e.fromResponder, err = e.state.WriteMessage(nil, introduction)
 	return g.append(nil), err
 }
@@ -77,17 +82,23 @@ func (e *exchange) read(message []byte) error {
 	if err != nil {
 		return err
 	}
-	if len(introduction) != introductionSize {
+	if len(introduction) < introductionSize {
 		return errors.New("malformed introduction")
 	}
-	e.fromInitiator, e.fromResponder = fromInitiator, fromResponder
+	theirs := level.Range{Oldest: level.Level(introduction[16]), Newest: level.Level(introduction[17])}
+	version, agreed := e.self.versions.Agree(theirs)
+	if !agreed {
+		ours, _ := theirs.Agree(e.self.versions)
+		return Mismatch{Ours: ours, Theirs: version}
+	}
+	e.version, e.fromInitiator, e.fromResponder = version, fromInitiator, fromResponder
 	e.peerEpoch, e.peerClock = binary.BigEndian.Uint64(introduction), binary.BigEndian.Uint64(introduction[8:])
 	return nil
 }
 
 // session returns the keys of a finished exchange.
 func (e *exchange) session() *session {
-	s := &session{id: e.id, epoch: e.peerEpoch, started: time.Now()}
+	s := &session{id: e.id, epoch: e.peerEpoch, started: time.Now(), version: e.version}
 	s.send, s.receive = datagramCipher(e.fromInitiator), datagramCipher(e.fromResponder)
 	if !e.initiator {
 		s.send, s.receive = s.receive, s.send

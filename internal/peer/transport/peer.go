@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 const (
@@ -57,6 +59,7 @@ type session struct {
 	send, receive cipher.AEAD
 	epoch         uint64 // the peer's
 	started       time.Time
+	version       level.Level // the highest that both know
 }
 
 // inbox is what has been received from one epoch of a peer, on any session.

@@ -1,6 +1,10 @@
 package transport
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/tollgate-relay/tollgate/internal/core/level"
+)
 
 // Stats counts what a transport has done since it started. Bytes are UDP payload bytes.
 type Stats struct {
@@ -52,9 +56,18 @@ func (t *Transport) Stats() Stats {
 
 // Connected counts the peers with which there is a session. One outlasts its peer.
 func (t *Transport) Connected() (peers int) {
+	for _, count := range t.Versions() {
+		peers += count
+	}
+	return peers
+}
+
+// Versions counts those peers by the wire version that was agreed with each.
+func (t *Transport) Versions() map[level.Level]int {
+	peers := map[level.Level]int{}
 	for _, p := range *t.peers.Load() {
-		if p.current() != nil {
-			peers++
+		if s := p.current(); s != nil {
+			peers[s.version]++
 		}
 	}
 	return peers

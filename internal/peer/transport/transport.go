@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/udp"
 )
@@ -55,7 +56,7 @@ func Listen(config Config) (*Transport, error) {
 	}
 	public := PublicKey(config.PrivateKey)
 	t := &Transport{
-		self:         identity{config.Self, noise.DHKey{Private: config.PrivateKey[:], Public: public[:]}, config.Network},
+		self:         identity{config.Self, noise.DHKey{Private: config.PrivateKey[:], Public: public[:]}, config.Network, cmp.Or(config.Versions, level.Supported())},
 		region:       config.Region,
 		log:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		peersChanged: wait.NewSignal(),

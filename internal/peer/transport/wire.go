@@ -6,8 +6,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// WireVersion changes whenever relays of two releases could not understand each other.
-const WireVersion = 5
+// WireVersion is in every greeting, and never changes again: later versions are agreed inside the handshake.
+const WireVersion = 6
 
 // BasePacketSize is the largest UDP payload sent until a path is known to take more. It fits the usual tunnels: an MTU of
 // 1,400 bytes over IPv4, and WireGuard's 1,420 over IPv6.

@@ -64,7 +64,7 @@ func openMemory(volatile, dataDir string, owner []byte) (*memory, image) {
 
 func memoryPath(volatile, dataDir string, owner []byte) (string, error) {
 	dataDir, err := filepath.Abs(dataDir)
-	// A checkpoint is a message, and so means nothing to a release with another wire version.
+	// A checkpoint is a message, and so is kept from the releases that cannot talk to this one.
 	name := digest(fmt.Appendf(nil, "%d %x %s", transport.WireVersion, owner, dataDir))
 	return filepath.Join(volatile, fmt.Sprint("tollgate-", os.Getuid()), name), err
 }

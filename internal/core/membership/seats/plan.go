@@ -45,7 +45,7 @@ func plan(t Term, of func(roster.RelayID) standing) roster.Seating {
 		fellSilent := t.Seated.Votes(id) && of(id).gone || slices.Contains(t.Seating.Silent.IDs(), id)
 		return slices.Contains(voters, id) || !fellSilent
 	})
-	return roster.Seating{Turn: t.Seating.Turn + 1, Voters: roster.SetOf(voters), Silent: roster.SetOf(silent)}
+	return roster.Seating{Turn: t.Seating.Turn + 1, Voters: roster.SetOf(voters), Silent: roster.SetOf(silent), Rises: t.Seating.Rises}
 }
 
 // mostUrgentFirst puts the regions that have lost a voter before those that may have one back.

@@ -6,10 +6,12 @@
 package seats
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -30,6 +32,8 @@ type Term struct {
 	// Listed has the voters of the operators' file, and Seated those of the Seating.
 	Listed, Seated *roster.Roster
 	Seating        roster.Seating
+	// Level is the roster's, and Offers the highest at which this relay will work.
+	Level, Offers level.Level
 	// ReplaceAfter is how long a relay must be silent to lose a seat, and steady to get one.
 	ReplaceAfter time.Duration
 	// Repaired is set once this relay has audited all of history under Seated, and Behind while it must do so again.
@@ -95,7 +99,7 @@ func (r *Roll) Tick(now time.Duration, t Term, ready, fit bool) (call *message.R
 	r.OnPresent(now, r.self, r.present())
 	call = &message.RollCall{Roster: t.Fingerprint}
 	if ready && t.Repaired {
-		call.Wants = plan(t, r.standing)
+		call.Wants = cmp.Or(plan(t, r.standing), r.rise())
 	}
 	if now >= r.nextCall {
 		r.nextCall = now + t.interval()
@@ -109,13 +113,14 @@ func (r *Roll) Tick(now time.Duration, t Term, ready, fit bool) (call *message.R
 	return call, to
 }
 
-// toCall returns the voters, and the other relays of each region that has a seat to fill or soon may.
+// toCall returns the voters, and the other relays of each region that has a seat to fill or soon may. Before a rise it returns all.
 func (r *Roll) toCall() []roster.RelayID {
 	t := r.term
 	to := slices.Clone(t.Seated.AllVoters())
 	fading := func(id roster.RelayID) bool { return r.called[id] != nil && r.called[id].silence > t.ReplaceAfter/2 }
+	rising := t.Offers > t.Level && r.everyVoter(func(id roster.RelayID) bool { return id == r.self || r.offersMore(id) })
 	for region := range t.Seated.Regions() {
-		if t.Seated.Count(region, fading) > 0 || !slices.Equal(t.Seated.Voters(region), t.Listed.Voters(region)) {
+		if rising || t.Seated.Count(region, fading) > 0 || !slices.Equal(t.Seated.Voters(region), t.Listed.Voters(region)) {
 			to = append(to, t.Seated.Followers(region)...)
 		}
 	}
@@ -138,7 +143,7 @@ func (r *Roll) OnRollCall(now time.Duration, from roster.RelayID, call *message.
 func (r *Roll) present() *message.Present {
 	t := r.term
 	reply := &message.Present{
-		Roster: t.Fingerprint, Repaired: t.Repaired && !t.Behind,
+		Roster: t.Fingerprint, Repaired: t.Repaired && !t.Behind, Offers: t.Offers,
 		Steady: r.isRecent(r.fitAt) && r.fitAt-r.fitSince >= t.ReplaceAfter,
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.called)) {
@@ -185,7 +190,9 @@ func (r *Roll) Wanted() roster.Seating {
 		return none
 	}
 	for _, voter := range r.term.Seated.AllVoters() {
-		if seating := wants(voter); seating.Turn > 0 && r.term.Seated.IsQuorum(func(id roster.RelayID) bool { return wants(id) == seating }) {
+		seating := wants(voter)
+		agrees := func(id roster.RelayID) bool { return wants(id) == seating }
+		if seating.Turn > 0 && r.term.Seated.IsQuorum(agrees) && (seating.RisesTo == 0 || r.everyVoter(agrees)) {
 			return seating
 		}
 	}
