@@ -30,7 +30,7 @@ func TestTrieAgreesWithGoEthereum(t *testing.T) {
 			_, _ = random.Read(transactions[i].Data)
 			encoded[i] = transactions[i].Data
 		}
-		leaves := trieLeaves(encoded)
+		leaves := TrieLeaves(encoded)
 		// The shape changes where keys gain a nibble or a byte.
 		counts := []int{511, 512, 513, 4095, 4096, 4097, payload.MaxPieces}
 		for count := range 300 {
@@ -38,7 +38,7 @@ func TestTrieAgreesWithGoEthereum(t *testing.T) {
 		}
 		for _, count := range counts {
 			want := types.DeriveSha(derivable(transactions[:count]), trie.NewStackTrie(nil))
-			require.Equal(t, auction.Hash(want), TransactionsTrie(transactions[:count], leaves), "%d transactions", count)
+			require.Equal(t, auction.Hash(want), TransactionsTrie(leaves[:count], func(i int) []byte { return encoded[i] }), "%d transactions", count)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Pi
 		digest.versionedHashes = append(digest.versionedHashes, facts.versionedHashes...)
 	}
 	digest.sszRoot = rootOfRoots(sszRoots, transactionsDepth)
-	digest.trieRoot = TransactionsTrie(transactions, leaves)
+	digest.trieRoot = TransactionsTrie(leaves, func(i int) []byte { return transactions[i].Data })
 	return &digest, nil
 }
 
@@ -98,7 +98,7 @@ func examine(transactions []payload.Piece, positions []int, facts []transactionF
 		}
 		facts[i].versionedHashes = decoded.BlobHashes()
 	}
-	roots, leaves := listRoots(encoded, transactionDepth, 1), trieLeaves(encoded)
+	roots, leaves := listRoots(encoded, transactionDepth, 1), TrieLeaves(encoded)
 	for n, i := range positions {
 		facts[i].sszRoot, facts[i].trieLeaf = auction.Hash(roots[n*chunkSize:]), leaves[n]
 	}

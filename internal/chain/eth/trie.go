@@ -9,7 +9,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 // A block header commits to its transactions with a Merkle Patricia trie keyed
@@ -18,8 +17,11 @@ import (
 // takes those hashes as given, which go-ethereum's trie cannot, so that they
 // can be computed in parallel and remembered.
 
-// trieLeaves is the part of the work on the trie that depends on each transaction alone.
-func trieLeaves(transactions [][]byte) []auction.Hash {
+const hashSize = len(auction.Hash{})
+
+// TrieLeaves is the part of the work on the trie that depends on each transaction alone.
+// A leaf so short that its parent may hold it whole is left at zero.
+func TrieLeaves(transactions [][]byte) []auction.Hash {
 	const mostOverhead = 11
 	path, leaves := compactPath(nil, leafFlag), make([][]byte, len(transactions))
 	room := borrow(submission.Rope(transactions).Size() + mostOverhead*len(transactions))
@@ -36,24 +38,33 @@ func trieLeaves(transactions [][]byte) []auction.Hash {
 		leaves[i] = encoded[start:]
 	}
 	_ = encoder.Flush() // with no writer, it only gives the buffer back
-	return keccakAll(leaves)
+	hashes := keccakAll(leaves)
+	for i, transaction := range transactions {
+		if len(transaction) < hashSize {
+			hashes[i] = auction.Hash{}
+		}
+	}
+	return hashes
 }
 
-// TransactionsTrie returns the root of the trie, given the transactions' trieLeaves.
-func TransactionsTrie(transactions []payload.Piece, leafHashes []auction.Hash) auction.Hash {
-	entries := make([]trieEntry, len(transactions))
+// TransactionsTrie returns the root of the trie, given its TrieLeaves. It asks for only a few of the transactions.
+func TransactionsTrie(leafHashes []auction.Hash, transaction func(position int) []byte) auction.Hash {
+	entries := make([]trieEntry, len(leafHashes))
 	for i := range entries {
-		entries[i] = trieEntry{triePath(i), transactions[i].Data, &leafHashes[i]}
+		entries[i] = trieEntry{triePath(i), i, &leafHashes[i]}
 	}
 	slices.SortFunc(entries, func(a, b trieEntry) int { return bytes.Compare(a.path, b.path) })
-	return auction.Hash(crypto.Keccak256Hash(trieNode(entries, 0)))
+	return auction.Hash(crypto.Keccak256Hash(trieValues(transaction).node(entries, 0)))
 }
 
 type trieEntry struct {
-	path        []byte // one nibble to a byte
-	transaction []byte
-	leafHash    *auction.Hash
+	path     []byte // one nibble to a byte
+	position int
+	leafHash *auction.Hash
 }
+
+// trieValues gives the transaction at a position.
+type trieValues func(position int) []byte
 
 func triePath(position int) []byte {
 	path := make([]byte, 0, 8)
@@ -63,21 +74,21 @@ func triePath(position int) []byte {
 	return path
 }
 
-// trieNode encodes the node above entries, which are sorted and share their first depth nibbles.
-func trieNode(entries []trieEntry, depth int) rlp.RawValue {
+// node encodes the node above entries, which are sorted and share their first depth nibbles.
+func (v trieValues) node(entries []trieEntry, depth int) rlp.RawValue {
 	if len(entries) == 0 {
 		return rlp.EmptyString
 	}
 	first, last := entries[0], entries[len(entries)-1]
 	if len(entries) == 1 {
-		return encodeRLP([][]byte{compactPath(first.path[depth:], leafFlag), first.transaction})
+		return encodeRLP([][]byte{compactPath(first.path[depth:], leafFlag), v(first.position)})
 	}
 	fork := depth
 	for first.path[fork] == last.path[fork] { // no key is the start of another
 		fork++
 	}
 	if fork > depth {
-		return encodeRLP([]any{compactPath(first.path[depth:fork], extensionFlag), trieReference(entries, fork)})
+		return encodeRLP([]any{compactPath(first.path[depth:fork], extensionFlag), v.reference(entries, fork)})
 	}
 	branch := make([]rlp.RawValue, 16+1) // the last item is a value, and stays empty
 	for nibble := range branch {
@@ -85,18 +96,17 @@ func trieNode(entries []trieEntry, depth int) rlp.RawValue {
 		for count < len(entries) && int(entries[count].path[depth]) == nibble {
 			count++
 		}
-		branch[nibble], entries = trieReference(entries[:count], depth+1), entries[count:]
+		branch[nibble], entries = v.reference(entries[:count], depth+1), entries[count:]
 	}
 	return encodeRLP(branch)
 }
 
-// trieReference is how a parent names a node: by its hash, or in full if that is shorter.
-func trieReference(entries []trieEntry, depth int) rlp.RawValue {
-	const hashSize = len(auction.Hash{})
-	if len(entries) == 1 && len(entries[0].path) == depth && len(entries[0].transaction) >= hashSize {
+// reference is how a parent names a node: by its hash, or in full if that is shorter.
+func (v trieValues) reference(entries []trieEntry, depth int) rlp.RawValue {
+	if len(entries) == 1 && len(entries[0].path) == depth && *entries[0].leafHash != (auction.Hash{}) {
 		return encodeRLP(entries[0].leafHash)
 	}
-	node := trieNode(entries, depth)
+	node := v.node(entries, depth)
 	if len(node) < hashSize {
 		return node
 	}

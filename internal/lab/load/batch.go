@@ -67,7 +67,7 @@ func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew
 			bid.Encoding = traffic.SSZ
 		}
 		b.offers = append(b.offers, &offer{Bid: bid, serial: serial, size: bid.Size(), form: form})
-		orders = append(orders, forge.Order{Serial: serial, Builder: bid.Builder, Txs: bid.Txs, Blobs: bid.Blobs})
+		orders = append(orders, forge.Order{Serial: serial, Txs: bid.Txs, Blobs: bid.Blobs})
 	}
 	drafts, err := forge.Drafts(ctx, crew, forge.Slot{Seed: l.config.Seed, Number: slot, Fork: fork}, orders)
 	for i, draft := range drafts {

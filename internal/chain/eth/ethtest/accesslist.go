@@ -4,8 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/rlp"
+	"sync"
 )
 
 // AccessList returns an EIP-7928 block access list of about size bytes, for transactions that
@@ -16,23 +15,32 @@ import (
 //   - A change to a balance or slot alters every later value of it, and each transaction pays the coinbase.
 //   - A transaction that trades in a pool writes other values everywhere if an earlier trade has changed.
 func AccessList(size int, transactions iter.Seq[uint64]) []byte {
-	var order []dice
-	for name := range transactions {
-		order = append(order, dice(mix(name, 0)))
-	}
-	slices.Sort(order)
-	order = order[:min(len(order), 1<<indexBits-1)]
+	return accessList(size, slices.Collect(transactions), false)
+}
 
-	e := execution{
-		accesses: make([]access, 0, size/leastAccessBytes), outcomes: make([]uint64, 1, 1+len(order)),
+var executions = sync.Pool{New: func() any { return new(execution) }}
+
+// accessList overwrites the names.
+func accessList(size int, names []uint64, inOrder bool) []byte {
+	for i, name := range names {
+		names[i] = mix(name, 0)
+	}
+	if !inOrder {
+		slices.Sort(names)
+	}
+	names = names[:min(len(names), 1<<indexBits-1)]
+
+	e := executions.Get().(*execution)
+	defer executions.Put(e)
+	*e = execution{
+		accesses: e.accesses[:0], spare: e.spare, outcomes: append(e.outcomes[:0], 0),
 		pools: make([]uint64, 1+size/bytesPerPool), popular: uint64(1 + size/bytesPerPopular), //nolint:gosec // not negative
 	}
-	for _, transaction := range order {
-		e.run(transaction, float64(size)/float64(len(order)))
+	for _, transaction := range names {
+		e.run(dice(transaction), float64(size)/float64(len(names)))
 	}
-	slices.Sort(e.accesses)
-	e.accesses = slices.Compact(e.accesses)
-	return e.encode(make([]byte, 0, size+size/8))
+	e.sort()
+	return e.encode(make(rlpWriter, 0, size+size/8))
 }
 
 // The rates in this file follow the lists of 81 mainnet blocks (journal/access-lists.md). A call
@@ -40,7 +48,6 @@ func AccessList(size int, transactions iter.Seq[uint64]) []byte {
 const (
 	senderBytes, callBytes        = 56, 280
 	bytesPerPopular, bytesPerPool = 1500, 4000
-	leastAccessBytes              = 25
 )
 
 // access packs an account, one of its fields, a slot and an index, so that numbers sort in the list's order.
@@ -59,7 +66,7 @@ func (a access) account() uint64 { return a.place() >> (slotBits + fieldBits) }
 
 // execution gathers what a block's transactions do.
 type execution struct {
-	accesses []access
+	accesses, spare []access
 	// outcomes has a number for each index, from which the values that it writes follow.
 	outcomes []uint64
 	// pools has the state of each slot that many transactions trade in.
@@ -123,38 +130,59 @@ func (e *execution) run(d dice, bytes float64) {
 	e.outcomes = append(e.outcomes, outcome)
 }
 
-func (e *execution) encode(into []byte) []byte {
-	w := rlp.NewEncoderBuffer(nil)
-	defer w.Flush() // gives its memory back
+// sort is by radix, which is several times as fast here. Accesses are made in the order of their indices, so those bits need no pass.
+func (e *execution) sort() {
+	const digitBits = 12
+	from, to := e.accesses, slices.Grow(e.spare[:0], len(e.accesses))[:len(e.accesses)]
+	for shift := indexBits; shift < 64; shift += digitBits {
+		var next [1 << digitBits]int32
+		for _, a := range from {
+			next[a>>shift%(1<<digitBits)]++
+		}
+		var total int32
+		for digit, count := range next {
+			next[digit], total = total, total+count
+		}
+		for _, a := range from {
+			place := &next[a>>shift%(1<<digitBits)]
+			to[*place] = a
+			*place++
+		}
+		from, to = to, from
+	}
+	e.accesses, e.spare = slices.Compact(from), to
+}
+
+func (e *execution) encode(w rlpWriter) []byte {
 	var scratch [32]byte
 	rest := e.accesses
-	writeSlot := func() { w.WriteBytes(slotKey(&scratch, rest[0])) }
+	writeSlot := func() { w.bytes(slotKey(&scratch, rest[0])) }
 	// writeChanges takes the accesses to one place.
 	writeChanges := func(valueBytes int) {
 		place := rest[0].place()
 		for value := place; len(rest) > 0 && rest[0].place() == place; rest = rest[1:] {
 			value = mix(value, e.outcomes[rest[0].index()])
-			change := w.List()
-			w.WriteUint64(rest[0].index())
-			w.WriteBytes(noise(&scratch, 0x80, value)[:valueBytes])
-			w.ListEnd(change)
+			change := w.open()
+			w.index(rest[0].index())
+			w.bytes(noise(&scratch, 0x80, value)[:valueBytes])
+			w.close(change)
 		}
 	}
-	list := w.List()
+	list := w.open()
 	for len(rest) > 0 {
-		account, entry := rest[0].account(), w.List()
-		w.WriteBytes(noise(&scratch, 0, account, byte(account>>16), byte(account>>8), byte(account))[:20])
+		account, entry := rest[0].account(), w.open()
+		w.bytes(noise(&scratch, 0, account, byte(account>>16), byte(account>>8), byte(account))[:20])
 		for field := uint64(storageChanges); field <= codeChanges; field++ {
-			items := w.List()
+			items := w.open()
 			for len(rest) > 0 && rest[0].account() == account && rest[0].field() == field {
 				switch field {
 				case storageChanges:
-					slot := w.List()
+					slot := w.open()
 					writeSlot()
-					changes := w.List()
+					changes := w.open()
 					writeChanges(12)
-					w.ListEnd(changes)
-					w.ListEnd(slot)
+					w.close(changes)
+					w.close(slot)
 				case storageReads:
 					writeSlot()
 					rest = rest[1:]
@@ -164,15 +192,15 @@ func (e *execution) encode(into []byte) []byte {
 					writeChanges(1)
 				}
 			}
-			w.ListEnd(items)
+			w.close(items)
 		}
 		for len(rest) > 0 && rest[0].account() == account {
 			rest = rest[1:]
 		}
-		w.ListEnd(entry)
+		w.close(entry)
 	}
-	w.ListEnd(list)
-	return w.AppendToBytes(into)
+	w.close(list)
+	return w
 }
 
 // slotKey keeps the slots' order. A third are small numbers, and the rest look like hashes.

@@ -1,6 +1,7 @@
 package ethtest_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
@@ -54,12 +55,21 @@ func TestANewTransactionShiftsTheIndicesOfOthers(t *testing.T) {
 }
 
 func BenchmarkAccessList(b *testing.B) {
-	for _, size := range []int{30_000, 500_000} {
+	for _, size := range []int{30_000, 900_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			transactions := slices.Values(names(0, 250))
+			transactions := slices.Values(names(0, size/450))
 			for b.Loop() {
 				ethtest.AccessList(size, transactions)
 			}
 		})
 	}
+}
+
+// Figures from different releases compare only while the workload's bytes stay the same.
+func TestAccessListsKeepTheirBytes(t *testing.T) {
+	all := sha256.New()
+	for _, size := range []int{0, 3000, 30_000, 900_000} {
+		all.Write(ethtest.AccessList(size, slices.Values(names(size, 1+size/450))))
+	}
+	require.Equal(t, "d8e0736413dfadde", fmt.Sprintf("%x", all.Sum(nil)[:8]))
 }

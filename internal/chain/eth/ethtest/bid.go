@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/capella"
@@ -44,6 +45,8 @@ type Bid struct {
 	AccessListBytes int
 	// Executed names the transactions that the access list follows from. If it is nil, the payment does everything.
 	Executed iter.Seq[uint64]
+	// InOrder has them run in that order, and not in one of their own.
+	InOrder bool
 }
 
 // NewBid returns a bid that pays the address of the proposer's Registration.
@@ -57,11 +60,10 @@ type Signed struct {
 	Trace          eth.SignedTrace
 	Frame, Payment payload.Piece
 	// accessList makes the list again. It is nil before Gloas.
-	accessList func() []byte
+	accessList func() submission.Rope
 }
 
-// Sign builds and signs the block whose body has the given digest. Nearly all
-// of its cost is two signatures, on the payment and on the trace.
+// Sign builds and signs the block whose body has the given digest.
 func (b Bid) Sign(digest Digest) Signed {
 	a := b.Attributes
 	frame := eth.Frame{Fork: must(b.Network.ForkAt(a.Slot)), SlotNumber: uint64(a.Slot), Execution: b.execution(digest), Requests: b.Requests}
@@ -71,13 +73,13 @@ func (b Bid) Sign(digest Digest) Signed {
 	if b.Payment.Data == nil {
 		b.Payment = Payment(cmp.Or(b.Wallet, b.FeeRecipient), b.Value, func(tx *types.DynamicFeeTx) { tx.Nonce = uint64(a.Slot) })
 	}
-	var list func() []byte
+	var list func() submission.Rope
 	var listHash auction.Hash
 	if frame.Fork >= eth.Gloas {
-		list = func() []byte { return b.accessList(digest.transactions + 1) }
-		listHash = auction.Hash(crypto.Keccak256Hash(list()))
+		list = func() submission.Rope { return b.accessList(digest.Transactions + 1) }
+		listHash = auction.Hash(crypto.Keccak256Hash(list()...))
 	}
-	blockHash := frame.BlockHash(digest.transactionsTrie(b.Payment), a.ParentRoot, listHash)
+	blockHash := frame.BlockHash(digest.Root(b.Payment), a.ParentRoot, listHash)
 	frame.Execution.BlockHash = phase0.Hash32(blockHash)
 	frame.Trace = b.Trace(frame.Execution)
 	return Signed{Trace: frame.Trace, Frame: payload.NewPiece(must(frame.SSZ())), Payment: b.Payment, accessList: list}
@@ -103,13 +105,13 @@ func (b Bid) Trace(block *deneb.ExecutionPayload) eth.SignedTrace {
 	}.Signed(b.Network, b.Builder)
 }
 
-func (b Bid) accessList(paymentIndex int) []byte {
-	list := AccessList(b.AccessListBytes, func(yield func(uint64) bool) {
-		if yield(binary.BigEndian.Uint64(b.Payment.Name[:])) && b.Executed != nil {
-			b.Executed(yield)
-		}
-	})
-	return withCredit(list, cmp.Or(b.Wallet, b.FeeRecipient), paymentIndex, b.Value)
+func (b Bid) accessList(paymentIndex int) submission.Rope {
+	var names []uint64
+	if b.Executed != nil {
+		names = slices.AppendSeq(make([]uint64, 0, paymentIndex), b.Executed)
+	}
+	names = append(names, binary.BigEndian.Uint64(b.Payment.Name[:]))
+	return withCredit(accessList(b.AccessListBytes, names, b.InOrder), cmp.Or(b.Wallet, b.FeeRecipient), paymentIndex, b.Value)
 }
 
 // Withdrawals returns those of the bid's attributes, as a block has them.
@@ -140,7 +142,7 @@ func (b Bid) execution(digest Digest) *deneb.ExecutionPayload {
 		ExtraData:     []byte(cmp.Or(b.ExtraData, "ethtest")),
 		BaseFeePerGas: uint256.NewInt(BaseFee),
 		Withdrawals:   b.Withdrawals(),
-		BlobGasUsed:   uint64(digest.blobs) * params.BlobTxBlobGasPerBlob,
+		BlobGasUsed:   uint64(digest.Blobs) * params.BlobTxBlobGasPerBlob,
 	}
 }
 
@@ -150,7 +152,7 @@ func (s Signed) Payload(body Body) payload.Payload {
 	pieces := make(payload.Payload, 0, 3+len(body.Transactions)+2*len(body.Blobs))
 	pieces = append(pieces, s.Frame)
 	if s.accessList != nil {
-		for _, run := range must(submission.CutAccessList(s.accessList())) {
+		for _, run := range must(submission.CutAccessList(s.accessList().Bytes())) {
 			pieces = append(pieces, payload.NewPiece(run))
 		}
 	}

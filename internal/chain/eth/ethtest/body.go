@@ -1,13 +1,16 @@
 package ethtest
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/trie"
 	"github.com/holiman/uint256"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -72,3 +75,23 @@ func (b Body) allTransactions() []payload.Piece {
 	}
 	return all
 }
+
+// Digest is all that signing needs to know of a Body.
+type Digest struct {
+	Transactions, Blobs int
+	// Root returns that of the transactions' trie, once the payment has ended them.
+	Root func(payment payload.Piece) auction.Hash
+}
+
+// Digest has go-ethereum hash every transaction. They need no names.
+func (b Body) Digest() Digest {
+	all := slices.Clip(b.allTransactions())
+	return Digest{len(all), len(b.Blobs), func(payment payload.Piece) auction.Hash {
+		return auction.Hash(types.DeriveSha(derivable(append(all, payment)), trie.NewStackTrie(nil)))
+	}}
+}
+
+type derivable []payload.Piece
+
+func (d derivable) Len() int                              { return len(d) }
+func (d derivable) EncodeIndex(i int, into *bytes.Buffer) { into.Write(d[i].Data) }

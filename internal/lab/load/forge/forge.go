@@ -1,7 +1,7 @@
 // Package forge turns scheduled bids into valid, signed submissions.
 //
-// A slot's payloads would fill gigabytes, so none is kept. Drafts hashes what
-// each bid changes for its digest, Sign needs only that digest, and the bytes are
+// A slot's payloads would fill gigabytes, so none is kept. Drafts hashes each
+// transaction once, Sign needs only those hashes, and the bytes are
 // made again from their seeds if a relay asks for them.
 package forge
 
@@ -31,10 +31,8 @@ type Slot struct {
 type Order struct {
 	// Serial is the bid's place in the slot's schedule. It keeps block hashes distinct.
 	Serial int
-	// Builder's successive bids have most of their contents in common.
-	Builder int
-	Txs     []traffic.Tx
-	Blobs   []int
+	Txs    []traffic.Tx
+	Blobs  []int
 }
 
 // stock is what all of a slot's bids draw on.
@@ -42,13 +40,14 @@ type stock struct {
 	fork         eth.Fork
 	transactions *mint
 	blobs        map[int]*ethtest.Blob
+	// leaves has the transactions' eth.TrieLeaves, by ID.
+	leaves []auction.Hash
 }
 
 // Draft is a block's body, before it has a parent or a value.
 type Draft struct {
-	order  Order
-	stock  *stock
-	digest ethtest.Digest
+	order Order
+	stock *stock
 }
 
 // Drafts returns a draft for each order.
@@ -75,43 +74,7 @@ func Drafts(ctx context.Context, crew Crew, slot Slot, orders []Order) ([]*Draft
 	if err != nil {
 		return nil, err
 	}
-
-	byBuilder := slices.SortedStableFunc(slices.Values(drafts), func(a, b *Draft) int { return a.order.Builder - b.order.Builder })
-	series := slices.Collect(slices.Chunk(byBuilder, seriesLength))
-	err = crew.Each(ctx, len(series), func(i int) error {
-		var h hasher
-		for _, draft := range series[i] {
-			crew.pause()
-			draft.digest = h.digest(s, draft.order)
-		}
-		return nil
-	})
-	return drafts, err
-}
-
-// seriesLength is how many bids one worker hashes in a row. The first costs as much as ten of the rest.
-const seriesLength = 100
-
-// hasher digests a series of orders, each at the cost of its differences from the last.
-type hasher struct {
-	digester *ethtest.Digester
-	last     Order
-}
-
-func (h *hasher) digest(s *stock, next Order) ethtest.Digest {
-	if len(next.Txs) != len(h.last.Txs) || len(next.Blobs) != len(h.last.Blobs) {
-		*h = hasher{digester: ethtest.NewDigester(len(next.Txs) + len(next.Blobs))}
-	}
-	for i, tx := range next.Txs {
-		if h.last.Txs == nil || tx != h.last.Txs[i] {
-			h.digester.Set(i, s.transactions.write(make([]byte, tx.Size), tx.ID))
-		}
-	}
-	for i, blob := range next.Blobs {
-		h.digester.Set(len(next.Txs)+i, s.blobs[blob].Transaction.Data)
-	}
-	h.last = next
-	return h.digester.Digest(len(next.Blobs))
+	return drafts, s.hashTransactions(ctx, crew, orders)
 }
 
 // body makes the body again. Its transactions have no names.
@@ -136,7 +99,7 @@ func (d *Draft) Sign(intent ethtest.Bid) *Bid {
 			}
 		}
 	}
-	return &Bid{Signed: intent.Sign(d.digest), draft: d}
+	return &Bid{Signed: intent.Sign(d.digest()), draft: d}
 }
 
 // Bid is a signed bid that can make its payload.

@@ -118,21 +118,30 @@ func BenchmarkBid(b *testing.B) {
 	}
 }
 
-// BenchmarkDrafts times the hashing of a slot's bids, on one core.
+// BenchmarkDrafts times the hashing and signing of a slot's bids, on one core.
 func BenchmarkDrafts(b *testing.B) {
 	for name, change := range map[string]func(*traffic.Settings){
 		"shared":            func(*traffic.Settings) {},
 		"unique":            func(s *traffic.Settings) { s.Payloads = traffic.Unique },
 		"2000 transactions": func(s *traffic.Settings) { s.SharedBytes, s.BigShare = 2_000_000, 1 },
+		"full Gloas blocks": func(s *traffic.Settings) {
+			s.SharedBytes, s.SharedTxBytes, s.AccessListBytes, s.Builders = 1_000_000, 500, 900_000, 60
+		},
 	} {
 		settings := traffic.Kestrel()
-		settings.BurstRate = 2000
+		settings.BurstRate, settings.Blobs = 2000, 0
 		change(&settings)
+		gloas := ethtest.Network(eth.Gloas, network.GenesisTime, network.SlotDuration)
+		intent := ethtest.NewBid(gloas, ethtest.Attributes(gloas, 1, auction.Hash{1}, 3), ethtest.Builder(0), auction.Wei(5))
+		intent.AccessListBytes = settings.AccessListBytes
 		orders := ordersOf(b, settings)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, err := Drafts(b.Context(), Crew{Size: 1}, Slot{Fork: eth.Fulu}, orders)
+				drafts, err := Drafts(b.Context(), Crew{Size: 1}, Slot{Fork: eth.Gloas}, orders)
 				require.NoError(b, err)
+				for _, draft := range drafts {
+					draft.Sign(intent)
+				}
 			}
 			b.ReportMetric(b.Elapsed().Seconds()*1000/float64(b.N*len(orders)), "ms/bid")
 		})
@@ -144,18 +153,20 @@ func ordersOf(t testing.TB, settings traffic.Settings) (orders []Order) {
 	source, err := traffic.NewSource(settings, make([]traffic.Relay, 1), 1, 1)
 	require.NoError(t, err)
 	for serial, bid := range source.Bids(1) {
-		orders = append(orders, Order{Serial: serial, Builder: bid.Builder, Txs: bid.Txs, Blobs: bid.Blobs})
+		orders = append(orders, Order{Serial: serial, Txs: bid.Txs, Blobs: bid.Blobs})
 	}
 	return orders
 }
 
-func TestHashingTheChangesGivesTheDigestOfTheWhole(t *testing.T) {
+func TestRememberedLeavesGiveTheRootThatGoEthereumDoes(t *testing.T) {
 	settings := traffic.Kestrel()
 	settings.Builders, settings.BurstRate, settings.Steady, settings.SharedBytes, settings.Blobs, settings.BlobPool = 4, 300, 0, 150_000, 2, 4
 	drafts, err := Drafts(t.Context(), Crew{}, Slot{Fork: eth.Fulu}, ordersOf(t, settings))
 	require.NoError(t, err)
-	require.Greater(t, len(drafts), seriesLength)
+	require.Greater(t, len(drafts), 100)
+	payment := ethtest.Payment(eth.Address{1}, auction.Wei(1))
 	for _, draft := range drafts {
-		require.Equal(t, draft.body().Digest(), draft.digest)
+		want, got := draft.body().Digest(), draft.digest()
+		require.Equal(t, []any{want.Transactions, want.Blobs, want.Root(payment)}, []any{got.Transactions, got.Blobs, got.Root(payment)})
 	}
 }

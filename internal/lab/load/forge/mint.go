@@ -4,8 +4,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"math/bits"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -49,7 +49,6 @@ const (
 	// fieldsSize leaves out the call data.
 	fieldsSize = len(beforeRecipient) + recipientSize + 1 + signatureSize
 
-	rlpString, rlpList = 0x80, 0xc0
 	// roomForLengths holds the type byte and two RLP lengths.
 	roomForLengths = 1 + 4 + 4
 )
@@ -66,24 +65,10 @@ func (m *mint) write(buffer []byte, id uint32) []byte {
 
 	callData := len(buffer) - fieldsSize - roomForLengths
 	var scratch [4]byte
-	callDataLength := appendLength(scratch[:0], rlpString, callData)
-	tx := appendLength(append(buffer[:0], dynamicFeeType), rlpList, fieldsSize+len(callDataLength)+callData)
+	callDataLength := ethtest.AppendLength(scratch[:0], ethtest.RLPString, callData)
+	tx := ethtest.AppendLength(append(buffer[:0], dynamicFeeType), ethtest.RLPList, fieldsSize+len(callDataLength)+callData)
 	tx = keepNoise(append(tx, beforeRecipient...), recipientSize)
 	tx = keepNoise(append(append(tx, zeroValue), callDataLength...), callData)
 	tx = keepNoise(append(tx, beforeR...), scalarRest)
 	return keepNoise(append(tx, beforeS...), scalarRest)
-}
-
-// appendLength writes the RLP prefix of a string or a list.
-func appendLength(dst []byte, kind byte, length int) []byte {
-	const longestShortForm = 55
-	if length <= longestShortForm {
-		return append(dst, kind+byte(length))
-	}
-	width := (bits.Len(uint(length)) + 7) / 8
-	dst = append(dst, kind+longestShortForm+byte(width))
-	for i := width - 1; i >= 0; i-- {
-		dst = append(dst, byte(length>>(8*i)))
-	}
-	return dst
 }

@@ -21,7 +21,7 @@ type Seen struct{ txs, blobs []bool }
 // Add puts a bid's payload in the set, and returns the part that was new.
 func (s *Seen) Add(bid *Bid) (added Size) {
 	for _, tx := range bid.Txs {
-		if mark(&s.txs, int(tx.ID)) {
+		if s.AddTx(tx) {
 			added.TxBytes += int(tx.Size)
 		}
 	}
@@ -32,6 +32,9 @@ func (s *Seen) Add(bid *Bid) (added Size) {
 	}
 	return added
 }
+
+// AddTx puts one transaction in the set, and reports whether it was new.
+func (s *Seen) AddTx(tx Tx) bool { return mark(&s.txs, int(tx.ID)) }
 
 func mark(set *[]bool, id int) (wasNew bool) {
 	if missing := id + 1 - len(*set); missing > 0 {
