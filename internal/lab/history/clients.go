@@ -105,6 +105,8 @@ type Bid struct {
 	Bytes    int `json:"bytes,omitempty"`
 	NewBytes int `json:"new_bytes,omitempty"`
 	NewBlobs int `json:"new_blobs,omitempty"`
+	// ListBytes is about the size of its access list, which those leave out. Optional.
+	ListBytes int `json:"list_bytes,omitempty"`
 	// Withheld marks a bid whose whole payload never left the builder, so that
 	// this submission cannot have been stored.
 	Withheld bool `json:"withheld,omitempty"`

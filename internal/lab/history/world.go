@@ -68,7 +68,15 @@ const (
 	Headline Workload = "headline"
 	Worst    Workload = "worst"
 	Mixed    Workload = "mixed"
+
+	Osprey         Workload = "osprey"
+	OspreyFull     Workload = "osprey-full"
+	OspreyPool     Workload = "osprey-pool"
+	OspreyFullPool Workload = "osprey-full-pool"
 )
+
+// Workloads lists them all.
+var Workloads = []Workload{Headline, Worst, Mixed, Osprey, OspreyFull, OspreyPool, OspreyFullPool}
 
 // Hardware is what the relays ran on. A bandwidth of zero has no limit.
 type Hardware struct {

@@ -69,7 +69,7 @@ func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew
 		b.offers = append(b.offers, &offer{Bid: bid, serial: serial, size: bid.Size(), form: form})
 		orders = append(orders, forge.Order{Serial: serial, Txs: bid.Txs, Blobs: bid.Blobs})
 	}
-	drafts, err := forge.Drafts(ctx, crew, forge.Slot{Seed: l.config.Seed, Number: slot, Fork: fork}, orders)
+	drafts, err := forge.Drafts(ctx, crew, forge.Slot{Seed: l.config.Seed, Number: slot, Fork: fork, InOrder: l.config.Traffic.Pool.Exists()}, orders)
 	for i, draft := range drafts {
 		b.offers[i].draft = draft
 	}

@@ -154,6 +154,9 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 		NewBytes:  o.novel.Bytes(),
 		NewBlobs:  o.novel.Blobs,
 	}
+	if b.chain.Network().InGloas(trace.Slot) {
+		record.ListBytes = b.config.Traffic.AccessListBytes
+	}
 	if o.form.Encoding != "" {
 		record.Client = o.form.Name
 	}

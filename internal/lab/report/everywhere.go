@@ -37,6 +37,8 @@ type Everywhere struct {
 type Bounded struct {
 	Latency
 	Roofline *Latency `json:"roofline,omitempty"`
+	// Queued is the roofline if the bids share each region's uploads.
+	Queued *Latency `json:"queued_roofline,omitempty"`
 }
 
 // spread is one best-so-far bid's way to every relay.
@@ -48,9 +50,9 @@ type spread struct {
 	final          bool
 
 	// path is its own best case, and earliest is when it or a better bid could
-	// have been everywhere. They are set if the run describes its hardware.
-	path     *roofline.Path
-	earliest history.Time
+	// have been everywhere. queued is that behind other uploads. They are set if the run describes its hardware.
+	path             *roofline.Path
+	earliest, queued history.Time
 }
 
 func (s spread) took() (time.Duration, bool) { return s.reached.Sub(s.bid.Began()), s.reached != never }
@@ -90,13 +92,14 @@ func spreads(x *evidence.Index) (all []spread, abandoned int) {
 	frames, relays, model := risingFrames(x.Tops), watched(x), roofline.New(&x.Run)
 	for _, a := range x.Auctions() {
 		ladder, earliest := contenders(x, a), never
-		for _, step := range slices.Backward(ladder) {
+		queued := queuedRoofline(x, model, a, ladder)
+		for i, step := range slices.Backward(ladder) {
 			s := follow(x, relays, frames, step.Bid)
 			s.final = step.Bid == ladder.Top()
 			if model != nil {
 				s.path = new(model.Path(step.Bid, entryRegions(x, a, step.Bid)...))
 				earliest = min(earliest, step.At.Add(s.path.Visible))
-				s.earliest = earliest
+				s.earliest, s.queued = earliest, queued[i]
 			}
 			if x.Chain.Disputed(a.Key.Parent, step.At, min(s.reached, step.At.Add(spreadWindow))) {
 				abandoned++
@@ -106,6 +109,17 @@ func spreads(x *evidence.Index) (all []spread, abandoned int) {
 		}
 	}
 	return all, abandoned
+}
+
+func queuedRoofline(x *evidence.Index, model *roofline.Model, a *evidence.Auction, ladder evidence.Ladder) []history.Time {
+	if model == nil {
+		return nil
+	}
+	var offers []roofline.Offer
+	for _, step := range ladder {
+		offers = append(offers, roofline.Offer{Bid: step.Bid, Entries: entryRegions(x, a, step.Bid)})
+	}
+	return model.Queued(offers)
 }
 
 // entryRegions lists the regions to which a bid was sent at the same moment.
@@ -173,16 +187,17 @@ func everywhere(x *evidence.Index, all []spread) Everywhere {
 }
 
 func summarise(run *history.Run, spreads []spread) Bounded {
-	var measured, least timings
+	var measured, least, queued timings
 	for _, s := range spreads {
 		measured.add(s.took())
 		if s.path != nil {
 			least.add(s.earliest.Sub(s.bid.Began()), true)
+			queued.add(s.queued.Sub(s.bid.Began()), true)
 		}
 	}
 	b := Bounded{Latency: measured.summary(run)}
 	if len(least.finished) > 0 {
-		b.Roofline = new(least.summary(run))
+		b.Roofline, b.Queued = new(least.summary(run)), new(queued.summary(run))
 	}
 	return b
 }

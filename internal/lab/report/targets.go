@@ -71,14 +71,24 @@ func (r *Report) targets(x *evidence.Index) []Target {
 // manyRelays is the size from which a network is allowed a little more.
 const manyRelays = 1000
 
-// everywhereLimit is in ms.
+// everywhereLimits are in ms. A workload's faults may add so much, or take it up to faultyLimit if that is zero.
+var everywhereLimits = map[history.Workload]struct{ oneMachine, apart, faults float64 }{
+	history.Headline: {170, 200, 0}, history.Worst: {320, 320, 0}, history.Mixed: {220, 240, 0},
+	history.Osprey: {220, 290, 60}, history.OspreyFull: {280, 450, 60}, history.OspreyPool: {180, 220, 60}, history.OspreyFullPool: {210, 300, 60},
+}
+
+const faultyLimit = 300
+
 func everywhereLimit(run *history.Run, faulty bool) float64 {
-	limit := map[history.Workload]float64{history.Headline: 200, history.Worst: 320, history.Mixed: 240}[run.Targets]
-	if h := run.Hardware; run.Targets == history.Headline && h != nil && h.OneMachine && h.InterfaceMbit == 0 {
-		limit = 170
+	limits := everywhereLimits[run.Targets]
+	limit := limits.apart
+	if h := run.Hardware; h != nil && h.OneMachine && (run.Targets != history.Headline || h.InterfaceMbit == 0) {
+		limit = limits.oneMachine
 	}
-	if faulty {
-		limit = max(limit, 300)
+	if faulty && limits.faults == 0 {
+		limit = max(limit, faultyLimit)
+	} else if faulty {
+		limit += limits.faults
 	}
 	if simulated(run) {
 		limit += 45

@@ -86,6 +86,9 @@ func (r *Report) writeLatencies(text *strings.Builder) {
 	row("  final winners", e.FinalWinners)
 	rows("  from ", e.ByEntryRegion)
 	rows("  sent as ", e.ByClient)
+	if e.Queued != nil {
+		row("  roofline with a queue", Bounded{Latency: *e.Queued})
+	}
 	row("Bid answered", Bounded{Latency: r.BidAnswer})
 	row("  acknowledged", Bounded{Latency: r.BidAcknowledged})
 	row("getHeader in the burst", Bounded{Latency: r.GetHeader})

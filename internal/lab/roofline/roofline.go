@@ -17,6 +17,8 @@ const (
 	signatureCheck = 850 * time.Microsecond
 	// hashPerByte covers decoding a transaction and hashing it twice.
 	hashPerByte = 6 * time.Nanosecond
+	// keccakPerMB is for an access list, whose one hash cannot be shared between cores.
+	keccakPerMB = 2500 * time.Microsecond
 	blobProofs  = 14 * time.Millisecond
 	syncLatency = time.Millisecond
 	syncPerByte = time.Nanosecond
@@ -60,7 +62,7 @@ func New(run *history.Run) *Model {
 func (m *Model) Path(bid *history.Bid, entries ...string) Path {
 	sent := bid.NewBytes
 	if bid.WholeBody {
-		sent = traffic.Encoding(bid.Client).WireBytes(bid.Bytes)
+		sent = traffic.Encoding(bid.Client).WireBytes(bid.Bytes + bid.ListBytes)
 	}
 	p := Path{Received: transfer(sent, m.hardware.InterfaceMbit)}
 	p.Valid = max(p.Received+m.hardware.SimulatorDelay, m.checks(bid, entries[0]))
@@ -86,7 +88,7 @@ func (m *Model) Path(bid *history.Bid, entries ...string) Path {
 func (m *Model) checks(bid *history.Bid, entry string) time.Duration {
 	cores := time.Duration(max(m.hardware.Cores, 1))
 	transactions := max(bid.NewBytes-traffic.Size{Blobs: bid.NewBlobs}.Bytes(), 0)
-	own := max(signatureCheck, time.Duration(transactions)*hashPerByte/cores)
+	own := max(signatureCheck, time.Duration(transactions)*hashPerByte/cores, time.Duration(bid.ListBytes)*keccakPerMB/1e6)
 	return max(own, time.Duration(bid.NewBlobs)*blobProofs/(cores*time.Duration(max(m.voters[entry], 1))))
 }
 

@@ -43,3 +43,18 @@ func TestChecksRunBesideTheCopy(t *testing.T) {
 	require.InDelta(t, 100+90, ms(model.Path(new(history.Bid), "tokyo").Visible), 0)
 	require.InDelta(t, 21, ms(kestrel(t).Path(&history.Bid{NewBlobs: 21}, "tokyo").Valid), 0)
 }
+
+func TestABidWaitsForItsRegionsUploadAndIsOvertakenThere(t *testing.T) {
+	var offers []roofline.Offer
+	start := history.Time(1e9)
+	for due := range time.Duration(3) {
+		bid := &history.Bid{Call: history.Call{Due: start.Add(due * time.Millisecond)}, Bytes: 500_000, NewBytes: 125_000, ListBytes: 875_000}
+		offers = append(offers, roofline.Offer{Bid: bid, Entries: []string{"tokyo"}})
+	}
+	var everywhere []float64
+	for _, at := range kestrel(t, "network.interface_mbit=1000").Queued(offers) {
+		everywhere = append(everywhere, ms(at.Sub(start)))
+	}
+	// The second is skipped, so the third brings its transactions too.
+	require.Equal(t, []float64{8 + 150 + 2, 8 + 9 + 150 + 2.125, 8 + 9 + 150 + 2.125}, everywhere)
+}

@@ -177,7 +177,7 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 	files.Require(s.Relay.BulkMbit > 0, "relay.bulk_mbit", "must be at least 1")
 	files.Require(s.Relay.SimulatorDelay.Duration >= 0, "relay.simulator_delay", "must not be negative")
 	files.Require(s.Relay.ReplaceAfter == nil || s.Relay.ReplaceAfter.Duration >= config.MinReplaceAfter, "relay.replace_after", "must be at least %v", config.MinReplaceAfter)
-	targets := []history.Workload{history.Headline, history.Worst, history.Mixed, ""}
+	targets := append(slices.Clip(history.Workloads), "")
 	files.Require(slices.Contains(targets, s.Targets), "targets", "must be one of %q", targets)
 	s.Network.validate(files)
 	if err := files.Err(); err != nil {

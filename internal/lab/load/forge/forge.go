@@ -25,6 +25,8 @@ type Slot struct {
 	Seed   uint64
 	Number auction.Slot
 	Fork   eth.Fork
+	// InOrder has the access list follow the order of a bid's transactions, which a pool makes worth following.
+	InOrder bool
 }
 
 // Order is what one bid carries.
@@ -38,6 +40,7 @@ type Order struct {
 // stock is what all of a slot's bids draw on.
 type stock struct {
 	fork         eth.Fork
+	inOrder      bool
 	transactions *mint
 	blobs        map[int]*ethtest.Blob
 	// leaves has the transactions' eth.TrieLeaves, by ID.
@@ -54,6 +57,7 @@ type Draft struct {
 func Drafts(ctx context.Context, crew Crew, slot Slot, orders []Order) ([]*Draft, error) {
 	s := &stock{
 		fork:         slot.Fork,
+		inOrder:      slot.InOrder,
 		transactions: newMint(ethtest.Hash(fmt.Sprint("transactions of slot ", slot.Number), slot.Seed)),
 		blobs:        map[int]*ethtest.Blob{},
 	}
@@ -89,9 +93,9 @@ func (d *Draft) body() ethtest.Body {
 // Blob returns the piece of the blob with the given number in the slot's pool. The draft must carry it.
 func (d *Draft) Blob(number int) payload.Piece { return d.stock.blobs[number].Piece }
 
-// Sign makes the draft a bid. It sets the intent's Nonce and Executed.
+// Sign makes the draft a bid. It sets the intent's Nonce, Executed and InOrder.
 func (d *Draft) Sign(intent ethtest.Bid) *Bid {
-	intent.Nonce = uint64(d.order.Serial)
+	intent.Nonce, intent.InOrder = uint64(d.order.Serial), d.stock.inOrder
 	intent.Executed = func(yield func(uint64) bool) {
 		for _, tx := range d.order.Txs {
 			if !yield(uint64(intent.Attributes.Slot)<<32 | uint64(tx.ID)) {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// mempool fills one slot's blocks. Builders may share blobs, but never transactions.
+// mempool fills one slot's blocks. Builders may share blobs, and transactions only through a Pool.
 type mempool struct {
 	settings *Settings
 	rng      *rand.Rand
@@ -18,6 +18,8 @@ type mempool struct {
 	blocks    map[int]*block
 	// privatePools counts the pools of blobs, besides the shared one, that are in use.
 	privatePools int
+	// public is the part of the Pool that all builders know.
+	public *flow
 }
 
 // block is a builder's latest. Its slices are shared with a bid, so they are
@@ -28,6 +30,9 @@ type block struct {
 	blobsSeen int
 	// pool is the number of the first blob in its builder's pool.
 	pool int
+	// private is its builder's own part of the Pool, and has is the set of txs if there is one.
+	private *flow
+	has     map[Tx]bool
 }
 
 func newMempool(s *Settings, rng *rand.Rand, start, end time.Duration) *mempool {
@@ -44,7 +49,13 @@ func (m *mempool) next(builder int, due time.Duration) (txs []Tx, blobs []int) {
 	if b == nil {
 		b = m.newBlock(s.Blobs, s.PrivateBlobs)
 		m.blocks[builder] = b
-	} else {
+	}
+	switch {
+	case s.Pool.Exists():
+		b.txs = m.fromPool(b, due)
+	case b.txs == nil:
+		b.txs = m.freshTxs(s.SharedBytes, s.SharedTxBytes)
+	default:
 		b.txs = m.churn(b.txs)
 	}
 	m.takeNewBlobs(b, due)
@@ -57,13 +68,12 @@ func (m *mempool) unseen() (txs []Tx, blobs []int) {
 	if s.Payloads == Unique {
 		return m.freshTxs(s.UniqueBytes, s.UniqueTxBytes), nil
 	}
-	b := m.newBlock(cmp.Or(s.LateWinnerBlobs, s.Blobs), true)
-	return b.txs, b.blobs
+	return m.freshTxs(s.SharedBytes, s.SharedTxBytes), m.newBlock(cmp.Or(s.LateWinnerBlobs, s.Blobs), true).blobs
 }
 
 func (m *mempool) newBlock(blobs int, privateBlobs bool) *block {
 	s := m.settings
-	b := &block{txs: m.freshTxs(s.SharedBytes, s.SharedTxBytes), blobs: make([]int, blobs)}
+	b := &block{blobs: make([]int, blobs)}
 	if privateBlobs {
 		m.privatePools++
 		b.pool = m.privatePools * s.BlobPool
@@ -74,12 +84,11 @@ func (m *mempool) newBlock(blobs int, privateBlobs bool) *block {
 	return b
 }
 
-// freshTxs returns new transactions that total the given bytes. As on mainnet,
-// most are small and a few are large.
+// freshTxs returns new transactions that total the given bytes.
 func (m *mempool) freshTxs(bytes, meanSize int) []Tx {
 	txs := make([]Tx, 0, bytes/meanSize+1)
 	for bytes > 0 {
-		size := MinTxBytes + int(m.rng.ExpFloat64()*float64(meanSize-MinTxBytes))
+		size := m.drawSize(meanSize)
 		if bytes-size < MinTxBytes {
 			size = bytes
 		}
@@ -89,6 +98,17 @@ func (m *mempool) freshTxs(bytes, meanSize int) []Tx {
 	return txs
 }
 
+// drawSize makes most transactions small and a few large, as on mainnet.
+func (m *mempool) drawSize(mean int) int {
+	return MinTxBytes + int(m.rng.ExpFloat64()*float64(mean-MinTxBytes))
+}
+
+// churned draws how many of a block's transactions its next bid replaces.
+func (m *mempool) churned(transactions int) int {
+	s := m.settings
+	return int(math.Ceil((s.ChurnMin + m.rng.Float64()*(s.ChurnMax-s.ChurnMin)) * float64(transactions)))
+}
+
 func (m *mempool) freshTx(size uint32) Tx {
 	m.lastTx++
 	return Tx{ID: m.lastTx, Size: size}
@@ -96,10 +116,8 @@ func (m *mempool) freshTx(size uint32) Tx {
 
 // churn replaces a few of a block's transactions with fresh ones of the same size.
 func (m *mempool) churn(old []Tx) []Tx {
-	s := m.settings
-	share := s.ChurnMin + m.rng.Float64()*(s.ChurnMax-s.ChurnMin)
 	txs := slices.Clone(old)
-	for left := int(math.Ceil(share * float64(len(txs)))); left > 0; {
+	for left := m.churned(len(txs)); left > 0; {
 		if i := m.rng.IntN(len(txs)); txs[i] == old[i] {
 			txs[i] = m.freshTx(txs[i].Size)
 			left--

@@ -139,6 +139,7 @@ type Settings struct {
 	Trace     string `toml:"trace"`
 	TraceText string `toml:"trace_text"`
 
+	Pool     Pool     `toml:"pool"`
 	Mixed    Mix      `toml:"mixed"`
 	Hostile  Hostile  `toml:"hostile"`
 	Proposer Proposer `toml:"proposer"`
@@ -201,6 +202,7 @@ func Kestrel() Settings {
 		Payloads: Shared, Blobs: 9, BlobPool: 24, BlobsAhead: true, SharedBytes: 250_000, ChurnMin: 0.02, ChurnMax: 0.10,
 		UniqueBytes: 1_500_000, AccessListBytes: 30_000, SharedTxBytes: 1000, UniqueTxBytes: 6000,
 		WholeBodyShare: 0.02, Encodings: []Encoding{SSZ},
+		Pool:     Pool{Rate: 300, PublicShare: 0.7, MovedShare: 0.02},
 		Mixed:    kestrelMix(),
 		Hostile:  Hostile{Bids: 5},
 		Proposer: Proposer{AskFrom: -250, AskTo: 100, HoldBlock: true, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25, ChainOnlyShare: 0.25},
@@ -263,6 +265,7 @@ func (s *Settings) Validate() error {
 		within("the number of encodings", len(s.Encodings), 1, 100),
 		within("whole_body_mbit", s.WholeBodyMbit, 0, 1_000_000),
 		s.Mixed.validate(s),
+		s.Pool.validate(),
 		s.Proposer.validateForms(),
 		s.validateForms(),
 		within("hostile.stall", s.Hostile.Stall, 0, 1000),
