@@ -17,9 +17,10 @@ import (
 const (
 	payloadBytes = 1_500_000
 	// sharedBytes is what is new in a payload that mostly repeats the last.
-	sharedBytes = 30_000
-	frameBytes  = 1000
-	blobBytes   = 137_264
+	sharedBytes  = 30_000
+	frameBytes   = 1000
+	blobBytes    = 137_264
+	listRunBytes = 16 << 10
 )
 
 var zeros = make([]byte, payloadBytes)
@@ -36,6 +37,7 @@ type bid struct {
 	// Transactions with one ID are the same piece. cut is the payload, once it has been needed.
 	transactions []traffic.Tx
 	blobs        []auction.Hash
+	listBytes    int
 	cut          payload.Payload
 	// flaw is what validation will find.
 	flaw *auction.Refusal
@@ -85,6 +87,9 @@ func (b *bid) transactionBytes() (bytes int) {
 func (b *bid) pieces() payload.Payload {
 	if b.cut == nil {
 		b.cut = payload.Payload{pieceOf('f', b.Key.Slot, int(numberOf(b.ID)), frameBytes)}
+		for left := b.listBytes; left > 0; left -= listRunBytes {
+			b.cut = append(b.cut, pieceOf('l', b.Key.Slot, int(numberOf(b.ID))<<16|len(b.cut), min(left, listRunBytes)))
+		}
 		for _, tx := range b.transactions {
 			b.cut = append(b.cut, pieceOf('t', b.Key.Slot, int(tx.ID), int(tx.Size)))
 		}

@@ -24,7 +24,9 @@ type Trial struct {
 	Simulation time.Duration
 	// Outages has each region in turn die in the middle of a burst. Its relays, and the bids that they alone had, are not measured.
 	Outages bool
-	Seed    uint64
+	// AccessLists gives each bid one, as from Gloas on.
+	AccessLists bool
+	Seed        uint64
 }
 
 // Figures describes a Trial.
@@ -135,6 +137,9 @@ func (m *meter) tallySent(sign int) {
 func (m *meter) bid(key auction.Key, planned traffic.Bid) {
 	b := m.newBid(key, planned.Value.Big().Uint64(), honestBuilders+hostileBuilders+planned.Builder)
 	b.wholeBody, b.transactions = planned.Encoding != "", planned.Txs
+	if m.trial.AccessLists {
+		b.listBytes = m.trial.Traffic.AccessListBytes
+	}
 	for _, blob := range planned.Blobs {
 		b.blobs = append(b.blobs, blobOf(key.Slot, blob).Name)
 	}

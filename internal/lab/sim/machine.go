@@ -8,17 +8,24 @@ import (
 type costs struct {
 	// hop is added to every message, whatever its size.
 	hop time.Duration
-	// packet is paid at each end, by one thread.
-	packet time.Duration
+	// packet is paid at each end, by one thread. nearPacket is for bulk inside a region, where the kernel joins packets.
+	packet, nearPacket time.Duration
 	// The rest are times of a core. megabyte is for checking new transactions.
 	signature, megabyte, blob time.Duration
-	sync                      time.Duration
+	// listMegabyte is for an access list's Keccak. A holder pays the others for what it receives, and name for each in a manifest.
+	listMegabyte, heldMegabyte, piece, name time.Duration
+	sync                                    time.Duration
 }
 
 // smallMachines were fitted to rented 2-core machines: see journal/costs.md.
 var smallMachines = costs{
-	hop: 1400 * time.Microsecond, packet: 36 * time.Microsecond,
+	hop: 1400 * time.Microsecond, packet: 44 * time.Microsecond, nearPacket: 22 * time.Microsecond,
 	signature: 1500 * time.Microsecond, megabyte: 14 * ms, blob: 22 * ms, sync: 4 * ms,
+	listMegabyte: 2500 * time.Microsecond, heldMegabyte: 900 * time.Microsecond, piece: 2 * time.Microsecond, name: 500 * time.Nanosecond,
+}
+
+func perMegabyte(cost time.Duration, bytes int) time.Duration {
+	return cost * time.Duration(bytes) / 1e6
 }
 
 const (
@@ -36,12 +43,18 @@ func (s *server) serve(now, work time.Duration) time.Duration {
 	return s.busyUntil - now
 }
 
-// machine has two cores, one of which its packets keep busy.
+// machine has two cores, one of which its network's tunnel keeps busy.
 type machine struct{ packets, checks server }
+
+// work returns how long it is until a check is done. Packets wait for it too.
+func (m *machine) work(now, cost time.Duration) time.Duration {
+	m.packets.serve(now, cost)
+	return m.checks.serve(now, cost)
+}
 
 // compute does something once the process has had a core for a time.
 func (p *process) compute(work time.Duration, then func()) {
-	p.world.after(p.machine.checks.serve(p.world.now, work), func() { p.run(then) })
+	p.world.after(p.machine.work(p.world.now, work), func() { p.run(then) })
 }
 
 // carry is transmit for a message of some size, which both ends pay for. They work on its packets at the same time.
@@ -50,11 +63,13 @@ func (w *world) carry(from, to *relay, what any, bytes int, bulk bool, arrive fu
 		w.transmit(from, to, what, transferTime(bytes), arrive)
 		return
 	}
-	packets := bytes/packetBytes + 1
+	packets, each := bytes/packetBytes+1, w.costs.packet
 	if bulk && from.Region != to.Region {
 		packets += packets/16 + 2 // parity
+	} else if bulk {
+		each = w.costs.nearPacket
 	}
-	work := time.Duration(packets) * w.costs.packet
+	work := time.Duration(packets) * each
 	wait := func(m *machine) time.Duration {
 		queued := m.packets.serve(w.now, work) - work
 		if bulk {

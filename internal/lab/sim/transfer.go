@@ -45,6 +45,9 @@ func (c *carrier) Transmit(to roster.RelayID, m *courier.Message) {
 	}
 	p.carryBulk(to, note, bytes, func(peer *process) {
 		peer.run(func() {
+			if m.Chunk != nil {
+				peer.machine.work(w.now, time.Duration(len(m.Chunk.Pieces))*w.costs.piece+perMegabyte(w.costs.heldMegabyte, m.Chunk.Pieces.Size()))
+			}
 			peer.carrier.Receive(peer.clocks().Mono, p.ID, m)
 			peer.carrier.setTimer()
 		})
@@ -68,7 +71,8 @@ func (c *carrier) setTimer() {
 
 func (c *carrier) Arrived(m *courier.Manifest, _ int) {
 	w := c.process.world
-	c.process.stepAfter(0, node.Received{From: m.Origin, Message: w.noteOf(m), Payload: &w.ledger.find(&m.Bid).Bid})
+	assembling := c.process.machine.work(w.now, time.Duration(len(m.Pieces))*w.costs.name)
+	c.process.stepAfter(assembling, node.Received{From: m.Origin, Message: w.noteOf(m), Payload: &w.ledger.find(&m.Bid).Bid})
 }
 
 func (c *carrier) Load(ref auction.Ref, _ transport.Urgency, then func(*courier.Courier)) {

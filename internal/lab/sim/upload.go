@@ -81,7 +81,7 @@ func (u *upload) receive(rest payload.Payload) {
 	for ; count < len(rest) && size < courier.ChunkBytes; count++ {
 		size += len(rest[count].Data)
 	}
-	takes := max(transferTime(size), u.machine.packets.serve(w.now, time.Duration(size/packetBytes)*w.costs.packet))
+	takes := max(transferTime(size), u.machine.packets.serve(w.now, time.Duration(size/packetBytes)*w.costs.nearPacket))
 	w.after(takes, func() {
 		u.run(func() {
 			u.work += transferTime(size)
@@ -130,7 +130,8 @@ func (u *upload) prove(piece payload.Piece, holders placement.Placement) (bytes 
 func (u *upload) check() {
 	w, b := u.world, u.bid
 	newBytes := u.carrier.Add(&b.Bid, b.pieces())
-	u.compute(w.costs.signature/2+w.costs.megabyte*time.Duration(min(newBytes, b.transactionBytes()))/1e6, func() {
+	newTransactions := min(max(newBytes-b.listBytes, 0), b.transactionBytes())
+	u.compute(w.costs.signature/2+perMegabyte(w.costs.megabyte, newTransactions)+perMegabyte(w.costs.listMegabyte, b.listBytes), func() {
 		valid := replication.Upload{Bid: &b.Bid, NewBytes: newBytes}
 		if b.flaw == corrupt {
 			u.end(valid)

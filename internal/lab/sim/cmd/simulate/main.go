@@ -118,6 +118,7 @@ func (c *kestrelCmd) Run() error {
 			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
 		}
 		trial := sim.Trial{Traffic: s.Traffic, RelaysPerRegion: relays / regions, Slots: max(c.Slots, 1), Loss: s.Network.Loss, Simulation: c.Simulation, Outages: c.Outages, Seed: c.Seed}
+		trial.AccessLists = s.Chain.HasGloas()
 		f, err := trial.Run()
 		if err != nil {
 			return err
