@@ -118,6 +118,11 @@ func (b *Body) Peek(size int) ([]byte, error) {
 		err := b.readAhead(size)
 		return b.ahead[:min(size, len(b.ahead))], err
 	}
+	if cost := b.packing.peekCost; cost > 0 {
+		if err := Pay(b.request, cost); err != nil {
+			return nil, err
+		}
+	}
 	// Given only a little input, an inflater does little work, and is never kept by a stalled sender.
 	const overhead = 512
 	for wanted := size + overhead; ; wanted *= 2 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -19,6 +20,8 @@ const maxZstdWindow = 8 << 20
 type packing struct {
 	// peekBytes is more than any compressor writes before a body's first bytes can be had.
 	peekBytes int
+	// peekCost is for the work that those bytes may take, however few were sent.
+	peekCost time.Duration
 	// memory is what an inflater may take on the sender's word alone.
 	memory    int
 	inflaters sync.Pool
@@ -32,7 +35,7 @@ type inflater interface {
 var packings = map[string]*packing{
 	"gzip": {peekBytes: 64 << 10, inflaters: sync.Pool{New: func() any { return new(gzip.Reader) }}},
 	// A block of up to 128 KiB yields nothing until all of it has come.
-	"zstd": {peekBytes: 132 << 10, memory: maxZstdWindow, inflaters: sync.Pool{New: newZstdInflater}},
+	"zstd": {peekBytes: 132 << 10, peekCost: 250 * time.Microsecond, memory: maxZstdWindow, inflaters: sync.Pool{New: newZstdInflater}},
 }
 
 func newZstdInflater() any {
