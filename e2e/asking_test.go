@@ -70,7 +70,7 @@ func TestABeatenBidFromAStreamIsDeliveredWithoutItsRelay(t *testing.T) {
 
 // A balance of just over 1 ETH allows the whole network one bid in each slot.
 func TestAGossipedBidIsDeliveredWithoutItsRelay(t *testing.T) {
-	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", "chain.stake_eth=0.00001")
+	n := startNetwork(t, "chain.fork=heze", "chain.slot_length=6s", "chain.stake_eth=0.00001")
 	time.Sleep(n.eth.SlotDuration) // a relay that has just started takes no turn
 	parent := n.nextAuction().Final()
 	a := parent.Attributes

@@ -1,16 +1,11 @@
 package load
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
-	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
@@ -42,12 +37,9 @@ func usable(form traffic.Asking, network *eth.Network, slot auction.Slot, moment
 	return form
 }
 
-// askAhead sends the first relay what the proposer's form sends before its moment. The channel gives the answer to a request that waits, or nil.
+// askAhead asks the first relay early, if the form is one that waits. The channel gives its answer, or nil.
 func (p *proposal) askAhead(ctx context.Context, form traffic.Asking, at time.Time) <-chan *headerReply {
 	answer, lead := make(chan *headerReply, 1), waitingOf(form).lead()
-	if form.Delegates() {
-		p.calls.Go(func() { p.delegatePreferences(ctx, at.Add(-warmAhead)) })
-	}
 	p.calls.Go(func() {
 		defer close(answer)
 		if lead == 0 || !wait.Until(ctx, at.Add(-lead)) {
@@ -64,34 +56,6 @@ func (p *proposal) ask(ctx context.Context, relay int, parent *eth.Attributes, f
 	h := p.client.getHeader(ctx, headerRequest{relay: p.config.Relays[relay], parent: parent, due: due, dated: true, json: p.json, form: form, kind: history.Proposer})
 	h.checkAndRecord(p.chain, p.config.Recorder)
 	return h
-}
-
-// delegatePreferences sends the cap that relays assume anyway. Only a refusal of its auth is recorded, as a bad answer.
-func (p *proposal) delegatePreferences(ctx context.Context, at time.Time) {
-	if !wait.Until(ctx, at) {
-		return
-	}
-	parent, paymentCap := p.chain.proposerOn(p.slot, at), eth.NoCap
-	if parent == nil {
-		return
-	} else if p.chain.staked() {
-		paymentCap = 0
-	}
-	body := ethtest.Encode(&builderapi.BuilderPreferencesRequest{
-		Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: uint64(paymentCap)},
-		Auth:        ethtest.DelegatedAuth(p.chain.Network(), p.slot, int(parent.ProposerIndex), ethtest.Host),
-	}, true)
-	record := history.Ask{Key: keyRecord(parent.Key()), Kind: history.Proposer}
-	exchange(ctx, p.client.http, request{
-		relay: p.config.Relays[p.relays[0]], path: "/eth/v1/builder/builder_preferences/" + parent.Proposer.String(), timeout: registerTimeout,
-		header: http.Header{"Content-Type": {mediaSSZ}, versionHeader: {eth.Gloas.String()}}, body: bytes.NewReader(body), // as Commit-Boost does in any fork
-	}, &record.Call, http.StatusAccepted)
-	switch auction.Code(record.Outcome) {
-	case "unauthorized", "wrong_request_auth", auction.UnknownFork, auction.Malformed:
-		reject(&record.Call, fmt.Errorf("a delegate's preferences were refused: %s", record.Detail))
-		p.config.Recorder.Record(&record)
-	default:
-	}
 }
 
 // gossiped returns the best bid that the proposer's own node has heard, or nil.

@@ -184,7 +184,7 @@ func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey
 		intent.FeeRecipient = recipient
 	}
 	switch intent.Common = o.form.Common; {
-	case !network.InGloas(slot) || !r.chain.staked():
+	case !r.config.onlyStake(r.chain, slot):
 	case intent.Common:
 		intent.Wallet = ethtest.CoopWallet
 	default:

@@ -20,7 +20,7 @@ type Chain interface {
 	Network() *eth.Network
 	// BuilderKey is the on-chain builder's.
 	BuilderKey() auction.PublicKey
-	// staked reports whether proposers in Gloas count only stake, so that builders pay the network's wallet.
+	// staked reports whether the network bids from its stake.
 	staked() bool
 	// foreseen reports whether slots are known before they happen.
 	foreseen() bool

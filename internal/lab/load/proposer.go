@@ -85,6 +85,7 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 	}
 	plan, network := p.plan(slot), p.chain.Network()
 	defer plan.calls.Wait()
+	plan.sendPreferences(ctx)
 	askAt := network.SlotStart(slot).Add(AskTime(p.config.Traffic, p.config.Seed, slot))
 	var other *headerReply
 	if plan.signTwice {
@@ -94,7 +95,7 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 	if served == nil {
 		return
 	}
-	if bid, inGloas := served.header.(ethtest.PayloadBid); inGloas && p.chain.staked() && bid.Counted(0) == 0 {
+	if bid, inGloas := served.header.(ethtest.PayloadBid); inGloas && p.config.onlyStake(p.chain, slot) && bid.Counted(0) == 0 {
 		p.config.Logger.Warn("the proposer builds its own block: it counts no execution payment", "slot", slot)
 		return
 	}

@@ -173,6 +173,8 @@ type Proposer struct {
 	JSONShare    float64 `toml:"json_share"`
 	// From Gloas on it broadcasts its block, and in ChainOnlyShare of slots tells no relay.
 	ChainOnlyShare float64 `toml:"chain_only_share"`
+	// Where the network bids stake, proposers count nothing else, except in TrustingSlots.
+	TrustingSlots []uint64 `toml:"trusting_slots"`
 	// Forms take turns, a slot each. Probes then ask one more round in each slot, in all of them at once.
 	Forms []Asking `toml:"forms"`
 	// The shares of slots in which it misbehaves.
