@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -37,7 +38,7 @@ type bidStream struct {
 	sent *eth.SignedBuilderBid
 }
 
-// streamBids refuses all that it can before the upgrade, since a client then asks over HTTP, and after it does not.
+// streamBids upgrades only once it has an answer. A client that is refused asks over HTTP, and one whose stream stays empty does not.
 func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	s, err := a.readStreamRequest(r)
 	if err != nil {
@@ -46,11 +47,10 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), max(s.left(), 0)+streamOvertime)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()
-	first := s.look(ctx, s.left() <= 0)
-	if first.err != nil {
-		return first.err
-	} else if first.bid == nil && !a.signs.proposing.Contains(s.proposer) { // anybody can sign auth for a key of their own
-		return auction.Refuse(auction.Unavailable, "this relay knows of no auction that %s proposes", s.proposer)
+	if !a.signs.proposing.Contains(s.proposer) { // anybody can sign auth for a key of their own
+		if seen := s.look(ctx, false); seen.bid == nil {
+			return cmp.Or(seen.err, error(auction.Refuse(auction.Unavailable, "this relay knows of no auction that %s proposes", s.proposer)))
+		}
 	}
 	place, err := a.streams.Take(s.proposer.String(), 1, nil)
 	if err != nil {
@@ -58,6 +58,13 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer place.Release()
 	web.Keep(r)
+	first := s.lookAgain(ctx)
+	for s.mayPass(first.err) && !first.isLast && s.pause(ctx) {
+		first = s.lookAgain(ctx)
+	}
+	if first.err != nil {
+		return first.err
+	}
 	// Any origin will do, since no cookie or address grants anything here.
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err != nil {
@@ -119,17 +126,21 @@ func (s *bidStream) lookAgain(ctx context.Context) sight {
 
 func (s *bidStream) left() time.Duration { return s.last.Sub(s.backend.Now()) }
 
+func (s *bidStream) pause(ctx context.Context) bool { return wait.For(ctx, min(streamStep, s.left())) }
+
+func (s *bidStream) mayPass(err error) bool {
+	return err != nil && s.mux.RefusalOf(err).Code == auction.Unavailable
+}
+
 // run sends each new winner. It ends normally only if the proposer holds the winner as of the last moment.
 func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight) (websocket.StatusCode, auction.Code) {
 	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx) {
-		if seen.err != nil {
-			if code := s.mux.RefusalOf(seen.err).Code; code != auction.Unavailable {
-				return websocket.StatusPolicyViolation, code
-			}
-		} else if seen.isLast {
+		if seen.err != nil && !s.mayPass(seen.err) {
+			return websocket.StatusPolicyViolation, s.mux.RefusalOf(seen.err).Code
+		} else if seen.err == nil && seen.isLast {
 			return websocket.StatusNormalClosure, ""
 		}
-		if seen.isLast || !wait.For(ctx, min(streamStep, s.left())) {
+		if seen.isLast || !s.pause(ctx) {
 			break
 		}
 	}

@@ -105,6 +105,7 @@ func TestABidStreamSendsEachWinnerUpToOneMoment(t *testing.T) {
 		"no bid":             {-1000, nil, []string{"close 1000 at -100"}},
 		"a first bid":        {-1000, []change{{-505, one, nil}}, []string{"1 at -500", "close 1000 at -100"}},
 		"a cut that heals":   {-1000, []change{rising[0], {-800, nil, cutOff}, {-300, two, nil}}, []string{"1 at -1000", "2 at -300", "close 1000 at -100"}},
+		"a cut at the start": {-1000, []change{{-2000, nil, cutOff}, {-300, two, nil}}, []string{"2 at -300", "close 1000 at -100"}},
 		"a cut that lasts":   {-1000, []change{rising[0], {-800, nil, cutOff}}, []string{"1 at -1000", "close 1013unavailable at -100"}},
 		"a parent that goes": {-1000, []change{rising[0], {-800, nil, auction.ParentGone}}, []string{"1 at -1000", "close 1008abandoned_parent at -800"}},
 	} {
@@ -138,6 +139,9 @@ func TestABidStreamIsRefusedBeforeItOpens(t *testing.T) {
 		r.answer(t, handshake(stranger, strangers, -11_000, 500)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
 		r = newGloasRelay(func(int) (*eth.SignedBuilderBid, error) { return nil, auction.ParentGone })
 		r.answer(t, handshake(gloasSlot, auth, -11_000, 500)).RequireRefusal(t, http.StatusBadRequest, auction.ParentGone.Code)
+		r = newGloasRelay(func(int) (*eth.SignedBuilderBid, error) { return nil, auction.Refuse(auction.Unavailable, "cut off") })
+		r.answer(t, handshake(gloasSlot, auth, -11_000, 500)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		require.WithinDuration(t, intoSlot(-10_600), time.Now(), 0)
 	})
 }
 

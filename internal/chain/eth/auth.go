@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/net/idna"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -99,15 +101,20 @@ func AuthHost(address string) string {
 		address = "//" + address
 	}
 	u, err := url.Parse(address)
-	if err != nil || strings.ContainsFunc(u.Host, func(r rune) bool { return r > unicode.MaxASCII }) {
+	if err != nil || strings.Contains(u.Host, "%") {
 		return ""
 	}
 	host := strings.ToLower(u.Hostname())
+	if strings.ContainsFunc(host, func(r rune) bool { return r > unicode.MaxASCII }) { // a roster may not be in punycode
+		if host, err = idna.Lookup.ToASCII(host); err != nil {
+			return ""
+		}
+	}
 	if !strings.Contains(host, ":") {
 		return host
 	}
 	switch ip, err := netip.ParseAddr(host); {
-	case err != nil || ip.Zone() != "":
+	case err != nil:
 		return ""
 	case ip.Is4In6(): // which Go would write with dots
 		b := ip.As4()

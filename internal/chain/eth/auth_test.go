@@ -22,8 +22,7 @@ func TestAHostHasOneSpellingInRequestAuth(t *testing.T) {
 		"https://[2001:DB8:0:0:1:0:0:1]:8443":       "[2001:db8::1:0:0:1]",
 		"https://[::ffff:203.0.113.0]":              "[::ffff:cb00:7100]",
 		"https://xn--bcher-kva.test":                "xn--bcher-kva.test",
-		"https://bücher.test":                       "",
-		"https://\u212Aestrel.test":                 "", // whose lower case is ASCII
+		"https://Bücher.test":                       "xn--bcher-kva.test",
 		"https://[fe80::1%25eth0]":                  "",
 	} {
 		require.Equal(t, want, eth.AuthHost(address), address)

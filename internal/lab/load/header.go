@@ -90,9 +90,11 @@ func (c *relayClient) getHeader(ctx context.Context, ask headerRequest) *headerR
 	} else if h.answer = exchange(ctx, c.http, c.requestFor(ask), &record.Call, http.StatusOK, http.StatusNoContent); h.answer != nil && h.answer.status == http.StatusNoContent {
 		record.Outcome, h.answer = history.NoBid, nil
 	}
-	if ask.leaves().Before(ask.due) && (record.Outcome == history.OK || record.Outcome == history.NoBid) {
-		record.Due = min(history.At(ask.due), record.Answered)
-		record.Early, record.Sent = record.Sent, max(record.Sent, record.Due)
+	if ask.leaves().Before(ask.due) {
+		record.Due = min(history.At(ask.due), record.Answered) // the wait that it asked for is no latency
+		if record.Outcome == history.OK || record.Outcome == history.NoBid {
+			record.Early, record.Sent = record.Sent, max(record.Sent, record.Due)
+		}
 	}
 	return h
 }
