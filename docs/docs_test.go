@@ -69,8 +69,8 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 		}
 		return err
 	}))
-	readme, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, "docs/known-issues.md")
 	require.NoError(t, err)
 	slices.Sort(marked)
-	require.ElementsMatch(t, slices.Compact(marked), ids(`(?m)^\| \[([A-Z]\d+)\]\(journal/bugs/`, readme))
+	require.ElementsMatch(t, slices.Compact(marked), ids(`(?m)^\| \[([A-Z]\d+)\]\(\.\./journal/bugs/`, page))
 }

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that is among the README's known issues.
+// Package knownbug marks a test as expected to fail, for a bug that is listed in docs/known-issues.md.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Expect(t testing.TB, id string, breach error) {
 	t.Helper()
 	if breach == nil {
-		t.Fatalf("known bug %s did not show: if it is fixed, make this an ordinary test and take it out of the README", id)
+		t.Fatalf("known bug %s did not show: if it is fixed, make this an ordinary test and take it out of the known issues", id)
 	}
 	t.Skipf("expected failure, known bug %s: %v", id, breach)
 }
