@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -34,6 +35,7 @@ func (p *Plan) newNetwork(genesis time.Time) *eth.Network {
 		ethtest.Schedule(network, fork, epoch)
 	}
 	network.SlotsPerEpoch, network.BlobSchedule[0].Epoch = p.script.SlotsPerEpoch, network.Start(eth.Fulu)
+	network.BlobSchedule[0].MaxBlobs = cmp.Or(p.script.MaxBlobs, network.BlobSchedule[0].MaxBlobs)
 	return network
 }
 

@@ -42,6 +42,8 @@ type Script struct {
 	StakeETH float64 `toml:"stake_eth"`
 	// SlotsPerEpoch defaults to 32.
 	SlotsPerEpoch uint64 `toml:"slots_per_epoch"`
+	// MaxBlobs, if set, replaces mainnet's limit of 21 from Fulu on.
+	MaxBlobs int `toml:"max_blobs"`
 	// Validators is the number of active validators. It defaults to 64.
 	Validators int `toml:"validators"`
 	// HeadAfter is how long into its slot a block becomes the head, which opens
@@ -174,6 +176,7 @@ func (s Script) Validate() error {
 	require(s.StakeETH == 0 || s.StakeETH > 0 && s.StakeETH <= 1e6 && s.HasGloas(), "stake_eth must be from 0 to 1000000, and needs a chain with Gloas")
 	require(s.Client == "" || clients[s.Client].version != "", "client must be one of %q, not %q", slices.Sorted(maps.Keys(clients)), s.Client)
 	require(s.Validators >= 2, "validators must be at least 2, not %d", s.Validators)
+	require(s.MaxBlobs >= 0, "max_blobs must not be negative")
 	require(headAfter > 0 && headAfter <= slot/2, "head_after must lie in the first half of a slot, not at %s", s.HeadAfter)
 	for _, rate := range []float64{s.ReorgRate, s.ReorgBackRate, s.MissRate} {
 		require(rate >= 0 && rate <= 1, "a rate must lie between 0 and 1, not at %v", rate)

@@ -42,7 +42,7 @@ func kestrelMix() Mix {
 	return Mix{
 		Builders: Range{2, 20}, Regions: Range{2, 4}, Values: []Values{Tight, Jumping, Falling, Topping},
 		Burst: Range{300, 4000}, BurstRate: Range{500, 10_000},
-		Transactions: Range{30, 2000}, TxBytes: Range{2 * MinTxBytes, 1000}, Blobs: Range{0, maxBlobs}, WholeBodyShare: Range{0, 0.1},
+		Transactions: Range{30, 2000}, TxBytes: Range{2 * MinTxBytes, 1000}, Blobs: Range{0, 21}, WholeBodyShare: Range{0, 0.1},
 		OneRelayShare: 0.5, SameBidShare: 0.5, PrivateBlobShare: 0.3, LateWinnerShare: 0.25, BusyRelayShare: 0.15,
 	}
 }

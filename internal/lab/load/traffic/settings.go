@@ -231,7 +231,7 @@ func (s *Settings) BurstSpan() (start, end time.Duration) {
 const (
 	maxBuilders        = 100_000
 	maxBidsPerSlot     = 1_000_000
-	maxBlobs           = 21
+	maxBlobs           = 96
 	maxAccessListBytes = 4 << 20
 	maxBigRegions      = 100
 	maxRelayNumber     = 10_000
