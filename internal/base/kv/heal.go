@@ -71,10 +71,10 @@ func (d *DB) dropCorrupt(keys pebble.KeyRange) error {
 	}
 	d.log.Error("a table is corrupt; dropping it, to be restored from other relays", "error", err)
 	defer d.damaged()
-	if !d.config.Separable {
+	if d.config.DropTable == nil {
 		return d.reopen(d.setAllAside)
 	}
-	return d.Write(func(db *pebble.DB) error { return db.Excise(context.Background(), keys) })
+	return d.Write(func(db *pebble.DB) error { return d.config.DropTable(db, keys) })
 }
 
 func (d *DB) damaged() {

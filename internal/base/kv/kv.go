@@ -38,9 +38,8 @@ type Config struct {
 	Blank string
 	// Options tunes Pebble. Its FS, if set, replaces the operating system's files.
 	Options *pebble.Options
-	// Separable says that the keys do not depend on each other, so that a corrupt table
-	// costs only its own range. Otherwise the whole database starts afresh.
-	Separable bool
+	// DropTable, if set, gives up the keys of a corrupt table. Otherwise the whole database starts afresh.
+	DropTable func(*pebble.DB, pebble.KeyRange) error
 	// Opened, if set, runs each time that the database has been opened, before any other use.
 	Opened func(*pebble.DB) error
 	// Damaged, if set, is called after corrupt data has been given up. It must not use the database.

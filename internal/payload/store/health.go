@@ -6,9 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -45,13 +42,7 @@ const Forever = time.Duration(math.MaxInt64)
 func (s *Store) Space() Space {
 	space := Space{Lasts: Forever}
 	space.BytesPerDay, space.Measured = s.growth.perDay()
-	_ = s.index.Read(func(db *pebble.DB) error { // an estimate can do without
-		return kv.Scan(db, []byte{bidPrefix}, []byte{bidPrefix + 1}, kv.Ascending, func(key, _ []byte) error {
-			oldest, _ := parseBidKey(key)
-			space.Oldest = oldest.Slot
-			return kv.ErrStop
-		})
-	})
+	space.Oldest, _, _ = s.NextSlot(0) // an estimate can do without
 	usage, err := s.files.GetDiskUsage(s.files.dir)
 	if err != nil {
 		return space

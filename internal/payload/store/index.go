@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -12,19 +11,28 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 )
 
 // The index holds:
 //
 //	'b' slot block-hash id    a valid bid's entry
+//	'c' slot                  the stamp of a range's last change
+//	'd' slot                  a range's seal
+//	'm' name                  a bookmark
 //	'o' pack                  an open pack's slot, and how much of it is in the index
+//	'p' slot                  a range's proof
 //	's' slot block-hash id    a staged bid's entry, which stays beside the valid one
 //	'u' slot block-hash id    nothing, for a valid bid that the ledger has yet to list
 //
 // Bids sort by slot and all else sorts after them, so new tables overlap only the newest old ones.
 const (
 	bidPrefix      = 'b'
+	stampPrefix    = 'c'
+	sealPrefix     = 'd'
+	bookmarkPrefix = 'm'
 	progressPrefix = 'o'
+	proofPrefix    = 'p'
 	stagedPrefix   = 's'
 	unlistedPrefix = 'u'
 	bidKeySize     = 1 + 8 + 32 + 32
@@ -150,9 +158,12 @@ func readProgress(db *pebble.DB, p *pack) {
 }
 
 // deleteEntriesBefore drops whole tables at once, where a range tombstone would have to be compacted through them.
-func deleteEntriesBefore(db *pebble.DB, slot auction.Slot) error {
+// Proofs stay, at 3 MB a year, since other voters may keep those slots for longer.
+func (s *Store) deleteEntriesBefore(db *pebble.DB, slot auction.Slot) error {
+	ranges := repair.RangeWidth.Of(slot).First
 	return errors.Join(
-		db.DeleteRange(keyOf(stagedPrefix, 0), keyOf(stagedPrefix, slot), pebble.Sync),
-		db.Excise(context.Background(), pebble.KeyRange{Start: keyOf(bidPrefix, 0), End: keyOf(bidPrefix, slot)}),
+		db.DeleteRange(keyOf(stagedPrefix, 0), keyOf(stagedPrefix, slot), pebble.NoSync),
+		s.excise(db, pebble.KeyRange{Start: keyOf(bidPrefix, 0), End: keyOf(bidPrefix, slot)}, slot-1),
+		db.DeleteRange([]byte{stampPrefix}, keyOf(stampPrefix, ranges), pebble.NoSync),
 	)
 }

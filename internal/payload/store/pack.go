@@ -114,12 +114,33 @@ func (r reader) check(at place) error {
 	return err
 }
 
+// payload reads a bid's pieces, and checks them against its root.
+func (r reader) payload(e *entry, seen map[extent]payload.Piece) (payload.Payload, error) {
+	manifest, err := r.read(extent{e.Place.Manifest, e.Place.End - e.Place.Manifest})
+	if err != nil {
+		return nil, err
+	}
+	extents, ok := parseManifest(manifest)
+	if !ok {
+		return nil, fmt.Errorf("%w: its manifest does not parse", ErrCorrupt)
+	}
+	p, err := r.pieces(extents, seen)
+	if err == nil && p.Root() != e.Bid.Root {
+		return nil, fmt.Errorf("%w: its pieces do not match its root", ErrCorrupt)
+	}
+	return p, err
+}
+
 // pieces names each piece by the bytes that it read. One read serves a run of neighbours.
-func (r reader) pieces(extents []extent) (payload.Payload, error) {
+func (r reader) pieces(extents []extent, seen map[extent]payload.Piece) (payload.Payload, error) {
 	pieces := make(payload.Payload, 0, len(extents))
 	for len(extents) > 0 {
+		if piece, known := seen[extents[0]]; known {
+			pieces, extents = append(pieces, piece), extents[1:]
+			continue
+		}
 		n := 1
-		for n < len(extents) && extents[n].offset == extents[n-1].end() {
+		for n < len(extents) && extents[n].offset == extents[n-1].end() && seen[extents[n]].Data == nil {
 			n++
 		}
 		run, err := r.read(extent{extents[0].offset, extents[n-1].end() - extents[0].offset})
@@ -128,6 +149,9 @@ func (r reader) pieces(extents []extent) (payload.Payload, error) {
 		}
 		for _, e := range extents[:n] {
 			pieces, run = append(pieces, payload.NewPiece(run[:e.size:e.size])), run[e.size:]
+			if seen != nil {
+				seen[e] = pieces[len(pieces)-1]
+			}
 		}
 		extents = extents[n:]
 	}

@@ -43,11 +43,8 @@ func (s *Store) Stage(bid *auction.Bid, p payload.Payload, receivedAt time.Time)
 // becomes it, as handing a bid to another goroutine and back would cost two waits for a core.
 func (s *Store) put(e entry, p payload.Payload) error {
 	size := p.Size()
-	if len(p) > payload.MaxPieces || size > payload.MaxBytes || len(e.Bid.Header) > maxEntrySize/2 {
-		return errors.New("the bid is over the size limit")
-	}
-	if p.Root() != e.Bid.Root {
-		return errors.New("the payload does not belong to the bid")
+	if err := e.check(p); err != nil {
+		return err
 	}
 	if err := s.refusal(); err != nil {
 		return err
@@ -74,13 +71,23 @@ func (s *Store) put(e entry, p payload.Payload) error {
 	return <-request.done
 }
 
+func (e *entry) check(p payload.Payload) error {
+	if len(p) > payload.MaxPieces || p.Size() > payload.MaxBytes || len(e.Bid.Header) > maxEntrySize/2 {
+		return errors.New("the bid is over the size limit")
+	}
+	if p.Root() != e.Bid.Root {
+		return errors.New("the payload does not belong to the bid")
+	}
+	return nil
+}
+
 func (s *Store) commitWaiting() {
 	var group []*put
 	for range len(s.waiting) {
 		group = append(group, <-s.waiting)
 	}
 	start := time.Now()
-	err := s.index.Write(func(db *pebble.DB) error { return s.failOn(s.commit(db, group)) })
+	err := s.index.Write(func(db *pebble.DB) error { return s.failOn(s.commit(db, s.log, group)) })
 	if took := time.Since(start); took > slowCommit {
 		s.logger.Warn("the disk is slow", "took", took.Round(time.Millisecond).String(), "bids", len(group))
 	}
@@ -95,11 +102,11 @@ func (s *Store) commitWaiting() {
 }
 
 // commit syncs the group's records, and only then enters them in the index. That needs no sync of its own.
-func (s *Store) commit(db *pebble.DB, group []*put) error {
+func (s *Store) commit(db *pebble.DB, to *log, group []*put) error {
 	batch := db.NewBatch()
 	defer batch.Close()
 	for slot, puts := range s.unrecorded(db, group) {
-		p, written, err := s.log.append(slot, puts, func(e *entry, value []byte) {
+		p, written, err := to.append(slot, puts, func(e *entry, value []byte) {
 			enter(batch, e, value)
 		})
 		if err != nil {
@@ -112,7 +119,7 @@ func (s *Store) commit(db *pebble.DB, group []*put) error {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	s.log.trim(0)
+	to.trim(0)
 	return nil
 }
 

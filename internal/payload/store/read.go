@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -36,19 +35,12 @@ func (s *Store) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	return &e.Bid, p, nil
 }
 
-func (s *Store) payloadOf(e *entry) (p payload.Payload, err error) {
-	err = s.reading(e, func(pack reader) error {
-		manifest, err := pack.read(extent{e.Place.Manifest, e.Place.End - e.Place.Manifest})
-		if err != nil {
-			return err
-		}
-		extents, ok := parseManifest(manifest)
-		if !ok {
-			return fmt.Errorf("%w: its manifest does not parse", ErrCorrupt)
-		}
-		if p, err = pack.pieces(extents); err == nil && p.Root() != e.Bid.Root {
-			return fmt.Errorf("%w: its pieces do not match its root", ErrCorrupt)
-		}
+func (s *Store) payloadOf(e *entry) (payload.Payload, error) { return s.payloadAmong(e, nil) }
+
+// payloadAmong takes from seen the pieces of the pack that have been read before, and adds the others unless it is nil.
+func (s *Store) payloadAmong(e *entry, seen map[extent]payload.Piece) (p payload.Payload, err error) {
+	err = s.reading(e, func(pack reader) (err error) {
+		p, err = pack.payload(e, seen)
 		return err
 	})
 	if errors.Is(err, ErrCorrupt) {
@@ -64,7 +56,11 @@ func (s *Store) drop(e *entry, cause error) {
 		return // deleted or replaced while it was being read
 	}
 	s.logger.Error("dropping a corrupt bid", "slot", e.Bid.Key.Slot, "block_hash", e.Bid.Rank.BlockHash, "error", cause)
-	if s.index.Write(func(db *pebble.DB) error { return db.Delete(e.key(), pebble.NoSync) }) == nil {
+	remove := func(batch *pebble.Batch) error {
+		restamp(batch, e.Bid.Key.Slot)
+		return batch.Delete(e.key(), nil)
+	}
+	if s.index.Write(func(db *pebble.DB) error { return kv.Commit(db, pebble.NoSync, remove) }) == nil {
 		s.written.Raise()
 	} else {
 		s.damage.setUnreadable(e.Place.Pack, true) // it is still listed, and must not count
@@ -131,4 +127,24 @@ func (s *Store) scanBids(first, last auction.Slot, enough int, visit func(ref au
 		})
 	})
 	return floor, err
+}
+
+// NextSlot returns the first slot with a valid bid, from a given one on.
+func (s *Store) NextSlot(from auction.Slot) (slot auction.Slot, found bool, err error) {
+	err = s.index.Read(func(db *pebble.DB) (err error) {
+		slot, found, err = firstSlot(db, keyOf(bidPrefix, from), []byte{bidPrefix + 1}, kv.Ascending)
+		return err
+	})
+	return slot, found, err
+}
+
+func firstSlot(db *pebble.DB, lower, upper []byte, order kv.Order) (slot auction.Slot, found bool, err error) {
+	err = kv.Scan(db, lower, upper, order, func(key, _ []byte) error {
+		if ref, isBid := parseBidKey(key); isBid {
+			slot, found = ref.Slot, true
+			return kv.ErrStop
+		}
+		return nil
+	})
+	return slot, found, err
 }

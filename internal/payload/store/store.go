@@ -73,12 +73,16 @@ type Store struct {
 	waitingBytes *semaphore.Weighted
 	writer       chan struct{} // full while somebody is the log's writer
 
+	// excising is shared by those who make seals.
+	excising sync.RWMutex
+
 	sealing sync.Mutex
 	// unsealed is the packs that were replayed when the index was last opened.
 	unsealed []*pack
 
 	// vouchesFrom moves before a deletion begins, and keepsFrom once it is complete.
 	vouchesFrom, keepsFrom atomic.Uint64
+	expiredBelow           atomic.Uint64
 
 	damage    damage
 	unchecked atomic.Bool
@@ -155,11 +159,12 @@ func (s *Store) open(options Options) (err error) {
 	}
 	s.index, err = kv.Open(kv.Config{
 		Name: "bids", Dir: s.files.indexDir(), Options: indexOptions(s.files.FS),
-		Separable: true, Opened: s.recover, Damaged: s.noteIndexDamage, Logger: s.logger,
+		DropTable: s.dropTable, Opened: s.recover, Damaged: s.noteIndexDamage, Logger: s.logger,
 	})
 	if err != nil {
 		return err
 	}
+	s.expiredBelow.Store(s.Bookmark(expired))
 	if err := s.Abandon(options.KeepFrom); err != nil {
 		s.logger.Warn("could not delete old bids", "error", err)
 	}
@@ -197,11 +202,15 @@ func (s *Store) DeleteBefore(slot auction.Slot) error {
 		return nil
 	}
 	s.Disown(slot)
+	if slot > s.ExpiredBelow() {
+		s.expiredBelow.Store(uint64(slot))
+		s.SetBookmark(expired, uint64(slot))
+	}
 	s.writer <- struct{}{}
 	s.log.trim(slot)
 	<-s.writer
 	// The packs go even if the index takes no writes, since a full disk may be why.
-	err := s.index.Write(func(db *pebble.DB) error { return deleteEntriesBefore(db, slot) })
+	err := s.index.Write(func(db *pebble.DB) error { return s.deleteEntriesBefore(db, slot) })
 	if err := errors.Join(err, s.checkpoint(), s.files.deleteBefore(slot)); err != nil {
 		return err
 	}
@@ -214,3 +223,6 @@ func (s *Store) KeepsFrom() auction.Slot { return auction.Slot(s.keepsFrom.Load(
 
 // VouchesFrom is KeepsFrom, but counts a deletion that is due, under way or has failed part way.
 func (s *Store) VouchesFrom() auction.Slot { return auction.Slot(s.vouchesFrom.Load()) }
+
+// ExpiredBelow returns the highest slot before which a deletion has begun, in this run or an earlier one.
+func (s *Store) ExpiredBelow() auction.Slot { return auction.Slot(s.expiredBelow.Load()) }

@@ -18,6 +18,7 @@ func enter(batch *pebble.Batch, e *entry, value []byte) {
 	_ = batch.Set(e.key(), value, nil) // only an indexed batch can fail
 	if !e.staged {
 		_ = batch.Set(unlistedKey(e.Bid.Ref()), nil, nil)
+		restamp(batch, e.Bid.Key.Slot)
 	}
 }
 

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
+)
+
+// Bookmark names a number that says how far some work has got. It is zero if it has never been set, or has been lost.
+type Bookmark byte
+
+// The bookmarks.
+const (
+	// CaughtUp names the rosters under which repair last caught up.
+	CaughtUp Bookmark = 'c'
+	// Scrubbed is the slot down to which the scrub's pass has got.
+	Scrubbed Bookmark = 's'
+	// Archived is the slot up to which the archive has been filled.
+	Archived Bookmark = 'a'
+
+	expired Bookmark = 'e'
+)
+
+// Bookmark reads one.
+func (s *Store) Bookmark(name Bookmark) (at uint64) {
+	_ = s.index.Read(func(db *pebble.DB) error { // the work is done again
+		value, err := kv.Get(db, []byte{bookmarkPrefix, byte(name)})
+		if len(value) == 8 {
+			at = binary.BigEndian.Uint64(value)
+		}
+		return err
+	})
+	return at
+}
+
+// SetBookmark moves one. It is synced within a second, unless the disk is failing.
+func (s *Store) SetBookmark(name Bookmark, at uint64) {
+	_ = s.set([]byte{bookmarkPrefix, byte(name)}, binary.BigEndian.AppendUint64(nil, at)) // the index logs its failures
+}
+
+func (s *Store) set(key, value []byte) error {
+	defer s.written.Raise()
+	return s.index.Write(func(db *pebble.DB) error { return db.Set(key, value, pebble.NoSync) })
+}
