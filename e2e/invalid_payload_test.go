@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -36,6 +37,7 @@ func TestAnInvalidGloasPayloadWinsOneSlotAndGetsNoRow(t *testing.T) {
 				n.awaitStatus(t, relay, func(s status.Status) bool { return s.Builders.Suspended == 1 })
 			}
 			n.insist(t, tokyo, bidsPath, sszType, n.submission(n.nextAuction().Final(), gwei).SSZ()).requireRefusal(t, auction.BuilderNotAllowed)
+			n.requireSays(t, euWest, fmt.Sprint("slot ", first.Slot), true, "is MISSED: .*none has imported it")
 			require.Empty(t, n.valuesAt(t, "/relay/v1/data/bidtraces/proposer_payload_delivered", usEast, tokyo))
 		})
 	}

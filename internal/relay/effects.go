@@ -55,6 +55,7 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.examine(e)
 	case delivery.Suspicion:
 		r.suspects.of(e.Slot).Store(&e)
+		r.slots.Unimported(e.Slot, len(e.Suspects) > 0)
 	case delivery.Pin:
 		r.payloads.Use(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 	case delivery.Followed:

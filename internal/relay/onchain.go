@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -22,7 +23,7 @@ func (r *Relay) URLs() []string {
 func (r *Relay) look(question delivery.Look) {
 	r.beacon.Look(question.Slot, question.Known, question.Support, func(held beacon.Held) {
 		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported, Enveloped: held.Enveloped, Everywhere: held.Everywhere}
-		if held.Block != nil && r.onChain.CheckOwnBid(held.Block) == nil {
+		if held.Block != nil && r.noteSeller(held.Block) {
 			unthrottled := func(_ context.Context, check func() error) error { return check() }
 			signed, err := r.authenticate(context.Background(), held.Block, unthrottled)
 			if err != nil {
@@ -33,6 +34,15 @@ func (r *Relay) look(question delivery.Look) {
 		}
 		r.driver.step(node.Sighted{Sighting: sighting})
 	})
+}
+
+// noteSeller reports whether a block on the chain has this network's bid, and otherwise notes that the slot went elsewhere.
+func (r *Relay) noteSeller(block *eth.SignedBlock) bool {
+	err := r.onChain.CheckOwnBid(block)
+	if errors.Is(err, eth.ErrForeignBid) {
+		r.slots.SoldElsewhere(block.Slot)
+	}
+	return err == nil
 }
 
 func (r *Relay) followed(slot auction.Slot, blockHash auction.Hash, err error) {

@@ -12,15 +12,16 @@ name its block. A node that has not said which client it is gets no block and vo
 
 [Old Lodestars, and nodes behind a proxy that drops queries](n-unchecked-broadcasts.md), were later found to be such nodes, and are refused too.
 
-**Still open:** another node that broadcasts without checking. No request can find it in time. Take a sound node, and one of the same name that reads the query and then makes only gossip's checks.
+**A limit:** another node that broadcasts without checking. No request can find it in time. Take a sound node, and one of the same name that reads the query and then makes only gossip's checks.
 They answer alike to everything but a block that the slot's proposer has signed and that fails only the state transition. A relay cannot make such a block, and with no beacon state cannot tell
 one from a valid block. So it must give a proposer's block to both nodes or to neither, and the second has made the payload public before it answers.
 
-**Tests.** `TestAProxysPageIsNoBroadcast`, `TestANodeThatHasNotNamedItsClientVouchesForNothing` and `TestEnvelopeVerdicts`, and `TestCaplinIsKnownUnderAnotherName`. `TestANodeThatChecksNothingIsNotBelieved` is
-expected to fail.
+**Tests.** `TestAProxysPageIsNoBroadcast`, `TestANodeThatHasNotNamedItsClientVouchesForNothing` and `TestEnvelopeVerdicts`, and `TestCaplinIsKnownUnderAnotherName`.
+`TestAnUnknownClientIsSentNoBlockUnlessItIsTrusted` covers unknown clients.
 
 **Failed attempts.** Confirming each 200 by a look-up was judged on paper. A node that broadcasts unchecked has given the payload away by then.
 Using only nodes that name one of six known clients was built. It refused the test's node, and on running relays also a sound node with another name, so that no bid was taken.
 It was dropped: the two nodes above have one name, and the only way out for a sound stranger would be `unsafe_publishing`, which lets Caplin in too.
+It came back later as the default, with `trusted_clients` as the stranger's way in. That narrows the limit to nodes that give a known or trusted name.
 
 **Cost.** A node's URL that redirects no longer works, and a node must answer `/eth/v1/node/version`.

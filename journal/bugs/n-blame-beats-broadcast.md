@@ -15,4 +15,5 @@ The blame is remembered meanwhile, since a node may call the next copy a duplica
 
 **Cost.** Where one of a relay's nodes blames a payload and another never gives a verdict, that relay's blame comes after 2 s. The rejection and the suspension are later by as much.
 
-**Still open (N35).** A node that needs over 2 s is outranked as before. `TestBlameWaitsForANodeHoweverSlowItIs` shows it.
+**N35.** A node that needed over 2 s was outranked as before. [Judging by imports](w1-invalid-payload-wins.md) replaced this wait, and its file and test. The proposer gets `unavailable` while any node has the block in hand,
+and a builder is suspended only as the slot ends. See `TestASlowNodesImportFollowsABrokenOnesBlame` and `TestOneNodesImportOutweighsAQuorumOfBrokenOnes`.

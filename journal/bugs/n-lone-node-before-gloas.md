@@ -18,5 +18,5 @@ On running relays the tester's case now gets the block to all three nodes, each 
 **Cost.** One blinded block to each voter from each relay that publishes before it hears of another, and a look every 100 ms at a voter's nodes until the block is there, for 500 ms at most.
 A node that is slower than that is sent the block once.
 
-**Still open (N31).** A relay does not know which of its nodes has the block, so a node without peers that every voter lists can still hide it.
-The simulator's story `TestABlockReachesTheChainThoughEveryVoterListsTheNodeWithoutPeers` shows it.
+**N31.** A relay did not know which of its nodes had the block, so a node without peers that every voter listed could still hide it. Such a node now counts as down, and a voter gives
+the block to its nodes unless all of them have it. The simulator's story is `TestABlockReachesTheChainThoughEveryVoterListsTheNodeWithoutPeers`.

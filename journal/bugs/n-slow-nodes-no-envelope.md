@@ -15,8 +15,9 @@ The same happened to a late block if only the list of a committee took 1.1 s, th
 
 On running relays, with the block at 1.3 s, the first envelope was taken at 5.0 s with 0.55 s a request, and at 5.4 to 5.8 s with 0.7, 0.8 and 0.9 s. With slow committees it was taken at 3.2 s. Each case ran once.
 
-**Still open (N30).** An envelope still takes a node's header, block, header and votes in turn. A block that comes later to nodes that slow can miss the 6 s, and the stake then pays one bid and stops.
-`TestASlowNodeGetsTheEnvelopeOfABlockThatOnlyJustGotTheVotes` shows it with the block at 2.8 s and 0.9 s a request. With 0.31 s the envelope is sent.
+**N30.** An envelope still took a node's header, block, header and votes in turn, so a block at 2.8 s missed the 6 s at nodes that took 0.9 s a request, and the stake paid one bid.
+That node now gets its envelope. From Gloas on one that takes over 600 ms also counts as down, so no header is signed on its word. `TestANodeWithNoPeersOrTooSlowForAnEnvelopeIsNoPublisher` and
+`TestASlowNodeGetsTheEnvelopeOfABlockThatOnlyJustGotTheVotes` cover both.
 
 **Tests.** `TestASlowNodeGetsTheEnvelopeOfABlockWithTheVotes` and `TestOnlyAVotedBlockAtAValidatingNodeIsNotGivenAgain`. The simulator does not run this package.
 

@@ -81,11 +81,14 @@ func bidFits(bid *gloas.ExecutionPayloadBid, a *Attributes) bool {
 	return auction.Slot(bid.Slot) == a.Slot && auction.Hash(bid.ParentBlockRoot) == a.ParentRoot && auction.Hash(bid.PrevRandao) == a.PrevRandao
 }
 
+// ErrForeignBid refuses a Gloas block that has another builder's bid.
+var ErrForeignBid error = auction.Refuse(auction.UnknownBid, "the block's bid was not signed by this network's builder")
+
 // VerifyBid checks that builder signed the bid in a Gloas block. A block's builder may have
 // bid it through others as well, and then the payload is theirs to reveal.
 func (b *SignedBlock) VerifyBid(network *Network, builder auction.PublicKey) error {
 	if !Verify(builder, rootOf(b.bid.Message), network.BeaconBuilderDomain(b.Slot), Signature(b.bid.Signature)) {
-		return auction.Refuse(auction.UnknownBid, "the block's bid was not signed by this network's builder")
+		return ErrForeignBid
 	}
 	return nil
 }

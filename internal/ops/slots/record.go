@@ -36,6 +36,9 @@ type Record struct {
 	Omitted      int           `json:"omitted,omitempty"`
 	Publications []Publication `json:"publications,omitempty"`
 	Refusals     []Tally       `json:"refusals,omitempty"`
+	// Elsewhere is set if the proposer signed another builder's Gloas bid, and Unimported if beacon nodes took this network's payload and dropped it.
+	Elsewhere  bool `json:"elsewhere,omitempty"`
+	Unimported bool `json:"unimported,omitempty"`
 	// Problems are those that the relay had while the slot was on sale.
 	Problems status.Health `json:"problems,omitempty"`
 }
@@ -118,6 +121,8 @@ type Request struct {
 	Count  int           `json:"count"`
 	// Block is the one that was served or signed, and zero if none was.
 	Block common.Hash `json:"block,omitzero"`
+	// Foreign is set if a signed block has another builder's bid, whatever its hash.
+	Foreign bool `json:"foreign,omitempty"`
 	// Value is that of a header.
 	Value   Wei     `json:"wei,omitzero"`
 	Refusal Refusal `json:"refusal,omitzero"`
@@ -125,7 +130,7 @@ type Request struct {
 
 // alike is the same for the requests of one caller that got the same answer.
 func (q Request) alike() Request {
-	return Request{Caller: q.Caller, Block: q.Block, Value: q.Value, Refusal: Refusal{Code: q.Refusal.Code}}
+	return Request{Caller: q.Caller, Block: q.Block, Foreign: q.Foreign, Value: q.Value, Refusal: Refusal{Code: q.Refusal.Code}}
 }
 
 // offCenter is how far from the slot's start the request came.

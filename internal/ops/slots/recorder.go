@@ -207,10 +207,12 @@ func (r *Recorder) HeaderAnswered(ctx context.Context, slot auction.Slot, served
 // BlockAnswered records a signed block. One that is not authentic is only counted, as anybody can send it.
 func (r *Recorder) BlockAnswered(ctx context.Context, slot auction.Slot, block auction.Hash, authentic bool, err error) {
 	request := requestOf(ctx, block, err)
+	request.Foreign = errors.Is(err, eth.ErrForeignBid)
 	r.updateWithoutWaiting(ctx, slot, func(record *Record, now status.Millis) {
 		record.tally("block", err)
 		if authentic {
 			record.add(&record.Blocks, request, now)
+			record.Elsewhere = record.Elsewhere || request.Foreign
 		}
 	})
 }

@@ -219,9 +219,11 @@ func (s *Story) verdict() (Outcome, string) {
 	blocks := s.blocks()
 	published, isPublished := first(s.publications(), func(p Publication) bool { return p.Problem == "" })
 	answered, isAnswered := first(blocks, func(q Request) bool { return q.Refusal.Code == "" })
-	signed, isSigned := first(blocks, func(q Request) bool { return s.offered(q.Block) })
+	signed, isSigned := first(blocks, func(q Request) bool { return !q.Foreign && s.offered(q.Block) })
 	_, onChain := first(s.leaders(), func(l Leader) bool { return s.builtOn(l.Block) })
 	switch {
+	case s.unimported():
+		return Missed, "beacon nodes were given the signed block's payload, and none has imported it"
 	case (isPublished || isAnswered) && s.orphaned(cmp.Or(published.item.Block, answered.item.Block)):
 		return Missed, fmt.Sprintf("the signed block was published by %s, but the next slot did not build on it",
 			moment(cmp.Or(published.item.At+published.item.Took, answered.item.At+answered.item.Took)))
@@ -233,6 +235,8 @@ func (s *Story) verdict() (Outcome, string) {
 		return Missed, "the signed block was published, but the next slot did not build on it"
 	case s.sale != nil:
 		return Delivered, "the ledger has the signed block as published, though no relay that answered remembers it"
+	case s.soldElsewhere() && !isSigned:
+		return s.lost()
 	case onChain && !isSigned:
 		return Delivered, "this network's block is on the chain, though no relay that answered published it"
 	case isSigned && s.builtOn(signed.item.Block):

@@ -75,7 +75,8 @@ func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Sto
 	span := Span{slot, 1}
 	story := t.recorder.story(slot, t.sale(slot), []survey.Reply[[]Record]{{Relay: self, Answer: new(t.recorder.Summaries(span))}})
 	_, unsure := first(story.blocks(), func(q Request) bool { return q.Refusal.Code != auction.UnknownBid })
-	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || story.Outcome == Unsold && unsure || story.disputed {
+	unsure = story.Outcome == Unsold && unsure || story.Outcome == Delivered && story.isHearsay()
+	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || unsure || story.disputed {
 		return t.Tell(ctx, span)[0]
 	}
 	return story
@@ -143,5 +144,9 @@ func (r *Recorder) Closed() auction.Slot {
 // OutcomeOf judges a sale in the ledger by this relay's own records.
 func (r *Recorder) OutcomeOf(row ledger.Row) Outcome {
 	own := survey.Reply[[]Record]{Answer: new(r.Summaries(Span{row.Key.Slot, 1}))}
-	return r.story(row.Key.Slot, new(bidOf(row.Key, row.Rank)), []survey.Reply[[]Record]{own}).Outcome
+	story := r.story(row.Key.Slot, new(bidOf(row.Key, row.Rank)), []survey.Reply[[]Record]{own})
+	if story.Outcome == Delivered && story.isHearsay() {
+		return Unknown
+	}
+	return story.Outcome
 }

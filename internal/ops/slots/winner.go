@@ -44,8 +44,8 @@ func (s *Story) winner() *Winner {
 }
 
 func (s *Story) signed(block common.Hash) bool {
-	return s.builtOn(block) || slices.ContainsFunc(s.Witnesses, func(w Witness) bool {
-		return slices.ContainsFunc(w.Blocks, func(q Request) bool { return q.Block == block }) ||
+	return s.builtOn(block) && !s.soldElsewhere() || slices.ContainsFunc(s.Witnesses, func(w Witness) bool {
+		return slices.ContainsFunc(w.Blocks, func(q Request) bool { return q.Block == block && !q.Foreign }) ||
 			slices.ContainsFunc(w.Publications, func(p Publication) bool { return p.Block == block })
 	})
 }

@@ -75,7 +75,7 @@ export function agreement(looks, rounds) {
 /** @type {(row: Winner) => Element} */
 function outcome({ outcome }) {
   if (outcome === "delivered" || outcome === "missed") return html("span", { class: `dot ${outcome === "missed" ? "bad" : "good"}` }, outcome);
-  return html("span", { title: "This relay does not remember whether the chain kept the block" }, "published");
+  return html("span", { title: "This relay does not know whether the chain kept the block" }, "published");
 }
 
 /** @type {(rows: Winner[]) => Element} */

@@ -1,0 +1,51 @@
+package slots
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// A block hash alone does not say what became of a slot. Another builder may have bid the same
+// block, a published payload may have failed execution, and a relay's nodes may have missed a reorg.
+
+// SoldElsewhere records that a slot's Gloas block has another builder's bid.
+func (r *Recorder) SoldElsewhere(slot auction.Slot) {
+	r.update(slot, func(record *Record, _ status.Millis) { record.Elsewhere = true })
+}
+
+// Unimported records whether a quorum's beacon nodes lack a slot's payload, while no node has it.
+func (r *Recorder) Unimported(slot auction.Slot, lacked bool) {
+	r.update(slot, func(record *Record, _ status.Millis) { record.Unimported = lacked })
+}
+
+func (s *Story) soldElsewhere() bool {
+	return slices.ContainsFunc(s.Witnesses, func(w Witness) bool { return w.Elsewhere })
+}
+
+// unimported yields to the ledger and the next slot, which have only imported blocks. A witness may have been cut off before the news.
+func (s *Story) unimported() bool {
+	_, builtOn := first(s.leaders(), func(l Leader) bool { return s.builtOn(l.Block) })
+	return s.sale == nil && !builtOn && slices.ContainsFunc(s.Witnesses, func(w Witness) bool { return w.Unimported })
+}
+
+// isHearsay reports whether the next slot has no parent, or one of which no witness's own nodes have spoken. They may have stalled before a reorg.
+func (s *Story) isHearsay() bool {
+	next := gather(s, func(r *Record) []Parent { return r.NextParents })
+	_, unheard := first(next, func(p Parent) bool {
+		left, kept := fateOf(next, p.Hash)
+		return left+kept == 0
+	})
+	return len(next) == 0 || unheard
+}
+
+// lost judges a slot that another builder won. This network may still have had a fault in that.
+func (s *Story) lost() (Outcome, string) {
+	if _, served := first(s.headers(), func(q Request) bool { return q.Block != common.Hash{} }); served {
+		return Unsold, "the proposer signed a bid from elsewhere"
+	}
+	return s.unsigned()
+}
