@@ -81,7 +81,7 @@ func (r *Relay) authenticate(ctx context.Context, block *eth.SignedBlock, thrott
 		err = r.onChain.CheckOwnBid(block)
 	}
 	return delivery.SignedBlock{
-		Key: keys[0], Twins: keys[1:], Proposer: proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(),
+		Key: keys[0], Twins: keys[1:], Proposer: proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(), Worth: block.Worth(),
 	}, err
 }
 

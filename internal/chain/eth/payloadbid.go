@@ -65,6 +65,16 @@ func InGwei(wei auction.Value) Gwei {
 	return Gwei(gwei.Uint64())
 }
 
+// Worth returns the amounts that round down to what a Gloas block's bid states. It is zero before Gloas.
+func (b *SignedBlock) Worth() (span auction.Span) {
+	if b.bid != nil {
+		wei := new(big.Int).SetUint64(uint64(max(b.bid.Message.Value, b.bid.Message.ExecutionPayment)))
+		wei.Mul(wei, big.NewInt(params.GWei)).FillBytes(span.Least[:])
+		wei.Add(wei, big.NewInt(params.GWei-1)).FillBytes(span.Most[:])
+	}
+	return span
+}
+
 // PaymentTerms tell builders how a proposer in Gloas can be paid.
 type PaymentTerms struct {
 	// MaxExecutionPayment is the most that the proposer counts of what a block itself pays it.

@@ -39,6 +39,14 @@ func (v Value) Big() *big.Int { return new(big.Int).SetBytes(v[:]) }
 
 func (v Value) String() string { return v.Big().String() }
 
+// Span is the amounts from Least to Most.
+type Span struct{ Least, Most Value }
+
+// Has reports whether an amount is in the span.
+func (s Span) Has(v Value) bool {
+	return bytes.Compare(s.Least[:], v[:]) <= 0 && bytes.Compare(v[:], s.Most[:]) <= 0
+}
+
 // Rank is a bid's place in its auction. It holds signed fields only, so every
 // relay orders two bids alike whichever it saw first.
 type Rank struct {
@@ -75,6 +83,8 @@ type Bid struct {
 	Seal Hash
 	// Header is all that a relay needs to serve the bid. Only package eth reads it.
 	Header []byte
+	// Raises is set, before Gloas, if its entry relay knew of a lower bid for the same block. It is not stored.
+	Raises bool
 }
 
 // Ref returns the name under which the bid is kept.

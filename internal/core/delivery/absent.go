@@ -29,6 +29,9 @@ type blockName struct {
 type recall struct {
 	served []auction.Hash
 	copied []copied
+	// These are raise.go's.
+	raises   []*raise
+	unmarked []auction.Hash
 }
 
 // run is one start of a relay. The zero value stands for any.

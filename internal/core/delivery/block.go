@@ -41,6 +41,7 @@ type SignedBlock struct {
 	Proposer              auction.PublicKey
 	BlockHash, Seal, Root auction.Hash
 	Bytes                 []byte
+	Worth                 auction.Span
 	// Twins are that proposer's other auctions which the block fits as well. A Gloas block does not show its withdrawals.
 	Twins []auction.Key
 }
@@ -229,6 +230,6 @@ func (d *Deliverer) whyUndelivered(b *block) *auction.Refusal {
 func (d *Deliverer) forward(b *block, holder host.Route) {
 	if b.fetch.holders.Tries() == 1 && len(b.requests) > 0 && d.Roster.RegionOf(holder.Peer) != d.Self.Region {
 		// Twins do not travel, so the block goes under its bid's own key.
-		d.Send(holder, &message.SignedBlock{Key: b.search.any().Key, Proposer: b.Proposer, BlockHash: b.BlockHash, Seal: b.Seal, Root: b.Root, Bytes: b.Bytes})
+		d.Send(holder, &message.SignedBlock{Key: b.search.any().Key, Proposer: b.Proposer, BlockHash: b.BlockHash, Seal: b.Seal, Root: b.Root, Bytes: b.Bytes, Worth: b.Worth})
 	}
 }

@@ -2,7 +2,7 @@
 //
 // A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
 // claimed from a quorum (claim.go) while the payload is fetched (fetch.go). Beacon nodes publish
-// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, absent.go, sale.go).
+// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, raise.go, absent.go, sale.go).
 // From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
 // on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
 // A payload that no node imports gets no record, and costs its builder (trial.go, suspect.go).
@@ -108,6 +108,12 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	switch m := m.(type) {
 	case *message.Locate:
 		d.Emit(Lookup{Locate: *m, asker: from})
+	case *message.Valid:
+		d.onValid(&m.Bid)
+	case *message.Serving:
+		d.onServing(from, m)
+	case *message.Noted:
+		d.onNoted(from.Peer, m)
 	case *message.Fetch:
 		reply := &message.Fetched{ReadBack: m.ReadBack}
 		d.SendPayload(from, m.Ref, reply, host.UrgencyOf(reply))
@@ -116,7 +122,7 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	case *message.Claimed:
 		d.MergeClaim(*m)
 	case *message.SignedBlock:
-		signed := SignedBlock{Key: m.Key, Proposer: m.Proposer, BlockHash: m.BlockHash, Seal: m.Seal, Root: m.Root, Bytes: m.Bytes}
+		signed := SignedBlock{Key: m.Key, Proposer: m.Proposer, BlockHash: m.BlockHash, Seal: m.Seal, Root: m.Root, Bytes: m.Bytes, Worth: m.Worth}
 		_, _ = d.admit(signed) // the sender answers the proposer
 		d.Tick()
 	case *message.Located:

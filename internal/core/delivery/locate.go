@@ -152,6 +152,7 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 	reply.Direct = lookup.asker.Hop == lookup.asker.Peer
 	block := blockName{slot, lookup.BlockHash}
 	reply.Remembers, reply.Served = slot >= d.window.Oldest() && d.ranSinceOpening(slot), d.recalled[block].served
+	reply.Raises, reply.Unmarked = d.raisesOf(block), slices.Clip(d.recalled[block].unmarked)
 	if s := d.slots[slot]; s != nil {
 		reply.Withdrawn = s.withdrawn[lookup.BlockHash]
 	}

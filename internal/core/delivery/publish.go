@@ -72,7 +72,7 @@ func (d *Deliverer) publish(b *block) *auction.Refusal {
 	switch {
 	case claim.isPublished(b.Root):
 		p.done, p.doneAt = true, claim.publishedAt
-		d.recordOnImport(b.turn(), b.Root, b.fetch.bid, b.search)
+		d.recordOnImport(b.turn(), b.Root, b.fetch.bid, b.search, b.Worth)
 		return nil
 	case p.rounds == 0:
 		return nil

@@ -18,15 +18,17 @@ const (
 	recordLimit = 10 * time.Second
 )
 
-// recording finds out which bid a published block was signed for. The block does not say:
-// it has no value in it, and may have been bid at several. But a proposer takes the best
+// recording finds out which bid a published block was signed for, as it may have been bid at several values.
+// From Gloas on the block states its value. Before that it does not, but a proposer takes the best
 // header that it is offered, so the bid is the best that any relay served.
 //
-// A relay that is silent or has restarted may have served any that came before it was gone (absent.go),
+// A relay that is silent or has restarted may have served any that it had announced (raise.go), or that
+// needed no announcing and came before it was gone (absent.go),
 // and then the best of those is recorded. So a record is never below what the proposer signed, and of two the lower is truer.
 // Only a bid that is known to be valid is ever recorded, so one that could be too low says so.
 type recording struct {
 	search    *search
+	worth     auction.Span
 	startedAt time.Duration
 	// standIn is set if another relay has most likely seen to it. This one asks its own records first.
 	standIn bool
@@ -48,7 +50,7 @@ func (d *Deliverer) Withdrawn(bid *auction.Bid) {
 }
 
 // record starts a turn's one recording. It carries on the search for the block, if there was one.
-func (d *Deliverer) record(t turn, bid *auction.Bid, s *search) {
+func (d *Deliverer) record(t turn, bid *auction.Bid, s *search, worth auction.Span) {
 	state := d.editClaim(t)
 	if state.recorded {
 		return
@@ -58,7 +60,7 @@ func (d *Deliverer) record(t turn, bid *auction.Bid, s *search) {
 		s = d.searchFor(message.Sale{Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal})
 	}
 	s.nextRound = d.After(0)
-	d.recordings = append(d.recordings, &recording{search: s, startedAt: d.Now})
+	d.recordings = append(d.recordings, &recording{search: s, worth: worth, startedAt: d.Now})
 }
 
 func (d *Deliverer) recordUnlessDone(t turn, sale message.Sale) {
@@ -83,7 +85,7 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 		r.standIn, r.startedAt = false, d.Now
 	}
 	if bid := d.signedFor(r); bid != nil {
-		d.Emit(Delivered{Bid: bid, Doubtful: d.doubts(s, bid)})
+		d.Emit(Delivered{Bid: bid, Doubtful: d.doubts(r.candidates(), bid)})
 		return true
 	}
 	told := func(id roster.RelayID) bool { return s.replied(id) && len(s.bids) > 0 }
@@ -93,9 +95,20 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 	return d.Due(r.startedAt + recordLimit)
 }
 
+// candidates returns the search with only the bids of the value that the block states. If a cap has hidden that, it keeps them all.
+func (r *recording) candidates() *search {
+	s := *r.search
+	s.bids = slices.DeleteFunc(slices.Clone(s.bids), func(bid *auction.Bid) bool { return !r.worth.Has(bid.Rank.Value) })
+	if len(s.bids) == 0 || r.worth == (auction.Span{}) {
+		return r.search
+	}
+	s.copies = slices.DeleteFunc(slices.Clone(s.copies), func(held replica) bool { return !r.worth.Has(held.bid.Rank.Value) })
+	return &s
+}
+
 // signedFor returns the bid to record, or nil if it is too soon to say.
 func (d *Deliverer) signedFor(r *recording) *auction.Bid {
-	s := r.search
+	s := r.candidates()
 	if len(s.bids) == 0 {
 		return nil
 	}
@@ -112,7 +125,9 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 	case d.everyRelay(s.remembers):
 		return cmp.Or(served, best)
 	case d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied):
-		return cmp.Or(s.best(func(bid *auction.Bid) bool { return s.wasServed(bid) || d.absentMayHaveServed(s, bid) }), best)
+		return cmp.Or(s.best(func(bid *auction.Bid) bool {
+			return s.wasServed(bid) || !d.rulesOut(s, bid) && d.absentMayHaveServed(s, bid)
+		}), best)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -20,8 +21,9 @@ type sale struct {
 	trial
 	// given is set once this relay's nodes have been sent the payload, and shown once they have shown it to be public.
 	given, shown bool
-	// bid is set if this relay has had a part in publishing it.
-	bid *auction.Bid
+	// bid is set if this relay has had a part in publishing it, and worth if it had the block in hand.
+	bid   *auction.Bid
+	worth auction.Span
 	// settled is set once there is no more to do for it.
 	settled bool
 }
@@ -51,14 +53,14 @@ func (c claim) salesOf(root auction.Hash) []*sale {
 }
 
 // recordOnImport has a bid that this relay has seen published recorded, now or once a node imports it.
-func (d *Deliverer) recordOnImport(t turn, root auction.Hash, bid *auction.Bid, s *search) {
+func (d *Deliverer) recordOnImport(t turn, root auction.Hash, bid *auction.Bid, s *search, worth auction.Span) {
 	c := d.editClaim(t)
 	if c.isImported(root) {
-		d.record(t, bid, s)
+		d.record(t, bid, s, worth)
 		return
 	}
 	for _, sale := range c.salesOf(root) {
-		sale.bid = bid
+		sale.bid, sale.worth = bid, cmp.Or(worth, sale.worth)
 	}
 }
 
@@ -90,7 +92,7 @@ func (d *Deliverer) followSale(t turn, c *claim, s *sale) (settled bool) {
 	switch {
 	case c.recorded:
 	case s.bid != nil:
-		d.record(t, s.bid, nil)
+		d.record(t, s.bid, nil, s.worth)
 	case published && !d.Due(max(c.publishedAt, c.importedAt)+salePatience):
 		return false
 	default:

@@ -138,7 +138,7 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 			d.spread(job)
 		}
 		d.onPublished(d.Self.ID, news)
-		d.Tick()                                             // a block of this relay's own has a search to record from
-		d.recordOnImport(job.turn(), job.Root, job.Bid, nil) // if not, the relay that asked may yet crash
+		d.Tick()                                                             // a block of this relay's own has a search to record from
+		d.recordOnImport(job.turn(), job.Root, job.Bid, nil, auction.Span{}) // if not, the relay that asked may yet crash
 	}
 }

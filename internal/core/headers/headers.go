@@ -41,6 +41,8 @@ type Server struct {
 	foreign func(auction.Slot) bool
 	// whyNotDeliver says why a header that was signed now would get no payload.
 	whyNotDeliver func(auction.Slot) *auction.Refusal
+	// MayServe must be set if any bid Raises. It has a quorum note that one will be served, and reports whether it has.
+	MayServe func(*auction.Bid) bool
 
 	waiting []*request
 	// leaders has, for each slot and parent, the bid last announced as Leading.

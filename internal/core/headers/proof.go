@@ -19,6 +19,7 @@ const (
 
 var (
 	unproved = auction.Refuse(auction.Unavailable, "this relay is behind the others, and cannot be sure of the winner at the request's date")
+	unnoted  = auction.Refuse(auction.Unavailable, "too few regions answered to note at which value this block is offered")
 	passed   = auction.Refuse(auction.Unavailable, "this relay was too slow to serve the winner at the request's date, and a better bid has fallen due since")
 )
 
@@ -73,9 +74,15 @@ func (s *Server) nameWinner(r *request, held *register.Register) (answered bool)
 		}
 		bid, refusal = v.winner(*r.Moment)
 	}
-	switch {
-	case refusal != nil && !r.bound:
+	if refusal != nil && !r.bound {
 		bid, refusal = held.Winner(h.NetworkTime, h.Now).Bid, nil
+	}
+	if r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) && refusal == nil {
+		if refusal = unnoted; !h.Due(r.expires + patience) {
+			return false
+		}
+	}
+	switch {
 	case refusal == unproved && !h.Due(r.expires):
 		s.gossip.Hurry(*r.Moment)
 		return false

@@ -71,7 +71,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 				return a.register.Winner(networkTime, now).Bid, true
 			}
 			bid, refusal := view{&a.register, s.proved, now, networkTime}.winner(*q.Moment)
-			return bid, refusal == nil
+			return bid, refusal == nil && (bid == nil || !bid.Raises || !q.ToSign)
 		}
 	}
 	return nil, false

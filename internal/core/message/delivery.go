@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &PublishFor{}, &Published{}, &Testimony{})
+var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &Serving{}, &Noted{}, &PublishFor{}, &Published{}, &Testimony{})
 
 // SignedBlock is a blinded block that bears the signature of its auction's proposer.
 // As a message, it asks a holder of the payload to deliver the block too.
@@ -23,6 +23,8 @@ type SignedBlock struct {
 	Root auction.Hash
 	// Bytes is the block itself, for beacon nodes.
 	Bytes []byte
+	// Worth, from Gloas on, has the values of the bids that are offered at just what the block's bid states.
+	Worth auction.Span
 }
 
 // Locate asks a relay what it knows of the bids for a block.
@@ -56,7 +58,28 @@ type Located struct {
 	Partial bool
 	// History is set if the block may have been bid more than once.
 	History *History
+	// Raises are the bids that the sender knows with Bid.Raises set, and Unmarked those that an entry relay sent it without.
+	Raises   []Raise
+	Unmarked []auction.Hash
 }
+
+// Raise is what a relay can testify of a bid that raises its block's value.
+type Raise struct {
+	ID auction.Hash
+	// Vouched is set if an entry relay said so.
+	Vouched bool
+	// Servers sent a Serving before the slot was claimed.
+	Servers []roster.RelayID
+}
+
+// Serving tells a voter that the sender will give out the header of a bid that raises its block's value.
+type Serving struct {
+	Key auction.Key
+	Ref auction.Ref
+}
+
+// Noted answers a Serving.
+type Noted struct{ Ref auction.Ref }
 
 // History is what one run of a relay can say of when others could have served a block's bids.
 type History struct {

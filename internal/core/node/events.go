@@ -57,6 +57,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Shipped:
 		n.admission.Shipped(e.Bid, e.Bytes)
 	case Validated:
+		e.Upload.Bid = n.delivery.Mark(e.Upload.Bid)
 		n.admission.Validated(e.Request, e.Upload, e.Refusal, e.Work)
 	case Persisted:
 		n.replication.Persisted(e.Persist, e.Synced)

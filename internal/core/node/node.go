@@ -102,6 +102,7 @@ func New(config Config, now Time) *Node {
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
 	n.delivery = delivery.New(h, n.window, forDelivery{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign, n.delivery.WhyNotDeliver)
+	n.headers.MayServe = n.delivery.MayServe
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,

@@ -99,7 +99,15 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a silent relay may have served the best bid", Recorded, "delivery/record.go",
-		"|| d.absentMayHaveServed(s, bid) }), best)", "}), s.bids[len(s.bids)-1])",
+		"|| !d.rulesOut(s, bid) && d.absentMayHaveServed(s, bid) }), best)", "}), s.bids[len(s.bids)-1])",
+	},
+	{
+		"a quorum notes a raise before it is served", Recorded, "delivery/raise.go",
+		"if d.Roster.IsQuorum(noted) {", "if true {",
+	},
+	{
+		"a silent relay may have served its raise", Recorded, "delivery/raise.go",
+		"marked && !announced &&", "(marked || announced) &&",
 	},
 	{
 		"a relay that has gone silent serves while it is fresh", Recorded, "delivery/absent.go",

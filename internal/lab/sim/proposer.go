@@ -194,6 +194,9 @@ func (w *world) sign(b *bid) *block {
 	root := hashOf(len(w.ledger.blocks) + 1)
 	signed := &block{Slot: b.Key.Slot, bid: b, firstSentAt: never}
 	signed.SignedBlock = delivery.SignedBlock{Key: b.Key, Proposer: proposerOf(b.Key), BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
+	if w.inGloas(b.Key.Slot) && numberOf(root)%3 > 0 { // or else a cap hides the value
+		signed.Worth = auction.Span{Least: b.Rank.Value, Most: b.Rank.Value}
+	}
 	w.ledger.blocks[root] = signed
 	w.ledger.signed[signed.turn()]++
 	return signed

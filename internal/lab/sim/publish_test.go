@@ -22,6 +22,9 @@ func (s story) raise(b *bid, wei uint64, region roster.Region) *bid {
 
 func (s story) offersProposer(r *relay, b *bid) {
 	s.serves(r, b)
+	if served := s.header(r, b.Key).Bid; served != nil && served.Raises {
+		require.True(s.t, b == s.ledger.find(s.headerToSign(r, b.Key).Bid), "only a proposer's request has a raise noted")
+	}
 	s.noteServed(r.process, &b.Bid)
 }
 

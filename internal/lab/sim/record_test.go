@@ -1,14 +1,16 @@
 package sim
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
 // bidAgainWithout has a block served, and then bid higher a while after some relays have died.
@@ -53,46 +55,76 @@ func TestTheRecordIsNotAValueBidWhileARelayRestarted(t *testing.T) {
 	})
 }
 
-// Nobody hears from the relay once the higher bid exists, but it hears of that bid while it is still fresh.
-func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
-	tell(t, func(s story) { s.recordsInTheEnd(s.serveUnheard()) })
+// headerToSign asks as a proposer does.
+func (s story) headerToSign(r *relay, key auction.Key) (answer *host.Answer) {
+	s.query(r, headers.Query{Key: key, ToSign: true}, func(a host.Answer) {
+		answer = &a
+		s.noteServed(r.process, a.Bid)
+	})
+	s.runWhile(func() bool { return answer == nil })
+	return answer
 }
 
-func (s story) serveUnheard() (higher *bid) {
+// Nobody hears from the relay once the higher bid exists, but it hears of that bid while it is still fresh.
+func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
+	for name, wei := range map[string]uint64{"a raise": 3000, "a tie, which needs no note": 1000} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s story) { s.recordsInTheEnd(s.serveUnheard(wei)) })
+		})
+	}
+}
+
+// serveUnheard returns the best bid that the relay serves before it refuses.
+func (s story) serveUnheard(wei uint64) (signed *bid) {
 	first, mute := s.bidEarly(), s.follower(usEast)
 	s.runUntil(s.slotStart(first.Key.Slot) - 300*ms)
 	s.offersProposer(mute, first)
 	s.cut(only(mute), only(mute).others, time.Hour)
 	s.runFor(70 * ms)
-	higher = s.rebid(first, 3000, first.builder)
+	higher := first
+	for builder := 0; !higher.Rank.Beats(&first.Rank); builder++ {
+		require.Less(s.t, builder, honestBuilders)
+		higher = s.rebid(first, wei, builder)
+	}
 	s.offer(higher, s.voters(usEast)[0])
 	for answer := s.header(mute, first.Key); answer.Bid == nil || s.ledger.find(answer.Bid) != higher; answer = s.header(mute, first.Key) {
 		require.Nil(s.t, answer.Refusal)
 		s.runFor(ms)
 	}
-	s.offersProposer(mute, higher)
+	if signed = higher; higher.Rank.Value == first.Rank.Value {
+		s.offersProposer(mute, higher)
+	} else {
+		signed = cmp.Or(s.ledger.find(s.headerToSign(mute, first.Key).Bid), first)
+	}
 	s.killAll(only(mute))
+	return signed
+}
+
+// serveRaiseAndDie has one relay serve a block's first value, and another its second.
+func (s story) serveRaiseAndDie() (higher *bid) {
+	first := s.bidEarly()
+	s.runFor(staleLimit)
+	s.offersProposer(s.follower(euNorth), first)
+	higher = s.raise(first, 3000, usWest)
+	s.offersProposer(s.follower(euWest), higher)
+	s.killAll(only(s.follower(euWest)))
 	return higher
 }
 
-// The signed block is the same at either value, and the relay that died may have served either.
+func TestTheRecordIsTheRaiseThatADeadRelayServed(t *testing.T) {
+	tell(t, func(s story) { s.recordsInTheEnd(s.serveRaiseAndDie()) })
+}
+
+// The signed block is the same at either value, and the relay that died had both.
 func TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown(t *testing.T) {
-	var breach error
 	tell(t, func(s story) {
 		first := s.bidEarly()
 		s.runFor(staleLimit)
 		s.offersProposer(s.follower(euNorth), first)
 		s.raise(first, 3000, usWest)
 		s.follower(euWest).process.killed = true
-		s.runUntil(s.slotStart(first.Key.Slot))
-		s.delivers(s.follower(tokyo), first, deliveryLimit)
-		s.runFor(2 * time.Second)
-		require.NotEmpty(t, s.ledger.recorded)
-		if recorded := s.ledger.recorded[0]; recorded != first {
-			breach = fmt.Errorf("the proposer signed %v, and the record is %v", first, recorded)
-		}
+		s.recordsInTheEnd(first)
 	})
-	knownbug.Expect(t, "T11", breach)
 }
 
 // The other relays see just what they would if the better bid had failed its simulation, so its entry relay must not serve it.
