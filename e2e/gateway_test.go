@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,12 +30,13 @@ func (m *builderMachine) command(args ...string) *exec.Cmd {
 }
 
 // withKey runs a command that needs the builder's secret key.
-func (m *builderMachine) withKey(t *testing.T, args ...string) {
+func (m *builderMachine) withKey(t *testing.T, args ...string) string {
 	t.Helper()
 	command := m.command(args...)
 	command.Stdin = strings.NewReader(ethtest.Builder(0).Hex() + "\r\n")
 	said, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", said)
+	return string(said)
 }
 
 func (m *builderMachine) startGateway(t *testing.T, args ...string) {
@@ -95,9 +97,9 @@ func TestAnUnmodifiedBuilderWinsThroughAGatewayWhoseRelayIsKilled(t *testing.T) 
 	require.EqualValues(t, 200, header.Message.Value.Uint64())
 	n.propose(t, tokyo, parent, header)
 
-	m.withKey(t, "revoke", "--relay", relays[usEast].URL, "--relay", relays[tokyo].URL)
+	revoked := m.withKey(t, "revoke", "--relay", relays[usEast].URL, "--relay", relays[tokyo].URL)
 	m.awaitStatus(t, "the builder has revoked this gateway", 2)
-	m.withKey(t, "authorize", "--key-file", "next.toml")
+	m.withKey(t, "authorize", "--key-file", "next.toml", "--after", regexp.MustCompile(`--after (\d+)`).FindStringSubmatch(revoked)[1])
 	m.startGateway(t, "--key-file", "next.toml", "--relay", relays[usWest].URL)
 	m.awaitStatus(t, "in use", 1)
 }

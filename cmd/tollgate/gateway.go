@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
-	"github.com/tollgate-relay/tollgate/internal/base/hedge"
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
@@ -103,29 +101,31 @@ func readBuilderKey() (*builder.SecretKey, error) {
 type gatewayAuthorizeCmd struct {
 	KeyFile  string `default:"gateway-key.toml" placeholder:"FILE" help:"The file to make, by default ${default}."`
 	FirmBids bool   `help:"Consent that no bid can be cancelled. rbuilder always asks for cancellations, and is refused without this."`
+	After    uint32 `placeholder:"NUMBER" help:"The number that revoke last printed, if the builder has ever revoked."`
 }
 
-func (c *gatewayAuthorizeCmd) Run(ctx context.Context) error {
+func (c *gatewayAuthorizeCmd) Run() error {
 	builderKey, err := readBuilderKey()
 	if err != nil {
 		return err
 	}
+	if c.After > trust.MaxRevocation {
+		return fmt.Errorf("--after is over %d: give the number that revoke printed", trust.MaxRevocation)
+	}
 	k := config.GatewayKey{Key: eth.GenerateKey(), FirmBids: c.FirmBids}
-	k.Authorization = builder.Authorize(builderKey, k.Key.Public())
+	k.Authorization = builder.AuthorizeAfter(builderKey, k.Key.Public(), c.After)
 	if err := k.Create(c.KeyFile); errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("%s exists already: move it away, or name a new --key-file", c.KeyFile)
 	} else if err != nil {
 		return err
 	}
-	// Dates count whole seconds, and `revoke --keep` could not tell this file from the next.
-	wait.Until(ctx, k.Authorization.Issued.Truncate(time.Second).Add(time.Second))
 	fmt.Printf("Wrote %s, with which a gateway can offer the bids of builder %s.\n", c.KeyFile, builderKey.Public())
 	return nil
 }
 
 type gatewayRevokeCmd struct {
 	gatewayRelays
-	Keep string `placeholder:"FILE" help:"Void only the key files that were made before this one."`
+	Keep []string `placeholder:"FILE" sep:"none" help:"A key file that is to stay good. Repeat it for up to 16."`
 }
 
 func (c *gatewayRevokeCmd) Run(ctx context.Context) error {
@@ -133,39 +133,27 @@ func (c *gatewayRevokeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	before := time.Now().Truncate(time.Second).Add(time.Second)
-	if c.Keep != "" {
-		kept, err := config.LoadGatewayKey(c.Keep)
+	var keep []builder.Authorization
+	for _, path := range c.Keep {
+		kept, err := config.LoadGatewayKey(path)
 		if err != nil {
 			return err
 		}
-		if kept.Authorization.Builder != key.Public() {
-			return fmt.Errorf("%s belongs to another builder, %s", c.Keep, kept.Authorization.Builder)
+		if keep = append(keep, kept.Authorization); kept.Authorization.Builder != key.Public() {
+			return fmt.Errorf("%s belongs to another builder, %s", path, kept.Authorization.Builder)
 		}
-		before = kept.Authorization.Issued
 	}
-	err = c.revoke(ctx, key, before)
-	if err == nil && c.Keep == "" {
-		// A relay takes a revocation that has a file's date for a --keep of it. This one is past any file that was welcome.
-		before = before.Add(trust.MaxClockLead * time.Second)
-		wait.Until(ctx, before.Add(-time.Second))
-		err = c.revoke(ctx, key, before)
+	// One at a time, since of two revocations only the later would count.
+	for _, relay := range c.Relay {
+		attempt, cancel := context.WithTimeout(ctx, 10*time.Second)
+		number, failure := builder.Dialer{}.RevokeGateways(attempt, strings.TrimSpace(relay), key, keep...)
+		if cancel(); failure == nil {
+			fmt.Printf("Revoked the key files of builder %s, and kept %d. Make new ones with `tollgate gateway authorize --after %d`.\n", key.Public(), len(keep), number)
+			return nil
+		}
+		err = errors.Join(err, failure)
 	}
-	if err != nil {
-		return fmt.Errorf("no relay confirmed the revocation, so run this again: %w", err)
-	}
-	wait.Until(ctx, before) // or a key file that is made next would be void too
-	fmt.Printf("Every key file of builder %s from before %s is void.\n", key.Public(), before.UTC().Format(time.RFC3339))
-	return nil
-}
-
-func (c *gatewayRevokeCmd) revoke(ctx context.Context, key *eth.SecretKey, before time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
-	defer cancel()
-	_, err := hedge.First(ctx, c.Relay, 2*time.Second, func(ctx context.Context, relay string) (done struct{}, _ error) {
-		return done, builder.Dialer{}.RevokeGateways(ctx, strings.TrimSpace(relay), key, before)
-	})
-	return err
+	return fmt.Errorf("no relay confirmed the revocation, so run this again: %w", err)
 }
 
 type gatewayStatusCmd struct {

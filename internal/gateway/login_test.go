@@ -17,14 +17,22 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
+// dated signs as an earlier release did.
+func dated(owner, key *eth.SecretKey, lead time.Duration) stream.Authorization {
+	return stream.Authorization{Gateway: key.Public(), Issued: time.Now().Add(lead).Unix()}.Signed(owner)
+}
+
 func TestARevocationEndsOpenStreams(t *testing.T) {
 	t.Parallel()
 	r, key := startRelay(t, networkIn(eth.Electra)), eth.GenerateKey()
-	old := gateway.Login{Key: key, Authorization: new(stream.Authorize(ethtest.Builder(0), key.Public(), time.Now().Add(-time.Hour)))}
+	old := gateway.Login{Key: key, Authorization: new(dated(ethtest.Builder(0), key, -time.Hour))}
 	kept := authorized()
 	revoked, current := startGateway(t, gateway.Config{Logins: []gateway.Login{old}}, r), startGateway(t, gateway.Config{Logins: []gateway.Login{kept}}, r)
 
-	require.NoError(t, builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, ethtest.Builder(0), kept.Authorization.Issued))
+	_, err := builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, ethtest.Builder(0), *kept.Authorization)
+	require.NoError(t, err)
+	_, err = builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, ethtest.Builder(0), *old.Authorization)
+	require.ErrorContains(t, err, "cannot be kept")
 	require.Eventually(t, func() bool { return strings.Contains(revoked.problems(), "revoked") }, soon, poll)
 	require.Contains(t, revoked.bid(t, smallBid(r.network)).RequireRefusal(t, http.StatusForbidden, auction.BuilderNotAllowed), "revoked")
 	current.requireSaved(t, smallBid(r.network), r)
@@ -33,7 +41,7 @@ func TestARevocationEndsOpenStreams(t *testing.T) {
 func TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate(t *testing.T) {
 	t.Parallel()
 	r, key, owner := startRelay(t, networkIn(eth.Electra)), eth.GenerateKey(), ethtest.Builder(0)
-	ahead := stream.Authorize(owner, key.Public(), time.Now().Add(time.Hour))
+	ahead := dated(owner, key, time.Hour)
 	refusal := func() auction.Code {
 		_, err := builder.Dialer{Authorization: &ahead}.Dial(t.Context(), r.direct.URL, key)
 		var refused *builder.RefusedError
@@ -41,7 +49,8 @@ func TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate(t *testing.T) 
 		return refused.Code
 	}
 	require.Equal(t, auction.Malformed, refusal())
-	require.NoError(t, builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, owner, time.Now().Add(time.Second)))
+	_, err := builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, owner)
+	require.NoError(t, err)
 	require.Equal(t, auction.BuilderNotAllowed, refusal())
 }
 
@@ -57,20 +66,20 @@ func TestOnlyTheBuilderCanAuthorizeOrRevoke(t *testing.T) {
 	}
 	good, selfMade := builder.Authorize(owner, key.Public()), builder.Authorize(key, key.Public())
 	selfMade.Builder = owner.Public()
-	redated := good
-	redated.Issued = good.Issued.Add(time.Second)
+	renumbered := good
+	renumbered.After++
 	refuses(auction.BadSignature, key, selfMade)
-	refuses(auction.BadSignature, key, redated)
+	refuses(auction.BadSignature, key, renumbered)
 	refuses(auction.BadSignature, eth.GenerateKey(), good)
-	refuses(auction.Malformed, key, stream.Authorize(owner, key.Public(), time.Now().Add(time.Hour)))
+	refuses(auction.Malformed, key, dated(owner, key, time.Hour))
 
-	forged := stream.Revoke(key, time.Now())
+	forged := stream.Revoke(key, 1)
 	forged.Builder = owner.Public()
 	post := func(body []byte) webtest.Reply { return r.direct.Post(t, stream.RevocationPath, webtest.SendSSZ, body) }
 	post(forged.Bytes()).RequireRefusal(t, http.StatusBadRequest, auction.BadSignature)
 	post(forged.Bytes()[1:]).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)
-	post(stream.Revoke(owner, time.Now().Add(time.Hour)).Bytes()).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)
-	require.Zero(t, r.revokedBefore.Load())
+	post(stream.Revoke(owner, uint32(time.Now().Unix())).Bytes()).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)
+	require.Nil(t, r.revoked.Load())
 
 	r.unlisted.Store(true)
 	refuses(auction.BuilderNotAllowed, key, good)

@@ -19,6 +19,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/ingesttest"
@@ -67,8 +68,7 @@ type relay struct {
 	offers         atomic.Int64
 	saved          chan payload.Payload
 	blobs          chan payload.Piece
-	sightings      sync.Map
-	revokedBefore  atomic.Int64
+	revoked        atomic.Pointer[trust.Revoked]
 	unlisted, firm atomic.Bool
 	// unsure is how many logins are still to get unavailable.
 	unsure atomic.Int64
@@ -146,20 +146,24 @@ func (r *relay) Blob(_ auction.Slot, blob payload.Piece) {
 	r.blobs <- blob
 }
 
-func (r *relay) GatewaysRevokedBefore(auction.PublicKey) (time.Time, error) {
+func (r *relay) AdmitGateway(a *stream.Authorization) error {
 	if r.unsure.Add(-1) >= 0 {
-		return time.Time{}, auction.NoMajority
+		return auction.NoMajority
+	} else if last := r.revoked.Load(); last != nil && !last.Spares(a.Gateway, a.After) {
+		return auction.Refuse(auction.BuilderNotAllowed, "revoked")
 	}
-	return time.Unix(r.revokedBefore.Load(), 0), nil
+	return nil
 }
 
-func (r *relay) DateAuthorization(a *stream.Authorization) time.Time {
-	firstSeen, _ := r.sightings.LoadOrStore(a.Gateway, min(a.Issued.Unix(), time.Now().Unix()))
-	return time.Unix(firstSeen.(int64), 0)
+func (r *relay) LastRevocation(context.Context, auction.PublicKey) (last trust.Revoked, _ error) {
+	if stored := r.revoked.Load(); stored != nil {
+		last = *stored
+	}
+	return last, nil
 }
 
-func (r *relay) RevokeGateways(_ context.Context, _ auction.PublicKey, before time.Time) error {
-	r.revokedBefore.Store(before.Unix())
+func (r *relay) RevokeGateways(_ context.Context, _ auction.PublicKey, next trust.Revoked) error {
+	r.revoked.Store(&next)
 	return nil
 }
 

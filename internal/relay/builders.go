@@ -3,9 +3,9 @@ package relay
 import (
 	"context"
 	"path/filepath"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
@@ -37,19 +37,19 @@ func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
 	return r.builders.Standing(builder).FirmBids
 }
 
-// GatewaysRevokedBefore implements ingest.Backend.
-func (r *Relay) GatewaysRevokedBefore(builder auction.PublicKey) (time.Time, error) {
-	return r.builders.RevokedBefore(builder)
+// AdmitGateway implements ingest.Backend.
+func (r *Relay) AdmitGateway(a *stream.Authorization) error {
+	return r.builders.AdmitGateway(a.Builder, a.Gateway, a.After, a.Issued)
 }
 
-// DateAuthorization implements ingest.Backend.
-func (r *Relay) DateAuthorization(a *stream.Authorization) time.Time {
-	return r.builders.Date(a.Builder, a.Gateway, a.Issued, r.networkTime())
+// LastRevocation implements ingest.Backend.
+func (r *Relay) LastRevocation(ctx context.Context, builder auction.PublicKey) (trust.Revoked, error) {
+	return r.builders.LastRevocation(ctx, builder)
 }
 
 // RevokeGateways implements ingest.Backend.
-func (r *Relay) RevokeGateways(ctx context.Context, builder auction.PublicKey, before time.Time) error {
-	return r.builders.Revoke(ctx, builder, before)
+func (r *Relay) RevokeGateways(ctx context.Context, builder auction.PublicKey, next trust.Revoked) error {
+	return r.builders.Revoke(ctx, builder, next)
 }
 
 func (r *Relay) suspendBuilder(builder auction.PublicKey, slot auction.Slot, reason string) {

@@ -1,103 +1,75 @@
 package trust
 
 import (
-	"fmt"
-	"math"
+	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// Revocation is a builder's own decision that its gateways' authorizations from before a
-// moment are void. The moment is its version, so a builder has one entry however often it revokes.
-const Revocation Kind = "revocation"
+// Rekeying is a builder's own revocation of its gateways. Its number is its version, and its note lists the gateways that it keeps.
+//
+// An authorization names the last revocation before it, and is good only while that is the last. No clock plays a part.
+// Numbers go up by random steps, so that a mistyped one does not name a revocation that is yet to come.
+const Rekeying Kind = "rekeying"
 
-// revocationsStart is 2020 in Unix seconds. Versions, which go up by two a second, last until 2088.
-const revocationsStart = 1_577_836_800
+const (
+	// MaxRevocation is below any date, which an earlier release's statements have in its place.
+	MaxRevocation = 1 << 30
+	// MaxRevocationStep leaves room for 16,384 revocations at least.
+	MaxRevocationStep = 1 << 16
+	// maxKeeping bounds what one builder can have stored.
+	maxKeeping = 1024
+)
 
-// Revoke returns the entry that voids authorizations from before a Unix second.
-func Revoke(builder auction.PublicKey, before int64) Entry {
-	seconds := min(max(before-revocationsStart, 0), math.MaxInt32)
-	return Entry{Decision{Builder: builder, Kind: Revocation}, 2*uint32(seconds) + 1}
+// Revoked is a revocation. The zero value stands before a builder's first.
+type Revoked struct {
+	Number uint32 `json:"number"`
+	// Kept are the gateways' keys that it spares, in hex.
+	Kept []string `json:"kept"`
 }
 
-// RevokedBefore returns the Unix second before which a builder's authorizations are void.
-func (b *Book) RevokedBefore(builder auction.PublicKey) int64 {
-	return revocationsStart + int64(b.versions(builder)[Decision{Builder: builder, Kind: Revocation}]/2)
+// Spares reports whether an authorization that names a revocation is good while r is the last.
+func (r Revoked) Spares(gateway auction.PublicKey, after uint32) bool {
+	return after == r.Number || slices.Contains(r.Kept, gateway.String())
 }
 
-// Knows reports whether any decision was ever taken about a builder.
-func (b *Book) Knows(builder auction.PublicKey) bool { return b.pages[builder] != nil }
-
-// Sighting says that a gateway's authorization, which its note names, was shown before its date, and so is no younger
-// than that moment. An earlier moment is a higher version.
-const Sighting Kind = "sighting"
-
-// voided is the version of a sighting whose authorization is void for good. It is the earliest moment of all.
-const voided = math.MaxUint32
-
-// MaxClockLead is how many seconds ahead a builder's clock may be. An authorization from the
-// future would outlive its revocation, and a revocation would void those yet to come.
-const MaxClockLead = 5
-
-// maxSightings bounds what one builder can have stored.
-const maxSightings = 256
-
-func sighting(builder, gateway auction.PublicKey, issued int64) Decision {
-	return Decision{Builder: builder, Kind: Sighting, Note: fmt.Sprintf("%s %d", gateway, issued)}
-}
-
-// Sight returns the entry for an authorization that is shown before its date, unless it is no news.
-// The last revocation may be dated ahead by the same clock, and must not void what is made after it.
-func (b *Book) Sight(builder, gateway auction.PublicKey, issued, now int64) []Entry {
-	if now = max(now, b.RevokedBefore(builder)); now >= b.MadeBy(builder, gateway, issued) || len(b.InForce(builder, Sighting)) >= maxSightings {
-		return nil
-	}
-	return []Entry{{sighting(builder, gateway, issued), math.MaxUint32 - Revoke(builder, now).Version + 1}}
-}
-
-// MadeBy returns the Unix second by which an authorization is known to have been made, for comparing with RevokedBefore.
-func (b *Book) MadeBy(builder, gateway auction.PublicKey, issued int64) int64 {
-	d := sighting(builder, gateway, issued)
-	if version := b.versions(builder)[d]; version != 0 {
-		return b.sightedMadeBy(Entry{d, version})
-	}
-	return issued
-}
-
-func (b *Book) sightedMadeBy(e Entry) int64 {
-	issued, shown, kept := dateOf(e), shownAt(e.Version), b.RevokedBefore(e.Builder)
-	if e.Version == voided || shown >= kept || issued < kept {
-		return shown
-	}
-	// A revocation that keeps a file has that file's date, which may be of the same fast clock as this one's.
-	isKept := func(other Entry) bool {
-		return dateOf(other) == kept && other.Version != voided && shownAt(other.Version) <= shown
-	}
-	if issued == kept || issued-shown <= MaxClockLead && slices.ContainsFunc(b.InForce(e.Builder, Sighting), isKept) {
-		return kept
-	}
-	return shown
-}
-
-// RevokeAgain is Revoke for a builder that may have revoked before. The book keeps only the latest
-// moment, which may seem to keep a file that an earlier one voided, so those files are marked.
-func (b *Book) RevokeAgain(builder auction.PublicKey, before int64) (entries []Entry) {
-	last := b.RevokedBefore(builder)
-	for _, e := range b.InForce(builder, Sighting) {
-		if dateOf(e) >= last && b.sightedMadeBy(e) < last {
-			entries = append(entries, Entry{e.Decision, voided})
+// LastRevocation returns a builder's. If two have one number, it keeps only what both do.
+func (b *Book) LastRevocation(builder auction.PublicKey) Revoked {
+	last := Revoked{Kept: []string{}}
+	for _, e := range b.InForce(builder, Rekeying) {
+		switch kept := strings.Fields(e.Note); cmp.Compare(e.Version/2, last.Number) {
+		case 1:
+			last = Revoked{e.Version / 2, kept}
+		case 0:
+			last.Kept = slices.DeleteFunc(last.Kept, func(key string) bool { return !slices.Contains(kept, key) })
 		}
 	}
-	return append(entries, Revoke(builder, before))
+	return last
 }
 
-func dateOf(sighting Entry) int64 {
-	_, date, _ := strings.Cut(sighting.Note, " ")
-	issued, _ := strconv.ParseInt(date, 10, 64) // only relays write these
-	return issued
+// Revoke returns the entry for a revocation, or why it cannot follow the last. Sending the last again is no fault.
+func (b *Book) Revoke(builder auction.PublicKey, r Revoked) (Entry, *auction.Refusal) {
+	switch last := b.LastRevocation(builder).Number; {
+	case b.pages[builder] == nil:
+		return Entry{}, auction.Refuse(auction.BuilderNotAllowed, "this builder has never been listed, so no gateway is authorized for it")
+	case r.Number < max(last, 1) || r.Number > min(last+MaxRevocationStep, MaxRevocation):
+		return Entry{}, auction.Refuse(auction.Malformed, "the last revocation is number %d, and the next must be 1 to %d more", last, MaxRevocationStep)
+	case len(r.Kept) > 0 && r.Number > last && len(b.InForce(builder, Rekeying)) >= maxKeeping:
+		return Entry{}, auction.Refuse(auction.Malformed, "%d revocations have kept gateways already: revoke them all", maxKeeping)
+	}
+	return Entry{Decision{Builder: builder, Kind: Rekeying, Note: strings.Join(r.Kept, " ")}, 2*r.Number + 1}, nil
 }
 
-func shownAt(version uint32) int64 { return revocationsStart + int64((math.MaxUint32-version)/2) }
+// AdmitGateway says why an authorization is not good. Issued is its date in Unix seconds, or zero if it has none.
+func (b *Book) AdmitGateway(builder, gateway auction.PublicKey, after uint32, issued int64) *auction.Refusal {
+	switch last := b.LastRevocation(builder); {
+	case last.Spares(gateway, after) && (issued == 0 || !b.voidByDate(builder, gateway, issued)):
+		return nil
+	case after > last.Number:
+		return auction.Refuse(auction.Unavailable, "the key file follows revocation %d, but the last that this relay knows of is %d", after, last.Number)
+	default:
+		return auction.Refuse(auction.BuilderNotAllowed, "the builder has revoked this gateway: make a new key file with `tollgate gateway authorize --after %d`", last.Number)
+	}
+}

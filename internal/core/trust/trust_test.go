@@ -143,23 +143,3 @@ func TestARemovalBeatsAListingThatHadNotSeenIt(t *testing.T) {
 	b.Merge(b.Enact(listing(Terms{MaxBid: auction.Wei(3e18)}))...)
 	require.Equal(t, Standing{Listed: true, Terms: Terms{MaxBid: auction.Wei(3e18)}}, b.Standing(acme))
 }
-
-func TestAFastClocksRevocationSparesItsNextAuthorization(t *testing.T) {
-	const now = 1_800_000_000
-	var b Book
-	gateway := auction.PublicKey{2}
-	b.Merge(Revoke(acme, now+3))
-	b.Merge(b.Sight(acme, gateway, now+4, now)...)
-	require.EqualValues(t, now+3, b.MadeBy(acme, gateway, now+4))
-}
-
-func TestAKeptFileStaysGoodThoughItWasShownLongBeforeItsDate(t *testing.T) {
-	const now = 1_800_000_000
-	var b Book
-	gateway := auction.PublicKey{2}
-	b.Merge(b.Sight(acme, gateway, now+3600, now)...)
-	for range 2 {
-		b.Merge(b.RevokeAgain(acme, now+3600)...)
-		require.EqualValues(t, now+3600, b.MadeBy(acme, gateway, now+3600))
-	}
-}

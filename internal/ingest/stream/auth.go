@@ -110,9 +110,7 @@ func (h Hello) Record() Record {
 // ParseHello decodes the body of a KindHello record.
 func ParseHello(body []byte) (h Hello, err error) {
 	if len(body) == helloSize+statementSize {
-		a := &Authorization{Builder: auction.PublicKey(body)}
-		a.Gateway, a.Issued, a.Signature = cutStatement(body[helloSize:])
-		h.Authorization = a
+		h.Authorization = parseAuthorization(auction.PublicKey(body), body[helloSize:])
 	} else if err := checkSize("hello", body, helloSize); err != nil {
 		return h, err
 	}
@@ -135,7 +133,7 @@ const permitScheme = "Tollgate 0x"
 // SignPermit returns the Authorization header that reads back one bid.
 func SignPermit(key *bls.SecretKey, slot auction.Slot, blockHash auction.Hash, expires time.Time) string {
 	signature := key.Sign(permitRoot(slot, blockHash, expires), permitDomain)
-	return permitScheme + hex.EncodeToString(append(keyAndTime(key.Public(), expires), signature[:]...))
+	return permitScheme + hex.EncodeToString(append(keyAndNumber(key.Public(), expires.Unix()), signature[:]...))
 }
 
 // ErrPermitLife is the one fault of a permit that depends on the time.
@@ -149,10 +147,10 @@ func CheckPermit(header string, slot auction.Slot, blockHash auction.Hash, now t
 		return auction.PublicKey{}, fmt.Errorf("the Authorization header must be %q and %d bytes in hex", permitScheme, statementSize)
 	}
 	builder, expiry, signature := cutStatement(permit)
-	if life := expiry.Sub(now); life < 0 || life > MaxPermitLife {
+	if life := time.Unix(expiry, 0).Sub(now); life < 0 || life > MaxPermitLife {
 		return auction.PublicKey{}, ErrPermitLife
 	}
-	if !bls.Verify(builder, permitRoot(slot, blockHash, expiry), permitDomain, signature) {
+	if !bls.Verify(builder, permitRoot(slot, blockHash, time.Unix(expiry, 0)), permitDomain, signature) {
 		return auction.PublicKey{}, errors.New("the request's signature is wrong")
 	}
 	return builder, nil

@@ -71,7 +71,7 @@ func (e *examples) logins(t *testing.T, builder, gateway, relay *bls.SecretKey) 
 	own, delegated := challenge.Sign(builder), challenge.Sign(gateway)
 	own.WatchTop = true
 	delegated.Builder, delegated.EndOnNewTerms = builder.Public(), true
-	delegated.Authorization = new(Authorize(builder, gateway.Public(), exampleTime))
+	delegated.Authorization = new(Authorize(builder, gateway.Public(), 7))
 	for _, hello := range []Hello{own, delegated} {
 		parsed, err := ParseHello(hello.Record().Body)
 		require.NoError(t, err)
@@ -89,9 +89,9 @@ func (e *examples) logins(t *testing.T, builder, gateway, relay *bls.SecretKey) 
 	e.record("hello", own.Record())
 	e.record("welcome", Answer{Code: Welcome, Detail: terms.String()}.Record(0))
 
-	e.section("gateway", "The same challenge, answered by a gateway. Both statements are dated 1800000000.")
+	e.section("gateway", "The same challenge, answered by a gateway. It was authorized after revocation 7, and revocation 9 keeps it.")
 	e.record("hello", delegated.Record())
-	e.add("revocation", Revoke(builder, exampleTime).Bytes())
+	e.add("revocation", Revoke(builder, 9, gateway.Public()).Bytes())
 }
 
 func (e *examples) bids(t *testing.T, builder *bls.SecretKey) {

@@ -81,12 +81,10 @@ func (*fakeNetwork) Duties() ([]ingest.Duty, error)       { return nil, nil }
 
 var gatewayLogins atomic.Int64
 
-func (*fakeNetwork) GatewaysRevokedBefore(auction.PublicKey) (never time.Time, _ error) {
+func (*fakeNetwork) AdmitGateway(*stream.Authorization) error {
 	gatewayLogins.Add(1)
-	return never, nil
+	return nil
 }
-
-func (*fakeNetwork) DateAuthorization(a *stream.Authorization) time.Time { return a.Issued }
 
 func (*fakeNetwork) Blob(auction.Slot, payload.Piece) {}
 

@@ -18,11 +18,13 @@ type GatewayKey struct {
 }
 
 type gatewayKeyFile struct {
-	Secret    string    `toml:"gateway_secret" comment:"Keep this file secret. It cannot sign bids, and 'tollgate gateway revoke' voids it."`
-	Builder   PublicKey `toml:"builder"`
-	Issued    time.Time `toml:"issued"`
-	Signature signature `toml:"signature"`
-	FirmBids  bool      `toml:"firm_bids" comment:"With true, a bid that asks for cancellations is sent all the same, and cannot be withdrawn."`
+	Secret  string    `toml:"gateway_secret" comment:"Keep this file secret. It cannot sign bids, and 'tollgate gateway revoke' voids it."`
+	Builder PublicKey `toml:"builder"`
+	After   uint32    `toml:"after_revocation"`
+	// Issued is in the files of earlier releases, in place of After.
+	Issued    *time.Time `toml:"issued"`
+	Signature signature  `toml:"signature"`
+	FirmBids  bool       `toml:"firm_bids" comment:"With true, a bid that asks for cancellations is sent all the same, and cannot be withdrawn."`
 }
 
 type signature eth.Signature
@@ -33,7 +35,7 @@ func (s signature) MarshalText() ([]byte, error)     { return encodeHex(s[:]), n
 // Create writes the key to a new file that only its owner can read.
 func (k *GatewayKey) Create(path string) error {
 	a := &k.Authorization
-	return tomlfile.Create(path, gatewayKeyFile{k.Key.Hex(), PublicKey(a.Builder), a.Issued.UTC(), signature(a.Signature), k.FirmBids}, 0o600)
+	return tomlfile.Create(path, gatewayKeyFile{k.Key.Hex(), PublicKey(a.Builder), a.After, nil, signature(a.Signature), k.FirmBids}, 0o600)
 }
 
 // LoadGatewayKey reads what Create wrote, which other users must not be able to read.
@@ -50,8 +52,11 @@ func LoadGatewayKey(path string) (*GatewayKey, error) {
 		return nil, f.Err()
 	}
 	k := &GatewayKey{Key: key, FirmBids: file.FirmBids, Authorization: stream.Authorization{
-		Builder: auction.PublicKey(file.Builder), Gateway: key.Public(), Issued: file.Issued, Signature: eth.Signature(file.Signature),
+		Builder: auction.PublicKey(file.Builder), Gateway: key.Public(), After: file.After, Signature: eth.Signature(file.Signature),
 	}}
-	f.Require(k.Authorization.IsSigned(), "signature", "is not the builder's for this key and date: make a new file with `%s`", maker)
+	if file.Issued != nil {
+		k.Authorization.Issued = file.Issued.Unix()
+	}
+	f.Require(k.Authorization.IsSigned(), "signature", "is not the builder's for this key and revocation: make a new file with `%s`", maker)
 	return k, f.Err()
 }

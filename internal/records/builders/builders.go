@@ -44,6 +44,9 @@ type Config struct {
 
 // List is one relay's copy. It is safe for concurrent use.
 type List struct {
+	// asking is the read of a quorum that clients share.
+	asking singleflight.Group
+
 	config Config
 	table  *replicated.Table
 	// caughtUp is closed once the list has its peers' decisions and its file's.
