@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -97,9 +96,9 @@ func TestAnUnmodifiedBuilderWinsThroughAGatewayWhoseRelayIsKilled(t *testing.T) 
 	require.EqualValues(t, 200, header.Message.Value.Uint64())
 	n.propose(t, tokyo, parent, header)
 
-	revoked := m.withKey(t, "revoke", "--relay", relays[usEast].URL, "--relay", relays[tokyo].URL)
+	m.withKey(t, "revoke", "--relay", relays[usEast].URL, "--relay", relays[tokyo].URL)
 	m.awaitStatus(t, "the builder has revoked this gateway", 2)
-	m.withKey(t, "authorize", "--key-file", "next.toml", "--after", regexp.MustCompile(`--after (\d+)`).FindStringSubmatch(revoked)[1])
+	m.withKey(t, "authorize", "--key-file", "next.toml")
 	m.startGateway(t, "--key-file", "next.toml", "--relay", relays[usWest].URL)
 	m.awaitStatus(t, "in use", 1)
 }

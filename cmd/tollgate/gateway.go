@@ -99,9 +99,30 @@ func readBuilderKey() (*builder.SecretKey, error) {
 }
 
 type gatewayAuthorizeCmd struct {
-	KeyFile  string `default:"gateway-key.toml" placeholder:"FILE" help:"The file to make, by default ${default}."`
-	FirmBids bool   `help:"Consent that no bid can be cancelled. rbuilder always asks for cancellations, and is refused without this."`
-	After    uint32 `placeholder:"NUMBER" help:"The number that revoke last printed, if the builder has ever revoked."`
+	KeyFile  string  `default:"gateway-key.toml" placeholder:"FILE" help:"The file to make, by default ${default}."`
+	FirmBids bool    `help:"Consent that no bid can be cancelled. rbuilder always asks for cancellations, and is refused without this."`
+	After    *uint32 `placeholder:"NUMBER" help:"The number that revoke last printed, unless it was run in this folder."`
+}
+
+// revocationNote names the file in which revoke leaves its number for authorize.
+func revocationNote(owner builder.PublicKey) string {
+	return fmt.Sprintf("gateway-revocation-%x.txt", owner[:8])
+}
+
+func (c *gatewayAuthorizeCmd) lastRevocation(owner builder.PublicKey) (number uint32, _ error) {
+	if c.After != nil {
+		return *c.After, nil
+	}
+	note, err := os.ReadFile(revocationNote(owner))
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	} else if err == nil {
+		_, err = fmt.Sscan(string(note), &number)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("cannot read %s, so give --after: %w", revocationNote(owner), err)
+	}
+	return number, nil
 }
 
 func (c *gatewayAuthorizeCmd) Run() error {
@@ -109,11 +130,15 @@ func (c *gatewayAuthorizeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if c.After > trust.MaxRevocation {
+	after, err := c.lastRevocation(builderKey.Public())
+	if err != nil {
+		return err
+	}
+	if after > trust.MaxRevocation {
 		return fmt.Errorf("--after is over %d: give the number that revoke printed", trust.MaxRevocation)
 	}
 	k := config.GatewayKey{Key: eth.GenerateKey(), FirmBids: c.FirmBids}
-	k.Authorization = builder.AuthorizeAfter(builderKey, k.Key.Public(), c.After)
+	k.Authorization = builder.AuthorizeAfter(builderKey, k.Key.Public(), after)
 	if err := k.Create(c.KeyFile); errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("%s exists already: move it away, or name a new --key-file", c.KeyFile)
 	} else if err != nil {
@@ -148,6 +173,7 @@ func (c *gatewayRevokeCmd) Run(ctx context.Context) error {
 		attempt, cancel := context.WithTimeout(ctx, 10*time.Second)
 		number, failure := builder.Dialer{}.RevokeGateways(attempt, strings.TrimSpace(relay), key, keep...)
 		if cancel(); failure == nil {
+			_ = os.WriteFile(revocationNote(key.Public()), fmt.Appendln(nil, number), 0o600) // it only saves typing the number
 			fmt.Printf("Revoked the key files of builder %s, and kept %d. Make new ones with `tollgate gateway authorize --after %d`.\n", key.Public(), len(keep), number)
 			return nil
 		}

@@ -17,7 +17,7 @@ import (
 
 func TestAKeyFileNamesTheLastRevocationAndNoDate(t *testing.T) {
 	t.Setenv(builderKeyVariable, ethtest.Builder(0).Hex())
-	command := gatewayAuthorizeCmd{KeyFile: filepath.Join(t.TempDir(), "key.toml"), After: 70}
+	command := gatewayAuthorizeCmd{KeyFile: filepath.Join(t.TempDir(), "key.toml"), After: new(uint32(70))}
 	require.NoError(t, command.Run())
 	made, err := config.LoadGatewayKey(command.KeyFile)
 	require.NoError(t, err)

@@ -99,7 +99,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a silent relay may have served the best bid", Recorded, "delivery/record.go",
-		"|| !d.rulesOut(s, bid) && d.absentMayHaveServed(s, bid) }), best)", "}), s.bids[len(s.bids)-1])",
+		"|| !d.rulesOut(s, bid) && d.absentMayHaveServed(s, bid)\n\t\t}), best)", "}), s.bids[len(s.bids)-1])",
 	},
 	{
 		"a quorum notes a raise before it is served", Recorded, "delivery/raise.go",
