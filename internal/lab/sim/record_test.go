@@ -2,12 +2,14 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -81,11 +83,7 @@ func (s story) serveUnheard(wei uint64) (signed *bid) {
 	s.offersProposer(mute, first)
 	s.cut(only(mute), only(mute).others, time.Hour)
 	s.runFor(70 * ms)
-	higher := first
-	for builder := 0; !higher.Rank.Beats(&first.Rank); builder++ {
-		require.Less(s.t, builder, honestBuilders)
-		higher = s.rebid(first, wei, builder)
-	}
+	higher := s.rebid(first, wei, 0)
 	s.offer(higher, s.voters(usEast)[0])
 	for answer := s.header(mute, first.Key); answer.Bid == nil || s.ledger.find(answer.Bid) != higher; answer = s.header(mute, first.Key) {
 		require.Nil(s.t, answer.Refusal)
@@ -129,24 +127,58 @@ func TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown(t *testing.T) {
 
 // The other relays see just what they would if the better bid had failed its simulation, so its entry relay must not serve it.
 func TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid(t *testing.T) {
-	tell(t, func(s story) {
-		first, entry := s.bidEarly(), s.voters(usEast)[0]
-		s.runFor(staleLimit)
-		s.simulation = 260 * ms
-		s.offer(s.rebid(first, 3000, honestBuilders), entry)
-		s.runFor(130 * ms)
-		s.cut(only(entry), only(entry).others, time.Hour)
-		s.runFor(200 * ms)
-		answer := s.header(entry, first.Key)
-		require.Nil(t, answer.Refusal)
-		signed := s.ledger.find(answer.Bid)
-		s.offersProposer(entry, signed)
-		s.killAll(only(entry))
-		s.runUntil(s.slotStart(first.Key.Slot))
-		s.awaitDelivery(s.deliver(s.sign(signed), s.follower(tokyo), true))
-		s.runFor(11 * time.Second)
-		require.True(t, slices.Equal([]*bid{signed}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
+	t.Run("a raise", func(t *testing.T) { tell(t, func(s story) { s.loseTheOnlyWitness(s.bidEarly(), 3000) }) })
+	t.Run("a tie, which needs no note", func(t *testing.T) {
+		tell(t, func(s story) {
+			first := s.newBid(s.bidEarly().Key, 3000, honestBuilders+1)
+			s.offer(first, s.follower(usEast))
+			s.runWhile(func() bool { return !first.acked() })
+			s.loseTheOnlyWitness(first, 3000)
+		})
 	})
+}
+
+func (s story) loseTheOnlyWitness(first *bid, wei uint64) {
+	entry := s.voters(usEast)[0]
+	s.runFor(staleLimit)
+	s.simulation = 260 * ms
+	s.offer(s.rebid(first, wei, honestBuilders), entry)
+	s.runFor(130 * ms)
+	s.cut(only(entry), only(entry).others, time.Hour)
+	s.runFor(200 * ms)
+	answer := s.header(entry, first.Key)
+	require.Nil(s.t, answer.Refusal)
+	signed := s.ledger.find(answer.Bid)
+	s.offersProposer(entry, signed)
+	s.killAll(only(entry))
+	s.runUntil(s.slotStart(first.Key.Slot))
+	s.awaitDelivery(s.deliver(s.sign(signed), s.follower(tokyo), true))
+	s.runFor(11 * time.Second)
+	require.True(s.t, slices.Equal([]*bid{signed}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
+}
+
+// The second entry relay has not heard of the first value, and so marks nothing.
+func TestTheRecordIsTheSignedValueThoughTwoValuesEnteredAtOnce(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		key := s.bidEarly().Key
+		first := s.newBid(key, 2000, 0)
+		s.offer(first, s.voters(euWest)[0])
+		s.runFor(40 * ms)
+		s.offer(s.rebid(first, 3000, first.builder), s.follower(tokyo))
+		s.runWhile(func() bool { return !first.acked() })
+		s.offersProposer(s.voters(euWest)[0], first)
+		s.runFor(2 * staleLimit)
+		s.killAll(only(s.follower(euWest)))
+		s.runUntil(s.slotStart(key.Slot))
+		s.delivers(s.follower(tokyo), first, deliveryLimit)
+		s.runFor(2 * time.Second)
+		require.NotEmpty(t, s.ledger.recorded)
+		if recorded := s.ledger.recorded[0]; recorded != first {
+			breach = fmt.Errorf("the proposer signed %v, and the record is %v", first, recorded)
+		}
+	})
+	knownbug.Expect(t, "T11", breach)
 }
 
 func TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat(t *testing.T) {
