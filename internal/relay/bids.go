@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -134,8 +135,12 @@ func (r *Relay) newValidation() *validation.Pipeline {
 		Announced: r.auctions.Attributes, Under: r.auctions.Under,
 		Blobs: validation.NewBlobs(r.setup.Self.ID, r.validator, r.payloads, r.calls, region),
 	}
+	r.simulations = blocksim.NewQueue(r.simulator, r.setup.Self.ID, r.calls, func(slot auction.Slot) []roster.RelayID {
+		_, voters := region(slot)
+		return voters
+	})
 	if r.simulator != nil {
-		p.Simulate = r.simulator.Validate
+		p.Simulate = r.simulations.Validate
 	}
 	return p
 }

@@ -68,6 +68,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case window.Learned:
 		r.validator.Learn(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
 		r.proposers.Learned(e.Bid)
+		r.simulations.Valid(e.Bid)
 		if r.burst.Count(sinceBoot()) {
 			go r.repairer.Yield(timetable.BurstPause)
 			r.registry.Yield(timetable.BurstPause)
@@ -78,6 +79,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.timeVisible(e.Bid)
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
+		r.simulations.Leading(e.Bid)
 	case delivery.Delivered:
 		go r.recordDelivery(e)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
@@ -92,6 +94,7 @@ func (r *Relay) perform(effect host.Effect) {
 func (r *Relay) forget(oldest auction.Slot) {
 	r.auctions.Forget(oldest)
 	r.headers.Forget(oldest)
+	r.simulations.Forget(oldest)
 	r.validator.Forget(oldest + 1)
 	r.payloads.EndSlot()
 }

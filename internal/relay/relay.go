@@ -71,6 +71,7 @@ type Relay struct {
 
 	beacon      *beacon.Client
 	simulator   *blocksim.Simulator
+	simulations *blocksim.Queue
 	validator   *eth.Validator
 	store       *store.Store
 	dataDir     *datadir.Dir

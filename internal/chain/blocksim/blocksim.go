@@ -7,11 +7,8 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate-relay/tollgate/internal/base/outbound"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -20,19 +17,18 @@ import (
 )
 
 const (
-	// maxBlocks are simulated at once. Strangers may have maxStrangers of them,
-	// so the rest are always there for listed builders.
-	maxBlocks, maxStrangers = 16, 8
-	// maxAside more may wait for a second opinion, and strangers may have half of those.
-	maxAside = 2 * maxBlocks
-	// patience is how long a block waits for a place, and then for one node before it is sent to the next.
+	// idleConnections are kept to each node.
+	idleConnections = 16
+	// patience is how long a block waits for one node before it is sent to the next.
 	patience = 500 * time.Millisecond
-	// timeout covers all of that and the answer.
+	// timeout covers all the nodes.
 	timeout = 2 * time.Second
 )
 
 // Block is what a node needs to judge a bid.
 type Block struct {
+	Bid                *auction.Bid
+	GasUsed            uint64
 	Fork               eth.Fork
 	Upgrade            Upgrade
 	Payload            payload.Payload
@@ -40,26 +36,24 @@ type Block struct {
 	RegisteredGasLimit uint64
 	// Wallet, if set, must be paid in place of the trace's fee recipient.
 	Wallet eth.Address
-	// Listed is set if a listed builder signed the bid.
-	Listed bool
+	// Listed is set if a listed builder signed the bid, and Believed if its value is taken on its sender's credit.
+	Listed, Believed bool
 }
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.
 type Simulator struct {
-	urls                                     []string
-	standings                                []standing
-	upgrades                                 []atomic.Pointer[upgraded]
-	places, strangers, aside, strangersAside *semaphore.Weighted
-	http                                     *http.Client
-	logger                                   *slog.Logger
+	urls      []string
+	standings []standing
+	upgrades  []atomic.Pointer[upgraded]
+	http      *http.Client
+	logger    *slog.Logger
 }
 
 // New returns a simulator that uses the first node that works.
 func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
-		urls: urls, places: semaphore.NewWeighted(maxBlocks), strangers: semaphore.NewWeighted(maxStrangers), logger: logger,
-		aside: semaphore.NewWeighted(maxAside), strangersAside: semaphore.NewWeighted(maxAside / 2),
-		http: outbound.NewClient(maxBlocks), standings: make([]standing, len(urls)), upgrades: make([]atomic.Pointer[upgraded], len(urls)),
+		urls: urls, logger: logger,
+		http: outbound.NewClient(idleConnections), standings: make([]standing, len(urls)), upgrades: make([]atomic.Pointer[upgraded], len(urls)),
 	}
 }
 
@@ -67,23 +61,12 @@ func New(logger *slog.Logger, urls ...string) *Simulator {
 // recognised verdict is refused as SimulationFailed, since builders give up the
 // slot at every relay when they read that. Anything else is Unavailable.
 func (s *Simulator) Validate(ctx context.Context, block Block) error {
+	return s.validate(ctx, block, func() {})
+}
+
+func (s *Simulator) validate(ctx context.Context, block Block, stepAside func()) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	queues, aside := []*semaphore.Weighted{s.strangers, s.places}, []*semaphore.Weighted{s.strangersAside, s.aside}
-	if block.Listed {
-		queues, aside = queues[1:], aside[1:]
-	}
-	queuing, stopQueuing := context.WithTimeout(ctx, patience)
-	defer stopQueuing()
-	for i, queue := range queues {
-		if queue.Acquire(queuing, 1) != nil {
-			return auction.Refuse(auction.Overloaded, "the block simulator is busy")
-		}
-		defer func() { queues[i].Release(1) }()
-	}
-	// A block that one node has judged waits for another apart, since that one may have hung.
-	stepAside := sync.OnceFunc(func() { exchange(queues, aside) })
-
 	request, err := encodeRequest(block)
 	if err != nil {
 		return err
@@ -96,22 +79,6 @@ func (s *Simulator) Validate(ctx context.Context, block Block) error {
 		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message)
 	}
 	return nil
-}
-
-// exchange swaps a place in each queue for one in each of the others, if all have room.
-func exchange(queues, others []*semaphore.Weighted) {
-	for i, other := range others {
-		if !other.TryAcquire(1) {
-			for _, taken := range others[:i] {
-				taken.Release(1)
-			}
-			return
-		}
-	}
-	for i, queue := range queues {
-		queue.Release(1)
-		queues[i] = others[i]
-	}
 }
 
 // judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.

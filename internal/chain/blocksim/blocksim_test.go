@@ -9,12 +9,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -157,43 +155,21 @@ func TestARefusalStandsOnlyIfNoOtherNodePassesTheBlock(t *testing.T) {
 	require.Equal(t, auction.SimulationFailed, codeOf(simulatorOf(t, underpaid, chain.Simulator{}).Validate(t.Context(), block)))
 }
 
+func TestALoneNodeIsNotSentABlockThatItIsStillRunning(t *testing.T) {
+	var calls atomic.Int32
+	require.Equal(t, auction.Unavailable, codeOf(simulatorOf(t, counted(&calls, faults["hung"], chain.Simulator{})).Validate(t.Context(), block)))
+	require.EqualValues(t, 1, calls.Load())
+}
+
 func TestALoneNodeGetsOneRetry(t *testing.T) {
-	for name, fault := range faults {
-		require.NoError(t, simulatorOf(t, counted(new(atomic.Int32), fault, chain.Simulator{})).Validate(t.Context(), block), name)
+	for _, name := range []string{"down", "broken"} {
+		require.NoError(t, simulatorOf(t, counted(new(atomic.Int32), faults[name], chain.Simulator{})).Validate(t.Context(), block), name)
 	}
 	for want, node := range map[int32]http.Handler{2: faults["broken"], 1: objecting(-32000, "nonce too low")} {
 		var calls atomic.Int32
 		require.Error(t, simulatorOf(t, counted(&calls, node)).Validate(t.Context(), block))
 		require.Equal(t, want, calls.Load(), "a fault is tried twice, and a verdict once")
 	}
-}
-
-func TestStrangersCannotTakeTheListedBuildersPlaces(t *testing.T) {
-	stuck := make(chan struct{}, 1000)
-	s := simulatorOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		text, _ := io.ReadAll(r.Body)
-		if strings.Contains(string(text), `"registered_gas_limit":"1"`) {
-			stuck <- struct{}{}
-			<-r.Context().Done()
-		}
-		_, _ = io.WriteString(w, `{"jsonrpc":"2.0","id":1,"result":null}`)
-	}))
-	strangers, listed := block, block
-	strangers.RegisteredGasLimit, listed.Listed = 1, true
-	ctx, cancel := context.WithCancel(t.Context())
-	var flood, honest sync.WaitGroup
-	for range 4 * maxBlocks {
-		flood.Go(func() { _ = s.Validate(ctx, strangers) })
-	}
-	for range maxStrangers {
-		<-stuck
-	}
-	for range 40 {
-		honest.Go(func() { assert.NoError(t, s.Validate(ctx, listed)) })
-	}
-	honest.Wait()
-	cancel()
-	flood.Wait()
 }
 
 func TestRequestIsTheSubmissionPlusTwoMembers(t *testing.T) {

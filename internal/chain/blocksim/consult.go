@@ -50,8 +50,8 @@ type hearing struct {
 // consult returns the verdict against a block, or nil if it is good. It calls stepAside when only a second opinion is left.
 func (s *Simulator) consult(ctx context.Context, fork eth.Fork, request body, stepAside func()) (*rpcError, error) {
 	if len(s.urls) <= 1 {
-		// A lone node gets a second try, and longer for its first, since doubling a slow node's work makes it slower.
-		return hedge.First(ctx, []int{0, 1}[:2*len(s.urls)], timeout/2, func(ctx context.Context, _ int) (*rpcError, error) {
+		// A lone node gets a second try only if it has failed. One that is silent is still running the block.
+		return hedge.First(ctx, []int{0, 1}[:2*len(s.urls)], 2*timeout, func(ctx context.Context, _ int) (*rpcError, error) {
 			return s.judge(ctx, 0, request)
 		})
 	}
@@ -71,10 +71,10 @@ func (h *hearing) run(ctx context.Context, stepAside func()) {
 				continue // it was cut short
 			}
 			h.standings[o.node].answered()
-			if h.note(o); o.err == nil {
+			h.note(o)
+			if late = h.askNext(ctx); o.err == nil && len(h.awaited) > 0 {
 				stepAside()
 			}
-			late = h.askNext(ctx)
 		case q := <-h.pings:
 			q.rest, q.pinged = rest{}, true
 		case <-late:

@@ -1,11 +1,9 @@
 package blocksim
 
 import (
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,8 +26,7 @@ var (
 type inMemory map[string]http.Handler
 
 func (nodes inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
-	_, _ = io.Copy(io.Discard, r.Body)
-	r.Body.Close()
+	defer r.Body.Close()
 	reply := httptest.NewRecorder()
 	nodes[r.URL.Host].ServeHTTP(reply, r)
 	if err := r.Context().Err(); err != nil {
@@ -85,13 +82,17 @@ func TestAStrictNodeDoesNotOverruleAnEarlierOneByBeingFaster(t *testing.T) {
 
 // flood sends blocks 20 ms apart, and counts their answers and those that took long.
 func flood(t *testing.T, s *Simulator, block Block, blocks int) (answers map[auction.Code]int, slow int) {
+	return floodWith(blocks, func() error { return s.Validate(t.Context(), block) })
+}
+
+func floodWith(blocks int, validate func() error) (answers map[auction.Code]int, slow int) {
 	var mu sync.Mutex
 	var bids sync.WaitGroup
 	answers = map[auction.Code]int{}
 	for range blocks {
 		bids.Go(func() {
 			start := time.Now()
-			code := codeOf(s.Validate(t.Context(), block))
+			code := codeOf(validate())
 			mu.Lock()
 			defer mu.Unlock()
 			if answers[code]++; time.Since(start) >= patience {
@@ -142,18 +143,6 @@ func TestOneSlowAnswerTakesAwayNoNodesSay(t *testing.T) {
 			assert.Equal(t, map[auction.Code]int{c.want: 10}, answers, name)
 		})
 	}
-}
-
-func TestInvalidBlocksKeepNoValidOneWaitingWhenTheSecondNodeHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var calls atomic.Int32
-		s := pairOf(counted(&calls, append(slices.Repeat([]http.Handler{invalid}, 2*maxBlocks), passing)...), after(time.Hour, passing))
-		listed := block
-		listed.Listed = true
-		answers, slow := flood(t, s, listed, 2*maxBlocks+5)
-		require.Equal(t, map[auction.Code]int{auction.SimulationFailed: 2 * maxBlocks, "": 5}, answers)
-		require.Equal(t, 2*maxBlocks, slow)
-	})
 }
 
 func TestOneSlowAnswerDoesNotLetALaxNodeOverruleASlowerStrictOne(t *testing.T) {

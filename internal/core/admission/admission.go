@@ -111,6 +111,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 	case *message.Receipt:
 		a.scheduler.onReceipt(m)
 	case *message.Valid:
+		a.overtake(&m.Bid)
 		if from.Peer != a.Self.ID {
 			a.strangersDisk.charge(a.Now, diskTime(m.StrangersBytes))
 		}

@@ -47,6 +47,8 @@ type waiting struct {
 	holders  placement.Placement
 	// staged is the bid, if they were sent it before its checks had ended.
 	staged *auction.Bid
+	// unproven is set while it counts among its sender's staged bids.
+	unproven bool
 }
 
 // offers is an ordered set, so that no backlog makes a step slow.

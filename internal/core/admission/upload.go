@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -113,7 +115,7 @@ func (a *Admission) Staged(request host.RequestID, upload replication.Upload) {
 	if w == nil || !w.launched {
 		return
 	}
-	w.staged, w.account.uploading = upload.Bid, false
+	w.staged, w.unproven, w.account.uploading = upload.Bid, true, false
 	w.account.staged++
 	a.free(w, w.account.failures == 0)
 	a.config.Replicator.Stage(upload, w.holders)
@@ -128,7 +130,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	}
 	defer a.advanceAll()
 	delete(a.uploading, request)
-	a.settle(w, refusal == nil, work)
+	a.settle(w, refusal, work)
 	offered := w.Key
 	if refusal == nil {
 		// Only the payload shows which attributes the bid was built on.
@@ -161,31 +163,44 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	}
 }
 
-// settle charges a sender for a bid whose checks have ended.
-func (a *Admission) settle(w *waiting, valid bool, work time.Duration) {
+// overtake frees the senders of the staged bids that a valid one beats. Those wait unchecked to be outbid, and hold nobody back.
+func (a *Admission) overtake(valid *auction.Bid) {
+	for _, request := range slices.Sorted(maps.Keys(a.uploading)) {
+		if w := a.uploading[request]; w.unproven && w.staged.Key == valid.Key && valid.Rank.Beats(&w.Rank) {
+			w.unproven = false
+			w.account.staged--
+			a.free(w, false)
+			a.WakeAt(a.Now)
+		}
+	}
+}
+
+// settle charges a sender for a bid whose checks have ended. One that was outbid first proves nothing either way.
+func (a *Admission) settle(w *waiting, refusal *auction.Refusal, work time.Duration) {
 	sender := w.account
-	if w.staged != nil {
+	if w.unproven {
+		w.unproven = false
 		sender.staged--
-	} else {
+	} else if w.staged == nil {
 		sender.uploading = false
 	}
 	if !w.launched {
 		a.pools[sender.class].work.charge(a.Now, work*coreShare)
 	}
-	if valid {
+	if refusal == nil {
 		sender.failures = 0
 		a.acquit(w)
 		sender.used.charge(a.Now, 0) // it is not idle
 		if sender.class == claimant {
 			a.open(provenName(&w.Offer), w.Network)
 		}
-	} else {
+	} else if refusal.Code != auction.Outbid {
 		sender.failures++
 		sender.used.charge(a.Now, a.Now-w.uploadingSince)
 		a.spend(sender)
 		a.suspect(w)
 	}
-	a.free(w, valid)
+	a.free(w, sender.failures == 0)
 }
 
 func (a *Admission) replicate(w *waiting) {
@@ -195,6 +210,7 @@ func (a *Admission) replicate(w *waiting) {
 		w.account.disk.charge(a.Now, 2*diskTime(w.upload.StrangersBytes))
 	}
 	a.count(w.account, -1)
+	a.overtake(w.upload.Bid)
 	a.config.Replicator.Start(w.Request, *w.upload, w.holders)
 }
 

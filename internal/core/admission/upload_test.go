@@ -67,3 +67,21 @@ func TestALargeHeaderWeighsOnceForEachVoter(t *testing.T) {
 	r.step(func() { r.Shipped(&auction.Bid{Key: onSale, Header: make([]byte, usualHeaderBytes+deposits)}, 0) })
 	assert.Equal(t, launchBytes+5*deposits, r.load())
 }
+
+func TestBidsThatWaitToBeOutbidCostTheirSenderNothing(t *testing.T) {
+	r := newRelay()
+	bid := func(wei uint64) {
+		r.hear(1, &message.Loan{Open: true})
+		r.offer(listed(1), wei)
+		require.Len(t, r.jobs, 1, "%d wei", wei)
+		require.True(t, r.jobs[0].Launched, "%d wei", wei)
+		r.stage(r.asked()[0])
+	}
+	for n := range uint64(2 * maxUnproven) {
+		if bid(1 + n); n == maxUnproven-1 {
+			r.finish(host.RequestID(n), nil)
+		}
+	}
+	r.finish(maxUnproven, auction.Refuse(auction.Outbid, "unrun"))
+	bid(100)
+}

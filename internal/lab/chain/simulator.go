@@ -26,6 +26,8 @@ const InvalidExtraData = "invalid"
 // each one after a delay, unless it is marked with InvalidExtraData.
 type Simulator struct {
 	Delay time.Duration
+	// Capacity, if set, limits how many blocks take only that long.
+	Capacity *Capacity
 	// Network, if set, returns the chain whose forks it gives for eth_config, or nil if there is none yet.
 	Network func() *eth.Network
 }
@@ -36,8 +38,7 @@ func (s Simulator) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	// The delay includes decoding, as a real node's time does.
-	done := time.After(s.Delay)
+	began := time.Now()
 	var call struct {
 		ID     json.RawMessage
 		Method string
@@ -53,8 +54,12 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		err = json.Unmarshal(outline, &call)
 	}
+	capacity := s.Capacity
+	if len(call.Params) == 0 {
+		capacity = nil // a ping takes none
+	}
 	select {
-	case <-done:
+	case <-capacity.start(s.Delay - time.Since(began)): // the delay includes decoding, as a real node's time does
 	case <-r.Context().Done():
 		return
 	}

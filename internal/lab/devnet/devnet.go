@@ -64,12 +64,13 @@ type Devnet struct {
 	// Plan is the scripted chain, once started. It stays nil with an outside beacon node.
 	Plan *chain.Plan
 
-	relays    group
-	feeds     []*feed // by region
-	shaper    *shaper.Shaper
-	chain     load.Chain
-	network   *eth.Network
-	simulated atomic.Pointer[eth.Network] // the same, for the mock simulator, which starts before the chain
+	relays     group
+	feeds      []*feed  // by region
+	simulators []string // likewise, if the devnet runs them
+	shaper     *shaper.Shaper
+	chain      load.Chain
+	network    *eth.Network
+	simulated  atomic.Pointer[eth.Network] // the same, for the mock simulator, which starts before the chain
 	// upgrading keeps one change of release from overtaking another.
 	upgrading sync.Mutex
 	faultIDs  atomic.Int64
@@ -109,7 +110,7 @@ func New(ctx context.Context, options Options) (*Devnet, error) {
 	d := &Devnet{Options: options}
 	d.BuilderKey = cmp.Or(d.BuilderKey, ethtest.OnChainBuilder().Key)
 	d.alive, d.fail = context.WithCancelCause(ctx)
-	for _, step := range []func() error{d.placeRelays, d.openLinks, d.openFeeds, d.openSimulator, d.writeFiles} {
+	for _, step := range []func() error{d.placeRelays, d.openLinks, d.openFeeds, d.openSimulators, d.writeFiles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
 		}
@@ -173,7 +174,7 @@ func (d *Devnet) writeFiles() (err error) {
 		}
 		s.settings.Listen, s.settings.PeerListen, s.settings.AdminListen = r.ports.public, r.ports.public, r.ports.admin
 		s.settings.BeaconNodes = []string{d.BeaconURL(r.Region)}
-		s.settings.Simulator = cmp.Or(d.Simulator, config.NoSimulator)
+		s.settings.Simulator = d.simulatorIn(r.Region)
 		return s
 	})
 	if d.Roster, err = writeNetwork(d.Dir, d.Scenario, sites, &d.Options); err != nil {

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/load"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 // feed is one region's scripted beacon node.
@@ -40,19 +42,30 @@ func (d *Devnet) openFeeds() error {
 	return nil
 }
 
-// openSimulator serves the scenario's mock simulator, unless there is an outside one.
-func (d *Devnet) openSimulator() error {
-	mock := chain.Simulator{Delay: d.Scenario.Relay.SimulatorDelay.Duration, Network: d.simulated.Load}
-	if d.Simulator != "" || mock.Delay == 0 && !d.Scenario.Chain.HasStake() && !d.Undeposited {
+// openSimulators serves the scenario's simulator in each region, unless there is an outside one.
+func (d *Devnet) openSimulators() error {
+	settings := d.Scenario.Relay
+	if d.Simulator != "" || settings.SimulatorDelay.Duration == 0 && !d.Scenario.Chain.HasStake() && !d.Undeposited {
 		return nil
 	}
-	listener, err := net.Listen("tcp", loopback(0))
-	if err != nil {
-		return err
+	for range d.Scenario.Network.Regions {
+		listener, err := net.Listen("tcp", loopback(0))
+		if err != nil {
+			return err
+		}
+		d.simulators = append(d.simulators, "http://"+listener.Addr().String())
+		mock := chain.Simulator{Delay: settings.SimulatorDelay.Duration, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load}
+		d.serve(func(ctx context.Context) error { return mock.Serve(ctx, listener) })
 	}
-	d.Simulator = "http://" + listener.Addr().String()
-	d.serve(func(ctx context.Context) error { return mock.Serve(ctx, listener) })
 	return nil
+}
+
+// simulatorIn returns the setting for a region's relays.
+func (d *Devnet) simulatorIn(region roster.Region) string {
+	if d.simulators == nil {
+		return cmp.Or(d.Simulator, config.NoSimulator)
+	}
+	return d.simulators[region]
 }
 
 // startChain starts the scripted chain at genesis, or follows the outside one.

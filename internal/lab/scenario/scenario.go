@@ -51,6 +51,8 @@ type RelaySettings struct {
 	ReplaceAfter *tomlfile.Duration `toml:"replace_after,omitempty"`
 	// SimulatorDelay, if set, is the time that a mock simulator takes for each block.
 	SimulatorDelay tomlfile.Duration `toml:"simulator_delay"`
+	// SimulatorCapacity is how many blocks each region's mock runs at once without slowing.
+	SimulatorCapacity int `toml:"simulator_capacity"`
 }
 
 // ClosingTime returns CloseAt, or nil if bids have no closing time.
@@ -175,6 +177,7 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 	files.Require(s.Slots > 0, "slots", "must be at least 1")
 	files.Require(s.Relay.Cores > 0, "relay.cores", "must be at least 1")
 	files.Require(s.Relay.BulkMbit > 0, "relay.bulk_mbit", "must be at least 1")
+	files.Require(s.Relay.SimulatorCapacity > 0, "relay.simulator_capacity", "must be at least 1")
 	files.Require(s.Relay.SimulatorDelay.Duration >= 0, "relay.simulator_delay", "must not be negative")
 	files.Require(s.Relay.ReplaceAfter == nil || s.Relay.ReplaceAfter.Duration >= config.MinReplaceAfter, "relay.replace_after", "must be at least %v", config.MinReplaceAfter)
 	targets := append(slices.Clip(history.Workloads), "")

@@ -1,0 +1,64 @@
+package blocksim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"sync"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
+)
+
+var errPassedElsewhere = errors.New("another relay has found the bid valid")
+
+// news is what the network knows that can spare a bid its run. It covers the slots of the relay's window.
+type news struct {
+	mu      sync.Mutex
+	valid   map[auction.Hash]*auction.Bid
+	leading map[auction.Key]*auction.Bid
+	waiting map[*auction.Bid]context.CancelCauseFunc
+}
+
+// watch returns a context that ends, with the reason, once a bid needs no run.
+func (n *news) watch(ctx context.Context, bid *auction.Bid) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	own := new(*bid)
+	n.change(func() { n.waiting[own] = cancel })
+	return ctx, func() {
+		n.change(func() { delete(n.waiting, own) })
+		cancel(nil)
+	}
+}
+
+func (n *news) change(edit func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	edit()
+	for bid, spare := range n.waiting {
+		// The key and header have what the ID leaves out: the attributes, and who was paid.
+		if same := n.valid[bid.ID]; same != nil && same.Key == bid.Key && bytes.Equal(same.Header, bid.Header) {
+			spare(errPassedElsewhere)
+		} else if top := n.leading[bid.Key]; top != nil && top.Rank.Beats(&bid.Rank) {
+			spare(replication.Outbid)
+		}
+	}
+}
+
+// Valid takes a bid that some relay has found valid.
+func (q *Queue) Valid(bid *auction.Bid) {
+	q.desk.valid(bid)
+	q.news.change(func() { q.news.valid[bid.ID] = bid })
+}
+
+// Leading takes the stored bid that now wins its auction.
+func (q *Queue) Leading(bid *auction.Bid) { q.news.change(func() { q.news.leading[bid.Key] = bid }) }
+
+// Forget drops the news of the slots before one.
+func (q *Queue) Forget(oldest auction.Slot) {
+	q.news.change(func() {
+		maps.DeleteFunc(q.news.valid, func(_ auction.Hash, bid *auction.Bid) bool { return bid.Key.Slot < oldest })
+		maps.DeleteFunc(q.news.leading, func(key auction.Key, _ *auction.Bid) bool { return key.Slot < oldest })
+	})
+}

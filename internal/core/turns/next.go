@@ -1,0 +1,59 @@
+package turns
+
+import "slices"
+
+// next returns a ticket that may start now, or nil.
+func (l *Line) next() *entry {
+	var begun []*entry
+	var placed [lanes]int
+	all := 0
+	for _, e := range l.open {
+		if e.Stage != Waiting {
+			begun = append(begun, e)
+		}
+		if e.hasPlace() {
+			placed[e.Lane]++
+			all++
+		}
+	}
+	var first [lanes]*entry
+	for _, e := range l.open {
+		if e.Stage == Waiting && (first[e.Lane] == nil || e.overtakes(first[e.Lane])) && !l.heldBack(e, begun) {
+			first[e.Lane] = e
+		}
+	}
+	// Only believed bids count against believed bids, so no other can keep the best one waiting.
+	limit := l.capacity.limit(l.now)
+	if first[Believed] != nil && placed[Believed] < limit {
+		return first[Believed]
+	}
+	for lane := Listed; lane < lanes; lane++ {
+		if due := placed[lane] == 0 && (all < limit || l.now >= l.restsUntil[lane]); first[lane] != nil && (due || all < limit/2) {
+			return first[lane]
+		}
+	}
+	return nil
+}
+
+func (e *entry) hasPlace() bool { return e.Stage == Running && !e.hung }
+
+// overtakes reports whether a ticket goes before an earlier one of its lane.
+func (e *entry) overtakes(earlier *entry) bool {
+	if e.suspect != earlier.suspect {
+		return earlier.suspect
+	}
+	return e.Lane == Believed && e.Key == earlier.Key && e.Rank.Beats(&earlier.Rank)
+}
+
+// heldBack reports whether work in hand will probably spare a bid its run: that on the same bid, or on a better one.
+// A turn in a lesser lane is the sender's way back to credit, so no better bid takes it away.
+func (l *Line) heldBack(e *entry, begun []*entry) bool {
+	if slices.ContainsFunc(begun, func(twin *entry) bool { return twin.Question == e.Question }) {
+		return true
+	}
+	running := func(b *entry) bool {
+		return b.Lane == Believed && b.hasPlace() && !b.suspect && b.Key == e.Key && b.Rank.Beats(&e.Rank)
+	}
+	valid := func(b bar) bool { return l.now < b.until && b.key == e.Key && b.rank.Beats(&e.Rank) }
+	return e.Lane == Believed && (slices.ContainsFunc(begun, running) || slices.ContainsFunc(l.bars, valid))
+}
