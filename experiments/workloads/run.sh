@@ -10,8 +10,8 @@ for workload in "$@"; do
 	run=$(mktemp -d -p "$scratch")
 	read -ra flags <<<"$workload"
 	TMPDIR=$run "$binary" devnet --seed "${SEED:-$SRANDOM}" --slots "$slots" --report "$run/report.json" --scenario "${flags[@]}" >"$run/log" 2>&1 ||
-		grep -A2 -E 'FAIL|rror' "$run/log" | cut -c1-240 | head -n 6 || true
-	jq -r --arg name "${workload##*/}" '
+		grep -A1 -E 'VIOLATED$|^tollgate:' "$run/log" | cut -c1-300 | head -n 6 || true
+	jq -r --arg name "${flags[0]##*/}" '
 		def n: if . == null then "-" else round end;
 		def mb: if . == null then "-" else . / 1e6 | round end;
 		"\($name) seed \(.seed): everywhere \(.bid_to_everywhere_ms | "p50 \(.p50 | n) p90 \(.p90 | n) p99 \(.p99 | n) roofline \(.roofline.p99 | n)");" +
