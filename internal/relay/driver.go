@@ -19,6 +19,8 @@ import (
 // to one that owns the nodes.
 type driver struct {
 	now func() node.Time
+	// collect gives the nodes the notices that the tables have posted by now.
+	collect func()
 	// perform carries out an effect. It runs under the lock, so it must not block.
 	perform func(host.Effect)
 	// publish is given the winners after each event that may have changed them, under the lock too.
@@ -41,9 +43,9 @@ type driver struct {
 // Answer. It runs under the lock, so it must not block.
 type listener func(host.Effect)
 
-func newDriver(epochs *membership.Epochs, now func() node.Time, perform func(host.Effect), publish func(*headers.Snapshot), gather func(func())) *driver {
+func newDriver(epochs *membership.Epochs, now func() node.Time, collect func(), perform func(host.Effect), publish func(*headers.Snapshot), gather func(func())) *driver {
 	return &driver{
-		now: now, perform: perform, publish: publish, gather: gather,
+		now: now, collect: collect, perform: perform, publish: publish, gather: gather,
 		epochs: epochs, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
 	}
 }
@@ -85,6 +87,7 @@ func (d *driver) inspect(look func(*membership.Epochs, node.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
+	d.collect()
 	look(d.epochs, now)
 	if wake := d.epochs.NextWake(); wake != d.timerAt {
 		d.timerAt = wake

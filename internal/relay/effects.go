@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -20,6 +21,8 @@ func (r *Relay) perform(effect host.Effect) {
 	switch e := effect.(type) {
 	case host.Send:
 		r.messages.Send(e.To, e.Message, e.Redundant)
+	case notices.Heard:
+		r.heed(notices.Notice(e))
 	case peers.Hops:
 		r.transport.SetHops(e)
 	case host.SendPayload:

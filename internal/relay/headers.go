@@ -29,11 +29,6 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction
 	}
 	q := headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true, Proposer: proposer, ParentRoot: parentRoot, RootOf: parentRootOf}
 	bid, err := r.query(ctx, q)
-	if err == nil && bid != nil && (!r.knowsWishes(key.Slot) || r.builders.IsBehind()) {
-		if err = r.awaitTables(ctx, key.Slot); err == nil {
-			bid, err = r.query(ctx, q) // the chain may have moved meanwhile
-		}
-	}
 	if err != nil || bid == nil {
 		return nil, err
 	}

@@ -121,6 +121,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.builders.Close)
+	tellNotices.Handle(r.calls, r.toldNotices)
 
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Term: epochs.RepairTerm(),
@@ -134,7 +135,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.headers.Signer = serve.NewSigner(serve.SignerConfig{
 		Network: r.network, Key: r.setup.Keys.SigningKey(), Builder: r.onChain.Builder, PaymentCap: r.preferences.PaymentCap,
 	})
-	r.driver = newDriver(epochs, r.now, r.perform, r.headers.snapshot.Store, r.transport.Gather)
+	r.driver = newDriver(epochs, r.now, r.notices.collect, r.perform, r.expose, r.transport.Gather)
 	r.validation = r.newValidation()
 
 	if err := patiently(r.openReporting); err != nil {

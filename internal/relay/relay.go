@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/terms"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
@@ -90,6 +92,7 @@ type Relay struct {
 	ingest      *ingest.API
 	proposers   *serve.API
 
+	notices  noticeBoard
 	driver   *driver
 	auctions *terms.Auctions
 	headers  servedHeaders
@@ -117,6 +120,8 @@ func Run(ctx context.Context, setup *config.Setup, version string, log *slog.Log
 	settings := setup.Relay
 	r := &Relay{setup: setup, arrivals: map[auction.Ref]time.Time{}, log: slog.New(logging.LimitRepeats(log.Handler()))}
 	r.version = version
+	r.notices.board, r.tables.Gossip = notices.NewBoard(rand.Uint32()), gossiped{r} //nolint:gosec // needs to differ between starts, not to be secret
+	r.expose(nil)
 	r.metrics = metrics.New(r.status)
 	r.rosterFile.Store(setup.Roster)
 	r.phase.Store(noBeaconYet)
@@ -163,7 +168,7 @@ func (r *Relay) run(ctx context.Context) error {
 // loops are the parts that run in the background until their context ends, and cannot fail.
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
-		r.beacon.FollowVotes, r.shareDuties, r.keepWishesKnown, r.tendDisk, r.repairer.Run, r.monitor.Run, r.logRosters, r.awaitVerdict,
+		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.logRosters, r.awaitVerdict,
 		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.gossipBids,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },

@@ -45,6 +45,8 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			AttestationsDue: r.network.AttestationsDue,
 			PayloadDue:      r.network.PayloadDue,
 			ParentRootOf:    eth.ParentRootOf,
+			Notices:         r.notices.board,
+			TablesWhole:     r.tablesWhole,
 			HasBuilderKey:   func() bool { return r.rosterFile.Load().CheckBuilderKey(r.setup.BuilderKey) == nil },
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
 			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret

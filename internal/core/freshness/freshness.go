@@ -102,7 +102,7 @@ func (t *Table) Poll(region roster.Region, replies []Mark) {
 			}
 		}
 		if len(times) >= most {
-			t.Advance(region, Mark{From: candidate.From, At: nthLatest(times, most), VisibleBy: visibleBy})
+			t.Advance(region, Mark{From: candidate.From, At: NthLatest(times, most), VisibleBy: visibleBy})
 		}
 	}
 }
@@ -153,7 +153,7 @@ func (t *Table) Majority(slot auction.Slot) time.Duration {
 	for region := range t.roster.Regions() {
 		times = append(times, t.Region(region, slot))
 	}
-	return nthLatest(times, t.roster.Majority())
+	return NthLatest(times, t.roster.Majority())
 }
 
 // ServesAsOf reports whether the winner as of a moment is as good as any bid that was acknowledged before the
@@ -169,7 +169,8 @@ func (t *Table) ServesAsOf(slot auction.Slot, moment, now time.Duration) bool {
 // Forget stops vouching for the slots before oldest, which the relay has dropped.
 func (t *Table) Forget(oldest auction.Slot) { t.oldest = oldest }
 
-func nthLatest(times []time.Duration, n int) time.Duration {
+// NthLatest sorts some instants, and returns the latest that n of them have reached.
+func NthLatest(times []time.Duration, n int) time.Duration {
 	slices.Sort(times)
 	return times[len(times)-n]
 }

@@ -87,6 +87,7 @@ func (g *Gossip) noteAnnounced(view auction.FeedView) {
 
 // speak brings this voter's tip up to date, once the voter has learned what its earlier runs said.
 func (g *Gossip) speak() {
+	g.checkWhole()
 	if g.resumed || g.parts.VouchesFrom() != noSlot {
 		g.tips.Speak(g.host.SlotOnSale(min(g.host.Wall, g.host.NetworkTime)), g.host.Wall)
 	}
@@ -221,7 +222,7 @@ type Choice struct {
 
 // Choose picks, of the auctions for a key's slot and parent, the one whose attributes most regions announce.
 func (g *Gossip) Choose(key auction.Key) Choice {
-	c := Choice{Key: key.Bare(), FreshUntil: g.FreshAt(key.Slot) + MaxStaleness}
+	c := Choice{Key: key.Bare(), FreshUntil: min(g.FreshAt(key.Slot), g.informedAt) + MaxStaleness}
 	rivals := g.rivals(key)
 	if len(rivals) == 0 {
 		return c

@@ -13,7 +13,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
-func (g *Gossip) pull(from host.Route) { g.host.SendExactly(from, g.NewPull(g.depthFor(from.Peer))) }
+func (g *Gossip) pull(from host.Route) {
+	g.host.SendExactly(from, g.pullOf(from.Peer, g.depthFor(from.Peer)))
+}
 
 // depthFor is every step for a follower wherever it pulls from, since it takes its proof from there too.
 func (g *Gossip) depthFor(peer roster.RelayID) register.Depth {
@@ -30,6 +32,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 		Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions)),
 		Depth: depth, Unproved: g.Visibility.FirstUnproved(),
 	}
+	pull.Notices = g.host.Notices.Known(g.host.Self.ID)
 	for i, a := range auctions {
 		pull.Auctions[i] = message.Known{Key: a.Key, Opened: a.IsOpen(), Register: a.Register.Summarize(depth)}
 	}
@@ -54,6 +57,7 @@ func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 
 func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	state := g.describe(pull, to.Peer, pull.Depth)
+	state.Notices = g.host.Notices.PageFor(pull.Notices)
 	asker, _ := g.host.Roster.Member(to.Peer)
 	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter, pull.Depth == register.AllSteps)
 	for _, step := range g.lacked(pull) {
@@ -148,6 +152,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	if state.Asked.Boot != h.Boot || state.WrittenAfter() > h.Now {
 		return
 	}
+	complete := g.mergeNotices(from, state.Notices)
 	g.mergeState(from.Peer, state)
 
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
@@ -155,12 +160,15 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	g.OnAttempts(state.Progress.Attempts)
 	g.Visibility.Absorb(&state.Progress, unknownAt)
 	if unknownAt != host.Forever {
-		h.Send(from, g.NewPull(register.AllSteps)) // its Valid was lost, and proof waits for it
+		h.Send(from, g.pullOf(from.Peer, register.AllSteps)) // its Valid was lost, and proof waits for it
 	}
 	g.supply(from, state.Lacked)
-	g.tips.AdoptAges(state.TipAges, state.WrittenAfter())
-	g.freshness.Adopt(state.Freshness, state.WrittenAfter())
-	g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})
+	if complete {
+		g.tips.AdoptAges(state.TipAges, state.WrittenAfter())
+		g.freshness.Adopt(state.Freshness, state.WrittenAfter())
+		g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})
+	}
+	g.reckonInformed()
 	h.Peers.Heard(from.Peer, state, h.Now)
 	if g.voter != nil {
 		g.voter.heard(from, state)

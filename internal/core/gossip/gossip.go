@@ -57,6 +57,7 @@ type Gossip struct {
 	freshness  *freshness.Table
 	tips       *tips.Table
 	following
+	informed
 
 	// keys saves an allocation for each bid.
 	keys []auction.Key
@@ -80,6 +81,7 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 		host: h, window: w, clock: clock, parts: parts, raisedAt: freshness.Never, burstUntil: freshness.Never,
 		hurriedAt: freshness.Never, wantedAt: freshness.Never,
 		Visibility: visibility.New(h, w), freshness: freshness.NewTable(h.Roster), tips: tips.NewTable(h.Roster, h.Self.ID),
+		informed:  informed{informedAt: freshness.Never, wholeSince: map[roster.RelayID]time.Duration{}},
 		following: following{startedAt: h.Now, listeningSince: host.Forever},
 	}
 	if h.Self.Voter {
@@ -94,6 +96,7 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 func (g *Gossip) Tick() {
 	g.host.Peers.Refresh(g.parts.Abilities(), g.host.Now)
 	g.openDue()
+	g.reckonInformed()
 	g.Visibility.Tick()
 	for _, a := range g.window.Auctions() {
 		a.Register.Forget(visibility.Horizon(g.host.NetworkTime))
@@ -115,6 +118,7 @@ func (g *Gossip) shareHops() {
 // Forget drops what concerns the slots that have left the window.
 func (g *Gossip) Forget() {
 	g.freshness.Forget(g.window.Oldest())
+	g.host.Notices.Forget(g.window.Oldest())
 	g.tips.Forget(g.window.Oldest())
 	g.Visibility.Forget()
 }
@@ -181,10 +185,13 @@ func (g *Gossip) InTouch() bool { return g.FreshFor(noSlot - 1) }
 
 // WhyStale returns the refusal for a slot that this relay is not fresh for.
 func (g *Gossip) WhyStale() *auction.Refusal {
-	if g.InTouch() {
-		return forfeited
+	switch {
+	case !g.InTouch():
+		return auction.NoMajority
+	case g.host.Now-g.informedAt >= MaxStaleness:
+		return Uninformed
 	}
-	return auction.NoMajority
+	return forfeited
 }
 
 // SlotToServe returns the slot by which a relay judges its own health. That is never

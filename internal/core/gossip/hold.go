@@ -23,7 +23,7 @@ type heldPull struct {
 }
 
 func (v *voter) pullPatiently(from host.Route) {
-	pull := v.NewPull(register.TopStep)
+	pull := v.pullOf(from.Peer, register.TopStep)
 	pull.Patient = true
 	v.host.SendExactly(from, pull)
 }

@@ -53,7 +53,7 @@ func (g *Gossip) polledSince() time.Duration {
 }
 
 func (g *Gossip) pullFor(moment time.Duration, from host.Route) {
-	pull := g.NewPull(g.depthFor(from.Peer))
+	pull := g.pullOf(from.Peer, g.depthFor(from.Peer))
 	pull.Patient, pull.Wants = pull.Depth == register.TopStep, &moment
 	g.host.Send(from, pull)
 }

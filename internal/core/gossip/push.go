@@ -55,6 +55,6 @@ func (g *Gossip) OnRaised(from host.Route, m *message.Raised) {
 	if r := g.window.Record(m.ID); r != nil {
 		g.Merge(r.Bid, m.VisibleAt, m.Holders)
 	} else {
-		g.host.Send(from, g.NewPull(register.AllSteps))
+		g.host.Send(from, g.pullOf(from.Peer, register.AllSteps))
 	}
 }

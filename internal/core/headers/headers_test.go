@@ -74,9 +74,9 @@ func (r relay) answers() (answers []host.Answer) {
 }
 
 func TestASnapshotMovesUpByItselfAndThenExpires(t *testing.T) {
-	r := newRelay().at(start + 60*ms).refresh().at(start)
+	r := newRelay().at(start).refresh()
 	low, high := r.store(1, start), r.store(2, start+50*ms)
-	snapshot := r.at(start + 60*ms).hear(start + 60*ms).Snapshot()
+	snapshot := r.at(start + 60*ms).refresh().hear(start + 60*ms).Snapshot()
 	r.store(3, start)
 
 	for _, c := range []struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -39,6 +40,10 @@ type Host struct {
 	PayloadDue func(auction.Slot) time.Duration
 	// ParentRootOf reads the beacon root from an opening's attributes. It is zero unless replaced.
 	ParentRootOf func(auction.Opening) auction.Hash
+	// Notices are shared with the relay's tables, and with the nodes of its other rosters.
+	Notices *notices.Board
+	// TablesWhole reports whether those tables have all that this voter must answer for in a roster. They do unless it is replaced.
+	TablesWhole func(*roster.Roster) bool
 
 	// The clocks at the current event. Now is monotonic, and the others count from genesis.
 	Now, Wall, NetworkTime time.Duration
@@ -63,6 +68,8 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 		AttestationsDue: func(auction.Slot) time.Duration { return slotDuration / 3 },
 		PayloadDue:      func(auction.Slot) time.Duration { return 0 },
 		ParentRootOf:    func(auction.Opening) auction.Hash { return auction.Hash{} },
+		Notices:         notices.NewBoard(uint32(seed)), //nolint:gosec // any part of it will do
+		TablesWhole:     func(*roster.Roster) bool { return true },
 		Random:          rand.New(rand.NewPCG(seed, uint64(id))), //nolint:gosec // picks peers, and must replay from a seed
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -24,7 +25,8 @@ type Pull struct {
 	// Unproved is the network time from which the sender wants the names of the steps that Depth leaves out.
 	Unproved time.Duration
 	// Wants is set if a proposer is waiting for proof of that moment.
-	Wants *time.Duration
+	Wants   *time.Duration
+	Notices notices.Known
 }
 
 // Known is what the sender of a Pull has of one auction.
@@ -74,6 +76,8 @@ type State struct {
 	Lacked []auction.Hash
 	// Early, in a checkpoint, has the openings that await a quorum's leave.
 	Early []auction.Opening
+	// Notices are no hint. They are the bans and the slots' terms that the asker lacks.
+	Notices notices.Page
 }
 
 // Path is how a relay reaches one region.

@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership/handover"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -36,6 +37,9 @@ type Config struct {
 	AttestationsDue, PayloadDue func(auction.Slot) time.Duration
 	// ParentRootOf does too.
 	ParentRootOf func(auction.Opening) auction.Hash
+	// Notices and TablesWhole are set together, or not at all.
+	Notices     *notices.Board
+	TablesWhole func(*roster.Roster) bool
 	// HasBuilderKey, if set, says whether the relay can sign envelopes just now.
 	HasBuilderKey func() bool
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
@@ -90,6 +94,9 @@ func New(config Config, now Time) *Node {
 	}
 	if config.ParentRootOf != nil {
 		h.ParentRootOf = config.ParentRootOf
+	}
+	if config.Notices != nil {
+		h.Notices, h.TablesWhole = config.Notices, config.TablesWhole
 	}
 	n := &Node{Host: h, config: config, clock: netclock.New(h.Self.Voter), writable: true}
 	if slot := config.ChainSlot; slot > 0 {

@@ -32,7 +32,7 @@ type Fresh struct {
 func (t *Table) Ages(now time.Duration) []byte {
 	ages := make([]byte, len(t.asOf))
 	for i, voter := range t.roster.AllVoters() {
-		ages[i] = byte(min((max(now-t.heardAt(voter), 0)+ageUnit-1)/ageUnit, tooOld)) //nolint:gosec // it is bounded
+		ages[i] = byte(min((max(now-t.HeardAt(voter), 0)+ageUnit-1)/ageUnit, tooOld)) //nolint:gosec // it is bounded
 	}
 	return ages
 }
@@ -46,7 +46,8 @@ func (t *Table) AdoptAges(ages []byte, writtenAfter time.Duration) {
 	}
 }
 
-func (t *Table) heardAt(voter roster.RelayID) time.Duration {
+// HeardAt returns an instant as of which this relay has all that a voter had.
+func (t *Table) HeardAt(voter roster.RelayID) time.Duration {
 	switch i, _ := slices.BinarySearch(t.roster.AllVoters(), voter); {
 	case voter != t.self:
 		return t.asOf[i]

@@ -22,6 +22,8 @@ type Tip struct {
 	Words []auction.Word
 	// Backed are the auctions in which the voter has voted, and that it has never known a quorum to announce.
 	Backed []auction.Key
+	// Partial is set while the voter may lack notices that it once stored.
+	Partial bool
 }
 
 func (t *Tip) on(key auction.Key) auction.Word { return auction.WordOn(t.Words, key) }

@@ -85,6 +85,22 @@ func (t *Table) Speak(onSale auction.Slot, wall time.Duration) {
 	}
 }
 
+// SetPartial says whether this voter may lack notices that it once stored.
+func (t *Table) SetPartial(partial bool, wall time.Duration) {
+	if partial != t.heard.Partial {
+		t.heard.Partial = partial
+		t.reviseOwn(wall, true)
+	}
+}
+
+// IsPartial reports what a voter last said of that.
+func (t *Table) IsPartial(voter roster.RelayID) bool {
+	if voter == t.self {
+		return t.heard.Partial
+	}
+	return t.tipOf(voter).Partial
+}
+
 // Merge takes in a tip from a peer or a checkpoint, and reports whether it was news.
 func (t *Table) Merge(tip Tip, wall time.Duration) bool {
 	held := t.tipOf(tip.Voter)
@@ -214,7 +230,7 @@ func (t *Table) mayBeQuorum(meets func(*Tip) bool, fresh Fresh) bool {
 	witness := func(voter roster.RelayID) bool { return meets(t.tipOf(voter)) }
 	return t.roster.MostRegions(func(region roster.Region) bool {
 		return (t.roster.Count(region, witness) > 0 || !fresh.Since(fresh.Region(region))) &&
-			t.roster.MostVoters(region, func(voter roster.RelayID) bool { return witness(voter) || !fresh.Since(t.heardAt(voter)) })
+			t.roster.MostVoters(region, func(voter roster.RelayID) bool { return witness(voter) || !fresh.Since(t.HeardAt(voter)) })
 	})
 }
 

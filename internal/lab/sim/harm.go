@@ -92,6 +92,7 @@ func (w *world) stopAndKeep(r *relay, how damage, keep int, span time.Duration) 
 		r.disk.behind = how == snapshot
 		r.disk.damaged.flash(w.now)
 	}
+	r.mayLoseNotices(putBack)
 	if how == rollBack {
 		r.disk.noticeCopy()
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -32,11 +33,13 @@ type relay struct {
 	roster.Member
 	world *world
 	// process is the latest, which may have been killed.
-	process *process
-	disk    disk
-	feed    feed
-	machine machine
-	release release
+	process     *process
+	disk        disk
+	feed        feed
+	machine     machine
+	noticeTable noticeTable
+	boards      uint32
+	release     release
 	// installed is its roster file, if it has one.
 	installed *membership.File
 	// checkpoint is the latest that its next run would find, and memoryIntact whether the machine has stayed up since.
@@ -98,6 +101,11 @@ type process struct {
 
 	tickAt, ticksSince time.Duration
 	ticks, sent        int
+
+	// obeys has the records of the notices that it has, among them the first obeysFirst to be confirmed.
+	obeys      map[string]bool
+	obeysFirst int
+	board      *notices.Board
 
 	snapshot  *headers.Snapshot
 	following following
@@ -212,6 +220,8 @@ func (p *process) perform(effect host.Effect) {
 	case host.Send:
 		p.checkSent(e.Message)
 		p.send(e)
+	case notices.Heard:
+		p.obeys[string(e.Record)] = true
 	case peers.Hops:
 		p.hops = nextHops{e, p.world.now}
 	case host.SendPayload:

@@ -251,6 +251,7 @@ func (w *world) noteLeading(p *process, leader *auction.Bid) {
 }
 
 func (w *world) checkServed(p *process, key auction.Key, served *bid) {
+	w.checkInformed(p, key.Slot)
 	// A header names its own attributes. "No bid" is judged by those that had to be served, if any had.
 	rivals := w.rivals(key)
 	owed := rivals[0]

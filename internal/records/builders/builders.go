@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -22,6 +21,15 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
+)
+
+const (
+	// bindsAfter is how long after its write a decision binds every relay that serves.
+	bindsAfter = 400 * time.Millisecond
+	// lease is how old a list may be for bids to be let in by it. Each header is judged again.
+	lease = 6 * time.Second
+	// catchUpPatience is how long a builder waits for a list that is not ready.
+	catchUpPatience = time.Second
 )
 
 var (
@@ -35,7 +43,8 @@ type Config struct {
 	Self   roster.RelayID
 	Roster *roster.Roster
 	Peers  rpc.Peers
-	Group  *replicated.Group
+	// Group must have its Gossip if the list is to run.
+	Group *replicated.Group
 	// Simulated is set if this relay has a block simulator.
 	Simulated bool
 	Writable  func() bool
@@ -51,15 +60,6 @@ type List struct {
 	table  *replicated.Table
 	// caughtUp is closed once the list has its peers' decisions and its file's.
 	caughtUp chan struct{}
-	// confirmedAt is a moment before which the book has every confirmed decision. failing is set if the last attempt to move it failed.
-	confirmedAt atomic.Pointer[time.Time]
-	failing     atomic.Bool
-	// dueBy is when the next attempt should have succeeded.
-	dueBy atomic.Pointer[time.Time]
-	// answered is the voter that this follower last read, or nil.
-	answered atomic.Pointer[roster.RelayID]
-	// refreshing has the requests that cannot wait for the next read share one.
-	refreshing singleflight.Group
 	// imports is used only by Run.
 	imports *importer
 	// work wakes Run.
@@ -83,11 +83,9 @@ func Open(c Config) (l *List, err error) {
 		}
 	}
 	l = &List{config: c, caughtUp: make(chan struct{}), work: wait.NewSignal()}
-	l.confirmedAt.Store(new(time.Time))
-	l.dueBy.Store(new(time.Time))
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
-		Key: l.heed, Load: func(record []byte) { l.heed(record) }, Merge: later, Writable: c.Writable, Logger: c.Logger,
+		Key: keyOf, Load: l.Heed, Offered: l.Heed, Merge: later, Writable: c.Writable, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -97,24 +95,26 @@ func Open(c Config) (l *List, err error) {
 	return l, nil
 }
 
-// heed returns a record's key. It also obeys the record at once, before the table has
-// stored it, so that a relay whose disk is slow or broken still turns a banned builder away.
-func (l *List) heed(record []byte) (key []byte, ok bool) {
-	entry, key, ok := decode(record)
+// Heed obeys a record at once, before the table has stored it, so that a relay whose disk is slow or broken still turns a banned builder away.
+func (l *List) Heed(record []byte) {
+	entry, _, ok := decode(record)
 	if !ok {
-		return nil, false
+		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, news := range l.book.Merge(entry) {
 		l.report(news)
 	}
-	return key, true
 }
+
+// CountsAmong reports whether this copy may answer for a voter of a roster.
+func (l *List) CountsAmong(members *roster.Roster) bool { return l.table.CountsAmong(members) }
 
 // report is called for each change to the book, under l.mu.
 func (l *List) report(e trust.Entry) {
 	l.digested = nil
+	l.config.Group.Post(noticesOf(e)[0])
 	if l.hasCaughtUp() {
 		l.config.Logger.Info("a decision about a builder changed", "builder", e.Builder.String(), "kind", e.Kind, "in_force", e.InForce(), "note", trust.Printable(e.Note))
 	}
@@ -139,7 +139,7 @@ func (l *List) hasCaughtUp() bool {
 	}
 }
 
-func (l *List) age() time.Duration { return time.Since(*l.confirmedAt.Load()) }
+func (l *List) age() time.Duration { return l.config.Group.Gossip.Age() }
 
 // Ready fails until the list has caught up, and whenever it has gone too long without a quorum's word.
 func (l *List) Ready() error {
@@ -152,7 +152,7 @@ func (l *List) Ready() error {
 	return nil
 }
 
-// Await gives a list that is catching up the time that one attempt may take.
+// Await gives a list that is catching up a moment.
 func (l *List) Await() { await(l.hasCaughtUp) }
 
 // AwaitReady does the same for one that has been out of touch.
@@ -166,7 +166,7 @@ func await(done func() bool) {
 
 // doubt returns the refusal to give in place of a final one that rests on the list, if the list may be behind.
 func (l *List) doubt() *auction.Refusal {
-	if l.failing.Load() && l.age() > 2*confirmPeriod {
+	if l.age() > bindsAfter {
 		return errStale
 	}
 	return nil
@@ -198,7 +198,7 @@ func (l *List) Suspend(builder auction.PublicKey, slot auction.Slot) {
 	l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{trust.Suspend(builder, slot)} })
 }
 
-// Decide puts in force the entries that choose returns for a quorum's book, and waits until a quorum has stored them.
+// Decide puts in force the entries that choose returns for a quorum's book, and waits until every relay that serves obeys them.
 func (l *List) Decide(ctx context.Context, choose func(*trust.Book) []trust.Entry) error {
 	if !l.hasCaughtUp() {
 		return errNotCaughtUp
@@ -219,6 +219,10 @@ func (l *List) Decide(ctx context.Context, choose func(*trust.Book) []trust.Entr
 	if err != nil {
 		return fmt.Errorf("the change is in force at this relay, which will keep trying to pass it on, but no quorum has stored it: %w", err)
 	}
+	if err := l.config.Group.Cover(ctx, noticesOf(entries...)); err != nil {
+		return fmt.Errorf("the change is stored, but some relays may not obey it yet: %w", err)
+	}
+	time.Sleep(bindsAfter)
 	return nil
 }
 

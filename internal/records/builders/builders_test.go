@@ -2,7 +2,6 @@ package builders
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -37,6 +35,7 @@ func block(book *trust.Book) []trust.Entry {
 type relay struct {
 	*List
 	dir        string
+	gossip     *readGossip
 	diskBroken atomic.Bool
 	restored   bool
 	withheld   bool
@@ -46,24 +45,10 @@ type relay struct {
 type network struct {
 	*replicatedtest.Network
 	relays []*relay
-	// followerCut fails every call to or from the follower.
-	followerCut atomic.Bool
-	// While homeHangs is set, the voters of the follower's region never answer it.
-	homeHangs atomic.Bool
 }
 
 func start(t *testing.T) *network {
 	n := &network{Network: replicatedtest.New(t, replicatedtest.Members)}
-	n.Cross = func(ctx context.Context, from, to roster.RelayID) error {
-		if n.homeHangs.Load() && from == replicatedtest.Follower && to < replicatedtest.Follower {
-			<-ctx.Done()
-			return ctx.Err()
-		}
-		if n.followerCut.Load() && (from == replicatedtest.Follower || to == replicatedtest.Follower) {
-			return errors.New("cut")
-		}
-		return nil
-	}
 	for id := range n.Ports {
 		n.relays = append(n.relays, &relay{dir: t.TempDir()})
 		n.start(t, id, listing())
@@ -74,7 +59,8 @@ func start(t *testing.T) *network {
 
 func (n *network) start(t *testing.T, id int, file trust.File) {
 	r := n.relays[id]
-	group := &replicated.Group{Doubted: r.restored}
+	r.gossip = new(readGossip)
+	group := &replicated.Group{Gossip: r.gossip, Doubted: r.restored}
 	group.Withhold(r.withheld)
 	list, err := Open(Config{
 		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: group,
@@ -85,6 +71,7 @@ func (n *network) start(t *testing.T, id int, file trust.File) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { list.Run(ctx) })
+	running.Go(func() { r.gossip.run(ctx, list) })
 	r.List, r.stop = list, sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
@@ -264,54 +251,6 @@ func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
 	require.Eventually(t, func() bool { return n.relays[replicatedtest.Follower].answer() == auction.BuilderNotAllowed }, time.Minute, 5*time.Millisecond)
 }
 
-func TestAFollowerWaitsForItsDeadVotersOnlyOnce(t *testing.T) {
-	n := start(t)
-	n.homeHangs.Store(true)
-	require.Eventually(t, func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), catchUpPatience/5)
-		defer cancel()
-		return n.relays[replicatedtest.Follower].confirm(ctx) == nil
-	}, 20*time.Second, 5*time.Millisecond)
-}
-
-// A relay that is frozen starts no read, so none fails or hangs.
-func TestAListWhoseReadIsOverdueIsBehind(t *testing.T) {
-	r := start(t).relays[0]
-	r.stop()
-	time.Sleep(confirmPeriod + slowRead + time.Millisecond)
-	require.True(t, r.IsBehind())
-}
-
-func TestAListThatWasOutOfTouchIsRefreshedOnDemand(t *testing.T) {
-	n := start(t)
-	follower := n.relays[replicatedtest.Follower]
-	n.followerCut.Store(true)
-	require.NoError(t, n.relays[4].Decide(t.Context(), block))
-	require.Eventually(t, follower.IsBehind, time.Minute, 5*time.Millisecond)
-	require.ErrorIs(t, follower.Refresh(t.Context()), errStale)
-
-	n.followerCut.Store(false)
-	require.Eventually(t, func() bool { return follower.Refresh(t.Context()) == nil }, time.Minute, 5*time.Millisecond)
-	require.True(t, follower.Standing(acme).Banned())
-}
-
-func TestAListThatMissedABlockAMomentAgoIsKnownToBeBehind(t *testing.T) {
-	n := start(t)
-	follower := n.relays[replicatedtest.Follower]
-	var breach error
-	for try := 0; try < 20 && breach == nil; try++ { // on a busy machine the command may outlast the window
-		n.followerCut.Store(true)
-		require.NoError(t, n.relays[4].Decide(t.Context(), block))
-		if follower.Refresh(t.Context()) == nil && !follower.Standing(acme).Banned() {
-			breach = errors.New("a header would be signed for a builder whose block is confirmed")
-		}
-		n.followerCut.Store(false)
-		require.NoError(t, n.relays[4].Decide(t.Context(), unblock))
-		n.awaitAll(t, "")
-	}
-	knownbug.Expect(t, "T14", breach)
-}
-
 func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
 	n := start(t)
 	require.NoError(t, n.relays[0].Decide(t.Context(), remove))
@@ -367,7 +306,11 @@ func TestAnEditThatARelayFindsLateUndoesNoLaterDecision(t *testing.T) {
 func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {
 	n := start(t)
 	n.SetDown(true, 0, 1, 2)
-	require.Eventually(t, func() bool { return n.relays[4].confirm(t.Context()) == nil }, time.Minute, 5*time.Millisecond)
+	read := func() error {
+		_, err := n.relays[4].readQuorum(t.Context(), time.Second)
+		return err
+	}
+	require.Eventually(t, func() bool { return read() == nil }, time.Minute, 5*time.Millisecond)
 	n.relays[5].config.Group.SetYielding(0)
-	require.Error(t, n.relays[4].confirm(t.Context()))
+	require.Error(t, read())
 }

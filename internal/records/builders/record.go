@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
@@ -36,4 +37,16 @@ func later(a, b []byte) []byte {
 		return b
 	}
 	return a
+}
+
+func keyOf(record []byte) (key []byte, ok bool) {
+	_, key, ok = decode(record)
+	return key, ok
+}
+
+func noticesOf(entries ...trust.Entry) (all []notices.Notice) {
+	for _, record := range encode(entries) {
+		all = append(all, notices.Notice{Record: record})
+	}
+	return all
 }

@@ -38,7 +38,7 @@ func (l *List) Summary() Summary {
 	return s
 }
 
-// digest is worked out once for each change, as peers ask for it every second.
+// digest is worked out once for each change.
 func (l *List) digest() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

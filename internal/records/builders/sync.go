@@ -24,12 +24,11 @@ func (l *List) Run(ctx context.Context) {
 	}
 	_ = l.imports.takeUndated() // before the table changes. What cannot be saved now is saved below.
 	syncing.Go(func() { l.table.Run(ctx) })
-	for l.confirm(ctx) != nil {
-		if !wait.For(ctx, retryDelay+l.turn()/4) {
+	for l.age() > bindsAfter {
+		if !wait.For(ctx, retryDelay/10) {
 			return
 		}
 	}
-	syncing.Go(func() { l.keepConfirmed(ctx) })
 	l.config.Group.AwaitRefill(ctx)
 	for turn := l.turn(); ; turn = 0 {
 		err := l.imports.run(ctx)

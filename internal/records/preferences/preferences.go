@@ -5,6 +5,7 @@
 package preferences
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/records/choice"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
@@ -23,13 +25,18 @@ type Table struct {
 	*replicated.Table
 	now    func() auction.Slot
 	logger *slog.Logger
+	group  *replicated.Group
+	heard  heard
 }
 
 // Open fills in the table's name and rules. Now gives the slot in progress.
 func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 	config.Name, config.Format, config.Key, config.Merge, config.Remember = "preferences", format, keyOf, merge, ring
-	table, err := replicated.Open(config)
-	return &Table{table, now, config.Logger}, err
+	t := &Table{now: now, logger: config.Logger, group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
+	config.Group, config.Load, config.Offered = t.group, t.Heed, t.Heed
+	var err error
+	t.Table, err = replicated.Open(config)
+	return t, err
 }
 
 // SetWishes stores on a quorum a proposer's checked preferences for the branch that has a dependent root.
@@ -69,16 +76,6 @@ func (t *Table) PaymentCap(slot auction.Slot, proposer auction.PublicKey) (_ eth
 	return eth.Gwei(limit), sent
 }
 
-// Settled returns a record of each kind for which something is chosen in a slot. Relays that act on the same values get the same bytes.
-func (t *Table) Settled(slot auction.Slot) (records [][]byte) {
-	for _, k := range []kind{wishes, paymentCap} {
-		if record := chosenIn(t.record(k, slot), slot); record != nil {
-			records = append(records, record)
-		}
-	}
-	return records
-}
-
 // ConfirmSlots makes what is read of some slots no older than what a quorum had confirmed maxAge before the call.
 func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge time.Duration) error {
 	var keys [][]byte
@@ -92,11 +89,6 @@ func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge t
 		t.finish(ctx, slots...)
 	}
 	return nil
-}
-
-// IsSlotConfirmed reports whether ConfirmSlots would have nothing to do for a slot.
-func (t *Table) IsSlotConfirmed(slot auction.Slot, maxAge time.Duration) bool {
-	return t.IsConfirmed([][]byte{keyFor(wishes, slot), keyFor(paymentCap, slot)}, maxAge)
 }
 
 // Run keeps the copy in step, and finishes the choices whose writers have gone, until ctx ends.
@@ -135,10 +127,14 @@ func (t *Table) offer(ctx context.Context, k kind, slot auction.Slot, entry []by
 		place.State = place.State.Merge(held)
 	}
 	err := t.Choose(ctx, []*replicated.Place{place})
-	if err == nil && !place.State.IsChosen() {
+	if err != nil {
+		return err
+	} else if !place.State.IsChosen() {
 		return auction.Refuse(auction.Unavailable, "there is no room for more preferences for slot %d", slot)
 	}
-	return err
+	chosen := place.Record(place.State)
+	t.Heed(chosen)
+	return t.group.Cover(ctx, []notices.Notice{{Slot: slot, Record: chosen}})
 }
 
 func (t *Table) record(k kind, slot auction.Slot) []byte {
@@ -146,7 +142,7 @@ func (t *Table) record(k kind, slot auction.Slot) []byte {
 	if err != nil {
 		t.logger.Error("cannot read a proposer's preferences", "slot", slot, "error", err)
 	}
-	return record
+	return join(record, t.heard.get(keyFor(k, slot)))
 }
 
 func (t *Table) get(k kind, slot auction.Slot, prefix []byte) (address [20]byte, number uint64, found bool) {

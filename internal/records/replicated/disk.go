@@ -201,6 +201,11 @@ func (t *Table) merge(records [][]byte) (changed, differing [][]byte, err error)
 		return nil, nil, err
 	}
 	t.keepUp(offered)
+	if t.config.Offered != nil {
+		for _, record := range records {
+			t.config.Offered(record)
+		}
+	}
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	changes := map[string]change{}

@@ -37,6 +37,8 @@ type View struct {
 
 // Group is the tables of one relay. They join it as they are opened.
 type Group struct {
+	// Gossip is set before any table is opened.
+	Gossip Gossip
 	// Doubted is set if the data folder may be an old copy.
 	Doubted           bool
 	withheld, putBack atomic.Bool

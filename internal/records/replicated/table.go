@@ -55,6 +55,8 @@ type Config struct {
 	Remember int
 	// Load, if set, is given each stored record as the table opens. If it meets corrupt data, the table is set aside and refilled.
 	Load func(record []byte)
+	// Offered, if set, is given each record before it is merged, whether or not the disk then takes it.
+	Offered func(record []byte)
 	// Writable stops all writes while it returns false.
 	Writable func() bool
 	Options  *pebble.Options

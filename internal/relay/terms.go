@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -16,8 +15,8 @@ import (
 // The list of proposers rests on a quorum's word of at most dutiesAge ago, and waits dutiesLimit for one.
 const dutiesAge, dutiesLimit = time.Second, 2 * time.Second
 
-// A Gloas bid is signed on a quorum's word of at most wishesAge ago, and waits wishesLimit for one.
-const wishesAge, wishesLimit = time.Second, 500 * time.Millisecond
+// A bid is refused for good for its payment on a quorum's word of at most termsAge ago.
+const termsAge = time.Second
 
 // wishes is the relay as a terms.Registry: it reads registrations, or from Gloas on preferences.
 type wishes struct{ *Relay }
@@ -42,15 +41,13 @@ func (w wishes) Payable(trace *eth.SignedTrace, attributes *eth.Attributes, regi
 
 // knowsPaymentTerms reports whether a bid may be refused for good on this relay's copy of a slot's payment cap and the stake's book.
 func (r *Relay) knowsPaymentTerms(slot auction.Slot) bool {
-	return !r.network.InGloas(slot) || r.knowsWishes(slot) && r.stakeBook.IsBookConfirmed(wishesAge)
+	return !r.network.InGloas(slot) || r.tables.Gossip.Age() <= termsAge && r.stakeBook.IsBookConfirmed(termsAge)
 }
 
 func (r *Relay) awaitPaymentTerms(ctx context.Context, slot auction.Slot) error {
 	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)
 	defer cancel()
-	book := make(chan error, 1)
-	go func() { book <- r.stakeBook.ConfirmBook(ctx, wishesAge) }()
-	if errors.Join(r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge), <-book) != nil {
+	if r.stakeBook.ConfirmBook(ctx, termsAge) != nil || r.tables.Gossip.Age() > termsAge {
 		return auction.Refuse(auction.Unavailable, "too few regions answered to know the proposer's payment cap and the state of the stake")
 	}
 	return nil
@@ -98,34 +95,6 @@ func (r *Relay) RegistrationFor(slot auction.Slot, proposer auction.PublicKey) (
 		return r.preferences.Wishes(slot, r.beacon.DependentRoot(slot), proposer)
 	}
 	return r.registry.Get(proposer)
-}
-
-// knowsWishes reports whether a header may be signed on this relay's copy of a slot's payment cap and preferences.
-// Gossip makes a relay fresh for headers sooner than its tables catch up.
-func (r *Relay) knowsWishes(slot auction.Slot) bool {
-	return !r.network.InGloas(slot) || r.preferences.IsSlotConfirmed(slot, wishesAge)
-}
-
-// awaitTables brings the tables that a header rests on up to date.
-func (r *Relay) awaitTables(ctx context.Context, slot auction.Slot) error {
-	ctx, cancel := context.WithTimeout(ctx, wishesLimit)
-	defer cancel()
-	bans := make(chan error, 1)
-	go func() { bans <- r.builders.Refresh(ctx) }()
-	if !r.knowsWishes(slot) && r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge) != nil {
-		return auction.Refuse(auction.Unavailable, "too few regions answered to know the proposer's payment cap")
-	}
-	return <-bans
-}
-
-// keepWishesKnown reads a quorum while proposers ask for bids, so that they need not wait for that.
-func (r *Relay) keepWishesKnown(ctx context.Context) {
-	for range wait.Every(ctx, wishesAge/10) {
-		now, third := r.networkTime(), r.network.SlotDuration/3
-		if slot := r.network.SlotAt(now.Add(third)); r.network.InGloas(slot) && now.Before(r.network.SlotStart(slot).Add(third)) {
-			_ = r.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, wishesAge/3) // a request that finds it old tries again
-		}
-	}
 }
 
 // checkWishes fails for a bid that was saved while another branch's preferences stood in, if the chain's own differ.

@@ -1,0 +1,102 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Replies carry notices, so a relay is as fresh for those as for bids, with one exception. A voter
+// may vouch for its votes while its tables are partial. Its tip says so, and it then does not count here.
+
+// longestWrite is how long after a voter's answer a write to a table may still be confirmed.
+const longestWrite = 5 * time.Second
+
+// Uninformed refuses a header at a relay that is fresh for bids, and not for notices.
+var Uninformed = auction.Refuse(auction.Unavailable, "too few voters have whole tables to be sure which builders are banned, and what the proposer has asked for")
+
+// informed is how fresh a relay is for notices.
+type informed struct {
+	// informedAt is the instant as of which it has every notice that a quorum had stored.
+	informedAt time.Duration
+	// wholeSince has the voters that have been partial, and when each was heard not to be, or Forever.
+	wholeSince map[roster.RelayID]time.Duration
+	// whole is set once this voter's board has every notice that it has ever stored. No later loss of a table undoes that.
+	whole bool
+}
+
+// pullOf is NewPull for a known peer.
+func (g *Gossip) pullOf(peer roster.RelayID, depth register.Depth) *message.Pull {
+	pull := g.NewPull(depth)
+	pull.Notices = g.host.Notices.Known(peer)
+	return pull
+}
+
+// mergeNotices reports whether this relay now has all of the sender's.
+func (g *Gossip) mergeNotices(from host.Route, page notices.Page) (complete bool) {
+	news, advanced := g.host.Notices.Merge(from.Peer, page)
+	for _, n := range news {
+		g.host.Emit(notices.Heard(n))
+	}
+	if page.More && advanced {
+		g.host.Send(from, g.pullOf(from.Peer, g.depthFor(from.Peer)))
+	}
+	return !page.More
+}
+
+// checkWhole also takes the word of a quorum of others, so that a table which cannot be refilled costs no vote.
+func (g *Gossip) checkWhole() {
+	if !g.whole && g.voter != nil {
+		g.whole = g.informedAt > g.startedAt+longestWrite || g.host.TablesWhole(g.host.Roster)
+		g.tips.SetPartial(!g.whole, g.host.Wall)
+	}
+}
+
+// reckonInformed follows each change of freshness.
+func (g *Gossip) reckonInformed() {
+	h := g.host
+	g.checkWhole()
+	g.countOwnReply()
+	var room [roster.MaxRegions]time.Duration
+	times := room[:0]
+	for region := range h.Roster.Regions() {
+		times = append(times, g.informedBy(region))
+	}
+	g.informedAt = max(g.informedAt, freshness.NthLatest(times, h.Roster.Majority()))
+	host.Assert(g.informedAt <= h.Now, "no relay is informed as of the future")
+	h.Notices.Complete(g.informedAt)
+}
+
+// informedBy returns the instant as of which this relay has the notices of most of a region's voters, all of them whole.
+func (g *Gossip) informedBy(region roster.Region) time.Duration {
+	voters, at := g.host.Roster.Voters(region), g.freshness.Region(region, noSlot-1)
+	for _, voter := range voters {
+		if g.tips.IsPartial(voter) {
+			g.wholeSince[voter] = host.Forever
+		} else if g.wholeSince[voter] == host.Forever {
+			g.wholeSince[voter] = g.host.Now
+		}
+	}
+	if !slices.ContainsFunc(voters, func(voter roster.RelayID) bool { return g.wasPartial(voter, at) }) {
+		return at
+	}
+	var room [roster.MaxVotersPerRegion]time.Duration
+	for i, voter := range voters {
+		if room[i] = min(g.tips.HeardAt(voter), g.host.Now); g.wasPartial(voter, room[i]) {
+			room[i] = freshness.Never
+		}
+	}
+	return freshness.NthLatest(room[:len(voters)], len(voters)/2+1)
+}
+
+func (g *Gossip) wasPartial(voter roster.RelayID, at time.Duration) bool {
+	since, ever := g.wholeSince[voter]
+	return ever && at < since
+}

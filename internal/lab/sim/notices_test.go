@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// pester asks a group for a header every few milliseconds, and counts the refusals.
+func (s story) pester(g group, key auction.Key, span time.Duration) (refusals int) {
+	for end := s.now + span; s.now < end; s.runFor(5 * ms) {
+		for _, r := range s.list(g) {
+			if s.header(r, key).Refusal != nil {
+				refusals++
+			}
+		}
+	}
+	return refusals
+}
+
+func TestARelayThatMissedABanInACutServesNothingWithoutIt(t *testing.T) {
+	for _, count := range []int{1, 2000} {
+		tell(t, func(s story) {
+			b := s.save(s.open(1), 5, usEast)
+			s.partition(in(tokyo), 450*ms)
+			s.writeNotices(0, count, in(usEast, usWest, euWest))
+			s.pester(in(tokyo), b.Key, 1400*ms)
+			s.runFor(time.Second)
+			s.allServe(b)
+		})
+	}
+}
+
+func TestNoticesThatReachedOnlyAMinorityStopNoSale(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 5, usEast)
+		s.killAll(in(usWest, euNorth))
+		s.runFor(settleTime)
+		living := in(usEast, euWest, tokyo)
+		for _, r := range s.list(living) {
+			s.writeNotices(0, 1, only(r))
+			s.writeNotices(1, 1, only(r))
+			require.Zero(t, s.pester(living, b.Key, 100*ms))
+		}
+	})
+}
+
+func TestAVoterThatHasLostItsTableIsNoProofOfTheBans(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.save(s.open(1), 5, usEast)
+		s.partition(in(euWest, euNorth), 1200*ms)
+		s.writeNotices(0, 1, in(usEast, euWest, euNorth))
+		for _, r := range s.list(in(usEast)) {
+			s.stop(r, crash, 10*ms)
+			r.noticeTable = noticeTable{lost: true, refillTakes: time.Hour}
+		}
+		s.runFor(600 * ms)
+		s.refuses(s.follower(usWest), b.Key, auction.Unavailable)
+		s.runFor(time.Second)
+		s.allServe(b)
+
+		// The others have since told it all that it had.
+		s.runFor(5 * time.Second)
+		s.killAll(in(euWest, euNorth))
+		s.runFor(settleTime)
+		s.serves(s.follower(usWest), b)
+	})
+}
