@@ -72,6 +72,9 @@ type SignedTrace [ssz.SignedTraceSize]byte
 // Slot returns the slot that the bid is for.
 func (t *SignedTrace) Slot() Slot { return Slot(binary.LittleEndian.Uint64(t[:8])) }
 
+// Parent returns the hash of the parent's execution block.
+func (t *SignedTrace) Parent() Hash { return Hash(t[8:40]) }
+
 // BlockHash returns the hash of the bid's execution block.
 func (t *SignedTrace) BlockHash() Hash { return Hash(t[40:72]) }
 
@@ -128,5 +131,6 @@ type Terms = stream.Terms
 
 // TopBid is the bid that a relay would serve for one slot and parent. Its
 // fields are Time (a time.Time), Slot, BlockNumber (a uint64), BlockHash,
-// Parent, Builder, FeeRecipient (a [20]byte) and Value.
+// Parent, Builder, FeeRecipient (a [20]byte), Value and Attributes, a Hash that
+// tells apart the auctions on one slot and parent.
 type TopBid = stream.TopBid

@@ -33,10 +33,13 @@ type Client struct {
 	stop     context.CancelCauseFunc
 	done     chan struct{}
 	terms    Terms
+	// named is the last auction that the relay named. Only the reader uses it.
+	named stream.Auction
 
 	mu         sync.Mutex
 	lastID     uint64
 	unanswered map[uint64]*offer
+	auctions   stream.Auctions
 	err        error
 }
 
@@ -82,6 +85,14 @@ func (c *Client) Send(bid Bid, answered func(Answer, error)) error {
 
 // Terms returns what the relay said as the stream opened. The caller must not change them.
 func (c *Client) Terms() Terms { return c.terms }
+
+// ParentRoots returns the beacon roots that the relay has named for a slot and parent hash.
+// If a bid with no ParentRoot has been answered Outbid, it was compared with the bids on these.
+func (c *Client) ParentRoots(slot Slot, parent Hash) []Hash {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.auctions.Roots(slot, parent)
+}
 
 // Ping waits until the relay shows that it is still reading the stream.
 func (c *Client) Ping(ctx context.Context) error { return c.conn.Ping(ctx) }
@@ -166,15 +177,28 @@ func (c *Client) handle(record stream.Record) error {
 			bid.shared.Store(&shared)
 		}
 		return err
+	case stream.KindAuction:
+		return c.handleAuction(record)
 	case stream.KindTop:
 		top, err := stream.ParseTopBid(record.Body)
 		if err == nil && c.dialer.OnTopBid != nil {
+			top.Attributes = c.named.Key.Attributes
 			c.dialer.OnTopBid(top)
 		}
 		return err
 	default:
 		return nil // A newer relay may say more than this client understands.
 	}
+}
+
+func (c *Client) handleAuction(record stream.Record) (err error) {
+	if c.named, err = stream.ParseAuction(record.Body); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.auctions = c.auctions.With(c.named)
+	return nil
 }
 
 func (c *Client) handleAnswer(record stream.Record) error {

@@ -24,6 +24,8 @@ type account struct {
 	links    []*link // in order of preference
 	// earlyReads take bodies in before any relay asks. The upload then waits for no read, and a beaten bid shows its blobs.
 	earlyReads spareTime
+	// rootChecks hash the blocks that are called outbid, and have named no root.
+	rootChecks spareTime
 	inService  inService
 	cache      *hydration.Cache
 }

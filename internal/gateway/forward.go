@@ -27,6 +27,7 @@ var cannotWin = []auction.Code{auction.Outbid, auction.Malformed, auction.BadSig
 type flight struct {
 	account  *account
 	bid      builder.Bid
+	inHand   func() bool
 	outcomes chan outcome
 	tried    []*stream
 	// awaited are those tried that have neither answered nor been given up.
@@ -48,9 +49,9 @@ type outcome struct {
 
 // forward offers a bid to the best relays, and to the next for each that fails. It returns
 // nil as soon as one has saved it. A refusal waits for the other relays, which may yet save it.
-func (a *account) forward(ctx context.Context, bid builder.Bid) error {
+func (a *account) forward(ctx context.Context, bid builder.Bid, inHand func() bool) error {
 	// Each link may be tried on two streams, and no outcome may block the stream that brings it.
-	f := &flight{account: a, bid: bid, outcomes: make(chan outcome, 2*len(a.links))}
+	f := &flight{account: a, bid: bid, inHand: inHand, outcomes: make(chan outcome, 2*len(a.links))}
 	if err := f.fly(ctx); err != nil {
 		return f.end(err)
 	}
@@ -72,6 +73,7 @@ func (f *flight) fly(ctx context.Context) error {
 			} else if o.answer.Code == builder.Saved {
 				return nil
 			}
+			f.doubtOutbid(&o)
 			f.refused(o)
 		case <-checks.C:
 			f.leaveSilent()

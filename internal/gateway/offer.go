@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -15,13 +16,15 @@ type offer struct {
 	trace     eth.SignedTrace
 	trustless bool
 	pieces    func() ([]payload.Piece, error)
+	// unread, unless nil, is set while pieces would wait for the builder.
+	unread *atomic.Bool
 }
 
 func (o *offer) forward(ctx context.Context) error {
 	signed := o.trace.Encoded()
 	return o.account.forward(ctx, builder.Bid{
 		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Pieces: o.pieces,
-	})
+	}, func() bool { return o.unread == nil || !o.unread.Load() })
 }
 
 // sendAhead follows a bid's answer. Any sooner, its blobs would race its own upload, or slow the bid that beats it.

@@ -64,6 +64,9 @@ type relay struct {
 	mux     *web.Mux
 	link    *link
 
+	// rival, unless zero, replaces the attributes of its top bids.
+	rival auction.Hash
+
 	judge          atomic.Pointer[judge]
 	offers         atomic.Int64
 	saved          chan payload.Payload

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
@@ -49,6 +50,7 @@ type bid struct {
 
 	// The body is read at most once, by whoever wants it first.
 	once    sync.Once
+	unread  atomic.Bool
 	payload payload.Payload
 	err     error
 }
@@ -80,8 +82,9 @@ func (b *bid) submit(r *http.Request) (err error) {
 		return err
 	}
 	defer b.gateway.waiting.Add(b.Trace.Builder.String(), b.Bid)()
+	b.unread.Store(true)
 	b.early = b.account.earlyReads.try(func() { _, _ = b.pieces() })
-	return (&offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pieces: b.pieces}).forward(ctx)
+	return (&offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pieces: b.pieces, unread: &b.unread}).forward(ctx)
 }
 
 func (b *bid) pieces() ([]builder.Piece, error) {
@@ -94,6 +97,7 @@ func (b *bid) read() {
 	defer cancel()
 	b.gateway.metrics.read.Inc()
 	b.payload, b.err = b.Read(ctx, nil, nil, nil)
+	b.unread.Store(false)
 }
 
 func (b *bid) sendBlobsAhead() {

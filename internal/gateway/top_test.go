@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -43,6 +44,7 @@ func (r *relay) setTop(t *testing.T, wei uint64) {
 	s, attributes := newBid(r.network, wei, ethtest.NewBody(eth.Electra, 1, 2000, 0)), ethtest.Attributes(r.network, slot, ethtest.Hash("parent", 1), 0)
 	bid, err := eth.NewValidator(r.network).Validate(s.Trace, s.Payload, attributes, ethtest.Registration(r.network, 0, r.network.GenesisTime))
 	require.NoError(t, err)
+	bid.Key.Attributes = cmp.Or(r.rival, bid.Key.Attributes)
 	r.api.TopChanged(bid)
 }
 

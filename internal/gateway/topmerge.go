@@ -2,71 +2,73 @@ package gateway
 
 import (
 	"maps"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// catchUpTime is longer than a relay that serves can be behind another.
-const catchUpTime = time.Second
-
-// topMerge makes one series of several relays' top bids.
+// topMerge makes one series of several relays' top bids. An auction's top is the highest that any has
+// given for it. Of the auctions on one parent hash, that of the relay which is furthest on is shown.
 type topMerge struct {
 	changed func(builder.TopBid)
 
-	mu   sync.Mutex
-	sent map[auction.Key]*sentTop
+	mu      sync.Mutex
+	parents map[auction.Key]*parentTops
 }
 
-type sentTop struct {
-	rank  auction.Rank
-	relay *link
-	// at is when it was sent, and made is when it came top at its relay.
-	at, made time.Time
-	// seen has every bid that any relay has given for the slot and parent, and given has each relay's last.
-	seen  map[auction.Rank]bool
-	given map[*link]*auction.Rank
+// parentTops is what has come for one slot and parent hash. Its auctions go by their attributes.
+type parentTops struct {
+	best map[auction.Hash]builder.TopBid
+	// turns has the auctions in the order in which relays have served them, and reached has each relay's place in that.
+	turns   []auction.Hash
+	reached map[*link]int
+	sent    builder.TopBid
 }
 
-// newSource returns the function that takes the frames of a stream that is about to be opened.
-func (m *topMerge) newSource(relay *link) func(builder.TopBid) {
-	opened := time.Now()
-	return func(top builder.TopBid) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if m.sent == nil {
-			m.sent = map[auction.Key]*sentTop{}
-		}
-		key, rank := auction.Key{Slot: top.Slot, Parent: top.Parent}, &auction.Rank{Value: top.Value, BlockHash: top.BlockHash, Builder: top.Builder}
-		maps.DeleteFunc(m.sent, func(other auction.Key, _ *sentTop) bool { return other.Slot+1 < key.Slot })
-		if m.sent[key] == nil {
-			m.sent[key] = &sentTop{relay: relay, seen: map[auction.Rank]bool{}, given: map[*link]*auction.Rank{}}
-		}
-		last := m.sent[key]
-		before := last.given[relay]
-		isRepeat := *rank == last.rank && before != nil && last.at.Before(opened) // a new stream starts with the top
-		if !isRepeat && (last.relay == relay || last.risesTo(rank, before, top.Time) || last.fallsTo(rank, before, top.Time, opened)) {
-			last.rank, last.relay, last.at, last.made = *rank, relay, time.Now(), top.Time
-			m.changed(top)
-		}
-		last.given[relay], last.seen[*rank] = rank, true
+func rankOf(top builder.TopBid) *auction.Rank {
+	return &auction.Rank{Value: top.Value, BlockHash: top.BlockHash, Builder: top.Builder}
+}
+
+func (m *topMerge) take(relay *link, top builder.TopBid) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.parent(auction.Key{Slot: top.Slot, Parent: top.Parent})
+	if best, found := p.best[top.Attributes]; !found || rankOf(top).Beats(rankOf(best)) {
+		p.best[top.Attributes] = top
+	}
+	if best := p.best[p.moveOn(relay, top.Attributes)]; best != p.sent {
+		p.sent = best
+		m.changed(best)
 	}
 }
 
-// risesTo tells a better bid from a late copy of one that went with its auction. Before is its relay's last frame, or nil.
-func (s *sentTop) risesTo(now, before *auction.Rank, made time.Time) bool {
-	return now.Beats(&s.rank) && (!s.seen[*now] || !made.Before(s.made) || before != nil && *before == s.rank)
+func (m *topMerge) parent(key auction.Key) *parentTops {
+	if m.parents == nil {
+		m.parents = map[auction.Key]*parentTops{}
+	}
+	if m.parents[key] == nil {
+		maps.DeleteFunc(m.parents, func(other auction.Key, _ *parentTops) bool { return other.Slot+1 < key.Slot })
+		m.parents[key] = &parentTops{best: map[auction.Hash]builder.TopBid{}, reached: map[*link]int{}}
+	}
+	return m.parents[key]
 }
 
-// fallsTo tells a relay that is behind from the first to serve a new auction on the same parent hash.
-func (s *sentTop) fallsTo(now, before *auction.Rank, made, opened time.Time) bool {
-	fell := before != nil && before.Beats(now)
-	if s.seen[*now] {
-		return fell && *before == s.rank
+// moveOn puts a relay at an auction's next turn, and returns the auction of the relay that is furthest on.
+func (p *parentTops) moveOn(relay *link, attributes auction.Hash) (shown auction.Hash) {
+	if !slices.Contains(p.turns[p.reached[relay]:], attributes) {
+		p.turns = append(p.turns, attributes)
 	}
-	// A frame may have been held up on its way, and a relay's clock may be ahead, so both times must agree.
-	// But it was still the top when its stream opened.
-	return fell && !before.Beats(&s.rank) || min(time.Since(s.at), made.Sub(s.made)) >= catchUpTime || opened.Sub(s.at) >= catchUpTime
+	p.reached[relay] += slices.Index(p.turns[p.reached[relay]:], attributes)
+	return p.turns[slices.Max(slices.Collect(maps.Values(p.reached)))]
+}
+
+// forget keeps a relay whose stream has ended from holding back the rest.
+func (m *topMerge) forget(relay *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.parents {
+		delete(p.reached, relay)
+	}
 }

@@ -1,104 +1,52 @@
 package gateway
 
 import (
-	"errors"
+	"fmt"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
+// In a script, 1a30 is a top bid of 30 in auction a from relay 1, and 1x0 is the end of that relay's stream.
 func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
-	type frame struct {
-		relay int
-		wei   uint64
-	}
-	// Frames that follow a stall were made before it.
-	pause, stall := frame{relay: -1}, frame{relay: -2}
-	for name, c := range map[string]struct {
-		frames []frame
-		want   []uint64
-	}{
-		"one relay is behind":             {[]frame{{0, 10}, {0, 30}, {1, 10}, {1, 30}, {1, 40}, {0, 40}}, []uint64{10, 30, 40}},
-		"the slower relay falls first":    {[]frame{{0, 30}, {1, 30}, {1, 5}, {1, 7}, {0, 5}, {0, 7}}, []uint64{30, 5, 7}},
-		"one falls after the others":      {[]frame{{0, 50}, {1, 50}, {0, 10}, {0, 60}, {1, 10}, {1, 60}}, []uint64{50, 10, 60}},
-		"the slower relay goes back":      {[]frame{{0, 10}, {1, 10}, {0, 60}, {1, 60}, {1, 10}}, []uint64{10, 60, 10}},
-		"one is seconds late":             {[]frame{{0, 10}, {0, 20}, {0, 30}, pause, {1, 10}, {1, 20}, {1, 30}}, []uint64{10, 20, 30}},
-		"one stream stalls":               {[]frame{{0, 10}, {1, 10}, {0, 30}, stall, {1, 20}, {1, 25}, {1, 30}, {1, 40}}, []uint64{10, 30, 40}},
-		"its first frame stalls":          {[]frame{{0, 30}, stall, {1, 20}, {1, 30}}, []uint64{30}},
-		"a new relay has a new auction":   {[]frame{{0, 30}, pause, {1, 5}, {1, 7}}, []uint64{30, 5, 7}},
-		"one is still on the old auction": {[]frame{{0, 30}, {1, 30}, {0, 5}, {1, 40}, {1, 5}}, []uint64{30, 5, 40, 5}},
+	for name, c := range map[string]struct{ frames, want string }{
+		"one relay is behind":                 {"0a10 0a30 1a10 1a30 1a40 0a40", "10 30 40"},
+		"the slower relay falls first":        {"0a30 1a30 1b5 1b7 0b5 0b7", "30 5 7"},
+		"one falls after the others":          {"0a50 1a50 0b10 0b60 1b10 1b60", "50 10 60"},
+		"the slower relay goes back":          {"0a10 1a10 0b60 1b60 1a10", "10 60 10"},
+		"one is seconds late":                 {"0a10 0a20 0a30 1a10 1a20 1a30", "10 20 30"},
+		"one stream stalls":                   {"0a10 1a10 0a30 1a20 1a25 1a30 1a40", "10 30 40"},
+		"its first frame stalls":              {"0a30 1a20 1a30", "30"},
+		"a new relay has a new auction":       {"0a30 1b5 1b7", "30 5 7"},
+		"one is still on the old auction":     {"0a30 1a30 0b5 1a40 1b5", "30 5"},
+		"a backlog has a reorg and its end":   {"0a10 1a10 0b60 0a20 1b60 1b70 1a15 1a30", "10 60 20 30"},
+		"the relay is dialled again":          {"0a120 0x0 0a120 0x0 0b10", "120 10"},
+		"another's backlog comes late":        {"0a120 0x0 0b10 1a120", "120 10"},
+		"the only one to turn has since gone": {"0a30 1a30 0b5 0x0 1a40", "30 5 40"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			var got, want []auction.Value
-			m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value) }}
-			relays := []func(builder.TopBid){m.newSource(new(link)), m.newSource(new(link))}
-			made := time.Now()
-			for _, f := range c.frames {
-				if f == pause || f == stall {
-					if time.Sleep(2 * catchUpTime); f == pause {
-						made = time.Now()
-					}
+		for _, lead := range []time.Duration{-time.Hour, 0, time.Hour} { // of the second relay's clock
+			var got []string
+			m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value.String()) }}
+			relays := []*link{{}, {}}
+			for frame := range strings.FieldsSeq(c.frames) {
+				var relay int
+				var attributes byte
+				var wei uint64
+				_, err := fmt.Sscanf(frame, "%1d%c%d", &relay, &attributes, &wei)
+				require.NoError(t, err)
+				if attributes == 'x' {
+					m.forget(relays[relay])
 					continue
 				}
-				relays[f.relay](builder.TopBid{Time: made, Value: auction.Wei(f.wei)})
+				m.take(relays[relay], builder.TopBid{Time: time.Now().Add(time.Duration(relay) * lead), Attributes: auction.Hash{attributes}, Value: auction.Wei(wei)})
 			}
-			for _, wei := range c.want {
-				want = append(want, auction.Wei(wei))
-			}
-			require.Equal(t, want, got, name)
-		})
+			assert.Equal(t, c.want, strings.Join(got, " "), name)
+		}
 	}
-}
-
-// A new auction's bid of 10 comes top 600 ms after the old one's 120.
-func TestANewAuctionsTopBidOutlastsABrokenStream(t *testing.T) {
-	type source = func(builder.TopBid)
-	for name, story := range map[string]func(open func(relay int) source, old, fresh builder.TopBid){
-		"the relay is dialled again at once": func(open func(int) source, _, fresh builder.TopBid) { open(0)(fresh) },
-		"another is dialled later": func(open func(int) source, _, fresh builder.TopBid) {
-			time.Sleep(catchUpTime)
-			open(1)(fresh)
-		},
-		"another's backlog comes late": func(open func(int) source, old, fresh builder.TopBid) {
-			stalled := open(1)
-			open(0)(fresh)
-			stalled(old)
-		},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var got []auction.Value
-			m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value) }}
-			relays := []*link{{}, {}}
-			open := func(relay int) source { return m.newSource(relays[relay]) }
-			old := builder.TopBid{Time: time.Now(), Value: auction.Wei(120)}
-			open(0)(old)
-			time.Sleep(600 * time.Millisecond)
-			story(open, old, builder.TopBid{Time: time.Now(), Value: auction.Wei(10)})
-			assert.Equal(t, []auction.Value{auction.Wei(120), auction.Wei(10)}, got, name)
-		})
-	}
-}
-
-func TestAStalledStreamReplaysNothingThoughItsRelaysClockIsAhead(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(*testing.T) {
-		m := topMerge{changed: func(top builder.TopBid) {
-			if top.Value != auction.Wei(30) {
-				breach = errors.New("a beaten bid was sent as the top")
-			}
-		}}
-		made := time.Now()
-		stalled := m.newSource(new(link))
-		m.newSource(new(link))(builder.TopBid{Time: made, Value: auction.Wei(30)})
-		time.Sleep(2 * catchUpTime)
-		stalled(builder.TopBid{Time: made.Add(catchUpTime), Value: auction.Wei(20)})
-	})
-	knownbug.Expect(t, "V7", breach)
 }

@@ -50,7 +50,7 @@ func (t *topSources) take(ctx context.Context, s *stream, othersWork bool) {
 	if t.open[s] != nil || since < redialEvery || othersWork && since < restTime {
 		return
 	}
-	client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: t.merge.newSource(s.link), EndOnNewTerms: true})
+	client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: func(top builder.TopBid) { t.merge.take(s.link, top) }, EndOnNewTerms: true})
 	if err != nil {
 		t.refusedAt[s.link] = time.Now()
 		return
@@ -62,6 +62,7 @@ func (t *topSources) leave(unwanted func(*stream) bool) {
 	for s, client := range t.open {
 		if unwanted(s) {
 			client.Close()
+			t.merge.forget(s.link)
 			delete(t.open, s)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -20,6 +21,7 @@ import (
 
 // API is the builders' endpoints.
 type API struct {
+	opened  atomic.Pointer[stream.Auctions]
 	backend Backend
 	mux     *web.Mux
 	top     *topFeed

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -46,6 +47,8 @@ type session struct {
 	waiting silence.Waiting
 	// chunks counts those that have come for its uploads.
 	chunks atomic.Int64
+	// told is the last list of auctions that it was sent.
+	told atomic.Pointer[stream.Auctions]
 
 	mu      sync.Mutex
 	uploads map[uint64]*io.PipeWriter // those asked for, by bid
@@ -84,8 +87,8 @@ func (s *session) run(ctx context.Context, hello stream.Hello) error {
 	if hello.WatchTop {
 		go func() {
 			// A stream that has not agreed to be ended may have bids on it, and its client does not reconnect.
-			s.end(s.api.top.follow(ctx, follower{listed: s.listed, leaves: hello.EndOnNewTerms}, func(frame []byte) error {
-				return s.conn.Write(ctx, stream.Record{Kind: stream.KindTop, Body: frame})
+			s.end(s.api.top.follow(ctx, follower{listed: s.listed, leaves: hello.EndOnNewTerms}, func(key auction.Key, frame []byte) error {
+				return s.conn.Write(ctx, s.api.auctions().Named(key).Record(), stream.Record{Kind: stream.KindTop, Body: frame})
 			}))
 		}()
 	}
@@ -142,6 +145,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	}
 	id, slot, bid := record.ID, trace.Slot, &silence.Worth{Slot: trace.Slot, Value: trace.Value}
 	s.waiting.Add(bid)
+	namesRoot := offered.ParentRoot != auction.Hash{}
 	s.batch = append(s.batch, &Offer{
 		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
@@ -155,6 +159,9 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 			s.waiting.Remove(bid)
 			if err == nil && !s.listed {
 				_ = s.place.Renew(web.Served, 1) // so that logins, which are free, cannot displace it
+			}
+			if refusal, refused := errors.AsType[*auction.Refusal](err); refused && refusal.Code == auction.Outbid && !namesRoot {
+				s.tellAuctions()
 			}
 			s.answer(id, stream.Saved, err)
 		},

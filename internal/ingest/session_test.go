@@ -356,6 +356,7 @@ func TestTopBidReachesBothKindsOfWatcher(t *testing.T) {
 			Time: top.Time, Slot: want.Slot, BlockNumber: attributes.ParentNumber + 1, BlockHash: want.BlockHash,
 			Parent: want.Parent, Builder: want.Builder, FeeRecipient: want.FeeRecipient, Value: want.Value,
 		}, top)
+		top.Attributes = attributes.Opening().Key.Attributes
 		require.Equal(t, top, <-pushed)
 	}
 	requireTop(bids[1].Trace)

@@ -131,7 +131,7 @@ func (f *topFeed) watch(ctx context.Context) {
 }
 
 // follow sends the current top bids and then each change, until ctx ends, send fails or the follower leaves.
-func (f *topFeed) follow(ctx context.Context, who follower, send func(frame []byte) error) error {
+func (f *topFeed) follow(ctx context.Context, who follower, send func(key auction.Key, frame []byte) error) error {
 	f.startWatch()
 	var seen uint64
 	for {
@@ -160,7 +160,7 @@ func (f *topFeed) follow(ctx context.Context, who follower, send func(frame []by
 			if err != nil {
 				continue // Only a peer's fault could cause this. The next bid replaces it.
 			}
-			if err := send(frame); err != nil {
+			if err := send(change.bid.Key, frame); err != nil {
 				return err
 			}
 		}
@@ -208,7 +208,7 @@ func (a *API) topBids(w http.ResponseWriter, r *http.Request) error {
 		_ = stream.KeepAlive(ctx, socket)
 		cancel()
 	}()
-	_ = a.top.follow(ctx, follower{leaves: true}, func(frame []byte) error {
+	_ = a.top.follow(ctx, follower{leaves: true}, func(_ auction.Key, frame []byte) error {
 		return socket.Write(ctx, websocket.MessageBinary, stream.TopFrameAt(r.URL.Path, frame))
 	})
 	return nil

@@ -66,6 +66,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case window.Opened:
 		r.treasury.Open(e.Opening)
 		r.auctions.Open(e.Opening)
+		r.ingest.Opened(e.Opening.Key, eth.ParentRootOf(e.Opening))
 		r.slots.Opened(e.Opening)
 		r.proposers.Opened(e.Opening)
 	case window.Learned:

@@ -7,10 +7,13 @@ parent.
 
 **Cause.** A bid was saved in any auction that some feed had opened, while only a quorum's attributes are served.
 
-**Fix.** A validated bid is refused if a quorum announces other attributes: with `unavailable` in its auction's first second, and then with `wrong_attributes`. The relay checks again as it is about to acknowledge, a round trip to a quorum later, and then answers `unavailable`, since the bid is stored.
-**Part is open:** a bid that is acknowledged before its relay has heard the quorum, or after a reorg that only a minority follows, is still passed over afterwards.
+**First fix.** A validated bid is refused if a quorum announces other attributes: with `unavailable` in its auction's first second, and then with `wrong_attributes`. The relay checks again as it is about to acknowledge, a round trip to a quorum later, and then answers `unavailable`, since the bid is stored.
+A bid that was acknowledged before its relay had heard the quorum, or after a reorg that only a minority followed, was still passed over afterwards.
 
-**Tests.** `TestNoBidIsSavedOnAttributesThatAQuorumContradicts`, `TestNoBidIsAcknowledgedIfAQuorumAnnouncesOtherAttributesWhileItIsStored`, which failed before the second check, and a rule of the simulator. `TestABidThatIsSavedBeforeAQuorumAnnouncesOtherAttributesIsServed` is expected to fail.
+**Second fix.** A vote is for the auction's whole name. A voter waits for its own node to announce the attributes, so one wrong node gets no bid acknowledged.
+If most nodes are down or silent it votes all the same, and says so in its tip. No relay then serves a lower bid on other attributes. This joins the two attempts below, each where the other failed.
+
+**Tests.** `TestNoBidIsSavedOnAttributesThatAQuorumContradicts`, `TestNoBidIsAcknowledgedIfAQuorumAnnouncesOtherAttributesWhileItIsStored`, which failed before the second check, and a rule of the simulator. `TestNoBidIsAcknowledgedOnAttributesThatSlowerNodesGoOnToContradict` and `TestNoLowerBidIsServedThanOneThatWasSavedWhileMostNodesWereSilent` each catch a mutant of the second fix.
 
 **Failed attempts.** Refusing also while a feed doubts the quorum's attributes cost the first bids after every true reorg between two roots.
 
@@ -21,6 +24,6 @@ Two ways to close the rest were built under the simulator, and taken out.
 - Refusing headers while a higher bid stands on other attributes ended the bug, and the fixed seeds passed. But one region's wrong nodes then cost the whole network the slot, for the sake of a block that
   no chain would take. `TestOneRegionsWrongBeaconRootWinsNothing` and `TestRestartsLeaveAWrongNodeInTheMinority` forbid that.
 
-There is no third way. Once a bid has its 200 and a quorum announces otherwise, a relay can serve that invalid block, serve a lower one, or refuse.
+Once a bid has its 200 and a quorum announces otherwise, a relay can serve that invalid block, serve a lower one, or refuse.
 
 **Cost.** When nodes move to a new root for one parent hash with no reorg, as they may in Gloas, bids on the new root get 503 until a quorum's nodes have followed.

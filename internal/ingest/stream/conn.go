@@ -86,11 +86,13 @@ func (c *Conn) Expect(ctx context.Context, kind Kind) (body []byte, err error) {
 	return record.Body, nil
 }
 
-// Write sends a record by itself and waits until the socket has taken it. It
+// Write sends records as one message and waits until the socket has taken it. It
 // takes turns with the queue, so bulk sent in small records delays nothing much.
-func (c *Conn) Write(ctx context.Context, record Record) error {
+func (c *Conn) Write(ctx context.Context, records ...Record) error {
 	message := takeBuffer()
-	addRecord(message, record)
+	for _, record := range records {
+		addRecord(message, record)
+	}
 	return c.send(ctx, message)
 }
 

@@ -128,6 +128,8 @@ func (e *examples) bids(t *testing.T, builder *bls.SecretKey) {
 		Time: exampleTime, Slot: slot, BlockNumber: 99, BlockHash: trace.BlockHash, Parent: trace.Parent,
 		Builder: trace.Builder, FeeRecipient: trace.FeeRecipient, Value: trace.Value,
 	}
+	e.record("bid_with_root", Record{Kind: KindBid, ID: 1, Body: Bid{SignedTrace: trace.Append(nil), ParentRoot: filled(0xaa)}.Record().Body})
+	e.record("auction", Auction{Key: auction.Key{Slot: slot, Parent: trace.Parent, Attributes: filled(0x99)}, ParentRoot: filled(0xaa)}.Record())
 	e.record("top", Record{Kind: KindTop, Body: top.Bytes()})
 
 	e.section("other_endings", "What may come in place of that upload, or of that answer.")

@@ -32,6 +32,8 @@ const (
 	KindTop Kind = 0x05
 	// KindShared may precede a bid's ask. Its body has the ShortNames of blobs that the upload may skip.
 	KindShared Kind = 0x06
+	// KindAuction names an auction. One comes just before each KindTop. Its body is an Auction.
+	KindAuction Kind = 0x07
 )
 
 // Records that the builder sends.

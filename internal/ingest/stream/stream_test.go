@@ -91,6 +91,7 @@ func FuzzMessage(f *testing.F) {
 		challenge.Sign(key).Record(),
 		stream.Answer{Code: auction.Malformed, Detail: "cut short"}.Record(1),
 		stream.MissingRecord(2, []int{0, payload.MaxPieces - 1}),
+		stream.Auction{ParentRoot: auction.Hash{1}}.Record(),
 		{Kind: stream.KindTop, Body: top.Bytes()},
 	} {
 		f.Add(record.Append(nil))

@@ -21,6 +21,8 @@ type TopBid struct {
 	Builder      auction.PublicKey
 	FeeRecipient [20]byte
 	Value        auction.Value
+	// Attributes tells apart the auctions on one slot and parent. It is not encoded: a stream has it in the record before.
+	Attributes auction.Hash
 }
 
 // Bytes encodes the bid in the SSZ layout of other relays' top-bid websockets.

@@ -1,0 +1,42 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/gateway"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
+)
+
+func TestABidIsOutbidOnlyOnARootThatItsRelayKnows(t *testing.T) {
+	t.Parallel()
+	network := networkIn(eth.Electra)
+	attributes := ethtest.Attributes(network, slot, ethtest.Hash("parent", 1), 0)
+	for root, want := range map[auction.Hash]auction.Code{attributes.ParentRoot: auction.Outbid, {9}: auction.UnknownParent} {
+		r := startRelay(t, network)
+		r.api.Opened(attributes.Opening().Key, root)
+		r.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+			_, _ = fetch(ctx, offer) // so that the gateway is sure to have the body by now
+			return outbid
+		})
+		require.Contains(t, string(startGateway(t, gateway.Config{}, r).bid(t, smallBid(network)).Body), want)
+	}
+}
+
+func TestTopBidsFallForANewAuctionOnTheSameParentHash(t *testing.T) {
+	f, first, second := startPair(t, gateway.Config{})
+	requireTop := f.watchTop(t)
+	first.setTop(t, 100)
+	requireTop(100)
+	second.rival = auction.Hash{1}
+	second.setTop(t, 5)
+	requireTop(5)
+	first.setTop(t, 200)
+	second.setTop(t, 7)
+	requireTop(7)
+}
