@@ -252,8 +252,9 @@ func (a *attempt) streamedBid(ctx context.Context) builder.Bid {
 		}
 	}}
 	bid.Trace.Append(streamed.Trace[:0])
-	if root := bid.Trace.ParentRoot; root != (auction.Hash{}) {
-		streamed.ParentRoot, streamed.RootSigned, streamed.Trustless = root, true, a.offer.isTrustless()
+	streamed.ParentRoot = bid.ParentRoot
+	if bid.Trace.ParentRoot != (auction.Hash{}) {
+		streamed.RootSigned, streamed.Trustless = true, a.offer.isTrustless()
 	}
 	return streamed
 }

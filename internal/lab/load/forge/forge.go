@@ -103,14 +103,16 @@ func (d *Draft) Sign(intent ethtest.Bid) *Bid {
 			}
 		}
 	}
-	return &Bid{Signed: intent.Sign(d.digest()), draft: d}
+	return &Bid{Signed: intent.Sign(d.digest()), ParentRoot: intent.Attributes.ParentRoot, draft: d}
 }
 
 // Bid is a signed bid that can make its payload.
 type Bid struct {
 	ethtest.Signed
-	draft   *Draft
-	corrupt bool
+	// ParentRoot is the beacon block that it is built on, whether or not its trace says so.
+	ParentRoot auction.Hash
+	draft      *Draft
+	corrupt    bool
 	// encoded is the body in the form that EncodeAhead was given, if there was room.
 	encoded  []byte
 	encoding traffic.Encoding
@@ -120,7 +122,9 @@ type Bid struct {
 func (b *Bid) Fork() eth.Fork { return b.draft.stock.fork }
 
 // Corrupted returns the same signed trace over a payload with one byte changed.
-func (b *Bid) Corrupted() *Bid { return &Bid{Signed: b.Signed, draft: b.draft, corrupt: true} }
+func (b *Bid) Corrupted() *Bid {
+	return &Bid{Signed: b.Signed, ParentRoot: b.ParentRoot, draft: b.draft, corrupt: true}
+}
 
 // Content returns the bid's history.ContentOf.
 func (b *Bid) Content() history.Hash {
