@@ -60,7 +60,9 @@ var stories = map[string]string{
 	"nodes talk only at one level":                             "TestAVoterThatDoesNotKnowTheLevelCastsNoVote",
 	"a relay runs no roster above its levels":                  "TestAFollowerHoldsARiseBackUnlessItIsGone",
 	"a level is on disk before its formats":                    "TestAFailingDiskGetsNoNewFormat",
-	"a vote expires":                                           "TestForgottenVotesAcknowledgeNothing",
+	"a reply that leaves notices out makes nobody fresh":       "TestARelayThatMissedABanInACutServesNothingWithoutIt",
+	"a voter with a partial table is no proof of notices":      "TestAVoterThatHasLostItsTableIsNoProofOfTheBans",
+	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 
 // needsTurmoil has the rules that matter only when several things go wrong with the feeds at once.
