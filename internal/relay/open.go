@@ -126,6 +126,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Term: epochs.RepairTerm(),
 		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, MayBePutBack: r.tables.Withheld, Logger: r.log,
+		LinkBitsPerSecond: int64(settings.BulkMbit) * 1_000_000, UntilLull: r.untilLull,
 	})
 	if !intact {
 		if err := patiently(r.repairer.Doubt); err != nil {

@@ -81,8 +81,10 @@ func (r *Relay) builderName(key auction.PublicKey) string {
 	return standing.Name
 }
 
+func (r *Relay) untilLull() time.Duration { return r.timetable.UntilLull(r.now().Wall) }
+
 func (r *Relay) awaitLull(ctx context.Context) {
-	if left := r.timetable.UntilLull(r.now().Wall); left > 0 {
+	if left := r.untilLull(); left > 0 {
 		wait.For(ctx, left)
 	}
 }

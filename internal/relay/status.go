@@ -60,6 +60,8 @@ func (r *Relay) status() status.Status {
 		s.SkewedClocks = append(s.SkewedClocks, status.Skew{Relay: r.nameOf(skew.Peer), Ahead: status.InMillis(skew.Ahead)})
 	}
 	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending()+r.tables.Pending(), r.registry.Count()
+	left, fetched := r.repairer.Outlook()
+	s.Refill = status.Refill{SecondsLeft: left.Seconds(), FetchedBytes: fetched}
 	s.Disk, s.Counters, s.Drops = r.diskStatus(), r.counters(protocol.Counts), r.drops()
 	return s.Judged(r.Ready())
 }

@@ -21,17 +21,25 @@ const (
 	// stuckAfter is how many tries in a row may restore nothing before a page counts as stuck.
 	stuckAfter = cheapestTries + 1
 
-	maxCopiesInFlight = 32
-	copyInterval      = 5 * time.Millisecond
+	// pageCopies is about how many bids all the inventories of a page list together.
+	pageCopies = 49_152
+
+	// MaxOrdered is the most bids in one order.
+	MaxOrdered = 1024
+	// ReportInterval is how often a voter says that an order is still under way.
+	ReportInterval    = 500 * time.Millisecond
 	copyTimeout       = 3 * time.Second
-	bytesPerSecond    = 64 << 20
+	maxOrdersInFlight = 64
 )
 
-// page is some slots whose bids fit in one inventory.
+// page is some slots whose bids, or else whose seals, fit in one inventory.
 type page struct {
-	slots Span
+	stretch
+	sealed bool
 	// left is how many bids the last look found short of copies.
 	left int
+	// copied is how many copies have been reported since. It only informs operators.
+	copied int
 	// failures counts the copies that have timed out, and fruitless the tries since one restored a bid.
 	failures, fruitless uint64
 }
@@ -53,31 +61,28 @@ type audit struct {
 
 	// While copying:
 	orders   []copyOrder
-	inFlight []copyOrder // oldest first
-	orderAt  time.Duration
+	inFlight []copyOrder // by deadline
 }
 
 type copyOrder struct {
 	Order
-	holder   roster.RelayID
+	to       roster.RelayID
 	deadline time.Duration
 }
 
 func (a *audit) isLooking() bool { return a.inventories != nil }
 func (a *audit) isCopying() bool { return len(a.orders)+len(a.inFlight) > 0 }
-func (a *audit) mayOrder() bool  { return len(a.orders) > 0 && len(a.inFlight) < maxCopiesInFlight }
+func (a *audit) mayOrder() bool  { return len(a.orders) > 0 && len(a.inFlight) < maxOrdersInFlight }
 
 // auditWake returns when advance next has something to do.
 func (m *Machine) auditWake() (at time.Duration, ok bool) {
 	switch a := m.audit; {
-	case a == nil && len(m.due)+len(m.setAside) == 0:
+	case a == nil && m.untried()+len(m.setAside) == 0:
 		return 0, false
-	case a == nil && len(m.due) == 0 && m.setAside[m.nextRetry()].isStuck():
+	case a == nil && m.untried() == 0 && m.setAside[m.nextRetry()].isStuck():
 		at = max(m.restUntil, m.retryAt)
-	case a != nil && a.isLooking():
+	case a != nil && (a.isLooking() || a.mayOrder()):
 		at = a.decideAt
-	case a != nil && a.mayOrder():
-		at = a.orderAt
 	case a != nil && a.isCopying():
 		at = a.inFlight[0].deadline
 	default:
@@ -94,7 +99,7 @@ func (m *Machine) advance(now time.Duration) {
 	case a.isLooking():
 		m.awaitInventories(now)
 	case a.isCopying():
-		m.orderCopy(now)
+		m.orderCopies(now)
 	default:
 		m.round++
 		a.inventories = map[roster.RelayID]*Inventory{}
@@ -102,9 +107,14 @@ func (m *Machine) advance(now time.Duration) {
 	}
 }
 
+// untried counts the spans that no page has been made of yet.
+func (m *Machine) untried() int { return len(m.due) + len(m.backlog.stretches) }
+
 func (m *Machine) takePage() page {
 	if len(m.due) > 0 {
-		return page{slots: m.due.takeNewest()}
+		return m.pageFor(m.due.takeNewest())
+	} else if m.untried() > 0 {
+		return page{stretch: m.backlog.takeNewest()}
 	}
 	at := m.nextRetry()
 	next := m.setAside[at]
@@ -125,11 +135,11 @@ func (m *Machine) putAside(now time.Duration) {
 func (m *Machine) query(now time.Duration) {
 	a := m.audit
 	a.queriedAt, a.decideAt = now, now+answerTime
-	_, counted := m.backlogOf(a.slots)
+	query := &Query{Round: m.round, Slots: a.slots, Sealed: a.sealed, Enough: uint32(pageCopies / len(m.asked))}
 	for _, id := range m.asked {
 		// A follower looks at its own disk first, since it rarely has any bid.
 		if a.inventories[id] == nil && (m.votes() || id == m.self || a.inventories[m.self] != nil) {
-			m.ask(now, id, Message{Query: &Query{Round: m.round, Slots: a.slots, Count: !counted}})
+			m.ask(now, id, Message{Query: query})
 		}
 	}
 }
@@ -143,8 +153,7 @@ func (m *Machine) takeInventory(now time.Duration, from roster.RelayID, inventor
 	a.inventories[from] = inventory
 	m.noteStanding(from, inventory)
 	if from == m.self && !m.votes() && first {
-		if len(inventory.Refs)+len(inventory.Unreadable) == 0 && !inventory.Failed && inventory.Floor <= a.slots.First {
-			m.noteBacklog(a, a.slots.First)
+		if len(inventory.Refs)+len(inventory.Unreadable)+len(inventory.Seals) == 0 && !inventory.Failed && inventory.Floor <= a.slots.First {
 			m.audit = nil
 			return
 		}
@@ -176,24 +185,29 @@ func (m *Machine) awaitInventories(now time.Duration) {
 
 func (m *Machine) decide(now time.Duration) {
 	a, firstLook := m.audit, m.audit.short == nil
-	m.narrowToPage()
+	if m.narrowToPage(); a.sealed {
+		m.compare(a)
+		m.audit = nil
+		return
+	}
 	census := newCensus(m.roster, a.inventories, a.slots)
 	short := map[auction.Ref]bool{}
-	var orders []copyOrder
+	var refs []auction.Ref
 	var newest auction.Slot
 	for _, ref := range census.refs {
 		if (firstLook || a.short[ref]) && census.isShort(ref) {
-			short[ref], newest = true, max(newest, ref.Slot)
-			orders = append(orders, census.plan(ref, m.self, a.failures)...)
+			short[ref], refs, newest = true, append(refs, ref), max(newest, ref.Slot)
 		}
 	}
+	orders := census.orders(refs, m.self, a.failures)
 	unlisted := slices.ContainsFunc(m.asked, func(id roster.RelayID) bool { return a.inventories[id] != nil && a.inventories[id].Failed })
 	if len(short) < a.left {
 		a.fruitless = 0
 	}
-	a.short, a.left, a.inventories = short, len(short), nil
+	a.short, a.left, a.copies, a.copied, a.inventories = short, len(short), 0, 0, nil
 	switch {
 	case len(short) == 0 && !unlisted:
+		m.prove(a.slots, census)
 		m.audit, m.restUntil = nil, now+auditInterval
 	case firstLook && newest > m.closed:
 		m.restUntil = now + settleTime
@@ -202,7 +216,7 @@ func (m *Machine) decide(now time.Duration) {
 		m.putAside(now)
 	default:
 		// The bids that filled the last try's flights go last.
-		a.orders, a.orderAt = rotated(orders, a.failures*maxCopiesInFlight), now
+		a.orders = rotated(orders, a.failures*maxOrdersInFlight)
 	}
 }
 
@@ -213,15 +227,33 @@ func (m *Machine) narrowToPage() {
 	for _, inventory := range a.inventories {
 		floor = max(floor, inventory.Floor)
 	}
-	if m.noteBacklog(a, floor); floor > a.slots.First {
-		m.due.add(Span{First: a.slots.First, Last: floor - 1})
+	if floor > a.slots.First {
+		if rest := (Span{First: a.slots.First, Last: floor - 1}); a.sealed {
+			m.due.add(rest)
+		} else {
+			m.backlog.add(stretch{rest, a.copiesBelow(floor)})
+		}
 		a.slots.First, m.behind = floor, m.behind || a.isStuck()
 	}
 	m.setAside = slices.DeleteFunc(m.setAside, func(p page) bool { return a.slots.contains(p.slots) && a.short == nil })
 	m.noteAbsent(a)
 }
 
-func (m *Machine) orderCopy(now time.Duration) {
+func (a *audit) copiesBelow(floor auction.Slot) int {
+	var above, below int
+	for _, inventory := range a.inventories {
+		for _, ref := range slices.Concat(inventory.Refs, inventory.Unreadable) {
+			if ref.Slot < floor {
+				below++
+			} else {
+				above++
+			}
+		}
+	}
+	return max(a.copies-above, below)
+}
+
+func (m *Machine) orderCopies(now time.Duration) {
 	a := m.audit
 	if len(a.inFlight) > 0 && now >= a.inFlight[0].deadline {
 		// The other orders may involve the same broken voter or link, so plan afresh.
@@ -230,10 +262,12 @@ func (m *Machine) orderCopy(now time.Duration) {
 		m.putAside(now)
 		return
 	}
-	next := a.orders[0]
-	next.deadline = now + copyTimeout
-	a.orders, a.inFlight, a.orderAt = a.orders[1:], append(a.inFlight, next), now+copyInterval
-	m.send(now, next.holder, Message{Order: &next.Order})
+	for a.mayOrder() {
+		next := a.orders[0]
+		next.deadline = now + copyTimeout
+		a.orders, a.inFlight = a.orders[1:], append(a.inFlight, next)
+		m.send(now, next.to, Message{Order: &next.Order})
+	}
 }
 
 func (m *Machine) takeStored(now time.Duration, from roster.RelayID, stored *Stored) {
@@ -241,9 +275,13 @@ func (m *Machine) takeStored(now time.Duration, from roster.RelayID, stored *Sto
 	if a == nil {
 		return
 	}
-	if i := slices.IndexFunc(a.inFlight, func(o copyOrder) bool { return o.Ref == stored.Ref && o.To == from }); i >= 0 {
-		a.inFlight = slices.Delete(a.inFlight, i, i+1)
-		// A copy's size is known only now, so the next ones pay for it.
-		a.orderAt = max(a.orderAt, now) + max(0, time.Duration(stored.Bytes)*time.Second/bytesPerSecond-copyInterval)
+	if i := slices.IndexFunc(a.inFlight, func(o copyOrder) bool { return o.Refs[0] == stored.First && o.to == from }); i >= 0 {
+		order := a.inFlight[i]
+		if a.inFlight = slices.Delete(a.inFlight, i, i+1); stored.Soon {
+			order.deadline = now + copyTimeout
+			a.inFlight = append(a.inFlight, order)
+		} else {
+			a.copied += int(stored.Bids)
+		}
 	}
 }

@@ -50,23 +50,29 @@ func (c *census) suffice(in func(roster.RelayID) bool) bool {
 	})
 }
 
+func (c *census) isSafe(ref auction.Ref) bool {
+	holders := c.holders[ref]
+	return c.suffice(func(id roster.RelayID) bool { return slices.Contains(holders, id) })
+}
+
 // isShort reports whether a bid needs more copies. One that too few voters would keep has expired.
 func (c *census) isShort(ref auction.Ref) bool {
-	holders := c.holders[ref]
-	holds := func(id roster.RelayID) bool { return slices.Contains(holders, id) }
 	mayKeep := func(id roster.RelayID) bool {
 		return c.inventories[id] == nil || c.inventories[id].KeepsFrom <= ref.Slot
 	}
-	return !c.suffice(holds) && c.suffice(mayKeep)
+	return !c.isSafe(ref) && c.suffice(mayKeep)
 }
+
+// route is the way of a copy.
+type route struct{ from, to roster.RelayID }
 
 // plan returns the fewest copies that meet the goal, or none if it is out of reach.
 // The bids of a slot go to the same voters, where they share pieces. Each failure changes the choices.
-func (c *census) plan(ref auction.Ref, auditor roster.RelayID, failures uint64) (orders []copyOrder) {
+func (c *census) plan(ref auction.Ref, auditor roster.RelayID, failures uint64) (routes []route) {
 	// A new voter may be a stranger to a leaver. The auditor is none, and can pass the bid on.
 	if own := c.inventories[auditor]; failures%2 == 0 && len(c.holders[ref]) > 0 && !slices.ContainsFunc(c.holders[ref], c.roster.Votes) &&
 		c.roster.Votes(auditor) && own != nil && own.Writable && own.KeepsFrom <= ref.Slot {
-		return []copyOrder{{Order: Order{Ref: ref, To: auditor}, holder: c.source(ref, auditor, failures/2)}}
+		return []route{{c.source(ref, auditor, failures/2), auditor}}
 	}
 	offset := uint64(ref.Slot) + failures
 	var options [][]roster.RelayID
@@ -82,7 +88,22 @@ func (c *census) plan(ref auction.Ref, auditor roster.RelayID, failures uint64) 
 	slices.SortStableFunc(options, func(a, b []roster.RelayID) int { return cmp.Compare(cost(a, failures), cost(b, failures)) })
 	for _, to := range slices.Concat(options[:c.roster.Majority()]...) {
 		if holder := c.source(ref, to, failures); holder != to {
-			orders = append(orders, copyOrder{Order: Order{Ref: ref, To: to}, holder: holder})
+			routes = append(routes, route{holder, to})
+		}
+	}
+	return routes
+}
+
+// orders plans the copies of some bids, and groups them by slot and route.
+func (c *census) orders(refs []auction.Ref, auditor roster.RelayID, failures uint64) (orders []copyOrder) {
+	latest := map[route]int{}
+	for _, ref := range refs {
+		for _, r := range c.plan(ref, auditor, failures) {
+			at, begun := latest[r]
+			if !begun || orders[at].Refs[0].Slot != ref.Slot || len(orders[at].Refs) == MaxOrdered {
+				at, latest[r], orders = len(orders), len(orders), append(orders, copyOrder{Order: Order{From: r.from}, to: r.to})
+			}
+			orders[at].Refs = append(orders[at].Refs, ref)
 		}
 	}
 	return orders

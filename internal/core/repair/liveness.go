@@ -199,6 +199,10 @@ func (m *Machine) hasAuditor(now time.Duration, c closedSlot) bool {
 	auditor := m.auditorOf(now, c.slot)
 	if auditor == m.self {
 		m.due.add(Span{First: c.slot, Last: c.slot})
+		// By now the audit of that range's last slot is over.
+		if c.slot == m.width.Of(c.slot).First+1 {
+			m.proveRangeBefore(c.slot)
+		}
 		return true
 	}
 	p := m.peers[auditor]

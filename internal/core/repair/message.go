@@ -5,8 +5,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// InventorySize is the number of bids after which an inventory stops, at the end of a slot.
-const InventorySize = 1024
+// MaxListed is the most that a query's Enough counts for.
+const MaxListed = 16_384
 
 // Message passes between relays. One field is set. Any message may be lost, repeated or late.
 type Message struct {
@@ -24,8 +24,10 @@ type Hello struct{ Reply bool }
 type Query struct {
 	Round uint64
 	Slots Span
-	// Count asks for the inventory's Older.
-	Count bool
+	// Sealed asks for seals and proofs in place of the bids. Slots is then whole ranges.
+	Sealed bool
+	// Enough is the number of bids after which the inventory stops, at the end of a slot.
+	Enough uint32
 }
 
 // Inventory answers a Query, starting from its last slot.
@@ -38,27 +40,30 @@ type Inventory struct {
 	Failed bool
 	// WholeFrom is the slot since which the sender's disk has had all that it should. It is the highest of all during a refill.
 	WholeFrom auction.Slot
-	// Floor is the lowest slot that Refs covers.
+	// Floor is the lowest slot that it covers.
 	Floor auction.Slot
 	// Writable says whether the voter can take copies.
 	Writable bool
 	// KeepsFrom is the slot below which the voter deletes bids.
 	KeepsFrom auction.Slot
-	// Older is about how many bids the query's slots have below Floor, if it asked for that.
-	Older uint32
+	// Seals has one for each range of which the sender has bids, and Proofs those that it keeps, if the query asked for them.
+	Seals  []Seal
+	Proofs []auction.Hash
 }
 
-// Order tells a holder to send a bid to another voter.
+// Order tells a voter to fetch some bids of one slot from a holder.
 type Order struct {
-	Ref auction.Ref
-	To  roster.RelayID
+	Refs []auction.Ref
+	From roster.RelayID
 }
 
-// Stored tells an auditor that its sender has synced an ordered copy.
+// Stored tells an auditor that its sender has synced at least one bid of an order, and will fetch no more of it.
 type Stored struct {
-	Ref auction.Ref
-	// Bytes is how much of the payload had to be sent.
-	Bytes uint32
+	// First is the order's first bid, and Bids how many of them the sender now has.
+	First auction.Ref
+	Bids  uint32
+	// Soon says instead that the order is still under way. It is due every ReportInterval.
+	Soon bool
 }
 
 // Effects is the work that a machine leaves to its caller. Any of it may be dropped.
@@ -66,6 +71,8 @@ type Effects struct {
 	Sends  []Send
 	Lists  []List
 	Copies []Copy
+	// Proofs are to be kept on the disk, each in place of the last for its range.
+	Proofs []Proof
 }
 
 // Send is a message for another voter.
@@ -80,8 +87,8 @@ type List struct {
 	Query
 }
 
-// Copy asks the caller to send a bid and its payload to a voter. That voter
-// syncs them, and then calls Copied on its own machine with the auditor's id.
+// Copy asks the caller to fetch bids and their payloads, sync them, and call Copied.
+// The holder gives those that it can read, if its own machine Serves this relay.
 type Copy struct {
 	Auditor roster.RelayID
 	Order

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/repair/repairtest"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -29,6 +29,9 @@ type voter struct {
 	unreadable []auction.Ref
 	// restored is set if its next start is on a disk that has lost bids.
 	restored bool
+	proofs   repairtest.Proofs
+	// listed counts the bids in its inventories.
+	listed int
 }
 
 // network runs machines on a fake clock, with fake links and disks.
@@ -45,7 +48,7 @@ type network struct {
 
 	loss float64
 	cut  func(from, to roster.RelayID) bool
-	sent []repair.Copy
+	sent []sent
 	// messages counts those sent.
 	messages int
 }
@@ -81,7 +84,7 @@ func (n *network) start(id roster.RelayID) {
 }
 
 func (n *network) wipe(id roster.RelayID) {
-	n.voters[id].disk, n.voters[id].restored = nil, true
+	n.voters[id].disk, n.voters[id].proofs, n.voters[id].restored = nil, nil, true
 	n.start(id)
 }
 
@@ -143,45 +146,49 @@ func (n *network) perform(id roster.RelayID, v *voter) {
 	for _, list := range effects.Lists {
 		v.machine.Listed(n.now, list.Auditor, v.inventory(list.Query))
 	}
-	for _, order := range effects.Copies {
-		if !slices.Contains(v.disk, order.Ref) || slices.Contains(v.stuck, order.Ref) {
-			continue
-		}
-		n.sent = append(n.sent, order)
-		n.deliver(id, order.To, func(to *voter) {
-			if !slices.Contains(to.disk, order.Ref) {
-				to.disk = append(to.disk, order.Ref)
-			}
-			to.unreadable = slices.DeleteFunc(to.unreadable, func(ref auction.Ref) bool { return ref == order.Ref })
-			to.machine.Copied(n.now, order.Auditor, repair.Stored{Ref: order.Ref, Bytes: 100_000})
-		})
+	for _, proof := range effects.Proofs {
+		v.proofs.Keep(proof)
 	}
+	for _, order := range effects.Copies {
+		n.deliver(id, order.From, func(holder *voter) { n.copy(holder, id, order) })
+	}
+}
+
+// sent is one bid's copy.
+type sent struct {
+	auditor, to roster.RelayID
+	ref         auction.Ref
+}
+
+func (n *network) copy(holder *voter, id roster.RelayID, order repair.Copy) {
+	refs := slices.DeleteFunc(slices.Clone(order.Refs), func(ref auction.Ref) bool {
+		return !slices.Contains(holder.disk, ref) || slices.Contains(holder.stuck, ref)
+	})
+	if len(refs) == 0 || !holder.machine.Serves(id) {
+		return
+	}
+	for _, ref := range refs {
+		n.sent = append(n.sent, sent{order.Auditor, id, ref})
+	}
+	n.deliver(order.From, id, func(to *voter) {
+		for _, ref := range refs {
+			if !slices.Contains(to.disk, ref) {
+				to.disk = append(to.disk, ref)
+			}
+		}
+		to.unreadable = slices.DeleteFunc(slices.Clone(to.unreadable), func(ref auction.Ref) bool { return slices.Contains(refs, ref) })
+		to.machine.Copied(n.now, order.Auditor, repair.Stored{First: order.Refs[0]})
+	})
 }
 
 // inventory makes small pages, so that a short history takes several.
 func (v *voter) inventory(query repair.Query) *repair.Inventory {
-	const enough = 40
 	if v.unlisted {
 		return &repair.Inventory{Round: query.Round, Failed: true}
 	}
-	inventory := &repair.Inventory{Round: query.Round, Floor: query.Slots.First, Writable: !v.full, KeepsFrom: v.keepsFrom}
-	slices.SortStableFunc(v.disk, func(a, b auction.Ref) int { return cmp.Compare(b.Slot, a.Slot) })
-	for _, ref := range v.disk {
-		if ref.Slot < query.Slots.First || ref.Slot > query.Slots.Last {
-			continue
-		}
-		if refs := inventory.Refs; len(refs) >= enough && refs[len(refs)-1].Slot != ref.Slot {
-			if inventory.Floor = max(inventory.Floor, ref.Slot+1); query.Count {
-				inventory.Older++
-			}
-			continue
-		}
-		if slices.Contains(v.unreadable, ref) {
-			inventory.Unreadable = append(inventory.Unreadable, ref)
-		} else {
-			inventory.Refs = append(inventory.Refs, ref)
-		}
-	}
+	inventory := repairtest.Disk{Bids: v.disk, Unreadable: v.unreadable, Proofs: v.proofs, Width: repair.RangeWidth, PageBids: 40, PageSeals: 4}.Answer(query)
+	inventory.Writable, inventory.KeepsFrom = !v.full, v.keepsFrom
+	v.listed += len(inventory.Refs)
 	return inventory
 }
 

@@ -14,6 +14,8 @@ type Progress struct {
 	Pending int
 	// CaughtUp is set if all that was lost has been audited, and has been restored unless that is out of reach for now.
 	CaughtUp bool
+	// Resumed is set if an earlier run caught up under the same rosters, and the disk has lost nothing since.
+	Resumed bool
 	// Whole is set if nothing is out of reach either, so that no bid depends on a former voter.
 	Whole bool
 	// AwaitsLeaver is set while a former voter may have the last copy of a bid.
@@ -23,12 +25,9 @@ type Progress struct {
 // Progress says how far repair has got. The caller should ask now and then, since a refill is seen to end here.
 func (m *Machine) Progress(now time.Duration) Progress {
 	pages := m.pages()
-	pending := len(m.due) + len(m.unassigned)
+	pending := max(m.untried(), m.backlog.copies) + len(m.unassigned)
 	for _, p := range pages {
-		pending += max(1, p.left)
-	}
-	for _, b := range m.backlogs {
-		pending += b.copies
+		pending += max(1, p.left-p.copied, p.copies)
 	}
 	needed := m.past.Untraced
 	if needed {
@@ -43,16 +42,19 @@ func (m *Machine) Progress(now time.Duration) Progress {
 			pending, needed = pending+1, needed || p.isNeeded()
 		}
 	}
-	if len(m.due) == 0 && !slices.ContainsFunc(pages, func(p page) bool { return !p.isStuck() }) {
-		m.behind = false
+	if m.untried() == 0 && !slices.ContainsFunc(pages, func(p page) bool { return !p.isStuck() }) {
+		m.behind, m.mark = false, markOf(m.home, m.oldest)
 	}
-	m.unfinished = m.unfinished && len(m.due)+len(pages) > 0
+	m.unfinished = m.unfinished && m.untried()+len(pages) > 0
 	whole := !m.unfinished && !needed
 	if whole && m.wholeFrom == Refilling {
 		m.wholeFrom = m.closed
 	}
-	return Progress{Pending: pending, CaughtUp: !m.behind, Whole: whole, AwaitsLeaver: m.past.Untraced || slices.ContainsFunc(m.past.Former, m.needs)}
+	return Progress{Pending: pending, CaughtUp: !m.behind, Resumed: m.resumed, Whole: whole, AwaitsLeaver: m.past.Untraced || slices.ContainsFunc(m.past.Former, m.needs)}
 }
+
+// Mark returns what the disk should keep for the next run's Config.
+func (m *Machine) Mark() uint64 { return m.mark }
 
 // WholeFrom returns the slot since which this relay's disk has had all that it should, or Refilling.
 func (m *Machine) WholeFrom() auction.Slot { return m.wholeFrom }
@@ -72,6 +74,9 @@ func (m *Machine) AuditedBelow() auction.Slot {
 	first := lastSlot
 	if len(m.due) > 0 {
 		first = m.due[0].First
+	}
+	if len(m.backlog.stretches) > 0 {
+		first = min(first, m.backlog.stretches[0].slots.First)
 	}
 	for _, p := range m.pages() {
 		first = min(first, p.slots.First)

@@ -7,6 +7,7 @@
 // history is audited by a voter that starts or finds its disk damaged, and by
 // the lowest live voter when another stays away. The voters of earlier rosters
 // are asked too, as sources, and a follower that starts with bids audits for itself.
+// A range of slots that has not changed since it was found safe is not listed again: see proof.go.
 //
 // A Machine has no goroutines, sockets, files or clock. Times are readings of
 // any monotonic clock. After each event the caller takes Effects, and calls
@@ -14,6 +15,7 @@
 package repair
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,6 +34,10 @@ type Config struct {
 	Closed auction.Slot
 	// WholeFrom is zero for a disk that is as the last run left it, and Refilling for any other.
 	WholeFrom auction.Slot
+	// Mark is the last run's.
+	Mark uint64
+	// Width, if set, replaces RangeWidth, so that a short test has many ranges.
+	Width Width
 }
 
 // Refilling is the WholeFrom of a disk that may lack bids which it once had.
@@ -74,7 +80,7 @@ type Machine struct {
 	unassigned []closedSlot
 
 	due        spans
-	backlogs   []backlog
+	backlog    backlog
 	audit      *audit // nil between audits
 	round      uint64
 	restUntil  time.Duration // no audit starts or resumes before this
@@ -83,6 +89,12 @@ type Machine struct {
 	setAside []page
 	retryAt  time.Duration
 
+	width Width
+	// parts has, by its first slot, the end of each range that has been found safe so far.
+	parts map[auction.Slot]holdings
+
+	mark    uint64
+	resumed bool
 	// behind is set while an audit is due for something that has been lost, and not merely for a new slot.
 	behind bool
 	// unfinished is set likewise, but stays set while any of that work is set aside.
@@ -108,6 +120,11 @@ func New(now time.Duration, config Config) *Machine {
 		helloAt:   now,
 		round:     config.Incarnation,
 		wholeFrom: config.WholeFrom,
+		width:     cmp.Or(config.Width, RangeWidth),
+		parts:     map[auction.Slot]holdings{},
+	}
+	if config.Mark == markOf(m.home, m.oldest) && m.wholeFrom != Refilling {
+		m.mark, m.resumed = config.Mark, true
 	}
 	m.restUntil, m.yieldUntil, m.retryAt = now, now, now
 	if m.votes() {
@@ -203,6 +220,7 @@ func (m *Machine) Closed(now time.Duration, slot auction.Slot) {
 
 // Damaged reports that this relay's disk has lost bids of some slots, or cannot read them.
 func (m *Machine) Damaged(slots Span) {
+	m.mark, m.resumed = 0, false
 	if m.wholeFrom = Refilling; m.votes() {
 		m.fallBehind(slots)
 	}
@@ -212,6 +230,9 @@ func (m *Machine) Damaged(slots Span) {
 func (m *Machine) Expired(before auction.Slot) {
 	if before > m.keepsFrom && m.isMember(m.self) {
 		m.due.add(Span{First: m.keepsFrom, Last: before - 1})
+		if m.width.Of(before) != m.width.Of(m.keepsFrom) {
+			m.proveRangeBefore(m.keepsFrom) // without this relay's copies
+		}
 		m.keepsFrom = before
 	}
 }
@@ -225,7 +246,7 @@ func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *I
 	m.send(now, auditor, Message{Inventory: inventory})
 }
 
-// Copied reports that a bid sent to this voter is synced.
+// Copied reports how a Copy is going.
 func (m *Machine) Copied(now time.Duration, auditor roster.RelayID, stored Stored) {
 	if m.isMember(auditor) {
 		m.send(now, auditor, Message{Stored: &stored})
@@ -244,12 +265,15 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 	case !m.isMember(from):
 	case msg.Query != nil:
 		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
-	case msg.Order != nil && msg.Order.To != m.self && (m.roster.Votes(msg.Order.To) || m.latest.Votes(msg.Order.To)):
+	case msg.Order != nil && msg.Order.From != m.self && len(msg.Order.Refs) > 0 && len(msg.Order.Refs) <= MaxOrdered:
 		m.effects.Copies = append(m.effects.Copies, Copy{from, *msg.Order})
 	case msg.Stored != nil:
 		m.takeStored(now, from, msg.Stored)
 	}
 }
+
+// Serves reports whether a relay may fetch this one's bids.
+func (m *Machine) Serves(id roster.RelayID) bool { return m.roster.Votes(id) || m.latest.Votes(id) }
 
 func (m *Machine) votes() bool { return m.roster.Votes(m.self) }
 

@@ -180,7 +180,7 @@ func TestExpiredBidsAreNotBroughtBack(t *testing.T) {
 	n.voters[1].keepsFrom, n.voters[2].keepsFrom = 6, 7
 	n.start(0)
 	n.settle()
-	assert.Equal(t, []repair.Copy{{Auditor: 0, Order: repair.Order{Ref: kept, To: 1}}}, n.sent)
+	assert.Equal(t, []sent{{auditor: 0, to: 1, ref: kept}}, n.sent)
 }
 
 func TestYieldHoldsCopiesBack(t *testing.T) {
@@ -195,7 +195,7 @@ func TestYieldHoldsCopiesBack(t *testing.T) {
 }
 
 func TestARunReplaysFromItsSeed(t *testing.T) {
-	run := func() []repair.Copy {
+	run := func() []sent {
 		n := newNetwork(t, 7, 3, 3, 3, 3, 3)
 		n.addSavedBids(100)
 		n.loss = 0.05

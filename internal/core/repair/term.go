@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -27,7 +28,7 @@ func (m *Machine) Follow(now time.Duration, term Term) {
 		m.SetPast(now, term.Past)
 		return
 	}
-	next := New(now, Config{Self: m.self, Term: term, Incarnation: m.round + 1, Closed: m.closed, WholeFrom: m.handOn(term.From)})
+	next := New(now, Config{Self: m.self, Term: term, Incarnation: m.round + 1, Closed: m.closed, Width: m.width, WholeFrom: m.handOn(term.From)})
 	next.heardAt = m.heardAt
 	*m = *next
 }
@@ -41,4 +42,8 @@ func (m *Machine) handOn(from auction.Slot) auction.Slot {
 		return Refilling
 	}
 	return m.wholeFrom
+}
+
+func markOf(home, oldest roster.Fingerprint) uint64 {
+	return (uint64(home) ^ bits.RotateLeft64(uint64(oldest), 1)) | 1
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/repair/repairtest"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
@@ -27,8 +28,13 @@ type disk struct {
 	// behind is set while slot is. A voter may write its rosters again long before it has recovered.
 	behind bool
 
-	// wholeFrom is what repair last said of the bids.
+	// wholeFrom and mark are what repair last said of the bids.
 	wholeFrom auction.Slot
+	mark      uint64
+	// proofs outlast even a wipe here, since no stale one may do harm.
+	proofs repairtest.Proofs
+	// listed counts the bids in its inventories.
+	listed int
 
 	slow, failing trouble
 	// syncTime, if set, is what each sync takes. They come one at a time, the latest ending at busyUntil.

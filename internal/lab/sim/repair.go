@@ -8,10 +8,16 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/repair/repairtest"
 )
 
-// repairLimit outlasts the wait before a silent voter's copies are replaced.
-const repairLimit = repair.GoneAfter + time.Minute
+const (
+	// repairLimit outlasts the wait before a silent voter's copies are replaced.
+	repairLimit = repair.GoneAfter + time.Minute
+	// rangeWidth gives a short run several ranges.
+	rangeWidth  = 2
+	parcelBytes = 24 << 20
+)
 
 // repairer drives a relay's repair machine, as package repairer does.
 type repairer struct {
@@ -36,6 +42,7 @@ func (p *process) startRepair() {
 		return
 	}
 	config := repair.Config{Self: p.ID, Term: p.node.RepairTerm(), Closed: p.closedSlot(), WholeFrom: p.disk.wholeFrom, Incarnation: w.random.Uint64() / 2}
+	config.Mark, config.Width = p.disk.mark, rangeWidth
 	if !p.isWitness() {
 		config.WholeFrom = repair.Refilling
 	}
@@ -75,7 +82,7 @@ func (r *repairer) tick() {
 		r.tickAt = never
 		r.machine.Closed(now, r.process.closedSlot())
 		r.machine.Tick(now)
-		r.process.disk.wholeFrom = r.machine.WholeFrom()
+		r.process.disk.wholeFrom, r.process.disk.mark = r.machine.WholeFrom(), r.machine.Mark()
 	})
 }
 
@@ -108,35 +115,61 @@ func (r *repairer) perform(effects repair.Effects) {
 			r.step(func(now time.Duration) { r.machine.Listed(now, list.Auditor, inventory) })
 		})
 	}
+	for _, proof := range effects.Proofs {
+		w.count("repair: range proved")
+		p.disk.proofs.Keep(proof)
+	}
 	for _, order := range effects.Copies {
-		if b := w.ledger.bids[order.Ref.ID]; p.disk.holds(b) {
-			w.logf("%v => %v repair of %v", p, w.relays[order.To], b)
-			w.transmit(p.relay, w.relays[order.To], forRepair{}, transferTime(b.transactionBytes()), func(peer *process) { peer.repairer.keep(b, order) })
-		}
+		w.transmit(p.relay, w.relays[order.From], forRepair{}, 0, func(holder *process) { holder.repairer.give(p.relay, order) })
 	}
 }
 
-func (r *repairer) keep(b *bid, order repair.Copy) {
-	p := r.process
+func (r *repairer) give(to *relay, order repair.Copy) {
+	p, w := r.process, r.process.world
 	p.run(func() {
-		p.sync(&write{bid: b}, func(synced bool) {
-			if synced {
-				p.world.count("repair: copy made")
-				r.step(func(now time.Duration) { r.machine.Copied(now, order.Auditor, repair.Stored{Ref: order.Ref}) })
+		var bids []*bid
+		bytes := 0
+		for _, ref := range order.Refs {
+			if b := w.ledger.bids[ref.ID]; p.disk.holds(b) && r.machine.Serves(to.ID) && bytes < parcelBytes {
+				w.logf("%v => %v repair of %v", p, to, b)
+				bids, bytes = append(bids, b), bytes+b.transactionBytes()
 			}
-		})
+		}
+		if len(bids) > 0 {
+			w.transmit(p.relay, to, forRepair{}, transferTime(bytes), func(peer *process) { peer.repairer.keep(bids, order) })
+		}
+	})
+}
+
+func (r *repairer) keep(bids []*bid, order repair.Copy) {
+	p, left := r.process, len(bids)
+	p.run(func() {
+		for _, b := range bids {
+			p.sync(&write{bid: b}, func(synced bool) {
+				if !synced {
+					return
+				}
+				p.world.count("repair: copy made")
+				if left--; left == 0 {
+					r.step(func(now time.Duration) { r.machine.Copied(now, order.Auditor, repair.Stored{First: order.Refs[0]}) })
+				}
+			})
+		}
 	})
 }
 
 func (p *process) inventory(query repair.Query) *repair.Inventory {
-	inventory := &repair.Inventory{Round: query.Round, Floor: query.Slots.First, Writable: !p.disk.failing.active()}
+	disk := repairtest.Disk{Proofs: p.disk.proofs, Width: rangeWidth, PageBids: int(query.Enough), PageSeals: 16}
 	listed := map[*bid]bool{nil: true}
 	for _, wr := range p.disk.log {
-		if !listed[wr.bid] && !wr.staged && query.Slots.First <= wr.bid.Key.Slot && wr.bid.Key.Slot <= query.Slots.Last {
+		if !listed[wr.bid] && !wr.staged {
 			listed[wr.bid] = true
-			inventory.Refs = append(inventory.Refs, wr.bid.Ref())
+			disk.Bids = append(disk.Bids, wr.bid.Ref())
 		}
 	}
+	inventory := disk.Answer(query)
+	inventory.Writable = !p.disk.failing.active()
+	p.disk.listed += len(inventory.Refs)
 	return inventory
 }
 

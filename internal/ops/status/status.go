@@ -84,6 +84,7 @@ type Status struct {
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 
 	RepairPending int      `json:"repair_pending"`
+	Refill        Refill   `json:"refill"`
 	Disk          Disk     `json:"disk"`
 	Builders      Builders `json:"builders"`
 	Validators    int      `json:"validators"`
@@ -92,6 +93,14 @@ type Status struct {
 	Counters map[string]uint64 `json:"counters"`
 	Drops    map[string]uint64 `json:"drops"`
 	Process
+}
+
+// Refill is how repair is getting on.
+type Refill struct {
+	// SecondsLeft is an estimate from the recent rate. It is left out while there is none.
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// FetchedBytes is what repair has brought to this relay since it started.
+	FetchedBytes uint64 `json:"fetched_bytes"`
 }
 
 // Recent is what has gone wrong in the last few slots.

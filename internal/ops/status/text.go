@@ -24,7 +24,7 @@ func (s *Status) Write(out io.Writer) error {
 		fmt.Fprintf(w, "Simulator\t%s is %s\n", node.URL, unlessDown(node.Problem != "", "up"))
 	}
 	fmt.Fprintf(w, "Clock\t%s from the voters' median\n", s.ClockAhead.Signed())
-	fmt.Fprintf(w, "Repair\t%d copies or audits pending\n", s.RepairPending)
+	fmt.Fprintf(w, "Repair\t%d copies or audits pending%s\n", s.RepairPending, s.Refill)
 	fmt.Fprintf(w, "Disk\t%s\n", s.Disk)
 	if s.Stake != nil && s.Stake.Read {
 		fmt.Fprintf(w, "Stake\t%s\n", DescribeStake(*s.Stake))
@@ -120,6 +120,13 @@ func (m Millis) Signed() string {
 	return "+" + max(m, 0).String()
 }
 
+func (r Refill) String() string {
+	if r.SecondsLeft == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", for about %s more; %s fetched so far", roughly(r.SecondsLeft), Gigabytes(r.FetchedBytes))
+}
+
 func (d Disk) String() string {
 	text := fmt.Sprintf("%s free, growing by %s a day", Gigabytes(d.FreeBytes), Gigabytes(d.BytesPerDay))
 	switch {
@@ -137,6 +144,9 @@ func (d Disk) String() string {
 func Gigabytes(bytes uint64) string { return fmt.Sprintf("%.1f GB", float64(bytes)/1e9) }
 
 func roughly(seconds float64) string {
+	if seconds < time.Hour.Seconds() {
+		return (time.Duration(max(seconds, 1)) * time.Second).String()
+	}
 	if hours := seconds / time.Hour.Seconds(); hours < 48 {
 		return fmt.Sprintf("%.1f hours", hours)
 	}

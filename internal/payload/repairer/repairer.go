@@ -3,10 +3,12 @@
 package repairer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -14,17 +16,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
-	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 const (
-	// cacheLife is the least time for which a payload that is being repaired stays in memory.
-	cacheLife      = 5 * time.Second
-	cacheBytes     = 64 << 20
 	maxQueuedLists = 128
-	maxQueuedSends = 256
-	// writers is how many copies may share one sync.
-	writers = 8
+	// linkPercent is the share of the link that a refill may take, between bursts of bids.
+	linkPercent = 80
 )
 
 // Config is what a Repairer works with.
@@ -39,28 +37,36 @@ type Config struct {
 	Damaged func()
 	// MayBePutBack, if set, reports that peers may yet show the disk to be a snapshot. If they do, Doubt is called first.
 	MayBePutBack func() bool
-	Logger       *slog.Logger
+	// LinkBitsPerSecond is the speed of this relay's link, or zero for the transport's default.
+	LinkBitsPerSecond int64
+	// UntilLull, if set, returns what is left of the time in which bids peak.
+	UntilLull func() time.Duration
+	// Deleting, if set, is called before retention deletes the bids before a slot.
+	Deleting func(before auction.Slot)
+	Logger   *slog.Logger
 }
 
 // Repairer is safe for concurrent use.
 type Repairer struct {
 	config Config
 	start  time.Time
-	link   *link
-	// payloads is repair's own, so that old payloads never evict those of the auction.
-	payloads *transfer.Endpoint
 
-	lists  chan repair.List
-	sends  chan repair.Copy
-	copies chan arrivedCopy
-	wake   wait.Signal
-	done   chan struct{}
+	giver   *giver
+	fetcher *fetcher
+	lists   chan repair.List
+	// listing has the queries in lists, and the one being answered.
+	listing sync.Map
+	wake    wait.Signal
+	// yieldUntil counts from start.
+	yieldUntil atomic.Int64
 
 	// recording keeps an older WholeFrom from being written over a newer one.
 	recording sync.Mutex
+	mark      uint64
 
-	mu      sync.Mutex
-	machine *repair.Machine
+	mu       sync.Mutex
+	machine  *repair.Machine
+	forecast forecast
 }
 
 // New takes over the network's Repair channel, so it must be called before the network runs.
@@ -72,18 +78,14 @@ func New(config Config) *Repairer {
 		config: config,
 		start:  time.Now(),
 		lists:  make(chan repair.List, maxQueuedLists),
-		sends:  make(chan repair.Copy, maxQueuedSends),
-		copies: make(chan arrivedCopy),
 		wake:   wait.NewSignal(),
-		done:   make(chan struct{}),
 	}
-	r.link = newLink(config.Network, func(from roster.RelayID, msg repair.Message) {
-		r.step(func(m *repair.Machine, now time.Duration) { m.Receive(now, from, msg) })
-	})
-	r.payloads = transfer.New(r.link, config.Store, config.Self, r.arrived, cacheBytes)
+	r.giver, r.fetcher = newGiver(r), newFetcher(r, cmp.Or(config.LinkBitsPerSecond, transport.DefaultBulkBitsPerSecond)/8*linkPercent/100)
+	r.mark = config.Store.Bookmark(store.CaughtUp)
 	r.machine = repair.New(time.Since(r.start), repair.Config{
-		Self: config.Self, Term: config.Term, Incarnation: rand.Uint64(), Closed: config.Closed(), WholeFrom: config.Store.WholeFrom(),
+		Self: config.Self, Term: config.Term, Incarnation: rand.Uint64(), Closed: config.Closed(), WholeFrom: config.Store.WholeFrom(), Mark: r.mark,
 	})
+	config.Network.Handle(transport.Repair, r.receive)
 	return r
 }
 
@@ -105,8 +107,12 @@ func (r *Repairer) recordRefill() error {
 	r.recording.Lock()
 	defer r.recording.Unlock()
 	r.mu.Lock()
-	wholeFrom := r.machine.WholeFrom()
+	wholeFrom, mark := r.machine.WholeFrom(), r.machine.Mark()
 	r.mu.Unlock()
+	if mark != r.mark {
+		r.mark = mark
+		r.config.Store.SetBookmark(store.CaughtUp, mark)
+	}
 	return r.config.Store.SetWholeFrom(wholeFrom)
 }
 
@@ -129,6 +135,7 @@ func (r *Repairer) Progress() (progress repair.Progress) {
 	r.step(func(m *repair.Machine, now time.Duration) {
 		r.noteLosses(m)
 		progress = m.Progress(now)
+		r.forecast.note(now, progress.Pending)
 	})
 	if unchecked {
 		progress.Pending++
@@ -139,6 +146,13 @@ func (r *Repairer) Progress() (progress repair.Progress) {
 
 // Pending is Progress's count.
 func (r *Repairer) Pending() int { return r.Progress().Pending }
+
+// Outlook returns about how long the pending work will take, or zero, and the bytes that repair has brought here in this run.
+func (r *Repairer) Outlook() (left time.Duration, fetched uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.forecast.left(), r.fetcher.fetched.Load()
+}
 
 // noteLosses tells the machine what the disk has lost or deleted. The caller holds the lock.
 func (r *Repairer) noteLosses(m *repair.Machine) {
@@ -158,6 +172,9 @@ func (r *Repairer) Expire(before auction.Slot) error {
 		audited = min(before, m.AuditedBelow())
 	})
 	if disk.Writable() || audited == before {
+		if r.config.Deleting != nil && audited > disk.KeepsFrom() {
+			r.config.Deleting(audited)
+		}
 		return disk.DeleteBefore(audited)
 	}
 	if refs, _, err := disk.Refs(audited, before-1, 1); err == nil && len(refs) == 0 {
@@ -172,30 +189,36 @@ func (r *Repairer) Expire(before auction.Slot) error {
 	return disk.Abandon(before)
 }
 
-// Yield holds this relay's audits back for a while. It is cheap, and never blocks for long.
+// Yield holds this relay's audits and copies back for a while. It is cheap, and never blocks for long.
 func (r *Repairer) Yield(pause time.Duration) {
+	until := time.Since(r.start) + pause
+	r.yieldUntil.Store(max(r.yieldUntil.Load(), int64(until)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.machine.Yield(time.Since(r.start) + pause)
+	r.machine.Yield(until)
+}
+
+// awaitTurn returns once no burst of bids is on or expected, or ctx ends.
+func (r *Repairer) awaitTurn(ctx context.Context) (waited bool) {
+	for ; ; waited = true {
+		left := time.Duration(r.yieldUntil.Load()) - time.Since(r.start)
+		if r.config.UntilLull != nil {
+			left = max(left, r.config.UntilLull())
+		}
+		if left <= 0 || !wait.For(ctx, left) {
+			return waited
+		}
+	}
 }
 
 // Run repairs until ctx ends. It may be called once.
 func (r *Repairer) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { serve(ctx, r.lists, r.list) })
-	workers.Go(func() { serve(ctx, r.sends, r.send) })
-	for range writers {
-		workers.Go(func() { serve(ctx, r.copies, r.write) })
-	}
+	workers.Go(func() { r.giver.run(ctx) })
+	workers.Go(func() { r.fetcher.run(ctx) })
 	workers.Go(func() { r.scrubLoop(ctx) })
-	workers.Go(func() {
-		for range wait.Every(ctx, cacheLife) {
-			r.payloads.EndSlot()
-		}
-	})
 	r.tickLoop(ctx)
-	close(r.done)
-	r.payloads.Close()
 	workers.Wait()
 }
 
@@ -211,10 +234,12 @@ func serve[T any](ctx context.Context, jobs <-chan T, do func(T)) {
 }
 
 // offer drops the job if the queue is full. Auditors ask again for what they still need.
-func offer[T any](jobs chan<- T, job T) {
+func offer[T any](jobs chan<- T, job T) (taken bool) {
 	select {
 	case jobs <- job:
+		return true
 	default:
+		return false
 	}
 }
 
@@ -264,12 +289,15 @@ func (r *Repairer) apply(event func(m *repair.Machine, now time.Duration)) {
 	effects := r.machine.Effects()
 	r.mu.Unlock()
 	for _, send := range effects.Sends {
-		r.link.send(send.To, send.Message)
+		r.send(send.To, message{Audit: &send.Message})
 	}
 	for _, list := range effects.Lists {
-		offer(r.lists, list)
+		r.queueList(list)
 	}
 	for _, order := range effects.Copies {
-		offer(r.sends, order)
+		r.fetcher.order(order)
+	}
+	for _, proof := range effects.Proofs {
+		_ = r.config.Store.KeepProof(proof) // or the range is listed again
 	}
 }

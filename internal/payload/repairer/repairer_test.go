@@ -31,6 +31,11 @@ type cluster struct {
 	relays   [3]*relay
 	handlers sync.Map
 	blocks   []storetest.Block
+	// later is added to the last closed slot.
+	later auction.Slot
+	// linkBits is the speed that relays are told as they start, and sent the bytes between them.
+	linkBits int64
+	sent     atomic.Int64
 }
 
 type relay struct {
@@ -49,6 +54,7 @@ func (r *relay) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)
 }
 
 func (r *relay) Send(to roster.RelayID, _ transport.Channel, msg []byte) {
+	r.cluster.sent.Add(int64(len(msg)))
 	time.AfterFunc(50*time.Millisecond, func() {
 		if handler, ok := r.cluster.handlers.Load(to); ok {
 			handler.(func(roster.RelayID, []byte))(r.id, msg)
@@ -68,8 +74,11 @@ func threeVoters(t testing.TB) *roster.Roster {
 	return members
 }
 
-func newCluster(t *testing.T, bids int) *cluster {
-	c := &cluster{t: t, roster: threeVoters(t)}
+func newCluster(t *testing.T, bids int) *cluster { return (&cluster{t: t}).fill(bids) }
+
+func (c *cluster) fill(bids int) *cluster {
+	t := c.t
+	c.roster = threeVoters(t)
 	for _, id := range c.roster.AllVoters() {
 		c.start(id, vfs.NewMem())
 	}
@@ -97,7 +106,7 @@ func (c *cluster) startWith(id roster.RelayID, files vfs.FS, opened func()) {
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
 	opened()
-	r.Repairer = New(Config{Self: id, Term: repair.Term{Roster: c.roster}, Network: r, Store: r.disk, Closed: lastClosed, MayBePutBack: r.mayBePutBack.Load})
+	r.Repairer = New(Config{Self: id, Term: repair.Term{Roster: c.roster}, Network: r, Store: r.disk, Closed: func() auction.Slot { return lastClosed() + c.later }, MayBePutBack: r.mayBePutBack.Load, LinkBitsPerSecond: c.linkBits})
 	if !intact {
 		require.NoError(c.t, r.Doubt())
 	}
@@ -163,12 +172,15 @@ func FuzzMessages(f *testing.F) {
 	for _, msg := range []repair.Message{
 		{Hello: &repair.Hello{Reply: true}},
 		{Query: &repair.Query{Slots: repair.Span{First: 9, Last: 1}}},
+		{Query: &repair.Query{Slots: repair.Span{First: 9, Last: 1}, Sealed: true}},
 		{Inventory: &repair.Inventory{Round: 1, Refs: make([]auction.Ref, 2), Floor: 3}},
-		{Order: &repair.Order{To: 2}},
-		{Stored: &repair.Stored{Bytes: 1}},
+		{Order: &repair.Order{From: 2, Refs: make([]auction.Ref, 1)}},
+		{Stored: &repair.Stored{Soon: true}},
 	} {
-		f.Add(append([]byte{forMachine}, codec.Marshal(&msg)...))
+		f.Add(codec.Marshal(&message{Audit: &msg}))
 	}
+	f.Add(codec.Marshal(&message{Ask: &ask{Refs: make([]auction.Ref, 1)}}))
+	f.Add(codec.Marshal(&message{Part: &part{Part: 3, Size: 1}}))
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, 1)

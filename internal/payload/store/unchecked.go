@@ -14,7 +14,8 @@ func (s *Store) Unchecked() bool { return s.unchecked.Load() }
 // MarkUnchecked notes that the packs may be a copy, and so may not have what the index says.
 func (s *Store) MarkUnchecked() error {
 	s.unchecked.Store(true)
-	return s.files.mark(uncheckedMarker)
+	s.SetBookmark(Scrubbed, 0) // that was the original's
+	return errors.Join(s.files.mark(uncheckedMarker), s.checkpoint())
 }
 
 // MarkChecked notes that every slot has been scrubbed.

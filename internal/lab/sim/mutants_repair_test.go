@@ -1,0 +1,24 @@
+package sim
+
+var repairMutants = []mutant{
+	{
+		"a proof names each relay's digest", Kept, "repair/proof.go",
+		"d := held[id]", "d := Digest{Bids: held[id].Bids}",
+	},
+	{
+		"a range that matches no proof is listed", Kept, "repair/proof.go",
+		"range unproved {", "range unproved[:0] {",
+	},
+	{
+		"a proof names the voters", Kept, "repair/proof.go",
+		"add(uint64(id), uint64(m.roster.RegionOf(id)))", "add(uint64(m.roster.RegionOf(id)))",
+	},
+	{
+		"a proof needs every bid of its range safe", Kept, "repair/proof.go",
+		"unsafe[first] = unsafe[first] || !c.isSafe(ref)", "",
+	},
+	{
+		"a restart keeps a voter's say in moves", Progress, "repair/progress.go",
+		"Resumed: m.resumed,", "",
+	},
+}
