@@ -75,10 +75,10 @@ func TestABidThatArrivesDuringAnAuditIsNotProvedSafe(t *testing.T) {
 func TestASeatMovesThoughARestartedVoterHasMuchToRepair(t *testing.T) {
 	w, b := provedCoop(t)
 	var bids []*bid
-	for range 20 * parcelBytes / b.transactionBytes() {
+	for i := range 100 {
 		bids = append(bids, w.plant(b.Key, 0, 2))
+		bids[i].fill(2 * parcelBytes)
 	}
-	w.volume.bytesPerSecond = parcelBytes * 2 / 3
 	w.stop(w.relays[4], crash, ms)
 	w.die(never, 0)
 	w.passSlots(7)
