@@ -57,9 +57,9 @@ func parentRootOf(opening *auction.Opening) (root auction.Hash, known bool) {
 	return attributes.ParentRoot, true
 }
 
-// winner returns an auction's best bid as of a time, or as of now if that is zero.
+// winner returns an auction's best bid as of a network time, or as of now if that is zero.
 func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*auction.Bid, error) {
-	return r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf)})
+	return r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf), Exact: true})
 }
 
 func (r *Relay) moment(asOf time.Time) *time.Duration {

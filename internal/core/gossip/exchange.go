@@ -10,8 +10,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
+
+// maxLacks is how many echoed bids one pull asks for.
+const maxLacks = 8
 
 func (g *Gossip) pull(from host.Route) {
 	g.host.SendExactly(from, g.pullOf(from.Peer, g.depthFor(from.Peer)))
@@ -30,7 +32,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 	auctions := g.window.Auctions()
 	pull := &message.Pull{
 		Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions)),
-		Depth: depth, Unproved: g.Visibility.FirstUnproved(),
+		Depth: depth, Unproved: g.Visibility.Spoken(), Lacks: g.Visibility.Words().Unknown(maxLacks),
 	}
 	pull.Notices = g.host.Notices.Known(g.host.Self.ID)
 	for i, a := range auctions {
@@ -59,11 +61,15 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	state := g.describe(pull, to.Peer, pull.Depth)
 	state.Notices = g.host.Notices.PageFor(pull.Notices)
 	asker, _ := g.host.Roster.Member(to.Peer)
-	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter, pull.Depth == register.AllSteps)
+	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter)
 	for _, step := range g.lacked(pull) {
-		// This relay may have taken the step's issuer for dead, so the asker must not count its word past then.
-		visibility.Limit(&state.Progress, step.VisibleAt)
 		state.Lacked = append(state.Lacked, step.ID)
+	}
+	for _, name := range pull.Lacks {
+		step, found := g.Visibility.Step(name)
+		if found && !slices.ContainsFunc(state.Steps, func(s message.Stored) bool { return s.Bid.ID == step.Bid.ID }) {
+			state.Steps = slices.Insert(state.Steps, 0, g.describeStep(step))
+		}
 	}
 	if pull.Depth == register.TopStep {
 		for _, a := range g.window.Auctions() {
@@ -156,11 +162,11 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	g.mergeState(from.Peer, state)
 
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
-	unknownAt := g.mergeNamed(state.Named...)
+	unknown := g.mergeNamed(state.Named...)
 	g.OnAttempts(state.Progress.Attempts)
-	g.Visibility.Absorb(&state.Progress, unknownAt)
-	if unknownAt != host.Forever {
-		h.Send(from, g.pullOf(from.Peer, register.AllSteps)) // its Valid was lost, and proof waits for it
+	g.Visibility.Absorb(&state.Progress.Words)
+	if unknown {
+		h.Send(from, g.pullOf(from.Peer, register.AllSteps)) // its Valid was lost
 	}
 	g.supply(from, state.Lacked)
 	if complete {
@@ -198,18 +204,16 @@ func (g *Gossip) sample(from host.Route, state *message.State, reading time.Dura
 	}
 }
 
-// mergeNamed merges the steps whose bids this relay has, and returns the time of the first that it lacks.
-// Knowing of that bid's attempt is not enough: its issuers have finished, and would be taken for dead.
-func (g *Gossip) mergeNamed(steps ...register.StepName) (unknownAt time.Duration) {
-	unknownAt = host.Forever
+// mergeNamed merges the steps whose bids this relay has, and reports whether it lacks any.
+func (g *Gossip) mergeNamed(steps ...register.StepName) (unknown bool) {
 	for _, step := range steps {
 		if r := g.window.Record(step.ID); r != nil {
 			g.Merge(r.Bid, step.VisibleAt, nil)
 		} else {
-			unknownAt = min(unknownAt, step.VisibleAt)
+			unknown = true
 		}
 	}
-	return unknownAt
+	return unknown
 }
 
 func (g *Gossip) mergeState(from roster.RelayID, state *message.State) {

@@ -135,9 +135,7 @@ func (g *Gossip) Merge(bid *auction.Bid, visibleAt time.Duration, holders []rost
 	// fresh, the relay would have it or a better one already. So the promise of
 	// freshness cannot fall due before this deadline.
 	step := register.Step{Bid: r.Bid, VisibleAt: visibleAt, Deadline: g.FreshAt(a.Key.Slot) + MaxStaleness}
-	if g.FreshFor(a.Key.Slot) || !g.InTouch() { // otherwise the slot is forfeited, and has no winner to differ on
-		g.Visibility.Stepping(r.Bid, visibleAt)
-	}
+	g.Visibility.Stored(step)
 	raised := a.Register.Merge(step)
 	host.Assert(!bid.Rank.Beats(&a.Register.Top().Rank), "a register is at least as high as every bid merged into it")
 	if raised {

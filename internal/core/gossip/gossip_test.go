@@ -80,29 +80,32 @@ func TestAFarPullIsAnsweredJustAfterAPoll(t *testing.T) {
 	assert.Positive(t, far)
 }
 
-func TestMarksDoNotCountPastAStepThatWasOnlyNamed(t *testing.T) {
+func TestALowerStepIsMergedByNameOrFetchedOnceItIsEchoed(t *testing.T) {
 	n := newNetwork()
+	n.store(3, 4, 5*ms)
 	n.store(3, 5, 10*ms)
 	n.store(3, 6, 30*ms)
 	n.lost = func(letter) bool { return true }
 	n.flying = nil
-	pullFromAfar := func() (closed time.Duration) {
+	pullFromAfar := func() {
 		var pull *message.Pull
 		n.do(0, func(r *relay) { pull = r.NewPull(register.TopStep) })
 		n.do(3, func(r *relay) { r.OnPull(host.Direct(0), pull) })
 		state := n.sent[len(n.sent)-1].message.(*message.State)
-		for i := range state.Progress.Marks {
-			state.Progress.Marks[i] = message.MilliOf(n.now + afar)
-		}
-		n.do(0, func(r *relay) { r.OnState(host.Direct(3), state); closed = r.Visibility.Closed() })
-		return closed
+		n.do(0, func(r *relay) { r.OnState(host.Direct(3), state) })
 	}
-	assert.Equal(t, n.now+10*ms, pullFromAfar())
+	pullFromAfar()
 	assert.Equal(t, []uint64{6}, n.steps(0))
 
 	n.do(0, func(r *relay) { r.window.Learn(bidOf(5)) })
-	assert.Equal(t, n.now+afar, pullFromAfar())
+	pullFromAfar()
 	assert.Equal(t, []uint64{5, 6}, n.steps(0), "a name is enough for a bid that it has")
+
+	echoed := message.Echoes{Key: bidOf(4).Key, Bids: []message.BidName{message.NameBid(bidOf(4).ID)}, Echoes: []message.Echo{{Voters: 1 << 3}}}
+	words := message.Words{At: message.MilliOf(n.now), Voters: 1 << 3, Spans: []message.Span{{Until: 200}}, Auctions: []message.Echoes{echoed}}
+	n.do(0, func(r *relay) { r.OnSaid(&message.Said{Words: words}) })
+	pullFromAfar()
+	assert.Equal(t, []uint64{4, 5, 6}, n.steps(0))
 }
 
 func TestAFollowerThatHurriesGetsProofAsSoonAsItsUpstreamHasIt(t *testing.T) {
@@ -110,11 +113,11 @@ func TestAFollowerThatHurriesGetsProofAsSoonAsItsUpstreamHasIt(t *testing.T) {
 	for range 40 {
 		n.run(37 * ms)
 		moment := n.now
-		for !n.relays[9].Visibility.LastProved().Has(moment) {
+		for !n.relays[9].Visibility.Proves(moment) {
 			n.do(9, func(r *relay) { r.Hurry(moment) })
-			upstreamHadIt := n.relays[0].Visibility.LastProved().Has(moment)
+			upstreamHadIt := n.relays[0].Visibility.Proves(moment)
 			n.run(2 * nearby)
-			require.True(t, !upstreamHadIt || n.relays[9].Visibility.LastProved().Has(moment))
+			require.True(t, !upstreamHadIt || n.relays[9].Visibility.Proves(moment))
 			require.Less(t, n.now-moment, 2*afar+5*ms)
 		}
 	}
@@ -160,5 +163,5 @@ func TestAVoterFetchesAnOldStepThatHoldsBackItsProof(t *testing.T) {
 	n.flying = nil
 	n.run(time.Second)
 	assert.Equal(t, []uint64{5, 6}, n.steps(0))
-	assert.True(t, n.relays[0].Visibility.Proved().Has(n.now-2*afar-longestRound))
+	assert.True(t, n.relays[0].Visibility.Proves(n.now-2*afar-longestRound))
 }

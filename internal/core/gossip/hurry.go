@@ -10,7 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// A region's voters take turns to pull from afar, so between them they have marks that are only a few
+// A region's voters take turns to pull from afar, so between them they have words that are only a few
 // milliseconds old. Sharing those all the time would double gossip. A relay fetches them when a proposer asks.
 
 const (
@@ -28,7 +28,7 @@ func (g *Gossip) Hurry(moment time.Duration) {
 	if g.polledSince() < g.hurriedAt {
 		wait = slowestHurry
 	}
-	first := g.Visibility.LastProved().Has(g.wanted) && h.Due(g.wantedAt+2*hurryInterval) || h.Now >= g.wantedAt+wantLimit
+	first := g.Visibility.Proves(g.wanted) && h.Due(g.wantedAt+2*hurryInterval) || h.Now >= g.wantedAt+wantLimit
 	if first {
 		g.wanted, g.wantedAt = moment, h.Now
 	} else if !h.Due(g.hurriedAt + wait) {
@@ -59,7 +59,7 @@ func (g *Gossip) pullFor(moment time.Duration, from host.Route) {
 }
 
 // hurry first asks every neighbour to say when it has proof, since news from afar may come to any of them.
-// It also pulls from the nearest regions, if they can answer at once, or if their marks are
+// It also pulls from the nearest regions, if they can answer at once, or if their words are
 // well behind in a calm. Rounds are then so far apart that the next could take longer than a proposer waits.
 func (v *voter) hurry(moment time.Duration, first bool) {
 	h := v.host
@@ -70,10 +70,10 @@ func (v *voter) hurry(moment time.Duration, first bool) {
 			v.pullFor(moment, host.Direct(id))
 		}
 	}
-	if !fromAfar || v.polledSince()+reach < h.Now { // the region's own marks may have run out
+	if !fromAfar || v.polledSince()+reach < h.Now { // the region's own words may have run out
 		v.pollNeighbours()
 	}
-	behind, nearest := v.calm() && h.NetworkTime-v.Visibility.Closed() > shortestRound, h.Peers.Nearest(h.Now)
+	behind, nearest := v.calm() && !v.Visibility.Words().Reach(message.MilliOf(h.NetworkTime-shortestRound)), h.Peers.Nearest(h.Now)
 	for _, region := range nearest[:min(len(nearest), h.Roster.Majority())] {
 		p, roundTrip := &v.partners[region], h.Peers.RoundTrip(region)
 		if region != h.Self.Region && (behind || roundTrip < shortestRound/2) && h.Now-p.hurriedAt > roundTrip {
@@ -83,7 +83,7 @@ func (v *voter) hurry(moment time.Duration, first bool) {
 	}
 }
 
-// awaited reports whether, in a burst, proof needs a region whose marks have too little lead left to last until the next.
+// awaited reports whether, in a burst, proof needs a region whose words have too little lead left to last until the next.
 func (v *voter) awaited(region roster.Region) bool {
 	h := v.host
 	roundTrip := h.Peers.RoundTrip(region)
@@ -108,9 +108,9 @@ func (g *Gossip) AnswerProved() {
 	if len(g.wanting) == 0 {
 		return
 	}
-	proved := g.Visibility.Proved()
+	g.Visibility.Speak()
 	g.wanting = slices.DeleteFunc(g.wanting, func(p heldPull) bool {
-		if proved.Has(*p.pull.Wants) || g.host.Due(p.at+wantLimit) {
+		if g.Visibility.Proves(*p.pull.Wants) || g.host.Due(p.at+wantLimit) {
 			g.reply(p.from, p.pull, g.host.Now-p.at)
 			return true
 		}

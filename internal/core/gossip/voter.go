@@ -25,6 +25,9 @@ type voter struct {
 	// held are the pulls that wait for the poll at polledAt, or for the next.
 	held     []heldPull
 	polledAt time.Duration
+	// others are all the other voters.
+	others []roster.RelayID
+	speaking
 }
 
 // partner is whom a voter pulls from in another region.
@@ -42,11 +45,14 @@ func newVoter(g *Gossip) *voter {
 	seat := slices.Index(voters, h.Self.ID)
 	v := &voter{Gossip: g, nextRound: h.Now, rounds: seat, partners: make([]partner, h.Roster.Regions())}
 	v.neighbours = slices.Concat(voters[seat+1:], voters[:seat])
+	v.others = slices.DeleteFunc(slices.Clone(h.Roster.AllVoters()), func(id roster.RelayID) bool { return id == h.Self.ID })
+	v.speaking = speaking{nextBeat: h.Now, tellAt: host.Forever}
 	return v
 }
 
 func (v *voter) tick() {
 	h := v.host
+	v.pushWords()
 	if !h.Due(v.nextRound) {
 		return
 	}
@@ -58,8 +64,8 @@ func (v *voter) tick() {
 	v.release(v.polledAt) // their poll has failed
 	v.polledAt = h.Now
 	v.pollNeighbours()
-	// Voters share what they pull, so the more of them there are, the less often each needs to.
-	cycle, regions := (len(v.neighbours)+4)/3, int(h.Roster.Regions())
+	// Voters share what they pull, so the more of them are up, the less often each needs to.
+	cycle, regions := h.Roster.Count(h.Self.Region, v.linked)/3+1, int(h.Roster.Regions())
 	for region := range h.Roster.Regions() {
 		if region != h.Self.Region && ((v.rounds+int(region)*cycle/regions)%cycle == 0 || v.awaited(region)) {
 			v.pullFrom(region)

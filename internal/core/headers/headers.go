@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// patience is how long a request waits for the relay to become fresh, and for proof.
-	patience   = 180 * time.Millisecond
-	maxWaiting = 10_000
+	// patience is how long a request waits for the relay to become fresh.
+	patience = 180 * time.Millisecond
+	// proofPatience is how long it waits for proof. A late header is worth more than none, and by then P2 rules out a winner that has been beaten.
+	proofPatience = 400 * time.Millisecond
+	maxWaiting    = 10_000
 )
 
 var (
@@ -53,8 +55,15 @@ type request struct {
 	id host.RequestID
 	Query
 	// bound is set if it must get the winner of its date or nothing.
-	bound            bool
-	askedAt, expires time.Duration
+	bound bool
+	// crowded is set if there is no room for it to wait.
+	crowded bool
+	askedAt time.Duration
+}
+
+// hasWaited reports whether a request's time is up, and otherwise arranges a tick for then.
+func (s *Server) hasWaited(r *request, limit time.Duration) bool {
+	return r.crowded || s.host.Due(r.askedAt+limit)
 }
 
 // New returns a server with nobody waiting.
@@ -62,14 +71,10 @@ func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.
 	return &Server{host: h, window: w, gossip: g, foreign: foreign, whyNotDeliver: whyNotDeliver, leaders: map[auction.Key]*auction.Bid{}}
 }
 
-// Ask answers a query, now or within patience.
+// Ask answers a query, now or within proofPatience.
 func (s *Server) Ask(id host.RequestID, q Query) {
-	q = q.dated(s.host.NetworkTime)
-	r := &request{id: id, Query: q, bound: s.binds(q), askedAt: s.host.Now, expires: s.host.Now + patience}
-	if len(s.waiting) >= maxWaiting {
-		r.expires = s.host.Now
-	}
-	if s.gossip.Visibility.Proved(); !s.answer(r) {
+	r := &request{id: id, Query: q, bound: s.binds(q), askedAt: s.host.Now, crowded: len(s.waiting) >= maxWaiting}
+	if s.gossip.Visibility.Speak(); !s.answer(r) {
 		s.waiting = append(s.waiting, r)
 	}
 }
@@ -91,10 +96,10 @@ func (s *Server) answer(r *request) (answered bool) {
 	}
 	switch {
 	case refusal == nil && choice.Auction == nil:
-		return s.nameWinner(r, &register.Register{})
+		return s.nameWinner(r, r.Key, &register.Register{})
 	case refusal == nil:
-		return s.nameWinner(r, &choice.Auction.Register)
-	case refusal.Code != auction.Unavailable || h.Due(r.expires):
+		return s.nameWinner(r, choice.Auction.Key, &choice.Auction.Register)
+	case refusal.Code != auction.Unavailable || s.hasWaited(r, patience):
 		h.Refuse(r.id, refusal)
 	default:
 		return false
@@ -143,7 +148,7 @@ func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.R
 // tick, and whenever a register, a standing, freshness or proof may have changed.
 func (s *Server) Update() {
 	if len(s.waiting) > 0 {
-		s.gossip.Visibility.Proved() // once for all, as many wait just when it is most work
+		s.gossip.Visibility.Speak() // once for all, as many wait just when it is most work
 		s.waiting = slices.DeleteFunc(s.waiting, s.answer)
 	}
 	s.gossip.AnswerProved()

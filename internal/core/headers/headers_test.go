@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
@@ -163,9 +165,22 @@ func BenchmarkSnapshot(b *testing.B) {
 	})
 }
 
-// hear takes in another region's mark, and the attempts that it knows of.
-func (r relay) hear(mark time.Duration, attempts ...message.Attempt) relay {
-	r.gossip.Visibility.Absorb(&message.Progress{Marks: []message.Milli{0, message.MilliOf(mark), 0}, Attempts: attempts}, host.Forever)
+// hear takes in the word of another region's voter, whose register is like this one's.
+func (r relay) hear(until time.Duration) relay {
+	return r.hearOf(1, until, r.window.Find(key).Register.Steps()...)
+}
+
+func (r relay) hearOf(voter roster.RelayID, until time.Duration, steps ...register.Step) relay {
+	var said []agreement.Echo
+	for _, step := range steps {
+		if step.VisibleAt < until {
+			said = append(said, agreement.Echo{Bid: step.Bid, From: message.MilliOf(step.VisibleAt)})
+		}
+	}
+	words := agreement.New(r.host.Roster).Say(voter, 0, message.MilliOf(until), 0, said)
+	r.gossip.Visibility.Speak()
+	r.gossip.Visibility.Absorb(new(words.Describe(agreement.Everyone, 0)))
+	r.gossip.Visibility.Tick()
 	return r.refresh()
 }
 
@@ -182,8 +197,11 @@ func TestARelayThatIsBehindWaitsAndThenRefuses(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 3, Bid: low}}, r.answers(), "with no date there is nothing to agree on")
 
 	high := r.at(start+100*ms).store(2, start)
-	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.hear(start+ms).answers())
-	r.at(start + patience).Update()
+	require.Empty(t, r.hear(start+ms).answers(), "this voter echoed the lower bid")
+	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.hearOf(2, start+ms, register.Step{Bid: high, VisibleAt: start}).answers())
+	r.at(start + proofPatience - ms).Update()
+	require.Empty(t, r.answers())
+	r.at(start + proofPatience).Update()
 	require.Equal(t, []host.Answer{{Request: 2, Refusal: unproved}}, r.answers())
 }
 
@@ -196,7 +214,7 @@ func TestADateIsNeverAnsweredWithALaterWinner(t *testing.T) {
 	// The request lay unread while the relay was paused.
 	r.heldUpUntil(start+900*ms).at(start+time.Second).hear(start+time.Second).Ask(2, dated(start))
 	r.Ask(3, dated(start+10*ms))
-	require.Equal(t, []host.Answer{{Request: 2, Refusal: passed}, {Request: 3, Bid: high}}, r.answers())
+	require.Equal(t, []host.Answer{{Request: 2, Refusal: forgotten}, {Request: 3, Bid: high}}, r.answers())
 
 	// A relay that has kept time blames the proposer's clock.
 	r.at(start+2*time.Second).hear(start+2*time.Second).Ask(4, dated(start))
@@ -204,33 +222,58 @@ func TestADateIsNeverAnsweredWithALaterWinner(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 4, Bid: high}, {Request: 5, Bid: high}}, r.answers())
 }
 
-func TestAProposerThatGivesNoDateWaitsForProofOfThePresent(t *testing.T) {
-	r, query := newRelay().at(start), Query{Key: key.Bare(), ToSign: true}
-	r.store(1, 0)
-	_, answered := r.hear(start-ms).Snapshot().Winner(query, start)
-	require.False(t, answered)
-	r.Ask(1, query)
-	require.Empty(t, r.answers())
-
-	high := r.at(start+50*ms).store(2, start)
-	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.hear(start+ms).answers())
+func TestAProposerThatGivesNoDateWaitsForNoProof(t *testing.T) {
+	r := newRelay().at(start)
+	want := r.store(1, 0)
+	bid, answered := r.refresh().Snapshot().Winner(Query{Key: key.Bare(), ToSign: true}, start)
+	require.True(t, answered)
+	require.Equal(t, want, bid)
 }
 
-func TestADateThatWasProvedWithoutAStepIsRefusedOnceThatComes(t *testing.T) {
+func TestAStepThatComesLateChangesOnlyLaterDates(t *testing.T) {
 	r := newRelay().at(start)
 	low := r.store(1, 0)
-	r.hear(start+50*ms).Ask(1, dated(start))
+	r.hear(start+ms).Ask(1, dated(start))
+	high := r.store(2, start)
+	r.Ask(2, dated(start))
+	require.Equal(t, []host.Answer{{Request: 1, Bid: low}, {Request: 2, Bid: low}}, r.answers())
+
+	r.at(start+50*ms).hearOf(1, start+50*ms, register.Step{Bid: low}, register.Step{Bid: high, VisibleAt: start + 10*ms})
+	r.Ask(3, dated(start+9*ms))
+	r.Ask(4, dated(start+10*ms))
+	require.Equal(t, []host.Answer{{Request: 4, Bid: high}}, r.answers(), "the third voter has the casting word on the earlier date")
+}
+
+func TestAWinnerIsNotServedOnceABetterBidHasFallenDue(t *testing.T) {
+	r := newRelay().at(start)
+	low := r.store(1, 0)
+	r.hear(start+ms).store(2, start+10*ms)
+	query := dated(start)
+	query.Exact = true
+	r.at(start+gossip.MaxStaleness-ms).Ask(1, query)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: low}}, r.answers())
+	r.at(start+gossip.MaxStaleness).gossip.OnState(host.Direct(1), &message.State{Asked: r.host.Stamp()})
+	r.Ask(2, query)
+	require.Equal(t, []host.Answer{{Request: 2, Refusal: passed}}, r.answers())
+}
 
-	high := r.at(start).store(2, start)
-	r.hear(start+50*ms).Ask(2, dated(start))
-	r.Ask(3, dated(start-ms))
-	require.Equal(t, []host.Answer{{Request: 3, Bid: low}}, r.answers())
-	require.Equal(t, []host.Answer{{Request: 2, Refusal: unproved}}, r.at(start+patience).hear(start+patience).answers())
+func TestALateStepIsNotDueJustBecauseItsStampIsOld(t *testing.T) {
+	r := newRelay().at(start)
+	low := r.store(1, start-10*ms)
+	r.hear(start+ms).store(2, start-time.Second)
+	r.gossip.Tick()
+	r.Ask(1, dated(start))
+	require.Equal(t, []host.Answer{{Request: 1, Bid: low}}, r.answers())
+}
 
-	const later = start + 250*ms
-	r.at(later).hear(later+ms).Ask(4, dated(later))
-	require.Equal(t, []host.Answer{{Request: 4, Bid: high}}, r.answers())
+func TestAnExactQueryIsNeverAnsweredAsOfNow(t *testing.T) {
+	r, late := newRelay().at(start), dated(start)
+	r.store(1, 0)
+	high := r.store(2, start+10*ms)
+	r.at(start+500*ms).hear(start+500*ms).Ask(1, late)
+	late.Exact = true
+	r.Ask(2, late)
+	require.Equal(t, []host.Answer{{Request: 1, Bid: high}, {Request: 2, Refusal: forgotten}}, r.answers())
 }
 
 func TestARequestThatFindsTheQueueFullIsRefusedAtOnce(t *testing.T) {
@@ -249,9 +292,9 @@ func TestADateBindsARequestThatWaitedInTheRelaysOwnQueue(t *testing.T) {
 	r.store(1, 0)
 	r.store(2, start+10*ms)
 	query := dated(start)
-	query.Age = 300 * ms
+	query.Age = 350 * ms
 	r.at(start+query.Age).hear(start+query.Age).Ask(1, query)
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: passed}}, r.answers())
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: forgotten}}, r.answers())
 }
 
 // After every relay has restarted, the newest auction that any remembers may be long over.

@@ -3,24 +3,26 @@ package headers
 import (
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
 // A date binds a relay if it is within these of the request's arrival. Any other is taken for a wrong clock.
 const (
-	MaxAhead  = visibility.MaxAhead
+	MaxAhead  = 50 * time.Millisecond
 	maxBehind = 150 * time.Millisecond
 )
 
 var (
-	unproved = auction.Refuse(auction.Unavailable, "this relay is behind the others, and cannot be sure of the winner at the request's date")
-	unnoted  = auction.Refuse(auction.Unavailable, "too few regions answered to note at which value this block is offered")
-	passed   = auction.Refuse(auction.Unavailable, "this relay was too slow to serve the winner at the request's date, and a better bid has fallen due since")
+	unproved  = auction.Refuse(auction.Unavailable, "this relay has heard too few voters to be sure of the winner at the request's date")
+	forgotten = auction.Refuse(auction.Unavailable, "this relay did not learn the winner at the request's date in time: it was held up, or the voters in its reach differed")
+	passed    = auction.Refuse(auction.Unavailable, "this relay was too slow to serve the winner at the request's date, and a better bid has fallen due since")
+	unnoted   = auction.Refuse(auction.Unavailable, "too few regions answered to note at which value this block is offered")
 )
 
 // Waited is an effect: news that an answer was put off for proof, which came in time or did not.
@@ -31,23 +33,38 @@ type Waited struct {
 
 // view is what decides an auction's winner as of a date, at one instant.
 type view struct {
+	key              auction.Key
 	register         *register.Register
-	proved           visibility.Moments
+	words            *agreement.Words
 	now, networkTime time.Duration
+	// freshAsOf, if set, reports whether the register's winner as of a moment keeps P2, whatever deadlines have passed.
+	freshAsOf func(auction.Slot, time.Duration) bool
 }
 
 // winner returns the bid that every relay names for a date, or why this one cannot and what it expects.
 func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
-	// A date that is no longer remembered has the same winner as the horizon, unless a bid became visible in between.
-	asOf := max(date, visibility.Horizon(v.networkTime))
-	step := v.register.Winner(asOf, v.now)
-	switch {
-	case step.Bid != nil && step.VisibleAt > date && !visibility.FarAhead(step.VisibleAt, max(v.networkTime, date)):
-		return nil, passed
-	case !v.proved.Has(asOf):
-		return step.Bid, unproved
+	bid, proved := v.words.Winner(v.key, message.MilliOf(date))
+	if !proved {
+		if horizon := visibility.Horizon(v.networkTime); date < horizon {
+			if _, provedLater := v.words.Winner(v.key, message.MilliOf(horizon)); provedLater {
+				return nil, forgotten
+			}
+		}
+		return v.register.Winner(date, v.now).Bid, unproved
 	}
-	return step.Bid, nil
+	if !v.isFresh(bid) {
+		return nil, passed
+	}
+	return bid, nil
+}
+
+// isFresh reports whether serving a bid keeps P2: no step that beats it can have been acknowledged long enough ago.
+func (v view) isFresh(bid *auction.Bid) bool {
+	if !v.register.Outdated(bid, v.now) {
+		return true
+	}
+	beaten, known := v.register.BeatenFrom(bid)
+	return known && v.freshAsOf != nil && v.freshAsOf(v.key.Slot, beaten-1)
 }
 
 // binds reports whether a query must get the winner of its date or nothing. A relay that
@@ -60,30 +77,26 @@ func (s *Server) binds(q Query) bool {
 	near := func(now time.Duration) bool {
 		return *q.Moment <= now+MaxAhead && (*q.Moment >= now-q.Age-maxBehind || h.HeldUpWithin(gossip.MaxStaleness))
 	}
-	return near(h.NetworkTime) || near(h.Wall) // lopsided queues can put network time out
+	return q.Exact || near(h.NetworkTime) || near(h.Wall) // lopsided queues can put network time out
 }
 
 // nameWinner answers a query that the relay is fresh for, unless it must wait for proof.
-func (s *Server) nameWinner(r *request, held *register.Register) (answered bool) {
+func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register) (answered bool) {
 	h := s.host
 	bid, refusal := (*auction.Bid)(nil), unproved
 	if r.Moment != nil {
-		v := view{held, s.gossip.Visibility.LastProved(), h.Now, h.NetworkTime}
-		if s.gossip.FreshAsOf(r.Key.Slot, *r.Moment) {
-			v.now = freshness.Never // no deadline need count
-		}
-		bid, refusal = v.winner(*r.Moment)
+		bid, refusal = view{key, held, s.gossip.Visibility.Words(), h.Now, h.NetworkTime, s.gossip.FreshAsOf}.winner(*r.Moment)
 	}
 	if refusal != nil && !r.bound {
 		bid, refusal = held.Winner(h.NetworkTime, h.Now).Bid, nil
 	}
 	if r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) && refusal == nil {
-		if refusal = unnoted; !h.Due(r.expires + patience) {
+		if refusal = unnoted; !s.hasWaited(r, proofPatience) {
 			return false
 		}
 	}
 	switch {
-	case refusal == unproved && !h.Due(r.expires):
+	case refusal == unproved && !s.hasWaited(r, proofPatience):
 		s.gossip.Hurry(*r.Moment)
 		return false
 	case refusal != nil:

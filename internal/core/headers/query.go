@@ -12,6 +12,8 @@ type Query struct {
 	Key auction.Key
 	// Moment is a wall time, or nil for now. Relays that are given the same one name the same winner.
 	Moment *time.Duration
+	// Exact is set if the moment is by a relay's clock, and so binds however late the query comes.
+	Exact bool
 	// Age is how long ago the request reached the relay's machine.
 	Age time.Duration
 	// ToSign is set for a proposer, who is not given a header that it has no time left to sign.
@@ -20,14 +22,6 @@ type Query struct {
 	// ParentRoot is set if the proposer has named the beacon block that it builds on. RootOf then reads an auction's.
 	ParentRoot *auction.Hash
 	RootOf     func(*auction.Opening) (root auction.Hash, known bool)
-}
-
-// dated gives a proposer that has named no moment the present one, so that its winner too is the one that every relay has.
-func (q Query) dated(networkTime time.Duration) Query {
-	if q.Moment == nil && q.ToSign {
-		q.Moment = &networkTime
-	}
-	return q
 }
 
 // Winner is what is known of a query's winner once its header has been read.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
-	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
 // Snapshot is what a Server would answer, each auction with a deadline. It never changes, so
@@ -15,7 +15,7 @@ import (
 type Snapshot struct {
 	// networkOffset is network time less monotonic time.
 	networkOffset time.Duration
-	proved        visibility.Moments
+	words         *agreement.Words
 	auctions      []servable
 }
 
@@ -32,7 +32,7 @@ type servable struct {
 // Snapshot returns the auctions that a proposer can be served from just now.
 func (s *Server) Snapshot() *Snapshot {
 	h := s.host
-	snapshot := &Snapshot{networkOffset: h.NetworkTime - h.Now, proved: s.gossip.Visibility.LastProved()}
+	snapshot := &Snapshot{networkOffset: h.NetworkTime - h.Now, words: s.gossip.Visibility.Words()}
 	for _, a := range s.window.Auctions() {
 		lastCall := s.lastCall(a.Key.Slot)
 		if h.NetworkTime > lastCall {
@@ -64,13 +64,14 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 		return nil, false
 	}
 	networkTime := s.NetworkTime(now)
-	q = q.dated(networkTime)
 	for i := range s.auctions {
 		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && q.mismatch(a.opening) == nil {
+			var refusal *auction.Refusal
 			if q.Moment == nil {
-				return a.register.Winner(networkTime, now).Bid, true
+				bid = a.register.Winner(networkTime, now).Bid
+			} else {
+				bid, refusal = view{a.key, &a.register, s.words, now, networkTime, nil}.winner(*q.Moment)
 			}
-			bid, refusal := view{&a.register, s.proved, now, networkTime}.winner(*q.Moment)
 			return bid, refusal == nil && (bid == nil || !bid.Raises || !q.ToSign)
 		}
 	}

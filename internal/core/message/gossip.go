@@ -25,7 +25,9 @@ type Pull struct {
 	// Unproved is the network time from which the sender wants the names of the steps that Depth leaves out.
 	Unproved time.Duration
 	// Wants is set if a proposer is waiting for proof of that moment.
-	Wants   *time.Duration
+	Wants *time.Duration
+	// Lacks are bids that voters have echoed, and that the sender wants as steps.
+	Lacks   []BidName
 	Notices notices.Known
 }
 

@@ -1,13 +1,15 @@
 package message
 
 import (
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var _ = kinds.Add(&Overdue{})
+var _ = kinds.Add(&Overdue{}, &Said{})
 
 // Milli is a network time in whole milliseconds, as a proposer's date is.
 type Milli int64
@@ -18,20 +20,27 @@ func MilliOf(t time.Duration) Milli { return Milli(t / time.Millisecond) }
 // Time returns the network time.
 func (m Milli) Time() time.Duration { return time.Duration(m) * time.Millisecond }
 
-// AttemptName names one entry relay's attempt to store a bid. Half of the ID is enough: two
-// bids that share it would take 2^64 hashes, and could not be sought before their parent is known.
+// BidName stands for a bid's ID. Half of it is enough: two bids that share
+// one would take 2^64 hashes, and could not be sought before their parent is known.
+type BidName [16]byte
+
+// NameBid returns the name of the bid with an ID.
+func NameBid(id auction.Hash) (name BidName) {
+	for i, b := range id {
+		name[i%len(name)] ^= b
+	}
+	return name
+}
+
+// AttemptName names one entry relay's attempt to store a bid.
 type AttemptName struct {
-	Bid   [16]byte
+	Bid   BidName
 	Entry roster.RelayID
 }
 
 // NameAttempt returns the name of an entry relay's attempt for the bid with an ID.
 func NameAttempt(id auction.Hash, entry roster.RelayID) AttemptName {
-	var name [16]byte
-	for i, b := range id {
-		name[i%len(name)] ^= b
-	}
-	return AttemptName{Bid: name, Entry: entry}
+	return AttemptName{Bid: NameBid(id), Entry: entry}
 }
 
 // Attempt is what is known of the stamps that will say when a bid becomes visible.
@@ -65,15 +74,51 @@ type Overdue struct{ Attempts []Attempt }
 
 // Progress says how much of the future the sender of a State knows.
 type Progress struct {
-	// Marks has a time for each voter, in roster order. If that voter holds a bid which is
-	// visible before then, the State names the bid or its attempt, or a better bid.
-	Marks    []Milli
+	Words    Words
 	Attempts []Attempt
-	// Proved are moments for which the State brings every step that could win.
-	Proved []Span
-	// Void are moments that some relay proved without a step that has come to light since.
-	Void []Span
 }
 
-// Span is the moments from From up to, but not including, To.
-type Span struct{ From, To Milli }
+// Said has the words of the sender's region.
+type Said struct {
+	Words Words
+	// PassOn asks a neighbour to tell every voter.
+	PassOn bool
+}
+
+// Words says which bids some voters have echoed, for which moments.
+type Words struct {
+	// Every moment below is counted from At, and every span's slot from Oldest.
+	At     Milli
+	Oldest auction.Slot
+	// Voters has a bit for each voter in roster order, and Spans an entry for each that is set.
+	Voters   uint64
+	Spans    []Span
+	Auctions []Echoes
+}
+
+// Span is what a voter's word is about: the moments from Since and before Until, in the slots from Oldest on.
+type Span struct {
+	Since, Until Milli
+	Oldest       auction.Slot
+}
+
+// Echoes are those of one auction.
+type Echoes struct {
+	Key    auction.Key
+	Bids   []BidName
+	Echoes []Echo
+}
+
+// Echo says that some voters name a bid, by its index, from a moment until their next echo.
+type Echo struct {
+	Bid    int
+	From   Milli
+	Voters uint64
+}
+
+// IsSound reports whether every voter has a span, and every echo a bid.
+func (w *Words) IsSound() bool {
+	return bits.OnesCount64(w.Voters) == len(w.Spans) && !slices.ContainsFunc(w.Auctions, func(a Echoes) bool {
+		return slices.ContainsFunc(a.Echoes, func(e Echo) bool { return e.Bid < 0 || e.Bid >= len(a.Bids) })
+	})
+}

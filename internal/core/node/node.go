@@ -141,6 +141,9 @@ func (n *Node) handle(from host.Route, m message.Message) {
 	case *message.Overdue:
 		n.gossip.OnAttempts(m.Attempts)
 		n.headers.Update()
+	case *message.Said:
+		n.gossip.OnSaid(m)
+		n.headers.Update()
 	case *message.Raised:
 		n.gossip.OnRaised(from, m)
 	case *message.Stored:

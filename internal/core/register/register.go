@@ -29,7 +29,20 @@ func (s Step) covers(other Step) bool {
 	return s.VisibleAt <= other.VisibleAt && compare(s, other) >= 0
 }
 
-func compare(a, b Step) int { return compareTo(a, &b.Bid.Rank, b.Bid.ID) }
+// Compare orders bids as a register does. Nil is below every bid.
+func Compare(a, b *auction.Bid) int {
+	switch {
+	case a == b:
+		return 0
+	case a == nil:
+		return -1
+	case b == nil:
+		return 1
+	}
+	return compareTo(Step{Bid: a}, &b.Rank, b.ID)
+}
+
+func compare(a, b Step) int { return Compare(a.Bid, b.Bid) }
 
 func compareTo(s Step, rank *auction.Rank, id auction.Hash) int {
 	if byRank := s.Bid.Rank.Compare(rank); byRank != 0 {
@@ -43,6 +56,8 @@ type Register struct {
 	steps []Step
 	// floored is set once no step below the lowest is of any use.
 	floored bool
+	// tops has each step that was the best when it came. It only grows, so copies may share it.
+	tops []Step
 }
 
 // Merge adds a step and reports whether that changed what will be served.
@@ -50,6 +65,9 @@ type Register struct {
 func (r *Register) Merge(step Step) (changed bool) {
 	if r.floored && compare(r.steps[0], step) > 0 || slices.ContainsFunc(r.steps, func(held Step) bool { return held.covers(step) }) {
 		return false
+	}
+	if Compare(step.Bid, r.Top()) > 0 {
+		r.tops = append(r.tops, step)
 	}
 	r.steps = slices.DeleteFunc(r.steps, func(held Step) bool {
 		if !step.covers(held) {
@@ -110,6 +128,25 @@ func (r *Register) Winner(asOf, now time.Duration) Step {
 	return floor
 }
 
+// Outdated reports whether a bid that beats the given one is past its deadline.
+func (r *Register) Outdated(bid *auction.Bid, now time.Duration) bool {
+	i := firstAbove(r.tops, bid)
+	return i < len(r.tops) && r.tops[i].Deadline <= now
+}
+
+// BeatenFrom returns the time from which the winner beats a bid, unless it never does or that may have been forgotten.
+func (r *Register) BeatenFrom(bid *auction.Bid) (at time.Duration, known bool) {
+	i := firstAbove(r.steps, bid)
+	if i == len(r.steps) || i == 0 && r.floored {
+		return 0, false
+	}
+	return r.steps[i].VisibleAt, true
+}
+
+func firstAbove(steps []Step, bid *auction.Bid) int {
+	return sort.Search(len(steps), func(i int) bool { return Compare(steps[i].Bid, bid) > 0 })
+}
+
 // NextChange returns how long it is until Winner moves up a step, if it will.
 func (r *Register) NextChange(asOf, now time.Duration) (wait time.Duration, pending bool) {
 	for _, step := range slices.Backward(r.steps) {
@@ -126,7 +163,7 @@ func (r *Register) NextChange(asOf, now time.Duration) (wait time.Duration, pend
 
 // Clone returns a copy that shares nothing that changes.
 func (r *Register) Clone() Register {
-	return Register{steps: slices.Clone(r.steps), floored: r.floored}
+	return Register{steps: slices.Clone(r.steps), floored: r.floored, tops: slices.Clip(r.tops)}
 }
 
 // Steps returns the staircase, lowest first. It is valid until the next change.

@@ -1,119 +1,45 @@
 package visibility
 
 import (
-	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Proved returns the moments for which every register of this relay has its final winner.
-func (t *Table) Proved() Moments {
-	now := t.now()
-	found := Moments{}
-	if t.host.Self.Voter {
-		closed := t.closed()
-		found = found.with(message.Span{From: now - memory, To: closed})
-		// An issuer is taken for dead, or an attempt for lost, only once a quorum's news of the time has been handled, and had nothing of it.
-		heard := min(closed, now)
-		deadBefore := heard - grace
-		if t.justResumed(heard) || t.host.HeldUpWithin(host.LateTimer) {
-			deadBefore = never // its word may be on its way, or lie unread
-		}
-		for _, a := range t.attempts {
-			if from := t.earliest(a, deadBefore); from < closed && from >= heard-lifetime {
-				found = found.without(message.Span{From: from, To: t.settledFrom(a)})
-			}
+// Words returns the voters' words as they are now. The result never changes.
+func (t *Table) Words() *agreement.Words { return t.words }
+
+// Proves reports whether this relay knows the winner at a moment in every auction that a proposer may ask for.
+func (t *Table) Proves(moment time.Duration) bool {
+	at := message.MilliOf(moment)
+	if !t.words.Reach(at) {
+		return false
+	}
+	for _, a := range t.window.Auctions() {
+		if _, proved := t.words.Winner(a.Key, at); !proved && a.Key.Slot+1 >= t.window.Newest() {
+			return false
 		}
 	}
-	t.adopt(found)
-	return t.proved
+	return true
 }
 
-// justResumed notes how far a quorum's news has come, and reports whether it has lately come after a stall.
-// What held that up may have held up an issuer too, or kept its word from the voters that gave the first marks.
-func (t *Table) justResumed(heard message.Milli) bool {
-	if heard > t.heard && t.heard < t.now()-stall {
-		t.resumedAt = t.host.Now
-	}
-	t.heard = heard
-	return t.host.Now-t.resumedAt < stall*time.Millisecond
+// Spoken returns the time before which a step is too late for this voter to echo as it is stamped.
+func (t *Table) Spoken() time.Duration { return t.spoken.Time() }
+
+// Tell returns some voters' words, this one's brought up to date.
+func (t *Table) Tell(voters agreement.Voters) message.Words {
+	t.Speak()
+	return t.words.Describe(voters, t.now())
 }
 
-// LastProved returns what Proved last did, at no cost. A moment that is proved stays so, unless it is voided.
-func (t *Table) LastProved() Moments { return t.proved }
-
-func (t *Table) adopt(proved []message.Span) {
-	for _, span := range proved {
-		t.proved = t.proved.with(span)
-	}
-	now := t.now()
-	past, farAhead := message.Span{From: -forever, To: now - memory}, message.Span{From: now + maxLead, To: forever}
-	t.proved, t.void = t.proved.without(past).without(farAhead), t.void.without(past).without(farAhead)
-	for _, span := range t.void {
-		t.proved = t.proved.without(span)
-	}
-}
-
-// Closed returns the time before which this voter has heard of every attempt that could be visible.
-func (t *Table) Closed() time.Duration { return t.closed().Time() }
-
-// closed returns the time that a quorum's marks have reached.
-func (t *Table) closed() message.Milli {
-	r := t.host.Roster
-	var regions [roster.MaxRegions]message.Milli
-	for region := range r.Regions() {
-		var room [roster.MaxVotersPerRegion]message.Milli
-		marks := room[:0]
-		for _, voter := range r.Voters(region) {
-			marks = append(marks, t.markOf(voter))
-		}
-		regions[region] = latestOfMost(marks)
-	}
-	return latestOfMost(regions[:r.Regions()])
-}
-
-// markOf returns a voter's latest mark. This relay gives none while it is new, as it has forgotten the attempts that it held,
-// nor just after a pause, in which attempts have expired whose stamps it has yet to read.
-func (t *Table) markOf(voter roster.RelayID) message.Milli {
-	switch {
-	case voter != t.host.Self.ID:
-		return t.marks[voter]
-	case t.isNew(t.host.Now), t.host.CatchingUp():
-		return never
-	}
-	return min(t.Mark(), t.now()+maxSharedLead)
-}
-
-// latestOfMost returns the latest time that more than half of the marks have reached.
-func latestOfMost(marks []message.Milli) message.Milli {
-	slices.Sort(marks)
-	return marks[(len(marks)-1)/2]
-}
-
-// FirstUnproved returns the time before which this relay needs no news of steps.
-func (t *Table) FirstUnproved() time.Duration {
-	if len(t.proved) == 0 || t.proved[0].From > t.now()-memory {
-		return never.Time()
-	}
-	return t.proved[0].To.Time()
-}
-
-// Describe returns this relay's progress, for a reply that names its steps. A voter can build on the marks
-// and attempts. The moments that are proved hold for a peer only if the reply brings it every step.
-func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
-	p.Void = t.void
-	if withEveryStep {
-		p.Proved = t.Proved()
-	}
+// Describe returns this relay's progress, for a reply. Only voters have a use for attempts.
+func (t *Table) Describe(forVoter bool) message.Progress {
+	p := message.Progress{Words: t.Tell(agreement.Everyone)}
 	if !forVoter || !t.host.Self.Voter {
 		return p
-	}
-	for _, voter := range t.host.Roster.AllVoters() {
-		p.Marks = append(p.Marks, t.markOf(voter))
 	}
 	for _, a := range t.attempts {
 		if t.open(a) || a.withdrawnSince(t.now()-grace) {
@@ -127,23 +53,32 @@ func (t *Table) Describe(forVoter, withEveryStep bool) (p message.Progress) {
 	return p
 }
 
-// Absorb merges a peer's progress, once the steps and attempts that came with it have been. Of a
-// step that it only named and that is unknown here, the time is given: the marks count only until then.
-func (t *Table) Absorb(p *message.Progress, unknownAt time.Duration) {
-	if voters := t.host.Roster.AllVoters(); len(p.Marks) == len(voters) {
-		for i, voter := range voters {
-			t.advance(voter, min(p.Marks[i], message.MilliOf(unknownAt)))
-		}
+// Absorb merges words. One that only a wrong clock explains is dropped, or it would outlast that fault.
+func (t *Table) Absorb(m *message.Words) {
+	t.words = t.words.Merge(m, t.host.Self.ID, t.now()+maxLead, func(name message.BidName) *auction.Bid { return t.stored[name].Bid })
+}
+
+func (t *Table) forgetWords() {
+	t.words, t.forgotAt = t.words.Forget(t.window.Oldest(), t.now()-memory, t.now()+maxLead), t.host.Now
+}
+
+// Stored notes a step, whether or not it has raised a register. Some voters may have echoed it before they had a better one.
+func (t *Table) Stored(step register.Step) {
+	if name := message.NameBid(step.Bid.ID); t.stored[name].Bid == nil {
+		t.stored[name], t.words = step, t.words.Identify(step.Bid)
 	}
-	t.avoid(p.Void...)
-	t.adopt(p.Proved)
-	t.Proved()
+}
+
+// Step returns a step that has been noted.
+func (t *Table) Step(name message.BidName) (step register.Step, found bool) {
+	step, found = t.stored[name]
+	return step, found
 }
 
 // Stamped returns the step that an attempt's stamps make, if they are all known and the register lacks it.
 func (t *Table) Stamped(name message.AttemptName) (step register.StepName, found bool) {
 	a := t.find(name)
-	if at := t.earliest(a, forever); a.Bid != nil && at < t.settledFrom(a) {
+	if at := t.earliest(a, stamped); a.Bid != nil && at < t.settledFrom(a) {
 		return register.StepName{ID: a.Bid.ID, VisibleAt: at.Time()}, true
 	}
 	return step, false

@@ -16,7 +16,7 @@ import (
 const owedFor = 3 * time.Second
 
 // Mark returns the time by which a message sent now should have reached every relay. This relay
-// will stamp nothing earlier. It has no margin, since a relay that is owed a stamp waits for it.
+// will stamp nothing earlier, and has given its word on nothing later. It has no margin, since a voter that is owed a stamp waits for it.
 func (t *Table) Mark() message.Milli {
 	h := t.host
 	reach := h.Peers.Reach(h.Now)
@@ -24,24 +24,15 @@ func (t *Table) Mark() message.Milli {
 		reach = max(reach, h.Peers.Farthest()) // the silence may have been this relay's own
 	}
 	reach = max(reach, t.startedAt+maxReach*time.Millisecond-h.Now) // the run before may have given a mark that far ahead
-	mark := t.after(min(reach, maxReach*time.Millisecond)) + 1
-	t.advance(h.Self.ID, mark)
-	return t.marks[h.Self.ID]
+	if t.mark > t.now()+maxLead {                                   // only a wrong clock explains it, and it must not outlast that fault
+		t.mark = never
+	}
+	t.mark = max(t.mark, t.after(min(reach, maxReach*time.Millisecond))+1)
+	return t.mark
 }
 
 func (t *Table) after(wait time.Duration) message.Milli {
 	return message.MilliOf(t.host.NetworkTime + wait)
-}
-
-// advance merges a voter's mark. One that only a wrong clock explains is dropped, or it would outlast that fault.
-func (t *Table) advance(voter roster.RelayID, mark message.Milli) {
-	latest := t.now() + maxLead
-	if t.marks[voter] > latest {
-		t.marks[voter] = never
-	}
-	if mark <= latest {
-		t.marks[voter] = max(t.marks[voter], mark)
-	}
 }
 
 // Plan starts or widens this relay's attempt to store a bid. Each new coordinator is
@@ -87,7 +78,7 @@ func (t *Table) startedDuring(slot auction.Slot) bool {
 func (t *Table) Vouch(bid *auction.Bid) message.Attempt {
 	a, notBefore := t.attemptFor(bid), never
 	if a.resumed {
-		// The earlier receipts may be enough, and no holder's mark stands behind them. So this word must arrive before its date can be asked for.
+		// The earlier receipts may be enough, and no holder's mark stands behind them. So this stamp must arrive before voters speak for its moment.
 		notBefore = t.Mark() + grace/2
 	}
 	t.stamp(a, &a.Valid, notBefore)
@@ -119,7 +110,7 @@ func (t *Table) stamp(a *attempt, bound *message.Bound, notBefore message.Milli)
 	if !bound.Final {
 		t.raise(a, bound)
 		bound.At, bound.Final = max(bound.At, min(notBefore, t.now()+maxLead)), true
-		host.Assert(bound.At >= t.marks[t.host.Self.ID], "no stamp is earlier than its issuer's mark")
+		host.Assert(bound.At >= t.mark, "no stamp is earlier than its issuer's mark")
 	}
 }
 
@@ -174,6 +165,7 @@ func (t *Table) overdue(a *attempt) bool {
 // Tick tells each region of the stamps that this relay is late with, so that nobody waits long for them.
 func (t *Table) Tick() {
 	t.forget()
+	t.tickWords()
 	if !slices.ContainsFunc(t.attempts, t.overdue) {
 		return
 	}

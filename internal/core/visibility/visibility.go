@@ -1,16 +1,11 @@
-// Package visibility says when each bid becomes visible, and for which moments a relay
-// can prove that it knows the winner.
+// Package visibility says when each bid becomes visible, and gives a voter's word on that.
 //
 // An entry relay's Valid and each coordinator's receipt are stamped with the time by which they should
-// have reached every relay, and the stamps say when the bid is visible (stamps.go). News can be late, so
-// a relay does not go by its clock. It has proved a moment when two things hold (proof.go):
+// have reached every relay, and the stamps say when the bid is visible (stamps.go). News can be late, so a relay
+// names a moment's winner only on the voters' words, as package agreement explains. A voter's word follows its register (echo.go).
 //
-//   - It has a mark past that moment from a quorum of voters. A voter's mark promises that any bid
-//     it has yet to hear of will be stamped later. A visible bid's holders are a quorum too, so
-//     the relay has heard of every attempt that could be visible by then.
-//   - Each of those attempts is in the register, is beaten there, or has an issuer that will stamp it later.
-//
-// Attempts and marks only grow, and spread by gossip. A moment whose proof turns out wrong is void (void.go).
+// Attempts are what is known of the stamps that are still to come. They only grow, and spread by gossip. No answer
+// rests on them. They tell a voter how far it can speak and yet echo every step when the others do.
 package visibility
 
 import (
@@ -19,8 +14,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
@@ -31,25 +28,22 @@ const (
 	maxReach = 150
 	// An issuer that is late says so at intervals between these.
 	shortestBeat, longestBeat = 4, 20
-	// grace is how far behind a bound must fall for its issuer to be taken for dead.
+	// grace is how far behind an issuer's bound may fall before its stamps allow time for the news.
 	grace = 120
-	// stall is how far behind a quorum's marks must fall for the issuers to be given as long again.
-	stall = 100
+	// silence is how far behind an attempt must fall for its issuers to be taken for dead.
+	silence = 150
 	// maxLead is the furthest ahead that a relay with a right clock stamps.
 	maxLead = maxReach + grace/2 + 1
-	// maxSharedLead is the furthest ahead of its news that a voter's mark is taken to be. A mark that
-	// has passed a bound by the grace was then given after the issuer should have spoken again.
-	maxSharedLead = grace - longestBeat
-	// memory is how far back moments are proved. It is the proposer's whole allowance.
-	memory = 200
-	// lifetime is how long an attempt stays in doubt that has all its stamps, and yet no relay has stored.
-	lifetime = 2 * memory
+	// memory is how far back a relay knows every change of winner.
+	memory = 300
+	// lifetime is how long gossip tells of an attempt that has come to nothing.
+	lifetime = 400
 
 	never   message.Milli = math.MinInt32
 	forever message.Milli = math.MaxInt64 / message.Milli(time.Millisecond)
 )
 
-// Table is one relay's knowledge of attempts and marks.
+// Table is one relay's knowledge of attempts and words.
 type Table struct {
 	host   *host.Host
 	window *window.Window
@@ -58,14 +52,16 @@ type Table struct {
 	byName   map[message.AttemptName]*attempt
 	// failed has this relay's own attempts that stored nothing, once they are no longer news. Their receipts count if the bid comes again.
 	failed map[message.AttemptName]message.Attempt
-	// marks has the latest of each voter's, this relay's own included.
-	marks map[roster.RelayID]message.Milli
-	// No moment of void is in proved.
-	proved, void Moments
+	// mark is the latest that Mark has returned.
+	mark message.Milli
 
-	// heard is how far a quorum's marks had come when last looked at, and resumedAt when they last ended a stall.
-	heard                message.Milli
-	startedAt, resumedAt time.Duration
+	words *agreement.Words
+	// spoken is the first moment that this voter has not given its word on.
+	spoken message.Milli
+	// stored has every step that has been merged, for as long as its slot is in the window.
+	stored map[message.BidName]register.Step
+
+	startedAt, forgotAt, waryUntil time.Duration
 }
 
 type attempt struct {
@@ -78,19 +74,17 @@ type attempt struct {
 
 // New returns a table that has proved nothing.
 func New(h *host.Host, w *window.Window) *Table {
-	t := &Table{host: h, window: w, startedAt: h.Now, byName: map[message.AttemptName]*attempt{}, marks: map[roster.RelayID]message.Milli{h.Self.ID: never}}
-	t.failed = map[message.AttemptName]message.Attempt{}
-	for _, voter := range h.Roster.AllVoters() {
-		t.marks[voter] = never
+	return &Table{
+		host: h, window: w, startedAt: h.Now, forgotAt: h.Now, mark: never, spoken: never, words: agreement.New(h.Roster),
+		byName: map[message.AttemptName]*attempt{}, failed: map[message.AttemptName]message.Attempt{}, stored: map[message.BidName]register.Step{},
 	}
-	return t
 }
 
 func (t *Table) now() message.Milli { return message.MilliOf(t.host.NetworkTime) }
 
-// isNew reports whether, at an instant, the run before this one may have stamped or held a bid for a moment that is still remembered.
+// isNew reports whether, at an instant, the run before this one may have stamped an attempt that gossip still tells of.
 func (t *Table) isNew(at time.Duration) bool {
-	return at-t.startedAt < (maxLead+memory)*time.Millisecond
+	return at-t.startedAt < lifetime*time.Millisecond
 }
 
 // Horizon returns the earliest moment whose winner a relay remembers at a network time.
@@ -129,6 +123,7 @@ func (t *Table) find(name message.AttemptName) *attempt {
 			delete(t.failed, name)
 		}
 		t.byName[name], t.attempts = a, append(t.attempts, a)
+		t.host.WakeAt(t.host.Now + longestBeat*time.Millisecond/2) // to start pushing words
 	}
 	return a
 }
@@ -158,20 +153,24 @@ func (a *attempt) news() message.Attempt {
 	return news
 }
 
-// earliest returns the soonest that an attempt's bid can be visible. Issuers
-// that were due to speak before deadBefore, and have not, are taken never to stamp.
-func (t *Table) earliest(a *attempt, deadBefore message.Milli) message.Milli {
-	if deadBefore != never {
-		if at := t.earliest(a, never); at >= deadBefore {
-			return at // nobody is due: see dueAt
-		}
+// promised returns the soonest that a bound lets its stamp be.
+func promised(b message.Bound) message.Milli {
+	if b.Withdrawn {
+		return forever
 	}
-	soonest := func(b message.Bound) message.Milli {
-		if b.Withdrawn || !b.Final && b.At < deadBefore {
-			return forever
-		}
-		return b.At
+	return b.At
+}
+
+// stamped returns a bound's stamp, if it has been made.
+func stamped(b message.Bound) message.Milli {
+	if !b.Final {
+		return forever
 	}
+	return b.At
+}
+
+// earliest returns the soonest that an attempt's bid can be visible, given the soonest that each stamp can be.
+func (t *Table) earliest(a *attempt, soonest func(message.Bound) message.Milli) message.Milli {
 	var regions [roster.MaxRegions]message.Milli
 	for region := range regions {
 		regions[region] = forever
@@ -186,7 +185,7 @@ func (t *Table) earliest(a *attempt, deadBefore message.Milli) message.Milli {
 
 // dueAt returns the time past which an issuer must raise its bound. Nobody waits for it while another issuer is later.
 func (t *Table) dueAt(a *attempt, bound *message.Bound) message.Milli {
-	return max(t.earliest(a, never), bound.At)
+	return max(t.earliest(a, promised), bound.At)
 }
 
 // settledFrom returns the moment from which an attempt cannot change the winner: its bid or a better one is visible then.
@@ -206,7 +205,7 @@ func (t *Table) settledFrom(a *attempt) message.Milli {
 
 // open reports whether an attempt may yet change the winner of some moment.
 func (t *Table) open(a *attempt) bool {
-	return t.earliest(a, never) < t.settledFrom(a) && a.latest() >= t.now()-lifetime
+	return t.earliest(a, promised) < t.settledFrom(a) && a.latest() >= t.now()-lifetime
 }
 
 func (a *attempt) withdrawnSince(at message.Milli) bool {
@@ -248,9 +247,5 @@ func (t *Table) keepIfFailed(a *attempt) {
 // Forget drops what concerns the slots that have left the window.
 func (t *Table) Forget() {
 	maps.DeleteFunc(t.failed, func(_ message.AttemptName, a message.Attempt) bool { return a.Bid.Key.Slot < t.window.Oldest() })
-}
-
-// FarAhead reports whether only a wrong clock can explain a stamp.
-func FarAhead(stamp, networkTime time.Duration) bool {
-	return message.MilliOf(stamp) > message.MilliOf(networkTime)+maxLead
+	maps.DeleteFunc(t.stored, func(_ message.BidName, s register.Step) bool { return s.Bid.Key.Slot < t.window.Oldest() })
 }

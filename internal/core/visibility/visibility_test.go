@@ -2,7 +2,6 @@ package visibility
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -57,28 +56,6 @@ func (r relay) begin(now message.Milli) relay {
 	return r
 }
 
-// marked takes in the marks of some voters, or of all.
-func (r relay) marked(mark message.Milli, voters ...roster.RelayID) relay {
-	p := message.Progress{Marks: slices.Repeat([]message.Milli{never}, 9)}
-	for voter := range roster.RelayID(9) {
-		if voter > 0 && (voters == nil || slices.Contains(voters, voter)) {
-			p.Marks[voter] = mark
-		}
-	}
-	r.Absorb(&p, host.Forever)
-	return r
-}
-
-// keptUp hears every voter's marks on time, until a moment.
-func (r relay) keptUp(until message.Milli) relay {
-	for now := r.now(); now <= until; now += 10 {
-		r.at(now).marked(now)
-	}
-	return r
-}
-
-func (r relay) proves(moment message.Milli) bool { return r.Proved().Has(moment.Time()) }
-
 func (r relay) store(bid *auction.Bid, visibleAt message.Milli) {
 	a, _ := r.window.Learn(bid)
 	a.Register.Merge(register.Step{Bid: bid, VisibleAt: visibleAt.Time(), Deadline: host.Forever})
@@ -108,111 +85,10 @@ func owing(bid *auction.Bid, bound message.Milli) *message.Attempt {
 	}
 }
 
-func TestAMomentIsProvedByAQuorumsMarksAndNeverByTheClock(t *testing.T) {
-	r := newRelay()
-	assert.False(t, r.marked(start+1, 1, 3, 6).proves(start), "one voter of another region may have missed a bid that the rest hold")
-	assert.False(t, r.at(start+150).proves(start))
-	assert.True(t, r.marked(start+1, 4).proves(start))
-	assert.False(t, r.proves(start+1))
-}
-
-func TestAnAttemptLeavesInDoubtOnlyTheMomentsThatItCouldWin(t *testing.T) {
-	r := newRelay()
-	r.Hear(owing(bidOf(5), start-30))
-	r.store(bidOf(4), start-20)
-	r.store(bidOf(6), start-10)
-	assert.Equal(t, Moments{{From: start - memory, To: start - 30}, {From: start - 10, To: start}}, r.marked(start).Proved())
-
-	r.Hear(owing(bidOf(5), start-25))
-	assert.True(t, r.proves(start-26), "its issuer has said that it will be later")
-	assert.False(t, r.proves(start-25))
-	r.store(bidOf(5), start-25)
-	assert.Equal(t, Moments{{From: start - memory, To: start}}, r.Proved())
-}
-
-func TestALateCopyForAForgottenSlotLeavesNoMomentInDoubt(t *testing.T) {
-	r := newRelay()
-	r.Hear(owing(bidOf(5), start-30))
-	r.window.Ensure(auction.Key{Slot: 3})
-	require.EqualValues(t, 1, r.window.Oldest())
-	assert.False(t, r.marked(start).proves(start-1))
-	r.window.Ensure(auction.Key{Slot: 4})
-	assert.True(t, r.proves(start-1))
-}
-
-func TestAnIssuerIsTakenForDeadOnlyOnceAQuorumHasOutlivedIt(t *testing.T) {
-	r := newRelay()
-	r.Hear(owing(bidOf(5), start))
-	assert.False(t, r.keptUp(start+80).at(start+grace+50).proves(start), "this relay may be the one that is behind")
-	assert.False(t, r.marked(start+grace).proves(start))
-	assert.True(t, r.marked(start+grace+1).proves(start))
-}
-
-func TestTheFirstMarksAfterAStallDoNotShowThatAnIssuerIsDead(t *testing.T) {
-	r := newRelay()
-	r.Hear(owing(bidOf(5), start))
-	const healed = start + 200
-	assert.False(t, r.keptUp(start+80).at(healed).marked(healed).proves(healed-1))
-	assert.False(t, r.keptUp(healed+stall-10).proves(healed-1))
-	assert.True(t, r.keptUp(healed+stall).proves(healed-1))
-}
-
-func TestARelayThatWasHeldUpTakesNobodyForDeadUntilItHasReadItsNews(t *testing.T) {
-	r := newRelay()
-	r.Hear(owing(bidOf(5), start))
-	assert.False(t, r.keptUp(start+50).pausedUntil(start+grace+1).marked(start+grace+1).proves(start))
-	assert.True(t, r.at(start+grace+longestBeat+2).proves(start))
-}
-
-func TestAVoterGivesNoMarkJustAfterAPause(t *testing.T) {
-	r := newRelay().pausedUntil(start + lifetime)
-	assert.Equal(t, never, r.Describe(true, false).Marks[0], "an attempt has expired whose receipt may be in its socket")
-	assert.Greater(t, r.at(start+lifetime+100).Describe(true, false).Marks[0], start+lifetime)
-}
-
 func TestAFarCoordinatorIsNotExpectedBeforeItCanHaveSpoken(t *testing.T) {
 	r := newRelayAfar(180 * time.Millisecond)
 	r.host.Peers.Heard(6, &message.State{Asked: message.Stamp{At: r.host.Now - r.roundTrip}, Reach: r.roundTrip / 2}, r.host.Now)
 	assert.Equal(t, start+180, r.Plan(bidOf(5), placement.At(6)).Receipts[0].At)
-}
-
-func TestABidWithAllItsStampsIsWaitedForThoughItsIssuersAreSilent(t *testing.T) {
-	r, stamped := newRelay(), owing(bidOf(5), start)
-	stamped.Receipts[1].Final = true
-	r.Hear(stamped)
-	assert.False(t, r.at(start+memory).marked(start+memory).proves(start))
-}
-
-func TestSuchABidIsGivenUpOnlyOnAQuorumsLaterNews(t *testing.T) {
-	r, stamped := newRelay(), owing(bidOf(5), start)
-	stamped.Receipts[1].Final = true
-	r.Hear(stamped)
-	const late = start + lifetime + 10
-	assert.False(t, r.at(late).marked(late-100).proves(late-101), "the marks are from before a peer may have stored it")
-	assert.True(t, r.marked(late).proves(late-101))
-}
-
-func TestVoidMomentsSpreadAndAreNeverProvedAgain(t *testing.T) {
-	witness, other := newRelay().marked(start), newRelay().marked(start)
-	witness.Stepping(bidOf(5), (start - 50).Time())
-	news := witness.Describe(false, false)
-	other.Absorb(&news, host.Forever)
-	for _, r := range []relay{witness, other} {
-		assert.True(t, r.proves(start-51))
-		assert.False(t, r.marked(start).proves(start-50))
-		r.at(start + 300).marked(start + 300)
-		assert.False(t, r.proves(start+maxLead-1), "marks that were given without the step reach this far")
-		assert.True(t, r.proves(start+maxLead))
-	}
-}
-
-func TestAStepThatChangesNoProvedMomentVoidsNothing(t *testing.T) {
-	r := newRelay().marked(start)
-	r.Stepping(bidOf(5), start.Time())
-	r.store(bidOf(9), start-memory+5)
-	r.Stepping(bidOf(6), (start - 4).Time())
-	r.at(start+10).Stepping(bidOf(7), (start - lifetime).Time())
-	assert.Empty(t, r.Describe(false, false).Void)
 }
 
 func TestNoStampIsEarlierThanAMarkThatWasGiven(t *testing.T) {
@@ -246,14 +122,14 @@ func TestAWithdrawnBidHoldsNobodyUpAndMayBeTriedAgain(t *testing.T) {
 	entry.Withdraw(bid.ID)
 	hear(entry.Attempt(first.Name))
 	hear(first)
-	assert.True(t, reader.at(start+10).marked(start+10).proves(start+5))
+	assert.Greater(t, reader.at(start+10).speaks(), start+10)
 	_, regions := entry.at(start + longestBeat).told()
 	assert.Zero(t, regions)
 
 	again := entry.Vouch(bid)
 	assert.Equal(t, entry.Mark()+grace/2, again.Valid.At)
 	hear(again)
-	assert.False(t, reader.at(start+100).marked(start+100).proves(again.Valid.At))
+	assert.Equal(t, again.Valid.At, reader.at(start+100).speaks())
 }
 
 func TestNewsOfAnAttemptMergesInAnyOrder(t *testing.T) {
@@ -274,37 +150,6 @@ func TestNewsOfAnAttemptMergesInAnyOrder(t *testing.T) {
 		}
 		require.Equal(t, merged(), merged())
 	}
-}
-
-func TestMomentsAreASet(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	var set Moments
-	var want [30]bool
-	for range 2000 {
-		span, adding := message.Span{From: message.Milli(random.IntN(30)), To: message.Milli(random.IntN(30))}, random.IntN(2) == 0
-		if adding {
-			set = set.with(span)
-		} else {
-			set = set.without(span)
-		}
-		for at := range message.Milli(30) {
-			if span.From <= at && at < span.To {
-				want[at] = adding
-			}
-			require.Equal(t, want[at], set.Has(at.Time()))
-		}
-		for i := 1; i < len(set); i++ {
-			require.Less(t, set[i-1].To, set[i].From)
-		}
-	}
-}
-
-func TestAVoterThatHasJustStartedGivesNoMark(t *testing.T) {
-	r := newRelay()
-	r.startedAt = r.host.Now
-	assert.False(t, r.marked(start+1, 1, 3, 4).proves(start), "it may have been the only one of them to hold a bid")
-	assert.Equal(t, never, r.Describe(true, false).Marks[0])
-	assert.True(t, r.marked(start+1, 2).proves(start))
 }
 
 func TestARelayThatWakesStampsForTheRegionsThatItHasYetToHear(t *testing.T) {
@@ -329,26 +174,8 @@ func TestGossipSaysWhichBidALateStampIsFor(t *testing.T) {
 	late.Valid.At, late.Receipts[1].Final = start-5000, true
 	teller.Hear(late)
 	hearer.store(bidOf(6), start-4000)
-	progress := teller.Describe(true, false)
-	hearer.Absorb(&progress, host.Forever)
-	assert.True(t, hearer.marked(start+1).proves(start), "the bid is long beaten")
-}
-
-// A relay that has been paused reads old marks by a new clock, so they alone must show that an issuer is overdue.
-func TestAMarkOverLongLinksDoesNotOutliveAnIssuerThatIsOnTime(t *testing.T) {
-	far := newRelayAfar(300 * time.Millisecond)
-	mark := far.Describe(true, false).Marks[0]
-	r := newRelay()
-	r.Hear(owing(bidOf(5), start))
-	assert.False(t, r.keptUp(start+60).at(start+150).marked(mark).proves(start))
-}
-
-func TestAnIssuerNeedNotSpeakWhileAnotherIsLater(t *testing.T) {
-	r, staged := newRelay(), owing(bidOf(5), start)
-	staged.Valid.Final, staged.Receipts[1].Final = false, true
-	r.Hear(staged)
-	assert.False(t, r.keptUp(start+grace).proves(start))
-	assert.True(t, r.at(start+grace+1).marked(start+grace+1).proves(start))
+	hearer.Hear(&teller.Describe(true).Attempts[0])
+	assert.Greater(t, hearer.speaks(), start, "the bid is long beaten")
 }
 
 func TestFinalStampsMakeAStep(t *testing.T) {

@@ -143,7 +143,7 @@ func (a *auditor) feedSaid(region string, key history.Key, during span, kinds ..
 func (a *auditor) agreement() {
 	rules := map[history.AskKind]*Rule{
 		history.Settled:  a.rule("P5-settled", safety),
-		history.SameDate: a.rule("P5-same-moment", liveness),
+		history.SameDate: a.rule("P5-same-moment", safety),
 	}
 	type round struct {
 		history.Key

@@ -9,8 +9,14 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
-// headerLimit is the time within which 99% of header requests must be answered.
-const headerLimit = 200 * time.Millisecond
+const (
+	// headerLimit is the time within which 99% of header requests must be answered.
+	headerLimit = 200 * time.Millisecond
+	// oldestDate is how late a request may be for its date to bind a relay.
+	oldestDate = 150 * time.Millisecond
+	// clockMemory is how long network time may stay wrong after the clocks are put right.
+	clockMemory = 4500 * time.Millisecond
+)
 
 func settledAgreement(x *evidence.Index, c *Check) {
 	for _, round := range x.Rounds(history.Settled) {
@@ -45,35 +51,33 @@ func mayDisagree(x *evidence.Index, round evidence.Round) bool {
 
 // burstAgreement compares the answers to requests with one date. Refusals are for other rules to judge.
 func burstAgreement(x *evidence.Index, c *Check) {
-	var healthy, faulty []evidence.Round
+	var skewed []evidence.Round
 	for _, round := range x.Rounds(history.SameDate) {
 		round = evidence.Filter(round, func(ask *history.Ask) bool {
-			// Want of CPU excuses a refusal, but not another winner.
-			excuse, starved := x.AskExcuse(ask), x.Network.During(ask.Slot, ask.Sent, ask.Answered).Starved(ask.Relay)
-			return evidence.Answered(ask) && (excuse == evidence.NoExcuse || excuse.Fair() && starved)
+			return evidence.Answered(ask) && x.Chain.Live(&ask.Call, ask.Key) && (ask.Date == 0 || ask.Sent.Sub(ask.Date) <= oldestDate)
 		})
 		if len(round) < 2 || round[0].Outcome == history.NoBid && round.Dissenter() == nil {
 			continue
 		}
-		from, to := round.Span()
-		if during := x.Network.During(round[0].Slot, from, to); slices.ContainsFunc([]history.FaultKind{history.Partition, history.Degrade, history.ClockOffset}, during.Has) {
-			faulty = append(faulty, round)
-		} else {
-			healthy = append(healthy, round)
+		first, other := round[0], round.Dissenter()
+		switch from, to := round.Span(); {
+		case x.Network.During(first.Slot, from.Add(-clockMemory), to).Has(history.ClockOffset):
+			if round = evidence.Filter(round, func(ask *history.Ask) bool { return x.AskExcuse(ask) == evidence.NoExcuse }); len(round) > 1 {
+				skewed = append(skewed, round)
+			}
+		case other != nil:
+			c.fail(first.Slot, fmt.Sprintf("for one date, %s served %s and %s served %s", first.Relay, answerOf(first), other.Relay, answerOf(other)), first, other)
+		default:
+			c.pass()
 		}
 	}
-	allowSplits(c, healthy, 1000, "with sound links and clocks")
-	allowSplits(c, faulty, 100, "during faults of links or clocks")
-	c.Judged = len(healthy) + len(faulty)
-}
-
-// allowSplits lets one round in so many, or in part of so many, have two winners.
-func allowSplits(c *Check, rounds []evidence.Round, oneIn int, when string) {
-	split := evidence.Filter(rounds, func(round evidence.Round) bool { return round.Dissenter() != nil })
-	if len(split) > (len(rounds)+oneIn-1)/oneIn {
-		c.fail(split[0][0].Slot, fmt.Sprintf("relays named different winners for one date in %d of %d rounds %s", len(split), len(rounds), when),
+	// A history cannot show whether a wrong clock put network time out, but it seldom should.
+	judged := c.Judged + len(skewed)
+	if split := evidence.Filter(skewed, func(round evidence.Round) bool { return round.Dissenter() != nil }); len(split) > (len(skewed)+99)/100 {
+		c.fail(split[0][0].Slot, fmt.Sprintf("relays named different winners for one date in %d of %d rounds with some clock wrong", len(split), len(skewed)),
 			split[0][0], split[0].Dissenter())
 	}
+	c.Judged = judged
 }
 
 func answered(x *evidence.Index, c *Check) {

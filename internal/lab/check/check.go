@@ -48,7 +48,7 @@ var promises = []struct {
 	}},
 	{"P5", "every relay names the same winner, promptly", []rule{
 		{"settled_agreement", "one winner 400 ms after the last bid was answered", settledAgreement},
-		{"burst_agreement", "one winner in the burst, in 99.9% of rounds, or 99% with faults", burstAgreement},
+		{"burst_agreement", "one winner for each date in the burst", burstAgreement},
 		{"keeps_serving", "a relay with a working quorum does not go on refusing", keepsServing},
 		{"answered", "99% of header requests are answered within 200 ms", answered},
 		{"back_in_service", "a restarted relay answers within 3 s", backInService},

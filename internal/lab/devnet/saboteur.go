@@ -46,7 +46,9 @@ func (s *saboteur) run(ctx context.Context) {
 	plan := s.devnet.Scenario
 	for _, fault := range plan.Faults {
 		if fault.Slot += s.first - 1; fault.Slot <= s.last {
-			all.Go(func() { s.scheduled(ctx, &fault) })
+			for _, strike := range fault.Strikes() {
+				all.Go(func() { s.scheduled(ctx, &strike) })
+			}
 		}
 	}
 	if plan.RandomFaults.FromSlot == 0 {

@@ -8,6 +8,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
+const maxTimes = 10_000
+
 // Fault is something that goes wrong with some relays for a while.
 type Fault struct {
 	Kind Kind `toml:"kind"`
@@ -18,6 +20,9 @@ type Fault struct {
 	On   Trigger            `toml:"on,omitempty"`
 	// For is how long it lasts. Zero means the rest of the run.
 	For tomlfile.Duration `toml:"for"`
+	// Times, if set, is how often it strikes, and Every is the time from one start to the next.
+	Times int               `toml:"times,omitempty"`
+	Every tomlfile.Duration `toml:"every,omitempty"`
 
 	// Relays holds names of relays, names of regions, and roles.
 	Relays []string `toml:"relays"`
@@ -35,6 +40,16 @@ type Fault struct {
 	// Loss and Mbit degrade a link.
 	Loss float64 `toml:"loss"`
 	Mbit int64   `toml:"mbit"`
+}
+
+// Strikes returns a fault for each time that this one strikes.
+func (f Fault) Strikes() []Fault {
+	strikes := []Fault{f}
+	for range f.Times - 1 {
+		f.At = &tomlfile.Duration{Duration: f.At.Duration + f.Every.Duration}
+		strikes = append(strikes, f)
+	}
+	return strikes
 }
 
 // Kind says what a Fault does.
@@ -113,6 +128,9 @@ func (f *Fault) validate(files tomlfile.Layers, prefix string, network *Network)
 	files.Require(f.For.Duration >= 0, prefix+"for", "must not be negative")
 	files.Require(f.For.Duration > 0 || f.Kind != Rollback, prefix+"for", "missing: say how much the disk should forget")
 	files.Require(!f.InTurn || f.On == "" && f.For.Duration > 0, prefix+"in_turn", "needs a for, and no on")
+	files.Require(f.Times >= 0 && f.Times <= maxTimes, prefix+"times", "must be from 1 to %d", maxTimes)
+	files.Require(f.Times > 0 || f.Every.Duration == 0, prefix+"every", "needs times")
+	files.Require(f.Times == 0 || f.At != nil && f.On == "" && 0 < f.For.Duration && f.For.Duration < f.Every.Duration, prefix+"times", "needs an at, a for, a longer every, and no on")
 	files.Require(len(f.Relays) > 0, prefix+"relays", `missing: list relays, regions or roles, like ["tokyo-1"]`)
 	f.validateTargets(files, prefix+"relays", f.Relays, network)
 	f.validateTargets(files, prefix+"others", f.Others, network)

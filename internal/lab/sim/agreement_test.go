@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,12 +17,6 @@ import (
 
 var bursts = flag.Int("bursts", 2, "bursts for each case of TestAgreement, of 30 rounds each")
 
-// tally is how the rounds of some bursts went. Refusals and waits leave out the relays that were struck.
-type tally struct {
-	rounds, split, refused int
-	waits                  []time.Duration
-}
-
 // askInBurst offers rising bids for half a second before a slot, and meanwhile asks every relay for the winner.
 func (w *world) askInBurst(slot auction.Slot, struck group, t *tally) {
 	const burst, bids, rounds = 500 * ms, 200, 30
@@ -32,22 +25,7 @@ func (w *world) askInBurst(slot auction.Slot, struck group, t *tally) {
 		w.at(end-burst+time.Duration(i)*burst/bids, func() { w.offer(w.newBid(key, uint64(1+i), 1+i%3), pick(w.dice, w.relays...)) })
 	}
 	for range rounds {
-		w.at(end-w.upTo(burst/2), func() {
-			asOf, winners := w.now, map[*bid]bool{}
-			for _, r := range w.relays {
-				w.askHeader(r, key, &asOf, func(a host.Answer) {
-					if a.Refusal == nil {
-						winners[w.ledger.find(a.Bid)] = true
-					}
-					if !struck(r) {
-						if t.waits = append(t.waits, w.now-asOf); a.Refusal != nil {
-							t.refused++
-						}
-					}
-				})
-			}
-			w.after(time.Second, func() { t.rounds, t.split = t.rounds+1, t.split+min(max(len(winners)-1, 0), 1) })
-		})
+		w.at(end-w.upTo(burst/2), func() { w.askAll(key, struck, t) })
 	}
 	w.runUntil(end + time.Second)
 }
@@ -90,12 +68,9 @@ func TestAgreement(t *testing.T) {
 				}
 				w.askInBurst(slot, only(victims...), got)
 			}
-			slices.Sort(got.waits)
-			asks := len(got.waits)
-			t.Logf("%d of %d rounds split, %d of %d refused, waits p50 %d ms, p90 %d ms, p99 %d ms",
-				got.split, got.rounds, got.refused, asks, got.waits[asks/2]/ms, got.waits[asks*9/10]/ms, got.waits[asks*99/100]/ms)
+			t.Log(got)
 			assert.Zero(t, got.split)
-			assert.LessOrEqual(t, got.refused, asks/1000)
+			assert.LessOrEqual(t, got.refused, len(got.waits)/1000)
 			assert.Empty(t, w.violations)
 		})
 	}

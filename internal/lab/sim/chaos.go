@@ -77,10 +77,7 @@ func allFaults() []fault {
 			w.cut(victims, far, span)
 			w.cut(far, victims, span)
 		}},
-		{"one-way partition", func(w *world, victims group, span time.Duration) {
-			victims = pick(w.dice, victims, victims.others)
-			w.cut(victims, victims.others, span)
-		}},
+		{"one-way partition", (*world).cutOneWay},
 		{"congested links", func(w *world, victims group, span time.Duration) {
 			w.congest(pick(w.dice, victims, w.pickCore()), w.between(50*ms, 1500*ms), longestFault-span)
 		}},

@@ -53,7 +53,7 @@ func isGossip(m message.Message) bool {
 	switch m := m.(type) {
 	case *message.Via:
 		return isGossip(m.Inner)
-	case *message.Pull, *message.State, *message.RollCall, *message.Present:
+	case *message.Pull, *message.State, *message.Said, *message.RollCall, *message.Present:
 		return true
 	}
 	return false

@@ -145,7 +145,6 @@ func (w *world) congest(from group, lag, span time.Duration) {
 	w.logf("FAULT %v of lag from %v, for %v", lag, w.list(from), span)
 	w.inflict(span+lag, &w.chaos.delayed, nil)
 	w.degrade(span, &w.net.stormy, func() { w.addLag(from, -lag) })
-	w.inflict(span, &w.net.garbling, nil)
 	w.addLag(from, lag)
 }
 
@@ -162,14 +161,16 @@ func (w *world) partition(side group, span time.Duration) {
 	w.cut(side.others, side, span)
 }
 
+func (w *world) cutOneWay(victims group, span time.Duration) {
+	victims = pick(w.dice, victims, victims.others)
+	w.cut(victims, victims.others, span)
+}
+
 func (w *world) storm(sky weather, span time.Duration) {
 	w.logf("FAULT %v, for %v", sky, span)
 	w.net.weather = sky
 	w.inflict(span+sky.longestDelay, &w.chaos.delayed, nil)
 	w.degrade(span, &w.net.stormy, func() { w.net.weather = weather{} })
-	if slices.ContainsFunc(bearStamps, sky.hits) {
-		w.inflict(span, &w.net.garbling, nil)
-	}
 }
 
 func (w *world) stepClock(r *relay, by, span time.Duration) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -43,12 +42,8 @@ func (w *world) query(r *relay, q headers.Query, done func(host.Answer)) {
 
 // checkAgreement compares two answers that were given as of one moment.
 func (w *world) checkAgreement(r *relay, key auction.Key, asOf time.Duration, first, second host.Answer) {
-	low, high := w.ledger.find(first.Bid), w.ledger.find(second.Bid)
-	if high == nil || low != nil && low.Rank.Beats(&high.Rank) {
-		low, high = high, low
-	}
-	same := low == high
-	if excuse := w.agreementExcuse(key, asOf, high); excuse != "" {
+	same := w.ledger.find(first.Bid) == w.ledger.find(second.Bid)
+	if excuse := w.agreementExcuse(key, asOf); excuse != "" {
 		w.excuses("two winners, as "+excuse, !same)
 		return
 	}
@@ -65,25 +60,13 @@ func (w *world) checkAgreement(r *relay, key auction.Key, asOf time.Duration, fi
 }
 
 // agreementExcuse returns the first of P5's conditions that did not hold, if any.
-func (w *world) agreementExcuse(key auction.Key, asOf time.Duration, winner *bid) string {
+func (w *world) agreementExcuse(key auction.Key, asOf time.Duration) string {
 	since := asOf - settleTime
 	switch {
 	case len(w.rivals(key)) > 1 && (w.ledger.announcedAt[key.Bare()] > since || !w.steadySince(since)):
 		return "feeds were changing their attributes"
 	case !w.keepsTimeSince(asOf):
 		return "network time may have been wrong"
-	case winner != nil && !w.steadySince(since) && w.stampedInTrouble(winner):
-		return "links failed while the higher bid was being stored"
 	}
 	return ""
-}
-
-// stampedInTrouble reports whether a bid's stamps may have reached some relays, while their issuer seemed dead to others.
-func (w *world) stampedInTrouble(b *bid) bool {
-	cutOff := func(from *relay) bool {
-		return slices.ContainsFunc(w.relays, func(to *relay) bool { return to.Voter && !w.link(from, to).cut.absentSince(b.offeredAt) })
-	}
-	// Relays have found their way round an old cut.
-	unsettled := !w.chaos.changed.absentSince(b.offeredAt - settleTime)
-	return !w.net.garbling.absentSince(b.offeredAt) || unsettled && (cutOff(b.entry) || slices.ContainsFunc(b.syncedAt, cutOff))
 }

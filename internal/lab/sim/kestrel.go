@@ -40,6 +40,8 @@ type Figures struct {
 	Uploads int
 	// Agreement is the share of polls in which every relay named one winner.
 	Agreement float64
+	// Wait is how long after its date a relay answered a poll, at the median and at p99.
+	Wait, WaitP99 time.Duration
 	// Messages sent per second in a burst, on average and by the busiest.
 	Voter, BusiestVoter, Follower, BusiestFollower float64
 	Violations                                     []Violation
@@ -83,7 +85,7 @@ type meter struct {
 	// measured are the relays that live through the slot.
 	measured group
 
-	times          []time.Duration
+	times, waits   []time.Duration
 	finals, bursts time.Duration
 	missed, split  int
 	sent           []int
@@ -153,8 +155,10 @@ func (m *meter) bid(key auction.Key, planned traffic.Bid) {
 }
 
 func (m *meter) pollAll(key auction.Key) {
-	winners := map[*bid]bool{}
-	m.poll(m.measured, key, func(_ *relay, a host.Answer) { winners[m.ledger.find(a.Bid)] = true })
+	winners, date := map[*bid]bool{}, m.now
+	m.poll(m.measured, key, func(_ *relay, a host.Answer) {
+		winners[m.ledger.find(a.Bid)], m.waits = true, append(m.waits, m.now-date)
+	})
 	m.after(500*ms, func() { m.split += min(len(winners)-1, 1) })
 }
 
@@ -173,6 +177,9 @@ func (m *meter) figures() Figures {
 	f.Agreement = 1 - float64(m.split)/float64(slots*pollsPerBurst)
 	if slices.Sort(m.times); len(m.times) > 0 {
 		f.Median, f.P90, f.P99 = m.times[len(m.times)/2], m.times[len(m.times)*9/10], m.times[len(m.times)*99/100]
+	}
+	if slices.Sort(m.waits); len(m.waits) > 0 {
+		f.Wait, f.WaitP99 = m.waits[len(m.waits)/2], m.waits[len(m.waits)*99/100]
 	}
 	f.Voter, f.BusiestVoter = m.rates(isVoter)
 	f.Follower, f.BusiestFollower = m.rates(group(isVoter).others)

@@ -62,27 +62,39 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a date's winner needs proof", Agreed, "headers/proof.go",
-		"case !v.proved.Has(asOf):", "case false:",
+		"v.now).Bid, unproved", "v.now).Bid, nil",
 	},
 	{
 		"a date is not answered with a later winner", Agreed, "headers/proof.go",
-		"step.Bid != nil && step.VisibleAt > date && ", "false && ",
+		"return nil, forgotten", "return v.register.Winner(horizon, v.now).Bid, nil",
+	},
+	{
+		"the winner is the quorum's, and not the relay's own", Agreed, "headers/proof.go",
+		"return bid, nil", "return v.register.Winner(date, -time.Hour).Bid, nil",
+	},
+	{
+		"a quorum's winner is served only while that keeps P2", Fresh, "headers/proof.go",
+		"if !v.isFresh(bid) {", "if false {",
 	},
 	{
 		"a relay that was held up does not blame the proposer's clock", Agreed, "headers/proof.go",
 		"h.HeldUpWithin(gossip.MaxStaleness)", "gossip.MaxStaleness < 0",
 	},
 	{
-		"proof needs the other regions' marks", Agreed, "visibility/proof.go",
-		"return latestOfMost(regions[:r.Regions()])", "return regions[t.host.Self.Region]",
+		"proof needs the other regions' words", Agreed, "agreement/agreement.go",
+		"voters&s.regions[region]", "voters",
 	},
 	{
-		"proof waits for the stamps that are owed", Agreed, "visibility/proof.go",
-		"from < closed && from >= heard-lifetime", "from < never",
+		"a word that is missing may be higher", Agreed, "agreement/agreement.go",
+		"best(^known)", "winner",
 	},
 	{
-		"marks count only up to a step that is known by name alone", Agreed, "gossip/exchange.go",
-		"unknownAt = min(unknownAt, step.VisibleAt)", "",
+		"a word counts only for the moments that it has reached", Agreed, "agreement/agreement.go",
+		"moment < s.until && s.oldest", "s.oldest",
+	},
+	{
+		"an echo of an unknown bid is not taken for none", Agreed, "agreement/agreement.go",
+		"known |= spoken &^ echoed &", "known |= spoken &",
 	},
 	{
 		"a reply that waited out a pause does not set the clock", Agreed, "gossip/exchange.go",
@@ -91,10 +103,6 @@ var gossipMutants = []mutant{
 	{
 		"a date outranks a deadline only if freshness allows", Fresh, "freshness/freshness.go",
 		" && m.VisibleBy <= moment", "",
-	},
-	{
-		"a moment that was proved without a step is void", Agreed, "gossip/gossip.go",
-		"g.Visibility.Stepping(r.Bid, visibleAt)", "",
 	},
 	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",

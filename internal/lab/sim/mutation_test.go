@@ -35,7 +35,6 @@ var stories = map[string]string{
 	"nodes alone take no new relay to a far slot":              "TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem",
 	"an older root must be shown to hold its parent hash":      "TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent",
 	"a relay that has gone silent serves while it is fresh":    "TestTheRecordIsWhatARelayServedAfterItWasLastHeard",
-	"a moment that was proved without a step is void":          "TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff",
 	"a vote waits for the voter's own node":                    "TestNoBidIsAcknowledgedOnAttributesThatSlowerNodesGoOnToContradict",
 	"a bid is placed by the root that it names":                "TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid",
 	"a bid on a minority's attributes is not undercut":         "TestNoLowerBidIsServedThanOneThatWasSavedWhileMostNodesWereSilent",

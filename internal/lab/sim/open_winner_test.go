@@ -80,7 +80,7 @@ func TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff(t *testing.T) {
 	})
 }
 
-// Nobody pulls from a follower, and its upstream proves nothing for it past a step that it lacks.
+// Nobody pulls from a follower, so it may be the only relay to have a step.
 func TestAFollowerThatOutlivesEveryVotersMemoryProvesLaterDates(t *testing.T) {
 	tell(t, func(s story) {
 		s.save(s.open(1), 9, usEast)
@@ -180,20 +180,16 @@ func TestOneWinnerThoughABidThatWasNotSavedIsSentAgain(t *testing.T) {
 	}
 }
 
-// The issuer is the coordinator of the last receipt. Its region still hears the others, so it serves the higher bid before any silence could tell it that its stamp was lost.
+// The issuer is the coordinator of the last receipt. Its region still hears the others, so no silence tells it in time that its stamp was lost.
 func TestOneWinnerThoughAnIssuerIsCutOffAsItStamps(t *testing.T) {
 	t.Parallel()
-	var breach error
-	for after := 200 * ms; breach == nil && after < 500*ms; after += 20 * ms {
+	for after := 200 * ms; after < 500*ms; after += 20 * ms {
 		s := story{newWorld(storyShape(), newDice(0), Trace{}), t}
 		s.startAll()
 		s.runUntil(0)
-		if splits := s.splitByACut(s.voters(tokyo)[0], in(usEast), false, after, 450*ms); splits > 0 {
-			breach = fmt.Errorf("%d dates had two winners", splits)
-		}
+		require.Zero(t, s.splitByACut(s.voters(tokyo)[0], in(usEast), false, after, 450*ms), "dates with two winners, for a cut after %v", after)
 		require.Empty(t, s.violations)
 	}
-	knownbug.Expect(t, "C11", breach)
 }
 
 // Two requests with no date reach their relays at different moments, and a bid may become visible in between.

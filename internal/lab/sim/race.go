@@ -9,7 +9,7 @@ import (
 )
 
 // A race is one auction in which bids rise fast and every relay is asked again and again. Other
-// runs compare winners once a slot, and mostly amid faults that would excuse a difference.
+// runs compare winners once a slot.
 
 const (
 	// One seed in raceEvery is a race.
@@ -39,6 +39,19 @@ func allHurdles() []hurdle {
 		during(fault{"pause", toEach((*world).pause)}),
 		during(fault{"starvation", toEach((*world).starve)}),
 		during(fault{"slow disk", toEach((*world).slowDisk)}),
+	}
+}
+
+// failLinks has links fail some times while the bids rise, on top of the hurdles.
+func (w *world) failLinks(start time.Duration) {
+	for range pick(w.dice, 0, 1, 3) {
+		strike := pick(w.dice, (*world).partition, (*world).cutOneWay,
+			func(w *world, victims group, span time.Duration) { w.congest(victims, w.between(20*ms, 200*ms), span) },
+			func(w *world, _ group, span time.Duration) { w.storm(weather{loss: pick(w.dice, 0.2, 0.4, 0.6)}, span) })
+		w.at(start+w.upTo(raceTime), func() {
+			w.count("hurdle: links fail")
+			strike(w, w.someRelays(), w.upTo(raceTime))
+		})
 	}
 }
 
@@ -86,5 +99,6 @@ func (w *world) runRace() {
 	for range 20 {
 		w.at(start+100*ms+w.upTo(raceTime+100*ms), func() { w.poll(everyone, key, func(*relay, host.Answer) {}) })
 	}
+	w.failLinks(start)
 	w.runUntil(end + staleLimit)
 }

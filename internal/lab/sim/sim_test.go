@@ -28,7 +28,7 @@ func TestFixedSeeds(t *testing.T) {
 	// A run that exercised nothing would pass too.
 	want := []string{
 		"checked: a bare quorum holds an auction", "checked: agreement", "checked: agreement amid faults", "checked: back in 3 s", "checked: delivery in 1 s",
-		"checked: repair", "repair: range proved", "roster: seats moved", "checked: roster changed amid faults", "checked: roster changed with no slot missed",
+		"hurdle: links fail", "checked: repair", "repair: range proved", "roster: seats moved", "checked: roster changed amid faults", "checked: roster changed with no slot missed",
 		"bid: outbid", "header: abandoned_parent", "signed block: equivocation", "signed block: too_late",
 		"proposer broadcasts its block", "checked: envelope in 1 s", "checked: envelope on votes", "checked: an honest bid wins under a flood",
 	}

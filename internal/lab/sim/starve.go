@@ -2,7 +2,7 @@ package sim
 
 import "time"
 
-// longestStall is what P5 allows between a stamp and its sending.
+// longestStall is how long a starved relay may go without CPU.
 const longestStall = 50 * ms
 
 // starve leaves a relay a few milliseconds of CPU at a time.

@@ -111,8 +111,8 @@ func (c *kestrelCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("        bid-to-everywhere, ms                             messages/s, mean (busiest)")
-	fmt.Println("relays  p50  p90  p99  final  missed  uploads  agreement  voter        follower")
+	fmt.Println("        bid-to-everywhere, ms                             header, ms  messages/s, mean (busiest)")
+	fmt.Println("relays  p50  p90  p99  final  missed  uploads  agreement   p50  p99   voter        follower")
 	for _, relays := range c.Relays {
 		if relays < regions || relays%regions != 0 {
 			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
@@ -123,8 +123,8 @@ func (c *kestrelCmd) Run() error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%6d %4d %4d %4d  %5d  %6d  %7d  %9.3f  %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P90.Milliseconds(), f.P99.Milliseconds(),
-			f.Final.Milliseconds(), f.Missed, f.Uploads, f.Agreement, f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
+		fmt.Printf("%6d %4d %4d %4d  %5d  %6d  %7d  %9.3f  %4d %4d   %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P90.Milliseconds(), f.P99.Milliseconds(),
+			f.Final.Milliseconds(), f.Missed, f.Uploads, f.Agreement, f.Wait.Milliseconds(), f.WaitP99.Milliseconds(), f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
 		if len(f.Violations) > 0 {
 			return errors.New(f.Violations[0].String())
 		}

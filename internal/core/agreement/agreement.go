@@ -1,0 +1,144 @@
+// Package agreement makes every relay name the same winner for a moment.
+//
+// Each voter gives its word: for each moment in turn, it echoes one bid of each auction, or none. It never takes
+// that back. A moment's winner is the best bid that a quorum has echoed or beaten for that moment.
+//
+// So the winner is a function of the words, and those do not change. A relay has only some of them, and answers
+// only if the rest cannot matter: the winner must be the same whether they all echo nothing, or all echo a bid that
+// beats every other. A higher echo never lowers the winner, so it is then the same whatever they echo. Two relays that answer
+// have therefore worked out one value, however messages were lost or delayed, and whoever has crashed or paused.
+//
+// What a voter echoes, and when, affects only how soon relays can answer. That is for package visibility, which
+// also keeps a voter that has restarted from speaking for a moment twice. Only that needs network time to be right.
+package agreement
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Voters is a set with a bit for each voter, in roster order.
+type Voters = uint64
+
+// Everyone has every voter of any roster.
+const Everyone Voters = 1<<(roster.MaxRegions*roster.MaxVotersPerRegion) - 1
+
+// Words has the latest word that a relay has heard of each voter. It is never modified once made.
+type Words struct {
+	*seating
+	spans    []span
+	auctions []echoes
+}
+
+// span says what one voter's word is about: the slots from oldest on, and the moments before until.
+// For a moment before since, the lack of an echo means nothing. The zero value is no word.
+type span struct {
+	given        bool
+	since, until message.Milli
+	oldest       auction.Slot
+}
+
+// echoes are those of one auction, earliest first.
+type echoes struct {
+	key  auction.Key
+	list []echo
+}
+
+// echo says that some voters name a bid from a moment until their next echo. The bid is nil while it is unknown here.
+type echo struct {
+	from   message.Milli
+	name   message.BidName
+	bid    *auction.Bid
+	voters Voters
+}
+
+// seating is a roster's quorums, as sets of bits.
+type seating struct {
+	roster  *roster.Roster
+	regions []Voters
+}
+
+// New returns no word of any voter.
+func New(r *roster.Roster) *Words {
+	s := &seating{roster: r, regions: make([]Voters, r.Regions())}
+	for seat, voter := range r.AllVoters() {
+		s.regions[r.RegionOf(voter)] |= 1 << seat
+	}
+	return &Words{seating: s, spans: make([]span, len(r.AllVoters()))}
+}
+
+// Region returns a region's voters.
+func (s *seating) Region(region roster.Region) Voters { return s.regions[region] }
+
+func (s *seating) isQuorum(voters Voters) bool {
+	return s.roster.MostRegions(func(region roster.Region) bool {
+		return bits.OnesCount64(voters&s.regions[region]) >= s.roster.Copies(region)
+	})
+}
+
+func (w *Words) whose(holds func(span) bool) (voters Voters) {
+	for seat, s := range w.spans {
+		if s.given && holds(s) {
+			voters |= 1 << seat
+		}
+	}
+	return voters
+}
+
+// Reach reports whether a quorum's words have come as far as a moment.
+func (w *Words) Reach(moment message.Milli) bool {
+	return w.isQuorum(w.reaching(moment))
+}
+
+// AllReach reports whether every voter's has.
+func (w *Words) AllReach(moment message.Milli) bool {
+	return bits.OnesCount64(w.reaching(moment)) == len(w.spans)
+}
+
+func (w *Words) reaching(moment message.Milli) Voters {
+	return w.whose(func(s span) bool { return moment < s.until })
+}
+
+// Winner returns an auction's winner at a moment, or nil for none, if the words that are missing cannot change it.
+func (w *Words) Winner(key auction.Key, moment message.Milli) (winner *auction.Bid, proved bool) {
+	spoken := w.whose(func(s span) bool { return moment < s.until && s.oldest <= key.Slot })
+	if w.of(key) == nil && slices.ContainsFunc(w.auctions, func(a echoes) bool { return a.key.Bare() == key }) {
+		return nil, false // the asker knows of no auction on this parent, and some voter does
+	}
+	var room [8]echo
+	standing, echoed, known := room[:0], Voters(0), Voters(0)
+	for _, e := range slices.Backward(w.of(key)) {
+		if e.voters &= spoken &^ echoed; e.from <= moment && e.voters != 0 {
+			if echoed |= e.voters; e.bid != nil {
+				standing, known = append(standing, e), known|e.voters
+			}
+		}
+	}
+	known |= spoken &^ echoed & w.whose(func(s span) bool { return s.since <= moment })
+
+	slices.SortFunc(standing, func(a, b echo) int { return register.Compare(b.bid, a.bid) })
+	best := func(atLeast Voters) *auction.Bid {
+		for _, e := range standing {
+			if atLeast |= e.voters; w.isQuorum(atLeast) {
+				return e.bid
+			}
+		}
+		return nil
+	}
+	if winner = best(0); w.isQuorum(^known) || register.Compare(winner, best(^known)) != 0 {
+		return nil, false
+	}
+	return winner, true
+}
+
+func (w *Words) of(key auction.Key) []echo {
+	if at := slices.IndexFunc(w.auctions, func(a echoes) bool { return a.key == key }); at >= 0 {
+		return w.auctions[at].list
+	}
+	return nil
+}

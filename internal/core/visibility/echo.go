@@ -1,0 +1,144 @@
+package visibility
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// A voter echoes each step of its register from the moment that it is visible. If it has spoken for that moment
+// already, it echoes late, from the first that it has not. That is always safe, but voters then differ, and a relay
+// needs more of their words. If the ones that it needs are dead, it refuses. So a voter keeps its word short of any step that may be on its way.
+
+// caution is how far ahead a voter speaks, and how much later than its link explains a stamp may come and still be echoed on time.
+type caution struct{ lead, lateness message.Milli }
+
+var (
+	// While every voter speaks, any difference between them is settled by the rest, so a voter goes for short waits.
+	bold = caution{lead: 100, lateness: 50}
+	// Otherwise it may not be. A bid's Valid comes about this lead before the bid is visible.
+	wary = caution{lead: 30, lateness: 60}
+)
+
+const (
+	// A voter is wary for waryFor after some voter's word has been waryLag behind.
+	waryLag = 250
+	waryFor = 2 * time.Second
+)
+
+func (t *Table) caution() caution {
+	if t.host.Now < t.waryUntil {
+		return wary
+	}
+	return bold
+}
+
+// lead returns how far this voter speaks when no step is on its way.
+func (t *Table) lead() message.Milli { return min(t.Mark(), t.now()+t.caution().lead) }
+
+// Speak takes this voter's word as far as it can go.
+func (t *Table) Speak() {
+	h := t.host
+	// The run before may have spoken for these moments. After a pause, the stamps that it should echo lie unread.
+	if !h.Self.Voter || h.Now-t.startedAt < maxLead*time.Millisecond || h.CatchingUp() {
+		return
+	}
+	if t.spoken > t.now()+maxLead { // the clock has been put back, and peers drop the word too
+		t.forgetWords()
+		t.spoken = t.now()
+	}
+	if t.spoken == never {
+		t.spoken = t.after(t.startedAt + maxLead*time.Millisecond - h.Now)
+	}
+	until := t.nextStep(t.lead())
+	if until <= t.spoken {
+		return
+	}
+	var said []agreement.Echo
+	for _, a := range t.window.Auctions() {
+		said = t.appendEchoes(said, a.Register.Steps(), t.words.Last(h.Self.ID, a.Key), until)
+	}
+	t.words, t.spoken = t.words.Say(h.Self.ID, t.spoken, until, t.window.Oldest(), said), until
+}
+
+// appendEchoes adds an echo for each step above the last that is the best at some moment before a time.
+func (t *Table) appendEchoes(said []agreement.Echo, steps []register.Step, last *auction.Bid, until message.Milli) []agreement.Echo {
+	for _, step := range slices.Backward(steps) {
+		if register.Compare(step.Bid, last) <= 0 {
+			break
+		}
+		from := max(message.MilliOf(step.VisibleAt), t.spoken)
+		if message.MilliOf(step.VisibleAt) > t.now()+maxLead { // a wrong clock must not hide a saved bid
+			from = t.spoken
+		}
+		if from < until {
+			said, until = append(said, agreement.Echo{Bid: step.Bid, From: from}), from
+		}
+	}
+	return said
+}
+
+// nextStep returns the first moment, up to a limit, at which a step that this voter has yet to get may be visible.
+func (t *Table) nextStep(limit message.Milli) message.Milli {
+	if len(t.attempts) == 0 {
+		return limit
+	}
+	h, floor := t.host, t.now()-t.caution().lateness
+	// A stamp allows for its issuer's longest link, so one that has not come by a shorter link is later by the difference.
+	var unheard [roster.MaxRegions]message.Milli
+	for region := range h.Roster.Regions() {
+		unheard[region] = floor + max(message.MilliOf(min(h.Peers.ReachFrom(region, h.Now), maxReach*time.Millisecond)-h.Peers.RoundTrip(region)/2), 0)
+	}
+	var due message.Milli
+	soonest := func(b message.Bound) message.Milli {
+		switch {
+		case b.Final:
+			return b.At
+		case max(b.At, due) < t.now()-silence: // see dueAt
+			return forever
+		}
+		return max(promised(b), unheard[h.Roster.RegionOf(b.Issuer)])
+	}
+	for _, a := range t.attempts {
+		if a.latest() < t.now()-silence {
+			continue
+		}
+		if due = t.earliest(a, promised); due >= limit {
+			continue
+		}
+		if at := max(t.earliest(a, soonest), floor, t.spoken); at < limit && at < t.settledFrom(a) {
+			limit = at
+		}
+	}
+	return limit
+}
+
+// HeldBack reports whether a step that may be on its way keeps this voter's word from leading the clock as far as it could.
+func (t *Table) HeldBack() bool {
+	lead := t.lead()
+	return t.nextStep(lead) < lead
+}
+
+// Busy reports whether some stamp is for a moment that this voter has yet to speak for, or may be.
+func (t *Table) Busy() bool {
+	return slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.latest() >= t.now()-silence })
+}
+
+// tickWords keeps the words to what a request could need.
+func (t *Table) tickWords() {
+	if t.host.Now-t.forgotAt < longestBeat*time.Millisecond {
+		return
+	}
+	if t.spoken < t.now()-silence { // nobody has asked, and its word would lapse
+		t.Speak()
+	}
+	if !t.words.AllReach(t.now() - waryLag) {
+		t.waryUntil = t.host.Now + waryFor
+	}
+	t.forgetWords()
+}
