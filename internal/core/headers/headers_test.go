@@ -222,6 +222,18 @@ func TestADateIsNeverAnsweredWithALaterWinner(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 4, Bid: high}, {Request: 5, Bid: high}}, r.answers())
 }
 
+func TestAHoldUpBindsOnlyTheDatesThatItCouldHaveLeftUnread(t *testing.T) {
+	r := newRelay().at(start)
+	r.store(1, 0)
+	now := start
+	for ; now < start+2*time.Second; now += 50 * ms {
+		r.at(now).heldUpUntil(now + 40*ms)
+	}
+	high := r.at(now).store(2, now-500*ms)
+	r.hear(now+ms).Ask(1, dated(now-time.Second))
+	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.answers())
+}
+
 func TestAProposerThatGivesNoDateWaitsForNoProof(t *testing.T) {
 	r := newRelay().at(start)
 	want := r.store(1, 0)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
@@ -68,14 +67,14 @@ func (v view) isFresh(bid *auction.Bid) bool {
 }
 
 // binds reports whether a query must get the winner of its date or nothing. A relay that
-// has been held up cannot tell an old date from a request that it was slow to read.
+// has been held up allows for the request having come just as that began.
 func (s *Server) binds(q Query) bool {
 	h := s.host
 	if q.Moment == nil {
 		return false
 	}
 	near := func(now time.Duration) bool {
-		return *q.Moment <= now+MaxAhead && (*q.Moment >= now-q.Age-maxBehind || h.HeldUpWithin(gossip.MaxStaleness))
+		return *q.Moment <= now+MaxAhead && *q.Moment >= now-max(q.Age, h.Backlog())-maxBehind
 	}
 	return q.Exact || near(h.NetworkTime) || near(h.Wall) // lopsided queues can put network time out
 }

@@ -55,6 +55,8 @@ type Host struct {
 	heldUpAt time.Duration
 	// pausedAt is the latest time that it was a long one.
 	pausedAt time.Duration
+	// backlogs are those of the latest hold-ups, oldest first.
+	backlogs []backlog
 }
 
 // longPause is about the shortest that could leave the news of a bid unread until the bid was forgotten.
@@ -76,10 +78,11 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 
 // Begin starts an event, and ends the life of the previous one's effects.
 func (h *Host) Begin(now, wall, networkTime time.Duration) {
-	h.Now, h.Wall, h.NetworkTime = now, wall, networkTime
 	if now-LateTimer > h.wake {
+		h.noteBacklog(now)
 		h.heldUpAt = now
 	}
+	h.Now, h.Wall, h.NetworkTime = now, wall, networkTime
 	if now-longPause > h.wake {
 		h.pausedAt = now
 	}

@@ -78,7 +78,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a relay that was held up does not blame the proposer's clock", Agreed, "headers/proof.go",
-		"h.HeldUpWithin(gossip.MaxStaleness)", "gossip.MaxStaleness < 0",
+		"h.Backlog()", "0",
 	},
 	{
 		"proof needs the other regions' words", Agreed, "agreement/agreement.go",
