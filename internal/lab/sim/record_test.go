@@ -80,6 +80,10 @@ func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
 func (s story) serveUnheard(wei uint64) (signed *bid) {
 	first, mute := s.bidEarly(), s.follower(usEast)
 	s.runUntil(s.slotStart(first.Key.Slot) - 300*ms)
+	// How long it stays fresh depends on where gossip is in its round, and that must outlast the storing of the higher bid.
+	for p := mute.process; !p.snapshot.Serves(first.Key, p.clocks().Mono+220*ms); s.runFor(ms) {
+		require.Less(s.t, s.now, s.slotStart(first.Key.Slot)-200*ms)
+	}
 	s.offersProposer(mute, first)
 	s.cut(only(mute), only(mute).others, time.Hour)
 	s.runFor(70 * ms)
