@@ -19,7 +19,7 @@ func (c *recoverCmd) Help() string {
 
 If a quorum has lost or restored its disks, the voters wait for this command even when all have replied.
 
-Repair likewise waits for a present or former voter that may have the last copy of a bid. It also waits for a member that may be the last to know the former voters. Naming either gives up those bids.
+Repair likewise waits for a present or former voter that may have the last copy of a bid. Naming it gives up those bids.
 
 First make sure that the named voters are switched off, and ask every member whether the roster has been replaced. ` +
 		`If it has, install the newest roster instead: a voter that is only out of reach may be serving under it.`

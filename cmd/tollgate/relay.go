@@ -27,16 +27,12 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
 	for {
 		err = relay.Run(ctx, setup, version(), log)
-		restart, again := errors.AsType[*relay.RestartError](err)
-		if !again {
+		if !errors.Is(err, relay.ErrRestart) {
 			return err
 		}
 		log.Info("restarting", "because", err)
 		if setup, err = config.LoadSetup(c.Config); err != nil {
 			return err
-		}
-		if restart.ID != nil {
-			setup.Self.ID = *restart.ID
 		}
 	}
 }

@@ -16,6 +16,9 @@ import (
 type rosterCmd struct {
 	Assemble rosterAssembleCmd `cmd:"" help:"Print a roster made from members' public halves."`
 	Next     rosterNextCmd     `cmd:"" help:"Print the roster that takes over from a running network's."`
+	Show     rosterShowCmd     `cmd:"" help:"Print the newest roster that a running network has agreed."`
+	Approve  rosterApproveCmd  `cmd:"" help:"Check a roster against the newest, and have this relay vote for it."`
+	Withdraw rosterWithdrawCmd `cmd:"" help:"Take this relay's approval back."`
 	Refound  rosterRefoundCmd  `cmd:"" help:"Print the first roster of a network that takes the place of one that cannot go on."`
 	Validate rosterValidateCmd `cmd:"" help:"Check a roster and sum it up."`
 }

@@ -6,6 +6,7 @@ import (
 	"net/http/pprof"
 
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
@@ -41,6 +42,7 @@ func (r *Relay) adminHandler() http.Handler {
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
 		status.WriteJSON(w, status.Probe(request.Context(), r.transport, r.calls, r.wallClock, r.setup.Self.ID, r.home().Relays))
 	}))
+	mux.Handle("GET /roster", r.onceStarted(r.serveHead))
 	secret := func() string { return r.dataDir.Run() }
 	mux.Handle("POST /recover", r.onceStarted(status.ChangeHandler(secret, r.waive)))
 	mux.Handle("POST /found", r.onceStarted(status.ChangeHandler(secret, r.found)))
@@ -62,6 +64,17 @@ func (r *Relay) adminHandler() http.Handler {
 		mux.Handle("PUT /faults", &r.faults)
 	}
 	return web.OnlyFor(append([]string{r.setup.Relay.AdminListen}, r.setup.Relay.AdminHosts...), "admin_hosts", mux)
+}
+
+// serveHead serves the commands that act on the chain of rosters.
+func (r *Relay) serveHead(w http.ResponseWriter, _ *http.Request) {
+	var head *membership.File
+	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { head = l.Head() })
+	if head == nil {
+		http.Error(w, "this relay has yet to hear of an agreed roster", http.StatusServiceUnavailable)
+		return
+	}
+	status.WriteJSON(w, message.Link{Document: head.Document, Seating: head.Seating})
 }
 
 // waive serves `tollgate recover`.

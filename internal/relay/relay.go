@@ -26,7 +26,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/validation"
@@ -106,14 +105,8 @@ type Relay struct {
 	reporting
 }
 
-// RestartError ends a run that must start again, with its files read afresh.
-type RestartError struct {
-	Because string
-	// ID, if set, takes the place of the one that the roster file gives the relay.
-	ID *roster.RelayID
-}
-
-func (e *RestartError) Error() string { return e.Because }
+// ErrRestart ends a run that must start again, with its files read afresh.
+var ErrRestart = errors.New("the roster file was corrected before this relay had served")
 
 // Run runs a relay until ctx ends.
 func Run(ctx context.Context, setup *config.Setup, version string, log *slog.Logger) error {

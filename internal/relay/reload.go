@@ -7,13 +7,11 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
@@ -52,23 +50,13 @@ func (r *Relay) redrafts(next *config.Roster) (draft bool) {
 	return draft
 }
 
-// awaitCorrection returns a RestartError once the relay needs an id or a first roster that only a start can give it.
+// awaitCorrection returns ErrRestart once the relay needs an id or a first roster that only a start can give it.
 // It returns another error once the relay needs another release.
 func (r *Relay) awaitCorrection(ctx context.Context) (err error) {
 	for range wait.Every(ctx, filewatch.Poll) {
-		var callers []roster.RelayID
-		r.driver.inspect(func(l *membership.Epochs, _ node.Time) { callers = l.Callers() })
-		misdialled, alone := r.transport.Misdialled(time.Now(), callers)
 		r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
-			switch id, recalled := l.NeedsOldID(misdialled); {
-			case l.Outdated() != nil:
-				err = l.Outdated()
-			case l.NeedsRestart() || l.NeedsCorrectedID(misdialled):
-				err = &RestartError{Because: "the roster file was corrected before this relay had served"}
-			case l.NeedsNewID(alone):
-				err = &RestartError{Because: "this relay has been added again, and its peers call only its new id"}
-			case recalled:
-				err = &RestartError{Because: "this relay's peers still call it by its old id", ID: &id}
+			if err = l.Outdated(); err == nil && l.NeedsRestart() {
+				err = ErrRestart
 			}
 		})
 		if err != nil {

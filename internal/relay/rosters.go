@@ -57,7 +57,9 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	if chain.Current > 0 { // or else the chain may not have begun
 		c.Node.ChainSlot = chain.Current + 1
 	}
-	if by := r.rosterFile.Load().FoundBy; by != nil {
+	if found.LastNetwork != "" && found.LastNetwork != c.Installed.Network {
+		c.Node.FoundBy = membership.Undecided // the folder comes straight from another network, so it has forgotten nothing of this one
+	} else if by := r.rosterFile.Load().FoundBy; by != nil {
 		c.Node.FoundBy = r.network.SlotAt(*by) + 2 // the next to go on sale then
 	}
 	if epochs, err = membership.New(c, r.now()); err != nil {

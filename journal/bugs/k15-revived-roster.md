@@ -22,6 +22,7 @@ For a snapshot the operator gives it by deleting `voter.json`, and the waiver is
 
 **The founding.** A quorum with no records now always needs an operator's word, under any roster. `tollgate found` gives it for a new network. `tollgate roster assemble` and `roster refound` give it for ten minutes, as `found_by`, and write a random `identity`.
 The time is judged by the median of the voters' clocks, so one wrong clock founds nothing. A file of an earlier release has no `found_by`, and never founds a network by itself.
+That stopped a network from being founded again by hand, under a new name, which an independent test does. So an intact folder that last ran another network now counts as the word too: it can have forgotten nothing of this one.
 
 | Option | Verdict |
 |---|---|

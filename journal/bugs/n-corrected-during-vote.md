@@ -16,5 +16,6 @@ Where the correction was the one to be agreed, a newcomer that held back restart
 
 **Cost.** Those 10 s, for a correction in the last slots before a change.
 
-**Still open (N32).** A newcomer that saved no slot under the first file, that gets a second correction meanwhile, or that its operator restarts on the correction, still takes the corrected id. If the first file is chosen, install that one there.
-`TestANewcomerKeepsItsIDThroughASecondCorrection` is expected to fail.
+**What that left (N32).** A newcomer that got a second correction, or that its operator restarted on the correction, still took the corrected id.
+[The chain of rosters](../chain-of-rosters.md) removed the cause, and this fix with it: no correction changes an id, and a relay keeps every proposal that it has run.
+`TestAPeerKeyHasOneIDForLife`, `TestANewcomerTakesUpTheFirstOfSeveralProposals` and `TestAChangeThatIsCorrectedTwiceDuringItsVoteNeedsNoOperator` guard it.

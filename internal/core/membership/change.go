@@ -1,9 +1,11 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 )
@@ -17,6 +19,9 @@ func (l *Epochs) install(file *File) {
 		if edited, err := t.asEdited(file).Reseated(t.Seating); err == nil {
 			t.File = edited
 		}
+		if at := l.chain.index(t.Fingerprint); at >= 0 {
+			l.chain.links[at].File = t.File
+		}
 		if t.Listing() == file { // its addresses may differ
 			l.changed, l.unsaved = true, l.unsaved || l.founded
 		}
@@ -29,39 +34,6 @@ func (l *Epochs) install(file *File) {
 func (l *Epochs) behindSeats() bool {
 	last := l.list[len(l.list)-1]
 	return last.Seating.Turn > 0 && l.installed.Replaces != 0 && l.installed.Version > last.Version
-}
-
-// wanted returns the roster that should take over next, if any. Seats move first, since that is
-// soon done, and an operator's file may wait for days. One that the network has left behind changes nothing.
-func (l *Epochs) wanted() *File {
-	switch latest := l.latest(); {
-	case latest != nil && l.reseated != nil && l.reseated.follows(latest.File):
-		return l.reseated
-	case latest == nil || l.installed.Replaces != 0 && l.installed.Version > latest.Version:
-		return l.installed
-	}
-	return nil
-}
-
-// takeUpWanted makes the wanted roster the candidate, unless it is a network's first.
-func (l *Epochs) takeUpWanted() {
-	file := l.wanted()
-	if c := l.candidate(); c != nil && (file == nil || c.Fingerprint != file.Fingerprint) {
-		// An accepted handover may be chosen yet, and this may be the last copy of its roster.
-		accepted := slices.ContainsFunc(l.list, func(t *epoch) bool { return t.Paxos.Accepted.To == c.Fingerprint })
-		if accepted || file == nil && l.lingers(c) {
-			return
-		}
-		l.dropCandidate(c, file)
-	}
-	switch {
-	case file == nil || l.find(file.Fingerprint) != nil:
-	case file.Replaces == 0 && file == l.installed:
-		l.add(Epoch{File: file}, node.Durable{})
-	default:
-		l.add(Epoch{File: file, From: Undecided, Untraced: true}, l.inheritance(file))
-		l.unsaved = true
-	}
 }
 
 // tend does the periodic work.
@@ -94,13 +66,13 @@ func (l *Epochs) clearCandidate() {
 	}
 }
 
-// back tells the roster in force which successor this relay wants.
+// back tells the roster in force which successor this relay wants. A vote names a file only by its fingerprint, so those who back it store it first.
 func (l *Epochs) back() {
 	c, wanted := l.candidate(), l.wanted()
 	// The next roster would not wait for a silent voter that has the last copies of those records.
 	forgot := c != nil && l.config.Forgot != nil && l.config.Forgot()
 	for _, t := range l.list {
-		if c == nil || forgot || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair(c) || l.distant(c.File) {
+		if c == nil || forgot || !c.stored && c.Seating.Turn == 0 || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair(c) || l.distant(c.File) {
 			l.stepNode(t, node.Backed{})
 			continue
 		}
@@ -122,30 +94,51 @@ func (l *Epochs) distant(c *File) bool {
 	return c.Seating.Turn == 0 && c.NotBefore > l.newest()+agreeAhead
 }
 
-// followHandovers lets a roster take over once its predecessor has made way.
+// followHandovers adds a roster to the chain once its predecessor has made way.
 func (l *Epochs) followHandovers() {
 	for _, t := range slices.Clone(l.list) {
 		chosen := t.Paxos.Chosen
-		if next := l.find(chosen.To); next != nil && chosen.From < next.From {
-			l.decide(next, chosen.From)
-		} else if next == nil && l.letGo != nil && l.letGo.Fingerprint == chosen.To {
-			l.adopt(l.letGo, chosen.From, t.Level)
-		} else if next == nil && chosen.Seating.Turn > 0 {
-			if file, err := t.Reseated(chosen.Seating); err == nil && file.Fingerprint == chosen.To {
-				l.adopt(file, chosen.From, t.Level)
-			}
+		next := l.proposed(t, chosen)
+		if next == nil || !t.decided() {
+			continue
 		}
+		if l.chain.head().Fingerprint == t.Fingerprint {
+			l.chain = l.chain.extended(next, chosen.From)
+		}
+		l.hold(message.Epoch{Roster: chosen.To, From: chosen.From, After: t.Fingerprint, Level: t.Level})
 	}
 }
 
-// decide records a roster's first slot, and fences the rosters before it.
+// hold takes a roster of the chain in hand, unless its slots are over.
+func (l *Epochs) hold(e message.Epoch) {
+	at, t := l.chain.index(e.Roster), l.find(e.Roster)
+	if at < 0 || e.From == Undecided || t == nil && l.passed(l.chain.links[at].File) {
+		return
+	}
+	if file := l.chain.links[at].File; t == nil {
+		if rival := l.candidate(); rival != nil && rival.Compare(file) <= 0 {
+			l.setAside(rival)
+		}
+		t = l.add(Epoch{File: file, From: e.From, Level: e.Level}, l.inheritance(file))
+	} else if l.raise(t, e.Level); t.From <= e.From && (t.after != 0 || e.After == 0) {
+		return
+	}
+	t.after = cmp.Or(t.after, e.After)
+	l.decide(t, e.From)
+}
+
+// decide records a roster's first slot, and fences the rosters before it. Peers take a fence for
+// the next link of the chain, so a roster whose successor is not in hand names itself.
 func (l *Epochs) decide(t *epoch, from auction.Slot) {
 	t.From, l.changed, l.unsaved = min(t.From, from), true, true
 	l.stepNode(t, node.TakesOver{From: t.From, Level: t.Level})
-	for i := 1; i < len(l.list); i++ {
-		if before, next := l.list[i-1], l.list[i]; next.decided() {
-			l.stepNode(before, node.Replaced{By: paxos.Handover{To: next.Fingerprint, From: next.From}})
+	for i := 1; i < len(l.list) && l.list[i].decided(); i++ {
+		before, next := l.list[i-1], l.list[i]
+		fence := paxos.Handover{To: next.Fingerprint, From: next.From}
+		if next.after != before.Fingerprint {
+			fence.To = before.Fingerprint
 		}
+		l.stepNode(before, node.Replaced{By: fence})
 	}
 }
 
@@ -159,7 +152,8 @@ func (l *Epochs) superseded(file *File) bool {
 func (l *Epochs) retire() {
 	if t := l.list[0]; l.superseded(t.File) && (t.node == nil || isIdle(t.node.Status(l.now))) {
 		l.remove(t)
-		l.leaveTo(l.list[0], t)
+		l.followChain()
+		l.aside = slices.DeleteFunc(l.aside, func(proposal *epoch) bool { return l.passed(proposal.File) })
 		l.passMarks(l.list[0], t)
 	}
 }

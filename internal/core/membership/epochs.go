@@ -23,7 +23,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -32,21 +31,6 @@ import (
 
 // Undecided is the first slot of a roster that is not known to take over.
 const Undecided = auction.Slot(math.MaxUint64)
-
-// Record is what the disk holds of one roster.
-type Record struct {
-	Document []byte
-	Seating  roster.Seating `json:",omitzero"`
-	From     auction.Slot
-	Paxos    paxos.State        `json:"Pact"`
-	Former   []FormerRecord     `json:",omitempty"`
-	After    roster.Fingerprint `json:",omitzero"`
-	Level    level.Level        `json:",omitzero"`
-	// Untraced is absent from the records of earlier releases.
-	Untraced *bool `json:",omitempty"`
-	// Recovery changes every slot, and so is kept apart from rosters.json.
-	Recovery recovery.Record `json:"-"`
-}
 
 // Config is what Epochs is told when its relay starts.
 type Config struct {
@@ -90,10 +74,10 @@ type Epoch struct {
 	// Level is final once From is decided.
 	Level level.Level
 	// Former are the rosters before it whose voters are still sources of bids. The slice is never modified.
-	Former []Former
-	// Untraced is set while this relay cannot tell that Former has them all.
+	Former []Link
+	// Untraced is set unless Former has them all, as it does for the oldest roster in hand once that is in the chain.
 	Untraced bool
-	// AfterGap is set by List if this relay may have missed a roster between the one before and this.
+	// AfterGap is set by List if this relay has missed a roster between the one before and this.
 	AfterGap bool
 }
 
@@ -101,14 +85,15 @@ type epoch struct {
 	Epoch
 	// Durable is what the node wants on disk.
 	node.Durable
-	// after is the roster that it replaced, if a peer has said so.
+	// after is the roster that it replaced, once it is decided.
 	after roster.Fingerprint
 	// node is nil if this relay is not a member.
 	node *node.Node
 	// repaired is set once this run has audited all of history under the roster, and behind while it must do so again.
 	repaired, behind bool
 	awaitsLeaver     bool
-	search           search
+	// stored is set once this run has synced its document.
+	stored bool
 }
 
 func (t *epoch) decided() bool { return t.From != Undecided }
@@ -117,16 +102,18 @@ func (t *epoch) decided() bool { return t.From != Undecided }
 type Epochs struct {
 	config Config
 	random *rand.Rand
+	chain  chain
 	// list is in the order of File.Compare. Only the last can be undecided.
-	list      []*epoch
+	list []*epoch
+	// aside has the proposals that this relay ran before, oldest first. They have no nodes.
+	aside     []*epoch
 	installed *File
 	// oldest is the first slot that any work is still done for.
 	oldest auction.Slot
 
 	roll *seats.Roll
-	// reseated is the successor whose seating a quorum wants, if any. One last did at reseatedAt.
-	reseated   *File
-	reseatedAt time.Duration
+	// reseated is the successor whose seating a quorum wants, if any.
+	reseated *File
 
 	// What a node that starts later needs to be told.
 	observed node.Observed
@@ -135,10 +122,6 @@ type Epochs struct {
 	// wholeSince is the instant since which the folder is known to have forgotten no roster.
 	wholeSince time.Duration
 	recovered  bool
-	// dropped is the last file that this folder took part in, and let go. If it was agreed unseen, nothing has been forgotten.
-	dropped *recovery.Dropped
-	// letGo is the last file that was dropped. A vote on it may have been under way, and no relay have it in hand when that ends.
-	letGo *File
 
 	review review
 	joined bool
@@ -173,26 +156,18 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		config: config, installed: config.Installed, now: now, writable: true,
 		random:      rand.New(rand.NewPCG(config.Node.Seed, uint64(config.Node.Self))), //nolint:gosec // must replay from a seed
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
-		roll: seats.New(config.Node.Self, now.Mono), reseatedAt: now.Mono, wholeSince: now.Mono,
+		roll: seats.New(config.Node.Self, now.Mono), wholeSince: now.Mono,
 	}
 	l.config.Offers, l.levelOnDisk, l.risen = cmp.Or(config.Offers, level.Supported()), LevelOn(config.Saved), level.First
 	l.config.Node.Marks = recovery.NewMarks()
-	for i, record := range config.Saved {
-		file, err := l.read(record.Document, record.Seating)
-		if err != nil {
+	for _, record := range config.Saved {
+		if err := l.load(record); err != nil {
 			return nil, err
 		}
-		former, err := l.readFormer(record.Former)
-		if err != nil {
-			return nil, err
-		}
-		l.dropped, record.Recovery.Dropped = cmp.Or(record.Recovery.Dropped, l.dropped), nil
-		// Under earlier releases only voters kept former rosters, and only those that they had retired.
-		untraced := record.From == Undecided || i > 0 || !file.isFirst() && !file.Members.Votes(config.Node.Self)
-		l.add(Epoch{File: file, From: record.From, Level: record.Level, Former: former, Untraced: *cmp.Or(record.Untraced, &untraced)}, node.Durable{Paxos: record.Paxos, Recovery: record.Recovery}).after = record.After
 	}
-	l.config.Checkpoint = nil // a roster that is dropped and taken up again has moved on from it
 	l.takeUpWanted()
+	l.config.Checkpoint = nil // a roster that is set aside and taken up again has moved on from it
+	l.followChain()
 	return l, nil
 }
 
@@ -214,9 +189,7 @@ func (l *Epochs) List() []Epoch {
 	list := make([]Epoch, len(l.list))
 	for i, t := range l.list {
 		if list[i] = t.Epoch; i > 0 && t.decided() {
-			// A relay that joins sees no agreement, but has just been told of both.
-			before := l.list[i-1]
-			list[i].AfterGap = !t.follows(before.File) || before.node != nil && !t.replaced(before)
+			list[i].AfterGap = t.after != l.list[i-1].Fingerprint
 		}
 	}
 	return list
@@ -256,7 +229,7 @@ func (l *Epochs) candidate() *epoch {
 func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	t := &epoch{Epoch: held, Durable: saved}
 	l.config.Node.Marks.Merge(t.Members, saved.Recovery)
-	t.Level = max(t.Level, t.Seating.RisesTo, level.First)
+	t.Level, t.Untraced = max(t.Level, t.Seating.RisesTo, level.First), true
 	if t.lists(l.config.Node.Self, l.config.Key) && t.Level <= l.config.Offers.Newest {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
@@ -322,7 +295,9 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 			t.Recovery, l.unsaved = e.Record, true
 			continue
 		case recovery.PutBack:
-			t.Recovery.Witness = false
+			for _, doubted := range append(slices.Clone(l.aside), t) {
+				doubted.Recovery.Witness = false
+			}
 			l.disinherit()
 		case node.Voted:
 			l.voted = true
@@ -336,6 +311,7 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 func (l *Epochs) finish() []host.Effect {
 	if l.unsaved {
 		l.followHandovers()
+		l.followChain()
 		l.save()
 	}
 	if l.changed {

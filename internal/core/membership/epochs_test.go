@@ -150,7 +150,7 @@ func TestARosterOfAnotherNetworkIsNeitherStartedFromNorAdopted(t *testing.T) {
 	require.ErrorContains(t, err, `the installed roster is of "coop-2"`)
 
 	l := start(t, Config{Installed: refounded})
-	l.Step(node.Time{}, node.Received{From: 1, Message: &message.InForce{Rosters: []message.Epoch{{Document: []byte{2}, From: 10}}}})
+	l.hear(2, 10, false)
 	assert.Equal(t, []Epoch{{File: refounded, Level: level.First}}, l.List())
 }
 

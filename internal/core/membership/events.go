@@ -33,6 +33,8 @@ func (l *Epochs) Step(now node.Time, event node.Event) []host.Effect {
 		l.install(e.File)
 	case Saved:
 		l.saved(e.Synced)
+	case untraceable:
+		l.chain.partial, l.unsaved = false, true
 	case Reviewed:
 		l.reviewed(e)
 	case node.Received:
@@ -98,7 +100,7 @@ func (l *Epochs) receive(received node.Received) {
 	case *message.WhichRoster:
 		l.onWhichRoster(received.From, m)
 	case *message.InForce:
-		l.onInForce(received.From, m)
+		l.onInForce(m)
 	case *message.RollCall:
 		if l.find(m.Roster) == nil {
 			l.informants = append(l.informants[:0], received.From)

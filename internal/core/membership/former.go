@@ -4,19 +4,9 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 )
-
-// Former is a roster whose slots ended before Until, and that had other quorums. Its bids may be on no
-// present voter, or on too few, so every relay keeps it until some voter's repair has shown that none depends on it.
-type Former struct {
-	*File
-	Until auction.Slot
-}
-
-// FormerRecord is what the disk holds of a Former.
-type FormerRecord = message.Former
 
 // Past returns an epoch's former rosters as repair sees them.
 func (e Epoch) Past() repair.Past {
@@ -27,31 +17,33 @@ func (e Epoch) Past() repair.Past {
 	return past
 }
 
-// leaveTo passes a retired roster's voters on to the next, as sources. That traces the next one's past only if no roster came between.
-func (l *Epochs) leaveTo(next, t *epoch) {
-	direct, all := next.replaced(t), slices.Concat(next.Former, t.Former)
-	if !direct || !t.Members.SameQuorums(next.Members) {
-		all = append(all, Former{t.File, next.From})
+// pastOf returns what the chain has before a roster whose predecessor is not in hand. One that the chain has left behind keeps what it had.
+func (l *Epochs) pastOf(t *epoch) (former []Link, untraced bool) {
+	if at := l.chain.index(t.Fingerprint); at >= 0 && t.decided() && l.find(t.after) == nil {
+		return l.chain.sourcesBefore(at), l.chain.partial
 	}
-	l.setPast(next, all, t.Untraced || !direct)
+	return t.Former, t.Untraced
 }
 
-// replaced reports whether it is known that no roster came between. A file follows the one before
-// it however its seats have moved, so only the voters' agreement shows which seating it replaced.
-func (t *epoch) replaced(before *epoch) bool {
-	return t.follows(before.File) && (t.Seating.Turn > 0 || t.after == before.Fingerprint || before.Paxos.Accepted.To == t.Fingerprint)
+// followChain brings the past of the oldest roster in hand up to date.
+func (l *Epochs) followChain() {
+	t, latest := l.list[0], l.latest()
+	host.Assert(latest == nil || latest.Fingerprint == l.chain.head().Fingerprint, "the head of the chain is in hand")
+	if former, untraced := l.pastOf(t); !slices.Equal(former, t.Former) || untraced != t.Untraced {
+		t.Former, t.Untraced, l.changed = former, untraced, true
+	}
 }
 
-func (l *Epochs) setPast(t *epoch, all []Former, untraced bool) {
-	var kept []Former
-	for _, former := range all {
-		if !slices.ContainsFunc(kept, func(other Former) bool { return other.Fingerprint == former.Fingerprint }) {
-			kept = append(kept, former)
-		}
+// drained cuts the chain off before the oldest roster in hand, since no bid depends on an earlier one.
+func (l *Epochs) drained() {
+	if at := l.chain.index(l.list[0].Fingerprint); at > 0 {
+		l.chain.links, l.unsaved = l.chain.links[at:], true
 	}
-	if len(kept) != len(t.Former) || untraced != t.Untraced {
-		t.Former, t.Untraced, l.changed, l.unsaved = kept, untraced, true, true
-	}
+}
+
+// wasListed reports whether this relay is in any of the chain's first links.
+func (l *Epochs) wasListed(links int) bool {
+	return slices.ContainsFunc(l.chain.links[:links], func(link Link) bool { return link.lists(l.config.Node.Self, l.config.Key) })
 }
 
 // isNewcomer reports whether this relay joins with the next roster, and began before that took over. Its empty disk has then lost nothing.
@@ -60,8 +52,8 @@ func (l *Epochs) isNewcomer() bool {
 		return false
 	}
 	before, next := l.list[len(l.list)-2], l.list[len(l.list)-1]
-	member := func(t *epoch) bool { return t != next && t.node != nil }
-	return !slices.ContainsFunc(l.list, member) && next.follows(before.File) && next.node != nil && next.node.Predates()
+	return !l.wasListed(l.chain.index(before.Fingerprint)+1) && next.follows(before.File) && next.node != nil && next.node.Predates() &&
+		!slices.ContainsFunc(l.list, func(t *epoch) bool { return t != next && t.node != nil })
 }
 
 // mayLack reports whether a bid of a slot may be on the disk of a relay that does not vote in a roster, and on no voter's.
@@ -72,23 +64,5 @@ func (l *Epochs) mayLack(t *epoch, slot auction.Slot) bool {
 	if t.node.Self.Voter && !t.node.HasRecovered() {
 		return true // it may have forgotten a later roster
 	}
-	return slices.ContainsFunc(t.Former, func(former Former) bool { return slot < former.Until })
-}
-
-func (t *epoch) formerRecords() (records []FormerRecord) {
-	for _, former := range t.Former {
-		records = append(records, FormerRecord{Document: former.Document, Seating: former.Seating, Until: former.Until})
-	}
-	return records
-}
-
-func (l *Epochs) readFormer(records []FormerRecord) (all []Former, err error) {
-	for _, record := range records {
-		file, err := l.read(record.Document, record.Seating)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, Former{file, record.Until})
-	}
-	return all, nil
+	return slices.ContainsFunc(t.Former, func(former Link) bool { return slot < former.Until })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
@@ -40,7 +41,7 @@ func TestAFormerRosterIsKeptOverRestartsUntilRepairIsWhole(t *testing.T) {
 	l := startAt([]Record{{Document: []byte{1}, Paxos: paxos.State{Accepted: paxos.Handover{To: 2, From: 10}}, Recovery: recovery.Record{Witness: true}}, {Document: []byte{2}, From: 10}})
 	save, _ := find[Save](l.Step(node.Time{}, node.Tick{}))
 	require.Len(t, save.Records, 1)
-	assert.Equal(t, []FormerRecord{{Document: []byte{1}, Until: 10}}, save.Records[0].Former)
+	assert.Equal(t, []message.Link{{Document: []byte{1}, Until: 10}}, save.Records[0].Former)
 
 	l = startAt(save.Records)
 	l.answer(reviewOutdated, true)
@@ -61,7 +62,7 @@ func TestAnOperatorCanNameAFormerVoter(t *testing.T) {
 		}
 		installed, err := read([]byte{2})
 		require.NoError(t, err)
-		saved := []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}, Recovery: recovery.Record{Witness: true}}}
+		saved := []Record{{Document: []byte{2}, From: 10, Former: []message.Link{{Document: []byte{1}, Until: 10}}, Recovery: recovery.Record{Witness: true}}}
 		l, err := New(Config{Node: node.Config{SlotDuration: time.Second}, Installed: installed, Saved: saved, Read: read}, node.Time{})
 		require.NoError(t, err)
 		assert.Contains(t, l.Progress(node.Time{}, 2).Note, "may be at "+name+":")
@@ -76,25 +77,20 @@ func TestAnOperatorCanNameAFormerVoter(t *testing.T) {
 }
 
 // kept reports whether a roster stays a source of bids under the next.
-func kept(t *testing.T, before, after *roster.Roster) bool {
-	t.Helper()
-	first, second := fileOf(1), fileOf(2)
-	first.Members, second.Members = before, after
-	l := start(t, Config{Installed: first})
-	l.list[0].Paxos.Accepted.To, l.list[0].Untraced = second.Fingerprint, false
-	next := l.add(Epoch{File: second, From: 10, Untraced: true}, node.Durable{})
-	l.leaveTo(next, l.list[0])
-	return len(next.Former) == 1
+func kept(before, after *roster.Roster) bool {
+	c := chainOf(1, 2)
+	c.links[0].Members, c.links[1].Members = before, after
+	return len(c.sourcesBefore(1)) == 1
 }
 
 func TestARosterThatOnlyGainsVotersIsKeptToo(t *testing.T) {
-	assert.True(t, kept(t, rostertest.Voters(1, 1, 1), rostertest.Voters(1, 1, 3)))
-	assert.False(t, kept(t, rostertest.Voters(1, 1, 1), rostertest.Voters(1, 1, 1)))
+	assert.True(t, kept(rostertest.Voters(1, 1, 1), rostertest.Voters(1, 1, 3)))
+	assert.False(t, kept(rostertest.Voters(1, 1, 1), rostertest.Voters(1, 1, 1)))
 }
 
 // Relays 0 and 1 are a quorum of the first, and the other three of the second.
 func TestARosterWhoseVotersOnlyChangeRegionsIsKeptToo(t *testing.T) {
-	assert.True(t, kept(t, rostertest.Voters(1, 1, 3), rostertest.Voters(1, 1, 1, 1, 1)))
+	assert.True(t, kept(rostertest.Voters(1, 1, 3), rostertest.Voters(1, 1, 1, 1, 1)))
 }
 
 func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {
@@ -102,13 +98,15 @@ func TestAVoterThatLosesItsSeatKeepsTheLeaversThatItAwaited(t *testing.T) {
 	var err error
 	unseated.Members, err = roster.New([]roster.Member{{ID: 0}, {ID: 3, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
 	require.NoError(t, err)
-	l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}}}})
-	l.list[0].Paxos.Accepted.To, l.list[0].Untraced = unseated.Fingerprint, false
-	next := l.add(Epoch{File: unseated, From: 20, Untraced: true}, node.Durable{})
+	second := Record{Document: []byte{2}, From: 10, Former: []message.Link{firstRoster}, Paxos: paxos.State{Chosen: paxos.Handover{To: 3, From: 20}}}
+	l, err := New(Config{Node: node.Config{SlotDuration: time.Second}, Installed: unseated, Saved: []Record{second}, Read: withoutCy}, node.Time{})
+	require.NoError(t, err)
+	l.Step(l.now, node.Tick{})
+	next := l.latest()
 	l.oldest = 30
 	l.retire()
 	l.answer(reviewAsked, true)
 	require.False(t, next.Untraced)
 	assert.True(t, l.mayLack(next, 5))
-	assert.Contains(t, next.formerRecords(), FormerRecord{Document: []byte{1}, Until: 10})
+	assert.Contains(t, writeLinks(next.Former), firstRoster)
 }

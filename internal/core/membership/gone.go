@@ -12,6 +12,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
+// untraceable is an event: an operator's word that no relay has more of a partial chain.
+type untraceable struct{}
+
 // Waiver returns the event by which an operator has the voters go on without some
 // present or former voters that are gone for good, or the reason why that cannot help.
 func (l *Epochs) Waiver(gone []string) (node.Event, error) {
@@ -19,11 +22,11 @@ func (l *Epochs) Waiver(gone []string) (node.Event, error) {
 	if t == nil || t.node == nil || !l.votesIn(t) {
 		return nil, errors.New("this relay is not a voter of a roster in force: run the command at one that is")
 	}
+	if l.chain.partial && len(gone) == 0 && l.waiting() == nil {
+		return untraceable{}, nil
+	}
 	var waived node.Waived
 	names := t.sourceNames()
-	if t.Untraced {
-		maps.Copy(names, t.Names) // a follower may be the last to know of a former roster
-	}
 	ids := slices.Sorted(maps.Keys(names))
 	for _, name := range gone {
 		at := slices.IndexFunc(ids, func(id roster.RelayID) bool { return names[id] == name })
@@ -41,7 +44,7 @@ func (l *Epochs) Waiver(gone []string) (node.Event, error) {
 // sourceNames names the present and former voters. One whose name has passed to a new key is told apart by its roster's version.
 func (e Epoch) sourceNames() map[roster.RelayID]string {
 	names, taken := map[roster.RelayID]string{}, slices.Collect(maps.Values(e.Names))
-	for _, former := range append([]Former{{File: e.File}}, e.Former...) {
+	for _, former := range append([]Link{{File: e.File}}, e.Former...) {
 		for _, id := range former.Members.AllVoters() {
 			if name := former.Names[id]; names[id] != "" || e.Names[id] != "" {
 				names[id] = cmp.Or(names[id], e.Names[id])

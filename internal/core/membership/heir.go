@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -29,37 +28,15 @@ func (l *Epochs) nameHeir() {
 
 // disinherit is for a folder that may have held a later roster, and has forgotten it.
 func (l *Epochs) disinherit() {
-	l.wholeSince, l.unsaved, l.dropped = l.now.Mono, true, nil
-	for _, t := range l.list {
+	l.wholeSince, l.unsaved = l.now.Mono, true
+	for _, t := range slices.Concat(l.list, l.aside) {
 		t.Recovery.Heir = nil
 	}
 }
 
-// dropCandidate lets go of a roster that is not known to take over, for the next if there is one. It may have taken over,
-// and this relay have voted under it. So the last file's record is kept, unless the next is about to need the one that is there.
-func (l *Epochs) dropCandidate(c *epoch, next *File) {
-	l.remove(c)
-	if c.Seating.Turn == 0 {
-		l.letGo = c.File
-	}
-	if c.Recovery.Slot == 0 {
-		return
-	}
-	kept := l.dropped
-	l.disinherit()
-	if needed := kept != nil && next != nil && kept.Roster == next.Fingerprint; c.Seating.Turn == 0 && !needed {
-		c.Recovery.Heir = nil
-		kept = &recovery.Dropped{Roster: c.Fingerprint, Paxos: c.Paxos, Record: l.config.Node.Marks.Onto(c.Members, c.Recovery)}
-	}
-	l.dropped = kept
-}
-
 // inheritance returns what a roster that is not in hand starts with.
-func (l *Epochs) inheritance(file *File) (start node.Durable) {
-	if c := l.dropped; c != nil && c.Roster == file.Fingerprint {
-		l.dropped = nil
-		start = node.Durable{Paxos: c.Paxos, Recovery: c.Record} // as after a reboot
-	}
+func (l *Epochs) inheritance(file *File) node.Durable {
+	start := l.takeBack(file.Fingerprint) // as after a reboot
 	at, _ := slices.BinarySearchFunc(l.list, file, (*epoch).Compare)
 	if at == 0 || l.list[at-1].Recovery.Heir == nil {
 		return start

@@ -1,14 +1,12 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -46,21 +44,25 @@ func (l *Epochs) inquire(ready bool) {
 		voters := l.list[l.random.IntN(len(l.list))].Members.AllVoters()
 		peers = append(peers, voters[l.random.IntN(len(voters))])
 	}
-	past, others := l.askAboutPast()
-	l.send(append(peers, others...), &message.WhichRoster{Known: l.decidedRosters(), Past: past})
+	if t := l.list[0]; t.decided() && t.node != nil && l.chain.start() != t.Fingerprint {
+		voters := t.Members.AllVoters() // one of whom will find the rosters before it drained
+		peers = append(peers, voters[l.random.IntN(len(voters))])
+	}
+	l.send(peers, &message.WhichRoster{Known: l.held(), Start: l.chain.start()})
 }
 
 func (l *Epochs) votesIn(t *epoch) bool {
 	return t.Members.Votes(l.config.Node.Self)
 }
 
-func (l *Epochs) decidedRosters() (known []paxos.Handover) {
+// held returns the rosters in hand that are sure to take over.
+func (l *Epochs) held() (held []message.Epoch) {
 	for _, t := range l.list {
 		if t.decided() {
-			known = append(known, paxos.Handover{To: t.Fingerprint, From: t.From})
+			held = append(held, message.Epoch{Roster: t.Fingerprint, From: t.From, After: t.after, Level: t.Level})
 		}
 	}
-	return known
+	return held
 }
 
 func (l *Epochs) send(to []roster.RelayID, m message.Message) {
@@ -71,54 +73,31 @@ func (l *Epochs) send(to []roster.RelayID, m message.Message) {
 	}
 }
 
+// onWhichRoster answers with the whole chain, or with none of it.
 func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) {
-	answer := &message.InForce{Past: l.tellPast(inquiry.Past)}
-	for i, t := range l.list {
-		after := t.after
-		if i > 0 && t.replaced(l.list[i-1]) {
-			after = l.list[i-1].Fingerprint
-		}
-		knows := func(known paxos.Handover) bool { return known.To == t.Fingerprint && known.From <= t.From }
-		if t.decided() && !slices.ContainsFunc(inquiry.Known, knows) {
-			answer.Rosters = append(answer.Rosters, message.Epoch{Document: t.Document, Seating: t.Seating, From: t.From, After: after, Level: t.Level})
-		}
+	answer, held := &message.InForce{}, l.held()
+	if inquiry.Start != l.chain.start() || slices.ContainsFunc(held, func(e message.Epoch) bool { return !slices.Contains(inquiry.Known, e) }) {
+		answer = &message.InForce{Chain: writeLinks(l.chain.links), Partial: l.chain.partial, Held: held}
 	}
 	l.send([]roster.RelayID{from}, answer)
 }
 
-func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
+// onInForce takes a peer's word for the chain.
+func (l *Epochs) onInForce(answer *message.InForce) {
 	l.answeredAt = l.now.Mono
-	for _, told := range answer.Rosters {
-		if file, err := l.read(told.Document, told.Seating); err == nil {
-			l.adopt(file, told.From, told.Level)
-			if t := l.find(file.Fingerprint); t != nil && t.after == 0 && told.After != 0 {
-				t.after, l.unsaved = told.After, true
-			}
-		}
-	}
-	l.hearPast(from, answer.Past)
-}
-
-// adopt takes a peer's word that a roster is in force.
-func (l *Epochs) adopt(file *File, from auction.Slot, at level.Level) {
-	// After a reboot no slot is known to be over, but a traced past shows that the rosters before it are.
-	if first := l.list[0]; l.superseded(file) || !first.Untraced && first.Compare(file) > 0 {
+	told, err := l.readChain(answer.Chain, answer.Partial)
+	isHead := func(e message.Epoch) bool { return e.Roster == told.head().Fingerprint && e.From != Undecided }
+	if err != nil || len(told.links) == 0 || !slices.ContainsFunc(answer.Held, isHead) {
 		return
 	}
-	if t := l.find(file.Fingerprint); t != nil {
-		l.raise(t, at)
-		l.decide(t, from)
+	if rival := cmp.Or(l.chain.rival(told), told.rival(told)); rival != 0 {
+		l.stranger, l.strangerAt = rival, l.now.Mono
 		return
 	}
-	rivals := func(t *epoch) bool {
-		return t.Compare(file) == 0 || t.Version == file.Version && t.Listing().Fingerprint != file.Listing().Fingerprint
+	merged := l.chain.merged(told)
+	l.unsaved = l.unsaved || merged.start() != l.chain.start() || len(merged.links) != len(l.chain.links)
+	l.chain = merged
+	for _, e := range answer.Held {
+		l.hold(e)
 	}
-	if slices.ContainsFunc(l.list, func(t *epoch) bool { return t.decided() && rivals(t) }) {
-		l.stranger, l.strangerAt = file.Fingerprint, l.now.Mono
-		return
-	}
-	if rival := l.candidate(); rival != nil && rival.Compare(file) <= 0 {
-		l.dropCandidate(rival, file)
-	}
-	l.decide(l.add(Epoch{File: file, From: from, Level: at, Untraced: !file.isFirst()}, l.inheritance(file)), from)
 }

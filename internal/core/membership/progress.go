@@ -41,9 +41,6 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	if len(awaited) > 0 && l.waiting() == nil {
 		progress.Note = strings.TrimPrefix(progress.Note+"; "+l.lastCopyNote(awaited), "; ")
 	}
-	if silent := l.searchWaitsFor(now); len(silent) > 0 && l.waiting() == nil {
-		progress.Note = strings.TrimPrefix(progress.Note+"; "+l.searchNote(silent), "; ")
-	}
 	if c := l.next(); l.planned() {
 		progress.Planned = fmt.Sprintf("version %d (%v) waits for its first slot, %d, and can be withdrawn or replaced until slot %d", c.Version, c.Fingerprint, c.NotBefore, c.NotBefore-agreeAhead-2)
 	}
@@ -89,14 +86,16 @@ func (l *Epochs) explain(now node.Time) string {
 	case waiting != nil:
 		return fmt.Sprintf("this voter's disk is empty or a copy, so it waits to hear from %s: start them, or if they are gone for good, see `tollgate recover --help`%s",
 			waiting.namesOf(waiting.node.WaitsFor()), l.rekeyedNote(waiting))
-	case now.Mono-l.answeredAt > strandedAfter && l.hasAnotherID():
-		return fmt.Sprintf("no voter answers, and version %d lists this relay under a new id: it restarts by itself once its peers call only that one, so check the links", file.Version)
 	case now.Mono-l.answeredAt > strandedAfter:
 		return "no voter answers: check the links, and ask another member whether this relay is in the current roster"
 	case l.stranger != 0 && now.Mono-l.strangerAt < strangerMemory:
 		return fmt.Sprintf("another relay runs roster %v, with the same version as this one: the network may be split, so see docs/roster-changes.md at once", l.stranger)
 	case latest == nil:
 		return fmt.Sprintf("version %d waits for word from a relay of the roster that it replaces", file.Version)
+	case l.chain.partial:
+		return "an earlier release did not record which former voters may have the last copies of bids: start every member, and if this note stays, run `tollgate recover --lost-disks` at a voter"
+	case latest.Paxos.Chosen.To == latest.Fingerprint:
+		return "a later roster has taken over: fetching it"
 	case latest.Paxos.Accepted.Seating.RisesTo != 0:
 		return fmt.Sprintf("a quorum has yet to agree to raise the level from slot %d", latest.Paxos.Accepted.From)
 	case latest.Paxos.Accepted.Seating.Turn > 0:
@@ -118,7 +117,7 @@ func (l *Epochs) explain(now node.Time) string {
 	case l.behindSeats() && !l.planned():
 		return fmt.Sprintf("version %d waits until seats have moved", file.Version)
 	case file.Fingerprint != latest.Listing().Fingerprint && !l.planned():
-		return fmt.Sprintf("the installed file (version %d, %v) is not the roster in force, and is ignored: install a copy of that one, or make its successor with `tollgate roster next`", file.Version, file.Fingerprint)
+		return fmt.Sprintf("the installed file (version %d, %v) is not the roster in force, and is ignored: `tollgate roster withdraw` installs the one in force", file.Version, file.Fingerprint)
 	}
 	return l.silenceNote(now, latest)
 }

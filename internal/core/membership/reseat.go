@@ -18,13 +18,7 @@ func (l *Epochs) callRoll(ready bool) {
 	}
 	if wanted := l.roll.Wanted(); wanted.Turn == 0 {
 		l.reseated = nil
-	} else if l.reseatedAt = l.now.Mono; l.reseated == nil || l.reseated.Seating != wanted || !l.reseated.follows(t.File) {
+	} else if l.reseated == nil || l.reseated.Seating != wanted || !l.reseated.follows(t.File) {
 		l.reseated, _ = t.Reseated(wanted) // a seating that does not fit the file is not taken up
 	}
-}
-
-// lingers reports whether a seating that is no longer wanted stays in hand. It may have been proposed
-// at the last moment, and voters that had dropped it would then have to recover as if from empty disks.
-func (l *Epochs) lingers(c *epoch) bool {
-	return c.Seating.Turn > 0 && l.now.Mono < l.reseatedAt+c.ReplaceAfter
 }

@@ -1,19 +1,14 @@
 package membership
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 )
 
 func TestOnlyARelayThatHasYetToServeRestartsForACorrectedFile(t *testing.T) {
@@ -44,7 +39,7 @@ func TestOnlyARelayThatHasYetToServeRestartsForACorrectedFile(t *testing.T) {
 	}
 
 	l := start(t, Config{Key: key, Installed: listed(2, 2, 0)})
-	l.decide(l.candidate(), 10)
+	l.hear(2, 10, false)
 	l.Step(node.Time{}, Installed{File: listed(1, 1, 0)})
 	assert.False(t, l.NeedsRestart(), "an empty disk that has heard of a later roster")
 }
@@ -54,117 +49,31 @@ func (c *File) without(id roster.RelayID) *File {
 	return c
 }
 
-// Repair may still need its copies, and asks for them under its old id.
-func TestALeaverThatIsAddedAgainKeepsItsIDUntilThatIsAgreed(t *testing.T) {
-	removed, added := fileOf(2).without(0), fileOf(3).without(0)
-	added.Keys[4] = [32]byte{}
-	delete(added.Keys, 1)
-	delete(added.Keys, 2)
-	l := start(t, Config{Installed: removed, Saved: []Record{{Document: []byte{2}, From: 10, Former: []FormerRecord{{Document: []byte{1}, Until: 10}}}}})
-	l.Step(node.Time{}, Installed{File: added})
-	assert.False(t, l.NeedsRestart())
-	l.decide(l.candidate(), 20)
-	assert.True(t, l.NeedsRestart())
-}
-
-// readded reads a history in which the relay with the key 7 is relay 0 in version 1, and relay 3 in version 3.
-func readded(document []byte) (*File, error) {
-	file := fileOf(document[0]).without(0)
-	if id, listed := map[uint32]roster.RelayID{1: 0, 3: 3}[file.Version]; listed {
-		file.Keys[id], file.Members = [32]byte{7}, rostertest.Voters(1, 1, 1+2*int(id)/3)
-	}
-	return file, nil
-}
-
-func startReadded(t *testing.T, self roster.RelayID, installed byte, saved ...Record) *Epochs {
-	t.Helper()
-	file, _ := readded([]byte{installed})
-	l, err := New(Config{Node: node.Config{Self: self, SlotDuration: time.Second}, Key: [32]byte{7}, Installed: file, Saved: saved, Read: readded}, node.Time{})
-	require.NoError(t, err)
-	return l
-}
-
-func TestARelayThatMissedItsRemovalTakesItsNewIDOnceItIsCalledByNoOther(t *testing.T) {
-	first := Record{Document: []byte{1}}
-	assert.False(t, startReadded(t, 0, 1, first).NeedsNewID(time.Minute))
-	l := startReadded(t, 0, 3, first)
-	l.Step(node.Time{Mono: time.Minute}, node.Tick{})
-	assert.False(t, l.NeedsRestart() || l.NeedsNewID(strandedAfter), "it may only be cut off")
-	assert.True(t, l.NeedsNewID(time.Minute))
-}
-
-func TestALeaverThatStartedOnItsNewIDGoesBackWhileTheOldIsCalled(t *testing.T) {
-	first, second, third := Record{Document: []byte{1}}, Record{Document: []byte{2}, From: 10}, Record{Document: []byte{3}, From: 20}
-	undrained := second
-	undrained.Former = []FormerRecord{{Document: []byte{1}, Until: 10}}
-	for name, c := range map[string]struct {
-		l      *Epochs
-		needed bool
-	}{
-		"it missed its removal":    {startReadded(t, 3, 3, first), true},
-		"it is a former voter":     {startReadded(t, 3, 3, undrained), true},
-		"it knows of no old id":    {startReadded(t, 3, 3, second), false},
-		"it has been added":        {startReadded(t, 3, 3, undrained, third), false},
-		"the file has left it out": {startReadded(t, 3, 2, undrained), false},
-		"it runs on its old id":    {startReadded(t, 0, 3, undrained), false},
-	} {
-		id, needed := c.l.NeedsOldID(time.Minute)
-		assert.Equal(t, c.needed, needed, name)
-		assert.Zero(t, id, name)
-		_, needed = c.l.NeedsOldID(strandedAfter)
-		assert.False(t, needed, name)
-	}
-}
-
-func TestTheStatusOfARelayThatMissedItsRemovalNamesItsNewID(t *testing.T) {
-	noteWith := func(installed byte) string {
-		return startReadded(t, 0, installed, Record{Document: []byte{1}, Recovery: recovery.Record{Witness: true}}).Progress(node.Time{Mono: time.Minute}).Note
-	}
-	assert.Contains(t, noteWith(1), "no voter answers: check the links")
-	assert.Contains(t, noteWith(3), "version 3 lists this relay under a new id: it restarts by itself")
-}
-
-func TestNoOtherLeaverOrNewcomerSaysWhichIDIsWanted(t *testing.T) {
-	first, second := Record{Document: []byte{1}}, Record{Document: []byte{2}, From: 10}
-	assert.Equal(t, []roster.RelayID{1, 2, 3}, startReadded(t, 0, 3, first).Callers(), "it missed version 2")
-	assert.Equal(t, []roster.RelayID{1, 2}, startReadded(t, 3, 3, first, second).Callers())
-}
-
-func TestANewcomerKeepsItsIDWhileTheFileThatWasCorrectedMayBeAgreed(t *testing.T) {
+// N32: the first file is chosen just as its newcomer is restarted on a second correction.
+func TestANewcomerTakesUpTheFirstOfSeveralProposals(t *testing.T) {
 	key := [32]byte{7}
-	correct := func(firstSlot auction.Slot) (*Epochs, *File) {
-		first, corrected := fileOf(2), fileOf(2)
-		first.Keys[0], first.NotBefore = key, firstSlot
-		corrected.Keys[1], corrected.Fingerprint = key, 9
-		candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
-		l := start(t, Config{Key: key, Installed: first, Saved: []Record{{Document: []byte{1}}, candidate}})
-		l.Step(node.Time{}, Installed{File: corrected})
-		return l, first
+	proposal := func(number byte) *File {
+		file := fileOf(2)
+		file.Document, file.Fingerprint, file.Keys[0] = []byte{number}, roster.Fingerprint(number), key
+		return file
 	}
-	l, _ := correct(21)
-	assert.True(t, l.NeedsRestart(), "no vote can have begun")
-
-	l, first := correct(20)
-	assert.False(t, l.NeedsRestart() || l.NeedsCorrectedID(strandedAfter))
-	assert.True(t, l.NeedsCorrectedID(time.Minute))
-	l.adopt(first, 20, 0)
-	assert.True(t, l.latest().Recovery.Witness)
-	assert.False(t, l.NeedsRestart() || l.NeedsCorrectedID(time.Minute))
-}
-
-func TestANewcomerKeepsItsIDThroughASecondCorrection(t *testing.T) {
-	key, first := [32]byte{7}, fileOf(2)
-	first.Keys[0], first.NotBefore = key, 20
-	candidate := Record{Document: []byte{2}, From: Undecided, Recovery: recovery.Record{Witness: true, Slot: 11}}
-	l := start(t, Config{Key: key, Installed: first, Saved: []Record{{Document: []byte{1}}, candidate}})
-	for _, fingerprint := range []roster.Fingerprint{9, 10} {
-		corrected := fileOf(2)
-		corrected.Keys[1], corrected.Fingerprint = key, fingerprint
-		l.Step(node.Time{}, Installed{File: corrected})
+	read := func(document []byte) (*File, error) {
+		if document[0] == 1 {
+			return fileOf(1), nil
+		}
+		return proposal(document[0]), nil
 	}
-	var breach error
-	if l.NeedsRestart() {
-		breach = errors.New("it leaves the only id under which it can hear that the first file was agreed")
+	config := Config{Node: node.Config{SlotDuration: time.Second}, Key: key, Read: read, Saved: []Record{{Document: []byte{1}}, candidate}}
+	var l *Epochs
+	for _, number := range []byte{9, 11} {
+		var err error
+		config.Installed = proposal(number)
+		l, err = New(config, node.Time{})
+		require.NoError(t, err)
+		save, _ := find[Save](l.Step(node.Time{}, Installed{File: proposal(number + 1)}))
+		require.False(t, l.NeedsRestart())
+		config.Saved = save.Records
 	}
-	knownbug.Expect(t, "N32", breach)
+	assert.True(t, hearOfSecondRoster(l).Witness)
+	assert.NotNil(t, l.Serving(10))
 }

@@ -89,8 +89,8 @@ func (l *Epochs) reviewed(news Reviewed) {
 	}
 	t.behind, t.awaitsLeaver = !news.Repair.CaughtUp || news.TablesPending, news.Repair.AwaitsLeaver
 	t.repaired = t.repaired || !t.behind || news.Repair.Resumed && !news.TablesPending
-	if news.Repair.Whole && !news.TablesPending && t.Former != nil && !t.Untraced && l.votesIn(t) {
-		host.Assert(!t.awaitsLeaver, "no roster is forgotten while one of its voters is awaited")
-		l.setPast(t, nil, false)
+	if news.Repair.Whole && !news.TablesPending && !t.Untraced && l.votesIn(t) {
+		host.Assert(!t.awaitsLeaver || t.Former == nil, "no roster is forgotten while one of its voters is awaited")
+		l.drained()
 	}
 }

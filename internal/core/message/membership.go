@@ -35,49 +35,35 @@ type Promise struct {
 	Untouched auction.Slot
 }
 
-// WhichRoster asks a peer for the rosters in force, if it knows any that the sender does not.
+// WhichRoster asks a peer for its chain of rosters, if that may be news.
 type WhichRoster struct {
-	Known []paxos.Handover
-	// Past is set if the sender may be waiting for too many former rosters, or too few.
-	Past *PastQuery
+	Known []Epoch
+	// Start is the first roster of the sender's chain, unless that is partial.
+	Start roster.Fingerprint
 }
 
-// PastQuery says how many rosters before one the sender takes to be undrained, and whether there may be more.
-type PastQuery struct {
-	Roster   roster.Fingerprint
-	Former   uint32
-	Untraced bool
+// InForce answers a WhichRoster.
+type InForce struct {
+	// Chain has every agreed roster that is not known to be drained, oldest first. Some may be missing if it is Partial.
+	Chain   []Link
+	Partial bool
+	// Held has those whose slots may not be over.
+	Held []Epoch
 }
 
-// Past lists the rosters before one whose voters may have the last copy of a bid. Unless it is Untraced, all others are drained.
-type Past struct {
-	Roster   roster.Fingerprint
-	Former   []Former
-	Untraced bool
-}
-
-// Former is a roster whose slots ended before Until.
-type Former struct {
+// Link is an agreed roster, whose slots end before Until.
+type Link struct {
 	Document []byte
 	Seating  roster.Seating `json:",omitzero"`
 	Until    auction.Slot
 }
 
-// InForce answers a WhichRoster.
-type InForce struct {
-	Rosters []Epoch
-	// Past is set if it is news to the one that asked.
-	Past *Past
-}
-
-// Epoch is a roster that has taken over, or is sure to.
+// Epoch says that a roster takes over From a slot, and which one it comes After.
 type Epoch struct {
-	From     auction.Slot
-	Document []byte
-	Seating  roster.Seating
-	// After is the roster that it replaced, if the sender knows that.
-	After roster.Fingerprint
-	Level level.Level
+	Roster roster.Fingerprint
+	From   auction.Slot
+	After  roster.Fingerprint
+	Level  level.Level
 }
 
 // RollCall asks a relay whether it is there, and tells it which seating the sender wants to follow a roster, if any.

@@ -26,7 +26,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -59,19 +58,10 @@ type Record struct {
 	LostBids bool `json:",omitempty"`
 	// Heir is the relay that this folder makes a witness under later rosters. It is package membership's to set.
 	Heir *roster.RelayID `json:",omitempty"`
-	// Dropped is a roster that the folder let go unagreed, and is in its last record only. It is package membership's to set.
-	Dropped *Dropped `json:",omitempty"`
-}
-
-// Dropped is all that a voter had on disk under a roster that is no longer in hand.
-type Dropped struct {
-	Roster roster.Fingerprint
-	Paxos  paxos.State
-	Record Record
 }
 
 // Doubt takes back what a record claims, for a folder that is not as its last run left it.
-func (r *Record) Doubt() { r.Witness, r.Heir, r.Dropped = false, nil, nil }
+func (r *Record) Doubt() { r.Witness, r.Heir = false, nil }
 
 // PutBack is an effect: news that a peer remembers more of this voter than its disk does.
 type PutBack struct{}

@@ -6,6 +6,22 @@ var rostersMutants = []mutant{
 		"r.firstUnsold() > r.FoundBy || ", "",
 	},
 	{
+		"a chain travels whole", Kept, "membership/inquiry.go",
+		"writeLinks(l.chain.links)", "writeLinks(l.chain.links[max(len(l.chain.links)-len(held), 0):])",
+	},
+	{
+		"a roster with other quorums stays a source", Kept, "membership/chain.go",
+		" || !link.Members.SameQuorums(c.links[i+1].Members)", " && i >= 0",
+	},
+	{
+		"a proposal that is set aside stays on disk", Progress, "membership/disk.go",
+		"slices.Concat(l.list, l.aside)", "l.list",
+	},
+	{
+		"a proposal goes on from what was done under it", Progress, "membership/proposals.go",
+		"done = l.aside[at].Durable", "",
+	},
+	{
 		"a review from before a change counts for nothing", Kept, "membership/epochs.go",
 		"l.review.move(reviewAsked, reviewOutdated)", "",
 	},
@@ -35,7 +51,7 @@ var rostersMutants = []mutant{
 	},
 	{
 		"word of a roster has its level", OneLevel, "membership/inquiry.go",
-		"After: after, Level: t.Level}", "After: after}",
+		"After: t.after, Level: t.Level}", "After: t.after}",
 	},
 	{
 		"nodes talk only at one level", OneLevel, "membership/events.go",

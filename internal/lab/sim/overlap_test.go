@@ -128,3 +128,40 @@ func TestAChangeThatIsTakenBackDuringItsVoteNeedsNoOperator(t *testing.T) {
 		})
 	}
 }
+
+// N32. The new voters are a quorum of the second roster, and hear of its vote only once everyone has rebooted on other files.
+func TestAChangeThatIsCorrectedTwiceDuringItsVoteNeedsNoOperator(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 2)
+	first, second := w.latestRoster().File, w.successor(0, 1, 2, 3, 4, 5, 6)
+	w.installEverywhere(second)
+	w.runWhile(func() bool { return len(w.list((*relay).hasProposal)) == 0 })
+	w.partition(only(w.named([]roster.RelayID{1, 2, 4, 5})...), w.slotDuration)
+	for range 2 {
+		corrected := w.writeRoster(w.votersOnly(0, 1, 2, 3, 4, 5, 6), first)
+		corrected.NotBefore = distantSlot
+		w.installEverywhere(corrected)
+		w.runFor(w.slotDuration / 3)
+	}
+	for _, r := range w.list((*relay).up) {
+		w.stop(r, powerLoss, ms)
+	}
+	w.passSlots(8)
+	w.demandInForce(second)
+	w.holdSlots(2)
+}
+
+// Each voter is wiped in turn, so none remembers the leaver but by the word of another.
+func TestARelayHearsOfARosterOnlyWithThoseBeforeIt(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 1)
+	b := w.strandAtLeaver()
+	w.passSlots(8)
+	for _, r := range w.named([]roster.RelayID{0, 2, 5}) {
+		w.stop(r, wipe, ms)
+		w.passSlots(2)
+	}
+	w.heal(everyone)
+	w.passSlots(6)
+	if !w.isQuorum(func(r *relay) bool { return r.disk.holds(b) }) {
+		w.violate(Kept, "%v was left with the leaver", b)
+	}
+}

@@ -32,7 +32,7 @@ type forRepair struct{}
 // knew reports whether the process would take repair's packets from a relay that has left.
 func (p *process) knew(peer *relay) bool {
 	return slices.ContainsFunc(p.terms, func(t membership.Epoch) bool {
-		return slices.ContainsFunc(t.Former, func(former membership.Former) bool { return former.Members.Votes(peer.ID) })
+		return slices.ContainsFunc(t.Former, func(former membership.Link) bool { return former.Members.Votes(peer.ID) })
 	})
 }
 

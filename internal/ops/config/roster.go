@@ -24,7 +24,7 @@ type Roster struct {
 	Version   uint32             `toml:"version,omitempty"`
 	Replaces  roster.Fingerprint `toml:"replaces,omitempty"`
 	FirstSlot auction.Slot       `toml:"first_slot,omitempty"`
-	// LastID is the highest id that any version has used, if its relay has left.
+	// LastID is the highest id of a relay that left under an earlier release, which kept no Left.
 	LastID roster.RelayID `toml:"last_id,omitempty"`
 	// Draft is random. It tells a file that was made again, and so may list stale builders, from one that was edited.
 	Draft roster.Fingerprint `toml:"draft,omitempty"`
@@ -37,6 +37,8 @@ type Roster struct {
 	// Blocked builders may never bid.
 	Blocked []PublicKey `toml:"blocked,omitempty"`
 	Relays  []Member    `toml:"relays"`
+	// Left keeps the ids of the peer keys that have left.
+	Left []Leaver `toml:"left,omitempty"`
 	// Builders may bid even at a relay that has no simulator.
 	Builders []Builder `toml:"builders,omitempty"`
 	// OnChainBuilder is needed from Gloas on.

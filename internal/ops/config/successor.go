@@ -109,8 +109,7 @@ func (r *Roster) changed(change Change) (*Roster, error) {
 	if err := next.apply(change); err != nil {
 		return nil, err
 	}
-	next.renumber(r)
-	return &next, nil
+	return &next, next.renumber(r)
 }
 
 // WithVoting is File with its seats moved to the named relays, if any are named.
@@ -168,20 +167,4 @@ func (r *Roster) apply(change Change) error {
 		return !slices.ContainsFunc(r.Relays, func(m Member) bool { return m.Region == region })
 	})
 	return nil
-}
-
-// renumber gives a fresh id to each relay whose peer key has changed, so that the
-// holders of the old key and the new can never both speak for one voter.
-func (r *Roster) renumber(before *Roster) {
-	keys := before.File().Keys
-	highest := max(before.highestID(), r.highestID())
-	for i, m := range r.Relays {
-		if key, listed := keys[m.ID]; listed && key != m.PeerKey {
-			highest++
-			r.Relays[i].ID = highest
-		}
-	}
-	if r.LastID = 0; highest > r.highestID() {
-		r.LastID = highest
-	}
 }

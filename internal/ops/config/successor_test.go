@@ -63,22 +63,32 @@ func TestNextNamesItsPredecessorAndRenumbersNewKeys(t *testing.T) {
 	assert.EqualValues(t, 2, next.Version)
 	assert.EqualValues(t, 900, next.FirstSlot)
 	assert.Equal(t, []string{"a", "b", "c"}, next.Regions)
-	assert.Equal(t, []roster.RelayID{2, 3, 5}, next.Members().AllVoters())
+	assert.Equal(t, []roster.RelayID{2, 3}, next.Members().AllVoters()[:2])
+	assert.Greater(t, next.Relays[0].ID, roster.RelayID(4))
 }
 
-func TestTheIDOfARemovedRelayIsNeverUsedAgain(t *testing.T) {
-	next := firstRoster(t)
-	for _, change := range []Change{{Remove: []string{"d-1"}}, {}} {
-		made, err := next.Next(change)
+func TestAPeerKeyHasOneIDForLife(t *testing.T) {
+	next := func(r *Roster, change Change) *Roster {
+		made, err := r.Next(change)
 		require.NoError(t, err)
-		next = reread(t, made)
+		return reread(t, made)
 	}
-	for _, region := range []string{"a", "e"} {
-		last, err := next.Next(Change{Halves: halfOf(t, memberIn(region, 9))})
-		require.NoError(t, err)
-		assert.Equal(t, roster.RelayID(5), slices.Max(last.Members().AllVoters()))
-		assert.Zero(t, last.LastID)
-	}
+	idOfLast := func(r *Roster) roster.RelayID { return r.Relays[len(r.Relays)-1].ID }
+	eve, fay := halfOf(t, memberIn("e", 9)), halfOf(t, memberIn("f", 10))
+
+	first := firstRoster(t)
+	id := idOfLast(next(first, Change{Halves: eve}))
+	assert.Equal(t, id, idOfLast(next(first, Change{Halves: slices.Concat(fay, eve)})), "in a corrected file (N32)")
+
+	without := next(next(first, Change{Remove: []string{"d-1"}}), Change{})
+	again := next(without, Change{Halves: halfOf(t, memberIn("d", 4))})
+	assert.EqualValues(t, 4, idOfLast(again), "when it is added again")
+	assert.Empty(t, again.Left)
+
+	without.Left[0].ID = id
+	assert.Equal(t, id+1, idOfLast(next(without, Change{Halves: eve})), "a leaver had that id")
+	first.LastID = id + 7
+	assert.Equal(t, id+8, idOfLast(next(first, Change{Halves: eve})), "an earlier release may have used those ids")
 }
 
 // The first may have been edited since, and the second would undo that.

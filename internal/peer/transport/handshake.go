@@ -215,7 +215,6 @@ func (t *Transport) established(p *peer, restarted bool) {
 // has restarted. The claim proves nothing, so nothing is torn down.
 func (t *Transport) nudge(p *peer, now time.Time) {
 	p.mu.Lock()
-	p.unopened.extend(now)
 	act, quiet := due(&p.nudged, now, nudgeInterval), now.Sub(p.heard) > quietAfter
 	p.mu.Unlock()
 	if !act {

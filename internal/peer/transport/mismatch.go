@@ -39,9 +39,7 @@ func (t *Transport) refuse(p *peer, err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mismatch = (mismatch{why, time.Now()}); !ofVersions {
-		p.unopened.extend(p.mismatch.at)
-	}
+	p.mismatch = mismatch{why, time.Now()}
 }
 
 // knock sends a packet that no session opens, to which a relay of any version replies with a hello.

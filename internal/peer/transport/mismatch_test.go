@@ -46,43 +46,6 @@ func TestAFailedHelloCountsOnlyWhileThePeerIsNotHeard(t *testing.T) {
 	require.Empty(t, b.bob.Mismatches())
 }
 
-func TestPacketsForAnotherIDAreTimed(t *testing.T) {
-	b, began := newBench(t), time.Now()
-	misdialled := func(seconds int) []time.Duration {
-		lasted, alone := b.bob.Misdialled(began.Add(time.Duration(seconds)*time.Second), []roster.RelayID{0})
-		return []time.Duration{lasted / time.Second, alone / time.Second}
-	}
-	_, s := b.greet(1)
-	for second := range 13 {
-		packet := b.say(s, "it is me")
-		if second != 8 {
-			packet[len(packet)-1]++
-		}
-		b.bob.receivePacket(packet, began.Add(time.Duration(second)*time.Second))
-		if second == 7 {
-			require.Equal(t, []time.Duration{7, 7}, misdialled(7))
-		}
-	}
-	require.Equal(t, []time.Duration{12, 4}, misdialled(14))
-	require.Equal(t, []time.Duration{0, 0}, misdialled(17))
-	b.bob.nudge(b.bob.peer(0), began.Add(20*time.Second))
-	require.Equal(t, []time.Duration{0, 0}, misdialled(20))
-}
-
-func TestOnlyThePeersThatAreAskedAboutCountAsCallers(t *testing.T) {
-	b, began := newBench(t), time.Now()
-	b.bob.SetPeers([]Peer{b.bob.peer(0).Peer, {ID: 7, Address: b.bob.peer(0).Address}})
-	end := began.Add(12 * time.Second)
-	b.bob.peer(0).unopened, b.bob.peer(7).heard = streak{began, end}, end
-	misdialled := func(by ...roster.RelayID) []time.Duration {
-		lasted, alone := b.bob.Misdialled(end, by)
-		return []time.Duration{lasted / time.Second, alone / time.Second}
-	}
-	require.Equal(t, []time.Duration{12, 0}, misdialled(0, 7))
-	require.Equal(t, []time.Duration{12, 12}, misdialled(0, 9))
-	require.Equal(t, []time.Duration{0, 0}, misdialled(7))
-}
-
 func TestAHandshakeAgreesOnTheHighestVersionThatBothKnow(t *testing.T) {
 	b := newBench(t)
 	b.alice.self.versions, b.bob.self.versions = level.Range{Oldest: 6, Newest: 8}, level.Range{Oldest: 7, Newest: 9}

@@ -38,7 +38,6 @@ type peer struct {
 	attempt    *attempt     // our handshake in progress
 	inbound    lossCount    // of the peer's control packets
 	heard      time.Time
-	unopened   streak
 	nudged     time.Time
 	complained time.Time
 	mismatch   mismatch

@@ -68,6 +68,8 @@ func (s *seal) find(rosters []byte, records int) int {
 type version struct {
 	Digest  string
 	Records []recovery.Record
+	// Network is the last that the folder has saved a roster of.
+	Network string `json:",omitempty"`
 }
 
 // Contents is what a relay finds in its folder as it starts.
@@ -76,6 +78,8 @@ type Contents struct {
 	Records []membership.Record
 	// Doubt says why a folder that has rosters is not trusted, if it is not.
 	Doubt string
+	// LastNetwork is the one that the folder last ran in, if nothing but rosters.json has been touched since.
+	LastNetwork string
 	// Checkpoint is the last that was made, if the machine's memory has it and confirms the folder.
 	Checkpoint *message.Checkpoint
 }
@@ -122,6 +126,10 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 	d.version.Digest = digest(rosters)
 	at := last.find(rosters, len(found.Records))
 	doubt := d.doubt(&last, at >= 0, bidsMadeAt, remembered)
+	if len(last.Versions) > 0 && d.doubt(&last, true, bidsMadeAt, remembered) == "" {
+		found.LastNetwork = last.Versions[len(last.Versions)-1].Network
+		d.version.Network = found.LastNetwork
+	}
 	if d.tablesDoubted, err = doubtTables(path, doubt != ""); err != nil {
 		return nil, found, errors.Join(err, d.memory.close())
 	}
@@ -204,7 +212,7 @@ func versionOf(records []membership.Record) (rosters []byte, v version, err erro
 		if objects[i], err = marshalSummed(record); err != nil {
 			return nil, v, err
 		}
-		v.Records = append(v.Records, record.Recovery)
+		v.Records, v.Network = append(v.Records, record.Recovery), record.Network
 	}
 	rosters, err = json.Marshal(objects)
 	v.Digest = digest(rosters)

@@ -23,3 +23,19 @@ func TestACopyOfAFolderHasNoHeir(t *testing.T) {
 	}
 	require.NoError(t, d.Close())
 }
+
+func TestAFolderNamesItsLastNetworkWithoutItsRostersButACopyDoesNot(t *testing.T) {
+	m := newMachine(t)
+	d, _ := m.start()
+	records := witnessOf("first", 7)
+	records[0].Network = "coop"
+	require.NoError(t, d.Save(records))
+	m.shell("rm data/rosters.json")
+	for range 2 {
+		_, found := m.start()
+		require.Equal(t, "coop", found.LastNetwork)
+	}
+	m.shell("mv data old && cp -a old data")
+	_, found := m.start()
+	require.Empty(t, found.LastNetwork)
+}

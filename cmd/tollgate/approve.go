@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/directory"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// memberFlags name the relay at which a member acts on the chain of rosters.
+type memberFlags struct {
+	Config string `default:"tollgate.toml" help:"The config file of a running relay on this machine." placeholder:"FILE"`
+}
+
+// head returns the newest agreed roster, with its seats as they are, and the path of the relay's roster file.
+func (f *memberFlags) head(ctx context.Context) (head *membership.File, path string, err error) {
+	settings, err := config.Load(f.Config)
+	if err != nil {
+		return nil, "", err
+	}
+	var link message.Link
+	if err := status.Fetch(ctx, settings.AdminListen, "/roster", &link); err != nil {
+		return nil, "", fmt.Errorf("ask the relay at %s for its roster: %w", settings.AdminListen, err)
+	}
+	if head, err = directory.Read(link.Document); err == nil {
+		head, err = head.Reseated(link.Seating)
+	}
+	return head, settings.Roster, err
+}
+
+func installRoster(path string, text []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	// A roster holds no secret, and the relay's user may not be this one.
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o644))
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(text); err == nil {
+		err = file.CloseAtomicallyReplace()
+	}
+	return errors.Join(err, file.Cleanup())
+}
+
+type rosterShowCmd struct{ memberFlags }
+
+func (c *rosterShowCmd) Run(ctx context.Context) error {
+	head, _, err := c.head(ctx)
+	if err == nil {
+		_, err = os.Stdout.Write(head.Document)
+	}
+	return err
+}
+
+type rosterApproveCmd struct {
+	memberFlags
+	Proposal string `arg:"" help:"What 'tollgate roster next' printed."`
+}
+
+func (c *rosterApproveCmd) Run(ctx context.Context) error {
+	next, err := config.LoadRoster(c.Proposal)
+	if err != nil {
+		return err
+	}
+	head, path, err := c.head(ctx)
+	if err != nil {
+		return err
+	}
+	if file := next.File(); file.Network != head.Network {
+		return fmt.Errorf("%s is a roster of %q, and this relay is in %q", c.Proposal, file.Network, head.Network)
+	} else if err := file.CanReplace(head); err != nil && file.Fingerprint != head.Listing().Fingerprint {
+		return fmt.Errorf("%s cannot follow version %d, as %w\nMake it again from what `tollgate roster show` prints", c.Proposal, head.Version, err)
+	}
+	text, err := next.Marshal()
+	if err == nil {
+		err = installRoster(path, text)
+	}
+	if err == nil {
+		fmt.Printf("This relay approves version %d (%v). Watch `tollgate status`.\n", next.Version, next.Fingerprint())
+	}
+	return err
+}
+
+type rosterWithdrawCmd struct{ memberFlags }
+
+func (c *rosterWithdrawCmd) Run(ctx context.Context) error {
+	head, path, err := c.head(ctx)
+	if err != nil {
+		return err
+	}
+	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint {
+		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another")
+	}
+	if err = installRoster(path, head.Document); err == nil {
+		fmt.Printf("This relay stays with version %d, unless the vote on its successor has begun. Watch `tollgate status`.\n", head.Version)
+	}
+	return err
+}

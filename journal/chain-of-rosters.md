@@ -1,0 +1,21 @@
+# One chain of rosters
+
+**The problem.** Which roster is in force, and whether a copy is complete, caused 61 of 216 bug entries. Three things had each gained a patch for every bug.
+
+| Before | Its patches | Now |
+|---|---|---|
+| A relay could hear of a roster without those before it | A second protocol to trace the past: queries, a search of all members, expiring words of ignorance, and a waiver for followers | Rosters travel only as a whole chain, which merges in any order |
+| A relay forgot a proposal when its file changed | The last dropped record, the last dropped file, a seating that lingered, and a folder that lost its heir at each drop | It keeps each until the chain has passed it |
+| Newcomers were numbered in order, and a leaver got a new id | Four kinds of restart, three of them driven by counting packets that could not be opened | An id comes from the peer key, and the roster remembers leavers' ids |
+
+The third left [N32](bugs/n-corrected-during-vote.md) open.
+
+| Option | Verdict |
+|---|---|
+| Keep the chain from the founding on | `rosters.json` is hashed every slot, and a roster of 1,000 relays is about 300 KB. Nothing reads a drained link. So "drained" moves the chain's start, and needs no entry or vote |
+| Approve only by command, and ignore the file once the network runs | The approval needs a durable home, and a newcomer needs a file to find the network. Scripts that install the file would silently stop working. So the command checks the proposal and writes the file |
+| Join as a follower, and be seated by a later entry | It would spare the candidate's node, but a new region needs a voter at once, and a key's rotation would take two changes. Not built |
+| Name relays by key on the wire | It ends collisions, and costs 30 more bytes for each id in every message. Two newcomers of one change collide once in 65,536, and the command says so |
+| Take a fence for a link, as before | A file follows its predecessor however seats have moved, so a relay that had missed a move would skip it. A fence across a gap now names no successor |
+
+**What is left.** A folder of an earlier release can begin a partial chain. That is one flag, which a peer's chain or an operator clears. A relay that left under an earlier release gets a new id if it is added again, and must be restarted for it.
