@@ -27,6 +27,7 @@ func (r *Relay) whyNotOpen() error { return asError(r.phase.Load()) }
 // openPublic puts the builders', the proposers' and the data API's endpoints on one listener.
 func (r *Relay) openPublic() (closeAll func() error) {
 	r.public = web.NewMux(r.log)
+	r.public.Proxies = r.setup.Relay.Proxies()
 	r.proposers = serve.New(r.public, measured{r})
 	dataapi.Route(r.public, r.ledger, r.registry.Lookup)
 	self := r.setup.Self

@@ -116,8 +116,8 @@ func TestADisplacedSocketIsClosedBeforeTheNextIsAccepted(t *testing.T) {
 	l := &listener{mux: mux}
 	first, _ := net.Pipe()
 	second, _ := net.Pipe()
-	l.enqueue(first)
-	l.enqueue(second)
+	l.enqueue(first, first)
+	l.enqueue(second, second)
 	require.ErrorIs(t, first.SetDeadline(time.Time{}), io.ErrClosedPipe)
 	require.NoError(t, second.SetDeadline(time.Time{}))
 }

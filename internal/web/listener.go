@@ -8,8 +8,11 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // kernelQueues is how many sockets share the port. Each holds 4,096 connections by default. A
@@ -25,6 +28,7 @@ func (m *Mux) Listen(ctx context.Context, address string, secure *tls.Config) (n
 		return nil, err
 	}
 	l := &listener{sockets: append([]net.Listener{socket}, listenBeside(ctx, config, socket, kernelQueues-1)...), mux: m, narrow: true, admitted: make(chan *conn), failed: make(chan error)}
+	l.complain.Interval = time.Minute
 	if err := l.each(useBBR); err != nil {
 		m.Log.Info("BBR is not available, so large replies to distant clients will be slow", "address", address, "error", err)
 	}
@@ -56,6 +60,9 @@ type listener struct {
 	mux     *Mux
 	narrow  bool // see startNarrow
 	secure  *tls.Config
+
+	unnamed  atomic.Int32
+	complain rate.Sometimes
 
 	start    func()
 	admitted chan *conn
@@ -94,7 +101,7 @@ func (l *listener) run(from net.Listener) {
 	for l.ctx.Err() == nil {
 		socket, err := from.Accept()
 		if err == nil {
-			l.enqueue(socket)
+			l.take(socket)
 			continue
 		}
 		select {
@@ -112,8 +119,8 @@ func maxSockets() int {
 }
 
 // enqueue has a socket wait with no goroutine or buffer. Closing it would only bring its sender back at once.
-func (l *listener) enqueue(socket net.Conn) {
-	c := &conn{Conn: socket, socket: socket, mux: l.mux, from: ClientAt(socket.RemoteAddr().String()), prepaid: true}
+func (l *listener) enqueue(socket, stream net.Conn) {
+	c := &conn{Conn: stream, socket: socket, mux: l.mux, from: ClientAt(stream.RemoteAddr().String()), prepaid: true}
 	c.arrival.Store(arrivals.Add(1))
 	c.from.countSockets(1)
 	client := c.client()
@@ -173,7 +180,7 @@ func (l *listener) setUp(c *conn) error {
 	if l.secure == nil {
 		return nil
 	}
-	secure := tls.Server(c.socket, l.secure)
+	secure := tls.Server(c.Conn, l.secure)
 	_ = secure.SetDeadline(time.Now().Add(headerTimeout))
 	c.Conn, c.least = secure, tlsBytes
 	err := cmp.Or(c.renew(openBytes), secure.HandshakeContext(withConn(c.ctx, c)))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 
@@ -28,6 +29,8 @@ type Mux struct {
 	Log *slog.Logger
 	// Checks is the queue for Check.
 	Checks *Queue
+	// Proxies may name their clients, and must. Set it before Listen.
+	Proxies []netip.Prefix
 
 	routes    http.ServeMux
 	refused   map[*atomic.Uint64]string

@@ -40,6 +40,8 @@ type Relay struct {
 	AdminHosts []string `toml:"admin_hosts,omitempty"`
 	TLSCert    string   `toml:"tls_cert,omitempty"`
 	TLSKey     string   `toml:"tls_key,omitempty"`
+	// TrustedProxies are the senders that name their clients by the PROXY protocol.
+	TrustedProxies []Senders `toml:"trusted_proxies,omitempty"`
 
 	// BeaconNodes are Beacon API URLs in order of preference.
 	BeaconNodes []string `toml:"beacon_nodes"`

@@ -1,0 +1,77 @@
+package web
+
+import (
+	"bufio"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pires/go-proxyproto"
+)
+
+// Limits are charged to a connection before any request is read, so a proxy names its client once,
+// by the PROXY protocol. X-Forwarded-For would come too late, and one connection could carry many clients.
+
+const (
+	// maxUnnamed bounds the proxies' connections that have yet to name a client.
+	maxUnnamed = 4096
+	// proxyBuffer holds the longest header of version 1.
+	proxyBuffer = 256
+)
+
+// proxied is a connection whose header has been read.
+type proxied struct {
+	*net.TCPConn
+	ahead  *bufio.Reader
+	client net.Addr
+}
+
+func (p *proxied) RemoteAddr() net.Addr { return p.client }
+
+func (p *proxied) Read(b []byte) (int, error) {
+	if p.ahead.Buffered() > 0 {
+		return p.ahead.Read(b)
+	}
+	return p.TCPConn.Read(b)
+}
+
+// take enqueues a socket under its sender's address, or under the client's if the sender is a trusted proxy.
+func (l *listener) take(socket net.Conn) {
+	from := ClientAt(socket.RemoteAddr().String())
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok || !slices.ContainsFunc(l.mux.Proxies, func(p netip.Prefix) bool { return p.Contains(from.remote.Addr()) }) {
+		l.enqueue(socket, socket)
+		return
+	}
+	if l.unnamed.Add(1) > maxUnnamed {
+		l.unnamed.Add(-1)
+		_ = socket.Close()
+		return
+	}
+	go func() {
+		defer l.unnamed.Add(-1)
+		if stream, err := readProxyHeader(tcp); err == nil {
+			l.enqueue(socket, stream)
+		} else {
+			l.complain.Do(func() {
+				l.mux.Log.Warn("a trusted proxy named no client: turn on its PROXY protocol", "proxy", from.Sender(), "detail", err.Error())
+			})
+			_ = socket.Close()
+		}
+	}()
+}
+
+// readProxyHeader insists on a header. Were it optional, a proxy that sends none would seem to work, and let each client write its own.
+func readProxyHeader(socket *net.TCPConn) (*proxied, error) {
+	p := &proxied{TCPConn: socket, ahead: bufio.NewReaderSize(socket, proxyBuffer), client: socket.RemoteAddr()}
+	_ = socket.SetReadDeadline(time.Now().Add(headerTimeout))
+	header, err := proxyproto.Read(p.ahead)
+	if err != nil {
+		return nil, err
+	}
+	if client, _, named := header.TCPAddrs(); named && header.Command.IsProxy() { // a health check names none
+		p.client = client
+	}
+	return p, socket.SetReadDeadline(time.Time{})
+}
