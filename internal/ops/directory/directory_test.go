@@ -62,7 +62,7 @@ func TestOnlyTwoFollowersKeepNoWarmLink(t *testing.T) {
 
 func TestARemovedVoterStaysAPeerForRepairAlone(t *testing.T) {
 	epoch := epochOf(t, member(1, 1), member(2, 2), member(6, 6))
-	epoch.Former = []membership.Former{{File: epochOf(t, member(1, 1), member(2, 2), member(3, 3)).File, Until: 10}}
+	epoch.Former = []membership.Link{{File: epochOf(t, member(1, 1), member(2, 2), member(3, 3)).File, Until: 10}}
 	d := New(member(1, 1), []membership.Epoch{epoch}, outdated)
 	require.Len(t, d.Peers(), 4)
 	for _, peer := range d.Peers() {
