@@ -105,7 +105,7 @@ func (l *Epochs) followHandovers() {
 		if l.chain.head().Fingerprint == t.Fingerprint {
 			l.chain = l.chain.extended(next, chosen.From)
 		}
-		l.hold(message.Epoch{Roster: chosen.To, From: chosen.From, After: t.Fingerprint, Level: t.Level})
+		l.hold(message.Epoch{Roster: chosen.To, From: chosen.From, After: t.Fingerprint})
 	}
 }
 

@@ -129,10 +129,12 @@ func TestAChangeThatIsTakenBackDuringItsVoteNeedsNoOperator(t *testing.T) {
 	}
 }
 
-// N32. The new voters are a quorum of the second roster, and hear of its vote only once everyone has rebooted on other files.
+// N32. The newcomers are a quorum of the second roster, and hear of its vote only once everyone has rebooted on other files.
 func TestAChangeThatIsCorrectedTwiceDuringItsVoteNeedsNoOperator(t *testing.T) {
 	w := movingCoop(t, 1, 3, 1, 2)
-	first, second := w.latestRoster().File, w.successor(0, 1, 2, 3, 4, 5, 6)
+	first := w.writeRoster(w.votersOnly(0, 3, 6), w.latestRoster().File)
+	w.demandChange(first)
+	second := w.writeRoster(w.votersOnly(0, 1, 2, 3, 4, 5, 6), first)
 	w.installEverywhere(second)
 	w.runWhile(func() bool { return len(w.list((*relay).hasProposal)) == 0 })
 	w.partition(only(w.named([]roster.RelayID{1, 2, 4, 5})...), w.slotDuration)
