@@ -26,4 +26,7 @@ Two ways to close the rest were built under the simulator, and taken out.
 
 Once a bid has its 200 and a quorum announces otherwise, a relay can serve that invalid block, serve a lower one, or refuse.
 
+**What is left is a refusal.** On running relays a tester (a model) had one node of three announce wrong attributes, and the others 3.5 s later. A bid on the wrong ones got 200 after 0.85 s, and every relay then refused the proposer.
+With the others 0.4 s late, the bid got 503 and the slot was sold. `TestASlotIsSoldThoughABidWasSavedOnWrongAttributesWhileMostNodesWereSilent` is expected to fail.
+
 **Cost.** When nodes move to a new root for one parent hash with no reorg, as they may in Gloas, bids on the new root get 503 until a quorum's nodes have followed.

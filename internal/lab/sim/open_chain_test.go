@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -68,6 +69,23 @@ func TestNoLowerBidIsServedThanOneThatWasSavedWhileMostNodesWereSilent(t *testin
 	})
 }
 
+func TestASlotIsSoldThoughABidWasSavedOnWrongAttributesWhileMostNodesWereSilent(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		right, wrong := s.misleadTokyoFirst()
+		s.offer(s.newBid(wrong, 9, 1), s.follower(tokyo))
+		s.runFor(1500 * ms)
+		s.announce(right, in(tokyo).others)
+		s.runFor(50 * ms)
+		s.save(right, 5, usEast)
+		s.runFor(staleLimit)
+		if refusal := s.header(s.follower(usEast), right).Refusal; refusal != nil {
+			breach = refusal
+		}
+	})
+	knownbug.Expect(t, "C6", breach)
+}
+
 // bidOnANewRoot offers a low bid in Tokyo, whose nodes have yet to announce its root. The others' do so a while after the bid.
 func (s story) bidOnANewRoot(announcedAfter time.Duration, namesRoot bool) *bid {
 	before := s.open(1)
@@ -115,6 +133,16 @@ func TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid(t *testing.T) {
 
 func TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid(t *testing.T) {
 	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(250*ms, true).acked()) })
+}
+
+func TestABidThatNamesNoRootIsNotOutbidByAnotherRoots(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		if b := s.bidOnANewRoot(300*ms, false); b.refusal != nil && b.refusal.Code == auction.Outbid {
+			breach = errors.New("it was called outbid by the old root's bid")
+		}
+	})
+	knownbug.Expect(t, "C7", breach)
 }
 
 func TestABidOnARootThatNoNodeAnnouncesIsNotOutbid(t *testing.T) {
