@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
-	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 // The default scenario's relays, one a region.
@@ -99,22 +97,7 @@ func startScenario(t testing.TB, s *scenario.Scenario, simulator string) *networ
 		showLogsOnFailure(t, d.Dir)
 	})
 	require.NoError(t, d.Start())
-	n := &network{Devnet: d, eth: d.Plan.Network()}
-	n.awaitBlobChecks(t)
-	return n
-}
-
-// awaitBlobChecks waits for a library that relays load as they start. On a very busy
-// machine it gives up, and the first blob then waits for the loading.
-func (n *network) awaitBlobChecks(t testing.TB) {
-	t.Helper()
-	loading := func(relay *devnet.Relay) bool {
-		var s status.Status
-		return status.Fetch(t.Context(), relay.AdminURL(), "/status", &s) != nil || !s.ChecksBlobs
-	}
-	for deadline := time.Now().Add(20 * time.Second); n.Scenario.HasBlobs() && slices.ContainsFunc(n.Relays(), loading) && time.Now().Before(deadline); {
-		time.Sleep(50 * time.Millisecond)
-	}
+	return &network{Devnet: d, eth: d.Plan.Network()}
 }
 
 func showLogsOnFailure(t testing.TB, dir string) {

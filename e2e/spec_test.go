@@ -70,7 +70,6 @@ func TestARunningRelayFollowsARaisedBlobLimit(t *testing.T) {
 	require.NoError(t, relay.Start())
 	t.Cleanup(func() { _ = relay.Wait() }) // the test's end kills it
 	n.awaitReady(t, tokyo)
-	n.awaitBlobChecks(t)
 	bidTwoBlobs := func() answer {
 		parent := n.nextAuction().Final()
 		return n.insist(t, tokyo, bidsPath, sszType, n.newBid(parent, 100).Submit(n.body(parent.Attributes.Slot, 2)).SSZ())

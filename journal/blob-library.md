@@ -30,3 +30,5 @@ If no neighbour can help, the bid waits for the loading, whose thread gets its p
 
 A C constructor made glibc use one arena, which saved 17 MB of resident memory over 290 slots. `MALLOC_ARENA_MAX=1` is the standard
 setting for the same thing, so the systemd unit and the image now set it, and the package is gone.
+
+Relays have since [left c-kzg again](blob-batches.md).

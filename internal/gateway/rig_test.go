@@ -145,7 +145,7 @@ func (*relay) BidCaps(slot auction.Slot) (eth.BidCaps, error) { return eth.BidCa
 
 func (*relay) PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms { return nil }
 
-func (r *relay) Blob(_ auction.Slot, blob payload.Piece) {
+func (r *relay) Blob(_ auction.Slot, _ auction.PublicKey, blob payload.Piece) {
 	r.blobs <- blob
 }
 

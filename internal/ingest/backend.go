@@ -41,7 +41,7 @@ type Backend interface {
 	// Blob gives the relay a head start on a blob that a listed builder means to bid with. The
 	// piece has the right size and name, but its proofs have not been checked. Blob has a goroutine
 	// to itself, and is called once for a blob and slot, whoever offers it, unless memory ran short.
-	Blob(slot auction.Slot, piece payload.Piece)
+	Blob(slot auction.Slot, builder auction.PublicKey, piece payload.Piece)
 	// SavedBid returns a bid of the given builder, whom the API has
 	// authenticated. Another builder's bid must be refused exactly as a missing
 	// one is, with auction.UnknownBid.

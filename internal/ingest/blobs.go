@@ -111,6 +111,6 @@ func (s *session) fetchBlob(ctx context.Context, id uint64, offer stream.BlobOff
 		return auction.Refuse(auction.BadPayload, "the upload must be the one piece that was offered, of %d bytes in %s", fork.BlobPieceSize(), fork)
 	}
 	s.api.backend.UsePieces(func(table *courier.Table) { table.Publish(offer.Slot, pieces[0]) })
-	go s.api.backend.Blob(offer.Slot, pieces[0])
+	go s.api.backend.Blob(offer.Slot, s.builder, pieces[0])
 	return nil
 }

@@ -71,7 +71,7 @@ func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	}
 }
 
-func (b *fakeBackend) Blob(_ auction.Slot, blob payload.Piece) {
+func (b *fakeBackend) Blob(_ auction.Slot, _ auction.PublicKey, blob payload.Piece) {
 	b.blobs <- blob
 }
 

@@ -181,7 +181,9 @@ func (r *Relay) UsePieces(use func(*courier.Table)) {
 }
 
 // Blob implements ingest.Backend.
-func (r *Relay) Blob(slot auction.Slot, blob payload.Piece) { r.validation.Blobs.Ahead(slot, blob) }
+func (r *Relay) Blob(slot auction.Slot, builder auction.PublicKey, blob payload.Piece) {
+	r.validation.Blobs.Ahead(slot, builder, blob)
+}
 
 // SavedBid implements ingest.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {

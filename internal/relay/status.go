@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -24,7 +23,7 @@ func (r *Relay) status() status.Status {
 	self := r.setup.Self
 	s := status.Status{
 		Name: self.Name, Network: r.setup.Roster.Name, Region: self.Region, Voter: self.Voter,
-		Version: r.version, Time: r.wallClock(), Started: r.started.Load(), ChecksBlobs: kzg.Ready(), BlobsWait: kzg.Overdue(),
+		Version: r.version, Time: r.wallClock(), Started: r.started.Load(),
 	}
 	if problem := r.rosterProblem.Load(); problem != nil {
 		s.Builders.ReloadProblem = *problem

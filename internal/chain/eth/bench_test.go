@@ -10,11 +10,9 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
-	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 )
 
 func BenchmarkValidate(b *testing.B) {
-	require.NoError(b, kzg.Verify(b.Context(), eth.Electra, ethtest.NewBlob(eth.Electra, 1).Piece.Data)) // waits out the loading
 	for _, c := range []struct {
 		name                    string
 		fork                    eth.Fork

@@ -23,7 +23,7 @@ var BlobsUnchecked = auction.Refuse(auction.Unavailable, "%v", kzg.ErrNoTime)
 // BlobHelper has a trusted machine run CheckBlob. If it returns false for whatever reason, the blob is checked here.
 type BlobHelper func(slot auction.Slot, blob payload.Piece) (valid bool)
 
-type blobVerifier func(fork Fork, piece submission.BlobPiece) error
+type blobVerifier func(fork Fork, builder auction.PublicKey, piece submission.BlobPiece) error
 
 // blobChecker verifies each distinct blob once, however many bids wait for it.
 type blobChecker struct {
@@ -62,11 +62,11 @@ func (c *blobChecker) match(slot auction.Slot, blobs []payload.Piece, versionedH
 	return unproven, nil
 }
 
-func (c *blobChecker) prove(fork Fork, slot auction.Slot, blobs NewBlobs, elsewhere BlobHelper) error {
+func (c *blobChecker) prove(fork Fork, slot auction.Slot, builder auction.PublicKey, blobs NewBlobs, elsewhere BlobHelper) error {
 	var group errgroup.Group
 	for position, blob := range blobs {
 		group.Go(func() error {
-			if err := c.checkNew(fork, slot, blob, elsewhere); errors.Is(err, kzg.ErrNoTime) {
+			if err := c.checkNew(fork, slot, builder, blob, elsewhere); errors.Is(err, kzg.ErrNoTime) {
 				return BlobsUnchecked
 			} else if err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", position, err)
@@ -78,10 +78,10 @@ func (c *blobChecker) prove(fork Fork, slot auction.Slot, blobs NewBlobs, elsewh
 }
 
 // checkNew has a blob checked elsewhere or else here, once however many bids and builders bring it.
-func (c *blobChecker) checkNew(fork Fork, slot auction.Slot, blob payload.Piece, elsewhere BlobHelper) error {
+func (c *blobChecker) checkNew(fork Fork, slot auction.Slot, builder auction.PublicKey, blob payload.Piece, elsewhere BlobHelper) error {
 	_, err, _ := c.inFlight.Do("new "+string(blob.Name[:]), func() (any, error) {
 		if c.isNew(slot, blob) && (elsewhere == nil || !elsewhere(slot, blob)) {
-			return nil, c.verifyOnce(fork, slot, blob)
+			return nil, c.verifyOnce(fork, slot, builder, blob)
 		}
 		c.valid.put(blob.Name, slot, slot)
 		return nil, nil
@@ -89,11 +89,11 @@ func (c *blobChecker) checkNew(fork Fork, slot auction.Slot, blob payload.Piece,
 	return err
 }
 
-func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, blob payload.Piece) error {
+func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, builder auction.PublicKey, blob payload.Piece) error {
 	_, err, _ := c.inFlight.Do(string(blob.Name[:]), func() (any, error) {
 		// Another bid, or a peer, may have got there while this one queued.
 		if _, known := c.valid.get(blob.Name); !known {
-			if err := c.verify(fork, blob.Data); err != nil {
+			if err := c.verify(fork, builder, blob.Data); err != nil {
 				return nil, err
 			}
 		}

@@ -24,7 +24,7 @@ func TestBlobsThatNoHelperVouchesForAreCheckedHere(t *testing.T) {
 		blobs, hashes = append(blobs, payload.NewPiece(data)), append(hashes, common.Hash(VersionedHash(submission.BlobPiece(data).Commitment())))
 	}
 	var checkedHere atomic.Int32
-	checker := newBlobChecker(func(Fork, submission.BlobPiece) error {
+	checker := newBlobChecker(func(Fork, auction.PublicKey, submission.BlobPiece) error {
 		checkedHere.Add(1)
 		return errors.New("bad proof")
 	})
@@ -32,13 +32,13 @@ func TestBlobsThatNoHelperVouchesForAreCheckedHere(t *testing.T) {
 
 	unproven, err := checker.match(1, blobs, hashes)
 	require.NoError(t, err)
-	require.ErrorContains(t, checker.prove(Fulu, 1, unproven, allButSecond), "blob 1: bad proof")
+	require.ErrorContains(t, checker.prove(Fulu, 1, auction.PublicKey{}, unproven, allButSecond), "blob 1: bad proof")
 	require.EqualValues(t, 1, checkedHere.Load())
 }
 
 func TestABlobThatCouldNotBeCheckedIsNotCalledInvalid(t *testing.T) {
-	checker := newBlobChecker(func(Fork, submission.BlobPiece) error { return kzg.ErrNoTime })
+	checker := newBlobChecker(func(Fork, auction.PublicKey, submission.BlobPiece) error { return kzg.ErrNoTime })
 	blob := payload.NewPiece([]byte("a blob"))
-	require.Equal(t, BlobsUnchecked, checker.prove(Fulu, 1, NewBlobs{0: blob}, nil))
+	require.Equal(t, BlobsUnchecked, checker.prove(Fulu, 1, auction.PublicKey{}, NewBlobs{0: blob}, nil))
 	require.True(t, checker.isNew(1, blob))
 }

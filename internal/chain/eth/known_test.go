@@ -70,7 +70,7 @@ func TestABidTakesNoLessWorkForARivalsHavingItsBlob(t *testing.T) {
 		s := ethtest.NewBid(f.network, f.attributes, ethtest.Builder(builder), auction.Wei(1)).Submit(f.body)
 		_, unproven, err := f.validator.Summarise(s.Trace, s.Payload, f.attributes, f.registration)
 		require.NoError(t, err)
-		require.NoError(t, f.validator.CheckBlobs(s.Trace.Slot, unproven, nil))
+		require.NoError(t, f.validator.CheckBlobs(s.Trace.Slot, s.Trace.Builder, unproven, nil))
 		return len(unproven)
 	}
 	var breach error

@@ -17,13 +17,13 @@ func TestConcurrentBidsShareOneProofCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var checks atomic.Int32
 		finish := make(chan struct{})
-		checker := newBlobChecker(func(Fork, submission.BlobPiece) error {
+		checker := newBlobChecker(func(Fork, auction.PublicKey, submission.BlobPiece) error {
 			checks.Add(1)
 			<-finish
 			return nil
 		})
 		blob := payload.NewPiece(make([]byte, Fulu.BlobPieceSize()))
-		bid := func() { assert.NoError(t, checker.prove(Fulu, 1, NewBlobs{0: blob}, nil)) }
+		bid := func() { assert.NoError(t, checker.prove(Fulu, 1, auction.PublicKey{}, NewBlobs{0: blob}, nil)) }
 
 		var bids sync.WaitGroup
 		for range 8 {

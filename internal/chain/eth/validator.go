@@ -18,32 +18,31 @@ import (
 // remembers transactions and blobs by name, so a bid costs only its new pieces.
 // It is safe for concurrent use.
 type Validator struct {
-	// BlobPatience, if set before use, bounds the wait for a blob's check to start. The bid is then refused as auction.Unavailable.
+	// BlobPatience, if set before use, bounds the wait for a blob's check. The bid is then refused as auction.Unavailable.
 	BlobPatience time.Duration
 	// VerifyBlob is kzg.Verify, unless a test replaces it before use.
-	VerifyBlob func(context.Context, Fork, submission.BlobPiece) error
+	VerifyBlob func(context.Context, Fork, auction.PublicKey, submission.BlobPiece) error
 
 	network      *Network
 	transactions *transactionChecker
 	blobs        *blobChecker
 }
 
-// NewValidator returns a Validator for one network, and starts to load the library that checks blobs.
+// NewValidator returns a Validator for one network.
 func NewValidator(network *Network) *Validator {
-	kzg.Load()
 	v := &Validator{VerifyBlob: kzg.Verify, network: network, transactions: newTransactionChecker()}
 	v.blobs = newBlobChecker(v.verifyBlob)
 	return v
 }
 
-func (v *Validator) verifyBlob(fork Fork, piece submission.BlobPiece) error {
+func (v *Validator) verifyBlob(fork Fork, builder auction.PublicKey, piece submission.BlobPiece) error {
 	ctx := context.Background()
 	if v.BlobPatience > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, v.BlobPatience)
 		defer cancel()
 	}
-	return v.VerifyBlob(ctx, fork, piece)
+	return v.VerifyBlob(ctx, fork, builder, piece)
 }
 
 // Validate checks that p is the block that trace describes, and that it suits
@@ -54,7 +53,7 @@ func (v *Validator) verifyBlob(fork Fork, piece submission.BlobPiece) error {
 func (v *Validator) Validate(trace SignedTrace, p payload.Payload, attributes *Attributes, registration Registration) (*auction.Bid, error) {
 	bid, unproven, err := v.Summarise(trace, p, attributes, registration)
 	if err == nil {
-		err = v.CheckBlobs(trace.Slot, unproven, nil)
+		err = v.CheckBlobs(trace.Slot, trace.Builder, unproven, nil)
 	}
 	if err != nil {
 		return nil, err
@@ -101,13 +100,16 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 }
 
 // CheckBlobs verifies the proofs of a bid's new blobs, all at once. elsewhere may be nil.
-func (v *Validator) CheckBlobs(slot auction.Slot, blobs NewBlobs, elsewhere BlobHelper) error {
+func (v *Validator) CheckBlobs(slot auction.Slot, builder auction.PublicKey, blobs NewBlobs, elsewhere BlobHelper) error {
 	fork, err := v.network.ForkAt(slot)
 	if err != nil {
 		return err
 	}
-	return v.blobs.prove(fork, slot, blobs, elsewhere)
+	return v.blobs.prove(fork, slot, builder, blobs, elsewhere)
 }
+
+// MaxBlobs is the network's.
+func (v *Validator) MaxBlobs(slot auction.Slot) int { return v.network.MaxBlobs(slot) }
 
 // IsNewBlob reports whether a blob's piece has yet to be checked in a slot.
 func (v *Validator) IsNewBlob(slot auction.Slot, blob payload.Piece) bool {
@@ -115,7 +117,7 @@ func (v *Validator) IsNewBlob(slot auction.Slot, blob payload.Piece) bool {
 }
 
 // CheckBlob verifies the proofs in one blob's piece, for another relay's bid.
-func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
+func (v *Validator) CheckBlob(slot auction.Slot, builder auction.PublicKey, blob payload.Piece) error {
 	fork, err := v.network.ForkAt(slot)
 	if err != nil {
 		return err
@@ -123,16 +125,16 @@ func (v *Validator) CheckBlob(slot auction.Slot, blob payload.Piece) error {
 	if len(blob.Data) != fork.BlobPieceSize() {
 		return auction.Refuse(auction.BadPayload, "the blob's piece has %d bytes, not %d", len(blob.Data), fork.BlobPieceSize())
 	}
-	return v.blobs.verifyOnce(fork, slot, blob)
+	return v.blobs.verifyOnce(fork, slot, builder, blob)
 }
 
 // CheckAhead treats a blob's piece of the right size as Validate would, before any bid carries it.
-func (v *Validator) CheckAhead(slot auction.Slot, blob payload.Piece, elsewhere BlobHelper) error {
+func (v *Validator) CheckAhead(slot auction.Slot, builder auction.PublicKey, blob payload.Piece, elsewhere BlobHelper) error {
 	fork, err := v.network.ForkAt(slot)
 	if err != nil {
 		return err
 	}
-	return v.blobs.checkNew(fork, slot, blob, elsewhere)
+	return v.blobs.checkNew(fork, slot, builder, blob, elsewhere)
 }
 
 // Learn notes that a peer has checked some blobs' proofs, so they need no check here.

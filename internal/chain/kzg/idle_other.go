@@ -2,10 +2,5 @@
 
 package kzg
 
-// inIdleTime starts work. Only Linux gives each thread a priority of its own.
-func inIdleTime(_ int, work func()) (hurry func()) {
-	go work()
-	return func() {}
-}
-
-func mayHurry() bool { return false }
+// inIdleTime runs work at the usual priority, since only Linux gives a thread its own.
+func inIdleTime(_ int, work func()) { go work() }

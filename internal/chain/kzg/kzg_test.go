@@ -3,12 +3,8 @@ package kzg_test
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/hex"
-	"os"
-	"os/exec"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,26 +15,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
-
-func TestTheCeremonyIsTheLibrarys(t *testing.T) {
-	dir, err := exec.CommandContext(t.Context(), "go", "list", "-m", "-f", "{{.Dir}}", "github.com/ethereum/c-kzg-4844/v2").Output()
-	require.NoError(t, err)
-	text, err := os.ReadFile(strings.TrimSpace(string(dir)) + "/src/trusted_setup.txt")
-	require.NoError(t, err)
-	const counts = 2
-	want, err := hex.DecodeString(strings.Join(strings.Fields(string(text))[counts:], ""))
-	require.NoError(t, err)
-	got, err := os.ReadFile("ceremony.bin")
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(want, got))
-}
 
 func TestOnlyABlobsOwnProofsPass(t *testing.T) {
 	for _, fork := range []submission.Fork{submission.Electra, submission.Fulu} {
 		valid, other := submission.BlobPiece(ethtest.NewBlob(fork, 1).Piece.Data), submission.BlobPiece(ethtest.NewBlob(fork, 2).Piece.Data)
-		require.NoError(t, kzg.Verify(t.Context(), fork, valid))
-		require.True(t, kzg.Ready())
+		require.NoError(t, kzg.Verify(t.Context(), fork, auction.PublicKey{}, valid))
 		last := len(valid.Proofs()) - submission.PointSize
 		for name, forge := range map[string]func(submission.BlobPiece){
 			"another commitment":     func(p submission.BlobPiece) { copy(p.Commitment(), other.Commitment()) },
@@ -49,7 +32,7 @@ func TestOnlyABlobsOwnProofsPass(t *testing.T) {
 		} {
 			forged := bytes.Clone(valid)
 			forge(forged)
-			require.Error(t, kzg.Verify(t.Context(), fork, forged), "%s: %s", fork, name)
+			require.Error(t, kzg.Verify(t.Context(), fork, auction.PublicKey{}, forged), "%s: %s", fork, name)
 		}
 	}
 }
@@ -59,12 +42,12 @@ func BenchmarkNineBlobs(b *testing.B) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	cores.Claim(1)
 	blob := ethtest.NewBlob(submission.Fulu, 1).Piece.Data
-	require.NoError(b, kzg.Verify(b.Context(), submission.Fulu, blob))
+	require.NoError(b, kzg.Verify(b.Context(), submission.Fulu, auction.PublicKey{}, blob))
 	var urgent []time.Duration
 	for b.Loop() {
 		var checks errgroup.Group
 		for range 9 {
-			checks.Go(func() error { return kzg.Verify(b.Context(), submission.Fulu, blob) })
+			checks.Go(func() error { return kzg.Verify(b.Context(), submission.Fulu, auction.PublicKey{}, blob) })
 		}
 		done := make(chan error, 1)
 		go func() { done <- checks.Wait() }()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/kzg/proofs"
 )
 
 const checkTime = 20 * time.Millisecond
@@ -23,10 +25,12 @@ func timeChecks(t *testing.T, cores int, slow time.Duration) (took time.Duration
 		}
 		var group errgroup.Group
 		for range 9 {
-			group.Go(func() error { return l.run(t.Context(), func() error { time.Sleep(<-durations); return errMismatch }) })
+			group.Go(func() error {
+				return l.run(t.Context(), func() error { time.Sleep(<-durations); return proofs.ErrMismatch })
+			})
 			synctest.Wait()
 		}
-		require.ErrorIs(t, group.Wait(), errMismatch)
+		require.ErrorIs(t, group.Wait(), proofs.ErrMismatch)
 		took = time.Since(start)
 		if l.last != nil {
 			close(l.last)

@@ -16,13 +16,13 @@ const shareBlob rpc.Procedure[blobRequest, struct{}] = "blob/share"
 
 // Ahead has a voter do for a public blob, before any bid has it, all that such a bid would wait for. Every
 // relay of the region asks the same one. If that has no time, the blob waits for a bid.
-func (b *Blobs) Ahead(slot auction.Slot, blob payload.Piece) {
+func (b *Blobs) Ahead(slot auction.Slot, builder auction.PublicKey, blob payload.Piece) {
 	holders, voters := b.region(slot)
 	if holders == nil || len(voters) == 0 || b.backlog.swamped() {
 		return
 	}
 	// The region's other voters will want it too: for their own builders, for other regions' bids, or as spare holders.
-	request := blobRequest{slot, blob.Name, slices.Concat(placement.Placement{union(holders[0], voters)}, holders[1:])}
+	request := blobRequest{slot, builder, blob.Name, slices.Concat(placement.Placement{union(holders[0], voters)}, holders[1:])}
 	if voter := voters[int(blob.Name[0])%len(voters)]; b.ask(voter, request) {
 		_, _ = b.hearShared(context.Background(), voter, request)
 	}
@@ -33,7 +33,7 @@ func (b *Blobs) takeAhead(ctx context.Context, from roster.RelayID, request blob
 		return errNotNow
 	}
 	neighbours := request.Route[0]
-	taken, first := b.payloads.TakeAhead(request.Slot, request.Name, len(neighbours))
+	taken, first := b.payloads.TakeAhead(request.Slot, request.Name, len(neighbours), b.validator.MaxBlobs(request.Slot))
 	if !taken {
 		return errNotNow
 	}
@@ -44,7 +44,7 @@ func (b *Blobs) takeAhead(ctx context.Context, from roster.RelayID, request blob
 	// It is worth sending after its asker has given up, but no faster than blobs can be checked.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), behindAfter)
 	defer cancel()
-	err = b.checkInTurn(ctx, request.Slot, blob, func() {
+	err = b.checkInTurn(ctx, request, blob, func() {
 		b.payloads.Use(func(c *courier.Courier) {
 			c.Placed(request.Slot, []roster.RelayID{from}, blob.Name)
 			c.ForwardThrough(request.Slot, b.self, request.Route, blob)

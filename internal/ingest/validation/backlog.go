@@ -23,9 +23,6 @@ const (
 // backlog keeps a relay from taking on new blobs faster than it can check them. While it is
 // behind, bids that bring more wait in line, and go on one at a time, the best first.
 type backlog struct {
-	// loaded reports whether a check would start at once, given a core.
-	loaded func() bool
-
 	mu sync.Mutex
 	// inHand has the blobs that are being checked.
 	inHand       map[auction.Hash]*blobInHand
@@ -36,8 +33,6 @@ type backlog struct {
 type blobInHand struct {
 	since time.Time
 	users int
-	// timed is unset if it had to wait for the library, which says nothing of the cores.
-	timed bool
 }
 
 // ticket is a bid's place in line.
@@ -47,8 +42,8 @@ type ticket struct {
 	rank   auction.Rank
 }
 
-func newBacklog(loaded func() bool) *backlog {
-	return &backlog{loaded: loaded, inHand: map[auction.Hash]*blobInHand{}}
+func newBacklog() *backlog {
+	return &backlog{inHand: map[auction.Hash]*blobInHand{}}
 }
 
 // behind reports whether new blobs would have to wait.
@@ -77,7 +72,7 @@ func (b *backlog) take(blobs ...auction.Hash) (done func()) {
 func (b *backlog) hold(blobs []auction.Hash) (done func()) {
 	for _, name := range blobs {
 		if b.inHand[name] == nil {
-			b.inHand[name] = &blobInHand{since: time.Now(), timed: b.loaded()}
+			b.inHand[name] = &blobInHand{since: time.Now()}
 		}
 		b.inHand[name].users++
 	}
@@ -90,7 +85,7 @@ func (b *backlog) hold(blobs []auction.Hash) (done func()) {
 				continue
 			}
 			delete(b.inHand, name)
-			if blob.timed && time.Since(blob.since) > swampedAfter {
+			if time.Since(blob.since) > swampedAfter {
 				b.swampedUntil = time.Now().Add(swampedFor)
 			}
 		}
@@ -107,15 +102,11 @@ func (b *backlog) swamped() bool {
 // await takes a bid's blobs in hand once it is their turn. isNew says which still need a check.
 func (b *backlog) await(ctx context.Context, t *ticket, blobs []auction.Hash, isNew func(auction.Hash) bool) (done func(), err error) {
 	defer b.leave(t)
-	start := time.Now()
-	for from := start; ; {
+	for start := time.Now(); ; {
 		if done = b.enter(t, blobs, isNew); done != nil {
 			return done, nil
 		}
-		if !b.loaded() {
-			from = time.Now()
-		}
-		if time.Since(from) >= lineLimit || time.Since(start) >= ownPatience || !wait.For(ctx, linePoll) {
+		if time.Since(start) >= lineLimit || !wait.For(ctx, linePoll) {
 			return nil, eth.BlobsUnchecked
 		}
 	}

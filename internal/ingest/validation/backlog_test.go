@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -27,10 +26,9 @@ import (
 
 // slowWorld runs a test on a fake clock, at a relay that takes so long over each blob.
 func slowWorld(t *testing.T, check time.Duration, test func(t *testing.T, w *world, checks *atomic.Int32)) {
-	eth.NewValidator(network) // the library must not load on the fake clock
 	synctest.Test(t, func(t *testing.T) {
 		w, checks := newWorld(t), new(atomic.Int32)
-		w.Validator.VerifyBlob = func(context.Context, eth.Fork, submission.BlobPiece) error {
+		w.Validator.VerifyBlob = func(context.Context, eth.Fork, auction.PublicKey, submission.BlobPiece) error {
 			checks.Add(1)
 			time.Sleep(check)
 			return nil
@@ -98,10 +96,10 @@ func TestTheBestBidsBlobsAreCheckedInTimeThoughRivalsCameJustBefore(t *testing.T
 	var breach error
 	slowWorld(t, proofs, func(t *testing.T, w *world, _ *atomic.Int32) {
 		core, verify := make(chan struct{}, 1), w.Validator.VerifyBlob
-		w.Validator.VerifyBlob = func(ctx context.Context, fork eth.Fork, blob submission.BlobPiece) error {
+		w.Validator.VerifyBlob = func(ctx context.Context, fork eth.Fork, builder auction.PublicKey, blob submission.BlobPiece) error {
 			core <- struct{}{}
 			defer func() { <-core }()
-			return verify(ctx, fork, blob)
+			return verify(ctx, fork, builder, blob)
 		}
 		var rivals sync.WaitGroup
 		for _, s := range rising[:builders-1] {
@@ -139,18 +137,18 @@ func TestAVoterDropsTheBlobsOfAnAskerThatHasGivenUp(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), neighbourPatience)
 		defer cancel()
 		var requests sync.WaitGroup
-		for _, name := range w.hold(cores.Count() + 5) {
+		for _, name := range w.hold(places() + 5) {
 			requests.Go(func() { _, _ = w.Blobs.check(ctx, 1, blobRequest{Slot: attributes.Slot, Name: name}) })
 		}
 		requests.Wait()
-		assert.EqualValues(t, cores.Count(), checks.Load())
+		assert.EqualValues(t, places(), checks.Load())
 	})
 }
 
 func TestASwampedVoterTakesNoBlobsAheadForAWhile(t *testing.T) {
 	slowWorld(t, 2*swampedAfter, func(t *testing.T, w *world, _ *atomic.Int32) {
 		ahead := func(name auction.Hash) error {
-			_, err := w.Blobs.check(t.Context(), 1, blobRequest{attributes.Slot, name, holders})
+			_, err := w.Blobs.check(t.Context(), 1, blobRequest{Slot: attributes.Slot, Name: name, Route: holders})
 			return err
 		}
 		names := w.hold(2)

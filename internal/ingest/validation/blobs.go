@@ -25,8 +25,7 @@ const (
 	checkBlob rpc.Procedure[blobRequest, struct{}] = "blob/check"
 	// neighbourPatience is about the time in which this relay could check a bid's blobs itself.
 	neighbourPatience = 150 * time.Millisecond
-	farPatience       = 400 * time.Millisecond
-	// ownPatience is a slot. Until then a bid that waits for the proofs' library may still win.
+	// ownPatience is a slot. Until then a bid that waits for a core may still win.
 	ownPatience = 12 * time.Second
 )
 
@@ -44,10 +43,8 @@ type Blobs struct {
 	payloads  *transfer.Endpoint
 	peers     rpc.Peers
 	region    Region
-	// loaded reports whether this relay's own check would start at once.
-	loaded  func() bool
-	backlog *backlog
-	// places has one for each core, so that a blob whose asker has given up can leave the queue.
+	backlog   *backlog
+	// places are few, so that a blob whose asker has given up can leave the queue.
 	places *semaphore.Weighted
 
 	mu sync.Mutex
@@ -57,24 +54,28 @@ type Blobs struct {
 
 // blobRequest asks for the verdict on a blob.
 type blobRequest struct {
-	Slot auction.Slot
-	Name auction.Hash
+	Slot    auction.Slot
+	Builder auction.PublicKey
+	Name    auction.Hash
 	// Route is set if the blob has not been sent. The voter fetches it unless it has it, and sends it there.
 	Route placement.Placement
 }
 
 // NewBlobs has a validator's new blobs checked by neighbours, and checks theirs. It bounds the validator's own waits.
 func NewBlobs(self roster.RelayID, validator *eth.Validator, payloads *transfer.Endpoint, peers rpc.Peers, region Region) *Blobs {
-	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, loaded: kzg.Ready, checking: map[roster.RelayID]int{}}
-	b.backlog, b.places = newBacklog(func() bool { return b.loaded() }), semaphore.NewWeighted(int64(cores.Count()))
+	b := &Blobs{self: self, validator: validator, payloads: payloads, peers: peers, region: region, checking: map[roster.RelayID]int{}}
+	b.backlog, b.places = newBacklog(), semaphore.NewWeighted(int64(places()))
 	validator.BlobPatience = ownPatience
 	checkBlob.Handle(peers, b.check)
 	shareBlob.Handle(peers, b.hearShared)
 	return b
 }
 
+// places is how many blobs a voter checks at once for its neighbours: a batch on each core.
+func places() int { return cores.Count() * kzg.BatchSize }
+
 // start sends a bid's blob to a voter, and through it to any holders. check gets that voter's verdict, and done frees it.
-func (b *Blobs) start(slot auction.Slot, blob payload.Piece, holders placement.Placement) (bytes int, check eth.BlobHelper, done func()) {
+func (b *Blobs) start(slot auction.Slot, builder auction.PublicKey, blob payload.Piece, holders placement.Placement) (bytes int, check eth.BlobHelper, done func()) {
 	_, voters := b.region(slot)
 	// This relay has the rest of the bid to take in.
 	voter, done := b.leastBusy(slices.DeleteFunc(voters, func(id roster.RelayID) bool { return id == b.self }), blob)
@@ -82,30 +83,17 @@ func (b *Blobs) start(slot auction.Slot, blob payload.Piece, holders placement.P
 		holders = placement.At(voter)
 	}
 	return b.send(slot, voter, holders, blob), func(auction.Slot, payload.Piece) bool {
-		return voter != b.self && b.ask(voter, blobRequest{Slot: slot, Name: blob.Name}) || b.whileLoading(slot, blob, voter)
+		return voter != b.self && b.ask(voter, blobRequest{Slot: slot, Builder: builder, Name: blob.Name})
 	}, done
 }
 
-// elsewhere is the eth.BlobHelper for a blob that has no holders yet.
-func (b *Blobs) elsewhere(slot auction.Slot, blob payload.Piece) (valid bool) {
-	_, check, done := b.start(slot, blob, nil)
-	defer done()
-	return check(slot, blob)
-}
-
-// whileLoading tries every other voter, and even other regions, as long as this relay's own check would wait a second or more.
-func (b *Blobs) whileLoading(slot auction.Slot, blob payload.Piece, tried roster.RelayID) (valid bool) {
-	if b.loaded() {
-		return false
+// elsewhere helps with those of a builder's blobs that have no holders yet.
+func (b *Blobs) elsewhere(builder auction.PublicKey) eth.BlobHelper {
+	return func(slot auction.Slot, blob payload.Piece) (valid bool) {
+		_, check, done := b.start(slot, builder, blob, nil)
+		defer done()
+		return check(slot, blob)
 	}
-	holders, voters := b.region(slot)
-	return slices.ContainsFunc(union(voters, holders.Relays()), func(voter roster.RelayID) bool {
-		if voter == b.self || voter == tried || b.loaded() {
-			return false
-		}
-		b.send(slot, voter, placement.At(voter), blob)
-		return b.ask(voter, blobRequest{Slot: slot, Name: blob.Name})
-	})
 }
 
 func union(first, rest []roster.RelayID) []roster.RelayID {
@@ -135,11 +123,7 @@ func (b *Blobs) send(slot auction.Slot, first roster.RelayID, to placement.Place
 }
 
 func (b *Blobs) ask(voter roster.RelayID, request blobRequest) (valid bool) {
-	patience := neighbourPatience
-	if !b.loaded() {
-		patience = farPatience
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), neighbourPatience)
 	defer cancel()
 	var err error
 	if voter == b.self {
@@ -152,22 +136,19 @@ func (b *Blobs) ask(voter roster.RelayID, request blobRequest) (valid bool) {
 
 // check gives this voter's verdict. A blob that has a route is being sent ahead.
 func (b *Blobs) check(ctx context.Context, from roster.RelayID, request blobRequest) (struct{}, error) {
-	switch {
-	case !b.loaded():
-		return struct{}{}, errNotNow
-	case request.Route.WellFormed():
+	if request.Route.WellFormed() {
 		return struct{}{}, b.takeAhead(ctx, from, request)
 	}
 	blob, err := b.payloads.Await(ctx, request.Slot, request.Name, from, true)
 	if err == nil {
-		err = b.checkInTurn(ctx, request.Slot, blob, func() {})
+		err = b.checkInTurn(ctx, request, blob, func() {})
 	}
 	return struct{}{}, err
 }
 
 // checkInTurn checks a blob for a neighbour, unless this relay is behind or has no core for it before ctx ends. It calls starting first.
-func (b *Blobs) checkInTurn(ctx context.Context, slot auction.Slot, blob payload.Piece, starting func()) error {
-	if b.validator.IsNewBlob(slot, blob) {
+func (b *Blobs) checkInTurn(ctx context.Context, request blobRequest, blob payload.Piece, starting func()) error {
+	if b.validator.IsNewBlob(request.Slot, blob) {
 		if b.backlog.behind() || b.places.Acquire(ctx, 1) != nil {
 			return errNotNow
 		}
@@ -175,7 +156,7 @@ func (b *Blobs) checkInTurn(ctx context.Context, slot auction.Slot, blob payload
 		defer b.backlog.take(blob.Name)()
 	}
 	starting()
-	return b.validator.CheckBlob(slot, blob)
+	return b.validator.CheckBlob(request.Slot, request.Builder, blob)
 }
 
 // await returns once a bid's new blobs may be checked. Call done when they have been.

@@ -62,14 +62,15 @@ func (c *cutThrough) note(piece payload.Piece) {
 		c.pending, c.pendingBytes = append(c.pending, piece), c.pendingBytes+len(piece.Data)
 		return
 	}
-	bytes, check, done := c.Blobs.start(c.slot, piece, c.job.Holders)
+	builder := c.job.Offer.Trace.Builder
+	bytes, check, done := c.Blobs.start(c.slot, builder, piece, c.job.Holders)
 	c.blobsLeft, c.unreported = c.blobsLeft-1, c.unreported+bytes
 	checked := c.Blobs.backlog.take(piece.Name)
 	c.checks.Go(func() {
 		defer done()
 		defer checked()
 		// The bid's own check reports a bad blob, and says which it is.
-		if errors.Is(c.Validator.CheckAhead(c.slot, piece, check), kzg.ErrNoTime) {
+		if errors.Is(c.Validator.CheckAhead(c.slot, builder, piece, check), kzg.ErrNoTime) {
 			c.gaveUp.Store(true)
 		}
 	})

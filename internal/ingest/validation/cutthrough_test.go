@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -45,7 +46,7 @@ func TestABidWaitsOnceAndForASlotAtMostForItsBlobsCheck(t *testing.T) {
 	w := newWorld(t)
 	NewBlobs(entry, w.Validator, w.Payloads, peers{w}, nil) // which sets the patience
 	var waits atomic.Int32
-	w.Validator.VerifyBlob = func(ctx context.Context, _ eth.Fork, _ submission.BlobPiece) error {
+	w.Validator.VerifyBlob = func(ctx context.Context, _ eth.Fork, _ auction.PublicKey, _ submission.BlobPiece) error {
 		waits.Add(1)
 		deadline, bounded := ctx.Deadline()
 		assert.True(t, bounded && time.Until(deadline) <= ownPatience)

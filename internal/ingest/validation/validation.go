@@ -133,7 +133,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		if ahead.checks.Wait(); ahead.gaveUp.Load() {
 			return eth.BlobsUnchecked
 		}
-		return p.Validator.CheckBlobs(trace.Slot, unproven, p.Blobs.elsewhere)
+		return p.Validator.CheckBlobs(trace.Slot, trace.Builder, unproven, p.Blobs.elsewhere(trace.Builder))
 	})
 	if err = slow.Wait(); err == nil && !staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, pieces)

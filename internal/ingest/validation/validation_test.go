@@ -15,7 +15,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
-	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
@@ -25,7 +24,6 @@ import (
 func TestOnlyALaunchedBidsPiecesLeaveBeforeTheUploadEnds(t *testing.T) {
 	const size = 500_000
 	s := submit(ethtest.NewBody(eth.Fulu, 1, size, 0))
-	kzg.Load() // its goroutine must not be the bubble's
 	for _, launched := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			w, early := newWorld(t), 0
@@ -144,25 +142,6 @@ func TestABlobIsCheckedHereIfItsNeighbourFails(t *testing.T) {
 	body.Blobs[0].Piece = payload.NewPiece(spoiled)
 	_, err = w.run(t, submit(body), nil)
 	require.ErrorContains(t, err, "invalid KZG proof")
-}
-
-func TestARelayThatIsStillLoadingAsksNeighboursAndThenOtherRegions(t *testing.T) {
-	for name, c := range map[string]struct{ voters, up, want []roster.RelayID }{
-		"a neighbour":          {voters: []roster.RelayID{entry, 1}, up: []roster.RelayID{1, far}, want: []roster.RelayID{1}},
-		"it is restarting too": {voters: []roster.RelayID{entry, 1}, up: []roster.RelayID{far}, want: []roster.RelayID{1, far}},
-	} {
-		w := newWorld(t)
-		w.voters, w.Blobs.loaded = c.voters, func() bool { return false }
-		w.check = func(voter roster.RelayID) error {
-			if !slices.Contains(c.up, voter) {
-				return errDown
-			}
-			return nil
-		}
-		_, err := w.run(t, submit(ethtest.NewBody(eth.Fulu, 1, 5000, 1)), nil)
-		require.NoError(t, err, name)
-		require.Equal(t, c.want, w.asked, name)
-	}
 }
 
 func TestTinyPiecesAreNotCheap(t *testing.T) {

@@ -72,8 +72,6 @@ func newWorld(t *testing.T) *world {
 		Announced: func(auction.Key) []*eth.Attributes { return []*eth.Attributes{attributes} },
 		Under:     func(*eth.SignedTrace, *eth.Attributes) (eth.Registration, error) { return registration, nil },
 	}
-	w.Blobs.loaded = func() bool { return true }
-	validator.BlobPatience = 0 // a busy machine may take long to load the library
 	return w
 }
 

@@ -20,7 +20,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
-	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -121,19 +120,13 @@ func New(ctx context.Context, options Options) (*Devnet, error) {
 // Relays lists the relays in the scenario's order.
 func (d *Devnet) Relays() []*Relay { return d.relays }
 
-// relayEnv is what the relays need in their environment, on a machine with so many cores.
-func relayEnv(s *scenario.Scenario, machineCores int) []string {
-	// crowd is the most relays to a core that can all load the KZG library at once, and still serve.
-	const crowd = 3
-	env := []string{"GOMAXPROCS=" + strconv.Itoa(s.Relay.Cores), "MALLOC_ARENA_MAX=1"}
-	if !s.HasBlobs() && len(s.Network.Relays()) > crowd*machineCores {
-		env = append(env, kzg.OnDemand+"=1")
-	}
-	return env
+// relayEnv is what the relays need in their environment.
+func relayEnv(s *scenario.Scenario) []string {
+	return []string{"GOMAXPROCS=" + strconv.Itoa(s.Relay.Cores), "MALLOC_ARENA_MAX=1"}
 }
 
 func (d *Devnet) placeRelays() error {
-	env := relayEnv(d.Scenario, runtime.GOMAXPROCS(0))
+	env := relayEnv(d.Scenario)
 	for _, relay := range d.Scenario.Network.Relays() {
 		ports, err := reservePorts()
 		if err != nil {

@@ -2,9 +2,6 @@ package devnet
 
 import (
 	"io"
-	"os"
-	"path/filepath"
-	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 )
@@ -88,23 +84,5 @@ func TestSamplesBracketEachBurstAndEachSlotsWork(t *testing.T) {
 	for _, wantMs := range []int64{900, 3900, 4400, 4900, 7900, 8400} {
 		at = s.next(at)
 		assert.Equal(t, wantMs, at.Sub(genesis).Milliseconds())
-	}
-}
-
-func TestOnlyACrowdOfRelaysWithNoBlobsLeavesTheKZGLibraryUnloaded(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	relay := filepath.Join(t.TempDir(), "relay")
-	require.NoError(t, os.WriteFile(relay, []byte("#!/bin/sh\necho \"on demand: [$"+kzg.OnDemand+"]\"\n"), 0o700))
-	for _, c := range []struct {
-		cores       int
-		blobs, want string
-	}{{2, "0", "[1]"}, {2, "1", "[]"}, {5, "0", "[]"}} {
-		runtime.GOMAXPROCS(c.cores)
-		s, err := scenario.Load("faults-short", "traffic.blobs="+c.blobs)
-		require.NoError(t, err)
-		d, err := New(t.Context(), Options{Scenario: s, Binary: relay, Dir: t.TempDir(), Out: io.Discard})
-		require.NoError(t, err)
-		assert.ErrorContains(t, d.Start(), "on demand: "+c.want, "%d cores, %s blobs", c.cores, c.blobs)
-		_ = d.Close()
 	}
 }

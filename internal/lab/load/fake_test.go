@@ -86,7 +86,7 @@ func (*fakeNetwork) AdmitGateway(*stream.Authorization) error {
 	return nil
 }
 
-func (*fakeNetwork) Blob(auction.Slot, payload.Piece) {}
+func (*fakeNetwork) Blob(auction.Slot, auction.PublicKey, payload.Piece) {}
 
 func (n *fakeNetwork) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {

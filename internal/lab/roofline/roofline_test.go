@@ -47,8 +47,8 @@ func TestChecksRunBesideTheCopy(t *testing.T) {
 func TestABidWaitsForItsRegionsUploadAndIsOvertakenThere(t *testing.T) {
 	var offers []roofline.Offer
 	start := history.Time(1e9)
-	for due := range time.Duration(3) {
-		bid := &history.Bid{Call: history.Call{Due: start.Add(due * time.Millisecond)}, Bytes: 500_000, NewBytes: 125_000, ListBytes: 875_000}
+	for due := range 3 {
+		bid := &history.Bid{Call: history.Call{Due: start.Add(time.Duration(due) * time.Millisecond)}, Bytes: 500_000, NewBytes: 125_000, ListBytes: 875_000}
 		offers = append(offers, roofline.Offer{Bid: bid, Entries: []string{"tokyo"}})
 	}
 	var everywhere []float64

@@ -20,6 +20,7 @@ const (
 	sharedBytes  = 30_000
 	frameBytes   = 1000
 	blobBytes    = 137_264
+	blobsInBlock = 21
 	listRunBytes = 16 << 10
 )
 

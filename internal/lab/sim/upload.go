@@ -238,7 +238,7 @@ func (p *process) askAbout(voter roster.RelayID, slot auction.Slot, name auction
 	}
 	check := func(peer *process) {
 		if route != nil {
-			if taken, _ := peer.carrier.TakeAhead(peer.clocks().Mono, slot, name, len(route[0])); !taken {
+			if taken, _ := peer.carrier.TakeAhead(peer.clocks().Mono, slot, name, len(route[0]), blobsInBlock); !taken {
 				return
 			}
 		}

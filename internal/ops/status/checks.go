@@ -69,7 +69,6 @@ var checks = []struct {
 	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},
 	{"cannot_deliver", facts.cannotDeliver, "Run `tollgate status --all` to see which voters lack a disk, a beacon node or the builder's key."},
 	{"simulator_down", facts.simulatorDown, "Start the execution node with its flashbots namespace on, or correct `simulators`."},
-	{"blobs_unchecked", facts.blobsUnchecked, "Give the relay more CPU. It needs about 1.5 s of one core after each start."},
 	{"nobody_may_bid", facts.nobodyMayBid, "Set `simulators`, or list a builder with `tollgate builders add`."},
 	{diskSlow, facts.diskSlow, "Find what else uses the disk, or replace it. Bids fail while most regions' disks are this slow."},
 	{bidsFailing, facts.bidsFailing, "Run `tollgate slot` on that slot to see how far the bids got."},
@@ -108,12 +107,6 @@ func when(stopped bool, jobs ...Job) []Job {
 func (f facts) refusing(found report) {
 	if f.refusal != nil && !f.isStranded() {
 		found("", Jobs, "%v", f.refusal)
-	}
-}
-
-func (f facts) blobsUnchecked(found report) {
-	if f.BlobsWait {
-		found("", nil, "it cannot check blobs yet, so bids with new blobs wait or are refused")
 	}
 }
 

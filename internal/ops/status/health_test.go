@@ -63,7 +63,6 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"the simulator dead":          {func(s *Status) { s.Simulators[0].Problem = "dead" }, nil, []string{"simulator_down"}, bids},
 		"a spare simulator dead":      {func(s *Status) { s.Simulators = append(s.Simulators, blocksim.NodeStatus{Problem: "dead"}) }, nil, []string{"simulator_down"}, nil},
 		"no simulator, no builders":   {func(s *Status) { s.Simulators, s.Builders.Listed = nil, 0 }, nil, []string{"nobody_may_bid"}, bids},
-		"blobs wait for the library":  {func(s *Status) { s.BlobsWait = true }, nil, []string{"blobs_unchecked"}, nil},
 		"bids fail":                   {func(s *Status) { s.Recent.Failing = &Mishap{Slot: 6} }, nil, []string{bidsFailing}, bids},
 		"bids fail for a reason":      {func(s *Status) { s.Recent.Failing, s.Simulators[0].Problem = &Mishap{Slot: 6}, "dead" }, nil, []string{"simulator_down"}, bids},
 		"this disk slow":              {func(s *Status) { s.Voter, s.Recent.DiskWrite = true, 2000 }, nil, []string{diskSlow}, nil},

@@ -76,10 +76,6 @@ type Status struct {
 	SkewedClocks []Skew                `json:"skewed_clocks"`
 	BeaconNodes  []beacon.NodeStatus   `json:"beacon_nodes"`
 	Simulators   []blocksim.NodeStatus `json:"simulators"`
-	// ChecksBlobs is false for the first seconds, in which a bid with a new blob may wait for the proofs' library to load.
-	ChecksBlobs bool `json:"checks_blobs"`
-	// BlobsWait is set if one has had to.
-	BlobsWait bool `json:"blobs_wait,omitempty"`
 	// CertificateExpires is zero without TLS.
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 

@@ -16,8 +16,8 @@ const (
 	ChunkBytes = 64 << 10
 	// smallChunk is the size below which pieces may as well wait for the manifest, and take its shorter way.
 	smallChunk = ChunkBytes / 4
-	// A region sends one blob ahead in each aheadGap, and may be aheadBurst early: about two blocks' worth.
-	aheadGap, aheadBurst = 50 * time.Millisecond, 2 * time.Second
+	// A region sends one blob ahead in each aheadGap, and may be early by so many full blocks' worth.
+	aheadGap, aheadBlocks = 50 * time.Millisecond, 2
 )
 
 // Forward sends a placement the pieces that it lacks, ahead of the Send that will complete their
@@ -40,10 +40,10 @@ func (c *Courier) ForwardThrough(slot auction.Slot, first roster.RelayID, to pla
 
 // TakeAhead reports whether this relay, as one of so many voters, will work on a blob that no bid has yet.
 // Most such blobs of a busy auction never win, so the rest go only with a bid that does.
-func (c *Courier) TakeAhead(now time.Duration, slot auction.Slot, name auction.Hash, voters int) (taken, first bool) {
+func (c *Courier) TakeAhead(now time.Duration, slot auction.Slot, name auction.Hash, voters, blobsInBlock int) (taken, first bool) {
 	defer c.trim()
 	r := c.ensure(slot, KeyOf(name))
-	if first = !r.ahead && c.aheadUntil < now+aheadBurst; first {
+	if first = !r.ahead && c.aheadUntil < now+aheadBlocks*time.Duration(blobsInBlock)*aheadGap; first {
 		r.ahead, c.aheadUntil = true, max(c.aheadUntil, now)+aheadGap*time.Duration(voters)
 	}
 	return r.ahead, first

@@ -14,7 +14,7 @@ func TestARegionTakesTwoBlocksOfBlobsAheadAndThenATrickle(t *testing.T) {
 	c := &Courier{Table: NewTable(1<<20, nil)}
 	offer := func(now time.Duration) (taken, fresh int) {
 		for i := range byte(100) {
-			if yes, first := c.TakeAhead(now, 7, auction.Hash{i}, voters); first {
+			if yes, first := c.TakeAhead(now, 7, auction.Hash{i}, voters, 20); first {
 				taken, fresh = taken+1, fresh+1
 			} else if yes {
 				taken++
@@ -26,4 +26,12 @@ func TestARegionTakesTwoBlocksOfBlobsAheadAndThenATrickle(t *testing.T) {
 	assert.Equal(t, [2]int{40 / voters, 40 / voters}, [2]int{taken, fresh})
 	taken, fresh = offer(2 * time.Second)
 	assert.Equal(t, [2]int{60 / voters, 20 / voters}, [2]int{taken, fresh}, "a blob that many relays offer is paid for once")
+}
+
+func TestTheBlobsTakenAheadGrowWithTheChainsLimit(t *testing.T) {
+	c := &Courier{Table: NewTable(1<<20, nil)}
+	for i := range byte(96) {
+		taken, _ := c.TakeAhead(time.Second, 7, auction.Hash{i}, 1, 48)
+		assert.True(t, taken, i)
+	}
 }

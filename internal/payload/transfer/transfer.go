@@ -126,8 +126,8 @@ func (e *Endpoint) Await(ctx context.Context, slot auction.Slot, name auction.Ha
 }
 
 // TakeAhead is the courier's.
-func (e *Endpoint) TakeAhead(slot auction.Slot, name auction.Hash, voters int) (taken, first bool) {
-	e.Use(func(c *courier.Courier) { taken, first = c.TakeAhead(e.now(), slot, name, voters) })
+func (e *Endpoint) TakeAhead(slot auction.Slot, name auction.Hash, voters, blobsInBlock int) (taken, first bool) {
+	e.Use(func(c *courier.Courier) { taken, first = c.TakeAhead(e.now(), slot, name, voters, blobsInBlock) })
 	return taken, first
 }
 

@@ -6,7 +6,10 @@ import (
 )
 
 // The kinds of RLP item.
-const RLPString, RLPList = 0x80, 0xc0
+const (
+	RLPString = 0x80
+	RLPList   = 0xc0
+)
 
 // AppendLength writes the RLP prefix of a string or a list.
 func AppendLength(dst []byte, kind byte, length int) []byte {

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package proofs
+
+func newWide() Verifier { return nil }
