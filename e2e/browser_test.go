@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
-	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 func findChromium(t *testing.T) string {
@@ -45,7 +44,7 @@ func TestTheLivePageAndASlotsPageOnADesktopAndAPhone(t *testing.T) {
 	chromium := findChromium(t)
 	const markup = "<b>bold</b>"
 	n := startRegistered(t, `chain.events=[{kind="reorg", slot=2, at="-1500ms"}]`)
-	n.rewriteRoster(t, func(r *config.Roster) { r.Builders[0].Name = markup })
+	n.builders(t, usEast, "add %s --name %s", firstBuilder.Public(), markup)
 	visit := exec.CommandContext(t.Context(), "node", "browser/visit.js", chromium, n.Relays()[usEast].AdminURL(), t.ArtifactDir(),
 		"#state.good", "#map .link.good", ".bad .climb", ".good .climb", "#winners td:text-is('"+markup+"')", ".rounds .good",
 		"click=h1", "#state.warn", "#map .link.bad", "#problems :text('link_cut')",

@@ -75,6 +75,7 @@ func TestBuildersAreBlockedWithoutARestart(t *testing.T) {
 	requireAnswer(auction.BuilderNotAllowed)
 
 	n.rewriteRoster(t, func(r *config.Roster) { r.Blocked = nil })
+	n.builders(t, usEast, "unblock %s", firstBuilder.Public())
 	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 0 && s.Builders.ReloadProblem == "" })
 	requireAnswer(builder.Saved)
 }

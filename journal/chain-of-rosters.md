@@ -19,3 +19,6 @@ The third left [N32](bugs/n-corrected-during-vote.md) open.
 | Take a fence for a link, as before | A file follows its predecessor however seats have moved, so a relay that had missed a move would skip it. A fence across a gap now names no successor |
 
 **What is left.** A folder of an earlier release can begin a partial chain. That is one flag, which a peer's chain or an operator clears. A relay that left under an earlier release gets a new id if it is added again, and must be restarted for it.
+
+**Builders.** An edit of the file used to count as a command. To tell an edit from a stale copy, each relay kept its last file with a checksum, a random draft number, blocks under its own name, and rules for edits made while it was away.
+All that is gone. A file now adds only what has never been decided, which is the same entry at every relay and so needs no memory. Refusing builders in the file outright would leave a new network without a simulator unable to take bids until each was added by hand.

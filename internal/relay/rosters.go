@@ -105,7 +105,7 @@ func (r *Relay) logRosters(ctx context.Context) {
 
 // installRoster offers the protocol the roster file that was last loaded.
 func (r *Relay) installRoster() {
-	r.builders.SetFile(r.rosterFile.Load().BuildersAt(r.setup.Self.Name))
+	r.builders.SetFile(r.rosterFile.Load().Seeds())
 	file := r.rosterFile.Load().File()
 	r.driver.step(membership.Installed{File: file})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 var acme = auction.PublicKey{1}
@@ -17,18 +16,17 @@ var acme = auction.PublicKey{1}
 func listing(terms Terms) Decision { return Decision{Builder: acme, Kind: Listing, Terms: terms} }
 func block(note string) Decision   { return Decision{Builder: acme, Kind: Block, Note: note} }
 
-// file lists acme, and blocks it if a relay is named.
-func file(version roster.Fingerprint, blockedAt string) File {
-	f := File{Roster: version}
+// file lists acme, and perhaps blocks it.
+func file(blocked bool) (f File) {
 	f.List(acme, Terms{Name: "acme"})
-	if blockedAt != "" {
-		f.Block(acme, blockedAt)
+	if blocked {
+		f.Block(acme)
 	}
 	return f
 }
 
-func (b *Book) load(before, after File) Standing {
-	b.Merge(b.Import(before, after)...)
+func (b *Book) load(f File) Standing {
+	b.Merge(b.Seed(f)...)
 	return b.Standing(acme)
 }
 
@@ -61,7 +59,7 @@ func TestOnlyReinstatementEndsASuspension(t *testing.T) {
 	b.Merge(Suspend(acme, 7))
 	b.Merge(b.Enact(listing(Terms{}))...)
 	b.Merge(b.Withdraw(acme, Block)...)
-	require.True(t, b.load(file(1, ""), file(2, "")).Suspended)
+	require.True(t, b.load(file(false)).Suspended)
 
 	b.Merge(b.Withdraw(acme, Suspension)...)
 	b.Merge(Suspend(acme, 7))
@@ -80,36 +78,22 @@ func TestTheStrictestOfConcurrentDecisionsHolds(t *testing.T) {
 	assert.Equal(t, Standing{Listed: true, Blocked: true, Terms: Terms{MaxBid: auction.Wei(5)}}, here.Standing(acme))
 }
 
-func TestAStaleRosterUndoesNothing(t *testing.T) {
+func TestARosterFileUndoesNothing(t *testing.T) {
 	var b Book
-	b.load(File{}, file(1, ""))
-	require.True(t, b.load(file(1, ""), file(1, "ada")).Blocked)
-	require.Empty(t, b.Differences(file(1, "ada")))
+	require.True(t, b.load(file(false)).Listed)
+	require.True(t, b.load(file(true)).Blocked)
+	require.Empty(t, b.Differences(file(true)))
 
-	stale := File{Roster: 2}
-	require.Equal(t, b.Standing(acme), b.load(file(1, "ada"), stale), "it lacks both the listing and the block")
-	require.Len(t, b.Differences(stale), 2)
-
-	b.Merge(append(b.Withdraw(acme, Block), b.Withdraw(acme, Listing)...)...)
-	require.Zero(t, b.load(stale, file(3, "ada")), "it has both, after they were withdrawn")
-	require.Zero(t, b.load(File{}, file(3, "a new relay")))
-	require.Len(t, b.Differences(file(3, "ada")), 2)
-}
-
-func TestEditsToTheFileMeanWhatTheySay(t *testing.T) {
-	var b Book
-	b.load(File{}, file(1, "ada"))
-	b.load(File{}, file(1, "bob"))
-	require.True(t, b.load(file(1, "ada"), file(1, "")).Blocked, "one member cannot lift another's block")
-	require.False(t, b.load(file(1, "bob"), file(1, "")).Blocked)
-	require.True(t, b.load(file(1, ""), file(1, "bob")).Blocked)
-
-	empty, raised := File{Roster: 1}, File{Roster: 1}
+	var raised File
 	raised.List(acme, Terms{MaxBid: auction.Wei(3e18)})
-	require.Equal(t, auction.Wei(3e18), b.load(file(1, ""), raised).MaxBid)
-	require.False(t, b.load(raised, empty).Listed)
-	require.Equal(t, DefaultMaxBid, b.load(empty, file(1, "")).MaxBid)
-	require.Empty(t, b.Import(file(1, ""), file(1, "")), "a restart is no edit")
+	require.Empty(t, b.Seed(raised), "it has other terms, and lacks the block")
+	require.Len(t, b.Differences(raised), 2)
+	require.Empty(t, b.Differences(nil))
+
+	b.Merge(append(b.Withdraw(acme, Block), b.Remove(acme, "")...)...)
+	require.Zero(t, b.load(file(true)), "it has both, after they were withdrawn")
+	require.Zero(t, b.load(raised))
+	require.Len(t, b.Differences(file(true)), 2)
 }
 
 func TestCopiesAgreeInAnyOrder(t *testing.T) {

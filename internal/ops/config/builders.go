@@ -31,14 +31,13 @@ func (b Builder) Terms() trust.Terms {
 	return terms
 }
 
-// BuildersAt returns what the roster says of builders, as one relay's file.
-func (r *Roster) BuildersAt(relay string) trust.File {
-	f := trust.File{Roster: r.Fingerprint() ^ r.Draft}
+// Seeds returns what the roster says of builders.
+func (r *Roster) Seeds() (f trust.File) {
 	for _, b := range r.Builders {
 		f.List(auction.PublicKey(b.Key), b.Terms())
 	}
 	for _, key := range r.Blocked {
-		f.Block(auction.PublicKey(key), relay)
+		f.Block(auction.PublicKey(key))
 	}
 	return f
 }

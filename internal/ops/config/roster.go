@@ -26,7 +26,7 @@ type Roster struct {
 	FirstSlot auction.Slot       `toml:"first_slot,omitempty"`
 	// LastID is the highest id of a relay that left under an earlier release, which kept no Left.
 	LastID roster.RelayID `toml:"last_id,omitempty"`
-	// Draft is random. It tells a file that was made again, and so may list stale builders, from one that was edited.
+	// Draft was written by earlier releases, and is ignored.
 	Draft roster.Fingerprint `toml:"draft,omitempty"`
 
 	Regions []string `toml:"regions"`

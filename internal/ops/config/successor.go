@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -104,7 +103,6 @@ func (r *Roster) Next(change Change) (*Roster, error) {
 
 func (r *Roster) changed(change Change) (*Roster, error) {
 	next := *r
-	next.Draft = roster.Fingerprint(rand.Uint64()) //nolint:gosec // a label, not a secret
 	next.Regions, next.Relays, next.FoundBy = slices.Clone(r.Regions), slices.Clone(r.Relays), nil
 	if err := next.apply(change); err != nil {
 		return nil, err

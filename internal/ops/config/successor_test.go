@@ -91,17 +91,6 @@ func TestAPeerKeyHasOneIDForLife(t *testing.T) {
 	assert.Equal(t, id+8, idOfLast(next(first, Change{Halves: eve})), "an earlier release may have used those ids")
 }
 
-// The first may have been edited since, and the second would undo that.
-func TestAPlanThatIsMadeAgainIsNoEditOfItsBuilders(t *testing.T) {
-	first, err := firstRoster(t).Next(Change{FirstSlot: 1000})
-	require.NoError(t, err)
-	again, err := firstRoster(t).Next(Change{FirstSlot: 1000})
-	require.NoError(t, err)
-	assert.Equal(t, first.File(), again.File())
-	assert.NotEqual(t, first.BuildersAt("a-1").Roster, reread(t, again).BuildersAt("a-1").Roster)
-	assert.Equal(t, first.BuildersAt("a-1").Roster, reread(t, first).BuildersAt("a-1").Roster)
-}
-
 func TestNextRefusesABadChange(t *testing.T) {
 	rekeyed := append(append(halfOf(t, memberIn("a", 7)), halfOf(t, memberIn("b", 8))...), halfOf(t, memberIn("c", 9))...)
 	for want, change := range map[string]Change{

@@ -60,8 +60,6 @@ type List struct {
 	table  *replicated.Table
 	// caughtUp is closed once the list has its peers' decisions and its file's.
 	caughtUp chan struct{}
-	// imports is used only by Run.
-	imports *importer
 	// work wakes Run.
 	work wait.Signal
 
@@ -77,11 +75,7 @@ type List struct {
 
 // Open reads the list from disk. Nobody may bid until Run has caught up.
 func Open(c Config) (l *List, err error) {
-	if c.Group = cmp.Or(c.Group, new(replicated.Group)); c.Group.Doubted {
-		if err := forgetImports(c.Dir); err != nil {
-			return nil, err
-		}
-	}
+	c.Group = cmp.Or(c.Group, new(replicated.Group))
 	l = &List{config: c, caughtUp: make(chan struct{}), work: wait.NewSignal()}
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
@@ -90,7 +84,6 @@ func Open(c Config) (l *List, err error) {
 	if err != nil {
 		return nil, err
 	}
-	l.imports = l.newImporter()
 	readAll.Handle(c.Peers, l.answer)
 	return l, nil
 }

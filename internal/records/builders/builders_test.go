@@ -3,8 +3,6 @@ package builders
 import (
 	"context"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,8 +20,7 @@ import (
 
 var acme = auction.PublicKey{1}
 
-func listing() trust.File {
-	f := trust.File{Roster: 1}
+func listing() (f trust.File) {
 	f.List(acme, trust.Terms{})
 	return f
 }
@@ -38,7 +35,6 @@ type relay struct {
 	gossip     *readGossip
 	diskBroken atomic.Bool
 	restored   bool
-	withheld   bool
 	stop       func()
 }
 
@@ -61,7 +57,6 @@ func (n *network) start(t *testing.T, id int, file trust.File) {
 	r := n.relays[id]
 	r.gossip = new(readGossip)
 	group := &replicated.Group{Gossip: r.gossip, Doubted: r.restored}
-	group.Withhold(r.withheld)
 	list, err := Open(Config{
 		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: group,
 		Writable: func() bool { return !r.diskBroken.Load() }, Logger: slog.New(slog.DiscardHandler),
@@ -158,14 +153,6 @@ func TestDecisionsOutliveARestartOfEveryRelay(t *testing.T) {
 	n.awaitAll(t, auction.BuilderNotAllowed)
 }
 
-func TestAnEditMadeWhileTheRelayWasStoppedCounts(t *testing.T) {
-	n := start(t)
-	n.relays[4].stop()
-	n.start(t, 4, trust.File{Roster: 1})
-	n.awaitAll(t, auction.BuilderNotAllowed)
-	require.Len(t, n.relays[0].Summary().Differences, 1)
-}
-
 func add(note string) func(*trust.Book) []trust.Entry {
 	return func(book *trust.Book) []trust.Entry {
 		return book.Enact(trust.Decision{Builder: acme, Kind: trust.Listing, Note: note})
@@ -191,54 +178,6 @@ func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
 	n.SetDown(false, 5)
 	require.NoError(t, n.relays[5].Decide(t.Context(), unblock))
 	require.Empty(t, n.settle(t))
-}
-
-func TestARestoredRelayDoesNotRepeatItsFilesEdits(t *testing.T) {
-	t.Run("seen at the start", func(t *testing.T) { restoreAfterAnEdit(t, false) })
-	t.Run("shown by a peer", func(t *testing.T) { restoreAfterAnEdit(t, true) })
-}
-
-func restoreAfterAnEdit(t *testing.T, shownLater bool) {
-	n, r := start(t), 4
-	imported := filepath.Join(n.relays[r].dir, importedFile)
-	var backup []byte
-	require.Eventually(t, func() bool { backup, _ = os.ReadFile(imported); return backup != nil }, time.Minute, time.Millisecond)
-	edited := trust.File{Roster: 1}
-	edited.List(acme, trust.Terms{Name: "acme"})
-	n.relays[r].SetFile(edited)
-	require.Eventually(t, func() bool { return n.relays[0].Standing(acme).Name == "acme" }, time.Minute, time.Millisecond)
-	require.NoError(t, n.relays[0].Decide(t.Context(), remove))
-
-	n.relays[r].stop()
-	require.NoError(t, os.WriteFile(imported, backup, 0o600))
-	n.relays[r].restored, n.relays[r].withheld = !shownLater, shownLater
-	n.start(t, r, edited)
-	if group := n.relays[r].config.Group; shownLater {
-		require.NoError(t, group.Doubt())
-		group.Withhold(false)
-	}
-	require.Equal(t, auction.BuilderNotAllowed, n.settle(t))
-}
-
-func TestARenamedRelayDoesNotBlockAgainAndCanStillLiftItsBlock(t *testing.T) {
-	n := start(t)
-	blocking := func(relay string) trust.File {
-		f := listing()
-		f.Block(acme, relay)
-		return f
-	}
-	restart := func(f trust.File) auction.Code {
-		n.relays[4].stop()
-		n.start(t, 4, f)
-		return n.settle(t)
-	}
-	require.Equal(t, auction.BuilderNotAllowed, restart(blocking("cy")))
-	require.Equal(t, auction.BuilderNotAllowed, restart(blocking("cyril")))
-	require.Empty(t, restart(listing()))
-
-	require.Equal(t, auction.BuilderNotAllowed, restart(blocking("cy")))
-	require.NoError(t, n.relays[0].Decide(t.Context(), unblock))
-	require.Empty(t, restart(blocking("cyrus")))
 }
 
 func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
@@ -267,39 +206,41 @@ func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
 	n.awaitAll(t, "")
 }
 
-func TestAnEditThatARelayFindsLateUndoesNoLaterDecision(t *testing.T) {
-	raised := func(string) trust.File {
-		f := trust.File{Roster: 1}
-		f.List(acme, trust.Terms{MaxBid: auction.Wei(5e18)})
-		return f
-	}
-	blocking := func(relay string) trust.File {
-		f := listing()
-		f.Block(acme, relay)
-		return f
-	}
+func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
+	var raised trust.File
+	raised.List(acme, trust.Terms{MaxBid: auction.Wei(5e18)})
+	blocking := listing()
+	blocking.Block(acme)
+	type decisions = []func(*trust.Book) []trust.Entry
 	for name, c := range map[string]struct {
-		edit  func(relay string) trust.File
-		later func(*trust.Book) []trust.Entry
-		want  auction.Code
+		file   trust.File
+		missed decisions
+		want   auction.Code
 	}{
-		"removed":   {raised, remove, auction.BuilderNotAllowed},
-		"unblocked": {blocking, unblock, ""},
-		"added":     {func(string) trust.File { return trust.File{Roster: 1} }, add("again"), ""},
+		"removed":   {raised, decisions{remove}, auction.BuilderNotAllowed},
+		"unblocked": {blocking, decisions{block, unblock}, ""},
+		"added":     {nil, decisions{remove, add("again")}, ""},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n := start(t)
-			n.SetDown(true, 5)
-			n.relays[5].stop()
-			was := n.relays[0].digest()
-			n.relays[0].SetFile(c.edit("ada"))
-			require.Eventually(t, func() bool { return n.relays[0].digest() != was }, time.Minute, time.Millisecond)
-			require.NoError(t, n.relays[0].Decide(t.Context(), c.later))
-			n.start(t, 5, c.edit("cy"))
-			n.SetDown(false, 5)
-			require.Equal(t, c.want, n.settle(t))
-		})
+		for _, how := range []string{"cut off", "stopped", "restored"} {
+			t.Run(name+" while "+how, func(t *testing.T) {
+				t.Parallel()
+				n := start(t)
+				n.SetDown(true, 5)
+				for _, decision := range c.missed {
+					require.NoError(t, n.relays[0].Decide(t.Context(), decision))
+				}
+				if r := n.relays[5]; how == "cut off" {
+					r.SetFile(c.file)
+					_ = r.seed(t.Context()) // Run may not get to it before the cut heals
+				} else {
+					r.stop()
+					r.restored = how == "restored"
+					n.start(t, 5, c.file)
+				}
+				n.SetDown(false, 5)
+				require.Equal(t, c.want, n.settle(t))
+			})
+		}
 	}
 }
 

@@ -19,10 +19,6 @@ const (
 func (l *List) Run(ctx context.Context) {
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
-	if !l.imports.awaitVerdict(ctx) {
-		return
-	}
-	_ = l.imports.takeUndated() // before the table changes. What cannot be saved now is saved below.
 	syncing.Go(func() { l.table.Run(ctx) })
 	for l.age() > bindsAfter {
 		if !wait.For(ctx, retryDelay/10) {
@@ -31,7 +27,7 @@ func (l *List) Run(ctx context.Context) {
 	}
 	l.config.Group.AwaitRefill(ctx)
 	for turn := l.turn(); ; turn = 0 {
-		err := l.imports.run(ctx)
+		err := l.seed(ctx)
 		wait.For(ctx, turn) // in a new network every relay has the whole file to save
 		err = errors.Join(err, l.save(ctx))
 		if err != nil && ctx.Err() == nil {
