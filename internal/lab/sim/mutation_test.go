@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,9 @@ var stories = map[string]string{
 	"a level is on disk before its formats":                    "TestAFailingDiskGetsNoNewFormat",
 	"a reply that leaves notices out makes nobody fresh":       "TestARelayThatMissedABanInACutServesNothingWithoutIt",
 	"a voter with a partial table is no proof of notices":      "TestAVoterThatHasLostItsTableIsNoProofOfTheBans",
+	"a table waits for the old voters' writes":                 "TestTablesWaitForTheOnlyOldVoterWithAWrite",
+	"a table waits while the old roster is in hand":            "TestTablesWaitForTheOnlyOldVoterWithAWrite",
+	"a table that is damaged is handed over again":             "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 
@@ -116,6 +120,10 @@ func (m mutant) hunt(ctx context.Context, t *testing.T) *exec.Cmd {
 	if story, told := stories[m.rule]; told {
 		m.build(ctx, t, "test", "-c", "-o", program, ".")
 		return exec.CommandContext(ctx, program, "-test.run", "^"+story+"$")
+	}
+	if slices.Contains(tablesMutants, m) {
+		m.build(ctx, t, "test", "-c", "-o", program, ".")
+		return exec.CommandContext(ctx, program, "-test.run", "^TestTablesKeep", "-table-seeds", "3000")
 	}
 	m.build(ctx, t, "build", "-o", program, "./cmd/simulate")
 	first, every := seedsFor(m.breaks)

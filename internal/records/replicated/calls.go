@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/records/quorum"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 const (
@@ -32,12 +33,19 @@ type message struct {
 	Items [][]byte
 	// Serial is that of the roster whose quorum the caller is counting.
 	Serial uint64
+	// Calm is that of a reply to a write.
+	Calm time.Duration
+}
+
+// tiers has the methods that write, and who answers each.
+var tiers = map[string]standing.Tier{
+	methodHold: standing.Holder, methodVote: standing.Holder, methodCoordinate: standing.Coordinator, methodCanvass: standing.Coordinator,
 }
 
 // serve answers a call. What counts toward a quorum is answered only under the caller's roster.
-func (t *Table) serve(ctx context.Context, method string, request message) (reply [][]byte, err error) {
+func (t *Table) serve(ctx context.Context, method string, request message) (reply message, err error) {
 	handle := func() error {
-		reply, err = t.handlers[method](ctx, request.Items)
+		reply.Items, err = t.handlers[method](ctx, request.Items)
 		return err
 	}
 	switch method {
@@ -45,8 +53,8 @@ func (t *Table) serve(ctx context.Context, method string, request message) (repl
 		err = t.Under(request.Serial, handle)
 	case methodHold:
 		// Records are welcome from anyone, and stay when this relay catches up with a later roster.
-		sure := t.standing.isSure()
-		if handle() == nil && request.Serial < t.newest() {
+		sure := ask(t, (*standing.Copy).MayConfirm)
+		if handle() == nil && !ask(t, func(c *standing.Copy) bool { return c.Confirms(request.Serial) }) {
 			err = errOtherRoster
 		} else if err == nil && !sure {
 			err = errRecovering
@@ -54,24 +62,11 @@ func (t *Table) serve(ctx context.Context, method string, request message) (repl
 	default:
 		err = handle()
 	}
+	if tier, writes := tiers[method]; writes {
+		reply.Calm = ask(t, func(c *standing.Copy) time.Duration { return c.Calm(tier) })
+	}
 	return reply, err
 }
-
-// Under runs this relay's part in a roster's quorum, and fails unless that roster is the newest throughout.
-// Any quorum of an earlier one has a voter that knows better, so a relay that has missed a change finds none.
-func (t *Table) Under(serial uint64, work func() error) error {
-	if t.View().Serial != serial || t.newest() != serial {
-		return errOtherRoster
-	}
-	err := work()
-	if err == nil && t.newest() != serial {
-		return errOtherRoster
-	}
-	return err
-}
-
-// newest returns the Serial of the last roster that may have taken over, or a lower bound that is above this one's.
-func (t *Table) newest() uint64 { return max(t.View().Serial, t.config.Group.successor.Load()) }
 
 func (t *Table) procedure(method string) rpc.Procedure[message, message] {
 	return rpc.Procedure[message, message](t.config.Name + "." + method)
@@ -82,10 +77,16 @@ func (t *Table) call(ctx context.Context, view View, to roster.RelayID, method s
 	request := message{Items: items, Serial: view.Serial}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	var reply message
+	var err error
 	if to == t.config.Self {
-		return t.serve(ctx, method, request)
+		reply, err = t.serve(ctx, method, request)
+	} else {
+		reply, err = t.procedure(method).Call(ctx, t.config.Peers, to, request)
 	}
-	reply, err := t.procedure(method).Call(ctx, t.config.Peers, to, request)
+	if tier, writes := tiers[method]; writes && err == nil {
+		t.tell(func(c *standing.Copy) { c.Acknowledged(tier, reply.Calm) })
+	}
 	return reply.Items, err
 }
 
@@ -126,7 +127,21 @@ func (t *Table) callMostRegions(ctx context.Context, method string, request [][]
 	return slices.Concat(replies...), err
 }
 
-// callMostVoters does the same with the voters of this relay's region.
+// writeMostRegions is callMostRegions for a write, which it makes again if a voter was refilled meanwhile.
+func (t *Table) writeMostRegions(method string, records [][]byte) ([][]byte, error) {
+	for first := t.config.Group.now(); ; {
+		began := t.config.Group.now()
+		if began > first+callTimeout {
+			return nil, errPartial
+		}
+		replies, err := t.callMostRegions(t.life, method, records)
+		if err != nil || ask(t, func(c *standing.Copy) bool { return c.Stands(began) }) {
+			return replies, err
+		}
+	}
+}
+
+// callMostVoters is callMostRegions for the voters of this relay's region.
 func (t *Table) callMostVoters(ctx context.Context, method string, request [][]byte) ([][]byte, error) {
 	view, err := t.InForce()
 	if err != nil {

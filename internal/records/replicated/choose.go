@@ -85,7 +85,7 @@ func (t *Table) advance(ctx context.Context, places []*Place, write handler) err
 // ballot returns what a quorum holds in place of some records. This relay keeps them too, so that an offer outlives a cut and a restart.
 func (t *Table) ballot(records [][]byte) ([][]byte, error) {
 	t.absorbing.add(records)
-	instead, err := t.callMostRegions(t.life, methodCanvass, records)
+	instead, err := t.writeMostRegions(methodCanvass, records)
 	if err != nil {
 		return nil, fmt.Errorf("no majority of regions took them: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 // The database holds:
@@ -112,7 +113,7 @@ func (s *summaries) recount(db *pebble.DB) error {
 
 func (t *Table) damaged() {
 	t.summaries.doubted.Store(true)
-	t.standing.forget()
+	t.tell((*standing.Copy).Forget)
 }
 
 func (s *summaries) get(b bucket) summary {

@@ -135,7 +135,7 @@ func TestACopyWhoseManifestHasLostAFlushIsNotWhole(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	for key := range uint32(3) { // each start flushes the last one's log
 		table := openAt(t, disk, "/table")
-		table.standing.whole = true
+		table.config.Group.Waive(table.Roster().AllVoters())
 		table.keepMarked()
 		require.NoError(t, table.Absorb(list(record(key, 1))))
 		require.NoError(t, table.Close())

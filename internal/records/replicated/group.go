@@ -2,114 +2,120 @@ package replicated
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 // View is what a relay knows of those who share its tables.
-type View struct {
-	// Roster need not list this relay, which may be about to join.
-	Roster *roster.Roster
-	// Fingerprint is that roster's.
-	Fingerprint roster.Fingerprint
-	// From is its first slot, and Previous the roster before it, for as long as that has slots to finish.
-	From     auction.Slot
-	Previous *roster.Roster
-	// Skipped is set if other rosters may have come between, and Undrained if Previous may itself still need a leaver.
-	Skipped, Undrained bool
-	// Former are the voters of earlier rosters, for as long as a bid may depend on one that has left.
-	Former []roster.RelayID
-	// Untraced is set while Former may lack some.
-	Untraced bool
-	// Serial is greater for each later roster. It is zero while Roster is only proposed.
-	Serial uint64
-	// Proposed is set while the roster is not known to be in force. Its voters are then no quorum.
-	Proposed bool
-	// Elect is set if this relay votes in a roster that may take over.
-	Elect bool
-}
+type View = standing.View
 
-// Group is the tables of one relay. They join it as they are opened.
+// Group is the tables of one relay. They join it as they are opened. It gives their standing a lock and a clock.
 type Group struct {
 	// Gossip is set before any table is opened.
 	Gossip Gossip
 	// Doubted is set if the data folder may be an old copy.
-	Doubted           bool
-	withheld, putBack atomic.Bool
-	recovering        atomic.Bool
+	Doubted bool
+	putBack atomic.Bool
 
-	// successor is the least Serial that a roster can have which may have taken over unseen.
-	successor atomic.Uint64
-	awaited   atomic.Uint64
+	mu      sync.Mutex
+	started time.Time
+	relay   standing.Relay
+	tables  []*Table
+}
 
-	mu     sync.Mutex
-	view   View
-	tables []*Table
+// lock must be held for any use of the standing. It returns the time that the standing goes by.
+func (g *Group) lock() time.Duration {
+	if g.mu.Lock(); g.started.IsZero() {
+		g.started = time.Now()
+	}
+	now := time.Since(g.started)
+	g.relay.Advance(now)
+	return now
+}
+
+func (g *Group) now() time.Duration {
+	defer g.mu.Unlock()
+	return g.lock()
+}
+
+func (g *Group) facts() standing.Facts {
+	g.lock()
+	defer g.mu.Unlock()
+	return g.relay.Facts()
+}
+
+func (g *Group) learn(edit func(*standing.Facts)) {
+	g.lock()
+	defer g.mu.Unlock()
+	facts := g.relay.Facts()
+	edit(&facts)
+	g.relay.Learn(facts)
+	for _, t := range g.tables {
+		t.wakeIfChanged()
+	}
+}
+
+// add gives a table its standing, before its database is opened.
+func (g *Group) add(t *Table) {
+	g.learn(func(f *standing.Facts) {
+		if f.View.Roster == nil {
+			f.View.Roster = t.config.Roster
+		}
+	})
+	g.lock()
+	defer g.mu.Unlock()
+	t.copy = g.relay.Add(t.config.Self, rand.Uint64(), g.Doubted) //nolint:gosec // needs to differ between starts, not to be secret
 }
 
 func (g *Group) join(t *Table) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.tables = append(g.tables, t)
-	if g.view.Roster != nil {
-		t.standing.start(g.view)
-	}
+	t.tell(func(c *standing.Copy) {
+		c.Opened()
+		g.tables = append(g.tables, t)
+	})
 }
 
 // SetView changes the relays with which the tables are shared.
-func (g *Group) SetView(view View) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.view = view
-	for _, t := range g.tables {
-		t.standing.setView(view)
-	}
-}
+func (g *Group) SetView(view View) { g.learn(func(f *standing.Facts) { f.View = view }) }
 
 // SetYielding says that the roster with a Serial has accepted a successor.
-func (g *Group) SetYielding(serial uint64) { g.successor.Store(serial + 1) }
+func (g *Group) SetYielding(serial uint64) {
+	g.learn(func(f *standing.Facts) { f.Successor = serial + 1 })
+}
 
 // SetAwaited says that this run began before a roster took over, if it has yet.
 func (g *Group) SetAwaited(awaited roster.Fingerprint) {
-	if g.awaited.Swap(uint64(awaited)) != uint64(awaited) {
-		g.wake()
-	}
+	g.learn(func(f *standing.Facts) { f.Awaited = awaited })
 }
 
-func (g *Group) wake() {
-	for _, t := range g.all() {
-		t.standing.changed.Raise()
-	}
-}
+// SetRecovering says whether this relay has yet to be sure that it has forgotten no roster change.
+// Until then it may be a voter of a roster that has been replaced, and so is part of no quorum.
+func (g *Group) SetRecovering(on bool) { g.learn(func(f *standing.Facts) { f.Recovering = on }) }
 
 // Waive takes an operator's word that some voters are gone, and hold nothing that the rest have lost.
-func (g *Group) Waive(gone []roster.RelayID) {
-	for _, t := range g.all() {
-		t.standing.waive(gone)
-	}
-}
+func (g *Group) Waive(gone []roster.RelayID) { g.learn(func(f *standing.Facts) { f.Gone = gone }) }
 
 // Pending counts the tables that have not been compared with enough voters since
 // the relay started, a table was damaged or the voters changed.
 func (g *Group) Pending() int {
-	return len(slices.DeleteFunc(g.all(), func(t *Table) bool { return t.standing.isSettled() }))
+	return len(slices.DeleteFunc(g.all(), func(t *Table) bool { return t.isSettled() }))
 }
 
 // Filling reports whether any table is not whole.
 func (g *Group) Filling() bool {
-	return slices.ContainsFunc(g.all(), func(t *Table) bool { return !t.standing.isWhole() })
+	return slices.ContainsFunc(g.all(), func(t *Table) bool { return !t.isWhole() })
 }
 
 // WaitsFor returns a table that has been partial for some seconds, if any has, and the voters that it has yet to take in.
 func (g *Group) WaitsFor() (table string, voters []roster.RelayID) {
 	for _, t := range g.all() {
-		if voters := t.standing.waitsFor(); len(voters) > 0 {
+		if voters := ask(t, (*standing.Copy).WaitsFor); len(voters) > 0 {
 			return t.config.Name, voters
 		}
 	}

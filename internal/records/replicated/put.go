@@ -60,7 +60,7 @@ func (t *Table) replicate(records [][]byte) (differing [][]byte, err error) {
 		here, err = t.hold(t.life, records)
 		held <- err
 	}()
-	elsewhere, err := t.callMostRegions(t.life, methodCoordinate, records)
+	elsewhere, err := t.writeMostRegions(methodCoordinate, records)
 	if err != nil {
 		err = fmt.Errorf("no majority of regions took them: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 const (
@@ -30,9 +31,9 @@ func (t *Table) opened(db *pebble.DB) error {
 	if err := errors.Join(err, also); err != nil {
 		return err
 	}
-	found := lasting{whole: mark == nil, joins: roster.Fingerprint(numberIn(mark)), carries: numberIn(carried)}
+	found := standing.Lasting{Whole: mark == nil, Joins: roster.Fingerprint(numberIn(mark)), Carries: numberIn(carried)}
 	t.marked.Store(&found)
-	if t.standing.load(found); !t.standing.isWhole() {
+	if t.tell(func(c *standing.Copy) { c.Load(found) }); !t.isWhole() {
 		if err := t.markLoss(db); err != nil {
 			return err
 		}
@@ -52,16 +53,16 @@ func (t *Table) markLoss(db *pebble.DB) error { return t.mark(db, t.config.Claim
 func (t *Table) mark(db *pebble.DB, void ...[]byte) error {
 	t.marking.Lock()
 	defer t.marking.Unlock()
-	now := t.standing.lasting()
+	now := t.lasting()
 	err := kv.Commit(db, pebble.Sync, func(batch *pebble.Batch) error {
-		err := batch.Set([]byte(carriesKey), binary.BigEndian.AppendUint64(nil, now.carries), nil)
+		err := batch.Set([]byte(carriesKey), binary.BigEndian.AppendUint64(nil, now.Carries), nil)
 		for _, key := range void {
 			err = errors.Join(err, batch.Delete(key, nil))
 		}
-		if now.whole {
+		if now.Whole {
 			return errors.Join(err, batch.Delete([]byte(partialKey), nil))
 		}
-		return errors.Join(err, batch.Set([]byte(partialKey), binary.BigEndian.AppendUint64(nil, uint64(now.joins)), nil))
+		return errors.Join(err, batch.Set([]byte(partialKey), binary.BigEndian.AppendUint64(nil, uint64(now.Joins)), nil))
 	})
 	if t.marked.Store(&now); err != nil {
 		t.marked.Store(nil)
@@ -71,7 +72,7 @@ func (t *Table) mark(db *pebble.DB, void ...[]byte) error {
 
 // keepMarked records the standing if it has changed. Until that works, a restart merely costs another refill.
 func (t *Table) keepMarked() {
-	if marked := t.marked.Load(); marked == nil || *marked != t.standing.lasting() {
+	if marked := t.marked.Load(); marked == nil || *marked != t.lasting() {
 		_ = t.db.Write(func(db *pebble.DB) error { return t.mark(db) })
 	}
 }
@@ -87,7 +88,7 @@ func (t *Table) keepSettled(ctx context.Context) {
 func (t *Table) awaitChange(ctx context.Context, limit time.Duration) bool {
 	select {
 	case <-ctx.Done():
-	case <-t.standing.changed:
+	case <-t.changed:
 	case <-time.After(limit):
 	}
 	return ctx.Err() == nil
@@ -95,26 +96,28 @@ func (t *Table) awaitChange(ctx context.Context, limit time.Duration) bool {
 
 // Refill takes in the voters' copies until this voter's is settled, or ctx ends. Run calls it.
 func (t *Table) Refill(ctx context.Context) {
-	voters, round := t.standing.wanted()
+	t.tell((*standing.Copy).Review)
+	round := t.round()
+	voters := ask(t, (*standing.Copy).Wanted)
 	if len(voters) > 0 {
 		pulling, stop := context.WithCancel(ctx)
 		var pulls sync.WaitGroup
 		for _, voter := range voters {
 			pulls.Go(func() {
 				for pause := refillRetry; ; pause = min(2*pause, time.Second) {
-					if peer, err := t.pull(pulling, voter); err == nil && peer.whole || !wait.For(pulling, pause) {
+					if peer, err := t.pull(pulling, voter); err == nil && peer.Whole || !wait.For(pulling, pause) {
 						return
 					}
 				}
 			})
 		}
-		for now := round; now == round && !t.standing.isSettled() && t.awaitChange(ctx, refillRetry); {
+		for now := round; now == round && !t.isSettled() && t.awaitChange(ctx, refillRetry); {
 			t.keepMarked()
-			_, now = t.standing.current()
+			now = t.round()
 		}
 		stop()
 		pulls.Wait()
-		t.standing.changed.Raise() // a new round may be due
+		t.changed.Raise() // a new round may be due
 	}
 	t.keepMarked()
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 func (c *cluster) lookUp(t *testing.T, relay int, want []byte) ([]byte, error) {
@@ -77,7 +78,8 @@ func TestACopyThatMayHaveForgottenCountsOnlyOnceRefilled(t *testing.T) {
 				_, err := c.lookUp(t, 0, record(1, 1))
 				require.Error(t, err)
 			}
-			c.relays[4].standing.partialSince = time.Now().Add(-refillPatience)
+			group := c.relays[4].config.Group
+			group.learn(func(*standing.Facts) { group.started = group.started.Add(-standing.RefillPatience) })
 			_, waitsFor := c.relays[4].config.Group.WaitsFor()
 			require.Contains(t, waitsFor, roster.RelayID(5))
 
@@ -133,8 +135,7 @@ func TestNewVotersCountOnlyWithWhatTheOldOnesConfirmed(t *testing.T) {
 	next, err := roster.New(grown)
 	require.NoError(t, err)
 	for _, r := range c.relays {
-		r.config.Group.SetView(View{Roster: next})
-		r.standing.changedAt = time.Now().Add(time.Hour) // however slow the machine
+		r.config.Group.SetView(View{Roster: next, Serial: 1, Previous: c.Roster})
 		require.Error(t, r.Counts())
 	}
 	for _, r := range c.relays[3:] {
@@ -206,7 +207,7 @@ func TestAWipedVoterIsNotRefilledByTheVotersOfAnOldRoster(t *testing.T) {
 				wiped.config.Group.SetView(next)
 			}
 			_, _ = wiped.Pull(t.Context(), 1), wiped.Pull(t.Context(), 2)
-			require.False(t, wiped.standing.isWhole())
+			require.False(t, wiped.isWhole())
 
 			c.SetDown(false, 3)
 			wiped.config.Group.SetView(next)
@@ -272,7 +273,7 @@ func TestAJoinerIsFilledByTheOldQuorumThoughAVoterIsDown(t *testing.T) {
 			}
 			joiner := c.relays[3]
 			if joiner.config.Group.SetAwaited(1); damaged {
-				joiner.standing.forget()
+				joiner.tell((*standing.Copy).Forget)
 			}
 			require.NoError(t, errors.Join(joiner.Pull(t.Context(), 0), joiner.Pull(t.Context(), 2)))
 			require.True(t, holds(joiner, record(1, 1)))
@@ -349,7 +350,7 @@ func TestAVoterThatHasYetToRecoverIsPartOfNoQuorum(t *testing.T) {
 			require.Error(t, put(t, c.relays[5], record(1, 1)))
 			theirs, err := c.relays[5].pull(t.Context(), 4)
 			require.NoError(t, err)
-			require.False(t, theirs.whole)
+			require.False(t, theirs.Whole)
 
 			doubt(doubted, false)
 			require.NoError(t, put(t, c.relays[5], record(1, 1)))
@@ -367,7 +368,7 @@ func TestEveryVotersCopyMakesAWipedOneWholeOnlyOnceItHasRecovered(t *testing.T) 
 	for _, id := range []roster.RelayID{0, 1, 2, 5} {
 		require.NoError(t, wiped.Pull(t.Context(), id))
 	}
-	require.False(t, wiped.standing.isWhole())
+	require.False(t, wiped.isWhole())
 	wiped.config.Group.SetRecovering(false)
 	wiped.Refill(t.Context())
 	require.NoError(t, wiped.Counts())

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -9,15 +10,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 const (
-	// methodDigests takes the digest of the asker's whole table, followed by its id. The reply has the peer's
+	// methodDigests takes the digest of the asker's whole table, and its question. The reply has the peer's
 	// condition and then, unless its table is the same, each bucket's digest.
 	methodDigests = "compare"
-	// methodBuckets takes a list of buckets and replies with their records.
+	// methodBuckets takes the life in that condition and a list of buckets, and replies with their records.
 	methodBuckets = "buckets"
 
 	// bucketsPerCall makes replies of 1.4 MB from a million registrations.
@@ -30,22 +33,9 @@ const (
 
 // condition is what a peer says of its own copy.
 type condition struct {
-	whole bool
-	// keepsUp is set if the copy is settled, takes writes and has lately been compared with another region's.
-	keepsUp bool
-	// sparesAsker is set if the asker is no voter.
-	sparesAsker bool
-	// newest is the Serial of the last roster that may have taken over, as far as the peer knows.
-	newest uint64
-	// carries is the Serial of a roster of whose predecessors' writes the copy has all.
-	carries uint64
-}
-
-const conditionSize = 3 + 8 + 8
-
-func (c condition) encode() []byte {
-	encoded, _ := binary.Append(nil, binary.BigEndian, []bool{c.whole, c.keepsUp, c.sparesAsker}) // it has a fixed size
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, c.newest), c.carries)
+	standing.Condition
+	// KeepsUp is set if the copy is settled, takes writes and has lately been compared with another region's.
+	KeepsUp bool
 }
 
 // Run fetches the records that this relay has missed, until ctx ends.
@@ -100,38 +90,39 @@ func (t *Table) Pull(ctx context.Context, peer roster.RelayID) error {
 }
 
 func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error) {
-	view, round := t.standing.current()
-	reply, err := t.call(ctx, view, peer, methodDigests, [][]byte{binary.BigEndian.AppendUint16(t.summaries.total().digest(), uint16(t.config.Self))})
+	round, view, question := t.round(), t.View(), ask(t, (*standing.Copy).Ask)
+	reply, err := t.call(ctx, view, peer, methodDigests, [][]byte{t.summaries.total().digest(), codec.Marshal(&question)})
 	if err != nil {
 		return condition{}, err
 	}
-	if len(reply) != 1 && len(reply) != 1+buckets || len(reply[0]) != conditionSize {
+	var theirs condition
+	if len(reply) != 1 && len(reply) != 1+buckets || codec.Unmarshal(reply[0], &theirs) != nil {
 		return condition{}, errMalformed
 	}
-	theirs := condition{whole: reply[0][0] != 0, keepsUp: reply[0][1] != 0, sparesAsker: reply[0][2] != 0, newest: numberIn(reply[0][3:]), carries: numberIn(reply[0][11:])}
 	votes := view.Roster.Votes(t.config.Self)
 	if digests := reply[1:]; len(digests) > 0 {
 		// Nobody pulls from a follower, so it hands on what a voter lacks.
-		lacked, err := t.fetch(ctx, peer, digests, !votes && theirs.whole && !view.Proposed)
+		lacked, err := t.fetch(ctx, peer, theirs.Life, digests, !votes && theirs.Whole && !view.Proposed)
 		if err != nil {
 			return theirs, err
 		}
 		if len(lacked) > 0 {
 			_, err := t.call(ctx, view, peer, methodHold, lacked)
-			theirs.keepsUp = theirs.keepsUp && err == nil
+			theirs.KeepsUp = theirs.KeepsUp && err == nil
 		}
 	}
-	if !t.standing.tookIn(round, peer, theirs) {
+	var counted bool
+	if t.tell(func(c *standing.Copy) { counted = c.TookIn(round, peer, theirs.Condition) }); !counted {
 		return theirs, errOutdated
 	}
-	if nearby := t.isNearby(peer); votes && !nearby || !votes && nearby && theirs.keepsUp {
+	if nearby := t.isNearby(peer); votes && !nearby || !votes && nearby && theirs.KeepsUp {
 		t.reachedAt.Store(new(time.Now()))
 	}
 	return theirs, nil
 }
 
 // fetch takes in the buckets that differ from a peer's digests. If asked, it returns some records that the peer lacks.
-func (t *Table) fetch(ctx context.Context, peer roster.RelayID, theirs [][]byte, findLacked bool) (lacked [][]byte, err error) {
+func (t *Table) fetch(ctx context.Context, peer roster.RelayID, life uint64, theirs [][]byte, findLacked bool) (lacked [][]byte, err error) {
 	// Writing in key order spares the database most of its compactions, and the
 	// random start keeps two refills at once from fetching the same buckets.
 	start, empty := rand.N[bucket](buckets), summary{}.digest()
@@ -148,7 +139,7 @@ func (t *Table) fetch(ctx context.Context, peer roster.RelayID, theirs [][]byte,
 		}
 		if err == nil && (len(wanted) == bucketsPerCall || i == buckets-1 && len(wanted) > 0) {
 			var records [][]byte
-			if records, err = t.fetchBuckets(ctx, peer, wanted); err == nil && wantsMore {
+			if records, err = t.fetchBuckets(ctx, peer, life, wanted); err == nil && wantsMore {
 				lacked = append(lacked, t.missingFrom(records, wanted)...)
 			}
 			wanted = nil
@@ -161,14 +152,14 @@ func (t *Table) fetch(ctx context.Context, peer roster.RelayID, theirs [][]byte,
 }
 
 // fetchBuckets waits its turn, as a refill pulls from every voter at once.
-func (t *Table) fetchBuckets(ctx context.Context, peer roster.RelayID, numbers [][]byte) ([][]byte, error) {
+func (t *Table) fetchBuckets(ctx context.Context, peer roster.RelayID, life uint64, numbers [][]byte) ([][]byte, error) {
 	select {
 	case t.fetching <- struct{}{}:
 		defer func() { <-t.fetching }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	records, err := t.call(ctx, t.View(), peer, methodBuckets, numbers)
+	records, err := t.call(ctx, t.View(), peer, methodBuckets, append([][]byte{binary.BigEndian.AppendUint64(nil, life)}, numbers...))
 	if err != nil {
 		return nil, err
 	}
@@ -188,30 +179,39 @@ func (t *Table) missingFrom(theirs, numbers [][]byte) [][]byte {
 func (s summary) digest() []byte { return binary.BigEndian.AppendUint64(nil, s.Digest) }
 
 func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]byte, err error) {
-	if len(request) != 1 {
+	var question standing.Question
+	if len(request) != 2 || codec.Unmarshal(request[1], &question) != nil {
 		return nil, errMalformed
 	}
-	digest, asker := request[0][:min(len(request[0]), 8)], request[0][min(len(request[0]), 8):]
-	view := t.View()
-	// A relay that is cut off may have missed the change that gave the asker a seat.
 	inTouch := time.Since(*t.reachedAt.Load()) < 4*distantPeriod
-	spared := len(asker) == 2 && (inTouch || view.Roster.Regions() == 1) && t.standing.spares(roster.RelayID(binary.BigEndian.Uint16(asker)))
-	reply = [][]byte{nil}
-	sure, before := t.standing.isSure(), t.standing.lasting()
-	if !bytes.Equal(digest, t.summaries.total().digest()) {
+	writable := (t.config.Writable == nil || t.config.Writable()) && t.db.Failure() == nil
+	var own condition
+	t.tell(func(c *standing.Copy) {
+		own = condition{c.Answer(question, inTouch), c.IsSettled() && writable && inTouch}
+	})
+	reply = [][]byte{codec.Marshal(&own)}
+	if !bytes.Equal(request[0], t.summaries.total().digest()) {
 		for b := range bucket(buckets) {
 			reply = append(reply, t.summaries.get(b).digest())
 		}
 	}
-	writable := (t.config.Writable == nil || t.config.Writable()) && t.db.Failure() == nil
-	reply[0] = condition{
-		sparesAsker: spared,
-		whole:       sure && before.whole && t.standing.isWhole(),
-		carries:     before.carries,
-		keepsUp:     t.standing.isSettled() && writable && inTouch,
-		newest:      t.newest(),
-	}.encode()
-	return reply, nil
+	return reply, t.stillIn(own.Life)
+}
+
+// stillIn fails if the copy may have lost something since it gave a condition.
+func (t *Table) stillIn(life uint64) error {
+	if !ask(t, func(c *standing.Copy) bool { return c.Lives(life) }) {
+		return errPartial
+	}
+	return nil
+}
+
+func (t *Table) serveBuckets(ctx context.Context, request [][]byte) ([][]byte, error) {
+	if len(request) == 0 {
+		return nil, errMalformed
+	}
+	records, err := t.readBuckets(ctx, request[1:])
+	return records, cmp.Or(err, t.stillIn(numberIn(request[0])))
 }
 
 func (t *Table) readBuckets(_ context.Context, request [][]byte) (records [][]byte, err error) {

@@ -23,6 +23,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 // Config describes a table.
@@ -65,8 +66,11 @@ type Config struct {
 
 // Table is one relay's copy. It is safe for concurrent use.
 type Table struct {
-	config   Config
-	standing standing
+	config Config
+	// copy and progress are under the group's lock. Changed wakes the refill.
+	copy     *standing.Copy
+	progress progress
+	changed  wait.Signal
 	handlers map[string]handler
 
 	db *kv.DB
@@ -76,7 +80,7 @@ type Table struct {
 	durable   durableSet
 	confirmed confirmed
 	// marked is the standing that the database is known to have. Marking keeps an older one from being written over a newer.
-	marked  atomic.Pointer[lasting]
+	marked  atomic.Pointer[standing.Lasting]
 	marking sync.Mutex
 	// fetching has a place for each pull that is fetching buckets.
 	fetching chan struct{}
@@ -101,10 +105,11 @@ func Open(config Config) (t *Table, err error) {
 	config.Group = cmp.Or(config.Group, new(Group))
 	t = &Table{
 		config: config, durable: newDurableSet(config.Remember), fetching: make(chan struct{}, 2),
-		standing:  standing{self: config.Self, group: config.Group, changed: wait.NewSignal(), partialSince: time.Now(), view: View{Roster: config.Roster}, whole: !config.Group.Doubted},
+		changed:   wait.NewSignal(),
 		confirmed: confirmed{byKey: map[string]confirmation{}},
 	}
 	t.reachedAt.Store(new(time.Now()))
+	config.Group.add(t)
 	var earlier []string
 	for format := 1; format < config.Format; format++ {
 		earlier = append(earlier, strconv.Itoa(format))
@@ -117,7 +122,6 @@ func Open(config Config) (t *Table, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the %s in %s: %w", config.Name, config.Dir, err)
 	}
-	t.standing.opened()
 	t.replicating.work, t.coordinating.work, t.pushing.work = t.replicate, t.coordinate, t.push
 	t.balloting.work, t.canvassing.work = t.ballot, t.canvass
 	t.life, t.close = context.WithCancel(context.Background())
@@ -130,13 +134,12 @@ func Open(config Config) (t *Table, err error) {
 	}
 	t.handlers = map[string]handler{
 		methodCoordinate: t.coordinating.do, methodHold: t.hold, methodCanvass: t.canvassing.do, methodVote: t.vote,
-		methodDigests: t.compareDigests, methodBuckets: t.readBuckets,
+		methodDigests: t.compareDigests, methodBuckets: t.serveBuckets,
 		methodLookup: t.lookUp, methodGather: t.gather, methodQuorum: t.lookUpForFollower,
 	}
 	for method := range t.handlers {
 		t.procedure(method).Handle(config.Peers, func(ctx context.Context, _ roster.RelayID, request message) (message, error) {
-			reply, err := t.serve(ctx, method, request)
-			return message{Items: reply}, err
+			return t.serve(ctx, method, request)
 		})
 		config.Peers.SetUrgency(rpc.Method(t.procedure(method)), transport.Normal) // bids go first
 	}

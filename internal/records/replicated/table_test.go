@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport/transporttest"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
+	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
 const follower = replicatedtest.Follower
@@ -259,13 +261,16 @@ func FuzzPeerRequests(f *testing.F) {
 		f.Add(make([]byte, size))
 	}
 	f.Fuzz(func(t *testing.T, item []byte) {
-		for _, handle := range []handler{table.hold, table.readBuckets, table.lookUp} {
+		for _, handle := range []handler{table.hold, table.readBuckets, table.serveBuckets, table.lookUp} {
 			if reply, err := handle(t.Context(), list(item)); err == nil {
 				_, err = table.byKey(reply)
 				require.NoError(t, err)
 			}
 		}
-		reply, _ := table.compareDigests(t.Context(), list(item))
+		reply, _ := table.compareDigests(t.Context(), list(item, codec.Marshal(&standing.Question{})))
 		require.Contains(t, []int{1, 1 + buckets}, len(reply))
+		if reply, err := table.compareDigests(t.Context(), list(item, item)); err == nil {
+			require.Contains(t, []int{1, 1 + buckets}, len(reply))
+		}
 	})
 }
