@@ -89,6 +89,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.instance }} will be full within a week" }
 
+      - alert: TollgateArchiveFailing
+        expr: tollgate_problems{check="archive_failing"} > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot fill its archive, and so deletes no old bids" }
+
       - alert: TollgateClockOut
         expr: tollgate_problems{check="clock_out"} > 0
         for: 5m

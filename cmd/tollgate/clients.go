@@ -51,7 +51,7 @@ func (c *clientFlags) play(ctx context.Context, clients func(load.Config, load.C
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	s.Slots = cmp.Or(c.Slots, s.Slots)
 	config := load.Config{Traffic: s.Traffic, Seed: c.Seed, Slots: s.Slots, Logger: logger}
-	config.Retention = s.Relay.Retention.Duration
+	config.Retention = s.ReadableFor()
 	config.Hooks.OnSlotDone = func(slot auction.Slot) { logger.Info("slot done", "slot", slot) }
 	if config.Relays, err = c.relays(s); err != nil {
 		return err

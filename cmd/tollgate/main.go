@@ -18,6 +18,7 @@ type commands struct {
 	Doctor         doctorCmd         `cmd:"" help:"Check a set-up, and name the fix for what is wrong."`
 	Found          foundCmd          `cmd:"" help:"Start a new network, once all of its voters are running."`
 	Recover        recoverCmd        `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
+	Backup         backupCmd         `cmd:"" help:"Copy the data folder of a relay while it runs."`
 	Keys           keysCmd           `cmd:"" help:"Make a relay's keys, and print their public half."`
 	BuilderKey     builderKeyCmd     `cmd:"" help:"Make the key with which the network bids from Gloas on."`
 	BuilderDeposit builderDepositCmd `cmd:"" help:"Sign the deposit for that key, and print the transaction to send."`

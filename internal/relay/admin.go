@@ -46,6 +46,7 @@ func (r *Relay) adminHandler() http.Handler {
 	secret := func() string { return r.dataDir.Run() }
 	mux.Handle("POST /recover", r.onceStarted(status.ChangeHandler(secret, r.waive)))
 	mux.Handle("POST /found", r.onceStarted(status.ChangeHandler(secret, r.found)))
+	mux.Handle("POST /snapshot", r.onceStarted(status.ChangeHandler(secret, r.snapshot)))
 	mux.Handle("POST /stake/resume", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, _ struct{}) (onchain.Stake, error) {
 		return r.treasury.Resume(ctx)
 	})))

@@ -40,7 +40,7 @@ func (r *Relay) persist(job replication.Persist) {
 }
 
 func (r *Relay) lookUp(lookup delivery.Lookup) {
-	valid, staged, err := r.store.FindWithStaged(lookup.Slot, lookup.BlockHash)
+	valid, staged, err := savedBids{r}.find(lookup.Slot, lookup.BlockHash)
 	if err != nil {
 		r.log.Warn("could not search the disk", "slot", lookup.Slot, "error", err)
 		return
@@ -53,10 +53,13 @@ func (r *Relay) diskDamaged() {
 	r.driver.step(node.Damaged{})
 }
 
-// tendDisk tells the node whether the disk takes payloads, and applies the retention period.
+// tendDisk tells the node whether the disk takes payloads, fills the archive, and applies the retention period.
 func (r *Relay) tendDisk(ctx context.Context) {
 	var retention sync.WaitGroup
 	defer retention.Wait()
+	if r.archive.filler != nil {
+		retention.Go(func() { r.archive.filler.Run(ctx) })
+	}
 	if r.timetable.Retention > 0 {
 		retention.Go(func() { r.applyRetention(ctx) })
 	}
@@ -73,7 +76,11 @@ func (r *Relay) applyRetention(ctx context.Context) {
 	reach := r.timetable.NewReach(min(position.Head, r.network.SlotAt(r.wallClock())), r.now().Mono)
 	for range wait.Every(ctx, diskPoll) {
 		now := r.now()
-		if err := r.repairer.Expire(r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))); err != nil {
+		before := r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))
+		if r.archive.filler != nil {
+			before = r.archive.filler.Secure(before)
+		}
+		if err := r.repairer.Expire(before); err != nil {
 			r.log.Warn("could not delete old bids", "error", err)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
+	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
@@ -82,7 +83,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.transport.Close)
-	r.payloads = transfer.New(r.transport, r.store, self, r.arrived, transfer.TableBytes)
+	r.payloads = transfer.New(r.transport, savedBids{r}, self, r.arrived, transfer.TableBytes)
 	closers = append(closers, func() error { r.payloads.Close(); return nil })
 	r.transport.HandleRestart(r.payloads.PeerRestarted)
 	r.handleMessages()
@@ -126,8 +127,10 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.repairer = repairer.New(repairer.Config{
 		Self: self, Term: epochs.RepairTerm(),
 		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, MayBePutBack: r.tables.Withheld, Logger: r.log,
-		LinkBitsPerSecond: int64(settings.BulkMbit) * 1_000_000, UntilLull: r.untilLull,
+		LinkBitsPerSecond: r.linkBits(), UntilLull: r.untilLull, Deleting: func(before auction.Slot) { r.ledger.Retire(before) },
 	})
+	r.openArchive()
+	backup.Tidy(settings.DataDir)
 	if !intact {
 		if err := patiently(r.repairer.Doubt); err != nil {
 			return closeAll, err
@@ -169,6 +172,9 @@ func (r *Relay) checkStoredChain(network *eth.Network) error {
 
 // keepFromAtStart is for a disk that retention may free. The chain and the clock must both have passed a slot.
 func (r *Relay) keepFromAtStart(head auction.Slot) auction.Slot {
+	if r.setup.Shelf != nil {
+		return 0 // nothing yet shows what the archive has
+	}
 	return r.timetable.KeepFrom(min(head, r.network.SlotAt(r.wallClock())))
 }
 

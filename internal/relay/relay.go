@@ -86,6 +86,7 @@ type Relay struct {
 	stakeBook   *stakebook.Table
 	builders    *builders.List
 	repairer    *repairer.Repairer
+	archive     archived
 	calls       *rpc.Endpoint
 	public      *web.Mux
 	ingest      *ingest.API

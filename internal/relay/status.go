@@ -54,6 +54,7 @@ func (r *Relay) status() status.Status {
 	s.WireVersions = r.transport.Versions()
 	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { s.Level = l.Levels() })
 	s.Terms = config.NewTerms(r.rosterFile.Load(), protocol.CloseAt, r.setup.Relay.Retention.Duration)
+	s.Terms.AddHistory(r.setup.Relay)
 	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
 	for _, skew := range protocol.Skewed {
 		s.SkewedClocks = append(s.SkewedClocks, status.Skew{Relay: r.nameOf(skew.Peer), Ahead: status.InMillis(skew.Ahead)})
@@ -61,6 +62,7 @@ func (r *Relay) status() status.Status {
 	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending()+r.tables.Pending(), r.registry.Count()
 	left, fetched := r.repairer.Outlook()
 	s.Refill = status.Refill{SecondsLeft: left.Seconds(), FetchedBytes: fetched}
+	s.Archive = r.archiveStatus()
 	s.Disk, s.Counters, s.Drops = r.diskStatus(), r.counters(protocol.Counts), r.drops()
 	return s.Judged(r.Ready())
 }

@@ -43,6 +43,8 @@ func statusOf(code auction.Code) int {
 		return http.StatusNotAcceptable
 	case auction.UploadTimedOut:
 		return http.StatusRequestTimeout
+	case auction.Expired:
+		return http.StatusGone
 	case auction.TooLarge:
 		return http.StatusRequestEntityTooLarge
 	case unsupportedMedia:

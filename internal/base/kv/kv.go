@@ -112,6 +112,13 @@ func (d *DB) Write(work func(*pebble.DB) error) error {
 	})
 }
 
+// Snapshot makes a copy of the database in a folder, under the name of its own. It links the tables where it can.
+func (d *DB) Snapshot(dir string) error {
+	return d.Write(func(db *pebble.DB) error {
+		return db.Checkpoint(d.files.PathJoin(dir, d.files.PathBase(d.config.Dir)), pebble.WithFlushedWAL())
+	})
+}
+
 // Failure returns the reason why writes are refused, if they are.
 func (d *DB) Failure() error { return d.Write(func(*pebble.DB) error { return nil }) }
 

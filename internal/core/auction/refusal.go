@@ -34,6 +34,8 @@ const (
 	Equivocation    Code = "equivocation"
 	TooLate         Code = "too_late"
 	BlockRejected   Code = "block_rejected"
+	// Expired means that retention has deleted what was asked for.
+	Expired Code = "expired"
 )
 
 // Passing refusals: the same request may succeed later or at another relay.

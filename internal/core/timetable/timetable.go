@@ -32,6 +32,11 @@ func (t Timetable) KeepFrom(newest auction.Slot) auction.Slot {
 	return newest - min(newest, t.slotAt(t.Retention)+liveSlots)
 }
 
+// SlotsBeyond returns by how many slots a period outlasts retention.
+func (t Timetable) SlotsBeyond(period time.Duration) auction.Slot {
+	return t.slotAt(period - t.Retention)
+}
+
 // UntilLull returns what is left of the time around a slot's start, when bids peak and the proposer calls.
 func (t Timetable) UntilLull(now time.Duration) time.Duration {
 	margin := min(time.Second, t.SlotDuration/6)

@@ -38,7 +38,8 @@ func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
 	settings.Name = relay.Name
 	settings.Roster = filepath.Join("..", rosterFile)
 	settings.BulkMbit = s.Relay.BulkMbit
-	settings.Retention = s.Relay.Retention
+	settings.Retention, settings.TraceRetention = s.Relay.Retention, s.Relay.TraceRetention
+	settings.Archive, settings.ArchiveKeyFile = s.Relay.Archive, s.Relay.ArchiveKeyFile
 	settings.FaultInjection = true
 	if s.Chain.HasGloas() {
 		settings.BuilderKeyFile = builderKeyFile

@@ -103,7 +103,7 @@ func (d *Devnet) loadConfig(s *saboteur) load.Config {
 		}),
 		FirstSlot: s.first,
 		Slots:     d.Scenario.Slots,
-		Retention: d.Scenario.Relay.Retention.Duration,
+		Retention: d.Scenario.ReadableFor(),
 		Recorder:  d.Recorder,
 		Hooks: load.Hooks{
 			Gossip:   d.gossip(),

@@ -45,10 +45,13 @@ type RelaySettings struct {
 	// Cores is each relay's GOMAXPROCS.
 	Cores    int `toml:"cores"`
 	BulkMbit int `toml:"bulk_mbit"`
-	// Retention is as in a relay's config, and CloseAt and ReplaceAfter are as in the roster.
-	Retention    tomlfile.Duration  `toml:"retention"`
-	CloseAt      *tomlfile.Duration `toml:"close_at,omitempty"`
-	ReplaceAfter *tomlfile.Duration `toml:"replace_after,omitempty"`
+	// The next four are as in a relay's config, and CloseAt and ReplaceAfter are as in the roster.
+	Retention      tomlfile.Duration  `toml:"retention"`
+	TraceRetention tomlfile.Duration  `toml:"trace_retention"`
+	Archive        string             `toml:"archive"`
+	ArchiveKeyFile string             `toml:"archive_key_file"`
+	CloseAt        *tomlfile.Duration `toml:"close_at,omitempty"`
+	ReplaceAfter   *tomlfile.Duration `toml:"replace_after,omitempty"`
 	// SimulatorDelay, if set, is the time that a mock simulator takes for each block.
 	SimulatorDelay tomlfile.Duration `toml:"simulator_delay"`
 	// SimulatorCapacity is how many blocks each region's mock runs at once without slowing.
@@ -212,4 +215,12 @@ func place(files tomlfile.Layers, table string, problems error) {
 		}
 		files.Require(false, key, "%s", problem)
 	}
+}
+
+// ReadableFor returns how long a bid can be read back, or zero if that is for ever.
+func (s *Scenario) ReadableFor() time.Duration {
+	if s.Relay.Archive != "" {
+		return 0
+	}
+	return s.Relay.Retention.Duration
 }

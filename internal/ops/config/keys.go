@@ -42,7 +42,9 @@ func LoadKeys(path string) (*Keys, error) {
 
 func readSecret(path string, into any, maker string) (*tomlfile.File, error) {
 	info, err := os.Stat(path)
-	if err != nil {
+	if err != nil && maker == "" {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: make it with `%s`", err, maker)
 	}
 	if info.Mode().Perm()&0o007 != 0 {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/url"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -59,6 +58,11 @@ type Relay struct {
 	BulkMbit int `toml:"bulk_mbit"`
 	// Retention is how long saved bids are kept. Zero keeps them for ever.
 	Retention tomlfile.Duration `toml:"retention"`
+	// TraceRetention, if set, is how long they stay in the data API.
+	TraceRetention tomlfile.Duration `toml:"trace_retention,omitempty"`
+	// Archive, if set, is a folder or a bucket's URL. ArchiveKeyFile is the path of a bucket's key.
+	Archive        string `toml:"archive,omitempty"`
+	ArchiveKeyFile string `toml:"archive_key_file,omitempty"`
 	// Drain is how long a relay that is stopping goes on serving while it reports unready.
 	Drain tomlfile.Duration `toml:"drain"`
 	// MaxLevel, if set, keeps the network from rising above a level, so that its relays can go back to an earlier release.
@@ -110,6 +114,10 @@ func Load(path string) (*Relay, error) {
 	f.Resolve("roster", &r.Roster)
 	f.Resolve("key_file", &r.KeyFile)
 	f.Resolve("builder_key_file", &r.BuilderKeyFile)
+	f.Resolve("archive_key_file", &r.ArchiveKeyFile)
+	if !r.hasBucket() {
+		f.Resolve("archive", &r.Archive)
+	}
 	f.Resolve("tls_cert", &r.TLSCert)
 	f.Resolve("tls_key", &r.TLSKey)
 	if err := f.Err(); err != nil {
@@ -120,9 +128,6 @@ func Load(path string) (*Relay, error) {
 	}
 	return &r, nil
 }
-
-// monthsOrMinutes matches a period whose last unit is m, with no hours before it.
-var monthsOrMinutes = regexp.MustCompile(`^(\d+y)?[\d.]+m$`)
 
 func (r *Relay) validate(f *tomlfile.File) {
 	f.Require(r.Name != "", "name", "missing: set it to this relay's name in the roster")
@@ -153,9 +158,7 @@ func (r *Relay) validate(f *tomlfile.File) {
 	f.Require(r.BulkMbit > 0, "bulk_mbit", "must be above 0: set it a little under this machine's upload rate in Mbit/s")
 	f.Require(r.BulkMbit <= 1_000_000_000, "bulk_mbit", "is too large: it is in Mbit/s")
 	f.Require(r.Drain.Duration >= 0, "drain", `is negative: use a period like "10s"`)
-	f.Require(r.Retention.Duration >= 0, "retention", `is negative: use a period like "720h", or leave it out to keep every bid`)
-	f.Require(!monthsOrMinutes.MatchString(f.Written("retention")), "retention",
-		`%q could be minutes or months: write days, like "90d", or seconds, like "180s"`, f.Written("retention"))
+	r.validateHistory(f)
 }
 
 func requireListener(f *tomlfile.File, key, address string) {

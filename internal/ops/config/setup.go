@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
@@ -16,6 +17,8 @@ type Setup struct {
 	Keys   *Keys
 	// BuilderKey is nil unless the settings name its file.
 	BuilderKey *eth.SecretKey
+	// Shelf is nil unless they name an archive.
+	Shelf archive.Shelf
 	// Self is the relay's own entry in the roster, or in the one before if the roster gives it a key that it does not have yet.
 	Self Member
 }
@@ -40,6 +43,9 @@ func LoadSetup(path string) (s *Setup, err error) {
 		if s.BuilderKey, err = LoadBuilderKey(s.Relay.BuilderKeyFile); err != nil {
 			return nil, err
 		}
+	}
+	if s.Shelf, err = s.Relay.shelf(); err != nil {
+		return nil, err
 	}
 	if err := s.Relay.Offers().Admit(membership.LevelOn(datadir.ReadRosters(s.Relay.DataDir))); err != nil {
 		return nil, err // before anything opens a format that it may not know

@@ -14,14 +14,18 @@ import (
 
 func TestSettingsThatMeanSomethingElseAreRefused(t *testing.T) {
 	for lines, want := range map[string]string{
-		`retention = "3m"`:                    `relay.toml:3: retention: "3m" could be minutes or months`,
-		`retention = "1y6m"`:                  `relay.toml:3: retention: "1y6m" could be minutes or months`,
-		`Retention = "1.5m"`:                  `relay.toml:3: retention: "1.5m" could be minutes or months`,
-		"retention = '90d'\nRetention = '1h'": `relay.toml:4: retention: is also set as "Retention"`,
-		`trusted_proxies = ["0.0.0.0/0"]`:     `would let every client choose its own address`,
-		`trusted_proxies = ["lb.internal"]`:   `"lb.internal" is not an IP address or network`,
-		`data_dir = "~/data"`:                 `relay.toml:3: data_dir: "~/data" is not expanded`,
-		`key_file = "$HOME/keys.toml"`:        `relay.toml:3: key_file: "$HOME/keys.toml" is not expanded`,
+		`retention = "3m"`:                         `relay.toml:3: retention: "3m" could be minutes or months`,
+		`retention = "1y6m"`:                       `relay.toml:3: retention: "1y6m" could be minutes or months`,
+		`Retention = "1.5m"`:                       `relay.toml:3: retention: "1.5m" could be minutes or months`,
+		`trace_retention = "1y"`:                   `relay.toml:3: trace_retention: is shorter than retention`,
+		"retention = '1s'\ntrace_retention = '6m'": `relay.toml:4: trace_retention: "6m" could be minutes or months`,
+		`archive = "s3://bucket"`:                  `relay.toml:3: archive: is not a bucket's URL`,
+		`archive = "https://s3.example/bucket"`:    `relay.toml:3: archive: is a bucket, and so needs archive_key_file`,
+		"retention = '90d'\nRetention = '1h'":      `relay.toml:4: retention: is also set as "Retention"`,
+		`trusted_proxies = ["0.0.0.0/0"]`:          `would let every client choose its own address`,
+		`trusted_proxies = ["lb.internal"]`:        `"lb.internal" is not an IP address or network`,
+		`data_dir = "~/data"`:                      `relay.toml:3: data_dir: "~/data" is not expanded`,
+		`key_file = "$HOME/keys.toml"`:             `relay.toml:3: key_file: "$HOME/keys.toml" is not expanded`,
 	} {
 		_, err := config.Load(write(t, t.TempDir(), "relay.toml", minimal+lines))
 		assert.ErrorContains(t, err, want)

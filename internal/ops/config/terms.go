@@ -37,6 +37,16 @@ func NewTerms(file *Roster, closeAt *time.Duration, retention time.Duration) Ter
 	return terms
 }
 
+// AddHistory adds what becomes of expired bids. Relays may have different archives, but each bid is sure of one only if most have.
+func (t Terms) AddHistory(r *Relay) {
+	if r.TraceRetention.Duration > r.Retention.Duration {
+		t["trace_retention"] = r.TraceRetention.String()
+	}
+	if r.Archive != "" {
+		t["archive"] = "set"
+	}
+}
+
 func (t Terms) add(prefix string, table map[string]any) {
 	for key, value := range table {
 		switch value := value.(type) {

@@ -27,6 +27,7 @@ func Examine(ctx context.Context, configPath string, out io.Writer) error {
 	e.checkListeners(ctx)
 	e.checkCertificate()
 	e.checkDisk()
+	e.checkArchive(ctx)
 	e.checkSocketBuffer()
 	network := e.checkBeaconNodes(ctx)
 	e.checkFolder(network)

@@ -84,6 +84,7 @@ var checks = []struct {
 	{"link_cut", facts.linkCut, "Check the routes and firewalls for UDP in that direction."},
 	{"settings_differ", facts.settingsDiffer, "Agree on one value. A new `close_at` or `retention` applies when the relay restarts."},
 	{"disk_refusing", facts.diskRefusing, "Free some space or mend the disk. The relay resumes by itself."},
+	{"archive_failing", facts.archiveFailing, "Mend the archive, or this relay's access to it. Until then the relay deletes nothing more, so watch its disk."},
 	{"disk_filling", facts.diskFilling, "Move `data_dir` to a larger disk, or set a shorter `retention`."},
 	{"beacon_node_down", facts.beaconNodeDown, "Read the beacon node's own log, and mend it before restarting this relay."},
 	{"beacon_node_astray", facts.beaconNodeAstray, "Compare the node's head and its count of peers with another node's."},
@@ -253,6 +254,12 @@ func (f facts) linkCut(found report) {
 func (f facts) diskRefusing(found report) {
 	if f.Started && !f.Disk.Writable {
 		found("", nil, "this relay's disk is full or failing, with %s free", Gigabytes(f.Disk.FreeBytes))
+	}
+}
+
+func (f facts) archiveFailing(found report) {
+	if f.Archive != nil && f.Archive.Problem != "" {
+		found("", nil, "this relay cannot archive %s", f.Archive.Problem)
 	}
 }
 

@@ -71,6 +71,7 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"most disks full":             {func(s *Status) { s.Regions[1].VotersStoring, s.Regions[2].VotersStoring = 1, 0 }, nil, []string{"too_few_disks", peerTrouble}, bids},
 		"a busy first minute":         {fault: func(s *Status) { s.Disk.MeasuredSeconds, *s.Disk.LastsSeconds = 60, day.Seconds() }},
 		"a small disk's first minute": {func(s *Status) { s.Disk.MeasuredSeconds, *s.Disk.LastsSeconds = 60, 3600 }, nil, []string{"disk_filling"}, nil},
+		"the archive down":            {func(s *Status) { s.Archive = &Archive{Problem: "slot 7: denied"} }, nil, []string{"archive_failing"}, nil},
 		"this disk filling":           {func(s *Status) { *s.Disk.LastsSeconds = 3600 }, nil, []string{"disk_filling"}, nil},
 		"this beacon node down":       {loseBeaconNode, nil, []string{"beacon_node_down"}, nil},
 		"this beacon node behind":     {func(s *Status) { s.BeaconNodes[0].Slot = 5 }, nil, []string{"beacon_node_down"}, nil},

@@ -82,6 +82,7 @@ type Status struct {
 	RepairPending int      `json:"repair_pending"`
 	Refill        Refill   `json:"refill"`
 	Disk          Disk     `json:"disk"`
+	Archive       *Archive `json:"archive,omitempty"`
 	Builders      Builders `json:"builders"`
 	Validators    int      `json:"validators"`
 
@@ -97,6 +98,13 @@ type Refill struct {
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
 	// FetchedBytes is what repair has brought to this relay since it started.
 	FetchedBytes uint64 `json:"fetched_bytes"`
+}
+
+// Archive is how far a relay has filled its archive.
+type Archive struct {
+	NextSlot auction.Slot `json:"next_slot"`
+	// Problem says why the last try failed, if it did.
+	Problem string `json:"problem,omitempty"`
 }
 
 // Recent is what has gone wrong in the last few slots.

@@ -26,6 +26,9 @@ func (s *Status) Write(out io.Writer) error {
 	fmt.Fprintf(w, "Clock\t%s from the voters' median\n", s.ClockAhead.Signed())
 	fmt.Fprintf(w, "Repair\t%d copies or audits pending%s\n", s.RepairPending, s.Refill)
 	fmt.Fprintf(w, "Disk\t%s\n", s.Disk)
+	if s.Archive != nil {
+		fmt.Fprintf(w, "Archive\tfilled up to slot %d\n", s.Archive.NextSlot)
+	}
 	if s.Stake != nil && s.Stake.Read {
 		fmt.Fprintf(w, "Stake\t%s\n", DescribeStake(*s.Stake))
 	}

@@ -184,7 +184,7 @@ func (f *fetcher) fetch(ctx context.Context, j *job) (held int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	f.r.awaitTurn(ctx)
+	f.r.AwaitTurn(ctx)
 	copies, err := unwrap(data)
 	if err != nil || slices.ContainsFunc(copies, func(c store.Copy) bool { return !slices.Contains(refs, c.Bid.Ref()) }) {
 		return 0, errParcel
@@ -239,7 +239,7 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 // awaitLink takes its place in the pace again after a burst, or all who had waited would ask at once.
 func (f *fetcher) awaitLink(ctx context.Context, bytes int) error {
 	for {
-		if err := f.pace.WaitN(ctx, bytes); err != nil || !f.r.awaitTurn(ctx) {
+		if err := f.pace.WaitN(ctx, bytes); err != nil || !f.r.AwaitTurn(ctx) {
 			return err
 		}
 	}

@@ -198,8 +198,8 @@ func (r *Repairer) Yield(pause time.Duration) {
 	r.machine.Yield(until)
 }
 
-// awaitTurn returns once no burst of bids is on or expected, or ctx ends.
-func (r *Repairer) awaitTurn(ctx context.Context) (waited bool) {
+// AwaitTurn returns once no burst of bids is on or expected, or ctx ends.
+func (r *Repairer) AwaitTurn(ctx context.Context) (waited bool) {
 	for ; ; waited = true {
 		left := time.Duration(r.yieldUntil.Load()) - time.Since(r.start)
 		if r.config.UntilLull != nil {

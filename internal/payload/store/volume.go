@@ -27,6 +27,9 @@ const (
 	maxRows    = maxPackSize / blockSize * 2
 )
 
+// VolumeSuffix ends the name of every volume.
+const VolumeSuffix = ".volume"
+
 // Volumes scrubs a slot, and lends each of its packs as a volume. A name stands for one content.
 // A pack whose reads fail counts as no copy, and is left out.
 func (s *Store) Volumes(slot auction.Slot, use func(name string, size int64, content io.Reader) error) error {
@@ -44,7 +47,7 @@ func (s *Store) Volumes(slot auction.Slot, use func(name string, size int64, con
 		last, tail := entries[n-1], volumeTail(entries[:n])
 		err = s.files.reading(slot, last.Place.Pack, func(pack reader) error {
 			end := int64(last.Place.End)
-			name := fmt.Sprintf("%016x-%d-%d.volume", last.Place.Pack, end, n)
+			name := fmt.Sprintf("%016x-%d-%d%s", last.Place.Pack, end, n, VolumeSuffix)
 			return use(name, end+int64(len(tail)), io.MultiReader(io.NewSectionReader(pack, 0, end), bytes.NewReader(tail)))
 		})
 		entries = entries[n:]

@@ -21,6 +21,7 @@ type holding struct {
 	Untraced bool
 	// Undrained is set if the last roster had yet to fetch the bids of the one before it.
 	Undrained bool
+	Expiry    expiry
 }
 
 func (l *Ledger) holdingFor(q Query) (h holding) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
@@ -47,6 +46,11 @@ type reply struct {
 	Same    bool
 	Rows    []Row
 	Holding holding
+}
+
+type answer struct {
+	voter roster.RelayID
+	reply
 }
 
 // Find answers a query from the whole network, or refuses: it gives no partial answer.
@@ -94,21 +98,32 @@ func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
 	}
 	heard := newCoverage(view, q)
 	asked := request{Query: q, Have: digestOf(own.Rows), Serial: view.Serial}
-	answers, err := quorum.Call(ctx, heard.voters(), heard.enough, patience, func(voter roster.RelayID) ([]Row, error) {
+	answers, err := quorum.Call(ctx, heard.voters(), heard.enough, patience, func(voter roster.RelayID) (answer, error) {
 		theirs, err := own, ownErr
 		if voter != l.config.Self {
 			theirs, err = queryCall.Call(ctx, l.config.Peers, voter, asked)
 			l.charge(len(theirs.Rows) * rowSize)
 		}
 		if heard.note(voter, theirs.Holding); theirs.Same {
-			return own.Rows, err
+			theirs.Rows = own.Rows
 		}
-		return theirs.Rows, err
+		return answer{voter, theirs}, err
 	})
 	if err != nil {
 		return nil, errIncomplete
 	}
-	return merge(q, slices.Concat(answers...)), nil
+	// Only the voters whose rows came in time can vouch for them.
+	var rows []Row
+	counted := newCoverage(view, q)
+	for _, a := range answers {
+		rows = append(rows, a.Rows...)
+		counted.note(a.voter, a.Holding)
+	}
+	rows = merge(q, rows)
+	if err := counted.checkExpiry(q, rows); err != nil {
+		return nil, err
+	}
+	return rows, nil
 }
 
 func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (reply, error) {
@@ -125,7 +140,9 @@ func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (
 func (l *Ledger) reply(ctx context.Context, q Query, serial uint64) (own reply, err error) {
 	err = l.delivered.Under(serial, func() (err error) {
 		own.Holding = l.holdingFor(q)
-		own.Rows, err = l.answer(ctx, q)
+		if own.Rows, err = l.answer(ctx, q); err == nil {
+			own.Holding.Expiry, err = l.expiryFor(q)
+		}
 		return err
 	})
 	return own, err

@@ -42,6 +42,9 @@ type Config struct {
 	Repaired func() bool
 	// Refilling, if set, reports that the store may lack bids that it once had.
 	Refilling func() bool
+	// TraceSlots is how much longer than a bid its row is kept. If it is set, so is KeepFrom: the first slot whose bids are kept once a given one is on sale.
+	TraceSlots auction.Slot
+	KeepFrom   func(newest auction.Slot) auction.Slot
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
 	AwaitLull func(context.Context)
 	Logger    *slog.Logger
@@ -65,6 +68,8 @@ type Ledger struct {
 	firstSlot auction.Slot
 	// indexing is held for each step of indexSome.
 	indexing sync.Mutex
+	// reviewing is held for each change to the tenures.
+	reviewing sync.Mutex
 
 	// indexFrom is the slot from which the sweep of the store goes on downwards. Only Run uses it.
 	indexFrom auction.Slot

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -68,7 +69,7 @@ func (l *Ledger) settle(ctx context.Context, notice Row) error {
 	q := All(Received)
 	q.Oldest, q.Newest, q.BlockHash = notice.Key.Slot, notice.Key.Slot, &notice.Rank.BlockHash
 	bids, err := l.gather(ctx, q)
-	if err != nil {
+	if err != nil && !errors.Is(err, errExpired) {
 		return err
 	}
 	best := notice

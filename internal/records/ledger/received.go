@@ -147,11 +147,11 @@ func (l *Ledger) rowFromStore(ref auction.Ref) (Row, error) {
 	return row, err
 }
 
-// prune removes some rows of the bids that retention has deleted. Delivered blocks keep theirs.
+// prune removes some rows that are past their retention. Delivered blocks keep theirs.
 func (l *Ledger) prune() error {
-	keepsFrom := l.config.Store.KeepsFrom()
-	if keepsFrom == 0 {
-		return nil
+	keepsFrom := l.tracesFrom()
+	if err := l.reviewTenures(0); err != nil || keepsFrom == 0 {
+		return err
 	}
 	rows, err := l.table.find(Query{Kind: Received, Newest: keepsFrom - 1, Limit: sweepBids})
 	if err != nil {

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// aging keeps bids for 100 slots.
+type aging struct {
+	*network
+	t          *testing.T
+	traceSlots auction.Slot
+}
+
+// newAging has three bids of slot 950, each on two voters.
+func newAging(t *testing.T, traceSlots auction.Slot) aging {
+	n := aging{newNetwork(t), t, traceSlots}
+	n.reach(closedSlot)
+	n.bid(950, 0, 10, 0, 1)
+	n.bid(950, 0, 20, 1, 2)
+	n.bid(950, 0, 30, 2, 0)
+	return n
+}
+
+// reach applies retention at every relay, as of a slot.
+func (n aging) reach(closed auction.Slot) {
+	for _, r := range n.relays {
+		r.config.TraceSlots, r.config.Closed = n.traceSlots, func() auction.Slot { return closed }
+		r.config.KeepFrom = func(newest auction.Slot) auction.Slot { return newest - 100 }
+		r.Retire(closed - 100)
+		require.NoError(n, r.config.Store.DeleteBefore(closed-100))
+		require.NoError(n, r.prune())
+	}
+}
+
+func (n aging) requireRefused(code auction.Code, narrow func(*Query)) {
+	n.t.Helper()
+	q := All(Received)
+	narrow(&q)
+	_, err := n.relays[follower].Find(n.Context(), q)
+	requireRefusal(n.t, err, code)
+}
+
+func TestAnExpiredSlotSaysSo(t *testing.T) {
+	n := newAging(t, 0)
+	n.reach(1050)
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+	n.reach(1051)
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Empty(t, n.find(Received, inSlot(951)))
+	require.Empty(t, n.find(Delivered, inSlot(950)))
+	n.links.Ports[1].Down.Store(true)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+func TestTracesOutliveTheirBidsForTheirOwnPeriod(t *testing.T) {
+	n := newAging(t, 500)
+	for _, closed := range []auction.Slot{1051, 1550} {
+		n.reach(closed)
+		require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+	}
+	n.reach(1551)
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Empty(t, n.find(Received, byBuilder(0)))
+
+	n.traceSlots = 900
+	n.reach(1552)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+func TestTracesThatWipesHaveThinnedAreNeverListedAsWhole(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	n.start(0, t.TempDir())
+	n.relays[0].delivered.Refill(t.Context())
+	n.reach(1052)
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+
+	n.links.Ports[1].Down.Store(true)
+	n.requireRefused(auction.Unavailable, inSlot(950))
+	n.requireRefused(auction.Unavailable, byBuilder(0))
+
+	n.links.Ports[1].Down.Store(false)
+	n.start(1, t.TempDir())
+	n.relays[1].delivered.Refill(t.Context())
+	n.reach(1053)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+func TestBidsThatAreDeletedWithoutRowsEndATenure(t *testing.T) {
+	n := newAging(t, 500)
+	for _, r := range n.relays[:2] {
+		require.NoError(t, r.config.Store.DeleteBefore(951))
+	}
+	n.reach(1052)
+	n.requireRefused(auction.Expired, inSlot(950))
+}

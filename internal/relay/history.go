@@ -1,0 +1,78 @@
+package relay
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/backup"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/payload/archive"
+)
+
+// archivePercent is the share of the link that uploads to the archive may take, between bursts of bids.
+const archivePercent = 50
+
+// archived is the relay's archive. Both parts are nil if it has none.
+type archived struct {
+	filler *archive.Filler
+	reader *archive.Reader
+}
+
+func (r *Relay) openArchive() {
+	if shelf := r.setup.Shelf; shelf != nil {
+		pace := wait.NewPace(r.linkBits()/8*archivePercent/100, func(ctx context.Context) { r.repairer.AwaitTurn(ctx) })
+		r.archive.reader = archive.NewReader(shelf, r.network.ID())
+		r.archive.filler = archive.NewFiller(archive.Config{Shelf: shelf, Store: r.store, Network: r.network.ID(), Closed: r.lastClosedSlot, Pace: pace, Logger: r.log})
+	}
+}
+
+func (r *Relay) linkBits() int64 { return int64(r.setup.Relay.BulkMbit) * 1_000_000 }
+
+func (r *Relay) isArchived(slot auction.Slot) bool {
+	return r.archive.reader != nil && slot < r.store.ExpiredBelow()
+}
+
+// savedBids is the store, with the archive behind it.
+type savedBids struct{ *Relay }
+
+func (r savedBids) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
+	bid, p, err := r.store.Get(ref)
+	if err != nil && r.isArchived(ref.Slot) {
+		if bid, p, err = r.archive.reader.Get(ref); err != nil {
+			r.log.Warn("could not read a bid from the archive", "slot", ref.Slot, "error", err)
+		}
+	}
+	return bid, p, err
+}
+
+func (r savedBids) find(slot auction.Slot, blockHash auction.Hash) (valid, staged []*auction.Bid, err error) {
+	valid, staged, err = r.store.FindWithStaged(slot, blockHash)
+	if err == nil && len(valid) == 0 && r.isArchived(slot) {
+		valid, err = r.archive.reader.Find(slot, blockHash)
+	}
+	return valid, staged, err
+}
+
+// unlessExpired keeps a relay from saying that a bid was never saved, when it may have been deleted.
+func (r *Relay) unlessExpired(slot auction.Slot, err error) error {
+	if refusal, ok := errors.AsType[*auction.Refusal](err); ok && refusal.Code == auction.UnknownBid && slot < r.store.ExpiredBelow() {
+		return auction.Refuse(auction.Expired, "slot %d is past the retention period, and no archive has such a bid", slot)
+	}
+	return err
+}
+
+func (r *Relay) archiveStatus() *status.Archive {
+	if r.archive.filler == nil {
+		return nil
+	}
+	next, problem := r.archive.filler.Status()
+	return &status.Archive{NextSlot: next, Problem: problem}
+}
+
+// snapshot serves `tollgate backup`.
+func (r *Relay) snapshot(context.Context, struct{}) (struct{}, error) {
+	return struct{}{}, backup.Snapshot(r.setup.Relay.DataDir, r.store.Snapshot, r.tables.Snapshot)
+}
