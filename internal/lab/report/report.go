@@ -47,6 +47,7 @@ type Report struct {
 	GetPayload    Latency  `json:"get_payload_ms"`
 	Publish       Latency  `json:"publish_ms"`
 
+	Sales      Sales      `json:"sales"`
 	Agreement  Agreement  `json:"agreement"`
 	ValueShare ValueShare `json:"value_share"`
 	Refusals   Refusals   `json:"refusals"`
@@ -73,6 +74,7 @@ func Build(h *history.History) *Report {
 		Steps:             summariseSteps(&h.Run, steps, best),
 		Ping:              pingTimes(x),
 		PromptHeaders:     ratio(float64(headers.upTo(promptHeader)), float64(headers.total())),
+		Sales:             sales(x),
 		Agreement:         agreement(x),
 		ValueShare:        valueShare(x),
 		Refusals:          refusals(x),

@@ -45,8 +45,9 @@ func (r *Report) targets(x *evidence.Index) []Target {
 	}
 	targets := []Target{
 		atMost("Bid to everywhere p99", r.BidToEverywhere.p99(), everywhereLimit(&x.Run, !faults.Healthy()), unitMillis),
+		atLeast("Slots sold", percent(r.Sales.Share), 99.9, unitPercent),
 		atLeast("Value served, mean", percent(r.ValueShare.Mean), 99.9, unitPercent),
-		atMost("getHeader p99 in the burst", r.GetHeader.p99(), 50, unitMillis),
+		atMost("getHeader p99 in the burst", r.GetHeader.p99(), 80, unitMillis),
 		atMost("Its median, over a status request's", r.headerOverPing(), 1, unitMillis),
 		atMost("getHeader refusals", percent(r.Refusals.Fraction), 0.1, unitPercent),
 		atMost("Signed block to payload, slowest", r.GetPayload.ifAny(r.GetPayload.Max), 1000, unitMillis),

@@ -39,6 +39,9 @@ func (r *Report) Summary() string {
 	if r.GetPayload.N > 0 {
 		fmt.Fprintf(text, "The slowest signed block was answered in %.0f ms.\n", r.GetPayload.Max)
 	}
+	if sold := r.Sales.Summary(); sold != "" {
+		fmt.Fprintln(text, sold)
+	}
 	fmt.Fprintln(text, r.Refusals.Summary())
 	if len(r.Targets) > 0 {
 		met := evidence.Filter(r.Targets, func(t Target) bool { return t.Value != nil && !t.Missed })
