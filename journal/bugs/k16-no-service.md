@@ -15,6 +15,9 @@
   The first voters hear nothing in either run. If they serve in one, they serve a stale header in the other. Another choice of quorums does not help: the second voters can be the survivors just as well, and the two sets share no relay.
 - **1,000 relays.** Not tried, for want of the machines.
 
+**How soon it resumes.** In the simulator, every voter or a bare quorum booted at seven moments of a slot. They sold the next auction to go on sale whenever they had 100 ms before it.
+With 10 ms they lost that one too, since their first replies already named it. So they resume within a slot of first hearing each other (`TestAQuorumThatRebootsSellsTheNextAuction`).
+
 **Tests.** `TestAQuorumThatRebootsKeepsTheOpenAuction` and `TestARelayInEveryRegionIsEnoughToServe` are expected failures. `TestAPowerLossInAnAuctionLooksLikeSnapshotsThatLackItsBids` plays the first pair, and checks that the disks are equal. The slow start has no test.
 
 **Failed attempts.** Letting a witness vote again from the slot on its disk served a stale header in 12 of 400 seeds, where none failed without it.
