@@ -19,3 +19,4 @@ Where the correction was the one to be agreed, a newcomer that held back restart
 **What that left (N32).** A newcomer that got a second correction, or that its operator restarted on the correction, still took the corrected id.
 [The chain of rosters](../chain-of-rosters.md) removed the cause, and this fix with it: no correction changes an id, and a relay keeps every proposal that it has run.
 `TestAPeerKeyHasOneIDForLife`, `TestANewcomerTakesUpTheFirstOfSeveralProposals` and `TestAChangeThatIsCorrectedTwiceDuringItsVoteNeedsNoOperator` guard it.
+On seven running relays, with two corrections during the vote and the four newcomers rebooted, the earlier release refused everything for the ten slots watched. This one served with no operator.
