@@ -1,12 +1,9 @@
 package replicated
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
@@ -18,20 +15,11 @@ func (g *Group) Withheld() bool { return g.facts().Withheld }
 
 // Doubt says that they have. It returns once every table has that on its disk.
 func (g *Group) Doubt() (err error) {
-	g.putBack.Store(true)
 	for _, t := range g.all() {
 		t.tell((*standing.Copy).Forget)
 		err = errors.Join(err, t.db.Write(t.markLoss))
 	}
 	return err
-}
-
-// AwaitVerdict waits while the copies are withheld, and reports whether Doubt was called.
-func (g *Group) AwaitVerdict(ctx context.Context) (doubted bool) {
-	for g.Withheld() && wait.For(ctx, 5*time.Millisecond) {
-		continue
-	}
-	return g.putBack.Load()
 }
 
 // Forgot reports whether this relay is a voter with a copy that is not whole.

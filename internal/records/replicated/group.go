@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -22,7 +21,6 @@ type Group struct {
 	Gossip Gossip
 	// Doubted is set if the data folder may be an old copy.
 	Doubted bool
-	putBack atomic.Bool
 
 	mu      sync.Mutex
 	started time.Time
