@@ -19,6 +19,8 @@ Receipts for staged copies now only pace the scheduler. So every bid that is ser
 
 Under faults 10 of 109 rows were still too high, because a relay that had just gone silent counted as having served the higher bid. A Gloas block states its value, so its row now takes the bid of that value.
 Before Gloas the entry relay marks a bid that raises a known block's value, and a relay gives out that header only once a quorum has noted that it will (`core/delivery/raise.go`). The mark travels with the bid, so a relay need not have heard of the first value.
+At first only the word that a bid is valid carried the mark. A holder that got the payload sooner served the raise with no note, and the row was too low once it went silent (seed 700147, `TestTheRecordIsTheRaiseThatADeadHolderLearnedFromItsCopy`).
+Copies and the names of steps now carry it too. A step that is known only by its stamp does not, which matters only if the same bid also entered elsewhere with no mark, and no quorum heard of that.
 Only the first request for such a header at each relay waits for that round trip. A note of every header would have added up to 180 ms to all of them.
 
 **What is left.** Before Gloas the row can still be too high, in two ways. A Gloas bid that a cap has cut hides its value, and has no mark either.

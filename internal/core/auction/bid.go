@@ -83,8 +83,19 @@ type Bid struct {
 	Seal Hash
 	// Header is all that a relay needs to serve the bid. Only package eth reads it.
 	Header []byte
-	// Raises is set, before Gloas, if its entry relay knew of a lower bid for the same block. It is not stored.
+	// Raises is set, before Gloas, if its entry relay knew of a lower bid for the same block. It is not stored,
+	// so each message that can bring a bid into a register carries it.
 	Raises bool
+}
+
+// Marked returns the bid with Raises as given.
+func (b *Bid) Marked(raises bool) *Bid {
+	if b.Raises == raises {
+		return b
+	}
+	marked := *b
+	marked.Raises = raises
+	return &marked
 }
 
 // Ref returns the name under which the bid is kept.

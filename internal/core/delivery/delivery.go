@@ -109,7 +109,7 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	case *message.Locate:
 		d.Emit(Lookup{Locate: *m, asker: from})
 	case *message.Valid:
-		d.onValid(&m.Bid)
+		d.Vouched(&m.Bid)
 	case *message.Serving:
 		d.onServing(from, m)
 	case *message.Noted:

@@ -49,13 +49,11 @@ func (d *Deliverer) Mark(bid *auction.Bid) *auction.Bid {
 	if !slices.ContainsFunc(d.window.RecordsOf(bid.Key.Slot, bid.Rank.BlockHash), func(r *window.Record) bool { return bid.Rank.Beats(&r.Bid.Rank) && bid.Rank.Value != r.Bid.Rank.Value }) {
 		return bid
 	}
-	marked := *bid
-	marked.Raises = true
-	return &marked
+	return bid.Marked(true)
 }
 
-// onValid keeps which way each entry relay has marked a bid. One that entered at two may have the mark from only one.
-func (d *Deliverer) onValid(bid *auction.Bid) {
+// Vouched keeps which way each entry relay has marked a bid. One that entered at two may have the mark from only one.
+func (d *Deliverer) Vouched(bid *auction.Bid) {
 	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
 	if r := d.recalled[name]; bid.Raises {
 		d.raiseOf(bid.Ref()).vouched = true

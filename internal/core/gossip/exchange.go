@@ -208,7 +208,7 @@ func (g *Gossip) sample(from host.Route, state *message.State, reading time.Dura
 func (g *Gossip) mergeNamed(steps ...register.StepName) (unknown bool) {
 	for _, step := range steps {
 		if r := g.window.Record(step.ID); r != nil {
-			g.Merge(r.Bid, step.VisibleAt, nil)
+			g.Merge(r.Bid.Marked(step.Raises), step.VisibleAt, nil)
 		} else {
 			unknown = true
 		}

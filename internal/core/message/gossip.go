@@ -131,6 +131,7 @@ type Stored struct {
 
 // Raised is a Stored for a voter that probably has the bid already.
 type Raised struct {
+	Raises    bool
 	ID        auction.Hash
 	VisibleAt time.Duration
 	Holders   []roster.RelayID

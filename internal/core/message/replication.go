@@ -18,6 +18,8 @@ type Copy struct {
 	// Staged is set while the bid is still being checked.
 	Staged  bool
 	Attempt Attempt
+	// Raises is the bid's, which its payload does not show.
+	Raises bool
 }
 
 // Write names one region's work on one Copy.

@@ -162,6 +162,9 @@ func (n *Node) handle(from host.Route, m message.Message) {
 func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bid) {
 	switch m := m.(type) {
 	case *message.Copy:
+		if bid = bid.Marked(m.Raises); !m.Staged {
+			n.delivery.Vouched(bid)
+		}
 		n.delivery.Copied(bid)
 		n.replication.OnCopy(m, bid)
 	default:

@@ -19,6 +19,7 @@ type Summary struct {
 type StepName struct {
 	ID        auction.Hash
 	VisibleAt time.Duration
+	Raises    bool
 }
 
 // Depth says how much of the staircase two relays reconcile.
@@ -52,7 +53,7 @@ func (r *Register) Summarize(depth Depth) (s Summary) {
 		s.Least = floor.Bid.Rank.Value
 	}
 	for _, step := range r.downTo(depth) {
-		s.Steps = append(s.Steps, StepName{ID: step.Bid.ID, VisibleAt: step.VisibleAt})
+		s.Steps = append(s.Steps, StepName{ID: step.Bid.ID, VisibleAt: step.VisibleAt, Raises: step.Bid.Raises})
 	}
 	return s
 }
@@ -78,7 +79,7 @@ func (r *Register) MissingFrom(s Summary, depth Depth) (missing []Step) {
 func (r *Register) AppendNames(names []StepName, from time.Duration) []StepName {
 	for _, step := range r.steps[:max(len(r.steps)-1, 0)] {
 		if step.VisibleAt >= from {
-			names = append(names, StepName{ID: step.Bid.ID, VisibleAt: step.VisibleAt})
+			names = append(names, StepName{ID: step.Bid.ID, VisibleAt: step.VisibleAt, Raises: step.Bid.Raises})
 		}
 	}
 	return names

@@ -80,7 +80,7 @@ func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged b
 }
 
 func (r *Replicator) order(upload Upload, holders placement.Placement, staged bool) *message.Copy {
-	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Attempt: r.stamps.Plan(upload.Bid, holders)}
+	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Raises: upload.Bid.Raises, Attempt: r.stamps.Plan(upload.Bid, holders)}
 }
 
 // attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.

@@ -189,6 +189,7 @@ func (w *Window) Learn(bid *auction.Bid) (*Auction, *Record) {
 		w.records[bid.ID], a.Records = r, append(a.Records, r)
 		w.host.Emit(Learned{Bid: r.Bid})
 	}
+	r.Bid = r.Bid.Marked(r.Bid.Raises || bid.Raises) // it may have entered twice
 	return a, r
 }
 

@@ -102,6 +102,10 @@ var deliveryMutants = []mutant{
 		"|| !d.rulesOut(s, bid) && d.absentMayHaveServed(s, bid)\n\t\t}), best)", "}), s.bids[len(s.bids)-1])",
 	},
 	{
+		"a copy says that its bid is a raise", Recorded, "node/node.go",
+		"if bid = bid.Marked(m.Raises); !m.Staged {", "if false {",
+	},
+	{
 		"a quorum notes a raise before it is served", Recorded, "delivery/raise.go",
 		"if d.Roster.IsQuorum(noted) {", "if true {",
 	},

@@ -39,6 +39,7 @@ var stories = map[string]string{
 	"a vote waits for the voter's own node":                    "TestNoBidIsAcknowledgedOnAttributesThatSlowerNodesGoOnToContradict",
 	"a bid is placed by the root that it names":                "TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid",
 	"a bid on a minority's attributes is not undercut":         "TestNoLowerBidIsServedThanOneThatWasSavedWhileMostNodesWereSilent",
+	"a copy says that its bid is a raise":                      "TestTheRecordIsTheRaiseThatADeadHolderLearnedFromItsCopy",
 	"a quorum notes a raise before it is served":               "TestTheRecordIsTheRaiseThatADeadRelayServed",
 	"a silent relay may have served its raise":                 "TestTheRecordIsTheRaiseThatADeadRelayServed",
 	"a staged copy counts for nothing":                         "TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid",

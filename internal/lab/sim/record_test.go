@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 // bidAgainWithout has a block served, and then bid higher a while after some relays have died.
@@ -115,6 +117,21 @@ func (s story) serveRaiseAndDie() (higher *bid) {
 
 func TestTheRecordIsTheRaiseThatADeadRelayServed(t *testing.T) {
 	tell(t, func(s story) { s.recordsInTheEnd(s.serveRaiseAndDie()) })
+}
+
+func TestTheRecordIsTheRaiseThatADeadHolderLearnedFromItsCopy(t *testing.T) {
+	for voter := range 3 {
+		tell(t, func(s story) {
+			first, server := s.bidEarly(), s.voters(usWest)[voter]
+			s.runFor(staleLimit)
+			s.offersProposer(s.follower(euNorth), first)
+			s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Valid]()}}, 100*ms)
+			higher := s.raise(first, 3000, usWest)
+			s.offersProposer(server, higher)
+			s.killAll(only(server))
+			s.recordsInTheEnd(higher)
+		})
+	}
 }
 
 // The signed block is the same at either value, and the relay that died had both.
