@@ -1,5 +1,7 @@
 # One winner, whoever is slow
 
+[Voters' words](bugs/c11-two-winners-for-a-date.md) have replaced this proof.
+
 ## The problem
 
 On 40 separate machines, relays asked with one date agreed in 83 to 97.5% of rounds. Nearly every time one relay had fallen behind, had

@@ -1,4 +1,4 @@
-# C11: two winners for one date when an issuer is cut off as it stamps (partly fixed)
+# C11: two winners for one date when an issuer is cut off as it stamps (fixed)
 
 **Found by** the simulator, and then a tester of the core (a model).
 
@@ -8,7 +8,58 @@ a bid, about 27 dates in a row did, at 10 ms steps.
 **Cause.** The others take the silent issuer for dead, and prove the lower bid. The issuer has the stamp, and served the higher bid as soon as it heard marks again,
 before the others had heard from it. Also, a relay gave up on an attempt 400 ms after its stamps by its own clock. If it had been cut off meanwhile, it then proved dates with marks from before its peers had stored the bid.
 
-**Fix.**
+## The fix: voters give their word
+
+Each voter echoes one bid for each moment, and never takes that back. The winner is the best bid that a quorum has echoed or beaten, and a relay answers only when the words that it lacks cannot change that.
+So no verdict on an issuer can split a date. Stamps and attempts remain, but only tell a voter how far to speak. Voiding is gone.
+
+Three things give it the room that the earlier echoes lacked. They were not measured apart.
+
+- A request waits up to 400 ms for proof, where it waited 180.
+- While bids are being stored, each region pushes its words to every voter each 20 ms.
+- A late echo makes no date void. The other voters' words settle it, and a relay refuses only if those are out of reach.
+
+Acknowledgements are not held back. A relay refuses instead if the quorum's winner would break P2.
+
+**Simulated**, with `TestHealthyRegionsGoOnSelling -bursts 6`. Each row has 1,200 rounds, half with a bid every 200 ms and half with one every 25. None had two winners.
+
+| Case | Requests at healthy relays | Refused | Over 200 ms | The worse half's p99 wait |
+|---|---|---|---|---|
+| Healthy, 40 relays | 48,000 | 0 | 0 | 79 ms |
+| A region dies | 20,568 | 0 | 0 | 131 ms |
+| Two regions die | 17,089 | 0 | 0 | 156 ms |
+| Two regions flap | 17,089 | 8 | 0 | 155 ms |
+| One region of three loses two voters | 12,676 | 5 | 4 | 163 ms |
+
+The last is the fault that sank the earlier echoes. On running relays `TestVotersFollowTheLiving` passed four runs of four.
+[R1](r1-flapping-regions.md), [R2](r2-undated-requests-wait.md) and [W9](w9-live-page-under-loss.md) have runs with failing links.
+
+**Cost.** A header takes longer, and misses the target of 80 ms at p99. These are three alternating runs of each build: `kestrel` with seed 12 and four slots of 6 s, on one machine with 32 cores.
+The host was noisy in the first pair. No run refused a header.
+
+| | Voiding (91558c6) | Words |
+|---|---|---|
+| getHeader in the burst, p50 | 16, 11, 10 ms | 25, 27, 30 ms |
+| Its p99 | 103, 61, 54 ms | 118, 102, 87 ms |
+| Its slowest | 221, 84, 102 ms | 182, 126, 113 ms |
+| Bid to everywhere, p50 | 190, 165, 164 ms | 171, 166, 170 ms |
+| Its p99 | 401, 272, 265 ms | 326, 275, 276 ms |
+| A voter's gossip messages a second | 1,634, 1,632, 1,607 | 2,091, 2,051, 2,157 |
+
+The simulator's healthy p99 is 71 to 79 ms with no want of CPU, so most of the wait is the design's. A voter cannot echo a bid until it is stored, and the echo must then cross to the relay that is asked.
+Later stamps would shorten the wait and lengthen bid-to-everywhere. A shorter beat could gain at most 20 ms, for more messages. Neither was tried.
+
+**Tests.** `TestOneWinnerThoughAnIssuerIsCutOffAsItStamps` was expected to fail, and passes. The simulator and the checker no longer excuse a split for failing links, and races now cut, congest and lose packets.
+None of 2,500 fresh seeds failed, of which 1,000 were chosen to be races. They compared 224,851 pairs of answers, and excused 57 differences for wrong network time or changing attributes.
+
+Two mutants broke nothing in 2,500 races each. One counted any voters as a quorum. That cannot split a date, since all relays still work out one function of the words. It now removes the need for a quorum's words, and is caught.
+The other let a reply that had waited out a pause set the clock, on which proof no longer rests. `TestAReplyThatWaitedOutAPauseDoesNotSetTheClock` has taken its place.
+
+## The earlier designs
+
+The rest describes code and tests that are gone.
+
+**The first fix.**
 
 - A relay that gets a step for a moment that it has proved voids the moments from that step until 211 ms from now, and gossips that span. Nobody answers for them.
 - A pull's steps are merged by name, and the reply's marks and proof stop at the first that is unknown. So an issuer that comes back cannot use the word of those who gave up on it.

@@ -1,5 +1,7 @@
 # C12: rounds with no date had two winners
 
+The wait for proof below was [taken out again](r2-undated-requests-wait.md).
+
 **Found by** a tester of the core (a model).
 
 **How it showed.** With no fault and rising bids, 259 of 769 rounds of requests with no `Date-Milliseconds` had two winners.

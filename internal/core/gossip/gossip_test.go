@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -65,6 +66,19 @@ func TestAReplyToAnotherRunIsIgnored(t *testing.T) {
 	})
 	assert.Empty(t, n.steps(0))
 	assert.GreaterOrEqual(t, n.staleness(0), 2*afar)
+}
+
+func TestAReplyThatWaitedOutAPauseDoesNotSetTheClock(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		r := newRelay(newNetwork().relays[0].host.Roster, 0)
+		r.tick(ms)
+		state := &message.State{Asked: r.host.Stamp()}
+		if !paused {
+			r.host.Woke()
+		}
+		r.step(500*ms, func() { r.sample(host.Direct(3), state, 2*ms) })
+		assert.Equal(t, paused, assert.ObjectsAreEqual(netclock.New(true), r.clock), "the clock is untouched")
+	}
 }
 
 func TestAFarPullIsAnsweredJustAfterAPoll(t *testing.T) {

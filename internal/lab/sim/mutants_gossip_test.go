@@ -81,8 +81,8 @@ var gossipMutants = []mutant{
 		"h.Backlog()", "0",
 	},
 	{
-		"proof needs the other regions' words", Agreed, "agreement/agreement.go",
-		"voters&s.regions[region]", "voters",
+		"proof needs a quorum's words", Agreed, "agreement/agreement.go",
+		"w.isQuorum(^known) || ", "",
 	},
 	{
 		"a word that is missing may be higher", Agreed, "agreement/agreement.go",
@@ -95,10 +95,6 @@ var gossipMutants = []mutant{
 	{
 		"an echo of an unknown bid is not taken for none", Agreed, "agreement/agreement.go",
 		"known |= spoken &^ echoed &", "known |= spoken &",
-	},
-	{
-		"a reply that waited out a pause does not set the clock", Agreed, "gossip/exchange.go",
-		" && !h.HeldUpSince(state.Asked.At)", "",
 	},
 	{
 		"a date outranks a deadline only if freshness allows", Fresh, "freshness/freshness.go",

@@ -81,6 +81,9 @@ var stories = map[string]string{
 // needsTurmoil has the rules that matter only when several things go wrong with the feeds at once.
 var needsTurmoil = map[string]bool{"a reorg takes the wrong attributes with the right": true}
 
+// needsRace has the rules that matter only when dates are asked for while bids rise fast.
+var needsRace = map[string]bool{"a date outranks a deadline only if freshness allows": true}
+
 // TestMutantsAreCaught removes one rule at a time, and runs its story or seeds until the promise
 // that rests on it breaks. Run it with: go test -tags mutation -run Mutants -v -timeout 1h
 func TestMutantsAreCaught(t *testing.T) {
@@ -128,6 +131,9 @@ func (m mutant) hunt(ctx context.Context, t *testing.T) *exec.Cmd {
 	}
 	m.build(ctx, t, "build", "-o", program, "./cmd/simulate")
 	first, every := seedsFor(m.breaks)
+	if needsRace[m.rule] {
+		first, every = seedsFor(Agreed)
+	}
 	if needsTurmoil[m.rule] {
 		first = turmoilFrom
 	}
