@@ -22,6 +22,8 @@ import (
 
 const (
 	maxQueuedOrders = 1024
+	// gatherTime lets orders that were sent together arrive, in whatever order, before the newest is chosen.
+	gatherTime = 5 * time.Millisecond
 	// As many parcels are fetched at once as take the link for about fetchAhead, which hides round trips and disks.
 	fetchAhead             = time.Second
 	minFetches, maxFetches = 2, 48
@@ -117,6 +119,7 @@ func (f *fetcher) run(ctx context.Context) {
 		case <-ended:
 			running--
 		case <-f.queued:
+			wait.For(ctx, gatherTime)
 		}
 	}
 }
