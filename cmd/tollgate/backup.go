@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -32,7 +32,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		return err
 	}
 	job := backup.Job{
-		DataDir: settings.DataDir, To: c.To, Since: c.Since, Pace: wait.NewPace(int64(c.Speed)*1e6, nil),
+		DataDir: settings.DataDir, To: c.To, Since: c.Since, Pace: pace.New(int64(c.Speed)*1e6, nil),
 		Snapshot: func() error { return status.Change(ctx, c.Config, "/snapshot", struct{}{}, &struct{}{}) },
 	}
 	if err := job.Run(ctx); err != nil {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -23,9 +23,9 @@ type archived struct {
 
 func (r *Relay) openArchive() {
 	if shelf := r.setup.Shelf; shelf != nil {
-		pace := wait.NewPace(r.linkBits()/8*archivePercent/100, func(ctx context.Context) { r.repairer.AwaitTurn(ctx) })
+		uploads := pace.New(r.linkBits()/8*archivePercent/100, func(ctx context.Context) { r.repairer.AwaitTurn(ctx) })
 		r.archive.reader = archive.NewReader(shelf, r.network.ID())
-		r.archive.filler = archive.NewFiller(archive.Config{Shelf: shelf, Store: r.store, Network: r.network.ID(), Closed: r.lastClosedSlot, Pace: pace, Logger: r.log})
+		r.archive.filler = archive.NewFiller(archive.Config{Shelf: shelf, Store: r.store, Network: r.network.ID(), Closed: r.lastClosedSlot, Pace: uploads, Logger: r.log})
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
@@ -63,7 +63,7 @@ type Job struct {
 	To string
 	// Since, if set, is an earlier backup on the same file system. Its sealed packs are linked, and not copied again.
 	Since string
-	Pace  wait.Pace
+	Pace  pace.Pace
 	// Snapshot has the relay call this package's Snapshot.
 	Snapshot func() error
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
@@ -25,7 +25,7 @@ func newJob(t *testing.T) (Job, *store.Store) {
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, disk.Close()) })
 	return Job{
-		DataDir: data, To: filepath.Join(t.TempDir(), "backup"), Pace: wait.NewPace(1e9, nil),
+		DataDir: data, To: filepath.Join(t.TempDir(), "backup"), Pace: pace.New(1e9, nil),
 		Snapshot: func() error { return Snapshot(data, disk.Snapshot, func(string) error { return nil }) },
 	}, disk
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive/archivetest"
@@ -37,7 +37,7 @@ func newVoter(t *testing.T, shelf archive.Shelf, blocks ...storetest.Block) vote
 	v := voter{t: t, disk: storetest.Open(t, store.Options{})}
 	v.put(blocks...)
 	v.Filler = archive.NewFiller(archive.Config{
-		Shelf: shelf, Store: v.disk, Network: network, Closed: func() auction.Slot { return 100 }, Pace: wait.NewPace(1e10, nil), Logger: slog.New(slog.DiscardHandler),
+		Shelf: shelf, Store: v.disk, Network: network, Closed: func() auction.Slot { return 100 }, Pace: pace.New(1e10, nil), Logger: slog.New(slog.DiscardHandler),
 	})
 	var running sync.WaitGroup
 	running.Go(func() { v.Run(t.Context()) })

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -32,7 +33,7 @@ type Config struct {
 	// Closed returns the last slot whose auction is over.
 	Closed func() auction.Slot
 	// Pace is for uploads.
-	Pace   wait.Pace
+	Pace   pace.Pace
 	Logger *slog.Logger
 }
 

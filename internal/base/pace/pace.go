@@ -1,4 +1,5 @@
-package wait
+// Package pace slows background reads down.
+package pace
 
 import (
 	"context"
@@ -15,8 +16,8 @@ type Pace struct {
 	turn    func(context.Context)
 }
 
-// NewPace takes a function that may hold each read back further, or nil.
-func NewPace(bytesPerSecond int64, turn func(context.Context)) Pace {
+// New takes a function that may hold each read back further, or nil.
+func New(bytesPerSecond int64, turn func(context.Context)) Pace {
 	return Pace{rate.NewLimiter(rate.Limit(bytesPerSecond), 4*pacedRead), turn}
 }
 
