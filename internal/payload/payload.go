@@ -26,8 +26,16 @@ func NewPiece(data []byte) Piece { return Piece{Name: sha256.Sum256(data), Data:
 // Payload is a whole submission. Package eth decides where it is cut.
 type Payload []Piece
 
-// Root commits to the pieces and their order.
-func (p Payload) Root() (root auction.Hash) {
+// Root commits to the pieces and their order. A delta has the root of the payload that it
+// stands for, so whoever checks it has seen that its pieces make that payload.
+func (p Payload) Root() auction.Hash {
+	if p.IsDelta() {
+		return p.deltaRoot()
+	}
+	return p.rootOfNames()
+}
+
+func (p Payload) rootOfNames() (root auction.Hash) {
 	h := sha256.New()
 	for i := range p {
 		h.Write(p[i].Name[:])

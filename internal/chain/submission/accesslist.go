@@ -10,7 +10,7 @@ import (
 // accessListRun is the size of each piece of an access list but its last. Small pieces are
 // forwarded while the rest is arriving, and by several holders at once. They seldom repeat
 // between bids, and cuts that would repeat cost more time than they save (journal/access-lists.md).
-const accessListRun = 16 << 10
+const accessListRun = payload.RunBytes
 
 // Only execution can tell whether a list's contents are right.
 var errNotAList = auction.Refuse(auction.BadPayload, "block_access_list is not an RLP list")
@@ -39,6 +39,15 @@ func sortAccessList(p []payload.Piece) (list Rope, rest []payload.Piece, err err
 		list, p = append(list, p[0].Data), p[1:]
 	}
 	return list, p, nil
+}
+
+// ListRuns returns how many pieces an access list has, if data is the first of several, and otherwise 0.
+// No transaction looks like that, as its piece has all of it.
+func ListRuns(data []byte) int {
+	if size := rlpListSize(data); len(data) == accessListRun && size > accessListRun {
+		return (size + accessListRun - 1) / accessListRun
+	}
+	return 0
 }
 
 // rlpListSize returns the whole size of the RLP list that b begins, or -1 if it begins none that fits a payload.

@@ -15,13 +15,13 @@ import (
 //   - A change to a balance or slot alters every later value of it, and each transaction pays the coinbase.
 //   - A transaction that trades in a pool writes other values everywhere if an earlier trade has changed.
 func AccessList(size int, transactions iter.Seq[uint64]) []byte {
-	return accessList(size, slices.Collect(transactions), false)
+	return AccessListOf(size, slices.Collect(transactions), false)
 }
 
 var executions = sync.Pool{New: func() any { return new(execution) }}
 
-// accessList overwrites the names.
-func accessList(size int, names []uint64, inOrder bool) []byte {
+// AccessListOf is AccessList for transactions that may run in the order given. It overwrites the names.
+func AccessListOf(size int, names []uint64, inOrder bool) []byte {
 	for i, name := range names {
 		names[i] = mix(name, 0)
 	}

@@ -111,7 +111,7 @@ func (b Bid) accessList(paymentIndex int) submission.Rope {
 		names = slices.AppendSeq(make([]uint64, 0, paymentIndex), b.Executed)
 	}
 	names = append(names, binary.BigEndian.Uint64(b.Payment.Name[:]))
-	return withCredit(accessList(b.AccessListBytes, names, b.InOrder), cmp.Or(b.Wallet, b.FeeRecipient), paymentIndex, b.Value)
+	return withCredit(AccessListOf(b.AccessListBytes, names, b.InOrder), cmp.Or(b.Wallet, b.FeeRecipient), paymentIndex, b.Value)
 }
 
 // Withdrawals returns those of the bid's attributes, as a block has them.

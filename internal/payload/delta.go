@@ -1,0 +1,221 @@
+package payload
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// A delta stands for a payload whose access list mostly repeats earlier ones. Its pieces are:
+//
+//	a head     deltaMark, and then the list's size and how many pieces the next two rows have, in 4 bytes each
+//	steps      which make the list from bytes of their own and of the sources
+//	sources    plain bytes, which earlier payloads have had too
+//	the rest   the payload's own pieces, without the list's runs, which follow the first
+//
+// So a delta names every piece that it needs, and never needs another delta to be expanded first.
+// Whatever sends, stores or repairs pieces does the same for it. docs/dev/stream.md has the steps' form.
+const (
+	// RunBytes is the size of each piece of an access list but its last, and the most that a source has.
+	RunBytes = 1 << 14
+	// MaxSources makes a place in the sources fit three bytes.
+	MaxSources = 1 << 10
+	// MaxDeltaList bounds a delta's list, and so the time to expand it.
+	MaxDeltaList = 4 << 20
+
+	// No frame is as short as a head.
+	deltaMark = "\xff\xff\xffdelta"
+	headBytes = len(deltaMark) + 3*4
+
+	// A step's first number ends in its move: how far its copy is from where it is expected, plus maxDrift, or else jump.
+	moveBits, maxDrift, jump = 3, 3, 7
+)
+
+// ErrBadDelta is for a delta that cannot be expanded.
+var ErrBadDelta = errors.New("the access list's delta is malformed, or over a limit")
+
+// MaxSourceBytes bounds what a list of some size may depend on, and so what a new holder waits for.
+func MaxSourceBytes(list int) int { return min(8*list, 5<<20) }
+
+// Delta is a delta's pieces, sorted by kind.
+type Delta struct {
+	ListBytes            int
+	Steps, Sources, Rest Payload
+}
+
+// Payload returns the pieces in order, with their head.
+func (d Delta) Payload() Payload {
+	head := []byte(deltaMark)
+	for _, number := range []int{d.ListBytes, len(d.Steps), len(d.Sources)} {
+		head = binary.LittleEndian.AppendUint32(head, uint32(number))
+	}
+	return slices.Concat(Payload{NewPiece(head)}, d.Steps, d.Sources, d.Rest)
+}
+
+// WithinLimits reports whether the delta is of a size that relays take.
+func (d Delta) WithinLimits() bool {
+	return d.ListBytes > 0 && d.ListBytes <= MaxDeltaList && d.Steps.Size() <= d.ListBytes &&
+		len(d.Sources) <= MaxSources && d.Sources.Size() <= MaxSourceBytes(d.ListBytes)
+}
+
+// IsDelta reports whether p starts as a delta does.
+func (p Payload) IsDelta() bool {
+	return len(p) > 0 && len(p[0].Data) == headBytes && bytes.HasPrefix(p[0].Data, []byte(deltaMark))
+}
+
+// Delta sorts the pieces of a delta. It fails for any other payload.
+func (p Payload) Delta() (d Delta, ok bool) {
+	if !p.IsDelta() {
+		return d, false
+	}
+	head, rest := p[0].Data[len(deltaMark):], p[1:]
+	number := func(i int) int { return int(min(binary.LittleEndian.Uint32(head[4*i:]), MaxBytes)) }
+	steps, both := number(1), number(1)+number(2)
+	if both >= len(rest) {
+		return d, false
+	}
+	d = Delta{ListBytes: number(0), Steps: rest[:steps], Sources: rest[steps:both], Rest: rest[both:]}
+	return d, d.WithinLimits() && !d.Rest.IsDelta()
+}
+
+// Frame returns the bytes of the first piece of the payload that p is or stands for, or nil.
+func (p Payload) Frame() []byte {
+	if d, ok := p.Delta(); ok {
+		p = d.Rest
+	}
+	if len(p) == 0 {
+		return nil
+	}
+	return p[0].Data
+}
+
+// Expand returns the payload that a delta stands for, and any other as it is.
+func (p Payload) Expand() (Payload, error) {
+	if !p.IsDelta() {
+		return p, nil
+	}
+	return p.expand(func(run []byte) Piece { return NewPiece(bytes.Clone(run)) })
+}
+
+// deltaRoot keeps none of the list. A malformed delta has the root of its own pieces, which is no valid bid's.
+func (p Payload) deltaRoot() auction.Hash {
+	if named, err := p.expand(func(run []byte) Piece { return Piece{Name: sha256.Sum256(run)} }); err == nil {
+		p = named
+	}
+	return p.rootOfNames()
+}
+
+func (p Payload) expand(pieceOf func(run []byte) Piece) (Payload, error) {
+	d, ok := p.Delta()
+	if !ok {
+		return nil, ErrBadDelta
+	}
+	e := expansion{sources: d.Sources, left: d.ListBytes, pieceOf: pieceOf, run: make([]byte, 0, RunBytes)}
+	e.made = append(make(Payload, 0, len(d.Rest)+d.ListBytes/RunBytes+1), d.Rest[0])
+	for _, steps := range d.Steps {
+		if !e.follow(steps.Data) {
+			return nil, ErrBadDelta
+		}
+	}
+	if e.left > 0 {
+		return nil, ErrBadDelta
+	}
+	return append(e.made, d.Rest[1:]...), nil
+}
+
+// expansion is a list that is being made.
+type expansion struct {
+	sources, made Payload
+	pieceOf       func(run []byte) Piece
+	run           []byte
+	// left is how many bytes are still to come, and place is where the last copy ended.
+	left, place int
+}
+
+func (e *expansion) follow(steps []byte) (ok bool) {
+	for len(steps) > 0 {
+		first, n := binary.Uvarint(steps)
+		if n <= 0 {
+			return false
+		}
+		length, m := binary.Uvarint(steps[n:])
+		if m <= 0 || length > RunBytes || first>>moveBits > uint64(len(steps)-n-m) {
+			return false
+		}
+		own, move := steps[n+m:][:first>>moveBits], int(first%(1<<moveBits))
+		steps, e.place = steps[n+m+len(own):], e.place+len(own)+move-maxDrift
+		if move == jump {
+			if len(steps) < 3 {
+				return false
+			}
+			steps, e.place = steps[3:], int(steps[0])|int(steps[1])<<8|int(steps[2])<<16
+		}
+		if !e.write(own) || length > 0 && !e.copy(int(length)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *expansion) copy(length int) (ok bool) {
+	if e.place < 0 || e.place/RunBytes >= len(e.sources) {
+		return false
+	}
+	source, from := e.sources[e.place/RunBytes].Data, e.place%RunBytes
+	e.place += length
+	return from+length <= len(source) && e.write(source[from:from+length])
+}
+
+func (e *expansion) write(data []byte) (ok bool) {
+	if len(data) > e.left {
+		return false
+	}
+	for len(data) > 0 {
+		n := min(len(data), RunBytes-len(e.run))
+		e.run, e.left, data = append(e.run, data[:n]...), e.left-n, data[n:]
+		if len(e.run) == RunBytes || e.left == 0 {
+			e.made, e.run = append(e.made, e.pieceOf(e.run)), e.run[:0]
+		}
+	}
+	return true
+}
+
+// StepWriter writes a delta's steps. The zero value is ready.
+type StepWriter struct {
+	pieces Payload
+	open   []byte
+	place  int
+}
+
+// Add adds some bytes to the list, and then length more from a place: a source's number times RunBytes, plus an offset in it.
+func (w *StepWriter) Add(own []byte, place, length int) {
+	if w.open == nil {
+		w.open = make([]byte, 0, RunBytes+RunBytes/8)
+	}
+	if length == 0 {
+		place = w.place + len(own)
+	}
+	move := place - w.place - len(own) + maxDrift
+	if move < 0 || move > jump {
+		move = jump
+	}
+	w.open = binary.AppendUvarint(binary.AppendUvarint(w.open, uint64(len(own)<<moveBits|move)), uint64(length))
+	if w.open = append(w.open, own...); move == jump {
+		w.open = append(w.open, byte(place), byte(place>>8), byte(place>>16))
+	}
+	if w.place = place + length; len(w.open) >= RunBytes {
+		w.Pieces()
+	}
+}
+
+// Pieces ends the piece that is being written, and returns them all.
+func (w *StepWriter) Pieces() Payload {
+	if w.open != nil {
+		w.pieces, w.open = append(w.pieces, NewPiece(w.open)), nil
+	}
+	return w.pieces
+}

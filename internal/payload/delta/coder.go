@@ -1,0 +1,110 @@
+// Package delta codes a builder's access lists against its earlier ones. Package payload expands them.
+//
+// Two stored bids of a busy builder are many changes apart, so the last list alone is a poor base. A Coder
+// remembers each address and storage key once, with the bytes that followed it (journal/deltas.md).
+package delta
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+// A list is coded if one in worthwhile of its keys is known. Below that, coding takes longer than the bytes would.
+const worthwhile = 4
+
+// Coder codes the payloads of one sender. How long it takes tells of the lists that it has seen, so
+// senders must never share one. The zero value is ready. It is not safe for concurrent use.
+type Coder struct {
+	slot   auction.Slot
+	memory memory
+	// unlearned is the last list, if it went as it was.
+	unlearned payload.Payload
+	list      []byte
+}
+
+// Code returns a delta that stands for p, or else p itself if that is about as good.
+func (c *Coder) Code(slot auction.Slot, p payload.Payload) payload.Payload {
+	runs := listOf(p)
+	if runs == nil {
+		return p
+	}
+	if slot != c.slot { // relays share pieces only within a slot
+		*c = Coder{slot: slot}
+	}
+	if !c.Gains(slot, runs[0].Data) {
+		c.unlearned = slices.Clone(runs)
+		return p
+	}
+	c.join(runs)
+	c.memory.forgetBeyond(payload.MaxSourceBytes(len(c.list)) - len(c.list)/2)
+	d := code(&c.memory, c.list)
+	d.Rest = slices.Concat(p[:1], p[1+len(runs):])
+	if coded := d.Payload(); d.WithinLimits() && submission.CheckSize(coded) == nil {
+		return coded
+	}
+	return p
+}
+
+// Gains reports whether Code would code the list that starts with a run. Accounts are in the order of their addresses, so that is a fair sample.
+func (c *Coder) Gains(slot auction.Slot, run []byte) bool {
+	if c.Learn(); slot != c.slot || c.memory.bytes == 0 {
+		return false
+	}
+	all, known := 0, 0
+	for _, key := range keysOf(run) {
+		if all++; c.memory.find(key) != nowhere {
+			known++
+		}
+	}
+	return known > 0 && known*worthwhile >= all
+}
+
+// Learn does the work that the last Code left for later. Call it once nothing waits for that payload, or the next will wait.
+func (c *Coder) Learn() {
+	if c.unlearned == nil {
+		return
+	}
+	c.join(c.unlearned)
+	c.memory.prepare(len(c.list))
+	c.memory.forgetBeyond(payload.MaxSourceBytes(len(c.list)) - len(c.list))
+	first := c.memory.next()
+	for _, run := range c.unlearned {
+		c.memory.add(payload.Piece{Name: run.Name, Data: bytes.Clone(run.Data)}) // a run may point into a whole submission
+	}
+	for at, key := range keysOf(c.list) {
+		c.memory.index(key, (first+at)%places)
+	}
+	c.unlearned = nil
+}
+
+// Bytes returns about how much memory the coder holds.
+func (c *Coder) Bytes() int {
+	return c.memory.bytes + len(c.memory.buckets)*4*len(bucket{}) + cap(c.list) + c.unlearned.Size()
+}
+
+func (c *Coder) join(runs payload.Payload) {
+	c.list = slices.Grow(c.list[:0], runs.Size())
+	for _, run := range runs {
+		c.list = append(c.list, run.Data...)
+	}
+}
+
+// listOf returns the runs of a payload's access list, if it has several and a delta would be cut into the same.
+func listOf(p payload.Payload) payload.Payload {
+	if len(p) < 2 || p.IsDelta() {
+		return nil
+	}
+	count := submission.ListRuns(p[1].Data)
+	if count == 0 || count >= len(p) || count*payload.RunBytes > payload.MaxDeltaList {
+		return nil
+	}
+	if last := len(p[count].Data); last == 0 || last > payload.RunBytes ||
+		slices.ContainsFunc(p[1:count], func(run payload.Piece) bool { return len(run.Data) != payload.RunBytes }) {
+		return nil
+	}
+	return p[1 : 1+count]
+}

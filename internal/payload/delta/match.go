@@ -1,0 +1,207 @@
+package delta
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math/bits"
+
+	"github.com/tollgate-relay/tollgate/internal/payload"
+)
+
+const (
+	// keyBytes is the size of an address in RLP. Any token as long is looked up.
+	keyBytes = 21
+	// maxToken cuts up a contract's code, so that each part fits a source.
+	maxToken = payload.RunBytes / 4
+	// leastCopy is the shortest copy that is smaller than its step.
+	leastCopy = 3
+	// prefixBytes is as much as the prefix of a key's own list takes.
+	prefixBytes = 3
+)
+
+// tokenSize returns the length of the RLP string, or the prefix of a list, that b starts with. It may be more than b has.
+func tokenSize(b []byte) int {
+	switch first := int(b[0]); {
+	case first > 0xf7:
+		return 1 + first - 0xf7
+	case first < 0x80 || first >= 0xc0:
+		return 1
+	case first <= 0xb7:
+		return 1 + first - 0x80
+	}
+	size, width := 0, min(int(b[0])-0xb7, 3, len(b)-1)
+	for _, digit := range b[1:][:width] {
+		size = size<<8 | int(digit)
+	}
+	return 1 + width + size
+}
+
+// tokensOf yields where each token starts and ends. They cover any bytes, whether or not those are RLP.
+func tokensOf(list []byte) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for at, end := 0, 0; at < len(list); {
+			if at == end {
+				end = min(at+tokenSize(list[at:]), len(list))
+			}
+			next := min(end, at+maxToken)
+			if !yield(at, next) {
+				return
+			}
+			at = next
+		}
+	}
+}
+
+func keysOf(list []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for at, end := range tokensOf(list) {
+			if end-at >= keyBytes && !yield(at, list[at:end]) {
+				return
+			}
+		}
+	}
+}
+
+// matcher walks a list and a source side by side, token by token. An index or a value that differs goes in the steps. A key
+// that differs is looked up, and the walk goes on from where it is found. A new key goes in a new source, with all up to the next known one.
+type matcher struct {
+	*memory
+	list []byte
+	// done is how much of the list the steps make.
+	done  int
+	steps payload.StepWriter
+	// The next token is expected at an offset in a source.
+	source, offset int
+	// used has the sources in the delta's order, and numbers has each one's place in that, plus one.
+	used    []int
+	numbers [payload.MaxSources]uint16
+	// fresh is the new source. While adding, the list from done on is to be added to it.
+	fresh  []byte
+	adding bool
+}
+
+// code returns a delta without its rest, and adds its new sources to the memory.
+func code(known *memory, list []byte) payload.Delta {
+	m := matcher{memory: known, list: list, source: known.oldest}
+	for at, end := range tokensOf(list) {
+		if end <= m.done {
+			m.offset += end - at
+		} else {
+			m.take(at, end)
+		}
+	}
+	if m.stopAdding(len(list)); m.done < len(list) {
+		m.steps.Add(list[m.done:], 0, 0)
+	}
+	m.endSource()
+	d := payload.Delta{ListBytes: len(list), Steps: m.steps.Pieces()}
+	for _, source := range m.used {
+		d.Sources = append(d.Sources, m.sources[source])
+	}
+	return d
+}
+
+func (m *matcher) take(at, end int) {
+	if !m.adding && m.match(at, end) {
+		return
+	}
+	if end-at < keyBytes {
+		if source := m.sources[m.source].Data; m.adding {
+			m.makeRoom(at, end)
+		} else if m.offset < len(source) {
+			m.offset += tokenSize(source[m.offset:])
+		}
+		return
+	}
+	if place := m.find(m.list[at:end]); place != nowhere {
+		m.stopAdding(at)
+		m.source, m.offset = place/payload.RunBytes, place%payload.RunBytes
+		m.match(at, end)
+		return
+	}
+	if start := at - prefixBytes; !m.adding && start > m.done {
+		m.steps.Add(m.list[m.done:start], 0, 0)
+		m.done = start
+	}
+	m.adding = true
+	m.makeRoom(at, end)
+	m.index(m.list[at:end], m.next()+len(m.fresh)+max(at-m.done, 0))
+}
+
+// match copies a token, and all around it that is the same too, if it is where it is expected.
+func (m *matcher) match(at, end int) bool {
+	source := m.sources[m.source].Data
+	if m.offset >= len(source) || source[m.offset] != m.list[at] {
+		return false
+	}
+	ahead, back := commonPrefix(m.list[at:], source[m.offset:]), 0
+	if at+ahead < end {
+		return false
+	}
+	for at-back > m.done && back < m.offset && m.list[at-back-1] == source[m.offset-back-1] {
+		back++
+	}
+	// A copy may end inside a short token, but a key must stay whole in case it is new.
+	last := end
+	for last < at+ahead {
+		size := tokenSize(m.list[last:])
+		if last+size > at+ahead && size >= keyBytes {
+			ahead = last - at
+		}
+		last += size
+	}
+	if back = min(back, at-m.done); back+ahead >= leastCopy {
+		m.copy(at-back, at+ahead, m.source, m.offset-back)
+	}
+	m.offset += end - at
+	return true
+}
+
+// copy has the list from one place to another come from a source.
+func (m *matcher) copy(from, to, source, offset int) {
+	if m.numbers[source] == 0 {
+		m.used = append(m.used, source)
+		m.numbers[source] = uint16(len(m.used))
+	}
+	m.steps.Add(m.list[m.done:from], int(m.numbers[source]-1)*payload.RunBytes+offset, to-from)
+	m.done = to
+}
+
+// makeRoom starts another source if a token would not fit the new one.
+func (m *matcher) makeRoom(at, end int) {
+	if len(m.fresh)+end-m.done > payload.RunBytes-prefixBytes {
+		m.stopAdding(at)
+		m.endSource()
+		m.adding = true
+	}
+}
+
+func (m *matcher) stopAdding(at int) {
+	if m.adding && at > m.done {
+		offset := len(m.fresh)
+		m.fresh = append(m.fresh, m.list[m.done:at]...)
+		m.copy(m.done, at, m.next()/payload.RunBytes, offset)
+	}
+	m.adding = false
+}
+
+func (m *matcher) endSource() {
+	if len(m.fresh) > 0 {
+		m.add(payload.NewPiece(bytes.Clone(m.fresh)))
+		m.fresh = m.fresh[:0]
+	}
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	limit := min(len(a), len(b))
+	for ; n+8 <= limit; n += 8 {
+		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
+			return n + bits.TrailingZeros64(differ)/8
+		}
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
+}
