@@ -45,10 +45,11 @@ type Client struct {
 
 func start(conn *stream.Conn, welcome stream.Answer, dialer Dialer, relayURL string, key *SecretKey) *Client {
 	ctx, stop := context.WithCancelCause(context.Background())
+	terms := stream.ParseTerms(welcome.Detail)
 	c := &Client{
 		conn: conn, dialer: dialer, relayURL: relayURL, key: key,
-		uploads: newUploader(conn), stop: stop, done: make(chan struct{}),
-		terms:      stream.ParseTerms(welcome.Detail),
+		uploads: newUploader(conn, terms), stop: stop, done: make(chan struct{}),
+		terms:      terms,
 		unanswered: make(map[uint64]*offer),
 	}
 	go c.uploads.run(ctx)
@@ -132,7 +133,7 @@ func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer,
 }
 
 func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
-	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless}
+	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, MakesDeltas: c.terms.Deltas}
 	if c.terms.Roots {
 		offered.ParentRoot = bid.ParentRoot
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
+	"github.com/tollgate-relay/tollgate/internal/payload/delta"
 )
 
 const (
@@ -69,6 +70,8 @@ type uploader struct {
 	conn     *stream.Conn
 	requests chan request
 	sent     sentPieces
+	terms    Terms
+	coder    delta.Coder
 }
 
 // sentPieces has the latest slot for which the relay has had each piece.
@@ -101,8 +104,8 @@ func (s *sentPieces) has(slot Slot, name Hash) bool {
 	return sent && sentFor == slot
 }
 
-func newUploader(conn *stream.Conn) *uploader {
-	return &uploader{conn: conn, requests: make(chan request, maxRequests)}
+func newUploader(conn *stream.Conn, terms Terms) *uploader {
+	return &uploader{conn: conn, terms: terms, requests: make(chan request, maxRequests)}
 }
 
 func (u *uploader) enqueue(wanted request) {
@@ -121,14 +124,17 @@ func (u *uploader) run(ctx context.Context) {
 		case wanted := <-u.requests:
 			if !wanted.bid.isFinished() {
 				u.upload(ctx, wanted)
+				u.coder.Learn()
 			}
 		}
 	}
 }
 
-func (r request) pieces() (pieces []Piece, err error) {
+func (u *uploader) pieces(r request) (pieces []Piece, err error) {
 	if r.missing == nil {
-		r.bid.pieces, err = r.bid.produce(r.fork)
+		if r.bid.pieces, err = r.bid.produce(r.fork); err == nil && u.terms.Deltas {
+			r.bid.pieces = u.coder.Code(r.bid.slot, r.bid.pieces)
+		}
 		return r.bid.pieces, err
 	}
 	for _, position := range r.missing {
@@ -141,7 +147,7 @@ func (r request) pieces() (pieces []Piece, err error) {
 }
 
 func (u *uploader) upload(ctx context.Context, wanted request) {
-	pieces, err := wanted.pieces()
+	pieces, err := u.pieces(wanted)
 	if err != nil {
 		u.abort(wanted.bid, err)
 		return

@@ -74,9 +74,11 @@ type Offer struct {
 	Trustless bool
 	// Authenticated is set if the sender has proved that it is the builder.
 	Authenticated bool
+	// MakesDeltas is set if the sender codes its access lists itself, when that gains anything.
+	MakesDeltas bool
 	// Throttle paces the check of the signature. It is nil if Authenticated.
 	Throttle web.Throttle
-	// Fetch reads the payload from the sender. Every piece's name is its hash.
+	// Fetch reads the payload, or a delta of it, from the sender. Every piece's name is its hash.
 	// Unless arrived is nil, Fetch gives it each piece that is sent, as soon as it has been
 	// hashed and in any order. It leaves out those that a stream skips, and some of a JSON body's.
 	Fetch func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error)
@@ -100,7 +102,7 @@ func (o *Offer) FetchSigned(ctx context.Context, arrived func(payload.Piece)) (p
 	if len(pieces) == 0 {
 		return nil, auction.Refuse(auction.Malformed, "payload has no pieces")
 	}
-	framed, err := eth.TraceFromPrefix(pieces[0].Data)
+	framed, err := eth.TraceFromPrefix(pieces.Frame())
 	o.Trace.Signature = framed.Signature
 	return pieces, err
 }

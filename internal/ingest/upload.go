@@ -30,6 +30,9 @@ func (s *session) fetch(ctx context.Context, id uint64, slot auction.Slot, arriv
 			return nil, err
 		}
 	}
+	if pieces.IsDelta() && !s.listed {
+		return nil, auction.Refuse(auction.BadPayload, "only listed builders may send deltas")
+	}
 	// Naming one piece many times can make a small upload a large payload.
 	return pieces, submission.CheckSize(pieces)
 }

@@ -25,7 +25,7 @@ func (r *Relay) persist(job replication.Persist) {
 	if job.Staged {
 		write = r.store.Stage
 	}
-	_, p, err := r.payloads.Payload(job.Bid.Ref())
+	_, p, err := r.payloads.Carried(job.Bid.Ref())
 	if err == nil {
 		start, stop := time.Now(), r.diskTimer.Start()
 		err = write(job.Bid, p, r.wallClock())

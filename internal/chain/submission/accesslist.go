@@ -41,15 +41,6 @@ func sortAccessList(p []payload.Piece) (list Rope, rest []payload.Piece, err err
 	return list, p, nil
 }
 
-// ListRuns returns how many pieces an access list has, if data is the first of several, and otherwise 0.
-// No transaction looks like that, as its piece has all of it.
-func ListRuns(data []byte) int {
-	if size := rlpListSize(data); len(data) == accessListRun && size > accessListRun {
-		return (size + accessListRun - 1) / accessListRun
-	}
-	return 0
-}
-
 // rlpListSize returns the whole size of the RLP list that b begins, or -1 if it begins none that fits a payload.
 func rlpListSize(b []byte) int {
 	const shortList, longestShort, widestLength = 0xc0, 55, 3

@@ -14,10 +14,12 @@ type Bid struct {
 	ParentRoot auction.Hash
 	// RootSigned says that the signature covers ParentRoot, and Trustless that the bid is trustless-full.
 	RootSigned, Trustless bool
+	// MakesDeltas spares the relay from looking for a delta in an upload that is none.
+	MakesDeltas bool
 }
 
 // A byte of flags follows the root, unless none is set.
-const rootSignedFlag, trustlessFlag = 1, 2
+const rootSignedFlag, trustlessFlag, makesDeltasFlag = 1, 2, 4
 
 // Record encodes the bid, which has yet to be given its ID.
 func (b Bid) Record() Record {
@@ -27,6 +29,9 @@ func (b Bid) Record() Record {
 	}
 	if b.Trustless {
 		flags |= trustlessFlag
+	}
+	if b.MakesDeltas {
+		flags |= makesDeltasFlag
 	}
 	if flags != 0 {
 		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], []byte{flags})}
@@ -41,13 +46,13 @@ func (b Bid) Record() Record {
 func SplitBid(body []byte) Bid {
 	const flagsAt = submission.SignedTraceSize + len(auction.Hash{})
 	var flags byte
-	if len(body) == flagsAt+1 && body[flagsAt] <= rootSignedFlag|trustlessFlag {
+	if len(body) == flagsAt+1 && body[flagsAt] <= rootSignedFlag|trustlessFlag|makesDeltasFlag {
 		flags = body[flagsAt]
 	} else if len(body) != flagsAt {
 		return Bid{SignedTrace: body}
 	}
 	return Bid{
 		SignedTrace: body[:submission.SignedTraceSize], ParentRoot: auction.Hash(body[submission.SignedTraceSize:]),
-		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0,
+		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0, MakesDeltas: flags&makesDeltasFlag != 0,
 	}
 }

@@ -13,7 +13,7 @@ import (
 // UnsupportedFork is the name in Terms.Forks for the first fork that the relay does not know.
 const UnsupportedFork = "unsupported"
 
-const blobsWord, firmBidsWord, rootsWord = "blobs", "firm-bids", "roots"
+const blobsWord, firmBidsWord, rootsWord, deltasWord = "blobs", "firm-bids", "roots", "deltas"
 
 // Terms are what a relay tells a builder in the detail of a Welcome.
 type Terms struct {
@@ -23,6 +23,8 @@ type Terms struct {
 	FirmBids bool
 	// Roots lets a bid name its parent beacon root.
 	Roots bool
+	// Deltas lets an upload be a delta.
+	Deltas bool
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
 }
@@ -39,6 +41,9 @@ func (t Terms) String() string {
 	if t.Roots {
 		words = append(words, rootsWord)
 	}
+	if t.Deltas {
+		words = append(words, deltasWord)
+	}
 	for _, name := range slices.Sorted(maps.Keys(t.Forks)) {
 		words = append(words, fmt.Sprintf("%s=%d", name, t.Forks[name]))
 	}
@@ -49,7 +54,7 @@ func (t Terms) String() string {
 func ParseTerms(detail string) Terms {
 	words := strings.Fields(detail)
 	t := Terms{Blobs: slices.Contains(words, blobsWord), FirmBids: slices.Contains(words, firmBidsWord), Forks: map[string]auction.Slot{}}
-	t.Roots = slices.Contains(words, rootsWord)
+	t.Roots, t.Deltas = slices.Contains(words, rootsWord), slices.Contains(words, deltasWord)
 	for _, word := range words {
 		name, number, _ := strings.Cut(word, "=")
 		if slot, err := strconv.ParseUint(number, 10, 64); err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
+	"github.com/tollgate-relay/tollgate/internal/payload/delta"
 )
 
 const (
@@ -31,20 +32,60 @@ type cutThrough struct {
 	checks    sync.WaitGroup
 	// gaveUp is set once a check has waited in vain, so that the bid does not wait twice.
 	gaveUp atomic.Bool
+	// coder is nil unless this relay makes the sender's deltas. withheld counts the runs still to come of a list that it will code.
+	coder    *coder
+	withheld int
 
 	pending                             payload.Payload
 	pendingBytes, forwarded, unreported int
 }
 
-func (p *Pipeline) newCutThrough(job Job, fork eth.Fork) *cutThrough {
+func (p *Pipeline) newCutThrough(job Job, fork eth.Fork, listed bool) *cutThrough {
 	slot := job.Offer.Trace.Slot
 	if p.Blobs.backlog.behind() {
 		job.Holders = nil // the bid may bring blobs that this relay has no time for
 	}
-	return &cutThrough{Pipeline: p, job: job, slot: slot, blobSize: fork.BlobPieceSize(), blobsLeft: p.Network.MaxBlobs(slot), seen: map[auction.Hash]bool{}}
+	c := &cutThrough{Pipeline: p, job: job, slot: slot, blobSize: fork.BlobPieceSize(), blobsLeft: p.Network.MaxBlobs(slot), seen: map[auction.Hash]bool{}}
+	if listed && !job.Offer.MakesDeltas && fork >= eth.Gloas {
+		c.coder = p.coders.take(coderOwner{job.Offer.Trace.Builder, job.Offer.Sender, slot})
+	}
+	return c
+}
+
+// withholds reports whether a piece is a run of a list that will leave as a delta.
+func (c *cutThrough) withholds(piece payload.Piece) bool {
+	if runs := delta.ListRuns(piece.Data); c.withheld == 0 && runs > 0 && c.coder != nil && c.coder.Gains(c.slot, piece.Data) {
+		c.withheld = runs
+	}
+	if c.withheld == 0 {
+		return false
+	}
+	c.withheld--
+	return true
+}
+
+// code returns the form in which to send and store a payload that has passed its quick checks, and passes on what that adds.
+func (c *cutThrough) code(uploaded payload.Payload) payload.Payload {
+	if c.coder == nil {
+		return uploaded
+	}
+	coded := c.coder.Code(c.slot, uploaded)
+	c.release()
+	c.finish(coded)
+	return coded
+}
+
+func (c *cutThrough) release() {
+	if c.coder != nil {
+		go c.coders.giveBack(c.coder)
+		c.coder = nil
+	}
 }
 
 func (c *cutThrough) take(piece payload.Piece) {
+	if c.withholds(piece) {
+		return
+	}
 	if c.note(piece); c.pendingBytes >= courier.ChunkBytes {
 		c.flush()
 	}
@@ -98,8 +139,11 @@ func (c *cutThrough) finish(whole payload.Payload) {
 	if c.job.Holders == nil {
 		return
 	}
+	c.withheld = 0
 	for _, piece := range whole {
-		c.note(piece)
+		if !c.withholds(piece) {
+			c.note(piece)
+		}
 	}
 	c.flush()
 	c.report()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -42,7 +43,8 @@ type Pipeline struct {
 	// Simulate is nil if there is no simulator.
 	Simulate func(context.Context, blocksim.Block) error
 
-	vain vainWaits
+	vain   vainWaits
+	coders coders
 }
 
 // Job is one bid to validate.
@@ -75,9 +77,10 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		return upload, 0, err
 	}
 
-	ahead := p.newCutThrough(job, fork)
+	ahead := p.newCutThrough(job, fork, listed)
+	defer ahead.release()
 	defer ahead.checks.Wait()
-	pieces, rest, err := p.fetch(ctx, job, func(piece payload.Piece) {
+	carried, rest, err := p.fetch(ctx, job, func(piece payload.Piece) {
 		work += pieceCost + time.Duration(len(piece.Data))*byteCost
 		ahead.take(piece)
 	})
@@ -85,10 +88,14 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	if err != nil {
 		return upload, work, err
 	}
-	ahead.finish(pieces)
-	upload.Pieces = len(pieces)
+	ahead.finish(carried)
+	upload.Pieces = len(carried)
 
 	started := time.Now()
+	pieces, err := expand(carried)
+	if err != nil {
+		return upload, work + payload.MaxDeltaList*byteCost, err
+	}
 	builtOn := p.Validator.BuiltOn(*trace, pieces, announced)
 	attributes, registration := announced[builtOn], registrations[builtOn]
 	var unproven eth.NewBlobs
@@ -110,6 +117,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	if work += checkingCost(time.Since(started), pieces) + time.Duration(len(unproven))*blobCost; err != nil {
 		return upload, work, err
 	}
+	carried = ahead.code(carried)
 	checked, err := p.Blobs.await(ctx, &ticket{listed, trace.Slot, trace.Rank()}, unproven)
 	if err != nil {
 		return upload, work, err
@@ -117,7 +125,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	// Any other bid is kept only once it is valid, so that refused bytes push nothing out of memory.
 	staged := job.Launched && (len(unproven) > 0 || p.Simulate != nil || rest.pending())
 	if staged {
-		upload.NewBytes = p.Payloads.Add(upload.Bid, pieces)
+		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
 		job.Staged(upload)
 	}
 	slow, ctx := errgroup.WithContext(ctx)
@@ -136,9 +144,21 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		return p.Validator.CheckBlobs(trace.Slot, trace.Builder, unproven, p.Blobs.elsewhere(trace.Builder))
 	})
 	if err = slow.Wait(); err == nil && !staged {
-		upload.NewBytes = p.Payloads.Add(upload.Bid, pieces)
+		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
 	}
 	return upload, work, err
+}
+
+// expand returns the payload that an upload is, or stands for.
+func expand(uploaded payload.Payload) (payload.Payload, error) {
+	if !uploaded.IsDelta() {
+		return uploaded, nil
+	}
+	pieces, err := uploaded.Expand()
+	if err != nil {
+		return nil, auction.Refuse(auction.BadPayload, "%v", err)
+	}
+	return pieces, submission.CheckSize(pieces)
 }
 
 // checkingCost is what a payload's quick checks took, but no more than they could have needed. The relay may

@@ -42,6 +42,8 @@ type world struct {
 	*Pipeline
 	// launched says whether its bids have the region's grant.
 	launched bool
+	// sender is their address.
+	sender string
 	// queued is how long they have waited for their turn.
 	queued time.Duration
 	// hangsUpAfter, if set, is how long their builder waits.
@@ -58,7 +60,9 @@ type world struct {
 	staged []replication.Upload
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldOn(t, network, attributes) }
+
+func newWorldOn(t *testing.T, network *eth.Network, attributes *eth.Attributes) *world {
 	w := &world{launched: true, onStaged: func() {}, voters: []roster.RelayID{entry}, check: func(roster.RelayID) error { return nil }}
 	validator, payloads := eth.NewValidator(network), transfer.New(links{w}, nil, entry, nil, transfer.TableBytes)
 	t.Cleanup(payloads.Close)
@@ -92,7 +96,7 @@ func (w *world) run(t *testing.T, s ethtest.Submission, beforeLastByte func()) (
 		return s.Payload, nil
 	}
 	job := Job{
-		Offer: &ingest.Offer{Trace: s.Trace, Authenticated: true, Fetch: fetch}, Received: func() {}, Arrived: time.Now().Add(-w.queued),
+		Offer: &ingest.Offer{Trace: s.Trace, Sender: w.sender, Authenticated: true, Fetch: fetch}, Received: func() {}, Arrived: time.Now().Add(-w.queued),
 		Left: func(bytes int) { w.left += bytes }, Staged: func(upload replication.Upload) { w.staged = append(w.staged, upload); w.onStaged() },
 	}
 	if w.launched {
@@ -112,7 +116,8 @@ func (w *world) bytesSent() int {
 
 func (w *world) requireHeld(t *testing.T, upload replication.Upload, s ethtest.Submission) {
 	t.Helper()
-	_, held := w.Payloads.Cached(upload.Bid.Ref())
+	_, held, err := w.Payloads.Payload(upload.Bid.Ref())
+	require.NoError(t, err)
 	require.Equal(t, s.SSZ(), eth.JoinSSZ(s.Fork, held))
 }
 

@@ -21,7 +21,6 @@ const (
 	frameBytes   = 1000
 	blobBytes    = 137_264
 	blobsInBlock = 21
-	listRunBytes = 16 << 10
 )
 
 var zeros = make([]byte, payloadBytes)
@@ -38,7 +37,7 @@ type bid struct {
 	// Transactions with one ID are the same piece. cut is the payload, once it has been needed.
 	transactions []traffic.Tx
 	blobs        []auction.Hash
-	listBytes    int
+	list         accessList
 	cut          payload.Payload
 	// flaw is what validation will find.
 	flaw *auction.Refusal
@@ -84,13 +83,11 @@ func (b *bid) transactionBytes() (bytes int) {
 	return bytes
 }
 
-// pieces returns the payload. Only the names and sizes of its pieces are real.
+// pieces returns the payload. Outside its access list, only the names and sizes of its pieces are real.
 func (b *bid) pieces() payload.Payload {
 	if b.cut == nil {
 		b.cut = payload.Payload{pieceOf('f', b.Key.Slot, int(numberOf(b.ID)), frameBytes)}
-		for left := b.listBytes; left > 0; left -= listRunBytes {
-			b.cut = append(b.cut, pieceOf('l', b.Key.Slot, int(numberOf(b.ID))<<16|len(b.cut), min(left, listRunBytes)))
-		}
+		b.cut = append(b.cut, b.listRuns()...)
 		for _, tx := range b.transactions {
 			b.cut = append(b.cut, pieceOf('t', b.Key.Slot, int(tx.ID), int(tx.Size)))
 		}
@@ -115,7 +112,7 @@ func blobOf(slot auction.Slot, number int) payload.Piece {
 
 func (w *world) newBid(key auction.Key, wei uint64, builder int) *bid {
 	number := len(w.ledger.bids) + 1
-	b := &bid{builder: builder, offeredAt: w.now, ackedAt: never}
+	b := &bid{builder: builder, list: w.lists, offeredAt: w.now, ackedAt: never}
 	b.ID, b.Key, b.Seal = hashOf(number), key, hashOf(number)
 	b.fill(sharedBytes)
 	b.Rank = auction.Rank{Value: auction.Wei(wei), BlockHash: hashOf(number), Builder: builderKey(builder)}
@@ -125,7 +122,7 @@ func (w *world) newBid(key auction.Key, wei uint64, builder int) *bid {
 
 // copyBid makes another builder's bid for the very same block and value.
 func (w *world) copyBid(original *bid) *bid {
-	b := &bid{Bid: original.Bid, builder: (original.builder + 1) % honestBuilders, transactions: original.transactions, blobs: original.blobs, offeredAt: w.now, ackedAt: never}
+	b := &bid{Bid: original.Bid, builder: (original.builder + 1) % honestBuilders, transactions: original.transactions, blobs: original.blobs, list: original.list, offeredAt: w.now, ackedAt: never}
 	b.ID, b.Rank.Builder = hashOf(len(w.ledger.bids)+1), builderKey(b.builder)
 	w.ledger.add(b)
 	return b

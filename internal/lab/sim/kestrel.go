@@ -50,6 +50,9 @@ type Figures struct {
 // Run plays the trial.
 func (t Trial) Run() (Figures, error) {
 	s := shape{slotDuration: 12 * time.Second, linkPercent: 100, drift: usualDrift, farLoss: t.Loss, simulation: t.Simulation, costs: smallMachines}
+	if t.AccessLists {
+		s.lists = accessList{bytes: t.Traffic.AccessListBytes, inOrder: t.Traffic.Pool.Exists()}
+	}
 	voters := min(roster.MaxVotersPerRegion, t.RelaysPerRegion-1+t.RelaysPerRegion%2)
 	for site := range kestrelRoundTrips {
 		s.regions = append(s.regions, region{site: site, voters: voters, followers: t.RelaysPerRegion - voters})
@@ -139,9 +142,6 @@ func (m *meter) tallySent(sign int) {
 func (m *meter) bid(key auction.Key, planned traffic.Bid) {
 	b := m.newBid(key, planned.Value.Big().Uint64(), honestBuilders+hostileBuilders+planned.Builder)
 	b.wholeBody, b.transactions = planned.Encoding != "", planned.Txs
-	if m.trial.AccessLists {
-		b.listBytes = m.trial.Traffic.AccessListBytes
-	}
 	for _, blob := range planned.Blobs {
 		b.blobs = append(b.blobs, blobOf(key.Slot, blob).Name)
 	}

@@ -14,7 +14,9 @@ type costs struct {
 	signature, megabyte, blob time.Duration
 	// listMegabyte is for an access list's Keccak. A holder pays the others for what it receives, and name for each in a manifest.
 	listMegabyte, heldMegabyte, piece, name time.Duration
-	sync                                    time.Duration
+	// codedMegabyte is for making a list's delta, and expandedMegabyte for expanding and hashing it.
+	codedMegabyte, expandedMegabyte time.Duration
+	sync                            time.Duration
 }
 
 // smallMachines were fitted to rented 2-core machines: see journal/costs.md.
@@ -22,6 +24,7 @@ var smallMachines = costs{
 	hop: 1400 * time.Microsecond, packet: 44 * time.Microsecond, nearPacket: 22 * time.Microsecond,
 	signature: 1500 * time.Microsecond, megabyte: 14 * ms, blob: 22 * ms, sync: 4 * ms,
 	listMegabyte: 2500 * time.Microsecond, heldMegabyte: 900 * time.Microsecond, piece: 2 * time.Microsecond, name: 500 * time.Nanosecond,
+	codedMegabyte: 4500 * time.Microsecond, expandedMegabyte: 1600 * time.Microsecond,
 }
 
 func perMegabyte(cost time.Duration, bytes int) time.Duration {

@@ -43,6 +43,8 @@ type shape struct {
 	simulation time.Duration
 	// gloasFrom, unless zero, is the first slot in which attestations are due sooner, and every relay may see the block.
 	gloasFrom auction.Slot
+	// lists describes every bid's access list, if bids have one.
+	lists accessList
 }
 
 type region struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
+	"github.com/tollgate-relay/tollgate/internal/payload/delta"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
@@ -22,10 +23,12 @@ type carrier struct {
 	*courier.Courier
 	process *process
 	tickAt  time.Duration
+	// coders has each builder's for this relay.
+	coders map[int]*delta.Coder
 }
 
 func newCarrier(p *process) *carrier {
-	c := &carrier{process: p}
+	c := &carrier{process: p, coders: map[int]*delta.Coder{}}
 	c.Courier = courier.New(p.ID, c, transfer.TableBytes)
 	return c
 }
@@ -71,7 +74,9 @@ func (c *carrier) setTimer() {
 
 func (c *carrier) Arrived(m *courier.Manifest, _ int) {
 	w := c.process.world
-	assembling := c.process.machine.work(w.now, time.Duration(len(m.Pieces))*w.costs.name)
+	_, carried := c.Payload(m.Bid.Ref())
+	checking := 2 * perMegabyte(w.costs.expandedMegabyte, codedBytes(carried)) // the store checks it too
+	assembling := c.process.machine.work(w.now, checking+time.Duration(len(m.Pieces))*w.costs.name)
 	c.process.stepAfter(assembling, node.Received{From: m.Origin, Message: w.noteOf(m), Payload: &w.ledger.find(&m.Bid).Bid})
 }
 

@@ -39,6 +39,9 @@ type upload struct {
 	*process
 	job admission.Validate
 	bid *bid
+	// sent is the payload as its builder sends it, and carried as it goes on. The relay takes coding to make one of the other.
+	sent, carried payload.Payload
+	coding        time.Duration
 	// unproven counts the blobs that are being checked, and proved is called when none is.
 	unproven int
 	proved   func()
@@ -56,7 +59,13 @@ func (p *process) upload(job admission.Validate, b *bid) {
 		w.after(uploadLimit, func() { u.end(replication.Upload{}) })
 		return
 	}
-	pieces := slices.Clone(b.pieces())
+	var buildersCoding time.Duration
+	if u.carried, u.coding = p.code(b); b.wholeBody {
+		u.sent = b.pieces()
+	} else {
+		u.sent, u.coding, buildersCoding = u.carried, 0, u.coding
+	}
+	pieces := slices.Clone(u.sent)
 	if !b.wholeBody {
 		named := make(payload.Payload, len(pieces))
 		for i := range pieces {
@@ -65,14 +74,14 @@ func (p *process) upload(job admission.Validate, b *bid) {
 		}
 		pieces = pieces[:0]
 		for _, position := range p.carrier.Complete(b.Key.Slot, b.Rank.Builder, named) {
-			pieces = append(pieces, b.pieces()[position])
+			pieces = append(pieces, u.sent[position])
 		}
 	}
 	asking := 3*w.costs.hop + w.costs.signature/2
 	if w.costs.hop == 0 {
 		asking = w.between(3*ms, 6*ms)
 	}
-	w.after(asking, func() { u.receive(pieces) })
+	w.after(asking+buildersCoding, func() { u.receive(pieces) })
 }
 
 // receive takes in the next chunk of the pieces that the builder has yet to send.
@@ -87,7 +96,7 @@ func (u *upload) receive(rest payload.Payload) {
 			u.work += transferTime(size)
 			u.carrier.Complete(u.bid.Key.Slot, u.bid.Rank.Builder, rest[:count])
 			if count < len(rest) {
-				u.passOn(rest[:count])
+				u.passOn(u.withoutWithheld(rest[:count]))
 				u.receive(rest[count:])
 				return
 			}
@@ -95,9 +104,21 @@ func (u *upload) receive(rest payload.Payload) {
 				w.after(uploadLimit, func() { u.end(replication.Upload{}) })
 				return
 			}
-			u.passOn(u.bid.pieces())
+			u.passOn(u.withoutWithheld(u.sent))
 			u.check()
 		})
+	})
+}
+
+// withoutWithheld leaves out the runs of a list that the relay will code.
+func (u *upload) withoutWithheld(pieces payload.Payload) payload.Payload {
+	d, coded := u.carried.Delta()
+	if !coded || u.sent.IsDelta() {
+		return pieces
+	}
+	runs := u.sent[1:][:len(u.sent)-len(d.Rest)]
+	return slices.DeleteFunc(slices.Clone(pieces), func(piece payload.Piece) bool {
+		return slices.ContainsFunc(runs, func(run payload.Piece) bool { return run.Name == piece.Name })
 	})
 }
 
@@ -129,9 +150,13 @@ func (u *upload) prove(piece payload.Piece, holders placement.Placement) (bytes 
 
 func (u *upload) check() {
 	w, b := u.world, u.bid
-	newBytes := u.carrier.Add(&b.Bid, b.pieces())
-	newTransactions := min(max(newBytes-b.listBytes, 0), b.transactionBytes())
-	u.compute(w.costs.signature/2+perMegabyte(w.costs.megabyte, newTransactions)+perMegabyte(w.costs.listMegabyte, b.listBytes), func() {
+	newBytes := u.carrier.Add(&b.Bid, u.carried)
+	newTransactions := min(max(newBytes-b.list.bytes, 0), b.transactionBytes())
+	if d, coded := u.carried.Delta(); coded {
+		newTransactions = max(newBytes-d.Steps.Size(), 0) / 2 // the other half is their part of the list
+	}
+	list := u.coding + perMegabyte(w.costs.expandedMegabyte, codedBytes(u.sent)) + perMegabyte(w.costs.listMegabyte, b.list.bytes)
+	u.compute(w.costs.signature/2+perMegabyte(w.costs.megabyte, newTransactions)+list, func() {
 		valid := replication.Upload{Bid: &b.Bid, NewBytes: newBytes}
 		if b.flaw == corrupt {
 			u.end(valid)

@@ -60,6 +60,7 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 	defer c.trim()
 	c.Counts.Sent++
 	head, others := Message{Slot: ref.Slot, Urgency: urgency}, to.Without(c.self)
+	p = c.cheaperForm(head, others.Relays(), p)
 	manifest := &Manifest{Origin: c.self, Bid: *bid, Note: note, Pieces: make([]Key, len(p))}
 	for i := range p {
 		manifest.Pieces[i] = KeyOf(p[i].Name)
@@ -77,6 +78,19 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 		c.announce(manifest, 0)
 	}
 	sent(lacking.Size())
+}
+
+// cheaperForm expands a delta for a lone relay that lacks too many of its sources, such as one that has a signed block
+// to answer. A placement gets the sources, since it will be sent the builder's next bids too.
+func (c *Courier) cheaperForm(head Message, to []roster.RelayID, p payload.Payload) payload.Payload {
+	d, ok := p.Delta()
+	if !ok || len(to) != 1 || c.lacking(head, to, slices.Concat(d.Steps, d.Sources)).Size() <= d.ListBytes {
+		return p
+	}
+	if expanded, err := p.Expand(); err == nil {
+		return expanded
+	}
+	return p
 }
 
 // stripe sends pieces in chunks, each by another way. It returns the last few if they come to less than least.

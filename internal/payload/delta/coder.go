@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -16,14 +15,17 @@ import (
 // A list is coded if one in worthwhile of its keys is known. Below that, coding takes longer than the bytes would.
 const worthwhile = 4
 
+// offsetBytes is what the limit on a submission's size counts for each piece.
+const offsetBytes = 4
+
 // Coder codes the payloads of one sender. How long it takes tells of the lists that it has seen, so
 // senders must never share one. The zero value is ready. It is not safe for concurrent use.
 type Coder struct {
 	slot   auction.Slot
 	memory memory
-	// unlearned is the last list, if it went as it was.
-	unlearned payload.Payload
+	// list is the last one, and unlearned has the names of its runs if it went as it was.
 	list      []byte
+	unlearned []auction.Hash
 }
 
 // Code returns a delta that stands for p, or else p itself if that is about as good.
@@ -35,15 +37,18 @@ func (c *Coder) Code(slot auction.Slot, p payload.Payload) payload.Payload {
 	if slot != c.slot { // relays share pieces only within a slot
 		*c = Coder{slot: slot}
 	}
-	if !c.Gains(slot, runs[0].Data) {
-		c.unlearned = slices.Clone(runs)
+	gains := c.Gains(slot, runs[0].Data)
+	if c.join(runs); !gains {
+		for _, run := range runs {
+			c.unlearned = append(c.unlearned, run.Name)
+		}
 		return p
 	}
-	c.join(runs)
+	c.memory.prepare(len(c.list))
 	c.memory.forgetBeyond(payload.MaxSourceBytes(len(c.list)) - len(c.list)/2)
 	d := code(&c.memory, c.list)
 	d.Rest = slices.Concat(p[:1], p[1+len(runs):])
-	if coded := d.Payload(); d.WithinLimits() && submission.CheckSize(coded) == nil {
+	if coded := d.Payload(); d.WithinLimits() && len(coded) <= payload.MaxPieces && coded.Size()+offsetBytes*len(coded) <= payload.MaxBytes {
 		return coded
 	}
 	return p
@@ -68,12 +73,12 @@ func (c *Coder) Learn() {
 	if c.unlearned == nil {
 		return
 	}
-	c.join(c.unlearned)
 	c.memory.prepare(len(c.list))
 	c.memory.forgetBeyond(payload.MaxSourceBytes(len(c.list)) - len(c.list))
 	first := c.memory.next()
-	for _, run := range c.unlearned {
-		c.memory.add(payload.Piece{Name: run.Name, Data: bytes.Clone(run.Data)}) // a run may point into a whole submission
+	for i, name := range c.unlearned {
+		run := c.list[i*payload.RunBytes:]
+		c.memory.add(payload.Piece{Name: name, Data: bytes.Clone(run[:min(len(run), payload.RunBytes)])})
 	}
 	for at, key := range keysOf(c.list) {
 		c.memory.index(key, (first+at)%places)
@@ -83,7 +88,7 @@ func (c *Coder) Learn() {
 
 // Bytes returns about how much memory the coder holds.
 func (c *Coder) Bytes() int {
-	return c.memory.bytes + len(c.memory.buckets)*4*len(bucket{}) + cap(c.list) + c.unlearned.Size()
+	return c.memory.bytes + len(c.memory.buckets)*4*len(bucket{}) + cap(c.list)
 }
 
 func (c *Coder) join(runs payload.Payload) {
@@ -98,7 +103,7 @@ func listOf(p payload.Payload) payload.Payload {
 	if len(p) < 2 || p.IsDelta() {
 		return nil
 	}
-	count := submission.ListRuns(p[1].Data)
+	count := ListRuns(p[1].Data)
 	if count == 0 || count >= len(p) || count*payload.RunBytes > payload.MaxDeltaList {
 		return nil
 	}
@@ -107,4 +112,16 @@ func listOf(p payload.Payload) payload.Payload {
 		return nil
 	}
 	return p[1 : 1+count]
+}
+
+// ListRuns returns how many pieces an access list has, if data is the first of several, and otherwise 0.
+// No transaction looks like that, as its piece has all that its RLP prefix announces.
+func ListRuns(data []byte) int {
+	if len(data) != payload.RunBytes || data[0] <= longList || data[0] > longList+3 {
+		return 0
+	}
+	if size := longSize(data, longList); size > payload.RunBytes {
+		return (size + payload.RunBytes - 1) / payload.RunBytes
+	}
+	return 0
 }

@@ -20,17 +20,34 @@ const (
 	prefixBytes = 3
 )
 
+// An RLP item's first byte is one of these, plus its size or the width of that.
+const shortString, longString, shortList, longList = 0x80, 0xb7, 0xc0, 0xf7
+
 // tokenSize returns the length of the RLP string, or the prefix of a list, that b starts with. It may be more than b has.
 func tokenSize(b []byte) int {
-	switch first := int(b[0]); {
-	case first > 0xf7:
-		return 1 + first - 0xf7
-	case first < 0x80 || first >= 0xc0:
-		return 1
-	case first <= 0xb7:
-		return 1 + first - 0x80
+	if size := tokenSizes[b[0]]; size > 0 {
+		return int(size)
 	}
-	size, width := 0, min(int(b[0])-0xb7, 3, len(b)-1)
+	return longSize(b, longString)
+}
+
+// tokenSizes has a token's size by its first byte, or 0 for a long string.
+var tokenSizes = func() (sizes [256]byte) {
+	for first := range sizes {
+		switch {
+		case first > longList:
+			sizes[first] = byte(1 + first - longList)
+		case first < shortString || first >= shortList:
+			sizes[first] = 1
+		case first <= longString:
+			sizes[first] = byte(1 + first - shortString)
+		}
+	}
+	return sizes
+}()
+
+func longSize(b []byte, kind int) (size int) {
+	width := min(int(b[0])-kind, 3, len(b)-1)
 	for _, digit := range b[1:][:width] {
 		size = size<<8 | int(digit)
 	}

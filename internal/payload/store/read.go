@@ -18,7 +18,7 @@ type Record struct {
 	ReceivedAt time.Time
 }
 
-// Get reads a bid, valid or staged, and verifies its payload. It drops one that is corrupt.
+// Get reads a bid, valid or staged, and verifies and expands its payload. It drops one that is corrupt.
 func (s *Store) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	var e *entry
 	err := s.index.Read(func(db *pebble.DB) (err error) {
@@ -29,6 +29,9 @@ func (s *Store) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 		return nil, nil, err
 	}
 	p, err := s.payloadOf(e)
+	if err == nil {
+		p, err = p.Expand()
+	}
 	if err != nil {
 		return nil, nil, err
 	}

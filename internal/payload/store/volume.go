@@ -128,7 +128,11 @@ func (c Contents) Find(volume io.ReaderAt, blockHash auction.Hash) (found []Shel
 // Bid returns it without its payload.
 func (b Shelved) Bid() *auction.Bid { return &b.entry.Bid }
 
-// Payload reads the bid's payload from its volume, and verifies it.
+// Payload reads the bid's payload from its volume, and verifies and expands it.
 func (b Shelved) Payload(volume io.ReaderAt) (payload.Payload, error) {
-	return reader{volume}.payload(b.entry, nil)
+	p, err := reader{volume}.payload(b.entry, nil)
+	if err != nil {
+		return nil, err
+	}
+	return p.Expand()
 }

@@ -145,14 +145,23 @@ func (e *Endpoint) Add(bid *auction.Bid, p payload.Payload) (newBytes int) {
 	return newBytes
 }
 
-// Cached returns a bid if it is in memory, and nil otherwise.
+// Cached returns a bid if it is in memory, and nil otherwise. Its payload may be a delta.
 func (e *Endpoint) Cached(ref auction.Ref) (bid *auction.Bid, p payload.Payload) {
 	e.Use(func(c *courier.Courier) { bid, p = c.Payload(ref) })
 	return bid, p
 }
 
-// Payload returns a bid from memory, or else from the disk.
+// Payload is Carried, with any delta expanded.
 func (e *Endpoint) Payload(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
+	bid, p, err := e.Carried(ref)
+	if err == nil {
+		p, err = p.Expand()
+	}
+	return bid, p, err
+}
+
+// Carried returns a bid from memory, or else from the disk. Its payload may be a delta.
+func (e *Endpoint) Carried(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	if bid, p := e.Cached(ref); bid != nil {
 		return bid, p, nil
 	}

@@ -55,6 +55,16 @@ func NewBid(network *eth.Network, attributes *eth.Attributes, builder *eth.Secre
 	return Bid{Network: network, Attributes: attributes, Builder: builder, FeeRecipient: feeRecipient, GasLimit: GasLimit, Value: value}
 }
 
+// WithList gives the bid the access list of some transactions that are numbered in a row.
+func (b Bid) WithList(first, count int) Bid {
+	b.AccessListBytes, b.Executed = 450*count, func(yield func(uint64) bool) {
+		for name := first; name < first+count && yield(uint64(name)); {
+			name++
+		}
+	}
+	return b
+}
+
 // Signed is a signed bid without its body, in about 1.5 KB.
 type Signed struct {
 	Trace          eth.SignedTrace

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/payload/delta"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
@@ -88,4 +89,35 @@ func (b *Builder) Block(slot auction.Slot, pieces ...payload.Payload) Block {
 		Root:   root,
 		Header: b.bytes(1600),
 	}}
+}
+
+// Pool makes one builder's blocks, whose access lists are for a random third of the same transactions.
+type Pool struct {
+	*Builder
+	Transactions int
+	// List is ethtest.AccessListOf, which this package may not import.
+	List  func(size int, names []uint64, inOrder bool) []byte
+	coder delta.Coder
+}
+
+// Plain returns a block with a new list.
+func (p *Pool) Plain(slot auction.Slot) Block {
+	var names []uint64
+	for _, name := range rand.New(p.random).Perm(3 * p.Transactions)[:p.Transactions] {
+		names = append(names, uint64(name))
+	}
+	var runs payload.Payload
+	for run := range slices.Chunk(p.List(450*p.Transactions, names, true), payload.RunBytes) {
+		runs = append(runs, payload.NewPiece(run))
+	}
+	return p.Block(slot, runs, p.Pieces(2, 100))
+}
+
+// Delta returns the next block that its builder would send as a delta, in both forms.
+func (p *Pool) Delta(slot auction.Slot) (plain, coded Block) {
+	for !coded.Payload.IsDelta() {
+		plain = p.Plain(slot)
+		coded = Block{plain.Bid, p.coder.Code(slot, plain.Payload)}
+	}
+	return plain, coded
 }

@@ -1,0 +1,56 @@
+package ingest_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/payload/courier"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+)
+
+// requireUploaded sends any pieces as a bid's, and returns how many bytes that took.
+func (c *meteredClient) requireUploaded(t *testing.T, saved <-chan taken, pieces payload.Payload) int {
+	t.Helper()
+	bid := smallBid(0, 100)
+	bid.Payload = pieces
+	c.sent.Store(0)
+	answer, err := c.SubmitBid(t.Context(), lazy(bid))
+	require.NoError(t, err)
+	require.Equal(t, builder.Saved, answer.Code, answer.Detail)
+	got, err := (<-saved).pieces.Expand()
+	require.NoError(t, err)
+	require.Equal(t, pieces, got)
+	return int(c.sent.Load())
+}
+
+func TestAListedBuilderSendsDeltasAndResendsTheSourcesThatTheRelayDropped(t *testing.T) {
+	backend, saved := saving()
+	client, pool := serve(t, backend, ingest.Limits{}).dial(t, 0), storetest.Pool{List: ethtest.AccessListOf, Builder: storetest.NewBuilder(1), Transactions: 300}
+	for range 10 {
+		client.requireUploaded(t, saved, pool.Plain(7).Payload)
+	}
+	p := pool.Plain(7).Payload
+	require.Less(t, client.requireUploaded(t, saved, p), p.Size()*2/5)
+	backend.UsePieces(func(table *courier.Table) { table.Age(); table.Age() })
+	client.requireUploaded(t, saved, pool.Plain(7).Payload)
+}
+
+func TestAnUnlistedBuilderSendsNoDeltas(t *testing.T) {
+	backend, saved := saving()
+	backend.unlisted.Store(true)
+	relay, pool := serve(t, backend, ingest.Limits{}), storetest.Pool{List: ethtest.AccessListOf, Builder: storetest.NewBuilder(1), Transactions: 100}
+	client := relay.dial(t, 0)
+	for range 4 {
+		client.requireUploaded(t, saved, pool.Plain(7).Payload)
+	}
+	_, coded := pool.Delta(7)
+	raw := relay.offerRaw(t, 0, smallBid(0, 100))
+	raw.upload(t, coded.Payload, false)
+	raw.requireAnswer(t, auction.BadPayload)
+}
