@@ -30,7 +30,8 @@ Both other coders need every earlier delta decoded first. That would have needed
 
 Here a delta copies only from plain pieces, its sources, and lists them among its own pieces. So the courier sends a holder those that it lacks, a pack has them all before its sync,
 and a repair or an archive copies them, with no new rule. The record format did not change. `Payload.Root` expands a delta as it hashes, so each check of a root still
-shows that the pieces make the bid's payload. That takes 0.7 ms for a 450 KB list, and a holder pays it twice: on arrival, and in the store. A bid's ID does not depend on its form.
+shows that the pieces make the bid's payload. That takes 0.7 ms for a 450 KB list, and a holder pays it in the store, before it vouches for the bid.
+At first the courier checked it too, under its lock, which was 4% of a relay's CPU. It now checks only the names. A bid's ID does not depend on its form.
 
 The cost is that sources can come to eight lists. A lone relay that lacks most of them, such as one with a signed block, is therefore sent the plain payload.
 

@@ -106,7 +106,7 @@ func (p Payload) deltaRoot() auction.Hash {
 	if named, err := p.expand(func(run []byte) Piece { return Piece{Name: sha256.Sum256(run)} }); err == nil {
 		p = named
 	}
-	return p.rootOfNames()
+	return p.RootOfNames()
 }
 
 func (p Payload) expand(pieceOf func(run []byte) Piece) (Payload, error) {

@@ -32,10 +32,11 @@ func (p Payload) Root() auction.Hash {
 	if p.IsDelta() {
 		return p.deltaRoot()
 	}
-	return p.rootOfNames()
+	return p.RootOfNames()
 }
 
-func (p Payload) rootOfNames() (root auction.Hash) {
+// RootOfNames commits to the pieces as they are, even a delta's.
+func (p Payload) RootOfNames() (root auction.Hash) {
 	h := sha256.New()
 	for i := range p {
 		h.Write(p[i].Name[:])

@@ -75,7 +75,7 @@ func (c *carrier) setTimer() {
 func (c *carrier) Arrived(m *courier.Manifest, _ int) {
 	w := c.process.world
 	_, carried := c.Payload(m.Bid.Ref())
-	checking := 2 * perMegabyte(w.costs.expandedMegabyte, codedBytes(carried)) // the store checks it too
+	checking := perMegabyte(w.costs.expandedMegabyte, codedBytes(carried))
 	assembling := c.process.machine.work(w.now, checking+time.Duration(len(m.Pieces))*w.costs.name)
 	c.process.stepAfter(assembling, node.Received{From: m.Origin, Message: w.noteOf(m), Payload: &w.ledger.find(&m.Bid).Bid})
 }

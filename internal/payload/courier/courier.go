@@ -98,6 +98,8 @@ type Manifest struct {
 	// Note is for the receiver of the whole payload.
 	Note   []byte
 	Pieces []Key
+	// Delta is the root of the pieces' names, if they are a delta. Whoever stores or expands that checks it against the bid.
+	Delta *auction.Hash
 }
 
 // Refetch asks for pieces. If Ref is set, they belong to that bid, which may be on disk.

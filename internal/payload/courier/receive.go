@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -101,7 +102,7 @@ func (c *Courier) assemble(now time.Duration) {
 }
 
 func (c *Courier) complete(m *Manifest, p payload.Payload) {
-	if p.Root() != m.Bid.Root {
+	if p.IsDelta() != (m.Delta != nil) || p.RootOfNames() != *cmp.Or(m.Delta, &m.Bid.Root) {
 		c.Counts.Dropped++
 		return
 	}

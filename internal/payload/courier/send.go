@@ -62,6 +62,9 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 	head, others := Message{Slot: ref.Slot, Urgency: urgency}, to.Without(c.self)
 	p = c.cheaperForm(head, others.Relays(), p)
 	manifest := &Manifest{Origin: c.self, Bid: *bid, Note: note, Pieces: make([]Key, len(p))}
+	if p.IsDelta() {
+		manifest.Delta = new(p.RootOfNames())
+	}
 	for i := range p {
 		manifest.Pieces[i] = KeyOf(p[i].Name)
 		c.ensure(ref.Slot, manifest.Pieces[i]).counted = true

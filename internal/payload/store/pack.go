@@ -114,7 +114,7 @@ func (r reader) check(at place) error {
 	return err
 }
 
-// payload reads a bid's pieces, and checks them against its root.
+// payload reads a bid's pieces, and checks them against its root. It expands a delta, unless seen is set, as it is for a copy of many bids.
 func (r reader) payload(e *entry, seen map[extent]payload.Piece) (payload.Payload, error) {
 	manifest, err := r.read(extent{e.Place.Manifest, e.Place.End - e.Place.Manifest})
 	if err != nil {
@@ -125,10 +125,16 @@ func (r reader) payload(e *entry, seen map[extent]payload.Piece) (payload.Payloa
 		return nil, fmt.Errorf("%w: its manifest does not parse", ErrCorrupt)
 	}
 	p, err := r.pieces(extents, seen)
-	if err == nil && p.Root() != e.Bid.Root {
+	if err != nil {
+		return nil, err
+	}
+	if seen == nil {
+		p, err = p.Expand()
+	}
+	if err != nil || p.Root() != e.Bid.Root {
 		return nil, fmt.Errorf("%w: its pieces do not match its root", ErrCorrupt)
 	}
-	return p, err
+	return p, nil
 }
 
 // pieces names each piece by the bytes that it read. One read serves a run of neighbours.

@@ -29,9 +29,6 @@ func (s *Store) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 		return nil, nil, err
 	}
 	p, err := s.payloadOf(e)
-	if err == nil {
-		p, err = p.Expand()
-	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -130,9 +130,5 @@ func (b Shelved) Bid() *auction.Bid { return &b.entry.Bid }
 
 // Payload reads the bid's payload from its volume, and verifies and expands it.
 func (b Shelved) Payload(volume io.ReaderAt) (payload.Payload, error) {
-	p, err := reader{volume}.payload(b.entry, nil)
-	if err != nil {
-		return nil, err
-	}
-	return p.Expand()
+	return reader{volume}.payload(b.entry, nil)
 }

@@ -68,13 +68,20 @@ func TestALoneRelayWithNoSourcesGetsThePlainPayloadWithNoRoundTrip(t *testing.T)
 	})
 }
 
-func TestADeltaThatMakesAnotherPayloadNeverArrives(t *testing.T) {
+func TestADeltaThatMakesAnotherPayloadIsNeitherGivenOutNorStored(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		b := newBusyBuilder(w)
-		b.bid(func(coded payload.Payload) {
+		plain, _ := b.bid(func(coded payload.Payload) {
 			d, _ := coded.Delta()
 			d.Sources[0] = payload.NewPiece(make([]byte, len(d.Sources[0].Data)))
 		})
-		require.Empty(t, b.to.arrivals())
+		_, _, err := b.to.Payload(plain.Ref())
+		require.Error(t, err)
+		bid, carried, err := b.to.Carried(plain.Ref())
+		require.NoError(t, err)
+		require.Error(t, b.to.disk.Put(bid, carried, time.Now()))
+
+		require.NoError(t, b.to.disk.Put(bid, plain.Payload, time.Now()))
+		b.to.requireArrived(t, plain)
 	})
 }

@@ -33,7 +33,7 @@ type Disk interface {
 	Get(auction.Ref) (*auction.Bid, payload.Payload, error)
 }
 
-// Arrived is told of each payload that was sent here, once all of it is verified and in memory. newBytes
+// Arrived is told of each payload that was sent here, once all its pieces are verified and in memory. newBytes
 // is how much of it no earlier bid had. Calls come one at a time. They may use the endpoint, and hold up other arrivals while they run.
 type Arrived func(origin roster.RelayID, bid *auction.Bid, note []byte, newBytes int)
 
@@ -151,16 +151,17 @@ func (e *Endpoint) Cached(ref auction.Ref) (bid *auction.Bid, p payload.Payload)
 	return bid, p
 }
 
-// Payload is Carried, with any delta expanded.
+// Payload returns a bid from memory, or else from the disk. It expands and checks a delta.
 func (e *Endpoint) Payload(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
-	bid, p, err := e.Carried(ref)
-	if err == nil {
-		p, err = p.Expand()
+	if bid, carried := e.Cached(ref); bid != nil {
+		if p, err := carried.Expand(); err == nil && (!carried.IsDelta() || p.Root() == bid.Root) {
+			return bid, p, nil
+		}
 	}
-	return bid, p, err
+	return e.disk.Get(ref)
 }
 
-// Carried returns a bid from memory, or else from the disk. Its payload may be a delta.
+// Carried is Payload for the store, which checks a delta itself and keeps it as it is.
 func (e *Endpoint) Carried(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	if bid, p := e.Cached(ref); bid != nil {
 		return bid, p, nil

@@ -80,7 +80,8 @@ func (w *world) start(id roster.RelayID, tableBytes ...int) *relay {
 	r := &relay{world: w, id: id, disk: storetest.Open(w.t, store.Options{}), notes: make(chan string, 1000)}
 	r.Endpoint = New(wire{r}, r.disk, id, func(_ roster.RelayID, bid *auction.Bid, note []byte, _ int) {
 		_, p := r.Cached(bid.Ref())
-		assert.Equal(w.t, bid.Root, rehash(p).Root())
+		assert.Equal(w.t, p.RootOfNames(), rehash(p).RootOfNames())
+		assert.True(w.t, p.IsDelta() || p.Root() == bid.Root)
 		r.notes <- string(note)
 	}, append(tableBytes, TableBytes)[0])
 	w.t.Cleanup(r.Close)
