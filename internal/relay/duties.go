@@ -20,6 +20,8 @@ const (
 	askDuties rpc.Procedure[struct{}, lentDuties] = "beacon.duties"
 	// lenderPatience is how long one voter has to answer before the next is asked too.
 	lenderPatience = 250 * time.Millisecond
+	// urgentPatience is the same while clients wait. Any voter may be dead, and such a call is a few bytes.
+	urgentPatience = 10 * time.Millisecond
 )
 
 var errNoDuties = errors.New("its beacon nodes have not given the duties")
@@ -57,6 +59,15 @@ func (r *Relay) borrowDuties(ctx context.Context) {
 			err = errNoDuties // the next voter may have both epochs
 		}
 		return lent, err
+	})
+}
+
+// askAnyVoter returns the first answer to a small and urgent question about the chain.
+func askAnyVoter[Q, A any](ctx context.Context, peers rpc.Peers, voters []roster.RelayID, ask rpc.Procedure[Q, A], question Q) (A, error) {
+	return hedge.First(ctx, voters, urgentPatience, func(ctx context.Context, voter roster.RelayID) (A, error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*lenderPatience)
+		defer cancel()
+		return ask.Call(ctx, peers, voter, question)
 	})
 }
 

@@ -3,9 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
-	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
@@ -20,9 +18,6 @@ type (
 )
 
 const askGasLimit rpc.Procedure[parentOf, lentGasLimit] = "beacon.gas_limit"
-
-// gasLenderPatience is short, since bids wait, any voter may be dead, and the call is a few bytes.
-const gasLenderPatience = 10 * time.Millisecond
 
 var errNoGasLimit = errors.New("its beacon nodes have not given the parent block")
 
@@ -39,10 +34,6 @@ func (r *Relay) borrowGasLimit(ctx context.Context, key auction.Key) uint64 {
 
 // askForGasLimit returns zero if no voter has the parent's gas limit.
 func askForGasLimit(ctx context.Context, peers rpc.Peers, voters []roster.RelayID, key auction.Key) uint64 {
-	lent, _ := hedge.First(ctx, voters, gasLenderPatience, func(ctx context.Context, voter roster.RelayID) (lentGasLimit, error) {
-		ctx, cancel := context.WithTimeout(ctx, 2*lenderPatience)
-		defer cancel()
-		return askGasLimit.Call(ctx, peers, voter, parentOf{key.Slot, key.Parent})
-	})
+	lent, _ := askAnyVoter(ctx, peers, voters, askGasLimit, parentOf{key.Slot, key.Parent})
 	return lent.Limit
 }

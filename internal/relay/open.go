@@ -117,6 +117,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.auctions = terms.New(r.beacon, wishes{r}, r.log)
 	r.auctions.Simulated, r.auctions.BorrowGasLimit = r.simulator != nil, r.borrowGasLimit
 	askGasLimit.Handle(r.calls, r.lendGasLimit)
+	r.beacon.BorrowHeader = r.borrowHeader
+	askHeader.Handle(r.calls, r.lendHeader)
 	closers = append(closers, r.auctions.Close)
 	if err := patiently(r.openBuilders); err != nil {
 		return closeAll, err

@@ -16,7 +16,7 @@ parent's attributes, so no relay can learn what none heard. The result is a refu
 
 **Cost.** None from this fix. [C5's](c5-reorg-in-a-gap.md) made one case worse than in 5c96102, which served in it: in Gloas an open auction on the head's payload is refused once every relay has had a gap, even in turn.
 Passing the word from relays that were listening to those that were not would serve an abandoned parent. Each node may have left the payload out in its own gap, and every relay then hears just what it would if none had.
-`TestNothingIsServedOnAPayloadThatEachNodeLeftOutInAGapOfItsOwn` is that run. So the refusal stays, as does the simulator's allowance for it, until nodes can be asked which payload they build on.
+`TestNothingIsServedOnAPayloadThatEachNodeLeftOutInAGapOfItsOwn` is that run. So the refusal stayed until nodes could be [asked which payload they build on](r3-restart-loses-gloas-auction.md).
 
 **A wrong root after an outage.** At 9dddde7, seed 1000000009640 failed `available`, the only one of 15,000 dense seeds. After the outage one node announced the payload under a wrong root, and that vouched only for the wrong auction.
 A node's last announcement for a slot now shows that it builds on that payload whatever the root, if no gap or reorg has followed. The seed passes at 9dddde7 with this change.
@@ -44,7 +44,6 @@ Only slots near the present are kept, since the next run has no pace, and one no
 `TestPreferencesThatCameWhileNobodyListenedAreAskedFor` failed before the fix. No real node has been tried. The cost is one request, and up to two epochs of signature checks, each time that the stream opens.
 
 **What is left.** No request gives a parent's withdrawals, short of a node's whole state and a copy of the chain's rules, so an auction that nobody heard stays lost.
-The same tester reports that version 2 of `debug/fork_choice` has been merged. That may end the refusal of a Gloas payload after gaps, and was not built: a misread status would serve a withheld payload, and there is no node here to try it on.
 
 **Three more seeds** failed `available` at d4389a9.
 

@@ -19,7 +19,7 @@ vouch](c2-minority-parent.md). The check judges every served header, whatever ha
 **Cost.** In Gloas, if every relay restarts or loses its stream during an auction on the head's payload, that auction serves no header unless a node announces it again.
 The simulator's `available` rule now allows a refusal when no node in reach can vouch: 5 of 1,600 seeds needed that.
 
-Gaps in turn cost the auction too, which is part of [C15](c15-lost-preferences.md).
+Gaps in turn cost the auction too. [R3](r3-restart-loses-gloas-auction.md) removed both costs.
 
 **An ancestor's root.** In seed 1000000009016 the only announcement that any relay heard gave an ancestor's root, which outlived the true parent. A relay reads that block for its gas limit, and
 stops vouching if it holds another hash (`TestARootThatHoldsAnotherParentHashVouchesForNothing`). That left nodes that deny the body. Before Gloas, a root from before the last slot now vouches only once its body

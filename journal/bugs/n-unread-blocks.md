@@ -1,4 +1,4 @@
-# N26: a relay whose node gives no blocks refuses a parent that the others serve
+# N26: a relay whose node gives no blocks refuses a parent that the others serve (fixed)
 
 **Found by** the simulator (seeds 1000010025628 and 1000010064605 at d4389a9).
 
@@ -12,12 +12,12 @@ A real relay goes on asking, so it takes a node that goes down, or goes on denyi
 The second seed is from before Gloas. After a gap in its stream a node denied its blocks, so its relay could not place an older parent, and refused it.
 P3's conditions say so, and the check has no excuse for it. The parent may have gone in the gap.
 
-**Fix.** None. This is **open**, and a refusal at that relay alone.
+**Fix.** Both relays lacked only a block's parent, slot and payload hash. A root fixes those, so any node can give them. A relay now takes such a header from another of its nodes, or borrows it from a voter.
+It borrows only the ancestors of its own node's head, so which chain that node is on still rests on the node's own word. A branch that no other node has stays unplaced, as P3 demands.
 
-**Tests.** `TestAParentWithoutItsPayloadOutlastsADeniedBlockAndABrokenStream` is expected to fail. With the stream left open the story passes: `TestAParentWithoutItsPayloadIsServedOnceItsBlockIsGiven`.
-`TestAnOlderParentIsServedAfterAGapThoughItsNodeDeniesItsBlocks` is the second, and passes if the node gives them. Neither was shown on running relays.
+**Tests.** `TestAParentWithoutItsPayloadOutlastsADeniedBlockAndABrokenStream` and `TestAnOlderParentIsServedAfterAGapThoughItsNodeDeniesItsBlocks` in the simulator, and
+`TestARelayWhoseNodeDeniesItsBlocksBorrowsTheirHeaders` on running relays. All failed before the fix.
 
-**Failed attempts.** None was built. Going by the other relays was judged on paper: this node may be the first to have found the payload withheld, and P3 forbids serving then.
-A safe fix needs peers to say which hash is the block's payload, which is new on the wire.
+**Failed attempts.** Going by the other relays' verdict on the parent was judged on paper: this node may be the first to have found the payload withheld, and P3 forbids serving then.
 
-**Cost.** None.
+**Cost.** None while nodes answer. While a header is missing everywhere, one small call to each voter, at most four times a second.

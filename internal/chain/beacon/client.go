@@ -24,6 +24,9 @@ const retryDelay = 250 * time.Millisecond
 
 // Client is a relay's beacon nodes. It is safe for concurrent use.
 type Client struct {
+	// BorrowHeader, if set before Follow, asks other relays for their KnownHeader.
+	BorrowHeader func(ctx context.Context, root auction.Hash) (feeds.Header, error)
+
 	network *eth.Network
 	logger  *slog.Logger
 

@@ -30,8 +30,8 @@ type feed struct {
 	problem string
 	// socket is that of the latest stream whose events have been read.
 	socket atomic.Pointer[eventSocket]
-	// curious wakes the lookups.
-	curious wait.Signal
+	// curious wakes the lookups, unsure the questions about payloads, and denied the borrowing of headers.
+	curious, unsure, denied wait.Signal
 	// gossipProblem says why the node's proposer preferences are not heard.
 	gossipProblem string
 
@@ -54,7 +54,15 @@ type feed struct {
 }
 
 func newFeed(node *node) *feed {
-	return &feed{Feed: feeds.New(), node: node, curious: wait.NewSignal(), dutiesDue: wait.NewSignal(), problem: errNew.Error(), unfit: errNew}
+	return &feed{
+		Feed: feeds.New(), node: node, problem: errNew.Error(), unfit: errNew,
+		curious: wait.NewSignal(), unsure: wait.NewSignal(), denied: wait.NewSignal(), dutiesDue: wait.NewSignal(),
+	}
+}
+
+func (f *feed) wakeLookUps() {
+	f.curious.Raise()
+	f.unsure.Raise()
 }
 
 func (f *feed) rebranch() {

@@ -69,6 +69,8 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 		follower := &follower{Client: c, feed: f, reportChange: reportChange}
 		followers.Go(func() { follower.keepListening(ctx) })
 		followers.Go(func() { follower.keepFillingIn(ctx) })
+		followers.Go(func() { keepTrying(ctx, f.unsure, follower.confirmPayloads) })
+		followers.Go(func() { keepTrying(ctx, f.denied, follower.borrowAncestors) })
 		followers.Go(func() { follower.keepDuties(ctx) })
 		followers.Go(func() { follower.keepSchedule(ctx) })
 		followers.Go(func() { follower.keepCheckingFitness(ctx) })
@@ -99,7 +101,7 @@ func (f *follower) update(change func()) {
 	change()
 	f.mu.Unlock()
 	f.changed.Raise()
-	f.feed.curious.Raise()
+	f.feed.wakeLookUps()
 }
 
 func (f *follower) keepListening(ctx context.Context) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/feeds"
@@ -21,7 +22,7 @@ func (c *Client) Watch(key auction.Key, parentRoot auction.Hash) {
 	c.set.Watch(key, parentRoot)
 	c.changed.Raise()
 	for _, f := range c.feeds {
-		f.curious.Raise()
+		f.wakeLookUps()
 	}
 }
 
@@ -67,7 +68,9 @@ func (f *follower) fillInHeaders(ctx context.Context) (failures error) {
 	wanted := f.set.Wanted(f.feed.Feed)
 	f.mu.Unlock()
 	for _, root := range wanted {
+		late := time.AfterFunc(retryDelay, f.feed.denied.Raise)
 		h, err := f.feed.node.placeOf(ctx, f.network, root.String())
+		late.Stop()
 		h.Root = root
 		f.mu.Lock()
 		if err == nil && f.feed.Outruns(h) {
@@ -82,9 +85,52 @@ func (f *follower) fillInHeaders(ctx context.Context) (failures error) {
 			continue
 		}
 		f.changed.Raise()
+		f.feed.denied.Raise()
 		failures = errors.Join(failures, err)
 	}
 	return failures
+}
+
+// keepTrying calls try whenever it is woken, and again after any pause that try asks for. Nothing cuts a pause short.
+func keepTrying(ctx context.Context, wake wait.Signal, try func(context.Context) (retryIn time.Duration)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wake:
+		}
+		if retryIn := try(ctx); retryIn > 0 && wait.For(ctx, retryIn) {
+			wake.Raise()
+		}
+	}
+}
+
+// KnownHeader returns a block's header, if some node has given it.
+func (c *Client) KnownHeader(root auction.Hash) (feeds.Header, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.set.Header(root)
+}
+
+// borrowAncestors takes the headers that the node is slow to give, or denies, from another node or another relay.
+func (f *follower) borrowAncestors(ctx context.Context) (retryIn time.Duration) {
+	f.mu.Lock()
+	root, missing := f.feed.NextAncestor()
+	h, known := f.set.Header(root)
+	f.mu.Unlock()
+	if !missing {
+		return 0
+	}
+	if !known && f.BorrowHeader != nil {
+		lent, err := f.BorrowHeader(ctx, root)
+		h, known = lent, err == nil && lent.Root == root
+	}
+	if !known {
+		return retryDelay
+	}
+	f.update(func() { f.feed.OnHeader(h) })
+	f.feed.denied.Raise()
+	return 0
 }
 
 // placeOf takes "head" or a block root.

@@ -91,6 +91,7 @@ func (c *chainConfig) readSpec(spec []byte) error {
 // mainnetPreset has the sizes that shape the SSZ types which a relay decodes and
 // hashes. With any other, a header's roots or a block's signature would be wrong.
 var mainnetPreset = map[string]string{
+	"PTC_SIZE":                               strconv.Itoa(payloadCommittee),
 	"PRESET_BASE":                            "mainnet",
 	"MAX_WITHDRAWALS_PER_PAYLOAD":            "16",
 	"MAX_TRANSACTIONS_PER_PAYLOAD":           "1048576",

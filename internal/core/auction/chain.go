@@ -61,7 +61,7 @@ func WordOn(words []Word, key Key) Word {
 // Stance is where a beacon node has an auction's parent.
 type Stance uint8
 
-// From Gloas on a beacon block may count without its payload. Only an event tells of that, and none can be asked for again.
+// From Gloas on a beacon block may count without its payload. Only an event tells of that, though a node can be asked whether it keeps one.
 const (
 	// Unknown is for a block that the node lacks, or cannot place.
 	Unknown Stance = iota

@@ -79,6 +79,8 @@ type Feed struct {
 	opened auction.Slot
 	// lacked are the blocks that the node has been asked for in vain.
 	lacked []auction.Hash
+	// confirmed are the questions to which it has answered yes.
+	confirmed []Question
 
 	// turns counts what all of a set's nodes have said, and spokeAt is that count at this one's last word.
 	turns   *int
@@ -166,6 +168,10 @@ func (f *Feed) Lacks(root auction.Hash) {
 		f.lacked = appendBounded(f.lacked, root, maxBlocks)
 	}
 }
+
+// NextAncestor returns the block whose header would extend the known chain. A root fixes its block's
+// parent, slot and payload, so if the node fails to give that header, any other's will do.
+func (f *Feed) NextAncestor() (root auction.Hash, missing bool) { return f.forks.missingHeader() }
 
 // IsStray reports whether both the clock and the node's own head say that a slot cannot be on sale yet.
 func (f *Feed) IsStray(slot auction.Slot) bool { return slot > max(f.horizon, f.HeadSlot()+lookahead) }

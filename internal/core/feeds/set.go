@@ -72,6 +72,16 @@ func (s *Set) Wanted(f *Feed) (wanted []auction.Hash) {
 	return wanted
 }
 
+// Header returns one that some node has given.
+func (s *Set) Header(root auction.Hash) (_ Header, known bool) {
+	for _, f := range s.feeds {
+		if b := f.forks.find(root); b.resolved {
+			return Header{Root: root, Parent: b.parent, Slot: b.slot, Payload: b.payload}, true
+		}
+	}
+	return Header{}, false
+}
+
 // View merges the feeds. Any of them can open an auction, and all have a say on its parent. Of the live attributes for one slot and parent, only
 // the best feed's latest count as announced, so that a node can correct itself.
 func (s *Set) View() auction.FeedView {

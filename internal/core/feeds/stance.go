@@ -85,7 +85,7 @@ func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) aucti
 		return auction.Unknown
 	case root != f.forks.head && f.hasRival(key, watched, block.isOrphaned):
 		return auction.Unknown // a wrong root may be an ancestor's, which outlives the block that was meant
-	case f.mayCarry(b, key.Parent) && !f.buildsOn(key):
+	case f.mayCarry(b, key.Parent) && !f.buildsOn(key) && !f.confirms(key, root):
 		return auction.BlockOnChain
 	}
 	return auction.OnChain
@@ -141,7 +141,7 @@ func (f *Feed) buildsOn(key auction.Key) bool {
 // mayLeaveOut reports whether the node may now build a slot on a block without the payload that an auction needs.
 // A block without its payload stays a parent after the payload has come, as does the parent of a late head.
 func (f *Feed) mayLeaveOut(key auction.Key, root auction.Hash) bool {
-	return f.mayCarry(f.forks.find(root), key.Parent) && f.buildsAround(key, root)
+	return f.mayCarry(f.forks.find(root), key.Parent) && f.buildsAround(key, root) && !f.confirms(key, root)
 }
 
 // mayHaveWithheld adds that the node may have built on that payload before, in a gap of its stream.

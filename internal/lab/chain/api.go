@@ -42,6 +42,7 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("GET /eth/v1/beacon/states/{state}/validators/{id}", s.getValidator)
 	mux.HandleFunc("GET /eth/v1/beacon/states/{state}/committees", s.getCommittees)
 	mux.HandleFunc("GET /eth/v2/beacon/pool/attestations", s.getPooledVotes)
+	mux.HandleFunc("GET /eth/v2/debug/fork_choice", s.getForkChoice)
 	mux.HandleFunc("GET /eth/v1/events", s.streamEvents)
 	mux.HandleFunc("POST /eth/v2/beacon/blocks", s.publish)
 	mux.HandleFunc("GET /eth/v2/beacon/blocks/{id}", s.getBlock)
@@ -170,8 +171,9 @@ func (s *Server) blockIn(w http.ResponseWriter, r *http.Request) *block {
 		b = s.blocks[root]
 		s.mu.Unlock()
 	}
-	if b == nil {
+	if b == nil || id != "head" && s.deniesBlocks.Load() {
 		writeError(w, http.StatusNotFound, "block not found")
+		return nil
 	}
 	return b
 }
@@ -200,6 +202,9 @@ func (s *Server) getHeader(w http.ResponseWriter, r *http.Request) {
 		},
 	}})
 }
+
+// DenyBlocks has the node deny, from now on, every block that is asked for by root or slot.
+func (s *Server) DenyBlocks() { s.deniesBlocks.Store(true) }
 
 // DenyDuties fails every request for proposers from now on.
 func (s *Server) DenyDuties() { s.deniesDuties.Store(true) }

@@ -15,7 +15,7 @@ type reply struct {
 	reason string
 }
 
-// habits are the ways in which one beacon client answers blocks and envelopes. journal/bugs/w1-invalid-payloads-win.md has their sources.
+// habits are the ways in which one beacon client answers blocks and envelopes. docs/dev/chain.md has their sources.
 type habits struct {
 	version string
 	// knownBlock and knownEnvelope answer what the node has had before.

@@ -38,8 +38,8 @@ type ServerOptions struct {
 type Server struct {
 	plan    *Plan
 	options ServerOptions
-	// deniesDuties is set by DenyDuties, and peerless by LosePeers.
-	deniesDuties, peerless atomic.Bool
+	// deniesDuties is set by DenyDuties, deniesBlocks by DenyBlocks, and peerless by LosePeers.
+	deniesDuties, deniesBlocks, peerless atomic.Bool
 
 	mu sync.Mutex
 	// current is the latest step emitted.

@@ -104,6 +104,11 @@ type following struct {
 	unread []func()
 	// asking is set while look-ups are on their way, or wait to be tried again.
 	asking bool
+	// confirming is the same for questions about payloads.
+	confirming bool
+	// borrowed is the last header that other relays were asked for.
+	borrowed   auction.Hash
+	borrowedAt time.Duration
 }
 
 // stream passes on what the node has written. A pause may shuffle a process's threads, but not the events of one stream.
@@ -223,6 +228,7 @@ func (p *process) observe() {
 	if wanted := f.set.Wanted(f.feed); len(wanted) > 0 && f.feed.Connected {
 		p.world.after(f.dice.upTo(ms/2), func() { p.run(func() { p.lookUpBlocks(wanted) }) })
 	}
+	p.confirmPayloads()
 }
 
 func (p *process) lookUpBlocks(roots []auction.Hash) {
@@ -235,6 +241,7 @@ func (p *process) lookUpBlocks(roots []auction.Hash) {
 			answered = true
 		} else {
 			f.feed.Lacks(root)
+			p.borrowAncestor()
 		}
 	}
 	if view := f.set.View(); answered || !reflect.DeepEqual(view, f.last) {

@@ -231,16 +231,22 @@ func TestAMinorityOfFastMachinesMovesNobodysWindow(t *testing.T) {
 
 // A node that denies its blocks cannot say which of two hashes is the payload, so its relay has only a doubt to go by.
 func TestAWrongRootHidesNoWithheldPayload(t *testing.T) {
-	for name, c := range map[string]struct{ rightFirst, everywhere bool }{
-		"in place of the right one":          {},
-		"after the right one":                {rightFirst: true},
-		"after the right one, at every node": {rightFirst: true, everywhere: true},
+	for name, c := range map[string]struct{ rightFirst, everywhere, unlent bool }{
+		"in place of the right one":                           {},
+		"after the right one":                                 {rightFirst: true},
+		"after the right one, at every node":                  {rightFirst: true, everywhere: true},
+		"in place of the right one, with no header to borrow": {unlent: true},
+		"after the right one, with no header to borrow":       {rightFirst: true, unlent: true},
+		"at every node, with no header to borrow":             {rightFirst: true, everywhere: true, unlent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) {
 				full, empty := s.openInGloas()
 				r := s.follower(tokyo)
 				s.denyBlocks(r, longestFault)
+				if c.unlent {
+					toEach((*world).denyBlocks)(s.world, only(r).others, longestFault)
+				}
 				s.announce(full, func(v *relay) bool { return v != r || c.rightFirst })
 				s.runFor(50 * ms)
 				served := full
@@ -268,6 +274,17 @@ func TestALatePayloadIsToldFromAWithheldOneWithoutTheBlock(t *testing.T) {
 		full, empty := s.openInGloas()
 		r := s.follower(tokyo)
 		s.denyBlocks(r, longestFault)
+		s.reorg(empty)
+		b := s.save(empty, 5, usEast)
+		s.reorg(full)
+		s.allServe(b)
+	})
+}
+
+func TestALatePayloadIsToldFromAWithheldOneThoughNoNodeGivesTheBlock(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		toEach((*world).denyBlocks)(s.world, everyone, longestFault)
 		s.reorg(empty)
 		b := s.save(empty, 5, usEast)
 		s.reorg(full)

@@ -54,6 +54,10 @@ var feedMutants = []mutant{
 		" && !t.mayHaveMissed(key, true)", "",
 	},
 	{
+		"an answer about a payload ends with its node's next word", Abandoned, "feeds/payloads.go",
+		"key.Parent, f.spokeAt}", "key.Parent, 0}",
+	},
+	{
 		"only a quorum moves the window", Progress, "tips/reach.go",
 		"return t.quorum(func(tip *Tip) bool { return tip.reaches(slot) })",
 		"return t.own.reaches(slot) && slices.ContainsFunc(t.tips, func(tip Tip) bool { return tip.Voter != t.self && tip.reaches(slot) })",

@@ -32,6 +32,7 @@ var stories = map[string]string{
 	"an upload that does not end is passed over":               "TestAnUploadThatBreaksOffKeepsNoBetterBidOut",
 	"a silent voter vouches for nothing":                       "TestADeadVotersWordKeepsNoParentOnSale",
 	"a voter that was not listening vouches for no payload":    "TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown",
+	"an answer about a payload ends with its node's next word": "TestNothingIsServedOnAConfirmedPayloadThatIsLeftOutInASecondGap",
 	"no slot opens far ahead of the pace":                      "TestMostClocksAndMostNodesTogetherDoNotEndEveryAuction",
 	"nodes alone take no new relay to a far slot":              "TestARelayThatStartsWhileAllNodesAreFarAheadDoesNotFollowThem",
 	"an older root must be shown to hold its parent hash":      "TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent",

@@ -192,20 +192,44 @@ func TestARelayWhoseNodeHasStrayedServesTheQuorumsParent(t *testing.T) {
 	knownbug.Expect(t, "C13", breach)
 }
 
-// No request shows that the payload was not found withheld meanwhile.
 func TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay(t *testing.T) {
-	var breach error
 	tell(t, func(s story) {
 		full, _ := s.openInGloas()
 		s.reorg(full)
-		s.save(full, 9, usEast)
+		b := s.save(full, 9, usEast)
 		stopping(crash).strike(s.world, everyone, 120*ms)
 		s.runFor(1500 * ms)
-		if refusal := s.header(s.follower(tokyo), full).Refusal; refusal != nil {
-			breach = refusal
-		}
+		s.allServe(b)
 	})
-	knownbug.Expect(t, "C15", breach)
+}
+
+func TestAnAuctionOnAGloasPayloadOutlastsAGapInEachStreamInTurn(t *testing.T) {
+	tell(t, func(s story) {
+		full, _ := s.openInGloas()
+		s.reorg(full)
+		b := s.save(full, 9, usEast)
+		for region := range s.roster.Regions() {
+			toEach((*world).breakStream)(s.world, in(region), 100*ms)
+			s.runFor(150 * ms)
+		}
+		s.runFor(staleLimit)
+		s.allServe(b)
+	})
+}
+
+// A node announces each slot without the payload until that comes.
+func TestAGloasPayloadThatCameInAGapIsServed(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		s.reorg(empty)
+		s.runFor(50 * ms)
+		toEach((*world).breakStream)(s.world, in(usEast, usWest, euWest), 100*ms)
+		s.reorg(full)
+		s.runFor(staleLimit)
+		b := s.save(full, 9, usEast)
+		s.runFor(staleLimit)
+		s.allServe(b)
+	})
 }
 
 // Only a quorum can open an auction.

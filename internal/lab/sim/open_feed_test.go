@@ -45,9 +45,7 @@ func TestAParentWithoutItsPayloadIsServedOnceItsBlockIsGiven(t *testing.T) {
 }
 
 func TestAParentWithoutItsPayloadOutlastsADeniedBlockAndABrokenStream(t *testing.T) {
-	var breach error
-	tell(t, func(s story) { breach = s.askAfterADeniedBlock(true) })
-	knownbug.Expect(t, "N26", breach)
+	tell(t, func(s story) { require.NoError(t, s.askAfterADeniedBlock(true)) })
 }
 
 // Most regions announce a parent under a root that no block has. One node then announces the slot on the block before.
@@ -94,7 +92,5 @@ func TestAnOlderParentIsServedAfterAGap(t *testing.T) {
 }
 
 func TestAnOlderParentIsServedAfterAGapThoughItsNodeDeniesItsBlocks(t *testing.T) {
-	var breach error
-	tell(t, func(s story) { breach = s.askAfterAGap(true) })
-	knownbug.Expect(t, "N26", breach)
+	tell(t, func(s story) { require.NoError(t, s.askAfterAGap(true)) })
 }

@@ -40,7 +40,7 @@ func (w *world) lostItsAuction(p *process, b *bid) bool {
 }
 
 // canVouch reports whether a node in a relay's reach has been able to show since a time that it builds on an auction's parent.
-// Only an announcement shows that of a Gloas payload, or of a root that is wrong.
+// Only an announcement shows that of a root that is wrong, or of a Gloas payload that has been left out.
 func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool {
 	on, side := w.chain.on[key], w.side(p.relay, since)
 	// A quorum that has another block in the parent's place, or had one just now, outweighs the rest.
@@ -74,6 +74,7 @@ func (w *world) canVouch(p *process, key auction.Key, since time.Duration) bool 
 			return true
 		}
 		isPayload := w.inGloas(on.slot) && key.Parent == on.hash
-		return !on.wrong && !isPayload && r.feed.blockless.absentSince(since-lookupRetry)
+		shows := !isPayload || r.feed.changedAt <= since-lookupRetry && r.keepsPayload(key.Slot, on.root, key.Parent) && !w.ledger.withheld[key] && w.now < w.slotStart(key.Slot+1)
+		return !on.wrong && shows && r.feed.blockless.absentSince(since-lookupRetry)
 	})
 }

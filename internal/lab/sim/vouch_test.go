@@ -134,6 +134,21 @@ func TestNothingIsServedOnAPayloadThatEachNodeLeftOutInAGapOfItsOwn(t *testing.T
 	})
 }
 
+func TestNothingIsServedOnAConfirmedPayloadThatIsLeftOutInASecondGap(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		s.reorg(full)
+		b := s.save(full, 9, usEast)
+		toEach((*world).breakStream)(s.world, everyone, 100*ms)
+		s.runFor(staleLimit + 200*ms)
+		s.allServe(b)
+		toEach((*world).breakStream)(s.world, everyone, 100*ms)
+		s.reorg(empty)
+		s.runFor(staleLimit + 200*ms)
+		s.noneServes(full)
+	})
+}
+
 func TestRelaysThatMissedAPayloadsAnnouncementStillHearItWithheld(t *testing.T) {
 	tell(t, func(s story) {
 		full, empty := s.openInGloas()

@@ -1,0 +1,38 @@
+package beacon
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func TestOnlyAnExecutedPayloadWithItsCommitteesVotesIsKept(t *testing.T) {
+	root := auction.Hash{1}
+	kept := fmt.Sprintf(`{"fork_choice_nodes": [
+		{"block_root": "%[1]v", "payload_status": "empty", "validity": "valid", "weight": "0", "parent_payload_status": null, "extra_data": {}},
+		{"block_root": "%[1]v", "payload_status": "full", "validity": "valid", "weight": "32", "payload_attester_count": "512",
+			"payload_availability_yes_count": "257", "payload_data_availability_yes_count": "258"}]}`, root)
+	keeps := func(text string) bool {
+		var tree forkChoice
+		require.NoError(t, json.Unmarshal([]byte(text), &tree))
+		return tree.keepsPayload(root)
+	}
+	require.True(t, keeps(kept))
+	for name, edit := range map[string][2]string{
+		"it has not come":            {`"full"`, `"pending"`},
+		"it has not been executed":   {`"valid"`, `"optimistic"`},
+		"it is invalid":              {`"valid"`, `"invalid"`},
+		"only half call it timely":   {`"257"`, `"256"`},
+		"only half have its blobs":   {`"258"`, `"256"`},
+		"the client gives no counts": {`_yes_count`, `_other`},
+		"attesters have left it out": {`"weight": "0"`, `"weight": "33"`},
+		"it is another block's":      {root.String(), auction.Hash{2}.String()},
+	} {
+		require.False(t, keeps(strings.ReplaceAll(kept, edit[0], edit[1])), name)
+	}
+}
