@@ -17,7 +17,7 @@ func TestShardsMayComeInAnyOrderAndTwice(t *testing.T) {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(msg)
 		x := &transfer{source: newSource(Payloads, [][]byte{msg}, 0)}
 		x.restart()
-		ids := x.take(nil, math.MaxInt, 0.1, time.Time{})
+		ids := x.take(nil, math.MaxInt, losses{packets: 0.1}, time.Time{})
 		ids = append(ids, ids...)
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 
@@ -56,7 +56,7 @@ func TestAFullQueueShedsTheLeastUrgentMessageThatHasNotBegun(t *testing.T) {
 		x.restart()
 		q.add(x)
 	}
-	q.transfers[1].take(nil, 1, 0, time.Time{})
+	q.transfers[1].take(nil, 1, losses{}, time.Time{})
 	for _, want := range [][]uint64{{0, 1, 3}, {0, 1}, {0}} {
 		q.shed()
 		var left []uint64

@@ -16,6 +16,10 @@ const (
 	maxBurstShards = udp.MaxRun / BasePacketSize
 	burstTime      = time.Millisecond
 	expiryInterval = 250 * time.Millisecond
+	// expiryGap keeps a long queue from being searched for each burst.
+	expiryGap = 5 * time.Millisecond
+	// farRun is the most packets for another region that cross the kernel as one.
+	farRun = 4
 )
 
 // burst is what one system call sends: shards of one message, or with none a probe.
@@ -25,7 +29,9 @@ type burst struct {
 	source  *source
 	shards  []shardID
 	last    bool // of the message's round
-	sent    stamp
+	// run is how many of its packets may cross the kernel as one.
+	run  int
+	sent stamp
 }
 
 // bulkSender sends bulk messages one after another, by urgency and then by age. A peer whose own
@@ -36,10 +42,11 @@ type bulkSender struct {
 	wake    wait.Signal
 	timer   *time.Timer // set under mu
 
-	mu     sync.Mutex // never held while coding, sealing or writing
-	active map[*peer]struct{}
-	order  uint64
-	pacer  pacer
+	mu      sync.Mutex // never held while coding, sealing or writing
+	active  map[*peer]struct{}
+	order   uint64
+	pacer   pacer
+	expired time.Time
 
 	// Used only by run.
 	writer  packetWriter
@@ -162,7 +169,9 @@ func (b *bulkSender) run(ctx context.Context) {
 func (b *bulkSender) schedule(now time.Time) (next burst) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.expire(now)
+	if due(&b.expired, now, expiryGap) {
+		b.expire(now)
+	}
 	if len(b.active) == 0 {
 		b.timer.Stop()
 		return burst{}
@@ -211,7 +220,11 @@ func (b *bulkSender) fill(next *burst, x *transfer, now time.Time) {
 	rate := q.path.rate(now, b.ceiling)
 	limit := max(min(int(rate*burstTime.Seconds()), udp.MaxRun)/packetSizes[x.class], 1)
 	q.path.lossPrior = next.peer.inboundLoss()
-	next.shards = x.take(b.shards[:0], limit, q.path.loss(), now)
+	next.shards = x.take(b.shards[:0], limit, losses{q.path.loss(), q.path.runLoss()}, now)
+	// A queue on this machine drops a run whole. Inside a region a repair is quick, and elsewhere parity must make it good.
+	if next.run = len(next.shards); next.peer.far {
+		next.run = min(farRun, x.parity)
+	}
 	next.source, next.last, next.sent = x.source, !x.sending(), b.t.stamp(now)
 	x.lastPacket, x.lastSent = uint32(next.peer.counters[bulkClass].Load())+uint32(len(next.shards)), next.sent
 	x.probeAt = now.Add(q.path.roundTrip*5/4 + 2*reportDelay)
@@ -240,14 +253,9 @@ func (b *bulkSender) send(next burst) {
 	b.t.counters.bulkPacketsSent.Add(uint64(max(len(next.shards), 1)))
 	b.t.counters.sent(p, len(buffer))
 
-	// A queue on this machine drops a run whole, which is more than parity makes good.
-	// So only inside a region, where a repair is quick, do packets cross the kernel as one.
-	size, runSize := next.source.packetSize(), len(buffer)
-	if p.far {
-		runSize = size
-	}
+	size := next.source.packetSize()
 	b.runs = b.runs[:0]
-	for run := range slices.Chunk(buffer, runSize) {
+	for run := range slices.Chunk(buffer, size*max(next.run, 1)) {
 		b.runs = append(b.runs, udp.Run{Data: run, PacketSize: size, Addr: p.addr.Load()})
 	}
 	b.t.counters.sendErrors.Add(uint64(b.writer.Write(b.runs...)))

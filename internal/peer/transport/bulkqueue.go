@@ -71,7 +71,7 @@ func (q *bulkQueue) next(now time.Time) (send, probe *transfer) {
 	}
 	for _, x := range q.transfers {
 		switch {
-		case x.sending() && send == nil:
+		case x.sending() && send == nil && x.wantedBy.Err() == nil:
 			send = x
 		case !x.sending() && (probe == nil || x.probeAt.Before(probe.probeAt)):
 			probe = x

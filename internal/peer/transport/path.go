@@ -35,6 +35,7 @@ type path struct {
 	roundTrip time.Duration
 	baseTrip  time.Duration // the shortest since the last cut; zero when there is none yet
 	scattered lossCount     // recent packets, congestion and bursts aside
+	inRuns    lossCount     // those of them that were lost a run at a time
 	lossPrior float64       // what the way back loses
 	last      tally         // where the next sample starts
 	tallied   bool
@@ -69,6 +70,14 @@ func (p *path) loss() float64 {
 	return min(max(share+math.Sqrt(share/(p.scattered.total+lossPriorWeight)), farLossFloor), heavyLoss)
 }
 
+// runLoss returns the share of runs to expect to lose whole. It is zero on most paths.
+func (p *path) runLoss() float64 {
+	if !p.far {
+		return 0
+	}
+	return p.inRuns.share(0)
+}
+
 // observe takes a report's tally, and the round trip of the packet that prompted it.
 func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling float64) {
 	if !p.tallied {
@@ -89,7 +98,7 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 	if busy := t.Busy - p.last.Busy; busy > 0 && received >= minSample/4 {
 		p.delivery = float64(t.Bytes-p.last.Bytes) / float64(busy) * 1e6
 	}
-	lost, inBursts := max(sent-received, 0), float64(t.InBursts-p.last.InBursts)
+	lost, inBursts, inRuns := max(sent-received, 0), float64(t.InBursts-p.last.InBursts), float64(t.InRuns-p.last.InRuns)
 	p.last = t
 	// While the rate climbs past what a link has shown it can carry, new loss is put down to the climb.
 	climbing := now.Sub(p.cutAt) > recoveryTime/3 && p.rate(now, ceiling) < ceiling
@@ -97,6 +106,7 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 		p.cut(now, ceiling)
 	} else if !climbing {
 		p.countLoss(max(lost-inBursts, 0), max(sent-inBursts, 0))
+		p.inRuns.add(inRuns, sent, lossMemory)
 	}
 }
 

@@ -37,6 +37,7 @@ type tally struct {
 	Sent     uint32 // the highest packet counter seen
 	Received uint32
 	InBursts uint32 // packets lost in long gaps
+	InRuns   uint32 // packets lost in shorter gaps, of at least a run
 	Bytes    uint32
 	Busy     uint32 // microseconds between shards of one message
 }
@@ -67,6 +68,8 @@ func (m *meter) count(counter uint64, h shardHeader, size int, now time.Time) (s
 	}
 	if ahead > longGap {
 		m.tally.InBursts += uint32(ahead - 1)
+	} else if ahead > farRun {
+		m.tally.InRuns += uint32(ahead - 1)
 	}
 	// Only the gaps within a message say how fast the link is. Others say how little was sent.
 	if gap := now.Sub(m.arrived); h.kind != frameProbe && h.id == m.message && gap > 0 && gap < stallGap {

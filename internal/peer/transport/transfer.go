@@ -18,6 +18,14 @@ const (
 	lastReprobe  = 200 * time.Millisecond
 )
 
+// losses are the shares of packets, and of whole runs, that a path is expected to lose.
+type losses struct{ packets, runs float64 }
+
+func (l losses) parityFor(shards int) int {
+	risk := max(riskPerShard*float64(shards), leastRisk)
+	return min(erasure.ParityFor(shards, l.packets, risk)+farRun*erasure.ParityFor(ceilDiv(shards, farRun), l.runs, risk), erasure.MaxShards)
+}
+
 // transfer is one bulk message on its way. It goes in rounds: the first has every data shard,
 // and later ones what a report asked for. It is probed if no report confirms it in time.
 type transfer struct {
@@ -28,6 +36,7 @@ type transfer struct {
 	round      int
 	wanted     []gap     // blocks of this round that are not yet in shards
 	shards     []shardID // of the block being sent
+	parity     int       // shards of that block
 	parityUsed []int     // rows of each block
 	// The counter and the time of the last packet sent.
 	lastPacket uint32
@@ -66,10 +75,10 @@ func (x *transfer) hopeless(now time.Time) bool {
 }
 
 // take appends the next shards to dst, until that has limit.
-func (x *transfer) take(dst []shardID, limit int, loss float64, now time.Time) []shardID {
+func (x *transfer) take(dst []shardID, limit int, lost losses, now time.Time) []shardID {
 	for len(dst) < limit && x.sending() {
 		if len(x.shards) == 0 {
-			x.planBlock(loss)
+			x.planBlock(lost)
 		}
 		n := min(limit-len(dst), len(x.shards))
 		dst, x.shards = append(dst, x.shards[:n]...), x.shards[n:]
@@ -79,18 +88,18 @@ func (x *transfer) take(dst []shardID, limit int, loss float64, now time.Time) [
 }
 
 // planBlock lists the next block's wanted shards, and enough unused parity to see them through.
-func (x *transfer) planBlock(loss float64) {
+func (x *transfer) planBlock(lost losses) {
 	g := x.wanted[0]
 	block := int(g.Block)
 	x.wanted = x.wanted[1:]
-	parity := erasure.ParityFor(g.Shards.count(), loss, max(riskPerShard*float64(g.Shards.count()), leastRisk))
-	x.shards = make([]shardID, 0, g.Shards.count()+parity)
+	x.parity = lost.parityFor(g.Shards.count())
+	x.shards = make([]shardID, 0, g.Shards.count()+x.parity)
 	for i := range x.shardsIn(block) {
 		if g.Shards.has(i) {
 			x.shards = append(x.shards, shardID{g.Block, uint8(i)})
 		}
 	}
-	for range parity {
+	for range x.parity {
 		x.shards = append(x.shards, parityShard(block, x.parityUsed[block]))
 		x.parityUsed[block]++
 	}
