@@ -30,7 +30,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case replication.Persist:
 		go r.persist(e)
 	case replication.Placed:
-		r.payloads.Use(func(c *courier.Courier) { c.Placed(e.Bid.Key.Slot, e.At, eth.BlobNames(e.Bid)...) })
+		r.payloads.Soon(func(c *courier.Courier) { c.Placed(e.Bid.Key.Slot, e.At, eth.BlobNames(e.Bid)...) })
 	case membership.Checkpoint:
 		r.dataDir.Checkpoint(e.Checkpoint)
 	case recovery.PutBack:
@@ -60,7 +60,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.suspects.of(e.Slot).Store(&e)
 		r.slots.Unimported(e.Slot, len(e.Suspects) > 0)
 	case delivery.Pin:
-		r.payloads.Use(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
+		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 	case delivery.Followed:
 		go r.followed(e.Block.Key.Slot, e.Block.BlockHash, asError(e.Refusal))
 	case window.Opened:

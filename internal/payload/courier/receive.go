@@ -26,11 +26,11 @@ const (
 type assembly struct {
 	origin roster.RelayID
 	// head and ref are how to ask the origin.
-	head    Message
-	ref     *auction.Ref
-	keys    []Key
-	missing []Key
-	done    func(payload.Payload)
+	head  Message
+	ref   *auction.Ref
+	keys  []Key
+	watch watch
+	done  func(payload.Payload)
 	// advanced is when a piece last came, and askAt when to ask for the rest.
 	advanced, askAt time.Duration
 	asked           bool
@@ -65,39 +65,43 @@ func (c *Courier) Await(now time.Duration, slot auction.Slot, name auction.Hash,
 
 func (c *Courier) begin(now time.Duration, a *assembly) {
 	if len(c.assemblies) == maxAssemblies {
+		c.giveUp(c.assemblies[0])
 		c.assemblies = slices.Delete(c.assemblies, 0, 1)
-		c.Counts.Dropped++
 	}
 	a.advanced, c.assemblies = now, append(c.assemblies, a)
 }
 
-// assemble finishes every assembly whose pieces have all come.
+func (c *Courier) giveUp(a *assembly) {
+	c.watches.end(&a.watch)
+	c.Counts.Dropped++
+}
+
+// assemble finishes every assembly whose pieces have all come. It looks for pieces only as one begins or ends.
 func (c *Courier) assemble(now time.Duration) {
 	c.assemblies = slices.DeleteFunc(c.assemblies, func(a *assembly) bool {
-		before := len(a.missing)
-		a.missing = slices.DeleteFunc(a.missing, func(key Key) bool { return c.find(a.head.Slot, key).here() })
-		if len(a.missing) < before {
+		if a.watch.stirred {
 			// Asking now would only add to the queue that the rest are in.
-			a.advanced, a.askAt = now, now+Grace
+			a.watch.stirred, a.advanced, a.askAt = false, now, now+Grace
 			if a.asked {
 				a.askAt = now + patience
 			}
 		}
-		if len(a.missing) > 0 {
+		if a.watch.left > 0 {
 			return false
 		}
+		var missing []slotKey
 		p := make(payload.Payload, len(a.keys))
 		for i, key := range a.keys {
 			if r := c.find(a.head.Slot, key); r.here() {
 				p[i] = r.Piece
 			} else {
-				a.missing = append(a.missing, key)
+				missing = append(missing, slotKey{a.head.Slot, key})
 			}
 		}
-		if len(a.missing) == 0 {
+		if c.watches.begin(&a.watch, missing); len(missing) == 0 {
 			a.done(p)
 		}
-		return len(a.missing) == 0
+		return len(missing) == 0
 	})
 }
 
@@ -129,7 +133,7 @@ func (c *Courier) Tick(now time.Duration) {
 	c.assemble(now)
 	c.assemblies = slices.DeleteFunc(c.assemblies, func(a *assembly) bool {
 		if now-a.advanced >= lifetime {
-			c.Counts.Dropped++
+			c.giveUp(a)
 			return true
 		}
 		if now >= a.askAt {
@@ -143,8 +147,11 @@ func (c *Courier) Tick(now time.Duration) {
 func (c *Courier) ask(now time.Duration, a *assembly) {
 	refetch, asked := &Refetch{Ref: a.ref}, &asking{of: a.origin, at: now, urgency: a.head.Urgency}
 	a.askAt = now + patience
-	for _, key := range a.missing {
-		r := c.ensure(a.head.Slot, key)
+	for _, name := range a.watch.keys {
+		r := c.ensure(name.slot, name.key)
+		if r.here() {
+			continue
+		}
 		if r.asked != nil && (r.asked.urgency != transport.Background || a.head.Urgency == transport.Background) {
 			wait := Grace // another relay may be dead, or slower
 			if r.asked.of == a.origin {
@@ -155,7 +162,7 @@ func (c *Courier) ask(now time.Duration, a *assembly) {
 				continue
 			}
 		}
-		r.asked, refetch.Pieces = asked, append(refetch.Pieces, key)
+		r.asked, refetch.Pieces = asked, append(refetch.Pieces, name.key)
 	}
 	if len(refetch.Pieces) > 0 {
 		m := a.head

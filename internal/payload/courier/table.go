@@ -93,13 +93,14 @@ type Table struct {
 	limit      int
 	own        func([]byte) []byte
 	young, old generation
+	watches    watches
 	// pinned are the payloads of the latest signed blocks, newest last. They stay whatever else is dropped.
 	pinned []whole
 }
 
 // NewTable returns a table of about so many bytes at most. own returns bytes that it may keep, in place of a caller's.
 func NewTable(limit int, own func([]byte) []byte) *Table {
-	t := &Table{limit: limit, own: own}
+	t := &Table{limit: limit, own: own, watches: watches{}}
 	t.Age()
 	return t
 }
@@ -157,6 +158,7 @@ func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
 	}
 	if !r.here() {
 		r.Name, r.Data, t.young.bytes = piece.Name, t.own(piece.Data), t.young.bytes+len(piece.Data)
+		t.watches.came(slotKey{slot, KeyOf(piece.Name)})
 	}
 	return r
 }

@@ -59,6 +59,7 @@ func TestAPayloadThatHasJustComeOutlivesSeveralSlotsEndingAtOnce(t *testing.T) {
 		bid, _ := r.Cached(b.Ref())
 		require.NotNil(t, bid)
 		r.EndSlot()
+		w.run(0)
 		assert.Zero(t, r.Stats().CacheBytes)
 	})
 }

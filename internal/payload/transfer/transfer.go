@@ -81,6 +81,9 @@ func (e *Endpoint) Use(use func(*courier.Courier)) {
 	}
 }
 
+// Soon is Use for a caller that must not wait. Its functions run in order, and in order with Send.
+func (e *Endpoint) Soon(use func(*courier.Courier)) { e.sending.push(func() { e.Use(use) }) }
+
 func (e *Endpoint) now() time.Duration { return time.Since(e.born) }
 
 // handle forwards a chunk on the goroutine that read it, since waking another would add to every hop.
@@ -97,13 +100,11 @@ func (e *Endpoint) handle(from roster.RelayID, data []byte) {
 
 // Send is the courier's, but never blocks. sent may be nil, and otherwise may use the endpoint.
 func (e *Endpoint) Send(to placement.Placement, ref auction.Ref, note []byte, urgency transport.Urgency, sent func(bytes int)) {
-	e.sending.push(func() {
-		e.Use(func(c *courier.Courier) {
-			c.Send(to, ref, note, urgency, func(bytes int) {
-				if sent != nil {
-					e.telling.push(func() { sent(bytes) })
-				}
-			})
+	e.Soon(func(c *courier.Courier) {
+		c.Send(to, ref, note, urgency, func(bytes int) {
+			if sent != nil {
+				e.telling.push(func() { sent(bytes) })
+			}
 		})
 	})
 }
@@ -131,8 +132,8 @@ func (e *Endpoint) TakeAhead(slot auction.Slot, name auction.Hash, voters, blobs
 	return taken, first
 }
 
-// EndSlot is the courier's.
-func (e *Endpoint) EndSlot() { e.Use(func(c *courier.Courier) { c.EndSlot(e.now()) }) }
+// EndSlot is the courier's, but never blocks.
+func (e *Endpoint) EndSlot() { e.Soon(func(c *courier.Courier) { c.EndSlot(e.now()) }) }
 
 // PeerRestarted discards what is known of a peer's table.
 func (e *Endpoint) PeerRestarted(id roster.RelayID) {
