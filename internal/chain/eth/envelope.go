@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -19,6 +20,8 @@ const (
 	signedBeaconBlock = "signed beacon block"
 	// messageAt is where a signed block or envelope has its message in SSZ: after that offset and the signature.
 	messageAt = 4 + bls.SignatureSize
+	// payloadAt is where an envelope has its payload: after two offsets, the builder's index and two roots.
+	payloadAt = 2*4 + 8 + 2*len(auction.Hash{})
 )
 
 // ParseBeaconBlock decodes a signed block from Gloas on, as the fork of its slot has it.
@@ -104,20 +107,25 @@ func SignEnvelope(network *Network, key *SecretKey, block *SignedBlock, p payloa
 		Payload: new(gloas.ExecutionPayload), BuilderIndex: block.bid.Message.BuilderIndex,
 		BlockRoot: phase0.Root(block.Root), ParentRoot: phase0.Root(block.ParentRoot),
 	}
+	// Copying a large block takes longer than hashing it, so the library decodes only the frame, and encodes nothing.
+	bare := submission.Body{Frame: b.Frame}
 	envelope.Requests, err = readRequests(block.Fork, func(into any) error { return unmarshalCanonical(b.Frame.Requests, into) })
-	if err := cmp.Or(err, envelope.Payload.UnmarshalSSZ(b.Execution().Bytes())); err != nil {
+	if err := cmp.Or(err, envelope.Payload.UnmarshalSSZ(bare.Execution().Bytes())); err != nil {
 		return nil, submission.Malformed("execution payload", err)
 	}
 	if hash := auction.Hash(envelope.Payload.BlockHash); hash != block.BlockHash {
 		return nil, auction.Refuse(auction.BlockMismatch, "the signed block is for block hash %s, not %s", block.BlockHash, hash)
 	}
-	message := containers[block.Fork].requests.envelope(envelope)
-	signature := key.Sign(rootOf(message), network.BeaconBuilderDomain(block.Slot))
-	encoded, err := ssz.MarshalSSZ(message)
-	if err != nil {
-		return nil, err
+	for _, transaction := range b.Transactions {
+		envelope.Payload.Transactions = append(envelope.Payload.Transactions, transaction.Data)
 	}
-	signed := submission.Rope{binary.LittleEndian.AppendUint32(nil, messageAt), signature[:], encoded}
+	envelope.Payload.BlockAccessList = b.AccessList.Bytes()
+	signature := key.Sign(rootOf(containers[block.Fork].requests.envelope(envelope)), network.BeaconBuilderDomain(block.Slot))
+	execution, offset := b.Execution(), func(at int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(at)) }
+	signed := slices.Concat(submission.Rope{
+		offset(messageAt), signature[:], offset(payloadAt), offset(payloadAt + execution.Size()),
+		binary.LittleEndian.AppendUint64(nil, uint64(envelope.BuilderIndex)), block.Root[:], block.ParentRoot[:],
+	}, execution, submission.Rope{b.Frame.Requests})
 	_, proofs, blobs := submission.BlobColumns(b.Blobs)
 	return submission.Container(signed, proofs, blobs).Bytes(), nil
 }
