@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/report"
@@ -32,6 +33,7 @@ var (
 	binary      = flag.String("relay", "tollgate", "the relays' program")
 	name        = flag.String("scenario", "gloas", "the scenario")
 	settings    = flag.String("set", "", "changes to it, with spaces between them")
+	seedFlag    = flag.Uint64("seed", 1, "the scenario's seed")
 	regions     = flag.Int("regions", 5, "3 or 5, with a voter in each")
 	slots       = flag.Uint64("slots", 6000, "slots of history")
 	bids        = flag.Int("bids", 500, "bids in each")
@@ -65,11 +67,19 @@ func play(ctx context.Context, mode string) (err error) {
 		return err
 	}
 	s.Chain.Mainnet, s.Network.Regions = true, s.Network.Regions[:*regions] // only that chain has a past
+	plan, err := chain.NewPlan(s.Chain, *seedFlag, time.Now())
+	if err != nil {
+		return err
+	}
+	begins := plan.Network().SlotAt(time.Now().Add(5*time.Second)) + 1
 	root, err := os.MkdirTemp(*dir, "run-")
 	if err != nil {
 		return err
 	}
-	d, err := devnet.New(ctx, devnet.Options{Scenario: s, Seed: 1, Binary: *binary, Dir: root, Recorder: history.InMemory(), Out: io.Discard})
+	d, err := devnet.New(ctx, devnet.Options{
+		Scenario: s, Seed: *seedFlag, BeginsIn: begins, BeginsAt: plan.Network().SlotStart(begins),
+		Binary: *binary, Dir: root, Recorder: history.InMemory(), Out: io.Discard,
+	})
 	if err != nil {
 		return err
 	}
@@ -140,8 +150,8 @@ func (n network) restart(ctx context.Context) error {
 		await(ctx, "a restart of "+voter.Name, began, []*devnet.Relay{voter}, isAudited)
 	}
 	// A move takes effect at a slot's start, so each run kills at the same point of one.
-	chain := n.Plan.Network()
-	wait.Until(ctx, chain.SlotStart(chain.SlotAt(time.Now())+3))
+	clock := n.Plan.Network()
+	wait.Until(ctx, clock.SlotStart(clock.SlotAt(time.Now())+3))
 	began := time.Now()
 	_, err = n.Break(ctx, scenario.Fault{Kind: scenario.Kill, Relays: []string{n.voters[0].Name}})
 	if err := errors.Join(err, n.bounce(ctx, n.voters[1])); err != nil {
@@ -161,6 +171,9 @@ func (n network) bounce(ctx context.Context, relay *devnet.Relay) error {
 
 func (n network) watchRefill(ctx context.Context) {
 	before := make([]uint64, len(n.voters))
+	for i, voter := range n.voters {
+		before[i] = statusOf(ctx, voter).Refill.FetchedBytes
+	}
 	for range wait.Every(ctx, 12*time.Second) {
 		var rates []string
 		for i, voter := range n.voters {

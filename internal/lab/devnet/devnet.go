@@ -35,6 +35,9 @@ const readyLimit = time.Minute
 
 // Options describe a devnet.
 type Options struct {
+	// BeginsIn, if set, is the slot in which a script on mainnet begins, and BeginsAt that slot's start.
+	BeginsIn auction.Slot
+	BeginsAt time.Time
 	Scenario *scenario.Scenario
 	Seed     uint64
 	// Binary is the tollgate executable that runs the relays.
@@ -204,7 +207,7 @@ func (d *Devnet) serve(service func(context.Context) error) {
 // Start starts the chain and the relays, and returns when all are ready.
 func (d *Devnet) Start() error {
 	began := history.Now()
-	if err := d.startChain(time.Now().Add(d.startupTime())); err != nil {
+	if err := d.startChain(cmp.Or(d.BeginsAt, time.Now().Add(d.startupTime()))); err != nil {
 		return d.explain(err)
 	}
 	if err := d.relays.start(); err != nil || d.Undeposited {
@@ -233,14 +236,14 @@ func (d *Devnet) startupTime() time.Duration {
 }
 
 func (d *Devnet) recordRun(began history.Time) {
-	d.first = 1
+	d.first = d.BeginsIn + 1
 	if d.Plan == nil {
 		d.first = d.network.SlotAt(time.Now().Add(d.startupTime()+prepareTime)) + 2
 	}
 	run := d.Scenario.Describe(d.Seed, d.network, d.first)
 	run.OutsideChain, run.Hardware.OneMachine = d.Plan == nil, true
 	d.Recorder.Record(run)
-	if now := history.Now(); now > run.Genesis {
+	if now := history.Now(); now > history.At(d.network.SlotStart(d.BeginsIn)) {
 		d.Recorder.Record(history.Fault{
 			ID: int(d.faultIDs.Add(1)), Kind: history.Kill, Relays: d.relays.names(), Start: began, End: now,
 			Detail: "started after genesis",
