@@ -45,7 +45,7 @@ func (s *Story) isHearsay() bool {
 // lost judges a slot that another builder won. This network may still have had a fault in that.
 func (s *Story) lost() (Outcome, string) {
 	if _, served := first(s.headers(), func(q Request) bool { return q.Block != common.Hash{} }); served {
-		return Unsold, "the proposer signed a bid from elsewhere"
+		return Unsold, "the proposer signed a block from elsewhere"
 	}
 	return s.unsigned()
 }

@@ -19,7 +19,7 @@ func (s *Story) unsigned() (Outcome, string) {
 	outage := s.whyBidsFailed()
 	switch {
 	case outage != "" && !isServed && (isAnswered || len(headers) == 0):
-		return Refused, "every bid was refused: " + outage
+		return Refused, "every bid was refused: " + outage + s.slowDisk()
 	case len(headers) == 0:
 		return Unsold, "nobody asked for a header"
 	case isServed && s.builtOn(served.item.Block):

@@ -29,3 +29,10 @@ func TestEarlyAndLateRequestsDoNotHideWhatATimelyProposerGot(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowDisksAreNamedWhenEveryBidIsRefused(t *testing.T) {
+	r := newRelay()
+	r.Troubled(slot, status.Health{{Check: "disk_slow", Detail: "a sync takes 2s"}})
+	r.update(slot, func(record *Record, _ status.Millis) { record.tally("bid", unavailable) })
+	require.Regexp(t, "^every bid was refused: .*disk_slow", tell(t, r).Cause)
+}
