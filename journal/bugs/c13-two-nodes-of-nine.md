@@ -20,6 +20,7 @@ the first nodes are slow, and P3 forbids serving then. Waiting does not help, si
 
 **A later attempt.** A build let a relay overrule its own node once a quorum had gone on announcing the parent for a second. It served in the test above, and so broke `P3-abandoned` there, and again at seed 1000000000232, the 233rd tried.
 No other wait would do. In one run the relay's node has strayed. In another it has seen a true reorg, and a quorum's nodes are late by more than the wait. The relay hears the same in both, and P3 forbids serving in the second. So no fix is possible.
+[Serving on a quorum of fresh tips](../dirty-nodes.md) failed in the same way, in 1,101 of 2,000 dense seeds.
 
 **One wrong root for two parents.** In seed 1000010014244 at d4389a9, most regions announced a Gloas parent under a root that no block has. One of those nodes then announced another hash for the slot under the same root.
 That is just how a node says that it has left a payload out, so its relay alone refused the first parent. It is **open** for the same reason: the relay cannot tell it from being the first to see that.

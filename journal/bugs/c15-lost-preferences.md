@@ -51,3 +51,6 @@ Only slots near the present are kept, since the next run has no pace, and one no
 |---|---|---|
 | 1000010055757, 1000010076284 | The voters that had heard an announcement crashed before a quorum let them open its auction | They pass at d4389a9 with only ec632a8 added, and meet the same faults |
 | 1000010016999 | Every relay had had a gap, so the Gloas parent was refused, as above. One voter's node then announced it again, and the check demanded it of another region less than 30 ms later, which is less than the link takes | The refusal is the open one. That it was reported is a fault of `canVouch`, which dates the new announcement by one from before the restart. The check was left as it is, and later changes have moved the seed |
+
+**On running relays.** `experiments/scenarios/gloas-blackouts.toml` with seed 4401 restarts all five relays in four of nine slots, under 826 bids. Three of those four were sold. In slot 4 the nodes turned to another parent during the outage.
+Its 76 bids got `unknown_parent` and the slot went unsold, so the run fails the rule that a quorum takes bids. The old parent was not served, and no saved bid was lost.
