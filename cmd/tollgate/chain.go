@@ -40,6 +40,9 @@ func (c *chainCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if s.Chain.ExecutedGas > 0 {
+		return errors.New("chain.executed_gas needs the chain and the builders in one process: use `tollgate devnet`")
+	}
 	region := cmp.Or(c.Region, s.Network.Regions[0])
 	if !slices.Contains(s.Network.Regions, region) {
 		return fmt.Errorf("the scenario has no region %q: use one of %s", region, strings.Join(s.Network.Regions, ", "))

@@ -14,7 +14,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -183,7 +182,7 @@ func (s *Server) getBlindedBlock(w http.ResponseWriter, r *http.Request) {
 	if b := s.blockIn(w, r); b != nil && s.plan.network.InGloas(b.slot) {
 		writeError(w, http.StatusBadRequest, "Gloas has no blinded blocks")
 	} else if b != nil {
-		header := object{"block_hash": text(b.hash), "gas_limit": text(ethtest.GasLimit)}
+		header := object{"block_hash": text(b.hash), "gas_limit": text(s.plan.gasLimit)}
 		writeState(w, object{"message": object{"body": object{"execution_payload_header": header}}})
 	}
 }

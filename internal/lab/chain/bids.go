@@ -100,7 +100,7 @@ func (s *Server) flawIn(bid ethtest.PayloadBid, parent *Parent) error {
 		return errors.New("a gossiped bid may have no execution payment")
 	case bid.BlockHash() == bid.ParentHash():
 		return errors.New("the bid's block is its own parent")
-	case bid.Message.GasLimit != ethtest.GasLimit:
+	case bid.Message.GasLimit != s.plan.gasLimit:
 		return errors.New("the bid's gas limit is not the one that its proposer prefers")
 	}
 	return cmp.Or(bid.Check(s.plan.network, parent.Attributes, s.plan.BuilderKey()), s.checkCover(bid, parent.block))

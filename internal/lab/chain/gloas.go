@@ -61,7 +61,12 @@ func (s *Server) greet(sub *subscriber) {
 
 func (s *Server) preferencesOf(chance proposal, st step) event {
 	proposer, root := int(chance.proposer), s.dependentRoot(s.plan.network.Epoch(chance.slot), st)
-	return s.preferencesEvent(ethtest.PreferencesOn(s.plan.network, chance.slot, proposer, root, ethtest.FeeRecipient(proposer)))
+	signed := ethtest.PreferencesOn(s.plan.network, chance.slot, proposer, root, ethtest.FeeRecipient(proposer))
+	if signed.Message.TargetGasLimit != s.plan.gasLimit {
+		signed.Message.TargetGasLimit = s.plan.gasLimit
+		signed = ethtest.SignPreferences(s.plan.network, signed.Message)
+	}
+	return s.preferencesEvent(signed)
 }
 
 func (s *Server) preferencesEvent(signed *gloas.SignedProposerPreferences) event {

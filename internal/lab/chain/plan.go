@@ -30,6 +30,9 @@ type Plan struct {
 	market     market
 	// servers are those of this process, which hear of each other's Gloas blocks.
 	servers []*Server
+	// execution is nil unless an engine runs the payloads.
+	execution *execution
+	gasLimit  uint64
 }
 
 // Slot is what happens in the auction for one slot, as a feed without lag or
@@ -69,7 +72,7 @@ func NewPlan(script Script, seed uint64, genesis time.Time) (*Plan, error) {
 	if err := script.Validate(); err != nil {
 		return nil, err
 	}
-	p := &Plan{script: script.WithDefaults(), seed: seed, begins: genesis.Truncate(time.Second)}
+	p := &Plan{script: script.WithDefaults(), seed: seed, gasLimit: ethtest.GasLimit, begins: genesis.Truncate(time.Second)}
 	p.network = p.newNetwork(p.begins)
 	p.first = p.network.SlotAt(p.begins)
 	p.validators = sync.OnceValue(func() *validatorSet { return newValidatorSet(p.script.Validators) })

@@ -21,12 +21,14 @@ type sale struct {
 	value eth.Gwei
 	// payload is the scripted block's if the envelope came, and otherwise one that nothing builds on.
 	payload auction.Hash
+	// published is kept only for an engine, on whose chain payload is always the bid's.
+	published importedBlock
 }
 
 // bidIn describes a scripted block's bid, which is its proposer's own unless there was a sale.
 func (s *Server) bidIn(b *block) object {
 	bid := object{
-		"block_hash": text(b.hash), "parent_block_hash": text(s.plan.builtOn(b)), "gas_limit": text(ethtest.GasLimit),
+		"block_hash": text(b.hash), "parent_block_hash": text(s.plan.builtOn(b)), "gas_limit": text(s.plan.gasLimit),
 		"builder_index": text(uint64(math.MaxUint64)), "value": "0",
 	}
 	if sold := s.saleIn(b); sold != nil {
@@ -80,7 +82,9 @@ func (s *Server) settle(b *block) *sale {
 		return nil
 	}
 	sold := &sale{value: eth.Gwei(published.Bid().Message.Value), payload: published.Bid().BlockHash()}
-	if published.envelope != nil {
+	if p.execution != nil {
+		sold.published = published
+	} else if published.envelope != nil {
 		sold.payload = b.hash
 	}
 	if sold.value > 0 {

@@ -4,6 +4,7 @@
 // The chain is a pure function of its script, seed and genesis time. It does
 // not depend on which blocks are published, so processes on different machines
 // agree on it without talking, and builders can sign their bids early.
+// A plan that is given an Engine is the exception.
 package chain
 
 import (
@@ -40,6 +41,8 @@ type Script struct {
 	// StakeETH, if set, is what the on-chain builder has beyond the 1 ETH that it cannot bid. The chain then keeps its
 	// balance, the network bids from it, and proposers count nothing else. All nodes must run in one process.
 	StakeETH float64 `toml:"stake_eth"`
+	// ExecutedGas, if set, has a devnet build, simulate and execute real blocks of about so much gas.
+	ExecutedGas uint64 `toml:"executed_gas"`
 	// SlotsPerEpoch defaults to 32.
 	SlotsPerEpoch uint64 `toml:"slots_per_epoch"`
 	// MaxBlobs, if set, replaces mainnet's limit of 21 from Fulu on.
@@ -175,6 +178,8 @@ func (s Script) Validate() error {
 		`heze_epoch needs fork = "gloas" or a gloas_epoch, and must not come before that`)
 	require(s.StakeETH == 0 || s.StakeETH > 0 && s.StakeETH <= 1e6 && s.HasGloas(), "stake_eth must be from 0 to 1000000, and needs a chain with Gloas")
 	require(s.Client == "" || clients[s.Client].version != "", "client must be one of %q, not %q", slices.Sorted(maps.Keys(clients)), s.Client)
+	require(s.ExecutedGas == 0 || s.ExecutedGas >= 1e6 && s.ExecutedGas <= 500e6, "executed_gas must be from 1 to 500 million")
+	require(s.ExecutedGas == 0 || s.canBeExecuted(), `executed_gas needs fork = "gloas" throughout, stake_eth, reorg_rate = 0.0, and no event but missed_slot, lag or stall`)
 	require(s.Validators >= 2, "validators must be at least 2, not %d", s.Validators)
 	require(s.MaxBlobs >= 0, "max_blobs must not be negative")
 	require(headAfter > 0 && headAfter <= slot/2, "head_after must lie in the first half of a slot, not at %s", s.HeadAfter)

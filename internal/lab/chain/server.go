@@ -95,10 +95,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer playing.Wait()
 	defer cancel()
 	playing.Go(func() { s.Play(ctx) })
-	return serve(ctx, listener, s.Handler())
+	return Serve(ctx, listener, s.Handler())
 }
 
-func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+// Serve answers on a listener until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: 5 * time.Second}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -130,6 +131,7 @@ func (s *Server) Play(ctx context.Context) {
 		if !wait.Until(ctx, st.at) {
 			return
 		}
+		s.execute(st.head)
 		for stalled := s.advance(st); stalled != nil; stalled = s.advance(st) {
 			select {
 			case <-ctx.Done():

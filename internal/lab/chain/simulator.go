@@ -34,7 +34,7 @@ type Simulator struct {
 
 // Serve answers on a listener until ctx ends.
 func (s Simulator) Serve(ctx context.Context, listener net.Listener) error {
-	return serve(ctx, listener, s)
+	return Serve(ctx, listener, s)
 }
 
 func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {

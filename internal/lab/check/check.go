@@ -43,6 +43,7 @@ var promises = []struct {
 		{"revealed", "a block seen on the chain gets its envelope within 1 s", revealed},
 		{"exact_payload", "the payload is the one that was bid", exactPayload},
 		{"stake_repaid", "the stake owes no more than its blocks paid, unless a fault explains it", stakeRepaid},
+		{"balances", "each winner executes, and leaves the wallet and the proposers what was promised", balances},
 		{"gossip_limit", "relays together gossip no more bids than the builder may", gossipLimit},
 		{"stake_stops", "no stake is bid after a loss, until an operator resumes", stakeStops},
 	}},

@@ -36,3 +36,11 @@ func heardLate(signed int) edit {
 }
 
 const stakeRefused = history.Outcome(stake.Refused)
+
+// executed is a block that was sold for 30 wei of stake, and an empty one after which the wallet and its proposer have so much.
+func executed(wallet, proposer uint8) edit {
+	thirty := ht.Rank(30).Value
+	return add(
+		history.Execution{Slot: ht.Slot, Proposer: 7, FromStake: thirty, Wallet: thirty},
+		history.Execution{Slot: ht.Slot + 1, Wallet: ht.Rank(wallet).Value, Proposers: map[uint64]history.Value{7: ht.Rank(proposer).Value}})
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/engine"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/load"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
@@ -73,6 +74,8 @@ type Devnet struct {
 	chain      load.Chain
 	network    *eth.Network
 	simulated  atomic.Pointer[eth.Network] // the same, for the mock simulator, which starts before the chain
+	// engine is nil unless the scenario has real blocks.
+	engine *engine.Engine
 	// upgrading keeps one change of release from overtaking another.
 	upgrading sync.Mutex
 	faultIDs  atomic.Int64
@@ -112,7 +115,7 @@ func New(ctx context.Context, options Options) (*Devnet, error) {
 	d := &Devnet{Options: options}
 	d.BuilderKey = cmp.Or(d.BuilderKey, ethtest.OnChainBuilder().Key)
 	d.alive, d.fail = context.WithCancelCause(ctx)
-	for _, step := range []func() error{d.placeRelays, d.openLinks, d.openFeeds, d.openSimulators, d.writeFiles} {
+	for _, step := range []func() error{d.placeRelays, d.openLinks, d.openFeeds, d.openEngine, d.openSimulators, d.writeFiles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
 		}
@@ -268,6 +271,9 @@ func (d *Devnet) Close() error {
 	}
 	d.fail(nil)
 	d.services.Wait()
+	if d.engine != nil {
+		d.engine.Close()
+	}
 	for _, f := range d.feeds {
 		_ = f.listener.Close() // already closed, if it was served
 	}

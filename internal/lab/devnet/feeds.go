@@ -3,13 +3,16 @@ package devnet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/engine"
 	"github.com/tollgate-relay/tollgate/internal/lab/load"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
@@ -44,20 +47,41 @@ func (d *Devnet) openFeeds() error {
 
 // openSimulators serves the scenario's simulator in each region, unless there is an outside one.
 func (d *Devnet) openSimulators() error {
-	settings := d.Scenario.Relay
-	if d.Simulator != "" || settings.SimulatorDelay.Duration == 0 && !d.Scenario.Chain.HasStake() && !d.Undeposited {
+	if d.Simulator != "" || d.Scenario.Relay.SimulatorDelay.Duration == 0 && !d.Scenario.Chain.HasStake() && !d.Undeposited {
 		return nil
 	}
 	for range d.Scenario.Network.Regions {
+		simulator, err := d.newSimulator()
+		if err != nil {
+			return err
+		}
 		listener, err := net.Listen("tcp", loopback(0))
 		if err != nil {
 			return err
 		}
 		d.simulators = append(d.simulators, "http://"+listener.Addr().String())
-		mock := chain.Simulator{Delay: settings.SimulatorDelay.Duration, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load}
-		d.serve(func(ctx context.Context) error { return mock.Serve(ctx, listener) })
+		d.serve(func(ctx context.Context) error { return chain.Serve(ctx, listener, simulator) })
 	}
 	return nil
+}
+
+func (d *Devnet) newSimulator() (http.Handler, error) {
+	if d.engine != nil {
+		return d.engine.Simulator()
+	}
+	settings := d.Scenario.Relay
+	return chain.Simulator{Delay: settings.SimulatorDelay.Duration, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load}, nil
+}
+
+func (d *Devnet) openEngine() (err error) {
+	switch gas := d.Scenario.Chain.ExecutedGas; {
+	case gas == 0:
+	case d.Beacon != "":
+		err = errors.New("chain.executed_gas needs the scripted chain: leave out --beacon")
+	default:
+		d.engine, err = engine.New(gas, d.Seed)
+	}
+	return err
 }
 
 // simulatorIn returns the setting for a region's relays.
@@ -87,11 +111,14 @@ func (d *Devnet) startScript(genesis time.Time) (err error) {
 		return err
 	}
 	d.Plan.SetBuilder(d.BuilderKey.Public(), !d.Undeposited)
+	if d.chain = load.Scripted(d.Plan); d.engine != nil {
+		d.Plan.Execute(d.engine)
+		d.chain = load.Executed(d.Plan, d.engine)
+	}
 	for i, f := range d.feeds {
 		f.server = chain.NewServer(d.Plan, chain.ServerOptions{Region: d.Scenario.Network.Regions[i], Place: i, Recorder: d.Recorder})
 		d.serve(func(ctx context.Context) error { return f.server.Serve(ctx, f.listener) })
 	}
-	d.chain = load.Scripted(d.Plan)
 	return nil
 }
 

@@ -21,10 +21,11 @@ type History struct {
 	Pings        []*Ping
 	Debts        []*Debt
 	Resumes      []*Resume
+	Executions   []*Execution
 }
 
 // Record is a Run, Bid, Ask, Offer, Top, Signing, Delivery, ReadBack, Publication,
-// ChainEvent, Fault, Sample, Timings, Ping, Debt or Resume, or a pointer to one.
+// ChainEvent, Fault, Sample, Timings, Ping, Debt, Resume or Execution, or a pointer to one.
 type Record interface{ line() Line }
 
 // Line is one line of a history file. Exactly one field is set.
@@ -45,6 +46,7 @@ type Line struct {
 	Ping        *Ping        `json:"ping,omitempty"`
 	Debt        *Debt        `json:"debt,omitempty"`
 	Resume      *Resume      `json:"resume,omitempty"`
+	Execution   *Execution   `json:"execution,omitempty"`
 }
 
 // LineOf returns a copy of the record as it is written in a file.
@@ -66,6 +68,7 @@ func (t Timings) line() Line     { return Line{Timings: &t} }
 func (p Ping) line() Line        { return Line{Ping: &p} }
 func (d Debt) line() Line        { return Line{Debt: &d} }
 func (r Resume) line() Line      { return Line{Resume: &r} }
+func (e Execution) line() Line   { return Line{Execution: &e} }
 
 // Add appends copies of the records.
 func (h *History) Add(records ...Record) {
@@ -93,6 +96,7 @@ func (h *History) add(line Line) {
 	appendIfSet(&h.Pings, line.Ping)
 	appendIfSet(&h.Debts, line.Debt)
 	appendIfSet(&h.Resumes, line.Resume)
+	appendIfSet(&h.Executions, line.Execution)
 }
 
 func (h *History) describe(run *Run) {

@@ -24,3 +24,20 @@ type Resume struct {
 	// Missed is the latest slot whose missed payload it accepts.
 	Missed uint64 `json:"missed"`
 }
+
+// Execution is a payload that a real engine has run as the chain's next.
+type Execution struct {
+	Slot      uint64 `json:"slot"`
+	BlockHash Hash   `json:"block_hash"`
+	Parent    Hash   `json:"parent"`
+	GasUsed   uint64 `json:"gas_used"`
+	// Rejected says why the block is invalid, if it is.
+	Rejected string `json:"rejected,omitempty"`
+	// The bid promised the validator Proposer so much from the stake, and so much in the block itself.
+	Proposer  uint64 `json:"proposer"`
+	FromStake Value  `json:"from_stake"`
+	FromBlock Value  `json:"from_block"`
+	// These are the balances after the block of the wallet, and of each proposer that has taken a bid. All start at zero.
+	Wallet    Value            `json:"wallet"`
+	Proposers map[uint64]Value `json:"proposers"`
+}

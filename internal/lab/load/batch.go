@@ -164,6 +164,13 @@ func (r *run) signAhead(ctx context.Context, crew forge.Crew, b *batch) error {
 // returns nil if there is no such parent. A proposer that is not among the
 // recipients is taken to be a test validator.
 func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey]eth.Address) *forge.Bid {
+	if intent := r.intent(slot, o, recipients); intent != nil {
+		return o.draft.Sign(*intent)
+	}
+	return nil
+}
+
+func (r *run) intent(slot auction.Slot, o *offer, recipients map[auction.PublicKey]eth.Address) *ethtest.Bid {
 	network := r.chain.Network()
 	parents := r.chain.parents(slot)
 	place := choosePlace(parents, &o.Bid, network.SlotStart(slot))
@@ -190,7 +197,10 @@ func (r *run) sign(slot auction.Slot, o *offer, recipients map[auction.PublicKey
 	default:
 		intent.FeeRecipient = ethtest.CoopWallet
 	}
-	return o.draft.Sign(intent)
+	if o.Conduct == traffic.Invalid {
+		intent.ExtraData = chain.InvalidExtraData
+	}
+	return &intent
 }
 
 // choosePlace returns the position among parents of the one that a bid builds

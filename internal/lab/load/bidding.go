@@ -154,7 +154,9 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 		NewBytes:  o.novel.Bytes(),
 		NewBlobs:  o.novel.Blobs,
 	}
-	if b.chain.Network().InGloas(trace.Slot) {
+	if size := o.signed.RealSize(); size > 0 {
+		record.Bytes, record.NewBytes = size, 0 // the schedule's sizes are of made-up transactions
+	} else if b.chain.Network().InGloas(trace.Slot) {
 		record.ListBytes = b.config.Traffic.AccessListBytes
 	}
 	if o.form.Encoding != "" {
@@ -163,9 +165,12 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 	if b.config.usesGateway(o) {
 		record.WholeBody, record.Client = false, record.Client+" by gateway"
 	}
-	if o.Conduct == traffic.Corrupt {
+	switch o.Conduct {
+	case traffic.Corrupt:
 		record.Invalid = "corrupt_payload"
-	} else {
+	case traffic.Invalid:
+		record.Invalid = "invalid_block"
+	default:
 		record.Hostile = string(o.Conduct)
 	}
 	return record

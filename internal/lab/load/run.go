@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -82,6 +83,9 @@ func (l *Load) Run(ctx context.Context, chain Chain) error {
 		done()
 	}
 	r.saved.readBack(ctx, chain.Network())
+	if x, is := chain.(executed); is && ctx.Err() == nil {
+		x.Await(x.Slot(config.lastSlot() + 1).Final()) // so that the last winner is executed too
+	}
 	return ctx.Err()
 }
 
@@ -123,7 +127,7 @@ func (r *run) playSlots(ctx context.Context) error {
 			if !wait.Until(ctx, r.opening(b)) {
 				return ctx.Err()
 			}
-			slots.Go(func() error { r.play(ctx, b); return nil })
+			slots.Go(func() error { return r.play(ctx, b) })
 		}
 		return nil
 	})
@@ -138,7 +142,12 @@ func (r *run) opening(b *batch) time.Time {
 }
 
 // play runs one slot's builders, probes and proposer.
-func (r *run) play(ctx context.Context, b *batch) {
+func (r *run) play(ctx context.Context, b *batch) error {
+	if x, is := r.chain.(executed); is {
+		if err := x.build(ctx, r, b); err != nil {
+			return fmt.Errorf("build slot %d's blocks: %w", b.slot, err)
+		}
+	}
 	bidding := newBidding(r, b)
 	burstStart, burstEnd := r.config.burst(b.slot)
 	var clients sync.WaitGroup
@@ -152,6 +161,7 @@ func (r *run) play(ctx context.Context, b *batch) {
 	if done := r.config.Hooks.OnSlotDone; done != nil && ctx.Err() == nil {
 		done(b.slot)
 	}
+	return nil
 }
 
 // Propose plays the proposer alone.

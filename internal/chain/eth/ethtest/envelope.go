@@ -7,6 +7,8 @@ import (
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/ethereum/go-ethereum/beacon/engine"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/heze"
@@ -67,7 +69,16 @@ func (e *Envelope) Check(network *eth.Network, block BeaconBlock, a *eth.Attribu
 	case len(e.Blobs) != blobs || len(e.KZGProofs) != blobs*cellsPerBlob:
 		return fmt.Errorf("bid has %d commitments, and envelope %d blobs and %d proofs", blobs, len(e.Blobs), len(e.KZGProofs))
 	}
-	p := message.Payload
+	return checkExecution(message.executableData(), bid.BlobKZGCommitments, message.ExecutionRequests, a)
+}
+
+// Block returns the payload as go-ethereum reads it.
+func (m *EnvelopeMessage) Block(commitments []deneb.KZGCommitment) (*types.Block, error) {
+	return toBlock(m.executableData(), commitments, m.ExecutionRequests, auction.Hash(m.ParentBeaconBlockRoot))
+}
+
+func (m *EnvelopeMessage) executableData() engine.ExecutableData {
+	p := m.Payload
 	data := executableData(&deneb.ExecutionPayload{
 		ParentHash: p.ParentHash, FeeRecipient: p.FeeRecipient, StateRoot: p.StateRoot, ReceiptsRoot: p.ReceiptsRoot, LogsBloom: p.LogsBloom,
 		PrevRandao: p.PrevRandao, BlockNumber: p.BlockNumber, GasLimit: p.GasLimit, GasUsed: p.GasUsed, Timestamp: p.Timestamp,
@@ -75,5 +86,5 @@ func (e *Envelope) Check(network *eth.Network, block BeaconBlock, a *eth.Attribu
 		Withdrawals: p.Withdrawals, BlobGasUsed: p.BlobGasUsed, ExcessBlobGas: p.ExcessBlobGas,
 	})
 	data.BlockAccessList, data.SlotNumber = p.BlockAccessList, &p.SlotNumber
-	return checkExecution(data, bid.BlobKZGCommitments, message.ExecutionRequests, a)
+	return data
 }

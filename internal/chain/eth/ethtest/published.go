@@ -75,17 +75,21 @@ func (p *Published) Check(network *eth.Network, a *eth.Attributes) error {
 }
 
 func checkExecution(data engine.ExecutableData, commitments []deneb.KZGCommitment, requests *eth.Requests, a *eth.Attributes) error {
-	versionedHashes := make([]common.Hash, len(commitments))
-	for i, commitment := range commitments {
-		versionedHashes[i] = common.Hash(eth.VersionedHash(commitment[:]))
-	}
 	if !slices.EqualFunc(data.Withdrawals, a.Withdrawals, func(got *types.Withdrawal, want eth.Withdrawal) bool {
 		return want == eth.Withdrawal{Index: got.Index, Validator: got.Validator, Address: eth.Address(got.Address), Amount: got.Amount}
 	}) {
 		return errors.New("block has the wrong withdrawals")
 	}
-	_, err := engine.ExecutableDataToBlock(data, versionedHashes, new(common.Hash(a.ParentRoot)), eth.FlatRequests(requests))
+	_, err := toBlock(data, commitments, requests, a.ParentRoot)
 	return err
+}
+
+func toBlock(data engine.ExecutableData, commitments []deneb.KZGCommitment, requests *eth.Requests, parentRoot auction.Hash) (*types.Block, error) {
+	versionedHashes := make([]common.Hash, len(commitments))
+	for i, commitment := range commitments {
+		versionedHashes[i] = common.Hash(eth.VersionedHash(commitment[:]))
+	}
+	return engine.ExecutableDataToBlock(data, versionedHashes, new(common.Hash(parentRoot)), eth.FlatRequests(requests))
 }
 
 func executableData(e *deneb.ExecutionPayload) engine.ExecutableData {

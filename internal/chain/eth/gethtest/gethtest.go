@@ -6,9 +6,6 @@ import (
 	"math/big"
 	"testing"
 
-	"github.com/attestantio/go-eth2-client/spec/bellatrix"
-	"github.com/attestantio/go-eth2-client/spec/deneb"
-	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/consensus"
 	"github.com/ethereum/go-ethereum/consensus/beacon"
@@ -17,16 +14,13 @@ import (
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/core/types/bal"
-	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
-	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/gethblock"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -57,21 +51,20 @@ func Build(tb testing.TB, bid ethtest.Bid, coinbase eth.Address, accounts types.
 	if fork >= eth.Gloas {
 		config.AmsterdamTime, header.SlotNumber = new(uint64), new(uint64(a.Slot))
 	}
-	body := &types.Body{Withdrawals: []*types.Withdrawal{}}
-	for _, w := range a.Withdrawals {
-		body.Withdrawals = append(body.Withdrawals, &types.Withdrawal{Index: w.Index, Validator: w.Validator, Address: common.Address(w.Address), Amount: w.Amount})
-	}
+	world, recipient := newState(tb, config.Rules(header.Number, true, header.Time), accounts), common.Address(bid.FeeRecipient)
+	before := world.GetBalance(recipient).ToBig()
+	draft := gethblock.Begin(chain{config: &config}, world, header)
 	for _, piece := range transactions {
 		transaction := new(types.Transaction)
 		require.NoError(tb, transaction.UnmarshalBinary(piece.Data))
-		body.Transactions = append(body.Transactions, transaction)
+		require.NoError(tb, draft.Add(tb.Context(), transaction))
 	}
-
-	world, recipient := newState(tb, config.Rules(header.Number, true, header.Time), accounts), common.Address(bid.FeeRecipient)
-	before := world.GetBalance(recipient).ToBig()
-	block, receipts := execute(tb, chain{config: &config}, world, header, body)
+	block, receipts, err := draft.Finish(tb.Context(), a.Withdrawals)
+	require.NoError(tb, err)
+	signed, err := gethblock.Sign(bid, block)
+	require.NoError(tb, err)
 	return Block{
-		Submission: sign(tb, bid, fork, block, transactions),
+		Submission: signed,
 		Paid:       receipts[len(receipts)-1].Status == types.ReceiptStatusSuccessful,
 		Gain:       before.Sub(world.GetBalance(recipient).ToBig(), before),
 	}
@@ -110,51 +103,3 @@ type chain struct {
 
 func (c chain) Config() *params.ChainConfig { return c.config }
 func (chain) Engine() consensus.Engine      { return beacon.New(ethash.NewFaker()) }
-
-// execute takes the steps of go-ethereum's miner.
-func execute(tb testing.TB, c chain, world *state.StateDB, header *types.Header, body *types.Body) (*types.Block, types.Receipts) {
-	tb.Helper()
-	evm := vm.NewEVM(core.NewEVMBlockContext(header, c, &header.Coinbase), world, c.config, vm.Config{})
-	accesses, gas := bal.NewConstructionBlockAccessList(), core.NewGasPool(header.GasLimit)
-	core.ProcessBeaconBlockRoot(*header.ParentBeaconRoot, evm, accesses)
-	core.ProcessParentBlockHash(header.ParentHash, evm, accesses)
-	var receipts types.Receipts
-	var index uint32
-	for i, transaction := range body.Transactions {
-		index++
-		world.SetTxContext(transaction.Hash(), i, index)
-		receipt, accessed, err := core.ApplyTransaction(tb.Context(), evm, gas, world, header, transaction)
-		require.NoError(tb, err)
-		receipts = append(receipts, receipt)
-		accesses.Merge(accessed)
-	}
-	requests, accessed, err := core.PostExecution(tb.Context(), c.config, header.Number, header.Time, nil, body.Withdrawals, evm, index+1)
-	require.NoError(tb, err)
-	accesses.Merge(accessed)
-	header.GasUsed, header.RequestsHash = gas.Used(), new(types.CalcRequestsHash(requests))
-	c.Engine().Finalize(c, header, world, body)
-	return core.AssembleBlock(c, header, world, body, receipts, accesses), receipts
-}
-
-func sign(tb testing.TB, bid ethtest.Bid, fork eth.Fork, block *types.Block, transactions []payload.Piece) ethtest.Submission {
-	tb.Helper()
-	frame := eth.Frame{Fork: fork, SlotNumber: uint64(bid.Attributes.Slot), Requests: &eth.Requests{}, Execution: &deneb.ExecutionPayload{
-		ParentHash: phase0.Hash32(block.ParentHash()), FeeRecipient: bellatrix.ExecutionAddress(block.Coinbase()), StateRoot: phase0.Root(block.Root()),
-		ReceiptsRoot: phase0.Root(block.ReceiptHash()), LogsBloom: block.Bloom(), PrevRandao: block.MixDigest(), BlockNumber: block.NumberU64(),
-		GasLimit: block.GasLimit(), GasUsed: block.GasUsed(), Timestamp: block.Time(), BaseFeePerGas: uint256.MustFromBig(block.BaseFee()),
-		BlockHash: phase0.Hash32(block.Hash()), Withdrawals: bid.Withdrawals(),
-	}}
-	frame.Trace = bid.Trace(frame.Execution)
-	encoded, err := frame.SSZ()
-	require.NoError(tb, err)
-	var runs [][]byte
-	if fork >= eth.Gloas {
-		list, err := rlp.EncodeToBytes(block.AccessList())
-		require.NoError(tb, err)
-		runs, err = submission.CutAccessList(list)
-		require.NoError(tb, err)
-	}
-	pieces, err := submission.Assemble(encoded, runs, nil, nil)
-	require.NoError(tb, err)
-	return ethtest.Submission{Fork: fork, Trace: frame.Trace, Payload: append(pieces, transactions...)}
-}

@@ -93,6 +93,19 @@ func (d *Draft) body() ethtest.Body {
 // Blob returns the piece of the blob with the given number in the slot's pool. The draft must carry it.
 func (d *Draft) Blob(number int) payload.Piece { return d.stock.blobs[number].Piece }
 
+// Blobs returns the pieces of all its blobs.
+func (d *Draft) Blobs() (pieces payload.Payload) {
+	for _, number := range d.order.Blobs {
+		pieces = append(pieces, d.Blob(number))
+	}
+	return pieces
+}
+
+// Replace makes a bid of a real block that has the draft's blobs.
+func (d *Draft) Replace(built ethtest.Submission, parentRoot auction.Hash) *Bid {
+	return &Bid{Signed: ethtest.Signed{Trace: built.Trace}, ParentRoot: parentRoot, draft: d, built: built.Payload}
+}
+
 // Sign makes the draft a bid. It sets the intent's Nonce, Executed and InOrder.
 func (d *Draft) Sign(intent ethtest.Bid) *Bid {
 	intent.Nonce, intent.InOrder = uint64(d.order.Serial), d.stock.inOrder
@@ -113,6 +126,8 @@ type Bid struct {
 	ParentRoot auction.Hash
 	draft      *Draft
 	corrupt    bool
+	// built is the payload of a real block, which cannot be made again from a seed.
+	built payload.Payload
 	// encoded is the body in the form that EncodeAhead was given, if there was room.
 	encoded  []byte
 	encoding traffic.Encoding
@@ -121,9 +136,12 @@ type Bid struct {
 // Fork returns the fork whose form the submission has.
 func (b *Bid) Fork() eth.Fork { return b.draft.stock.fork }
 
+// RealSize returns the size of a real block's payload, and zero for any other.
+func (b *Bid) RealSize() int { return b.built.Size() }
+
 // Corrupted returns the same signed trace over a payload with one byte changed.
 func (b *Bid) Corrupted() *Bid {
-	return &Bid{Signed: b.Signed, ParentRoot: b.ParentRoot, draft: b.draft, corrupt: true}
+	return &Bid{Signed: b.Signed, ParentRoot: b.ParentRoot, draft: b.draft, built: b.built, corrupt: true}
 }
 
 // Content returns the bid's history.ContentOf.
@@ -160,6 +178,13 @@ func (b *Bid) Parts() [][]byte { return eth.JoinSSZParts(b.Fork(), b.UnnamedPiec
 
 // UnnamedPieces is Pieces without the hashing of transactions.
 func (b *Bid) UnnamedPieces() payload.Payload {
+	if pieces := slices.Clone(b.built); pieces != nil {
+		if payment := &pieces[len(pieces)-1-len(b.draft.order.Blobs)]; b.corrupt {
+			*payment = payload.Piece{Data: slices.Clone(payment.Data)}
+			payment.Data[len(payment.Data)-1] ^= 1
+		}
+		return pieces
+	}
 	body := b.draft.body()
 	if b.corrupt {
 		data := body.Transactions[0].Data

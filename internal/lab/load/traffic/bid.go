@@ -76,6 +76,8 @@ const (
 	Stall   Conduct = "stall"
 	Drip    Conduct = "drip"
 	Corrupt Conduct = "corrupt"
+	// Invalid sends a block whose flaw only a simulator can find.
+	Invalid Conduct = "invalid"
 )
 
 // Source gives each slot's bids, in the order in which they are due.

@@ -112,7 +112,8 @@ func hostileBids(s *Settings, rng *rand.Rand, builders *population, prices *mark
 	conducts := slices.Concat(
 		slices.Repeat([]Conduct{Stall}, s.Hostile.Stall),
 		slices.Repeat([]Conduct{Drip}, s.Hostile.Drip),
-		slices.Repeat([]Conduct{Corrupt}, s.Hostile.Corrupt))
+		slices.Repeat([]Conduct{Corrupt}, s.Hostile.Corrupt),
+		slices.Repeat([]Conduct{Invalid}, s.Hostile.Invalid))
 	burstStart, burstEnd := s.BurstSpan()
 	for i, conduct := range conducts {
 		builder := s.Builders + i

@@ -151,6 +151,7 @@ type Hostile struct {
 	Stall   int `toml:"stall"`
 	Drip    int `toml:"drip"`
 	Corrupt int `toml:"corrupt"`
+	Invalid int `toml:"invalid"`
 	// Bids is how many each of them sends in a burst.
 	Bids int `toml:"bids"`
 }
@@ -215,7 +216,7 @@ func Kestrel() Settings {
 // AllBuilders counts the builders, hostile ones included. Builder i signs with
 // the test key of that number.
 func (s *Settings) AllBuilders() int {
-	return s.Builders + s.Hostile.Stall + s.Hostile.Drip + s.Hostile.Corrupt
+	return s.Builders + s.Hostile.Stall + s.Hostile.Drip + s.Hostile.Corrupt + s.Hostile.Invalid
 }
 
 // Replays reports whether the bids come from a trace.
@@ -273,6 +274,7 @@ func (s *Settings) Validate() error {
 		within("hostile.stall", s.Hostile.Stall, 0, 1000),
 		within("hostile.drip", s.Hostile.Drip, 0, 1000),
 		within("hostile.corrupt", s.Hostile.Corrupt, 0, 1000),
+		within("hostile.invalid", s.Hostile.Invalid, 0, 1000),
 		within("hostile.bids", s.Hostile.Bids, 0, 1000),
 		within("proposer.ask_to_ms", s.Proposer.AskTo, s.Proposer.AskFrom, 4000),
 		within("proposer.sign_ms", s.Proposer.Sign, 0, 4000),
