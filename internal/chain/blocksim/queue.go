@@ -19,8 +19,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 )
 
-// A bid waits up to waitLimit for its turn. After deskSilence without a word from the region's desk, it goes by this relay's own.
-const waitLimit, deskSilence = timeout, 4 * turns.Refresh
+// After deskSilence without a word from the region's desk, a bid goes by this relay's own.
+const deskSilence = 4 * turns.Refresh
 
 var errBusy = auction.Refuse(auction.Overloaded, "the block simulator is busy")
 
@@ -100,13 +100,8 @@ func (q *Queue) newTurn(block Block) *turn {
 	question := fmt.Appendln(nil, bid.ID, block.ParentRoot, block.RegisteredGasLimit, block.Wallet, q.judges)
 	t := &turn{Queue: q, at: q.self, ticket: turns.Ticket{
 		ID:       rand.Uint64(), //nolint:gosec // only needs to differ
-		Question: sha256.Sum256(question), Key: bid.Key, Rank: bid.Rank, Gas: block.GasUsed, Lane: turns.Unlisted,
+		Question: sha256.Sum256(question), Key: bid.Key, Rank: bid.Rank, Gas: block.GasUsed, Lane: turns.LaneOf(block.Believed, block.Listed),
 	}}
-	if block.Believed {
-		t.ticket.Lane = turns.Believed
-	} else if block.Listed {
-		t.ticket.Lane = turns.Listed
-	}
 	if voters := q.voters(bid.Key.Slot); len(voters) > 0 {
 		t.at = voters[0]
 	}
@@ -115,7 +110,7 @@ func (q *Queue) newTurn(block Block) *turn {
 
 // await returns when the bid no longer waits, or with the reason why it need not or cannot.
 func (t *turn) await(ctx context.Context, bid *auction.Bid) (turns.Progress, error) {
-	ctx, cancel := context.WithTimeout(ctx, waitLimit)
+	ctx, cancel := context.WithTimeout(ctx, turns.WaitLimit)
 	defer cancel()
 	ctx, stop := t.news.watch(ctx, bid)
 	defer stop()

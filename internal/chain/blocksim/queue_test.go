@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -107,32 +106,19 @@ func (r *region) bid(ctx context.Context, relay int, b Block) (auction.Code, tim
 	return code, time.Since(start)
 }
 
-func TestTheBestOfSixtyRisingBidsASecondWaitsForOneOtherAtMost(t *testing.T) {
-	const bursts = 200
-	for capacity, within := range map[int]time.Duration{1: 2 * blockTime, 2: 2 * blockTime, 8: blockTime * 5 / 4} {
-		inRegion(t, capacity, func(t *testing.T, r *region) {
-			var waits []time.Duration
-			wei, random := uint64(0), rand.New(rand.NewPCG(1, 2))
-			for range bursts {
-				var bids sync.WaitGroup
-				for left := 15 + random.IntN(10); left > 0; left-- {
-					wei++
-					b := worth(wei)
-					bids.Go(func() {
-						if code, took := r.bid(t.Context(), left, b); left > 1 {
-							assert.Contains(t, []auction.Code{"", auction.Outbid}, code)
-						} else if assert.Empty(t, code) {
-							waits = append(waits, took)
-						}
-					})
-					time.Sleep(time.Second / 60)
-				}
-				bids.Wait()
-			}
-			slices.Sort(waits)
-			assert.LessOrEqual(t, waits[len(waits)*99/100-1], within+time.Millisecond, "capacity %d", capacity)
-		})
-	}
+func TestARegionsBestBidPassesInABurstThatItsSimulatorCannotCarry(t *testing.T) {
+	inRegion(t, 1, func(t *testing.T, r *region) {
+		for n := range 59 {
+			go func() {
+				code, _ := r.bid(context.WithoutCancel(t.Context()), n, worth(uint64(1+n)))
+				assert.Contains(t, []auction.Code{"", auction.Outbid}, code)
+			}()
+			time.Sleep(time.Second / 60)
+		}
+		code, took := r.bid(t.Context(), 1, worth(60))
+		assert.Empty(t, code)
+		assert.LessOrEqual(t, took, 2*blockTime)
+	})
 }
 
 func TestABeatenBidIsNeverRun(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// WaitLimit is how long a bid waits for its turn.
+	WaitLimit = 2 * time.Second
 	// Refresh is how often a relay repeats a report. After silence without one it is taken for dead.
 	Refresh, silence = 50 * time.Millisecond, 300 * time.Millisecond
 	// parkLimit is how long a valid bid holds lower ones back. By then it is served, unless it could not be stored.
@@ -36,6 +38,17 @@ const (
 	Unlisted
 	lanes
 )
+
+// LaneOf returns a bid's lane.
+func LaneOf(believed, listed bool) Lane {
+	switch {
+	case believed:
+		return Believed
+	case listed:
+		return Listed
+	}
+	return Unlisted
+}
 
 // Stage is how far a ticket has come. It never goes back.
 type Stage uint8

@@ -156,7 +156,7 @@ func (w *world) offer(b *bid, r *relay) {
 	p.ask(bidder, func(request host.RequestID) node.Event {
 		return node.Offer{
 			Request: request, Key: b.Key.Bare(), Rank: b.Rank, ParentRoot: root, Sender: b.sender, Network: b.network,
-			Listed: b.builder != unlistedBuilder && b.builder < madeUpBuilders, Authenticated: !b.wholeBody,
+			Listed: b.listed(), Authenticated: !b.wholeBody,
 		}
 	})
 }
@@ -237,3 +237,5 @@ func (w *world) readBack(b *bid, builder auction.PublicKey, r *relay, done func(
 		return node.ReadBack{Request: request, Slot: b.Key.Slot, BlockHash: b.Rank.BlockHash, Builder: builder}
 	})
 }
+
+func (b *bid) listed() bool { return b.builder != unlistedBuilder && b.builder < madeUpBuilders }

@@ -95,6 +95,7 @@ type process struct {
 	carrier   *carrier
 	proofs    map[auction.Hash]*proof
 	blobsSent int
+	leading   map[auction.Key]*auction.Bid
 
 	requests    map[host.RequestID]*request
 	lastRequest host.RequestID
@@ -263,11 +264,15 @@ func (p *process) perform(effect host.Effect) {
 		p.answer(e)
 	case headers.Leading:
 		p.world.noteLeading(p, e.Bid)
+		p.spareBeaten(e.Bid)
 	case window.Opened:
 		p.watch(e.Opening.Key)
 	case window.Forget:
 		p.carrier.EndSlot(p.clocks().Mono)
 	case window.Learned:
+		if p.Voter {
+			p.world.simulators[p.Region].line.Valid(p.world.now, e.Bid.Key, e.Bid.Rank)
+		}
 		p.learnBlobs(p.world.ledger.find(e.Bid))
 	case replication.Placed:
 		p.carrier.Placed(e.Bid.Key.Slot, e.At, p.world.ledger.find(e.Bid).blobs...)

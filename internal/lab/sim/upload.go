@@ -172,10 +172,12 @@ func (u *upload) check() {
 		if u.job.Launched && (u.unproven > 0 || simulation > 0 || b.flaw != nil) {
 			u.step(node.Staged{Request: u.job.Request, Upload: valid})
 		}
-		w.after(simulation, func() {
+		u.simulate(simulation, func() {
 			if u.proved = func() { u.end(valid) }; u.unproven == 0 {
 				u.proved()
 			}
+		}, func(refusal *auction.Refusal) {
+			u.step(node.Validated{Request: u.job.Request, Upload: valid, Refusal: refusal, Work: u.work})
 		})
 	})
 }
