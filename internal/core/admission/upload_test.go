@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
 
 func TestAMemberThatKeepsBiddingIsRemembered(t *testing.T) {
@@ -82,6 +84,15 @@ func TestBidsThatWaitToBeOutbidCostTheirSenderNothing(t *testing.T) {
 			r.finish(host.RequestID(n), nil)
 		}
 	}
-	r.finish(maxUnproven, auction.Refuse(auction.Outbid, "unrun"))
+	r.finish(maxUnproven, replication.Outbid)
 	bid(100)
+}
+
+func TestABidThatIsOutbidAfterItsUploadIsNotAskedForAgain(t *testing.T) {
+	r := newRelay()
+	r.staleBy = time.Second
+	request := r.offer(listed(1), 1)
+	r.stage(r.asked()[0])
+	r.finish(request, replication.Outbid)
+	assert.Equal(t, auction.Outbid, r.refusals[request])
 }
