@@ -31,10 +31,14 @@ func (c *Client) SendBlob(slot Slot, blob Piece, answered func(Answer, error)) e
 		return ErrNoBlobs
 	}
 	record := stream.Record{Kind: stream.KindBlob, Body: stream.BlobOffer{Slot: slot, Name: blob.Name}.Bytes()}
-	produce := func(string) ([]Piece, error) { return []Piece{blob}, nil }
+	return c.sendAhead(record, slot, []Piece{blob}, answered)
+}
+
+func (c *Client) sendAhead(record stream.Record, slot Slot, pieces []Piece, answered func(Answer, error)) error {
+	produce := func(string) ([]Piece, error) { return pieces, nil }
 	return c.send(record, slot, produce, func(answer Answer, err error) {
 		if answer.Code == Taken {
-			c.uploads.sent.add(slot, blob)
+			c.uploads.sent.add(slot, pieces...)
 		}
 		answered(answer, err)
 	})

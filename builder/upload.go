@@ -156,9 +156,13 @@ func (u *uploader) upload(ctx context.Context, wanted request) {
 	skip := func(name Hash) bool {
 		return wanted.missing == nil && (u.sent.has(wanted.bid.slot, name) || shared != nil && (*shared)[stream.ShortName(name[:])])
 	}
+	write := stream.WriteUpload
+	if u.terms.Deltas {
+		write = stream.WriteUploadInRuns
+	}
 	// An upload fails only if its bid was answered or the connection ended,
 	// and the reading goroutine reports both.
-	if stream.WriteUpload(chunkWriter{ctx, u.conn, wanted.bid}, pieces, skip) == nil {
+	if write(chunkWriter{ctx, u.conn, wanted.bid}, pieces, skip) == nil {
 		u.sent.add(wanted.bid.slot, pieces...)
 	}
 }

@@ -38,6 +38,7 @@ func TestBidsWithSimilarListsAreReadBackWholeFromDisksAloneWithoutTheirEntryRela
 	require.True(t, client.Terms().Deltas)
 	for deadline := time.Now().Add(longPatience); len(saved) < 8; time.Sleep(20 * time.Millisecond) {
 		bid := next(n.Plan.Slot(n.eth.SlotAt(time.Now()) + 1).Final())
+		require.NoError(t, client.SendTransactions(bid.Trace.Slot, [][]byte{bid.Payload[len(bid.Payload)-1].Data}))
 		said, err := client.Submit(t.Context(), bid.SSZ())
 		require.NoError(t, err)
 		require.True(t, time.Now().Before(deadline), said)

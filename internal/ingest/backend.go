@@ -42,6 +42,8 @@ type Backend interface {
 	// piece has the right size and name, but its proofs have not been checked. Blob has a goroutine
 	// to itself, and is called once for a blob and slot, whoever offers it, unless memory ran short.
 	Blob(slot auction.Slot, builder auction.PublicKey, piece payload.Piece)
+	// Transactions is Blob for some pieces that a listed builder says are transactions. They are not shared.
+	Transactions(auction.Slot, auction.PublicKey, payload.Payload)
 	// SavedBid returns a bid of the given builder, whom the API has
 	// authenticated. Another builder's bid must be refused exactly as a missing
 	// one is, with auction.UnknownBid.

@@ -2,13 +2,11 @@ package ingest
 
 import (
 	"context"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
-	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 	maxBlobs = 256
 	// maxBlobUploads leaves most of the link to a bid when many blobs are offered at once.
 	maxBlobUploads = 2
-	// blobTimeout is how long one builder can keep others waiting to send the same blob.
-	blobTimeout = time.Second
 )
 
 // offerBlob starts to take a blob ahead of the bids that will carry it.
@@ -28,29 +24,15 @@ func (s *session) offerBlob(ctx context.Context, record stream.Record) error {
 	if err != nil {
 		return auction.Refuse(auction.Malformed, "%v", err)
 	}
-	if !s.listed || !s.api.backend.ListsBuilder(s.builder) {
-		return auction.Refuse(auction.BuilderNotAllowed, "only listed builders may send blobs ahead")
-	}
-	switch now := s.api.backend.Network().SlotAt(s.api.backend.Now()); {
-	case offer.Slot < now:
-		return s.api.byTheClock(auction.Refuse(auction.PastSlot, "slot %d is over", offer.Slot))
-	case offer.Slot > now+1:
-		return s.api.byTheClock(auction.Refuse(auction.UnknownParent, "blobs are taken for slots %d and %d", now, now+1))
+	if err := s.mayOfferAhead("blobs", offer.Slot); err != nil {
+		return err
 	}
 	// Answering here puts the answer before any ask for a bid that follows, whose upload can then skip the blob.
 	if s.lend(offer) {
 		s.answer(record.ID, stream.Taken, nil)
 		return nil
 	}
-	inFlight, err := s.share.bidsInFlight.Take(s.account, 1, nil)
-	if err != nil {
-		return err
-	}
-	go func() {
-		defer inFlight.Release()
-		s.answer(record.ID, stream.Taken, s.takeBlob(ctx, record.ID, offer))
-	}()
-	return nil
+	return s.takeAhead(record.ID, func() error { return s.takeBlob(ctx, record.ID, offer) })
 }
 
 func (s *session) lend(offer stream.BlobOffer) (lent bool) {
@@ -97,13 +79,7 @@ func (s *session) fetchBlob(ctx context.Context, id uint64, offer stream.BlobOff
 	if err := s.api.claimForSlot(s.api.allBlobs, "", offer.Slot).Grow(1); err != nil {
 		return auction.Refuse(auction.Overloaded, "the relay has taken its %d blobs for slot %d", maxBlobs, offer.Slot)
 	}
-	var pieces payload.Payload
-	err = s.api.blobsUploading.Run(ctx, web.ClientOf(s.request), func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, blobTimeout)
-		defer cancel()
-		pieces, err = s.fetch(ctx, id, offer.Slot, nil)
-		return err
-	})
+	pieces, err := s.inTurn(ctx, s.api.blobsUploading, func(ctx context.Context) (payload.Payload, error) { return s.fetch(ctx, id, offer.Slot, nil) })
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,7 @@ type fakeBackend struct {
 	bid      func(context.Context, ingest.Offer) error
 	savedBid func(auction.Slot, auction.Hash, auction.PublicKey) (payload.Payload, error)
 
+	aheadBytes atomic.Int64
 	blobs      chan payload.Piece
 	publishTop func(*auction.Bid)
 }
@@ -73,6 +74,10 @@ func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
 
 func (b *fakeBackend) Blob(_ auction.Slot, _ auction.PublicKey, blob payload.Piece) {
 	b.blobs <- blob
+}
+
+func (b *fakeBackend) Transactions(_ auction.Slot, _ auction.PublicKey, pieces payload.Payload) {
+	b.aheadBytes.Add(int64(pieces.Size()))
 }
 
 func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {

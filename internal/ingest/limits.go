@@ -39,7 +39,8 @@ type limiters struct {
 	listed, strangers share
 
 	uploaded, bidMemory, savedBidMemory, subscribers, buildersBlobs, allBlobs *web.Limiter
-	readingBack, blobsUploading                                               *web.Queue
+	buildersTransactions, allTransactions                                     *web.Limiter
+	readingBack, blobsUploading, transactionsUploading                        *web.Queue
 }
 
 // share is what one class of builders has for its streams.
@@ -68,6 +69,10 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		allBlobs:       mux.Report("blobs_ahead", &web.Limiter{PerKey: maxBlobs}),
 		readingBack:    &web.Queue{What: "read-backs", Width: 32, Patience: web.Patience},
 		blobsUploading: mux.ReportQueue("blobs_ahead", &web.Queue{What: "blobs", Width: maxBlobUploads, Patience: web.Patience}),
+
+		buildersTransactions:  mux.Report("transactions_ahead", &web.Limiter{What: "bytes of transactions sent ahead", PerKey: maxAheadPerBuilder}),
+		allTransactions:       mux.Report("transactions_ahead", &web.Limiter{PerKey: maxAhead}),
+		transactionsUploading: mux.ReportQueue("transactions_ahead", &web.Queue{What: "transactions", Width: maxBlobUploads, Patience: web.Patience}),
 	}
 }
 

@@ -110,6 +110,10 @@ func (s *session) handle(ctx context.Context, record stream.Record) error {
 		if err := s.offerBlob(ctx, record); err != nil {
 			s.answer(record.ID, stream.Taken, err)
 		}
+	case stream.KindTransactions:
+		if err := s.offerTransactions(ctx, record); err != nil {
+			s.answer(record.ID, stream.Taken, err)
+		}
 	case stream.KindChunk:
 		// Chunks still come for a while after their bid has been answered.
 		if upload := s.upload(record.ID); upload != nil {

@@ -64,7 +64,7 @@ func (s *session) fetchMissing(ctx context.Context, id uint64, slot auction.Slot
 	}
 	s.complete(slot, resent)
 	for i, position := range missing {
-		if resent[i].Data == nil || resent[i].Name != pieces[position].Name {
+		if resent[i].Data == nil || !resent[i].AnswersTo(pieces[position].Name) {
 			return auction.Refuse(auction.BadPayload, "piece %d is not the one that the upload named", position)
 		}
 		pieces[position] = resent[i]

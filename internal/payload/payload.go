@@ -23,6 +23,13 @@ type Piece struct {
 // NewPiece names data.
 func NewPiece(data []byte) Piece { return Piece{Name: sha256.Sum256(data), Data: data} }
 
+// AnswersTo reports whether a name is the piece's, or the first half of that and then zeros.
+func (p *Piece) AnswersTo(name auction.Hash) bool {
+	half := p.Name
+	clear(half[len(half)/2:])
+	return name == p.Name || name == half
+}
+
 // Payload is a whole submission. Package eth decides where it is cut.
 type Payload []Piece
 

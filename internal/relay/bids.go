@@ -185,6 +185,11 @@ func (r *Relay) Blob(slot auction.Slot, builder auction.PublicKey, blob payload.
 	r.validation.Blobs.Ahead(slot, builder, blob)
 }
 
+// Transactions implements ingest.Backend.
+func (r *Relay) Transactions(slot auction.Slot, builder auction.PublicKey, transactions payload.Payload) {
+	r.validation.TransactionsAhead(slot, builder, transactions)
+}
+
 // SavedBid implements ingest.Backend.
 func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
 	_, p, err := r.askForPayload(ctx, func(request host.RequestID) node.Event {

@@ -39,6 +39,12 @@ func newTransactionChecker() *transactionChecker {
 	return &transactionChecker{known: newMemo[transactionFacts](rememberedTransactions)}
 }
 
+// CheckTransactions decodes and hashes transactions, so that a bid which has them need not.
+func (v *Validator) CheckTransactions(slot auction.Slot, transactions []payload.Piece) error {
+	_, err := v.transactions.facts(slot, transactions)
+	return err
+}
+
 func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Piece) (*transactionsDigest, error) {
 	all, err := c.facts(slot, transactions)
 	if err != nil {

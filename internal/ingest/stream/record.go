@@ -49,6 +49,8 @@ const (
 	// KindBlob offers a blob ahead of any bid. Its body is a BlobOffer. Like a
 	// bid, it may be asked for, and gets one answer.
 	KindBlob Kind = 0x85
+	// KindTransactions is KindBlob for some transactions. Its body is a TransactionsOffer.
+	KindTransactions Kind = 0x86
 )
 
 // recordHeaderSize covers a record's kind, ID and body length.

@@ -115,6 +115,9 @@ func FuzzMessage(f *testing.F) {
 
 func requireBodyRoundTrips(t *testing.T, body []byte) {
 	t.Helper()
+	if offer, err := stream.ParseTransactionsOffer(body); err == nil {
+		require.Equal(t, body, offer.Record().Body)
+	}
 	if challenge, err := stream.ParseChallenge(body); err == nil {
 		require.Equal(t, body, challenge.Record().Body)
 	}
@@ -137,6 +140,7 @@ func FuzzUpload(f *testing.F) {
 	f.Add([]byte("\x01\x00\x00\x00" + "\x02\x00\x00\x00hi"))
 	f.Add(append([]byte("\x02\x00\x00\x00"+"\x00\x00\x00\x00"+"\xff\xff\xff\xff"), make([]byte, 32)...))
 	f.Add([]byte("\x01\x00\x00\x00" + "\x00\x00\xe0\x00 cut short"))
+	f.Add(append([]byte("\x02\x00\x00\x00"+"\x02\x00\x00\x80"), make([]byte, 32)...))
 	f.Fuzz(func(t *testing.T, upload []byte) {
 		pieces, err := stream.ReadUpload(bytes.NewReader(upload), nil)
 		if err != nil {
@@ -150,8 +154,34 @@ func FuzzUpload(f *testing.F) {
 			require.True(t, data == nil || name == sha256.Sum256(data))
 			return data == nil
 		}))
-		require.True(t, bytes.HasPrefix(upload, again.Bytes()))
+		hasRun := slices.ContainsFunc(pieces, func(p payload.Piece) bool { return [16]byte(p.Name[16:]) == [16]byte{} })
+		require.True(t, hasRun || bytes.HasPrefix(upload, again.Bytes()))
+		require.Equal(t, upload[:4], again.Bytes()[:4], "the count")
+		reread, err := stream.ReadUpload(&again, nil)
+		require.NoError(t, err)
+		require.Equal(t, pieces, reread)
 	})
+}
+
+func TestSkippedPiecesInARowTakeHalfANameEach(t *testing.T) {
+	var pieces payload.Payload
+	for i := range byte(6) {
+		pieces = append(pieces, payload.NewPiece([]byte{i}))
+	}
+	var upload bytes.Buffer
+	require.NoError(t, stream.WriteUploadInRuns(&upload, pieces, func(name auction.Hash) bool { return name != pieces[2].Name }))
+	require.Equal(t, 4+(4+2*16)+(4+1)+(4+3*16), upload.Len())
+	read, err := stream.ReadUpload(bytes.NewReader(upload.Bytes()), nil)
+	require.NoError(t, err)
+	require.Len(t, read, len(pieces))
+	for i, piece := range read {
+		require.True(t, pieces[i].AnswersTo(piece.Name))
+		require.False(t, pieces[(i+1)%6].AnswersTo(piece.Name))
+		require.Equal(t, i == 2, piece.Data != nil)
+	}
+	upload.Bytes()[0]--
+	_, err = stream.ReadUpload(&upload, nil)
+	require.Error(t, err, "a run past the count")
 }
 
 func FuzzPermit(f *testing.F) {

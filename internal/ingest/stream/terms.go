@@ -13,8 +13,6 @@ import (
 // UnsupportedFork is the name in Terms.Forks for the first fork that the relay does not know.
 const UnsupportedFork = "unsupported"
 
-const blobsWord, firmBidsWord, rootsWord, deltasWord = "blobs", "firm-bids", "roots", "deltas"
-
 // Terms are what a relay tells a builder in the detail of a Welcome.
 type Terms struct {
 	// Blobs lets the builder send KindBlob.
@@ -23,26 +21,30 @@ type Terms struct {
 	FirmBids bool
 	// Roots lets a bid name its parent beacon root.
 	Roots bool
-	// Deltas lets an upload be a delta.
+	// Deltas lets an upload be a delta, and skip pieces in runs.
 	Deltas bool
+	// Transactions lets the builder send KindTransactions.
+	Transactions bool
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
+}
+
+type termSwitch struct {
+	word string
+	on   *bool
+}
+
+func (t *Terms) switches() []termSwitch {
+	return []termSwitch{{"blobs", &t.Blobs}, {"firm-bids", &t.FirmBids}, {"roots", &t.Roots}, {"deltas", &t.Deltas}, {"transactions", &t.Transactions}}
 }
 
 // String encodes the terms as words, such as "blobs electra=0 fulu=64".
 func (t Terms) String() string {
 	var words []string
-	if t.Blobs {
-		words = append(words, blobsWord)
-	}
-	if t.FirmBids {
-		words = append(words, firmBidsWord)
-	}
-	if t.Roots {
-		words = append(words, rootsWord)
-	}
-	if t.Deltas {
-		words = append(words, deltasWord)
+	for _, s := range t.switches() {
+		if *s.on {
+			words = append(words, s.word)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.Forks)) {
 		words = append(words, fmt.Sprintf("%s=%d", name, t.Forks[name]))
@@ -53,8 +55,10 @@ func (t Terms) String() string {
 // ParseTerms skips the words that it does not know.
 func ParseTerms(detail string) Terms {
 	words := strings.Fields(detail)
-	t := Terms{Blobs: slices.Contains(words, blobsWord), FirmBids: slices.Contains(words, firmBidsWord), Forks: map[string]auction.Slot{}}
-	t.Roots, t.Deltas = slices.Contains(words, rootsWord), slices.Contains(words, deltasWord)
+	t := Terms{Forks: map[string]auction.Slot{}}
+	for _, s := range t.switches() {
+		*s.on = slices.Contains(words, s.word)
+	}
 	for _, word := range words {
 		name, number, _ := strings.Cut(word, "=")
 		if slot, err := strconv.ParseUint(number, 10, 64); err == nil {

@@ -16,7 +16,8 @@ import (
 // or as the mark skipped and its name. So it is the manifest and the new
 // pieces in one, and a piece that is sent has no name but the hash that the
 // relay computes.
-const skipped = math.MaxUint32
+// Several skipped pieces in a row may instead be skippedRun plus their count, and then the first half of each name.
+const skipped, skippedRun, halfName = math.MaxUint32, 1 << 31, len(auction.Hash{}) / 2
 
 // ChunkBytes is the most of an upload that a bid's header waits behind.
 const ChunkBytes = 64 << 10
@@ -27,19 +28,45 @@ const readAheadBytes = 16 << 10
 // WriteUpload encodes pieces in writes of at most ChunkBytes, naming those that
 // skip picks in place of sending them.
 func WriteUpload(w io.Writer, pieces payload.Payload, skip func(name auction.Hash) bool) error {
+	return writeUpload(w, pieces, skip, false)
+}
+
+// WriteUploadInRuns is WriteUpload for a relay whose terms have Deltas. Its names take under half the room.
+func WriteUploadInRuns(w io.Writer, pieces payload.Payload, skip func(name auction.Hash) bool) error {
+	return writeUpload(w, pieces, skip, true)
+}
+
+func writeUpload(w io.Writer, pieces payload.Payload, skip func(name auction.Hash) bool, inRuns bool) error {
 	chunks := chunker{to: w, buffer: takeBuffer()}
 	defer buffers.Put(chunks.buffer)
 	chunks.addNumber(uint32(len(pieces)))
-	for i := range pieces {
-		if piece := &pieces[i]; skip(piece.Name) {
-			chunks.addNumber(skipped)
-			chunks.add(piece.Name[:])
-		} else {
-			chunks.addNumber(uint32(len(piece.Data)))
-			chunks.add(piece.Data)
+	for len(pieces) > 0 {
+		run := 0
+		for run < len(pieces) && skip(pieces[run].Name) {
+			run++
 		}
+		if chunks.addNames(pieces[:run], inRuns); run == len(pieces) {
+			break
+		}
+		chunks.addNumber(uint32(len(pieces[run].Data)))
+		chunks.add(pieces[run].Data)
+		pieces = pieces[run+1:]
 	}
 	return chunks.flush()
+}
+
+func (c *chunker) addNames(pieces payload.Payload, asRun bool) {
+	if asRun && len(pieces) > 0 {
+		c.addNumber(skippedRun + uint32(len(pieces)))
+	}
+	for i := range pieces {
+		if asRun {
+			c.add(pieces[i].Name[:halfName])
+		} else {
+			c.addNumber(skipped)
+			c.add(pieces[i].Name[:])
+		}
+	}
 }
 
 // chunker gathers bytes into writes of ChunkBytes, and stops at the first error.
@@ -74,7 +101,7 @@ func (c *chunker) flush() error {
 }
 
 // ReadUpload decodes an upload and hashes the pieces in it. Skipped pieces have
-// a name and nil Data. An upload past the limits gets an *auction.Refusal.
+// nil Data, and a name that may be cut to half. An upload past the limits gets an *auction.Refusal.
 // arrived, unless nil, is given each piece that was sent as soon as it has been read.
 func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Payload, err error) {
 	r := bufio.NewReaderSize(from, readAheadBytes)
@@ -86,8 +113,18 @@ func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Pay
 		return nil, auction.Refuse(auction.TooLarge, "upload has %d pieces, the limit is %d", count, payload.MaxPieces)
 	}
 	room := payload.MaxBytes
-	for range count {
-		piece, err := readPiece(r, room)
+	for len(pieces) < int(count) {
+		size, err := readNumber(r)
+		if err != nil {
+			return nil, err
+		}
+		if size > skippedRun && size-skippedRun <= count-uint32(len(pieces)) {
+			if pieces, err = readRun(r, pieces, size-skippedRun); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		piece, err := readPiece(r, size, room)
 		if err != nil {
 			return nil, err
 		}
@@ -100,11 +137,20 @@ func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Pay
 	return pieces, nil
 }
 
-func readPiece(r *bufio.Reader, room int) (piece payload.Piece, err error) {
-	size, err := readNumber(r)
-	if err != nil {
-		return piece, err
+func readRun(r *bufio.Reader, pieces payload.Payload, count uint32) (payload.Payload, error) {
+	for range count {
+		half, err := next(r, halfName)
+		if err != nil {
+			return nil, err
+		}
+		var piece payload.Piece
+		copy(piece.Name[:], half)
+		pieces = append(pieces, piece)
 	}
+	return pieces, nil
+}
+
+func readPiece(r *bufio.Reader, size uint32, room int) (piece payload.Piece, err error) {
 	if size == skipped {
 		name, err := next(r, len(piece.Name))
 		copy(piece.Name[:], name)

@@ -77,3 +77,11 @@ func (b *Blobs) hearShared(_ context.Context, from roster.RelayID, blob blobRequ
 	})
 	return struct{}{}, nil
 }
+
+// TransactionsAhead checks transactions before any bid has them, and sends them to the slot's holders if their builder has earned that.
+func (p *Pipeline) TransactionsAhead(slot auction.Slot, builder auction.PublicKey, transactions payload.Payload) {
+	if p.Validator.CheckTransactions(slot, transactions) == nil {
+		holders, _ := p.Blobs.region(slot)
+		p.Payloads.Use(func(c *courier.Courier) { c.ForwardAhead(slot, builder, holders, transactions) })
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/payload/courier"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -145,6 +146,9 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	})
 	if err = slow.Wait(); err == nil && !staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
+	}
+	if err == nil && listed {
+		p.Payloads.Use(func(c *courier.Courier) { c.Credit(trace.Builder) })
 	}
 	return upload, work, err
 }

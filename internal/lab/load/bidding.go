@@ -99,6 +99,7 @@ func (b *bidding) sendAll(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	senders.Go(func() { b.sendBlobs(ctx) })
+	senders.Go(func() { b.sendTransactions(ctx) })
 	for worker := range workers {
 		senders.Go(func() {
 			for _, o := range b.offers {

@@ -19,21 +19,22 @@ type blobOffer struct {
 	piece payload.Piece
 }
 
+// opening is when a block usually becomes the head, counted from the start of the next slot.
+func opening(slotDuration time.Duration) time.Duration { return -slotDuration * 5 / 6 }
+
 // scheduleBlobs has each honest builder offer a blob as soon as it knows of it, on every stream that will bid with it.
 func scheduleBlobs(offers []*offer, slotDuration time.Duration) (blobs []blobOffer) {
 	type onLink struct {
 		link *link
 		blob int
 	}
-	// This is when a block usually becomes the head.
-	opening := -slotDuration * 5 / 6
 	scheduled := map[onLink]bool{}
 	for _, o := range offers {
 		for _, l := range o.links {
 			for _, blob := range o.Blobs {
 				if o.Conduct == traffic.Honest && !scheduled[onLink{l, blob}] {
 					scheduled[onLink{l, blob}] = true
-					blobs = append(blobs, blobOffer{due: min(max(o.KnownAt(blob), opening), o.Due), link: l, piece: o.draft.Blob(blob)})
+					blobs = append(blobs, blobOffer{due: min(max(o.KnownAt(blob), opening(slotDuration)), o.Due), link: l, piece: o.draft.Blob(blob)})
 				}
 			}
 		}

@@ -189,3 +189,5 @@ func (n *fakeNetwork) NextHeader(ctx context.Context, key auction.Key, root *auc
 }
 
 func (*fakeNetwork) BidCaps(auction.Slot) (eth.BidCaps, error) { return eth.BidCaps{}, nil }
+
+func (*fakeNetwork) Transactions(auction.Slot, auction.PublicKey, payload.Payload) {}

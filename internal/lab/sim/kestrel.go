@@ -119,6 +119,7 @@ func (m *meter) runSlot(slot auction.Slot, bids []traffic.Bid) {
 			}
 		}
 	}
+	m.sendPoolsAhead(slot, bids, opens-start)
 	for range pollsPerBurst {
 		m.at(start+m.between((from+to)/2, to), func() { m.pollAll(key) })
 	}
@@ -131,6 +132,24 @@ func (m *meter) runSlot(slot auction.Slot, bids []traffic.Bid) {
 	m.runFor(time.Second)
 	m.missed += len(m.records) - slices.Min(m.passed)
 	m.finals += m.times[len(m.times)-1]
+}
+
+// sendPoolsAhead has each streaming builder send its relays the transactions that it learns of.
+func (m *meter) sendPoolsAhead(slot auction.Slot, bids []traffic.Bid, opens time.Duration) {
+	planned := map[[2]int]bool{}
+	for _, b := range bids {
+		for _, entry := range b.Relays {
+			if !m.trial.Traffic.Pool.Ahead || !b.HasPool() || b.Encoding != "" || planned[[2]int{entry, b.Builder}] {
+				continue
+			}
+			planned[[2]int{entry, b.Builder}] = true
+			for from, to := traffic.AtOpening, opens; to < bids[len(bids)-1].Due; from, to = to, to+traffic.AheadEvery {
+				m.at(m.slotStart(slot)+to, func() {
+					m.relays[entry].process.takeTransactions(slot, builderKey(honestBuilders+hostileBuilders+b.Builder), b.Learned(from, to))
+				})
+			}
+		}
+	}
 }
 
 func (m *meter) tallySent(sign int) {

@@ -25,6 +25,10 @@ type carrier struct {
 	tickAt  time.Duration
 	// coders has each builder's for this relay.
 	coders map[int]*delta.Coder
+	// ahead takes transactions ahead, and examined has those that have been checked for one slot.
+	ahead      server
+	examined   map[uint32]bool
+	examinedIn auction.Slot
 }
 
 func newCarrier(p *process) *carrier {

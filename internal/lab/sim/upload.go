@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
 )
@@ -151,10 +152,7 @@ func (u *upload) prove(piece payload.Piece, holders placement.Placement) (bytes 
 func (u *upload) check() {
 	w, b := u.world, u.bid
 	newBytes := u.carrier.Add(&b.Bid, u.carried)
-	newTransactions := min(max(newBytes-b.list.bytes, 0), b.transactionBytes())
-	if d, coded := u.carried.Delta(); coded {
-		newTransactions = max(newBytes-d.Steps.Size(), 0) / 2 // the other half is their part of the list
-	}
+	newTransactions := u.unchecked(b.Key.Slot, b.transactions)
 	list := u.coding + perMegabyte(w.costs.expandedMegabyte, codedBytes(u.sent)) + perMegabyte(w.costs.listMegabyte, b.list.bytes)
 	u.compute(w.costs.signature/2+perMegabyte(w.costs.megabyte, newTransactions)+list, func() {
 		valid := replication.Upload{Bid: &b.Bid, NewBytes: newBytes}
@@ -183,6 +181,9 @@ func (u *upload) check() {
 }
 
 func (u *upload) end(upload replication.Upload) {
+	if u.bid.flaw == nil {
+		u.carrier.Credit(u.bid.Rank.Builder)
+	}
 	u.step(node.Validated{Request: u.job.Request, Upload: upload, Refusal: u.bid.flaw, Work: u.work})
 }
 
@@ -248,6 +249,39 @@ func (p *process) takeAhead(slot auction.Slot, blob payload.Piece) {
 	if holders, voters := p.node.Ahead(p.clocks(), slot); holders != nil && len(voters) > 0 {
 		p.askAbout(voters[int(blob.Name[0])%len(voters)], slot, blob.Name, slices.Concat(placement.Placement{voters}, holders[1:]))
 	}
+}
+
+// takeTransactions receives and checks transactions that a builder sends ahead, one offer at a time.
+func (p *process) takeTransactions(slot auction.Slot, builder auction.PublicKey, txs []traffic.Tx) {
+	const perOffer = 256
+	w := p.world
+	for offer := range slices.Chunk(txs, perOffer) {
+		var pieces payload.Payload
+		for _, tx := range offer {
+			pieces = append(pieces, pieceOf('t', slot, int(tx.ID), int(tx.Size)))
+		}
+		work := time.Duration(pieces.Size()/packetBytes)*w.costs.nearPacket + perMegabyte(w.costs.megabyte, p.unchecked(slot, offer))
+		w.after(p.carrier.ahead.serve(w.now, work)-work, func() {
+			p.compute(work, func() {
+				p.carrier.Complete(slot, builder, pieces)
+				holders, _ := p.node.Ahead(p.clocks(), slot)
+				p.carrier.ForwardAhead(slot, builder, holders, pieces)
+			})
+		})
+	}
+}
+
+// unchecked returns the bytes of those transactions that the relay has yet to check in a slot.
+func (p *process) unchecked(slot auction.Slot, txs []traffic.Tx) (bytes int) {
+	if c := p.carrier; c.examinedIn != slot || c.examined == nil {
+		c.examinedIn, c.examined = slot, map[uint32]bool{}
+	}
+	for _, tx := range txs {
+		if !p.carrier.examined[tx.ID] {
+			p.carrier.examined[tx.ID], bytes = true, bytes+int(tx.Size)
+		}
+	}
+	return bytes
 }
 
 // askAbout asks a voter for its verdict on a blob, which is on its way there unless it has a route to go ahead by.

@@ -55,13 +55,15 @@ type Courier struct {
 	nextAge time.Duration
 	// aheadUntil is when the blobs taken ahead will have been paid for.
 	aheadUntil time.Duration
+	// credits has the bytes of transactions that may go ahead for each builder.
+	credits map[auction.PublicKey]int
 	// assemblies are the lists of pieces that are awaited, oldest first.
 	assemblies []*assembly
 }
 
 // New returns a courier whose table keeps about so many bytes at most.
 func New(self roster.RelayID, outside Outside, tableBytes int) *Courier {
-	return &Courier{Table: NewTable(tableBytes, outside.Own), self: self, outside: outside}
+	return &Courier{Table: NewTable(tableBytes, outside.Own), self: self, outside: outside, credits: map[auction.PublicKey]int{}}
 }
 
 // EndSlot ages the table, unless that has just been done. A relay that starts may pass

@@ -134,9 +134,9 @@ func (t *Table) find(slot auction.Slot, key Key) *record {
 	return r
 }
 
-// named returns the record of the piece with a whole name, or nil unless its bytes are here.
+// named returns the record of the piece that answers to a name, or nil unless its bytes are here.
 func (t *Table) named(slot auction.Slot, name auction.Hash) *record {
-	if r := t.find(slot, KeyOf(name)); r.here() && r.Name == name {
+	if r := t.find(slot, KeyOf(name)); r.here() && r.AnswersTo(name) {
 		return r
 	}
 	return nil

@@ -106,6 +106,14 @@ func (d *Draft) Replace(built ethtest.Submission, parentRoot auction.Hash) *Bid 
 	return &Bid{Signed: ethtest.Signed{Trace: built.Trace}, ParentRoot: parentRoot, draft: d, built: built.Payload}
 }
 
+// Transactions makes any of the slot's transactions.
+func (d *Draft) Transactions(txs []traffic.Tx) (made [][]byte) {
+	for _, piece := range d.stock.transactions.make(txs) {
+		made = append(made, piece.Data)
+	}
+	return made
+}
+
 // Sign makes the draft a bid. It sets the intent's Nonce, Executed and InOrder.
 func (d *Draft) Sign(intent ethtest.Bid) *Bid {
 	intent.Nonce, intent.InOrder = uint64(d.order.Serial), d.stock.inOrder

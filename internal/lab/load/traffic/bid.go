@@ -32,6 +32,8 @@ type Bid struct {
 	Blobs []int
 	// appeared says when each blob of a pool does. It is nil if blobs appear with the bid.
 	appeared []time.Duration
+	// flows are the public and private parts of its builder's pool of transactions, if it has one.
+	flows [2]*flow
 	// Encoding is empty for a bid on the streaming API.
 	Encoding Encoding
 	Conduct  Conduct

@@ -52,6 +52,7 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 			appeared: appeared,
 		}
 		bids[i].Txs, bids[i].Blobs = blocks.next(builder, due)
+		bids[i].flows = blocks.flowsOf(builder)
 	}
 	if s.LateWinner {
 		bids = append(bids, lateWinner(s, rng, builders, prices, blocks))

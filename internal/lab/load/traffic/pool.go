@@ -3,6 +3,7 @@ package traffic
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -16,7 +17,15 @@ type Pool struct {
 	PublicShare float64 `toml:"public_share"`
 	// MovedShare of the transactions that stay from one bid to the next move to another place in the block.
 	MovedShare float64 `toml:"moved_share"`
+	// Ahead has streaming builders send their pools ahead of their bids.
+	Ahead bool `toml:"ahead"`
 }
+
+// AheadEvery is how often a builder sends the transactions that it has learned of.
+const AheadEvery = 250 * time.Millisecond
+
+// GoesAhead reports whether builders have a pool, and send it ahead.
+func (p *Pool) GoesAhead() bool { return p.Exists() && p.Ahead }
 
 // Exists reports whether builders draw on a pool.
 func (p *Pool) Exists() bool { return p.Blocks > 0 }
@@ -36,6 +45,34 @@ type flow struct {
 	// arrived counts the new transactions since it opened.
 	opened  time.Duration
 	arrived int
+	// all has those that it opened with, and then the new ones in order.
+	all []Tx
+}
+
+// before returns how many of all have been learned of before a time.
+func (f *flow) before(at time.Duration) int {
+	if at == AtOpening {
+		return 0
+	}
+	return min(len(f.txs)+max(int(f.rate*(at-f.opened).Seconds()), 0), len(f.all))
+}
+
+// HasPool reports whether the bid was drawn from its builder's pool.
+func (b *Bid) HasPool() bool { return b.flows[0] != nil }
+
+// Learned returns the transactions that join the pool of such a bid's builder between two times, whether or not it ever uses them.
+func (b *Bid) Learned(from, to time.Duration) (txs []Tx) {
+	for _, f := range b.flows {
+		txs = append(txs, f.all[f.before(from):f.before(to)]...)
+	}
+	return txs
+}
+
+func (m *mempool) flowsOf(builder int) (flows [2]*flow) {
+	if b := m.blocks[builder]; b != nil && b.private != nil {
+		flows = [2]*flow{m.public, b.private}
+	}
+	return flows
 }
 
 func (m *mempool) newFlow(count int, share float64, now time.Duration) *flow {
@@ -43,6 +80,7 @@ func (m *mempool) newFlow(count int, share float64, now time.Duration) *flow {
 	for i := range f.txs {
 		f.txs[i] = m.freshTx(uint32(m.drawSize(m.settings.SharedTxBytes)))
 	}
+	f.all = slices.Clone(f.txs)
 	return f
 }
 
@@ -50,6 +88,7 @@ func (m *mempool) advance(f *flow, now time.Duration) {
 	for ; len(f.txs) > 0 && f.arrived < int(f.rate*(now-f.opened).Seconds()); f.arrived++ {
 		i := m.rng.IntN(len(f.txs))
 		f.txs[i] = m.freshTx(f.txs[i].Size)
+		f.all = append(f.all, f.txs[i])
 	}
 }
 

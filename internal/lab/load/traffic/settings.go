@@ -205,7 +205,7 @@ func Kestrel() Settings {
 		Payloads: Shared, Blobs: 9, BlobPool: 24, BlobsAhead: true, SharedBytes: 250_000, ChurnMin: 0.02, ChurnMax: 0.10,
 		UniqueBytes: 1_500_000, AccessListBytes: 30_000, SharedTxBytes: 1000, UniqueTxBytes: 6000,
 		WholeBodyShare: 0.02, Encodings: []Encoding{SSZ},
-		Pool:     Pool{Rate: 300, PublicShare: 0.7, MovedShare: 0.02},
+		Pool:     Pool{Rate: 300, PublicShare: 0.7, MovedShare: 0.02, Ahead: true},
 		Mixed:    kestrelMix(),
 		Hostile:  Hostile{Bids: 5},
 		Proposer: Proposer{AskFrom: -250, AskTo: 100, HoldBlock: true, SeveralShare: 0.25, V2Share: 0.5, JSONShare: 0.25, ChainOnlyShare: 0.25},
