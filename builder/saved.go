@@ -38,18 +38,23 @@ func (c *Client) SavedBid(ctx context.Context, slot Slot, blockHash Hash) ([]byt
 // SavedBid reads back one of key's saved bids from any relay of the network,
 // as the SSZ bytes of its submission. It needs no stream.
 func (d Dialer) SavedBid(ctx context.Context, relayURL string, key *SecretKey, slot Slot, blockHash Hash) ([]byte, error) {
+	return d.askAboutBid(ctx, relayURL, stream.SavedBidPath, slot, blockHash, stream.SignPermit(key, slot, blockHash, permitExpiry()))
+}
+
+// permitExpiry is halfway to the limit, which leaves the same room for a fast clock as for a slow one.
+func permitExpiry() time.Time { return time.Now().Add(stream.MaxPermitLife / 2) }
+
+func (d Dialer) askAboutBid(ctx context.Context, relayURL, path string, slot Slot, blockHash Hash, permit string) ([]byte, error) {
 	relay, err := parseEndpoint(relayURL)
 	if err != nil {
 		return nil, err
 	}
-	target := fmt.Sprintf("%s%s/%d/%s", relay.base, stream.SavedBidPath, slot, blockHash)
+	target := fmt.Sprintf("%s%s/%d/%s", relay.base, path, slot, blockHash)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return nil, err
 	}
-	// Halfway to the limit leaves the same room for a fast clock as for a slow one.
-	expires := time.Now().Add(stream.MaxPermitLife / 2)
-	request.Header.Set("Authorization", stream.SignPermit(key, slot, blockHash, expires))
+	request.Header.Set("Authorization", permit)
 	response, err := d.httpClient(nil).Do(request)
 	if err != nil {
 		return nil, err

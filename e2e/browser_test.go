@@ -21,7 +21,7 @@ func findChromium(t *testing.T) string {
 	return chromium
 }
 
-func TestAnOrphanedBlockIsNotShownAsDeliveredAfterARestart(t *testing.T) {
+func TestAnOrphanedBlockIsNotShownAsDeliveredOnceItsRecordsAreLost(t *testing.T) {
 	chromium := findChromium(t)
 	n := startRegistered(t, `chain.events=[{kind="late_head", slot=3, at="1s"}]`)
 	sold := n.Plan.Slot(2).Final()
@@ -32,7 +32,7 @@ func TestAnOrphanedBlockIsNotShownAsDeliveredAfterARestart(t *testing.T) {
 	sleepUntil(n.eth.SlotStart(4))
 	n.requireSays(t, usEast, "slot 2", true, "is MISSED")
 
-	require.NoError(t, n.breakNow(t, scenario.Kill, "all")())
+	n.restartAll(t, func(dir string) { require.NoError(t, os.RemoveAll(filepath.Join(dir, "data", "slots"))) })
 	n.awaitReady(t, usEast)
 	visit := exec.CommandContext(t.Context(), "node", "browser/visit.js", chromium, n.Relays()[usEast].AdminURL(), t.ArtifactDir(),
 		"#winners span:text-is('published')", "click=#winners a[href='slots/2']", "text=remembers whether the next slot built on it")

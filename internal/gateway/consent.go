@@ -50,7 +50,7 @@ func (g *Gateway) consents(ctx context.Context, a *account) (bool, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), inServiceFor)
 		defer cancel()
 		known.stream, _ = hedge.First(ctx, open, lookUpPatience, func(wanted context.Context, s *stream) (*stream, error) {
-			_, err := g.get(ctx, wanted, s.link.name+statusPath)
+			_, err := g.get(ctx, wanted, s.link.name+statusPath, "")
 			return s, err
 		})
 		known.at = time.Now()

@@ -101,6 +101,7 @@ func New(config Config) (*Gateway, error) {
 	for _, path := range lookUpPaths {
 		g.mux.Route(http.MethodGet, path, g.lookUp)
 	}
+	g.mux.Route(http.MethodGet, wire.VerdictsPath+"/{slot}/{block_hash}", g.verdicts)
 	g.mux.Route(http.MethodGet, "/status", func(w http.ResponseWriter, _ *http.Request) error { return web.WriteJSON(w, g.Status()) })
 	g.mux.Route(http.MethodGet, "/metrics", g.metrics.serve)
 	return g, nil

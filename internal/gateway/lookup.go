@@ -59,8 +59,10 @@ func (l lookedUp) Error() string {
 	return fmt.Sprintf("%d %s: %.200s", l.status, http.StatusText(l.status), l.body)
 }
 
-// lookUp passes a request on, to one relay after another until one can answer.
-func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error { return g.passOn(w, r, "") }
+
+// passOn sends a request, with a permit if there is one, to one relay after another until one can answer.
+func (g *Gateway) passOn(w http.ResponseWriter, r *http.Request, permit string) error {
 	leave, err := g.admitReader()
 	if err != nil {
 		return err
@@ -77,9 +79,9 @@ func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
 	}
 	target := r.URL.RequestURI()
 	answer, err := hedge.First(r.Context(), relays, lookUpPatience, func(ctx context.Context, relay string) (lookedUp, error) {
-		return g.get(r.Context(), ctx, relay+target)
+		return g.get(r.Context(), ctx, relay+target, permit)
 	})
-	if refused, ok := errors.AsType[lookedUp](err); ok && refused.status == http.StatusTooManyRequests {
+	if refused, ok := errors.AsType[lookedUp](err); ok && (refused.status == http.StatusTooManyRequests || permit != "") {
 		answer = refused
 	} else if err != nil {
 		return auction.Refuse(auction.Unavailable, "no relay answered the gateway: %v", err)
@@ -96,13 +98,16 @@ func (g *Gateway) lookUp(w http.ResponseWriter, r *http.Request) error {
 }
 
 // get reads an answer's head while it is wanted. The rest can be read until ctx ends.
-func (g *Gateway) get(ctx, wanted context.Context, target string) (answer lookedUp, err error) {
+func (g *Gateway) get(ctx, wanted context.Context, target, permit string) (answer lookedUp, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(wanted, cancel)()
 	defer time.AfterFunc(lookUpTimeout, cancel).Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return answer, err
+	}
+	if permit != "" {
+		request.Header.Set("Authorization", permit)
 	}
 	response, err := g.lookUps.Do(request)
 	if err != nil {

@@ -132,8 +132,8 @@ func (r *relay) ConsentsToFirmBids(auction.PublicKey) bool { return r.firm.Load(
 func (r *relay) Ready() error                { return r.tops.Ready() }
 func (r *relay) Serves(key auction.Key) bool { return r.tops.Serves(key) }
 
-func (*relay) TurnedAway(*eth.SignedTrace, error) {}
-func (*relay) Duties() ([]ingest.Duty, error)     { return []ingest.Duty{{Slot: slot}}, nil }
+func (*relay) TurnedAway(*ingest.Offer, error) {}
+func (*relay) Duties() ([]ingest.Duty, error)  { return []ingest.Duty{{Slot: slot}}, nil }
 
 func (*relay) ConfirmRegistrations(context.Context, []ingest.Duty) error { return nil }
 

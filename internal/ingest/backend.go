@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -34,8 +35,8 @@ type Backend interface {
 	// Bid takes offers in without waiting for their answers. It keeps the
 	// offers, but not the slice.
 	Bid(context.Context, ...*Offer)
-	// TurnedAway notes a bid that was refused before it could be offered.
-	TurnedAway(*eth.SignedTrace, error)
+	// TurnedAway notes a bid that was refused before it could be offered. It has no Fetch or Answer.
+	TurnedAway(*Offer, error)
 	// UsePieces lends the relay's table of pieces to a function, which must be quick.
 	UsePieces(func(*courier.Table))
 	// Blob gives the relay a head start on a blob that a listed builder means to bid with. The
@@ -48,6 +49,8 @@ type Backend interface {
 	// authenticated. Another builder's bid must be refused exactly as a missing
 	// one is, with auction.UnknownBid.
 	SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error)
+	// Verdicts says what became of a bid of the given builder, whom the API has authenticated at the asker's address.
+	Verdicts(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey, asker string) (*stream.Verdicts, error)
 	// ConfirmRegistrations makes sure that RegistrationFor is not behind a quorum for some duties, or refuses.
 	ConfirmRegistrations(context.Context, []Duty) error
 	// RegistrationFor returns a proposer's newest registration, or from Gloas on its preferences for the slot.

@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/ingesttest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/web"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
@@ -60,7 +61,11 @@ func (b *fakeBackend) ListsBuilder(auction.PublicKey) bool { return !b.unlisted.
 
 func (b *fakeBackend) ConsentsToFirmBids(key auction.PublicKey) bool { return key == b.consenting }
 
-func (*fakeBackend) TurnedAway(*eth.SignedTrace, error) {}
+func (*fakeBackend) Verdicts(context.Context, auction.Slot, auction.Hash, auction.PublicKey, string) (*stream.Verdicts, error) {
+	return nil, auction.NoMajority
+}
+
+func (*fakeBackend) TurnedAway(*ingest.Offer, error) {}
 
 func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {

@@ -57,6 +57,7 @@ func New(mux *web.Mux, backend Backend, limits Limits) *API {
 	}
 	mux.Route(http.MethodGet, stream.Path, a.openStream)
 	mux.Route(http.MethodGet, stream.SavedBidPath+"/{slot}/{block_hash}", a.savedBid)
+	mux.Route(http.MethodGet, stream.VerdictsPath+"/{slot}/{block_hash}", a.verdicts)
 	mux.Route(http.MethodPost, stream.RevocationPath, a.revokeGateways)
 	mux.Route(http.MethodGet, stream.RevocationPath+"/{pubkey}", a.lastRevocation)
 	return a

@@ -40,7 +40,7 @@ type limiters struct {
 
 	uploaded, bidMemory, savedBidMemory, subscribers, buildersBlobs, allBlobs *web.Limiter
 	buildersTransactions, allTransactions                                     *web.Limiter
-	readingBack, blobsUploading, transactionsUploading                        *web.Queue
+	readingBack, askingVerdicts, blobsUploading, transactionsUploading        *web.Queue
 }
 
 // share is what one class of builders has for its streams.
@@ -68,6 +68,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		buildersBlobs:  mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", PerKey: maxBlobsPerBuilder}),
 		allBlobs:       mux.Report("blobs_ahead", &web.Limiter{PerKey: maxBlobs}),
 		readingBack:    &web.Queue{What: "read-backs", Width: 32, Patience: web.Patience},
+		askingVerdicts: &web.Queue{What: "look-ups of verdicts", Width: 32, Patience: web.Patience},
 		blobsUploading: mux.ReportQueue("blobs_ahead", &web.Queue{What: "blobs", Width: maxBlobUploads, Patience: web.Patience}),
 
 		buildersTransactions:  mux.Report("transactions_ahead", &web.Limiter{What: "bytes of transactions sent ahead", PerKey: maxAheadPerBuilder}),

@@ -54,7 +54,9 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	builder, err := a.permitHolder(r, slot, blockHash)
+	builder, err := a.permitHolder(r, func(header string, now time.Time) (auction.PublicKey, error) {
+		return stream.CheckPermit(header, slot, blockHash, now)
+	})
 	if err != nil {
 		return err
 	}
@@ -99,9 +101,9 @@ func (a *API) holdReply(w http.ResponseWriter, builder auction.PublicKey, size i
 	}, nil
 }
 
-func (a *API) permitHolder(r *http.Request, slot auction.Slot, blockHash auction.Hash) (builder auction.PublicKey, err error) {
+func (a *API) permitHolder(r *http.Request, check func(header string, now time.Time) (auction.PublicKey, error)) (builder auction.PublicKey, err error) {
 	err = a.mux.Check(r.Context(), web.ClientOf(r), func() (err error) {
-		switch builder, err = stream.CheckPermit(r.Header.Get("Authorization"), slot, blockHash, a.backend.Now()); {
+		switch builder, err = check(r.Header.Get("Authorization"), a.backend.Now()); {
 		case err == nil:
 			return nil
 		case errors.Is(err, stream.ErrPermitLife):

@@ -145,6 +145,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	}
 	inFlight, err := s.share.bidsInFlight.Take(s.account, 1, s.evict)
 	if err != nil {
+		s.api.backend.TurnedAway(&Offer{Trace: trace, ParentRoot: offered.ParentRoot, Sender: s.sender, Authenticated: true}, err)
 		return err
 	}
 	id, slot, bid := record.ID, trace.Slot, &silence.Worth{Slot: trace.Slot, Value: trace.Value}

@@ -33,7 +33,7 @@ func (a *API) submit(r *http.Request, body *web.Body) error {
 		err = a.byTheList(wholebody.ErrNoCancellations)
 	}
 	if err != nil {
-		a.backend.TurnedAway(&bid.Trace, err)
+		a.backend.TurnedAway(&Offer{Trace: bid.Trace, ParentRoot: bid.Trace.ParentRoot, Sender: body.Client.Sender()}, err)
 		return err
 	}
 	// Anyone can replay a signed trace, so the address is part of the name.

@@ -68,6 +68,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.auctions.Open(e.Opening)
 		r.ingest.Opened(e.Opening.Key, eth.ParentRootOf(e.Opening))
 		r.slots.Opened(e.Opening)
+		r.verdicts.Opened(e.Opening.Key, eth.ParentRootOf(e.Opening))
 		r.proposers.Opened(e.Opening)
 	case window.Learned:
 		r.validator.Learn(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
@@ -83,6 +84,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.timeVisible(e.Bid)
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
+		r.verdicts.Leading(e.Bid)
 		r.simulations.Leading(e.Bid)
 	case delivery.Delivered:
 		go r.recordDelivery(e)

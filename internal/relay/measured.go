@@ -34,23 +34,22 @@ func (m measured) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	start := time.Now()
 	for _, offer := range offers {
 		answer, builder := offer.Answer, m.builderName(offer.Trace.Builder)
+		m.verdicts.Arrived(&offer.Trace)
 		offer.Answer = func(err error) {
-			key, rank := offer.Trace.Key(), offer.Trace.Rank()
 			m.metrics.Bid.Observe(start, &err)
-			m.metrics.BuilderBid(builder, err)
 			if err == nil {
-				m.reached("saved", key, rank, start)
+				m.reached("saved", offer.Trace.Key(), offer.Trace.Rank(), start)
 			}
-			m.slots.BidAnswered(key, rank, err)
+			m.recordAnswer(offer, builder, time.Since(start), err)
 			answer(err)
 		}
 	}
 	m.Relay.Bid(ctx, offers...)
 }
 
-func (m measured) TurnedAway(trace *eth.SignedTrace, err error) {
-	m.metrics.BuilderBid(m.builderName(trace.Builder), err)
-	m.slots.BidAnswered(trace.Key(), trace.Rank(), err)
+func (m measured) TurnedAway(offer *ingest.Offer, err error) {
+	m.verdicts.Arrived(&offer.Trace)
+	m.recordAnswer(offer, m.builderName(offer.Trace.Builder), 0, err)
 }
 
 // reached notes a step on the path of a bid that entered here.

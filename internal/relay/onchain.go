@@ -40,7 +40,7 @@ func (r *Relay) look(question delivery.Look) {
 func (r *Relay) noteSeller(block *eth.SignedBlock) bool {
 	err := r.onChain.CheckOwnBid(block)
 	if errors.Is(err, eth.ErrForeignBid) {
-		r.slots.SoldElsewhere(block.Slot)
+		r.slots.SoldElsewhere(block.Slot, err)
 	}
 	return err == nil
 }

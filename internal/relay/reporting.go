@@ -17,21 +17,25 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/slots"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
+	"github.com/tollgate-relay/tollgate/internal/ops/verdicts"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
 // reporting is the parts that tell of auctions and take no part in them.
 type reporting struct {
-	version    string
-	ledger     *ledger.Ledger
-	slots      *slots.Recorder
-	stories    *slots.Teller
-	simulators *blocksim.Watcher
-	rollCall   *monitor.RollCall
-	diskTimer  monitor.DiskTimer
-	monitor    *monitor.Monitor
-	coop       *survey.Survey[struct{}, status.Brief]
-	page       *live.Page
+	version     string
+	ledger      *ledger.Ledger
+	slots       *slots.Recorder
+	stories     *slots.Teller
+	storyKeeper *slots.Keeper
+	verdicts    *verdicts.Book
+	verdictDesk *verdicts.Desk
+	simulators  *blocksim.Watcher
+	rollCall    *monitor.RollCall
+	diskTimer   monitor.DiskTimer
+	monitor     *monitor.Monitor
+	coop        *survey.Survey[struct{}, status.Brief]
+	page        *live.Page
 	// clockAhead is the protocol's last estimate, for those that must not wait for its lock.
 	clockAhead atomic.Int64
 }
@@ -50,7 +54,10 @@ func (r *Relay) openReporting() (err error) {
 	}
 	r.simulators = blocksim.NewWatcher(r.setup.Relay.Simulators)
 	r.slots = slots.NewRecorder(r.network, r.networkTime)
+	r.storyKeeper = &slots.Keeper{Recorder: r.slots, Dir: filepath.Join(r.setup.Relay.DataDir, "slots"), AwaitLull: r.awaitLull, Logger: r.log}
+	r.storyKeeper.Load()
 	relays := func() []config.Member { return r.home().Relays }
+	r.openVerdicts(relays)
 	r.rollCall = monitor.NewRollCall(r.calls, self, relays)
 	r.stories = slots.NewTeller(r.slots, r.ledger, r.calls, self, relays, r.builderName)
 	r.monitor = monitor.New(monitor.Config{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
@@ -87,13 +88,18 @@ func bidFits(bid *gloas.ExecutionPayloadBid, a *Attributes) bool {
 // ErrForeignBid refuses a Gloas block that has another builder's bid.
 var ErrForeignBid error = auction.Refuse(auction.UnknownBid, "the block's bid was not signed by this network's builder")
 
+// ErrSelfBuilt is the ErrForeignBid of a block whose proposer took no builder's bid.
+var ErrSelfBuilt = fmt.Errorf("%w, since the proposer built the block itself", ErrForeignBid)
+
 // VerifyBid checks that builder signed the bid in a Gloas block. A block's builder may have
 // bid it through others as well, and then the payload is theirs to reveal.
 func (b *SignedBlock) VerifyBid(network *Network, builder auction.PublicKey) error {
-	if !Verify(builder, rootOf(b.bid.Message), network.BeaconBuilderDomain(b.Slot), Signature(b.bid.Signature)) {
-		return ErrForeignBid
+	if Verify(builder, rootOf(b.bid.Message), network.BeaconBuilderDomain(b.Slot), Signature(b.bid.Signature)) {
+		return nil
+	} else if b.bid.Message.BuilderIndex == gloas.BuilderIndexSelfBuild {
+		return ErrSelfBuilt
 	}
-	return nil
+	return ErrForeignBid
 }
 
 // SignEnvelope wraps the payload that a Gloas block commits to, and returns the SSZ that a

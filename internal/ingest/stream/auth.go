@@ -22,6 +22,7 @@ var (
 	permitDomain        = bls.Domain{'T', 'G', 2, 1}
 	authorizationDomain = bls.Domain{'T', 'G', 3, 1}
 	revocationDomain    = bls.Domain{'T', 'G', 4, 1}
+	verdictsDomain      = bls.Domain{'T', 'G', 5, 1}
 )
 
 const (
@@ -132,7 +133,21 @@ const permitScheme = "Tollgate 0x"
 
 // SignPermit returns the Authorization header that reads back one bid.
 func SignPermit(key *bls.SecretKey, slot auction.Slot, blockHash auction.Hash, expires time.Time) string {
-	signature := key.Sign(permitRoot(slot, blockHash, expires), permitDomain)
+	return signPermit(permitDomain, key, slot, blockHash, expires)
+}
+
+// SignVerdictsPermit returns the Authorization header that asks what became of one bid, and cannot read it back.
+// A gateway signs with its own key, and adds its builder's key and its authorization.
+func SignVerdictsPermit(key *bls.SecretKey, gateway *Authorization, slot auction.Slot, blockHash auction.Hash, expires time.Time) string {
+	permit := signPermit(verdictsDomain, key, slot, blockHash, expires)
+	if gateway != nil {
+		permit += hex.EncodeToString(slices.Concat(gateway.Builder[:], gateway.bytes()))
+	}
+	return permit
+}
+
+func signPermit(domain bls.Domain, key *bls.SecretKey, slot auction.Slot, blockHash auction.Hash, expires time.Time) string {
+	signature := key.Sign(permitRoot(slot, blockHash, expires), domain)
 	return permitScheme + hex.EncodeToString(append(keyAndNumber(key.Public(), expires.Unix()), signature[:]...))
 }
 
@@ -141,6 +156,25 @@ var ErrPermitLife = fmt.Errorf("the request must expire within the next %s; chec
 
 // CheckPermit returns the builder who signed a permit for the given bid.
 func CheckPermit(header string, slot auction.Slot, blockHash auction.Hash, now time.Time) (auction.PublicKey, error) {
+	return checkPermit(permitDomain, header, slot, blockHash, now)
+}
+
+// CheckVerdictsPermit returns the builder in whose name a look-up is made. If a gateway made it, the caller must see that it is not revoked.
+func CheckVerdictsPermit(header string, slot auction.Slot, blockHash auction.Hash, now time.Time) (auction.PublicKey, *Authorization, error) {
+	end := min(len(header), len(permitScheme)+2*statementSize)
+	signer, err := checkPermit(verdictsDomain, header[:end], slot, blockHash, now)
+	if err != nil || end == len(header) {
+		return signer, nil, err
+	}
+	if rest, err := hex.DecodeString(header[end:]); err == nil && len(rest) == keySize+statementSize {
+		if a := parseAuthorization(auction.PublicKey(rest), rest[keySize:]); a.Gateway == signer && a.IsSigned() {
+			return a.Builder, a, nil
+		}
+	}
+	return auction.PublicKey{}, nil, errors.New("what follows the request's signature is not a builder's authorization of its key")
+}
+
+func checkPermit(domain bls.Domain, header string, slot auction.Slot, blockHash auction.Hash, now time.Time) (auction.PublicKey, error) {
 	digits, hasScheme := strings.CutPrefix(header, permitScheme)
 	permit, err := hex.DecodeString(digits)
 	if !hasScheme || err != nil || len(permit) != statementSize {
@@ -150,7 +184,7 @@ func CheckPermit(header string, slot auction.Slot, blockHash auction.Hash, now t
 	if life := time.Unix(expiry, 0).Sub(now); life < 0 || life > MaxPermitLife {
 		return auction.PublicKey{}, ErrPermitLife
 	}
-	if !bls.Verify(builder, permitRoot(slot, blockHash, time.Unix(expiry, 0)), permitDomain, signature) {
+	if !bls.Verify(builder, permitRoot(slot, blockHash, time.Unix(expiry, 0)), domain, signature) {
 		return auction.PublicKey{}, errors.New("the request's signature is wrong")
 	}
 	return builder, nil

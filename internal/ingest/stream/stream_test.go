@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -191,6 +192,41 @@ func FuzzPermit(f *testing.F) {
 	f.Fuzz(func(t *testing.T, header string) {
 		if builder, err := stream.CheckPermit(header, 7, auction.Hash{1}, now); err == nil {
 			require.Equal(t, key.Public(), builder)
+		}
+	})
+}
+
+func TestAGatewayAsksForVerdictsOnlyInTheNameOfTheBuilderThatAuthorizedIt(t *testing.T) {
+	builder, gateway, thief, now := ethtest.Builder(0), ethtest.Builder(1), ethtest.Builder(2), time.Unix(1e9, 0)
+	check := func(permit string) (auction.PublicKey, error) {
+		who, _, err := stream.CheckVerdictsPermit(permit, 7, auction.Hash{1}, now)
+		return who, err
+	}
+	given, forged := stream.Authorize(builder, gateway.Public(), 0), stream.Authorize(thief, thief.Public(), 0)
+	forged.Builder = builder.Public()
+	who, err := check(stream.SignVerdictsPermit(gateway, &given, 7, auction.Hash{1}, now))
+	require.NoError(t, err)
+	require.Equal(t, builder.Public(), who)
+	for name, permit := range map[string]string{
+		"another's authorization": stream.SignVerdictsPermit(thief, &given, 7, auction.Hash{1}, now),
+		"a forged one":            stream.SignVerdictsPermit(thief, &forged, 7, auction.Hash{1}, now),
+		"another block":           stream.SignVerdictsPermit(gateway, &given, 7, auction.Hash{2}, now),
+	} {
+		_, err := check(permit)
+		require.Error(t, err, name)
+	}
+	_, err = stream.CheckPermit(stream.SignVerdictsPermit(builder, nil, 7, auction.Hash{1}, now), 7, auction.Hash{1}, now)
+	require.Error(t, err, "it reads no payload back")
+}
+
+func FuzzVerdictsPermit(f *testing.F) {
+	builder, gateway, now := ethtest.Builder(0), ethtest.Builder(1), time.Unix(1e9, 0)
+	f.Add(stream.SignVerdictsPermit(gateway, new(stream.Authorize(builder, gateway.Public(), 0)), 7, auction.Hash{1}, now))
+	f.Fuzz(func(t *testing.T, header string) {
+		if who, given, err := stream.CheckVerdictsPermit(header, 7, auction.Hash{1}, now); err == nil && given != nil {
+			require.Equal(t, builder.Public(), who)
+		} else if err == nil {
+			require.Equal(t, gateway.Public(), who)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -75,7 +76,7 @@ func (*fakeNetwork) Ready() error                              { return nil }
 func (*fakeNetwork) ListsBuilder(auction.PublicKey) bool       { return true }
 func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }
 
-func (*fakeNetwork) TurnedAway(*eth.SignedTrace, error)   {}
+func (*fakeNetwork) TurnedAway(*ingest.Offer, error)      {}
 func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
 func (*fakeNetwork) Duties() ([]ingest.Duty, error)       { return nil, nil }
 
@@ -126,6 +127,10 @@ func (n *fakeNetwork) judge(ctx context.Context, offer *ingest.Offer) (err error
 		changed(bid)
 	}
 	return nil
+}
+
+func (*fakeNetwork) Verdicts(context.Context, auction.Slot, auction.Hash, auction.PublicKey, string) (*builder.Verdicts, error) {
+	return nil, auction.NoMajority
 }
 
 func (n *fakeNetwork) SavedBid(_ context.Context, _ auction.Slot, block auction.Hash, _ auction.PublicKey) (payload.Payload, error) {

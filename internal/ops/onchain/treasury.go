@@ -59,7 +59,7 @@ func (t *Treasury) Screen(trace *eth.SignedTrace) *auction.Refusal {
 	}
 	if !trace.Pays(wallet) {
 		if counted := t.counted(trace.Slot, trace.Proposer); counted == 0 || eth.InGwei(trace.Value) > counted {
-			return auction.Refuse(NotCounted, "this proposer counts at most %d gwei of a block's own payment: pay %s instead, as the duties say", counted, wallet)
+			return auction.Refuse(NotCounted, "this proposer counts at most %d gwei of a block's own payment: pay %s instead, as the duties say, and send the bid with X-Bid-Type: trustless-full", counted, wallet)
 		}
 		return nil
 	}

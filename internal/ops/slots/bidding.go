@@ -21,7 +21,7 @@ func (r *Recorder) Bidding() (bidding status.Bidding) {
 	var excused bool
 	for slot := max(closed, 1) - 1; slot <= closed+1; slot++ {
 		record := r.find(slot)
-		if record == nil {
+		if record == nil || record.restored { // the restart may have been the cure
 			continue
 		}
 		if record.Saved > 0 {

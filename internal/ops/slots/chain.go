@@ -1,10 +1,12 @@
 package slots
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
@@ -12,9 +14,22 @@ import (
 // A block hash alone does not say what became of a slot. Another builder may have bid the same
 // block, a published payload may have failed execution, and a relay's nodes may have missed a reorg.
 
-// SoldElsewhere records that a slot's Gloas block has another builder's bid.
-func (r *Recorder) SoldElsewhere(slot auction.Slot) {
-	r.update(slot, func(record *Record, _ status.Millis) { record.Elsewhere = true })
+// SoldElsewhere records that a slot's Gloas block has no bid of this network's. The cause is an eth.ErrForeignBid.
+func (r *Recorder) SoldElsewhere(slot auction.Slot, cause error) {
+	r.update(slot, func(record *Record, _ status.Millis) { record.noteSeller(cause) })
+}
+
+func (r *Record) noteSeller(err error) {
+	r.Elsewhere = r.Elsewhere || errors.Is(err, eth.ErrForeignBid)
+	r.SelfBuilt = r.SelfBuilt || errors.Is(err, eth.ErrSelfBuilt)
+}
+
+// whereFrom explains a signed block that is not this network's.
+func (s *Story) whereFrom() string {
+	if slices.ContainsFunc(s.Witnesses, func(w Witness) bool { return w.SelfBuilt }) {
+		return "the proposer built its own block"
+	}
+	return "the proposer signed a block from elsewhere"
 }
 
 // Unimported records whether a quorum's beacon nodes lack a slot's payload, while no node has it.
@@ -45,7 +60,7 @@ func (s *Story) isHearsay() bool {
 // lost judges a slot that another builder won. This network may still have had a fault in that.
 func (s *Story) lost() (Outcome, string) {
 	if _, served := first(s.headers(), func(q Request) bool { return q.Block != common.Hash{} }); served {
-		return Unsold, "the proposer signed a block from elsewhere"
+		return Unsold, s.whereFrom()
 	}
 	return s.unsigned()
 }

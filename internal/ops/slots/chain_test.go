@@ -14,7 +14,7 @@ func TestAnotherBuildersBidForOurBlockIsUnsold(t *testing.T) {
 	block := ours.Rank.BlockHash
 	for name, learn := range map[string]func(*relay){
 		"forwarded":         func(r *relay) { r.getsBlock(block, eth.ErrForeignBid) },
-		"seen on the chain": func(r *relay) { r.SoldElsewhere(slot) },
+		"seen on the chain": func(r *relay) { r.SoldElsewhere(slot, eth.ErrForeignBid) },
 	} {
 		for _, next := range []auction.Hash{block, key.Parent} {
 			a, b := newRelay(), newRelay()

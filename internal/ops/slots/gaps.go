@@ -17,7 +17,7 @@ func (r *Recorder) Slept(since auction.Slot) {
 	r.awake = now
 	for _, record := range r.records {
 		if record != nil && record.Slot >= since {
-			record.Partial = true
+			record.Partial, record.unsaved = true, true
 		}
 	}
 }
@@ -29,16 +29,15 @@ func (r *Recorder) Left(relay string, from auction.Slot) {
 	r.left[relay] = from
 }
 
-// withLeavers adds a silence for each relay that was a member in a slot, and was not asked.
-func (r *Recorder) withLeavers(slot auction.Slot, replies []survey.Reply[[]Record]) []survey.Reply[[]Record] {
+// Leavers names the relays that were still members in a slot, and have left since.
+func (r *Recorder) Leavers(slot auction.Slot) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, relay := range slices.Sorted(maps.Keys(r.left)) {
-		if slot < r.left[relay] && !slices.ContainsFunc(replies, func(asked survey.Reply[[]Record]) bool { return asked.Relay == relay }) {
-			replies = append(slices.Clip(replies), survey.Reply[[]Record]{Relay: relay})
-		}
-	}
-	return replies
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.left)), func(relay string) bool { return slot >= r.left[relay] })
+}
+
+func (r *Recorder) withLeavers(slot auction.Slot, replies []survey.Reply[[]Record]) []survey.Reply[[]Record] {
+	return survey.WithSilent(replies, r.Leavers(slot))
 }
 
 // gaps counts the relays that cannot say all that came to them: they are silent, have restarted, or were paused.

@@ -39,8 +39,13 @@ type Record struct {
 	// Elsewhere is set if the proposer signed another builder's Gloas bid, and Unimported if beacon nodes took this network's payload and dropped it.
 	Elsewhere  bool `json:"elsewhere,omitempty"`
 	Unimported bool `json:"unimported,omitempty"`
+	// SelfBuilt is set with Elsewhere if that builder is the proposer itself.
+	SelfBuilt bool `json:"self_built,omitempty"`
 	// Problems are those that the relay had while the slot was on sale.
 	Problems status.Health `json:"problems,omitempty"`
+
+	// restored is set if an earlier run began the record, and unsaved while the disk lacks some of it.
+	restored, unsaved bool
 }
 
 // Parent is a block for which an auction opened.

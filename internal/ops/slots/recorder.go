@@ -29,7 +29,7 @@ const (
 	maxItems, maxDetail = 32, 240
 )
 
-// Recorder keeps a relay's records in memory. It is safe for concurrent use. The methods that
+// Recorder keeps a relay's records in memory, and a Keeper saves them. It is safe for concurrent use. The methods that
 // record do no I/O and hold its lock for a short scan, so the auction may call them under its own.
 type Recorder struct {
 	network *eth.Network
@@ -86,6 +86,7 @@ func (r *Recorder) apply(slot auction.Slot, came, now time.Time, change change) 
 			*old = old.summary()
 		}
 	}
+	record.unsaved = true
 	change(record, status.InMillis(now.Sub(r.network.SlotStart(slot))))
 }
 
@@ -142,6 +143,10 @@ func (r *Recorder) Observe(view auction.FeedView) {
 // Leading records that a bid has become the one served.
 func (r *Recorder) Leading(bid *auction.Bid) {
 	r.update(bid.Key.Slot, func(record *Record, now status.Millis) {
+		// A relay that has restarted is told again of the bids that led before.
+		if record.restored && slices.ContainsFunc(record.Leaders, func(l Leader) bool { return l.Bid == bidOf(bid.Key, bid.Rank) }) {
+			return
+		}
 		record.Leaders = append(record.Leaders[:min(len(record.Leaders), maxLeaders-1)], Leader{bidOf(bid.Key, bid.Rank), now})
 	})
 }
@@ -212,7 +217,7 @@ func (r *Recorder) BlockAnswered(ctx context.Context, slot auction.Slot, block a
 		record.tally("block", err)
 		if authentic {
 			record.add(&record.Blocks, request, now)
-			record.Elsewhere = record.Elsewhere || request.Foreign
+			record.noteSeller(err)
 		}
 	})
 }

@@ -209,7 +209,7 @@ func (s *Story) judge(over bool) {
 	case !over && s.Outcome != Delivered:
 		s.Outcome, s.Cause = Open, "its block may still come"
 	case len(s.Witnesses) == 0 && s.sale == nil:
-		s.Outcome, s.Cause = Unknown, fmt.Sprintf("no relay that answered has a record of it, and each keeps only the last %d slots since it started", Kept)
+		s.Outcome, s.Cause = Unknown, fmt.Sprintf("no relay that answered has a record of it, and each keeps only the last %d slots", Kept)
 	case doubt != "":
 		s.Outcome, s.Cause, s.ProposersFault = Unknown, doubt, false
 	}
@@ -244,7 +244,7 @@ func (s *Story) verdict() (Outcome, string) {
 	case isSigned:
 		return Missed, s.whyMissed(signed)
 	case len(blocks) > 0:
-		return Unsold, "the proposer signed a block from elsewhere"
+		return Unsold, s.whereFrom()
 	}
 	return s.unsigned()
 }

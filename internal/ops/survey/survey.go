@@ -4,6 +4,7 @@ package survey
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,6 +57,16 @@ func (s *Survey[Q, A]) Ask(ctx context.Context, patience time.Duration, relays [
 		calls.Go(func() { replies[i] = Reply[A]{m.Name, m.Region, s.askOne(ctx, m.ID, question)} })
 	}
 	calls.Wait()
+	return replies
+}
+
+// WithSilent adds a silence for each of some relays that was not asked.
+func WithSilent[A any](replies []Reply[A], relays []string) []Reply[A] {
+	for _, relay := range relays {
+		if !slices.ContainsFunc(replies, func(asked Reply[A]) bool { return asked.Relay == relay }) {
+			replies = append(slices.Clip(replies), Reply[A]{Relay: relay})
+		}
+	}
 	return replies
 }
 
