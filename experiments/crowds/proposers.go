@@ -1,0 +1,119 @@
+package main
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+)
+
+// Sidecars ask from before a slot's start until after it.
+const before, after = 500 * time.Millisecond, time.Second
+
+// question is how a slot's proposer asks for a bid.
+type question struct {
+	path   string
+	auth   []byte // from Gloas on
+	begins time.Time
+}
+
+// eachSlot calls ask just before the sidecars start, for each slot that has a bid by then.
+func (w *witness) eachSlot(ask func(question)) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for slot, end := network.SlotAt(time.Now().Add(2*before))+1, time.Now().Add(*span); network.SlotStart(slot).Before(end); slot++ {
+		q := question{begins: network.SlotStart(slot)}
+		time.Sleep(time.Until(q.begins.Add(-before - 100*time.Millisecond)))
+		tops := w.seen()
+		if len(tops) == 0 || tops[len(tops)-1].Slot != slot {
+			note("a slot with no bid", 0)
+			continue
+		}
+		top, proposer := tops[len(tops)-1], 0
+		for ethtest.FeeRecipient(proposer) != top.FeeRecipient {
+			proposer++
+		}
+		q.path = fmt.Sprintf("%d/%s/", slot, top.Parent)
+		if network.InGloas(slot) {
+			q.path += w.ParentRoots(slot, top.Parent)[0].String() + "/"
+			q.auth = ethtest.Encode(ethtest.RequestAuth(network, slot, proposer, ethtest.URL), true)
+		}
+		q.path += ethtest.Validator(proposer).Public().String()
+		asking.Go(func() { ask(q) })
+	}
+}
+
+func (q question) request(relay string, date int64) *http.Request {
+	r := must(http.NewRequestWithContext(ctx, http.MethodGet, relay+"/eth/v1/builder/header/"+q.path, nil))
+	if q.auth != nil {
+		r = must(http.NewRequestWithContext(ctx, http.MethodPost, relay+"/eth/v1/builder/execution_payload_bid/"+q.path, bytes.NewReader(q.auth)))
+		r.Header.Set("Content-Type", "application/octet-stream")
+		r.Header.Set("Eth-Consensus-Version", "gloas")
+	}
+	r.Header.Set("Date-Milliseconds", fmt.Sprint(date))
+	return r
+}
+
+// poll also checks that all who name one date get one answer.
+func poll() {
+	clients, gap := make([]*http.Client, *n), time.Duration(float64(time.Second) / *rate)
+	for i := range clients {
+		clients[i] = client(10_000 + i)
+	}
+	var answers sync.Map
+	newWitness().eachSlot(func(q question) {
+		each(*n, *n, func(i int) {
+			for at := q.begins.Add(rand.N(gap) - before); at.Before(q.begins.Add(after)); at = at.Add(gap) {
+				if time.Since(q.begins) > after {
+					note("too late to send", time.Since(at))
+					continue
+				}
+				time.Sleep(time.Until(at))
+				date := time.Now().UnixMilli()
+				if bid := send(clients[i], "", q.request(relays[i%len(relays)], date)); bid != nil {
+					if first, _ := answers.LoadOrStore(date, string(bid)); first != string(bid) {
+						note("another winner", time.Since(time.UnixMilli(date)))
+					}
+				}
+			}
+		})
+	})
+}
+
+// streamBids opens the proposer's bid streams, so it needs Gloas.
+func streamBids() {
+	w := newWitness()
+	w.eachSlot(func(q question) {
+		each(*n, *n, func(i int) {
+			start := time.Now()
+			var receipts []receipt
+			var messages [][]byte
+			err := read(ctx, relays[0]+"/eth/v1/builder/execution_payload_bid_stream/"+q.path, &websocket.DialOptions{HTTPClient: client(30_000 + i), HTTPHeader: http.Header{
+				"X-Request-Auth":    {base64.StdEncoding.EncodeToString(q.auth)},
+				"Date-Milliseconds": {fmt.Sprint(start.UnixMilli())}, "X-Timeout-Ms": {fmt.Sprint((before + after).Milliseconds())},
+			}}, func(message []byte) { messages, receipts = append(messages, message), append(receipts, receipt{at: time.Now()}) })
+			time.Sleep(before) // a stream can be ahead of the witness
+			tops := w.seen()
+			for m, message := range messages {
+				if at := slices.IndexFunc(tops, func(top builder.TopBid) bool { return bytes.Contains(message, top.BlockHash[:]) }); at >= 0 {
+					receipts[m].block = tops[at].BlockHash
+				}
+			}
+			if websocket.CloseStatus(err) != websocket.StatusNormalClosure || receipts == nil {
+				noteError(err, time.Since(start))
+				return
+			}
+			note("first bid", receipts[0].at.Sub(start))
+			w.noteLags(receipts[0].at, start.Add(after), receipts)
+		})
+	})
+}
