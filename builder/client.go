@@ -178,6 +178,9 @@ func (c *Client) handle(record stream.Record) error {
 			bid.shared.Store(&shared)
 		}
 		return err
+	case stream.KindReceipt:
+		c.uploads.progress.update(gotReceipt)
+		return nil
 	case stream.KindAuction:
 		return c.handleAuction(record)
 	case stream.KindTop:

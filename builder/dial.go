@@ -30,6 +30,8 @@ type Dialer struct {
 	// EndOnNewTerms has the relay end the stream once Client.Terms are out of date. With OnTopBid, a relay
 	// that cannot serve headers also refuses or ends the stream, so that another can be asked.
 	EndOnNewTerms bool
+	// Receipts has the relay acknowledge each chunk of an upload, for Client.Progress.
+	Receipts bool
 }
 
 // Dial connects to a relay with the default options. See Dialer.Dial.
@@ -93,7 +95,7 @@ func (d Dialer) authenticate(ctx context.Context, conn *stream.Conn, relay endpo
 		return welcome, fmt.Errorf("the relay's key is %s, not the %s in the URL", challenge.Relay, relay.key)
 	}
 	hello := challenge.Sign(key)
-	hello.WatchTop, hello.EndOnNewTerms = d.OnTopBid != nil, d.EndOnNewTerms
+	hello.WatchTop, hello.EndOnNewTerms, hello.Receipts = d.OnTopBid != nil, d.EndOnNewTerms, d.Receipts
 	if d.Authorization != nil {
 		hello.Builder, hello.Authorization = d.Authorization.Builder, d.Authorization
 	}

@@ -70,6 +70,7 @@ type uploader struct {
 	conn     *stream.Conn
 	requests chan request
 	sent     sentPieces
+	progress progress
 	terms    Terms
 	coder    delta.Coder
 }
@@ -147,6 +148,8 @@ func (u *uploader) pieces(r request) (pieces []Piece, err error) {
 }
 
 func (u *uploader) upload(ctx context.Context, wanted request) {
+	u.progress.update(beganUpload)
+	defer u.progress.update(wroteUpload)
 	pieces, err := u.pieces(wanted)
 	if err != nil {
 		u.abort(wanted.bid, err)
@@ -162,7 +165,7 @@ func (u *uploader) upload(ctx context.Context, wanted request) {
 	}
 	// An upload fails only if its bid was answered or the connection ended,
 	// and the reading goroutine reports both.
-	if write(chunkWriter{ctx, u.conn, wanted.bid}, pieces, skip) == nil {
+	if write(chunkWriter{ctx, u, wanted.bid}, pieces, skip) == nil {
 		u.sent.add(wanted.bid.slot, pieces...)
 	}
 }
@@ -177,15 +180,16 @@ func (u *uploader) abort(bid *offer, cause error) {
 
 // chunkWriter sends each write as a chunk, until the bid is answered.
 type chunkWriter struct {
-	ctx  context.Context
-	conn *stream.Conn
-	bid  *offer
+	ctx context.Context
+	*uploader
+	bid *offer
 }
 
 func (w chunkWriter) Write(chunk []byte) (int, error) {
 	if w.bid.isFinished() {
 		return 0, errAnswered
 	}
+	w.progress.update(sentChunk)
 	if err := w.conn.Write(w.ctx, stream.Record{Kind: stream.KindChunk, ID: w.bid.id, Body: chunk}); err != nil {
 		return 0, err
 	}

@@ -102,3 +102,28 @@ func TestAnUnmodifiedBuilderWinsThroughAGatewayWhoseRelayIsKilled(t *testing.T) 
 	m.startGateway(t, "--key-file", "next.toml", "--relay", relays[usWest].URL)
 	m.awaitStatus(t, "in use", 1)
 }
+
+func TestAGatewayGoesRoundARelayThatHasLostItsPeers(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=6s")
+	m, relays := &builderMachine{dir: t.TempDir()}, n.Relays()
+	m.withKey(t, "authorize", "--firm-bids")
+	m.startGateway(t, "--relay", relays[usEast].URL, "--relay", relays[euWest].URL)
+	m.awaitStatus(t, "standing by", 1)
+
+	slot := n.nextAuction()
+	parent, body := slot.Final(), n.body(slot.Number, 0)
+	var sent int
+	bidFor := func(span time.Duration) (took []int64) {
+		for start := time.Now(); time.Since(start) < span; {
+			sent++
+			bid, at := n.newBid(parent, uint64(100+sent)).Submit(body), time.Now()
+			asRbuilder(t, m.url(), sent, "", bid).require(t, http.StatusOK)
+			took = append(took, time.Since(at).Milliseconds())
+		}
+		return took
+	}
+	t.Log("ms before the cut:", bidFor(500*time.Millisecond))
+	n.breakNow(t, scenario.Cut, relays[usEast].Name)
+	t.Log("ms after it:", bidFor(1500*time.Millisecond))
+	m.awaitStatus(t, "standing by", 0)
+}

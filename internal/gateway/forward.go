@@ -11,12 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-const (
-	// overdue is when a bid goes to one more relay, although its own still answer pings. Healthy ones take half as long.
-	overdue = 400 * time.Millisecond
-	// answerLimit is longer than a relay lets a bid wait and upload.
-	answerLimit = 6 * time.Second
-)
+// answerLimit is longer than a relay lets a bid wait and upload.
+const answerLimit = 6 * time.Second
 
 var errNoAnswer = auction.Refuse(auction.Unavailable, "no relay answered the gateway in time")
 
@@ -33,6 +29,10 @@ type flight struct {
 	// awaited are those tried that have neither answered nor been given up.
 	awaited []*stream
 	refusal *auction.Refusal
+	// began is by the clock of the first stream tried.
+	began time.Duration
+	// spare was tried because the others were late.
+	spare *stream
 
 	mu sync.Mutex
 	// holding are those that have taken the payload, and have not said that they will not save it.
@@ -63,7 +63,7 @@ func (f *flight) fly(ctx context.Context) error {
 	for range a.sendTo {
 		f.tryNext()
 	}
-	checks, late, giveUp := time.NewTicker(checkEvery), time.After(overdue), time.After(answerLimit)
+	checks, giveUp := time.NewTicker(checkEvery), time.After(answerLimit)
 	defer checks.Stop()
 	for len(f.awaited) > 0 || f.retry(ctx) {
 		select {
@@ -77,8 +77,7 @@ func (f *flight) fly(ctx context.Context) error {
 			f.refused(o)
 		case <-checks.C:
 			f.leaveSilent()
-		case <-late:
-			f.tryNext()
+			f.hedge()
 		case <-giveUp:
 			return errNoAnswer
 		case <-ctx.Done():
@@ -129,12 +128,12 @@ func (f *flight) tryNext() bool {
 		return false
 	}
 	s := open[0]
+	if len(f.tried) == 0 {
+		f.began = s.clock()
+	}
 	f.tried, f.awaited = append(f.tried, s), append(f.awaited, s)
 	s.link.counters.offers.Inc()
-	answered := func(answer builder.Answer, err error) { f.outcomes <- outcome{s, answer, err} }
-	if err := s.Send(f.bidFor(s), answered); err != nil {
-		answered(builder.Answer{}, err)
-	}
+	s.offer(f.bidFor(s), func(answer builder.Answer, err error) { f.outcomes <- outcome{s, answer, err} })
 	return true
 }
 
@@ -150,11 +149,15 @@ func (f *flight) retry(ctx context.Context) bool {
 // isDecided reports whether a relay has refused the bid for a reason that others would share.
 func (f *flight) isDecided() bool { return f.refusal != nil && !isPassing(f.refusal) }
 
-func (f *flight) refused(o outcome) {
-	refusal := new(auction.Refusal(o.answer))
-	if o.err != nil {
-		refusal = auction.Refuse(auction.Unavailable, "the relay gave no answer: %v", o.err)
+func refusalOf(answer builder.Answer, err error) *auction.Refusal {
+	if err != nil {
+		return auction.Refuse(auction.Unavailable, "the relay gave no answer: %v", err)
 	}
+	return new(auction.Refusal(answer))
+}
+
+func (f *flight) refused(o outcome) {
+	refusal := refusalOf(o.answer, o.err)
 	if refusal.Code != auction.Unavailable {
 		f.mu.Lock()
 		f.holding = slices.DeleteFunc(f.holding, func(s *stream) bool { return s == o.from })
@@ -165,12 +168,28 @@ func (f *flight) refused(o outcome) {
 	}
 	if !isPassing(refusal) {
 		f.stopAwaiting(o.from)
+		if refusal.Code == auction.Outbid && !f.isHeldBy(f.spare) { // the late relay had its peers after all
+			f.stopAwaiting(f.spare)
+		}
 		return
 	}
-	o.from.rest(refusal)
 	if slices.Contains(f.awaited, o.from) {
 		f.leave(o.from)
 		f.tryNext()
+	}
+}
+
+func (f *flight) isHeldBy(s *stream) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Contains(f.holding, s)
+}
+
+// hedge tries one more relay if the bid's own have stalled, or it is overdue. It does so once, since the whole network may be slow.
+func (f *flight) hedge() {
+	keepsUp := func(s *stream) bool { return !errors.Is(s.trouble(), errStalled) }
+	if f.spare == nil && (!slices.ContainsFunc(f.awaited, keepsUp) || f.tried[0].clock()-f.began > overdue) && f.tryNext() {
+		f.spare = f.tried[len(f.tried)-1]
 	}
 }
 

@@ -2,14 +2,12 @@ package gateway_test
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -143,9 +141,23 @@ func TestListingMoreRelaysLosesNoBidOnASlowUplink(t *testing.T) {
 			<-uplink
 		}))
 	}
-	var breach error
-	if reply := f.bid(t, newBid(network, 100, ethtest.NewBody(eth.Electra, 1, size, 0))); reply.Status != http.StatusOK {
-		breach = fmt.Errorf("no relay failed, and the bid got %d: %s", reply.Status, reply.Body)
-	}
-	knownbug.Expect(t, "V8", breach)
+	f.requireSaved(t, newBid(network, 100, ethtest.NewBody(eth.Electra, 1, size, 0)), relays[0])
+}
+
+func TestBidsAvoidARelayThatHasLostItsPeers(t *testing.T) {
+	f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
+	noticed := make(chan struct{})
+	first.judgeWith(func(ctx context.Context, _ *ingest.Offer) error {
+		select {
+		case <-noticed:
+		case <-ctx.Done():
+		}
+		return auction.NoMajority
+	})
+	f.requireSaved(t, smallBid(first.network), second)
+	f.requireSaved(t, smallBid(first.network), second)
+	close(noticed)
+	require.Eventually(t, func() bool { return f.problems() == auction.NoMajority.Error() }, soon, poll, "an answer counts after its bid is saved elsewhere")
+	f.requireSaved(t, smallBid(first.network), second)
+	require.EqualValues(t, 1, first.offers.Load())
 }

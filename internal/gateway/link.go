@@ -99,7 +99,7 @@ func (l *link) dial(ctx context.Context, dialer builder.Dialer) (*builder.Client
 
 // connect holds one stream, and returns why it ended.
 func (l *link) connect(ctx context.Context) error {
-	client, err := l.dial(ctx, builder.Dialer{EndOnNewTerms: true})
+	client, err := l.dial(ctx, builder.Dialer{EndOnNewTerms: true, Receipts: true})
 	if err != nil {
 		return err
 	}

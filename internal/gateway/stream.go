@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// checkEvery is how often a relay is pinged while a bid waits on it.
-	checkEvery = 50 * time.Millisecond
-	// silenceLimit, on top of the round trip, leaves time for a ping to follow 5 MB over a 500 Mbit/s link.
+	// checkEvery is how often a relay is pinged and judged while a bid waits on it.
+	checkEvery = 10 * time.Millisecond
+	// silenceLimit, on top of the round trip, is how long a chunk takes at 5 Mbit/s. A ping waits behind an upload, so receipts count as answers.
 	silenceLimit = 100 * time.Millisecond
 	// restTime is how long a relay that could not save a bid comes after the others.
 	restTime = 3 * time.Second
@@ -27,6 +27,7 @@ const (
 
 var (
 	errSilent   = errors.New("it does not answer pings")
+	errStalled  = errors.New("it is late with its answers to bids")
 	errOldRelay = errors.New("this relay is too old for a gateway: it does not name its forks")
 )
 
@@ -36,11 +37,13 @@ type stream struct {
 	link *link
 	// network knows only the forks.
 	network *eth.Network
+	opened  time.Time
 
 	mu        sync.Mutex
 	roundTrip time.Duration // the shortest
 	pinged    time.Time
 	pinging   bool
+	tempo     tempo
 	refusal   error // the last time that it was unavailable
 	refusedAt time.Time
 	blobs     map[auction.Slot]map[auction.Hash]bool // that were offered
@@ -61,7 +64,7 @@ func newStream(ctx context.Context, client *builder.Client, l *link) (*stream, e
 	defer cancel()
 	pinged := time.Now()
 	err := client.Ping(ctx)
-	return &stream{Client: client, link: l, network: network, roundTrip: time.Since(pinged), blobs: map[auction.Slot]map[auction.Hash]bool{}}, err
+	return &stream{Client: client, link: l, network: network, opened: pinged, roundTrip: time.Since(pinged), blobs: map[auction.Slot]map[auction.Hash]bool{}}, err
 }
 
 // check pings the relay, unless that was just done, and reports whether it has fallen silent.
@@ -85,7 +88,27 @@ func (s *stream) ping() {
 	}
 }
 
-func (s *stream) isSilent() bool { return s.pinging && time.Since(s.pinged) > s.roundTrip+silenceLimit }
+func (s *stream) isSilent() bool {
+	return s.pinging && min(time.Since(s.pinged), time.Since(s.Progress().LastReceipt)) > s.roundTrip+silenceLimit
+}
+
+// clock stands still during uploads, so that the relay is not blamed for a slow link.
+func (s *stream) clock() time.Duration { return time.Since(s.opened) - s.Progress().Uploading }
+
+// offer sends a bid. Its answer counts toward the relay's health even if another relay has answered first.
+func (s *stream) offer(bid builder.Bid, answered func(builder.Answer, error)) {
+	s.mu.Lock()
+	sent := s.clock()
+	s.tempo.offered(sent)
+	s.mu.Unlock()
+	hear := func(answer builder.Answer, err error) {
+		s.learn(refusalOf(answer, err), sent)
+		answered(answer, err)
+	}
+	if err := s.Send(bid, hear); err != nil {
+		hear(builder.Answer{}, err)
+	}
+}
 
 func (s *stream) shortestRoundTrip() time.Duration {
 	s.mu.Lock()
@@ -93,11 +116,16 @@ func (s *stream) shortestRoundTrip() time.Duration {
 	return s.roundTrip
 }
 
-// rest puts the relay after the others for a while.
-func (s *stream) rest(refusal error) {
+func (s *stream) learn(answer *auction.Refusal, sent time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.refusal, s.refusedAt = refusal, time.Now()
+	now := s.clock()
+	s.tempo.answered(now, answer.Code == builder.Saved || answer.Code == auction.Outbid)
+	if answer.Code == builder.Saved {
+		s.tempo.saved(now - sent)
+	} else if isPassing(answer) {
+		s.refusal, s.refusedAt = answer, time.Now()
+	}
 }
 
 // trouble says why other relays should come first, or returns nil.
@@ -107,6 +135,8 @@ func (s *stream) trouble() error {
 	switch {
 	case s.isSilent():
 		return errSilent
+	case s.tempo.hasStalled(s.clock()):
+		return errStalled
 	case time.Since(s.refusedAt) < restTime:
 		return s.refusal
 	}

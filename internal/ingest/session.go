@@ -35,6 +35,7 @@ type session struct {
 	sender    string
 	network   uint64
 	listed    bool
+	receipts  bool
 	share     share
 	account   string // the key to the share
 	place     *web.Claim
@@ -84,6 +85,7 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 
 func (s *session) run(ctx context.Context, hello stream.Hello) error {
 	s.conn.LimitBacklog(s.share.backlog)
+	s.receipts = hello.Receipts
 	if hello.WatchTop {
 		go func() {
 			// A stream that has not agreed to be ended may have bids on it, and its client does not reconnect.
@@ -115,6 +117,9 @@ func (s *session) handle(ctx context.Context, record stream.Record) error {
 			s.answer(record.ID, stream.Taken, err)
 		}
 	case stream.KindChunk:
+		if s.receipts {
+			s.send(stream.Record{Kind: stream.KindReceipt, ID: record.ID})
+		}
 		// Chunks still come for a while after their bid has been answered.
 		if upload := s.upload(record.ID); upload != nil {
 			_, _ = upload.Write(record.Body)

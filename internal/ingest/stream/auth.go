@@ -81,6 +81,8 @@ type Hello struct {
 	WatchTop bool
 	// EndOnNewTerms asks the relay to end the stream once the Terms in its Welcome are out of date.
 	EndOnNewTerms bool
+	// Receipts asks for KindReceipt records.
+	Receipts bool
 	// Authorization is set if the signature is a gateway's.
 	Authorization *Authorization
 }
@@ -88,6 +90,7 @@ type Hello struct {
 const (
 	watchTopFlag = 1 << iota
 	endOnNewTermsFlag
+	receiptsFlag
 
 	helloSize = keySize + signatureSize + 1
 )
@@ -100,6 +103,9 @@ func (h Hello) Record() Record {
 	}
 	if h.EndOnNewTerms {
 		flags |= endOnNewTermsFlag
+	}
+	if h.Receipts {
+		flags |= receiptsFlag
 	}
 	body := slices.Concat(h.Builder[:], h.Signature[:], []byte{flags})
 	if h.Authorization != nil {
@@ -117,7 +123,7 @@ func ParseHello(body []byte) (h Hello, err error) {
 	}
 	flags := body[helloSize-1]
 	h.Builder, h.Signature = auction.PublicKey(body), bls.Signature(body[keySize:])
-	h.WatchTop, h.EndOnNewTerms = flags&watchTopFlag != 0, flags&endOnNewTermsFlag != 0
+	h.WatchTop, h.EndOnNewTerms, h.Receipts = flags&watchTopFlag != 0, flags&endOnNewTermsFlag != 0, flags&receiptsFlag != 0
 	return h, nil
 }
 

@@ -34,6 +34,8 @@ const (
 	KindShared Kind = 0x06
 	// KindAuction names an auction. One comes just before each KindTop. Its body is an Auction.
 	KindAuction Kind = 0x07
+	// KindReceipt says that a chunk has been read, if the hello asked for that. It has no body.
+	KindReceipt Kind = 0x0a
 )
 
 // Records that the builder sends.
