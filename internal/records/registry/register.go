@@ -43,6 +43,8 @@ type entry struct {
 	differs bool
 	// hasMark is set if it held this very one, with the mark.
 	hasMark bool
+	// isSaved is set once a voter has saved it as part of a share.
+	isSaved bool
 	refusal *auction.Refusal
 }
 
@@ -50,9 +52,19 @@ type entry struct {
 // synced on a quorum. If some are bad, it saves the rest and names the bad.
 func (r *Registry) Register(ctx context.Context, batch Batch) error {
 	if batch.Accepted == nil {
-		batch.Accepted = func(auction.PublicKey, bool) {}
+		batch.Accepted = ignore
 	}
-	var entries []*entry
+	entries := r.shareOut(ctx, batch, r.unsaved(batch))
+	if err := r.checkAndSave(ctx, batch, entries); err != nil {
+		return auction.Refuse(auction.Unavailable, "not all registrations are saved yet: %v", err)
+	}
+	return nameRefused(entries, len(batch.Entries))
+}
+
+func ignore(auction.PublicKey, bool) {}
+
+// unsaved accepts the entries that a quorum is known to hold, and returns the rest.
+func (r *Registry) unsaved(batch Batch) (entries []*entry) {
 	record := make([]byte, 0, eth.RegistrationSize+1)
 	for i := range batch.Entries {
 		if e := &batch.Entries[i]; r.table.IsDurable(marked(*e, record)) {
@@ -61,10 +73,7 @@ func (r *Registry) Register(ctx context.Context, batch Batch) error {
 			entries = append(entries, &entry{Registration: e, index: i})
 		}
 	}
-	if err := r.checkAndSave(ctx, batch, entries); err != nil {
-		return auction.Refuse(auction.Unavailable, "not all registrations are saved yet: %v", err)
-	}
-	return nameRefused(entries, len(batch.Entries))
+	return entries
 }
 
 func (r *Registry) checkAndSave(ctx context.Context, batch Batch, entries []*entry) error {

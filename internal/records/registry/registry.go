@@ -12,12 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -53,6 +55,11 @@ type Registry struct {
 	// Until yieldUntil, each check holds alone.
 	yieldUntil atomic.Pointer[time.Time]
 	alone      sync.Mutex
+
+	// sharers is for the shares that this relay hands over, and the other two for those that it takes.
+	sharers *web.Queue
+	taken   *web.Limiter
+	taking  singleflight.Group
 }
 
 // New opens the registry and sets its handlers on config.Peers.
@@ -73,7 +80,14 @@ func New(config Config) (*Registry, error) {
 		return nil, err
 	}
 	// A quarter of the cores, and at least one of two, stay free for bids.
-	return &Registry{config: config, table: table, verifiers: &web.Queue{What: "registrations", Width: max(1, cores.Count()*3/4)}}, nil
+	width := max(1, cores.Count()*3/4)
+	r := &Registry{
+		config: config, table: table, verifiers: &web.Queue{What: "registrations", Width: width},
+		sharers: &web.Queue{What: "registrations", Width: sharesPerRelay}, taken: &web.Limiter{What: "registrations from peers", Total: width * sharesPerCore * shareSize},
+	}
+	saveShare.Handle(config.Peers, r.takeShare)
+	config.Peers.SetUrgency(rpc.Method(saveShare), transport.Normal) // bids go first
+	return r, nil
 }
 
 // Get returns a validator's newest registration that this relay holds.

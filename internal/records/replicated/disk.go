@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -120,6 +121,12 @@ func (s *summaries) get(b bucket) summary {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.all[b]
+}
+
+func (s *summaries) copy() []summary {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.all[:])
 }
 
 func (s *summaries) set(changed map[bucket]*summary) {

@@ -75,16 +75,31 @@ func (t *Table) replicate(records [][]byte) (differing [][]byte, err error) {
 		return nil, fmt.Errorf("%w: %w", ErrNotHere, notHere)
 	}
 	others, err := t.byKey(append(here, elsewhere...))
-	for _, record := range records {
-		if key, _ := t.config.Key(record); others[string(key)] == nil {
-			t.remember(record)
-		}
-	}
+	t.rememberAllBut(others, records)
 	for _, group := range others {
 		joined, _ := t.join(nil, group)
 		differing = append(differing, joined)
 	}
 	return differing, err
+}
+
+// Adopt is Put for records that are durable by another relay's IsDurable, and so need only be synced here.
+func (t *Table) Adopt(records [][]byte) error {
+	here, err := t.hold(t.life, records)
+	if err != nil {
+		return err
+	}
+	others, err := t.byKey(here)
+	t.rememberAllBut(others, records)
+	return err
+}
+
+func (t *Table) rememberAllBut(replaced map[string][][]byte, records [][]byte) {
+	for _, record := range records {
+		if key, _ := t.config.Key(record); replaced[string(key)] == nil {
+			t.remember(record)
+		}
+	}
 }
 
 // coordinate returns once most of this region's voters have synced the records.

@@ -2,7 +2,6 @@ package replicated
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -20,13 +19,16 @@ const (
 	// methodDigests takes the digest of the asker's whole table, and its question. The reply has the peer's
 	// condition and then, unless its table is the same, each bucket's digest.
 	methodDigests = "compare"
-	// methodBuckets takes the life in that condition and a list of buckets, and replies with their records.
+	// methodBuckets takes the life in that condition and a list of buckets, each with the digests of the asker's records in it. The
+	// reply has the records that the asker lacks, and last the digests that the peer lacks. While many validators
+	// register, most buckets differ by a write that is under way, and whole buckets would cost a hundred times as much.
 	methodBuckets = "buckets"
 
 	// bucketsPerCall makes replies of 1.4 MB from a million registrations.
 	bucketsPerCall = 32
 	// maxHandedOn bounds what a follower sends a voter after one pull, as all followers may have the same to send.
 	maxHandedOn = 256
+	digestSize  = 8
 
 	nearbyPeriod, distantPeriod = time.Second, 3 * time.Second
 )
@@ -126,21 +128,23 @@ func (t *Table) fetch(ctx context.Context, peer roster.RelayID, life uint64, the
 	// Writing in key order spares the database most of its compactions, and the
 	// random start keeps two refills at once from fetching the same buckets.
 	start, empty := rand.N[bucket](buckets), summary{}.digest()
-	var wanted [][]byte
+	// A copy only gains, so a bucket that was once like the peer's needs nothing.
+	atFirst := t.summaries.copy()
+	var wanted []bucket
 	for i := range bucket(buckets) {
 		b := (start + i) % buckets
 		wantsMore := findLacked && len(lacked) < maxHandedOn
 		switch {
-		case bytes.Equal(theirs[b], t.summaries.get(b).digest()):
+		case bytes.Equal(theirs[b], atFirst[b].digest()), bytes.Equal(theirs[b], t.summaries.get(b).digest()):
 		case !bytes.Equal(theirs[b], empty):
-			wanted = append(wanted, binary.BigEndian.AppendUint16(nil, uint16(b)))
+			wanted = append(wanted, b)
 		case wantsMore:
 			err = t.eachIn(b, b+1, func(record []byte) { lacked = append(lacked, record) })
 		}
 		if err == nil && (len(wanted) == bucketsPerCall || i == buckets-1 && len(wanted) > 0) {
-			var records [][]byte
-			if records, err = t.fetchBuckets(ctx, peer, life, wanted); err == nil && wantsMore {
-				lacked = append(lacked, t.missingFrom(records, wanted)...)
+			var unknown []byte
+			if unknown, err = t.fetchBuckets(ctx, peer, life, wanted); len(unknown) > 0 && wantsMore {
+				lacked = append(lacked, t.recordsOf(unknown, wanted)...)
 			}
 			wanted = nil
 		}
@@ -149,31 +153,6 @@ func (t *Table) fetch(ctx context.Context, peer roster.RelayID, life uint64, the
 		}
 	}
 	return lacked[:min(len(lacked), maxHandedOn)], nil
-}
-
-// fetchBuckets waits its turn, as a refill pulls from every voter at once.
-func (t *Table) fetchBuckets(ctx context.Context, peer roster.RelayID, life uint64, numbers [][]byte) ([][]byte, error) {
-	select {
-	case t.fetching <- struct{}{}:
-		defer func() { <-t.fetching }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	records, err := t.call(ctx, t.View(), peer, methodBuckets, append([][]byte{binary.BigEndian.AppendUint64(nil, life)}, numbers...))
-	if err != nil {
-		return nil, err
-	}
-	return records, t.Absorb(records)
-}
-
-// missingFrom returns this relay's records in some buckets that are not among a peer's.
-func (t *Table) missingFrom(theirs, numbers [][]byte) [][]byte {
-	has := make(map[string]bool, len(theirs))
-	for _, record := range theirs {
-		has[string(record)] = true
-	}
-	own, _ := t.readBuckets(t.life, numbers) // the next pull tries again
-	return slices.DeleteFunc(own, func(record []byte) bool { return has[string(record)] })
 }
 
 func (s summary) digest() []byte { return binary.BigEndian.AppendUint64(nil, s.Digest) }
@@ -204,25 +183,4 @@ func (t *Table) stillIn(life uint64) error {
 		return errPartial
 	}
 	return nil
-}
-
-func (t *Table) serveBuckets(ctx context.Context, request [][]byte) ([][]byte, error) {
-	if len(request) == 0 {
-		return nil, errMalformed
-	}
-	records, err := t.readBuckets(ctx, request[1:])
-	return records, cmp.Or(err, t.stillIn(numberIn(request[0])))
-}
-
-func (t *Table) readBuckets(_ context.Context, request [][]byte) (records [][]byte, err error) {
-	for _, number := range request {
-		if len(number) != bucketSize || len(request) > bucketsPerCall {
-			return nil, errMalformed
-		}
-		b := bucketOf(number)
-		if err := t.eachIn(b, b+1, func(record []byte) { records = append(records, record) }); err != nil {
-			return nil, err
-		}
-	}
-	return records, nil
 }

@@ -257,13 +257,19 @@ func TestOverLossyLinks(t *testing.T) {
 
 func FuzzPeerRequests(f *testing.F) {
 	table := newCluster(f).relays[follower]
-	for size := range 9 {
+	for size := range 11 {
 		f.Add(make([]byte, size))
 	}
 	f.Fuzz(func(t *testing.T, item []byte) {
-		for _, handle := range []handler{table.hold, table.readBuckets, table.serveBuckets, table.lookUp} {
+		for _, handle := range []handler{table.hold, table.lookUp} {
 			if reply, err := handle(t.Context(), list(item)); err == nil {
 				_, err = table.byKey(reply)
+				require.NoError(t, err)
+			}
+		}
+		for _, handle := range []handler{table.readBuckets, table.serveBuckets} {
+			if reply, err := handle(t.Context(), list(item)); err == nil {
+				_, err = table.byKey(reply[:len(reply)-1])
 				require.NoError(t, err)
 			}
 		}
