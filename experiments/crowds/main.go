@@ -100,14 +100,17 @@ func client(i int) *http.Client {
 	return &http.Client{Transport: &http.Transport{DialContext: dialer(i).DialContext}}
 }
 
-// send notes a request's outcome under a label, and returns the body of a 200.
-func send(c *http.Client, label string, request *http.Request) []byte {
+func send(c *http.Client, label string, request *http.Request) {
 	start := time.Now()
-	response, err := c.Do(request)
-	if err != nil {
+	if response, err := c.Do(request); err != nil { //nolint:bodyclose // noteAnswer closes it.
 		noteError(err, time.Since(start))
-		return nil
+	} else {
+		noteAnswer(label, response, start)
 	}
+}
+
+// noteAnswer returns the body of a 200.
+func noteAnswer(label string, response *http.Response, start time.Time) []byte {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
 	if response.StatusCode == http.StatusOK {

@@ -8,7 +8,7 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 TMPDIR=$work "$tollgate" devnet --scenario "$(dirname "$0")/crowds.toml" --endpoints "$work/relays" $settings >"$work/log" 2>&1 &
 devnet=$!
-until grep -q '^us-east-1 ' "$work/log" && [ -s "$work/relays" ]; do
+until grep -qs '^us-east-1 ' "$work/log" && [ -s "$work/relays" ]; do
 	kill -0 $devnet 2>/dev/null || { cat "$work/log"; exit 2; }
 	sleep 0.1
 done

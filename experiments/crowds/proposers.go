@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,7 +19,7 @@ import (
 )
 
 // Sidecars ask from before a slot's start until after it.
-const before, after = 500 * time.Millisecond, time.Second
+const before, after = time.Second, 500 * time.Millisecond
 
 // question is how a slot's proposer asks for a bid.
 type question struct {
@@ -63,12 +65,40 @@ func (q question) request(relay string, date int64) *http.Request {
 	return r
 }
 
+// sidecar has a bare connection, since 2,000 of net/http's clients would cost more than the relay.
+type sidecar struct {
+	conn   net.Conn
+	reader *bufio.Reader
+}
+
+// ask returns the bid, unless the request left too late for its date to bind the relay.
+func (s *sidecar) ask(i int, request *http.Request, date time.Time) (bid []byte, err error) {
+	if s.conn == nil {
+		if s.conn, err = dialer(10_000+i).DialContext(ctx, "tcp", request.URL.Host); err != nil {
+			return nil, err
+		}
+		s.reader = bufio.NewReader(s.conn)
+	}
+	var text bytes.Buffer
+	_ = request.Write(&text) // a buffer takes everything
+	if _, err := text.WriteTo(s.conn); err != nil {
+		return nil, err
+	}
+	left := time.Since(date)
+	response, err := http.ReadResponse(s.reader, request) //nolint:bodyclose // noteAnswer closes it.
+	if err != nil {
+		return nil, err
+	}
+	if bid = noteAnswer("", response, date); left > 100*time.Millisecond {
+		note("of those, sent late by this program", left)
+		return nil, nil
+	}
+	return bid, nil
+}
+
 // poll also checks that all who name one date get one answer.
 func poll() {
-	clients, gap := make([]*http.Client, *n), time.Duration(float64(time.Second) / *rate)
-	for i := range clients {
-		clients[i] = client(10_000 + i)
-	}
+	sidecars, gap := make([]sidecar, *n), time.Duration(float64(time.Second) / *rate)
 	var answers sync.Map
 	newWitness().eachSlot(func(q question) {
 		each(*n, *n, func(i int) {
@@ -78,10 +108,13 @@ func poll() {
 					continue
 				}
 				time.Sleep(time.Until(at))
-				date := time.Now().UnixMilli()
-				if bid := send(clients[i], "", q.request(relays[i%len(relays)], date)); bid != nil {
-					if first, _ := answers.LoadOrStore(date, string(bid)); first != string(bid) {
-						note("another winner", time.Since(time.UnixMilli(date)))
+				date := time.Now()
+				if bid, err := sidecars[i].ask(i, q.request(relays[i%len(relays)], date.UnixMilli()), date); err != nil {
+					noteError(err, time.Since(date))
+					sidecars[i].conn = nil
+				} else if bid != nil {
+					if first, _ := answers.LoadOrStore(date.UnixMilli(), string(bid)); first != string(bid) {
+						note("another winner", time.Since(date))
 					}
 				}
 			}
@@ -101,7 +134,7 @@ func streamBids() {
 				"X-Request-Auth":    {base64.StdEncoding.EncodeToString(q.auth)},
 				"Date-Milliseconds": {fmt.Sprint(start.UnixMilli())}, "X-Timeout-Ms": {fmt.Sprint((before + after).Milliseconds())},
 			}}, func(message []byte) { messages, receipts = append(messages, message), append(receipts, receipt{at: time.Now()}) })
-			time.Sleep(before) // a stream can be ahead of the witness
+			time.Sleep(after) // a stream can be ahead of the witness
 			tops := w.seen()
 			for m, message := range messages {
 				if at := slices.IndexFunc(tops, func(top builder.TopBid) bool { return bytes.Contains(message, top.BlockHash[:]) }); at >= 0 {
@@ -113,7 +146,7 @@ func streamBids() {
 				return
 			}
 			note("first bid", receipts[0].at.Sub(start))
-			w.noteLags(receipts[0].at, start.Add(after), receipts)
+			w.noteLags(receipts[0].at, start.Add(before), receipts)
 		})
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"golang.org/x/time/rate"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -20,10 +19,6 @@ import (
 
 // maxTopAuctions is well above the parents that two slots ever have.
 const maxTopAuctions = 32
-
-// framesPerSecond is what all subscribers but listed builders' streams are sent together: a few
-// percent of a core. The more of them there are, the more states each one skips.
-const framesPerSecond = 2000
 
 const (
 	// watchEvery is how often the feed looks for a change that comes with no new top bid.
@@ -44,7 +39,8 @@ type Tops interface {
 // Followers read it at their own pace, so a slow one skips states and queues nothing.
 type topFeed struct {
 	relay Tops
-	pace  *rate.Limiter
+	// crowd has all subscribers but listed builders' streams.
+	crowd rounds
 	// startWatch is called by each follower, so that a feed with none costs nothing.
 	startWatch func()
 
@@ -71,8 +67,11 @@ type follower struct {
 }
 
 func newTopFeed(lifetime context.Context, relay Tops) *topFeed {
-	f := &topFeed{relay: relay, pace: rate.NewLimiter(framesPerSecond, framesPerSecond/20), changed: make(chan struct{})}
-	f.startWatch = sync.OnceFunc(func() { go f.watch(lifetime) })
+	f := &topFeed{relay: relay, crowd: rounds{due: wait.NewSignal()}, changed: make(chan struct{})}
+	f.startWatch = sync.OnceFunc(func() {
+		go f.watch(lifetime)
+		go f.crowd.run(lifetime)
+	})
 	return f
 }
 
@@ -101,7 +100,10 @@ func (f *topFeed) add(bid *auction.Bid, frame func() ([]byte, error)) {
 }
 
 func (f *topFeed) wake() {
-	go close(f.changed)
+	go func(changed chan struct{}) {
+		close(changed)
+		f.crowd.due.Raise()
+	}(f.changed)
 	f.changed = make(chan struct{})
 }
 
@@ -134,12 +136,7 @@ func (f *topFeed) watch(ctx context.Context) {
 func (f *topFeed) follow(ctx context.Context, who follower, send func(key auction.Key, frame []byte) error) error {
 	f.startWatch()
 	var seen uint64
-	for {
-		if !who.listed {
-			if err := f.pace.Wait(ctx); err != nil {
-				return err
-			}
-		}
+	for ctx.Err() == nil {
 		f.mu.Lock()
 		latest, outage, changed := f.latest, f.outage, f.changed
 		f.mu.Unlock()
@@ -164,12 +161,16 @@ func (f *topFeed) follow(ctx context.Context, who follower, send func(key auctio
 				return err
 			}
 		}
+		if !who.listed {
+			f.crowd.await(ctx, changed)
+			continue
+		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
 		case <-changed:
 		}
 	}
+	return ctx.Err()
 }
 
 func topFrame(bid *auction.Bid, at time.Time) ([]byte, error) {
@@ -208,8 +209,11 @@ func (a *API) topBids(w http.ResponseWriter, r *http.Request) error {
 		_ = stream.KeepAlive(ctx, socket)
 		cancel()
 	}()
+	// Closing the socket ends a write, and is cheaper than having each watch the context.
+	context.AfterFunc(ctx, func() { _ = socket.CloseNow() })
+	unwatched := context.WithoutCancel(ctx)
 	_ = a.top.follow(ctx, follower{leaves: true}, func(_ auction.Key, frame []byte) error {
-		return socket.Write(ctx, websocket.MessageBinary, stream.TopFrameAt(r.URL.Path, frame))
+		return socket.Write(unwatched, websocket.MessageBinary, stream.TopFrameAt(r.URL.Path, frame))
 	})
 	return nil
 }

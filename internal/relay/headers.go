@@ -20,6 +20,7 @@ type servedHeaders struct {
 	*serve.Signer
 	snapshot   atomic.Pointer[headers.Snapshot]
 	lastServed atomic.Pointer[auction.Bid]
+	lastRoot   atomic.Pointer[openingsRoot]
 }
 
 // Header implements serve.Backend.
@@ -27,7 +28,7 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction
 	if err := r.onChain.WhyNotServe(key.Slot); err != nil {
 		return nil, err
 	}
-	q := headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true, Proposer: proposer, ParentRoot: parentRoot, RootOf: parentRootOf}
+	q := headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true, Proposer: proposer, ParentRoot: parentRoot, RootOf: r.headers.parentRootOf}
 	bid, err := r.query(ctx, q)
 	if err != nil || bid == nil {
 		return nil, err
@@ -49,11 +50,21 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction
 	return header, nil
 }
 
-func parentRootOf(opening *auction.Opening) (root auction.Hash, known bool) {
+type openingsRoot struct {
+	opening *auction.Opening
+	root    auction.Hash
+}
+
+// parentRootOf remembers its last answer, since parsing costs more than the rest of a request for a header.
+func (h *servedHeaders) parentRootOf(opening *auction.Opening) (root auction.Hash, known bool) {
+	if last := h.lastRoot.Load(); last != nil && last.opening == opening {
+		return last.root, true
+	}
 	attributes, err := eth.ParseAttributes(*opening)
 	if err != nil {
 		return root, false
 	}
+	h.lastRoot.Store(&openingsRoot{opening, attributes.ParentRoot})
 	return attributes.ParentRoot, true
 }
 

@@ -70,7 +70,7 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return nil //nolint:nilerr // Accept has answered.
 	}
-	a.mux.Know(web.ClientOf(r).Tag(), web.Served)
+	a.mux.Welcome(r)
 	status, reason := s.run(socket.CloseRead(ctx), socket, first)
 	_ = socket.Close(status, string(reason))
 	return nil

@@ -173,3 +173,18 @@ func TestAGloasRequestWaitsOnlyIfItAsksTo(t *testing.T) {
 		})
 	}
 }
+
+func TestAProposersAuthIsCheckedOnceAndIsGoodForNoOther(t *testing.T) {
+	inSlot(t, 0, func(t *testing.T) {
+		r, auth, rival := newGloasRelay(noBid), authFor("relay.test"), ethtest.Attributes(gloas, gloasSlot.Slot, ethtest.Hash("parent", 2), 1)
+		r.api.Opened(rival.Opening())
+		require.Equal(t, http.StatusNoContent, r.ask(t, "", "gloas", auth).Status)
+		r.post(t, gloasPath("execution_payload_bid", rival), "gloas", ethtest.Encode(auth, true)).RequireRefusal(t, http.StatusUnauthorized, web.Unauthorized)
+		for range 2 {
+			r.ask(t, "", "gloas", ethtest.RequestAuth(gloas, gloasSlot.Slot, 1, "relay.test")).RequireRefusal(t, http.StatusUnauthorized, web.Unauthorized)
+		}
+		r.mux.Checks.Charge(web.Client{}, time.Minute)
+		require.Equal(t, http.StatusNoContent, r.ask(t, "", "gloas", auth).Status)
+		require.WithinDuration(t, intoSlot(0), time.Now(), 0, "it waited for a turn")
+	})
+}

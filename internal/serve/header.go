@@ -60,7 +60,7 @@ func (a *API) answer(w http.ResponseWriter, r *http.Request, request bidRequest,
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	a.mux.Know(web.ClientOf(r).Tag(), web.Served)
+	a.mux.Welcome(r)
 	if request.wantsSSZ {
 		web.WriteVersioned(w, bid.Fork, true, bid.SSZ())
 	} else {

@@ -19,7 +19,7 @@ func (a *API) getPayloadBid(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	auth, ok := a.authenticate(w, r, request.proposer, a.signs.proposing.Contains(request.proposer), func(body []byte, isSSZ bool) (eth.RequestAuth, error) {
-		return parseAuthFor(request.key.Slot, body, isSSZ)
+		return a.parseAuthFor(request.key.Slot, body, isSSZ)
 	})
 	if !ok {
 		return nil

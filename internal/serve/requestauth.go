@@ -16,6 +16,9 @@ import (
 // wrongAuth refuses request auth that was made for another builder or slot.
 const wrongAuth auction.Code = "wrong_request_auth"
 
+// recentAuths is how many are remembered.
+const recentAuths = 64
+
 // authenticate checks that a request's body holds proposer's auth for this network, or answers with the reason why not.
 func (a *API) authenticate(w http.ResponseWriter, r *http.Request, proposer auction.PublicKey, urgent bool, parse func(body []byte, isSSZ bool) (eth.RequestAuth, error)) (auth eth.RequestAuth, ok bool) {
 	body := web.NewBody(w, r, a.memory)
@@ -45,9 +48,20 @@ func (a *API) authenticate(w http.ResponseWriter, r *http.Request, proposer auct
 	return auth, err == nil
 }
 
-// parseAuthFor reads the auth of a request for a slot's bid.
-func parseAuthFor(slot auction.Slot, data []byte, isSSZ bool) (eth.RequestAuth, error) {
-	auth, err := eth.ParseRequestAuth(data, isSSZ)
+type authText struct {
+	text  string
+	isSSZ bool
+}
+
+// parseAuthFor reads the auth of a request for a slot's bid. Decoding it each time would be a fifth of the request's cost.
+func (a *API) parseAuthFor(slot auction.Slot, data []byte, isSSZ bool) (_ eth.RequestAuth, err error) {
+	text := authText{string(data), isSSZ}
+	auth, known := a.parsed.Get(text)
+	if !known {
+		if auth, err = eth.ParseRequestAuth(data, isSSZ); err == nil {
+			a.parsed.Add(text, auth)
+		}
+	}
 	if err == nil && auth.Slot != slot {
 		err = auction.Refuse(wrongAuth, "the request auth is for slot %d, not %d", auth.Slot, slot)
 	}
@@ -61,7 +75,7 @@ func (a *API) authenticateHandshake(r *http.Request, request bidRequest) (auth e
 	if err != nil || len(data) == 0 {
 		return auth, web.Invalid(name, errors.New("want the signed request auth's SSZ, in base64 with padding"))
 	}
-	if auth, err = parseAuthFor(request.key.Slot, data, true); err != nil {
+	if auth, err = a.parseAuthFor(request.key.Slot, data, true); err != nil {
 		return auth, err
 	}
 	if err = a.checkAddressee(auth); err != nil {
@@ -88,10 +102,24 @@ func (a *API) checkAddressee(auth eth.RequestAuth) error {
 	return nil
 }
 
+// signedAuth is auth that has proved to be its proposer's.
+type signedAuth struct {
+	eth.RequestAuth
+	proposer auction.PublicKey
+}
+
+// checkSigner checks a proposer's auth once, since all its requests for a slot bring the same.
 func (a *API) checkSigner(ctx context.Context, client web.Client, auth eth.RequestAuth, proposer auction.PublicKey) error {
+	signed := signedAuth{auth, proposer}
+	if a.signed.Contains(signed) {
+		return nil
+	}
 	return a.mux.Check(ctx, client, func() error {
-		if !auth.SignedBy(a.backend.Network(), proposer) {
+		if !a.signed.Contains(signed) && !auth.SignedBy(a.backend.Network(), proposer) {
 			return auction.Refuse(web.Unauthorized, "the request auth is not signed by %s, or by its delegate for slot %d", proposer, auth.Slot)
+		}
+		if a.signs.proposing.Contains(proposer) { // anybody can sign auth for a key of their own
+			a.signed.Add(signed, struct{}{})
 		}
 		return nil
 	})

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -57,6 +59,8 @@ type API struct {
 	mux     *web.Mux
 	memory  *web.Limiter
 	signs   *signs
+	signed  *lru.Cache[signedAuth, struct{}]
+	parsed  *lru.Cache[authText, eth.RequestAuth]
 	replies payloadReplies
 
 	streams *web.Limiter
@@ -68,6 +72,7 @@ type API struct {
 // New adds the proposers' endpoints to mux.
 func New(mux *web.Mux, backend Backend) *API {
 	a := &API{backend: backend, mux: mux, signs: newSigns()}
+	a.signed, a.parsed = lru.NewCache[signedAuth, struct{}](recentAuths), lru.NewCache[authText, eth.RequestAuth](recentAuths)
 	a.memory = mux.Report("proposer_memory", &web.Limiter{What: "bytes of proposers' requests", Total: bodyMemory})
 	a.streams = mux.Report("streams", &web.Limiter{What: "bid streams", PerKey: streamsPerProposer, Total: recentProposers * streamsPerProposer})
 	a.lifetime, a.end = context.WithCancel(context.Background())

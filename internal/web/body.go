@@ -24,6 +24,8 @@ const (
 	// readBytes is how much an inflater takes from the socket at a time.
 	readBytes  = 64 << 10
 	chunkBytes = 32 << 10
+	// tinyBodyBytes is decoded in less time than a turn takes to get, and the request has paid for that.
+	tinyBodyBytes = 1 << 10
 	// smallBodyBytes is decoded in a few milliseconds, and is more than a real signed block has.
 	smallBodyBytes = 512 << 10
 )
@@ -195,6 +197,9 @@ func (m *Mux) Decode(b *Body, decode func([]byte) error) error {
 			return err
 		}
 		wire = append(wire, chunk[:n])
+	}
+	if b.packing == nil && b.wire.bytes <= tinyBodyBytes {
+		return b.decode(wire, tinyBodyBytes, decode)
 	}
 	err := errLarge
 	if b.wire.bytes <= smallBodyBytes {

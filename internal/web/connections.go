@@ -37,6 +37,8 @@ const (
 	byteCost    = time.Nanosecond
 	// credit is what a connection may owe before it waits for a turn.
 	credit = 200 * time.Microsecond
+	// welcomeFactor is how many requests for a header go at the pace of one other.
+	welcomeFactor = 5
 )
 
 // conn makes its sender pay for the memory and the time that net/http spends on it.
@@ -53,6 +55,8 @@ type conn struct {
 	least int
 	// prepaid is set until the first request.
 	prepaid bool
+	// paid is what the request in hand was charged, apart from its size.
+	paid time.Duration
 	// waited is how long the first request lay unread, until there is another.
 	waited time.Duration
 
@@ -158,7 +162,7 @@ func charged(next http.Handler) http.Handler {
 			cost, prepaid := RequestCost+time.Duration(lines)*lineCost, c.prepaid
 			if c.prepaid = false; !prepaid {
 				c.arrival.Store(arrivals.Add(1))
-				c.waited = 0
+				c.waited, c.paid = 0, RequestCost
 			}
 			c.owed.Store(0)
 			if c.renew(openBytes+size) != nil || !prepaid && c.pay(cost) != nil {
@@ -190,6 +194,16 @@ func Keep(r *http.Request) {
 	if c := connOf(r); c != nil {
 		c.claim.Keep()
 	}
+}
+
+// Welcome is for a request that is given a header. Its address counts as Served, and the pace counts only a
+// part of its cost. Sidecars all ask within a second, and one that is kept waiting past its date must be refused.
+func (m *Mux) Welcome(r *http.Request) {
+	client := ClientOf(r)
+	if c := connOf(r); c != nil {
+		m.pace(client).refund(c.paid * (welcomeFactor - 1) / welcomeFactor)
+	}
+	m.Know(client.Tag(), Served)
 }
 
 // Hold claims memory until a request's handler returns, for a reply that its client may be slow to read.

@@ -200,3 +200,25 @@ func TestAPauseIsNotChargedToAHead(t *testing.T) {
 	_, err = io.ReadAll(stalled)
 	require.NoError(t, err, "a head that never ends is still cut off")
 }
+
+func TestRequestsThatGetAHeaderGoAtFiveTimesThePace(t *testing.T) {
+	paceTaken := func(path string) float64 {
+		mux, start := plainMux(), time.Now().Add(time.Hour)
+		pace, after := mux.unprovedPace, make(chan time.Time, 1)
+		mux.Route(http.MethodGet, "/{path}/x", func(_ http.ResponseWriter, r *http.Request) error {
+			pace.mu.Lock()
+			pace.paidAt = start.Add(time.Duration(float64(connectCost+RequestCost) / pace.Cores))
+			pace.mu.Unlock()
+			if r.PathValue("path") == "header" {
+				mux.Welcome(r)
+			}
+			pace.mu.Lock()
+			defer pace.mu.Unlock()
+			after <- pace.paidAt
+			return nil
+		})
+		requireOK(t, send(t, serve(t, mux), strings.Replace(plainRequest, "now", path+"/x", 1)))
+		return (<-after).Sub(start).Seconds()
+	}
+	require.InEpsilon(t, 5, paceTaken("other")/paceTaken("header"), 0.01)
+}

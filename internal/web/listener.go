@@ -120,7 +120,7 @@ func maxSockets() int {
 
 // enqueue has a socket wait with no goroutine or buffer. Closing it would only bring its sender back at once.
 func (l *listener) enqueue(socket, stream net.Conn) {
-	c := &conn{Conn: stream, socket: socket, mux: l.mux, from: ClientAt(stream.RemoteAddr().String()), prepaid: true}
+	c := &conn{Conn: stream, socket: socket, mux: l.mux, from: ClientAt(stream.RemoteAddr().String()), prepaid: true, paid: connectCost + RequestCost}
 	c.arrival.Store(arrivals.Add(1))
 	c.from.countSockets(1)
 	client := c.client()
@@ -130,7 +130,7 @@ func (l *listener) enqueue(socket, stream net.Conn) {
 		c.cancel()
 		go socket.Close() // which waits for its reader
 	})
-	entry := &job{client: client, cost: connectCost + RequestCost, start: func() { go l.admit(c) }}
+	entry := &job{client: client, cost: c.paid, start: func() { go l.admit(c) }}
 	hangUp := func() {
 		pace.withdraw(entry)
 		c.release()

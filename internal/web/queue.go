@@ -130,6 +130,13 @@ func (q *Queue) Pay(ctx context.Context, client Client, cost time.Duration) erro
 // Charge is for work that has been done out of turn.
 func (q *Queue) Charge(client Client, cost time.Duration) { q.settle(client, cost, 0) }
 
+// refund gives time back to the pace. The client's account keeps the charge, so its place among the others stays.
+func (q *Queue) refund(cost time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.paidAt = q.paidAt.Add(-time.Duration(float64(cost) / q.Cores))
+}
+
 func (q *Queue) settle(client Client, cost time.Duration, width int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -1,6 +1,6 @@
 # On a slow uplink a gateway calls healthy relays silent
 
-**Found by** a tester of the clients (a model), on running relays. It is still open (V8).
+**Found by** a tester of the clients (a model), on running relays. It was V8.
 
 **How it showed.** A gateway's streams shared one uplink, and no relay failed. The bid was a 4.1 MB block whose pieces were all new.
 
@@ -14,9 +14,10 @@
 **Cause.** A ping queues behind the gateway's own upload, and is overdue after 100 ms (`gateway/stream.go`). The gateway then starts the next relay's upload, which slows the first and makes that relay seem silent too.
 A bid with no answer after 400 ms also goes to one more relay. A relay waits 2 s for an upload.
 
-**Fix.** None. The [builders' guide](../../docs/builders.md#the-gateway) now names the uplink that is needed.
+**Fix.** A relay sends a receipt for each chunk, if the hello asks. Receipts come down the link, so no upload delays them, and they count as answers to a ping.
+The time that a bid may wait is counted on a clock that stands still during uploads.
 
-**Tests.** `TestListingMoreRelaysLosesNoBidOnASlowUplink` is expected to fail. With one relay listed, its bid is saved.
+**Tests.** `TestListingMoreRelaysLosesNoBidOnASlowUplink` sends 2 MB over 10 Mbit/s with three relays listed.
 
 **Failed attempts.** These were judged on paper, and none was built.
 
@@ -24,6 +25,4 @@ A bid with no answer after 400 ms also goes to one more relay. A relay waits 2 s
 - Bytes that TCP acknowledges are no proof of life. A proxy, or the kernel of a paused relay, takes them until its buffers are full.
 - Either leaves the second upload at 400 ms, and two copies at 25 Mbit/s take over 2 s.
 
-A relay that reported its progress on an upload would settle it, but that changes the stream's protocol.
-
-**Cost.** None.
+**Cost.** 13 bytes for each chunk of 64 KiB.
