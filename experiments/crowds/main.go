@@ -102,7 +102,7 @@ func client(i int) *http.Client {
 
 func send(c *http.Client, label string, request *http.Request) {
 	start := time.Now()
-	if response, err := c.Do(request); err != nil { //nolint:bodyclose // noteAnswer closes it.
+	if response, err := c.Do(request); err != nil {
 		noteError(err, time.Since(start))
 	} else {
 		noteAnswer(label, response, start)

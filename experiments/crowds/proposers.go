@@ -85,7 +85,7 @@ func (s *sidecar) ask(i int, request *http.Request, date time.Time) (bid []byte,
 		return nil, err
 	}
 	left := time.Since(date)
-	response, err := http.ReadResponse(s.reader, request) //nolint:bodyclose // noteAnswer closes it.
+	response, err := http.ReadResponse(s.reader, request)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,9 @@ func streamBids() {
 			err := read(ctx, relays[0]+"/eth/v1/builder/execution_payload_bid_stream/"+q.path, &websocket.DialOptions{HTTPClient: client(30_000 + i), HTTPHeader: http.Header{
 				"X-Request-Auth":    {base64.StdEncoding.EncodeToString(q.auth)},
 				"Date-Milliseconds": {fmt.Sprint(start.UnixMilli())}, "X-Timeout-Ms": {fmt.Sprint((before + after).Milliseconds())},
-			}}, func(message []byte) { messages, receipts = append(messages, message), append(receipts, receipt{at: time.Now()}) })
+			}}, func(message []byte) {
+				messages, receipts = append(messages, message), append(receipts, receipt{at: time.Now()})
+			})
 			time.Sleep(after) // a stream can be ahead of the witness
 			tops := w.seen()
 			for m, message := range messages {

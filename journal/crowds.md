@@ -1,0 +1,50 @@
+# Crowds of honest clients
+
+## Problem
+
+The limits against floods also shut out crowds. [`experiments/crowds`](../experiments/crowds) plays them against a devnet of five relays, each with two threads.
+With 2,000 sidecars polling one relay, 27% of the answers were `unavailable`. 1,000 top-bid subscribers lagged 494 ms at p99.
+A million validators who sign again in an epoch bring 2,604 registrations a second, and nearly every batch got 503.
+
+## Top bids
+
+All subscribers shared 2,000 frames a second, so a round of 1,000 took 500 ms on idle cores. A frame costs about 20 µs, of which three quarters is the `write` call.
+So a lag under 50 ms needs over 20,000 frames a second, or 0.4 of a core while the top keeps changing, however it is built.
+
+Subscribers now wait in one line, and are woken 20 at a time, 40,000 a second. The waker yields between groups, so the auction never waits behind 1,000 goroutines.
+One goroutine that writes to raw sockets was not built. It could save a quarter at most, and would need its own TLS and its own care for slow readers.
+
+## Polling
+
+A relay remembers each moment's winner for 300 ms. Requests were paced at 5,000 a second on two cores, so 2,000 sidecars made a queue of 400 ms, and their dates ran out in it.
+In Gloas each request also had its auth checked, which allowed under 1,000 a second.
+
+| Change | What it saves |
+|---|---|
+| A request that gets a header counts a fifth toward the pace | The queue. Other requests keep the old pace, and each client's account keeps the whole charge |
+| A proposer's auth is checked once | 1.1 ms a request |
+| Auth and the auction's parent root are parsed once | Each was 9% of a Gloas request's time |
+| A plain body up to 1 KiB needs no turn to be decoded | A second limit of 5,000 a second |
+
+A longer memory would not help, since P2 rules out an old winner. Nor may the relay choose the answer first and pace the reply, which would serve a stale header.
+The price is that a flood of valid header requests gets five times the CPU that it did. The queue still rests while the cores are full, and a registered proposer has another queue.
+
+## Registrations
+
+| For 2,604 a second | Roofline |
+|---|---|
+| Signatures, at 0.69 ms in batches | 1.8 cores |
+| Traffic to each voter: three writes of about 220 bytes | 14 Mbit/s |
+| Each voter's log: those and their keys | 2.3 MB/s, and 15 syncs a second |
+
+Only the signatures matter. But a sidecar sends its batch to every relay that it lists, and each paid all of that, with one of its two cores.
+Now the relays hand each share of a batch to one voter, so the network pays once and five voters pay 0.4 of a core each.
+
+| Not built | Why |
+|---|---|
+| Summing signatures by Pippenger's method, and keeping keys unpacked | About a fifth less, on paper, where the waste was fivefold or more |
+| Waiting at random for another relay's result | It delays every batch, and does nothing for one relay that gets them all |
+| Passing refusals back from the voter | More on the wire, and a second place where a batch is judged |
+
+Comparing copies was the other waste. While writes are under way many buckets differ, and a relay fetched each whole and looked up every record: 44 KB and 244 reads for one change, at a million.
+It now sends 8 bytes for each record that it has, and gets only those that it lacks.
