@@ -45,7 +45,16 @@ In `simulate kestrel --scenario osprey --slots 4 --simulation 120ms`, seeds 1 to
 | A simulator with no limit, and no line | 490, 592, 424 |
 | With that, hold a grant for 150 ms behind a better bid that is being simulated | 482, 556, 447, with 15% fewer uploads |
 
-## A mistake
+## Mistakes
+
+The first line was unfair. It ran the lesser lanes in order of arrival, and let a block that passed hold others back though its blobs were bad. The figures above are of that line.
+
+| Rules | Flood seeds in which an honest bid took over 1.2 s |
+|---|---|
+| The first | 33 of 800 |
+| A bid that is alone from its network goes first, and waits only 200 ms | 5 of 800 |
+| Only a valid bid holds others back for long, one that is passed over goes first, and a full lane drops its last | 1 of 2,000 |
+| Only believed bids that pass keep strangers to one place | RESULT |
 
 `outbid` was a new way for a check to end. Admission took such a bid for unread, kept it for a quorum's news, and could then ask for its payload a second time.
 Five of the fixed seeds showed that as soon as the protocol's simulator ran the line.

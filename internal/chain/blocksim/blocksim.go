@@ -38,6 +38,8 @@ type Block struct {
 	Wallet eth.Address
 	// Listed is set if a listed builder signed the bid, and Believed if its value is taken on its sender's credit.
 	Listed, Believed bool
+	// Network is the block of addresses that it came from.
+	Network uint64
 }
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.

@@ -100,7 +100,7 @@ func (q *Queue) newTurn(block Block) *turn {
 	question := fmt.Appendln(nil, bid.ID, block.ParentRoot, block.RegisteredGasLimit, block.Wallet, q.judges)
 	t := &turn{Queue: q, at: q.self, ticket: turns.Ticket{
 		ID:       rand.Uint64(), //nolint:gosec // only needs to differ
-		Question: sha256.Sum256(question), Key: bid.Key, Rank: bid.Rank, Gas: block.GasUsed, Lane: turns.LaneOf(block.Believed, block.Listed),
+		Question: sha256.Sum256(question), Key: bid.Key, Rank: bid.Rank, Gas: block.GasUsed, Network: block.Network, Lane: turns.LaneOf(block.Believed, block.Listed),
 	}}
 	if voters := q.voters(bid.Key.Slot); len(voters) > 0 {
 		t.at = voters[0]

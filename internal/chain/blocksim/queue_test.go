@@ -100,6 +100,7 @@ func (r *region) bid(ctx context.Context, relay int, b Block) (auction.Code, tim
 	code := codeOf(r.relays[relay%len(r.relays)].Validate(ctx, b))
 	for _, q := range r.relays {
 		if code == "" {
+			q.Valid(b.Bid)
 			time.AfterFunc(200*time.Millisecond, func() { q.Leading(b.Bid) })
 		}
 	}

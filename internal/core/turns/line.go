@@ -23,6 +23,8 @@ const (
 	patience, overdue = 500 * time.Millisecond, 3
 	// A full simulator starts a block of each lesser lane once in lesserShare blocks' time.
 	lesserShare = 4
+	// A bid that is alone from its network waits only lonePatience, unless its lane has begun maxBegun.
+	lonePatience, maxBegun = 200 * time.Millisecond, 16
 	// An ended ticket is kept for keepEnded, for the same bid at another relay and for reports that come out of order.
 	keepEnded, maxEnded = time.Second, 1024
 	maxInLane, maxBars  = 128, 256
@@ -31,7 +33,7 @@ const (
 // Lane says how a bid's turn comes.
 type Lane uint8
 
-// Believed bids have their senders' credit, and run best first. The others run in order of arrival, whatever they claim.
+// Believed bids have their senders' credit, and run best first. The others run whatever they claim: first those with the least company, then the earliest.
 const (
 	Believed Lane = iota
 	Listed
@@ -70,6 +72,8 @@ type Ticket struct {
 	Rank     auction.Rank
 	Gas      uint64
 	Lane     Lane
+	// Network is the block of addresses that the bid came from.
+	Network uint64
 }
 
 // Verdict is a simulator's word on a block. The zero value is none.
@@ -87,7 +91,9 @@ type Progress struct {
 type entry struct {
 	Ticket
 	Progress
-	heardAt, startedAt time.Duration
+	cameAt, heardAt, startedAt time.Duration
+	// company counts the others from its network, or from its builder if that is believed, that have been in its lane with it, or have just failed there.
+	company int
 	// crowding is the time that all blocks have run for while this one did.
 	crowding time.Duration
 	// suspect is set if another of its builder's has failed while it waited.
@@ -99,6 +105,8 @@ type bar struct {
 	key   auction.Key
 	rank  auction.Rank
 	until time.Duration
+	// sure is unset while only its block is known to be valid.
+	sure bool
 }
 
 // Line is the bids that want one simulator. The zero value is an empty one.
@@ -112,6 +120,8 @@ type Line struct {
 	bars        []bar
 	capacity    capacity
 	restsUntil  [lanes]time.Duration
+	// Until reservedUntil, believed bids are passing, and no wait earns a stranger a further place.
+	reservedUntil time.Duration
 }
 
 // Report takes a relay's word on a ticket, and returns the line's. Running tells a relay that waits
@@ -120,11 +130,10 @@ func (l *Line) Report(now time.Duration, t Ticket, p Progress) Progress {
 	l.pass(now)
 	e := l.find(t.ID)
 	if e == nil {
-		if t.Lane >= lanes || l.count(func(e *entry) bool { return e.Lane == t.Lane }) >= maxInLane {
+		if t.Lane >= lanes {
 			return Progress{Stage: Ended}
 		}
-		e = &entry{Ticket: t}
-		l.open = append(l.open, e)
+		e = l.join(t)
 	}
 	switch {
 	case e.Stage == Ended:
@@ -148,8 +157,40 @@ func (l *Line) Report(now time.Duration, t Ticket, p Progress) Progress {
 
 // Valid holds back the bids that a valid one beats, wherever that was run.
 func (l *Line) Valid(now time.Duration, key auction.Key, rank auction.Rank) {
-	l.bars = slices.DeleteFunc(l.bars, func(b bar) bool { return now >= b.until || b.key == key && rank.Beats(&b.rank) })
-	l.bars = append(l.bars[max(len(l.bars)+1-maxBars, 0):], bar{key, rank, now + parkLimit})
+	l.addBar(now, bar{key, rank, now + parkLimit, true})
+}
+
+func (l *Line) addBar(now time.Duration, next bar) {
+	l.bars = slices.DeleteFunc(l.bars, func(b bar) bool {
+		return now >= b.until || b.key == next.key && next.rank.Beats(&b.rank) && (next.sure || !b.sure)
+	})
+	l.bars = append(l.bars[max(len(l.bars)+1-maxBars, 0):], next)
+}
+
+// join adds a ticket. A full lane loses the one that would run last.
+func (l *Line) join(t Ticket) *entry {
+	e := &entry{Ticket: t, cameAt: l.now}
+	for _, other := range slices.Concat(l.open, l.ended) {
+		sameSender := other.Network == e.Network
+		if e.Lane == Believed {
+			sameSender = other.Rank.Builder == e.Rank.Builder
+		}
+		if other.Lane == e.Lane && sameSender && other.Question != e.Question && !other.Verdict.Passed {
+			other.company++
+			e.company++
+		}
+	}
+	l.open = append(l.open, e)
+	if l.count(func(other *entry) bool { return other.Lane == e.Lane }) > maxInLane {
+		last := e
+		for _, other := range l.open {
+			if other.Lane == e.Lane && other.Stage == Waiting && l.overtakes(last, other) {
+				last = other
+			}
+		}
+		l.end(last, Verdict{})
+	}
+	return e
 }
 
 func (l *Line) find(id uint64) *entry {
@@ -194,8 +235,9 @@ func (l *Line) conclude(e *entry, verdict Verdict) {
 	case e.Lane != Unlisted && e.Stage == Running && took > 0: // a stranger could choose blocks that mislead
 		l.capacity.note(l.now, took, e.Gas, float64(e.crowding)/float64(took))
 	}
-	if verdict.Passed && e.Lane == Believed {
-		l.Valid(l.now, e.Key, e.Rank)
+	if verdict.Passed && e.Lane == Believed { // until Valid follows, unless its blobs are bad
+		l.addBar(l.now, bar{e.Key, e.Rank, l.now + Refresh, false})
+		l.reservedUntil = l.now + patience
 	}
 	l.end(e, verdict)
 }

@@ -18,7 +18,7 @@ func (l *Line) next() *entry {
 	}
 	var first [lanes]*entry
 	for _, e := range l.open {
-		if e.Stage == Waiting && (first[e.Lane] == nil || e.overtakes(first[e.Lane])) && !l.heldBack(e, begun) {
+		if e.Stage == Waiting && (first[e.Lane] == nil || l.overtakes(e, first[e.Lane])) && !l.heldBack(e, begun) {
 			first[e.Lane] = e
 		}
 	}
@@ -28,21 +28,39 @@ func (l *Line) next() *entry {
 		return first[Believed]
 	}
 	for lane := Listed; lane < lanes; lane++ {
-		if due := placed[lane] == 0 && (all < limit || l.now >= l.restsUntil[lane]); first[lane] != nil && (due || all < limit/2) {
-			return first[lane]
+		due := placed[lane] == 0 && (all < limit || l.now >= l.restsUntil[lane])
+		if e := first[lane]; e != nil && (due || all < limit/2 || (lane == Listed || l.now >= l.reservedUntil) && l.hasWaitedAlone(e)) {
+			return e
 		}
 	}
 	return nil
 }
 
+// hasWaitedAlone keeps a few senders of blocks that hang from shutting the rest out of a simulator that may be idle.
+func (l *Line) hasWaitedAlone(e *entry) bool {
+	begun := func(other *entry) bool { return other.Lane == e.Lane && other.Stage == Running }
+	return e.company == 0 && l.now-e.cameAt >= lonePatience && l.count(begun) < maxBegun
+}
+
 func (e *entry) hasPlace() bool { return e.Stage == Running && !e.hung }
 
+// passedOver reports whether a believed bid has waited so long that a better one should have been valid by now.
+func (l *Line) passedOver(e *entry) bool {
+	return e.Lane == Believed && l.now-e.cameAt > max(lonePatience, overdue*l.capacity.usual)
+}
+
 // overtakes reports whether a ticket goes before an earlier one of its lane.
-func (e *entry) overtakes(earlier *entry) bool {
+func (l *Line) overtakes(e, earlier *entry) bool {
 	if e.suspect != earlier.suspect {
 		return earlier.suspect
 	}
-	return e.Lane == Believed && e.Key == earlier.Key && e.Rank.Beats(&earlier.Rank)
+	if l.passedOver(e) != l.passedOver(earlier) {
+		return l.passedOver(e)
+	}
+	if e.Lane != Believed || l.passedOver(e) && e.company != earlier.company {
+		return e.company < earlier.company
+	}
+	return e.Key == earlier.Key && e.Rank.Beats(&earlier.Rank)
 }
 
 // heldBack reports whether work in hand will probably spare a bid its run: that on the same bid, or on a better one.
@@ -52,8 +70,10 @@ func (l *Line) heldBack(e *entry, begun []*entry) bool {
 		return true
 	}
 	running := func(b *entry) bool {
-		return b.Lane == Believed && b.hasPlace() && !b.suspect && b.Key == e.Key && b.Rank.Beats(&e.Rank)
+		return !l.passedOver(e) && b.Lane == Believed && b.hasPlace() && !b.suspect && b.Key == e.Key && b.Rank.Beats(&e.Rank)
 	}
-	valid := func(b bar) bool { return l.now < b.until && b.key == e.Key && b.rank.Beats(&e.Rank) }
+	valid := func(b bar) bool {
+		return (b.sure || !l.passedOver(e)) && l.now < b.until && b.key == e.Key && b.rank.Beats(&e.Rank)
+	}
 	return e.Lane == Believed && (slices.ContainsFunc(begun, running) || slices.ContainsFunc(l.bars, valid))
 }

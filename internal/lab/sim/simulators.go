@@ -42,7 +42,7 @@ func (u *upload) simulate(takes time.Duration, judged func(), dropped func(*auct
 	}
 	s.tickets++
 	t := &ticket{upload: u, simulator: s, takes: takes, deadline: w.now + turns.WaitLimit, judged: judged, dropped: dropped}
-	t.Ticket = turns.Ticket{ID: s.tickets, Question: u.bid.ID, Key: u.bid.Key, Rank: u.bid.Rank, Lane: turns.LaneOf(u.job.Launched, u.bid.listed())}
+	t.Ticket = turns.Ticket{ID: s.tickets, Question: u.bid.ID, Key: u.bid.Key, Rank: u.bid.Rank, Network: u.bid.network, Lane: turns.LaneOf(u.job.Launched, u.bid.listed())}
 	s.open = append(s.open, t)
 	t.poll()
 }
