@@ -54,7 +54,7 @@ The first line was unfair. It ran the lesser lanes in order of arrival, and let 
 | The first | 33 of 800 |
 | A bid that is alone from its network goes first, and waits only 200 ms | 5 of 800 |
 | Only a valid bid holds others back for long, one that is passed over goes first, and a full lane drops its last | 1 of 2,000 |
-| Only believed bids that pass keep strangers to one place | RESULT |
+| Only believed bids that pass keep strangers to one place | 0 of 2,000 |
 
 `outbid` was a new way for a check to end. Admission took such a bid for unread, kept it for a quorum's news, and could then ask for its payload a second time.
 Five of the fixed seeds showed that as soon as the protocol's simulator ran the line.

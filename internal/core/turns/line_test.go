@@ -51,6 +51,7 @@ func (b *bench) burst(bids, carries int) time.Duration {
 		for _, j := range running {
 			if j.work += tick * time.Duration(carries) / time.Duration(max(carries, len(running))); j.work >= blockTime {
 				j.Progress = Progress{Ended, Verdict{Passed: true}}
+				b.Valid(b.clock, j.Key, j.Rank)
 			}
 		}
 		for _, j := range jobs[:max(len(jobs)-12, 0)] {
