@@ -90,7 +90,7 @@ func (g *giver) wrap(ctx context.Context, w wanted) {
 	defer g.countWaiting(w.peer, -1)
 	var allowed bool
 	g.r.step(func(m *repair.Machine, _ time.Duration) { allowed = m.Serves(w.peer) })
-	if !allowed || ctx.Err() != nil {
+	if g.r.AwaitTurn(ctx); !allowed || ctx.Err() != nil {
 		return
 	}
 	data := wrap(g.r.config.Store.Export(w.refs))
