@@ -47,7 +47,6 @@ Repair cannot see the burst, whose place in the slot varies. It is paced, and it
 The last two ran on a shared 32-core machine with a load average of 45. All three relays audit at start-up, so the
 450 MB moved faster than one auditor's pace allows.
 
-## Limits
+## Since then
 
-An audit of all history lists every bid, about 1,000 for each voter in a page, even when nothing is missing. Its time
-grows with history, though its memory does not. A bid that cannot be repaired holds back the older pages behind it.
+[Age](age.md) replaced the listing of all history with proofs, and the copying of single bids with parcels.

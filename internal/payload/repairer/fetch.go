@@ -26,7 +26,7 @@ const (
 	gatherTime = 5 * time.Millisecond
 	// As many parcels are fetched at once as take the link for about fetchAhead, which hides round trips and disks.
 	fetchAhead             = time.Second
-	minFetches, maxFetches = 2, 48
+	minFetches, maxFetches = 4, 48
 	// partPatience is how long a holder may send nothing at all.
 	partPatience = 3 * time.Second
 	// maxAsked is the most parts of a parcel that are on their way.

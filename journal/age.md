@@ -1,0 +1,62 @@
+# Age: audits, refills and a year of history
+
+## The problem
+
+With 300,000 stored bids, the audit after a restart took 435 s, and a dead voter's seat waited for it. In proportion that is 13 hours after a month.
+A refill ran at 200 bids a second, whatever the link. A voter stores 91 TB a year, and `retention` deleted traces with payloads and then answered `200 []`.
+
+## The audit
+
+| Option | Verdict |
+|---|---|
+| Compare digests of ranges between voters | Voters hold different bids on purpose, so they always differ |
+| Make a quorum hold all of each closed slot, so that digests agree | By arithmetic, 40% more disk with five regions |
+| Save the auditor's list of due slots, and resume | Its safety rests on the disk's memory of what was pending. It notices no loss at another voter |
+| **Remember which digests were found safe** | Chosen |
+
+Only the last was built. A proof is a hash of a range, the roster's voters and every relay's digest. It states a fact that no later event makes false, so it needs no
+sync, no invalidation and no rule for restored disks, and one voter's proof serves all. The simulator lets proofs outlast wipes, to show that.
+What can go stale is a disk's own seal. Each change to a range writes a random stamp in the same batch, and a seal counts only with the stamp that it was made under, so no bid waits for a lock.
+
+Three voters and three followers ran on three shared cores. Of 3,000,000 bids in 6,000 slots, one voter held all and the others half each. Payloads were 600 bytes, and headers were cut to 64 to fit the disk, which left the ledgers empty. Each figure is from one run.
+
+| | Empty disks | 3,000,000 bids |
+|---|---|---|
+| The first audit, with no seals or proofs | 0.7 s | 86.6 s |
+| From a voter's kill until its restart is audited, for each voter | 0.4, 0.5, 0.6 s | 0.7, 0.8, 1.8 s |
+| A dead voter's seat moves, though another voter restarts as it dies | 62.2 s | 62.2 s |
+
+    go run ./experiments/age -dir DIR -regions 3 -header 64 seed
+    go run ./experiments/age -dir DIR -regions 3 -relay ./tollgate restart
+
+That history was all in finished ranges. A busy relay also lists the range in progress, of up to 32 slots. Fast audits alone did not free the seat: a voter that restarts while
+another is dead finds most bids short, and was silent on moves until it had copied them. So the disk keeps a mark of having caught up under the roster.
+
+An audit still reads one byte of each pack, which is 216,000 reads for a month. A listing of the folder would be cheaper, but would miss packs that are cut short or unreadable.
+
+## The refill
+
+| Option | Verdict |
+|---|---|
+| One order and one transfer for each bid, with a higher limit | Two messages and a share of a sync for each bid, in the auction's own queue of writes. Old slots also closed the live slot's pack |
+| Copy whole packs | A pack has the holder's bids, and not the missing ones. The bids of one slot come from two to four holders, so a refilled disk would grow by as much |
+| **A parcel of the missing bids of one slot, pulled by its receiver** | Chosen |
+
+The receiver pulls, because only it can keep several holders within its link, and merge the orders that all voters give after a change of roster.
+Orders that were sent together arrived in any order, and the first to arrive began first. A test of "newest first" caught that now and then, and the fetcher now waits 5 ms and sorts.
+
+<!-- figures -->
+
+## The archive
+
+The archive is each voter's cold tier, behind its disk. The search for a bid and its rules are unchanged, and work whether or not operators share a bucket.
+The cost is that a bid is archived once for each holder. One uploader for each slot would store a third as much or less, but would have to gather the slot first, and every voter's deletion would rest on its word.
+A volume is the pack as it is, with entries and rows at its end, so that it takes one atomic request to write and four ranged ones or so to read.
+minio-go was taken because it signs for any S3 server with a static key, and looks for no other credentials unless it is told to.
+
+When the archive fails and the disk fills, the voter stops storing and deletes nothing. A full voter costs its share of the quorum, while a deleted bid cannot be had again.
+
+## Traces
+
+Keeping rows for longer is one line. But nothing repairs a row once its bid is gone, so after two wipes a slot's list would have been short, with status 200.
+Each voter therefore keeps the slots that it can vouch for, and a query that too few vouch for gets 410 or 503. Copying old rows to a wiped voter would let those slots be listed again. That is not built.
