@@ -45,7 +45,20 @@ An audit still reads one byte of each pack, which is 216,000 reads for a month. 
 The receiver pulls, because only it can keep several holders within its link, and merge the orders that all voters give after a change of roster.
 Orders that were sent together arrived in any order, and the first to arrive began first. A test of "newest first" caught that now and then, and the fetcher now waits 5 ms and sorts.
 
-<!-- figures -->
+Three voters played the `gloas` scenario with 12 s slots, on three shared cores, while one of them was refilled. Rates are into that voter, over each 12 s. The other two fetch a share of its bids as well.
+
+| History | `bulk_mbit` | Parcels at once, at least | Mbit/s | Bid to everywhere, p50 / p99 in ms |
+|---|---|---|---|---|
+| Intact, two runs | 150 | | 0 | 85 / 126 and 86 / 125 |
+| 750 KB bids, a tenth new, two runs | 150 | 2 | 69 to 83 | 96 / 187 and 90 / 170 |
+| The same, two runs | 150 | 4, as now | 55 to 111 | 107 / 323 and 89 / 129 |
+| The same, with the cores nearly full | 500 | 2 | 181 | 106 / 362 |
+| 3,000,000 bids of 850 bytes | 100 | 2 | 18, or 5,000 bids a second in all | 117 / 538 |
+
+    go run ./experiments/age -dir DIR -regions 3 -slots 120 -pieces 1500 seed
+    go run ./experiments/age -dir DIR -regions 3 -relay ./tollgate -set "slots=4 relay.bulk_mbit=150" refill    # or intact
+
+Each run has under 100 bids, so its p99 is its slowest. Tiny bids stay far below the link. The likely cause is that a page is listed twice with nothing in flight, and overlapping pages has not been tried.
 
 ## The archive
 
