@@ -26,7 +26,9 @@ type Trial struct {
 	Outages bool
 	// AccessLists gives each bid one, as from Gloas on.
 	AccessLists bool
-	Seed        uint64
+	// Fast gives the relays cheap packets and a core to spare.
+	Fast bool
+	Seed uint64
 }
 
 // Figures describes a Trial.
@@ -36,8 +38,8 @@ type Figures struct {
 	// better one. Final is the mean for the slots' winners. Missed counts those that never got there.
 	Median, P90, P99, Final time.Duration
 	Missed                  int
-	// Uploads is how many bids were uploaded in a slot.
-	Uploads int
+	// Uploads is how many bids were uploaded in a slot, and FarBytes how much of their payloads went between regions.
+	Uploads, FarBytes int
 	// Agreement is the share of polls in which every relay named one winner.
 	Agreement float64
 	// Wait is how long after its date a relay answered a poll, at the median and at p99.
@@ -52,6 +54,9 @@ func (t Trial) Run() (Figures, error) {
 	s := shape{slotDuration: 12 * time.Second, linkPercent: 100, drift: usualDrift, farLoss: t.Loss, simulation: t.Simulation, costs: smallMachines}
 	if t.AccessLists {
 		s.lists = accessList{bytes: t.Traffic.AccessListBytes, inOrder: t.Traffic.Pool.Exists()}
+	}
+	if t.Fast {
+		s.costs = fastMachines()
 	}
 	voters := min(roster.MaxVotersPerRegion, t.RelaysPerRegion-1+t.RelaysPerRegion%2)
 	for site := range kestrelRoundTrips {
@@ -193,6 +198,7 @@ func (m *meter) noteLeading(p *process, leader *bid) {
 func (m *meter) figures() Figures {
 	slots := m.trial.Slots
 	f := Figures{Relays: len(m.relays), Missed: m.missed, Violations: m.violations, Final: m.finals / time.Duration(slots), Uploads: m.counts["bid: uploaded"] / slots}
+	f.FarBytes = m.farBytes / slots
 	f.Agreement = 1 - float64(m.split)/float64(slots*pollsPerBurst)
 	if slices.Sort(m.times); len(m.times) > 0 {
 		f.Median, f.P90, f.P99 = m.times[len(m.times)/2], m.times[len(m.times)*9/10], m.times[len(m.times)*99/100]

@@ -17,6 +17,8 @@ type costs struct {
 	// codedMegabyte is for making a list's delta, and expandedMegabyte for expanding and hashing it.
 	codedMegabyte, expandedMegabyte time.Duration
 	sync                            time.Duration
+	// spareCore is set if checks hold up no packets.
+	spareCore bool
 }
 
 // smallMachines were fitted to rented 2-core machines: see journal/costs.md.
@@ -25,6 +27,13 @@ var smallMachines = costs{
 	signature: 1500 * time.Microsecond, megabyte: 14 * ms, blob: 22 * ms, sync: 4 * ms,
 	listMegabyte: 2500 * time.Microsecond, heldMegabyte: 900 * time.Microsecond, piece: 2 * time.Microsecond, name: 500 * time.Nanosecond,
 	codedMegabyte: 4500 * time.Microsecond, expandedMegabyte: 1600 * time.Microsecond,
+}
+
+// fastMachines have two cores to themselves and gigabit interfaces, like a devnet's relays on 32 cores.
+func fastMachines() costs {
+	c := smallMachines
+	c.hop, c.packet, c.nearPacket, c.spareCore = 400*time.Microsecond, 9*time.Microsecond, 9*time.Microsecond, true
+	return c
 }
 
 func perMegabyte(cost time.Duration, bytes int) time.Duration {
@@ -46,18 +55,20 @@ func (s *server) serve(now, work time.Duration) time.Duration {
 	return s.busyUntil - now
 }
 
-// machine has two cores, one of which its network's tunnel keeps busy.
+// machine has two cores, one of which its network's tunnel may keep busy.
 type machine struct{ packets, checks server }
 
-// work returns how long it is until a check is done. Packets wait for it too.
-func (m *machine) work(now, cost time.Duration) time.Duration {
-	m.packets.serve(now, cost)
-	return m.checks.serve(now, cost)
+// work returns how long it is until a check is done.
+func (m *machine) work(w *world, cost time.Duration) time.Duration {
+	if !w.costs.spareCore {
+		m.packets.serve(w.now, cost)
+	}
+	return m.checks.serve(w.now, cost)
 }
 
 // compute does something once the process has had a core for a time.
 func (p *process) compute(work time.Duration, then func()) {
-	p.world.after(p.machine.work(p.world.now, work), func() { p.run(then) })
+	p.world.after(p.machine.work(p.world, work), func() { p.run(then) })
 }
 
 // carry is transmit for a message of some size, which both ends pay for. They work on its packets at the same time.
@@ -69,6 +80,7 @@ func (w *world) carry(from, to *relay, what any, bytes int, bulk bool, arrive fu
 	packets, each := bytes/packetBytes+1, w.costs.packet
 	if bulk && from.Region != to.Region {
 		packets += packets/16 + 2 // parity
+		w.farBytes += bytes
 	} else if bulk {
 		each = w.costs.nearPacket
 	}

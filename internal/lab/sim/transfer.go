@@ -53,7 +53,7 @@ func (c *carrier) Transmit(to roster.RelayID, m *courier.Message) {
 	p.carryBulk(to, note, bytes, func(peer *process) {
 		peer.run(func() {
 			if m.Chunk != nil {
-				peer.machine.work(w.now, time.Duration(len(m.Chunk.Pieces))*w.costs.piece+perMegabyte(w.costs.heldMegabyte, m.Chunk.Pieces.Size()))
+				peer.machine.work(w, time.Duration(len(m.Chunk.Pieces))*w.costs.piece+perMegabyte(w.costs.heldMegabyte, m.Chunk.Pieces.Size()))
 			}
 			peer.carrier.Receive(peer.clocks().Mono, p.ID, m)
 			peer.carrier.setTimer()
@@ -80,7 +80,7 @@ func (c *carrier) Arrived(m *courier.Manifest, _ int) {
 	w := c.process.world
 	_, carried := c.Payload(m.Bid.Ref())
 	checking := perMegabyte(w.costs.expandedMegabyte, codedBytes(carried))
-	assembling := c.process.machine.work(w.now, checking+time.Duration(len(m.Pieces))*w.costs.name)
+	assembling := c.process.machine.work(w, checking+time.Duration(len(m.Pieces))*w.costs.name)
 	c.process.stepAfter(assembling, node.Received{From: m.Origin, Message: w.noteOf(m), Payload: &w.ledger.find(&m.Bid).Bid})
 }
 

@@ -102,6 +102,7 @@ type kestrelCmd struct {
 	Slots      int           `default:"8" help:"Slots to measure."`
 	Simulation time.Duration `help:"The longest that a block simulator takes."`
 	Outages    bool          `help:"Have each region in turn die in the middle of a burst."`
+	Fast       bool          `help:"Model relays that share one large machine, and not small machines of their own."`
 	Seed       uint64        `default:"1"`
 }
 
@@ -111,20 +112,20 @@ func (c *kestrelCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("        bid-to-everywhere, ms                             header, ms  messages/s, mean (busiest)")
-	fmt.Println("relays  p50  p90  p99  final  missed  uploads  agreement   p50  p99   voter        follower")
+	fmt.Println("        bid-to-everywhere, ms                                     header, ms  messages/s, mean (busiest)")
+	fmt.Println("relays  p50  p90  p99  final  missed  uploads  far MB  agreement   p50  p99   voter        follower")
 	for _, relays := range c.Relays {
 		if relays < regions || relays%regions != 0 {
 			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
 		}
 		trial := sim.Trial{Traffic: s.Traffic, RelaysPerRegion: relays / regions, Slots: max(c.Slots, 1), Loss: s.Network.Loss, Simulation: c.Simulation, Outages: c.Outages, Seed: c.Seed}
-		trial.AccessLists = s.Chain.HasGloas()
+		trial.AccessLists, trial.Fast = s.Chain.HasGloas(), c.Fast
 		f, err := trial.Run()
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%6d %4d %4d %4d  %5d  %6d  %7d  %9.3f  %4d %4d   %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P90.Milliseconds(), f.P99.Milliseconds(),
-			f.Final.Milliseconds(), f.Missed, f.Uploads, f.Agreement, f.Wait.Milliseconds(), f.WaitP99.Milliseconds(), f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
+		fmt.Printf("%6d %4d %4d %4d  %5d  %6d  %7d  %6d  %9.3f  %4d %4d   %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P90.Milliseconds(), f.P99.Milliseconds(),
+			f.Final.Milliseconds(), f.Missed, f.Uploads, f.FarBytes/1e6, f.Agreement, f.Wait.Milliseconds(), f.WaitP99.Milliseconds(), f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
 		if len(f.Violations) > 0 {
 			return errors.New(f.Violations[0].String())
 		}
