@@ -11,6 +11,8 @@
 **Tests.** `TestOneStallStartsNoRation` and `TestBidsThatWaitOnlyForTheirSimulatorStartNoRation` failed without the fix. The three earlier tests of the ration now lose two rounds of bids in place of one, and expect the same.
 The tester's cases of the pause and of the simulator pass, as does their control.
 
+They now test [the measured window](../measured-window.md), as `TestOneStallDoesNotShutTheWindow` and `TestBidsThatWaitOnlyForTheirSimulatorDoNotShutTheWindow`.
+
 **Failed attempts.** None.
 
 **Cost.** Under a real overload the ration starts 1.5 s later.

@@ -70,3 +70,5 @@ A ration that went by bytes alone did little, since several bids were granted be
 
 **Cost.** Under a full ration a region sends 0.5 MB a second, small bids wait behind large ones for up to 6 s, and a stalled upload holds the region for 1 s.
 With full cores, a large bid whose holder is silent, but not yet taken for dead, is sent again up to 2 s later. A voter that took 1.5 s over a blob takes none ahead for 30 s.
+
+The rest and the ration have since become [one measured window](../measured-window.md), whose tests are in `admission/gauge_test.go`.

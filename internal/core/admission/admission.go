@@ -2,7 +2,7 @@
 //
 // A bid is screened unread (screen.go), and waits at the relay that took it (queue.go). That relay
 // tells its region's scheduler of the best that it has (grants.go). The scheduler grants the best of
-// the region as fast as its window of bytes in flight allows (scheduler.go, flights.go), and the
+// the region as fast as its window of bytes in flight allows (scheduler.go, flights.go, gauge.go), and the
 // bid is then uploaded and handed to replication (upload.go). Most bids never get that far: they are
 // outbid while they wait, having cost neither a signature check nor a byte of payload.
 //
@@ -97,7 +97,7 @@ func New(h *host.Host, config Config) *Admission {
 	for class := range a.pools {
 		a.pools[class] = newPool()
 	}
-	a.scheduler = scheduler{flights: flights{Host: h}, bar: config.Replicator.Bar, strangersDisk: &a.strangersDisk}
+	a.scheduler = scheduler{flights: flights{Host: h, gauge: gauge{delay: usualDelay}}, bar: config.Replicator.Bar, strangersDisk: &a.strangersDisk}
 	return a
 }
 

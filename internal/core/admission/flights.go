@@ -11,18 +11,11 @@ import (
 )
 
 const (
-	// With windowBytes in flight, grants are windowGap apart.
-	windowBytes, windowGap = 1 << 19, 30 * time.Millisecond
-	// wasteHold is how much longer an overtaken bid weighs on the window.
-	wasteHold = 100 * time.Millisecond
 	// launchBytes is what a bid's messages, checks and syncs cost, in bytes of payload.
 	launchBytes = 100_000
-	// stall is how long an upload may report no bytes before the region goes on without it.
-	stall = wantRefresh
-	// uploadHold is how long an unfinished upload may hold the region back. Only its builder says when it ends.
-	uploadHold = 200 * time.Millisecond
-	// lostAfter is when a bid no longer counts as in flight.
-	lostAfter = 1500 * time.Millisecond
+	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
+	// builder says when it ends. Neither is less than the delay, since slow relays make slow uploads too.
+	stall, uploadHold = wantRefresh, 200 * time.Millisecond
 )
 
 // flight is one bid that a relay of the region is sending, or has been told that it may.
@@ -31,30 +24,37 @@ type flight struct {
 	key  auction.Key
 	rank auction.Rank
 	id   auction.Hash
-	// reserved is set until the relay has said what it used its grant for.
-	reserved bool
-	bytes    int
+	// reserved is set until the relay has said what it used its grant for, and uploading until no more bytes will follow.
+	reserved, uploading bool
+	bytes               int
+	// delay is the longest that any of its receipts took, beyond the round trip.
 	receipts roster.Regions
-	// It is being uploaded until the first time, weighs on the window until the second, and is forgotten at the third.
-	uploadsUntil, weighsUntil, lostAt time.Duration
-	// overdueAt is when it is passed over if it is still being uploaded.
-	overdueAt time.Duration
-	// ended is set once it, or a better bid, is stored, or it has been refused.
-	ended bool
+	delay    time.Duration
+
+	launchedAt, stallsAt, overdueAt, shippedAt time.Duration
+	// It weighs on the window until the first time, and is forgotten at the second.
+	weighsUntil, lostAt time.Duration
+}
+
+// landed reports whether most regions hold a bid, or a better one is stored, or it has been refused.
+func (f *flight) landed() bool { return f.weighsUntil < f.lostAt }
+
+func (f *flight) land(weighsUntil time.Duration) {
+	f.weighsUntil = min(f.weighsUntil, weighsUntil, f.lostAt-1)
 }
 
 // flights is a region's window: the bids that have left it, and that the network has yet to store.
 type flights struct {
 	*host.Host
-	list   []*flight
-	ration ration
-	// launchedAt is when the latest bid was granted, and shippedAt when the latest had left whole.
-	launchedAt, shippedAt time.Duration
+	gauge
+	list []*flight
+	// launchedAt is when the latest bid was granted.
+	launchedAt time.Duration
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
-	f := &flight{from: from, key: key, rank: rank, reserved: true, uploadsUntil: fs.Now + stall, weighsUntil: fs.Now + lostAfter, lostAt: fs.Now + lostAfter}
-	f.overdueAt = fs.Now + uploadHold
+	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, launchedAt: fs.Now, lostAt: fs.Now + fs.flightLimit()}
+	f.stallsAt, f.overdueAt, f.weighsUntil = fs.Now+max(stall, fs.foreseen()), fs.Now+max(uploadHold, fs.foreseen()), f.lostAt
 	fs.list, fs.launchedAt = append(fs.list, f), fs.Now
 	return f
 }
@@ -77,96 +77,91 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 	default:
 		f = fs.launch(from, m.Key, m.Rank)
 	}
-	f.key, f.rank, f.reserved, f.bytes = m.Key, m.Rank, false, f.bytes+m.Bytes
-	fs.ration.spend(fs.Now, m.Bytes)
-	if m.ID != (auction.Hash{}) {
-		f.id, fs.shippedAt = m.ID, fs.Now
+	f.key, f.rank, f.reserved, f.bytes, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, fs.Now+max(stall, fs.foreseen())
+	if m.ID != (auction.Hash{}) && m.ID != f.id {
+		f.id, f.shippedAt = m.ID, fs.Now
+		fs.weigh(f.bytes)
 	}
-	if f.uploadsUntil > 0 {
-		f.uploadsUntil = fs.Now + stall
-	}
-	if m.Done || m.Returned {
-		f.uploadsUntil = 0
-	}
-	if m.Returned {
-		f.weighsUntil, f.ended = 0, true
+	if f.uploading = f.uploading && !m.Done && !m.Returned; m.Returned {
+		f.land(0)
 	}
 }
 
-// held returns the room of a bid that most regions hold, though it may still be being checked.
-func (fs *flights) held(id auction.Hash, region roster.Region) (returned bool) {
+func (fs *flights) arrived(f *flight) bool { return fs.Roster.MostRegions(f.receipts.Has) }
+
+// held times a receipt, and returns the room of a bid that most regions hold, though it may still be being checked.
+// It weighs for as long again as it was delayed, so that relays which one bid at a time would keep busy have time for headers.
+func (fs *flights) held(write message.Write, region roster.Region) (returned bool) {
 	for _, f := range fs.list {
-		if f.id == id && f.weighsUntil == f.lostAt {
-			if f.receipts = f.receipts.With(region); fs.Roster.MostRegions(f.receipts.Has) {
-				f.weighsUntil, returned = 0, true
-			}
+		if f.id != write.ID || f.from != write.Entry || f.receipts.Has(region) || fs.arrived(f) {
+			continue
+		}
+		f.receipts, f.delay = f.receipts.With(region), max(f.delay, fs.Now-f.shippedAt-fs.Peers.RoundTrip(region))
+		if fs.arrived(f) {
+			fs.measure(fs.Now, f.delay, f.bytes, fs.Peers.CoresFull(fs.Now))
+			f.land(fs.Now + fs.stretch(min(f.delay, fs.delay)))
+			returned = true
 		}
 	}
 	return returned
 }
 
-// passed returns the room of the bids that a stored one has reached. Those that another region's has
-// overtaken won nothing, and only slowed the bids that did, so their region goes on paying for a while.
+// passed returns the room of the bids that a stored one has reached, so that no lost receipt stalls a region.
 func (fs *flights) passed(stored *auction.Bid) {
-	until := fs.Now + wasteHold
-	if slices.ContainsFunc(fs.list, func(f *flight) bool { return f.rank == stored.Rank }) {
-		until = 0
-	}
 	for _, f := range fs.list {
-		if f.key != stored.Key || f.rank.Beats(&stored.Rank) {
-			continue
+		if f.key == stored.Key && !f.rank.Beats(&stored.Rank) {
+			f.land(fs.Now + fs.foreseen())
 		}
-		if f.weighsUntil == f.lostAt {
-			f.weighsUntil = until
-		}
-		if f.rank == stored.Rank && !f.ended && f.bytes > windowBytes && f.lostAt-fs.Now > lostAfter/2 {
-			fs.ration.loosen()
-		}
-		f.ended = true
 	}
 }
 
-// forget reports whether a flight no longer counts. If a large one left whole and is lost while the cores are full, they are taken to be the cause.
+// forget reports whether a flight no longer counts, and learns from one that left whole and never landed.
 func (fs *flights) forget(f *flight) bool {
-	if fs.Now < f.lostAt {
+	switch {
+	case fs.Now < f.lostAt:
 		return false
-	}
-	arrived := fs.Roster.MostRegions(f.receipts.Has) // it waits for its simulator
-	if !f.ended && !arrived && f.uploadsUntil == 0 && f.bytes > windowBytes && fs.Peers.CoresFull(fs.Now) {
-		fs.ration.lost(fs.Now, f.lostAt-lostAfter)
+	case f.landed() || f.uploading:
+	case f.bytes > windowBytes && fs.Peers.CoresFull(fs.Now):
+		fs.lost(fs.Now, f.launchedAt)
+	default: // it may have met a fault, which shows only that a wide window is no longer safe
+		fs.delay = max(fs.delay, usualDelay)
 	}
 	return true
 }
 
-// load returns the bytes in flight, when the uploads under way will have stalled, and when either changes by itself.
-func (fs *flights) load() (bytes int, uploadsUntil, changesAt time.Duration) {
-	fs.list = slices.DeleteFunc(fs.list, fs.forget)
-	changesAt = host.Forever
-	for _, f := range fs.list {
-		// Under a ration its bytes may be late in leaving, and the next bids must not all slip through meanwhile.
-		if until := f.lostAt - lostAfter + fs.ration.cost(fs.Now, windowBytes); f.uploadsUntil > 0 && fs.Now < until {
-			uploadsUntil, changesAt = max(uploadsUntil, until), min(changesAt, until)
-		}
-		if f.uploadsUntil > 0 {
-			// No receipt can return its room. One whose builder has sent nothing costs the network nothing.
-			if fs.Now >= f.overdueAt || f.bytes == 0 && fs.Now >= f.uploadsUntil {
-				continue
-			}
-			changesAt = min(changesAt, f.overdueAt)
-		}
-		if f.weighsUntil > fs.Now {
-			bytes, changesAt = bytes+launchBytes+f.bytes, min(changesAt, f.weighsUntil)
-		}
-		if f.uploadsUntil > fs.Now {
-			uploadsUntil, changesAt = max(uploadsUntil, f.uploadsUntil), min(changesAt, f.uploadsUntil)
-		}
+// believedUntil returns until when a flight is believed to be on its way from its builder.
+func (f *flight) believedUntil() time.Duration {
+	if !f.uploading {
+		return 0
 	}
-	return bytes, uploadsUntil, changesAt
+	return min(f.stallsAt, f.overdueAt)
 }
 
-// gap returns the time between grants with so many bytes in flight. It grows with their square, so that
-// one large bid holds the next back only a little, while a queue anywhere in the network soon stops them.
-func gap(bytes int) time.Duration {
-	windows := float64(bytes) / windowBytes
-	return time.Duration(float64(windowGap) * windows * windows)
+// outranked reports whether a better bid is being uploaded, which will park this one if it is valid.
+func (fs *flights) outranked(key auction.Key, rank *auction.Rank) bool {
+	return slices.ContainsFunc(fs.list, func(f *flight) bool {
+		return fs.Now < f.believedUntil() && f.key == key && !rank.Beats(&f.rank)
+	})
+}
+
+// load returns the bytes in flight, how many bids are being uploaded, and when either changes by itself.
+func (fs *flights) load() (bytes, uploads int, changesAt time.Duration) {
+	fs.list = slices.DeleteFunc(fs.list, fs.forget)
+	fs.update(fs.Now, fs.Peers.SharedLateness(fs.Now))
+	changesAt = host.Forever
+	for _, f := range fs.list {
+		weight, until := f.bytes, f.weighsUntil
+		switch {
+		case fs.Now < f.believedUntil(): // its size is known only at its end
+			weight, until, uploads = max(f.bytes, fs.usualBytes), f.believedUntil(), uploads+1
+		case f.uploading && f.bytes == 0: // it costs the network nothing
+			continue
+		case f.uploading: // no receipt can return its room
+			until = min(until, f.overdueAt)
+		}
+		if fs.Now < until {
+			bytes, changesAt = bytes+launchBytes+weight, min(changesAt, until)
+		}
+	}
+	return bytes, uploads, changesAt
 }

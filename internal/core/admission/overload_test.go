@@ -38,7 +38,7 @@ func TestTheBestBidIsCheckedInTimeThoughEveryBuilderHasItsOwnBlobs(t *testing.T)
 			r.stage(request)
 			r.step(func() { r.Shipped(r.uploadOf(request, 0).Bid, 0) })
 			for region := range roster.Region(2) { // disks and links keep up
-				r.hear(3, &message.Receipt{Write: message.Write{ID: r.uploadOf(request, 0).Bid.ID}, Receipt: register.Receipt{Region: region}})
+				r.hear(3, &message.Receipt{Write: message.Write{ID: r.uploadOf(request, 0).Bid.ID, Entry: r.Self.ID}, Receipt: register.Receipt{Region: region}})
 			}
 		}
 		for _, request := range slices.Sorted(maps.Keys(checkedAt)) {

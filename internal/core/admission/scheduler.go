@@ -17,10 +17,10 @@ const (
 	maxUnproven = 6
 	// maxBorrowers bounds the bids that can start unasked at once, whatever the region's size.
 	maxBorrowers = 8
+	// maxUploads lets a better bid overtake an upload. More would only share the same cores.
+	maxUploads = 2
 	// haste is how many times sooner a bid is granted if nothing tops it meanwhile.
 	haste = 4
-	// Grants are restPerLateness times further apart than timers are later than usualLateness, up to longestRest.
-	usualLateness, restPerLateness, longestRest = time.Millisecond, 200, 400 * time.Millisecond
 )
 
 type want struct {
@@ -87,7 +87,7 @@ func (s *scheduler) onSent(from host.Route, m *message.Sent) {
 }
 
 func (s *scheduler) onReceipt(m *message.Receipt) {
-	if s.held(m.Write.ID, m.Receipt.Region) {
+	if s.held(m.Write, m.Receipt.Region) {
 		s.grant()
 	}
 }
@@ -96,25 +96,16 @@ func (s *scheduler) onReceipt(m *message.Receipt) {
 // little is in flight, it lends the next grant ahead, so that a bid in a quiet auction waits for no round trip.
 func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
-	bytes, uploadsUntil, changesAt := s.load()
+	bytes, uploads, changesAt := s.load()
 	s.WakeAt(changesAt)
-	if calm := len(s.wants) == 0 && uploadsUntil == 0 && bytes <= windowBytes && (bytes == 0 || s.rest() == 0) && s.ration.priceAt(s.Now) == 0; calm != s.lent {
+	if calm := len(s.wants) == 0 && uploads == 0 && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen()); calm != s.lent {
 		s.lent = calm
 		s.Broadcast(s.borrowers, &message.Loan{Open: calm})
 	}
-	// An upload's size is known only at its end, so it has the whole window until then.
-	if len(s.wants) == 0 || uploadsUntil > 0 {
-		return
-	}
-	best := s.wants[0]
-	for _, w := range s.wants {
-		if w.Key == best.Key && w.Rank.Beats(&best.Rank) {
-			best = w
-		}
-	}
+	best, found := s.best()
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
-	after := func(from, wait time.Duration) time.Duration { return min(from+wait, max(best.since, from)+wait/haste) }
-	if !s.Due(max(after(s.launchedAt, gap(bytes)), after(s.shippedAt, s.rest()), s.ration.paidAt)) {
+	onTop := max(best.since, s.launchedAt) + max(gap(bytes, s.delay), s.foreseen())/haste
+	if !found || uploads >= maxUploads || !s.Due(min(s.launchedAt+gap(bytes, s.foreseen()), onTop)) {
 		return
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
@@ -122,13 +113,17 @@ func (s *scheduler) grant() {
 	slices.SortStableFunc(s.wants, func(a, b want) int { return oneIf(a.Key == best.Key) - oneIf(b.Key == best.Key) })
 	s.launch(best.from.Peer, best.Key, best.Rank)
 	s.answer(best, message.Grant{Granted: true})
-	s.WakeAt(s.Now + stall)
+	s.grant() // for the timer
 }
 
-// rest is the least time between a bid that has left and the next grant. Each bid that is stored costs every relay some CPU. Once timers
-// are late there is none to spare, and it is better that fewer bids are stored than that headers are refused.
-func (s *scheduler) rest() time.Duration {
-	return min(max(s.Peers.Lateness()-usualLateness, 0)*restPerLateness, longestRest)
+// best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload, but never for a worse one's.
+func (s *scheduler) best() (best want, found bool) {
+	for _, w := range s.wants {
+		if (!found || w.Key == best.Key && w.Rank.Beats(&best.Rank)) && !s.outranked(w.Key, &w.Rank) {
+			best, found = w, true
+		}
+	}
+	return best, found
 }
 
 func oneIf(condition bool) int {

@@ -27,6 +27,10 @@ func (r *relay) ship(from roster.RelayID, wei uint64, bytes int) {
 	r.hear(from, &message.Sent{Key: onSale, Rank: rank(wei, byte(wei)), ID: auction.Hash{byte(wei)}, Bytes: bytes, Done: true})
 }
 
+func (r *relay) receipt(wei uint64, region roster.Region) {
+	r.hear(3, &message.Receipt{Write: message.Write{ID: auction.Hash{byte(wei)}, Entry: 1}, Receipt: register.Receipt{Region: region}})
+}
+
 func (r *relay) store(wei uint64) {
 	r.step(func() { r.Stored(&auction.Bid{Key: onSale, Rank: rank(wei, byte(wei))}) })
 }
@@ -66,12 +70,13 @@ func TestTheFirstBidGoesAtOnceAndThenTheBest(t *testing.T) {
 	r.want(1, 6)
 	r.want(2, 9)
 	r.ship(1, 5, 0)
-	r.wait(gap(launchBytes))
+	r.wait(gap(launchBytes, usualDelay))
 	assert.Equal(t, []roster.RelayID{2}, r.granted())
 }
 
 func TestAnAuctionWithHighBidsDoesNotStarveAnother(t *testing.T) {
 	r := newRelay()
+	r.scheduler.usualBytes = 4 * windowBytes
 	r.want(1, 100)
 	r.want(1, 101)
 	r.hear(2, &message.Want{Key: auction.Key{Slot: 2}, Rank: rank(5, 1)})
@@ -83,6 +88,7 @@ func TestAnAuctionWithHighBidsDoesNotStarveAnother(t *testing.T) {
 
 func TestAuctionsTakeTurnsThoughOneHasManyRelaysWaiting(t *testing.T) {
 	r := newRelay()
+	r.scheduler.usualBytes = 4 * windowBytes
 	r.want(1, 100)
 	r.want(1, 101)
 	r.want(3, 102)
@@ -102,7 +108,7 @@ func TestBeatenAndSilentWantsAreDropped(t *testing.T) {
 	assert.Empty(t, r.granted())
 }
 
-func TestAnUploadHasTheWindowUntilItEndsOrStalls(t *testing.T) {
+func TestALargeUploadFillsTheWindowAsItsBytesLeave(t *testing.T) {
 	r := newRelay()
 	r.want(1, 1)
 	r.granted()
@@ -111,12 +117,27 @@ func TestAnUploadHasTheWindowUntilItEndsOrStalls(t *testing.T) {
 		r.want(2, 2+n)
 		r.wait(4 * ms)
 	}
-	assert.Empty(t, r.granted())
+	assert.Len(t, r.granted(), 1, "one bid overtook it while it seemed small")
 	assert.Equal(t, 10_000_000+launchBytes, r.load())
+}
 
-	r = newRelay()
-	r.want(1, 1)
-	r.granted()
+func TestAnUploadHoldsBackWorseBidsUntilItStallsAndBetterOnesOnlyByItsWeight(t *testing.T) {
+	waits := func(uploading uint64, usualBytes int) time.Duration {
+		r := newRelay()
+		r.scheduler.usualBytes = usualBytes
+		r.want(1, uploading)
+		r.granted()
+		return r.untilGranted(true)
+	}
+	assert.Equal(t, stall, waits(900, 0))
+	assert.Less(t, waits(1, 0), 5*ms)
+	assert.Equal(t, stall, waits(1, 4*windowBytes), "it is taken to be of the usual size")
+}
+
+func TestAThirdUploadWaitsForOneOfTwo(t *testing.T) {
+	r := newRelay()
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1)})
+	r.hear(3, &message.Sent{Key: onSale, Rank: rank(2, 2)})
 	assert.Equal(t, stall, r.untilGranted(true))
 }
 
@@ -135,26 +156,20 @@ func TestTheMoreIsInFlightTheLongerABidWaitsUnlessItStaysOnTop(t *testing.T) {
 func TestRoomComesBackByReceiptsOrElseByTheRegister(t *testing.T) {
 	r := newRelay()
 	r.ship(1, 1, windowBytes)
-	receipt := func(region roster.Region) {
-		r.hear(3, &message.Receipt{Write: message.Write{ID: auction.Hash{1}}, Receipt: register.Receipt{Region: region}})
-	}
-	receipt(0)
-	receipt(0)
-	require.Positive(t, r.load())
-	receipt(1)
+	r.receipt(1, 0)
+	r.receipt(1, 0)
+	r.hear(3, &message.Receipt{Write: message.Write{ID: auction.Hash{1}, Entry: 4}, Receipt: register.Receipt{Region: 1}})
+	require.Positive(t, r.load(), "another entry relay's copy says nothing of this one's")
+	r.receipt(1, 1)
 	assert.Zero(t, r.load(), "it may still be being simulated")
 
 	r.ship(1, 2, windowBytes)
 	r.ship(1, 3, windowBytes)
 	r.store(3)
-	assert.Zero(t, r.load(), "though every receipt was lost")
-
-	r.ship(1, 4, windowBytes)
-	r.store(5)
-	r.wait(wasteHold - 1)
-	assert.Positive(t, r.load(), "another region's bid overtook it")
+	r.wait(r.scheduler.delay - 1)
+	assert.Positive(t, r.load())
 	r.wait(1)
-	assert.Zero(t, r.load())
+	assert.Zero(t, r.load(), "though every receipt was lost")
 }
 
 func TestAGrantIsLentOnlyWhileTheRegionIsCalm(t *testing.T) {
@@ -176,6 +191,7 @@ func TestAGrantIsLentOnlyWhileTheRegionIsCalm(t *testing.T) {
 	r.ship(2, 2, windowBytes)
 	assert.False(t, lent())
 	r.store(2)
+	r.wait(usualDelay)
 	assert.True(t, lent())
 }
 
@@ -228,26 +244,4 @@ func TestAnUploadThatDoesNotEndHoldsTheRegionOnlyBriefly(t *testing.T) {
 			assert.Greater(t, r.load(), 4*windowBytes, "once it has ended it weighs until it is stored")
 		})
 	}
-}
-
-func TestASchedulerWhoseTimersAreLateGrantsFewerBids(t *testing.T) {
-	waits := func(late time.Duration, rising bool) time.Duration {
-		r := newRelay()
-		for range 1000 {
-			r.Peers.Woke(r.Now, r.Now-late)
-		}
-		r.ship(1, 1, 0)
-		assert.Equal(t, late <= usualLateness, r.scheduler.lent)
-		return r.untilGranted(rising)
-	}
-	assert.Less(t, waits(usualLateness, true), 5*ms)
-	assert.InDelta(t, 200*ms, waits(2*ms, true), float64(ms))
-	assert.Equal(t, longestRest, waits(time.Second, true))
-	assert.Equal(t, longestRest/haste, waits(time.Second, false))
-
-	r := newRelay()
-	r.Peers.Woke(r.Now, r.Now-time.Second)
-	r.want(1, 1)
-	r.granted()
-	assert.Equal(t, stall, r.untilGranted(true), "a claim that comes to nothing earns no rest")
 }

@@ -114,6 +114,8 @@ const (
 	SignsEnvelopes
 	// Stuck is no job either. The voter cannot write the newest slot to its disk, and so grants no claim in it.
 	Stuck
+	// Full says that the voter has just now had no CPU to spare.
+	Full
 )
 
 // Presence lists the abilities of one region's voters, in roster order.

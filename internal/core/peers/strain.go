@@ -24,13 +24,16 @@ func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
 // StrainDisk is Strain for holding payloads alone. A scheduler that moved for its disk would leave its window behind, just when that is full.
 func (v *View) StrainDisk(now time.Duration) { v.strain.diskUntil = now + strainMemory }
 
-// Prompt returns the ways in which this relay has lately kept up.
+// Prompt returns the ways in which this relay has lately kept up, or not.
 func (v *View) Prompt(now time.Duration) (prompt message.Abilities) {
 	if now >= v.strain.until {
 		prompt |= message.Prompt
 	}
 	if now >= v.strain.diskUntil {
 		prompt |= message.PromptDisk
+	}
+	if v.CoresFull(now) {
+		prompt |= message.Full
 	}
 	return prompt
 }
@@ -49,5 +52,19 @@ func (v *View) Woke(now, due time.Duration) {
 // CoresFull reports whether this relay has just now had no CPU to spare.
 func (v *View) CoresFull(now time.Duration) bool { return now < v.strain.fullUntil }
 
-// Lateness returns how late this relay's timer has usually been of late.
-func (v *View) Lateness() time.Duration { return v.strain.late }
+// SharedLateness returns how late this relay's timer has usually been of late, if over a third of the
+// voters have full cores. Otherwise a noisy host is to blame, which fewer bids would not cure.
+func (v *View) SharedLateness(now time.Duration) time.Duration {
+	full := 0
+	for region := range v.roster.Regions() {
+		for _, abilities := range v.regions[region].voters {
+			if abilities&message.Full != 0 && v.Reachable(region, now) {
+				full++
+			}
+		}
+	}
+	if 3*full <= len(v.roster.AllVoters()) {
+		return 0
+	}
+	return v.strain.late
+}
