@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
@@ -30,4 +31,26 @@ func TestNoHeaderIsSignedWhileTheQuorumNeedsVotersThatCannotWrite(t *testing.T) 
 		require.NotNil(t, answer.Refusal)
 		require.Contains(t, answer.Refusal.Detail, "too few voters can write")
 	})
+}
+
+func TestHeadersAreSignedASecondAfterSlowDisksHaveRecovered(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		s.runUntil(s.slotStart(1) - ms)
+		for _, r := range s.relays {
+			s.slowDisk(r, 300*ms)
+			r.disk.syncTime = 2 * time.Second
+		}
+		s.runUntil(s.slotStart(1))
+		key := s.open(2)
+		s.runFor(1300 * ms)
+		s.query(s.follower(usEast), headers.Query{Key: key, ToSign: true}, func(a host.Answer) {
+			if a.Refusal != nil {
+				require.Contains(t, a.Refusal.Detail, "too few voters can write")
+				breach = a.Refusal
+			}
+		})
+		s.runFor(200 * ms)
+	})
+	knownbug.Expect(t, "R10", breach)
 }
