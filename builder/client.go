@@ -155,7 +155,7 @@ func (c *Client) send(record stream.Record, slot Slot, produce producer, answere
 	if err := c.conn.Queue(record); err != nil {
 		return err
 	}
-	c.unanswered[c.lastID] = &offer{id: c.lastID, slot: slot, produce: produce, answered: answered}
+	c.unanswered[c.lastID] = &offer{id: c.lastID, slot: slot, isBid: record.Kind == stream.KindBid, produce: produce, answered: answered}
 	return nil
 }
 

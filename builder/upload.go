@@ -28,6 +28,7 @@ type producer func(fork string) ([]Piece, error)
 type offer struct {
 	id       uint64
 	slot     Slot
+	isBid    bool
 	produce  producer
 	answered func(Answer, error)
 	pieces   []Piece // set and read by the uploader alone
@@ -133,8 +134,8 @@ func (u *uploader) run(ctx context.Context) {
 
 func (u *uploader) pieces(r request) (pieces []Piece, err error) {
 	if r.missing == nil {
-		if r.bid.pieces, err = r.bid.produce(r.fork); err == nil && u.terms.Deltas {
-			r.bid.pieces = u.coder.Code(r.bid.slot, r.bid.pieces)
+		if r.bid.pieces, err = r.bid.produce(r.fork); err == nil && u.terms.Deltas && r.bid.isBid {
+			r.bid.pieces = u.coder.CodeAndBundle(r.bid.slot, r.bid.pieces, func(name Hash) bool { return u.sent.has(r.bid.slot, name) })
 		}
 		return r.bid.pieces, err
 	}

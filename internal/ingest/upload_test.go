@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +54,25 @@ func TestAnUnlistedBuilderSendsNoDeltas(t *testing.T) {
 	raw := relay.offerRaw(t, 0, smallBid(0, 100))
 	raw.upload(t, coded.Payload, false)
 	raw.requireAnswer(t, auction.BadPayload)
+}
+
+func TestAFloodOfNewTransactionsArrivesInBundlesButNotWhenSentAhead(t *testing.T) {
+	backend, saved := saving()
+	client, source := serve(t, backend, ingest.Limits{}).dial(t, 0), storetest.NewBuilder(1)
+	for range 5 {
+		client.requireUploaded(t, saved, source.Block(7, source.Pieces(300, 100)).Payload)
+	}
+	bid := smallBid(0, 100)
+	bid.Payload = source.Block(7, source.Pieces(300, 100)).Payload
+	_, err := client.SubmitBid(t.Context(), lazy(bid))
+	require.NoError(t, err)
+	require.Less(t, len((<-saved).pieces), 10)
+
+	var ahead [][]byte
+	for _, piece := range source.Pieces(3000, 100) {
+		ahead = append(ahead, piece.Data)
+	}
+	require.NoError(t, client.SendTransactions(nextSlot(), ahead))
+	require.Eventually(t, func() bool { return backend.aheadBytes.Load() >= 3000*100 }, time.Minute, time.Millisecond)
+	require.EqualValues(t, 3000*100, backend.aheadBytes.Load())
 }

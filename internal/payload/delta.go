@@ -10,12 +10,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// A delta stands for a payload whose access list mostly repeats earlier ones. Its pieces are:
+// A delta stands for a payload that mostly repeats earlier ones, or that has many small pieces. Its pieces are:
 //
-//	a head     deltaMark, and then the list's size and how many pieces the next two rows have, in 4 bytes each
-//	steps      which make the list from bytes of their own and of the sources
-//	sources    plain bytes, which earlier payloads have had too
-//	the rest   the payload's own pieces, without the list's runs, which follow the first
+//	a head     deltaMark, the bytes that the steps and the cuts make, and how many pieces the next three rows have, in 4 bytes each
+//	steps      which make the access list from bytes of their own and of the sources
+//	cuts       which take whole pieces from the sources
+//	sources    plain bytes, which earlier payloads may have had too
+//	the rest   the payload's other pieces. The list's runs follow the first, and what is cut follows those
 //
 // So a delta names every piece that it needs, and never needs another delta to be expanded first.
 // Whatever sends, stores or repairs pieces does the same for it. docs/dev/stream.md has the steps' form.
@@ -24,42 +25,45 @@ const (
 	RunBytes = 1 << 14
 	// MaxSources makes a place in the sources fit three bytes.
 	MaxSources = 1 << 10
-	// MaxDeltaList bounds a delta's list, and so the time to expand it.
-	MaxDeltaList = 4 << 20
+	// MaxMade bounds what a delta's steps and cuts make, and so the time to expand it.
+	MaxMade = 4 << 20
 
 	// No frame is as short as a head.
 	deltaMark = "\xff\xff\xffdelta"
-	headBytes = len(deltaMark) + 3*4
+	headBytes = len(deltaMark) + 5*4
 
 	// A step's first number ends in its move: how far its copy is from where it is expected, plus maxDrift, or else jump.
 	moveBits, maxDrift, jump = 3, 3, 7
 )
 
 // ErrBadDelta is for a delta that cannot be expanded.
-var ErrBadDelta = errors.New("the access list's delta is malformed, or over a limit")
+var ErrBadDelta = errors.New("the delta is malformed, or over a limit")
 
-// MaxSourceBytes bounds what a list of some size may depend on, and so what a new holder waits for.
-func MaxSourceBytes(list int) int { return min(8*list, 5<<20) }
+// MaxSourceBytes bounds what so many bytes of a list or of cuts may depend on, and so what a new holder waits for.
+func MaxSourceBytes(made int) int { return min(8*made, 5<<20) }
 
 // Delta is a delta's pieces, sorted by kind.
 type Delta struct {
-	ListBytes            int
-	Steps, Sources, Rest Payload
+	ListBytes, CutBytes        int
+	Steps, Cuts, Sources, Rest Payload
 }
 
 // Payload returns the pieces in order, with their head.
 func (d Delta) Payload() Payload {
 	head := []byte(deltaMark)
-	for _, number := range []int{d.ListBytes, len(d.Steps), len(d.Sources)} {
+	for _, number := range []int{d.ListBytes, d.CutBytes, len(d.Steps), len(d.Cuts), len(d.Sources)} {
 		head = binary.LittleEndian.AppendUint32(head, uint32(number))
 	}
-	return slices.Concat(Payload{NewPiece(head)}, d.Steps, d.Sources, d.Rest)
+	return slices.Concat(Payload{NewPiece(head)}, d.Steps, d.Cuts, d.Sources, d.Rest)
 }
+
+// Made returns the size of the pieces that the steps and cuts make.
+func (d Delta) Made() int { return d.ListBytes + d.CutBytes }
 
 // WithinLimits reports whether the delta is of a size that relays take.
 func (d Delta) WithinLimits() bool {
-	return d.ListBytes > 0 && d.ListBytes <= MaxDeltaList && d.Steps.Size() <= d.ListBytes &&
-		len(d.Sources) <= MaxSources && d.Sources.Size() <= MaxSourceBytes(d.ListBytes)
+	return d.Made() > 0 && d.Made() <= MaxMade && d.Steps.Size() <= d.ListBytes &&
+		len(d.Sources) <= MaxSources && d.Sources.Size() <= MaxSourceBytes(d.Made())
 }
 
 // IsDelta reports whether p starts as a delta does.
@@ -74,11 +78,13 @@ func (p Payload) Delta() (d Delta, ok bool) {
 	}
 	head, rest := p[0].Data[len(deltaMark):], p[1:]
 	number := func(i int) int { return int(min(binary.LittleEndian.Uint32(head[4*i:]), MaxBytes)) }
-	steps, both := number(1), number(1)+number(2)
-	if both >= len(rest) {
+	cuts := number(2)
+	sources := cuts + number(3)
+	own := sources + number(4)
+	if own >= len(rest) {
 		return d, false
 	}
-	d = Delta{ListBytes: number(0), Steps: rest[:steps], Sources: rest[steps:both], Rest: rest[both:]}
+	d = Delta{ListBytes: number(0), CutBytes: number(1), Steps: rest[:cuts], Cuts: rest[cuts:sources], Sources: rest[sources:own], Rest: rest[own:]}
 	return d, d.WithinLimits() && !d.Rest.IsDelta()
 }
 
@@ -121,10 +127,31 @@ func (p Payload) expand(pieceOf func(run []byte) Piece) (Payload, error) {
 			return nil, ErrBadDelta
 		}
 	}
-	if e.left > 0 {
-		return nil, ErrBadDelta
+	if made, ok := d.cut(e.made); ok && e.left == 0 {
+		return made, nil
 	}
-	return append(e.made, d.Rest[1:]...), nil
+	return nil, ErrBadDelta
+}
+
+// bytesAt returns some bytes of one source, or nil if it does not have them all.
+func (p Payload) bytesAt(place, length int) []byte {
+	from := place % RunBytes
+	if place < 0 || place/RunBytes >= len(p) || from+length > len(p[place/RunBytes].Data) {
+		return nil
+	}
+	return p[place/RunBytes].Data[from : from+length : from+length]
+}
+
+// readPlace returns -1 if b is too short.
+func readPlace(b []byte) (place int, rest []byte) {
+	if len(b) < 3 {
+		return -1, nil
+	}
+	return int(b[0]) | int(b[1])<<8 | int(b[2])<<16, b[3:]
+}
+
+func appendPlace(b []byte, place int) []byte {
+	return append(b, byte(place), byte(place>>8), byte(place>>16))
 }
 
 // expansion is a list that is being made.
@@ -149,10 +176,9 @@ func (e *expansion) follow(steps []byte) (ok bool) {
 		own, move := steps[n+m:][:first>>moveBits], int(first%(1<<moveBits))
 		steps, e.place = steps[n+m+len(own):], e.place+len(own)+move-maxDrift
 		if move == jump {
-			if len(steps) < 3 {
+			if e.place, steps = readPlace(steps); e.place < 0 {
 				return false
 			}
-			steps, e.place = steps[3:], int(steps[0])|int(steps[1])<<8|int(steps[2])<<16
 		}
 		if !e.write(own) || length > 0 && !e.copy(int(length)) {
 			return false
@@ -162,12 +188,9 @@ func (e *expansion) follow(steps []byte) (ok bool) {
 }
 
 func (e *expansion) copy(length int) (ok bool) {
-	if e.place < 0 || e.place/RunBytes >= len(e.sources) {
-		return false
-	}
-	source, from := e.sources[e.place/RunBytes].Data, e.place%RunBytes
+	data := e.sources.bytesAt(e.place, length)
 	e.place += length
-	return from+length <= len(source) && e.write(source[from:from+length])
+	return data != nil && e.write(data)
 }
 
 func (e *expansion) write(data []byte) (ok bool) {
@@ -205,7 +228,7 @@ func (w *StepWriter) Add(own []byte, place, length int) {
 	}
 	w.open = binary.AppendUvarint(binary.AppendUvarint(w.open, uint64(len(own)<<moveBits|move)), uint64(length))
 	if w.open = append(w.open, own...); move == jump {
-		w.open = append(w.open, byte(place), byte(place>>8), byte(place>>16))
+		w.open = appendPlace(w.open, place)
 	}
 	if w.place = place + length; len(w.open) >= RunBytes {
 		w.Pieces()

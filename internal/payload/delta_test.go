@@ -2,6 +2,8 @@ package payload
 
 import (
 	"bytes"
+	"encoding/hex"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +32,8 @@ func TestADeltaHasTheRootAndFrameOfWhatItStandsFor(t *testing.T) {
 	require.Equal(t, plain.Root(), coded.Root())
 	require.Equal(t, plain.Frame(), coded.Frame())
 
+	require.Equal(t, "ffffff64656c7461"+"10000000"+"00000000"+"01000000"+"00000000"+"02000000", hex.EncodeToString(coded[0].Data), "disks have this form")
+
 	wrong := example()
 	wrong.Sources[1].Data = []byte("ijkLmnopq")
 	require.NotEqual(t, plain.Root(), wrong.Payload().Root(), "though every name is as it was")
@@ -42,6 +46,19 @@ func TestADeltaHasTheRootAndFrameOfWhatItStandsFor(t *testing.T) {
 	require.Equal(t, example().Steps, w.Pieces())
 }
 
+func withCuts(d *Delta, bytes int, cuts string) { d.CutBytes, d.Cuts = bytes, piecesOf(cuts) }
+
+func TestCutsTakePiecesFromTheSources(t *testing.T) {
+	d := example()
+	d.Rest = append(d.Rest, NewPiece([]byte("blob")))
+	withCuts(&d, 9, "\x04"+"\x06"+"\x00"+"\x09\x00\x40\x00")
+	plain := piecesOf("frame", "abcXfgjklmnopqYZ", "ab", "cde", "transaction", "ijkl", "blob")
+	expanded, err := d.Payload().Expand()
+	require.NoError(t, err)
+	require.Equal(t, plain, expanded)
+	require.Equal(t, plain.Root(), d.Payload().Root())
+}
+
 func TestAMalformedDeltaIsRefused(t *testing.T) {
 	repeated := func(d *Delta, runs int) {
 		var w StepWriter
@@ -51,7 +68,7 @@ func TestAMalformedDeltaIsRefused(t *testing.T) {
 		d.ListBytes, d.Steps, d.Sources = runs*RunBytes, w.Pieces(), Payload{NewPiece(make([]byte, RunBytes))}
 	}
 	largest := example()
-	repeated(&largest, MaxDeltaList/RunBytes)
+	repeated(&largest, MaxMade/RunBytes)
 	_, err := largest.Payload().Expand()
 	require.NoError(t, err)
 
@@ -59,7 +76,7 @@ func TestAMalformedDeltaIsRefused(t *testing.T) {
 		"a short list":          func(d *Delta) { d.ListBytes++ },
 		"a long list":           func(d *Delta) { d.ListBytes-- },
 		"an empty list":         func(d *Delta) { d.ListBytes, d.Steps, d.Sources = 0, nil, nil },
-		"a list over the limit": func(d *Delta) { repeated(d, MaxDeltaList/RunBytes+1) },
+		"a list over the limit": func(d *Delta) { repeated(d, MaxMade/RunBytes+1) },
 		"a missing source":      func(d *Delta) { d.Sources = d.Sources[:1] },
 		"a short source":        func(d *Delta) { d.Sources[1].Data = []byte("ijk") },
 		"too much in sources":   func(d *Delta) { d.Sources[1].Data = make([]byte, 8*d.ListBytes) },
@@ -67,6 +84,13 @@ func TestAMalformedDeltaIsRefused(t *testing.T) {
 		"a place before all":    func(d *Delta) { d.Steps[0].Data[0] = 0 },
 		"steps that are cut":    func(d *Delta) { d.Steps[0].Data = d.Steps[0].Data[:8] },
 		"steps that do nothing": func(d *Delta) { d.Steps = append(d.Steps, NewPiece(bytes.Repeat([]byte{3, 0}, 100))) },
+		"too much cut":          func(d *Delta) { withCuts(d, 1, "\x04") },
+		"too little cut":        func(d *Delta) { withCuts(d, 3, "\x04") },
+		"a cut past its source": func(d *Delta) { withCuts(d, 9, "\x12") },
+		"a cut with no place":   func(d *Delta) { withCuts(d, 2, "\x05\x00") },
+		"an empty cut":          func(d *Delta) { withCuts(d, 0, "\x01\x00\x00\x00") },
+		"a cut past the rest":   func(d *Delta) { withCuts(d, 0, "\x00\x00") },
+		"too many cuts":         func(d *Delta) { withCuts(d, MaxPieces, strings.Repeat("\x03\x00\x00\x00", MaxPieces)) },
 		"no frame":              func(d *Delta) { d.Rest = nil },
 		"a delta of a delta":    func(d *Delta) { d.Rest = example().Payload() },
 	} {
@@ -79,10 +103,12 @@ func TestAMalformedDeltaIsRefused(t *testing.T) {
 }
 
 func FuzzExpand(f *testing.F) {
-	seed := example().Payload()
-	f.Add(seed[0].Data, seed[1].Data, seed[2].Data, seed[3].Data)
-	f.Fuzz(func(t *testing.T, head, steps, first, second []byte) {
-		p := piecesOf(string(head), string(steps), string(first), string(second), "frame", "transaction")
+	d := example()
+	withCuts(&d, 6, "\x04\x00\x09\x00\x40\x00")
+	seed := d.Payload()
+	f.Add(seed[0].Data, seed[1].Data, seed[2].Data, seed[3].Data, seed[4].Data)
+	f.Fuzz(func(t *testing.T, head, steps, cuts, first, second []byte) {
+		p := piecesOf(string(head), string(steps), string(cuts), string(first), string(second), "frame", "transaction")
 		expanded, err := p.Expand()
 		if root := p.Root(); err == nil {
 			require.Equal(t, expanded.Root(), root)
@@ -90,7 +116,7 @@ func FuzzExpand(f *testing.F) {
 			require.False(t, expanded.IsDelta())
 		}
 		if d, ok := p.Delta(); ok && err == nil {
-			require.Equal(t, d.ListBytes+d.Rest.Size(), expanded.Size())
+			require.Equal(t, d.Made()+d.Rest.Size(), expanded.Size())
 		}
 	})
 }

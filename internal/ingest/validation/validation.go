@@ -95,7 +95,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	started := time.Now()
 	pieces, err := expand(carried)
 	if err != nil {
-		return upload, work + payload.MaxDeltaList*byteCost, err
+		return upload, work + payload.MaxMade*byteCost, err
 	}
 	builtOn := p.Validator.BuiltOn(*trace, pieces, announced)
 	attributes, registration := announced[builtOn], registrations[builtOn]

@@ -83,13 +83,13 @@ func (b *bid) transactionBytes() (bytes int) {
 	return bytes
 }
 
-// pieces returns the payload. Outside its access list, only the names and sizes of its pieces are real.
+// pieces returns the payload. Only the pieces that a coder reads have real bytes.
 func (b *bid) pieces() payload.Payload {
 	if b.cut == nil {
 		b.cut = payload.Payload{pieceOf('f', b.Key.Slot, int(numberOf(b.ID)), frameBytes)}
 		b.cut = append(b.cut, b.listRuns()...)
 		for _, tx := range b.transactions {
-			b.cut = append(b.cut, pieceOf('t', b.Key.Slot, int(tx.ID), int(tx.Size)))
+			b.cut = append(b.cut, transactionOf(b.Key.Slot, tx))
 		}
 		for _, name := range b.blobs {
 			b.cut = append(b.cut, payload.Piece{Name: name, Data: zeros[:blobBytes]})

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/delta"
 )
@@ -36,22 +40,43 @@ func (b *bid) listRuns() (runs payload.Payload) {
 }
 
 // code returns the form in which a bid goes on from this relay, and how long its builder or the relay takes to make that.
-func (p *process) code(b *bid) (payload.Payload, time.Duration) {
-	if b.list.bytes == 0 {
-		return b.pieces(), 0
-	}
+func (p *process) code(b *bid) (coded payload.Payload, work time.Duration) {
+	w, slot := p.world, b.Key.Slot
 	if p.carrier.coders[b.builder] == nil {
 		p.carrier.coders[b.builder] = new(delta.Coder)
 	}
-	coded := p.carrier.coders[b.builder].Code(b.Key.Slot, b.pieces())
-	if coded.IsDelta() {
-		p.world.count("bid: sent as a delta")
+	if coder := p.carrier.coders[b.builder]; b.wholeBody {
+		coded = coder.Code(slot, b.pieces())
+	} else {
+		coded = coder.CodeAndBundle(slot, b.pieces(), func(name auction.Hash) bool {
+			return p.carrier.Complete(slot, b.Rank.Builder, payload.Payload{{Name: name}}) == nil
+		})
 	}
-	return coded, perMegabyte(p.world.costs.codedMegabyte, codedBytes(coded))
+	d, isDelta := coded.Delta()
+	if isDelta {
+		w.count("bid: sent as a delta")
+	}
+	return coded, perMegabyte(w.costs.codedMegabyte, d.ListBytes) + perMegabyte(w.costs.bundledMegabyte, d.CutBytes)
 }
 
-// codedBytes returns the size of a delta's list, or 0 for any other payload.
-func codedBytes(p payload.Payload) int {
+// expanding returns how long it takes to expand and hash a payload, if it is a delta.
+func (c *costs) expanding(p payload.Payload) time.Duration {
 	d, _ := p.Delta()
-	return d.ListBytes
+	return perMegabyte(c.expandedMegabyte, d.ListBytes) + perMegabyte(c.cutMegabyte, d.CutBytes)
+}
+
+const distinctTransactions = 4 << 20
+
+var noise = sync.OnceValue(func() []byte {
+	data := make([]byte, distinctTransactions+payload.RunBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // never fails
+	return data
+})
+
+// transactionOf gives real bytes to one that is small enough to be bundled.
+func transactionOf(slot auction.Slot, tx traffic.Tx) payload.Piece {
+	if tx.Size > payload.RunBytes/2 {
+		return pieceOf('t', slot, int(tx.ID), int(tx.Size))
+	}
+	return payload.NewPiece(noise()[tx.ID%distinctTransactions:][:tx.Size])
 }

@@ -14,9 +14,9 @@ type costs struct {
 	signature, megabyte, blob time.Duration
 	// listMegabyte is for an access list's Keccak. A holder pays the others for what it receives, and name for each in a manifest.
 	listMegabyte, heldMegabyte, piece, name time.Duration
-	// codedMegabyte is for making a list's delta, and expandedMegabyte for expanding and hashing it.
-	codedMegabyte, expandedMegabyte time.Duration
-	sync                            time.Duration
+	// codedMegabyte is for making a list's delta, and expandedMegabyte for expanding and hashing it. The others are the same for bundles.
+	codedMegabyte, expandedMegabyte, bundledMegabyte, cutMegabyte time.Duration
+	sync                                                          time.Duration
 	// spareCore is set if checks hold up no packets.
 	spareCore bool
 }
@@ -26,7 +26,7 @@ var smallMachines = costs{
 	hop: 1400 * time.Microsecond, packet: 44 * time.Microsecond, nearPacket: 22 * time.Microsecond,
 	signature: 1500 * time.Microsecond, megabyte: 14 * ms, blob: 22 * ms, sync: 4 * ms,
 	listMegabyte: 2500 * time.Microsecond, heldMegabyte: 900 * time.Microsecond, piece: 2 * time.Microsecond, name: 500 * time.Nanosecond,
-	codedMegabyte: 4500 * time.Microsecond, expandedMegabyte: 1600 * time.Microsecond,
+	codedMegabyte: 4500 * time.Microsecond, expandedMegabyte: 1600 * time.Microsecond, bundledMegabyte: 1700 * time.Microsecond, cutMegabyte: ms,
 }
 
 // fastMachines have two cores to themselves and gigabit interfaces, like a devnet's relays on 32 cores.

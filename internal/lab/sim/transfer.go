@@ -79,7 +79,7 @@ func (c *carrier) setTimer() {
 func (c *carrier) Arrived(m *courier.Manifest, _ int) {
 	w := c.process.world
 	_, carried := c.Payload(m.Bid.Ref())
-	checking := perMegabyte(w.costs.expandedMegabyte, codedBytes(carried))
+	checking := w.costs.expanding(carried)
 	assembling := c.process.machine.work(w, checking+time.Duration(len(m.Pieces))*w.costs.name)
 	c.process.stepAfter(assembling, node.Received{From: m.Origin, Message: w.noteOf(m), Payload: &w.ledger.find(&m.Bid).Bid})
 }

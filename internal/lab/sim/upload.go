@@ -153,7 +153,7 @@ func (u *upload) check() {
 	w, b := u.world, u.bid
 	newBytes := u.carrier.Add(&b.Bid, u.carried)
 	newTransactions := u.unchecked(b.Key.Slot, b.transactions)
-	list := u.coding + perMegabyte(w.costs.expandedMegabyte, codedBytes(u.sent)) + perMegabyte(w.costs.listMegabyte, b.list.bytes)
+	list := u.coding + w.costs.expanding(u.sent) + perMegabyte(w.costs.listMegabyte, b.list.bytes)
 	u.compute(w.costs.signature/2+perMegabyte(w.costs.megabyte, newTransactions)+list, func() {
 		valid := replication.Upload{Bid: &b.Bid, NewBytes: newBytes}
 		if b.flaw == corrupt {
@@ -258,7 +258,7 @@ func (p *process) takeTransactions(slot auction.Slot, builder auction.PublicKey,
 	for offer := range slices.Chunk(txs, perOffer) {
 		var pieces payload.Payload
 		for _, tx := range offer {
-			pieces = append(pieces, pieceOf('t', slot, int(tx.ID), int(tx.Size)))
+			pieces = append(pieces, transactionOf(slot, tx))
 		}
 		work := time.Duration(pieces.Size()/packetBytes)*w.costs.nearPacket + perMegabyte(w.costs.megabyte, p.unchecked(slot, offer))
 		w.after(p.carrier.ahead.serve(w.now, work)-work, func() {

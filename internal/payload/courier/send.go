@@ -87,7 +87,7 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 // to answer. A placement gets the sources, since it will be sent the builder's next bids too.
 func (c *Courier) cheaperForm(head Message, to []roster.RelayID, p payload.Payload) payload.Payload {
 	d, ok := p.Delta()
-	if !ok || len(to) != 1 || c.lacking(head, to, slices.Concat(d.Steps, d.Sources)).Size() <= d.ListBytes {
+	if !ok || len(to) != 1 || c.lacking(head, to, slices.Concat(d.Steps, d.Sources)).Size() <= d.Made() {
 		return p
 	}
 	if expanded, err := p.Expand(); err == nil {

@@ -1,4 +1,4 @@
-// Package delta codes a builder's access lists against its earlier ones. Package payload expands them.
+// Package delta codes a builder's access lists against its earlier ones, and bundles its transactions. Package payload expands them.
 //
 // Two stored bids of a busy builder are many changes apart, so the last list alone is a poor base. A Coder
 // remembers each address and storage key once, with the bytes that followed it (journal/deltas.md).
@@ -21,37 +21,60 @@ const offsetBytes = 4
 // Coder codes the payloads of one sender. How long it takes tells of the lists that it has seen, so
 // senders must never share one. The zero value is ready. It is not safe for concurrent use.
 type Coder struct {
-	slot   auction.Slot
-	memory memory
+	slot    auction.Slot
+	memory  memory
+	bundler bundler
 	// list is the last one, and unlearned has the names of its runs if it went as it was.
 	list      []byte
 	unlearned []auction.Hash
 }
 
-// Code returns a delta that stands for p, or else p itself if that is about as good.
-func (c *Coder) Code(slot auction.Slot, p payload.Payload) payload.Payload {
-	runs := listOf(p)
-	if runs == nil {
+// CodeAndBundle is Code for a builder, which may bundle the transactions that it has not sent yet.
+func (c *Coder) CodeAndBundle(slot auction.Slot, p payload.Payload, sent func(name auction.Hash) bool) payload.Payload {
+	if len(p) < 2 || p.IsDelta() {
 		return p
 	}
+	return formOf(c.bundler.bundle(c.codeList(slot, p), sent), p)
+}
+
+// Code returns a delta that stands for p, or else p itself if that is about as good.
+func (c *Coder) Code(slot auction.Slot, p payload.Payload) payload.Payload {
+	return formOf(c.codeList(slot, p), p)
+}
+
+func formOf(d payload.Delta, plain payload.Payload) payload.Payload {
+	if !d.WithinLimits() {
+		return plain
+	}
+	if coded := d.Payload(); len(coded) <= payload.MaxPieces && coded.Size()+offsetBytes*len(coded) <= payload.MaxBytes {
+		return coded
+	}
+	return plain
+}
+
+// codeList returns a delta that has only a rest, unless coding the list gains.
+func (c *Coder) codeList(slot auction.Slot, p payload.Payload) payload.Delta {
 	if slot != c.slot { // relays share pieces only within a slot
 		*c = Coder{slot: slot}
+	}
+	runs := listOf(p)
+	if runs == nil {
+		return payload.Delta{Rest: p}
 	}
 	gains := c.Gains(slot, runs[0].Data)
 	if c.join(runs); !gains {
 		for _, run := range runs {
 			c.unlearned = append(c.unlearned, run.Name)
 		}
-		return p
+		return payload.Delta{Rest: p}
 	}
 	c.memory.prepare(len(c.list))
 	c.memory.forgetBeyond(payload.MaxSourceBytes(len(c.list)) - len(c.list)/2)
 	d := code(&c.memory, c.list)
-	d.Rest = slices.Concat(p[:1], p[1+len(runs):])
-	if coded := d.Payload(); d.WithinLimits() && len(coded) <= payload.MaxPieces && coded.Size()+offsetBytes*len(coded) <= payload.MaxBytes {
-		return coded
+	if d.Rest = slices.Concat(p[:1], p[1+len(runs):]); d.WithinLimits() {
+		return d
 	}
-	return p
+	return payload.Delta{Rest: p}
 }
 
 // Gains reports whether Code would code the list that starts with a run. Accounts are in the order of their addresses, so that is a fair sample.
@@ -104,7 +127,7 @@ func listOf(p payload.Payload) payload.Payload {
 		return nil
 	}
 	count := ListRuns(p[1].Data)
-	if count == 0 || count >= len(p) || count*payload.RunBytes > payload.MaxDeltaList {
+	if count == 0 || count >= len(p) || count*payload.RunBytes > payload.MaxMade {
 		return nil
 	}
 	if last := len(p[count].Data); last == 0 || last > payload.RunBytes ||

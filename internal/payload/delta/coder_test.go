@@ -23,7 +23,7 @@ type sender struct {
 
 func (s *sender) send(t testing.TB, slot auction.Slot, p payload.Payload) (coded payload.Payload, newBytes int) {
 	t.Helper()
-	coded = s.Code(slot, p)
+	coded = s.CodeAndBundle(slot, p, func(name auction.Hash) bool { return s.sent[name] })
 	expanded, err := coded.Expand()
 	require.NoError(t, err)
 	require.Equal(t, p.Root(), expanded.Root())
@@ -99,7 +99,7 @@ func TestListsMayGrowAndShrink(t *testing.T) {
 	var s sender
 	for _, count := range []int{50, 100, 300, 900, 2700, 2700, 60, 60, 10_000, 10_000} {
 		p := listFrom(0, count)
-		if coded, _ := s.send(t, 7, p); p.Size() > payload.MaxDeltaList {
+		if coded, _ := s.send(t, 7, p); p.Size() > payload.MaxMade {
 			require.False(t, coded.IsDelta())
 		}
 	}

@@ -13,7 +13,7 @@ const (
 	places  = payload.MaxSources * payload.RunBytes
 	nowhere = -1
 	// maxKept leaves numbers for the sources of one more list, which are at least half full.
-	maxKept = payload.MaxSources - 2*payload.MaxDeltaList/payload.RunBytes - 1
+	maxKept = payload.MaxSources - 2*payload.MaxMade/payload.RunBytes - 1
 	// bytesPerBucket leaves the buckets about half full.
 	bytesPerBucket = 160
 )

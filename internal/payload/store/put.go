@@ -44,7 +44,7 @@ func (s *Store) Stage(bid *auction.Bid, p payload.Payload, receivedAt time.Time)
 func (s *Store) put(e entry, p payload.Payload) error {
 	size := p.Size()
 	if d, ok := p.Delta(); ok {
-		size = max(d.Rest.Size()+d.ListBytes, size/3) // the bids that wait share most of their sources
+		size = max(d.Rest.Size()+d.Made(), size/3) // the bids that wait share most of their sources
 	}
 	if err := e.check(p); err != nil {
 		return err
