@@ -16,6 +16,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -50,6 +51,7 @@ type Config struct {
 	Window     *window.Window
 	Gossip     Gossip
 	Replicator Replicator
+	Lanes      *lanes.Keeper
 	// Foreign reports whether another roster may serve a slot, and Claimed whether an auction's proposer has signed a block.
 	Foreign func(auction.Slot) bool
 	Claimed func(auction.Key) bool
@@ -112,6 +114,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 		a.scheduler.onReceipt(m)
 	case *message.Valid:
 		a.overtake(&m.Bid)
+		a.scheduler.proved(&m.Bid)
 		if from.Peer != a.Self.ID {
 			a.strangersDisk.charge(a.Now, diskTime(m.StrangersBytes))
 		}
@@ -136,6 +139,7 @@ func (a *Admission) Tick() {
 				a.evict(q.key, nil, refusal)
 			}
 		}
+		a.dropReplaced(func(*waiting) bool { return true })
 		a.expire()
 		a.setSlowAside()
 		a.advanceAll()
@@ -145,7 +149,9 @@ func (a *Admission) Tick() {
 
 // Stored refuses the waiting bids that a newly stored one beats, and returns the credit of those that it has passed.
 func (a *Admission) Stored(bid *auction.Bid) {
-	a.evict(bid.Key, &bid.Rank, replication.Outbid)
+	if !bid.Replaceable() {
+		a.evict(bid.Key, &bid.Rank, replication.Outbid)
+	}
 	a.scheduler.passed(bid)
 	a.scheduler.grant()
 }

@@ -34,6 +34,8 @@ type flight struct {
 	launchedAt, stallsAt, overdueAt, shippedAt time.Duration
 	// It weighs on the window until the first time, and is forgotten at the second.
 	weighsUntil, lostAt time.Duration
+	// A replaceable bid parks no other. It is proven once it is valid, which the bar does not show.
+	replaceable, proven bool
 }
 
 // landed reports whether most regions hold a bid, or a better one is stored, or it has been refused.
@@ -78,6 +80,7 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 		f = fs.launch(from, m.Key, m.Rank)
 	}
 	f.key, f.rank, f.reserved, f.bytes, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, fs.Now+max(stall, fs.foreseen())
+	f.replaceable = f.replaceable || m.Replaceable
 	if m.ID != (auction.Hash{}) && m.ID != f.id {
 		f.id, f.shippedAt = m.ID, fs.Now
 		fs.weigh(f.bytes)
@@ -106,10 +109,16 @@ func (fs *flights) held(write message.Write, region roster.Region) (returned boo
 	return returned
 }
 
+func (fs *flights) proved(valid *auction.Bid) {
+	for _, f := range fs.list {
+		f.proven = f.proven || valid.Replaceable() && f.rank == valid.Rank
+	}
+}
+
 // passed returns the room of the bids that a stored one has reached, so that no lost receipt stalls a region.
 func (fs *flights) passed(stored *auction.Bid) {
 	for _, f := range fs.list {
-		if f.key == stored.Key && !f.rank.Beats(&stored.Rank) {
+		if f.key == stored.Key && !f.rank.Beats(&stored.Rank) && (!stored.Replaceable() || f.rank == stored.Rank) {
 			f.land(fs.Now + fs.foreseen())
 		}
 	}
@@ -140,7 +149,7 @@ func (f *flight) believedUntil() time.Duration {
 // outranked reports whether a better bid is being uploaded, which will park this one if it is valid.
 func (fs *flights) outranked(key auction.Key, rank *auction.Rank) bool {
 	return slices.ContainsFunc(fs.list, func(f *flight) bool {
-		return fs.Now < f.believedUntil() && f.key == key && !rank.Beats(&f.rank)
+		return fs.Now < f.believedUntil() && f.key == key && !rank.Beats(&f.rank) && (!f.replaceable || *rank == f.rank)
 	})
 }
 

@@ -18,9 +18,9 @@ const (
 	probeAfter, schedulerSilence = 2 * wantRefresh, 8 * wantRefresh
 )
 
-// contender returns the best offer that is valid or whose sender is believed, or nil if a bid in flight beats it.
+// firmContender returns the best firm offer that is valid or whose sender is believed, or nil if a bid in flight beats it.
 // A stranger's waits while it has no share of the disks, so that what room there is goes to the best and not the luckiest.
-func (a *Admission) contender(q *queue) (best *waiting) {
+func (a *Admission) firmContender(q *queue) (best *waiting) {
 	consider := func(w *waiting) (tryNext bool) {
 		if a.diskIsSpent(w.account) {
 			return true
@@ -74,7 +74,7 @@ func (a *Admission) advance(q *queue) {
 	}
 	if a.Due(q.wantedAt + spacing) {
 		q.wanted, q.wantedAt = best, a.Now
-		a.tellScheduler(&message.Want{Key: q.key, Rank: best.Rank, Valid: best.upload != nil, Probe: silence > probeAfter})
+		a.tellScheduler(&message.Want{Key: q.key, Rank: best.Rank, Valid: best.upload != nil, Probe: silence > probeAfter, Urgent: q.urgent})
 	}
 }
 

@@ -28,6 +28,8 @@ type Offer struct {
 	// Listed is set if the bid is in the name of a builder that the co-op knows, and
 	// Authenticated if the sender has proved that it is the builder whom the bid names.
 	Listed, Authenticated bool
+	// Sequence is zero for a firm bid.
+	Sequence uint64
 }
 
 // waiting is an offer that has yet to be refused or replicated.
@@ -81,6 +83,11 @@ type queue struct {
 	valid *offers
 	lanes map[*account]*lane
 	heads [classes]*offers
+	// replaceable has those that are not firm, checked or not. They are never in valid or heads.
+	replaceable []*waiting
+	// A firm offer has wanted a grant since firmSince. urgent says whether the last contender was.
+	firmSince time.Duration
+	urgent    bool
 
 	// wanted is the offer that the scheduler was last told of.
 	wanted   *waiting
@@ -96,6 +103,15 @@ type lane struct {
 	head *waiting
 }
 
+func (l *lane) bestFirm() *waiting {
+	for _, w := range slices.Backward(l.offers) {
+		if w.Sequence == 0 {
+			return w
+		}
+	}
+	return nil
+}
+
 // queueFor returns the queue of an auction, or nil if that is not open.
 func (a *Admission) queueFor(key auction.Key) *queue {
 	for _, q := range slices.Backward(a.queues) {
@@ -106,7 +122,7 @@ func (a *Admission) queueFor(key auction.Key) *queue {
 	if !a.config.Window.Find(key).IsOpen() {
 		return nil
 	}
-	q := &queue{key: key, valid: newOffers(rankOrder), lanes: map[*account]*lane{}, wantedAt: freshness.Never, unansweredSince: host.Forever}
+	q := &queue{key: key, valid: newOffers(rankOrder), lanes: map[*account]*lane{}, wantedAt: freshness.Never, unansweredSince: host.Forever, firmSince: host.Forever}
 	for class := range q.heads {
 		q.heads[class] = newOffers(rankOrder)
 	}
@@ -125,6 +141,9 @@ func earlyKey(key auction.Key, root auction.Hash) auction.Key {
 // add has an offer wait in a queue or, with nil, for its auction to open.
 func (a *Admission) add(q *queue, w *waiting) {
 	w.queue, w.deadline = q, w.arrived+waitLimit
+	if w.Sequence != 0 {
+		w.deadline = w.arrived + benchLimit
+	}
 	if q == nil {
 		w.Key, w.deadline = earlyKey(w.Key, w.ParentRoot), w.arrived+earlyLimit
 	}
@@ -134,8 +153,13 @@ func (a *Admission) add(q *queue, w *waiting) {
 	if q == nil {
 		return
 	}
+	if w.Sequence != 0 {
+		q.replaceable = append(q.replaceable, w)
+	}
 	if q.waiting++; w.upload != nil {
-		q.valid.ReplaceOrInsert(w)
+		if w.Sequence == 0 {
+			q.valid.ReplaceOrInsert(w)
+		}
 		return
 	}
 	if q.lanes[w.account] == nil {
@@ -155,6 +179,9 @@ func (a *Admission) remove(w *waiting) {
 	q := w.queue
 	if q == nil {
 		return
+	}
+	if w.Sequence != 0 {
+		q.replaceable = slices.DeleteFunc(q.replaceable, func(other *waiting) bool { return other == w })
 	}
 	if q.waiting--; w.upload != nil {
 		q.valid.Delete(w)
@@ -181,7 +208,7 @@ func (a *Admission) file(sender *account) {
 		if len(l.offers) == 0 {
 			delete(q.lanes, sender)
 		} else if unchecked = true; !sender.busy() && (sender.class != member || sender.credit.good(a.Now)) {
-			head = l.offers[len(l.offers)-1]
+			head = l.bestFirm()
 		}
 		if heads := q.heads[sender.class]; head != l.head {
 			if l.head != nil {

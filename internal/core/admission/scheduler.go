@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,10 @@ type want struct {
 	at, since time.Duration
 }
 
+func (w *want) precedes(other *want) bool {
+	return cmp.Or(oneIf(w.Urgent)-oneIf(other.Urgent), w.Rank.Compare(&other.Rank)) > 0
+}
+
 // scheduler paces one region's bids. Any voter can be the scheduler, and two at
 // once cost only bandwidth, so relays need not agree on which it is.
 type scheduler struct {
@@ -53,7 +58,7 @@ func (s *scheduler) onWant(from host.Route, m *message.Want) {
 	case at < 0:
 		s.wants = append(s.wants, latest)
 	case s.wants[at].Rank == m.Rank:
-		s.wants[at].at = s.Now
+		s.wants[at].at, s.wants[at].Urgent = s.Now, m.Urgent
 	default:
 		s.wants[at] = latest
 	}
@@ -70,7 +75,7 @@ func (s *scheduler) answer(to want, grant message.Grant) {
 
 func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {
 	for _, f := range s.list {
-		if f.rank.Builder == builder && s.Now < f.lostAt && f.rank.Beats(s.bar(f.key)) {
+		if f.rank.Builder == builder && s.Now < f.lostAt && !f.proven && f.rank.Beats(s.bar(f.key)) {
 			bids += 1 + f.bytes/windowBytes
 		}
 	}
@@ -119,7 +124,7 @@ func (s *scheduler) grant() {
 // best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload, but never for a worse one's.
 func (s *scheduler) best() (best want, found bool) {
 	for _, w := range s.wants {
-		if (!found || w.Key == best.Key && w.Rank.Beats(&best.Rank)) && !s.outranked(w.Key, &w.Rank) {
+		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(w.Key, &w.Rank) {
 			best, found = w, true
 		}
 	}

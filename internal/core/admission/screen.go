@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
@@ -32,13 +33,19 @@ var (
 // Offer takes in a builder's bid, of which nothing has been checked yet.
 func (a *Admission) Offer(offer Offer) {
 	a.Counts.Offers++
+	if offer.Sequence != 0 {
+		if refusal := a.replace(&offer); refusal != nil {
+			a.Refuse(offer.Request, refusal)
+			return
+		}
+	}
 	a.take(offer, a.Now)
 }
 
 func (a *Admission) take(offer Offer, arrived time.Duration) {
 	offer.Key = a.place(&offer)
 	refusal := a.screen(&offer)
-	if closeAt := a.config.CloseAt; refusal == nil && closeAt != nil && a.NetworkTime-(a.Now-arrived) > a.SlotStart(offer.Key.Slot)+*closeAt {
+	if refusal == nil && a.cameLate(offer.Key.Slot, arrived) {
 		refusal = pastClosing
 	}
 	if refusal != nil {
@@ -61,6 +68,11 @@ func (a *Admission) take(offer Offer, arrived time.Duration) {
 	if q != nil {
 		a.advance(q)
 	}
+}
+
+func (a *Admission) cameLate(slot auction.Slot, arrived time.Duration) bool {
+	closeAt := a.config.CloseAt
+	return closeAt != nil && a.NetworkTime-(a.Now-arrived) > a.SlotStart(slot)+*closeAt
 }
 
 func (a *Admission) place(offer *Offer) auction.Key {
@@ -136,6 +148,8 @@ func (a *Admission) evict(key auction.Key, rank *auction.Rank, refusal *auction.
 func (a *Admission) requeue(q *queue, w *waiting) {
 	if refusal := a.screen(&w.Offer); refusal != nil {
 		a.refuse(refusal, w)
+	} else if a.isReplaced(&w.Offer) {
+		a.refuse(lanes.Replaced, w)
 	} else {
 		a.add(q, w)
 	}
@@ -146,6 +160,8 @@ func (a *Admission) expire() {
 		switch a.remove(w); {
 		case w.queue == nil:
 			a.refuse(unannounced, w)
+		case w.Sequence != 0:
+			a.refuse(lanes.NotNeeded, w)
 		case a.diskIsSpent(w.account):
 			a.refuse(diskSpent, w)
 		default:

@@ -35,7 +35,9 @@ type Validate struct {
 // useGrant sends a contender on its way, and reports whether that took room in the region's window.
 // Only a member's bytes leave unchecked. For any other sender a grant shows that the bid is worth checking.
 func (a *Admission) useGrant(w *waiting) (launched bool) {
-	a.remove(w)
+	if a.remove(w); w.Sequence == 0 {
+		w.queue.firmSince = host.Forever
+	}
 	if w.upload == nil && w.account.class != member {
 		work := &a.pools[w.account.class].work
 		work.paidAt = max(work.paidAt, a.Now+uploadPatience)
@@ -43,7 +45,7 @@ func (a *Admission) useGrant(w *waiting) (launched bool) {
 		return false
 	}
 	a.lent, w.launched, w.staged, w.holders = false, true, nil, a.config.Replicator.Choose(w.Key.Slot)
-	a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank})
+	a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Replaceable: w.Sequence != 0})
 	if a.launches.charge(a.Now, busyGap); a.launches.owed(a.Now) > busyFor {
 		a.Peers.Strain(a.Now)
 	}
@@ -115,6 +117,7 @@ func (a *Admission) Staged(request host.RequestID, upload replication.Upload) {
 	if w == nil || !w.launched {
 		return
 	}
+	upload.Bid = upload.Bid.Sequenced(w.Sequence)
 	w.staged, w.unproven, w.account.uploading = upload.Bid, true, false
 	w.account.staged++
 	a.free(w, w.account.failures == 0)
@@ -134,6 +137,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	offered := w.Key
 	if refusal == nil {
 		// Only the payload shows which attributes the bid was built on.
+		upload.Bid = upload.Bid.Sequenced(w.Sequence)
 		w.Key, w.upload = upload.Bid.Key, &upload
 		refusal = a.config.Gossip.WhyOverruled(w.Key)
 		if found := a.config.Window.Find(w.Key); found.IsOpen() && !found.Suits(w.ParentRoot) {
@@ -167,7 +171,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 // overtake frees the senders of the staged bids that a valid one beats. Those wait unchecked to be outbid, and hold nobody back.
 func (a *Admission) overtake(valid *auction.Bid) {
 	for _, request := range slices.Sorted(maps.Keys(a.uploading)) {
-		if w := a.uploading[request]; w.unproven && w.staged.Key == valid.Key && valid.Rank.Beats(&w.Rank) {
+		if w := a.uploading[request]; w.unproven && !valid.Replaceable() && w.staged.Key == valid.Key && valid.Rank.Beats(&w.Rank) {
 			w.unproven = false
 			w.account.staged--
 			a.free(w, false)
@@ -212,6 +216,7 @@ func (a *Admission) replicate(w *waiting) {
 	}
 	a.count(w.account, -1)
 	a.overtake(w.upload.Bid)
+	a.config.Lanes.Valid(w.upload.Bid)
 	a.config.Replicator.Start(w.Request, *w.upload, w.holders)
 }
 
@@ -226,7 +231,7 @@ func (a *Admission) Left(request host.RequestID, bytes int) {
 // can make a header large, and unlike the payload every voter must take it in.
 func (a *Admission) Shipped(bid *auction.Bid, bytes int) {
 	bytes += max(len(bid.Header)-usualHeaderBytes, 0) * len(a.Roster.AllVoters())
-	a.tellScheduler(&message.Sent{Key: bid.Key, Rank: bid.Rank, ID: bid.ID, Bytes: bytes, Done: true})
+	a.tellScheduler(&message.Sent{Key: bid.Key, Rank: bid.Rank, ID: bid.StepID(), Bytes: bytes, Done: true})
 }
 
 // HoldersAhead returns where to send a piece that a bid for a slot is expected to have, or nil.

@@ -7,6 +7,7 @@
 // only if the rest cannot matter: the winner must be the same whether they all echo nothing, or all echo a bid that
 // beats every other. A higher echo never lowers the winner, so it is then the same whatever they echo. Two relays that answer
 // have therefore worked out one value, however messages were lost or delayed, and whoever has crashed or paused.
+// Each moment stands alone in that argument, so it holds too while bids are replaced and echoes fall.
 //
 // What a voter echoes, and when, affects only how soon relays can answer. That is for package visibility, which
 // also keeps a voter that has restarted from speaking for a moment twice. Only that needs network time to be right.
@@ -56,6 +57,9 @@ type echo struct {
 	bid    *auction.Bid
 	voters Voters
 }
+
+// nothing is what a voter echoes once an auction's last bid has been cut. Its name is zero.
+var nothing = &auction.Bid{}
 
 // seating is a roster's quorums, as sets of bits.
 type seating struct {
@@ -114,7 +118,9 @@ func (w *Words) Winner(key auction.Key, moment message.Milli) (winner *auction.B
 	standing, echoed, known := room[:0], Voters(0), Voters(0)
 	for _, e := range slices.Backward(w.of(key)) {
 		if e.voters &= spoken &^ echoed; e.from <= moment && e.voters != 0 {
-			if echoed |= e.voters; e.bid != nil {
+			if echoed |= e.voters; e.bid == nothing {
+				known |= e.voters
+			} else if e.bid != nil {
 				standing, known = append(standing, e), known|e.voters
 			}
 		}
@@ -134,6 +140,20 @@ func (w *Words) Winner(key auction.Key, moment message.Milli) (winner *auction.B
 		return nil, false
 	}
 	return winner, true
+}
+
+// InEveryQuorum reports whether every quorum has a voter that echoes a bid at a moment.
+func (w *Words) InEveryQuorum(bid *auction.Bid, moment message.Milli) bool {
+	name, unread, echoing := message.NameBid(bid.StepID()), w.reaching(moment), Voters(0)
+	for _, e := range slices.Backward(w.of(bid.Key)) {
+		if e.from > moment {
+			continue
+		} else if e.name == name {
+			echoing |= e.voters & unread
+		}
+		unread &^= e.voters
+	}
+	return !w.isQuorum(^echoing)
 }
 
 func (w *Words) of(key auction.Key) []echo {

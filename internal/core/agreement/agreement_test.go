@@ -87,7 +87,7 @@ func TestEveryAnswerIsTheBestBidThatAQuorumEchoedOrBeat(t *testing.T) {
 					for range now + 1 - from {
 						said[i] = append(said[i], wei)
 					}
-					known[i] = known[i].Say(voters[i], message.Milli(from), message.Milli(now+1), 0, []Echo{{bidOf(wei), message.Milli(from)}})
+					known[i] = known[i].Say(voters[i], message.Milli(from), message.Milli(now+1), 0, []Echo{{Bid: bidOf(wei), From: message.Milli(from)}})
 				}
 				known[i] = known[i].hearing(known[random.IntN(len(voters))], voters[i]).Forget(0, message.Milli(now-3-random.IntN(9)), noLimit)
 				moment := max(now-random.IntN(12), 0)
@@ -104,7 +104,7 @@ func TestEveryAnswerIsTheBestBidThatAQuorumEchoedOrBeat(t *testing.T) {
 
 func TestAVoterCannotTakeItsWordBack(t *testing.T) {
 	assert.Panics(t, func() { echoing(3).Say(0, 99, 200, 0, nil) })
-	assert.Panics(t, func() { echoing(3).Say(0, 100, 200, 0, []Echo{{bidOf(4), 99}}) })
+	assert.Panics(t, func() { echoing(3).Say(0, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 99}}) })
 }
 
 func TestAnEchoOfAnUnknownBidCountsOnceThatComes(t *testing.T) {
@@ -126,7 +126,7 @@ func TestAWordFromAWrongClockDoesNotOutlastTheFault(t *testing.T) {
 }
 
 func TestOnlyTheLastEchoesBeforeTheHorizonAreKept(t *testing.T) {
-	w := echoing(3, 3).Say(0, 100, 200, 0, []Echo{{bidOf(4), 110}}).Say(1, 100, 200, 0, []Echo{{bidOf(4), 120}}).Forget(0, 150, noLimit)
+	w := echoing(3, 3).Say(0, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 110}}).Say(1, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 120}}).Forget(0, 150, noLimit)
 	assert.Len(t, w.of(key), 1)
 	assert.Zero(t, register.Compare(bidOf(4), w.Last(0, key)))
 	assert.Equal(t, 4, w.value(key, 120))

@@ -13,10 +13,12 @@ import (
 
 // A word travels whole, so of two from one voter the one that reaches further replaces the other.
 
-// Echo is a bid that a voter names from a moment on.
+// Echo is the bid, or nil, that a voter names in an auction from a moment on.
 type Echo struct {
 	Bid  *auction.Bid
 	From message.Milli
+	// Key is needed only with no Bid.
+	Key auction.Key
 }
 
 // Say adds the moments of a span to a voter's word. If it has one, they must follow on from that.
@@ -30,7 +32,8 @@ func (w *Words) Say(voter roster.RelayID, from, until message.Milli, oldest auct
 	s.until, s.oldest = until, oldest
 	for _, e := range said {
 		host.Assert(from <= e.From && e.From < until, "a voter echoes only for the moments that it is speaking for")
-		next.add(e.Bid.Key, []echo{{from: e.From, name: message.NameBid(e.Bid.ID), bid: e.Bid, voters: 1 << seat}})
+		bid := cmp.Or(e.Bid, nothing)
+		next.add(cmp.Or(bid.Key, e.Key), []echo{{from: e.From, name: message.NameBid(bid.StepID()), bid: bid, voters: 1 << seat}})
 	}
 	return next
 }
@@ -39,9 +42,12 @@ func (w *Words) Say(voter roster.RelayID, from, until message.Milli, oldest auct
 func (w *Words) Last(voter roster.RelayID, key auction.Key) *auction.Bid {
 	seat := slices.Index(w.roster.AllVoters(), voter)
 	for _, e := range slices.Backward(w.of(key)) {
-		if e.voters&(1<<seat) != 0 {
-			return e.bid
+		if e.voters&(1<<seat) == 0 {
+			continue
+		} else if e.bid == nothing {
+			break
 		}
+		return e.bid
 	}
 	return nil
 }
@@ -103,7 +109,11 @@ func (w *Words) Merge(m *message.Words, self roster.RelayID, limit message.Milli
 		list := make([]echo, 0, len(a.Echoes))
 		for _, e := range a.Echoes {
 			if name := a.Bids[e.Bid]; e.Voters&newer != 0 {
-				list = append(list, echo{from: m.At + e.From, name: name, bid: find(name), voters: e.Voters & newer})
+				bid := nothing
+				if name != (message.BidName{}) {
+					bid = find(name)
+				}
+				list = append(list, echo{from: m.At + e.From, name: name, bid: bid, voters: e.Voters & newer})
 			}
 		}
 		next.add(a.Key, list)
@@ -125,7 +135,7 @@ func (w *Words) Unknown(most int) (names []message.BidName) {
 
 // Identify gives a bid to the echoes that came before it.
 func (w *Words) Identify(bid *auction.Bid) *Words {
-	next, name := w, message.NameBid(bid.ID)
+	next, name := w, message.NameBid(bid.StepID())
 	for _, e := range w.of(bid.Key) {
 		if e.bid == nil && e.name == name {
 			e.bid, next = bid, next.clone()

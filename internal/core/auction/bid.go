@@ -5,7 +5,10 @@ package auction
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"math/big"
 )
 
@@ -86,6 +89,45 @@ type Bid struct {
 	// Raises is set, before Gloas, if its entry relay knew of a lower bid for the same block. It is not stored,
 	// so each message that can bring a bid into a register carries it.
 	Raises bool
+	// Sequence is zero for a firm bid. Any other stands only until its builder sends a higher one. Like Raises, it is not stored.
+	Sequence uint64
+}
+
+// MaxSequence is the highest that a bid may have, which leaves room for the cut that ends it.
+const MaxSequence uint64 = math.MaxUint64 - 1
+
+// Cut returns the step that ends a builder's replaceable bids below a sequence. It has no block, and is never served.
+func Cut(key Key, builder PublicKey, sequence uint64) *Bid {
+	return &Bid{Key: key.Bare(), Rank: Rank{BlockHash: LowestRank.BlockHash, Builder: builder}, Sequence: sequence}
+}
+
+// IsCut reports whether Cut made the bid.
+func (b *Bid) IsCut() bool { return b.Sequence != 0 && b.ID == Hash{} }
+
+// Replaceable reports whether a bid, which may be nil, is not firm.
+func (b *Bid) Replaceable() bool { return b != nil && b.Sequence != 0 }
+
+// Sequenced returns a bid, which may be nil, with Sequence as given.
+func (b *Bid) Sequenced(sequence uint64) *Bid {
+	if b == nil || b.Sequence == sequence {
+		return b
+	}
+	b = new(*b)
+	b.Sequence = sequence
+	return b
+}
+
+// StepID names the bid on its way into a register. One bid may be sent with several sequences, and their votes must not mix.
+func (b *Bid) StepID() Hash { return StepID(b.ID, b.Sequence) }
+
+// StepID returns that of the bid with an ID and a sequence. A firm bid's is its ID.
+func StepID(id Hash, sequence uint64) Hash {
+	if sequence == 0 {
+		return id
+	}
+	var named [len(id) + 8]byte
+	binary.BigEndian.PutUint64(named[copy(named[:], id[:]):], sequence)
+	return sha256.Sum256(named[:])
 }
 
 // Marked returns the bid with Raises as given.

@@ -23,7 +23,7 @@ const (
 
 // Refusals that follow from the state of the auction.
 const (
-	// Outbid means that a better bid for the same slot and parent is stored.
+	// Outbid means that a better firm bid for the same slot and parent is stored.
 	Outbid          Code = "outbid"
 	UnknownParent   Code = "unknown_parent"
 	AbandonedParent Code = "abandoned_parent"
@@ -37,6 +37,18 @@ const (
 	// Expired means that retention has deleted what was asked for.
 	Expired Code = "expired"
 )
+
+// Answers that only a replaceable bid gets.
+const (
+	// Replaced and NotNeeded mean that the bid has ended its builder's earlier ones, and was not stored.
+	Replaced        Code = "replaced"
+	NotNeeded       Code = "not_needed"
+	StaleSequence   Code = "stale_sequence"
+	NoCancellations Code = "cancellations_disabled"
+)
+
+// Replaces reports whether a replaceable bid that gets this refusal has ended its builder's earlier ones all the same.
+func (c Code) Replaces() bool { return c == Outbid || c == Replaced || c == NotNeeded }
 
 // Passing refusals: the same request may succeed later or at another relay.
 const (

@@ -34,7 +34,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 		Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions)),
 		Depth: depth, Unproved: g.Visibility.Spoken(), Lacks: g.Visibility.Words().Unknown(maxLacks),
 	}
-	pull.Notices = g.host.Notices.Known(g.host.Self.ID)
+	pull.Notices, pull.Lanes = g.host.Notices.Known(g.host.Self.ID), g.knownLanes()
 	for i, a := range auctions {
 		pull.Auctions[i] = message.Known{Key: a.Key, Opened: a.IsOpen(), Register: a.Register.Summarize(depth)}
 	}
@@ -67,7 +67,7 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	}
 	for _, name := range pull.Lacks {
 		step, found := g.Visibility.Step(name)
-		if found && !slices.ContainsFunc(state.Steps, func(s message.Stored) bool { return s.Bid.ID == step.Bid.ID }) {
+		if found && !slices.ContainsFunc(state.Steps, func(s message.Stored) bool { return s.Bid.StepID() == step.Bid.StepID() }) {
 			state.Steps = slices.Insert(state.Steps, 0, g.describeStep(step))
 		}
 	}
@@ -140,17 +140,27 @@ func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.
 			state.Steps = append(state.Steps, g.describeStep(step))
 		}
 	}
+	state.Steps = append(state.Steps, g.laneSteps(pull, depth)...)
 	return state
 }
 
 func (g *Gossip) describeStep(step register.Step) message.Stored {
-	record := g.window.Record(step.Bid.ID)
+	if step.Bid.IsCut() {
+		return message.Stored{Bid: *step.Bid, VisibleAt: step.VisibleAt}
+	}
+	record := g.window.Record(step.Bid.StepID())
 	host.Assert(record != nil && record.Stored, "a register has only bids that most regions hold")
 	return message.Stored{Bid: *step.Bid, VisibleAt: step.VisibleAt, Holders: slices.Clip(record.Holders)}
 }
 
 // OnStored merges a step that a peer has sent.
-func (g *Gossip) OnStored(m *message.Stored) { g.Merge(&m.Bid, m.VisibleAt, m.Holders) }
+func (g *Gossip) OnStored(m *message.Stored) {
+	if m.Bid.IsCut() {
+		g.MergeCut(new(m.Bid), m.VisibleAt)
+	} else {
+		g.Merge(&m.Bid, m.VisibleAt, m.Holders)
+	}
+}
 
 // OnState merges the reply to a pull.
 func (g *Gossip) OnState(from host.Route, state *message.State) {

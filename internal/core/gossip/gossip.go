@@ -84,6 +84,7 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 		informed:  informed{informedAt: freshness.Never, wholeSince: map[roster.RelayID]time.Duration{}},
 		following: following{startedAt: h.Now, listeningSince: host.Forever},
 	}
+	g.Visibility.VouchesFrom = parts.VouchesFrom
 	if h.Self.Voter {
 		g.voter = newVoter(g)
 	} else {
@@ -100,6 +101,9 @@ func (g *Gossip) Tick() {
 	g.Visibility.Tick()
 	for _, a := range g.window.Auctions() {
 		a.Register.Forget(visibility.Horizon(g.host.NetworkTime))
+	}
+	for _, p := range g.window.Parents() {
+		p.Lanes = p.Lanes.Forget(visibility.Horizon(g.host.NetworkTime))
 	}
 	if g.voter != nil {
 		g.voter.tick()
@@ -131,19 +135,27 @@ func (g *Gossip) Merge(bid *auction.Bid, visibleAt time.Duration, holders []rost
 	}
 	r.AddHolders(holders)
 	r.Stored = true
-	// Had this bid been acknowledged before the instant as of which this relay is
-	// fresh, the relay would have it or a better one already. So the promise of
-	// freshness cannot fall due before this deadline.
-	step := register.Step{Bid: r.Bid, VisibleAt: visibleAt, Deadline: g.FreshAt(a.Key.Slot) + MaxStaleness}
+	step := g.stepOf(r.Bid, visibleAt)
 	g.Visibility.Stored(step)
-	raised := a.Register.Merge(step)
-	host.Assert(!bid.Rank.Beats(&a.Register.Top().Rank), "a register is at least as high as every bid merged into it")
+	var raised bool
+	if bid.Replaceable() {
+		raised = g.mergeInLane(step)
+	} else {
+		raised = a.Register.Merge(step)
+	}
+	host.Assert(a.Has(bid), "a register is at least as high as every bid merged into it")
 	if raised {
 		host.Assert(a.Register.IsStaircase(), "each step of a register is higher than the last, and visible later")
 		g.noteRaise()
 		g.push(step)
 	}
 	g.parts.Stored(a, r, raised)
+}
+
+// stepOf gives a step its deadline. Had it been acknowledged before the instant as of which this relay is fresh,
+// the relay would have it or a better one already. So the promise of freshness cannot fall due any sooner.
+func (g *Gossip) stepOf(bid *auction.Bid, visibleAt time.Duration) register.Step {
+	return register.Step{Bid: bid, VisibleAt: visibleAt, Deadline: g.FreshAt(bid.Key.Slot) + MaxStaleness}
 }
 
 // FreshAt returns the instant as of which this relay has every bid acknowledged for a slot, or a better one.

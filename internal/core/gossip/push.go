@@ -46,7 +46,7 @@ func (g *Gossip) push(step register.Step) {
 		return
 	}
 	if next, found := g.voter.successor(); found {
-		g.host.Send(host.Direct(next), &message.Raised{ID: step.Bid.ID, Raises: step.Bid.Raises, VisibleAt: step.VisibleAt, Holders: stored.Holders})
+		g.host.Send(host.Direct(next), &message.Raised{ID: step.Bid.StepID(), Raises: step.Bid.Raises, VisibleAt: step.VisibleAt, Holders: stored.Holders})
 	}
 }
 

@@ -34,6 +34,9 @@ var (
 // Leading is an effect: news that a query for the bid's slot and parent would now get this bid.
 type Leading struct{ Bid *auction.Bid }
 
+// Vacant is an effect: news that an auction's leader has been cut, and that a query would now get no bid.
+type Vacant struct{ Key auction.Key }
+
 // Server answers queries from the window, as far as gossip vouches for it.
 type Server struct {
 	host   *host.Host
@@ -96,9 +99,9 @@ func (s *Server) answer(r *request) (answered bool) {
 	}
 	switch {
 	case refusal == nil && choice.Auction == nil:
-		return s.nameWinner(r, r.Key, &register.Register{})
+		return s.nameWinner(r, r.Key, &register.Register{}, choice.FreshUntil)
 	case refusal == nil:
-		return s.nameWinner(r, choice.Auction.Key, &choice.Auction.Register)
+		return s.nameWinner(r, choice.Auction.Key, &choice.Auction.Register, choice.FreshUntil)
 	case refusal.Code != auction.Unavailable || s.hasWaited(r, patience):
 		h.Refuse(r.id, refusal)
 	default:
@@ -162,13 +165,19 @@ func (s *Server) announceLeader(a *window.Auction) {
 	if wait, pending := a.Register.NextChange(h.NetworkTime, h.Now); pending {
 		h.WakeAt(h.Now + wait)
 	}
-	winner := a.Register.Winner(h.NetworkTime, h.Now).Bid
-	if winner == nil || winner == s.leaders[a.Key.Bare()] {
+	if wait, pending := a.Lanes().NextChange(h.NetworkTime, h.Now); pending {
+		h.WakeAt(h.Now + wait)
+	}
+	winner, last := a.Lanes().Winner(a.Key, &a.Register, h.NetworkTime, h.Now), s.leaders[a.Key.Bare()]
+	if winner == last || winner == nil && !last.Replaceable() {
 		return
 	}
 	if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-		s.leaders[a.Key.Bare()] = winner
-		h.Emit(Leading{Bid: winner})
+		if s.leaders[a.Key.Bare()] = winner; winner == nil {
+			h.Emit(Vacant{Key: a.Key})
+		} else {
+			h.Emit(Leading{Bid: winner})
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ var (
 	unproved  = auction.Refuse(auction.Unavailable, "this relay has heard too few voters to be sure of the winner at the request's date")
 	forgotten = auction.Refuse(auction.Unavailable, "this relay did not learn the winner at the request's date in time: it was held up, or the voters in its reach differed")
 	passed    = auction.Refuse(auction.Unavailable, "this relay was too slow to serve the winner at the request's date, and a better bid has fallen due since")
+	withdrawn = auction.Refuse(auction.Unavailable, "the winner at the request's date may have been replaced")
 	unnoted   = auction.Refuse(auction.Unavailable, "too few regions answered to note at which value this block is offered")
 )
 
@@ -32,10 +33,11 @@ type Waited struct {
 
 // view is what decides an auction's winner as of a date, at one instant.
 type view struct {
-	key              auction.Key
-	register         *register.Register
-	words            *agreement.Words
-	now, networkTime time.Duration
+	key                          auction.Key
+	register                     *register.Register
+	lanes                        register.Lanes
+	words                        *agreement.Words
+	now, networkTime, freshUntil time.Duration
 	// freshAsOf, if set, reports whether the register's winner as of a moment keeps P2, whatever deadlines have passed.
 	freshAsOf func(auction.Slot, time.Duration) bool
 }
@@ -49,12 +51,32 @@ func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 				return nil, forgotten
 			}
 		}
-		return v.register.Winner(date, v.now).Bid, unproved
+		return v.lanes.Winner(v.key, v.register, date, v.now), unproved
 	}
 	if !v.isFresh(bid) {
 		return nil, passed
 	}
+	if bid.Replaceable() && !v.stands(bid, date) {
+		return nil, withdrawn
+	}
 	return bid, nil
+}
+
+// latest returns the winner for a query that has no date.
+func (v view) latest(q Query) *auction.Bid {
+	if q.Firm {
+		v.lanes = nil
+	}
+	return v.lanes.Winner(v.key, v.register, v.networkTime, v.now)
+}
+
+// stands reports whether no replacement of a bid can have been answered 400 ms before a date. This relay's freshness may show that.
+// So do the words, if every quorum has a voter that echoes the bid: none does for long after it has voted for a replacement.
+func (v view) stands(bid *auction.Bid, date time.Duration) bool {
+	if due := v.now + max(date-v.networkTime, 0); due < v.freshUntil && !v.lanes.Replaced(bid, due) {
+		return true
+	}
+	return v.words.InEveryQuorum(bid, message.MilliOf(date))
 }
 
 // isFresh reports whether serving a bid keeps P2: no step that beats it can have been acknowledged long enough ago.
@@ -80,14 +102,15 @@ func (s *Server) binds(q Query) bool {
 }
 
 // nameWinner answers a query that the relay is fresh for, unless it must wait for proof.
-func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register) (answered bool) {
+func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register, freshUntil time.Duration) (answered bool) {
 	h := s.host
 	bid, refusal := (*auction.Bid)(nil), unproved
+	v := view{key, held, s.window.Lanes(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, s.gossip.FreshAsOf}
 	if r.Moment != nil {
-		bid, refusal = view{key, held, s.gossip.Visibility.Words(), h.Now, h.NetworkTime, s.gossip.FreshAsOf}.winner(*r.Moment)
+		bid, refusal = v.winner(*r.Moment)
 	}
 	if refusal != nil && !r.bound {
-		bid, refusal = held.Winner(h.NetworkTime, h.Now).Bid, nil
+		bid, refusal = v.latest(r.Query), nil
 	}
 	if r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) && refusal == nil {
 		if refusal = unnoted; !s.hasWaited(r, proofPatience) {

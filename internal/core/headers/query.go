@@ -19,6 +19,8 @@ type Query struct {
 	// ToSign is set for a proposer, who is not given a header that it has no time left to sign.
 	ToSign   bool
 	Proposer auction.PublicKey
+	// Firm, with no Moment, asks for the best bid that cannot be replaced.
+	Firm bool
 	// ParentRoot is set if the proposer has named the beacon block that it builds on. RootOf then reads an auction's.
 	ParentRoot *auction.Hash
 	RootOf     func(*auction.Opening) (root auction.Hash, known bool)

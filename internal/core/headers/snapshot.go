@@ -23,6 +23,7 @@ type servable struct {
 	key        auction.Key
 	opening    *auction.Opening
 	register   register.Register
+	lanes      register.Lanes
 	freshUntil time.Duration
 	// lastCall is network time.
 	lastCall    time.Duration
@@ -39,7 +40,7 @@ func (s *Server) Snapshot() *Snapshot {
 			continue
 		}
 		if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), choice.FreshUntil, lastCall, s.whyNotDeliver(a.Key.Slot) == nil})
+			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), a.Lanes(), choice.FreshUntil, lastCall, s.whyNotDeliver(a.Key.Slot) == nil})
 		}
 	}
 	return snapshot
@@ -67,10 +68,10 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	for i := range s.auctions {
 		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && q.mismatch(a.opening) == nil {
 			var refusal *auction.Refusal
-			if q.Moment == nil {
-				bid = a.register.Winner(networkTime, now).Bid
+			if v := (view{a.key, &a.register, a.lanes, s.words, now, networkTime, a.freshUntil, nil}); q.Moment == nil {
+				bid = v.latest(q)
 			} else {
-				bid, refusal = view{a.key, &a.register, s.words, now, networkTime, nil}.winner(*q.Moment)
+				bid, refusal = v.winner(*q.Moment)
 			}
 			return bid, refusal == nil && (bid == nil || !bid.Raises || !q.ToSign)
 		}

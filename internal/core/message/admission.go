@@ -16,6 +16,8 @@ type Want struct {
 	Valid bool
 	// Probe asks for a Grant even if nothing is granted.
 	Probe bool
+	// Urgent puts the bid before better ones, which may yet be lowered.
+	Urgent bool
 }
 
 // Grant answers a Want. If granted, it lets the receiver send its best waiting
@@ -41,4 +43,6 @@ type Sent struct {
 	Bytes int
 	// Done says that no more bytes will follow, and Returned that nothing will come of the grant.
 	Done, Returned bool
+	// Replaceable is set in the first for a bid that is not firm.
+	Replaceable bool
 }

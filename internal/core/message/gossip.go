@@ -29,6 +29,7 @@ type Pull struct {
 	// Lacks are bids that voters have echoed, and that the sender wants as steps.
 	Lacks   []BidName
 	Notices notices.Known
+	Lanes   []KnownLanes
 }
 
 // Known is what the sender of a Pull has of one auction.
@@ -124,7 +125,7 @@ type Presence struct {
 	Age    time.Duration
 }
 
-// Stored is a register's step: a bid that most regions hold.
+// Stored is a register's step: a bid that most regions hold, or a cut.
 type Stored struct {
 	Bid       auction.Bid
 	VisibleAt time.Duration

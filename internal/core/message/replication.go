@@ -18,11 +18,12 @@ type Copy struct {
 	// Staged is set while the bid is still being checked.
 	Staged  bool
 	Attempt Attempt
-	// Raises is the bid's, which its payload does not show.
-	Raises bool
+	// Raises and Sequence are the bid's, which its payload does not show.
+	Raises   bool
+	Sequence uint64
 }
 
-// Write names one region's work on one Copy.
+// Write names one region's work on one Copy. Here and in a Vote, a bid goes by its step ID.
 type Write struct {
 	Slot   auction.Slot
 	ID     auction.Hash

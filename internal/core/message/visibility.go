@@ -64,9 +64,10 @@ type Bound struct {
 
 // Contender is enough of a bid to tell whether it could win.
 type Contender struct {
-	Key  auction.Key
-	ID   auction.Hash
-	Rank auction.Rank
+	Key      auction.Key
+	ID       auction.Hash
+	Rank     auction.Rank
+	Sequence uint64
 }
 
 // Overdue is an issuer's news that its stamps will be later than was expected.

@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/handover"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
@@ -42,6 +43,8 @@ type Config struct {
 	TablesWhole func(*roster.Roster) bool
 	// HasBuilderKey, if set, says whether the relay can sign envelopes just now.
 	HasBuilderKey func() bool
+	// Barred, if set, reports whether a builder's bids may not be served.
+	Barred func(auction.PublicKey) bool
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.
@@ -77,6 +80,7 @@ type Node struct {
 	clock       *netclock.Clock
 	admission   *admission.Admission
 	replication *replication.Replicator
+	lanes       *lanes.Keeper
 	gossip      *gossip.Gossip
 	headers     *headers.Server
 	delivery    *delivery.Deliverer
@@ -111,8 +115,9 @@ func New(config Config, now Time) *Node {
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign, n.delivery.WhyNotDeliver)
 	n.headers.MayServe = n.delivery.MayServe
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
+	n.lanes = lanes.New(h, n.window, forLanes{n})
 	n.admission = admission.New(h, admission.Config{
-		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
+		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Lanes: n.lanes, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
 	})
 	return n
 }
@@ -124,6 +129,7 @@ func (n *Node) tick() {
 	n.handover.Tick()
 	n.admission.Tick()
 	n.replication.Tick()
+	n.lanes.Tick()
 	n.headers.Update()
 	n.delivery.Tick()
 }
@@ -154,6 +160,7 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.handover.OnPromise(from, m)
 	default:
 		n.replication.Receive(from, m)
+		n.lanes.Receive(from, m)
 		n.admission.Receive(from, m)
 		n.delivery.Receive(from, m)
 	}
@@ -162,6 +169,7 @@ func (n *Node) handle(from host.Route, m message.Message) {
 func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bid) {
 	switch m := m.(type) {
 	case *message.Copy:
+		bid = bid.Sequenced(m.Sequence)
 		if bid = bid.Marked(m.Raises); !m.Staged {
 			n.delivery.Vouched(bid)
 		}
@@ -174,4 +182,4 @@ func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bi
 
 func (n *Node) begin(now Time) { n.Begin(now.Mono, now.Wall, n.clock.Now(now.Mono, now.Wall)) }
 
-func (n *Node) finish() []host.Effect { return n.Finish(n.handle) }
+func (n *Node) finish() []host.Effect { return n.lanes.Withhold(n.Finish(n.handle)) }

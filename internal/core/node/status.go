@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -101,7 +102,7 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 func (n *Node) Status(now Time) Status {
 	n.begin(now)
 	status := Status{Newest: n.window.Newest(), CloseAt: n.config.CloseAt, Counts: n.counts()}
-	status.Tasks = n.admission.Tasks() + n.replication.Tasks() + n.headers.Waiting() + n.delivery.Tasks()
+	status.Tasks = n.admission.Tasks() + n.replication.Tasks() + n.lanes.Tasks() + n.headers.Waiting() + n.delivery.Tasks()
 	status.Staleness = n.Now - n.gossip.FreshAt(n.gossip.SlotToServe())
 	status.Undeliverable = n.delivery.WhyNotDeliver(n.gossip.SlotToServe())
 	status.ClockAhead, status.Skewed = n.Wall-n.NetworkTime, n.clock.Skewed(skewLimit)
@@ -119,7 +120,7 @@ func (n *Node) Status(now Time) Status {
 		})
 	}
 	for _, a := range n.window.Auctions() {
-		status.Auctions = append(status.Auctions, AuctionStatus{Key: a.Key, Top: a.Register.Top(), Waiting: n.admission.Waiting(a.Key)})
+		status.Auctions = append(status.Auctions, AuctionStatus{Key: a.Key, Top: a.Lanes().Best(a.Key, a.Register.Top(), (*register.Register).Top), Waiting: n.admission.Waiting(a.Key)})
 	}
 	return status
 }

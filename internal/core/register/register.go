@@ -4,9 +4,12 @@
 // for as long as that bid was still on its way to some of them. So each bid
 // becomes visible at a time by which every relay should have it, and the register
 // keeps a short staircase: each step is higher than the last, and visible later.
+//
+// An auction has one register for its firm bids, and one for each builder's replaceable ones (lanes.go).
 package register
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -29,7 +32,7 @@ func (s Step) covers(other Step) bool {
 	return s.VisibleAt <= other.VisibleAt && compare(s, other) >= 0
 }
 
-// Compare orders bids as a register does. Nil is below every bid.
+// Compare orders bids as an auction does. Nil is below every bid.
 func Compare(a, b *auction.Bid) int {
 	switch {
 	case a == b:
@@ -39,12 +42,19 @@ func Compare(a, b *auction.Bid) int {
 	case b == nil:
 		return 1
 	}
-	return compareTo(Step{Bid: a}, &b.Rank, b.ID)
+	if byRank := a.Rank.Compare(&b.Rank); byRank != 0 {
+		return byRank
+	}
+	return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Sequence-1, b.Sequence-1)) // a firm bid's wraps round to the highest
 }
 
-func compare(a, b Step) int { return Compare(a.Bid, b.Bid) }
+// compare orders the steps of one staircase. Those of firm bids all have the same sequence.
+func compare(a, b Step) int { return compareTo(a, &b.Bid.Rank, b.Bid.ID, b.Bid.Sequence) }
 
-func compareTo(s Step, rank *auction.Rank, id auction.Hash) int {
+func compareTo(s Step, rank *auction.Rank, id auction.Hash, sequence uint64) int {
+	if s.Bid.Sequence != sequence {
+		return cmp.Compare(s.Bid.Sequence, sequence)
+	}
 	if byRank := s.Bid.Rank.Compare(rank); byRank != 0 {
 		return byRank
 	}
@@ -66,7 +76,7 @@ func (r *Register) Merge(step Step) (changed bool) {
 	if r.floored && compare(r.steps[0], step) > 0 || slices.ContainsFunc(r.steps, func(held Step) bool { return held.covers(step) }) {
 		return false
 	}
-	if Compare(step.Bid, r.Top()) > 0 {
+	if len(r.steps) == 0 || compare(step, r.steps[len(r.steps)-1]) > 0 {
 		r.tops = append(r.tops, step)
 	}
 	r.steps = slices.DeleteFunc(r.steps, func(held Step) bool {
@@ -91,8 +101,8 @@ func (r *Register) Forget(horizon time.Duration) {
 }
 
 // Reaches returns the time from which the winner is a given bid or a better one.
-func (r *Register) Reaches(rank *auction.Rank, id auction.Hash) (at time.Duration, found bool) {
-	i := sort.Search(len(r.steps), func(i int) bool { return compareTo(r.steps[i], rank, id) >= 0 })
+func (r *Register) Reaches(rank *auction.Rank, id auction.Hash, sequence uint64) (at time.Duration, found bool) {
+	i := sort.Search(len(r.steps), func(i int) bool { return compareTo(r.steps[i], rank, id, sequence) >= 0 })
 	if i == len(r.steps) {
 		return 0, false
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -53,7 +54,7 @@ func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
 
 // Withdraw says that Start will not follow Stage, so that no relay waits for the bid. It may be tried again later.
 func (r *Replicator) Withdraw(bid *auction.Bid) {
-	r.stamps.Withdraw(bid.ID)
+	r.stamps.Withdraw(bid.StepID())
 	r.node.Withdrawn(bid)
 }
 
@@ -80,7 +81,7 @@ func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged b
 }
 
 func (r *Replicator) order(upload Upload, holders placement.Placement, staged bool) *message.Copy {
-	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Raises: upload.Bid.Raises, Attempt: r.stamps.Plan(upload.Bid, holders)}
+	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Raises: upload.Bid.Raises, Sequence: upload.Bid.Sequence, Attempt: r.stamps.Plan(upload.Bid, holders)}
 }
 
 // attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.
@@ -129,7 +130,7 @@ func (r *Replicator) onVote(voter roster.RelayID, vote *message.Vote) {
 		return
 	}
 	for _, x := range r.replications {
-		if x.Bid.ID == vote.ID {
+		if x.Bid.StepID() == vote.ID {
 			x.votes.Add(voter, vote.Asked)
 			x.facts.durable |= vote.Durable
 		}
@@ -144,7 +145,7 @@ func (r *Replicator) durable(x *replication) bool { return r.Roster.MostRegions(
 // could be fresh for most regions and still not have heard of the bid.
 func (r *Replicator) acknowledgeIfSaved(id auction.Hash) {
 	for _, x := range r.replications {
-		if x.Bid.ID == id && !x.saved && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
+		if x.Bid.StepID() == id && !x.saved && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
 			x.saved, x.nextAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
 			r.Counts.Saved++
 			if refusal := r.node.WhyNotAcknowledge(x.Bid.Key); refusal != nil {
@@ -161,7 +162,7 @@ func (r *Replicator) tickReplications() {
 }
 
 func (r *Replicator) supervise(x *replication) (finished bool) {
-	beaten, durable := x.auction.Outbids(&x.Bid.Rank), r.durable(x)
+	beaten, durable := x.auction.Passes(x.Bid), r.durable(x)
 	switch {
 	case x.saved && beaten:
 		return true
@@ -177,7 +178,11 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 		return false
 	case beaten && !durable:
 		// More copies of a loser would only add to whatever is slowing things down.
-		r.Refuse(x.request, Outbid)
+		if x.auction.Outbids(&x.Bid.Rank) {
+			r.Refuse(x.request, Outbid)
+		} else {
+			r.Refuse(x.request, lanes.Replaced)
+		}
 		return true
 	case r.Now-x.started > usualLimit && r.Now-x.started > r.limit():
 		r.Refuse(x.request, notSaved)

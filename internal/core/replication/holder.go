@@ -52,7 +52,7 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 			r.mergeIfStored(f)
 		}
 	}
-	name := message.Write{Slot: bid.Key.Slot, ID: bid.ID, Entry: order.Entry, Staged: order.Staged}
+	name := message.Write{Slot: bid.Key.Slot, ID: bid.StepID(), Entry: order.Entry, Staged: order.Staged}
 	if group[0] == r.Self.ID {
 		w := r.write(name)
 		if w.bid != nil {
@@ -68,7 +68,7 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 // Persisted takes the outcome of a Persist.
 func (r *Replicator) Persisted(job Persist, synced bool) {
 	r.syncing = slices.DeleteFunc(r.syncing, func(s syncing) bool {
-		if s.write.ID != job.Bid.ID || s.write.Staged != job.Staged {
+		if s.write.ID != job.Bid.StepID() || s.write.Staged != job.Staged {
 			return false
 		}
 		r.Send(host.Direct(s.coordinator), &message.Persisted{Write: s.write, Synced: synced, NotBefore: s.mark})
@@ -99,7 +99,7 @@ func (r *Replicator) recruit(w *write, more int) {
 	for _, voter := range r.candidates(r.Self.Region, w.Slot, r.Roster.RegionOf(w.Entry)) {
 		if more > 0 && !slices.Contains(w.asked, voter) {
 			more, w.asked = more-1, append(w.asked, voter)
-			order := &message.Copy{Entry: w.Entry, Holders: placement.Placement{{r.Self.ID, voter}}, NewBytes: w.newBytes, Staged: w.Staged, Raises: w.bid.Raises}
+			order := &message.Copy{Entry: w.Entry, Holders: placement.Placement{{r.Self.ID, voter}}, NewBytes: w.newBytes, Staged: w.Staged, Raises: w.bid.Raises, Sequence: w.bid.Sequence}
 			order.Attempt = r.stamps.Attempt(message.NameAttempt(w.ID, w.Entry))
 			r.SendPayload(host.Direct(voter), w.bid.Ref(), order, host.Normal)
 		}
@@ -173,7 +173,7 @@ func (r *Replicator) tickWrites() {
 // hedge races the holders that are late, if the bid can still win.
 func (r *Replicator) hedge(w *write) {
 	switch a := r.window.Find(w.bid.Key); {
-	case a != nil && a.Outbids(&w.bid.Rank):
+	case a != nil && a.Passes(w.bid):
 	case r.overtaken(w.bid):
 		r.recruit(w, 1) // enough to get round one slow disk
 	default:

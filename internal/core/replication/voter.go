@@ -59,7 +59,7 @@ func (r *Replicator) learn(bid *auction.Bid, valid message.Bound) (*window.Aucti
 	if a == nil {
 		return nil, nil
 	}
-	f, everywhere := r.factsOf(bid.Key.Slot, attempt{bid.ID, valid.Issuer}), valid.At.Time()
+	f, everywhere := r.factsOf(bid.Key.Slot, attempt{bid.StepID(), valid.Issuer}), valid.At.Time()
 	if f.bid == nil {
 		f.bid, f.everywhere, f.firstAt = record.Bid, everywhere, r.Now
 	}
@@ -117,7 +117,7 @@ func (r *Replicator) mergeIfStored(f *facts) {
 	if f.bid == nil {
 		return
 	}
-	record := r.window.Record(f.bid.ID)
+	record := r.window.Record(f.bid.StepID())
 	if record == nil {
 		return
 	}
@@ -133,12 +133,17 @@ func (r *Replicator) mergeIfStored(f *facts) {
 func (r *Replicator) PayVotes() {
 	r.owed = slices.DeleteFunc(r.owed, func(owed owedVote) bool {
 		bid := owed.facts.bid
-		if bid.Rank.Beats(r.storedRank(bid.Key)) || !r.node.Vote(bid.Key) {
+		if !r.has(bid) || !r.node.Vote(bid.Key) {
 			return r.Now-owed.heardAt > host.VoteLifetime
 		}
-		r.Send(owed.to, &message.Vote{Asked: owed.asked, ID: bid.ID, Durable: owed.facts.durable})
+		r.Send(owed.to, &message.Vote{Asked: owed.asked, ID: bid.StepID(), Durable: owed.facts.durable})
 		return true
 	})
+}
+
+func (r *Replicator) has(bid *auction.Bid) bool {
+	a := r.window.Find(bid.Key)
+	return a != nil && a.Has(bid)
 }
 
 func (r *Replicator) storedRank(key auction.Key) *auction.Rank {
@@ -148,8 +153,11 @@ func (r *Replicator) storedRank(key auction.Key) *auction.Rank {
 	return &auction.LowestRank
 }
 
-// noteInFlight parks lower bids behind one that is being stored. Trying it again does not renew that.
+// noteInFlight parks lower bids behind a firm one that is being stored. Trying it again does not renew that.
 func (r *Replicator) noteInFlight(f *facts) {
+	if f.bid.Replaceable() {
+		return
+	}
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *facts) bool {
 		return other == f || r.Now-other.latestAt > overtakenLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key))
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // A voter echoes each step of its register from the moment that it is visible. If it has spoken for that moment
@@ -61,7 +62,11 @@ func (t *Table) Speak() {
 	}
 	var said []agreement.Echo
 	for _, a := range t.window.Auctions() {
-		said = t.appendEchoes(said, a.Register.Steps(), t.words.Last(h.Self.ID, a.Key), until)
+		if last := t.words.Last(h.Self.ID, a.Key); len(a.Lanes()) == 0 {
+			said = t.appendEchoes(said, a.Register.Steps(), last, until)
+		} else {
+			said = t.appendWinners(said, a, last, until)
+		}
 	}
 	t.words, t.spoken = t.words.Say(h.Self.ID, t.spoken, until, t.window.Oldest(), said), until
 }
@@ -79,6 +84,32 @@ func (t *Table) appendEchoes(said []agreement.Echo, steps []register.Step, last 
 		if from < until {
 			said, until = append(said, agreement.Echo{Bid: step.Bid, From: from}), from
 		}
+	}
+	return said
+}
+
+// appendWinners is appendEchoes for an auction whose winner can fall. It adds an echo for each change before a time.
+func (t *Table) appendWinners(said []agreement.Echo, a *window.Auction, last *auction.Bid, until message.Milli) []agreement.Echo {
+	lanes := a.Lanes()
+	if a.Key.Slot < t.VouchesFrom() {
+		lanes = nil // it may have forgotten a cut that it voted for, and relays take its echo as proof that there was none
+	}
+	for from := t.spoken; from < until; {
+		next := until
+		head := func(r *register.Register) *auction.Bid {
+			for _, step := range slices.Backward(r.Steps()) {
+				at := message.MilliOf(step.VisibleAt)
+				if at <= from || at > t.now()+maxLead {
+					return step.Bid
+				}
+				next = min(next, at)
+			}
+			return nil
+		}
+		if winner := lanes.Best(a.Key, head(&a.Register), head); register.Compare(winner, last) != 0 {
+			said, last = append(said, agreement.Echo{Key: a.Key, Bid: winner, From: from}), winner
+		}
+		from = next
 	}
 	return said
 }

@@ -64,7 +64,7 @@ func (t *Table) forgetWords() {
 
 // Stored notes a step, whether or not it has raised a register. Some voters may have echoed it before they had a better one.
 func (t *Table) Stored(step register.Step) {
-	if name := message.NameBid(step.Bid.ID); t.stored[name].Bid == nil {
+	if name := message.NameBid(step.Bid.StepID()); t.stored[name].Bid == nil {
 		t.stored[name], t.words = step, t.words.Identify(step.Bid)
 	}
 }
@@ -79,7 +79,7 @@ func (t *Table) Step(name message.BidName) (step register.Step, found bool) {
 func (t *Table) Stamped(name message.AttemptName) (step register.StepName, found bool) {
 	a := t.find(name)
 	if at := t.earliest(a, stamped); a.Bid != nil && at < t.settledFrom(a) {
-		return register.StepName{ID: a.Bid.ID, VisibleAt: at.Time()}, true
+		return register.StepName{ID: auction.StepID(a.Bid.ID, a.Bid.Sequence), VisibleAt: at.Time()}, true
 	}
 	return step, false
 }

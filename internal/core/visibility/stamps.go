@@ -31,6 +31,14 @@ func (t *Table) Mark() message.Milli {
 	return t.mark
 }
 
+// CutStamp returns the time from which a cut that is issued now counts. No attempt warns of it, so it must reach a wary voter ahead of its word.
+func (t *Table) CutStamp() time.Duration { return (t.Mark() + wary.lead).Time() }
+
+// LatestStamp returns the furthest that a relay with a right clock can have stamped by a network time.
+func LatestStamp(networkTime time.Duration) time.Duration {
+	return (message.MilliOf(networkTime) + maxLead).Time()
+}
+
 func (t *Table) after(wait time.Duration) message.Milli {
 	return message.MilliOf(t.host.NetworkTime + wait)
 }
@@ -53,14 +61,14 @@ func (t *Table) Plan(bid *auction.Bid, holders placement.Placement) message.Atte
 
 // Identify says which bid an attempt is for. One that has none holds up proof, however long its bid has been beaten.
 func (t *Table) Identify(bid *auction.Bid, entry roster.RelayID) {
-	if a := t.find(message.NameAttempt(bid.ID, entry)); a.Bid == nil {
-		a.Bid = &message.Contender{Key: bid.Key, ID: bid.ID, Rank: bid.Rank}
+	if a := t.find(message.NameAttempt(bid.StepID(), entry)); a.Bid == nil {
+		a.Bid = &message.Contender{Key: bid.Key, ID: bid.ID, Rank: bid.Rank, Sequence: bid.Sequence}
 	}
 }
 
 func (t *Table) attemptFor(bid *auction.Bid) *attempt {
 	t.Identify(bid, t.host.Self.ID)
-	a := t.find(message.NameAttempt(bid.ID, t.host.Self.ID))
+	a := t.find(message.NameAttempt(bid.StepID(), t.host.Self.ID))
 	if a.Valid.At == never || a.Valid.Withdrawn {
 		a.heardAt, a.resumed = t.host.Now, a.Valid.Withdrawn || t.startedDuring(bid.Key.Slot)
 		t.raise(a, &a.Valid)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
@@ -47,6 +48,8 @@ const (
 type Table struct {
 	host   *host.Host
 	window *window.Window
+	// VouchesFrom must be set if any bid is replaceable. It returns the first slot for which this voter remembers all its votes.
+	VouchesFrom func() auction.Slot
 
 	attempts []*attempt
 	byName   map[message.AttemptName]*attempt
@@ -195,7 +198,7 @@ func (t *Table) settledFrom(a *attempt) message.Milli {
 			return never // no register will take it, and a late copy must not hold up the slots on sale
 		}
 		if auction := t.window.Find(a.Bid.Key); auction != nil {
-			if at, found := auction.Register.Reaches(&a.Bid.Rank, a.Bid.ID); found {
+			if at, found := auction.RegisterOf(a.Bid.Rank.Builder, a.Bid.Sequence).Reaches(&a.Bid.Rank, a.Bid.ID, a.Bid.Sequence); found {
 				return message.MilliOf(at)
 			}
 		}

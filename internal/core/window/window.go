@@ -39,8 +39,10 @@ type Auction struct {
 	OpenedAt time.Duration
 	// ParentRoot is the beacon block that the opening names.
 	ParentRoot auction.Hash
-	Register   register.Register
-	Records    []*Record
+	// Register has its firm bids.
+	Register register.Register
+	Records  []*Record
+	parent   *Parent
 }
 
 // IsOpen reports whether a beacon node has announced the auction, which may be nil.
@@ -80,6 +82,7 @@ type Window struct {
 	moved          func()
 	oldest, newest auction.Slot
 	auctions       []*Auction
+	parents        []*Parent
 	records        map[auction.Hash]*Record
 }
 
@@ -154,7 +157,7 @@ func (w *Window) Ensure(key auction.Key) *Auction {
 	if key.Slot > w.newest {
 		w.moveTo(key.Slot)
 	}
-	a := &Auction{Key: key}
+	a := &Auction{Key: key, parent: w.Parent(key)}
 	at, _ := w.search(key)
 	w.auctions = slices.Insert(w.auctions, at, a)
 	return a
@@ -163,6 +166,7 @@ func (w *Window) Ensure(key auction.Key) *Auction {
 func (w *Window) moveTo(newest auction.Slot) {
 	w.newest, w.oldest = newest, newest-min(newest, pastSlots)
 	w.auctions = slices.DeleteFunc(w.auctions, func(a *Auction) bool { return a.Key.Slot < w.oldest })
+	w.parents = slices.DeleteFunc(w.parents, func(p *Parent) bool { return p.Key.Slot < w.oldest })
 	maps.DeleteFunc(w.records, func(_ auction.Hash, r *Record) bool { return r.Bid.Key.Slot < w.oldest })
 	w.host.Emit(Forget{Oldest: w.oldest})
 	w.moved()
@@ -183,17 +187,17 @@ func (w *Window) Learn(bid *auction.Bid) (*Auction, *Record) {
 	if a == nil {
 		return nil, nil
 	}
-	r := w.records[bid.ID]
+	r := w.records[bid.StepID()]
 	if r == nil {
 		r = &Record{Bid: new(*bid)} // a copy, so as not to keep the rest of a message alive
-		w.records[bid.ID], a.Records = r, append(a.Records, r)
+		w.records[bid.StepID()], a.Records = r, append(a.Records, r)
 		w.host.Emit(Learned{Bid: r.Bid})
 	}
 	r.Bid = r.Bid.Marked(r.Bid.Raises || bid.Raises) // it may have entered twice
 	return a, r
 }
 
-// Record returns what is known of a bid, or nil.
+// Record returns what is known of the bid with a step ID, or nil.
 func (w *Window) Record(id auction.Hash) *Record { return w.records[id] }
 
 // RecordsOf returns the bids heard of for one block.

@@ -34,6 +34,8 @@ type bid struct {
 	network   uint64
 	wholeBody bool
 	namesRoot bool
+	// sequence is the highest that it has been sent with. Its payload does not show that.
+	sequence uint64
 	// Transactions with one ID are the same piece. cut is the payload, once it has been needed.
 	transactions []traffic.Tx
 	blobs        []auction.Hash
@@ -150,13 +152,17 @@ func (w *world) offer(b *bid, r *relay) {
 	if b.namesRoot {
 		root = w.chain.on[b.Key].named
 	}
-	bidder := &request{what: "bid"}
+	bidder, sequence := &request{what: "bid"}, b.sequence
 	bidder.upload = func(job admission.Validate) { p.upload(job, b) }
-	bidder.answered = func(a host.Answer) { w.checkBidAnswer(p, b, a) }
+	bidder.answered = func(a host.Answer) {
+		if w.checkBidAnswer(p, b, a); sequence != 0 {
+			w.noteReplacement(p, b, sequence, a)
+		}
+	}
 	p.ask(bidder, func(request host.RequestID) node.Event {
 		return node.Offer{
 			Request: request, Key: b.Key.Bare(), Rank: b.Rank, ParentRoot: root, Sender: b.sender, Network: b.network,
-			Listed: b.listed(), Authenticated: !b.wholeBody,
+			Listed: b.listed(), Authenticated: !b.wholeBody, Sequence: sequence,
 		}
 	})
 }
@@ -195,6 +201,9 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 	b.fill(pick(w.dice, sharedBytes, sharedBytes, payloadBytes))
 	if w.chance(0.3) {
 		b.blobs = []auction.Hash{blobOf(slot, w.random.IntN(2)).Name}
+	}
+	if w.replacing && w.chance(0.7) {
+		w.replaceAtRandom(w.sequence(b))
 	}
 	if flaw == nil && w.chance(w.junkRate/2) {
 		w.offer(w.spoil(b), pick(w.dice, w.relays...))

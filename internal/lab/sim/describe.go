@@ -74,11 +74,13 @@ func (w *world) describe(m message.Message) string {
 	case *message.Copy:
 		return fmt.Sprintf("Copy for %v, staged: %t", w.named(m.Holders.Relays()), m.Staged)
 	case *message.Persisted:
-		return fmt.Sprintf("Persisted bid %d: %t", numberOf(m.Write.ID), m.Synced)
+		return fmt.Sprintf("Persisted bid %d: %t", numberOf(w.bidOfStep(m.Write.ID).ID), m.Synced)
 	case *message.Receipt:
-		return fmt.Sprintf("Receipt for bid %d at %v, everywhere by %v", numberOf(m.Write.ID), w.named(m.Receipt.Holders), m.Receipt.Everywhere)
+		return fmt.Sprintf("Receipt for bid %d at %v, everywhere by %v", numberOf(w.bidOfStep(m.Write.ID).ID), w.named(m.Receipt.Holders), m.Receipt.Everywhere)
 	case *message.Vote:
-		return fmt.Sprintf("Vote for bid %d", numberOf(m.ID))
+		return fmt.Sprintf("Vote for bid %d", numberOf(w.bidOfStep(m.ID).ID))
+	case *message.Cuts:
+		return fmt.Sprintf("Cuts of %d lanes, the first at %d from %v", len(m.Cuts), m.Cuts[0].Sequence, m.Cuts[0].VisibleAt)
 	case *message.Located:
 		return fmt.Sprintf("Located %d on disk, %d heard of, sure: %t", len(m.OnDisk), len(m.HeardOf), m.Sure)
 	case *message.Claim:

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/lab/leaders"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 )
 
@@ -44,6 +45,8 @@ type Figures struct {
 	Agreement float64
 	// Wait is how long after its date a relay answered a poll, at the median and at p99.
 	Wait, WaitP99 time.Duration
+	// Replacing takes the place of bid-to-everywhere if the traffic has replaceable bids.
+	Replacing leaders.Figures
 	// Messages sent per second in a burst, on average and by the busiest.
 	Voter, BusiestVoter, Follower, BusiestFollower float64
 	Violations                                     []Violation
@@ -90,6 +93,11 @@ type meter struct {
 	records []*bid
 	passed  []int
 	reached map[*bid]int
+	// offers and sights are the slot's, if bids can be replaced.
+	offers    []*leaders.Offer
+	offerOf   map[*bid]*leaders.Offer
+	sights    [][]leaders.Sight
+	replacing leaders.Figures
 	// measured are the relays that live through the slot.
 	measured group
 
@@ -104,6 +112,7 @@ func (m *meter) runSlot(slot auction.Slot, bids []traffic.Bid) {
 	m.runUntil(opens)
 	key := m.open(slot)
 	m.records, m.passed = nil, make([]int, len(m.relays))
+	m.offers, m.offerOf, m.sights = nil, map[*bid]*leaders.Offer{}, make([][]leaders.Sight, len(m.relays))
 	from, to := m.trial.Traffic.InSlot(m.trial.Seed, slot).BurstSpan()
 	if m.measured = everyone; m.trial.Outages {
 		m.measured = func(r *relay) bool { return r.Region != roster.Region(slot)%m.roster.Regions() }
@@ -135,6 +144,14 @@ func (m *meter) runSlot(slot auction.Slot, bids []traffic.Bid) {
 	m.bursts += to - from
 
 	m.runFor(time.Second)
+	if m.trial.Traffic.Replacing {
+		var sights [][]leaders.Sight
+		for _, r := range m.list(m.measured) {
+			sights = append(sights, m.sights[r.ID])
+		}
+		m.replacing.Add(m.offers, sights, start+from, start+to)
+		return
+	}
 	m.missed += len(m.records) - slices.Min(m.passed)
 	m.finals += m.times[len(m.times)-1]
 }
@@ -170,7 +187,13 @@ func (m *meter) bid(key auction.Key, planned traffic.Bid) {
 		b.blobs = append(b.blobs, blobOf(key.Slot, blob).Name)
 	}
 	survives := slices.ContainsFunc(planned.Relays, func(entry int) bool { return m.measured(m.relays[entry]) })
-	if survives && (len(m.records) == 0 || b.Rank.Beats(&m.records[len(m.records)-1].Rank)) {
+	if planned.Sequence != 0 {
+		m.sequence(b)
+	}
+	if survives && m.trial.Traffic.Replacing {
+		m.offerOf[b] = &leaders.Offer{At: m.now, Rank: b.Rank, Sequence: b.sequence}
+		m.offers = append(m.offers, m.offerOf[b])
+	} else if survives && (len(m.records) == 0 || b.Rank.Beats(&m.records[len(m.records)-1].Rank)) {
 		m.records = append(m.records, b)
 	}
 	for _, entry := range planned.Relays {
@@ -187,6 +210,10 @@ func (m *meter) pollAll(key auction.Key) {
 }
 
 func (m *meter) noteLeading(p *process, leader *bid) {
+	if leader != nil && m.offerOf[leader] == nil {
+		m.offerOf[leader] = &leaders.Offer{At: leader.offeredAt, Rank: leader.Rank}
+	}
+	m.sights[p.ID] = append(m.sights[p.ID], leaders.Sight{At: m.now + m.costs.hop, Leader: m.offerOf[leader]})
 	for passed := &m.passed[p.ID]; *passed < len(m.records) && !m.records[*passed].Rank.Beats(&leader.Rank); *passed++ {
 		record := m.records[*passed]
 		if m.reached[record]++; m.reached[record] == len(m.list(m.measured)) {
@@ -197,7 +224,7 @@ func (m *meter) noteLeading(p *process, leader *bid) {
 
 func (m *meter) figures() Figures {
 	slots := m.trial.Slots
-	f := Figures{Relays: len(m.relays), Missed: m.missed, Violations: m.violations, Final: m.finals / time.Duration(slots), Uploads: m.counts["bid: uploaded"] / slots}
+	f := Figures{Relays: len(m.relays), Replacing: m.replacing, Missed: m.missed, Violations: m.violations, Final: m.finals / time.Duration(slots), Uploads: m.counts["bid: uploaded"] / slots}
 	f.FarBytes = m.farBytes / slots
 	f.Agreement = 1 - float64(m.split)/float64(slots*pollsPerBurst)
 	if slices.Sort(m.times); len(m.times) > 0 {

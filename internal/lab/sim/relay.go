@@ -263,8 +263,10 @@ func (p *process) perform(effect host.Effect) {
 	case host.Answer:
 		p.answer(e)
 	case headers.Leading:
-		p.world.noteLeading(p, e.Bid)
+		p.world.noteLeading(p, e.Bid.Key, e.Bid)
 		p.spareBeaten(e.Bid)
+	case headers.Vacant:
+		p.world.noteLeading(p, e.Key, nil)
 	case window.Opened:
 		p.watch(e.Opening.Key)
 	case window.Forget:

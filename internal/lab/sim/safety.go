@@ -128,11 +128,11 @@ func (w *world) checkOutbid(p *process, b *bid) {
 		keys = slices.DeleteFunc(w.rivals(b.Key), func(k auction.Key) bool { return b.namesRoot && w.chain.on[k].named != w.chain.on[b.Key].named })
 	}
 	for _, key := range keys {
-		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool { return w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
+		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool { return rival.sequence == 0 && w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
 			return
 		}
 	}
-	w.violate(Truthful, "%v called %v outbid, but no better bid is stored", p, b)
+	w.violate(Truthful, "%v called %v outbid, but no better firm bid is stored", p, b)
 }
 
 // settledOn reports whether a relay must know that a quorum announces an auction, and none ever did a rival.
@@ -172,7 +172,7 @@ func (w *world) checkAck(p *process, b *bid) {
 	if !w.underSomeRoster(only(b.durableAt...), most) {
 		w.violate(Durable, "%v acknowledged %v, which only %v have synced as valid", p, b, b.durableAt)
 	}
-	if b.acked() {
+	if b.acked() || b.sequence != 0 {
 		return
 	}
 	b.ackedAt = w.now
@@ -236,15 +236,17 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 		w.checkDeliverable(p, key.Slot)
 	}
 	w.checkServed(p, key, w.ledger.find(a.Bid))
+	w.checkReplacements(p, q, w.ledger.find(a.Bid))
 	if !w.hearsQuorum(p.relay) {
 		w.violate(CutOff, "%v answered with no word from a quorum in %v", p, staleLimit)
 	}
 }
 
 // noteLeading judges the stream of top bids as it would a header.
-func (w *world) noteLeading(p *process, leader *auction.Bid) {
+func (w *world) noteLeading(p *process, key auction.Key, leader *auction.Bid) {
 	b := w.ledger.find(leader)
-	w.checkServed(p, b.Key.Bare(), b)
+	w.checkServed(p, key.Bare(), b)
+	w.checkReplacements(p, headers.Query{Key: key.Bare()}, b)
 	if w.ledger.onLeading != nil {
 		w.ledger.onLeading(p, b)
 	}

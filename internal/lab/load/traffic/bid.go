@@ -25,6 +25,8 @@ type Bid struct {
 	// Relays indexes the relays that get this very bid.
 	Relays []int
 	Value  auction.Value
+	// Sequence is zero for a firm bid. Any other replaces those of its builder that have a lower one.
+	Sequence uint64
 	// Parent is FollowHead, or n for the slot's nth distinct parent.
 	Parent int
 	Txs    []Tx

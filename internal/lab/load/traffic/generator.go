@@ -53,6 +53,11 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 		}
 		bids[i].Txs, bids[i].Blobs = blocks.next(builder, due)
 		bids[i].flows = blocks.flowsOf(builder)
+		if s.Replacing && builder < s.BigBuilders {
+			if bids[i].Sequence = uint64(i + 1); !s.Gateway {
+				bids[i].Encoding = ""
+			}
+		}
 	}
 	if s.LateWinner {
 		bids = append(bids, lateWinner(s, rng, builders, prices, blocks))

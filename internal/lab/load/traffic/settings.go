@@ -79,6 +79,8 @@ type Settings struct {
 	BigRegions  int     `toml:"big_regions"`
 	// SameBidShare of a big builder's bids go to all its regions at once.
 	SameBidShare float64 `toml:"same_bid_share"`
+	// Replacing makes every bid of a big builder replaceable. Without a gateway they all use the streaming API.
+	Replacing bool `toml:"replacing"`
 	// OneRelay puts all of a region's builders at one relay: the one with
 	// OneRelayNumber, counted from 1 and round again, or with 0 a random one.
 	OneRelay       bool `toml:"one_relay"`

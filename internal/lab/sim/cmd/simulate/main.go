@@ -126,6 +126,9 @@ func (c *kestrelCmd) Run() error {
 		}
 		fmt.Printf("%6d %4d %4d %4d  %5d  %6d  %7d  %6d  %9.3f  %4d %4d   %4.0f (%4.0f)  %4.0f (%4.0f)\n", f.Relays, f.Median.Milliseconds(), f.P90.Milliseconds(), f.P99.Milliseconds(),
 			f.Final.Milliseconds(), f.Missed, f.Uploads, f.FarBytes/1e6, f.Agreement, f.Wait.Milliseconds(), f.WaitP99.Milliseconds(), f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
+		if s.Traffic.Replacing {
+			fmt.Print(&f.Replacing)
+		}
 		if len(f.Violations) > 0 {
 			return errors.New(f.Violations[0].String())
 		}

@@ -1,0 +1,76 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
+)
+
+// Of a builder's replaceable offers only the latest waits. It stays unread while two other builders are ahead of it, and is
+// fetched as soon as one of them falls. Only a firm bid outbids it. It outbids nothing, and holds no firm bid back.
+const (
+	// benchLimit is how long it waits for that. Its builder then hears that it is not stored, and may send it again.
+	benchLimit = 2 * time.Second
+	// floorPatience is how long the best firm bid lets better replaceable ones have the region's grants.
+	floorPatience = 200 * time.Millisecond
+)
+
+// replace has an offer take the place of its builder's earlier ones, or says why it cannot.
+func (a *Admission) replace(offer *Offer) *auction.Refusal {
+	key := a.place(offer)
+	if refusal := a.whyShut(key); refusal != nil {
+		return refusal
+	}
+	if a.cameLate(key.Slot, a.Now) {
+		return pastClosing
+	}
+	refusal := a.config.Lanes.Take(lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, Trusted: offer.Listed && offer.Authenticated})
+	if refusal == nil {
+		a.dropReplaced(func(w *waiting) bool { return w.Rank.Builder == offer.Rank.Builder })
+	}
+	return refusal
+}
+
+func (a *Admission) isReplaced(offer *Offer) bool {
+	return offer.Sequence != 0 && a.config.Lanes.IsReplaced(offer.Key, &offer.Rank, offer.Sequence)
+}
+
+// dropReplaced answers those of some waiting offers whose place has been taken.
+func (a *Admission) dropReplaced(some func(*waiting) bool) {
+	for _, q := range a.queues {
+		for _, w := range slices.Backward(q.replaceable) {
+			if some(w) && a.isReplaced(&w.Offer) {
+				a.remove(w)
+				a.refuse(lanes.Replaced, w)
+			}
+		}
+	}
+}
+
+// contender returns the offer that should have this relay's next grant, if any. An urgent
+// one gives the auction a floor or a runner-up, and goes before better bids that only raise its top.
+func (a *Admission) contender(q *queue) (best *waiting) {
+	best, q.urgent = a.firmContender(q), false
+	if best == nil {
+		q.firmSince = host.Forever
+	} else if q.firmSince = min(q.firmSince, a.Now); a.Now-q.firmSince >= floorPatience && len(a.config.Window.Lanes(q.key)) > 0 {
+		q.urgent = true
+	}
+	if len(q.replaceable) == 0 {
+		return best
+	}
+	field, bar := a.config.Lanes.Field(q.key), a.config.Replicator.Bar(q.key)
+	for _, w := range q.replaceable {
+		believed := w.upload != nil || !w.account.busy() && w.account.credit.good(a.Now)
+		if !believed || bar.Beats(&w.Rank) || !field.Wants(&w.Rank, w.Sequence) {
+			continue
+		}
+		if urgent := field.Lacks(w.Rank.Builder); best == nil || urgent && !q.urgent || urgent == q.urgent && w.Rank.Beats(&best.Rank) {
+			best, q.urgent = w, urgent
+		}
+	}
+	return best
+}

@@ -1,0 +1,63 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/visibility"
+)
+
+// Lanes are reconciled as registers are, so a relay that is fresh has every cut and replacement that a quorum had voted for.
+
+// mergeInLane takes in a replaceable bid that most regions hold, or a cut.
+func (g *Gossip) mergeInLane(step register.Step) (changed bool) {
+	parent := g.window.Parent(step.Bid.Key)
+	// A wrong clock must not keep a replaced bid on sale.
+	step.VisibleAt = min(step.VisibleAt, visibility.LatestStamp(g.host.NetworkTime))
+	if parent.Lanes, changed = parent.Lanes.Merge(step); changed {
+		host.Assert(parent.Lanes.Of(step.Bid.Rank.Builder).IsStaircase(), "each step of a lane is newer than the last, and visible later")
+	}
+	return changed
+}
+
+// MergeCut takes in a cut, and passes it on to this relay's followers.
+func (g *Gossip) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
+	if cut.Key.Slot >= g.window.Oldest() && g.mergeInLane(g.stepOf(cut, visibleAt)) {
+		g.sendDownstream(&message.Stored{Bid: *cut, VisibleAt: visibleAt})
+		g.host.WakeAt(g.host.Now) // the leader may fall, and a runner-up be wanted
+	}
+}
+
+func (g *Gossip) knownLanes() (known []message.KnownLanes) {
+	for _, p := range g.window.Parents() {
+		switch {
+		case len(p.Lanes) == 0:
+		case g.host.TooLate(p.Key.Slot):
+			known = append(known, message.KnownLanes{Key: p.Key, Digest: new(p.Digest())})
+		default:
+			known = append(known, message.KnownLanes{Key: p.Key, Tops: p.Lanes.Summarize()})
+		}
+	}
+	return known
+}
+
+// laneSteps returns those that the sender of a pull may lack.
+func (g *Gossip) laneSteps(pull *message.Pull, depth register.Depth) (steps []message.Stored) {
+	for _, p := range g.window.Parents() {
+		var known message.KnownLanes
+		if at := slices.IndexFunc(pull.Lanes, func(k message.KnownLanes) bool { return k.Key == p.Key }); at >= 0 {
+			known = pull.Lanes[at]
+		}
+		if known.Digest != nil && *known.Digest == p.Digest() {
+			continue
+		}
+		for _, step := range p.Lanes.MissingFrom(known.Tops, depth) {
+			steps = append(steps, g.describeStep(step))
+		}
+	}
+	return steps
+}

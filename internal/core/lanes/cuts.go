@@ -1,0 +1,190 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// A cut has no payload, so it outruns every bid. Were each replacement cut for at once, a builder's bids would all be
+// gone before they were stored, and a busy auction would have none. So a cut is issued only when no later bid has done its job in time.
+const (
+	// patience is how long the replacement of a higher bid has to be stored.
+	patience = 150 * time.Millisecond
+	// No builder is harmed while a lower bid of its own stands, so any other replacement has longer.
+	// The cut is then for all that have had half as long, or a fast builder would need one at every beat.
+	longPatience = 800 * time.Millisecond
+	// storedPatience is that time for those whose lane has moved past them already, so that only the votes are lacking.
+	storedPatience = 300 * time.Millisecond
+
+	reviewBeat = 10 * time.Millisecond
+	// retrySlack is how much longer than the links explain a round may take, and roundLimit when it is given up.
+	retrySlack, roundLimit = 60 * time.Millisecond, 2 * time.Second
+)
+
+// round is the work of getting a quorum's votes for some cuts.
+type round struct {
+	message.Cuts
+	votes           host.Votes
+	started, nextAt time.Duration
+}
+
+// Tick issues the cuts that are due, and asks again for votes that are late.
+func (k *Keeper) Tick() {
+	if k.Now >= k.nextReview {
+		k.nextReview = k.Now + reviewBeat
+		k.review()
+		k.withdrawBarred()
+	}
+	if slices.ContainsFunc(k.lanes, func(l *lane) bool { return len(l.owed) > 0 }) {
+		k.WakeAt(k.nextReview)
+	}
+	k.rounds = slices.DeleteFunc(k.rounds, k.supervise)
+}
+
+func (k *Keeper) review() {
+	// A builder can name any parent. Its bids on one that is never announced have been refused by now.
+	k.drop(func(l *lane) bool {
+		return len(k.window.Rivals(l.key)) == 0 && (len(l.owed) == 0 || k.Now-l.owed[len(l.owed)-1].arrived > longPatience)
+	})
+	for _, l := range k.lanes {
+		if k.settle(l, l.confirmed); len(l.owed) == 0 || len(k.window.Rivals(l.key)) == 0 {
+			continue
+		}
+		if sequence := max(k.lowered(l), k.overdue(l)); sequence > max(l.cutAt, l.confirmed) {
+			l.cutAt = sequence
+			k.cut(l.key, l.latest.Rank.Builder, sequence)
+		}
+	}
+}
+
+// lowered returns the least cut that ends every standing bid whose lower replacement has had its time.
+func (k *Keeper) lowered(l *lane) (sequence uint64) {
+	for bid := range k.standing(l.key) {
+		if bid.Rank.Builder != l.latest.Rank.Builder || bid.Sequence < max(sequence, l.cutAt) {
+			continue
+		}
+		at := slices.IndexFunc(l.owed, func(r *replacement) bool { return r.Sequence > bid.Sequence && bid.Rank.Beats(&r.Rank) })
+		if at >= 0 && k.Now-l.owed[at].arrived >= patience {
+			sequence = bid.Sequence + 1
+		}
+	}
+	return sequence
+}
+
+// overdue returns the cut that the answers which have waited long enough need.
+func (k *Keeper) overdue(l *lane) (sequence uint64) {
+	first := slices.IndexFunc(l.owed, func(r *replacement) bool { return r.Sequence > l.cutAt })
+	if first < 0 {
+		return 0
+	}
+	top := k.window.Lanes(l.key).Of(l.latest.Rank.Builder).Top()
+	passed := func(r *replacement) bool { return top != nil && r.Sequence <= top.Sequence }
+	waited := k.Now - l.owed[first].arrived
+	if waited < storedPatience || waited < longPatience && !passed(l.owed[first]) {
+		return 0
+	}
+	for _, r := range l.owed[first:] {
+		if passed(r) || waited >= longPatience && k.Now-r.arrived >= longPatience/2 {
+			sequence = r.Sequence
+		}
+	}
+	return sequence
+}
+
+// withdrawBarred cuts the bids that may not be served, so that their proposer gets the next best. Every voter does so, as any may be dead.
+func (k *Keeper) withdrawBarred() {
+	for _, parent := range k.window.Parents() {
+		for _, lane := range parent.Lanes {
+			if top := lane.Top(); k.Self.Voter && !top.IsCut() && !k.TooLate(top.Key.Slot) && k.node.Barred(top.Rank.Builder) {
+				k.Withdraw(top)
+			}
+		}
+	}
+}
+
+// Withdraw has every relay drop a replaceable bid, and its builder's earlier ones. Later ones stand.
+func (k *Keeper) Withdraw(bid *auction.Bid) {
+	host.Assert(bid.Replaceable(), "a firm bid is never withdrawn")
+	k.cut(bid.Key.Bare(), bid.Rank.Builder, bid.Sequence+1)
+}
+
+// cut adds a cut to the round that is about to start.
+func (k *Keeper) cut(key auction.Key, builder auction.PublicKey, sequence uint64) {
+	cut := message.Cut{Builder: builder, Sequence: sequence, VisibleAt: k.node.CutStamp()}
+	// It must leave no gap before a later bid that is stored already.
+	if at, found := k.window.Lanes(key).Of(builder).Reaches(&auction.LowestRank, auction.Hash{}, sequence); found {
+		cut.VisibleAt = max(cut.VisibleAt, at)
+	}
+	at := slices.IndexFunc(k.rounds, func(r *round) bool { return r.Key == key && r.votes == nil })
+	if at < 0 {
+		k.lastRound++
+		at, k.rounds = len(k.rounds), append(k.rounds, &round{Cuts: message.Cuts{Round: k.lastRound, Key: key}, started: k.Now, nextAt: k.After(0)})
+	}
+	k.rounds[at].Cuts.Cuts = append(k.rounds[at].Cuts.Cuts, cut)
+}
+
+func (k *Keeper) supervise(r *round) (finished bool) {
+	switch {
+	case !k.Due(r.nextAt):
+		return false
+	case k.Now-r.started > roundLimit:
+		k.end(r, false)
+		return true
+	}
+	ask, retry := r.Cuts, r.votes != nil
+	if ask.Asked = k.Stamp(); !retry {
+		r.votes = host.Votes{}
+	}
+	k.Canvass(&ask, r.votes.Unexpired(k.Now), retry)
+	r.nextAt = k.After(k.Peers.MajorityRoundTrip(k.Now) + retrySlack)
+	return false
+}
+
+func (k *Keeper) end(r *round, won bool) {
+	for _, cut := range r.Cuts.Cuts {
+		l := k.find(r.Key, &cut.Builder)
+		switch {
+		case l == nil:
+			continue
+		case won:
+			l.confirmed = max(l.confirmed, cut.Sequence)
+		case l.cutAt == cut.Sequence:
+			l.cutAt = 0 // the builder may send that sequence again
+		}
+		k.settle(l, cut.Sequence)
+	}
+}
+
+// Receive handles a message that concerns lanes, and ignores any other.
+func (k *Keeper) Receive(from host.Route, m message.Message) {
+	switch m := m.(type) {
+	case *message.Valid:
+		k.Valid(&m.Bid)
+	case *message.Cuts:
+		for _, cut := range m.Cuts {
+			k.node.MergeCut(auction.Cut(m.Key, cut.Builder, cut.Sequence), cut.VisibleAt)
+		}
+		if m.Key.Slot >= k.window.Oldest() && k.node.Vote(m.Key.Slot) {
+			k.Send(from, &message.CutVote{Asked: m.Asked, Round: m.Round})
+		}
+	case *message.CutVote:
+		k.onVote(from.Peer, m)
+	}
+}
+
+func (k *Keeper) onVote(voter roster.RelayID, vote *message.CutVote) {
+	at := slices.IndexFunc(k.rounds, func(r *round) bool { return r.Round == vote.Round })
+	if at < 0 || vote.Asked.Boot != k.Boot {
+		return
+	}
+	r := k.rounds[at]
+	if r.votes.Add(voter, vote.Asked); k.Roster.IsQuorum(r.votes.Unexpired(k.Now)) {
+		k.rounds = slices.Delete(k.rounds, at, at+1)
+		k.end(r, true)
+	}
+}

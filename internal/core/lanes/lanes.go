@@ -1,0 +1,214 @@
+// Package lanes sees that a bid which has been replaced is no longer served.
+//
+// A builder's replaceable bid takes the place of all that it has sent with a lower sequence, at whichever relays
+// those are stored or still wait. The relay that takes it owes the network that news. Either the bid is stored, or
+// the relay issues a cut: a step in the builder's lane that has no bid (cuts.go). The builder is not told
+// that its bid was taken until a quorum has voted for one or the other. Freshness then keeps the promise, as it does P2.
+//
+// The package also knows which replaceable bids stand, and so which others are worth storing (standing.go).
+package lanes
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	// A builder may have so many bids that a quorum has yet to hear of, on so many slots and parents.
+	maxOwed, maxParents = 8192, 32
+	// MaxLanes is how many builders may replace their bids on one parent. Every pull names each of their lanes.
+	MaxLanes = 128
+)
+
+// The answers to a bid that was taken and not stored, besides that a firm bid beats it.
+var (
+	Replaced  = auction.Refuse(auction.Replaced, "not stored, as a later bid has taken its place")
+	NotNeeded = auction.Refuse(auction.NotNeeded, "not stored, as better bids were ahead of it for as long as it could wait")
+)
+
+var (
+	stale       = auction.Refuse(auction.StaleSequence, "already using a newer payload")
+	unlisted    = auction.Refuse(auction.NoCancellations, "only a listed builder that has logged in may replace its bids")
+	tooMany     = auction.Refuse(auction.Overloaded, "too many of this builder's replacements are in hand")
+	noLane      = auction.Refuse(auction.Overloaded, "%d builders have replaceable bids on this parent already: send firm ones", MaxLanes)
+	unconfirmed = auction.Refuse(auction.Unavailable, "a majority of regions did not confirm in time that earlier bids are replaced")
+)
+
+// Node is what a Keeper needs of the rest of its node.
+type Node interface {
+	MergeCut(cut *auction.Bid, visibleAt time.Duration)
+	// CutStamp returns the network time from which a cut that is issued now should count.
+	CutStamp() time.Duration
+	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
+	Vote(auction.Slot) bool
+	// Barred reports whether a builder's bids may not be served.
+	Barred(auction.PublicKey) bool
+}
+
+// Offer is a replaceable bid of which only the trace has been read.
+type Offer struct {
+	Request  host.RequestID
+	Key      auction.Key
+	Rank     auction.Rank
+	Sequence uint64
+	// Trusted is set if the builder is listed, and has proved that it is the sender. Anyone can replay a signed trace.
+	Trusted bool
+}
+
+// Keeper is one relay's share of that work.
+type Keeper struct {
+	*host.Host
+	window *window.Window
+	node   Node
+
+	lanes      []*lane
+	unanswered map[host.RequestID]*replacement
+	rounds     []*round
+	lastRound  uint64
+	nextReview time.Duration
+
+	inFlight []flight
+}
+
+// lane is what one builder has sent this relay for one slot and parent.
+type lane struct {
+	key    auction.Key
+	latest Offer
+	// owed are the replacements that no quorum is known to have, in order of sequence.
+	owed []*replacement
+	// cutAt is the highest sequence in a round that is under way, and confirmed the highest that a quorum has.
+	cutAt, confirmed uint64
+}
+
+type replacement struct {
+	Offer
+	lane    *lane
+	arrived time.Duration
+	// answer waits here while the replacement is owed.
+	answer *host.Answer
+	// abandoned is set once no quorum is sought for it.
+	abandoned bool
+}
+
+// New returns a keeper that owes nothing.
+func New(h *host.Host, w *window.Window, node Node) *Keeper {
+	return &Keeper{Host: h, window: w, node: node, unanswered: map[host.RequestID]*replacement{}, nextReview: h.Now}
+}
+
+func (k *Keeper) find(key auction.Key, builder *auction.PublicKey) *lane {
+	for _, l := range slices.Backward(k.lanes) {
+		if l.latest.Rank.Builder == *builder && l.key == key.Bare() {
+			return l
+		}
+	}
+	return nil
+}
+
+// Take notes an offer that replaces its builder's earlier ones, whatever becomes of it, or says why it does not.
+func (k *Keeper) Take(offer Offer) *auction.Refusal {
+	l, stored := k.find(offer.Key, &offer.Rank.Builder), k.window.Lanes(offer.Key)
+	switch {
+	case !offer.Trusted:
+		return unlisted
+	case k.IsReplaced(offer.Key, &offer.Rank, offer.Sequence):
+		return stale
+	case l == nil && len(stored) >= MaxLanes && stored.Of(offer.Rank.Builder).Top() == nil:
+		return noLane
+	case !k.hasRoom(&offer.Rank.Builder, l == nil):
+		return tooMany
+	case l == nil:
+		l = &lane{key: offer.Key.Bare()}
+		k.lanes = append(k.lanes, l)
+	}
+	r := &replacement{Offer: offer, lane: l, arrived: k.Now}
+	if l.latest, k.unanswered[offer.Request] = offer, r; offer.Sequence > l.confirmed {
+		l.owed = append(l.owed, r)
+		k.WakeAt(k.Now + reviewBeat)
+	}
+	return nil
+}
+
+func (k *Keeper) hasRoom(builder *auction.PublicKey, newParent bool) bool {
+	owed, parents := 0, 0
+	for _, l := range k.lanes {
+		if l.latest.Rank.Builder == *builder {
+			owed, parents = owed+len(l.owed), parents+1
+		}
+	}
+	return owed < maxOwed && (!newParent || parents < maxParents)
+}
+
+// IsReplaced reports whether this relay knows of a bid or cut that takes an offer's place. Of two with one sequence, the better stands.
+func (k *Keeper) IsReplaced(key auction.Key, rank *auction.Rank, sequence uint64) bool {
+	passedBy := func(other *auction.Rank, otherSequence uint64) bool {
+		return cmp.Or(cmp.Compare(otherSequence, sequence), other.Compare(rank)) > 0
+	}
+	if l := k.find(key, &rank.Builder); l != nil && passedBy(&l.latest.Rank, l.latest.Sequence) {
+		return true
+	}
+	top := k.window.Lanes(key).Of(rank.Builder).Top()
+	return top != nil && passedBy(&top.Rank, top.Sequence)
+}
+
+// Withhold takes out of an event's effects the answers that would promise what no quorum has voted for yet. Every effect of the node passes here.
+func (k *Keeper) Withhold(effects []host.Effect) []host.Effect {
+	if len(k.unanswered) == 0 {
+		return effects
+	}
+	kept := effects[:0]
+	for _, effect := range effects {
+		if answer, is := effect.(host.Answer); is && k.unanswered[answer.Request] != nil {
+			r := k.unanswered[answer.Request]
+			switch {
+			case answer.Refusal == nil: // its own votes will do
+				r.lane.confirmed = max(r.lane.confirmed, r.Sequence)
+			case !answer.Refusal.Code.Replaces() || r.Sequence <= r.lane.confirmed:
+			case r.abandoned:
+				effect = host.Answer{Request: r.Request, Refusal: unconfirmed}
+			default:
+				r.answer = &answer
+				continue
+			}
+			delete(k.unanswered, r.Request)
+		}
+		kept = append(kept, effect)
+	}
+	return kept
+}
+
+// settle ends the wait of the replacements up to a sequence. Those that a quorum has not confirmed by now are refused.
+func (k *Keeper) settle(l *lane, sequence uint64) {
+	for len(l.owed) > 0 && l.owed[0].Sequence <= sequence {
+		r := l.owed[0]
+		l.owed[0], l.owed, r.abandoned = nil, l.owed[1:], true
+		if r.answer != nil {
+			k.Emit(*r.answer)
+		}
+	}
+}
+
+// Forget drops what concerns the slots that have left the window.
+func (k *Keeper) Forget() {
+	oldest := k.window.Oldest()
+	k.drop(func(l *lane) bool { return l.key.Slot < oldest })
+	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool { return r.Key.Slot < oldest })
+	k.inFlight = slices.DeleteFunc(k.inFlight, func(f flight) bool { return f.bid.Key.Slot < oldest })
+}
+
+func (k *Keeper) drop(over func(*lane) bool) {
+	k.lanes = slices.DeleteFunc(k.lanes, func(l *lane) bool {
+		if !over(l) {
+			return false
+		}
+		k.settle(l, l.latest.Sequence)
+		return true
+	})
+}
+
+// Tasks counts the replacements and rounds in hand.
+func (k *Keeper) Tasks() int { return len(k.unanswered) + len(k.rounds) }

@@ -1,0 +1,20 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// forLanes implements lanes.Node.
+type forLanes struct{ n *Node }
+
+func (v forLanes) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
+	v.n.gossip.MergeCut(cut, visibleAt)
+}
+func (v forLanes) CutStamp() time.Duration     { return v.n.gossip.Visibility.CutStamp() }
+func (v forLanes) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
+
+func (v forLanes) Barred(builder auction.PublicKey) bool {
+	return v.n.config.Barred != nil && v.n.config.Barred(builder)
+}

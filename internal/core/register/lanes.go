@@ -1,0 +1,157 @@
+package register
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Lanes holds the replaceable bids on one slot and parent. Each builder has a lane: a staircase that is ordered
+// by sequence, so that its values may fall. A step may be a cut, which has no bid to serve. The winner is the best
+// of the lanes and the firm bids. A map of max-registers merges in any order, as one does.
+//
+// A trace names no attributes, so the auctions on one parent share their lanes. A value of Lanes never changes.
+type Lanes []*Register
+
+func (ls Lanes) search(builder *auction.PublicKey) (at int, found bool) {
+	return slices.BinarySearchFunc(ls, builder, func(lane *Register, builder *auction.PublicKey) int {
+		return bytes.Compare(lane.Top().Rank.Builder[:], builder[:])
+	})
+}
+
+var noLane Register
+
+// Of returns a builder's lane, which may be empty. It must not be changed.
+func (ls Lanes) Of(builder auction.PublicKey) *Register {
+	if at, found := ls.search(&builder); found {
+		return ls[at]
+	}
+	return &noLane
+}
+
+// Merge returns the lanes with a step added, and whether that changed them.
+func (ls Lanes) Merge(step Step) (_ Lanes, changed bool) {
+	lane := ls.Of(step.Bid.Rank.Builder).Clone()
+	if !lane.Merge(step) {
+		return ls, false
+	}
+	at, found := ls.search(&step.Bid.Rank.Builder)
+	if ls = slices.Clone(ls); !found {
+		return slices.Insert(ls, at, &lane), true
+	}
+	ls[at] = &lane
+	return ls, true
+}
+
+// Forget returns the lanes without the steps that had been replaced by the horizon.
+func (ls Lanes) Forget(horizon time.Duration) Lanes {
+	for i, lane := range ls {
+		if len(lane.steps) > 1 && lane.steps[1].VisibleAt <= horizon {
+			ls = slices.Clone(ls)
+			ls[i] = new(lane.Clone())
+			ls[i].Forget(horizon)
+		}
+	}
+	return ls
+}
+
+// Best returns the best of an auction's firm winner and the bid that head picks from each lane.
+func (ls Lanes) Best(key auction.Key, firm *auction.Bid, head func(*Register) *auction.Bid) *auction.Bid {
+	best := firm
+	for _, lane := range ls {
+		if bid := head(lane); Compare(bid, best) > 0 && !bid.IsCut() && bid.Key == key {
+			best = bid
+		}
+	}
+	return best
+}
+
+// NextChange returns how long it is until some lane moves on a step, if one will.
+func (ls Lanes) NextChange(asOf, now time.Duration) (wait time.Duration, pending bool) {
+	for _, lane := range ls {
+		if due, moves := lane.NextChange(asOf, now); moves && (!pending || due < wait) {
+			wait, pending = due, true
+		}
+	}
+	return wait, pending
+}
+
+// Replaced reports whether a step that replaces a bid is past its deadline.
+func (ls Lanes) Replaced(bid *auction.Bid, now time.Duration) bool {
+	return slices.ContainsFunc(ls.Of(bid.Rank.Builder).tops, func(s Step) bool { return s.Bid.Sequence > bid.Sequence && s.Deadline <= now })
+}
+
+// LaneName stands for a lane's top step in a pull. Keys and IDs are folded, as every pull has one for each lane.
+type LaneName struct {
+	Builder, ID [8]byte
+	Sequence    uint64
+	VisibleAt   time.Duration
+}
+
+func fold(long []byte) (short [8]byte) {
+	for word := range slices.Chunk(long, len(short)) {
+		subtle.XORBytes(short[:], short[:], word)
+	}
+	return short
+}
+
+func nameOf(s Step) LaneName {
+	return LaneName{Builder: fold(s.Bid.Rank.Builder[:]), ID: fold(s.Bid.ID[:]), Sequence: s.Bid.Sequence, VisibleAt: s.VisibleAt}
+}
+
+// Summarize describes the lanes to a peer.
+func (ls Lanes) Summarize() []LaneName {
+	names := make([]LaneName, len(ls))
+	for i, lane := range ls {
+		names[i] = nameOf(lane.steps[len(lane.steps)-1])
+	}
+	return names
+}
+
+// Digest is the same for lanes that have the same tops.
+func (ls Lanes) Digest() (digest auction.Hash) {
+	hash := sha256.New()
+	for _, lane := range ls {
+		top := lane.Top()
+		hash.Write(binary.BigEndian.AppendUint64(slices.Concat(top.Rank.Builder[:], top.ID[:]), top.Sequence))
+	}
+	return auction.Hash(hash.Sum(nil))
+}
+
+// MissingFrom returns the steps that the summarized lanes may lack.
+func (ls Lanes) MissingFrom(tops []LaneName, depth Depth) (missing []Step) {
+	for _, lane := range ls {
+		var theirs LaneName
+		builder := fold(lane.Top().Rank.Builder[:])
+		if at := slices.IndexFunc(tops, func(top LaneName) bool { return top.Builder == builder }); at >= 0 {
+			theirs = tops[at]
+		}
+		for _, step := range lane.downTo(depth) {
+			if theirs.lacks(step) {
+				missing = append(missing, step)
+			}
+		}
+	}
+	return missing
+}
+
+func (top LaneName) lacks(step Step) bool {
+	switch {
+	case step.Bid.Sequence != top.Sequence:
+		return step.Bid.Sequence > top.Sequence
+	case fold(step.Bid.ID[:]) == top.ID:
+		return step.VisibleAt < top.VisibleAt
+	}
+	return !step.Bid.IsCut()
+}
+
+// Winner returns the best bid of an auction that is visible as of a moment, or is past its deadline.
+func (ls Lanes) Winner(key auction.Key, firm *Register, asOf, now time.Duration) *auction.Bid {
+	head := func(r *Register) *auction.Bid { return r.Winner(asOf, now).Bid }
+	return ls.Best(key, head(firm), head)
+}

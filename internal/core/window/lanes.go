@@ -1,0 +1,77 @@
+package window
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+)
+
+// Parent is what the auctions on one slot and parent share.
+type Parent struct {
+	Key   auction.Key
+	Lanes register.Lanes
+
+	digested register.Lanes
+	digest   auction.Hash
+}
+
+// Digest returns that of the lanes.
+func (p *Parent) Digest() auction.Hash {
+	if !slices.Equal(p.digested, p.Lanes) {
+		p.digested, p.digest = p.Lanes, p.Lanes.Digest()
+	}
+	return p.digest
+}
+
+// Parents returns those of every auction and cut in the window.
+func (w *Window) Parents() []*Parent { return w.parents }
+
+// Parent finds or makes the one for a key in the window. A cut may come before any auction on it.
+func (w *Window) Parent(key auction.Key) *Parent {
+	p := w.findParent(key)
+	if p == nil {
+		p = &Parent{Key: key.Bare()}
+		w.parents = append(w.parents, p)
+	}
+	return p
+}
+
+func (w *Window) findParent(key auction.Key) *Parent {
+	if at := slices.IndexFunc(w.parents, func(p *Parent) bool { return p.Key == key.Bare() }); at >= 0 {
+		return w.parents[at]
+	}
+	return nil
+}
+
+// Lanes returns those on a key's slot and parent.
+func (w *Window) Lanes(key auction.Key) register.Lanes {
+	if p := w.findParent(key); p != nil {
+		return p.Lanes
+	}
+	return nil
+}
+
+// Lanes returns the replaceable bids on the auction's parent.
+func (a *Auction) Lanes() register.Lanes { return a.parent.Lanes }
+
+// RegisterOf returns the firm register for a sequence of zero, and otherwise the builder's lane.
+func (a *Auction) RegisterOf(builder auction.PublicKey, sequence uint64) *register.Register {
+	if sequence == 0 {
+		return &a.Register
+	}
+	return a.Lanes().Of(builder)
+}
+
+// Has reports whether a bid is stored, or one that takes its place for good.
+func (a *Auction) Has(bid *auction.Bid) bool {
+	top := a.RegisterOf(bid.Rank.Builder, bid.Sequence).Top()
+	return top != nil && cmp.Or(cmp.Compare(top.Sequence, bid.Sequence), top.Rank.Compare(&bid.Rank)) >= 0
+}
+
+// Passes reports whether a bid can no longer win: a firm one that is stored beats it, or its lane has moved on.
+func (a *Auction) Passes(bid *auction.Bid) bool {
+	top := a.RegisterOf(bid.Rank.Builder, bid.Sequence).Top()
+	return a.Outbids(&bid.Rank) || top != nil && top.Sequence > bid.Sequence
+}
