@@ -47,8 +47,15 @@ type (
 const (
 	// Saved is the only acknowledgement.
 	Saved = stream.Saved
-	// Outbid means that a better bid for the same slot and parent is stored.
+	// Outbid means that a better firm bid for the same slot and parent is stored.
 	Outbid = auction.Outbid
+	// Stored means that a bid with a Sequence is on disk as a saved one is, and is served until it is beaten or replaced.
+	Stored = auction.Stored
+	// Replaced and NotNeeded mean that such a bid was not stored, as a later or better one was ahead of it.
+	// Like Stored and Outbid, they promise that its builder's earlier bids are gone within 400 ms.
+	Replaced, NotNeeded = auction.Replaced, auction.NotNeeded
+	// StaleSequence means that the relay had a higher Sequence already.
+	StaleSequence = auction.StaleSequence
 	// UnknownParent means that the relay has not yet heard of the bid's parent.
 	UnknownParent = auction.UnknownParent
 	// AbandonedParent means that a reorg has taken the parent off the chain.
@@ -90,6 +97,9 @@ type Bid struct {
 	RootSigned bool
 	// Trustless is set if the block pays the network's wallet, while Trace names the proposer: the bid type trustless-full.
 	Trustless bool
+	// Sequence is zero for a firm bid. Any other ends the builder's bids with a lower one on the same slot
+	// and parent, at every relay. Unix nanoseconds will do. It needs Terms.Replacing.
+	Sequence uint64
 	// Pieces returns the submission as Cut divides it. It is called at most
 	// once, and holds up the connection's other uploads while it runs. The
 	// pieces must not change afterwards.

@@ -133,7 +133,7 @@ func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer,
 }
 
 func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
-	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, MakesDeltas: c.terms.Deltas}
+	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, Sequence: bid.Sequence, MakesDeltas: c.terms.Deltas}
 	if c.terms.Roots {
 		offered.ParentRoot = bid.ParentRoot
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
@@ -27,7 +28,10 @@ type account struct {
 	// rootChecks hash the blocks that are called outbid, and have named no root.
 	rootChecks spareTime
 	inService  inService
-	cache      *hydration.Cache
+	arrivals   arrivals
+	// lastSequence is that of the last replaceable bid to be sent.
+	lastSequence atomic.Uint64
+	cache        *hydration.Cache
 }
 
 func newAccount(login Login, config *Config, m *metrics) (*account, error) {

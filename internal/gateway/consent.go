@@ -22,17 +22,6 @@ type inService struct {
 	at     time.Time
 }
 
-// checkConsent returns the refusal, which is nil for a bid that its sender knows to be firm, unless the builder has agreed to firm bids.
-func (g *Gateway) checkConsent(ctx context.Context, a *account, refusal error) error {
-	if refusal == nil {
-		return nil
-	}
-	if given, err := g.consents(ctx, a); err != nil || given {
-		return err
-	}
-	return refusal
-}
-
 // consents reports whether a builder has agreed to firm bids. A relay that is cut off keeps its
 // streams and their terms, however old. So unless all say yes, only one that is in service is believed.
 func (g *Gateway) consents(ctx context.Context, a *account) (bool, error) {

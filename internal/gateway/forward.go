@@ -14,10 +14,13 @@ import (
 // answerLimit is longer than a relay lets a bid wait and upload.
 const answerLimit = 6 * time.Second
 
+// errStored is no refusal, but is answered as one, since only a firm bid gets 200.
+var errStored = auction.Refuse(auction.Stored, "stored, and served until it is beaten or replaced")
+
 var errNoAnswer = auction.Refuse(auction.Unavailable, "no relay answered the gateway in time")
 
 // cannotWin are the refusals that stand even if another relay has the bid: it is beaten or invalid, or they warn of that.
-var cannotWin = []auction.Code{auction.Outbid, auction.Malformed, auction.BadSignature, auction.BadPayload, auction.Unavailable}
+var cannotWin = []auction.Code{auction.Outbid, auction.Replaced, auction.StaleSequence, auction.Malformed, auction.BadSignature, auction.BadPayload, auction.Unavailable}
 
 // flight is one bid's way to its answer.
 type flight struct {
@@ -52,10 +55,14 @@ type outcome struct {
 func (a *account) forward(ctx context.Context, bid builder.Bid, inHand func() bool) error {
 	// Each link may be tried on two streams, and no outcome may block the stream that brings it.
 	f := &flight{account: a, bid: bid, inHand: inHand, outcomes: make(chan outcome, 2*len(a.links))}
-	if err := f.fly(ctx); err != nil {
+	if bid.Sequence != 0 {
+		a.lastSequence.Store(bid.Sequence)
+	}
+	err := f.fly(ctx)
+	if err != nil && !errors.Is(err, errStored) {
 		return f.end(err)
 	}
-	return nil
+	return err
 }
 
 func (f *flight) fly(ctx context.Context) error {
@@ -72,12 +79,16 @@ func (f *flight) fly(ctx context.Context) error {
 				return unreadable
 			} else if o.answer.Code == builder.Saved {
 				return nil
+			} else if o.answer.Code == builder.Stored {
+				return errStored
 			}
 			f.doubtOutbid(&o)
 			f.refused(o)
 		case <-checks.C:
 			f.leaveSilent()
-			f.hedge()
+			if f.bid.Sequence == 0 || f.bid.Sequence >= a.lastSequence.Load() { // one that has been replaced is no use elsewhere
+				f.hedge()
+			}
 		case <-giveUp:
 			return errNoAnswer
 		case <-ctx.Done():

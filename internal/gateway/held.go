@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
@@ -29,7 +30,7 @@ type heldBid struct {
 
 // hold starts a bid, whose memory the caller must release.
 func (g *Gateway) hold(a *account, trustless bool) *heldBid {
-	return &heldBid{offer: offer{account: a, trustless: trustless}, memory: g.memory.Claim(a.builder.String(), nil)}
+	return &heldBid{offer: offer{account: a, trustless: trustless, arrived: time.Now()}, memory: g.memory.Claim(a.builder.String(), nil)}
 }
 
 func (b *heldBid) claim(bytes int) error { return b.memory.Renew(web.Builder, heldOverhead+bytes) }
@@ -63,7 +64,7 @@ func (b *heldBid) onDemand(produce func() (payload.Payload, error)) {
 }
 
 // submitDehydrated reads the rest of a body that Open has begun, and takes the bid to its answer.
-func (b *bid) submitDehydrated(ctx context.Context, notFirm error) error {
+func (b *bid) submitDehydrated(ctx context.Context, w wish) error {
 	held := b.gateway.hold(b.account, b.Trustless)
 	defer held.memory.Release()
 	dehydrated, err := b.readDehydrated(ctx)
@@ -73,7 +74,7 @@ func (b *bid) submitDehydrated(ctx context.Context, notFirm error) error {
 	if err := held.hydrateFrom(dehydrated); err != nil {
 		return err
 	}
-	if err := b.gateway.checkConsent(ctx, b.account, notFirm); err != nil {
+	if err := b.gateway.obey(ctx, &held.offer, w); err != nil {
 		return err
 	}
 	defer b.gateway.sendAhead(b.account, b.Trace.Slot, held.newBlobs)

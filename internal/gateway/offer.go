@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -15,7 +16,10 @@ type offer struct {
 	account   *account
 	trace     eth.SignedTrace
 	trustless bool
-	pieces    func() ([]payload.Piece, error)
+	arrived   time.Time
+	// sequence is zero for a firm bid.
+	sequence uint64
+	pieces   func() ([]payload.Piece, error)
 	// unread, unless nil, is set while pieces would wait for the builder.
 	unread *atomic.Bool
 }
@@ -23,7 +27,7 @@ type offer struct {
 func (o *offer) forward(ctx context.Context) error {
 	signed := o.trace.Encoded()
 	return o.account.forward(ctx, builder.Bid{
-		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Pieces: o.pieces,
+		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Sequence: o.sequence, Pieces: o.pieces,
 	}, func() bool { return o.unread == nil || !o.unread.Load() })
 }
 

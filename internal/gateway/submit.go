@@ -26,7 +26,7 @@ func (g *Gateway) submitBlock(w http.ResponseWriter, r *http.Request) error {
 	b := &bid{gateway: g, body: web.NewBody(w, r, g.memory)}
 	defer b.body.Release()
 	defer b.sendBlobsAhead()
-	err := b.submit(r)
+	err := b.submit(r, start)
 	if err == nil {
 		// Reading ends the request, and another relay may still want the payload.
 		_, _ = b.pieces()
@@ -34,6 +34,9 @@ func (g *Gateway) submitBlock(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	reply := wholebody.Reword(g.mux.ReplyTo(err))
+	if reply.Reason == builder.Stored {
+		_, _ = b.pieces()
+	}
 	g.metrics.answered(reply.Reason, start)
 	b.refuse(w, r, reply)
 	return nil
@@ -55,7 +58,7 @@ type bid struct {
 	err     error
 }
 
-func (b *bid) submit(r *http.Request) (err error) {
+func (b *bid) submit(r *http.Request, arrived time.Time) (err error) {
 	if b.Bid, err = wholebody.Open(r, b.body, b.gateway.mux); err != nil {
 		return err
 	}
@@ -71,20 +74,22 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if err := b.Check(best.network); err != nil {
 		return err
 	}
-	var notFirm error
+	var w wish
 	if wholebody.ExpectsCancellations(r) {
-		notFirm = wholebody.ErrNoCancellations
+		w.notFirm = wholebody.ErrNoCancellations
+		w.sequence, w.unreadable = wholebody.Sequence(r)
 	}
 	if wholebody.IsDehydrated(r) {
-		return b.submitDehydrated(ctx, notFirm)
+		return b.submitDehydrated(ctx, w)
 	}
-	if err := b.gateway.checkConsent(ctx, b.account, notFirm); err != nil {
+	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, arrived: arrived, pieces: b.pieces, unread: &b.unread}
+	if err := b.gateway.obey(ctx, o, w); err != nil {
 		return err
 	}
 	defer b.gateway.waiting.Add(b.Trace.Builder.String(), b.Bid)()
 	b.unread.Store(true)
 	b.early = b.account.earlyReads.try(func() { _, _ = b.pieces() })
-	return (&offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pieces: b.pieces, unread: &b.unread}).forward(ctx)
+	return o.forward(ctx)
 }
 
 func (b *bid) pieces() ([]builder.Piece, error) {

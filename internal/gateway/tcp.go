@@ -34,7 +34,7 @@ const (
 var (
 	errFrameLate  = auction.Refuse(auction.UploadTimedOut, "the rest of the frame did not arrive in time")
 	errTCPNotFirm = auction.Refuse(wholebody.ErrNoCancellations.Code,
-		"cancellations are disabled: a saved bid stands until it is beaten, also over TCP. To bid on those terms, run `tollgate gateway authorize --firm-bids`")
+		"cancellations are disabled: only a listed builder can replace a bid. For bids that stand until they are beaten, run `tollgate gateway authorize --firm-bids`")
 )
 
 // serveTCP takes bids in the TCP protocol of helix and ultra sound, until ctx ends.
@@ -193,9 +193,9 @@ func (s *tcpSession) forkOf(ctx context.Context, body []byte) (eth.Fork, error) 
 	return s.network.ForkAt(trace.Slot)
 }
 
-// submit needs the builder's consent, since other relays let every bid over TCP be cancelled.
+// submit takes every bid for a replaceable one, as other relays do over TCP.
 func (s *tcpSession) submit(ctx context.Context, b *heldBid) error {
-	if err := s.gateway.checkConsent(ctx, s.account, errTCPNotFirm); err != nil {
+	if err := s.gateway.obey(ctx, &b.offer, wish{notFirm: errTCPNotFirm}); err != nil {
 		return err
 	}
 	defer s.gateway.sendAhead(s.account, b.trace.Slot, b.newBlobs)

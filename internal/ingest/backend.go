@@ -81,6 +81,8 @@ type Offer struct {
 	Authenticated bool
 	// MakesDeltas is set if the sender codes its access lists itself, when that gains anything.
 	MakesDeltas bool
+	// Sequence is zero for a firm bid.
+	Sequence uint64
 	// Throttle paces the check of the signature. It is nil if Authenticated.
 	Throttle web.Throttle
 	// Fetch reads the payload, or a delta of it, from the sender. Every piece's name is its hash.

@@ -68,3 +68,10 @@ func (a *API) Close() { a.end() }
 
 // TopChanged is told of each bid that becomes the one served for its auction. It does not block, so it may be called under a lock.
 func (a *API) TopChanged(bid *auction.Bid) { a.top.publish(bid) }
+
+// TopVacated is the same for an auction whose only bids have been replaced.
+func (a *API) TopVacated(key auction.Key) {
+	cut := auction.Cut(key, auction.PublicKey{}, 1)
+	cut.Key = key
+	a.top.publish(cut)
+}

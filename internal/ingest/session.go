@@ -155,9 +155,12 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	}
 	id, slot, bid := record.ID, trace.Slot, &silence.Worth{Slot: trace.Slot, Value: trace.Value}
 	s.waiting.Add(bid)
-	namesRoot := offered.ParentRoot != auction.Hash{}
+	namesRoot, success := offered.ParentRoot != auction.Hash{}, stream.Saved
+	if offered.Sequence != 0 {
+		success = auction.Stored
+	}
 	s.batch = append(s.batch, &Offer{
-		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true,
+		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true, Sequence: offered.Sequence,
 		MakesDeltas: offered.MakesDeltas,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
@@ -174,7 +177,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 			if refusal, refused := errors.AsType[*auction.Refusal](err); refused && refusal.Code == auction.Outbid && !namesRoot {
 				s.tellAuctions()
 			}
-			s.answer(id, stream.Saved, err)
+			s.answer(id, success, err)
 		},
 	})
 	if len(s.batch) == maxBatch {

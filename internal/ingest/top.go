@@ -83,8 +83,10 @@ func (f *topFeed) publish(bid *auction.Bid) {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	// The bid that is served may fall for a moment when network time steps back.
-	if !slices.ContainsFunc(f.latest, func(c *topChange) bool { return c.bid.Key == bid.Key && c.bid.Rank.Beats(&bid.Rank) }) {
+	// A firm bid that is served may fall for a moment when network time steps back.
+	if !slices.ContainsFunc(f.latest, func(c *topChange) bool {
+		return c.bid.Key == bid.Key && !c.bid.Replaceable() && c.bid.Rank.Beats(&bid.Rank)
+	}) {
 		f.add(bid, frame)
 	}
 }
@@ -174,6 +176,9 @@ func (f *topFeed) follow(ctx context.Context, who follower, send func(key auctio
 }
 
 func topFrame(bid *auction.Bid, at time.Time) ([]byte, error) {
+	if bid.IsCut() {
+		return new(stream.TopBid{Time: at, Slot: bid.Key.Slot, Parent: bid.Key.Parent}).Bytes(), nil
+	}
 	header, err := eth.ParseHeader(bid)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.
 			r.driver.dispatch(l.Step(now, node.Offer{
 				Request: r.driver.newRequest(r.listenerFor(ctx, offer, arrived)),
 				Key:     trace.Key(), Rank: trace.Rank(), ParentRoot: offer.ParentRoot,
-				Sender: offer.Sender, Network: offer.Network, Listed: listed, Authenticated: offer.Authenticated,
+				Sender: offer.Sender, Network: offer.Network, Listed: listed, Authenticated: offer.Authenticated, Sequence: offer.Sequence,
 			}))
 		}
 	})

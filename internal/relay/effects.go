@@ -86,6 +86,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.slots.Leading(e.Bid)
 		r.verdicts.Leading(e.Bid)
 		r.simulations.Leading(e.Bid)
+	case headers.Vacant:
+		r.ingest.TopVacated(e.Key)
 	case delivery.Delivered:
 		go r.recordDelivery(e)
 		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())

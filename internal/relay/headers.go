@@ -25,10 +25,19 @@ type servedHeaders struct {
 
 // Header implements serve.Backend.
 func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
-	if err := r.onChain.WhyNotServe(key.Slot); err != nil {
+	return r.header(ctx, headers.Query{Key: key, Moment: r.moment(asOf), Proposer: proposer, ParentRoot: parentRoot})
+}
+
+// firmHeader is for the gossip network, from which no bid can be withdrawn.
+func (r *Relay) firmHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {
+	return r.header(ctx, headers.Query{Key: key, Firm: true, Proposer: proposer, ParentRoot: parentRoot})
+}
+
+func (r *Relay) header(ctx context.Context, q headers.Query) (*eth.SignedBuilderBid, error) {
+	if err := r.onChain.WhyNotServe(q.Key.Slot); err != nil {
 		return nil, err
 	}
-	q := headers.Query{Key: key, Moment: r.moment(asOf), ToSign: true, Proposer: proposer, ParentRoot: parentRoot, RootOf: r.headers.parentRootOf}
+	q.ToSign, q.RootOf = true, r.headers.parentRootOf
 	bid, err := r.query(ctx, q)
 	if err != nil || bid == nil {
 		return nil, err

@@ -137,6 +137,8 @@ func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight)
 	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx) {
 		if seen.err != nil && !s.mayPass(seen.err) {
 			return websocket.StatusPolicyViolation, s.mux.RefusalOf(seen.err).Code
+		} else if seen.err == nil && seen.isLast && seen.bid == nil && s.sent != nil {
+			return websocket.StatusTryAgainLater, auction.Replaced // no message takes a bid back
 		} else if seen.err == nil && seen.isLast {
 			return websocket.StatusNormalClosure, ""
 		}

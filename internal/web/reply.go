@@ -29,7 +29,7 @@ type ErrorReply struct {
 
 func statusOf(code auction.Code) int {
 	switch code {
-	case auction.Outbid:
+	case auction.Outbid, auction.Stored, auction.Replaced, auction.NotNeeded:
 		return http.StatusAccepted
 	case Unauthorized:
 		return http.StatusUnauthorized

@@ -40,7 +40,7 @@ func (n *news) change(edit func()) {
 		// The key and header have what the ID leaves out: the attributes, and who was paid.
 		if same := n.valid[bid.ID]; same != nil && same.Key == bid.Key && bytes.Equal(same.Header, bid.Header) {
 			spare(errPassedElsewhere)
-		} else if top := n.leading[bid.Key]; top != nil && top.Rank.Beats(&bid.Rank) {
+		} else if top := n.leading[bid.Key]; top != nil && !top.Replaceable() && top.Rank.Beats(&bid.Rank) {
 			spare(replication.Outbid)
 		}
 	}
@@ -48,7 +48,9 @@ func (n *news) change(edit func()) {
 
 // Valid takes a bid that some relay has found valid.
 func (q *Queue) Valid(bid *auction.Bid) {
-	q.desk.valid(bid)
+	if !bid.Replaceable() {
+		q.desk.valid(bid)
+	}
 	q.news.change(func() { q.news.valid[bid.ID] = bid })
 }
 

@@ -40,6 +40,8 @@ const (
 
 // Answers that only a replaceable bid gets.
 const (
+	// Stored takes the place of an acknowledgement, which only a firm bid gets.
+	Stored Code = "stored"
 	// Replaced and NotNeeded mean that the bid has ended its builder's earlier ones, and was not stored.
 	Replaced        Code = "replaced"
 	NotNeeded       Code = "not_needed"
@@ -47,8 +49,8 @@ const (
 	NoCancellations Code = "cancellations_disabled"
 )
 
-// Replaces reports whether a replaceable bid that gets this refusal has ended its builder's earlier ones all the same.
-func (c Code) Replaces() bool { return c == Outbid || c == Replaced || c == NotNeeded }
+// Replaces reports whether a replaceable bid that gets this answer has ended its builder's earlier ones.
+func (c Code) Replaces() bool { return c == Stored || c == Outbid || c == Replaced || c == NotNeeded }
 
 // Passing refusals: the same request may succeed later or at another relay.
 const (

@@ -14,12 +14,14 @@ type Bid struct {
 	ParentRoot auction.Hash
 	// RootSigned says that the signature covers ParentRoot, and Trustless that the bid is trustless-full.
 	RootSigned, Trustless bool
+	// Sequence is zero for a firm bid. Any other follows the flags.
+	Sequence uint64
 	// MakesDeltas spares the relay from looking for a delta in an upload that is none.
 	MakesDeltas bool
 }
 
 // A byte of flags follows the root, unless none is set.
-const rootSignedFlag, trustlessFlag, makesDeltasFlag = 1, 2, 4
+const rootSignedFlag, trustlessFlag, makesDeltasFlag, replaceableFlag = 1, 2, 4, 8
 
 // Record encodes the bid, which has yet to be given its ID.
 func (b Bid) Record() Record {
@@ -32,6 +34,9 @@ func (b Bid) Record() Record {
 	}
 	if b.MakesDeltas {
 		flags |= makesDeltasFlag
+	}
+	if b.Sequence != 0 {
+		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], order.AppendUint64([]byte{flags | replaceableFlag}, b.Sequence))}
 	}
 	if flags != 0 {
 		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], []byte{flags})}
@@ -46,13 +51,19 @@ func (b Bid) Record() Record {
 func SplitBid(body []byte) Bid {
 	const flagsAt = submission.SignedTraceSize + len(auction.Hash{})
 	var flags byte
-	if len(body) == flagsAt+1 && body[flagsAt] <= rootSignedFlag|trustlessFlag|makesDeltasFlag {
+	var sequence uint64
+	switch {
+	case len(body) == flagsAt+1 && body[flagsAt] < replaceableFlag:
 		flags = body[flagsAt]
-	} else if len(body) != flagsAt {
+	case len(body) == flagsAt+1+8 && body[flagsAt]/replaceableFlag == 1:
+		if flags, sequence = body[flagsAt], order.Uint64(body[flagsAt+1:]); sequence == 0 || sequence > auction.MaxSequence {
+			return Bid{SignedTrace: body}
+		}
+	case len(body) != flagsAt:
 		return Bid{SignedTrace: body}
 	}
 	return Bid{
 		SignedTrace: body[:submission.SignedTraceSize], ParentRoot: auction.Hash(body[submission.SignedTraceSize:]),
-		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0, MakesDeltas: flags&makesDeltasFlag != 0,
+		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0, Sequence: sequence, MakesDeltas: flags&makesDeltasFlag != 0,
 	}
 }

@@ -25,6 +25,8 @@ type Terms struct {
 	Deltas bool
 	// Transactions lets the builder send KindTransactions.
 	Transactions bool
+	// Replacing lets a bid have a sequence.
+	Replacing bool
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
 }
@@ -35,7 +37,7 @@ type termSwitch struct {
 }
 
 func (t *Terms) switches() []termSwitch {
-	return []termSwitch{{"blobs", &t.Blobs}, {"firm-bids", &t.FirmBids}, {"roots", &t.Roots}, {"deltas", &t.Deltas}, {"transactions", &t.Transactions}}
+	return []termSwitch{{"blobs", &t.Blobs}, {"firm-bids", &t.FirmBids}, {"roots", &t.Roots}, {"deltas", &t.Deltas}, {"transactions", &t.Transactions}, {"replacing", &t.Replacing}}
 }
 
 // String encodes the terms as words, such as "blobs electra=0 fulu=64".

@@ -2,6 +2,7 @@ package wholebody
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -45,4 +46,20 @@ func IsDehydrated(r *http.Request) bool {
 func ExpectsCancellations(r *http.Request) bool {
 	wish := r.URL.Query().Get("cancellations")
 	return wish != "" && wish != "0" && wish != "false" && r.Header.Get(consentHeader) != consentValue
+}
+
+// SequenceHeader orders a builder's replaceable bids.
+const SequenceHeader = "X-Sequence"
+
+// Sequence returns one more than a request's, which may be zero, or zero if it has none.
+func Sequence(r *http.Request) (uint64, error) {
+	text := r.Header.Get(SequenceHeader)
+	if text == "" {
+		return 0, nil
+	}
+	sequence, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || sequence >= auction.MaxSequence {
+		return 0, auction.Refuse(auction.Malformed, "%s must be a whole number below %d", SequenceHeader, auction.MaxSequence)
+	}
+	return sequence + 1, nil
 }

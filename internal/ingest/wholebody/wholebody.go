@@ -35,8 +35,8 @@ const (
 )
 
 // ErrNoCancellations refuses a builder that has not consented to firm bids.
-var ErrNoCancellations = auction.Refuse("cancellations_disabled",
-	"cancellations are disabled: a saved bid stands until it is beaten. To bid on those terms, leave out ?cancellations=1, "+
+var ErrNoCancellations = auction.Refuse(auction.NoCancellations,
+	"cancellations are disabled: only a listed builder can replace a bid, through `tollgate gateway` or the stream. For a bid that stands until it is beaten, leave out ?cancellations=1, "+
 		"or send the header %[1]s: %[2]s (in rbuilder, api_token_header = %[2]q), or ask the co-op to set firm_bids in your roster entry",
 	consentHeader, consentValue)
 

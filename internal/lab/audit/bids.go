@@ -18,7 +18,7 @@ func (a *auditor) source(o offer, by history.Time) *history.Bid {
 func (a *auditor) acknowledgements() {
 	whole, stored := a.rule("P1-whole", safety), a.rule("P1-majority", safety)
 	for _, bid := range a.Bids {
-		if bid.Outcome != history.OK {
+		if bid.Outcome != history.OK && bid.Outcome != history.Stored {
 			continue
 		}
 		whole.Judged++
@@ -88,7 +88,7 @@ func (a *auditor) readBacks() {
 func (a *auditor) outbids() {
 	rule := a.rule("true-outbid", safety)
 	for _, bids := range inOrder(a.Bids, func(b *history.Bid) history.Key { return b.Key }) {
-		ladder := ladderOf(bids, func(b *history.Bid) (history.Time, bool) { return b.Sent, storable(b) })
+		ladder := ladderOf(bids, func(b *history.Bid) (history.Time, bool) { return b.Sent, storable(b) && b.Sequence == 0 })
 		for _, bid := range bids {
 			if bid.Outcome != history.Outbid {
 				continue
@@ -138,7 +138,8 @@ func (a *auditor) tops() {
 	rule := a.rule("true-top", safety)
 	for _, top := range a.Tops {
 		rule.Judged++
-		if a.source(offerOf(top.Key, top.Rank), top.At) == nil {
+		vacant := top.Rank == history.Rank{} && first(a.byAuction[top.Key], func(b *history.Bid) bool { return b.Sequence != 0 }) != nil
+		if !vacant && a.source(offerOf(top.Key, top.Rank), top.At) == nil {
 			a.breach(rule, &history.Call{Relay: top.Relay, Sent: top.At, Answered: top.At}, "showed a top bid that was no whole, valid bid of that auction", top)
 		}
 	}

@@ -53,7 +53,7 @@ func (a *auditor) service() {
 	var bids, asks, blocks []*request
 	for _, bid := range a.Bids {
 		if bid.Honest() && a.onSale(bid.Key, &bid.Call) {
-			bids = append(bids, &request{&bid.Call, bid.Slot, bid.Outcome == history.OK || bid.Outcome == history.Outbid})
+			bids = append(bids, &request{&bid.Call, bid.Slot, taken(bid)})
 		}
 	}
 	for _, ask := range a.Asks {

@@ -13,7 +13,7 @@ import (
 const fewestForProgress = 5
 
 func durable(x *evidence.Index, c *Check) {
-	for _, bid := range evidence.Filter(x.Bids, evidence.Acknowledged) {
+	for _, bid := range evidence.Filter(x.Bids, evidence.Stored) {
 		// An earlier copy may have been saved before the fault began.
 		firstSent := x.Auction(bid.Key).Copies(bid.Rank)[0].Sent
 		conditions := x.Network.Throughout(firstSent, bid.Answered)
@@ -35,7 +35,7 @@ func invalidRefused(x *evidence.Index, c *Check) {
 		case bid.Outcome == history.BadAnswer:
 			c.fail(bid.Slot, bid.Relay+" gave a malformed answer to a bid", bid)
 		case bid.Invalid == "":
-		case bid.Outcome != history.OK:
+		case bid.Outcome != history.OK && bid.Outcome != history.Stored:
 			c.pass()
 		case offered(x, bid.Key, bid.Rank, bid.Answered):
 			// A valid twin was saved, so the relay had no need to read this one.
@@ -78,7 +78,7 @@ func progress(x *evidence.Index, c *Check) {
 		}
 		switch {
 		case len(owed) < fewestForProgress:
-		case len(a.Acknowledged) > 0:
+		case slices.ContainsFunc(a.Bids, evidence.Stored):
 			c.pass()
 		default:
 			c.fail(a.Key.Slot, "the majority side acknowledged none of an auction's bids", owed...)
@@ -91,7 +91,7 @@ func closesOnTime(x *evidence.Index, c *Check) {
 		closing := x.ClosingTime(bid.Slot)
 		switch {
 		case bid.Sent.Add(-x.Skew) <= closing || x.Network.During(bid.Slot, closing, bid.Answered).Has(history.ClockOffset):
-		case bid.Outcome == history.OK && !offered(x, bid.Key, bid.Rank, closing):
+		case (bid.Outcome == history.OK || bid.Outcome == history.Stored) && !offered(x, bid.Key, bid.Rank, closing):
 			c.fail(bid.Slot, bid.Relay+" acknowledged a bid that was sent after the closing time", bid)
 		default:
 			c.pass()

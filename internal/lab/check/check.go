@@ -3,6 +3,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -61,6 +63,11 @@ var promises = []struct {
 		{"withheld", "a late, invalid or equivocated block gets no envelope", withheld},
 		{"published_first", "no payload is revealed before it is published", publishedFirst},
 	}},
+	{"P7", "a replaced bid is not served", []rule{
+		{"replaced_gone", "no bid is served 400 ms after its replacement was answered", replacedGone},
+		{"stored_stands", "a stored bid counts until its builder replaces it", storedStands},
+		{"gossip_is_firm", "no replaceable bid is gossiped", gossipIsFirm},
+	}},
 }
 
 // Judge checks every promise.
@@ -70,6 +77,9 @@ func Judge(h *history.History) *Verdict { return JudgeIndex(evidence.New(h)) }
 func JudgeIndex(x *evidence.Index) *Verdict {
 	verdict := new(Verdict)
 	for _, p := range promises {
+		if p.name == "P7" && !slices.ContainsFunc(x.Bids, evidence.Replaceable) {
+			continue
+		}
 		promise := Promise{Name: p.name, Claim: p.claim, Status: Held}
 		for _, r := range p.rules {
 			check := Check{Name: r.name, Claim: r.claim}

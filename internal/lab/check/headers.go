@@ -82,7 +82,7 @@ func abandonedRefused(x *evidence.Index, c *Check) {
 		proof := x.Chain.Abandonment(call, key, served)
 		switch {
 		case proof == nil:
-		case call.Outcome == history.OK || call.Outcome == history.NoBid || call.Outcome == history.Outbid:
+		case call.Outcome == history.NoBid || call.Outcome.Decided():
 			c.fail(key.Slot, fmt.Sprintf("%s answered %q for a parent that it knew to be abandoned", call.Relay, call.Outcome),
 				append(proof, request)...)
 		default:

@@ -15,9 +15,11 @@ type Auction struct {
 	Bids []*history.Bid
 	// Acknowledged rises as acknowledgements arrive.
 	Acknowledged Ladder
-	// Storable rises as bids that may have been stored are sent.
+	// Storable rises as firm bids that may have been stored are sent.
 	Storable Ladder
 
+	// lanes has each builder's replaceable bids, in the order sent.
+	lanes   [][]*history.Bid
 	byBlock map[history.Hash][]*history.Bid
 }
 
@@ -27,7 +29,8 @@ func indexAuctions(bids []*history.Bid) map[history.Key]*Auction {
 		sent := func(b *history.Bid) history.Time { return b.Sent }
 		a := &Auction{Key: group[0].Key, Bids: InOrder(group, sent), byBlock: make(map[history.Hash][]*history.Bid)}
 		a.Acknowledged = NewLadder(Filter(a.Bids, Acknowledged), func(b *history.Bid) history.Time { return b.Answered })
-		a.Storable = NewLadder(Filter(a.Bids, MayBeStored), sent)
+		a.Storable = NewLadder(Filter(a.Bids, func(b *history.Bid) bool { return MayBeStored(b) && !Replaceable(b) }), sent)
+		a.lanes = GroupBy(Filter(a.Bids, Replaceable), func(b *history.Bid) history.PublicKey { return b.Builder })
 		for _, bid := range a.Bids {
 			a.byBlock[bid.BlockHash] = append(a.byBlock[bid.BlockHash], bid)
 		}
@@ -50,9 +53,14 @@ func (a *Auction) Copies(rank history.Rank) []*history.Bid {
 // Acknowledged reports whether a valid bid was answered as saved.
 func Acknowledged(bid *history.Bid) bool { return bid.Outcome == history.OK && bid.Invalid == "" }
 
-// Decided reports whether a bid was acknowledged or outbid.
+// Stored reports whether a valid bid was answered as being on disk, whether or not it is firm.
+func Stored(bid *history.Bid) bool {
+	return Acknowledged(bid) || bid.Outcome == history.Stored && bid.Invalid == ""
+}
+
+// Decided reports whether a bid was stored, or passed over for another.
 func Decided(bid *history.Bid) bool {
-	return bid.Outcome == history.OK || bid.Outcome == history.Outbid
+	return bid.Outcome.Decided()
 }
 
 // InDoubt reports whether a bid's fate was left open, so that it may land at any later time.
@@ -62,13 +70,13 @@ func InDoubt(bid *history.Bid) bool {
 
 // overtaken lists the refusals that can befall a bid after it is stored and
 // before it is acknowledged.
-var overtaken = []auction.Code{auction.Outbid, auction.AbandonedParent, auction.PastSlot, auction.AuctionClosed}
+var overtaken = []auction.Code{auction.Outbid, auction.Replaced, auction.AbandonedParent, auction.PastSlot, auction.AuctionClosed}
 
 // MayBeStored reports whether a bid was valid and sent whole, and its answer
 // leaves room for it to have been stored.
 func MayBeStored(bid *history.Bid) bool {
 	return bid.Invalid == "" && !bid.Withheld &&
-		(bid.Outcome == history.OK || InDoubt(bid) || slices.Contains(overtaken, auction.Code(bid.Outcome)))
+		(Stored(bid) || InDoubt(bid) || slices.Contains(overtaken, auction.Code(bid.Outcome)))
 }
 
 // Step is a bid that was the best so far, and when it became so.

@@ -52,6 +52,6 @@ func (r Round) Span() (from, to history.Time) {
 func (x *Index) Settled(round Round) bool {
 	from, to := round.Span()
 	return !slices.ContainsFunc(x.Auction(round[0].Key).Bids, func(b *history.Bid) bool {
-		return MayBeStored(b) && b.Sent <= to.Add(x.Skew) && b.Answered > from.Add(-Grace-x.Skew)
+		return (MayBeStored(b) || Replaceable(b)) && b.Sent <= to.Add(x.Skew) && b.Answered > from.Add(-Grace-x.Skew)
 	})
 }

@@ -25,7 +25,12 @@ const (
 
 	// Outbid is the refusal of a bid that a stored one beats.
 	Outbid = Outcome(auction.Outbid)
+	// Stored takes the place of OK for a replaceable bid.
+	Stored = Outcome(auction.Stored)
 )
+
+// Decided reports whether a bid was taken, and either stored or passed over.
+func (o Outcome) Decided() bool { return o == OK || auction.Code(o).Replaces() }
 
 // OutcomeOf maps nil to OK, an *auction.Refusal to its code and any other error to NoAnswer.
 func OutcomeOf(err error) Outcome {
@@ -91,6 +96,8 @@ type Bid struct {
 	Call
 	Key
 	Rank
+	// Sequence is zero for a firm bid. Any other replaces those of its builder and Key that have a lower one.
+	Sequence uint64 `json:"sequence,omitempty"`
 	// Digest identifies the submission's bytes, by any function that ReadBack
 	// uses too. It may be zero if the payload was never sent or is never read back.
 	Digest Hash `json:"digest,omitzero"`

@@ -149,6 +149,7 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 		Call:      history.Call{Relay: b.config.Relays[relay].Name, Due: history.At(b.start.Add(o.Due)), Sent: history.Now()},
 		Key:       keyRecord(trace.Key()),
 		Rank:      rankRecord(trace.Rank()),
+		Sequence:  o.Sequence,
 		WholeBody: o.Encoding != "",
 		Client:    o.Client(),
 		Bytes:     o.size.Bytes(),
@@ -258,7 +259,7 @@ func (a *attempt) streamedBid(ctx context.Context) builder.Bid {
 		}
 	}}
 	bid.Trace.Append(streamed.Trace[:0])
-	streamed.ParentRoot = bid.ParentRoot
+	streamed.ParentRoot, streamed.Sequence = bid.ParentRoot, a.offer.Sequence
 	if bid.Trace.ParentRoot != (auction.Hash{}) {
 		streamed.RootSigned, streamed.Trustless = true, a.offer.isTrustless()
 	}

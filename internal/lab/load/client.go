@@ -125,7 +125,7 @@ func finish(call *history.Call, err error) {
 	if refused, ok := errors.AsType[*builder.RefusedError](err); ok {
 		call.Outcome, err = history.Outcome(refused.Code), errors.New(refused.Detail)
 	}
-	if err != nil && call.Outcome != history.Outbid {
+	if err != nil && !call.Outcome.Decided() {
 		call.Detail = fmt.Sprintf("%.*s", maxDetail, err)
 	}
 }

@@ -30,7 +30,7 @@ func (r *run) startGateway(ctx context.Context, to route) error {
 	g, err := gateway.New(gateway.Config{
 		Relays: []string{r.config.Relays[to.relay].URL}, PrivateBlobs: !r.config.Traffic.BlobsAhead, Logger: slog.New(slog.DiscardHandler),
 		TCP:    tcp,
-		Logins: []gateway.Login{{Key: key, Authorization: new(builder.Authorize(r.keys[to.builder], key.Public())), FirmBids: true}},
+		Logins: []gateway.Login{{Key: key, Authorization: new(builder.Authorize(r.keys[to.builder], key.Public())), FirmBids: !r.config.Traffic.Replacing}},
 	})
 	if err != nil {
 		return err

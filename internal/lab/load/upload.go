@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -33,6 +34,10 @@ func (b *bidding) upload(ctx context.Context, a *attempt, sent *dehydrator) erro
 		path:   wholebody.Path,
 		header: a.offer.header(),
 		body:   new(net.Buffers(parts)),
+	}
+	if sequence := a.offer.Sequence; sequence != 0 {
+		r.path += "?cancellations=1"
+		r.header.Set(wholebody.SequenceHeader, strconv.FormatUint(sequence-1, 10))
 	}
 	for _, part := range parts {
 		r.size += len(part)

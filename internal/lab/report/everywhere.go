@@ -91,6 +91,9 @@ func spreads(x *evidence.Index) (all []spread, abandoned int) {
 	}
 	frames, relays, model := risingFrames(x.Tops), watched(x), roofline.New(&x.Run)
 	for _, a := range x.Auctions() {
+		if a.HasLanes() {
+			continue // its best bid can fall: see replacing.go
+		}
 		ladder, earliest := contenders(x, a), never
 		queued := queuedRoofline(x, model, a, ladder)
 		for i, step := range slices.Backward(ladder) {

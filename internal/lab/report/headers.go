@@ -72,6 +72,9 @@ func valueShare(x *evidence.Index) ValueShare {
 	var share ValueShare
 	var capped, uncapped float64
 	for _, group := range evidence.GroupBy(asks, func(ask *history.Ask) history.Key { return ask.Key }) {
+		if x.Auction(group[0].Key).HasLanes() {
+			continue // its highest bid need not stand
+		}
 		ladder := contenders(x, x.Auction(group[0].Key))
 		for _, ask := range group {
 			best := ladder.At(ask.Began().Add(-valueDelay))

@@ -76,10 +76,10 @@ func bidAnswers(x *evidence.Index) (answered, acknowledged Latency) {
 	for _, bid := range x.Bids {
 		switch {
 		case !bid.Honest() || auctionOver(bid):
-		case bid.Outcome == history.OK:
+		case evidence.Stored(bid):
 			all.add(took(&bid.Call), true)
 			saved.add(took(&bid.Call), true)
-		case bid.Outcome == history.Outbid:
+		case bid.Outcome.Decided():
 			all.add(took(&bid.Call), true)
 		case x.BidExcuse(bid).Fair():
 			all.add(0, false)

@@ -33,6 +33,7 @@ type Report struct {
 	GeneratorLateness Latency `json:"generator_lateness_ms"`
 
 	BidToEverywhere Everywhere `json:"bid_to_everywhere_ms"`
+	Replacing       *Replacing `json:"replacing,omitempty"`
 	Steps           []Step     `json:"steps_ms"`
 	BidAnswer       Latency    `json:"bid_answer_ms"`
 	// BidAcknowledged is BidAnswer for the saved bids alone.
@@ -71,6 +72,7 @@ func Build(h *history.History) *Report {
 		Slots: len(slotsBidFor(x)), Bids: len(h.Bids), BidOutcomes: make(map[history.Outcome]int),
 		GeneratorLateness: lateness(x),
 		BidToEverywhere:   everywhere(x, best),
+		Replacing:         replacing(x),
 		Steps:             summariseSteps(&h.Run, steps, best),
 		Ping:              pingTimes(x),
 		PromptHeaders:     ratio(float64(headers.upTo(promptHeader)), float64(headers.total())),

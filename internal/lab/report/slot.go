@@ -15,7 +15,7 @@ const weiPerEther = 1e18
 // slot's own requests should have ended.
 func SlotLine(h *history.History, slot uint64) string {
 	x := evidence.New(onlySlot(h, slot))
-	parts := []string{fmt.Sprintf("slot %d: %d bids, %d saved", slot, len(x.Bids), len(evidence.Filter(x.Bids, evidence.Acknowledged)))}
+	parts := []string{fmt.Sprintf("slot %d: %d bids, %d saved", slot, len(x.Bids), len(evidence.Filter(x.Bids, evidence.Stored)))}
 	if best, _ := spreads(x); len(best) > 0 {
 		e := summarise(&x.Run, best)
 		parts = append(parts, fmt.Sprintf("everywhere p50 %.0f ms, p99 %.0f ms", e.P50, e.P99))

@@ -1,6 +1,8 @@
 package report
 
 import (
+	"slices"
+
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -55,6 +57,9 @@ func (r *Report) targets(x *evidence.Index) []Target {
 		atLeast("One winner once settled", percent(r.Agreement.Settled), 100, unitPercent),
 		atMost("Gossip packets at the busiest relay", r.BusiestGossipRate, 3000, unitPerSecond),
 		atMost("Peak memory per relay", megabytes(r.PeakMemory), 512, unitMegabytes),
+	}
+	if r.Replacing != nil {
+		targets = slices.Replace(targets, 0, 1, r.Replacing.targets(targets[0].Limit)...)
 	}
 	if faults.Healthy() {
 		targets = append(targets, atMost("Signed block to published block p99", r.Publish.p99(), 200, unitMillis))

@@ -36,6 +36,9 @@ func (r *Report) Summary() string {
 	if e := r.BidToEverywhere; e.N > 0 {
 		fmt.Fprintf(text, "A new best bid reached every relay in %.0f ms at the median, and %.0f ms at p99.\n", e.P50, e.P99)
 	}
+	if r.Replacing != nil {
+		text.WriteString(r.Replacing.summary())
+	}
 	if r.GetPayload.N > 0 {
 		fmt.Fprintf(text, "The slowest signed block was answered in %.0f ms.\n", r.GetPayload.Max)
 	}

@@ -19,6 +19,8 @@ const pollsPerBurst = 10
 type Trial struct {
 	Traffic                traffic.Settings
 	RelaysPerRegion, Slots int
+	// Skip is how many slots of the traffic are left out.
+	Skip auction.Slot
 	// Loss is the chance that a message between regions is lost.
 	Loss float64
 	// Simulation is the longest that a block simulator takes.
@@ -79,7 +81,7 @@ func (t Trial) Run() (Figures, error) {
 	w.play(func() {
 		w.startAll()
 		for slot := range auction.Slot(t.Slots) {
-			m.runSlot(slot+1, source.Bids(slot+1))
+			m.runSlot(slot+1, source.Bids(slot+1+t.Skip))
 		}
 	})
 	return m.figures(), nil
@@ -113,7 +115,7 @@ func (m *meter) runSlot(slot auction.Slot, bids []traffic.Bid) {
 	key := m.open(slot)
 	m.records, m.passed = nil, make([]int, len(m.relays))
 	m.offers, m.offerOf, m.sights = nil, map[*bid]*leaders.Offer{}, make([][]leaders.Sight, len(m.relays))
-	from, to := m.trial.Traffic.InSlot(m.trial.Seed, slot).BurstSpan()
+	from, to := m.trial.Traffic.InSlot(m.trial.Seed, slot+m.trial.Skip).BurstSpan()
 	if m.measured = everyone; m.trial.Outages {
 		m.measured = func(r *relay) bool { return r.Region != roster.Region(slot)%m.roster.Regions() }
 		for _, r := range m.list(m.measured.others) {

@@ -26,7 +26,7 @@ type Crier struct {
 	RosterOf func(auction.Slot) *roster.Roster
 	// Serves reports whether an auction is the one on sale.
 	Serves func(auction.Key) bool
-	// Header is what a proposer would call, so a gossiped bid keeps every promise that a served one does.
+	// Header gives the best firm bid as a proposer would get it, so a gossiped bid keeps every promise that a served one does.
 	Header  func(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
 	Publish func(context.Context, *eth.SignedBuilderBid) error
 	Log     *slog.Logger

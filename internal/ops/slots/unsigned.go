@@ -73,7 +73,7 @@ func (s *Story) whyBidsFailed() string {
 // bidRefusals leaves out outbid, which only says that a better bid was on its way.
 func (s *Story) bidRefusals() []seen[Tally] {
 	return slices.DeleteFunc(gather(s, func(r *Record) []Tally { return r.Refusals }), func(t seen[Tally]) bool {
-		return t.item.Request != "bid" || t.item.Code == auction.Outbid
+		return t.item.Request != "bid" || t.item.Code.Replaces()
 	})
 }
 

@@ -273,6 +273,7 @@ func (s *Settings) Validate() error {
 		s.Pool.validate(),
 		s.Proposer.validateForms(),
 		s.validateForms(),
+		s.validateReplacing(),
 		within("hostile.stall", s.Hostile.Stall, 0, 1000),
 		within("hostile.drip", s.Hostile.Drip, 0, 1000),
 		within("hostile.corrupt", s.Hostile.Corrupt, 0, 1000),
@@ -322,4 +323,11 @@ func oneOf[S ~string](name string, value S, allowed ...S) error {
 		return nil
 	}
 	return fmt.Errorf("traffic: %s is %q, but must be one of %q", name, value, allowed)
+}
+
+func (s *Settings) validateReplacing() error {
+	if s.Replacing && (len(s.Forms) > 0 || s.Replays()) {
+		return errors.New("traffic: replacing goes with neither forms nor a trace")
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/lab/sim"
 )
@@ -100,6 +101,7 @@ type kestrelCmd struct {
 	Set        []string      `sep:"none" placeholder:"KEY=VALUE" help:"Override a key of its traffic."`
 	Relays     []int         `default:"40" help:"Sizes of network to measure, in multiples of 5."`
 	Slots      int           `default:"8" help:"Slots to measure."`
+	Skip       uint64        `help:"Slots of the traffic to leave out first."`
 	Simulation time.Duration `help:"The longest that a block simulator takes."`
 	Outages    bool          `help:"Have each region in turn die in the middle of a burst."`
 	Fast       bool          `help:"Model relays that share one large machine, and not small machines of their own."`
@@ -119,7 +121,7 @@ func (c *kestrelCmd) Run() error {
 			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
 		}
 		trial := sim.Trial{Traffic: s.Traffic, RelaysPerRegion: relays / regions, Slots: max(c.Slots, 1), Loss: s.Network.Loss, Simulation: c.Simulation, Outages: c.Outages, Seed: c.Seed}
-		trial.AccessLists, trial.Fast = s.Chain.HasGloas(), c.Fast
+		trial.AccessLists, trial.Fast, trial.Skip = s.Chain.HasGloas(), c.Fast, auction.Slot(c.Skip)
 		f, err := trial.Run()
 		if err != nil {
 			return err
