@@ -13,7 +13,7 @@ import (
 // fetched as soon as one of them falls. Only a firm bid outbids it. It outbids nothing, and holds no firm bid back.
 const (
 	// benchLimit is how long it waits for that. Its builder then hears that it is not stored, and may send it again.
-	benchLimit = 2 * time.Second
+	benchLimit = time.Second
 	// floorPatience is how long the best firm bid lets better replaceable ones have the region's grants.
 	floorPatience = 200 * time.Millisecond
 )

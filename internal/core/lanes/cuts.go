@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math/big"
 	"slices"
 	"time"
 
@@ -20,6 +21,11 @@ const (
 	longPatience = 800 * time.Millisecond
 	// storedPatience is that time for those whose lane has moved past them already, so that only the votes are lacking.
 	storedPatience = 300 * time.Millisecond
+
+	// A bid is late if it is visible so long after it was lowered.
+	late = 230 * time.Millisecond
+	// A fall is slight if it is at most one part in slightFall.
+	slightFall = 50
 
 	reviewBeat = 10 * time.Millisecond
 	// retrySlack is how much longer than the links explain a round may take, and roundLimit when it is given up.
@@ -69,11 +75,26 @@ func (k *Keeper) lowered(l *lane) (sequence uint64) {
 			continue
 		}
 		at := slices.IndexFunc(l.owed, func(r *replacement) bool { return r.Sequence > bid.Sequence && bid.Rank.Beats(&r.Rank) })
-		if at >= 0 && k.Now-l.owed[at].arrived >= patience {
+		if at >= 0 && k.Now-l.owed[at].arrived >= patience && !k.spares(l, bid, l.owed[at]) {
 			sequence = bid.Sequence + 1
 		}
 	}
 	return sequence
+}
+
+// spares reports whether a bid's cut has long patience. Where storing is slow, each bid would otherwise be cut before
+// it could be served. So an auction with no floor keeps a late bid until the next lands, unless its builder has since gone well below it.
+func (k *Keeper) spares(l *lane, bid *auction.Bid, lower *replacement) bool {
+	a := k.window.Find(bid.Key)
+	if a == nil || a.Register.Top() != nil {
+		return false
+	}
+	visibleAt, stored := a.Lanes().Of(bid.Rank.Builder).Reaches(&bid.Rank, bid.ID, bid.Sequence)
+	if stored && k.Now-lower.arrived+visibleAt-k.NetworkTime < late {
+		return false
+	}
+	fall := new(big.Int).Sub(bid.Rank.Value.Big(), l.latest.Rank.Value.Big())
+	return fall.Mul(fall, big.NewInt(slightFall)).Cmp(bid.Rank.Value.Big()) <= 0
 }
 
 // overdue returns the cut that the answers which have waited long enough need.
