@@ -196,12 +196,12 @@ func TestAGatewayRefusesInTheRelaysWords(t *testing.T) {
 	n := startRegistered(t, "chain.slot_length=6s")
 	m := n.gatewayTo(t, 1, usEast)
 	// both requires one answer from the gateway and from its relay, and returns it.
-	both := func(query string, headers webtest.Headers, body func(*chain.Parent) []byte) answer {
+	both := func(headers webtest.Headers, body func(*chain.Parent) []byte) answer {
 		t.Helper()
 		return n.inAnAuction(t, func(on *chain.Parent) answer {
 			sent := body(on)
-			through := ask(t, m.url()+bidsPath+query, headers, bytes.NewReader(sent))
-			direct := ask(t, n.Relays()[usEast].URL+bidsPath+query, headers, bytes.NewReader(sent))
+			through := ask(t, m.url()+bidsPath, headers, bytes.NewReader(sent))
+			direct := ask(t, n.Relays()[usEast].URL+bidsPath, headers, bytes.NewReader(sent))
 			if direct.isUntimely() {
 				return direct
 			} else if !through.isUntimely() {
@@ -211,11 +211,10 @@ func TestAGatewayRefusesInTheRelaysWords(t *testing.T) {
 		})
 	}
 	valid := func(on *chain.Parent) []byte { return n.submission(on, 100).SSZ() }
-	both("?cancellations=1", webtest.SendSSZ, valid).requireRefusal(t, "cancellations_disabled")
-	both("", webtest.SendGzipSSZ, valid).requireRefusal(t, auction.Malformed)
-	both("", webtest.SendJSON, valid).requireRefusal(t, auction.Malformed)
-	both("", webtest.SendSSZ, func(on *chain.Parent) []byte { return valid(on)[:10_000] }).requireRefusal(t, auction.Malformed)
-	both("", webtest.SendSSZ, func(on *chain.Parent) []byte {
+	both(webtest.SendGzipSSZ, valid).requireRefusal(t, auction.Malformed)
+	both(webtest.SendJSON, valid).requireRefusal(t, auction.Malformed)
+	both(webtest.SendSSZ, func(on *chain.Parent) []byte { return valid(on)[:10_000] }).requireRefusal(t, auction.Malformed)
+	both(webtest.SendSSZ, func(on *chain.Parent) []byte {
 		body := valid(on)
 		body[10_000]++
 		return body

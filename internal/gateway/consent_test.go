@@ -28,13 +28,14 @@ func TestARelayThatIsCutOffDoesNotDecideConsentToFirmBids(t *testing.T) {
 	const path = wholebody.Path + "?cancellations=1"
 	network := networkIn(eth.Electra)
 	bid := smallBid(network).SSZ()
-	for consents, want := range map[bool]int{true: http.StatusAccepted, false: http.StatusBadRequest} {
+	for _, consents := range []bool{true, false} {
 		stale, current := cutOffRelay(t, network), startRelay(t, network)
 		stale.firm.Store(!consents)
 		current.firm.Store(consents)
-		current.refuseWith(outbid)
+		sequence := current.noteSequence()
 		f := startGateway(t, gateway.Config{}, stale, current)
-		require.Eventually(t, func() bool { return f.Post(t, path, webtest.SendSSZ, bid).Status == want }, soon, 10*poll)
+		require.Eventually(t, func() bool { return f.Post(t, path, webtest.SendSSZ, bid).Status == http.StatusAccepted }, soon, 10*poll)
+		require.Equal(t, consents, sequence.Load() == 0)
 	}
 
 	stale := cutOffRelay(t, network)

@@ -179,10 +179,11 @@ func TestBeatenBidsFeedTheirOwnBuildersCacheOnly(t *testing.T) {
 	require.Contains(t, f.Post(t, wholebody.Path, headers, dehydrated(1, 4)).RequireRefusal(t, 400, hydration.UnknownKey), "hydration: unknown tx hash at index 0")
 }
 
-func TestTCPNeedsConsentToFirmBids(t *testing.T) {
+func TestTCPNeedsAnUnlistedBuildersConsentToFirmBids(t *testing.T) {
 	r := startRelay(t, networkIn(eth.Gloas))
+	r.unlisted.Store(true)
 	r.mux.Route(http.MethodGet, "/eth/v1/builder/status", func(http.ResponseWriter, *http.Request) error { return nil })
-	answer := answerTo(t, startGateway(t, gateway.Config{}, r).dialTCP(t, 0).Send(0, commonBid(r.network, 0, 1).SSZ()))
+	answer := answerTo(t, startGateway(t, gateway.Config{Logins: []gateway.Login{{Key: ethtest.Builder(0)}}}, r).dialTCP(t, 0).Send(0, commonBid(r.network, 0, 1).SSZ()))
 	require.Equal(t, wholebody.ErrNoCancellations.Code, answer.Refusal().Code)
 	require.Zero(t, r.offers.Load())
 }

@@ -126,29 +126,28 @@ func TestRefusalsAreTheRelaysOwn(t *testing.T) {
 	r := startRelay(t, networkIn(eth.Electra))
 	f, bid := startGateway(t, gateway.Config{}, r), smallBid(r.network)
 	ssz, json := bid.SSZ(), bid.JSON()
-	same := func(name, query string, headers webtest.Headers, body []byte) {
+	same := func(name string, headers webtest.Headers, body []byte) {
 		t.Helper()
-		want, got := r.direct.Post(t, wholebody.Path+query, headers, body), f.Post(t, wholebody.Path+query, headers, body)
+		want, got := r.direct.Post(t, wholebody.Path, headers, body), f.Post(t, wholebody.Path, headers, body)
 		require.NotEqual(t, http.StatusOK, want.Status, name)
 		require.Equal(t, want.Status, got.Status, name)
 		require.JSONEq(t, string(want.Body), string(got.Body), name)
 	}
 	forged := slices.Clone(ssz)
 	forged[204]++
-	same("empty", "", webtest.SendSSZ, nil)
-	same("cut short", "", webtest.SendSSZ, ssz[:len(ssz)/2])
-	same("JSON cut short", "", webtest.SendJSON, json[:len(json)/2])
-	same("not JSON", "", webtest.SendJSON, ssz)
-	same("not gzip", "", webtest.SendGzipSSZ, ssz)
-	same("forged", "", webtest.SendSSZ, forged)
-	same("too large", "", webtest.SendSSZ, make([]byte, payload.MaxBytes+1))
-	same("a bomb", "", webtest.SendGzipSSZ, webtest.Gzipped(t, slices.Concat(ssz, bytes.Repeat([]byte{0}, payload.MaxBytes))))
-	same("unknown type", "", webtest.Headers{"Content-Type": "text/plain"}, ssz)
-	same("wrong fork", "", webtest.Headers{"Content-Type": webtest.SSZType, "Eth-Consensus-Version": "fulu"}, ssz)
-	same("no consent", "?cancellations=1", webtest.SendSSZ, ssz)
+	same("empty", webtest.SendSSZ, nil)
+	same("cut short", webtest.SendSSZ, ssz[:len(ssz)/2])
+	same("JSON cut short", webtest.SendJSON, json[:len(json)/2])
+	same("not JSON", webtest.SendJSON, ssz)
+	same("not gzip", webtest.SendGzipSSZ, ssz)
+	same("forged", webtest.SendSSZ, forged)
+	same("too large", webtest.SendSSZ, make([]byte, payload.MaxBytes+1))
+	same("a bomb", webtest.SendGzipSSZ, webtest.Gzipped(t, slices.Concat(ssz, bytes.Repeat([]byte{0}, payload.MaxBytes))))
+	same("unknown type", webtest.Headers{"Content-Type": "text/plain"}, ssz)
+	same("wrong fork", webtest.Headers{"Content-Type": webtest.SSZType, "Eth-Consensus-Version": "fulu"}, ssz)
 	for _, code := range []auction.Code{auction.PastSlot, auction.UnknownParent, auction.SimulationFailed, auction.Overloaded, auction.Unavailable} {
 		r.refuseWith(auction.Refuse(code, "the simulation failed to start"))
-		same(string(code), "", webtest.SendSSZ, ssz)
+		same(string(code), webtest.SendSSZ, ssz)
 	}
 
 	r.judgeWith(r.save)
@@ -161,21 +160,20 @@ func TestRefusalsAreTheRelaysOwn(t *testing.T) {
 func TestConsentToFirmBidsComesFromTheKeyFileTheHeaderOrTheListing(t *testing.T) {
 	t.Parallel()
 	r := startRelay(t, networkIn(eth.Electra))
-	r.refuseWith(outbid)
-	bid := smallBid(r.network).SSZ()
-	taken := func(f *front, token string) bool {
+	sequence, bid := r.noteSequence(), smallBid(r.network).SSZ()
+	isFirm := func(f *front, token string) bool {
 		headers := webtest.Headers{"Content-Type": webtest.SSZType, "X-Api-Token": token}
-		return f.Post(t, wholebody.Path+"?cancellations=1", headers, bid).Status == http.StatusAccepted
+		return f.Post(t, wholebody.Path+"?cancellations=1", headers, bid).Status == http.StatusAccepted && sequence.Load() == 0
 	}
 	consenting := authorized()
 	consenting.FirmBids = true
-	require.True(t, taken(startGateway(t, gateway.Config{Logins: []gateway.Login{consenting}}, r), ""))
+	require.True(t, isFirm(startGateway(t, gateway.Config{Logins: []gateway.Login{consenting}}, r), ""))
 
 	f := startGateway(t, gateway.Config{}, r)
-	require.False(t, taken(f, ""))
-	require.True(t, taken(f, "firm-bids"))
+	require.False(t, isFirm(f, ""))
+	require.True(t, isFirm(f, "firm-bids"))
 	r.firm.Store(true)
-	require.Eventually(t, func() bool { return taken(f, "") }, soon, 10*poll)
+	require.Eventually(t, func() bool { return isFirm(f, "") }, soon, 10*poll)
 }
 
 func TestAForkThatIsScheduledLaterIsFollowed(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 )
 
 // topMerge makes one series of several relays' top bids. An auction's top is the highest that any has
-// given for it. Of the auctions on one parent hash, that of the relay which is furthest on is shown.
+// given for it since one of them last showed a fall. Of the auctions on one parent hash, that of the relay which is furthest on is shown.
 type topMerge struct {
 	changed func(builder.TopBid)
 
@@ -24,7 +24,9 @@ type parentTops struct {
 	// turns has the auctions in the order in which relays have served them, and reached has each relay's place in that.
 	turns   []auction.Hash
 	reached map[*link]int
-	sent    builder.TopBid
+	// last has what each relay gave last.
+	last map[*link]builder.TopBid
+	sent builder.TopBid
 }
 
 func rankOf(top builder.TopBid) *auction.Rank {
@@ -35,7 +37,10 @@ func (m *topMerge) take(relay *link, top builder.TopBid) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.parent(auction.Key{Slot: top.Slot, Parent: top.Parent})
-	if best, found := p.best[top.Attributes]; !found || rankOf(top).Beats(rankOf(best)) {
+	last, heard := p.last[relay]
+	fell := heard && last.Attributes == top.Attributes && rankOf(last).Beats(rankOf(top))
+	p.last[relay] = top
+	if best, found := p.best[top.Attributes]; !found || fell || rankOf(top).Beats(rankOf(best)) {
 		p.best[top.Attributes] = top
 	}
 	if best := p.best[p.moveOn(relay, top.Attributes)]; best != p.sent {
@@ -50,7 +55,7 @@ func (m *topMerge) parent(key auction.Key) *parentTops {
 	}
 	if m.parents[key] == nil {
 		maps.DeleteFunc(m.parents, func(other auction.Key, _ *parentTops) bool { return other.Slot+1 < key.Slot })
-		m.parents[key] = &parentTops{best: map[auction.Hash]builder.TopBid{}, reached: map[*link]int{}}
+		m.parents[key] = &parentTops{best: map[auction.Hash]builder.TopBid{}, reached: map[*link]int{}, last: map[*link]builder.TopBid{}}
 	}
 	return m.parents[key]
 }

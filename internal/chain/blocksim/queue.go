@@ -101,6 +101,7 @@ func (q *Queue) newTurn(block Block) *turn {
 	t := &turn{Queue: q, at: q.self, ticket: turns.Ticket{
 		ID:       rand.Uint64(), //nolint:gosec // only needs to differ
 		Question: sha256.Sum256(question), Key: bid.Key, Rank: bid.Rank, Gas: block.GasUsed, Network: block.Network, Lane: turns.LaneOf(block.Believed, block.Listed),
+		Replaceable: bid.Replaceable(),
 	}}
 	if voters := q.voters(bid.Key.Slot); len(voters) > 0 {
 		t.at = voters[0]

@@ -74,6 +74,8 @@ type Ticket struct {
 	Lane     Lane
 	// Network is the block of addresses that the bid came from.
 	Network uint64
+	// Replaceable is set if the bid may be lowered. It then holds no other back.
+	Replaceable bool
 }
 
 // Verdict is a simulator's word on a block. The zero value is none.
@@ -236,7 +238,9 @@ func (l *Line) conclude(e *entry, verdict Verdict) {
 		l.capacity.note(l.now, took, e.Gas, float64(e.crowding)/float64(took))
 	}
 	if verdict.Passed && e.Lane == Believed { // until Valid follows, unless its blobs are bad
-		l.addBar(l.now, bar{e.Key, e.Rank, l.now + Refresh, false})
+		if !e.Replaceable {
+			l.addBar(l.now, bar{e.Key, e.Rank, l.now + Refresh, false})
+		}
 		l.reservedUntil = l.now + patience
 	}
 	l.end(e, verdict)

@@ -70,7 +70,7 @@ func (l *Line) heldBack(e *entry, begun []*entry) bool {
 		return true
 	}
 	running := func(b *entry) bool {
-		return !l.passedOver(e) && b.Lane == Believed && b.hasPlace() && !b.suspect && b.Key == e.Key && b.Rank.Beats(&e.Rank)
+		return !l.passedOver(e) && b.Lane == Believed && b.hasPlace() && !b.suspect && !b.Replaceable && b.Key == e.Key && b.Rank.Beats(&e.Rank)
 	}
 	valid := func(b bar) bool {
 		return (b.sure || !l.passedOver(e)) && l.now < b.until && b.key == e.Key && b.rank.Beats(&e.Rank)

@@ -3,9 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -58,10 +56,4 @@ func gossipIsFirm(x *evidence.Index, c *Check) {
 			c.fail(o.Slot, o.From+" gossiped a bid that can be replaced", o, latest)
 		}
 	}
-}
-
-// rightlyStale reports whether a bid was refused for a later one that its builder had indeed sent.
-func rightlyStale(x *evidence.Index, bid *history.Bid) bool {
-	later := func(other *history.Bid) bool { return other.Builder == bid.Builder && other.Sequence > bid.Sequence }
-	return evidence.Replaceable(bid) && auction.Code(bid.Outcome) == auction.StaleSequence && slices.ContainsFunc(x.Auction(bid.Key).Unreplaced(bid.Answered.Add(x.Skew)), later)
 }

@@ -17,7 +17,7 @@ func bestAcknowledged(x *evidence.Index, c *Check) {
 		owed := evidence.Filter(a.Bids, func(bid *history.Bid) bool { return x.BidExcuse(bid) == evidence.NoExcuse })
 		for _, atRelay := range evidence.GroupBy(owed, func(bid *history.Bid) string { return bid.Relay }) {
 			best := slices.MaxFunc(atRelay, func(a, b *history.Bid) int { return a.Compare(&b.Rank) })
-			if slices.ContainsFunc(a.Copies(best.Rank), func(bid *history.Bid) bool { return bid.Relay == best.Relay && evidence.Decided(bid) }) || rightlyStale(x, best) {
+			if slices.ContainsFunc(a.Copies(best.Rank), func(bid *history.Bid) bool { return bid.Relay == best.Relay && evidence.Decided(bid) }) {
 				c.pass()
 			} else {
 				c.fail(best.Slot, fmt.Sprintf("%s could reach a working quorum, but its best timely bid ended %q", best.Relay, best.Outcome), best)

@@ -21,6 +21,7 @@ const (
 	NoQuorum     Excuse = "the relay was down, starting or cut off"
 	Impaired     Excuse = "a bad clock, disk, link or feed"
 	AuctionOver  Excuse = "the auction was over"
+	OutOfOrder   Excuse = "a later bid came first"
 	StakeStopped Excuse = "the stake could not be bid"
 )
 
@@ -65,6 +66,8 @@ func (x *Index) BidExcuse(bid *history.Bid) Excuse {
 		return BadRequest
 	case x.trulyOver(bid):
 		return AuctionOver
+	case x.trulyStale(bid):
+		return OutOfOrder
 	case x.stakeStopped(bid):
 		return StakeStopped
 	case bid.Outcome == history.NoAnswer && !x.Network.During(bid.Slot, bid.Sent.Add(-Grace), bid.Sent).MajoritySide(bid.Relay):

@@ -1,6 +1,11 @@
 package evidence
 
-import "github.com/tollgate-relay/tollgate/internal/lab/history"
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
 
 // Replaceable reports whether a bid was sent with a sequence.
 func Replaceable(bid *history.Bid) bool { return bid.Sequence != 0 }
@@ -48,3 +53,9 @@ func (a *Auction) Unreplaced(by history.Time) (latest []*history.Bid) {
 
 // HasLanes reports whether any bid was replaceable.
 func (a *Auction) HasLanes() bool { return len(a.lanes) > 0 }
+
+// trulyStale reports whether a bid was refused for a later one that its builder had indeed sent.
+func (x *Index) trulyStale(bid *history.Bid) bool {
+	later := func(other *history.Bid) bool { return other.Builder == bid.Builder && other.Sequence > bid.Sequence }
+	return Replaceable(bid) && auction.Code(bid.Outcome) == auction.StaleSequence && slices.ContainsFunc(x.Auction(bid.Key).Unreplaced(bid.Answered.Add(x.Skew)), later)
+}

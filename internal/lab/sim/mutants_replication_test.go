@@ -39,7 +39,7 @@ var replicationMutants = []mutant{
 	},
 	{
 		"a deadline outranks the time of becoming visible", Fresh, "gossip/gossip.go",
-		"Deadline: g.FreshAt(a.Key.Slot) + MaxStaleness", "Deadline: host.Forever / 2",
+		"Deadline: g.FreshAt(bid.Key.Slot) + MaxStaleness", "Deadline: host.Forever / 2",
 	},
 	{
 		"a step inherits the deadlines of those it replaces", Fresh, "register/register.go",

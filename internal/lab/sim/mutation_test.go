@@ -76,6 +76,8 @@ var stories = map[string]string{
 	"a table waits for the old voters' writes":                 "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a table waits while the old roster is in hand":            "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a table that is damaged is handed over again":             "TestTablesWaitForTheOnlyOldVoterWithAWrite",
+	"a cut needs a quorum's votes":                             "TestAReplacementThatNoQuorumHearsIsRefused",
+	"a replacement that is given up is refused":                "TestAReplacementThatNoQuorumHearsIsRefused",
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 
@@ -134,6 +136,9 @@ func (m mutant) hunt(ctx context.Context, t *testing.T) *exec.Cmd {
 	first, every := seedsFor(m.breaks)
 	if needsRace[m.rule] {
 		first, every = seedsFor(Agreed)
+	}
+	if slices.Contains(lanesMutants, m) {
+		first = replacingFrom
 	}
 	if needsTurmoil[m.rule] {
 		first = turmoilFrom

@@ -107,6 +107,12 @@ func (w *world) noteReplacement(p *process, b *bid, sequence uint64, a host.Answ
 }
 
 func (w *world) checkReplacements(p *process, q headers.Query, served *bid) {
+	if q.Firm {
+		if served != nil && served.sequence != 0 {
+			w.violate(Replaced, "%v gave %v as a firm bid", p, served)
+		}
+		return
+	}
 	date := w.now
 	if q.Moment != nil {
 		date = *q.Moment

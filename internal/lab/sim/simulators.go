@@ -43,6 +43,7 @@ func (u *upload) simulate(takes time.Duration, judged func(), dropped func(*auct
 	s.tickets++
 	t := &ticket{upload: u, simulator: s, takes: takes, deadline: w.now + turns.WaitLimit, judged: judged, dropped: dropped}
 	t.Ticket = turns.Ticket{ID: s.tickets, Question: u.bid.ID, Key: u.bid.Key, Rank: u.bid.Rank, Network: u.bid.network, Lane: turns.LaneOf(u.job.Launched, u.bid.listed())}
+	t.Replaceable = u.bid.sequence != 0
 	s.open = append(s.open, t)
 	t.poll()
 }
@@ -59,7 +60,7 @@ func (t *ticket) report() {
 	case t.Stage == turns.Ended:
 	case t.Stage == turns.Running:
 		t.tell()
-	case top != nil && top.Rank.Beats(&t.Rank):
+	case top != nil && !top.Replaceable() && top.Rank.Beats(&t.Rank):
 		t.leave(turns.Verdict{})
 		t.world.count("bid: outbid before its simulation")
 		t.dropped(replication.Outbid)

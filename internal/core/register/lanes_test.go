@@ -1,0 +1,53 @@
+package register_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+)
+
+func TestLanesMergeInAnyOrderAndReconcile(t *testing.T) {
+	key, random := auction.Key{Slot: 1, Attributes: auction.Hash{1}}, rand.New(rand.NewPCG(1, 2))
+	const forever = time.Hour
+	for range 300 {
+		steps := make([]register.Step, 12)
+		for i := range steps {
+			builder, sequence := auction.PublicKey{byte(random.IntN(3))}, 1+random.Uint64N(5)
+			bid := &auction.Bid{ID: auction.Hash{byte(i + 1)}, Key: key, Rank: auction.Rank{Value: auction.Wei(random.Uint64N(9)), Builder: builder}, Sequence: sequence}
+			if random.IntN(3) == 0 {
+				bid = auction.Cut(key, builder, sequence)
+			}
+			steps[i] = register.Step{Bid: bid, VisibleAt: time.Duration(random.IntN(8)), Deadline: forever}
+		}
+		merge := func(into register.Lanes, steps []register.Step) register.Lanes {
+			for _, i := range random.Perm(len(steps)) {
+				into, _ = into.Merge(steps[i])
+			}
+			return into
+		}
+		half := merge(nil, steps[:6])
+		before, all := half.Digest(), merge(half, steps)
+		require.Equal(t, before, half.Digest(), "a merge changes no earlier value")
+
+		for moment := range time.Duration(8) {
+			var want *auction.Bid
+			for _, s := range steps {
+				replaced := slices.ContainsFunc(steps, func(o register.Step) bool {
+					return o.VisibleAt <= moment && o.Bid.Rank.Builder == s.Bid.Rank.Builder && o.Bid.Sequence > s.Bid.Sequence
+				})
+				if s.VisibleAt <= moment && !replaced && !s.Bid.IsCut() && register.Compare(s.Bid, want) > 0 {
+					want = s.Bid
+				}
+			}
+			require.Equal(t, want, all.Forget(moment).Winner(key, &register.Register{}, moment, 0))
+		}
+		require.Empty(t, all.MissingFrom(merge(nil, steps).Summarize(), register.TopStep))
+		require.Equal(t, all.Digest(), merge(half, all.MissingFrom(half.Summarize(), register.TopStep)).Digest())
+	}
+}

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// replace offers a replaceable bid, and waits for its answer, which is empty if the bid is stored.
+func (s story) replace(key auction.Key, wei uint64, builder int, at *relay) (*bid, auction.Code) {
+	s.replacing = true
+	b := s.sequence(s.newBid(key, wei, builder))
+	return b, s.answerTo(b, at)
+}
+
+func (s story) answerTo(b *bid, at *relay) auction.Code {
+	waiting := &auction.Refusal{}
+	b.refusal = waiting
+	s.offer(b, at)
+	if s.runWhile(func() bool { return b.refusal == waiting }); b.refusal == nil {
+		return ""
+	}
+	return b.refusal.Code
+}
+
+func (s story) store(key auction.Key, wei uint64, builder int, at *relay) *bid {
+	b, code := s.replace(key, wei, builder, at)
+	require.Empty(s.t, code)
+	return b
+}
+
+// settleOn requires that every relay soon names a bid, or none, with a date and without.
+func (s story) settleOn(key auction.Key, b *bid) {
+	s.runFor(staleLimit)
+	var answers []host.Answer
+	s.poll(everyone, key, func(_ *relay, a host.Answer) { answers = append(answers, a) })
+	s.runWhile(func() bool { return len(answers) < len(s.relays) })
+	for _, r := range s.relays {
+		answers = append(answers, s.header(r, key))
+	}
+	for _, a := range answers {
+		require.Nil(s.t, a.Refusal)
+		require.Same(s.t, b, s.ledger.find(a.Bid))
+	}
+}
+
+func TestTheWinnerFallsToTheRunnerUpAndThenToTheFloor(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		leader, runnerUp := s.store(key, 100, 2, s.follower(tokyo)), s.store(key, 90, 3, s.follower(usEast))
+		floor := s.save(key, 50, euWest)
+		s.settleOn(key, leader)
+		s.query(s.follower(usWest), headers.Query{Key: key, Firm: true}, func(a host.Answer) { require.Same(t, floor, s.ledger.find(a.Bid)) })
+
+		lowered := s.store(key, 60, 2, s.follower(euNorth))
+		s.settleOn(key, runnerUp)
+		require.Equal(t, auction.StaleSequence, s.answerTo(leader, s.follower(usWest)))
+		for _, next := range []struct {
+			builder int
+			winner  *bid
+		}{{3, lowered}, {2, floor}} {
+			_, code := s.replace(key, 1, next.builder, s.follower(usWest))
+			require.Equal(t, auction.Outbid, code)
+			s.settleOn(key, next.winner)
+		}
+		s.runUntil(s.slotStart(1))
+		s.delivers(s.follower(euWest), leader, deliveryLimit)
+	})
+}
+
+func TestABidThatWaitsUnreadIsFetchedWhenALeaderFalls(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.open(1)
+		s.store(key, 100, 1, s.follower(usEast))
+		s.store(key, 90, 2, s.follower(usEast))
+		third := s.sequence(s.newBid(key, 80, 3))
+		s.offer(third, s.follower(usEast))
+		s.runFor(200 * ms)
+		require.Equal(t, 2, s.counts["bid: uploaded"])
+		s.bar(1)
+		s.bar(2)
+		s.settleOn(key, third)
+		s.bar(3)
+		s.settleOn(key, nil)
+	})
+}
+
+func TestABidThatStillWaitsElsewhereIsReplacedToo(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		floor, slow := s.save(key, 50, euWest), s.sequence(s.newBid(key, 100, 2))
+		s.simulation = 3 * time.Second
+		s.offer(slow, s.follower(tokyo))
+		_, code := s.replace(key, 1, 2, s.follower(usEast))
+		require.Equal(t, auction.Outbid, code)
+		s.runFor(s.simulation)
+		s.settleOn(key, floor)
+	})
+}
+
+func TestAReplayedTraceLowersNothing(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.open(1)
+		leader, replay := s.store(key, 100, 2, s.follower(tokyo)), s.newBid(key, 1, 2)
+		replay.wholeBody = true
+		require.Equal(t, auction.NoCancellations, s.answerTo(s.sequence(replay), s.follower(usEast)))
+		s.settleOn(key, leader)
+	})
+}
+
+// A relay that loses its links is fresh for a little longer, and has words that lead the clock.
+func TestARelayThatMissesACutServesNoDateThatItCovers(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		floor := s.save(key, 50, euWest)
+		s.settleOn(key, s.store(key, 100, 2, s.follower(tokyo)))
+		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Stored]()}}, 3*time.Second)
+		s.after(100*ms, func() { s.partition(in(tokyo), 400*ms) })
+		_, code := s.replace(key, 1, 2, s.follower(usEast))
+		require.Equal(t, auction.Outbid, code)
+		s.pester(everyone, key, time.Second)
+		s.settleOn(key, floor)
+	})
+}
+
+func TestAReplacementThatNoQuorumHearsIsRefused(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.save(key, 50, euWest)
+		s.settleOn(key, s.store(key, 100, 2, s.follower(usEast)))
+		s.partition(in(tokyo), 4*time.Second)
+		low := s.sequence(s.newBid(key, 1, 2))
+		low.namesRoot = true
+		code := s.answerTo(low, s.follower(tokyo))
+		s.runFor(staleLimit + ms)
+		require.Equal(t, auction.Unavailable, code)
+	})
+}
+
+func TestSeedsWithReplaceableBids(t *testing.T) {
+	sideBySide(t)
+	counts := map[string]int{}
+	Sweep(t.Context(), replacingFrom, replacingFrom+20, 1, 2, func(r Result) {
+		assert.Empty(t, r.Violations, "seed %d", r.Seed)
+		for what, count := range r.Counts {
+			counts[what] += count
+		}
+	})
+	require.Positive(t, counts["bid: replaced"])
+	require.Positive(t, counts["checked: a stored bid is passed over"])
+}
