@@ -133,7 +133,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	slow.Go(rest.wait)
 	if p.Simulate != nil {
 		block := blocksim.Block{Fork: fork, Payload: pieces, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: registration.GasLimit, Wallet: trace.Wallet, Listed: listed}
-		block.Bid, block.GasUsed, block.Believed, block.Network = upload.Bid, trace.GasUsed, job.Launched, job.Offer.Network
+		block.Bid, block.GasUsed, block.Believed, block.Network = upload.Bid.Sequenced(job.Offer.Sequence), trace.GasUsed, job.Launched, job.Offer.Network
 		block.Upgrade = blocksim.UpgradeFor(p.Network, attributes.Slot)
 		slow.Go(func() error { return p.Simulate(ctx, block) })
 	}

@@ -62,7 +62,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a date's winner needs proof", Agreed, "headers/proof.go",
-		"v.now).Bid, unproved", "v.now).Bid, nil",
+		"v.now), unproved", "v.now), nil",
 	},
 	{
 		"a date is not answered with a later winner", Agreed, "headers/proof.go",
