@@ -38,6 +38,8 @@ type view struct {
 	lanes                        register.Lanes
 	words                        *agreement.Words
 	now, networkTime, freshUntil time.Duration
+	// waited is how long ago the request came.
+	waited time.Duration
 	// freshAsOf, if set, reports whether the register's winner as of a moment keeps P2, whatever deadlines have passed.
 	freshAsOf func(auction.Slot, time.Duration) bool
 }
@@ -72,11 +74,12 @@ func (v view) latest(q Query) *auction.Bid {
 
 // stands reports whether no replacement of a bid can have been answered 400 ms before a date. This relay's freshness may show that.
 // So do the words, if every quorum has a voter that echoes the bid: none does for long after it has voted for a replacement.
+// They do not for a date that was old when it came, since it may be network time that is wrong.
 func (v view) stands(bid *auction.Bid, date time.Duration) bool {
 	if due := v.now + max(date-v.networkTime, 0); due < v.freshUntil && !v.lanes.Replaced(bid, due) {
 		return true
 	}
-	return v.words.InEveryQuorum(bid, message.MilliOf(date))
+	return date >= v.networkTime-v.waited-maxBehind && v.words.InEveryQuorum(bid, message.MilliOf(date))
 }
 
 // isFresh reports whether serving a bid keeps P2: no step that beats it can have been acknowledged long enough ago.
@@ -105,7 +108,7 @@ func (s *Server) binds(q Query) bool {
 func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register, freshUntil time.Duration) (answered bool) {
 	h := s.host
 	bid, refusal := (*auction.Bid)(nil), unproved
-	v := view{key, held, s.window.Lanes(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, s.gossip.FreshAsOf}
+	v := view{key, held, s.window.Lanes(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf}
 	if r.Moment != nil {
 		bid, refusal = v.winner(*r.Moment)
 	}

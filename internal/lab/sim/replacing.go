@@ -63,7 +63,7 @@ func (w *world) bar(builder int) {
 	w.replacements.barred[builderKey(builder)] = true
 }
 
-// replaceAtRandom follows a bid with lower and higher ones at any relays, or with itself again.
+// replaceAtRandom follows a bid with lower and higher ones at any relays, with its own block at a lower value, or with itself again.
 func (w *world) replaceAtRandom(b *bid) {
 	if w.chance(0.005) {
 		w.bar(b.builder)
@@ -76,7 +76,9 @@ func (w *world) replaceAtRandom(b *bid) {
 			return
 		}
 		next := b
-		if w.chance(0.9) {
+		if b.flaw == nil && w.chance(0.15) {
+			next = w.rebid(b, 1+w.random.Uint64N(b.Rank.Value.Big().Uint64()), b.builder)
+		} else if w.chance(0.9) {
 			next = w.newBid(pick(w.dice, append(w.rivals(b.Key), b.Key, b.Key)...), 1+w.random.Uint64N(b.Rank.Value.Big().Uint64()*5/4+1), b.builder)
 			if next.wholeBody, next.namesRoot = w.chance(0.1), b.namesRoot; b.flaw != nil {
 				next.flaw = pick(w.dice, flaws...)
