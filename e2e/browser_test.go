@@ -1,15 +1,22 @@
 package e2e
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+	"github.com/tollgate-relay/tollgate/internal/ops/live"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 func findChromium(t *testing.T) string {
@@ -19,6 +26,13 @@ func findChromium(t *testing.T) string {
 		t.Skip("this needs chromium on the PATH, and `npm ci --prefix e2e/browser`")
 	}
 	return chromium
+}
+
+func visit(t *testing.T, chromium, url string, steps ...string) *exec.Cmd {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "node", append([]string{"browser/visit.js", chromium, url, t.ArtifactDir()}, steps...)...)
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	return command
 }
 
 func TestAnOrphanedBlockIsNotShownAsDeliveredOnceItsRecordsAreLost(t *testing.T) {
@@ -34,9 +48,8 @@ func TestAnOrphanedBlockIsNotShownAsDeliveredOnceItsRecordsAreLost(t *testing.T)
 
 	n.restartAll(t, func(dir string) { require.NoError(t, os.RemoveAll(filepath.Join(dir, "data", "slots"))) })
 	n.awaitReady(t, usEast)
-	visit := exec.CommandContext(t.Context(), "node", "browser/visit.js", chromium, n.Relays()[usEast].AdminURL(), t.ArtifactDir(),
+	visit := visit(t, chromium, n.Relays()[usEast].AdminURL(),
 		"#winners span:text-is('published')", "click=#winners a[href='slots/2']", "text=remembers whether the next slot built on it")
-	visit.Stdout, visit.Stderr = t.Output(), t.Output()
 	require.NoError(t, visit.Run())
 }
 
@@ -45,14 +58,13 @@ func TestTheLivePageAndASlotsPageOnADesktopAndAPhone(t *testing.T) {
 	const markup = "<b>bold</b>"
 	n := startRegistered(t, `chain.events=[{kind="reorg", slot=2, at="-1500ms"}]`)
 	n.builders(t, usEast, "add %s --name %s", firstBuilder.Public(), markup)
-	visit := exec.CommandContext(t.Context(), "node", "browser/visit.js", chromium, n.Relays()[usEast].AdminURL(), t.ArtifactDir(),
+	visit := visit(t, chromium, n.Relays()[usEast].AdminURL(),
 		"#state.good", "#map .link.good", ".bad .climb", ".good .climb", "#winners td:text-is('"+markup+"')", ".rounds .good",
-		"click=h1", "#state.warn", "#map .link.bad", "#problems :text('link_cut')",
+		"click=h1", "#state.warn", "#map .link.bad", "#problems :text('link_cut')", "#links :text('no packets pass either way between')",
 		"click=#winners a[href='slots/2']", "h1:text-is('Slot 2: "+markup+" won with 0.1 ETH')", "h2:text('Signed blocks')",
 		"click=a[rel=prev]", "h1:text('Slot 1:')",
 		"click=text=Recent slots", "a[href='slots/2']",
 		"click=text=Live page", "#vitals dd")
-	visit.Stdout, visit.Stderr = t.Output(), t.Output()
 	require.NoError(t, visit.Start())
 
 	slot := n.Plan.Slot(2)
@@ -70,4 +82,52 @@ func TestTheLivePageAndASlotsPageOnADesktopAndAPhone(t *testing.T) {
 	_, err := n.Break(t.Context(), scenario.Fault{Kind: scenario.Cut, Relays: []string{"tokyo"}, Others: []string{"us-east"}})
 	require.NoError(t, err)
 	require.NoError(t, visit.Wait())
+}
+
+func TestTheMapOfNineRegionsWithLongNamesSaysWhichLinksAreCutOrSlow(t *testing.T) {
+	chromium := findChromium(t)
+	regions := strings.Fields("north-america-east-ashburn europe-central-frankfurt asia-pacific-northeast-tokyo south-america-sao-paulo " +
+		"africa-south-johannesburg oceania-southeast-sydney middle-east-central-dubai europe-north-helsinki north-america-west-oregon")
+	s := quietScenario(t)
+	s.Network.Regions, s.Network.RoundTripMs = regions, map[string]map[string]int{}
+	for i, a := range regions {
+		s.Network.RoundTripMs[a] = map[string]int{}
+		for j, b := range regions[:i] {
+			s.Network.RoundTripMs[a][b] = 30 + 10*(i-j)
+		}
+	}
+	n := startScenario(t, s, "")
+	for _, fault := range []scenario.Fault{
+		{Kind: scenario.CutOneWay, Relays: regions[2:3], Others: regions[6:7]},
+		{Kind: scenario.Degrade, Relays: regions[:1], Others: regions[3:4], By: tomlfile.Duration{Duration: 200 * time.Millisecond}},
+		{Kind: scenario.Kill, Relays: regions[8:]},
+	} {
+		_, err := n.Break(t.Context(), fault)
+		require.NoError(t, err)
+	}
+	require.NoError(t, visit(t, chromium, n.Relays()[0].AdminURL(),
+		fmt.Sprintf("#links .bad:has-text('packets from %s do not arrive in %s')", regions[2], regions[6]),
+		fmt.Sprintf("#links .warn:has-text('%s'):has-text('%s')", regions[0], regions[3]),
+		fmt.Sprintf("steady=#links .bad:has-text('no answer from'):has-text('%s')", regions[8]),
+		"#map .tip.bad", "#map .link.warn", fmt.Sprintf("#map td:text-is('%s')", regions[4])).Run())
+}
+
+func TestThePageHoldsItsStateWhileARelayIsReadyOnlyNowAndThen(t *testing.T) {
+	chromium := findChromium(t)
+	sideBySide(t)
+	mux := http.NewServeMux()
+	mux.Handle("/", live.Files())
+	mux.HandleFunc("/status", func(w http.ResponseWriter, r *http.Request) {
+		s := status.Status{Problems: status.Health{{Check: status.Refusing, Detail: "no majority", Stops: status.Jobs}}}
+		// A browser is told that the relay is ready for a second after each time that it is told otherwise.
+		if _, err := r.Cookie("refused"); err == nil {
+			s = status.Status{Ready: true, Problems: status.Health{}}
+		} else {
+			http.SetCookie(w, &http.Cookie{Name: "refused", MaxAge: 1, Value: "yes"})
+		}
+		status.WriteJSON(w, s)
+	})
+	relay := httptest.NewServer(mux)
+	defer relay.Close()
+	require.NoError(t, visit(t, chromium, relay.URL, "steady=body:has(#state.bad):has(#problems .bad)").Run())
 }

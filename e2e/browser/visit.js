@@ -1,5 +1,6 @@
 // Takes some steps through a site in Chromium, on a desktop's screen and on a phone's. A step is a selector to
-// wait for, or `click=SELECTOR`. Before each click and at the end it saves a screenshot, and checks that the page can be read.
+// wait for, `steady=SELECTOR` for one that must then stay, or `click=SELECTOR`.
+// Before each click and at the end it saves a screenshot, and checks that the page can be read.
 // It also fails if the page logs an error or asks another origin for anything.
 //
 //   node visit.js CHROMIUM URL FOLDER STEP...
@@ -7,6 +8,7 @@
 import { chromium } from "playwright-core";
 
 const [executablePath, url, folder, ...steps] = process.argv.slice(2);
+const STEADY_MS = 6000;
 const screens = {
   desktop: { viewport: { width: 1400, height: 900 } },
   phone: { viewport: { width: 360, height: 740 }, isMobile: true, deviceScaleFactor: 2 },
@@ -34,6 +36,16 @@ function illegible(screenWidth) {
     range.selectNode(texts.currentNode);
     if (/^\S{1,12}$/.test(text) && range.getClientRects().length > 1) found.push(`"${text}" is broken across lines`);
   }
+  const labels = [...document.querySelectorAll("#map text")].filter((label) => label.textContent);
+  labels.forEach((label, i) => {
+    const box = label.getBoundingClientRect();
+    const disc = label.parentElement?.querySelector(":scope > circle")?.getBoundingClientRect();
+    if (disc && box.width > disc.width) found.push(`"${label.textContent}" is wider than its disc`);
+    for (const other of labels.slice(0, i).filter((other) => !disc || other.parentElement !== label.parentElement)) {
+      const { left, right, top, bottom } = other.getBoundingClientRect();
+      if (left < box.right && box.left < right && top < box.bottom && box.top < bottom) found.push(`"${label.textContent}" overlaps "${other.textContent}"`);
+    }
+  });
   return found;
 }
 
@@ -53,6 +65,10 @@ async function visit(page, screen, width) {
     if (step.startsWith("click=")) {
       await inspect();
       await page.click(step.slice("click=".length));
+    } else if (step.startsWith("steady=")) {
+      const selector = step.slice("steady=".length);
+      await page.waitForSelector(selector, { state: "attached" });
+      await page.waitForSelector(selector, { state: "detached", timeout: STEADY_MS }).then(() => problems.push(`${selector} did not stay`), () => {});
     } else {
       await page.waitForSelector(step, { state: "attached" });
     }

@@ -32,6 +32,7 @@ type reporting struct {
 	verdictDesk *verdicts.Desk
 	simulators  *blocksim.Watcher
 	rollCall    *monitor.RollCall
+	linkTimer   *monitor.LinkTimer
 	diskTimer   monitor.DiskTimer
 	monitor     *monitor.Monitor
 	coop        *survey.Survey[struct{}, status.Brief]
@@ -58,6 +59,7 @@ func (r *Relay) openReporting() (err error) {
 	r.storyKeeper.Load()
 	relays := func() []config.Member { return r.home().Relays }
 	r.openVerdicts(relays)
+	r.linkTimer = &monitor.LinkTimer{Region: r.setup.Self.Region, Relays: relays, Probe: r.probeLinks, AwaitLull: r.awaitLull}
 	r.rollCall = monitor.NewRollCall(r.calls, self, relays)
 	r.stories = slots.NewTeller(r.slots, r.ledger, r.calls, self, relays, r.builderName)
 	r.monitor = monitor.New(monitor.Config{
@@ -70,6 +72,10 @@ func (r *Relay) openReporting() (err error) {
 	})
 	status.AnswerProbes(r.calls, r.wallClock)
 	return nil
+}
+
+func (r *Relay) probeLinks(ctx context.Context, relays []config.Member) []status.Link {
+	return status.Probe(ctx, r.transport, r.calls, r.wallClock, r.setup.Self.ID, relays)
 }
 
 // networkTime is the time as most voters have it.

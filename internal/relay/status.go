@@ -83,7 +83,7 @@ func (r *Relay) regionsOf(protocol node.Status) []status.Region {
 		regions[i] = status.Region{
 			Name: members.Regions[i], Fresh: region.Fresh, Staleness: age(region.Staleness), RoundTrip: status.InMillis(region.RoundTrip),
 			Detoured: region.Detoured, Voters: len(members.Members().Voters(roster.Region(i))), VotersUp: region.VotersUp,
-			VotersStoring: region.VotersHolding, VotersPublishing: region.VotersPublishing,
+			VotersStoring: region.VotersHolding, VotersPublishing: region.VotersPublishing, Slow: r.linkTimer.Slowness(members.Regions[i]),
 		}
 	}
 	return regions

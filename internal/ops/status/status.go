@@ -160,8 +160,10 @@ type Region struct {
 	RoundTrip Millis  `json:"round_trip_ms"`
 	// Detoured means that what this relay sends there does not arrive, and goes through another relay instead.
 	Detoured bool `json:"detoured"`
-	Voters   int  `json:"voters"`
-	VotersUp int  `json:"voters_up"`
+	// Slow is set while the link is much slower than usual.
+	Slow     *Slowness `json:"slow,omitempty"`
+	Voters   int       `json:"voters"`
+	VotersUp int       `json:"voters_up"`
 	// VotersStoring have a disk that takes bids, and VotersPublishing a working beacon node.
 	VotersStoring    int `json:"voters_storing"`
 	VotersPublishing int `json:"voters_publishing"`

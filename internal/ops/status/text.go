@@ -62,6 +62,11 @@ func (s *Status) Write(out io.Writer) error {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d of %d\t%s\t%s\n", r.Name, state, r.VotersUp, r.Voters, r.RoundTrip, ago(r.Staleness))
 	}
+	for _, r := range s.Regions {
+		if r.Slow != nil && !r.Detoured {
+			fmt.Fprintf(w, "SLOW: %s.\n", r.Slow.Detail)
+		}
+	}
 	return w.Flush()
 }
 

@@ -2,9 +2,10 @@
 
 import { currentAuction, pastAuctions } from "./climbs.js";
 import { draw, part } from "./dom.js";
+import { holder } from "./held.js";
 import { agreement, problems, vitals, winners } from "./panels.js";
 import { regionMap } from "./regions.js";
-/** @import {Scene, Status} from "./types.js" */
+/** @import {Problem, Scene, Status} from "./types.js" */
 
 const POLL_MS = 200;
 const TIMEOUT_MS = 2000;
@@ -16,31 +17,47 @@ async function get(path) {
   return response.json();
 }
 
-/** @type {(text: string, tone: string) => void} */
-function showState(text, tone) {
+/** The header's states, gravest first. It shows the gravest that has lately held. */
+const STATES = {
+  silent: ["The relay does not answer", "bad"],
+  unready: ["Not ready", "bad"],
+  warned: ["Ready, with warnings", "warn"],
+  ready: ["Ready", "good"],
+};
+
+/** @type {(all: [string, string[]][]) => string[][]} */
+const holdStates = holder();
+/** @type {(all: [string, Problem][]) => Problem[]} */
+const holdProblems = holder();
+
+/** @type {(now: string[]) => void} */
+function showState(now) {
+  const lately = holdStates([[now[0], now]]);
+  const [text, tone] = Object.values(STATES).find((state) => lately.includes(state)) ?? now;
   const state = part("state");
   // A screen reader announces each change.
   if (state.textContent !== text) state.textContent = text;
   state.className = tone;
+  document.body.classList.toggle("silent", lately.includes(STATES.silent));
 }
 
 /** @type {(status: Status) => void} */
 function drawHeader(status) {
   document.title = `${status.name} · Tollgate`;
   part("identity").textContent = `${status.name} · ${status.voter ? "voter" : "follower"} in ${status.region} · ${status.network}`;
-  if (!status.ready) showState("Not ready", "bad");
-  else if (status.problems.length > 0) showState("Ready, with warnings", "warn");
-  else showState("Ready", "good");
-  draw("problems", problems(status.problems));
+  const lately = holdProblems(status.problems.map((problem) => [`${problem.check} ${problem.subject}`, problem]));
+  draw("problems", problems(lately.sort((a, b) => Number(!a.stops) - Number(!b.stops))));
 }
 
 /** @type {(status: Status, scene: Scene) => void} */
 function drawPanels(status, scene) {
   const looks = scene.looks ?? [];
+  const { map, faults } = regionMap(status, looks, part("map").clientWidth);
+  draw("links", faults);
   draw("vitals", vitals(status));
   draw("auction", currentAuction(scene, part("auction").clientWidth));
   draw("past", pastAuctions(scene));
-  draw("map", [regionMap(status, looks, part("map").clientWidth)]);
+  draw("map", map);
   draw("winners", [winners(scene.winners ?? [])]);
   draw("agreement", agreement(looks, scene.rounds ?? []));
 }
@@ -49,8 +66,11 @@ async function refresh() {
   /** @type {Status} */
   const status = await get("status");
   drawHeader(status);
-  if (status.regions) drawPanels(status, await get("live"));
-  document.body.classList.toggle("lost", !status.regions);
+  // A relay whose disk has stalled can still say how it is.
+  const scene = status.regions && await get("live").catch(console.warn);
+  if (scene) drawPanels(status, scene);
+  document.body.classList.toggle("lost", !scene);
+  showState(!status.ready ? STATES.unready : status.problems.length > 0 ? STATES.warned : STATES.ready);
 }
 
 async function poll() {
@@ -58,8 +78,7 @@ async function poll() {
     if (!document.hidden) await refresh();
   } catch (error) {
     console.warn(error);
-    showState("The relay does not answer", "bad");
-    document.body.classList.add("lost");
+    showState(STATES.silent);
   }
   setTimeout(poll, POLL_MS);
 }

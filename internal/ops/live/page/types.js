@@ -3,7 +3,8 @@
 /**
  * A Status has regions only once the relay has started and is in a roster.
  *
- * @typedef {{name: string, fresh: boolean, staleness_ms: ?number, round_trip_ms: number, detoured: boolean, voters: number, voters_up: number}} Region
+ * @typedef {{name: string, fresh: boolean, staleness_ms: ?number, round_trip_ms: number, detoured: boolean, voters: number, voters_up: number, slow?: Slowness}} Region
+ * @typedef {{round_trip_ms: number, way?: "out" | "back" | "both", detail: string}} Slowness
  * @typedef {{writable: boolean, fills: boolean, lasts_seconds: ?number}} Disk
  * @typedef {{check: string, subject?: string, detail: string, stops?: string[], fix: string}} Problem
  * @typedef {{

@@ -1,0 +1,45 @@
+package monitor
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
+)
+
+const probeEvery = 2 * time.Second
+
+// LinkTimer watches for slow links to other regions. It is safe for concurrent use.
+type LinkTimer struct {
+	Region string
+	Relays func() []config.Member
+	Probe  func(context.Context, []config.Member) []status.Link
+	// AwaitLull returns once bidding is not at its peak, when a queue would pass for a slow link.
+	AwaitLull func(context.Context)
+
+	slow atomic.Pointer[map[string]*status.Slowness]
+}
+
+// Run probes until ctx ends.
+func (t *LinkTimer) Run(ctx context.Context) {
+	var paces status.Paces
+	for round := 0; wait.For(ctx, probeEvery); round++ {
+		t.AwaitLull(ctx)
+		far := slices.DeleteFunc(slices.Clone(t.Relays()), func(m config.Member) bool { return m.Region == t.Region })
+		links := t.Probe(ctx, survey.OnePerRegion(far, round))
+		t.slow.Store(new(paces.Update(time.Now(), t.Region, far, links)))
+	}
+}
+
+// Slowness is nil unless the link to a region is slow.
+func (t *LinkTimer) Slowness(region string) *status.Slowness {
+	if slow := t.slow.Load(); slow != nil {
+		return (*slow)[region]
+	}
+	return nil
+}
