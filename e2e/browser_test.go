@@ -88,6 +88,7 @@ func TestTheMapOfNineRegionsWithLongNamesSaysWhichLinksAreCutOrSlow(t *testing.T
 	chromium := findChromium(t)
 	regions := strings.Fields("north-america-east-ashburn europe-central-frankfurt asia-pacific-northeast-tokyo south-america-sao-paulo " +
 		"africa-south-johannesburg oceania-southeast-sydney middle-east-central-dubai europe-north-helsinki north-america-west-oregon")
+	reserve(t, 2*checkedCores)
 	s := quietScenario(t)
 	s.Network.Regions, s.Network.RoundTripMs = regions, map[string]map[string]int{}
 	for i, a := range regions {
