@@ -45,6 +45,7 @@ function showState(now) {
 function drawHeader(status) {
   document.title = `${status.name} · Tollgate`;
   part("identity").textContent = `${status.name} · ${status.voter ? "voter" : "follower"} in ${status.region} · ${status.network}`;
+  showState(!status.ready ? STATES.unready : status.problems.length > 0 ? STATES.warned : STATES.ready);
   const lately = holdProblems(status.problems.map((problem) => [`${problem.check} ${problem.subject}`, problem]));
   draw("problems", problems(lately.sort((a, b) => Number(!a.stops) - Number(!b.stops))));
 }
@@ -70,7 +71,6 @@ async function refresh() {
   const scene = status.regions && await get("live").catch(console.warn);
   if (scene) drawPanels(status, scene);
   document.body.classList.toggle("lost", !scene);
-  showState(!status.ready ? STATES.unready : status.problems.length > 0 ? STATES.warned : STATES.ready);
 }
 
 async function poll() {
