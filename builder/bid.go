@@ -53,7 +53,8 @@ const (
 	Stored = auction.Stored
 	// Replaced and NotNeeded mean that such a bid was not stored, as a later or better one was ahead of it.
 	// Like Stored and Outbid, they promise that its builder's earlier bids are gone within 400 ms.
-	Replaced, NotNeeded = auction.Replaced, auction.NotNeeded
+	Replaced  = auction.Replaced
+	NotNeeded = auction.NotNeeded
 	// StaleSequence means that the relay had a higher Sequence already.
 	StaleSequence = auction.StaleSequence
 	// UnknownParent means that the relay has not yet heard of the bid's parent.

@@ -135,11 +135,12 @@ func (s *bidStream) mayPass(err error) bool {
 // run sends each new winner. It ends normally only if the proposer holds the winner as of the last moment.
 func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight) (websocket.StatusCode, auction.Code) {
 	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx) {
-		if seen.err != nil && !s.mayPass(seen.err) {
+		switch {
+		case seen.err != nil && !s.mayPass(seen.err):
 			return websocket.StatusPolicyViolation, s.mux.RefusalOf(seen.err).Code
-		} else if seen.err == nil && seen.isLast && seen.bid == nil && s.sent != nil {
+		case seen.err == nil && seen.isLast && seen.bid == nil && s.sent != nil:
 			return websocket.StatusTryAgainLater, auction.Replaced // no message takes a bid back
-		} else if seen.err == nil && seen.isLast {
+		case seen.err == nil && seen.isLast:
 			return websocket.StatusNormalClosure, ""
 		}
 		if seen.isLast || !s.pause(ctx) {

@@ -144,3 +144,16 @@ func FuzzMerge(f *testing.F) {
 		}
 	})
 }
+
+func TestAWinnerFallsOnceNoQuorumEchoesIt(t *testing.T) {
+	told := echoing(5, 5, 5).Say(0, 100, 200, 0, []Echo{{Key: key, From: 110}}).
+		Say(1, 100, 200, 0, []Echo{{Bid: bidOf(3), From: 120}, {Key: key, From: 130}}).Say(2, 100, 200, 0, nil)
+	for _, w := range []*Words{told, echoing().hearing(told, follower)} {
+		for moment, want := range map[message.Milli]int{115: 5, 125: 3, 135: 0} {
+			assert.Equal(t, want, w.value(key, moment))
+			assert.Equal(t, want == 5, w.InEveryQuorum(bidOf(5), moment))
+			assert.False(t, w.InEveryQuorum(bidOf(3), moment), "the other two may have voted for its replacement")
+		}
+		assert.Empty(t, w.Unknown(1))
+	}
+}

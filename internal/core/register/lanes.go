@@ -3,7 +3,6 @@ package register
 import (
 	"bytes"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -94,9 +93,11 @@ type LaneName struct {
 }
 
 func fold(long []byte) (short [8]byte) {
+	var sum uint64
 	for word := range slices.Chunk(long, len(short)) {
-		subtle.XORBytes(short[:], short[:], word)
+		sum ^= binary.BigEndian.Uint64(word)
 	}
+	binary.BigEndian.PutUint64(short[:], sum)
 	return short
 }
 
