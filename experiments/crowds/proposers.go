@@ -73,7 +73,9 @@ type sidecar struct {
 
 // ask returns the bid, unless the request left too late for its date to bind the relay.
 func (s *sidecar) ask(i int, request *http.Request, date time.Time) (bid []byte, err error) {
+	label := ""
 	if s.conn == nil {
+		label = "new connection: "
 		if s.conn, err = dialer(10_000+i).DialContext(ctx, "tcp", request.URL.Host); err != nil {
 			return nil, err
 		}
@@ -89,7 +91,7 @@ func (s *sidecar) ask(i int, request *http.Request, date time.Time) (bid []byte,
 	if err != nil {
 		return nil, err
 	}
-	if bid = noteAnswer("", response, date); left > 100*time.Millisecond {
+	if bid = noteAnswer(label, response, date); left > 100*time.Millisecond {
 		note("of those, sent late by this program", left)
 		return nil, nil
 	}
