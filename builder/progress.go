@@ -12,6 +12,10 @@ type Progress struct {
 	Uploading time.Duration
 	// LastReceipt is when the relay last said that it had read a chunk.
 	LastReceipt time.Time
+	// Unread counts the chunks that have had no receipt.
+	Unread int
+	// ChunkTime is about the longest that a full chunk has lately taken, or zero before the first.
+	ChunkTime time.Duration
 }
 
 // Progress returns that of the client's uploads so far.
@@ -22,15 +26,15 @@ type progress struct {
 	Progress
 	asOf    time.Time
 	writing bool
-	// unread counts the chunks that have had no receipt.
-	unread int
+	// chunkSince is when the oldest unread chunk became the oldest.
+	chunkSince time.Time
 }
 
 func (p *progress) update(change func(*progress)) Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	if getsReceipts := !p.LastReceipt.IsZero(); p.writing || getsReceipts && p.unread > 0 {
+	if getsReceipts := !p.LastReceipt.IsZero(); p.writing || getsReceipts && p.Unread > 0 {
 		p.Uploading += now.Sub(p.asOf)
 	}
 	p.asOf = now
@@ -40,5 +44,16 @@ func (p *progress) update(change func(*progress)) Progress {
 
 func beganUpload(p *progress) { p.writing = true }
 func wroteUpload(p *progress) { p.writing = false }
-func sentChunk(p *progress)   { p.unread++ }
-func gotReceipt(p *progress)  { p.unread, p.LastReceipt = p.unread-1, p.asOf }
+
+func sentChunk(p *progress) {
+	if p.Unread++; p.Unread == 1 {
+		p.chunkSince = p.asOf
+	}
+}
+
+func gotReceipt(p *progress) {
+	if p.Unread--; p.Unread > 0 { // an upload's last chunk may be short
+		p.ChunkTime = max(p.asOf.Sub(p.chunkSince), p.ChunkTime*3/4)
+	}
+	p.LastReceipt, p.chunkSince = p.asOf, p.asOf
+}

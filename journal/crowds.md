@@ -6,6 +6,23 @@ The limits against floods also shut out crowds. [`experiments/crowds`](../experi
 With 2,000 sidecars polling one relay, 27% of the answers were `unavailable`. 1,000 top-bid subscribers lagged 494 ms at p99.
 A million validators who sign again in an epoch bring 2,604 registrations a second, and nearly every batch got 503.
 
+## Results
+
+Each range has three runs on a quiet 32-core AMD EPYC machine. Sidecars and subscribers all use one relay. No promise was broken, and no date got two winners.
+With no crowd, a best bid reached every relay in 163 to 173 ms at p99.
+
+| Crowd | Before | After | Best bid everywhere after, p99 |
+|---|---|---|---|
+| 1,000 subscribers, lag at p99 | 495 ms | 28 to 33 ms | 175 to 196 ms. The lab's own observer is a subscriber |
+| 12 bid streams among them, lag at p99 | 16 to 40 ms | 20 to 40 ms | The same runs |
+| 2,000 sidecars in Fulu, up to 10 polls a second each: refused | 41 to 44% | 0.7 to 1.1% | 170 to 177 ms |
+| The same in Gloas, up to 5 a second | 84 to 86% | 3.1 to 6.7% | 166 to 175 ms |
+| 40,000 validators twice, 2,604 a second to all five relays: batches that got 200 | 5 to 7% | All, in 1.7 to 2.1 s at p99 | 165 to 174 ms |
+
+At 3 polls a second in Gloas, one run refused none of 17,976 requests. There the relay had two cores of its own. Sharing three with the whole devnet, it refused 2 to 6% at 2 a second.
+On those three cores 2,604 registrations a second do not fit either. At 1,500, with a voter dead, 17 batches of 160 got 503.
+A table of a million was not played, so its reads and compactions are not in these figures.
+
 ## Top bids
 
 All subscribers shared 2,000 frames a second, so a round of 1,000 took 500 ms on idle cores. A frame costs about 20 µs, of which three quarters is the `write` call.
@@ -26,6 +43,7 @@ In Gloas each request also had its auth checked, which allowed under 1,000 a sec
 | Auth and the auction's parent root are parsed once | Each was 9% of a Gloas request's time |
 | A plain body up to 1 KiB needs no turn to be decoded | A second limit of 5,000 a second |
 
+Two changes to how the queue rests gained nothing that showed on busy cores, and were dropped: longer strides after headers, and shorter rests.
 A longer memory would not help, since P2 rules out an old winner. Nor may the relay choose the answer first and pace the reply, which would serve a stale header.
 The price is that a flood of valid header requests gets five times the CPU that it did. The queue still rests while the cores are full, and a registered proposer has another queue.
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -17,8 +18,10 @@ import (
 const (
 	// checkEvery is how often a relay is pinged and judged while a bid waits on it.
 	checkEvery = 10 * time.Millisecond
-	// silenceLimit, on top of the round trip, is how long a chunk takes at 5 Mbit/s. A ping waits behind an upload, so receipts count as answers.
+	// silenceLimit, on top of the round trip, is how late a ping may be. A ping waits behind an upload, so receipts count as answers.
 	silenceLimit = 100 * time.Millisecond
+	// During a large upload a relay has the time of a few chunks more. Until that is known, it is the time at 5 Mbit/s.
+	lateChunks, slowestChunk = 4, 100 * time.Millisecond
 	// restTime is how long a relay that could not save a bid comes after the others.
 	restTime = 3 * time.Second
 	// maxBlobsAhead is what a relay takes from a builder for one slot.
@@ -89,7 +92,11 @@ func (s *stream) ping() {
 }
 
 func (s *stream) isSilent() bool {
-	return s.pinging && min(time.Since(s.pinged), time.Since(s.Progress().LastReceipt)) > s.roundTrip+silenceLimit
+	progress, limit := s.Progress(), s.roundTrip+silenceLimit
+	if progress.Unread > 1 {
+		limit += lateChunks * min(cmp.Or(progress.ChunkTime, slowestChunk), slowestChunk)
+	}
+	return s.pinging && min(time.Since(s.pinged), time.Since(progress.LastReceipt)) > limit
 }
 
 // clock stands still during uploads, so that the relay is not blamed for a slow link.

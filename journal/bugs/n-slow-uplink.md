@@ -25,4 +25,6 @@ The time that a bid may wait is counted on a clock that stands still during uplo
 - Bytes that TCP acknowledges are no proof of life. A proxy, or the kernel of a paused relay, takes them until its buffers are full.
 - Either leaves the second upload at 400 ms, and two copies at 25 Mbit/s take over 2 s.
 
+The first version with receipts allowed a fixed 100 ms. At 10 Mbit/s on busy cores one late receipt began a second upload, which made them all late. The limit now grows with the time that a chunk takes.
+
 **Cost.** 13 bytes for each chunk of 64 KiB.
