@@ -90,11 +90,8 @@ func (n *draining) replaceVoter() (leaver *relay) {
 	return leaver
 }
 
-// harm also spares the last voter's record of a roster that took over while the keeper was away.
 func (n *draining) harm(r *relay, how damage, span time.Duration) {
-	latest := n.latestRoster()
-	remembers := func(v *relay) bool { return v.recordOf(latest.File).From == latest.From }
-	if r == n.keeper || !remembers(n.keeper) && slices.Equal(slices.DeleteFunc(n.voters(), group(remembers).others), []*relay{r}) {
+	if r == n.keeper {
 		how = powerLoss
 	}
 	n.stop(r, how, span)

@@ -132,7 +132,7 @@ func TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid(t *testing.T) {
 }
 
 func TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid(t *testing.T) {
-	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(250*ms, true).acked()) })
+	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(300*ms, true).acked()) })
 }
 
 func TestABidThatNamesNoRootIsNotOutbidByAnotherRoots(t *testing.T) {
