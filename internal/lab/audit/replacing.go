@@ -10,7 +10,7 @@ import (
 
 // taken reports whether a bid had one of the answers that the API gives as 200 or 202.
 func taken(b *history.Bid) bool {
-	return slices.Contains([]history.Outcome{history.OK, history.Outbid, "stored", "replaced", "not_needed"}, b.Outcome)
+	return b.Outcome == history.OK || b.Outcome == history.Outbid || b.Sequence != 0 && slices.Contains([]history.Outcome{"stored", "replaced", "not_needed"}, b.Outcome)
 }
 
 // replacements checks that no bid is served 400 ms after a later one of its builder was taken, and that only firm bids are gossiped.

@@ -101,6 +101,14 @@ func splitRounds(count int) edit {
 	}
 }
 
+func datedBefore(age time.Duration) edit {
+	return func(h *history.History) {
+		for _, ask := range h.Asks {
+			ask.Date = ask.Sent.Add(-age)
+		}
+	}
+}
+
 func slowed(kind history.FaultKind, delay time.Duration, relays ...string) edit {
 	fault := ht.Fault(kind, -3000, 3000, relays...)
 	fault.Delay = delay
@@ -163,6 +171,9 @@ var convictions = []struct {
 	{"it refuses for slow disks", "keeps_serving", both(slowed(history.SlowDisk, time.Second, "a", "b"), refusedTwice)},
 	{"one round split", "burst_agreement", splitRounds(1)},
 	{"two rounds split beside a wrong clock", "burst_agreement", both(slowed(history.ClockOffset, time.Second, "c"), splitRounds(2))},
+	{"a split for the oldest date that binds", "burst_agreement", both(splitRounds(1), datedBefore(150*time.Millisecond))},
+	{"a split once a wrong clock is forgotten", "burst_agreement", both(add(ht.Fault(history.ClockOffset, -9000, -5200, "c")), splitRounds(1))},
+	{"a firm bid answered as if it could be replaced", "best_acknowledged", add(bid("c", -700, history.Outcome(auction.NotNeeded), 40))},
 	{"one round split by a cut link", "burst_agreement", both(bridged, splitRounds(1))},
 	{"every bid refused", "progress", refuseAll},
 	{"stale header", "fresh", staleAtA},

@@ -58,9 +58,9 @@ func Stored(bid *history.Bid) bool {
 	return Acknowledged(bid) || bid.Outcome == history.Stored && bid.Invalid == ""
 }
 
-// Decided reports whether a bid was stored, or passed over for another.
+// Decided reports whether a bid was stored, or passed over for another. A firm one must be acknowledged or outbid.
 func Decided(bid *history.Bid) bool {
-	return bid.Outcome.Decided()
+	return bid.Outcome == history.OK || bid.Outcome == history.Outbid || Replaceable(bid) && bid.Outcome.Decided()
 }
 
 // InDoubt reports whether a bid's fate was left open, so that it may land at any later time.
