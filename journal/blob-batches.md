@@ -35,6 +35,27 @@ We went [back to an audited library](blob-library.md) once, since a wrong yes co
 - Both paths pass the specification's vectors, which the tests read from c-kzg's module.
 - Fuzzing compares both with c-kzg. Its changes include points of each small order, and errors that cancel between cells or blobs. 4,739 batches and 14,516 whole proofs gave no difference.
 
+## A second reading
+
+A reader (a model) who had written none of it read `internal/chain/kzg` at df1d8088, and found no wrong verdict and nothing to change. That is no cryptographer's audit.
+It derived the equations afresh. Their match with the specification's constants and orderings rests on the vectors and on c-kzg.
+
+| Part | Why it holds |
+|---|---|
+| Folding | Once all points are in G1, the sum's error is Σ a[b]·r[c]·e[b][c]. With a[0] = 1 each term still has its own monomial, so any error leaves a nonzero polynomial of degree 2 at most. The weights have 128 bits from `crypto/rand`, and never leave the call |
+| Decoding | The compressed flag is required, infinity has one form, x is below p, y is squared again, and each value is below the field's order |
+| The subgroup | The map 1 + z²·φ has degree z⁴ - z² + 1, which is G1's order, so its kernel is exactly G1 |
+| Infinity | The curve's order is odd, so the wide formulas have no exceptions and never give (0, 0, 0). Spare lanes are infinite, and have a factor of 0 |
+| Unreduced limbs | Coordinates stay below 2p. The largest factor is 130p, where 65,536p is allowed. The most that is subtracted is 72p, where 128p is. A column stays below 2^58 |
+| gnark-crypto 0.18.1 | Its subgroup test uses plain additions, which hold outside G1. Its pairing handles infinity only because it takes 1/0 for 0. `foldValues` relies on its Montgomery form. Tests would show a change in any of these |
+| The batcher | A batch is shut under the lock before it is read, so no blob gets a verdict unchecked. Verdicts are set once, and a caller that gives up gets `ErrNoTime` |
+
+The tests had gaps, since they judged only whole blobs, and a wrong point fails the pairing anyway. Of seven faults that were put in by hand, they missed five:
+fixed weights, weights of 32 bits, stray bits in an infinite point, no check of the square root, and a pairing that passes when one side is infinite.
+The new tests of the parts catch all seven. They also hold the lanes to `big.Int` at their bounds, and the assembly to its generator.
+
+A machine without AVX-512 IFMA tests none of the wide arithmetic. Run the tests on one that has it after any change there.
+
 ## Blobs sent ahead (R6)
 
 A region took at most 40 blobs ahead at once, whatever the chain allowed, and dropped one that waited 400 ms for a core. The limit is now two full blocks, and a voter has a batch for each core in hand.
