@@ -346,3 +346,45 @@ Another reader (a model), who had written none of them, read bcfad61, 0a201cb, 5
 | `known-6` | As strict. The row must have exactly the value that was signed, and the control must still get the higher bid. The cut-off relay need no longer serve that bid, which was the bug |
 | `first-slot-split` | Weaker, because the fix requires it. If version 3 takes over, every old check runs. If not, one side must deliver and the other refuse. It no longer reaches an agreed roster whose first slot is far ahead, which only the repository's tests of K9 cover |
 | `upgrade` | As strict for a release with an older format. The marker is read before the new release starts, and any error in reading it demands the refusal. A release that wrote format 3 itself is not checked at that step |
+
+## The changes since 694644c
+
+A second reader (a model), who had written none of them, read them up to c5c913e4. It read the diffs of the promises, both checkers, the simulator's rules, stories and mutants, and the tests below.
+The deleted tests of `visibility` and of roster ids were matched to their successors by name only. It did not read `repair/proof_test.go`, or the changes to the scripted chain.
+
+### Made strict again
+
+| Change | Finding |
+|---|---|
+| Both checkers took `not_needed`, `replaced` and `stored` as a decision on any bid | A relay could have dropped the best firm bid with one of those. They now count only for a replaceable bid, and a doctored history failed before that |
+| `TestRepairIsZeroOnlyWhenEveryBidIsSafe` spared one more disk (7bca6ba0) | No entry gave the seed that needed it. Its 24 seeds pass with the old faults, which are back. About 20 more showed no failure |
+| `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid` had the root announced after 250 ms | It passes 30 seeds with the old 300 ms, which is back. Its bid now names its root, but the old case remains as C7's expected failure |
+
+### Weaker, and left
+
+| Change | Finding |
+|---|---|
+| P5's wait is 400 ms, and was 180 | The price of ending C11, whose condition about failing links is gone. The checker still demands 99% of answers in 200 ms |
+| A relay that was held up binds only dates from when that began, and undated requests wait for no proof | Both promise less than the conditions or the code did (R11, R2). P5's own window of 150 ms is unchanged |
+| The simulator excuses a header refused because "beacon nodes disagree" | A new excuse. It needs a higher bid acknowledged on a minority's attributes, where a lower one used to be served. The lost slot is C6's expected failure |
+| The target for getHeader is 80 ms, and was 50 | It was set for the echo beforehand, and the echo [misses it](bugs/c11-two-winners-for-a-date.md) |
+| `TestANodeThatChecksNothingIsNotBelieved` is gone (D1) | Its node called itself Lighthouse, and such a node is still believed. The successor covers only unknown clients |
+| The lab's streaming builders name their root | Runs under load no longer have a stream that names none. Half of the simulator's builders still do not |
+| `TestBlockThatLaggingNodesRejectedIsDeliveredWhenSentAgain` has slots of 12 s, and had 2 s | With 2 s it fails at its 22nd seed, where the rejection takes 1.44 s and the second try is too late to be owed. With 12 s it passes 60 |
+| `TestBlameWaitsForANodeThatHasTheBlockInHand` | Its first answer may now be "unproven", and the verdict is demanded of a later call. Two cases no longer blame the builder |
+| The report leaves out auctions with replaceable bids from bid-to-everywhere and the value served | They have figures of their own for time, but none for value. Only the two `replacing` scenarios have such bids |
+
+### As strict, or required by a fix
+
+| Change | Finding |
+|---|---|
+| `burst_agreement` | Stricter on the whole: one split fails, even amid faults of links. Requests over 150 ms late were always outside P5. The allowance of 1 in 100 now lasts 4.5 s after a wrong clock, as network time's condition does. Both limits now have a doctored history |
+| `serveUnheard` waits until its relay is fresh for 220 ms | Without that the relay refuses before the story begins. A raise may now be refused there, so the new case of a tie carries the old demand |
+| `upgrade.toml` ends its burst at 0 ms | With 400 ms a run sold 16 of 16 slots and broke nothing, but did not test P5. So this adds a check |
+| The mutant of a paused reply | The rule remains, and a unit test has both of its sides |
+| The mutant of the tables' catch-up | It was never in a committed list. Its rule [only saves time](tables-standing.md) in the simulator |
+| Blame (4baf2585) | The cases of the four deleted tests are in `trial_test.go` and the simulator. A node's refusal no longer acquits if another passed the block or engines blame the payload, as W1 requires |
+| `blocksim` | Two tests moved to the queue, and the strangers' one now bounds the wait. A lone node that hangs gets no retry, on purpose, and a test says so |
+| The ration's six tests | Each has a successor in `gauge_test.go`. Late timers alone no longer hold bids back (R5), and a better bid may overtake an upload. S7 is still expected to fail |
+| The excuse `OutOfOrder` | It needs a replaceable bid, that refusal, and a later bid of the same builder |
+| Builders' confirmation, dated revocations, edits of the file, roster ids and c-kzg's loading | Each went with its mechanism. The expected failures of T12 and T14 have plain successors |
