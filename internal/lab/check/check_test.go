@@ -146,6 +146,8 @@ var convictions = []struct {
 	{"stake refused after the resume", "best_acknowledged", add(debt(2, 0), resume(-5000), bid("c", -700, stakeRefused, 40))},
 	{"other bytes read back", "read_back", func(h *history.History) { h.ReadBacks[0].Digest[5]++ }},
 	{"saved bid denied", "read_back", add(read(2000, history.Outcome(auction.UnknownBid), 30))},
+	{"saved bid called expired during a fault", "read_back",
+		add(ht.Fault(history.ClockOffset, 1500, 5000, "a"), read(2000, history.Outcome(auction.Expired), 20))},
 	{"saved bid denied during a fault", "read_back",
 		add(ht.Fault(history.ClockOffset, 1500, 5000, "a"), read(2000, history.Outcome(auction.UnknownBid), 20))},
 	{"saved bid never readable", "read_back", add(read(2000, unavailable, 20))},

@@ -54,7 +54,7 @@ func judgeReads(x *evidence.Index, c *Check, bid *history.Bid, reads []*history.
 		case read.Outcome == history.OK:
 			intact, unanswered = true, nil
 		case read.Sent < bid.Answered.Add(x.Skew):
-		case read.Outcome == history.Outcome(auction.UnknownBid):
+		case read.Outcome == history.Outcome(auction.UnknownBid) || read.Outcome == history.Outcome(auction.Expired):
 			// A relay that cannot be sure must say so, whatever the faults.
 			c.fail(bid.Slot, read.Relay+" denied an acknowledged bid", bid, read)
 			return
