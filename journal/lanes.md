@@ -46,6 +46,19 @@ Bid-to-everywhere needs a wider meaning when the top falls, which `lab/leaders` 
 With the chosen rule, slot 8 took 370 and 517 ms, beside 303 and 400 ms with firm bids. So the median is usually within 20 ms of firm bids', and the p99 is not.
 The runner-up's uploads share the region's window with the leader's, which is the likely cause. Storing the runner-up less often has not been tried.
 
+The simulated figures are from before the scheduler measured its window. These are from after, on five running relays that shared five cores with the load: one run each of five 6 s slots, with seed 1 and a steady phase of 0.7 s.
+
+| Scenario | Bid to everywhere: p50, p99 | Lowered bid gone | No bid | Winner changed | Violations |
+|---|---|---|---|---|---|
+| `mixed` | 162, 455 ms | | | | 0 |
+| `replacing` | 159, 437 ms | 176, 733 ms | 3.0% | 3 of 5 | 0 |
+| `replacing` with random faults | 168, 394 ms | 184, 533 ms | 3.2% | 3 of 5 | 0 |
+
+So those runs miss both the 320 ms and the 0.5%. The cause of their time with no bid has not been traced. A run of `replacing-osprey` there was void, as the load fell 6 s behind, and it broke P1's rules on progress.
+Nothing has been measured on 40 running relays, nor firm traffic before and after lanes.
+
+About 4,100 fresh seeds with replaceable bids broke P7 in none. Three answers were excused for wrong network time, before old dates stopped counting as proof. [Two seeds](bugs/n-two-replacing-seeds.md) failed other checks.
+
 ## Not built
 
 - Proposers' terms: trusted builders, simulated bids only, and lists of addresses.
