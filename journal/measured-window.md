@@ -20,7 +20,7 @@ It does not probe for more, since a burst is over in six round trips. [The manua
 
 ## What it gains
 
-Bid to everywhere, p50 / p99 in ms. Simulated runs have three slots of one seed, with `traffic.steady_rate=20.0`. Near variants differ by 25 ms at p99 on small machines.
+Bid to everywhere, p50 / p99 in ms. Simulated runs have three slots of one seed, with `traffic.steady_rate=20.0`. On small machines, near variants and commits give `osprey` a p99 of 355 to 437, so no gain is shown there.
 
 | Simulated | `kestrel` | `osprey` | `osprey-full` | `osprey`, fast |
 |---|---|---|---|---|
@@ -31,6 +31,9 @@ Bid to everywhere, p50 / p99 in ms. Simulated runs have three slots of one seed,
 | The delay counts up to 64 ms | 192 / 245 | 272 / 387 | 396 / 688 | |
 
 On one 32-core machine, in one run of two slots each, `osprey-full` went from 269 / 439 to 244 / 355. `osprey` went from 263 / 406 to 201 / 285, but the host was busy, and more so in the first.
+
+With 15 relays on four cores and 2,000 rising bids a second, two runs each refused 0 of 1,926 headers. Their medians were 367 and 433 ms, against 274 to 399 with the old rest.
+The machine was busy, and the load ran 30 to 80 ms late. With either rule, one run had a best bid that never got everywhere. `private-blobs` was not run again.
 
 **The roofline.** On simulated small machines, a burst's bid of `osprey` takes 220 to 290 ms from its own offer, of which the links are 110 to 150.
 The rest is its 950 KB passing through three relays. A best bid then waits up to 115 ms for the next that is stored. Closer grants shorten that wait and lengthen the queues as much.

@@ -73,3 +73,5 @@ a late winner's roofline on these machines is 275 to 315 ms, which is over its t
 
 **Only the best-placed region sends in a burst.** eu-west's bids need 110 ms of links and Tokyo's 150, so most of Tokyo's are overtaken. I gave the simulator that knowledge for free, with eu-west's grants
 up to twenty times closer and the others' a hundred times further apart. The median fell from 209 to 200 at best, and the p99 rose from 262 to 272 or more, since a slot's last bids then wait. Lending a grant to one relay, and not eight, gave 257.
+
+The fourth copy has since been built, as [a spare region](spare-region.md).

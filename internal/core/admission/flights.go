@@ -49,6 +49,7 @@ func (f *flight) land(weighsUntil time.Duration) {
 type flights struct {
 	*host.Host
 	gauge
+	room room
 	list []*flight
 	// launchedAt is when the latest bid was granted.
 	launchedAt time.Duration
@@ -103,6 +104,7 @@ func (fs *flights) held(write message.Write, region roster.Region) (returned boo
 		if fs.arrived(f) {
 			fs.measure(fs.Now, f.delay, f.bytes, fs.Peers.CoresFull(fs.Now))
 			f.land(fs.Now + fs.stretch(min(f.delay, fs.delay)))
+			fs.room.note(fs.Now, fs.stretch(f.delay), f.bytes, launchBytes+fs.usualBytes > windowAt(fs.delay))
 			returned = true
 		}
 	}

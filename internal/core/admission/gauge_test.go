@@ -151,3 +151,19 @@ func TestLateTimersHoldBidsBackOnlyIfManyVotersHaveFullCores(t *testing.T) {
 	assert.Greater(t, waits(3*ms, message.Full, true), 400*ms, "full cores")
 	assert.Equal(t, mostStretch/haste, waits(8*ms, message.Full, false), "the last bid of a burst")
 }
+
+func TestGrantsTellOfLargeBidsAndOfQueuesForAMinute(t *testing.T) {
+	told := func(bytes int, delay, since time.Duration) message.Room {
+		r := newRelay()
+		for wei := range uint64(20) {
+			r.carry(1+wei, bytes, delay)
+		}
+		r.wait(since)
+		r.want(2, 50)
+		return r.sent[len(r.sent)-1].Message.(*message.Grant).Room
+	}
+	assert.Equal(t, message.Ample, told(100_000, 10*ms, lostAfter))
+	assert.Equal(t, message.Scarce, told(largeBid, 10*ms, lostAfter))
+	assert.Equal(t, message.NoRoom, told(100_000, 50*ms, lostAfter))
+	assert.Equal(t, message.Ample, told(largeBid, 50*ms, delayMemory))
+}

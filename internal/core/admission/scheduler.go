@@ -69,7 +69,7 @@ func (s *scheduler) onWant(from host.Route, m *message.Want) {
 }
 
 func (s *scheduler) answer(to want, grant message.Grant) {
-	grant.Key, grant.StrangersOwe = to.Key, s.strangersDisk.owed(s.Now)
+	grant.Key, grant.StrangersOwe, grant.Room = to.Key, s.strangersDisk.owed(s.Now), s.room.at(s.Now)
 	s.Send(to.from, &grant)
 }
 
@@ -105,7 +105,7 @@ func (s *scheduler) grant() {
 	s.WakeAt(changesAt)
 	if calm := len(s.wants) == 0 && uploads == 0 && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen()); calm != s.lent {
 		s.lent = calm
-		s.Broadcast(s.borrowers, &message.Loan{Open: calm})
+		s.Broadcast(s.borrowers, &message.Loan{Open: calm, Room: s.room.at(s.Now)})
 	}
 	best, found := s.best()
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.

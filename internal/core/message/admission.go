@@ -29,10 +29,26 @@ type Grant struct {
 	Doubted *auction.PublicKey
 	// StrangersOwe is how far unlisted builders are ahead of their share of the disks.
 	StrangersOwe time.Duration
+	Room         Room
 }
 
+// Room is a scheduler's word on how much more than its region's bids the network could carry.
+type Room uint8
+
+// From the most to the least.
+const (
+	Ample Room = iota
+	// Scarce says that the usual bid has lately been larger than the window.
+	Scarce
+	// NoRoom says that bids have lately queued.
+	NoRoom
+)
+
 // Loan says whether the receiver may send one bid without waiting for a Grant.
-type Loan struct{ Open bool }
+type Loan struct {
+	Open bool
+	Room Room
+}
 
 // Sent tells the scheduler that a bid has started to leave, and then of each run of its bytes.
 type Sent struct {

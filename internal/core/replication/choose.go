@@ -1,6 +1,9 @@
 package replication
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
@@ -11,7 +14,10 @@ import (
 // majority of regions, as farther ones would not get it stored any sooner. A region that has slow
 // disks or has gone quiet gets its copy, and so its chance to catch up, but is raced by the next.
 func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
-	prompt := 0
+	prompt, least := 0, r.Roster.Majority()
+	if r.sendsSpare() {
+		least++
+	}
 	for _, region := range r.Peers.Nearest(r.Now) {
 		able, _ := r.Peers.PromptFirst(r.candidates(region, slot, r.Self.Region), message.Prompt, r.Now)
 		able, ahead := r.Peers.PromptFirst(able, message.PromptDisk, r.Now)
@@ -22,12 +28,30 @@ func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 		if holders = append(holders, able[:copies]); ahead >= copies && !r.Peers.Quiet(region, r.Now) {
 			prompt++
 		}
-		if prompt == r.Roster.Majority() {
+		if prompt >= r.Roster.Majority() && len(holders) >= least {
+			if last := len(holders) - 1; prompt > r.Roster.Majority() { // the second group is served last
+				return slices.Concat(holders[:1], holders[last:], holders[1:last])
+			}
 			return holders
 		}
 	}
 	// If most are behind, more copies would make it worse.
 	return holders[:min(len(holders), r.Roster.Majority())]
+}
+
+// sendsSpare reports whether bids go to one more region than they need, so that none waits for a region's death to be noticed.
+// That is too dear for all large bids. But nearly every bid relies on the most central region, and any bid
+// that is stored stands in for all lower ones. So it is enough that the next two regions do it.
+func (r *Replicator) sendsSpare() bool {
+	if r.room != message.Scarce {
+		return r.room == message.Ample
+	}
+	central := r.Peers.Nearest(r.Now)
+	slices.SortFunc(central, func(a, b roster.Region) int {
+		return cmp.Or(cmp.Compare(r.Peers.ReachFrom(a, r.Now), r.Peers.ReachFrom(b, r.Now)), cmp.Compare(a, b))
+	})
+	place := slices.Index(central, r.Self.Region)
+	return place == 1 || place == 2
 }
 
 // candidates returns a region's voters that seem able to hold a payload, in the order in which

@@ -96,6 +96,8 @@ type Replicator struct {
 	// As an entry relay. savedIn is the auction of the last bid that it acknowledged.
 	replications []*replication
 	savedIn      auction.Key
+	// room is the scheduler's last word on it.
+	room message.Room
 	// As a holder, and as a coordinator.
 	syncing []syncing
 	writes  []*write
@@ -121,6 +123,10 @@ func (r *Replicator) Receive(from host.Route, m message.Message) {
 		r.onValid(from, m)
 	case *message.Vote:
 		r.onVote(from.Peer, m)
+	case *message.Grant:
+		r.room = m.Room
+	case *message.Loan:
+		r.room = m.Room
 	}
 }
 

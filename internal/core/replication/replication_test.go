@@ -36,12 +36,15 @@ type relay struct {
 	lack      message.Abilities
 	quiet     roster.Region
 	visibleAt []time.Duration
+	// The regions up to this one reach all others sooner than the relay's own.
+	moreCentral roster.Region
 }
 
 func newRelay(id roster.RelayID) *relay {
 	r, h := &relay{}, host.New(members, id, 12*time.Second, 1, 0)
 	w := window.New(h, func() {})
 	r.Replicator = New(h, w, visibility.New(h, w), r, 50_000_000)
+	r.room = message.NoRoom // so that only the regions that are needed get copies
 	return r
 }
 
@@ -68,6 +71,9 @@ func (r *relay) step(now time.Duration, event func()) []host.Effect {
 	}
 	for _, voter := range members.AllVoters() {
 		state.Asked.At = now - time.Duration(members.RegionOf(voter))*20*ms
+		if members.RegionOf(voter) > r.moreCentral {
+			state.Reach = time.Second / 10
+		}
 		r.Peers.Heard(voter, state, now)
 	}
 	r.Peers.Refresh(able, now)
@@ -124,6 +130,19 @@ func TestVotersThatAreBehindAreSparedOrElseRaced(t *testing.T) {
 	assert.Equal(t, usual, choose(message.Prompt, usual[1]...), "new holders would need every piece again")
 	assert.Equal(t, []roster.Region{0, 1, 2, 3}, regionsOf(choose(message.PromptDisk, 3, 4)))
 	assert.Equal(t, []roster.Region{0, 1, 2}, regionsOf(choose(message.PromptDisk, 3, 4, 6, 7, 9, 10)), "more copies would only slow them further")
+}
+
+func TestBidsGoToASpareRegionIfThereIsRoom(t *testing.T) {
+	for room, want := range map[message.Room][]int{message.Ample: {4, 4, 4, 4}, message.Scarce: {3, 4, 4, 3}, message.NoRoom: {3, 3, 3, 3}} {
+		for moreCentral, regions := range want {
+			for _, word := range []message.Message{&message.Grant{Room: room}, &message.Loan{Room: room}} {
+				r := newRelay(0)
+				r.moreCentral = roster.Region(moreCentral)
+				r.hear(time.Second, 1, word)
+				assert.Len(t, r.Choose(3), regions, "%+v, with %d regions more central", word, moreCentral)
+			}
+		}
+	}
 }
 
 func TestARegionThatHasGoneQuietIsRaced(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 // bidAgainWithout has a block served, and then bid higher a while after some relays have died.
 func (s story) bidAgainWithout(dead group) (served *bid) {
 	served = s.bidEarly()
+	s.runFor(50 * ms) // a spare region's receipt can have it acknowledged before it is visible
 	s.offersProposer(s.follower(usEast), served)
 	s.killAll(dead)
 	s.runFor(time.Second)

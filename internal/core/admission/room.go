@@ -1,0 +1,32 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// Spare copies cost too much once bids are delayed, on average, by queueingDelay more than byteDelay for each byte. See journal/spare-region.md.
+const queueingDelay, byteDelay = 9 * time.Millisecond, 25 * time.Nanosecond
+
+// room judges whether a region can afford spare copies. It is slow to say yes again, since a holder that came and went would need every piece anew.
+type room struct{ meanDelay, scarceUntil, noneUntil time.Duration }
+
+func (r *room) note(now, delay time.Duration, bytes int, large bool) {
+	if r.meanDelay += (min(delay-time.Duration(bytes)*byteDelay, 3*queueingDelay) - r.meanDelay) / 16; r.meanDelay > queueingDelay {
+		r.noneUntil = now + delayMemory
+	}
+	if large {
+		r.scarceUntil = now + delayMemory
+	}
+}
+
+func (r *room) at(now time.Duration) message.Room {
+	switch {
+	case now < r.noneUntil:
+		return message.NoRoom
+	case now < r.scarceUntil:
+		return message.Scarce
+	}
+	return message.Ample
+}
