@@ -56,7 +56,9 @@ func TestATrustlessBidInTheCommonLayoutIsSoldFromTheStakeAndRecordedAsSent(t *te
 		})
 	}
 	n.nextAuction()
-	send("trusted", ethtest.CoopWallet).requireRefusal(t, onchain.NotCounted)
+	mistyped := send("trusted", ethtest.CoopWallet)
+	mistyped.requireRefusal(t, onchain.NotCounted)
+	require.Contains(t, string(mistyped.body), "X-Bid-Type: trustless-full")
 	send("trustless-full", eth.Address{}).requireRefusal(t, eth.WrongBidType)
 	send("trustless-full", ethtest.CoopWallet).require(t, http.StatusOK)
 
