@@ -1,6 +1,6 @@
 # Why did my bid lose?
 
-**Problem.** About 98% of a burst's bids are refused, and a relay kept only a count of them. A builder had its own answer and nothing else: no times by the relays' clocks, and no word of what beat it.
+**Problem.** Over 95% of a burst's bids are refused, and a relay kept only a count of them. A builder had its own answer and nothing else: no times by the relays' clocks, and no word of what beat it.
 Most are refused before any signature is checked, so their traces prove nothing about who sent them.
 
 ## Where verdicts live
@@ -38,6 +38,21 @@ None was denied or had a wrong verdict. Every streamed bid at a relay that staye
 The killed relay's bids got `no_answer` and then `restarted`. A look-up took 184 ms at the median, which is the farthest round trip, and 2 s while the relay was down.
 
 The run's latencies are void, as the load fell behind on so few cores. It did so with the earlier relay too.
+
+## What it costs a burst
+
+Three runs each, in turn, on a quiet 32-core EPYC. The change includes the stories' files. Three slots do not fill a book, so only `BenchmarkABid` times eviction.
+
+```sh
+tollgate devnet --scenario tiny-payloads --seed 1 --slots 3 --details --set chain.slot_length=4s \
+  --set traffic.steady_ms=2000 --set network.relays_per_region=1 --set traffic.unique_bytes=20000
+```
+
+| | Before (c70670b9) | After (9c26a5e6) |
+|---|---|---|
+| Bid to everywhere, p99, ms | 161.4, 160.5, 161.1 | 162.2, 160.7, 160.2 |
+| A voter's CPU a slot, ms | 963, 985, 917 | 1,015, 951, 883 |
+| A voter's peak memory, MB | 129, 131, 133 | 137, 137, 137 |
 
 ## Slots' stories on disk
 
