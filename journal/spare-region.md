@@ -34,6 +34,11 @@ Simulated, on a later commit. This form has not been timed on 40 running relays.
 
 The last column's 437 was 355 a few commits earlier, and I have not traced why. So the 80 ms above may be noise.
 
+On five running relays, `osprey-outages` at 100 bids a second went from 199 / 540 to 191 / 273, in one run each. The builds differ by more than the spare.
+
+**Unexplained.** That second run refused 6 of 211 headers, beginning in the slot where us-east was killed. So did the run that took 649 ms above, with the measured window and no spare: 16 of 774.
+Both broke the limit of 1%. Five more such kills on each build refused none. The reasons were not kept, and no test shows it.
+
 ## Copying a bid once
 
 Half of the big builders' bids in `osprey` go to three regions at once. No entry relay can hear of another's upload before its own has ended, so builders would have to say where else a bid went.
