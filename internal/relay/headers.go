@@ -99,7 +99,7 @@ func (r *Relay) query(ctx context.Context, q headers.Query) (*auction.Bid, error
 	if likely != nil && q.ToSign {
 		go r.headers.Sign(likely) //nolint:errcheck // it is signed while the proof comes, and the request gets the same error
 	}
-	q.Age = web.Age(ctx)
+	q.AgeAt, q.Age = sinceBoot(), web.Age(ctx)
 	answer, err := r.driver.ask(ctx, func(request host.RequestID) node.Event { return node.Header{Request: request, Query: q} })
 	return answer.Bid, err
 }

@@ -76,6 +76,9 @@ func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.
 
 // Ask answers a query, now or within proofPatience.
 func (s *Server) Ask(id host.RequestID, q Query) {
+	if q.AgeAt != 0 { // it may have waited for a core or the lock while others went ahead
+		q.Age += s.host.Now - q.AgeAt
+	}
 	r := &request{id: id, Query: q, bound: s.binds(q), askedAt: s.host.Now, crowded: len(s.waiting) >= maxWaiting}
 	if s.gossip.Visibility.Speak(); !s.answer(r) {
 		s.waiting = append(s.waiting, r)

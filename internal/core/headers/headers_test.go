@@ -309,6 +309,16 @@ func TestADateBindsARequestThatWaitedInTheRelaysOwnQueue(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Refusal: forgotten}}, r.answers())
 }
 
+func TestADateBindsARequestThatWaitedAfterItsAgeWasRead(t *testing.T) {
+	r := newRelay().at(start).hear(start + 50*ms)
+	r.store(1, 0)
+	r.store(2, start+10*ms)
+	query := dated(start)
+	query.Age, query.AgeAt = 100*ms, start+100*ms
+	r.at(start+350*ms).hear(start+350*ms).Ask(1, query)
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: forgotten}}, r.answers())
+}
+
 // After every relay has restarted, the newest auction that any remembers may be long over.
 func TestARelayJudgesItsHealthByNoSlotThatHasEnded(t *testing.T) {
 	r := newRelay().at(2*start + ms)
