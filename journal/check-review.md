@@ -350,14 +350,14 @@ Another reader (a model), who had written none of them, read bcfad61, 0a201cb, 5
 ## The changes since 694644c
 
 A second reader (a model), who had written none of them, read them up to c5c913e4. It read the diffs of the promises, both checkers, the simulator's rules, stories and mutants, and the tests below.
-The deleted tests of `visibility` and of roster ids were matched to their successors by name only. It did not read `repair/proof_test.go`, or the changes to the scripted chain.
+The deleted tests of `visibility` and of roster ids were matched to their successors by name only. Of the scripted chain and the load generator it read only parts.
 
 ### Made strict again
 
 | Change | Finding |
 |---|---|
 | Both checkers took `not_needed`, `replaced` and `stored` as a decision on any bid | A relay could have dropped the best firm bid with one of those. They now count only for a replaceable bid, and a doctored history failed before that |
-| `TestRepairIsZeroOnlyWhenEveryBidIsSafe` spared one more disk (7bca6ba0) | No entry gave the seed that needed it. Its 24 seeds pass with the old faults, which are back. About 20 more showed no failure |
+| `TestRepairIsZeroOnlyWhenEveryBidIsSafe` spared one more disk (7bca6ba0) | No entry gave the seed that needed it. It passes 150 seeds with the old faults, which are back |
 | `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid` had the root announced after 250 ms | It passes 30 seeds with the old 300 ms, which is back. Its bid now names its root, but the old case remains as C7's expected failure |
 
 ### Weaker, and left
@@ -388,3 +388,6 @@ The deleted tests of `visibility` and of roster ids were matched to their succes
 | The ration's six tests | Each has a successor in `gauge_test.go`. Late timers alone no longer hold bids back (R5), and a better bid may overtake an upload. S7 is still expected to fail |
 | The excuse `OutOfOrder` | It needs a replaceable bid, that refusal, and a later bid of the same builder |
 | Builders' confirmation, dated revocations, edits of the file, roster ids and c-kzg's loading | Each went with its mechanism. The expected failures of T12 and T14 have plain successors |
+| `repair` | Every old test remains, though they have changed files |
+
+The scenario `flapping` seldom judges P5's settled winner, because those rounds mostly come after headers close. It judged one in each of two runs of four slots, and none in a run of seven.
