@@ -29,6 +29,8 @@ These are the promises about storage and agreement that are new since 694644c, o
 | A live backup has all that was stored when it began | Held for 54 bids, from two backups and an empty disk. The history was too short for `--since` to link anything |
 | A folder of 694644c opens whole | Held for 30 and 43 bids, after a kill and after a clean stop |
 
+A tenth run, once bids were copied to a spare region, kept the first six promises for 168 bids in 8 slots.
+
 With the 400 ms set to -500 ms, the judge reported 82 faults in one slot, so those checks can fail. A devnet with a pool and random faults passed the project's own checker in 16 slots.
 
 Rosters, levels, registrations, the judging of payloads and the simulators' line were not checked here. [The new forms](independent-check-formats.md) have their own check.
