@@ -349,7 +349,7 @@ Another reader (a model), who had written none of them, read bcfad61, 0a201cb, 5
 
 ## The changes since 694644c
 
-A second reader (a model), who had written none of them, read them up to c5c913e4. It read the diffs of the promises, both checkers, the simulator's rules, stories and mutants, and the tests below.
+A second reader (a model), who had written none of them, read them up to 9f236d50. It read the diffs of the promises, both checkers, the simulator's rules, stories and mutants, and the tests below.
 The deleted tests of `visibility` and of roster ids were matched to their successors by name only. Of the scripted chain and the load generator it read only parts.
 
 ### Made strict again
@@ -389,5 +389,7 @@ The deleted tests of `visibility` and of roster ids were matched to their succes
 | The excuse `OutOfOrder` | It needs a replaceable bid, that refusal, and a later bid of the same builder |
 | Builders' confirmation, dated revocations, edits of the file, roster ids and c-kzg's loading | Each went with its mechanism. The expected failures of T12 and T14 have plain successors |
 | `repair` | Every old test remains, though they have changed files |
+| `bidAgainWithout` waits 50 ms before its first header | A spare region has the bid acknowledged sooner. P2 allows 400 ms, and the demands on the record are the same |
+| `read_back` counts a wrong `expired` | Stricter |
 
 The scenario `flapping` seldom judges P5's settled winner, because those rounds mostly come after headers close. It judged one in each of two runs of four slots, and none in a run of seven.
