@@ -2,12 +2,14 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -51,4 +53,22 @@ func TestBidsKeepTheirOrderAcrossGatewaysAndReplays(t *testing.T) {
 	require.Greater(t, sequence(second, "", high), earliest)
 	require.Greater(t, sequence(first, "", high), earliest)
 	require.Equal(t, earliest, sequence(first, "", low), "a replay is no newer")
+}
+
+func TestAReplayWithNoSequenceIsNoNewerAtAnotherGateway(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, networkIn(eth.Electra))
+	last, first, second := r.noteSequence(), startGateway(t, gateway.Config{}, r), startGateway(t, gateway.Config{}, r)
+	body := ethtest.NewBody(eth.Electra, 1, 2000, 0)
+	low, high := newBid(r.network, 1, body).SSZ(), newBid(r.network, 2, body).SSZ()
+	sequence := func(f *front, bid []byte) uint64 {
+		f.Post(t, wholebody.Path+"?cancellations=1", webtest.Headers{"Content-Type": webtest.SSZType}, bid).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+		return last.Load()
+	}
+	sequence(first, low)
+	var breach error
+	if latest, replayed := sequence(first, high), sequence(second, low); replayed > latest {
+		breach = fmt.Errorf("the replay got sequence %d, and so replaces the bid with %d", replayed, latest)
+	}
+	knownbug.Expect(t, "N40", breach)
 }
