@@ -31,8 +31,10 @@ After every third bid all relays were asked for one date. In six slots of seven,
 |---|---|---|---|---|---|---|---|---|---|
 | e89a4150 | 1 | 3 | 1,141 | 1,125 | 55 | 695 | 14 of 14 | 50 ms | 0 |
 | e89a4150 | 2 | 6 | 1,092 | 2,142 | 40 | 1,745 | 14 of 14 | 0 ms | 0 |
+| 9f236d50 | 3 | 3 | 1,153 | 1,137 | 43 | 715 | 14 of 14 | 24 ms | 0 |
+| 9f236d50 | 4 | 6 | 1,110 | 2,178 | 40 | 1,775 | 14 of 14 | 0 ms | 0 |
 
-In the first run only the faulty relay refused. With its limit of 400 ms set to -400 ms, the checker reported breaches of P2, of P7 and of `stored`, so those checks can fail. The cases without load ran on e89a4150.
+Only the faulty relay refused, and "no bid" came only within 140 ms of an auction's first bid. With its limit of 400 ms set to -400 ms, the checker reported breaches of P2, of P7 and of `stored`, so those checks can fail. The cases without load ran on e89a4150, and those for Gloas rows and blocking on 9f236d50 too.
 
 ## Not checked
 
