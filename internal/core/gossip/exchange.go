@@ -60,6 +60,9 @@ func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	state := g.describe(pull, to.Peer, pull.Depth)
 	state.Notices = g.host.Notices.PageFor(pull.Notices)
+	for i := range state.Freshness {
+		state.Freshness[i].From = max(state.Freshness[i].From, state.Notices.From)
+	}
 	asker, _ := g.host.Roster.Member(to.Peer)
 	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter)
 	for _, step := range g.lacked(pull) {
@@ -182,7 +185,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	if complete {
 		g.tips.AdoptAges(state.TipAges, state.WrittenAfter())
 		g.freshness.Adopt(state.Freshness, state.WrittenAfter())
-		g.freshness.Replied(from.Peer, freshness.Mark{From: state.VouchesFrom, At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})
+		g.freshness.Replied(from.Peer, freshness.Mark{From: max(state.VouchesFrom, state.Notices.From), At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})
 	}
 	g.reckonInformed()
 	h.Peers.Heard(from.Peer, state, h.Now)

@@ -134,7 +134,7 @@ func (s *Server) lastCall(slot auction.Slot) time.Duration {
 // whyNotServe returns the reason, if any, why this relay cannot name an auction's winner.
 func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.Refusal {
 	switch stale := s.host.Now >= choice.FreshUntil; {
-	case slot < s.window.Oldest():
+	case slot < max(s.window.Oldest(), s.host.Notices.Oldest()):
 		return s.window.WhyOver(slot)
 	case s.foreign(slot):
 		return auction.OtherRoster

@@ -50,6 +50,8 @@ type Page struct {
 	Until   Place
 	// More is set if some did not fit. The reply then makes nobody fresh.
 	More bool
+	// From is the first slot whose terms the sender keeps. The reply makes nobody fresh for an earlier one.
+	From auction.Slot
 }
 
 // Board is one relay's notices.
@@ -108,7 +110,7 @@ func (b *Board) PageFor(known Known) Page {
 	for digest := b.digest; from > unread && digest != known.Digest; digest -= b.posted[from].term() {
 		from--
 	}
-	page, size := Page{Until: b.end}, 0
+	page, size := Page{Until: b.end, From: b.oldest}, 0
 	for _, p := range b.posted[from:] {
 		if size >= pageBytes {
 			page.Until.Next, page.More = p.number, true
@@ -132,6 +134,9 @@ func (b *Board) Merge(peer roster.RelayID, page Page) (news []Notice, advanced b
 	}
 	return news, advanced
 }
+
+// Oldest returns the first slot whose terms are kept. The node of any of the relay's rosters may move it.
+func (b *Board) Oldest() auction.Slot { return b.oldest }
 
 // Forget drops the terms of the slots before oldest.
 func (b *Board) Forget(oldest auction.Slot) {

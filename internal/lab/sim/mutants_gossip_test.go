@@ -17,7 +17,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"a poll counts from when it left", Fresh, "gossip/exchange.go",
-		"From: state.VouchesFrom, At: state.WrittenAfter(),", "From: state.VouchesFrom, At: h.Now,",
+		"state.Notices.From), At: state.WrittenAfter(),", "state.Notices.From), At: h.Now,",
 	},
 	{
 		"a pull counts from when it left", Fresh, "gossip/exchange.go",

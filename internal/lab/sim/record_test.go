@@ -222,3 +222,26 @@ func TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat(t *
 		require.True(t, slices.Equal([]*bid{paid}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
 	})
 }
+
+// No relay fails. Both values were served, and the signed block does not say which was taken.
+func TestTheRecordIsTheSignedValueThoughAHigherWasServedAndReplaced(t *testing.T) {
+	var breach error
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		high := s.store(key, 3000, 2, entry)
+		s.settleOn(key, high)
+		s.offersProposer(entry, high)
+		low := s.sequence(s.rebid(high, 2000, high.builder))
+		require.Empty(t, s.answerTo(low, entry))
+		s.settleOn(key, low)
+		s.offersProposer(entry, low)
+		s.runUntil(s.slotStart(key.Slot))
+		s.delivers(entry, low, deliveryLimit)
+		s.runFor(2 * time.Second)
+		require.NotEmpty(t, s.ledger.recorded)
+		if recorded := s.ledger.recorded[0]; recorded != low {
+			breach = fmt.Errorf("the proposer signed %v, and the record is %v", low, recorded)
+		}
+	})
+	knownbug.Expect(t, "T11", breach)
+}
