@@ -57,7 +57,7 @@ The simulated figures are from before the scheduler measured its window. These a
 So those runs miss both the 320 ms and the 0.5%. The cause of their time with no bid has not been traced. A run of `replacing-osprey` there was void, as the load fell 6 s behind, and it broke P1's rules on progress.
 Nothing has been measured on 40 running relays, nor firm traffic before and after lanes.
 
-About 4,100 fresh seeds with replaceable bids broke P7 in none. Three answers were excused for wrong network time, before old dates stopped counting as proof. [Two seeds](bugs/n-two-replacing-seeds.md) failed other checks.
+About 4,100 fresh seeds with replaceable bids broke P7 in none. Three answers were excused for wrong network time, before old dates stopped counting as proof. Two seeds failed other checks, for [dropped terms](bugs/n-dropped-terms.md) and [a burst of notices](bugs/n20-burst-of-notices.md).
 
 ## Not built
 

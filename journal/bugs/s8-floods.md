@@ -30,6 +30,8 @@ So only the unit test is evidence for that fix.
 **Still open.** A flood that has a new key for each bid at the victim's address, or a new network for each, still keeps out a builder that is unlisted or has not logged in.
 `TestBidsThatHangUnderEverNewKeysHoldUpNoOtherAtTheirAddress` shows it. Keys are free, and until a bid has been simulated nothing tells the honest one from the rest.
 Eight places of 2 s check four of them a second, so no order finds it in time among fifty. A listed builder that logs in is not affected.
+Seed 901122 of the simulator failed `fair` at c5c913e4 in this way. Blocks that hung, each from a new network, took all 16 places that a simulator's line gives to unlisted builders, and the honest bid was saved after 1.8 s.
+`TestBlocksThatHangFromEverNewNetworksKeepNoUnlistedBuilderOut` tells that story. The check has no excuse for it, so a fresh seed can fail likewise.
 A flood from a proposer's own network can still make it late, unless it has registered at that relay.
 
 **Failed attempts.** An account for each key is the last column. It saved few of the neighbour's bids, and let one address take all of the simulator's places from every other. Nothing was built for the late payload.

@@ -30,7 +30,7 @@ Only the first request for such a header at each relay waits for that round trip
 2. The two values entered at different relays, so close together that the second had not heard of the first, and some relay went silent before the record. The higher bid then has no mark, and counts as served.
 
 A replaceable bid that lowers one block's value meets both ways, as the higher value comes first and has no mark. On [running relays](../independent-check-lanes.md) in Fulu, a block was lowered from 9 to 4, and 4 was signed.
-The row said 9 if that header had been served earlier, with no fault. It also said 9, though nobody was served it, if one relay was cut off or killed. No test in the repository lowers a block in this way yet.
+The row said 9 if that header had been served earlier, with no fault. It also said 9, though nobody was served it, if one relay was cut off or killed. `TestTheRecordIsTheSignedValueThoughAHigherWasServedAndReplaced` shows the first.
 
 The higher bid was valid for the very same block, so the row never says more than the block was checked to pay.
 

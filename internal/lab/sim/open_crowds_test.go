@@ -35,10 +35,10 @@ func TestABurstOfNoticesStopsNoSale(t *testing.T) {
 	t.Run("one page", func(t *testing.T) {
 		tellInSlotsOf(t, 6*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(300)) })
 	})
-	t.Run("four pages", func(t *testing.T) {
+	t.Run("ten pages", func(t *testing.T) {
 		var breach error
 		tellInSlotsOf(t, 6*time.Second, func(s story) {
-			if err := s.askAmidNotices(1000); err != nil {
+			if err := s.askAmidNotices(3000); err != nil {
 				breach = err
 			}
 		})
