@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -38,9 +37,10 @@ func (g *Gateway) obey(ctx context.Context, o *offer, w wish) error {
 	case w.unreadable != nil:
 		err = w.unreadable
 	case w.sequence == 0:
-		o.sequence, err = o.account.arrivals.number(&o.trace, o.arrived)
+		o.sequence, err = o.account.arrivals.number(&o.trace, uint64(o.arrived.UnixNano()))
 	default:
 		o.sequence = w.sequence
+		_, _ = o.account.arrivals.number(&o.trace, w.sequence) // with no room, a replay that has no sequence is refused
 	}
 	return err
 }
@@ -62,7 +62,7 @@ type numberedBid struct {
 	value auction.Value
 }
 
-func (a *arrivals) number(trace *eth.SignedTrace, arrived time.Time) (uint64, error) {
+func (a *arrivals) number(trace *eth.SignedTrace, ifNew uint64) (uint64, error) {
 	const keptSlots = 4
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -75,7 +75,7 @@ func (a *arrivals) number(trace *eth.SignedTrace, arrived time.Time) (uint64, er
 		if len(bids) == maxNumbered {
 			return 0, errTooManyToNumber
 		}
-		bids[bid] = uint64(arrived.UnixNano())
+		bids[bid] = ifNew
 	}
 	return bids[bid], nil
 }

@@ -49,6 +49,9 @@ func TestBidsKeepTheirOrderAcrossGatewaysAndReplays(t *testing.T) {
 		first.Post(t, path, numbered(bad), low).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)
 	}
 
+	require.EqualValues(t, 1, sequence(first, "", low), "a replay that has lost its header is no newer")
+
+	low = newBid(r.network, 3, body).SSZ()
 	earliest := sequence(first, "", low)
 	require.Greater(t, sequence(second, "", high), earliest)
 	require.Greater(t, sequence(first, "", high), earliest)

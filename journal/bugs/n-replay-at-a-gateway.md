@@ -11,9 +11,9 @@
 The sender must reach the builder's gateway. It can be the builder itself, if it retries an old bid, or sends each bid to two gateways and one path is slow. TCP bids are numbered in the same way.
 A replay that keeps its `x-sequence` is refused as `stale_sequence`, and one at a relay's own endpoint lowers nothing.
 
-**Cause.** A trace has no signed time. A gateway numbers a bid by its arrival, and remembers only the numbers that it gave, in memory (`gateway/replacing.go`).
+**Cause.** A trace has no signed time. A gateway numbers a bid by its arrival, and remembers the traces that it has seen only in memory (`gateway/replacing.go`).
 
-**Options,** none of them tried:
+**Options.** Only the first is built:
 
 - Remember the sender's numbers too. That closes only the third way.
 - Mark a sequence that a gateway made up, and have relays keep a known trace's first place. A relay knows only the traces that it was offered or has stored, so this narrows the first two ways.
