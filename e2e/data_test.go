@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,7 +94,11 @@ func TestTheRecordOfABlockIsItsValidBidAndOutlivesEveryRelaysMemory(t *testing.T
 	require.Equal(t, []string{"10000000000000000"}, n.valuesAt(t, deliveredPath, usWest))
 
 	sleepUntil(n.eth.SlotStart(parent.Attributes.Slot).Add(n.eth.SlotDuration / 2))
-	require.NoError(t, n.breakNow(t, scenario.Kill, "us-east-1", "us-west-1", "eu-west-1", "eu-north-1")())
+	start := n.breakNow(t, scenario.Kill, "us-east-1", "us-west-1", "eu-west-1", "eu-north-1")
+	for _, relay := range n.Relays() { // or the slot's record would outlast the restart
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, relay.Name, "data", "slots")))
+	}
+	require.NoError(t, start())
 	n.awaitReady(t, usWest)
 	story, _ := n.ask(t, usWest, fmt.Sprint("slot ", parent.Attributes.Slot))
 	require.Contains(t, story, "the ledger has the signed block as published")

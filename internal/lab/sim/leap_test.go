@@ -12,12 +12,14 @@ import (
 )
 
 // leap has some clocks, and then some beacon nodes, go an hour ahead for a moment.
-func (s story) leap(clocks, nodes group) {
+func (s story) leap(clocks, nodes group) { s.leapBy(time.Hour, clocks, nodes) }
+
+func (s story) leapBy(ahead time.Duration, clocks, nodes group) {
 	for _, r := range s.list(clocks) {
-		s.stepClock(r, time.Hour, time.Second)
+		s.stepClock(r, ahead, time.Second)
 	}
 	s.runFor(500 * ms)
-	far := s.newKey(s.slotOnSale(s.now + time.Hour))
+	far := s.newKey(s.slotOnSale(s.now + ahead))
 	for _, r := range s.list(nodes) {
 		head := r.feed.head
 		r.turnTo(far)

@@ -78,6 +78,9 @@ var stories = map[string]string{
 	"a table that is damaged is handed over again":             "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a cut needs a quorum's votes":                             "TestAReplacementThatNoQuorumHearsIsRefused",
 	"a replacement that is given up is refused":                "TestAReplacementThatNoQuorumHearsIsRefused",
+	"a region has more than two holders, if it has the voters": "TestABareQuorumDeliversThoughItHasLostEveryHolderThatItCan",
+	"only a quorum moves the window":                           "TestTwoVotersThatRunAheadMoveNobodysWindow",
+	"a voter that resumes merges its checkpoint":               "TestAClaimOutlastsACrashOfEveryRelay",
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 

@@ -53,6 +53,17 @@ func TestAProofOfOneRosterDoesNotServeTheNext(t *testing.T) {
 	w, b := provedCoop(t)
 	next := w.successor(1, 2, 4)
 	w.installEverywhere(next)
+	// A later audit would mend it, so the copies are also demanded as soon as any relay gives the leaver up.
+	forgot := func(r *relay) bool {
+		return r.up() && len(r.process.terms) == 1 && r.process.terms[0].Fingerprint == w.latestRoster().Fingerprint && len(r.process.terms[0].Former) == 0
+	}
+	for after := ms; after < 10*w.slotDuration; after += 10 * ms {
+		w.after(after, func() {
+			if len(w.list(forgot)) > 0 {
+				w.demandCopies(b)
+			}
+		})
+	}
 	w.passSlots(10)
 	w.demandInForce(next)
 	w.demandCopies(b)

@@ -76,6 +76,13 @@ func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) { s.recordsInTheEnd(s.serveUnheard(wei)) })
 		})
+		// A spare region's holders are asked late, so their copies seem older, and the relay is not cleared for that reason alone.
+		t.Run(name+", with no spare region", func(t *testing.T) {
+			tell(t, func(s story) {
+				s.killAll(in(euNorth, tokyo))
+				s.recordsInTheEnd(s.serveUnheard(wei))
+			})
+		})
 	}
 }
 

@@ -44,11 +44,16 @@ func tell(t *testing.T, script func(story)) {
 
 func tellInSlotsOf(t *testing.T, length time.Duration, script func(story)) {
 	t.Helper()
+	shape := storyShape()
+	shape.slotDuration = length
+	tellOn(t, shape, script)
+}
+
+func tellOn(t *testing.T, shape shape, script func(story)) {
+	t.Helper()
 	sideBySide(t)
 	for seed := range uint64(2) {
 		var trace strings.Builder
-		shape := storyShape()
-		shape.slotDuration = length
 		w := newWorld(shape, newDice(seed), Trace{Writer: &trace})
 		t.Cleanup(func() {
 			if t.Failed() {
