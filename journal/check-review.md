@@ -393,3 +393,6 @@ The deleted tests of `visibility` and of roster ids were matched to their succes
 | `read_back` counts a wrong `expired` | Stricter |
 
 The scenario `flapping` seldom judges P5's settled winner, because those rounds mostly come after headers close. It judged one in each of two runs of four slots, and none in a run of seven.
+
+Another second reader (a model) read the three new stories of `rare_test.go`, the added cases in the proof and record stories, and the ledger's test that now deletes `slots/`. It ran nothing, and found each as strict.
+N20's expected failure had gone from 1,000 notices to 3,000, so 1,000 is back as a case that must pass.

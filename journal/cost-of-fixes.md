@@ -1,6 +1,6 @@
 # What the fixes since the fourth release cost
 
-[Performance](../docs/performance.md#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These six sets came earlier, and are given oldest first.
+[Performance](#what-the-fixes-since-the-fourth-release-cost) has the newest set of runs, and the method. These six sets came earlier, and are given oldest first.
 Each alternated with the fourth release (5c96102) on one 32-core machine. Times are in ms, at p99 unless a row says otherwise.
 
 ## Before the wait for `outbid`
@@ -75,3 +75,35 @@ With the echo taken out, at d4389a9, getHeader was as fast as before and bids we
 | Bid-to-everywhere, p99 | **263**, 196, 195 | 194, 190, 200 |
 | Bid answered, p99 | **205**, 174, 174 | **325, 324, 321** |
 | getHeader in the burst, p99 | 40, 31, 32 | 30, 31, 26 |
+
+## What the fixes since the fourth release cost
+
+These are from `tollgate devnet --scenario kestrel --slots 5 --seed 12 --details`, with all 40 relays on one
+32-core AMD EPYC machine: a warm-up and three runs at 1f00c2d, alternating with those of the fourth release (5c96102).
+
+| Figure | Fourth release | With the fixes | Warm-ups: fourth release; with the fixes |
+|---|---|---|---|
+| Bid-to-everywhere, p99 | **205**, 199, 190 | **204, 204**, 195 | **221**; 199.8 |
+| Bid answered, p99 | 179, 175, 174 | **327, 329, 322** | 185; **328** |
+| The same, of bids answered `ok` | 210, 200, 198 | 202, 203, 200 | 215; 204 |
+| getHeader in the burst, p99 | 30, 28, 25 | 32, 26, 32 | 29; 38 |
+| Its median, over a status request's | **4.0, 2.9, 3.9** | **2.2, 4.7, 4.5** | **4.4; 4.9** |
+| Signed block to published, p99 | 112, 114, 114 | 113, 113, 115 | 133; 114 |
+| Signed block to payload, slowest | 540, 539, 545 | 546, 543, 529 | 574; 541 |
+| A voter's CPU a slot | **1,589, 1,605, 1,567** | **1,755, 1,829, 1,697** | **1,709; 1,838** |
+| A follower's CPU a slot | **534, 535, 524** | **565, 590, 549** | **555; 591** |
+| Gossip packets a second at the busiest relay | **3,196, 3,465, 3,606** | **3,717, 3,763, 3,825** | **3,437; 3,457** |
+| Peak memory, MB | 288, 286, 278 | 287, 286, 299 | 277; 284 |
+| Bids answered `ok` | 1,284, 1,284, 1,291 | 1,285, 1,282, 1,287 | 1,275; 1,283 |
+| Bids answered `outbid` | 26,574, 26,574, 26,567 | 26,573, 26,576, 26,571 | 26,583; 26,575 |
+
+Bold marks a miss of the targets above. The `ok` answers have no target of their own. On one machine the devnet holds bid-to-everywhere to 170, which all eight runs missed.
+
+**With the fixes, bids are answered later than the 200 ms target at p99:** in 327 ms, where the fourth release took 175, and the median answer takes 182 ms in place of 90. The delay is in the `outbid` answers, which are 95% of all.
+The likely cause is that a beaten bid now [waits for a quorum's news](bugs/c7-false-outbid.md) before it is called `outbid`, but the fixes were timed only together.
+
+Comparing the medians of the three runs, the fixes also cost a voter 10% more CPU and a follower 6% more, have the busiest relay send 9% more gossip packets, and add 4 ms to getHeader's p99.
+The medians of bid-to-everywhere, the `ok` answers, the signed block's times and memory are within the fourth release's range.
+
+In each run, none of 2,205 header requests was refused, all 20 rounds that asked for one date named one winner, and all six promises held.
+These runs have no faults. Under faults a relay now refuses where it used to guess, and each bug's [journal entry](bugs) gives that cost.

@@ -28,4 +28,4 @@ The second let beaten bids take all of a stream's places, and a tester of it (a 
 **Cost, for bids that name no root.** Past about 20,000 beaten bids a second from one sender, the rest get `overloaded`. A beaten body that had to be read whole keeps its memory while it waits. A bid that was beaten when it came used to be answered at once. In the simulator, with 40 relays on Kestrel's links, it now takes 136 ms at the median and 198 ms at p99 in a burst, and 177 and 234 ms in a calm.
 A whole body keeps its connection for that long, and a builder that waits for each answer bids less often. A relay that has just been cut off answers `unavailable` after up to 1 s.
 On five running relays with the `default` scenario, in one run of each build, the p99 of all answers went from 199 to 206 ms.
-Under the full burst on 40, where 95% of the answers are `outbid`, it is [over its target](../../docs/performance.md#what-the-fixes-since-the-fourth-release-cost). This fix is the likely cause, though it was not timed alone there.
+Under the full burst on 40, where 95% of the answers are `outbid`, it is [over its target](../cost-of-fixes.md#what-the-fixes-since-the-fourth-release-cost). This fix is the likely cause, though it was not timed alone there.

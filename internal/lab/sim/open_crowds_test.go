@@ -67,3 +67,7 @@ func TestBlocksThatHangFromEverNewNetworksKeepNoUnlistedBuilderOut(t *testing.T)
 	})
 	knownbug.Expect(t, "S8", breach)
 }
+
+func TestAThousandNoticesStopNoSale(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(1000)) })
+}
