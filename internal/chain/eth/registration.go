@@ -30,6 +30,8 @@ type Registration struct {
 	Signature Signature
 	// Wallet is no part of the message. A relay sets it where a block may pay the network, whose stake pays the proposer.
 	Wallet Address
+	// Terms are no part of it either. A relay sets those that are fixed for the auction.
+	Terms *Terms
 }
 
 // Limits on a list of registrations.
