@@ -37,7 +37,7 @@ type account struct {
 func newAccount(login Login, config *Config, m *metrics) (*account, error) {
 	a := &account{builder: login.Builder(), firmBids: login.FirmBids, sendTo: config.SendTo, cache: hydration.NewCache(cacheBytes)}
 	for _, relayURL := range config.Relays {
-		l, err := newLink(relayURL, login, config.Logger, m)
+		l, err := newLink(relayURL, login, config, m)
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
@@ -25,22 +26,24 @@ func cutOffRelay(t *testing.T, network *eth.Network) *relay {
 
 func TestARelayThatIsCutOffDoesNotDecideConsentToFirmBids(t *testing.T) {
 	t.Parallel()
-	const path = wholebody.Path + "?cancellations=1"
-	network := networkIn(eth.Electra)
-	bid := smallBid(network).SSZ()
-	for _, consents := range []bool{true, false} {
-		stale, current := cutOffRelay(t, network), startRelay(t, network)
-		stale.firm.Store(!consents)
-		current.firm.Store(consents)
-		sequence := current.noteSequence()
-		f := startGateway(t, gateway.Config{}, stale, current)
-		require.Eventually(t, func() bool { return f.Post(t, path, webtest.SendSSZ, bid).Status == http.StatusAccepted }, soon, 10*poll)
-		require.Equal(t, consents, sequence.Load() == 0)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		const path = wholebody.Path + "?cancellations=1"
+		network := networkIn(eth.Electra)
+		bid := smallBid(network).SSZ()
+		for _, consents := range []bool{true, false} {
+			stale, current := cutOffRelay(t, network), startRelay(t, network)
+			stale.firm.Store(!consents)
+			current.firm.Store(consents)
+			sequence := current.noteSequence()
+			f := startGateway(t, gateway.Config{}, stale, current)
+			require.Eventually(t, func() bool { return f.Post(t, path, webtest.SendSSZ, bid).Status == http.StatusAccepted }, soon, 10*poll)
+			require.Equal(t, consents, sequence.Load() == 0)
+		}
 
-	stale := cutOffRelay(t, network)
-	startGateway(t, gateway.Config{}, stale).Post(t, path, webtest.SendSSZ, bid).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
-	stale.direct.Post(t, path, webtest.SendSSZ, bid).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		stale := cutOffRelay(t, network)
+		startGateway(t, gateway.Config{}, stale).Post(t, path, webtest.SendSSZ, bid).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		stale.direct.Post(t, path, webtest.SendSSZ, bid).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+	})
 }
 
 func TestARelayThatIsCutOffRefusesNoKeyFileForGood(t *testing.T) {

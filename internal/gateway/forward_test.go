@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -17,7 +18,6 @@ import (
 
 func startPair(t *testing.T, config gateway.Config) (f *front, first, second *relay) {
 	t.Helper()
-	t.Parallel()
 	network := networkIn(eth.Electra)
 	first, second = startRelay(t, network), startRelay(t, network)
 	return startGateway(t, config, first, second), first, second
@@ -33,7 +33,7 @@ func TestABidOutlivesItsRelay(t *testing.T) {
 	}
 	for name, fail := range faults {
 		for moment, uploaded := range map[string]bool{" before the upload": false, " after the upload": true} {
-			t.Run(name+moment, func(t *testing.T) {
+			bubble.Run(t, name+moment, func(t *testing.T) {
 				f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
 				first.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
 					if uploaded {
@@ -49,115 +49,127 @@ func TestABidOutlivesItsRelay(t *testing.T) {
 }
 
 func TestBidsAvoidASilentRelayUntilItIsBack(t *testing.T) {
-	f, first, second := startPair(t, gateway.Config{})
-	bid, thaw := smallBid(first.network), first.link.freeze(t)
-	require.Eventually(t, func() bool { return f.problems() != "" }, soon, poll)
-	f.requireSaved(t, bid, second)
-	require.True(t, f.Status().Ready)
-	thaw()
-	require.Eventually(t, func() bool { return f.problems() == "" }, soon, poll)
-	f.requireSaved(t, bid, first)
-	require.EqualValues(t, 1, first.offers.Load())
+	bubble.Test(t, func(t *testing.T) {
+		f, first, second := startPair(t, gateway.Config{})
+		bid, thaw := smallBid(first.network), first.link.freeze(t)
+		require.Eventually(t, func() bool { return f.problems() != "" }, soon, poll)
+		f.requireSaved(t, bid, second)
+		require.True(t, f.Status().Ready)
+		thaw()
+		require.Eventually(t, func() bool { return f.problems() == "" }, soon, poll)
+		f.requireSaved(t, bid, first)
+		require.EqualValues(t, 1, first.offers.Load())
+	})
 }
 
 func TestABidWaitsForItsOnlyRelayToReconnect(t *testing.T) {
 	t.Parallel()
-	r := startRelay(t, networkIn(eth.Electra))
-	f := startGateway(t, gateway.Config{}, r)
-	r.judgeWith(func(context.Context, *ingest.Offer) error {
-		r.judgeWith(r.save)
-		r.link.dropConnections()
-		return outbid
-	})
-	f.requireSaved(t, smallBid(r.network), r)
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		f := startGateway(t, gateway.Config{}, r)
+		r.judgeWith(func(context.Context, *ingest.Offer) error {
+			r.judgeWith(r.save)
+			r.link.dropConnections()
+			return outbid
+		})
+		f.requireSaved(t, smallBid(r.network), r)
 
-	r.link.kill()
-	f.bid(t, smallBid(r.network)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
-	require.False(t, f.Status().Ready)
+		r.link.kill()
+		f.bid(t, smallBid(r.network)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		require.False(t, f.Status().Ready)
+	})
 }
 
 func TestEachBidCanGoToSeveralRelays(t *testing.T) {
-	f, first, second := startPair(t, gateway.Config{SendTo: 2, PrivateBlobs: true})
-	bid, answered := smallBid(first.network), make(chan struct{})
-	second.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
-		<-answered
-		return second.save(ctx, offer)
+	bubble.Test(t, func(t *testing.T) {
+		f, first, second := startPair(t, gateway.Config{SendTo: 2, PrivateBlobs: true})
+		bid, answered := smallBid(first.network), make(chan struct{})
+		second.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+			<-answered
+			return second.save(ctx, offer)
+		})
+		f.requireSaved(t, bid, first)
+		close(answered)
+		require.Equal(t, bid.Payload.Root(), receive(t, second.saved).Root(), "the payload outlasts the request")
+
+		first.refuseWith(auction.Refuse(auction.UnknownParent, "this relay's feed is late"))
+		second.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+			time.Sleep(20 * time.Millisecond)
+			return second.save(ctx, offer)
+		})
+		f.requireSaved(t, bid, second)
+
+		first.refuseWith(auction.NoMajority)
+		second.refuseWith(auction.Refuse(auction.Overloaded, "full"))
+		f.bid(t, bid).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+
+		first.refuseWith(outbid)
+		second.link.freeze(t)
+		f.bid(t, bid).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
 	})
-	f.requireSaved(t, bid, first)
-	close(answered)
-	require.Equal(t, bid.Payload.Root(), receive(t, second.saved).Root(), "the payload outlasts the request")
-
-	first.refuseWith(auction.Refuse(auction.UnknownParent, "this relay's feed is late"))
-	second.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
-		time.Sleep(20 * time.Millisecond)
-		return second.save(ctx, offer)
-	})
-	f.requireSaved(t, bid, second)
-
-	first.refuseWith(auction.NoMajority)
-	second.refuseWith(auction.Refuse(auction.Overloaded, "full"))
-	f.bid(t, bid).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
-
-	first.refuseWith(outbid)
-	second.link.freeze(t)
-	f.bid(t, bid).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
 }
 
 func TestABidThatARelayMayHaveSavedGetsNoFinalRefusal(t *testing.T) {
-	closed := auction.Refuse(auction.AuctionClosed, "the proposer has signed")
-	f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
-	// The gateway also turns to the second relay if the first is merely slow, so the order is fixed here.
-	dead := make(chan struct{})
-	first.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
-		_ = first.save(ctx, offer)
-		first.link.kill()
-		close(dead)
-		return nil
+	bubble.Test(t, func(t *testing.T) {
+		closed := auction.Refuse(auction.AuctionClosed, "the proposer has signed")
+		f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
+		// The gateway also turns to the second relay if the first is merely slow, so the order is fixed here.
+		dead := make(chan struct{})
+		first.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+			_ = first.save(ctx, offer)
+			first.link.kill()
+			close(dead)
+			return nil
+		})
+		second.judgeWith(func(context.Context, *ingest.Offer) error {
+			<-dead
+			return closed
+		})
+		f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusBadRequest, auction.AuctionClosed)
 	})
-	second.judgeWith(func(context.Context, *ingest.Offer) error {
-		<-dead
-		return closed
-	})
-	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
-	f.bid(t, smallBid(first.network)).RequireRefusal(t, http.StatusBadRequest, auction.AuctionClosed)
 }
 
 func TestListingMoreRelaysLosesNoBidOnASlowUplink(t *testing.T) {
 	t.Parallel()
-	const size, oneCopy, uploadLimit = 2 << 20, 1600 * time.Millisecond, 2 * time.Second
-	network := networkIn(eth.Electra)
-	relays := []*relay{startRelay(t, network), startRelay(t, network), startRelay(t, network)}
-	f := startGateway(t, gateway.Config{PrivateBlobs: true}, relays...)
-	uplink := make(chan struct{}, 1) // taken in turns
-	for _, r := range relays {
-		r.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
-			ctx, cancel := context.WithTimeout(ctx, uploadLimit)
-			defer cancel()
-			return r.save(ctx, offer)
-		})
-		r.link.pace.Store(new(func(bytes int) {
-			uplink <- struct{}{}
-			time.Sleep(oneCopy * time.Duration(bytes) / size)
-			<-uplink
-		}))
-	}
-	f.requireSaved(t, newBid(network, 100, ethtest.NewBody(eth.Electra, 1, size, 0)), relays[0])
+	bubble.Test(t, func(t *testing.T) {
+		const size, oneCopy, uploadLimit = 2 << 20, 1600 * time.Millisecond, 2 * time.Second
+		network := networkIn(eth.Electra)
+		relays := []*relay{startRelay(t, network), startRelay(t, network), startRelay(t, network)}
+		f := startGateway(t, gateway.Config{PrivateBlobs: true}, relays...)
+		uplink := make(chan struct{}, 1) // taken in turns
+		for _, r := range relays {
+			r.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+				ctx, cancel := context.WithTimeout(ctx, uploadLimit)
+				defer cancel()
+				return r.save(ctx, offer)
+			})
+			r.link.pace.Store(new(func(bytes int) {
+				uplink <- struct{}{}
+				time.Sleep(oneCopy * time.Duration(bytes) / size)
+				<-uplink
+			}))
+		}
+		f.requireSaved(t, newBid(network, 100, ethtest.NewBody(eth.Electra, 1, size, 0)), relays[0])
+	})
 }
 
 func TestBidsAvoidARelayThatHasLostItsPeers(t *testing.T) {
-	f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
-	noticed := make(chan struct{})
-	first.judgeWith(func(ctx context.Context, _ *ingest.Offer) error {
-		select {
-		case <-noticed:
-		case <-ctx.Done():
-		}
-		return auction.NoMajority
+	bubble.Test(t, func(t *testing.T) {
+		f, first, second := startPair(t, gateway.Config{PrivateBlobs: true})
+		noticed := make(chan struct{})
+		first.judgeWith(func(ctx context.Context, _ *ingest.Offer) error {
+			select {
+			case <-noticed:
+			case <-ctx.Done():
+			}
+			return auction.NoMajority
+		})
+		f.requireSaved(t, smallBid(first.network), second)
+		f.requireSaved(t, smallBid(first.network), second)
+		close(noticed)
+		require.Eventually(t, func() bool { return f.problems() == auction.NoMajority.Error() }, soon, poll, "an answer counts after its bid is saved elsewhere")
+		f.requireSaved(t, smallBid(first.network), second)
+		require.EqualValues(t, 1, first.offers.Load())
 	})
-	f.requireSaved(t, smallBid(first.network), second)
-	f.requireSaved(t, smallBid(first.network), second)
-	close(noticed)
-	require.Eventually(t, func() bool { return f.problems() == auction.NoMajority.Error() }, soon, poll, "an answer counts after its bid is saved elsewhere")
-	f.requireSaved(t, smallBid(first.network), second)
-	require.EqualValues(t, 1, first.offers.Load())
 }

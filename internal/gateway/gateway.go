@@ -37,7 +37,11 @@ type Config struct {
 	// BodyMemory bounds the bodies that have been read and await their answers. Zero means 192 MiB.
 	BodyMemory int
 	Logger     *slog.Logger
+	// Dial, unless nil, opens the connections to relays.
+	Dial dialFunc
 }
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Login is how a gateway opens streams for one builder.
 type Login struct {
@@ -80,7 +84,7 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("cannot send each bid to %d of %d relays", config.SendTo, len(config.Relays))
 	}
 	g := &Gateway{
-		config: config, mux: web.NewMux(config.Logger), lookUps: newLookUpClient(), readers: make(chan struct{}, maxReaders),
+		config: config, mux: web.NewMux(config.Logger), lookUps: newLookUpClient(config.Dial), readers: make(chan struct{}, maxReaders),
 		memory: &web.Limiter{What: "bytes of bids in the gateway", Total: config.BodyMemory},
 	}
 	g.metrics = newMetrics(g.Status)

@@ -29,6 +29,7 @@ type link struct {
 	// name is the URL without the relay's key.
 	name, url string
 	login     Login
+	dialTCP   dialFunc
 	log       *slog.Logger
 	counters  linkCounters
 
@@ -37,7 +38,7 @@ type link struct {
 	err  error // why there is none
 }
 
-func newLink(relayURL string, login Login, log *slog.Logger, m *metrics) (*link, error) {
+func newLink(relayURL string, login Login, config *Config, m *metrics) (*link, error) {
 	relayURL = strings.TrimSpace(relayURL)
 	parsed, err := url.Parse(relayURL)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
@@ -51,7 +52,7 @@ func newLink(relayURL string, login Login, log *slog.Logger, m *metrics) (*link,
 	name := parsed.Scheme + "://" + parsed.Host + strings.TrimSuffix(parsed.Path, "/")
 	return &link{
 		name: name, url: relayURL, login: login, err: errNotDialled, counters: m.countersFor(name),
-		log: log.With("relay", name, "builder", login.Builder().String()),
+		dialTCP: config.Dial, log: config.Logger.With("relay", name, "builder", login.Builder().String()),
 	}, nil
 }
 
@@ -93,7 +94,7 @@ func (l *link) run(ctx context.Context) {
 func (l *link) dial(ctx context.Context, dialer builder.Dialer) (*builder.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	dialer.Authorization = l.login.Authorization
+	dialer.Authorization, dialer.DialContext = l.login.Authorization, l.dialTCP
 	return dialer.Dial(ctx, l.url, l.login.Key)
 }
 

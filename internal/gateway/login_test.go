@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -24,18 +25,20 @@ func dated(owner, key *eth.SecretKey, lead time.Duration) stream.Authorization {
 
 func TestARevocationEndsOpenStreams(t *testing.T) {
 	t.Parallel()
-	r, key := startRelay(t, networkIn(eth.Electra)), eth.GenerateKey()
-	old := gateway.Login{Key: key, Authorization: new(dated(ethtest.Builder(0), key, -time.Hour))}
-	kept := authorized()
-	revoked, current := startGateway(t, gateway.Config{Logins: []gateway.Login{old}}, r), startGateway(t, gateway.Config{Logins: []gateway.Login{kept}}, r)
+	bubble.Test(t, func(t *testing.T) {
+		r, key := startRelay(t, networkIn(eth.Electra)), eth.GenerateKey()
+		old := gateway.Login{Key: key, Authorization: new(dated(ethtest.Builder(0), key, -time.Hour))}
+		kept := authorized()
+		revoked, current := startGateway(t, gateway.Config{Logins: []gateway.Login{old}}, r), startGateway(t, gateway.Config{Logins: []gateway.Login{kept}}, r)
 
-	_, err := builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, ethtest.Builder(0), *kept.Authorization)
-	require.NoError(t, err)
-	_, err = builder.Dialer{}.RevokeGateways(t.Context(), r.direct.URL, ethtest.Builder(0), *old.Authorization)
-	require.ErrorContains(t, err, "cannot be kept")
-	require.Eventually(t, func() bool { return strings.Contains(revoked.problems(), "revoked") }, soon, poll)
-	require.Contains(t, revoked.bid(t, smallBid(r.network)).RequireRefusal(t, http.StatusForbidden, auction.BuilderNotAllowed), "revoked")
-	current.requireSaved(t, smallBid(r.network), r)
+		_, err := builder.Dialer{DialContext: bubble.Dial}.RevokeGateways(t.Context(), r.direct.URL, ethtest.Builder(0), *kept.Authorization)
+		require.NoError(t, err)
+		_, err = builder.Dialer{DialContext: bubble.Dial}.RevokeGateways(t.Context(), r.direct.URL, ethtest.Builder(0), *old.Authorization)
+		require.ErrorContains(t, err, "cannot be kept")
+		require.Eventually(t, func() bool { return strings.Contains(revoked.problems(), "revoked") }, soon, poll)
+		require.Contains(t, revoked.bid(t, smallBid(r.network)).RequireRefusal(t, http.StatusForbidden, auction.BuilderNotAllowed), "revoked")
+		current.requireSaved(t, smallBid(r.network), r)
+	})
 }
 
 func TestARevocationVoidsAnAuthorizationThatWasShownBeforeItsDate(t *testing.T) {
@@ -103,7 +106,9 @@ func TestMistakesInTheConfigAreNamed(t *testing.T) {
 
 func TestALoginThatGetsUnavailableIsSoonTriedAgain(t *testing.T) {
 	t.Parallel()
-	r := startRelay(t, networkIn(eth.Electra))
-	r.unsure.Store(6) // which would take 12 s at the pace of a final refusal
-	startGateway(t, gateway.Config{}, r).requireSaved(t, smallBid(r.network), r)
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		r.unsure.Store(6) // which would take 12 s at the pace of a final refusal
+		startGateway(t, gateway.Config{}, r).requireSaved(t, smallBid(r.network), r)
+	})
 }

@@ -30,9 +30,12 @@ const (
 
 var errTooManyReaders = auction.Refuse(auction.Overloaded, "the gateway is at its limit of %d look-ups and top-bid subscribers", maxReaders)
 
-func newLookUpClient() *http.Client {
+func newLookUpClient(dial dialFunc) *http.Client {
 	client := outbound.NewClient(http.DefaultMaxIdleConnsPerHost)
 	client.Timeout = longLookUpTimeout
+	if transport, ok := client.Transport.(*http.Transport); ok {
+		transport.DialContext = dial
+	}
 	return client
 }
 

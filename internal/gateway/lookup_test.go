@@ -6,23 +6,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 )
 
 func TestDutiesComeFromARelayThatAnswers(t *testing.T) {
-	const path = "/relay/v1/builder/validators"
-	f, first, second := startPair(t, gateway.Config{})
-	thaw := first.link.freeze(t)
-	reply := f.Get(t, path, nil)
-	require.Equal(t, http.StatusOK, reply.Status)
-	require.Equal(t, second.direct.Get(t, path, nil).Body, reply.Body)
+	bubble.Test(t, func(t *testing.T) {
+		const path = "/relay/v1/builder/validators"
+		f, first, second := startPair(t, gateway.Config{})
+		thaw := first.link.freeze(t)
+		reply := f.Get(t, path, nil)
+		require.Equal(t, http.StatusOK, reply.Status)
+		require.Equal(t, second.direct.Get(t, path, nil).Body, reply.Body)
 
-	thaw()
-	first.link.kill()
-	second.link.kill()
-	f.Get(t, path, nil).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		thaw()
+		first.link.kill()
+		second.link.kill()
+		f.Get(t, path, nil).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+	})
 }
 
 func TestARelaysRateLimitIsPassedOn(t *testing.T) {

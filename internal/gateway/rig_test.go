@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -176,17 +177,27 @@ type link struct {
 	sent atomic.Int64 // towards the relay
 	// pace, if set, returns once so many bytes may go towards the relay.
 	pace atomic.Pointer[func(bytes int)]
+	// thawed, if set, is closed once bytes may flow.
+	thawed atomic.Pointer[chan struct{}]
 
-	flowing sync.RWMutex
-	mu      sync.Mutex
-	open    []net.Conn
+	mu   sync.Mutex
+	open []net.Conn
+}
+
+// listen opens a real port, except in a bubble. A gateway judges relays by 100 ms, so a test of its choice among them needs one.
+func listen(t testing.TB) net.Listener {
+	t.Helper()
+	if bubble.Inside() {
+		return bubble.Listen()
+	}
+	listener, err := gateway.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
 }
 
 func startLink(t testing.TB, relayAddress string) *link {
 	t.Helper()
-	listener, err := gateway.Listen(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	l := &link{Listener: listener}
+	l := &link{Listener: listen(t)}
 	t.Cleanup(l.kill)
 	go func() {
 		for {
@@ -194,7 +205,7 @@ func startLink(t testing.TB, relayAddress string) *link {
 			if err != nil {
 				return
 			}
-			far, err := new(net.Dialer).DialContext(t.Context(), "tcp", relayAddress)
+			far, err := bubble.Dial(t.Context(), "tcp", relayAddress)
 			if err != nil {
 				_ = near.Close()
 				continue
@@ -216,9 +227,10 @@ func (l *link) carry(to, from net.Conn, count *atomic.Int64) {
 		if pace := l.pace.Load(); pace != nil && count == &l.sent {
 			(*pace)(n)
 		}
-		l.flowing.RLock()
+		if thawed := l.thawed.Load(); thawed != nil {
+			<-*thawed
+		}
 		count.Add(int64(n))
-		l.flowing.RUnlock()
 		if _, lost := to.Write(buffer[:n]); err != nil || lost != nil {
 			return
 		}
@@ -239,8 +251,9 @@ func (l *link) kill() {
 }
 
 func (l *link) freeze(t testing.TB) (thaw func()) {
-	l.flowing.Lock()
-	thaw = sync.OnceFunc(l.flowing.Unlock)
+	thawed := make(chan struct{})
+	l.thawed.Store(&thawed)
+	thaw = sync.OnceFunc(func() { close(thawed) })
 	t.Cleanup(thaw)
 	return thaw
 }
@@ -273,25 +286,23 @@ func launchGateway(t testing.TB, config gateway.Config, relays ...*relay) *front
 	if config.Logger = slog.New(slog.DiscardHandler); config.Logins == nil {
 		config.Logins = []gateway.Login{authorized()}
 	}
-	tcp, err := gateway.Listen(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	config.TCP = tcp
+	config.TCP, config.Dial = listen(t), bubble.Dial
 	g, err := gateway.New(config)
 	require.NoError(t, err)
-	listener, err := gateway.Listen(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	served := make(chan error)
+	listener, served := listen(t), make(chan error)
 	go func() { served <- g.Serve(t.Context(), listener) }()
 
 	// Only its client and its address are used.
-	server := httptest.NewServer(http.NotFoundHandler())
+	server := &httptest.Server{Listener: listen(t), Config: web.NewServer(nil)}
+	server.Start()
 	server.Close()
 	server.URL, server.Listener = "http://"+listener.Addr().String(), listener
+	server.Client().Transport = &http.Transport{DialContext: bubble.Dial}
 	t.Cleanup(func() {
 		server.Client().CloseIdleConnections()
 		require.NoError(t, <-served)
 	})
-	return &front{&webtest.Server{Server: server}, g, tcp.Addr().String()}
+	return &front{&webtest.Server{Server: server}, g, config.TCP.Addr().String()}
 }
 
 func (f *front) problems() (all string) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -29,14 +30,16 @@ func TestABidIsOutbidOnlyOnARootThatItsRelayKnows(t *testing.T) {
 }
 
 func TestTopBidsFallForANewAuctionOnTheSameParentHash(t *testing.T) {
-	f, first, second := startPair(t, gateway.Config{})
-	requireTop := f.watchTop(t)
-	first.setTop(t, 100)
-	requireTop(100)
-	second.rival = auction.Hash{1}
-	second.setTop(t, 5)
-	requireTop(5)
-	first.setTop(t, 200)
-	second.setTop(t, 7)
-	requireTop(7)
+	bubble.Test(t, func(t *testing.T) {
+		f, first, second := startPair(t, gateway.Config{})
+		requireTop := f.watchTop(t)
+		first.setTop(t, 100)
+		requireTop(100)
+		second.rival = auction.Hash{1}
+		second.setTop(t, 5)
+		requireTop(5)
+		first.setTop(t, 200)
+		second.setTop(t, 7)
+		requireTop(7)
+	})
 }

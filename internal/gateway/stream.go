@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	wire "github.com/tollgate-relay/tollgate/internal/ingest/stream"
@@ -46,6 +47,7 @@ type stream struct {
 	roundTrip time.Duration // the shortest
 	pinged    time.Time
 	pinging   bool
+	silence   silence
 	tempo     tempo
 	refusal   error // the last time that it was unavailable
 	refusedAt time.Time
@@ -77,13 +79,21 @@ func (s *stream) check() (silent bool) {
 	defer s.mu.Unlock()
 	if !s.pinging && time.Since(s.pinged) >= checkEvery {
 		s.pinging, s.pinged = true, time.Now()
+		s.silence = silence{lookedAt: s.pinged}
 		go s.ping()
 	}
 	return s.isSilent()
 }
 
 func (s *stream) ping() {
-	err := s.Ping(context.Background()) // ends with the stream
+	unanswered, answered := context.WithCancel(context.Background())
+	defer answered()
+	defer time.AfterFunc(checkEvery, func() {
+		for ok := true; ok; ok = wait.For(unanswered, checkEvery) {
+			_ = s.trouble() // which measures the silence, even if no bid waits
+		}
+	}).Stop()
+	err := s.Ping(unanswered) // ends with the stream
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
@@ -96,7 +106,7 @@ func (s *stream) isSilent() bool {
 	if progress.Unread > 1 {
 		limit += lateChunks * min(cmp.Or(progress.ChunkTime, slowestChunk), slowestChunk)
 	}
-	return s.pinging && min(time.Since(s.pinged), time.Since(progress.LastReceipt)) > limit
+	return s.pinging && s.silence.look(time.Now(), min(time.Since(s.pinged), time.Since(progress.LastReceipt))) > limit
 }
 
 // clock stands still during uploads, so that the relay is not blamed for a slow link.

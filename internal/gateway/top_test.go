@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -20,7 +21,7 @@ import (
 // watchTop subscribes, and returns a function that demands the next frame's value.
 func (f *front) watchTop(t *testing.T) (requireTop func(wei uint64)) {
 	t.Helper()
-	socket, _, err := websocket.Dial(t.Context(), f.URL+"/relay/v1/builder/top_bid", nil) //nolint:bodyclose // The library closes it.
+	socket, _, err := websocket.Dial(t.Context(), f.URL+"/relay/v1/builder/top_bid", &websocket.DialOptions{HTTPClient: f.Client()}) //nolint:bodyclose // The library closes it.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
 	var last auction.Value
@@ -54,7 +55,7 @@ func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
 		"cut off from all but itself": func(_ *testing.T, r *relay) { r.tops.CutOff.Store(true) },
 		"ready, but on another fork":  func(*testing.T, *relay) {},
 	} {
-		t.Run(name, func(t *testing.T) {
+		bubble.Run(t, name, func(t *testing.T) {
 			f, first, second := startPair(t, gateway.Config{})
 			requireTop := f.watchTop(t)
 			first.setTop(t, 100)
@@ -71,24 +72,28 @@ func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
 
 func TestTopBidsGoOnWhileAnyOneRelayGivesThem(t *testing.T) {
 	t.Parallel()
-	network := networkIn(eth.Electra)
-	var relays []*relay
-	for range 5 {
-		relays = append(relays, startRelay(t, network))
-	}
-	f := startGateway(t, gateway.Config{}, relays...)
-	relays[3].setTop(t, 100)
-	expect := f.watchTop(t)
-	expect(100)
-	relays[4].setTop(t, 200)
-	expect(200)
+	bubble.Test(t, func(t *testing.T) {
+		network := networkIn(eth.Electra)
+		var relays []*relay
+		for range 5 {
+			relays = append(relays, startRelay(t, network))
+		}
+		f := startGateway(t, gateway.Config{}, relays...)
+		relays[3].setTop(t, 100)
+		expect := f.watchTop(t)
+		expect(100)
+		relays[4].setTop(t, 200)
+		expect(200)
+	})
 }
 
 func TestTopBidsComeOnAnyKeyThatCanLogIn(t *testing.T) {
 	t.Parallel()
-	r, unusable := startRelay(t, networkIn(eth.Electra)), gateway.Login{Key: eth.GenerateKey()}
-	unusable.Authorization = new(builder.Authorize(ethtest.Builder(1), eth.GenerateKey().Public()))
-	f := launchGateway(t, gateway.Config{Logins: []gateway.Login{unusable, authorized()}}, r)
-	r.setTop(t, 100)
-	f.watchTop(t)(100)
+	bubble.Test(t, func(t *testing.T) {
+		r, unusable := startRelay(t, networkIn(eth.Electra)), gateway.Login{Key: eth.GenerateKey()}
+		unusable.Authorization = new(builder.Authorize(ethtest.Builder(1), eth.GenerateKey().Public()))
+		f := launchGateway(t, gateway.Config{Logins: []gateway.Login{unusable, authorized()}}, r)
+		r.setTop(t, 100)
+		f.watchTop(t)(100)
+	})
 }

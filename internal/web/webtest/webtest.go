@@ -20,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
@@ -39,7 +40,7 @@ type Server struct {
 // NewMux returns a Mux that logs nothing.
 func NewMux() *web.Mux { return web.NewMux(slog.New(slog.DiscardHandler)) }
 
-// Serve runs mux until the test ends.
+// Serve runs mux until the test ends. In a bubble it listens in memory, with no limits on connections.
 func Serve(t testing.TB, mux *web.Mux) *Server { return serve(t, mux, nil) }
 
 // ServeTLS is Serve with httptest's certificate.
@@ -53,17 +54,26 @@ func ServeTLS(t testing.TB, mux *web.Mux) *Server {
 
 func serve(t testing.TB, mux *web.Mux, secure *tls.Config) *Server {
 	t.Helper()
-	listener, err := mux.Listen(t.Context(), "127.0.0.1:0", secure)
-	require.NoError(t, err)
-	s := &Server{Server: &httptest.Server{Listener: listener, Config: web.NewServer(mux)}}
+	s := &Server{Server: &httptest.Server{Listener: listen(t, mux, secure), Config: web.NewServer(mux)}}
 	s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			s.Connections.Add(1)
 		}
 	}
 	s.Start()
+	s.Client().Transport = &http.Transport{DialContext: bubble.Dial}
 	t.Cleanup(s.Close)
 	return s
+}
+
+func listen(t testing.TB, mux *web.Mux, secure *tls.Config) net.Listener {
+	t.Helper()
+	if bubble.Inside() {
+		return bubble.Listen()
+	}
+	listener, err := mux.Listen(t.Context(), "127.0.0.1:0", secure)
+	require.NoError(t, err)
+	return listener
 }
 
 // Headers are those of a request.

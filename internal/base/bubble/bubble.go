@@ -1,0 +1,32 @@
+// Package bubble runs tests of clients and servers on synctest's clock, which moves only when all of them wait.
+// No pause of the machine can then trip a timeout. A real socket would stop that clock, so the network is in memory.
+//
+// The clock also stops while a goroutine waits for a mutex or a sync.Once, so their holder must not wait for time to pass.
+package bubble
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Test is synctest.Test, with time at the end for closed servers' timers to run out.
+func Test(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		test(t)
+	})
+}
+
+// Run is Test as a parallel subtest.
+func Run(t *testing.T, name string, test func(*testing.T)) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		Test(t, test)
+	})
+}
+
+// Inside reports whether the caller is on synctest's clock, which starts in 2000.
+func Inside() bool { return time.Now().Year() < 2020 }
