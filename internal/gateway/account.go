@@ -28,7 +28,6 @@ type account struct {
 	// rootChecks hash the blocks that are called outbid, and have named no root.
 	rootChecks spareTime
 	inService  inService
-	arrivals   arrivals
 	// lastSequence is that of the last replaceable bid to be sent.
 	lastSequence atomic.Uint64
 	cache        *hydration.Cache

@@ -36,7 +36,7 @@ func TestARelayThatIsCutOffDoesNotDecideConsentToFirmBids(t *testing.T) {
 			current.firm.Store(consents)
 			sequence := current.noteSequence()
 			f := startGateway(t, gateway.Config{}, stale, current)
-			require.Eventually(t, func() bool { return f.Post(t, path, webtest.SendSSZ, bid).Status == http.StatusAccepted }, soon, 10*poll)
+			require.Eventually(t, func() bool { return f.Post(t, path, sendNumbered, bid).Status == http.StatusAccepted }, soon, 10*poll)
 			require.Equal(t, consents, sequence.Load() == 0)
 		}
 

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
@@ -30,7 +29,7 @@ type heldBid struct {
 
 // hold starts a bid, whose memory the caller must release.
 func (g *Gateway) hold(a *account, trustless bool) *heldBid {
-	return &heldBid{offer: offer{account: a, trustless: trustless, arrived: time.Now()}, memory: g.memory.Claim(a.builder.String(), nil)}
+	return &heldBid{offer: offer{account: a, trustless: trustless}, memory: g.memory.Claim(a.builder.String(), nil)}
 }
 
 func (b *heldBid) claim(bytes int) error { return b.memory.Renew(web.Builder, heldOverhead+bytes) }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -16,7 +15,6 @@ type offer struct {
 	account   *account
 	trace     eth.SignedTrace
 	trustless bool
-	arrived   time.Time
 	// sequence is zero for a firm bid.
 	sequence uint64
 	pieces   func() ([]payload.Piece, error)

@@ -26,7 +26,7 @@ func (g *Gateway) submitBlock(w http.ResponseWriter, r *http.Request) error {
 	b := &bid{gateway: g, body: web.NewBody(w, r, g.memory)}
 	defer b.body.Release()
 	defer b.sendBlobsAhead()
-	err := b.submit(r, start)
+	err := b.submit(r)
 	if err == nil {
 		// Reading ends the request, and another relay may still want the payload.
 		_, _ = b.pieces()
@@ -58,7 +58,7 @@ type bid struct {
 	err     error
 }
 
-func (b *bid) submit(r *http.Request, arrived time.Time) (err error) {
+func (b *bid) submit(r *http.Request) (err error) {
 	if b.Bid, err = wholebody.Open(r, b.body, b.gateway.mux); err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (b *bid) submit(r *http.Request, arrived time.Time) (err error) {
 	if wholebody.IsDehydrated(r) {
 		return b.submitDehydrated(ctx, w)
 	}
-	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, arrived: arrived, pieces: b.pieces, unread: &b.unread}
+	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pieces: b.pieces, unread: &b.unread}
 	if err := b.gateway.obey(ctx, o, w); err != nil {
 		return err
 	}

@@ -129,7 +129,7 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 	} else {
 		s.bids.Go(func() {
 			defer b.memory.Release()
-			s.answer(header, s.submit(connected, b), start)
+			s.answer(header, s.submit(connected, b, header), start)
 		})
 	}
 	return header, err
@@ -193,9 +193,9 @@ func (s *tcpSession) forkOf(ctx context.Context, body []byte) (eth.Fork, error) 
 	return s.network.ForkAt(trace.Slot)
 }
 
-// submit takes every bid for a replaceable one, as other relays do over TCP.
-func (s *tcpSession) submit(ctx context.Context, b *heldBid) error {
-	if err := s.gateway.obey(ctx, &b.offer, wish{notFirm: errTCPNotFirm}); err != nil {
+// submit takes every bid for a replaceable one, as other relays do over TCP. Its number counts as that in x-sequence does.
+func (s *tcpSession) submit(ctx context.Context, b *heldBid, header tcpbids.Header) error {
+	if err := s.gateway.obey(ctx, &b.offer, wish{notFirm: errTCPNotFirm, sequence: uint64(header.Sequence) + 1}); err != nil {
 		return err
 	}
 	defer s.gateway.sendAhead(s.account, b.trace.Slot, b.newBlobs)

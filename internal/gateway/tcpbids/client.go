@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -21,8 +22,8 @@ type Client struct {
 	awaited sync.Map // a channel for each sequence number
 	closed  chan struct{}
 
-	mu       sync.Mutex
-	sequence uint32
+	writing  sync.Mutex
+	sequence atomic.Uint32
 }
 
 // Dial connects and registers. The connection lasts until ctx ends.
@@ -51,14 +52,18 @@ func (c *Client) read() {
 	}
 }
 
-// Send returns once the bid is written.
+// Send is SendNumbered with the connection's next number.
 func (c *Client) Send(flags Flags, body ...[]byte) (await func(context.Context) (Answer, error)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.sequence++
+	return c.SendNumbered(c.sequence.Add(1), flags, body...)
+}
+
+// SendNumbered returns once the bid is written.
+func (c *Client) SendNumbered(sequence uint32, flags Flags, body ...[]byte) (await func(context.Context) (Answer, error)) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	answered := make(chan Answer, 1)
-	c.awaited.Store(c.sequence, answered)
-	if WriteFrame(c.conn, append([][]byte{Header{Sequence: c.sequence, Flags: flags}.Bytes()}, body...)...) != nil {
+	c.awaited.Store(sequence, answered)
+	if WriteFrame(c.conn, append([][]byte{Header{Sequence: sequence, Flags: flags}.Bytes()}, body...)...) != nil {
 		_ = c.conn.Close()
 	}
 	return func(ctx context.Context) (Answer, error) {

@@ -105,7 +105,14 @@ func (o *offer) flags() tcpbids.Flags {
 
 func (b *bidding) sendFrame(ctx context.Context, a *attempt, sent *dehydrator) error {
 	var await func(context.Context) (tcpbids.Answer, error)
-	if err := a.offer.encode(sent, func(parts [][]byte) { await = b.gatewayFor(a).tcp.Send(a.offer.flags(), parts...) }); err != nil {
+	send := func(parts [][]byte) {
+		if tcp := b.gatewayFor(a).tcp; a.offer.Sequence == 0 {
+			await = tcp.Send(a.offer.flags(), parts...)
+		} else {
+			await = tcp.SendNumbered(uint32(a.offer.Sequence-1), a.offer.flags(), parts...) //nolint:gosec // it counts one slot's bids
+		}
+	}
+	if err := a.offer.encode(sent, send); err != nil {
 		return err
 	}
 	answer, err := await(ctx)
