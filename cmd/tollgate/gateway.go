@@ -87,13 +87,17 @@ func (c *gatewayRunCmd) logins() (logins []gateway.Login, err error) {
 }
 
 func readBuilderKey() (*builder.SecretKey, error) {
-	text := os.Getenv(builderKeyVariable)
+	return readSecretKey("builder", builderKeyVariable)
+}
+
+func readSecretKey(owner, variable string) (*builder.SecretKey, error) {
+	text := os.Getenv(variable)
 	// Typed at a terminal, the key would stay on the screen.
 	if input, err := os.Stdin.Stat(); text == "" && err == nil && input.Mode()&os.ModeCharDevice == 0 {
 		text, _ = bufio.NewReader(io.LimitReader(os.Stdin, 1<<10)).ReadString('\n')
 	}
 	if text = strings.Trim(text, " \t\r\n\ufeff"); text == "" {
-		return nil, fmt.Errorf("put the builder's BLS secret key in %s, or pipe it to this command", builderKeyVariable)
+		return nil, fmt.Errorf("put the %s's BLS secret key in %s, or pipe it to this command", owner, variable)
 	}
 	return builder.ParseSecretKey(text)
 }

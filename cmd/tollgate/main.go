@@ -25,6 +25,8 @@ type commands struct {
 	ResumeStake    resumeStakeCmd    `cmd:"" help:"Bid from the stake again, after a missed payload."`
 	Roster         rosterCmd         `cmd:"" help:"Assemble or validate a roster."`
 	Builders       buildersCmd       `cmd:"" help:"Show, list, block or reinstate builders across the network."`
+	Terms          termsCmd          `cmd:"" help:"Issue proposers' tokens, or set the list of addresses that they may avoid."`
+	SignTerms      signTermsCmd      `cmd:"" group:"For proposers:" help:"Sign a validator's terms: its trusted builders, simulation and filtering."`
 	Gateway        gatewayCmd        `cmd:"" group:"For builders:" help:"Give an unmodified builder the streaming API, from its own machine."`
 	Load           loadCmd           `cmd:"" group:"For testing:" help:"Play the builders and probes of a scenario against running relays."`
 	Proposer       proposerCmd       `cmd:"" group:"For testing:" help:"Play the proposer of a scenario against running relays."`

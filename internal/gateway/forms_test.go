@@ -271,7 +271,7 @@ func FuzzTCPBid(f *testing.F) {
 func TestDutiesAndBidCapsHaveTheOtherRelaysForms(t *testing.T) {
 	_, f := startFirm(t, gateway.Config{})
 	const duties = "/relay/v1/builder/validators"
-	require.Contains(t, string(f.Get(t, duties, nil).Body), `"preferences":{"censoring":false,"filtering":"global","disable_optimistic":true}`)
+	require.Contains(t, string(f.Get(t, duties, nil).Body), `"preferences":{"censoring":false,"filtering":"global","disable_optimistic":false}`)
 	require.Contains(t, string(f.Get(t, duties+"?filtering=true", nil).Body), `"filtering":"none"`)
 	require.JSONEq(t, `{"slot":7,"state_slot":0,"relay":{"builder_index":0,"pubkey":"","available_stake_gwei":0},"mapped_wallets":[]}`,
 		string(f.Get(t, "/ultrasound/v1/builder/bid_caps", nil).Body))

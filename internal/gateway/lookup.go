@@ -11,12 +11,13 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/outbound"
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 )
 
 // lookUpPaths are what a builder asks of a relay besides its bids.
-var lookUpPaths = []string{"/relay/v1/builder/validators", "/relay/v1/data/", ingest.BidCapsPath, statusPath}
+var lookUpPaths = []string{"/relay/v1/builder/validators", "/relay/v1/data/", ingest.BidCapsPath, builderapi.DisallowPath, statusPath}
 
 const (
 	statusPath     = "/eth/v1/builder/status"

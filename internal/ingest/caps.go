@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"strconv"
@@ -32,18 +33,24 @@ func (a *API) bidCaps(w http.ResponseWriter, r *http.Request) error {
 
 // preferences are a duty's, as helix and ultra sound give them. Without Censoring, rbuilder fails to parse the whole list.
 type preferences struct {
-	Censoring         bool   `json:"censoring"`
-	Filtering         string `json:"filtering"`
-	DisableOptimistic bool   `json:"disable_optimistic"`
+	Censoring         bool     `json:"censoring"`
+	Filtering         string   `json:"filtering"`
+	TrustedBuilders   []string `json:"trusted_builders,omitempty"`
+	DisableOptimistic bool     `json:"disable_optimistic"`
 	// Builders take its absence to mean that trusted bids count for nothing.
 	MaxExecutionPayment eth.Gwei `json:"max_execution_payment,string,omitempty"`
 }
 
-func preferencesFor(r *http.Request, payment *eth.PaymentTerms) preferences {
-	// Those two have different words for no filter, and only ultra sound's builders ask with this parameter.
-	p := preferences{Filtering: "global", DisableOptimistic: true}
+func preferencesFor(r *http.Request, terms *eth.Terms, payment *eth.PaymentTerms) preferences {
+	terms = cmp.Or(terms, new(eth.Terms))
+	// Those two have different words for a filter, and only ultra sound's builders ask with this parameter.
+	without, with := "global", "regional"
 	if r.URL.Query().Has("filtering") {
-		p.Filtering = "none"
+		without, with = "none", "ofac"
+	}
+	p := preferences{Censoring: terms.Filtered, Filtering: without, TrustedBuilders: terms.TrustedBuilders(), DisableOptimistic: terms.SimulatedOnly}
+	if terms.Filtered {
+		p.Filtering = with
 	}
 	if payment != nil {
 		p.MaxExecutionPayment = payment.MaxExecutionPayment

@@ -16,6 +16,9 @@ import (
 // dutiesCost and dutiesBytes are for reading and encoding two epochs' registrations.
 const dutiesCost, dutiesBytes = time.Millisecond, 56 << 10
 
+// trustedCost and trustedBytes are for each builder that one of their proposers names.
+const trustedCost, trustedBytes = time.Microsecond, 256
+
 // readingTime is how long a saved bid that is being sent is sure of its memory.
 const readingTime = time.Second
 
@@ -38,11 +41,17 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	if err := a.backend.ConfirmRegistrations(r.Context(), duties); err != nil {
 		return err
 	}
-	rows := []row{}
+	rows, trusted := []row{}, 0
 	for _, duty := range duties {
 		if entry, registered := a.backend.RegistrationFor(duty.Slot, duty.Proposer); registered {
 			payment := a.backend.PaymentTerms(duty.Slot, duty.Proposer)
-			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry, Payment: payment, Preferences: preferencesFor(r, payment)})
+			rows = append(rows, row{Slot: duty.Slot, Index: duty.Index, Entry: entry, Payment: payment, Preferences: preferencesFor(r, entry.Terms, payment)})
+			trusted += len(rows[len(rows)-1].Preferences.TrustedBuilders)
+		}
+	}
+	if trusted > 0 {
+		if err := cmp.Or(web.Pay(r, time.Duration(trusted)*trustedCost), web.Hold(r, trusted*trustedBytes)); err != nil {
+			return err
 		}
 	}
 	return web.WriteJSON(w, rows)

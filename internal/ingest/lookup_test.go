@@ -84,7 +84,7 @@ func TestDutiesListOnlyRegisteredProposers(t *testing.T) {
 	}, ingest.Limits{})
 
 	const dutiesPath = "/relay/v1/builder/validators"
-	want := fmt.Sprintf(`[{"slot":"7","validator_index":"3","entry":%s,"preferences":{"censoring":false,"filtering":"global","disable_optimistic":true}}]`, entryJSON)
+	want := fmt.Sprintf(`[{"slot":"7","validator_index":"3","entry":%s,"preferences":{"censoring":false,"filtering":"global","disable_optimistic":false}}]`, entryJSON)
 	require.JSONEq(t, want, string(relay.Get(t, dutiesPath, nil).Body))
 	require.Equal(t, "[]", string(serve(t, &fakeBackend{}, ingest.Limits{}).Get(t, dutiesPath, nil).Body))
 	require.Equal(t, http.StatusServiceUnavailable, serve(t, &fakeBackend{dutiesUnknown: auction.NoMajority}, ingest.Limits{}).Get(t, dutiesPath, nil).Status)

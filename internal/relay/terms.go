@@ -2,9 +2,10 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -22,7 +23,7 @@ const termsAge = time.Second
 type wishes struct{ *Relay }
 
 func (w wishes) Get(slot auction.Slot, proposer auction.PublicKey) (eth.Registration, bool) {
-	registration, found := w.RegistrationFor(slot, proposer)
+	registration, found := w.registrationFor(slot, proposer)
 	registration.Wallet = w.treasury.Wallet(slot)
 	return registration, found
 }
@@ -54,7 +55,11 @@ func (r *Relay) awaitPaymentTerms(ctx context.Context, slot auction.Slot) error 
 }
 
 func (w wishes) Confirm(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) (binding *eth.Registration, err error) {
-	err = w.confirm(ctx, []ingest.Duty{{Slot: slot, Proposer: proposer}}, 0)
+	if w.network.InGloas(slot) {
+		err = w.preferences.ConfirmSlots(ctx, []auction.Slot{slot}, 0)
+	} else {
+		err = w.registry.Confirm(ctx, []auction.PublicKey{proposer}, 0)
+	}
 	registration, found := w.Get(slot, proposer)
 	if w.network.InGloas(slot) {
 		registration, found = w.preferences.WishesOn(slot, w.beacon.DependentRoot(slot), proposer)
@@ -70,27 +75,32 @@ func (w wishes) Confirm(ctx context.Context, slot auction.Slot, proposer auction
 func (r *Relay) ConfirmRegistrations(ctx context.Context, duties []ingest.Duty) error {
 	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)
 	defer cancel()
-	if r.confirm(ctx, duties, dutiesAge) != nil {
+	var slots []auction.Slot
+	var proposers, registering []auction.PublicKey
+	for _, duty := range duties {
+		if slots, proposers = append(slots, duty.Slot), append(proposers, duty.Proposer); !r.network.InGloas(duty.Slot) {
+			registering = append(registering, duty.Proposer)
+		}
+	}
+	var reads errgroup.Group
+	reads.Go(func() error { return r.registry.Confirm(ctx, registering, dutiesAge) })
+	reads.Go(func() error { return r.preferences.ConfirmSlots(ctx, slots, dutiesAge, proposers...) })
+	if reads.Wait() != nil {
 		return auction.Refuse(auction.Unavailable, "too few regions answered to know what the proposers have registered")
 	}
 	return nil
 }
 
-func (r *Relay) confirm(ctx context.Context, duties []ingest.Duty, maxAge time.Duration) error {
-	var slots []auction.Slot
-	var proposers []auction.PublicKey
-	for _, duty := range duties {
-		if r.network.InGloas(duty.Slot) {
-			slots = append(slots, duty.Slot)
-		} else {
-			proposers = append(proposers, duty.Proposer)
-		}
-	}
-	return errors.Join(r.registry.Confirm(ctx, proposers, maxAge), r.preferences.ConfirmSlots(ctx, slots, maxAge))
-}
-
 // RegistrationFor implements ingest.Backend.
 func (r *Relay) RegistrationFor(slot auction.Slot, proposer auction.PublicKey) (eth.Registration, bool) {
+	registration, found := r.registrationFor(slot, proposer)
+	if found {
+		registration.Terms = r.preferences.ExpectedTerms(slot, proposer)
+	}
+	return registration, found
+}
+
+func (r *Relay) registrationFor(slot auction.Slot, proposer auction.PublicKey) (eth.Registration, bool) {
 	if r.network.InGloas(slot) {
 		return r.preferences.Wishes(slot, r.beacon.DependentRoot(slot), proposer)
 	}

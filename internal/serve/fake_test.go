@@ -23,6 +23,7 @@ var (
 
 // fakeBackend has a function for each call that a test cares about.
 type fakeBackend struct {
+	serve.TermsKeeper
 	notReady error
 	header   func(auction.Key, auction.PublicKey, time.Time) (*eth.SignedBuilderBid, error)
 	unblind  func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error)

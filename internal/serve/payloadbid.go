@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -42,9 +43,13 @@ func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return nil
 	}
+	terms := make(chan error, 1)
+	go func() { terms <- a.setTermsWithCap(r, auth.Slot, proposer) }()
 	isFirst, err := a.backend.SetPaymentCap(r.Context(), auth.Slot, proposer, paymentCap)
 	if err == nil {
 		a.signs.heardFrom(proposer, web.ClientOf(r).Tag(), isFirst)
+	}
+	if err = cmp.Or(err, <-terms); err == nil {
 		w.WriteHeader(http.StatusAccepted)
 	}
 	return err

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -24,13 +25,13 @@ const (
 func (a *API) registerValidators(w http.ResponseWriter, r *http.Request) error {
 	body := web.NewBody(w, r, a.memory)
 	defer body.Release()
-	if err := a.register(r.Context(), body); err != nil {
+	if err := a.register(r, body); err != nil {
 		a.mux.Refuse(body, a.mux.ReplyTo(err))
 	}
 	return nil
 }
 
-func (a *API) register(request context.Context, body *web.Body) error {
+func (a *API) register(r *http.Request, body *web.Body) error {
 	if err := body.Open(eth.MaxRegistrations*eth.RegistrationSize, maxRegistrationBytes); err != nil {
 		return err
 	}
@@ -51,21 +52,23 @@ func (a *API) register(request context.Context, body *web.Body) error {
 		return err
 	}
 	outcome, address := make(chan error, 1), body.Client.Tag()
+	setTerms := a.termsWithRegistrations(r, batch)
 	go func() {
 		defer memory.Release()
 		ctx, cancel := context.WithTimeout(ctx, registerTimeout)
 		defer cancel()
-		outcome <- a.backend.Register(ctx, registry.Batch{Client: body.Client, Entries: batch, Accepted: func(validator auction.PublicKey, isNew bool) {
+		// Terms come first, so that a new validator is not sold without them. Bad ones cost it no registration.
+		outcome <- cmp.Or(setTerms(ctx), a.backend.Register(ctx, registry.Batch{Client: body.Client, Entries: batch, Accepted: func(validator auction.PublicKey, isNew bool) {
 			a.signs.heardFrom(validator, address, isNew)
-		}})
+		}}))
 	}()
 	select {
 	case err := <-outcome:
 		return err
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-request.Done():
-		return request.Err()
+	case <-r.Context().Done():
+		return r.Context().Err()
 	case <-time.After(registerPatience):
 		return auction.Refuse(auction.Unavailable, "still checking and saving these %d registrations: send them again in a minute to see the outcome", len(batch))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -20,6 +21,7 @@ import (
 // A client sees the code and text of an *auction.Refusal; any other error is
 // logged and answered as auction.Unavailable.
 type Backend interface {
+	TermsKeeper
 	// Network describes the chain.
 	Network() *eth.Network
 	// Now returns the time as most voters have it.
@@ -85,6 +87,8 @@ func New(mux *web.Mux, backend Backend) *API {
 	mux.Route(http.MethodPost, "/eth/v1/builder/execution_payload_bid/{slot}/{parent_hash}/{parent_root}/{pubkey}", a.getPayloadBid)
 	mux.Route(http.MethodGet, "/eth/v1/builder/execution_payload_bid_stream/{slot}/{parent_hash}/{parent_root}/{pubkey}", a.streamBids)
 	mux.Route(http.MethodPost, "/eth/v1/builder/beacon_blocks", a.publishBlock(eth.ParseBeaconBlock))
+	mux.Route(http.MethodPost, builderapi.SetTermsPath+"/{pubkey}", a.setTerms)
+	mux.Route(http.MethodPost, builderapi.SignedTermsPath, a.setSignedTerms)
 	return a
 }
 

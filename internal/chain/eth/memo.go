@@ -46,6 +46,21 @@ func (m *memo[V]) names(slot auction.Slot) (names []auction.Hash) {
 func (m *memo[V]) put(name auction.Hash, value V, slot auction.Slot) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.set(name, value, slot)
+}
+
+// putFirst returns the value that a name has, which is the given one if it had none.
+func (m *memo[V]) putFirst(name auction.Hash, value V, slot auction.Slot) V {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if entry, found := m.entries[name]; found {
+		return entry.value
+	}
+	m.set(name, value, slot)
+	return value
+}
+
+func (m *memo[V]) set(name auction.Hash, value V, slot auction.Slot) {
 	if len(m.entries) >= m.limit {
 		clear(m.entries)
 	}

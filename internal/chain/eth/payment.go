@@ -75,11 +75,7 @@ func (n *Network) paymentFlaw(frame *Frame, b *submission.Body) string {
 	case last.Gas() < gas || last.GasFeeCapIntCmp(frame.Execution.BaseFeePerGas.ToBig()) < 0:
 		return fmt.Sprintf("does not pay for its gas, which is at least %d at the block's base fee", gas)
 	}
-	signer := types.Signer(types.HomesteadSigner{})
-	if last.ChainId().Sign() > 0 {
-		signer = types.LatestSignerForChainID(last.ChainId())
-	}
-	switch payer, err := signer.Sender(last); {
+	switch payer, err := senderOf(last); {
 	case err != nil:
 		return "has no valid signature"
 	case Address(payer) == recipient:
@@ -88,6 +84,13 @@ func (n *Network) paymentFlaw(frame *Frame, b *submission.Body) string {
 		return "moves no money, by the block's access list"
 	}
 	return ""
+}
+
+func senderOf(transaction *types.Transaction) (common.Address, error) {
+	if transaction.ChainId().Sign() > 0 {
+		return types.LatestSignerForChainID(transaction.ChainId()).Sender(transaction)
+	}
+	return types.HomesteadSigner{}.Sender(transaction)
 }
 
 // hasForwarder judges by a block whose last transaction pays that address. The contract keeps nothing, and an
@@ -139,10 +142,8 @@ func balancesAround(accessList []byte, address Address, index int) (before, afte
 	accounts, err := rlp.NewListIterator(accessList)
 	for err == nil && accounts.Next() {
 		// Decoding only the one account keeps this to microseconds.
-		fields, _, _ := rlp.SplitList(accounts.Value())
-		named, _, _ := rlp.SplitString(fields)
 		var account bal.AccountAccess
-		if !bytes.Equal(named, address[:]) || rlp.DecodeBytes(accounts.Value(), &account) != nil {
+		if !bytes.Equal(addressIn(accounts.Value()), address[:]) || rlp.DecodeBytes(accounts.Value(), &account) != nil {
 			continue
 		}
 		for _, change := range account.BalanceChanges {
@@ -155,4 +156,11 @@ func balancesAround(accessList []byte, address Address, index int) (before, afte
 		break
 	}
 	return before, after
+}
+
+// addressIn returns the address of one of an access list's accounts, or anything if that is malformed.
+func addressIn(account []byte) []byte {
+	fields, _, _ := rlp.SplitList(account)
+	named, _, _ := rlp.SplitString(fields)
+	return named
 }

@@ -36,7 +36,7 @@ const (
 )
 
 var (
-	unconfirmed     = auction.Refuse(auction.Unavailable, "this relay has yet to hear from a quorum what the slot's proposer has registered")
+	unconfirmed     = auction.Refuse(auction.Unavailable, "this relay has yet to hear from a quorum what the slot's proposer has registered, and its terms")
 	unannounced     = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
 	unknownGasLimit = auction.Refuse(auction.Unavailable, "this bid's gas limit cannot be checked yet: no beacon node has given the parent's")
 )
@@ -54,6 +54,8 @@ type Registry interface {
 	// Confirm reads a quorum, after which Get returns nothing older. It returns what is binding
 	// for the rest of the auction, if anything is: another branch's preferences only stand in.
 	Confirm(context.Context, auction.Slot, auction.PublicKey) (*eth.Registration, error)
+	// Terms returns those by which every relay judges the slot. They are never nil.
+	Terms(context.Context, auction.Slot, auction.PublicKey) (*eth.Terms, error)
 	// Payable says why a bid that suits an auction cannot pay its proposer, or returns nil.
 	Payable(*eth.SignedTrace, *eth.Attributes, eth.Registration) error
 }
@@ -80,6 +82,8 @@ type terms struct {
 	// It is set, if there was one, once settled is closed. No bid is judged before that.
 	atOpening *eth.Registration
 	settled   chan struct{}
+	// asked is what else the proposer asks. It is set before settled is closed.
+	asked atomic.Pointer[eth.Terms]
 	// confirmedAt is when the latest look-up that succeeded began. Bids share the later ones.
 	confirmedAt atomic.Pointer[time.Time]
 	lookups     singleflight.Group
@@ -114,22 +118,38 @@ func (a *Auctions) Open(opening auction.Opening) {
 	go a.lookUpRegistration(t)
 }
 
-// lookUpRegistration tries for as long as the auction is held.
+// lookUpRegistration settles an auction, unless that is dropped first.
 func (a *Auctions) lookUpRegistration(t *terms) {
+	var fixing sync.WaitGroup
+	fixing.Go(func() {
+		asked, _ := insist(a, t, func(ctx context.Context) (*eth.Terms, error) {
+			ctx, cancel := context.WithTimeout(ctx, lookupLimit)
+			defer cancel()
+			return a.registry.Terms(ctx, t.key.Slot, t.attributes.Proposer)
+		})
+		t.asked.Store(asked)
+	})
+	binding, confirmed := insist(a, t, func(context.Context) (*eth.Registration, error) { return a.confirm(t) })
+	if fixing.Wait(); confirmed && t.asked.Load() != nil {
+		t.atOpening = binding
+		t.unheardOf.Store(!a.isRegistered(t))
+		close(t.settled)
+		a.awaitRegistration(t)
+	}
+}
+
+// insist asks a quorum for as long as the auction is held.
+func insist[T any](a *Auctions, t *terms, ask func(context.Context) (*T, error)) (_ *T, answered bool) {
 	for pause := lookupRetry; a.holds(t); pause = min(2*pause, 5*lookupRetry) {
 		// A look-up that one voter refuses, as while a roster changes, may go on to wait out another that is dead.
-		binding, err := hedge.First(context.Background(), []int{1, 2, 3, 4}, lookupOverdue,
-			func(context.Context, int) (*eth.Registration, error) { return a.confirm(t) })
+		answer, err := hedge.First(context.Background(), []int{1, 2, 3, 4}, lookupOverdue, func(ctx context.Context, _ int) (*T, error) { return ask(ctx) })
 		if err == nil {
-			t.atOpening = binding
-			t.unheardOf.Store(!a.isRegistered(t))
-			close(t.settled)
-			a.awaitRegistration(t)
-			return
+			return answer, true
 		}
-		a.logger.Debug("could not read the proposer's registration from a quorum", "slot", t.attributes.Slot, "error", err)
+		a.logger.Debug("could not read what the proposer asks from a quorum", "slot", t.attributes.Slot, "error", err)
 		time.Sleep(pause)
 	}
+	return nil, false
 }
 
 func (a *Auctions) confirm(t *terms) (*eth.Registration, error) {
@@ -177,16 +197,27 @@ func (a *Auctions) Close() error {
 	return nil
 }
 
-// Screen refuses a bid whose proposer is known to have no registration, and never waits.
-// No bid can be saved for such a slot, so none would be outbid, and all would queue for their refusals.
+// Screen refuses a bid whose proposer is known to have no registration, or to take no bid from its builder. It never waits.
+// No such bid can be saved, so they might not be outbid, and would all queue for their refusals.
 func (a *Auctions) Screen(trace *eth.SignedTrace) *auction.Refusal {
 	if !a.openedUnregistered(trace) {
-		return nil
+		return a.unwanted(trace)
 	}
 	if _, registered := a.registry.Get(trace.Slot, trace.Proposer); registered {
 		return nil
 	}
 	return a.unregistered(trace.Slot)
+}
+
+func (a *Auctions) unwanted(trace *eth.SignedTrace) *auction.Refusal {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, t := range a.open {
+		if t.key.Slot == trace.Slot && t.attributes.Proposer == trace.Proposer && t.asked.Load() != nil {
+			return t.asked.Load().Admit(trace.Builder, a.Simulated)
+		}
+	}
+	return nil
 }
 
 func (a *Auctions) openedUnregistered(trace *eth.SignedTrace) bool {
@@ -236,10 +267,14 @@ func (a *Auctions) Under(trace *eth.SignedTrace, attributes *eth.Attributes) (et
 
 func (a *Auctions) suit(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
 	registration, err := a.registrationFor(t, trace)
-	if err == nil {
-		err = a.registry.Payable(trace, t.attributes, registration)
+	if err != nil {
+		return registration, err
 	}
-	return registration, err
+	registration.Terms = t.asked.Load()
+	if refusal := registration.Terms.Admit(trace.Builder, a.Simulated); refusal != nil {
+		return registration, refusal
+	}
+	return registration, a.registry.Payable(trace, t.attributes, registration)
 }
 
 // registrationFor returns the registration that a bid honours. One that changes

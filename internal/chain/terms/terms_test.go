@@ -32,6 +32,9 @@ type world struct {
 	stuck atomic.Int32
 	// standsIn is set if what is held was signed for another branch.
 	standsIn bool
+	// asked cannot be had while unfixed is set.
+	asked   eth.Terms
+	unfixed atomic.Bool
 }
 
 func (*world) Network() *eth.Network           { return network }
@@ -65,6 +68,13 @@ func (w *world) Get(_ auction.Slot, validator auction.PublicKey) (eth.Registrati
 		return *r, true
 	}
 	return eth.Registration{}, false
+}
+
+func (w *world) Terms(context.Context, auction.Slot, auction.PublicKey) (*eth.Terms, error) {
+	if w.unfixed.Load() {
+		return nil, context.DeadlineExceeded
+	}
+	return &w.asked, nil
 }
 
 func (w *world) Payable(_ *eth.SignedTrace, a *eth.Attributes, _ eth.Registration) error {
@@ -221,7 +231,9 @@ func TestAChangedGasLimitIsNotGuessedAt(t *testing.T) {
 		time.Sleep(w.parentDelay)
 		_, builtFor, err := a.SuitedTo(traceFor(attributes, registered))
 		require.NoError(t, err)
-		require.Equal(t, []eth.Registration{registered}, builtFor)
+		want := registered
+		want.Terms = &w.asked
+		require.Equal(t, []eth.Registration{want}, builtFor)
 	})
 }
 
@@ -268,4 +280,35 @@ func TestABidIsNotCalledUnregisteredForAProposerThatItDoesNotName(t *testing.T) 
 	trace := traceFor(attributes, registered)
 	trace.Proposer[0]++
 	inAuction(t, &world{}, func(t *testing.T, a *Auctions) { require.Equal(t, auction.WrongProposer, refusalOf(a, trace)) })
+}
+
+func TestNoBidIsJudgedUntilItsSlotsTermsAreFixed(t *testing.T) {
+	w := &world{asked: eth.Terms{Builders: []auction.PublicKey{{1}}}}
+	w.here.Store(&registered)
+	w.unfixed.Store(true)
+	trusted, stranger := traceFor(attributes, registered), traceFor(attributes, registered)
+	trusted.Builder = w.asked.Builders[0]
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		require.Equal(t, auction.Unavailable, refusalOf(a, trusted))
+		require.Equal(t, auction.Unavailable, refusalOf(a, stranger))
+		require.Nil(t, a.Screen(stranger))
+		w.unfixed.Store(false)
+		require.Equal(t, eth.UntrustedBuilder, refusalOf(a, stranger))
+		require.Equal(t, eth.UntrustedBuilder, a.Screen(stranger).Code)
+		require.Nil(t, a.Screen(trusted))
+		_, registrations, err := a.SuitedTo(trusted)
+		require.NoError(t, err)
+		require.Same(t, &w.asked, registrations[0].Terms)
+	})
+}
+
+func TestARelayWithNoSimulatorTakesNoBidForAProposerThatWantsOne(t *testing.T) {
+	w := &world{asked: eth.Terms{SimulatedOnly: true}}
+	w.here.Store(&registered)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		require.Equal(t, eth.SimulationRequired, refusalOf(a, traceFor(attributes, registered)))
+		synctest.Wait()
+		a.Simulated = true
+		require.Empty(t, refusalOf(a, traceFor(attributes, registered)))
+	})
 }

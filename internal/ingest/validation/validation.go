@@ -26,6 +26,8 @@ const (
 	uploadLimit, uploadStep = 2 * time.Second, 200 * time.Millisecond
 	// What a core spends on reading and hashing a byte, on keeping a piece of any size, and on a blob's proofs.
 	byteCost, pieceCost, blobCost = 10 * time.Nanosecond, 3 * time.Microsecond, 15 * time.Millisecond
+	// senderCost is for recovering a transaction's sender.
+	senderCost = 60 * time.Microsecond
 )
 
 // Pipeline is safe for concurrent use.
@@ -116,6 +118,10 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		err = p.Network.CheckPayment(fork, pieces)
 	}
 	if work += checkingCost(time.Since(started), pieces) + time.Duration(len(unproven))*blobCost; err != nil {
+		return upload, work, err
+	}
+	recovered, err := registration.Terms.CheckAddresses(fork, pieces)
+	if work += time.Duration(recovered) * senderCost; err != nil {
 		return upload, work, err
 	}
 	carried = ahead.code(carried)

@@ -29,6 +29,7 @@ import (
 // fakeNetwork is one auction in memory, behind the real API of several relays.
 // It validates every bid in full, beaten or not.
 type fakeNetwork struct {
+	serve.TermsKeeper
 	ingest.Gateways
 	ingesttest.Pieces
 	plan      *chain.Plan

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxCommandSize = 64 << 10
+	maxCommandSize = 512 << 10
 	// commandLimit is within the time that the operator's command waits.
 	commandLimit = 4 * time.Second
 )

@@ -16,7 +16,7 @@ type heard struct {
 // Heed obeys what is chosen in a record, and has gossip pass it on.
 func (t *Table) Heed(record []byte) {
 	key, ok := keyOf(record)
-	if !ok {
+	if !ok || kindOf(record).isDated() {
 		return
 	}
 	slot := slotOf(record)

@@ -1,7 +1,10 @@
-// Package preferences keeps, at every relay, what proposers ask for their slots from Gloas on.
-// Event streams do not replay, and a proposer tells its payment cap to one relay only.
+// Package preferences keeps, at every relay, what proposers ask for their slots.
 //
+// From Gloas on they have preferences and a payment cap. Event streams do not replay, and a cap is told to one relay only.
 // Neither message has a timestamp, and a cap is not even signed. So the first of each stands, and only a chosen value is ever read.
+//
+// In any fork a validator may have standing terms, which it sets by signature or with an operator's token. They
+// bind a slot once they are fixed for it, which is such a choice too.
 package preferences
 
 import (
@@ -12,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
+
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -20,6 +25,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
+// remembered is how many validators can repeat their terms without a write.
+const remembered = 1 << 18
+
 // Table is one relay's copy. It is safe for concurrent use.
 type Table struct {
 	*replicated.Table
@@ -27,12 +35,14 @@ type Table struct {
 	logger *slog.Logger
 	group  *replicated.Group
 	heard  heard
+	lists  *lru.Cache[auction.Hash, *eth.AddressList]
 }
 
 // Open fills in the table's name and rules. Now gives the slot in progress.
 func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
-	config.Name, config.Format, config.Key, config.Merge, config.Remember = "preferences", format, keyOf, merge, ring
-	t := &Table{now: now, logger: config.Logger, group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
+	config.Name, config.Format, config.Key, config.Merge, config.Remember = "preferences", format, keyOf, merge, remembered
+	t := &Table{now: now, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
+	t.lists = lru.NewCache[auction.Hash, *eth.AddressList](recentLists)
 	config.Group, config.Load, config.Offered = t.group, t.Heed, t.Heed
 	var err error
 	t.Table, err = replicated.Open(config)
@@ -76,11 +86,11 @@ func (t *Table) PaymentCap(slot auction.Slot, proposer auction.PublicKey) (_ eth
 	return eth.Gwei(limit), sent
 }
 
-// ConfirmSlots makes what is read of some slots no older than what a quorum had confirmed maxAge before the call.
-func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge time.Duration) error {
-	var keys [][]byte
+// ConfirmSlots makes what is read of some slots, and of some proposers' terms, no older than what a quorum had confirmed maxAge before the call.
+func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge time.Duration, proposers ...auction.PublicKey) error {
+	keys := keysOf(standingTerms, proposers)
 	for _, slot := range slots {
-		keys = append(keys, keyFor(wishes, slot), keyFor(paymentCap, slot))
+		keys = append(keys, keyFor(wishes, slot), keyFor(paymentCap, slot), keyFor(fixedTerms, slot))
 	}
 	if err := t.Confirm(ctx, keys, maxAge); err != nil {
 		return err
@@ -138,11 +148,16 @@ func (t *Table) offer(ctx context.Context, k kind, slot auction.Slot, entry []by
 }
 
 func (t *Table) record(k kind, slot auction.Slot) []byte {
-	record, err := t.Get(keyFor(k, slot))
+	return join(t.held(keyFor(k, slot)), t.heard.get(keyFor(k, slot)))
+}
+
+// held returns this relay's record for a key, or nil.
+func (t *Table) held(key []byte) []byte {
+	record, err := t.Get(key)
 	if err != nil {
-		t.logger.Error("cannot read a proposer's preferences", "slot", slot, "error", err)
+		t.logger.Error("cannot read a proposer's preferences", "error", err)
 	}
-	return join(record, t.heard.get(keyFor(k, slot)))
+	return record
 }
 
 func (t *Table) get(k kind, slot auction.Slot, prefix []byte) (address [20]byte, number uint64, found bool) {

@@ -6,21 +6,22 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/records/choice"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
-// A record is all that is known of one kind for one slot:
+// Unless it is dated, a record is all that is known of one kind for one slot:
 //
 //	1 byte    the kind, plus withBallots unless every entry is chosen. Format 1 has only chosen ones
 //	8 bytes   the slot
 //	the rest  entries in order of name, each a name, a value and perhaps the ballots of its choice
 //
-// A cap's name is its proposer's key. That of preferences has half of the key, and then as much of their dependent root.
-// A later slot takes the place of one that is ring slots older, so the table never grows.
+// The name of a cap, or of terms, is its proposer's key. That of preferences has half of the key, and then as much of their dependent root.
+// A later slot takes the place of one that is ring slots older, so these records never grow in number.
 const (
-	format      = 2
+	format      = 3
 	ring        = 1024
 	withBallots = 0x80
 
@@ -28,6 +29,8 @@ const (
 	keySize   = len(auction.PublicKey{})
 	valueSize = 20 + 8
 	entrySize = keySize + valueSize
+	// fixedHeadSize is what comes before the terms in an entry of fixedTerms.
+	fixedHeadSize = keySize + len(auction.Hash{})
 	// maxEntries allows for a proposer on each of many forks of the chain.
 	maxEntries = 64
 )
@@ -37,6 +40,13 @@ type kind byte
 const (
 	wishes     kind = iota // a fee recipient and a gas limit
 	paymentCap             // 20 zeros and an amount of gwei
+
+	// The rest came with format 3. All but the first are dated.
+	fixedTerms    // the digest of an edition or zeros, and the terms
+	standingTerms // a validator's terms
+	token         // the digest of the token that may set them
+	currentList   // the digest of an edition
+	edition       // addresses in order
 )
 
 func keyFor(k kind, slot auction.Slot) []byte {
@@ -74,31 +84,44 @@ func kindOf(record []byte) kind { return kind(record[0] &^ withBallots) }
 
 func slotOf(record []byte) auction.Slot { return auction.Slot(binary.BigEndian.Uint64(record[1:])) }
 
-func layoutOf(record []byte) (size int, decode func([]byte) choice.State) {
-	if record[0]&withBallots != 0 {
-		return entrySize + choice.BallotsSize, choice.Decode
+// split returns the entries of a slot's record, and whether it has nothing else.
+func split(record []byte) (entries []choice.State, ok bool) {
+	for rest := record[headSize:]; len(rest) > 0; {
+		size, decode := entrySize, choice.Chosen
+		if kindOf(record) == fixedTerms {
+			_, termsSize := eth.DecodeTerms(rest[min(len(rest), fixedHeadSize):])
+			if size = fixedHeadSize + termsSize; termsSize == 0 {
+				return nil, false
+			}
+		}
+		if record[0]&withBallots != 0 {
+			size, decode = size+choice.BallotsSize, choice.Decode
+		}
+		if size > len(rest) {
+			return nil, false
+		}
+		entries, rest = append(entries, decode(rest[:size:size])), rest[size:]
 	}
-	return entrySize, choice.Chosen
+	return entries, true
 }
 
 // entriesOf returns a slot's entries. The record may be nil or another slot's.
 func entriesOf(record []byte, slot auction.Slot) (entries []choice.State) {
-	if record == nil || slotOf(record) != slot {
-		return nil
-	}
-	size, decode := layoutOf(record)
-	for entry := range slices.Chunk(record[headSize:], size) {
-		entries = append(entries, decode(entry))
+	if record != nil && slotOf(record) == slot {
+		entries, _ = split(record) // keyOf has checked it
 	}
 	return entries
 }
 
 func keyOf(record []byte) (key []byte, ok bool) {
-	if len(record) <= headSize {
+	switch {
+	case len(record) <= headSize:
 		return nil, false
+	case kindOf(record).isDated():
+		return record[:min(len(record), datedKeySize)], len(record) >= datedHeadSize
 	}
-	size, _ := layoutOf(record)
-	return keyFor(kindOf(record), slotOf(record)), (len(record)-headSize)%size == 0
+	_, ok = split(record)
+	return keyFor(kindOf(record), slotOf(record)), ok
 }
 
 // chosenIn returns a record of the entries that are chosen for a slot, or nil if none is.
@@ -138,6 +161,9 @@ func placeOf(k kind, slot auction.Slot, entry choice.State) *replicated.Place {
 
 // merge keeps the later slot, and in one slot merges each name's choice.
 func merge(a, b []byte) []byte {
+	if kindOf(a).isDated() {
+		return later(a, b)
+	}
 	slot := slotOf(a)
 	if order := cmp.Compare(slot, slotOf(b)); order > 0 {
 		return a

@@ -26,6 +26,9 @@ func TestARecordOfFormatOneIsChosenAndKeepsItsBytes(t *testing.T) {
 
 func FuzzRecords(f *testing.F) {
 	f.Add(newRecord(wishes, 5, auction.PublicKey{1}, [20]byte{}, 1), encode(wishes, 5, choice.Offer(make([]byte, entrySize), 1).Begin()))
+	entry := append(make([]byte, fixedHeadSize), append([]byte{3, 1}, make([]byte, keySize)...)...)
+	f.Add(encode(fixedTerms, 5, choice.Chosen(entry)), encode(fixedTerms, 5, choice.Offer(make([]byte, fixedHeadSize+2), 1).Begin()))
+	f.Add(newDated(currentListKey, 1, nil), newDated(currentListKey, 2, entry))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		key, ok := keyOf(a)
 		if other, also := keyOf(b); ok && also && string(key) == string(other) {

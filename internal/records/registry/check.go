@@ -103,6 +103,15 @@ func checkTie(sent, held eth.Registration) *auction.Refusal {
 		held.FeeRecipient, held.GasLimit)
 }
 
+// CheckSigner judges the key and the Unix time of another signed message as it would a new registration's.
+func (r *Registry) CheckSigner(ctx context.Context, validator auction.PublicKey, timestamp uint64) *auction.Refusal {
+	e := &entry{Registration: &eth.Registration{Validator: validator}, refusal: checkTimestamp(timestamp, r.config.Now(), r.config.Ready)}
+	if _, known := r.Get(validator); !known && e.refusal == nil {
+		r.checkValidators(ctx, []*entry{e})
+	}
+	return e.refusal
+}
+
 func (r *Registry) checkValidators(ctx context.Context, entries []*entry) {
 	if len(entries) == 0 {
 		return

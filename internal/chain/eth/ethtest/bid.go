@@ -47,6 +47,8 @@ type Bid struct {
 	Executed iter.Seq[uint64]
 	// InOrder has them run in that order, and not in one of their own.
 	InOrder bool
+	// Accesses, if set, is the access list without the payment's credit.
+	Accesses []byte
 }
 
 // NewBid returns a bid that pays the address of the proposer's Registration.
@@ -121,7 +123,11 @@ func (b Bid) accessList(paymentIndex int) submission.Rope {
 		names = slices.AppendSeq(make([]uint64, 0, paymentIndex), b.Executed)
 	}
 	names = append(names, binary.BigEndian.Uint64(b.Payment.Name[:]))
-	return withCredit(AccessListOf(b.AccessListBytes, names, b.InOrder), cmp.Or(b.Wallet, b.FeeRecipient), paymentIndex, b.Value)
+	list := b.Accesses
+	if list == nil {
+		list = AccessListOf(b.AccessListBytes, names, b.InOrder)
+	}
+	return withCredit(list, cmp.Or(b.Wallet, b.FeeRecipient), paymentIndex, b.Value)
 }
 
 // Withdrawals returns those of the bid's attributes, as a block has them.

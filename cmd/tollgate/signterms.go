@@ -1,0 +1,46 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+)
+
+type signTermsCmd struct {
+	Network            string             `required:"" placeholder:"NAME" help:"The co-op's name, as its relays' home page gives it."`
+	GenesisForkVersion string             `default:"0x00000000" placeholder:"HEX" help:"The chain's. The default is mainnet's."`
+	TrustedBuilders    []config.PublicKey `placeholder:"KEY" help:"Take bids only from these builders."`
+	DisableOptimistic  bool               `help:"Take only bids that have been simulated."`
+	Filtering          bool               `help:"Take only blocks that avoid the co-op's list of addresses."`
+}
+
+func (c *signTermsCmd) Help() string {
+	return "Give the validator's secret key in VALIDATOR_KEY, or on standard input. The command uses no network. " +
+		"Post what it prints to /relay/v1/proposer/signed_terms at any relay."
+}
+
+func (c *signTermsCmd) Run() error {
+	var chain eth.Network
+	if err := hexutil.UnmarshalFixedText("--genesis-fork-version", []byte(c.GenesisForkVersion), chain.GenesisVersion[:]); err != nil {
+		return fmt.Errorf("--genesis-fork-version needs 0x and 8 hex digits: %w", err)
+	} else if len(c.TrustedBuilders) > eth.MaxTrustedBuilders {
+		return fmt.Errorf("--trusted-builders takes at most %d keys", eth.MaxTrustedBuilders)
+	}
+	key, err := readSecretKey("validator", "VALIDATOR_KEY")
+	if err != nil {
+		return err
+	}
+	terms := eth.Terms{SimulatedOnly: c.DisableOptimistic, Filtered: c.Filtering}
+	for _, builder := range c.TrustedBuilders {
+		terms.Builders = append(terms.Builders, auction.PublicKey(builder))
+	}
+	now := uint64(time.Now().UnixMilli()) //nolint:gosec // it is after 1970
+	return json.NewEncoder(os.Stdout).Encode(eth.SignedTerms{Terms: terms, Network: c.Network, Timestamp: now}.Signed(&chain, key))
+}

@@ -1,0 +1,39 @@
+package status
+
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/records/preferences"
+)
+
+// TokenCommand is the body of POST /terms/token.
+type TokenCommand struct {
+	Validators []config.PublicKey `json:"validators"`
+	// Digest is the SHA-256 of their new token, or zero to leave them with none.
+	Digest config.Key32 `json:"digest"`
+}
+
+// Run returns once a quorum has stored the change.
+func (c TokenCommand) Run(ctx context.Context, table *preferences.Table, now time.Time) (struct{}, error) {
+	validators := make([]auction.PublicKey, len(c.Validators))
+	for i, key := range c.Validators {
+		validators[i] = auction.PublicKey(key)
+	}
+	return struct{}{}, table.Grant(ctx, validators, auction.Hash(c.Digest), now)
+}
+
+// AddressesCommand is the body of POST /terms/addresses.
+type AddressesCommand []config.Address
+
+// Run returns how many addresses the list has, once a quorum has stored it.
+func (c AddressesCommand) Run(ctx context.Context, table *preferences.Table, now time.Time) (int, error) {
+	addresses := make([]eth.Address, len(c))
+	for i, address := range c {
+		addresses[i] = eth.Address(address)
+	}
+	return table.SetAddresses(ctx, addresses, now)
+}

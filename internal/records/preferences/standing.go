@@ -1,0 +1,137 @@
+package preferences
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// StaleTerms refuses signed terms that are no later than those in force.
+const StaleTerms auction.Code = "stale_terms"
+
+// stageSize validators share a read and a write, and stagesAtOnce of those may be under way for a request.
+const stageSize, stagesAtOnce = 512, 4
+
+// TokenDigest is all that relays keep of a token.
+func TokenDigest(token string) auction.Hash { return sha256.Sum256([]byte(token)) }
+
+// Grant lets one token alone set some validators' terms. The zero digest is no token's.
+func (t *Table) Grant(ctx context.Context, validators []auction.PublicKey, digest auction.Hash, now time.Time) error {
+	return t.replace(ctx, keysOf(token, validators), now, digest[:])
+}
+
+func keysOf(k kind, validators []auction.PublicKey) (keys [][]byte) {
+	for _, validator := range validators {
+		keys = append(keys, datedKey(k, validator))
+	}
+	return keys
+}
+
+// Request asks for terms on the strength of a token.
+type Request struct {
+	Validators []auction.PublicKey
+	Token      string
+	Terms      eth.Terms
+	// Periodic is set if the sender repeats it each epoch. Terms that have not changed then keep their date, and cost no write.
+	Periodic bool
+}
+
+// SetTerms stores on a quorum the terms of the validators for which the token was issued, and refuses if there are others.
+func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
+	if len(r.Validators) == 0 {
+		return nil
+	}
+	digest := TokenDigest(r.Token)
+	covers := func(record []byte) bool { return bytes.Equal(valueOf(record), digest[:]) }
+	refuse := func(others []auction.PublicKey) error {
+		return auction.Refuse(web.Unauthorized, "set the terms of %d of %d validators: no operator has issued this token for %s",
+			len(r.Validators)-len(others), len(r.Validators), others[0])
+	}
+	// A stranger's batch must not cost the voters a read for each of its keys.
+	first := keysOf(token, r.Validators[:min(len(r.Validators), stageSize)])
+	if !slices.ContainsFunc(first, func(key []byte) bool { return covers(t.held(key)) }) {
+		if record, err := t.lookUp(ctx, first[0]); err != nil {
+			return err
+		} else if !covers(record) {
+			return refuse(r.Validators)
+		}
+	}
+	value, err := t.encodeTerms(ctx, &r.Terms)
+	if err != nil {
+		return err
+	}
+	stages := slices.Collect(slices.Chunk(r.Validators, stageSize))
+	others := make([][]auction.PublicKey, len(stages))
+	saving, ctx := errgroup.WithContext(ctx)
+	saving.SetLimit(stagesAtOnce)
+	for n, stage := range stages {
+		saving.Go(func() error {
+			tokens, terms := keysOf(token, stage), keysOf(standingTerms, stage)
+			held, err := t.Lookup(ctx, slices.Concat(tokens, terms))
+			if err != nil {
+				return errNoQuorum
+			}
+			var records [][]byte
+			for i, key := range terms {
+				switch record := held[string(key)]; {
+				case !covers(held[string(tokens[i])]):
+					others[n] = append(others[n], stage[i])
+				case r.Periodic && bytes.Equal(valueOf(record), value):
+					records = append(records, record) // only a minority may have it
+				default:
+					records = append(records, successor(key, record, now, value))
+				}
+			}
+			return t.put(ctx, records...)
+		})
+	}
+	if err := saving.Wait(); err != nil {
+		return err
+	} else if all := slices.Concat(others...); len(all) > 0 {
+		return refuse(all)
+	}
+	return nil
+}
+
+// SetSignedTerms stores on a quorum terms whose signature and date the caller has checked, unless later ones stand.
+func (t *Table) SetSignedTerms(ctx context.Context, signed eth.SignedTerms) error {
+	value, err := t.encodeTerms(ctx, &signed.Terms)
+	if err != nil {
+		return err
+	}
+	key := datedKey(standingTerms, signed.Validator)
+	held, err := t.lookUp(ctx, key)
+	if err != nil {
+		return err
+	}
+	record := newDated(key, signed.Timestamp, value)
+	if signed.Timestamp <= dateOf(held) && !bytes.Equal(record, held) {
+		return auction.Refuse(StaleTerms, "the terms in force have timestamp_ms %d: sign these with a later one", dateOf(held))
+	}
+	return t.put(ctx, record)
+}
+
+// encodeTerms refuses a filter that would filter nothing.
+func (t *Table) encodeTerms(ctx context.Context, terms *eth.Terms) ([]byte, error) {
+	if terms.Filtered {
+		if err := t.requireList(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return terms.Encode()
+}
+
+// StandingTerms returns a validator's terms and their date in Unix milliseconds, as a quorum has them. Both are zero if it has set none.
+func (t *Table) StandingTerms(ctx context.Context, validator auction.PublicKey) (eth.Terms, uint64, error) {
+	record, err := t.lookUp(ctx, datedKey(standingTerms, validator))
+	terms, _ := eth.DecodeTerms(valueOf(record))
+	return terms, dateOf(record), err
+}

@@ -1,0 +1,88 @@
+package serve
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// TermsKeeper is the part of a Backend that keeps proposers' terms.
+type TermsKeeper interface {
+	// SetTerms checks the token.
+	SetTerms(context.Context, TermsRequest) error
+	// SetTermsFor is SetTerms for a slot's proposer. It also refuses if that slot's terms are already fixed otherwise.
+	SetTermsFor(context.Context, auction.Slot, TermsRequest) error
+	// SetSignedTerms takes terms whose signature has been checked.
+	SetSignedTerms(context.Context, eth.SignedTerms) error
+}
+
+// setTerms is for a proposer whose client can add nothing to its requests.
+func (a *API) setTerms(_ http.ResponseWriter, r *http.Request) error {
+	validator, err := proposerIn(r)
+	if err != nil {
+		return err
+	}
+	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
+	if !asked {
+		return auction.Refuse(auction.Malformed, "the request names no terms: give filtering, trusted_builders or disable_optimistic in its query")
+	} else if err != nil {
+		return err
+	}
+	request.Validators = []auction.PublicKey{validator}
+	return a.backend.SetTerms(r.Context(), request)
+}
+
+// termsWithRegistrations returns what sets the terms that came with a batch, if any did. That may outlive the request.
+func (a *API) termsWithRegistrations(r *http.Request, batch []eth.Registration) func(context.Context) error {
+	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
+	return func(ctx context.Context) error {
+		if !asked || err != nil {
+			return err
+		}
+		request.Periodic = true
+		for i := range batch {
+			request.Validators = append(request.Validators, batch[i].Validator)
+		}
+		return a.backend.SetTerms(ctx, request)
+	}
+}
+
+// setTermsWithCap sets those that came with a slot's builder preferences, if any did.
+func (a *API) setTermsWithCap(r *http.Request, slot auction.Slot, proposer auction.PublicKey) error {
+	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
+	if !asked || err != nil {
+		return err
+	}
+	request.Validators = []auction.PublicKey{proposer}
+	// A client may hang up within a second, and not ask again.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), registerPatience)
+	defer cancel()
+	return a.backend.SetTermsFor(ctx, slot, request)
+}
+
+func (a *API) setSignedTerms(w http.ResponseWriter, r *http.Request) error {
+	body := web.NewBody(w, r, a.memory)
+	defer body.Release()
+	body.Client.Standing = web.Unlikely // a proposer in its slot has better things to ask
+	var signed eth.SignedTerms
+	err := body.Open(maxAuthBytes, maxAuthBytes)
+	if err == nil {
+		err = a.mux.Decode(body, func(data []byte) (err error) {
+			signed, err = eth.ParseSignedTerms(data, body.IsSSZ)
+			return err
+		})
+	}
+	if err == nil {
+		err = a.mux.Check(body.Context(), body.Client, func() error { return signed.Verify(a.backend.Network()) })
+	}
+	if err == nil {
+		err = a.backend.SetSignedTerms(r.Context(), signed)
+	}
+	if err != nil {
+		a.mux.Refuse(body, a.mux.ReplyTo(err))
+	}
+	return nil
+}
