@@ -32,6 +32,9 @@ func (g *Gossip) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
 	}
 }
 
+// TellFollowers passes news of a lane on to them.
+func (g *Gossip) TellFollowers(m message.Message) { g.sendDownstream(m) }
+
 func (g *Gossip) knownLanes() (known []message.KnownLanes) {
 	for _, p := range g.window.Parents() {
 		switch {

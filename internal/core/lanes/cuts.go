@@ -22,8 +22,6 @@ const (
 	// storedPatience is that time for those whose lane has moved past them already, so that only the votes are lacking.
 	storedPatience = 300 * time.Millisecond
 
-	// A bid is late if it is visible so long after it was lowered.
-	late = 230 * time.Millisecond
 	// A fall is slight if it is at most one part in slightFall.
 	slightFall = 50
 
@@ -53,6 +51,7 @@ func (k *Keeper) Tick() {
 }
 
 func (k *Keeper) review() {
+	k.yielding = slices.DeleteFunc(k.yielding, func(y *yielding) bool { return k.Now-y.heardAt > yieldLimit })
 	// A builder can name any parent. Its bids on one that is never announced have been refused by now.
 	k.drop(func(l *lane) bool {
 		return len(k.window.Rivals(l.key)) == 0 && (len(l.owed) == 0 || k.Now-l.owed[len(l.owed)-1].arrived > longPatience)
@@ -68,14 +67,17 @@ func (k *Keeper) review() {
 	}
 }
 
-// lowered returns the least cut that ends every standing bid whose lower replacement has had its time.
+// lowered announces the standing bids that have a lower replacement, and returns the least cut that ends those for which it has had its time.
 func (k *Keeper) lowered(l *lane) (sequence uint64) {
 	for bid := range k.standing(l.key) {
 		if bid.Rank.Builder != l.latest.Rank.Builder || bid.Sequence < max(sequence, l.cutAt) {
 			continue
 		}
 		at := slices.IndexFunc(l.owed, func(r *replacement) bool { return r.Sequence > bid.Sequence && bid.Rank.Beats(&r.Rank) })
-		if at >= 0 && k.Now-l.owed[at].arrived >= patience && !k.spares(l, bid, l.owed[at]) {
+		if at < 0 {
+			continue
+		}
+		if k.announce(bid, &l.owed[at].Rank); k.Now-l.owed[at].arrived >= patience && !k.spares(l, bid) {
 			sequence = bid.Sequence + 1
 		}
 	}
@@ -83,18 +85,10 @@ func (k *Keeper) lowered(l *lane) (sequence uint64) {
 }
 
 // spares reports whether a bid's cut has long patience. Where storing is slow, each bid would otherwise be cut before
-// it could be served. So an auction with no floor keeps a late bid until the next lands, unless its builder has since gone well below it.
-func (k *Keeper) spares(l *lane, bid *auction.Bid, lower *replacement) bool {
-	a := k.window.Find(bid.Key)
-	if a == nil || a.Register.Top() != nil {
-		return false
-	}
-	visibleAt, stored := a.Lanes().Of(bid.Rank.Builder).Reaches(&bid.Rank, bid.ID, bid.Sequence)
-	if stored && k.Now-lower.arrived+visibleAt-k.NetworkTime < late {
-		return false
-	}
+// it could be served. So an auction keeps its last bid until the next lands, unless its builder has since gone well below it.
+func (k *Keeper) spares(l *lane, bid *auction.Bid) bool {
 	fall := new(big.Int).Sub(bid.Rank.Value.Big(), l.latest.Rank.Value.Big())
-	return fall.Mul(fall, big.NewInt(slightFall)).Cmp(bid.Rank.Value.Big()) <= 0
+	return fall.Mul(fall, big.NewInt(slightFall)).Cmp(bid.Rank.Value.Big()) <= 0 && k.isLast(bid)
 }
 
 // overdue returns the cut that the answers which have waited long enough need.
@@ -186,6 +180,8 @@ func (k *Keeper) Receive(from host.Route, m message.Message) {
 	switch m := m.(type) {
 	case *message.Valid:
 		k.Valid(&m.Bid)
+	case *message.Lowered:
+		k.onLowered(m)
 	case *message.Cuts:
 		for _, cut := range m.Cuts {
 			k.node.MergeCut(auction.Cut(m.Key, cut.Builder, cut.Sequence), cut.VisibleAt)

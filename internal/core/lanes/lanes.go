@@ -5,6 +5,7 @@
 // the relay issues a cut: a step in the builder's lane that has no bid (cuts.go). The builder is not told
 // that its bid was taken until a quorum has voted for one or the other. Freshness then keeps the promise, as it does P2.
 //
+// Most lowered bids go sooner, as another takes their place (yield.go).
 // The package also knows which replaceable bids stand, and so which others are worth storing (standing.go).
 package lanes
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
@@ -42,6 +44,7 @@ var (
 // Node is what a Keeper needs of the rest of its node.
 type Node interface {
 	MergeCut(cut *auction.Bid, visibleAt time.Duration)
+	TellFollowers(message.Message)
 	// CutStamp returns the network time from which a cut that is issued now should count.
 	CutStamp() time.Duration
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
@@ -73,6 +76,7 @@ type Keeper struct {
 	nextReview time.Duration
 
 	inFlight []flight
+	yielding []*yielding
 }
 
 // lane is what one builder has sent this relay for one slot and parent.

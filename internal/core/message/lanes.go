@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
-var _ = kinds.Add(&Cuts{}, &CutVote{})
+var _ = kinds.Add(&Cuts{}, &CutVote{}, &Lowered{})
 
 // Cuts ends builders' replaceable bids on one slot and parent, and asks for a CutVote.
 type Cuts struct {
@@ -28,6 +28,14 @@ type Cut struct {
 type CutVote struct {
 	Asked Stamp
 	Round uint64
+}
+
+// Lowered says that the builder of the bid with a sequence has since made a lower offer. From is a network time by which every relay should know.
+type Lowered struct {
+	Key      auction.Key
+	Sequence uint64
+	To       auction.Rank
+	From     time.Duration
 }
 
 // KnownLanes is what the sender of a Pull has of the lanes on one slot and parent.

@@ -50,6 +50,7 @@ func (n gossiped) Stored(_ *window.Auction, r *window.Record, raised bool) {
 		n.Emit(replication.Placed{Bid: r.Bid, At: r.Holders}) // a voter has heard this from the entry relay
 	}
 	if raised {
+		n.lanes.Stored(r.Bid.Key)
 		n.admission.Stored(r.Bid)
 		n.replication.PayVotes()
 		n.headers.Update()
@@ -62,6 +63,7 @@ func (n *Node) windowMoved() {
 	n.headers.Forget()
 	n.admission.Forget()
 	n.replication.Forget()
+	n.lanes.Forget()
 	n.delivery.Forget()
 	n.recovery.Save()
 }

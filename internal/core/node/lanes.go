@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 // forLanes implements lanes.Node.
@@ -14,6 +15,8 @@ func (v forLanes) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
 }
 func (v forLanes) CutStamp() time.Duration     { return v.n.gossip.Visibility.CutStamp() }
 func (v forLanes) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
+
+func (v forLanes) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }
 
 func (v forLanes) Barred(builder auction.PublicKey) bool {
 	return v.n.config.Barred != nil && v.n.config.Barred(builder)

@@ -76,6 +76,7 @@ var stories = map[string]string{
 	"a table waits for the old voters' writes":                 "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a table waits while the old roster is in hand":            "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a table that is damaged is handed over again":             "TestTablesWaitForTheOnlyOldVoterWithAWrite",
+	"a bid that makes way leaves its replacement":              "TestABidThatMakesWayLeavesItsReplacement",
 	"a cut needs a quorum's votes":                             "TestAReplacementThatNoQuorumHearsIsRefused",
 	"a replacement that is given up is refused":                "TestAReplacementThatNoQuorumHearsIsRefused",
 	"a region has more than two holders, if it has the voters": "TestABareQuorumDeliversThoughItHasLostEveryHolderThatItCan",

@@ -157,3 +157,69 @@ func TestSeedsWithReplaceableBids(t *testing.T) {
 	require.Positive(t, counts["bid: replaced"])
 	require.Positive(t, counts["checked: a stored bid is passed over"])
 }
+
+// lowerSlowly offers a replacement whose payload never comes.
+func (s story) lowerSlowly(b *bid, wei uint64, at *relay) {
+	lower := s.sequence(s.newBid(b.Key, wei, b.builder))
+	lower.flaw = withheld
+	s.offer(lower, at)
+}
+
+// watchLeaders fails if a relay is left with no bid. It notes when the last relay came to serve each.
+func (s story) watchLeaders() map[*bid]time.Duration {
+	ledFrom := map[*bid]time.Duration{}
+	s.ledger.onLeading = func(p *process, b *bid) {
+		assert.NotNil(s.t, b, "%v has no bid at %v", p, s.now)
+		ledFrom[b] = s.now
+	}
+	return ledFrom
+}
+
+func TestAnAuctionsLastBidEndsJustAsTheNextIsVisible(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, ledFrom := s.open(1), s.watchLeaders()
+		last := s.store(key, 1000, 2, s.follower(tokyo))
+		s.lowerSlowly(last, 990, s.follower(tokyo))
+		s.runFor(300 * ms)
+		next := s.store(key, 995, 3, s.follower(usEast))
+		answeredAt := s.now
+		s.settleOn(key, next)
+		require.Less(t, ledFrom[next], answeredAt+80*ms, "a cut from Tokyo would take longer")
+	})
+}
+
+func TestTwoLoweredBidsDoNotEndEachOther(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.watchLeaders()
+		first, second := s.store(key, 1000, 2, s.follower(tokyo)), s.store(key, 999, 3, s.follower(euNorth))
+		s.settleOn(key, first)
+		s.lowerSlowly(first, 990, s.follower(tokyo))
+		s.lowerSlowly(second, 990, s.follower(euNorth))
+		s.runFor(700 * ms)
+		s.ledger.onLeading = nil
+		s.settleOn(key, nil)
+	})
+}
+
+func TestALastBidThatIsLoweredFarIsNotKept(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.lowerSlowly(s.store(key, 1000, 2, s.follower(tokyo)), 900, s.follower(tokyo))
+		s.settleOn(key, nil)
+	})
+}
+
+func TestABidThatMakesWayLeavesItsReplacement(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.replacing = true
+		rival := s.sequence(s.newBid(key, 995, 3))
+		s.settleOn(key, s.store(key, 1000, 2, s.follower(tokyo)))
+		s.offer(rival, s.follower(usEast))
+		lower := s.store(key, 990, 2, s.follower(tokyo))
+		s.settleOn(key, rival)
+		s.bar(3)
+		s.settleOn(key, lower)
+	})
+}
