@@ -21,6 +21,8 @@ const (
 	longPatience = 800 * time.Millisecond
 	// storedPatience is that time for those whose lane has moved past them already, so that only the votes are lacking.
 	storedPatience = 300 * time.Millisecond
+	// lastPatience is that time for the replacement of a bid that is spared.
+	lastPatience = 2 * time.Second
 
 	// A fall is slight if it is at most one part in slightFall.
 	slightFall = 50
@@ -84,7 +86,7 @@ func (k *Keeper) lowered(l *lane) (sequence uint64) {
 	return sequence
 }
 
-// spares reports whether a bid's cut has long patience. Where storing is slow, each bid would otherwise be cut before
+// spares reports whether a bid's cut is put off. Where storing is slow, each bid would otherwise be cut before
 // it could be served. So an auction keeps its last bid until the next lands, unless its builder has since gone well below it.
 func (k *Keeper) spares(l *lane, bid *auction.Bid) bool {
 	fall := new(big.Int).Sub(bid.Rank.Value.Big(), l.latest.Rank.Value.Big())
@@ -106,6 +108,11 @@ func (k *Keeper) overdue(l *lane) (sequence uint64) {
 	for _, r := range l.owed[first:] {
 		if passed(r) || waited >= longPatience && k.Now-r.arrived >= longPatience/2 {
 			sequence = r.Sequence
+		}
+	}
+	for bid := range k.standing(l.key) {
+		if waited < lastPatience && bid.Rank.Builder == l.latest.Rank.Builder && bid.Sequence < sequence && k.spares(l, bid) {
+			sequence = bid.Sequence
 		}
 	}
 	return sequence

@@ -12,7 +12,7 @@ const (
 	// keep is how many builders' bids are kept stored, so that the runner-up is there when the leader falls.
 	keep = 2
 	// flightLimit is how long a valid bid is expected to be stored for, and parkLimit how long it holds others back meanwhile.
-	flightLimit, parkLimit = time.Second, 250 * time.Millisecond
+	flightLimit, parkLimit = lastPatience, 250 * time.Millisecond
 )
 
 // flight is a replaceable bid that is being stored.

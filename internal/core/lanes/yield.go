@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 const (
 	// yieldLimit outlasts the wait for the cut that ends a lowered bid anyway.
-	yieldLimit  = longPatience + 200*time.Millisecond
+	yieldLimit  = lastPatience + 200*time.Millisecond
 	maxYielding = 1024
 )
 
@@ -92,16 +93,20 @@ func endOf(steps []register.Step, i int) time.Duration {
 	return steps[i+1].VisibleAt
 }
 
-// isLast reports whether cutting a bid may leave its auction with none. An older bid that is lowered may be being cut for this one.
+// isLast reports whether cutting a bid may leave its auction with none. An older bid does not count, as it may be being cut for this one.
 func (k *Keeper) isLast(bid *auction.Bid) bool {
 	a := k.window.Find(bid.Key)
 	if a == nil || a.Register.Top() != nil {
 		return false
 	}
+	visibleAt, stored := a.Lanes().Of(bid.Rank.Builder).Reaches(&bid.Rank, bid.ID, bid.Sequence)
+	if !stored {
+		visibleAt = host.Forever
+	}
 	return !slices.ContainsFunc(a.Lanes(), func(lane *register.Register) bool {
 		top := lane.Steps()[len(lane.Steps())-1]
 		other := top.Bid
 		return other.Key == bid.Key && !other.IsCut() && other.Rank.Builder != bid.Rank.Builder &&
-			k.loweredFrom(other) > k.loweredFrom(bid)
+			cmp.Or(cmp.Compare(k.loweredFrom(other), k.loweredFrom(bid)), cmp.Compare(top.VisibleAt, visibleAt)) > 0
 	})
 }

@@ -196,7 +196,7 @@ func TestTwoLoweredBidsDoNotEndEachOther(t *testing.T) {
 		s.settleOn(key, first)
 		s.lowerSlowly(first, 990, s.follower(tokyo))
 		s.lowerSlowly(second, 990, s.follower(euNorth))
-		s.runFor(700 * ms)
+		s.runFor(1900 * ms)
 		s.ledger.onLeading = nil
 		s.settleOn(key, nil)
 	})
@@ -221,5 +221,21 @@ func TestABidThatMakesWayLeavesItsReplacement(t *testing.T) {
 		s.settleOn(key, rival)
 		s.bar(3)
 		s.settleOn(key, lower)
+	})
+}
+
+func TestABuilderThatNeverPausesHasABidThoughStoringIsSlow(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, ledFrom := s.open(1), s.watchLeaders()
+		s.store(key, 100_000, 2, s.follower(tokyo))
+		for _, r := range s.relays {
+			s.slowDisk(r, 20*time.Second)
+			r.disk.syncTime = 500 * ms
+		}
+		for i := range uint64(40) {
+			s.offer(s.sequence(s.newBid(key, 100_000+(i^1), 2)), s.follower(tokyo))
+			s.runFor(100 * ms)
+		}
+		require.Greater(t, len(ledFrom), 3)
 	})
 }
