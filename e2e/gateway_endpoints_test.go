@@ -48,7 +48,7 @@ func (n *network) gatewayTo(t *testing.T, sendTo int, relays ...int) *builderMac
 func (m *builderMachine) url() string { return "http://" + m.listen }
 
 // ask posts a body, or gets if it is nil.
-func ask(t *testing.T, url string, headers webtest.Headers, body io.Reader) answer {
+func ask(t testing.TB, url string, headers webtest.Headers, body io.Reader) answer {
 	t.Helper()
 	method := http.MethodPost
 	if body == nil {
@@ -62,7 +62,7 @@ func ask(t *testing.T, url string, headers webtest.Headers, body io.Reader) answ
 	return do(t, request)
 }
 
-func do(t *testing.T, request *http.Request) answer {
+func do(t testing.TB, request *http.Request) answer {
 	t.Helper()
 	response, err := (&http.Client{Timeout: longPatience}).Do(request)
 	require.NoError(t, err)

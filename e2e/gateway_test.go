@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -20,16 +21,16 @@ import (
 )
 
 // builderMachine is the folder in which a builder follows docs/builders.md.
-type builderMachine struct{ dir, listen string }
+type builderMachine struct{ dir, listen, tcp, program string }
 
 func (m *builderMachine) command(args ...string) *exec.Cmd {
-	command := exec.Command(checked, append([]string{"gateway"}, args...)...)
+	command := exec.Command(cmp.Or(m.program, checked), append([]string{"gateway"}, args...)...)
 	command.Dir, command.Env = m.dir, append(os.Environ(), "TOLLGATE_LISTEN="+m.listen)
 	return command
 }
 
 // withKey runs a command that needs the builder's secret key.
-func (m *builderMachine) withKey(t *testing.T, args ...string) string {
+func (m *builderMachine) withKey(t testing.TB, args ...string) string {
 	t.Helper()
 	command := m.command(args...)
 	command.Stdin = strings.NewReader(ethtest.Builder(0).Hex() + "\r\n")
@@ -38,19 +39,19 @@ func (m *builderMachine) withKey(t *testing.T, args ...string) string {
 	return string(said)
 }
 
-func (m *builderMachine) startGateway(t *testing.T, args ...string) {
+func (m *builderMachine) startGateway(t testing.TB, args ...string) {
 	t.Helper()
 	m.listen = "127.0.0.1:0"
 	command := m.command(args...)
 	logs, err := command.StderrPipe()
 	require.NoError(t, errors.Join(err, command.Start()))
 	t.Cleanup(func() { assert.NoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait())) })
-	var serving struct{ Address string }
+	var serving struct{ Address, TCP string }
 	require.NoError(t, json.NewDecoder(logs).Decode(&serving))
-	m.listen = serving.Address
+	m.listen, m.tcp = serving.Address, serving.TCP
 }
 
-func (m *builderMachine) awaitStatus(t *testing.T, want string, times int) {
+func (m *builderMachine) awaitStatus(t testing.TB, want string, times int) {
 	t.Helper()
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		said, _ := m.command("status").CombinedOutput()

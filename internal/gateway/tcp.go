@@ -19,7 +19,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway/tcpbids"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
-	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
@@ -147,16 +146,19 @@ func (s *tcpSession) readHeader(ctx context.Context) (header tcpbids.Header, siz
 	}
 	s.readUntil(ctx, time.Now().Add(readLimit))
 	var encoded [tcpbids.HeaderSize]byte
-	if _, err = io.ReadFull(s.from, encoded[:]); err == nil && size > payload.MaxBytes {
-		err = web.TooLarge(payload.MaxBytes)
+	_, err = io.ReadFull(s.from, encoded[:])
+	if header = tcpbids.ParseHeader(encoded); err == nil && size > maxBody(header) {
+		err = web.TooLarge(maxBody(header))
 	}
-	return tcpbids.ParseHeader(encoded), size, err
+	return header, size, err
 }
+
+func maxBody(header tcpbids.Header) int { return wholebody.MaxSSZBytes(header.Version() != 0) }
 
 func (s *tcpSession) decode(ctx context.Context, b *heldBid, header tcpbids.Header, body []byte) (err error) {
 	s.gateway.metrics.read.Inc()
 	if header.Flags&tcpbids.Zstd != 0 {
-		if body, err = web.InflateZstd(body, payload.MaxBytes, b.memory); err != nil {
+		if body, err = web.InflateZstd(body, maxBody(header), b.memory); err != nil {
 			return err
 		}
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// Limits on one payload, set above what a valid block can reach.
+// Limits on one payload, set above what a valid block can reach: the 10 MiB that gossip takes, and 72 blobs.
 const (
-	MaxBytes  = 15 << 20
+	MaxBytes  = 20 << 20
 	MaxPieces = 1 << 16
 )
 

@@ -24,9 +24,19 @@ const Path = "/relay/v1/builder/blocks"
 const (
 	// MaxJSONBytes has room for a payload in hex, with names and white space on top.
 	MaxJSONBytes = 2*payload.MaxBytes + 2<<20
+	// keyBytes is room for a dehydrated submission's keys and offsets, when all its items are new.
+	keyBytes = 2 << 20
 	// jsonPrefixBytes covers a JSON submission's message, even when indented.
 	jsonPrefixBytes = 2 << 10
 )
+
+// MaxSSZBytes bounds a body in SSZ.
+func MaxSSZBytes(dehydrated bool) int {
+	if dehydrated {
+		return payload.MaxBytes + keyBytes
+	}
+	return payload.MaxBytes
+}
 
 // rbuilder always asks for cancellations, and of the headers that it sends only this kind can be set.
 const (
@@ -60,7 +70,7 @@ type Bid struct {
 // Open reads as little of a body as it can. If the trace is not at its start, the search takes a turn on mux.
 func Open(r *http.Request, body *web.Body, mux *web.Mux) (*Bid, error) {
 	trustless, err := IsTrustless(r.Header.Get(BidTypeHeader))
-	if err := cmp.Or(body.Open(payload.MaxBytes, MaxJSONBytes), err); err != nil {
+	if err := cmp.Or(body.Open(MaxSSZBytes(IsDehydrated(r)), MaxJSONBytes), err); err != nil {
 		return nil, err
 	}
 	b := &Bid{Trustless: trustless, request: r, body: body}

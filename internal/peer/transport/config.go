@@ -37,8 +37,8 @@ const (
 )
 
 const (
-	// MaxMessageSize is the size of the largest message: 16 MiB, and room for what describes it.
-	MaxMessageSize = 17 << 20
+	// MaxMessageSize is the size of the largest message: a whole payload, and room for what describes it.
+	MaxMessageSize = 22 << 20
 	// DefaultBulkBitsPerSecond is the pace of bulk messages unless Config sets one.
 	DefaultBulkBitsPerSecond = 2_000_000_000
 )

@@ -33,7 +33,7 @@ const (
 	maxTraceBlobs = 256
 	maxTraceTime  = time.Minute
 	blobBytes     = 137_264
-	maxBidBytes   = 14 << 20
+	maxBidBytes   = 19 << 20
 )
 
 // trace is a recorded schedule.
