@@ -16,12 +16,12 @@ type bodyDigest struct {
 // digest hashes the access list beside the transactions. It is new in every bid, and one Keccak takes one core.
 func (v *Validator) digest(fork Fork, slot auction.Slot, b *submission.Body) (digest bodyDigest, err error) {
 	if fork < Gloas {
-		digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions)
+		digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions, true)
 		return digest, err
 	}
 	hashed := make(chan auction.Hash)
 	go func() { hashed <- auction.Hash(crypto.Keccak256Hash(b.AccessList...)) }()
-	digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions)
+	digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions, false)
 	digest.accessList = <-hashed
 	return digest, err
 }

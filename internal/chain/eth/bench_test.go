@@ -1,6 +1,7 @@
 package eth_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"testing"
 
@@ -10,6 +11,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 func BenchmarkValidate(b *testing.B) {
@@ -88,6 +91,36 @@ func BenchmarkSteps(b *testing.B) {
 	} {
 		b.Run(step.name, func(b *testing.B) {
 			for b.Loop() {
+				step.run()
+			}
+		})
+	}
+}
+
+// BenchmarkOsprey has the steps that an entry relay takes for a half-full Gloas block, without its blobs' proofs.
+func BenchmarkOsprey(b *testing.B) {
+	f := newFixture(eth.Gloas, 1000, 6)
+	f.body.Transactions, f.bid = ethtest.Transactions(1, 1000, 500), f.bid.WithList(0, 1000)
+	s := f.submit()
+	ssz, text, recent := s.SSZ(), s.JSON(), new(submission.RecentBlobs)
+	ok := func(_ any, err error) { require.NoError(b, err) }
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"split", func() { ok(eth.SplitSSZ(f.fork, ssz)) }},
+		{"ssz", func() { ok(submission.ReadSSZ(f.fork, bytes.NewReader(ssz), recent, nil, func(payload.Piece) {})) }},
+		{"json", func() { ok(eth.ReadJSON(f.fork, bytes.NewReader(text), recent, func(payload.Piece) {})) }},
+		{"new", func() {
+			_, _, err := eth.NewValidator(f.network).Summarise(s.Trace, s.Payload, f.attributes, f.registration)
+			require.NoError(b, err)
+		}},
+		{"seen", func() { ok(f.validate(s)) }},
+		{"payment", func() { require.NoError(b, f.network.CheckPayment(f.fork, s.Payload)) }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for step.run(); b.Loop(); {
 				step.run()
 			}
 		})

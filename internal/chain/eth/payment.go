@@ -99,7 +99,7 @@ func (n *Network) hasForwarder(fork Fork, b *submission.Body) bool {
 	if fork < Gloas {
 		return n.GenesisValidatorsRoot == MainnetValidatorsRoot
 	}
-	_, kept := balancesAround(b.AccessList.Bytes(), Forwarder, len(b.Transactions))
+	_, kept := balancesAround(b, Forwarder, len(b.Transactions))
 	return kept == nil || kept.Sign() == 0
 }
 
@@ -122,28 +122,26 @@ func leastGas(fork Fork, payment *types.Transaction, forwarded bool) uint64 {
 // made. A failure moves only fees, from the payer to the coinbase. Both sides are looked at, because the
 // recipient may be the coinbase, or a contract that passes the money straight on.
 func tookEffect(frame *Frame, b *submission.Body, payment *types.Transaction, payer Address) bool {
-	list, index := b.AccessList.Bytes(), len(b.Transactions)
+	index := len(b.Transactions)
 	fees := new(big.Int).Sub(payment.Cost(), payment.Value())
 	beyondFees := func(from, to *big.Int) bool {
 		return from != nil && to != nil && new(big.Int).Sub(to, from).Cmp(fees) > 0
 	}
-	before, after := balancesAround(list, frame.Trace.FeeRecipient, index)
+	before, after := balancesAround(b, frame.Trace.FeeRecipient, index)
 	tipped := Address(frame.Execution.FeeRecipient) == frame.Trace.FeeRecipient && payment.GasTipCap().Sign() > 0
 	if after != nil && !tipped || beyondFees(before, after) {
 		return true
 	}
-	before, after = balancesAround(list, payer, index)
+	before, after = balancesAround(b, payer, index)
 	return beyondFees(after, before)
 }
 
 // balancesAround returns an account's balance before and after the transaction at an index, which counts from 1.
 // A list has only changes, so either is nil if it was not the result of one.
-func balancesAround(accessList []byte, address Address, index int) (before, after *big.Int) {
-	accounts, err := rlp.NewListIterator(accessList)
-	for err == nil && accounts.Next() {
-		// Decoding only the one account keeps this to microseconds.
+func balancesAround(b *submission.Body, address Address, index int) (before, after *big.Int) {
+	for encoded := range b.Accounts(address) {
 		var account bal.AccountAccess
-		if !bytes.Equal(addressIn(accounts.Value()), address[:]) || rlp.DecodeBytes(accounts.Value(), &account) != nil {
+		if rlp.DecodeBytes(encoded, &account) != nil {
 			continue
 		}
 		for _, change := range account.BalanceChanges {

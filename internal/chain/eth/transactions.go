@@ -22,6 +22,7 @@ const (
 
 // transactionFacts is all that validation needs to know of one transaction.
 type transactionFacts struct {
+	// sszRoot is zero if it was examined for a slot from Gloas on, whose bids have no such root.
 	sszRoot, trieLeaf auction.Hash
 	versionedHashes   []common.Hash
 }
@@ -41,33 +42,38 @@ func newTransactionChecker() *transactionChecker {
 
 // CheckTransactions decodes and hashes transactions, so that a bid which has them need not.
 func (v *Validator) CheckTransactions(slot auction.Slot, transactions []payload.Piece) error {
-	_, err := v.transactions.facts(slot, transactions)
+	_, err := v.transactions.facts(slot, transactions, !v.network.InGloas(slot))
 	return err
 }
 
-func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Piece) (*transactionsDigest, error) {
-	all, err := c.facts(slot, transactions)
+func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Piece, withSSZ bool) (*transactionsDigest, error) {
+	all, err := c.facts(slot, transactions, withSSZ)
 	if err != nil {
 		return nil, err
 	}
 	var digest transactionsDigest
-	sszRoots, leaves := make([]byte, 0, len(all)*chunkSize), make([]auction.Hash, len(all))
+	leaves := make([]auction.Hash, len(all))
 	for i, facts := range all {
-		sszRoots, leaves[i] = append(sszRoots, facts.sszRoot[:]...), facts.trieLeaf
-		digest.versionedHashes = append(digest.versionedHashes, facts.versionedHashes...)
+		leaves[i], digest.versionedHashes = facts.trieLeaf, append(digest.versionedHashes, facts.versionedHashes...)
 	}
-	digest.sszRoot = rootOfRoots(sszRoots, transactionsDepth)
 	digest.trieRoot = TransactionsTrie(leaves, func(i int) []byte { return transactions[i].Data })
+	if withSSZ {
+		roots := make([]byte, 0, len(all)*chunkSize)
+		for _, facts := range all {
+			roots = append(roots, facts.sszRoot[:]...)
+		}
+		digest.sszRoot = rootOfRoots(roots, transactionsDepth)
+	}
 	return &digest, nil
 }
 
 // facts recalls what it can, and spreads the rest over the cores.
-func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Piece) ([]transactionFacts, error) {
+func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Piece, withSSZ bool) ([]transactionFacts, error) {
 	all := make([]transactionFacts, len(transactions))
 	var unknown []int
 	for i, transaction := range transactions {
 		var known bool
-		if all[i], known = c.known.get(transaction.Name); !known {
+		if all[i], known = c.known.get(transaction.Name); !known || withSSZ && all[i].sszRoot == (auction.Hash{}) {
 			unknown = append(unknown, i)
 		}
 	}
@@ -75,7 +81,7 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 	group.SetLimit(cores.Count())
 	tasks := max(len(unknown)/transactionsPerTask, min(len(unknown)/4, cores.Count()), 1)
 	for task := range slices.Chunk(unknown, len(unknown)/tasks+1) {
-		group.Go(func() error { return examine(transactions, task, all) })
+		group.Go(func() error { return examine(transactions, task, all, withSSZ) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -90,7 +96,7 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 }
 
 // examine fills in the facts of the transactions at some positions.
-func examine(transactions []payload.Piece, positions []int, facts []transactionFacts) error {
+func examine(transactions []payload.Piece, positions []int, facts []transactionFacts, withSSZ bool) error {
 	encoded := make([][]byte, len(positions))
 	for n, i := range positions {
 		encoded[n] = transactions[i].Data
@@ -104,9 +110,14 @@ func examine(transactions []payload.Piece, positions []int, facts []transactionF
 		}
 		facts[i].versionedHashes = decoded.BlobHashes()
 	}
-	roots, leaves := listRoots(encoded, transactionDepth, 1), TrieLeaves(encoded)
-	for n, i := range positions {
-		facts[i].sszRoot, facts[i].trieLeaf = auction.Hash(roots[n*chunkSize:]), leaves[n]
+	for n, leaf := range TrieLeaves(encoded) {
+		facts[positions[n]].trieLeaf = leaf
+	}
+	if withSSZ {
+		roots := listRoots(encoded, transactionDepth, 1)
+		for n, i := range positions {
+			facts[i].sszRoot = auction.Hash(roots[n*chunkSize:])
+		}
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package eth
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -49,25 +48,32 @@ func TrieLeaves(transactions [][]byte) []auction.Hash {
 
 // TransactionsTrie returns the root of the trie, given its TrieLeaves. It asks for only a few of the transactions.
 func TransactionsTrie(leafHashes []auction.Hash, transaction func(position int) []byte) auction.Hash {
-	entries := make([]trieEntry, len(leafHashes))
+	entries, paths := make([]trieEntry, len(leafHashes)), make([]byte, 0, 6*len(leafHashes))
+	// Keys sort as positions do, except that RLP puts 0 after 127.
+	zeroAt := min(len(entries), int(rlp.EmptyString[0])) - 1
 	for i := range entries {
-		entries[i] = trieEntry{triePath(i), i, &leafHashes[i]}
+		position, start := i, len(paths)
+		if i <= zeroAt {
+			position = (i + 1) % (zeroAt + 1)
+		}
+		paths = appendPath(paths, position)
+		entries[i] = trieEntry{paths[start:], position}
 	}
-	slices.SortFunc(entries, func(a, b trieEntry) int { return bytes.Compare(a.path, b.path) })
-	return auction.Hash(crypto.Keccak256Hash(trieValues(transaction).node(entries, 0)))
+	return auction.Hash(crypto.Keccak256Hash(trieValues{leafHashes, transaction}.node(entries, 0)))
 }
 
 type trieEntry struct {
 	path     []byte // one nibble to a byte
 	position int
-	leafHash *auction.Hash
 }
 
-// trieValues gives the transaction at a position.
-type trieValues func(position int) []byte
+// trieValues gives what is at a position.
+type trieValues struct {
+	leafHashes  []auction.Hash
+	transaction func(position int) []byte
+}
 
-func triePath(position int) []byte {
-	path := make([]byte, 0, 8)
+func appendPath(path []byte, position int) []byte {
 	for _, b := range rlp.AppendUint64(make([]byte, 0, 9), uint64(position)) {
 		path = append(path, b>>4, b&0xf)
 	}
@@ -75,42 +81,46 @@ func triePath(position int) []byte {
 }
 
 // node encodes the node above entries, which are sorted and share their first depth nibbles.
-func (v trieValues) node(entries []trieEntry, depth int) rlp.RawValue {
+func (v trieValues) node(entries []trieEntry, depth int) []byte {
 	if len(entries) == 0 {
 		return rlp.EmptyString
 	}
-	first, last := entries[0], entries[len(entries)-1]
-	if len(entries) == 1 {
-		return encodeRLP([][]byte{compactPath(first.path[depth:], leafFlag), v(first.position)})
-	}
-	fork := depth
-	for first.path[fork] == last.path[fork] { // no key is the start of another
+	node := rlp.NewEncoderBuffer(nil)
+	defer func() { _ = node.Flush() }() // with no writer, it only gives the buffer back
+	first, last, fork, list := entries[0], entries[len(entries)-1], depth, node.List()
+	for len(entries) > 1 && first.path[fork] == last.path[fork] { // no key is the start of another
 		fork++
 	}
-	if fork > depth {
-		return encodeRLP([]any{compactPath(first.path[depth:fork], extensionFlag), v.reference(entries, fork)})
-	}
-	branch := make([]rlp.RawValue, 16+1) // the last item is a value, and stays empty
-	for nibble := range branch {
-		count := 0
-		for count < len(entries) && int(entries[count].path[depth]) == nibble {
-			count++
+	switch {
+	case len(entries) == 1:
+		node.WriteBytes(compactPath(first.path[depth:], leafFlag))
+		node.WriteBytes(v.transaction(first.position))
+	case fork > depth:
+		node.WriteBytes(compactPath(first.path[depth:fork], extensionFlag))
+		v.refer(node, entries, fork)
+	default:
+		for nibble := range byte(16 + 1) { // the last item is a value, and stays empty
+			count := 0
+			for count < len(entries) && entries[count].path[depth] == nibble {
+				count++
+			}
+			v.refer(node, entries[:count], depth+1)
+			entries = entries[count:]
 		}
-		branch[nibble], entries = v.reference(entries[:count], depth+1), entries[count:]
 	}
-	return encodeRLP(branch)
+	node.ListEnd(list)
+	return node.ToBytes()
 }
 
-// reference is how a parent names a node: by its hash, or in full if that is shorter.
-func (v trieValues) reference(entries []trieEntry, depth int) rlp.RawValue {
-	if len(entries) == 1 && len(entries[0].path) == depth && *entries[0].leafHash != (auction.Hash{}) {
-		return encodeRLP(entries[0].leafHash)
+// refer has a parent name a node: by its hash, or in full if that is shorter.
+func (v trieValues) refer(parent rlp.EncoderBuffer, entries []trieEntry, depth int) {
+	if len(entries) == 1 && len(entries[0].path) == depth && v.leafHashes[entries[0].position] != (auction.Hash{}) {
+		parent.WriteBytes(v.leafHashes[entries[0].position][:])
+	} else if node := v.node(entries, depth); len(node) < hashSize {
+		_, _ = parent.Write(node) // never fails
+	} else {
+		parent.WriteBytes(crypto.Keccak256(node))
 	}
-	node := v.node(entries, depth)
-	if len(node) < hashSize {
-		return node
-	}
-	return encodeRLP(crypto.Keccak256(node))
 }
 
 const (
@@ -129,9 +139,4 @@ func compactPath(nibbles []byte, flag byte) []byte {
 		packed = append(packed, pair[0]<<4|pair[1])
 	}
 	return packed
-}
-
-func encodeRLP(value any) rlp.RawValue {
-	encoded, _ := rlp.EncodeToBytes(value) // fails only on types that RLP has no form for
-	return encoded
 }

@@ -1,6 +1,8 @@
 package submission
 
 import (
+	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -41,26 +43,62 @@ func sortAccessList(p []payload.Piece) (list Rope, rest []payload.Piece, err err
 	return list, p, nil
 }
 
+// Accounts yields the access list's entries for an address, of which a valid list has at most one. It copies none of the rest.
+func (b *Body) Accounts(address [20]byte) iter.Seq[[]byte] {
+	const longestPrefix, addressPrefix = 4, 0x80 + 20
+	return func(yield func([]byte) bool) {
+		at, _ := rlpList(b.listBytes(0, longestPrefix))
+		for {
+			start := b.listBytes(at, longestPrefix+1+len(address))
+			prefix, size := rlpList(start)
+			if size < 0 {
+				return
+			}
+			if len(start) > prefix && start[prefix] == addressPrefix && bytes.HasPrefix(start[prefix+1:], address[:]) && !yield(b.listBytes(at, size)) {
+				return
+			}
+			at += size
+		}
+	}
+}
+
+// listBytes returns fewer bytes if the access list ends first.
+func (b *Body) listBytes(at, size int) (found []byte) {
+	for run := at / accessListRun; run < len(b.AccessList) && len(found) < size; run, at = run+1, 0 {
+		part := b.AccessList[run]
+		if part = part[min(at%accessListRun, len(part)):]; found == nil && len(part) >= size {
+			return part[:size]
+		}
+		found = append(found, part[:min(len(part), size-len(found))]...)
+	}
+	return found
+}
+
 // rlpListSize returns the whole size of the RLP list that b begins, or -1 if it begins none that fits a payload.
 func rlpListSize(b []byte) int {
+	_, size := rlpList(b)
+	return size
+}
+
+// rlpList is rlpListSize with the size of the list's prefix.
+func rlpList(b []byte) (prefix, size int) {
 	const shortList, longestShort, widestLength = 0xc0, 55, 3
 	if len(b) == 0 || b[0] < shortList {
-		return -1
+		return 0, -1
 	}
-	size := int(b[0] - shortList)
-	if size <= longestShort {
-		return 1 + size
+	if size = int(b[0] - shortList); size <= longestShort {
+		return 1, 1 + size
 	}
 	width := size - longestShort
 	if width > widestLength || len(b) <= width || b[1] == 0 {
-		return -1
+		return 0, -1
 	}
 	size = 0
 	for _, digit := range b[1:][:width] {
 		size = size<<8 | int(digit)
 	}
 	if size <= longestShort {
-		return -1
+		return 0, -1
 	}
-	return 1 + width + size
+	return 1 + width, 1 + width + size
 }
