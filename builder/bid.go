@@ -107,6 +107,8 @@ type Bid struct {
 	Pieces func() ([]Piece, error)
 }
 
+var recentBlobs ssz.RecentBlobs
+
 // Cut divides a SubmitBlockRequest in SSZ into pieces, which may point into
 // it. fork is "electra", "fulu", "gloas" or "heze".
 func Cut(fork string, submission []byte) ([]Piece, error) {
@@ -114,7 +116,7 @@ func Cut(fork string, submission []byte) ([]Piece, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ssz.SplitSSZ(parsed, submission)
+	return recentBlobs.SplitSSZ(parsed, submission)
 }
 
 // BidOf reads the start of a SubmitBlockRequest in SSZ. It leaves Trustless and Pieces to the caller.

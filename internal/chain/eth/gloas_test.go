@@ -194,3 +194,15 @@ func BenchmarkAccessList(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestTransactionsThatCameForTheFirstGloasSlotGiveALastFuluBidItsRoot(t *testing.T) {
+	f := newFixture(eth.Fulu, 20_000, 0)
+	s := f.submit()
+	want, _ := f.accept(t, s)
+	crossing := newFixture(eth.Gloas, 2000, 0).network
+	ethtest.Schedule(crossing, eth.Gloas, 4)
+	f.validator = eth.NewValidator(crossing)
+	require.NoError(t, f.validator.CheckTransactions(128, f.body.Transactions))
+	got, _ := f.accept(t, s)
+	require.Equal(t, want, got)
+}

@@ -1,12 +1,10 @@
 package eth
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -16,7 +14,6 @@ import (
 	hex "github.com/tmthrgd/go-hex"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -33,7 +30,7 @@ type submissionJSON struct {
 
 type executionJSON struct {
 	Transactions []transactionHex          `json:"transactions"`
-	AccessList   *hexBytes                 `json:"block_access_list,omitzero"`
+	AccessList   *listHex                  `json:"block_access_list,omitzero"`
 	SlotNumber   *uint64                   `json:"slot_number,string,omitzero"`
 	SmallFields  map[string]jsontext.Value `json:",embed"`
 }
@@ -42,7 +39,6 @@ type bundleJSON struct {
 	Commitments []hexBytes `json:"commitments"`
 	Proofs      []hexBytes `json:"proofs"`
 	Blobs       []blobHex  `json:"blobs"`
-	blobsRead   int
 }
 
 // hexBytes is a byte string read from 0x and hex digits.
@@ -73,21 +69,21 @@ func recast[To, From ~[]byte](list []From) []To {
 // tiny values would take many times its size to decode.
 const maxJSONValues = 2 * payload.MaxPieces
 
-// jsonReadBytes spares the decoder, whose buffer starts small, many short reads.
-const jsonReadBytes = 64 << 10
-
-// valueCounter fails a read past maxJSONValues.
+// valueCounter fails a read past maxJSONValues. It repeats any error, since a peek would swallow it.
 type valueCounter struct {
 	io.Reader
 	values int
+	err    error
 }
 
-func (c *valueCounter) Read(p []byte) (int, error) {
-	n, err := c.Reader.Read(p)
-	if c.values += bytes.Count(p[:n], []byte(",")); c.values > maxJSONValues {
-		return 0, submission.ErrTooManyPieces
+func (c *valueCounter) Read(p []byte) (n int, _ error) {
+	if c.err == nil {
+		n, c.err = c.Reader.Read(p)
 	}
-	return n, err
+	if c.values += bytes.Count(p[:n], []byte(",")); c.values > maxJSONValues {
+		n, c.err = 0, submission.ErrTooManyPieces
+	}
+	return n, c.err
 }
 
 // SplitJSON cuts a JSON submission into the pieces that SplitSSZ gives for the same submission.
@@ -96,12 +92,12 @@ func SplitJSON(fork Fork, body []byte) (payload.Payload, error) {
 }
 
 // ReadJSON is SplitJSON for a submission that is still arriving. arrived, unless nil, is given
-// each transaction at once, and each blob that follows its commitment and proofs.
+// each transaction and the access list at once, and each blob that follows its commitment and proofs.
 func ReadJSON(fork Fork, from io.Reader, recent *submission.RecentBlobs, arrived func(payload.Piece)) (payload.Payload, error) {
-	var s submissionJSON
+	s := jsonCutter{fork: fork, recent: recent, arrived: arrived}
 	var frame []byte
 	err := guarded(func() (err error) {
-		if err = json.UnmarshalRead(bufio.NewReaderSize(&valueCounter{Reader: from}, jsonReadBytes), &s, s.passOn(fork, recent, arrived)); err == nil {
+		if err = s.read(&valueCounter{Reader: from}); err == nil {
 			frame, err = s.frame(fork)
 		}
 		return err
@@ -109,26 +105,12 @@ func ReadJSON(fork Fork, from io.Reader, recent *submission.RecentBlobs, arrived
 	if err != nil {
 		return nil, fork.WrongLayout("submission", err)
 	}
-	commitments, proofs := submission.Rope(recast[[]byte](s.Bundle.Commitments)), submission.Rope(recast[[]byte](s.Bundle.Proofs))
-	if slices.ContainsFunc(slices.Concat(commitments, proofs), func(point []byte) bool { return len(point) != submission.PointSize }) {
-		return nil, auction.Refuse(auction.Malformed, "a blob's commitment or proof must have %d bytes", submission.PointSize)
-	}
-	blobs, err := submission.BlobRows(fork, recent, commitments.Bytes(), proofs.Bytes(), recast[[]byte](s.Bundle.Blobs))
-	if err != nil {
-		return nil, err
-	}
-	var accessList [][]byte
-	if fork >= Gloas {
-		if accessList, err = submission.CutAccessList(*s.Execution.AccessList); err != nil {
-			return nil, err
-		}
-	}
-	return submission.Assemble(frame, accessList, recast[[]byte](s.Execution.Transactions), blobs)
+	return s.pieces(frame)
 }
 
 // FrameFromJSON encodes the frame of a submission that lacks its transactions, access list and blobs bundle.
 func FrameFromJSON(fork Fork, text []byte) (frame []byte, err error) {
-	s := submissionJSON{Execution: &executionJSON{AccessList: new(hexBytes)}, Bundle: new(bundleJSON)}
+	s := submissionJSON{Execution: &executionJSON{AccessList: new(listHex)}, Bundle: new(bundleJSON)}
 	err = guarded(func() (err error) {
 		if err = json.Unmarshal(text, &s); err == nil {
 			frame, err = s.frame(fork)

@@ -83,7 +83,7 @@ func newOutline(fork Fork, b *submission.Body) (*submissionJSON, error) {
 		return nil, err
 	}
 	if fork >= Gloas {
-		execution.AccessList, execution.SlotNumber = new(hexBytes), &frame.SlotNumber
+		execution.AccessList, execution.SlotNumber = new(listHex), &frame.SlotNumber
 	}
 	requests, err := json.Marshal(frame.requests())
 	if err != nil {

@@ -151,7 +151,7 @@ func TestItemsLastThroughTheNextSlot(t *testing.T) {
 func TestKeysCannotSwellABidPastTheLimit(t *testing.T) {
 	bid := newBid(eth.Fulu, 7, 1, ethtest.Body{Transactions: ethtest.Transactions(1, 1, 100_000)})
 	key := binary.LittleEndian.AppendUint64(nil, hydration.Transaction.Key(bid.Payload[1].Data))
-	body := append(dehydrate(new(hydrationtest.Sender), hydration.V2, bid), bytes.Repeat(key, 200)...)
+	body := append(dehydrate(new(hydrationtest.Sender), hydration.V2, bid), bytes.Repeat(key, 250)...)
 	b, err := hydration.ParseSSZ(eth.Fulu, hydration.V2, body)
 	require.NoError(t, err)
 	require.ErrorIs(t, hydration.NewCache(1<<24).Feed(b), submission.ErrTooManyPieces)

@@ -25,6 +25,14 @@ func CutAccessList(list []byte) ([][]byte, error) {
 	return slices.Collect(slices.Chunk(list, accessListRun)), nil
 }
 
+// CheckAccessList is CutAccessList's check, for a list that is in runs already.
+func CheckAccessList(runs payload.Payload) error {
+	if len(runs) == 0 || rlpListSize(runs[0].Data) != runs.Size() {
+		return errNotAList
+	}
+	return nil
+}
+
 // sortAccessList takes a list's pieces from the front of p. The first says how long the list is.
 func sortAccessList(p []payload.Piece) (list Rope, rest []payload.Piece, err error) {
 	left := -1

@@ -8,8 +8,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-// recentBlobs is three blocks' worth, and 9 MB.
-const recentBlobs = 64
+// recentBlobs is more than the largest block has, and 13 MB.
+const recentBlobs = 96
 
 // RecentBlobs remembers the latest blobs' pieces. Most of a body is blobs that the last body had too,
 // and comparing one takes a twentieth of the time of hashing it, and no memory. A nil one remembers nothing.

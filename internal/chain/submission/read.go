@@ -1,38 +1,36 @@
 package submission
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-const (
-	// trustedBytes is the most that is allocated on a sender's word, before
-	// the bytes arrive. It covers a blob with its proofs.
-	trustedBytes = 256 << 10
-	// readAheadBytes spares small pieces a read each. Large ones bypass it.
-	readAheadBytes = 32 << 10
-)
-
-// SplitSSZ cuts an SSZ submission into pieces.
+// SplitSSZ cuts an SSZ submission into pieces, which may point into it.
 func SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
-	return ReadSSZ(fork, bytes.NewReader(body), nil, nil, nil)
+	return (*RecentBlobs)(nil).SplitSSZ(fork, body)
 }
 
-// ReadSSZ cuts an SSZ submission into pieces, and hashes each while the next is arriving.
+// SplitSSZ spares the hashing of the blobs that it remembers.
+func (r *RecentBlobs) SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
+	return (&reader{fork: fork, from: new(inMemory(body)), recent: r}).submission(nil)
+}
+
+// ReadSSZ cuts an SSZ submission into pieces that have memory of their own, and hashes each while the next is arriving.
 // arrived, unless nil, is given each piece at once. The frame comes last. sight may be nil too.
 func ReadSSZ(fork Fork, from io.Reader, recent *RecentBlobs, sight *Foresight, arrived func(payload.Piece)) (payload.Payload, error) {
-	r, _ := readers.Get().(*reader)
-	defer r.release()
-	r.from.Reset(from)
-	r.fork, r.pieces, r.recent, r.arrived = fork, make(payload.Payload, 1), recent, arrived
+	input := arrivingFrom(from)
+	defer input.release()
+	return (&reader{fork: fork, from: input, recent: recent, arrived: arrived}).submission(sight)
+}
+
+func (r *reader) submission(sight *Foresight) (payload.Payload, error) {
+	fork := r.fork
+	r.pieces = make(payload.Payload, 1)
 	prefix, err := r.from.Peek(PrefixSize)
 	outerLayout := layoutOf(prefix)
 	r.err = cmp.Or(err, fork.checkLayout(outerLayout))
@@ -67,22 +65,11 @@ func ReadSSZ(fork Fork, from io.Reader, recent *RecentBlobs, sight *Foresight, a
 // reader takes a submission apart in the order of its bytes. After an error it reads nothing more.
 type reader struct {
 	fork    Fork
-	from    *bufio.Reader
-	blob    []byte
+	from    input
 	pieces  payload.Payload
 	recent  *RecentBlobs
 	arrived func(payload.Piece)
 	err     error
-}
-
-var readers = sync.Pool{New: func() any {
-	return &reader{from: bufio.NewReaderSize(nil, readAheadBytes), blob: make([]byte, blobSize)}
-}}
-
-func (r *reader) release() {
-	r.from.Reset(nil)
-	*r = reader{from: r.from, blob: r.blob}
-	readers.Put(r)
 }
 
 func (r *reader) piece(data []byte) payload.Piece { return r.passOn(payload.NewPiece(data)) }
@@ -109,24 +96,24 @@ func (r *reader) open(what string, l layout, total int) (fixed []byte, sizes []i
 
 func (r *reader) take(size int) (data []byte) {
 	if r.err == nil {
-		data, r.err = ReadBytes(r.from, size)
+		data, r.err = r.from.take(size)
 	}
 	return data
 }
 
 func (r *reader) rest() (data []byte) {
 	if r.err == nil {
-		data, r.err = io.ReadAll(io.LimitReader(r.from, payload.MaxBytes))
+		data, r.err = r.from.rest()
 	}
 	return data
 }
 
 // nextBlob returns bytes that the following call overwrites.
-func (r *reader) nextBlob() []byte {
+func (r *reader) nextBlob() (blob []byte) {
 	if r.err == nil {
-		_, r.err = io.ReadFull(r.from, r.blob)
+		blob, r.err = r.from.nextBlob()
 	}
-	return r.blob
+	return blob
 }
 
 func (r *reader) refusal() error {
@@ -148,6 +135,7 @@ func (r *reader) transactions(size int) {
 		return
 	}
 	_, sizes := r.open("transactions", allVariable(count), size)
+	r.pieces = slices.Grow(r.pieces, len(sizes)+len(sizes)/8) // with room for the usual list and blobs
 	for _, size := range sizes {
 		r.pieces = append(r.pieces, r.piece(r.take(size)))
 	}
@@ -192,18 +180,4 @@ func (r *reader) blobs(size int, known []payload.Piece) (count, foreseen int) {
 		r.pieces = append(r.pieces, r.passOn(piece))
 	}
 	return count, len(last)
-}
-
-// ReadBytes reads exactly size bytes from a sender that may never send them.
-func ReadBytes(from io.Reader, size int) ([]byte, error) {
-	if size <= trustedBytes {
-		data := make([]byte, size)
-		_, err := io.ReadFull(from, data)
-		return data, err
-	}
-	data, err := io.ReadAll(io.LimitReader(from, int64(size)))
-	if err == nil && len(data) < size {
-		err = io.ErrUnexpectedEOF
-	}
-	return data, err
 }

@@ -3,7 +3,6 @@
 package wholebody
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -149,9 +148,9 @@ func (b *Bid) ReadAll(ctx context.Context) (body []byte, err error) {
 	return body, err
 }
 
-// Cut is Read for an SSZ body that did not come by HTTP.
+// Cut is Read for an SSZ body that did not come by HTTP. The pieces point into it.
 func Cut(fork eth.Fork, body []byte) (payload.Payload, error) {
-	return submission.ReadSSZ(fork, bytes.NewReader(body), &recentBlobs, nil, nil)
+	return recentBlobs.SplitSSZ(fork, body)
 }
 
 func (b *Bid) stream(ctx context.Context, read func(io.Reader) error) error {
