@@ -61,6 +61,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.slots.Unimported(e.Slot, len(e.Suspects) > 0)
 	case delivery.Pin:
 		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
+		go r.contentsOf(e.Block, e.Bid)
 	case delivery.Followed:
 		go r.followed(e.Block.Key.Slot, e.Block.BlockHash, asError(e.Refusal))
 	case window.Opened:
@@ -105,4 +106,5 @@ func (r *Relay) forget(oldest auction.Slot) {
 	r.simulations.Forget(oldest)
 	r.validator.Forget(oldest + 1)
 	r.payloads.EndSlot()
+	r.prepared.clear()
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 // URLs implements serve.Backend.
@@ -62,19 +61,4 @@ func (r *Relay) publishAlone(job delivery.Publish) {
 	} else if block, err := eth.ParseBeaconBlock(r.network, job.Block, true); err == nil {
 		r.beacon.NotePublic(block)
 	}
-}
-
-func (r *Relay) publishEnvelope(ctx context.Context, job delivery.Publish, p payload.Payload) (auction.Verdict, string) {
-	block, err := eth.ParseBeaconBlock(r.network, job.Block, true)
-	if err == nil {
-		err = r.onChain.CheckOwnBid(block) // a peer may have asked
-	}
-	if err != nil {
-		return auction.Unreachable, err.Error()
-	}
-	contents, err := eth.SignEnvelope(r.network, r.setup.BuilderKey, block, p)
-	if err != nil {
-		return auction.Unreachable, err.Error()
-	}
-	return r.beacon.PublishEnvelope(ctx, block, contents, job.By-r.networkTime().Sub(r.network.GenesisTime), job.Supported)
 }

@@ -111,22 +111,14 @@ func (r *Relay) publish(job delivery.Publish) {
 }
 
 func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
-	_, p, err := r.payloads.Payload(job.Bid.Ref())
-	if err != nil {
-		return auction.NoPayload, err.Error()
+	c := r.contentsOf(job.Block, job.Bid)
+	if c.err != nil {
+		return c.verdict, c.err.Error()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
 	defer cancel()
-	if r.network.InGloas(job.Bid.Key.Slot) {
-		return r.publishEnvelope(ctx, job, p)
+	if c.block.Fork >= eth.Gloas {
+		return r.beacon.PublishEnvelope(ctx, c.block, c.ssz, job.By-r.networkTime().Sub(r.network.GenesisTime), job.Supported)
 	}
-	block, err := eth.ParseBlindedBlock(r.network, job.Block, true)
-	if err != nil {
-		return auction.Unreachable, err.Error()
-	}
-	contents, err := eth.BlockContents(block.Fork, block, p)
-	if err != nil {
-		return auction.Unreachable, err.Error()
-	}
-	return r.beacon.Publish(ctx, block.Fork, block.Root, contents)
+	return r.beacon.Publish(ctx, c.block.Fork, c.block.Root, c.ssz)
 }

@@ -97,6 +97,7 @@ type Relay struct {
 	auctions *terms.Auctions
 	headers  servedHeaders
 	suspects suspects
+	prepared prepared
 	onChain  *onchain.Identity
 	treasury *onchain.Treasury
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.

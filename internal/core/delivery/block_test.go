@@ -39,7 +39,7 @@ func TestEachRequestHasItsOwnDeadline(t *testing.T) {
 func TestASignedBlocksPayloadIsPinned(t *testing.T) {
 	b := newBench()
 	b.claimAndFetch(bidOf(1))
-	require.Equal(t, []Pin{{bidOf(1)}}, emitted[Pin](b))
+	require.Equal(t, []Pin{{Bid: bidOf(1)}}, emitted[Pin](b))
 }
 
 func TestNoPayloadFirstLeavesOnceAttestationsAreDue(t *testing.T) {

@@ -31,7 +31,11 @@ func (p *Publish) alone() bool { return p.Bid == nil }
 func (p *Publish) turn() turn { return turn{p.Slot, p.Proposer} }
 
 // Pin asks for a payload that has just come for a signed block to stay in memory, whatever else comes.
-type Pin struct{ Bid *auction.Bid }
+// A Publish of the two will follow if the slot is claimed.
+type Pin struct {
+	Bid   *auction.Bid
+	Block []byte
+}
 
 // Look asks which block this relay's beacon nodes have for a slot. Sighted follows for each that has one.
 type Look struct {

@@ -100,7 +100,7 @@ func (d *Deliverer) onFetched(bid *auction.Bid) {
 	for _, b := range d.blocks {
 		if b.fetch.bid == nil && b.canUse(bid) {
 			b.fetch.bid = bid
-			d.Emit(Pin{Bid: bid})
+			d.Emit(Pin{Bid: bid, Block: b.Bytes})
 		}
 	}
 	for _, r := range d.readBacks {
