@@ -4,7 +4,6 @@
 package ingest
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -46,7 +45,7 @@ type API struct {
 func New(mux *web.Mux, backend Backend, limits Limits) *API {
 	limits = limits.withDefaults()
 	a := &API{backend: backend, mux: mux, limiters: newLimiters(mux, limits), allowances: map[allowance]*web.Claim{}}
-	a.strangersPieces = courier.NewTable(limits.BodyMemory/2, bytes.Clone)
+	a.strangersPieces = courier.NewTable(limits.BodyMemory / 2)
 	a.lifetime, a.end = context.WithCancel(context.Background())
 	a.top = newTopFeed(a.lifetime, backend)
 	mux.Route(http.MethodGet, "/relay/v1/builder/validators", a.duties)

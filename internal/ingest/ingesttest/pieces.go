@@ -2,7 +2,6 @@
 package ingesttest
 
 import (
-	"bytes"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
@@ -19,7 +18,7 @@ func (p *Pieces) UsePieces(use func(*courier.Table)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.table == nil {
-		p.table = courier.NewTable(160<<20, bytes.Clone)
+		p.table = courier.NewTable(160 << 20)
 	}
 	use(p.table)
 }

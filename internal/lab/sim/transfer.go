@@ -37,9 +37,6 @@ func newCarrier(p *process) *carrier {
 	return c
 }
 
-// Own needs no copy, as all pieces share the same zeros.
-func (*carrier) Own(data []byte) []byte { return data }
-
 func (c *carrier) Transmit(to roster.RelayID, m *courier.Message) {
 	p, w := c.process, c.process.world
 	var bytes int

@@ -31,8 +31,6 @@ type Outside interface {
 	Arrived(m *Manifest, newBytes int)
 	// Load puts a payload that is on disk in the table, and then uses the Courier.
 	Load(ref auction.Ref, urgency transport.Urgency, then func(*Courier))
-	// Own returns bytes that the table may keep, in place of a caller's.
-	Own(data []byte) []byte
 }
 
 // Counts are totals since the start.
@@ -63,7 +61,7 @@ type Courier struct {
 
 // New returns a courier whose table keeps about so many bytes at most.
 func New(self roster.RelayID, outside Outside, tableBytes int) *Courier {
-	return &Courier{Table: NewTable(tableBytes, outside.Own), self: self, outside: outside, credits: map[auction.PublicKey]int{}}
+	return &Courier{Table: NewTable(tableBytes), self: self, outside: outside, credits: map[auction.PublicKey]int{}}
 }
 
 // EndSlot ages the table, unless that has just been done. A relay that starts may pass

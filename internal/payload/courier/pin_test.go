@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +10,7 @@ import (
 )
 
 func TestOnlyTheLatestPinnedPayloadsOutliveTheirGeneration(t *testing.T) {
-	table := NewTable(1<<20, bytes.Clone)
+	table := NewTable(1 << 20)
 	var bids []*auction.Bid
 	for i := range byte(maxPinned + 2) {
 		bids = append(bids, &auction.Bid{ID: auction.Hash{i}})

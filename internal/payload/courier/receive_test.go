@@ -18,7 +18,6 @@ type deaf struct{ Outside }
 
 func (deaf) Transmit(roster.RelayID, *Message) {}
 func (deaf) Arrived(*Manifest, int)            {}
-func (deaf) Own(data []byte) []byte            { return data }
 
 func numbered(count int) (p payload.Payload) {
 	for n := range uint64(count) {

@@ -60,16 +60,20 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 	defer c.trim()
 	c.Counts.Sent++
 	head, others := Message{Slot: ref.Slot, Urgency: urgency}, to.Without(c.self)
-	p = c.cheaperForm(head, others.Relays(), p)
+	relays := others.Relays()
+	p = c.cheaperForm(head, relays, p)
 	manifest := &Manifest{Origin: c.self, Bid: *bid, Note: note, Pieces: make([]Key, len(p))}
 	if p.IsDelta() {
 		manifest.Delta = new(p.RootOfNames())
 	}
+	var lacking payload.Payload
 	for i := range p {
 		manifest.Pieces[i] = KeyOf(p[i].Name)
-		c.ensure(ref.Slot, manifest.Pieces[i]).counted = true
+		r := c.ensure(ref.Slot, manifest.Pieces[i])
+		if r.counted = true; !r.isAt(relays, urgency) {
+			lacking = append(lacking, p[i])
+		}
 	}
-	lacking := c.lacking(head, others.Relays(), p)
 	last := Chunk{Reaches: c.with(to), Manifest: manifest, Pieces: c.stripe(head, to, lacking, ChunkBytes)}
 	if last.Pieces.Size() < smallChunk {
 		// It is the last to leave, so saving it a hop is worth a copy for each region.
@@ -134,13 +138,18 @@ func (c *Courier) with(others placement.Placement) []roster.RelayID {
 
 // forward keeps a chunk's pieces, and sends each branch those that any of its relays lacks.
 func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placement) {
-	records, kept := make([]*record, len(chunk.Pieces)), make(payload.Payload, len(chunk.Pieces))
+	records := make([]*record, len(chunk.Pieces))
 	for i, piece := range chunk.Pieces {
 		records[i] = c.keep(head.Slot, piece)
-		kept[i] = records[i].Piece
 	}
 	for _, branch := range branches {
-		if lacking := c.lacking(head, branch.Relays(), kept); len(lacking) > 0 || chunk.Manifest != nil {
+		relays, lacking := branch.Relays(), make(payload.Payload, 0, len(records))
+		for _, r := range records {
+			if !r.isAt(relays, head.Urgency) {
+				lacking = append(lacking, r.Piece)
+			}
+		}
+		if len(lacking) > 0 || chunk.Manifest != nil {
 			m := head
 			m.Chunk = &Chunk{Route: branch, Reaches: chunk.Reaches, Manifest: chunk.Manifest, Pieces: lacking}
 			c.outside.Transmit(branch.Head(), &m)
@@ -152,8 +161,13 @@ func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placem
 }
 
 // lacking returns the pieces that are not believed to be at every one of some relays.
-func (c *Courier) lacking(head Message, relays []roster.RelayID, pieces payload.Payload) payload.Payload {
-	return slices.DeleteFunc(slices.Clone(pieces), func(p payload.Piece) bool { return c.find(head.Slot, KeyOf(p.Name)).isAt(relays, head.Urgency) })
+func (c *Courier) lacking(head Message, relays []roster.RelayID, pieces payload.Payload) (lacking payload.Payload) {
+	for _, piece := range pieces {
+		if !c.find(head.Slot, KeyOf(piece.Name)).isAt(relays, head.Urgency) {
+			lacking = append(lacking, piece)
+		}
+	}
+	return lacking
 }
 
 // answer sends a peer the pieces that it has asked for, whatever it was believed to have.

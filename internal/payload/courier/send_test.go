@@ -11,7 +11,7 @@ import (
 
 func TestARegionTakesTwoBlocksOfBlobsAheadAndThenATrickle(t *testing.T) {
 	const voters = 5
-	c := &Courier{Table: NewTable(1<<20, nil)}
+	c := &Courier{Table: NewTable(1 << 20)}
 	offer := func(now time.Duration) (taken, fresh int) {
 		for i := range byte(100) {
 			if yes, first := c.TakeAhead(now, 7, auction.Hash{i}, voters, 20); first {
@@ -29,7 +29,7 @@ func TestARegionTakesTwoBlocksOfBlobsAheadAndThenATrickle(t *testing.T) {
 }
 
 func TestTheBlobsTakenAheadGrowWithTheChainsLimit(t *testing.T) {
-	c := &Courier{Table: NewTable(1<<20, nil)}
+	c := &Courier{Table: NewTable(1 << 20)}
 	for i := range byte(96) {
 		taken, _ := c.TakeAhead(time.Second, 7, auction.Hash{i}, 1, 48)
 		assert.True(t, taken, i)

@@ -91,16 +91,15 @@ type generation struct {
 // young generation. When that has half the limit, or a slot ends, it becomes the old one, which is dropped.
 type Table struct {
 	limit      int
-	own        func([]byte) []byte
 	young, old generation
 	watches    watches
 	// pinned are the payloads of the latest signed blocks, newest last. They stay whatever else is dropped.
 	pinned []whole
 }
 
-// NewTable returns a table of about so many bytes at most. own returns bytes that it may keep, in place of a caller's.
-func NewTable(limit int, own func([]byte) []byte) *Table {
-	t := &Table{limit: limit, own: own, watches: watches{}}
+// NewTable returns a table of about so many bytes at most. It copies no piece, so none may be part of a larger buffer.
+func NewTable(limit int) *Table {
+	t := &Table{limit: limit, watches: watches{}}
 	t.Age()
 	return t
 }
@@ -157,7 +156,7 @@ func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
 		*r = record{} // another piece with this key
 	}
 	if !r.here() {
-		r.Name, r.Data, t.young.bytes = piece.Name, t.own(piece.Data), t.young.bytes+len(piece.Data)
+		r.Piece, t.young.bytes = piece, t.young.bytes+len(piece.Data)
 		t.watches.came(slotKey{slot, KeyOf(piece.Name)})
 	}
 	return r
@@ -234,9 +233,10 @@ func (t *Table) Complete(slot auction.Slot, builder auction.PublicKey, pieces pa
 	defer t.trim()
 	for i, piece := range pieces {
 		if piece.Data != nil {
-			t.allow(t.keep(slot, piece), builder)
-		}
-		if r := t.named(slot, piece.Name); r != nil && (r.public || slices.Contains(r.builders, builder)) {
+			r := t.keep(slot, piece)
+			t.allow(r, builder)
+			pieces[i] = r.Piece
+		} else if r := t.named(slot, piece.Name); r != nil && (r.public || slices.Contains(r.builders, builder)) {
 			t.allow(r, builder)
 			pieces[i] = r.Piece
 		} else {

@@ -19,7 +19,7 @@ func (t *Table) skips(slot auction.Slot, builder auction.PublicKey, fill byte) b
 }
 
 func TestABuilderMaySkipOnlyWhatItSentForTheSlot(t *testing.T) {
-	table := NewTable(1<<20, bytes.Clone)
+	table := NewTable(1 << 20)
 	hers, his := payload.Payload{pieceOf(1)}, payload.Payload{pieceOf(1)}
 	table.Complete(7, alice, hers)
 	assert.True(t, table.skips(7, alice, 1))
@@ -36,7 +36,7 @@ func TestABuilderMaySkipOnlyWhatItSentForTheSlot(t *testing.T) {
 }
 
 func TestABuilderHearsOfThePublicBlobsThatItCouldSkip(t *testing.T) {
-	table, early, late := NewTable(1<<20, bytes.Clone), pieceOf(1), pieceOf(2)
+	table, early, late := NewTable(1<<20), pieceOf(1), pieceOf(2)
 	table.Publish(7, early)
 	table.Share(7, late.Name)
 	assert.Equal(t, []auction.Hash{early.Name}, table.Lendable(7, bob), "the other's bytes have not come")
@@ -50,7 +50,7 @@ func TestABuilderHearsOfThePublicBlobsThatItCouldSkip(t *testing.T) {
 
 func TestWhatIsUsedOutlivesWhatIsNot(t *testing.T) {
 	const limit = 10_000
-	table := NewTable(limit, bytes.Clone)
+	table := NewTable(limit)
 	for fill := range byte(100) {
 		table.Complete(7, alice, payload.Payload{pieceOf(fill)})
 		assert.True(t, table.skips(7, alice, 0))

@@ -64,7 +64,7 @@ func (s *Store) Import(copies []Copy) error {
 	var group []*put
 	for _, c := range copies {
 		p := &put{entry: entry{Bid: *c.Bid, ReceivedAt: c.ReceivedAt.UnixNano()}, payload: c.Payload}
-		if err := p.entry.check(c.Payload); err != nil {
+		if err := s.check(&p.entry, c.Payload); err != nil {
 			return err
 		}
 		group = append(group, p)

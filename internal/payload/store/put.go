@@ -46,7 +46,7 @@ func (s *Store) put(e entry, p payload.Payload) error {
 	if d, ok := p.Delta(); ok {
 		size = max(d.Rest.Size()+d.Made(), size/3) // the bids that wait share most of their sources
 	}
-	if err := e.check(p); err != nil {
+	if err := s.check(&e, p); err != nil {
 		return err
 	}
 	if err := s.refusal(); err != nil {
@@ -74,14 +74,28 @@ func (s *Store) put(e entry, p payload.Payload) error {
 	return <-request.done
 }
 
-func (e *entry) check(p payload.Payload) error {
+func (s *Store) check(e *entry, p payload.Payload) error {
 	if len(p) > payload.MaxPieces || p.Size() > payload.MaxBytes || len(e.Bid.Header) > maxEntrySize/2 {
 		return errors.New("the bid is over the size limit")
 	}
-	if p.Root() != e.Bid.Root {
+	if s.rootOf(p) != e.Bid.Root {
 		return errors.New("the payload does not belong to the bid")
 	}
 	return nil
+}
+
+// rootOf does not expand a delta again when its staged bid proves valid.
+func (s *Store) rootOf(p payload.Payload) auction.Hash {
+	names := p.RootOfNames()
+	if !p.IsDelta() {
+		return names
+	}
+	root, known := s.deltaRoots.Get(names)
+	if !known {
+		root = p.Root()
+		s.deltaRoots.Add(names, root)
+	}
+	return root
 }
 
 func (s *Store) commitWaiting() {

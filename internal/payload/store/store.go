@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
@@ -69,6 +70,7 @@ type Store struct {
 	index  *kv.DB
 	growth growth
 
+	deltaRoots   *lru.Cache[auction.Hash, auction.Hash]
 	waiting      chan *put
 	waitingBytes *semaphore.Weighted
 	writer       chan struct{} // full while somebody is the log's writer
@@ -101,6 +103,7 @@ func Open(dir string, options Options) (*Store, error) {
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		reserve:      cmp.Or(options.Reserve, DefaultReserve),
 		growth:       growth{since: time.Now()},
+		deltaRoots:   lru.NewCache[auction.Hash, auction.Hash](maxWaitingPuts),
 		waiting:      make(chan *put, maxWaitingPuts),
 		waitingBytes: semaphore.NewWeighted(maxWaitingBytes),
 		writer:       make(chan struct{}, 1),

@@ -89,6 +89,7 @@ func (e *Endpoint) now() time.Duration { return time.Since(e.born) }
 // handle forwards a chunk on the goroutine that read it, since waking another would add to every hop.
 func (e *Endpoint) handle(from roster.RelayID, data []byte) {
 	m, err := decode(data)
+	transport.Recycle(data)
 	e.Use(func(c *courier.Courier) {
 		if err != nil || m.Chunk != nil && m.Chunk.Route.Head() != e.self {
 			c.Counts.Dropped++
@@ -140,7 +141,7 @@ func (e *Endpoint) PeerRestarted(id roster.RelayID) {
 	e.Use(func(c *courier.Courier) { c.Restarted(id) })
 }
 
-// Add is the table's. It keeps no hold on the buffers that the pieces came in.
+// Add is the table's.
 func (e *Endpoint) Add(bid *auction.Bid, p payload.Payload) (newBytes int) {
 	e.Use(func(c *courier.Courier) { newBytes = c.Add(bid, p) })
 	return newBytes
@@ -188,8 +189,6 @@ func (e *Endpoint) Close() {
 // outside implements courier.Outside. Its methods run under the endpoint's lock.
 type outside struct{ *Endpoint }
 
-func (o outside) Own(data []byte) []byte { return append([]byte{}, data...) }
-
 func (o outside) Transmit(to roster.RelayID, m *courier.Message) {
 	o.network.SendBulk(to, transport.Payloads, encode(m), m.Urgency)
 }
@@ -205,6 +204,7 @@ func (o outside) Load(ref auction.Ref, urgency transport.Urgency, then func(*cou
 	}
 	reading.push(func() {
 		bid, p, err := o.disk.Get(ref)
+		p = apart(p)
 		o.Use(func(c *courier.Courier) {
 			if err != nil {
 				c.Counts.Dropped++

@@ -50,5 +50,15 @@ func decode(data []byte) (*courier.Message, error) {
 		}
 		c.Pieces[i], data = payload.NewPiece(data[:size]), data[size:]
 	}
+	c.Pieces = apart(c.Pieces)
 	return m, nil
+}
+
+// apart copies pieces out of the buffers that they share, or the table could not free one by itself.
+func apart(shared payload.Payload) payload.Payload {
+	pieces := make(payload.Payload, len(shared))
+	for i, piece := range shared {
+		pieces[i] = payload.Piece{Name: piece.Name, Data: append([]byte{}, piece.Data...)}
+	}
+	return pieces
 }

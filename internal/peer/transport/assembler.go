@@ -15,7 +15,7 @@ type assemblyLimits struct {
 
 var classLimits = [classCount]assemblyLimits{
 	controlClass: {messageSize: maxBatchSize, bytes: 8 << 20, overhead: 4 << 10, patience: 250 * time.Millisecond},
-	bulkClass:    {messageSize: MaxMessageSize, bytes: 96 << 20, overhead: 32 << 10, patience: 2 * time.Second},
+	bulkClass:    {messageSize: MaxMessageSize, bytes: 112 << 20, overhead: 32 << 10, patience: 2 * time.Second},
 }
 
 type assemblyKey struct {
@@ -62,7 +62,7 @@ func (r *assembler) add(from *inbox, h shardHeader, shard []byte, now time.Time)
 	r.bytes -= r.cost(a.size)
 	finished := &from.messages[r.class]
 	finished.add(finished.widen(h.id))
-	return a.data[:a.size:a.size], nowWhole
+	return a.data[:a.size], nowWhole
 }
 
 // appendGaps adds what a message lacks. It adds nothing for one that there was no room for.

@@ -18,7 +18,7 @@ type assembly struct {
 
 func newAssembly(e envelope) *assembly {
 	l := layoutOf(e.size, e.class)
-	a := &assembly{envelope: e, data: make([]byte, l.offset(l.blocks)), blocks: make([]partialBlock, l.blocks), unfinished: l.blocks}
+	a := &assembly{envelope: e, data: bufferFor(e.channel, l.offset(l.blocks)), blocks: make([]partialBlock, l.blocks), unfinished: l.blocks}
 	for i := range a.blocks {
 		a.blocks[i].Block = erasure.Block{Data: a.data[l.offset(i):l.offset(i+1)], ShardSize: l.shardSize}
 	}
