@@ -99,7 +99,9 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 func examine(transactions []payload.Piece, positions []int, facts []transactionFacts, withSSZ bool) error {
 	encoded := make([][]byte, len(positions))
 	for n, i := range positions {
-		encoded[n] = transactions[i].Data
+		if encoded[n] = transactions[i].Data; isUsual(encoded[n]) {
+			continue
+		}
 		var decoded types.Transaction
 		err := decoded.UnmarshalBinary(encoded[n])
 		if err == nil && decoded.BlobTxSidecar() != nil {
