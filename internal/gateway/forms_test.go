@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
@@ -44,7 +45,9 @@ func startFirm(t testing.TB, config gateway.Config) (*relay, *front) {
 
 func (f *front) dialTCP(t testing.TB, builder int) *tcpbids.Client {
 	t.Helper()
-	client, err := tcpbids.Dial(t.Context(), f.tcp, ethtest.Builder(builder).Public())
+	conn, err := bubble.Dial(t.Context(), "tcp", f.tcp)
+	require.NoError(t, err)
+	client, err := tcpbids.Open(t.Context(), conn, ethtest.Builder(builder).Public())
 	require.NoError(t, err)
 	return client
 }
@@ -149,17 +152,19 @@ func TestWhatIsNotOnOfferIsRefusedByName(t *testing.T) {
 }
 
 func TestZstdIsBounded(t *testing.T) {
-	r, f := startFirm(t, gateway.Config{})
-	bid, tcp := commonBid(r.network, 0, 100).SSZ(), f.dialTCP(t, 0)
-	for want, body := range map[string][]byte{
-		"body is over the limit": zstd.EncodeTo(nil, append(bid, make([]byte, payload.MaxBytes)...)),
-		"window is over":         append(zstd.EncodeTo(nil, bid), 0x28, 0xb5, 0x2f, 0xfd, 0, (24-10)<<3, 1, 0, 0),
-	} {
-		for _, to := range []*webtest.Server{f.Server, r.direct} {
-			require.Contains(t, to.Post(t, wholebody.Path, withHeader(webtest.SendSSZ, "Content-Encoding", "zstd"), body).RequireRefusal(t, 413, auction.TooLarge), want)
+	bubble.Alone(t, func(t *testing.T) {
+		r, f := startFirm(t, gateway.Config{})
+		bid, tcp := commonBid(r.network, 0, 100).SSZ(), f.dialTCP(t, 0)
+		for want, body := range map[string][]byte{
+			"body is over the limit": zstd.EncodeTo(nil, append(bid, make([]byte, payload.MaxBytes)...)),
+			"window is over":         append(zstd.EncodeTo(nil, bid), 0x28, 0xb5, 0x2f, 0xfd, 0, (24-10)<<3, 1, 0, 0),
+		} {
+			for _, to := range []*webtest.Server{f.Server, r.direct} {
+				require.Contains(t, to.Post(t, wholebody.Path, withHeader(webtest.SendSSZ, "Content-Encoding", "zstd"), body).RequireRefusal(t, 413, auction.TooLarge), want)
+			}
+			require.Contains(t, answerTo(t, tcp.Send(tcpbids.Zstd, body)).Text, want)
 		}
-		require.Contains(t, answerTo(t, tcp.Send(tcpbids.Zstd, body)).Text, want)
-	}
+	})
 }
 
 func TestBeatenBidsFeedTheirOwnBuildersCacheOnly(t *testing.T) {
@@ -180,25 +185,29 @@ func TestBeatenBidsFeedTheirOwnBuildersCacheOnly(t *testing.T) {
 }
 
 func TestTCPNeedsAnUnlistedBuildersConsentToFirmBids(t *testing.T) {
-	r := startRelay(t, networkIn(eth.Gloas))
-	r.unlisted.Store(true)
-	r.mux.Route(http.MethodGet, "/eth/v1/builder/status", func(http.ResponseWriter, *http.Request) error { return nil })
-	answer := answerTo(t, startGateway(t, gateway.Config{Logins: []gateway.Login{{Key: ethtest.Builder(0)}}}, r).dialTCP(t, 0).Send(0, commonBid(r.network, 0, 1).SSZ()))
-	require.Equal(t, wholebody.ErrNoCancellations.Code, answer.Refusal().Code)
-	require.Zero(t, r.offers.Load())
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Gloas))
+		r.unlisted.Store(true)
+		r.mux.Route(http.MethodGet, "/eth/v1/builder/status", func(http.ResponseWriter, *http.Request) error { return nil })
+		answer := answerTo(t, startGateway(t, gateway.Config{Logins: []gateway.Login{{Key: ethtest.Builder(0)}}}, r).dialTCP(t, 0).Send(0, commonBid(r.network, 0, 1).SSZ()))
+		require.Equal(t, wholebody.ErrNoCancellations.Code, answer.Refusal().Code)
+		require.Zero(t, r.offers.Load())
+	})
 }
 
 func TestBidsThatWaitOverTCPAreBounded(t *testing.T) {
-	r, f := startFirm(t, gateway.Config{BodyMemory: 256 << 10})
-	decided := make(chan struct{})
-	r.judgeWith(func(context.Context, *ingest.Offer) error { <-decided; return outbid })
-	tcp, body := f.dialTCP(t, 0), commonBid(r.network, 0, 1).SSZ()
-	for range 16 {
-		tcp.Send(0, body)
-	}
-	require.Equal(t, auction.Overloaded, answerTo(t, tcp.Send(0, body)).Refusal().Code)
-	close(decided)
-	require.Eventually(t, func() bool { return answerTo(t, tcp.Send(0, body)).Refusal().Code == auction.Outbid }, soon, poll)
+	bubble.Test(t, func(t *testing.T) {
+		r, f := startFirm(t, gateway.Config{BodyMemory: 256 << 10})
+		decided := make(chan struct{})
+		r.judgeWith(func(context.Context, *ingest.Offer) error { <-decided; return outbid })
+		tcp, body := f.dialTCP(t, 0), commonBid(r.network, 0, 1).SSZ()
+		for range 16 {
+			tcp.Send(0, body)
+		}
+		require.Equal(t, auction.Overloaded, answerTo(t, tcp.Send(0, body)).Refusal().Code)
+		close(decided)
+		require.Eventually(t, func() bool { return answerTo(t, tcp.Send(0, body)).Refusal().Code == auction.Outbid }, soon, poll)
+	})
 }
 
 func frame(length int, content ...[]byte) []byte {

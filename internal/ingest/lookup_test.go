@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -91,26 +92,28 @@ func TestDutiesListOnlyRegisteredProposers(t *testing.T) {
 }
 
 func TestBuildersThatDoNotReadTheirSavedBidsKeepNoOtherOut(t *testing.T) {
-	const size = 12 << 20 // more than the sockets take
-	bid := smallBid(0, 100)
-	slot, hash, large := bid.Trace.Slot, bid.Trace.BlockHash, slices.Insert(bid.Payload, 1, payload.NewPiece(make([]byte, size)))
-	relay := serve(t, &fakeBackend{savedBid: func(auction.Slot, auction.Hash, auction.PublicKey) (payload.Payload, error) {
-		return large, nil
-	}}, ingest.Limits{BodyMemory: size * 5 / 2})
-	ask := func(builder int) (status int) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("%s%s/%d/%s", relay.URL, stream.SavedBidPath, slot, hash), nil)
-		require.NoError(t, err)
-		request.Header.Set("Authorization", stream.SignPermit(ethtest.Builder(builder), slot, hash, time.Now().Add(stream.MaxPermitLife)))
-		response, err := relay.Client().Do(request)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = response.Body.Close() })
-		return response.StatusCode
-	}
-	require.Equal(t, http.StatusOK, ask(0))
-	require.Equal(t, http.StatusOK, ask(1))
-	for start := time.Now(); ask(2) != http.StatusOK; time.Sleep(100 * time.Millisecond) {
-		require.Less(t, time.Since(start), 10*time.Second)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		const size = 12 << 20 // more than the sockets take
+		bid := smallBid(0, 100)
+		slot, hash, large := bid.Trace.Slot, bid.Trace.BlockHash, slices.Insert(bid.Payload, 1, payload.NewPiece(make([]byte, size)))
+		relay := serve(t, &fakeBackend{savedBid: func(auction.Slot, auction.Hash, auction.PublicKey) (payload.Payload, error) {
+			return large, nil
+		}}, ingest.Limits{BodyMemory: size * 5 / 2})
+		ask := func(builder int) (status int) {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("%s%s/%d/%s", relay.URL, stream.SavedBidPath, slot, hash), nil)
+			require.NoError(t, err)
+			request.Header.Set("Authorization", stream.SignPermit(ethtest.Builder(builder), slot, hash, time.Now().Add(stream.MaxPermitLife)))
+			response, err := relay.Client().Do(request)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = response.Body.Close() })
+			return response.StatusCode
+		}
+		require.Equal(t, http.StatusOK, ask(0))
+		require.Equal(t, http.StatusOK, ask(1))
+		for start := time.Now(); ask(2) != http.StatusOK; time.Sleep(100 * time.Millisecond) {
+			require.Less(t, time.Since(start), 10*time.Second)
+		}
+	})
 }
 
 func TestAPermitGoesByNetworkTime(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -45,7 +46,7 @@ func (r *relay) dial(t testing.TB, builderIndex int) *meteredClient {
 	t.Helper()
 	client := new(meteredClient)
 	dialer := builder.Dialer{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := bubble.Dial(ctx, network, address)
 		return meteredConn{conn, &client.sent}, err
 	}}
 	var err error
@@ -80,7 +81,7 @@ type rawStream struct {
 
 func (r *relay) openSocket(t *testing.T, path string) *websocket.Conn {
 	t.Helper()
-	socket, _, err := websocket.Dial(t.Context(), r.URL+path, nil) //nolint:bodyclose // The library closes it.
+	socket, _, err := websocket.Dial(t.Context(), r.URL+path, &websocket.DialOptions{HTTPClient: r.Client()}) //nolint:bodyclose // The library closes it.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
 	return socket

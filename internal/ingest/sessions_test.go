@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
@@ -17,35 +18,39 @@ import (
 )
 
 func TestASilentUploadGivesWayOnlyToAsGoodABidOfItsBuilder(t *testing.T) {
-	relay := serve(t, fetching(), ingest.Limits{})
-	bid, rivals := smallBid(0, 100), smallBid(1, 200)
-	slow, lower, rival := relay.offerRaw(t, 0, bid), relay.offerRaw(t, 0, smallBid(0, 99)), relay.offerRaw(t, 1, rivals)
-	start := time.Now()
-	lower.requireAnswer(t, auction.UploadTimedOut)
-	require.Less(t, time.Since(start), web.BodyTimeout/2)
+	bubble.Test(t, func(t *testing.T) {
+		relay := serve(t, fetching(), ingest.Limits{})
+		bid, rivals := smallBid(0, 100), smallBid(1, 200)
+		slow, lower, rival := relay.offerRaw(t, 0, bid), relay.offerRaw(t, 0, smallBid(0, 99)), relay.offerRaw(t, 1, rivals)
+		start := time.Now()
+		lower.requireAnswer(t, auction.UploadTimedOut)
+		require.Less(t, time.Since(start), web.BodyTimeout/2)
 
-	slow.upload(t, bid.Payload, false)
-	slow.requireAnswer(t, stream.Saved)
-	rival.upload(t, rivals.Payload, false)
-	rival.requireAnswer(t, stream.Saved)
+		slow.upload(t, bid.Payload, false)
+		slow.requireAnswer(t, stream.Saved)
+		rival.upload(t, rivals.Payload, false)
+		rival.requireAnswer(t, stream.Saved)
+	})
 }
 
 func TestABodyThatStallsGivesWayToItsSendersBetterBid(t *testing.T) {
-	uploads, answer := make(chan struct{}, 1), fetching().bid
-	relay := serve(t, &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
-		uploads <- struct{}{}
-		defer func() { <-uploads }()
-		return answer(ctx, offer)
-	}}, ingest.Limits{})
-	body, stalled := submission(0, 100, largeBody()).SSZ(), relay.Dial(t, 1)
-	stalled.Begin(t, blocksPath, webtest.SendSSZ, len(body))
-	stalled.Send(t, body[:len(body)/2])
-	require.Eventually(t, func() bool { return len(uploads) == 1 }, time.Minute, time.Millisecond)
+	bubble.Test(t, func(t *testing.T) {
+		uploads, answer := make(chan struct{}, 1), fetching().bid
+		relay := serve(t, &fakeBackend{bid: func(ctx context.Context, offer ingest.Offer) error {
+			uploads <- struct{}{}
+			defer func() { <-uploads }()
+			return answer(ctx, offer)
+		}}, ingest.Limits{})
+		body, stalled := submission(0, 100, largeBody()).SSZ(), relay.Dial(t, 1)
+		stalled.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+		stalled.Send(t, body[:len(body)/2])
+		require.Eventually(t, func() bool { return len(uploads) == 1 }, time.Minute, time.Millisecond)
 
-	start := time.Now()
-	require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendSSZ, smallBid(0, 101).SSZ()).Status)
-	require.Less(t, time.Since(start), web.BodyTimeout/2)
-	stalled.Reply(t).RequireRefusal(t, http.StatusRequestTimeout, auction.UploadTimedOut)
+		start := time.Now()
+		require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendSSZ, smallBid(0, 101).SSZ()).Status)
+		require.Less(t, time.Since(start), web.BodyTimeout/2)
+		stalled.Reply(t).RequireRefusal(t, http.StatusRequestTimeout, auction.UploadTimedOut)
+	})
 }
 
 func TestARefusedBidHidesNoOtherFromAStalledUpload(t *testing.T) {
@@ -69,7 +74,7 @@ func TestARefusedBidHidesNoOtherFromAStalledUpload(t *testing.T) {
 			return answer(ctx, offer)
 		}}, ingest.Limits{}), offered
 	}
-	t.Run("whole bodies", func(t *testing.T) {
+	bubble.Run(t, "whole bodies", func(t *testing.T) {
 		relay, offered := start(t)
 		body, best := submission(0, 2, largeBody()).SSZ(), smallBid(0, 50).SSZ()
 		stalled, waiting := relay.Dial(t, 1), relay.Dial(t, 1)
@@ -84,7 +89,7 @@ func TestARefusedBidHidesNoOtherFromAStalledUpload(t *testing.T) {
 		require.Equal(t, http.StatusOK, waiting.Reply(t).Status)
 		require.Less(t, time.Since(began), web.BodyTimeout/2)
 	})
-	t.Run("streams", func(t *testing.T) {
+	bubble.Run(t, "streams", func(t *testing.T) {
 		relay, offered := start(t)
 		relay.offerRaw(t, 0, smallBid(0, 2))
 		<-offered

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -146,27 +147,29 @@ func bidOfSize(size int) ethtest.Submission {
 }
 
 func TestTheSizeLimitIsTheSameInEveryEncoding(t *testing.T) {
-	largest, over := bidOfSize(payload.MaxBytes), bidOfSize(payload.MaxBytes+1)
-	require.Len(t, over.SSZ(), payload.MaxBytes+1)
-	backend := holding(largest)
-	backend.bid = fetching().bid
-	relay := serve(t, backend, ingest.Limits{})
-	client := relay.dial(t, 0)
+	bubble.Test(t, func(t *testing.T) {
+		largest, over := bidOfSize(payload.MaxBytes), bidOfSize(payload.MaxBytes+1)
+		require.Len(t, over.SSZ(), payload.MaxBytes+1)
+		backend := holding(largest)
+		backend.bid = fetching().bid
+		relay := serve(t, backend, ingest.Limits{})
+		client := relay.dial(t, 0)
 
-	relay.Post(t, blocksPath, webtest.SendJSON, over.JSON()).RequireRefusal(t, 413, auction.TooLarge)
-	relay.Post(t, blocksPath, webtest.SendGzipSSZ, webtest.Gzipped(t, over.SSZ())).RequireRefusal(t, 413, auction.TooLarge)
-	answer, err := client.SubmitBid(t.Context(), lazy(over))
-	require.NoError(t, err)
-	require.Equal(t, auction.TooLarge, answer.Code)
-
-	require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendJSON, largest.JSON()).Status)
-	require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendSSZ, largest.SSZ()).Status)
-	client.requireAnswer(t, builder.Saved, largest)
-	for _, stored := range []ethtest.Submission{largest, over} { // An earlier release may have saved the second.
-		got, err := serve(t, holding(stored), ingest.Limits{}).dial(t, 0).SavedBid(t.Context(), stored.Trace.Slot, stored.Trace.BlockHash)
+		relay.Post(t, blocksPath, webtest.SendJSON, over.JSON()).RequireRefusal(t, 413, auction.TooLarge)
+		relay.Post(t, blocksPath, webtest.SendGzipSSZ, webtest.Gzipped(t, over.SSZ())).RequireRefusal(t, 413, auction.TooLarge)
+		answer, err := client.SubmitBid(t.Context(), lazy(over))
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(stored.SSZ(), got))
-	}
+		require.Equal(t, auction.TooLarge, answer.Code)
+
+		require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendJSON, largest.JSON()).Status)
+		require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendSSZ, largest.SSZ()).Status)
+		client.requireAnswer(t, builder.Saved, largest)
+		for _, stored := range []ethtest.Submission{largest, over} { // An earlier release may have saved the second.
+			got, err := serve(t, holding(stored), ingest.Limits{}).dial(t, 0).SavedBid(t.Context(), stored.Trace.Slot, stored.Trace.BlockHash)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(stored.SSZ(), got))
+		}
+	})
 }
 
 func TestStalledBodiesKeepNoBidOut(t *testing.T) {

@@ -5,6 +5,7 @@
 package bubble
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,16 @@ func Run(t *testing.T, name string, test func(*testing.T)) {
 		t.Parallel()
 		Test(t, test)
 	})
+}
+
+// Alone is Test for code that pools things with channels in them, such as zstd's decoders. To use those
+// outside their bubble is fatal, so no other test may run meanwhile, and the pools are emptied after.
+func Alone(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	t.Chdir(".") // which panics in a parallel test
+	defer runtime.GC()
+	defer runtime.GC() // a pool's content outlasts one
+	Test(t, test)
 }
 
 // Inside reports whether the caller is on synctest's clock, which starts in 2000.

@@ -32,6 +32,11 @@ func Dial(ctx context.Context, address string, builder auction.PublicKey) (*Clie
 	if err != nil {
 		return nil, err
 	}
+	return Open(ctx, conn, builder)
+}
+
+// Open is Dial on a connection that is already made.
+func Open(ctx context.Context, conn net.Conn, builder auction.PublicKey) (*Client, error) {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := &Client{conn: conn, closed: make(chan struct{})}
 	go c.read()

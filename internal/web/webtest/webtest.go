@@ -178,11 +178,14 @@ type Raw struct {
 	replies *bufio.Reader
 }
 
-// Dial connects from the loopback address that ends in the given number.
+// Dial connects from the loopback address that ends in the given number. A bubble has only 1.
 func (s *Server) Dial(t testing.TB, address byte) Raw {
 	t.Helper()
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, address)}}
-	conn, err := dialer.DialContext(t.Context(), "tcp", s.Listener.Addr().String())
+	dial := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, address)}}).DialContext
+	if address == 1 {
+		dial = bubble.Dial
+	}
+	conn, err := dial(t.Context(), "tcp", s.Listener.Addr().String())
 	if errors.Is(err, syscall.EADDRNOTAVAIL) {
 		t.Skip("this system has only one loopback address")
 	}
