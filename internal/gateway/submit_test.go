@@ -90,24 +90,26 @@ func TestABeatenBidsBlobsGoAheadOnce(t *testing.T) {
 
 func TestAFirstBidSkipsTheBlobsThatItsRelayHasFromOthers(t *testing.T) {
 	t.Parallel()
-	r := startRelay(t, networkIn(eth.Electra))
-	other, err := builder.Dial(t.Context(), r.direct.URL, ethtest.Builder(1))
-	require.NoError(t, err)
-	defer other.Close()
-	body := ethtest.NewBody(eth.Electra, 1, 2000, 1)
-	require.NoError(t, other.SendBlob(slot, body.Blobs[0].Piece, func(builder.Answer, error) {}))
-	receive(t, r.blobs)
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		other, err := builder.Dialer{DialContext: bubble.Dial}.Dial(t.Context(), r.direct.URL, ethtest.Builder(1))
+		require.NoError(t, err)
+		defer other.Close()
+		body := ethtest.NewBody(eth.Electra, 1, 2000, 1)
+		require.NoError(t, other.SendBlob(slot, body.Blobs[0].Piece, func(builder.Answer, error) {}))
+		receive(t, r.blobs)
 
-	for _, private := range []bool{false, true} {
-		login := gateway.Login{Key: ethtest.Builder(0)}
-		if private {
-			login.Key = ethtest.Builder(2)
+		for _, private := range []bool{false, true} {
+			login := gateway.Login{Key: ethtest.Builder(0)}
+			if private {
+				login.Key = ethtest.Builder(2)
+			}
+			f := startGateway(t, gateway.Config{PrivateBlobs: private, Logins: []gateway.Login{login}}, r)
+			bid, before := ethtest.NewBid(r.network, ethtest.Attributes(r.network, slot, auction.Hash{}, 0), login.Key, auction.Wei(1)), r.link.sent.Load()
+			f.requireSaved(t, bid.Submit(body), r)
+			require.Less(t, r.link.sent.Load()-before, int64(len(body.Blobs[0].Piece.Data)))
 		}
-		f := startGateway(t, gateway.Config{PrivateBlobs: private, Logins: []gateway.Login{login}}, r)
-		bid, before := ethtest.NewBid(r.network, ethtest.Attributes(r.network, slot, auction.Hash{}, 0), login.Key, auction.Wei(1)), r.link.sent.Load()
-		f.requireSaved(t, bid.Submit(body), r)
-		require.Less(t, r.link.sent.Load()-before, int64(len(body.Blobs[0].Piece.Data)))
-	}
+	})
 }
 
 func TestAWantedBidsBlobsCrossOnceAndAreSharedOnlyAfterItsAnswer(t *testing.T) {

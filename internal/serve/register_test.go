@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -61,8 +62,10 @@ func TestAHugeBodyIsRefusedWithoutBeingDecoded(t *testing.T) {
 }
 
 func TestOneRegistrationTooManyIsRefusedInJSON(t *testing.T) {
-	one, err := json.Marshal(ethtest.Registration(network, 0, network.GenesisTime))
-	require.NoError(t, err)
-	body := slices.Concat([]byte("["), bytes.Repeat(append(one, ','), eth.MaxRegistrations), one, []byte("]"))
-	start(t, &fakeBackend{}).Post(t, validatorsPath, webtest.SendJSON, body).RequireRefusal(t, 413, auction.TooLarge)
+	bubble.Test(t, func(t *testing.T) {
+		one, err := json.Marshal(ethtest.Registration(network, 0, network.GenesisTime))
+		require.NoError(t, err)
+		body := slices.Concat([]byte("["), bytes.Repeat(append(one, ','), eth.MaxRegistrations), one, []byte("]"))
+		start(t, &fakeBackend{}).Post(t, validatorsPath, webtest.SendJSON, body).RequireRefusal(t, 413, auction.TooLarge)
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -95,27 +96,29 @@ func (b *checkOrder) Unblind(ctx context.Context, block *eth.SignedBlock, _ bool
 }
 
 func TestABlockOfAStoredBidOvertakesForgeriesFromItsOwnAddress(t *testing.T) {
-	const forgeries = 50
-	mux, backend := webtest.NewMux(), &checkOrder{arrived: make(chan auction.Hash), checked: make(chan auction.Hash)}
-	mux.Checks.Width = 1
-	stored, forged := smallBid(0, 100), signedBlock(t, smallBid(1, 100)).SSZ()
-	bid, err := eth.NewValidator(network).Validate(stored.Trace, stored.Payload, attributes, ethtest.Registration(network, 0, network.GenesisTime))
-	require.NoError(t, err)
-	serve.New(mux, backend).Learned(bid)
-	relay := webtest.Serve(t, mux)
-	for range forgeries {
-		postFrom(t, relay, 1, blindedV2Path, forged)
+	bubble.Test(t, func(t *testing.T) {
+		const forgeries = 50
+		mux, backend := webtest.NewMux(), &checkOrder{arrived: make(chan auction.Hash), checked: make(chan auction.Hash)}
+		mux.Checks.Width = 1
+		stored, forged := smallBid(0, 100), signedBlock(t, smallBid(1, 100)).SSZ()
+		bid, err := eth.NewValidator(network).Validate(stored.Trace, stored.Payload, attributes, ethtest.Registration(network, 0, network.GenesisTime))
+		require.NoError(t, err)
+		serve.New(mux, backend).Learned(bid)
+		relay := webtest.Serve(t, mux)
+		for range forgeries {
+			postFrom(t, relay, 1, blindedV2Path, forged)
+			<-backend.arrived
+		}
+		postFrom(t, relay, 1, blindedV2Path, signedBlock(t, stored).SSZ())
 		<-backend.arrived
-	}
-	postFrom(t, relay, 1, blindedV2Path, signedBlock(t, stored).SSZ())
-	<-backend.arrived
-	time.Sleep(50 * time.Millisecond) // for it to join the queue
+		time.Sleep(50 * time.Millisecond) // for it to join the queue
 
-	var order []auction.Hash
-	for range forgeries + 1 {
-		order = append(order, <-backend.checked)
-	}
-	require.Contains(t, order[:3], stored.Trace.BlockHash)
+		var order []auction.Hash
+		for range forgeries + 1 {
+			order = append(order, <-backend.checked)
+		}
+		require.Contains(t, order[:3], stored.Trace.BlockHash)
+	})
 }
 
 // slowBatches checks large batches until they are evicted.

@@ -11,10 +11,14 @@ import (
 	"time"
 )
 
+// year is when a test runs: after the genesis of the tests' chains, and before any real clock.
+const year = 2025
+
 // Test is synctest.Test, with time at the end for closed servers' timers to run out.
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)))
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		test(t)
 	})
@@ -39,5 +43,5 @@ func Alone(t *testing.T, test func(*testing.T)) {
 	Test(t, test)
 }
 
-// Inside reports whether the caller is on synctest's clock, which starts in 2000.
-func Inside() bool { return time.Now().Year() < 2020 }
+// Inside reports whether the caller is on synctest's clock.
+func Inside() bool { return time.Now().Year() <= year }

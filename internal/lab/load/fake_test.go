@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -11,10 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/ingesttest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
@@ -42,6 +47,23 @@ type fakeNetwork struct {
 	watchers      []func(*auction.Bid)
 }
 
+func TestMain(m *testing.M) {
+	dial, listen = bubble.Dial, func(ctx context.Context, address string) (net.Listener, error) {
+		if bubble.Inside() {
+			return bubble.Listen(), nil
+		}
+		return gateway.Listen(ctx, address)
+	}
+	m.Run()
+}
+
+func openPort(t *testing.T) net.Listener {
+	t.Helper()
+	listener, err := listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
 // startFakeNetwork returns a relay for each region. Those that are down answer everything with 503.
 func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]bool) (relays []Relay) {
 	t.Helper()
@@ -54,13 +76,14 @@ func startFakeNetwork(t *testing.T, plan *chain.Plan, regions int, down map[int]
 		serve.New(handler, n)
 		builders := ingest.New(handler, n, ingest.Limits{})
 		n.watchers = append(n.watchers, builders.TopChanged)
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := &httptest.Server{Listener: openPort(t), Config: web.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if down[i] {
 				w.WriteHeader(http.StatusServiceUnavailable)
 				return
 			}
 			handler.ServeHTTP(w, r)
-		}))
+		}))}
+		server.Start()
 		t.Cleanup(server.Close)
 		t.Cleanup(builders.Close)
 		relays = append(relays, Relay{Name: fmt.Sprint("relay-", i), Region: fmt.Sprint("region-", i), URL: server.URL, Key: n.PublicKey()})

@@ -22,25 +22,29 @@ func (r *run) startGateway(ctx context.Context, to route) error {
 	if _, running := r.gateways.Load(to); running {
 		return nil
 	}
-	tcp, err := gateway.Listen(ctx, "127.0.0.1:0")
+	tcp, err := listen(ctx, "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
 	key := eth.GenerateKey()
 	g, err := gateway.New(gateway.Config{
 		Relays: []string{r.config.Relays[to.relay].URL}, PrivateBlobs: !r.config.Traffic.BlobsAhead, Logger: slog.New(slog.DiscardHandler),
-		TCP:    tcp,
+		TCP: tcp, Dial: dial,
 		Logins: []gateway.Login{{Key: key, Authorization: new(builder.Authorize(r.keys[to.builder], key.Public())), FirmBids: !r.config.Traffic.Replacing}},
 	})
 	if err != nil {
 		return err
 	}
-	listener, err := gateway.Listen(ctx, "127.0.0.1:0")
+	listener, err := listen(ctx, "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
 	r.streams.tasks.Go(func() { _ = g.Serve(ctx, listener) })
-	client, err := tcpbids.Dial(ctx, tcp.Addr().String(), r.keys[to.builder].Public())
+	conn, err := dial(ctx, "tcp", tcp.Addr().String())
+	if err != nil {
+		return err
+	}
+	client, err := tcpbids.Open(ctx, conn, r.keys[to.builder].Public())
 	r.gateways.Store(to, ownGateway{Relay{URL: "http://" + listener.Addr().String()}, client})
 	return err
 }

@@ -112,7 +112,7 @@ func (s *savedBids) read(ctx context.Context, bid savedBid, reader int, relay Re
 		Slot: uint64(bid.slot), BlockHash: history.Hash(bid.blockHash), Builder: history.PublicKey(bid.key),
 		Stranger: reader != bid.builder,
 	}
-	body, err := builder.Dialer{}.SavedBid(ctx, relay.URL, key, bid.slot, bid.blockHash)
+	body, err := builder.Dialer{DialContext: dial}.SavedBid(ctx, relay.URL, key, bid.slot, bid.blockHash)
 	if finish(&record.Call, err); err == nil {
 		record.Digest = digestOf(body)
 	}

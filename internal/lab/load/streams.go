@@ -62,7 +62,7 @@ func (s *streams) open(ctx context.Context, r route) *link {
 func (l *link) connect(ctx context.Context, url string, builderIndex int) error {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	client, err := builder.Dial(dialling, url, ethtest.Builder(builderIndex))
+	client, err := builder.Dialer{DialContext: dial}.Dial(dialling, url, ethtest.Builder(builderIndex))
 	if err != nil {
 		return err
 	}

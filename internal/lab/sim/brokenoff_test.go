@@ -28,6 +28,7 @@ func TestAnUploadThatBreaksOffKeepsNoBetterBidOut(t *testing.T) {
 
 // In these seeds, blocks that hang or have bad blobs crowd the line for a simulator.
 func TestNoFloodKeepsAnHonestBidFromTheSimulator(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{702, 902, 1642, 2602, 5922, 10842, 15882, 32462} {
 		for _, violation := range Run(seed, Trace{}).Violations {
 			t.Errorf("seed %d: %v", seed, violation)

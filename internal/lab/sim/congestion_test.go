@@ -33,6 +33,7 @@ func TestSchedulersSlowDownToWhatASharedVolumeCanTake(t *testing.T) {
 	}
 	for _, megabytes := range []int{450, 300} {
 		t.Run(fmt.Sprint(megabytes, " MB a second"), func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(s, newDice(0), Trace{})
 			w.startAll()
 			w.runUntil(0)
