@@ -98,7 +98,9 @@ func (a *API) claimForSlot(l *web.Limiter, source string, slot auction.Slot) *we
 			a.allowancesMu.Lock()
 			defer a.allowancesMu.Unlock()
 			delete(a.allowances, name)
-			claim.Release()
+			// An upload may still be under way, and a claim that has ended would refuse it.
+			_ = claim.Renew(web.Stranger, 0)
+			time.AfterFunc(web.BodyTimeout, claim.Release)
 		})
 	}
 	return claim

@@ -106,3 +106,17 @@ func TestARefusedBidHidesNoOtherFromAStalledUpload(t *testing.T) {
 		require.Less(t, time.Since(began), web.BodyTimeout/2)
 	})
 }
+
+func TestAnUploadOutlastsItsSlotsAllowance(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		relay, body := serve(t, fetching(), ingest.Limits{}), smallBid(0, 100).SSZ()
+		require.Equal(t, http.StatusOK, relay.Post(t, blocksPath, webtest.SendSSZ, body).Status)
+		time.Sleep(2*network.SlotDuration - time.Millisecond)
+		client := relay.Dial(t, 1)
+		client.Begin(t, blocksPath, webtest.SendSSZ, len(body))
+		client.Send(t, body[:len(body)/2])
+		time.Sleep(2 * time.Millisecond)
+		client.Send(t, body[len(body)/2:])
+		require.Empty(t, string(client.Reply(t).Body))
+	})
+}

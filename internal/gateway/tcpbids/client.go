@@ -26,7 +26,16 @@ type Client struct {
 	sequence atomic.Uint32
 }
 
-// Open registers on a connection, which then lasts until ctx ends.
+// Dial connects and registers. The connection lasts until ctx ends.
+func Dial(ctx context.Context, address string, builder auction.PublicKey) (*Client, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return Open(ctx, conn, builder)
+}
+
+// Open is Dial on a connection that is already made.
 func Open(ctx context.Context, conn net.Conn, builder auction.PublicKey) (*Client, error) {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := &Client{conn: conn, closed: make(chan struct{})}
