@@ -56,6 +56,7 @@ func TestDataAPIAnswersAlikeEverywhere(t *testing.T) {
 	require.NoError(t, restore())
 	n.awaitReady(t, tokyo)
 	requireRecord(usEast, usWest, euWest, euNorth, tokyo)
+	require.NotContains(t, string(n.insist(t, usEast, bySlot, jsonType, nil).body), "value_inferred")
 
 	n.breakNow(t, scenario.Cut, "tokyo", "us-west")
 	n.call(t, tokyo, bySlot, jsonType, nil).requireRefusal(t, auction.Unavailable)

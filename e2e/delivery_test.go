@@ -67,6 +67,7 @@ func TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned(t *testing.T) {
 
 	path := fmt.Sprint(deliveredPath, "?slot=", slot.Number)
 	require.Equal(t, []string{"3000"}, n.valuesAt(t, path, usEast, tokyo))
+	require.Contains(t, string(n.insist(t, usEast, path, jsonType, nil).body), `"value_inferred":true`)
 	saved, err := builder.Dialer{}.SavedBid(t.Context(), n.Relays()[usWest].URL, firstBuilder, slot.Number, header.BlockHash())
 	require.NoError(t, err)
 	require.Equal(t, n.valuedAt(t, block, 3000).SSZ(), saved)

@@ -109,6 +109,8 @@ func (r *Relay) recordDelivery(e delivery.Delivered) {
 	bid, record := e.Bid, r.ledger.Deliver
 	if e.Doubtful {
 		record = r.ledger.Estimate
+	} else if e.Inferred {
+		record = r.ledger.Infer
 	}
 	if err := record(bid); err != nil {
 		r.log.Warn("could not record a delivered block yet", "slot", bid.Key.Slot, "error", err)

@@ -1,4 +1,4 @@
-# T11: a delivered row's value was below or above the signed one (fixed in Gloas, and narrowed before it)
+# T11: a delivered row's value was below or above the signed one (a row now says when it is inferred)
 
 **Found by** reading the code, and then shown by the tester of the core (a model), on running relays of 5c96102.
 
@@ -18,23 +18,41 @@ A row also stayed too low if a voter staged a higher bid for the block, could no
 Receipts for staged copies now only pace the scheduler. So every bid that is served is on a quorum's disks as valid, and any quorum knows of it.
 
 Under faults 10 of 109 rows were still too high, because a relay that had just gone silent counted as having served the higher bid. A Gloas block states its value, so its row now takes the bid of that value.
-Before Gloas the entry relay marks a bid that raises a known block's value, and a relay gives out that header only once a quorum has noted that it will (`core/delivery/raise.go`). The mark travels with the bid, so a relay need not have heard of the first value.
+Before Gloas the entry relay marks a bid that raises a known block's value, and a relay gives out that header only once a quorum has noted that it will (`core/delivery/offers.go`). The mark travels with the bid, so a relay need not have heard of the first value.
 At first only the word that a bid is valid carried the mark. A holder that got the payload sooner served the raise with no note, and the row was too low once it went silent (seed 700147, `TestTheRecordIsTheRaiseThatADeadHolderLearnedFromItsCopy`).
 Copies and the names of steps now carry it too. A step that is known only by its stamp does not, which matters only if the same bid also entered elsewhere with no mark, and no quorum heard of that.
 Only the first request for such a header at each relay waits for that round trip. A note of every header would have added up to 180 ms to all of them.
 
-**What is left.** Before Gloas the row can still be too high, in two ways. A Gloas bid that a cap has cut hides its value, and has no mark either.
+**What that left.** Before Gloas the row could still be too high, in two ways. A Gloas bid that a cap has cut hides its value, and has no mark either.
 
 1. Somebody else was served the higher header. No relay can do better. Take two runs in which both headers are asked for, as P2 allows anyone to do. In one the proposer got the higher, and in the other a stranger did, or the reply was lost.
    The signed block is the same bytes, so every relay has the same inputs and writes the same row, which is wrong in one run.
 2. The two values entered at different relays, so close together that the second had not heard of the first, and some relay went silent before the record. The higher bid then has no mark, and counts as served.
 
 A replaceable bid that lowers one block's value meets both ways, as the higher value comes first and has no mark. On [running relays](../independent-check-lanes.md) in Fulu, a block was lowered from 9 to 4, and 4 was signed.
-The row said 9 if that header had been served earlier, with no fault. It also said 9, though nobody was served it, if one relay was cut off or killed. `TestTheRecordIsTheSignedValueThoughAHigherWasServedAndReplaced` shows the first.
+The row said 9 if that header had been served earlier, with no fault. It also said 9, though nobody was served it, if one relay was cut off or killed.
 
 The higher bid was valid for the very same block, so the row never says more than the block was checked to pay.
 
-**Test.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` had the cut-off relay serve the higher bid. It now signs whichever that relay serves, and fails if staged copies count.
+**Second fix.** An outside run under overlapping faults still had two rows of 38 too high: 34 for 31, and 12 for 10. Our guess was the second way, but the faults showed a third.
+In both slots most regions had restarted, in one after the block was published. Notes were only in memory, so no quorum could rule anything out.
+
+| Change | What it closes | Story |
+|---|---|---|
+| A note is a vote. It expires, is in the checkpoint, and goes to a voter that is recovering. Other gossip does not carry it | Restarts during the slot | `TestTheRecordIsTheSignedValueThoughEveryRelayHasRestarted` |
+| So does the sale of a published block, which now has the value that a Gloas block states | The best received bid was recorded when every recorder had restarted | `TestTheRecordIsMadeThoughEveryRelayCrashesOnceTheBlockIsOut` |
+| A bid is marked if its block ends by paying the proposer another amount, which needs no news | The second way, unless the higher bid is just what the block pays, or the block pays by its coinbase | `TestTheRecordIsTheSignedValueThoughTwoValuesEnteredAtOnce` |
+| A bid whose replacement was served does not count | A block that is lowered. If a stranger got the replacement after the proposer got the original, the row is now the lower one | `TestTheRecordIsTheSignedValueThoughAHigherWasServedAndReplaced` |
+| A relay announces a bid only once it has proved it the winner | A relay that announced its guess, served a lower bid and died | |
+| A row has `value_inferred` unless the block fits only one value | No row claims what nobody can know. The simulator checks that under every fault | `TestNoRelayIsSureOfTheValueIfAStrangerWasServedAnother` |
+
+The first request for a marked bid now waits for proof and then for the note, where the two overlapped. A builder whose block pays just what it bids, as rbuilder's do, never has a mark.
+The row's new mark is 1 in the field for marks, so the format is the same. An earlier release lists such a row as it does any other.
+
+One value for each block would end the question, and delete all of this. But the manual has always let a block pay more than it bids, and P2 has an acknowledged raise served.
+So the raise would have to be refused, and programs that send one would break. `TestTheRecordIsTheSignedValueThoughNothingMarksTheHigher` shows an inferred row that differs, and is expected to fail.
+
+**Tests of the first fix.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` had the cut-off relay serve the higher bid. It now signs whichever that relay serves, and fails if staged copies count.
 `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` and `TestTheRecordIsTheRaiseThatADeadRelayServed` show the two sides of the note.
 
 On five running relays, a block that was bid again 1.5 s after a relay's death was recorded at 9 for 5, and now at 5. With the cut-off relay killed, it had served 9 and the row said 5. It now serves 5.

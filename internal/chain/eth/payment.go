@@ -54,9 +54,36 @@ func (n *Network) CheckPayment(fork Fork, p payload.Payload) error {
 	return nil
 }
 
-func (n *Network) paymentFlaw(frame *Frame, b *submission.Body) string {
-	last, recipient := new(types.Transaction), frame.Trace.FeeRecipient
+// InvitesRebids reports whether a block from before Gloas ends by sending its proposer another amount than it bids.
+// It can then be bid at either, and the proposer's signature will not say which was taken.
+func InvitesRebids(fork Fork, trace *SignedTrace, p payload.Payload) bool {
+	if fork >= Gloas {
+		return false
+	}
+	b, err := submission.Sort(fork, p)
+	if err != nil {
+		return false
+	}
+	last := lastTransaction(b)
+	if last == nil || last.To() == nil {
+		return false
+	}
+	to := Address(*last.To())
+	return (to == trace.FeeRecipient || to == Forwarder) && last.Value().Cmp(trace.Value.Big()) != 0
+}
+
+// lastTransaction returns nil if it is missing or malformed.
+func lastTransaction(b *submission.Body) *types.Transaction {
+	last := new(types.Transaction)
 	if len(b.Transactions) == 0 || last.UnmarshalBinary(b.Transactions[len(b.Transactions)-1].Data) != nil {
+		return nil
+	}
+	return last
+}
+
+func (n *Network) paymentFlaw(frame *Frame, b *submission.Body) string {
+	last, recipient := lastTransaction(b), frame.Trace.FeeRecipient
+	if last == nil {
 		return "is missing or malformed"
 	}
 	forwarded := last.To() != nil && Address(*last.To()) == Forwarder

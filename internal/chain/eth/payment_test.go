@@ -154,3 +154,17 @@ func TestThePaymentFitsAfterAnyNumberOfTransactions(t *testing.T) {
 		require.NoError(t, err, count)
 	}
 }
+
+func TestOnlyABlockThatPaysAnotherAmountBeforeGloasInvitesRebids(t *testing.T) {
+	for _, fork := range []eth.Fork{eth.Fulu, eth.Gloas} {
+		f := newFixture(fork, 2000, 0)
+		invites := func(last payload.Piece) bool {
+			f.bid.Payment = last
+			s := f.submit()
+			return eth.InvitesRebids(fork, &s.Trace, s.Payload)
+		}
+		require.Equal(t, fork == eth.Fulu, invites(ethtest.Payment(f.bid.FeeRecipient, auction.Wei(2e18))))
+		require.False(t, invites(ethtest.Payment(f.bid.FeeRecipient, f.bid.Value)))
+		require.False(t, invites(ethtest.Transaction(1, 200)), "a block that pays by its coinbase must not wait for notes")
+	}
+}

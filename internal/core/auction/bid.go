@@ -86,7 +86,7 @@ type Bid struct {
 	Seal Hash
 	// Header is all that a relay needs to serve the bid. Only package eth reads it.
 	Header []byte
-	// Raises is set, before Gloas, if its entry relay knew of a lower bid for the same block. It is not stored,
+	// Raises is set, before Gloas, if the block pays another amount, or its entry relay knew it at another value. It is not stored,
 	// so each message that can bring a bid into a register carries it.
 	Raises bool
 	// Sequence is zero for a firm bid. Any other stands only until its builder sends a higher one. Like Raises, it is not stored.

@@ -25,13 +25,11 @@ type blockName struct {
 	hash auction.Hash
 }
 
-// recall has those of a block's bids whose headers this relay gave out, and those that it was asked to hold.
+// recall has those of a block's bids whose headers this relay gave out, those that it was asked to hold, and how each was offered.
 type recall struct {
 	served []auction.Hash
 	copied []copied
-	// These are raise.go's.
-	raises   []*raise
-	unmarked []auction.Hash
+	offers []message.Offer
 }
 
 // run is one start of a relay. The zero value stands for any.

@@ -120,6 +120,19 @@ func (d *Deliverer) Claims() (claims []message.Claimed) {
 	return claims
 }
 
+// WholeClaims also has the sales that gossip is spared. All who knew of one may restart before it has a row.
+func (d *Deliverer) WholeClaims() []message.Claimed {
+	claims := d.Claims()
+	for i, news := range claims {
+		if news.Published && len(news.Sales) == 0 {
+			for _, s := range d.claimOf(turn{news.Slot, news.Proposer}).salesOf(news.Roots[0]) {
+				claims[i].Sales = append(claims[i].Sales, s.Sale)
+			}
+		}
+	}
+	return claims
+}
+
 // MergeClaim takes in a peer's claim. Merging is commutative, associative and idempotent.
 func (d *Deliverer) MergeClaim(news message.Claimed) {
 	if news.Slot < d.window.Oldest() {

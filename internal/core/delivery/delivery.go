@@ -2,7 +2,7 @@
 //
 // A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
 // claimed from a quorum (claim.go) while the payload is fetched (fetch.go). Beacon nodes publish
-// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, raise.go, absent.go, sale.go).
+// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, offers.go, absent.go, sale.go).
 // From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
 // on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
 // A payload that no node imports gets no record, and costs its builder (trial.go, suspect.go).
@@ -23,6 +23,8 @@ import (
 type Node interface {
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
+	// Vouches reports whether this voter knows all that its votes in a slot have helped to decide.
+	Vouches(auction.Slot) bool
 	// Witnessed reports whether this voter still has every copy that it took in a slot.
 	Witnessed(auction.Slot) bool
 	// Inherited reports whether a slot belongs to an earlier roster, and Fenced whether it may belong to a later one.
@@ -57,6 +59,8 @@ type slotState struct {
 	claims map[auction.PublicKey]*claim
 	// withdrawn has the bids that were staged from here in vain, by block hash.
 	withdrawn map[auction.Hash][]auction.Hash
+	// announcements are for the marked bids that this relay is to serve, by ID.
+	announcements map[auction.Hash]*announcement
 	// sightings are the blocks that this relay's beacon nodes have had.
 	sightings []Sighting
 	suspicion Suspicion
@@ -74,7 +78,7 @@ func New(h *host.Host, w *window.Window, node Node) *Deliverer {
 func (d *Deliverer) slot(slot auction.Slot) *slotState {
 	s := d.slots[slot]
 	if s == nil {
-		s = &slotState{claims: map[auction.PublicKey]*claim{}, withdrawn: map[auction.Hash][]auction.Hash{}}
+		s = &slotState{claims: map[auction.PublicKey]*claim{}, withdrawn: map[auction.Hash][]auction.Hash{}, announcements: map[auction.Hash]*announcement{}}
 		if slot >= d.window.Oldest() {
 			d.slots[slot] = s
 		}

@@ -29,6 +29,7 @@ func bidOf(wei byte) *auction.Bid {
 type soundNode struct{}
 
 func (soundNode) Vote(auction.Slot) bool      { return true }
+func (soundNode) Vouches(auction.Slot) bool   { return true }
 func (soundNode) Witnessed(auction.Slot) bool { return true }
 func (soundNode) Inherited(auction.Slot) bool { return false }
 func (soundNode) Fenced(auction.Slot) bool    { return false }

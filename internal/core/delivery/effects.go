@@ -66,6 +66,8 @@ type Followed struct {
 // times, relays may name different bids, and the lowest is the truest: see record.go.
 type Delivered struct {
 	Bid *auction.Bid
+	// Inferred is set unless the signed block can have been taken at no other value.
+	Inferred bool
 	// Doubtful is set if a relay that is out of reach may have served a better bid, which it alone knows to be valid.
 	Doubtful bool
 }

@@ -123,6 +123,13 @@ func (s *search) replied(id roster.RelayID) bool   { return s.replies[id] != nil
 func (s *search) sure(id roster.RelayID) bool      { return s.replied(id) && s.replies[id].Sure }
 func (s *search) remembers(id roster.RelayID) bool { return s.replied(id) && s.replies[id].Remembers }
 
+func (s *search) keepsNotes(id roster.RelayID) bool { return s.replied(id) && s.replies[id].KeepsNotes }
+
+// intact reports whether a relay has lost none of the slot's copies or notes.
+func (s *search) intact(id roster.RelayID) bool {
+	return s.remembers(id) || s.sure(id) && s.keepsNotes(id)
+}
+
 // denies reports whether a voter is sure that it has no wanted bid, while none is known.
 func (s *search) denies(id roster.RelayID) bool { return s.isEmpty() && s.sure(id) }
 
@@ -152,7 +159,7 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 	reply.Direct = lookup.asker.Hop == lookup.asker.Peer
 	block := blockName{slot, lookup.BlockHash}
 	reply.Remembers, reply.Served = slot >= d.window.Oldest() && d.ranSinceOpening(slot), d.recalled[block].served
-	reply.Raises, reply.Unmarked = d.raisesOf(block), slices.Clip(d.recalled[block].unmarked)
+	reply.Offers, reply.KeepsNotes = slices.Clone(d.recalled[block].offers), reply.Remembers || d.node.Vouches(slot)
 	if s := d.slots[slot]; s != nil {
 		reply.Withdrawn = s.withdrawn[lookup.BlockHash]
 	}

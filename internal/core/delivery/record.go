@@ -19,12 +19,12 @@ const (
 )
 
 // recording finds out which bid a published block was signed for, as it may have been bid at several values.
-// From Gloas on the block states its value. Before that it does not, but a proposer takes the best
-// header that it is offered, so the bid is the best that any relay served.
+// From Gloas on the block states its value. Before that it does not, but a proposer takes the last
+// header that it is offered: the best that any relay served, unless its replacement was served too.
 //
-// A relay that is silent or has restarted may have served any that it had announced (raise.go), or that
-// needed no announcing and came before it was gone (absent.go),
-// and then the best of those is recorded. So a record is never below what the proposer signed, and of two the lower is truer.
+// A relay that is silent or has restarted may have served any that it had announced (offers.go), or that needed no announcing
+// and came before it was gone (absent.go). So a relay that knows less names a higher bid, and of two records the lower is truer.
+// Nobody can see which header a proposer took, so a record that had several values to choose from says that.
 // Only a bid that is known to be valid is ever recorded, so one that could be too low says so.
 type recording struct {
 	search    *search
@@ -65,7 +65,7 @@ func (d *Deliverer) record(t turn, bid *auction.Bid, s *search, worth auction.Sp
 
 func (d *Deliverer) recordUnlessDone(t turn, sale message.Sale) {
 	s := d.searchFor(sale)
-	d.editClaim(t).recorded, d.recordings = true, append(d.recordings, &recording{search: s, startedAt: d.Now, standIn: true})
+	d.editClaim(t).recorded, d.recordings = true, append(d.recordings, &recording{search: s, worth: sale.Worth, startedAt: d.Now, standIn: true})
 	d.Send(host.Direct(d.Self.ID), &s.question)
 }
 
@@ -85,7 +85,7 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 		r.standIn, r.startedAt = false, d.Now
 	}
 	if bid := d.signedFor(r); bid != nil {
-		d.Emit(Delivered{Bid: bid, Doubtful: d.doubts(r.candidates(), bid)})
+		d.Emit(Delivered{Bid: bid, Inferred: d.infers(r, bid), Doubtful: d.doubts(r.candidates(), bid)})
 		return true
 	}
 	told := func(id roster.RelayID) bool { return s.replied(id) && len(s.bids) > 0 }
@@ -112,24 +112,33 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 	if len(s.bids) == 0 {
 		return nil
 	}
-	best := s.bids[0]
-	served := s.best(s.wasServed)
 	switch {
 	case d.Due(r.startedAt + recordLimit):
-		return best
 	case s.hasBetterStaged() && !d.everyRelay(s.replied):
 		return nil
+	case d.everyRelay(s.remembers), d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied):
 	// A served bid is on a quorum's disks, so any quorum knows of them all.
-	case d.Roster.IsQuorum(s.remembers) && (len(s.bids) == 1 || served == best):
-		return best
-	case d.everyRelay(s.remembers):
-		return cmp.Or(served, best)
-	case d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied):
-		return cmp.Or(s.best(func(bid *auction.Bid) bool {
-			return s.wasServed(bid) || !d.rulesOut(s, bid) && d.absentMayHaveServed(s, bid)
-		}), best)
+	case !d.Roster.IsQuorum(s.intact):
+		return nil
+	case len(s.bids) > 1:
+		if bid := d.lastOffered(s); bid == nil || !s.wasServed(bid) {
+			return nil
+		}
 	}
-	return nil
+	return cmp.Or(d.lastOffered(s), s.bids[0])
+}
+
+// infers reports whether the signed block fits, or may fit, a bid of another value than the one chosen.
+func (d *Deliverer) infers(r *recording, chosen *auction.Bid) bool {
+	s := r.candidates()
+	differs := func(bid *auction.Bid) bool { return bid.Rank.Value != chosen.Rank.Value }
+	if slices.ContainsFunc(s.bids, differs) {
+		return true
+	}
+	if r.worth != (auction.Span{}) && r.worth.Has(chosen.Rank.Value) || d.everyRelay(s.replied) {
+		return false
+	}
+	return !d.Roster.IsQuorum(s.intact) || slices.ContainsFunc(s.copies, func(held replica) bool { return differs(held.bid) })
 }
 
 func (s *search) wasServed(bid *auction.Bid) bool {

@@ -21,6 +21,6 @@ func TestAGloasBlockIsRecordedAtTheValueThatItStates(t *testing.T) {
 		b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(9)) })
 		b.step(func() { b.Published(emitted[Publish](b)[0], auction.Broadcast, "") })
 		b.runFor(2 * time.Second)
-		require.Equal(t, []Delivered{{Bid: bidOf(want)}}, emitted[Delivered](b))
+		require.Equal(t, []Delivered{{Bid: bidOf(want), Inferred: stated == 3}}, emitted[Delivered](b))
 	}
 }

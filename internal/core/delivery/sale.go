@@ -21,15 +21,14 @@ type sale struct {
 	trial
 	// given is set once this relay's nodes have been sent the payload, and shown once they have shown it to be public.
 	given, shown bool
-	// bid is set if this relay has had a part in publishing it, and worth if it had the block in hand.
-	bid   *auction.Bid
-	worth auction.Span
+	// bid is set if this relay has had a part in publishing it.
+	bid *auction.Bid
 	// settled is set once there is no more to do for it.
 	settled bool
 }
 
 func (b *SignedBlock) sale() message.Sale {
-	return message.Sale{Root: b.Root, Key: b.Key, BlockHash: b.BlockHash, Seal: b.Seal}
+	return message.Sale{Root: b.Root, Key: b.Key, BlockHash: b.BlockHash, Seal: b.Seal, Worth: b.Worth}
 }
 
 // sale names the bid's own auction, which may be one of the block's twins.
@@ -55,12 +54,11 @@ func (c claim) salesOf(root auction.Hash) []*sale {
 // recordOnImport has a bid that this relay has seen published recorded, now or once a node imports it.
 func (d *Deliverer) recordOnImport(t turn, root auction.Hash, bid *auction.Bid, s *search, worth auction.Span) {
 	c := d.editClaim(t)
+	for _, sale := range c.salesOf(root) {
+		sale.bid, worth = bid, cmp.Or(worth, sale.Worth)
+	}
 	if c.isImported(root) {
 		d.record(t, bid, s, worth)
-		return
-	}
-	for _, sale := range c.salesOf(root) {
-		sale.bid, sale.worth = bid, cmp.Or(worth, sale.worth)
 	}
 }
 
@@ -92,7 +90,7 @@ func (d *Deliverer) followSale(t turn, c *claim, s *sale) (settled bool) {
 	switch {
 	case c.recorded:
 	case s.bid != nil:
-		d.record(t, s.bid, nil, s.worth)
+		d.record(t, s.bid, nil, s.Worth)
 	case published && !d.Due(max(c.publishedAt, c.importedAt)+salePatience):
 		return false
 	default:

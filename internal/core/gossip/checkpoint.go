@@ -10,7 +10,7 @@ import (
 
 // Checkpoint returns what this relay would tell a peer that knew nothing.
 func (g *Gossip) Checkpoint() *message.State {
-	state := g.describe(&message.Pull{}, g.host.Self.ID, register.TopStep)
+	state := g.describe(&message.Pull{Recovering: true}, g.host.Self.ID, register.TopStep)
 	// No node repeats an announcement. A far one is left out, since the next run has no pace to hold it back.
 	state.Early = slices.DeleteFunc(slices.Concat(g.inherited, g.early), func(o auction.Opening) bool { return !g.isTimely(o.Key.Slot) })
 	return state

@@ -34,6 +34,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 		Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions)),
 		Depth: depth, Unproved: g.Visibility.Spoken(), Lacks: g.Visibility.Words().Unknown(maxLacks),
 	}
+	pull.Recovering = g.host.Self.Voter && g.parts.VouchesFrom() > g.window.Oldest()
 	pull.Notices, pull.Lanes = g.host.Notices.Known(g.host.Self.ID), g.knownLanes()
 	for i, a := range auctions {
 		pull.Auctions[i] = message.Known{Key: a.Key, Opened: a.IsOpen(), Register: a.Register.Summarize(depth)}
@@ -129,7 +130,7 @@ func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.
 		Settled:     g.clock.Settled(),
 		Late:        h.HeldUpWithin(host.LateTimer),
 	}
-	g.parts.Describe(to, state)
+	g.parts.Describe(to, pull, state)
 	h.Peers.Describe(state, h.Now)
 	for _, a := range g.window.Auctions() {
 		var known message.Known

@@ -39,7 +39,7 @@ type Parts interface {
 	VouchesFrom() auction.Slot
 	Abilities() message.Abilities
 	// Describe adds the other parts' state to a reply, and Absorb merges a peer's.
-	Describe(to roster.RelayID, state *message.State)
+	Describe(to roster.RelayID, pull *message.Pull, state *message.State)
 	Absorb(from roster.RelayID, state *message.State)
 	// Stored hears of a bid that most regions hold, and whether that raised its auction's register.
 	Stored(a *window.Auction, r *window.Record, raised bool)

@@ -20,11 +20,11 @@ func newRelay(r *roster.Roster, id roster.RelayID) *relay {
 	return n
 }
 
-func (*relay) VouchesFrom() auction.Slot                    { return 0 }
-func (*relay) Abilities() message.Abilities                 { return message.Answers }
-func (*relay) Describe(roster.RelayID, *message.State)      {}
-func (*relay) Absorb(roster.RelayID, *message.State)        {}
-func (*relay) Stored(*window.Auction, *window.Record, bool) {}
+func (*relay) VouchesFrom() auction.Slot                              { return 0 }
+func (*relay) Abilities() message.Abilities                           { return message.Answers }
+func (*relay) Describe(roster.RelayID, *message.Pull, *message.State) {}
+func (*relay) Absorb(roster.RelayID, *message.State)                  {}
+func (*relay) Stored(*window.Auction, *window.Record, bool)           {}
 
 // step runs one event, and returns the messages that it sent.
 func (n *relay) step(now time.Duration, event func()) (sent []host.Send) {

@@ -31,11 +31,11 @@ var key = auction.Key{Slot: 1, Parent: auction.Hash{1}, Attributes: auction.Hash
 // relay is a server and its gossip, in one of three regions. All its clocks agree.
 type relay struct{ *Server }
 
-func (relay) VouchesFrom() auction.Slot                    { return 0 }
-func (relay) Abilities() message.Abilities                 { return message.Answers }
-func (relay) Describe(roster.RelayID, *message.State)      {}
-func (relay) Absorb(roster.RelayID, *message.State)        {}
-func (relay) Stored(*window.Auction, *window.Record, bool) {}
+func (relay) VouchesFrom() auction.Slot                              { return 0 }
+func (relay) Abilities() message.Abilities                           { return message.Answers }
+func (relay) Describe(roster.RelayID, *message.Pull, *message.State) {}
+func (relay) Absorb(roster.RelayID, *message.State)                  {}
+func (relay) Stored(*window.Auction, *window.Record, bool)           {}
 
 func newRelay() relay {
 	h := host.New(rostertest.Voters(1, 1, 1), 0, start, 1, 0)

@@ -115,7 +115,7 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 	if refusal != nil && !r.bound {
 		bid, refusal = v.latest(r.Query), nil
 	}
-	if r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) && refusal == nil {
+	if refusal == nil && r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) {
 		if refusal = unnoted; !s.hasWaited(r, proofPatience) {
 			return false
 		}

@@ -58,28 +58,34 @@ type Located struct {
 	Partial bool
 	// History is set if the block may have been bid more than once.
 	History *History
-	// Raises are the bids that the sender knows with Bid.Raises set, and Unmarked those that an entry relay sent it without.
-	Raises   []Raise
-	Unmarked []auction.Hash
+	// Offers are what the sender can testify of each bid. KeepsNotes is set if they lack nothing that its votes helped to decide.
+	Offers     []Offer
+	KeepsNotes bool
 }
 
-// Raise is what a relay can testify of a bid that raises its block's value.
-type Raise struct {
-	ID auction.Hash
-	// Vouched is set if an entry relay said so.
-	Vouched bool
+// Offer says how a bid entered, and who may have served it. Two for one bid merge field by field.
+type Offer struct {
+	Ref auction.Ref
+	// Marked is set if an entry relay sent it with Bid.Raises, and Unmarked if one sent it without.
+	Marked, Unmarked bool
+	// Sequence is the highest that it was sent with, and a firm bid's is the highest of all. Zero is unknown.
+	Sequence uint64
 	// Servers sent a Serving before the slot was claimed.
 	Servers []roster.RelayID
 }
 
-// Serving tells a voter that the sender will give out the header of a bid that raises its block's value.
+// Serving tells a voter that the sender will give out the header of a marked bid.
 type Serving struct {
-	Key auction.Key
-	Ref auction.Ref
+	Asked Stamp
+	Key   auction.Key
+	Ref   auction.Ref
 }
 
 // Noted answers a Serving.
-type Noted struct{ Ref auction.Ref }
+type Noted struct {
+	Asked Stamp
+	Ref   auction.Ref
+}
 
 // History is what one run of a relay can say of when others could have served a block's bids.
 type History struct {
@@ -132,6 +138,7 @@ type Sale struct {
 	Root            auction.Hash
 	Key             auction.Key
 	BlockHash, Seal auction.Hash
+	Worth           auction.Span
 }
 
 // Claimed lists the signed blocks for which a proposer's slot has been reserved. More than

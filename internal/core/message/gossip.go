@@ -30,6 +30,8 @@ type Pull struct {
 	Lacks   []BidName
 	Notices notices.Known
 	Lanes   []KnownLanes
+	// Recovering is set by a voter that has yet to learn what its earlier runs voted for.
+	Recovering bool
 }
 
 // Known is what the sender of a Pull has of one auction.
@@ -81,6 +83,8 @@ type State struct {
 	Early []auction.Opening
 	// Notices are no hint. They are the bans and the slots' terms that the asker lacks.
 	Notices notices.Page
+	// Offers are only for an asker that is Recovering.
+	Offers []Offer
 }
 
 // Path is how a relay reaches one region.

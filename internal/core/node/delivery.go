@@ -8,6 +8,7 @@ import (
 type forDelivery struct{ n *Node }
 
 func (v forDelivery) Vote(slot auction.Slot) bool      { return v.n.vote(slot) }
+func (v forDelivery) Vouches(slot auction.Slot) bool   { return v.n.recovery.Floor() <= slot }
 func (v forDelivery) Witnessed(slot auction.Slot) bool { return v.n.witnessed(slot) }
 func (v forDelivery) Inherited(slot auction.Slot) bool { return v.n.handover.Earlier(slot) }
 func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.handover.Fenced(slot) }

@@ -30,9 +30,13 @@ func (n gossiped) Abilities() message.Abilities {
 	return abilities
 }
 
-func (n gossiped) Describe(to roster.RelayID, state *message.State) {
+func (n gossiped) Describe(to roster.RelayID, pull *message.Pull, state *message.State) {
 	state.Recovery = n.recovery.Report(to)
-	state.Claims = n.delivery.Claims()
+	if pull.Recovering {
+		state.Claims, state.Offers = n.delivery.WholeClaims(), n.delivery.Offers()
+	} else {
+		state.Claims = n.delivery.Claims()
+	}
 	n.delivery.Answered(to, state.Asked)
 	state.Paxos = n.handover.State()
 }
@@ -41,6 +45,7 @@ func (n gossiped) Absorb(from roster.RelayID, state *message.State) {
 	for _, claimed := range state.Claims {
 		n.delivery.MergeClaim(claimed)
 	}
+	n.delivery.MergeOffers(state.Offers)
 	n.handover.Merge(state.Paxos)
 	n.recovery.Heard(from, state)
 }

@@ -153,6 +153,9 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	if err = slow.Wait(); err == nil && !staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
 	}
+	if err == nil {
+		upload.Bid = upload.Bid.Marked(eth.InvitesRebids(fork, trace, pieces))
+	}
 	if err == nil && listed {
 		p.Payloads.Use(func(c *courier.Courier) { c.Credit(trace.Builder) })
 	}

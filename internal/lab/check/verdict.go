@@ -124,7 +124,7 @@ func (v *Verdict) Summary() string {
 		byStatus[promise.Status] = append(byStatus[promise.Status], promise.Name)
 	}
 	if len(byStatus[Held]) == len(v.Promises) {
-		return "PASS: all six promises held."
+		return "PASS: every promise held."
 	}
 	text := "PASS: no promise was violated."
 	if v.Violations > 0 {

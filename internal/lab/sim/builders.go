@@ -34,6 +34,8 @@ type bid struct {
 	network   uint64
 	wholeBody bool
 	namesRoot bool
+	// overpays is set if its block ends by paying more than it bids.
+	overpays bool
 	// sequence is the highest that it has been sent with. Its payload does not show that.
 	sequence uint64
 	// Transactions with one ID are the same piece. cut is the payload, once it has been needed.
@@ -51,8 +53,8 @@ type bid struct {
 	// ackedAt is the first acknowledgement, or never.
 	ackedAt time.Duration
 	refusal *auction.Refusal
-	// served is set once a proposer has been given its header.
-	served bool
+	// served is set once a proposer has been given its header, and announced once a relay has asked for notes of that.
+	served, announced bool
 	// recorder is the first relay to record it as delivered.
 	recorder   *relay
 	recordedAt time.Duration
@@ -198,6 +200,7 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 	}
 	b := w.newBid(key, wei, builder)
 	b.flaw, b.wholeBody, b.namesRoot = flaw, w.chance(0.2), builder%2 == 1
+	b.overpays = numberOf(b.ID)%16 == 0
 	b.fill(pick(w.dice, sharedBytes, sharedBytes, payloadBytes))
 	if w.chance(0.3) {
 		b.blobs = []auction.Hash{blobOf(slot, w.random.IntN(2)).Name}

@@ -68,6 +68,9 @@ func (p *process) checkSent(m message.Message) {
 	if under.Level > p.offers.Newest || w.encodes && levelNeeded(reflect.ValueOf(under)) > under.Level {
 		w.violate(OneLevel, "%v, which offers %v, sent %T at level %d", p, p.offers, under.Inner, under.Level)
 	}
+	if serving, is := under.Inner.(*message.Serving); is {
+		w.ledger.bids[serving.Ref.ID].announced = true
+	}
 	if _, votes := under.Inner.(*message.Vote); votes {
 		for _, t := range w.rosters.epochs {
 			if t.Fingerprint == under.Roster && t.Level != under.Level {

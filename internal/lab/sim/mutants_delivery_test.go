@@ -91,7 +91,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"the record is the bid that was served", Recorded, "delivery/record.go",
-		"return cmp.Or(served, best)", "return cmp.Or(best, served)",
+		"cmp.Or(d.lastOffered(s), s.bids[0])", "cmp.Or(s.bids[0], d.lastOffered(s))",
 	},
 	{
 		"a staged copy is no bid", Recorded, "delivery/locate.go",
@@ -99,19 +99,31 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a silent relay may have served the best bid", Recorded, "delivery/record.go",
-		"|| !d.rulesOut(s, bid) && d.absentMayHaveServed(s, bid)\n\t\t}), best)", "}), s.bids[len(s.bids)-1])",
+		"cmp.Or(d.lastOffered(s), s.bids[0])", "cmp.Or(s.best(s.wasServed), s.bids[len(s.bids)-1])",
 	},
 	{
 		"a copy says that its bid is a raise", Recorded, "node/node.go",
 		"if bid = bid.Marked(m.Raises); !m.Staged {", "if false {",
 	},
 	{
-		"a quorum notes a raise before it is served", Recorded, "delivery/raise.go",
-		"if d.Roster.IsQuorum(noted) {", "if true {",
+		"a quorum notes a raise before it is served", Recorded, "delivery/offers.go",
+		"&announcement{votes:", "&announcement{won: true, votes:",
 	},
 	{
-		"a silent relay may have served its raise", Recorded, "delivery/raise.go",
-		"marked && !announced &&", "(marked || announced) &&",
+		"a silent relay may have served its raise", Recorded, "delivery/offers.go",
+		"slices.ContainsFunc(o.Servers, absent)", "slices.ContainsFunc(o.Servers[:0], absent)",
+	},
+	{
+		"a checkpoint has the notes", Recorded, "gossip/checkpoint.go",
+		"Recovering: true", "",
+	},
+	{
+		"a voter that recovers learns the notes", Recorded, "gossip/exchange.go",
+		"pull.Recovering = g.host.Self.Voter", "pull.Recovering = false",
+	},
+	{
+		"a row says that its value is inferred", Recorded, "delivery/record.go",
+		"Inferred: d.infers(r, bid), ", "",
 	},
 	{
 		"a relay that has gone silent serves while it is fresh", Recorded, "delivery/absent.go",

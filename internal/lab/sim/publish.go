@@ -128,8 +128,8 @@ func (w *world) noteServed(p *process, served *auction.Bid) {
 }
 
 // checkRecord judges the bid that a relay records for a published block.
-func (w *world) checkRecord(p *process, named *auction.Bid) {
-	signed, recorded := w.ledger.released[turnOf(named.Key)], w.ledger.find(named)
+func (w *world) checkRecord(p *process, row delivery.Delivered) {
+	signed, recorded := w.ledger.released[turnOf(row.Bid.Key)], w.ledger.find(row.Bid)
 	w.logf("%v records %v", p, recorded)
 	w.ledger.recorded = append(w.ledger.recorded, recorded)
 	if recorded.recorder == nil {
@@ -145,14 +145,20 @@ func (w *world) checkRecord(p *process, named *auction.Bid) {
 	side := w.side(p.relay, since)
 	intact := func(r *relay) bool { return side(r) && r.disk.damaged.absentSince(signed.bid.offeredAt) }
 	present := func(r *relay) bool { return side(r) && r.runningSince(w.slotStart(signed.Slot-1)-clockError) }
+	// A later offer of one block is lower only if it replaces the earlier.
+	replaces := recorded.builder == signed.bid.builder && signed.bid.sequence != 0 && recorded.sequence > signed.bid.sequence
 	switch {
 	case !signed.broadcast && !signed.swallowed || recorded.Rank.BlockHash != signed.BlockHash:
 		w.violate(Recorded, "%v recorded %v, which was not published", p, recorded)
+	case !row.Inferred && !row.Doubtful && recorded.Rank.Value != signed.bid.Rank.Value:
+		w.violate(Recorded, "%v is sure of %v, but the proposer signed %v", p, recorded, signed.bid)
 	case !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing:
-	case signed.bid.Rank.Beats(&recorded.Rank) && w.isQuorum(intact):
+	case signed.bid.Rank.Beats(&recorded.Rank) && !replaces && w.isQuorum(intact):
 		w.violate(Recorded, "%v recorded %v, but the proposer signed %v", p, recorded, signed.bid)
 	case !recorded.served && signed.bid.served && w.steadySince(since-settleTime) && !slices.ContainsFunc(w.relays, func(r *relay) bool { return !present(r) }):
 		w.violate(Recorded, "%v recorded %v, which no relay served", p, recorded)
+	case recorded.overpays && recorded.acked() && !recorded.announced && signed.bid.announced && w.steadySince(since-settleTime) && w.isQuorum(intact):
+		w.violate(Recorded, "%v recorded %v, which no relay announced", p, recorded)
 	case len(w.ledger.byBlock[signed.BlockHash]) > 1:
 		w.count("checked: record of a block bid twice")
 	}

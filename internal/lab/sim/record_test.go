@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // bidAgainWithout has a block served, and then bid higher a while after some relays have died.
@@ -35,7 +36,12 @@ func (s story) recordsInTheEnd(b *bid) {
 	s.runUntil(s.slotStart(b.Key.Slot))
 	s.awaitDelivery(s.deliver(s.sign(b), s.voters(usEast)[1], true))
 	s.runFor(2 * time.Second)
-	require.True(s.t, slices.Equal([]*bid{b}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
+	s.recordedOnly(b)
+}
+
+func (s story) recordedOnly(b *bid) {
+	s.t.Helper()
+	require.True(s.t, slices.Equal([]*bid{b}, slices.Compact(slices.Clone(s.ledger.recorded))), "recorded %v", s.ledger.recorded)
 }
 
 func TestTheRecordIsNotAValueBidAfterARelayDied(t *testing.T) {
@@ -61,8 +67,13 @@ func TestTheRecordIsNotAValueBidWhileARelayRestarted(t *testing.T) {
 }
 
 // headerToSign asks as a proposer does.
-func (s story) headerToSign(r *relay, key auction.Key) (answer *host.Answer) {
-	s.query(r, headers.Query{Key: key, ToSign: true}, func(a host.Answer) {
+func (s story) headerToSign(r *relay, key auction.Key) *host.Answer {
+	return s.askToSign(r, headers.Query{Key: key})
+}
+
+func (s story) askToSign(r *relay, q headers.Query) (answer *host.Answer) {
+	q.ToSign = true
+	s.query(r, q, func(a host.Answer) {
 		answer = &a
 		s.noteServed(r.process, a.Bid)
 	})
@@ -154,6 +165,58 @@ func TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown(t *testing.T) {
 	})
 }
 
+// restartsOfAll are ways in which no relay's run outlasts an auction.
+var restartsOfAll = map[string]func(story){
+	"a crash of all": func(s story) {
+		for _, r := range s.relays {
+			s.stop(r, crash, 10*ms)
+		}
+		s.runFor(time.Second)
+	},
+	"a reboot of each region": func(s story) {
+		for region := range s.roster.Regions() {
+			for _, r := range s.list(in(region)) {
+				s.stop(r, powerLoss, 10*ms)
+			}
+			s.runFor(1900 * ms)
+		}
+	},
+}
+
+func TestTheRecordIsTheSignedValueThoughEveryRelayHasRestarted(t *testing.T) {
+	for name, restart := range restartsOfAll {
+		t.Run(name, func(t *testing.T) {
+			tellInSlotsOf(t, 14*time.Second, func(s story) {
+				first := s.bidEarly()
+				s.runFor(staleLimit)
+				s.offersProposer(s.follower(euNorth), first)
+				signed := s.raise(first, 2000, usWest)
+				s.offersProposer(s.follower(euWest), signed)
+				unserved := s.rebid(first, 3000, first.builder)
+				unserved.overpays = true
+				s.offer(unserved, s.follower(usWest))
+				s.runWhile(func() bool { return !unserved.acked() })
+				restart(s)
+				s.recordsInTheEnd(signed)
+			})
+		})
+	}
+}
+
+func TestTheRecordIsMadeThoughEveryRelayCrashesOnceTheBlockIsOut(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		signed := s.serveRaiseAndDie()
+		s.raise(signed, 4000, usWest)
+		s.runUntil(s.slotStart(signed.Key.Slot))
+		s.delivers(s.voters(usEast)[1], signed, 500*ms)
+		s.save(s.open(signed.Key.Slot+1), 1, usEast) // so each checkpoint is from after the import
+		require.Empty(t, s.ledger.recorded)
+		restartsOfAll["a crash of all"](s)
+		s.runFor(4 * time.Second)
+		s.recordedOnly(signed)
+	})
+}
+
 // The other relays see just what they would if the better bid had failed its simulation, so its entry relay must not serve it.
 func TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid(t *testing.T) {
 	t.Run("a raise", func(t *testing.T) { tell(t, func(s story) { s.loseTheOnlyWitness(s.bidEarly(), 3000) }) })
@@ -183,28 +246,40 @@ func (s story) loseTheOnlyWitness(first *bid, wei uint64) {
 	s.runUntil(s.slotStart(first.Key.Slot))
 	s.awaitDelivery(s.deliver(s.sign(signed), s.follower(tokyo), true))
 	s.runFor(11 * time.Second)
-	require.True(s.t, slices.Equal([]*bid{signed}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
+	s.recordedOnly(signed)
 }
 
-// The second entry relay has not heard of the first value, and so marks nothing.
+// enterAtOnce has the first of a block's two values signed. The second entry relay has not heard of it, so only the block's payment can have a bid marked.
+func (s story) enterAtOnce(overpays bool) (first *bid) {
+	key := s.bidEarly().Key
+	first = s.newBid(key, 2000, 0)
+	second := s.rebid(first, 3000, first.builder)
+	first.overpays, second.overpays = overpays, overpays
+	s.offer(first, s.voters(euWest)[0])
+	s.runFor(40 * ms)
+	s.offer(second, s.follower(tokyo))
+	s.runWhile(func() bool { return !first.acked() })
+	date := s.voters(euWest)[0].clocks().Wall
+	require.Same(s.t, first, s.ledger.find(s.askToSign(s.voters(euWest)[0], headers.Query{Key: key, Moment: &date}).Bid))
+	s.runFor(2 * staleLimit)
+	s.killAll(only(s.follower(euWest)))
+	s.runUntil(s.slotStart(key.Slot))
+	s.delivers(s.follower(tokyo), first, deliveryLimit)
+	s.runFor(2 * time.Second)
+	require.NotEmpty(s.t, s.ledger.recorded)
+	return first
+}
+
 func TestTheRecordIsTheSignedValueThoughTwoValuesEnteredAtOnce(t *testing.T) {
+	tell(t, func(s story) { s.recordedOnly(s.enterAtOnce(true)) })
+}
+
+// The row says that its value is inferred, as every story checks.
+func TestTheRecordIsTheSignedValueThoughNothingMarksTheHigher(t *testing.T) {
 	var breach error
 	tell(t, func(s story) {
-		key := s.bidEarly().Key
-		first := s.newBid(key, 2000, 0)
-		s.offer(first, s.voters(euWest)[0])
-		s.runFor(40 * ms)
-		s.offer(s.rebid(first, 3000, first.builder), s.follower(tokyo))
-		s.runWhile(func() bool { return !first.acked() })
-		s.offersProposer(s.voters(euWest)[0], first)
-		s.runFor(2 * staleLimit)
-		s.killAll(only(s.follower(euWest)))
-		s.runUntil(s.slotStart(key.Slot))
-		s.delivers(s.follower(tokyo), first, deliveryLimit)
-		s.runFor(2 * time.Second)
-		require.NotEmpty(t, s.ledger.recorded)
-		if recorded := s.ledger.recorded[0]; recorded != first {
-			breach = fmt.Errorf("the proposer signed %v, and the record is %v", first, recorded)
+		if first := s.enterAtOnce(false); s.ledger.recorded[0] != first {
+			breach = fmt.Errorf("the proposer signed %v, and the record is %v", first, s.ledger.recorded[0])
 		}
 	})
 	knownbug.Expect(t, "T11", breach)
@@ -226,29 +301,47 @@ func TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat(t *
 		s.runUntil(s.slotStart(paid.Key.Slot))
 		s.awaitDelivery(s.deliver(s.sign(paid), s.follower(tokyo), true))
 		s.runFor(11 * time.Second)
-		require.True(t, slices.Equal([]*bid{paid}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
+		s.recordedOnly(paid)
 	})
 }
 
-// No relay fails. Both values were served, and the signed block does not say which was taken.
-func TestTheRecordIsTheSignedValueThoughAHigherWasServedAndReplaced(t *testing.T) {
-	var breach error
-	tellInSlotsOf(t, 6*time.Second, func(s story) {
-		key, entry := s.open(1), s.follower(usEast)
-		high := s.store(key, 3000, 2, entry)
-		s.settleOn(key, high)
+// lowerOneBlock returns the lower bid, which has been served.
+func (s story) lowerOneBlock(serveHigher bool) *bid {
+	key, entry := s.open(1), s.follower(usEast)
+	high := s.store(key, 3000, 2, entry)
+	if s.settleOn(key, high); serveHigher {
 		s.offersProposer(entry, high)
-		low := s.sequence(s.rebid(high, 2000, high.builder))
-		require.Empty(t, s.answerTo(low, entry))
-		s.settleOn(key, low)
-		s.offersProposer(entry, low)
-		s.runUntil(s.slotStart(key.Slot))
-		s.delivers(entry, low, deliveryLimit)
-		s.runFor(2 * time.Second)
+	}
+	low := s.sequence(s.rebid(high, 2000, high.builder))
+	require.Empty(s.t, s.answerTo(low, entry))
+	s.settleOn(key, low)
+	s.offersProposer(entry, low)
+	return low
+}
+
+func TestTheRecordIsTheSignedValueThoughAHigherWasServedAndReplaced(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) { s.recordsInTheEnd(s.lowerOneBlock(true)) })
+}
+
+func TestTheRecordIsNotAReplacedValueThatADeadRelayMayHaveServed(t *testing.T) {
+	for _, dead := range []roster.Region{usEast, euWest} {
+		tellInSlotsOf(t, 6*time.Second, func(s story) {
+			low := s.lowerOneBlock(false)
+			s.killAll(only(s.follower(dead)))
+			s.recordsInTheEnd(low)
+		})
+	}
+}
+
+// Relays see just what they would if the proposer had taken the second header.
+func TestNoRelayIsSureOfTheValueIfAStrangerWasServedAnother(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.bidEarly()
+		s.runFor(staleLimit)
+		s.offersProposer(s.follower(euNorth), signed)
+		s.offersProposer(s.follower(euNorth), s.raise(signed, 3000, usWest))
+		s.runUntil(s.slotStart(signed.Key.Slot))
+		s.delivers(s.follower(tokyo), signed, 2*deliveryLimit)
 		require.NotEmpty(t, s.ledger.recorded)
-		if recorded := s.ledger.recorded[0]; recorded != low {
-			breach = fmt.Errorf("the proposer signed %v, and the record is %v", low, recorded)
-		}
 	})
-	knownbug.Expect(t, "T11", breach)
 }

@@ -255,7 +255,7 @@ func (p *process) perform(effect host.Effect) {
 	case delivery.Pin:
 		p.carrier.Pin(e.Bid.Ref())
 	case delivery.Delivered:
-		p.world.checkRecord(p, e.Bid)
+		p.world.checkRecord(p, e)
 	case delivery.InvalidPayload:
 		p.world.checkBlame(p, e.Bid)
 	case admission.Validate:

@@ -175,7 +175,7 @@ func (u *upload) check() {
 				u.proved()
 			}
 		}, func(refusal *auction.Refusal) {
-			u.step(node.Validated{Request: u.job.Request, Upload: valid, Refusal: refusal, Work: u.work})
+			u.step(node.Validated{Request: u.job.Request, Upload: u.marked(valid), Refusal: refusal, Work: u.work})
 		})
 	})
 }
@@ -184,7 +184,14 @@ func (u *upload) end(upload replication.Upload) {
 	if u.bid.flaw == nil {
 		u.carrier.Credit(u.bid.Rank.Builder)
 	}
-	u.step(node.Validated{Request: u.job.Request, Upload: upload, Refusal: u.bid.flaw, Work: u.work})
+	u.step(node.Validated{Request: u.job.Request, Upload: u.marked(upload), Refusal: u.bid.flaw, Work: u.work})
+}
+
+func (u *upload) marked(upload replication.Upload) replication.Upload {
+	if upload.Bid != nil {
+		upload.Bid = upload.Bid.Marked(u.bid.overpays)
+	}
+	return upload
 }
 
 // proof is a process's check of one blob.

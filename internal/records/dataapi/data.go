@@ -62,6 +62,7 @@ type deliveredRow struct {
 	Value        string       `json:"value"`
 	BlockNumber  uint64       `json:"block_number,string"`
 	NumTx        uint64       `json:"num_tx,string"`
+	Inferred     bool         `json:"value_inferred,omitempty"`
 }
 
 type receivedRow struct {
@@ -77,6 +78,7 @@ func asDelivered(row ledger.Row) deliveredRow {
 		Slot: row.Key.Slot, Parent: row.Key.Parent.String(), BlockHash: row.Rank.BlockHash.String(),
 		Builder: row.Rank.Builder.String(), Proposer: row.Proposer.String(), FeeRecipient: row.FeeRecipient.String(),
 		GasLimit: row.GasLimit, GasUsed: row.GasUsed, Value: row.Rank.Value.String(), BlockNumber: row.BlockNumber, NumTx: row.NumTx,
+		Inferred: row.IsInferred(),
 	}
 }
 

@@ -19,6 +19,11 @@ func (l *Ledger) Deliver(bid *auction.Bid) error {
 	return l.record(context.Background(), bid, reportMark)
 }
 
+// Infer is Deliver for a block that could have been signed at another of its values.
+func (l *Ledger) Infer(bid *auction.Bid) error {
+	return l.record(context.Background(), bid, inferenceMark)
+}
+
 // Estimate is Deliver for a block of which a better bid may have been served. The relay that did so then raises the row.
 func (l *Ledger) Estimate(bid *auction.Bid) error {
 	return l.record(context.Background(), bid, estimateMark)
@@ -64,22 +69,29 @@ func deliveredKey(record []byte) ([]byte, bool) {
 	return blockKey(row.Key.Slot, row.Rank.BlockHash), err == nil
 }
 
-// A delivered block's row has one of these in place of a time. The greater mark is the surer.
+// A delivered block's row has one of these in place of a time.
 const (
 	noticeMark = iota - 2
 	// estimateMark is on the best bid that is known to be valid, when a better one may have been served.
 	estimateMark
-	// reportMark is on the most that the proposer can have been served.
+	// reportMark is on the only value at which the block can have been signed.
 	reportMark
+	// inferenceMark is on the last of several that the proposer can have been served.
+	inferenceMark
 )
 
-// compareTruth puts the truer of two rows of one block first: the surer, and then the lower report or the higher estimate.
+var leastSureFirst = []int64{noticeMark, estimateMark, inferenceMark, reportMark}
+
+// IsInferred reports whether a delivered block may have been signed at another of the values at which it was bid.
+func (r *Row) IsInferred() bool { return r.ReceivedMs == estimateMark || r.ReceivedMs == inferenceMark }
+
+// compareTruth puts the truer of two rows of one block first: the surer, and then the higher estimate or else the lower.
 func compareTruth(a, b *Row) int {
 	order := a.Rank.Compare(&b.Rank)
-	if a.ReceivedMs != reportMark {
+	if a.ReceivedMs <= estimateMark {
 		order = -order
 	}
-	return cmp.Or(cmp.Compare(b.ReceivedMs, a.ReceivedMs), order)
+	return cmp.Or(cmp.Compare(slices.Index(leastSureFirst, b.ReceivedMs), slices.Index(leastSureFirst, a.ReceivedMs)), order)
 }
 
 func truer(a, b []byte) []byte {

@@ -420,6 +420,30 @@ func TestTheRelayThatServedABetterBidRaisesAnEstimate(t *testing.T) {
 	require.Equal(t, []int64{11, 30}, n.find(Delivered, unfiltered))
 }
 
+func TestARowSaysThatItsValueIsInferredUntilSomeRelayIsSure(t *testing.T) {
+	n := newNetwork(t)
+	bids := n.rebid(5, []uint64{10, 20, 30})
+	for _, c := range []struct {
+		record     func(*auction.Bid) error
+		given, row int
+		inferred   bool
+	}{
+		{n.relays[0].Estimate, 1, 1, true},
+		{n.relays[1].Infer, 2, 2, true},
+		{n.relays[2].Infer, 0, 0, true},
+		{n.relays[0].Infer, 2, 0, true},
+		{n.relays[1].Deliver, 1, 1, false},
+		{n.relays[2].Infer, 0, 1, false},
+	} {
+		require.NoError(t, c.record(bids[c.given]))
+		rows, err := n.relays[follower].Find(t.Context(), All(Delivered))
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
+		require.Equal(t, bids[c.row].Rank, rows[0].Rank)
+		require.Equal(t, c.inferred, rows[0].IsInferred())
+	}
+}
+
 func TestARelayWithNoDiskDoesNotKeepSendingARowThatAQuorumHas(t *testing.T) {
 	n := newNetwork(t)
 	r := n.relays[follower]
