@@ -92,7 +92,7 @@ type Bid struct {
 	// and the relay then takes it from the pieces.
 	Trace SignedTrace
 	// ParentRoot is the beacon block that the bid is built on. It may be left zero, but then
-	// Outbid comes later, and may be for another root that has the same parent hash.
+	// Outbid comes later, and may be for another root that has the same parent hash: see Answer.BeatenOn.
 	ParentRoot Hash
 	// RootSigned is set if the signature covers ParentRoot, as in the Gloas layout of helix and ultra sound.
 	RootSigned bool
@@ -137,6 +137,10 @@ type Answer struct {
 	// Detail is for people. It may be empty, and its wording may change.
 	Detail string
 }
+
+// BeatenOn returns the parent beacon root that an Outbid is about, if the relay has not seen the bid's own.
+// A bid that is built on another should be sent again with its ParentRoot.
+func (a Answer) BeatenOn() (root Hash, named bool) { return (*auction.Refusal)(&a).BeatenOn() }
 
 // Terms say whether the relay takes Blobs ahead from the builder, whether it has the builder's
 // consent to FirmBids on record, and in Forks the first slot of each fork, by name.

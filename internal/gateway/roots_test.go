@@ -12,6 +12,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
 func TestABidIsOutbidOnlyOnARootThatItsRelayKnows(t *testing.T) {
@@ -26,6 +28,16 @@ func TestABidIsOutbidOnlyOnARootThatItsRelayKnows(t *testing.T) {
 			return outbid
 		})
 		require.Contains(t, string(startGateway(t, gateway.Config{}, r).bid(t, smallBid(network)).Body), want)
+	}
+}
+
+func TestOutbidNamesItsRootAtARelayAndThroughAGateway(t *testing.T) {
+	t.Parallel()
+	r, root := startRelay(t, networkIn(eth.Electra)), auction.Hash{9}
+	r.refuseWith(auction.OutbidOn(root))
+	for _, to := range []*webtest.Server{r.direct, startGateway(t, gateway.Config{}, r).Server} {
+		require.JSONEq(t, `{"code": 202, "message": "accepted bid below floor, skipped validation", "reason": "outbid", "beaten_on": "`+root.String()+`"}`,
+			string(to.Post(t, wholebody.Path, webtest.SendSSZ, smallBid(r.network).SSZ()).Body))
 	}
 }
 

@@ -199,7 +199,7 @@ func (s *session) answer(id uint64, success auction.Code, err error) {
 	if err != nil {
 		answer = stream.Answer(*s.api.mux.RefusalOf(err))
 	}
-	if answer.Code == auction.Outbid {
+	if _, named := (*auction.Refusal)(&answer).BeatenOn(); answer.Code == auction.Outbid && !named {
 		answer.Detail = "" // Nearly every answer is this one, and the code says it all.
 	}
 	s.send(answer.Record(id))

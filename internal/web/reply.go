@@ -25,6 +25,8 @@ type ErrorReply struct {
 	Status  int          `json:"code"`
 	Message string       `json:"message"`
 	Reason  auction.Code `json:"reason"`
+	// BeatenOn is set if a bid that named no parent beacon root is outbid on this one.
+	BeatenOn string `json:"beaten_on,omitempty"`
 }
 
 func statusOf(code auction.Code) int {
@@ -73,7 +75,11 @@ func (m *Mux) RefusalOf(err error) *auction.Refusal {
 // ReplyTo returns the reply for an error.
 func (m *Mux) ReplyTo(err error) ErrorReply {
 	refusal := m.RefusalOf(err)
-	return ErrorReply{Status: statusOf(refusal.Code), Message: refusal.Detail, Reason: refusal.Code}
+	reply := ErrorReply{Status: statusOf(refusal.Code), Message: refusal.Detail, Reason: refusal.Code}
+	if root, named := refusal.BeatenOn(); named {
+		reply.BeatenOn = root.String()
+	}
+	return reply
 }
 
 func (e ErrorReply) Write(w http.ResponseWriter) {

@@ -1,4 +1,4 @@
-# C7: the only bid on a new root was told `outbid` (fixed for bids that name their root)
+# C7: the only bid on a new root was told `outbid` (the answer now names its root)
 
 **Found by** a tester of reorgs and delivery (a model).
 
@@ -20,7 +20,12 @@ So a relay must give both the same answer. Calling neither `outbid` would have b
 A gateway works the root out for a builder that names none. The relay names its open auctions before it says `outbid`, and the gateway hashes the block under each root. If none fits, the answer is `unknown_parent`, which builders retry.
 That check needs the body and a trie of its transactions, so it has a tenth of a core for each key. Past that, and at a relay's standard endpoint, a bid with no root is judged as after the first fix.
 
-**Tests.** `TestTheOnlyBidOnANewRootIsNotOutbid` and `TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid`. `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid`, whose bid names its root, and `TestABidIsOutbidOnlyOnARootThatItsRelayKnows` for the gateway. `TestABidThatNamesNoRootIsNotOutbidByAnotherRoots` is expected to fail.
+**Third fix.** The answer claimed more than the relay knew. For an unread bid with no root it now names the root on which a better bid is stored, which is true in both runs, and the builder knows its own.
+A relay that has the better bid and not its root answers `unavailable`. The simulator no longer lets a rival on any root excuse an `outbid`: it must be on the root that the bid or the answer names.
+Another `reason` would have broken programs that match on `outbid`, and rbuilder compares the whole message, so the root is a new field. A TCP answer has only that message, and keeps the gateway's check alone.
+A builder that ignores the field is as it was. Each such answer is 69 bytes longer on a stream.
+
+**Tests.** `TestABidThatNamesNoRootIsToldOnWhichItIsOutbid`, `TestTheOnlyBidOnANewRootIsNotOutbid` and `TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid`. `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid`, whose bid names its root, and `TestABidIsOutbidOnlyOnARootThatItsRelayKnows` for the gateway. `TestABidThatNamesNoRootIsNotOutbidByAnotherRoots` is expected to fail.
 
 **Failed attempts.** The first build ended the wait as soon as the old auction was shut. News of the reorg comes before that of its new attributes, so the bid got `unavailable`.
 The second let beaten bids take all of a stream's places, and a tester of it (a model) saw 3 of 20 best bids get `overloaded` at 45,000 bids a second. They may now take half (`TestBeatenBidsWaitWithinTheirSendersShare`).

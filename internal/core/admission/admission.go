@@ -75,6 +75,9 @@ type Admission struct {
 	// beaten are the unread offers whose refusal waits for a quorum's news, in order of arrival.
 	beaten   []*beaten
 	beatenOf map[accountName]int
+	// lastOutbid is kept so that a beaten bid allocates nothing.
+	lastOutbid   *auction.Refusal
+	lastOutbidOn auction.Hash
 
 	accounts map[accountName]*account
 	// suspects says until when a key counts as one.

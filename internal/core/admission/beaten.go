@@ -11,7 +11,10 @@ import (
 )
 
 // A trace names no attributes, so an unread bid that seems beaten may be for a new auction on the same parent
-// that is still on its way here. Unless it names its root, it is called outbid only once a quorum has been heard since it came.
+// that is still on its way here. Unless it names its root, it is called outbid only once a quorum has been heard since it came,
+// and the answer names the root on which that holds.
+
+var rootUnknown = auction.Refuse(auction.Unavailable, "a better bid has this parent hash, but this relay has yet to hear on which beacon root")
 
 // Beaten bids may take half of the places that streams have for bids in flight, so that a better bid always finds one.
 const maxBeatenOfSender, maxBeatenOfClass = 4096, 4 * 4096
@@ -41,8 +44,10 @@ type beaten struct {
 // refuseUnread answers an offer whose payload has not been seen, unless that must wait.
 func (a *Admission) refuseUnread(offer Offer, arrived time.Duration, refusal *auction.Refusal) {
 	switch sender, all := payers(&offer); {
-	case refusal != replication.Outbid || a.isPlacedSurely(&offer) || a.config.Gossip.FreshAt(offer.Key.Slot) >= arrived:
+	case refusal != replication.Outbid:
 		a.Refuse(offer.Request, refusal)
+	case a.isPlacedSurely(&offer) || a.config.Gossip.FreshAt(offer.Key.Slot) >= arrived:
+		a.Refuse(offer.Request, a.outbid(&offer))
 	case a.beatenOf[sender] >= maxBeatenOfSender, a.beatenOf[all] >= maxBeatenOfClass:
 		a.Refuse(offer.Request, queueFull)
 	default:
@@ -51,6 +56,21 @@ func (a *Admission) refuseUnread(offer Offer, arrived time.Duration, refusal *au
 		a.beaten = slices.Insert(a.beaten, at, &beaten{offer, arrived})
 		a.countBeaten(&offer, +1)
 	}
+}
+
+// outbid returns the answer to an unread offer that is beaten where it has been placed.
+func (a *Admission) outbid(offer *Offer) *auction.Refusal {
+	if offer.ParentRoot != (auction.Hash{}) {
+		return replication.Outbid
+	}
+	found := a.config.Window.Find(offer.Key)
+	if !found.IsOpen() {
+		return rootUnknown
+	}
+	if a.lastOutbid == nil || a.lastOutbidOn != found.ParentRoot {
+		a.lastOutbid, a.lastOutbidOn = auction.OutbidOn(found.ParentRoot), found.ParentRoot
+	}
+	return a.lastOutbid
 }
 
 // isPlacedSurely needs a quorum as well as a name, since a wrong node may give the right root with other attributes.
@@ -69,7 +89,7 @@ func (a *Admission) Heard() {
 		a.countBeaten(&b.Offer, -1)
 		a.beaten[0], a.beaten, b.Key = nil, a.beaten[1:], a.place(&b.Offer)
 		if freshAt >= b.arrived && a.isBeaten(&b.Offer) && gossip.Standing(b.Key) < tips.Unvouched {
-			a.Refuse(b.Request, replication.Outbid) // even if the auction has closed meanwhile
+			a.Refuse(b.Request, a.outbid(&b.Offer)) // even if the auction has closed meanwhile
 		} else {
 			a.take(b.Offer, b.arrived)
 		}

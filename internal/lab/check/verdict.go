@@ -124,7 +124,7 @@ func (v *Verdict) Summary() string {
 		byStatus[promise.Status] = append(byStatus[promise.Status], promise.Name)
 	}
 	if len(byStatus[Held]) == len(v.Promises) {
-		return "PASS: every promise held."
+		return fmt.Sprintf("PASS: promises P1 to %s held.", v.Promises[len(v.Promises)-1].Name)
 	}
 	text := "PASS: no promise was violated."
 	if v.Violations > 0 {

@@ -135,6 +135,15 @@ func TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid(t *testing.T) {
 	tell(t, func(s story) { require.True(t, s.bidOnANewRoot(300*ms, true).acked()) })
 }
 
+func TestABidThatNamesNoRootIsToldOnWhichItIsOutbid(t *testing.T) {
+	tell(t, func(s story) {
+		b := s.bidOnANewRoot(300*ms, false)
+		root, named := b.refusal.BeatenOn()
+		require.True(t, named)
+		require.NotEqual(t, s.chain.on[b.Key].named, root)
+	})
+}
+
 func TestABidThatNamesNoRootIsNotOutbidByAnotherRoots(t *testing.T) {
 	var breach error
 	tell(t, func(s story) {

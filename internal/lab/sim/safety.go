@@ -109,7 +109,7 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	case a.Refusal == nil:
 		w.checkAck(p, b)
 	case a.Refusal.Code == auction.Outbid:
-		w.checkOutbid(p, b)
+		w.checkOutbid(p, b, a.Refusal)
 	case a.Refusal == gossip.AheadOfQuorum, a.Refusal.Code == auction.WrongAttributes && b.flaw == nil:
 		w.checkOverruled(p, b)
 	default:
@@ -120,12 +120,16 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	}
 }
 
-// checkOutbid demands a better bid on the same attributes. An unread bid does not show its own,
-// so any with the root that it names may do if the relay had no cause to expect those: its feed lacks them, and most regions' have.
-func (w *world) checkOutbid(p *process, b *bid) {
-	keys := []auction.Key{b.Key}
+// checkOutbid demands a better bid on the same attributes, or on the other root that the answer names. An unread bid does not show
+// its own, so any with that root may do if the relay had no cause to expect those: its feed lacks them, and most regions' have.
+func (w *world) checkOutbid(p *process, b *bid, refusal *auction.Refusal) {
+	keys, own := []auction.Key{b.Key}, w.chain.on[b.Key].named
+	root, named := refusal.BeatenOn()
+	if !named || b.namesRoot {
+		root = own
+	}
 	if _, live := p.view.liveSince[b.Key]; (!live || !p.view.said[b.Key]) && !w.settledOn(p, b.Key) || w.ledger.reorged[b.Key] {
-		keys = slices.DeleteFunc(w.rivals(b.Key), func(k auction.Key) bool { return b.namesRoot && w.chain.on[k].named != w.chain.on[b.Key].named })
+		keys = slices.DeleteFunc(w.rivals(b.Key), func(k auction.Key) bool { return w.chain.on[k].named != root })
 	}
 	for _, key := range keys {
 		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool { return rival.sequence == 0 && w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
