@@ -1,10 +1,10 @@
 package hydration
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync"
-
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -55,8 +55,16 @@ func (c *Cache) Feed(b *Bid) error {
 // Pieces makes a bid that has been fed whole. Until then the bid holds only its keys, so many may wait in little memory.
 func (c *Cache) Pieces(b *Bid) (payload.Payload, error) {
 	var items [kinds]payload.Payload
+	accounts := make(submission.Rope, 1, 1+len(b.lists[Account].keys)) // after room for the list's prefix
+	items[Transaction] = make(payload.Payload, 0, len(b.lists[Transaction].keys))
 	c.mu.Lock()
-	err := c.resolve(b, func(kind Kind, item payload.Piece) { items[kind] = append(items[kind], item) })
+	err := c.resolve(b, func(kind Kind, item payload.Piece) {
+		if kind == Account {
+			accounts = append(accounts, item.Data)
+		} else {
+			items[kind] = append(items[kind], item)
+		}
+	})
 	c.mu.Unlock()
 	if err != nil {
 		return nil, err
@@ -65,7 +73,8 @@ func (c *Cache) Pieces(b *Bid) (payload.Payload, error) {
 	frame.Withdrawals = items[Withdrawals][0].Data
 	pieces := payload.Payload{payload.NewPiece(frame.Frame())}
 	if b.fork >= eth.Gloas {
-		runs, err := submission.CutAccessList(rlpList(items[Account]))
+		accounts[0] = listPrefix(accounts.Size())
+		runs, err := submission.CutAccessList(accounts.Bytes())
 		if err != nil {
 			return nil, err
 		}
@@ -76,15 +85,14 @@ func (c *Cache) Pieces(b *Bid) (payload.Payload, error) {
 	return submission.Checked(slices.Concat(pieces, items[Transaction], items[Blob]), len(items[Blob]))
 }
 
-func rlpList(items payload.Payload) []byte {
-	encoder := rlp.NewEncoderBuffer(nil)
-	defer func() { _ = encoder.Flush() }() // which only frees it
-	list := encoder.List()
-	for _, item := range items {
-		_, _ = encoder.Write(item.Data)
+// listPrefix starts an RLP list whose items take so many bytes.
+func listPrefix(size int) []byte {
+	const shortList, longestShort = 0xc0, 55
+	if size <= longestShort {
+		return []byte{shortList + byte(size)}
 	}
-	encoder.ListEnd(list)
-	return encoder.ToBytes()
+	digits := bytes.TrimLeft(binary.BigEndian.AppendUint32(nil, uint32(size)), "\x00")
+	return append([]byte{shortList + longestShort + byte(len(digits))}, digits...)
 }
 
 // resolve gives found each of a block's items in order.
