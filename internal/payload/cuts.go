@@ -5,17 +5,18 @@ import "encoding/binary"
 // A cut takes one whole piece from a delta's sources. It is twice the piece's length, plus one if a place follows.
 // With no place, it starts where the last ended. A cut of 0 takes the next of the delta's own pieces.
 
-// cut appends the pieces that follow the list.
-func (d Delta) cut(made Payload) (_ Payload, ok bool) {
+// cut gives out the pieces that follow the list, with which so many have been made.
+func (d Delta) cut(made int, add func(Piece)) (ok bool) {
 	rest, place, room := d.Rest[1:], 0, d.CutBytes
 	for _, piece := range d.Cuts {
-		for cuts := piece.Data; len(cuts) > 0; {
+		for cuts := piece.Data; len(cuts) > 0; made++ {
 			cut, n := binary.Uvarint(cuts)
-			if n <= 0 || cut/2 > uint64(room) || cut == 0 && len(rest) == 0 || len(made) >= MaxPieces {
-				return nil, false
+			if n <= 0 || cut/2 > uint64(room) || cut == 0 && len(rest) == 0 || made >= MaxPieces {
+				return false
 			}
 			if cuts = cuts[n:]; cut == 0 {
-				made, rest = append(made, rest[0]), rest[1:]
+				add(rest[0])
+				rest = rest[1:]
 				continue
 			}
 			if cut%2 == 1 {
@@ -23,12 +24,16 @@ func (d Delta) cut(made Payload) (_ Payload, ok bool) {
 			}
 			data := d.Sources.bytesAt(place, int(cut/2))
 			if len(data) == 0 {
-				return nil, false
+				return false
 			}
-			made, place, room = append(made, NewPiece(data)), place+len(data), room-len(data)
+			add(NewPiece(data))
+			place, room = place+len(data), room-len(data)
 		}
 	}
-	return append(made, rest...), room == 0
+	for _, piece := range rest {
+		add(piece)
+	}
+	return room == 0
 }
 
 // CutWriter writes a delta's cuts. The zero value is ready.

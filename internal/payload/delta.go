@@ -104,33 +104,38 @@ func (p Payload) Expand() (Payload, error) {
 	if !p.IsDelta() {
 		return p, nil
 	}
-	return p.expand(func(run []byte) Piece { return NewPiece(bytes.Clone(run)) })
-}
-
-// deltaRoot keeps none of the list. A malformed delta has the root of its own pieces, which is no valid bid's.
-func (p Payload) deltaRoot() auction.Hash {
-	if named, err := p.expand(func(run []byte) Piece { return Piece{Name: sha256.Sum256(run)} }); err == nil {
-		p = named
-	}
-	return p.RootOfNames()
-}
-
-func (p Payload) expand(pieceOf func(run []byte) Piece) (Payload, error) {
 	d, ok := p.Delta()
-	if !ok {
+	made := make(Payload, 0, min(len(d.Rest)+d.ListBytes/RunBytes+1+d.Cuts.Size()/2, MaxPieces))
+	add := func(piece Piece) { made = append(made, piece) }
+	if !ok || !d.expand(add, func(run []byte) { add(NewPiece(bytes.Clone(run))) }) {
 		return nil, ErrBadDelta
 	}
-	e := expansion{sources: d.Sources, left: d.ListBytes, pieceOf: pieceOf, run: make([]byte, 0, RunBytes)}
-	e.made = append(make(Payload, 0, len(d.Rest)+d.ListBytes/RunBytes+1), d.Rest[0])
+	return made, nil
+}
+
+// deltaRoot keeps nothing that it makes. A malformed delta has the root of its own pieces, which is no valid bid's.
+func (p Payload) deltaRoot() auction.Hash {
+	names, name := sha256.New(), new(auction.Hash)
+	add := func(piece Piece) {
+		*name = piece.Name
+		names.Write(name[:])
+	}
+	if d, ok := p.Delta(); !ok || !d.expand(add, func(run []byte) { add(NewPiece(run)) }) {
+		return p.RootOfNames()
+	}
+	return auction.Hash(names.Sum(nil))
+}
+
+// expand gives out the payload's pieces in order. Each of the list's runs overwrites the last.
+func (d Delta) expand(add func(Piece), addRun func([]byte)) (ok bool) {
+	e := expansion{sources: d.Sources, left: d.ListBytes, addRun: addRun, run: make([]byte, 0, min(d.ListBytes, RunBytes))}
+	add(d.Rest[0])
 	for _, steps := range d.Steps {
 		if !e.follow(steps.Data) {
-			return nil, ErrBadDelta
+			return false
 		}
 	}
-	if made, ok := d.cut(e.made); ok && e.left == 0 {
-		return made, nil
-	}
-	return nil, ErrBadDelta
+	return e.left == 0 && d.cut(1+(d.ListBytes+RunBytes-1)/RunBytes, add)
 }
 
 // bytesAt returns some bytes of one source, or nil if it does not have them all.
@@ -156,9 +161,9 @@ func appendPlace(b []byte, place int) []byte {
 
 // expansion is a list that is being made.
 type expansion struct {
-	sources, made Payload
-	pieceOf       func(run []byte) Piece
-	run           []byte
+	sources Payload
+	addRun  func([]byte)
+	run     []byte
 	// left is how many bytes are still to come, and place is where the last copy ended.
 	left, place int
 }
@@ -201,7 +206,8 @@ func (e *expansion) write(data []byte) (ok bool) {
 		n := min(len(data), RunBytes-len(e.run))
 		e.run, e.left, data = append(e.run, data[:n]...), e.left-n, data[n:]
 		if len(e.run) == RunBytes || e.left == 0 {
-			e.made, e.run = append(e.made, e.pieceOf(e.run)), e.run[:0]
+			e.addRun(e.run)
+			e.run = e.run[:0]
 		}
 	}
 	return true

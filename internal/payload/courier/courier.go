@@ -57,6 +57,8 @@ type Courier struct {
 	credits map[auction.PublicKey]int
 	// assemblies are the lists of pieces that are awaited, oldest first.
 	assemblies []*assembly
+	// gathering is scratch space for one of them.
+	gathering payload.Payload
 }
 
 // New returns a courier whose table keeps about so many bytes at most.

@@ -30,7 +30,8 @@ type assembly struct {
 	ref   *auction.Ref
 	keys  []Key
 	watch watch
-	done  func(payload.Payload)
+	// done must not keep the list.
+	done func(payload.Payload)
 	// advanced is when a piece last came, and askAt when to ask for the rest.
 	advanced, askAt time.Duration
 	asked           bool
@@ -90,7 +91,8 @@ func (c *Courier) assemble(now time.Duration) {
 			return false
 		}
 		var missing []slotKey
-		p := make(payload.Payload, len(a.keys))
+		p := slices.Grow(c.gathering, len(a.keys))[:len(a.keys)]
+		defer func() { clear(p); c.gathering = p[:0] }()
 		for i, key := range a.keys {
 			if r := c.find(a.head.Slot, key); r.here() {
 				p[i] = r.Piece

@@ -4,6 +4,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -204,7 +205,8 @@ func (o outside) Load(ref auction.Ref, urgency transport.Urgency, then func(*cou
 	}
 	reading.push(func() {
 		bid, p, err := o.disk.Get(ref)
-		p = apart(p)
+		p = slices.Clone(p)
+		separate(p)
 		o.Use(func(c *courier.Courier) {
 			if err != nil {
 				c.Counts.Dropped++

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -21,6 +22,7 @@ func encode(m *courier.Message) [][]byte {
 	h, parts := head{Message: *m}, [][]byte{nil}
 	if m.Chunk != nil {
 		h.Message.Chunk = &courier.Chunk{Route: m.Chunk.Route, Reaches: m.Chunk.Reaches, Manifest: m.Chunk.Manifest}
+		h.Sizes, parts = slices.Grow(h.Sizes, len(m.Chunk.Pieces)), slices.Grow(parts, len(m.Chunk.Pieces))
 		for _, p := range m.Chunk.Pieces {
 			h.Sizes, parts = append(h.Sizes, len(p.Data)), append(parts, p.Data)
 		}
@@ -50,15 +52,13 @@ func decode(data []byte) (*courier.Message, error) {
 		}
 		c.Pieces[i], data = payload.NewPiece(data[:size]), data[size:]
 	}
-	c.Pieces = apart(c.Pieces)
+	separate(c.Pieces)
 	return m, nil
 }
 
-// apart copies pieces out of the buffers that they share, or the table could not free one by itself.
-func apart(shared payload.Payload) payload.Payload {
-	pieces := make(payload.Payload, len(shared))
-	for i, piece := range shared {
-		pieces[i] = payload.Piece{Name: piece.Name, Data: append([]byte{}, piece.Data...)}
+// separate copies pieces out of the buffers that they share, or the table could not free one by itself.
+func separate(pieces payload.Payload) {
+	for i := range pieces {
+		pieces[i].Data = append([]byte{}, pieces[i].Data...)
 	}
-	return pieces
 }
