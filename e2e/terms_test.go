@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 )
 
@@ -138,4 +140,9 @@ func termsBindEveryRelay(t *testing.T, n *network) {
 
 	run("revoke", a.Proposer)
 	n.persist(t, tokyo, builderapi.SetTermsPath+"/"+a.Proposer.String()+"?filtering=global&token="+token, jsonType, []byte{}).require(t, http.StatusUnauthorized)
+}
+
+func TestTermsThatKeepChangingAreKeptUnderLoad(t *testing.T) {
+	h, _ := play(t, "--scenario", "default", "--slots", "5", "--seed", "7", "--set", "terms=true", "--set", "traffic.blobs=0")
+	require.True(t, slices.ContainsFunc(h.Bids, (*history.Bid).Unwanted))
 }

@@ -68,6 +68,9 @@ var promises = []struct {
 		{"stored_stands", "a stored bid counts until its builder replaces it", storedStands},
 		{"gossip_is_firm", "no replaceable bid is gossiped", gossipIsFirm},
 	}},
+	{"P8", "a proposer's terms are kept", []rule{
+		{"terms_kept", "every relay judges an auction by the same terms, which are its proposer's", termsKept},
+	}},
 }
 
 // Judge checks every promise.
@@ -77,7 +80,7 @@ func Judge(h *history.History) *Verdict { return JudgeIndex(evidence.New(h)) }
 func JudgeIndex(x *evidence.Index) *Verdict {
 	verdict := new(Verdict)
 	for _, p := range promises {
-		if p.name == "P7" && !slices.ContainsFunc(x.Bids, evidence.Replaceable) {
+		if p.name == "P7" && !slices.ContainsFunc(x.Bids, evidence.Replaceable) || p.name == "P8" && !hasTerms(x) {
 			continue
 		}
 		promise := Promise{Name: p.name, Claim: p.claim, Status: Held}

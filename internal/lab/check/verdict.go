@@ -30,7 +30,7 @@ const (
 type Verdict struct {
 	// Violations counts every violation found.
 	Violations int `json:"violations"`
-	// Promises holds P1 to P6 in order, and P7 if any bid was replaceable.
+	// Promises holds P1 to P6 in order, P7 if any bid was replaceable, and P8 if any had terms to meet.
 	Promises []Promise `json:"promises"`
 }
 

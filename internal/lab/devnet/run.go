@@ -56,7 +56,7 @@ func (d *Devnet) Play(ready func() error) error {
 	if err := start(); err != nil {
 		return err
 	}
-	return d.during(s, func(ctx context.Context) error { return clients.Run(ctx, d.chain) }, d.operate)
+	return d.during(s, func(ctx context.Context) error { return clients.Run(ctx, d.chain) }, d.operate, d.changeTerms)
 }
 
 // Idle keeps a started network up for outside clients, with the scenario's

@@ -125,8 +125,8 @@ type Bid struct {
 	Hostile string `json:"hostile,omitempty"`
 }
 
-// Honest reports whether the bid was valid and sent in good faith.
-func (b *Bid) Honest() bool { return b.Invalid == "" && b.Hostile == "" }
+// Honest reports whether the bid was valid and sent in good faith, and not refused for its proposer's terms.
+func (b *Bid) Honest() bool { return b.Invalid == "" && b.Hostile == "" && !b.Unwanted() }
 
 // AskKind says why a header was asked for.
 type AskKind string

@@ -22,10 +22,12 @@ type History struct {
 	Debts        []*Debt
 	Resumes      []*Resume
 	Executions   []*Execution
+	Terms        []*Terms
+	AddressLists []*AddressList
 }
 
 // Record is a Run, Bid, Ask, Offer, Top, Signing, Delivery, ReadBack, Publication,
-// ChainEvent, Fault, Sample, Timings, Ping, Debt, Resume or Execution, or a pointer to one.
+// ChainEvent, Fault, Sample, Timings, Ping, Debt, Resume, Execution, Terms or AddressList, or a pointer to one.
 type Record interface{ line() Line }
 
 // Line is one line of a history file. Exactly one field is set.
@@ -47,6 +49,8 @@ type Line struct {
 	Debt        *Debt        `json:"debt,omitempty"`
 	Resume      *Resume      `json:"resume,omitempty"`
 	Execution   *Execution   `json:"execution,omitempty"`
+	Terms       *Terms       `json:"terms,omitempty"`
+	AddressList *AddressList `json:"address_list,omitempty"`
 }
 
 // LineOf returns a copy of the record as it is written in a file.
@@ -69,6 +73,8 @@ func (p Ping) line() Line        { return Line{Ping: &p} }
 func (d Debt) line() Line        { return Line{Debt: &d} }
 func (r Resume) line() Line      { return Line{Resume: &r} }
 func (e Execution) line() Line   { return Line{Execution: &e} }
+func (t Terms) line() Line       { return Line{Terms: &t} }
+func (l AddressList) line() Line { return Line{AddressList: &l} }
 
 // Add appends copies of the records.
 func (h *History) Add(records ...Record) {
@@ -97,6 +103,8 @@ func (h *History) add(line Line) {
 	appendIfSet(&h.Debts, line.Debt)
 	appendIfSet(&h.Resumes, line.Resume)
 	appendIfSet(&h.Executions, line.Execution)
+	appendIfSet(&h.Terms, line.Terms)
+	appendIfSet(&h.AddressLists, line.AddressList)
 }
 
 func (h *History) describe(run *Run) {

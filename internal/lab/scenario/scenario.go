@@ -31,6 +31,8 @@ type Scenario struct {
 	Slots int    `toml:"slots"`
 	// Targets names the workload whose targets a run is judged by. Empty means none.
 	Targets history.Workload `toml:"targets"`
+	// Terms has proposers keep changing their terms, and an operator the list of addresses.
+	Terms bool `toml:"terms"`
 
 	Network      Network          `toml:"network"`
 	Relay        RelaySettings    `toml:"relay"`
@@ -183,6 +185,7 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 	files.Require(s.Relay.SimulatorCapacity > 0, "relay.simulator_capacity", "must be at least 1")
 	files.Require(s.Relay.SimulatorDelay.Duration >= 0, "relay.simulator_delay", "must not be negative")
 	files.Require(s.Relay.ReplaceAfter == nil || s.Relay.ReplaceAfter.Duration >= config.MinReplaceAfter, "relay.replace_after", "must be at least %v", config.MinReplaceAfter)
+	files.Require(!s.Terms || s.Chain.ExecutedGas == 0, "terms", "needs made-up blocks, so chain.executed_gas must be 0")
 	targets := append(slices.Clip(history.Workloads), "")
 	files.Require(slices.Contains(targets, s.Targets), "targets", "must be one of %q", targets)
 	s.Network.validate(files)

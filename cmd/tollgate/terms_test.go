@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+)
+
+func TestAListIsReadHoweverItWasSaved(t *testing.T) {
+	want := []config.Address{{1}, {0xab}}
+	for _, form := range []string{"%s\n%s\n", "\ufeff%s\r\n%s\r\n", `["%s", "%s"]`, "# ours\r%s # one\r\r%s,"} {
+		list, err := parseList[config.Address]("list", fmt.Sprintf(form, want[0], want[1]))
+		require.NoError(t, err, form)
+		require.Equal(t, want, list)
+	}
+	_, err := parseList[config.Address]("list", want[0].String()+"\n0x12\n")
+	require.ErrorContains(t, err, "list, line 2: not an address")
+	_, err = parseList[config.Address]("list", "[]")
+	require.ErrorContains(t, err, "lists nothing")
+}
+
+func FuzzParseList(f *testing.F) {
+	f.Add(fmt.Sprintf("[%q] # one", config.Address{1}))
+	f.Fuzz(func(t *testing.T, text string) {
+		if list, err := parseList[config.Address]("list", text); err == nil {
+			again, err := parseList[config.Address]("list", fmt.Sprint(list))
+			require.NoError(t, err)
+			require.Equal(t, list, again)
+		}
+	})
+}
