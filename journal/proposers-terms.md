@@ -5,7 +5,7 @@ A firm bid that got in cannot be taken out again, and has already pushed out the
 
 | Option | Outcome |
 |---|---|
-| Read a quorum as the auction opens, as for registrations | Not built. Relays open at different moments, and again after a restart |
+| Read a quorum as the auction opens, as for registrations | It fails the check below. Relays open at different moments, and again after a restart |
 | Make each validator's terms a notice, as bans are | Not built. Those stay in memory, and a relay with an empty disk takes a round trip for every 250. Relays would still differ for 400 ms |
 | Give each change the slot from which it binds | Not built. A write that failed can be on a minority, where some quorums see it and others do not |
 | Check the winner again when it is served | Not built. It could only refuse the proposer, and needs the payload |
@@ -30,3 +30,6 @@ Senders are still recovered then, so that a block with a false list is refused a
 | The proposer has no filter | 5 ns |
 | Every transaction is new | 85 and 98 ms |
 | Every transaction was in an earlier bid | 1.2 and 1.7 ms |
+
+**Checking it.** `tollgate devnet --scenario terms` was also run on relays that only read a quorum as the auction opened. At first they passed, because the scenario's changes and faults did not fall between two relays' reads.
+With its changes later in the slot, and its cut and wipe ending after those, they break P8 on seed 1.

@@ -32,7 +32,7 @@ func (d *Devnet) changeTerms(ctx context.Context) {
 	}
 	var changes sync.WaitGroup
 	defer changes.Wait()
-	for turn, slot := 0, d.first-1; wait.Until(ctx, d.network.SlotStart(slot).Add(d.network.SlotDuration/8)); turn, slot = turn+1, slot+1 {
+	for turn, slot := 0, d.first-1; wait.Until(ctx, d.network.SlotStart(slot).Add(d.network.SlotDuration*2/5)); turn, slot = turn+1, slot+1 {
 		changes.Go(func() { d.atSomeRelay(ctx, turn, d.listing(builders, turn)) })
 		changes.Go(func() { d.atSomeRelay(ctx, turn+1, d.asking(builders, slot+3, turn)) })
 		changes.Go(func() { d.atSomeRelay(ctx, turn+2, d.asking(builders, slot+1+slot%3/2, turn)) })
