@@ -18,21 +18,7 @@ func hasTerms(x *evidence.Index) bool {
 // termsKept looks for one set of terms and one list that explain all that every relay did in an auction.
 // Other rules owe nothing to a bid that was refused for its terms, so this one must show each such refusal to be true.
 func termsKept(x *evidence.Index, c *Check) {
-	served := map[*history.Bid]bool{}
-	note := func(key history.Key, rank history.Rank) {
-		for _, bid := range x.Auction(key).Copies(rank) {
-			served[bid] = true
-		}
-	}
-	for _, ask := range x.Asks {
-		note(ask.Key, ask.Served)
-	}
-	for _, offer := range x.Offers {
-		note(offer.Key, offer.Served)
-	}
-	for _, top := range x.Tops {
-		note(top.Key, top.Rank)
-	}
+	served := shownBids(x)
 	entered := func(bid *history.Bid) bool { return evidence.Stored(bid) || served[bid] }
 	for _, a := range x.Auctions() {
 		judged := evidence.Filter(a.Bids, func(bid *history.Bid) bool { return entered(bid) || bid.Unwanted() })
@@ -63,6 +49,26 @@ func termsKept(x *evidence.Index, c *Check) {
 			c.fail(a.Key.Slot, "whichever terms and list were in force, a relay judged some bid by others", against...)
 		}
 	}
+}
+
+// shownBids returns those that any relay served, or showed as its best.
+func shownBids(x *evidence.Index) map[*history.Bid]bool {
+	served := map[*history.Bid]bool{}
+	note := func(key history.Key, rank history.Rank) {
+		for _, bid := range x.Auction(key).Copies(rank) {
+			served[bid] = true
+		}
+	}
+	for _, ask := range x.Asks {
+		note(ask.Key, ask.Served)
+	}
+	for _, offer := range x.Offers {
+		note(offer.Key, offer.Served)
+	}
+	for _, top := range x.Tops {
+		note(top.Key, top.Rank)
+	}
+	return served
 }
 
 // contradiction returns a bid that cannot have fared as it did under some terms and a list, or nil.

@@ -153,16 +153,20 @@ func TestRelaysThatReadDifferentTermsFixTheSame(t *testing.T) {
 	require.Zero(t, *other, "a reorg's proposer has its own")
 }
 
-func TestATableOfFormatTwoOpensWholeAndKeepsTermsThroughARestart(t *testing.T) {
+func TestATableOfAnEarlierFormatOpensWholeAndKeepsTermsThroughARestart(t *testing.T) {
+	t.Run("format 1", func(t *testing.T) { opensWhole(t, 1, []byte{0: 1, 8: 6, 9: 7, 84: 61}) })
+	t.Run("format 2, with a choice under way", func(t *testing.T) { opensWhole(t, 2, []byte{0: 0x81, 8: 6, 9: 7, 84: 61, 124: 0}) })
+}
+
+func opensWhole(t *testing.T, format int, nextCap []byte) {
 	n, _ := openAll(t)
 	config := replicated.Config{Dir: t.TempDir(), Self: 5, Roster: n.Roster, Peers: n.Ports[5], Logger: slog.New(slog.DiscardHandler)}
 	earlier := config
-	earlier.Name, earlier.Format, earlier.Key, earlier.Merge = "preferences", 2, keyOf, merge
+	earlier.Name, earlier.Format, earlier.Key, earlier.Merge = "preferences", format, keyOf, merge
 	old, err := replicated.Open(earlier)
 	require.NoError(t, err)
 	old.Refill(t.Context())
-	chosenCap, offeredCap := []byte{0: 1, 8: 5, 9: 7, 84: 60}, []byte{0: 0x81, 8: 6, 9: 7, 84: 61, 124: 0}
-	require.NoError(t, old.Absorb([][]byte{chosenCap, offeredCap}))
+	require.NoError(t, old.Absorb([][]byte{{0: 1, 8: 5, 9: 7, 84: 60}, nextCap}))
 	require.NoError(t, old.Close())
 
 	table, err := Open(func() auction.Slot { return 1 }, config)
