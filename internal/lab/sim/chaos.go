@@ -25,6 +25,8 @@ type chaos struct {
 	nextPlot  time.Duration
 	// hunted lists the bids that a plot means to strike again once they are acknowledged.
 	hunted []*bid
+	// ambushes each spring at the next moment of their kind.
+	ambushes []plot
 
 	// Random faults spare the last record of an event: see lastcopy.go. A run that rewinds may turn clocks back.
 	sparesLastRecord, rewinds bool

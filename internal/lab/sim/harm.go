@@ -141,17 +141,21 @@ func (w *world) cut(from, to group, span time.Duration) {
 }
 
 // congest makes whatever one group sends to the rest arrive late, all by the same amount.
-func (w *world) congest(from group, lag, span time.Duration) {
-	w.logf("FAULT %v of lag from %v, for %v", lag, w.list(from), span)
+func (w *world) congest(from group, lag, span time.Duration) { w.worsen(from, lag, 0, span) }
+
+// worsen is congest that also loses a share.
+func (w *world) worsen(from group, lag time.Duration, loss float64, span time.Duration) {
+	w.logf("FAULT %v of lag and %.2f of loss from %v, for %v", lag, loss, w.list(from), span)
 	w.inflict(span+lag, &w.chaos.delayed, nil)
-	w.degrade(span, &w.net.stormy, func() { w.addLag(from, -lag) })
-	w.addLag(from, lag)
+	w.degrade(span, &w.net.stormy, func() { w.addLag(from, -lag, 0) })
+	w.addLag(from, lag, loss)
 }
 
-func (w *world) addLag(from group, lag time.Duration) {
+func (w *world) addLag(from group, lag time.Duration, loss float64) {
 	for _, a := range w.list(from) {
 		for _, b := range w.list(from.others) {
-			w.link(a, b).lag += lag
+			l := w.link(a, b)
+			l.lag, l.loss = l.lag+lag, loss
 		}
 	}
 }

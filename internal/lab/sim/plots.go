@@ -69,6 +69,12 @@ func (w *world) reach(m moment) {
 	if m.kind == bidAcked && slices.Contains(c.hunted, m.bid) {
 		w.after(0, func() { w.hideBid(m) })
 	}
+	c.ambushes = slices.DeleteFunc(c.ambushes, func(p plot) bool {
+		if p.on == m.kind {
+			w.after(0, func() { p.spring(w, m) })
+		}
+		return p.on == m.kind
+	})
 	for _, p := range c.plots {
 		if p.on == m.kind && c.plotsLeft > 0 && w.now >= c.nextPlot && w.chance(p.odds) {
 			c.plotsLeft, c.nextPlot = c.plotsLeft-1, w.now+pick(w.dice, 0, time.Second, 2*time.Second)
