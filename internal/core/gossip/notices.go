@@ -46,7 +46,9 @@ func (g *Gossip) mergeNotices(from host.Route, page notices.Page) (complete bool
 		g.host.Emit(notices.Heard(n))
 	}
 	if page.More && advanced {
-		g.host.Send(from, g.pullOf(from.Peer, g.depthFor(from.Peer)))
+		pull := g.pullOf(from.Peer, g.depthFor(from.Peer))
+		pull.Notices.Rest = true
+		g.host.Send(from, pull)
 	}
 	return !page.More
 }

@@ -18,8 +18,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// pageBytes bounds a reply. It has room for about 250 notices.
-const pageBytes = 32 << 10
+// Every pull is answered with the same notices until one reply lands, so a first page has room for only about 250.
+// The rest is asked for once, and has room for 8,000, since each further page makes the asker a round trip staler.
+const (
+	pageBytes = 32 << 10
+	restBytes = 1 << 20
+)
 
 // Notice is never modified once it has been posted.
 type Notice struct {
@@ -36,6 +40,8 @@ type Known struct {
 	Digest uint64
 	// Read is how far it has read the board of the relay that it pulls from.
 	Read Place
+	// Rest is set if the pull follows a page that left some out.
+	Rest bool
 }
 
 // Place is a position on one board. A relay has a new board in each run.
@@ -110,13 +116,16 @@ func (b *Board) PageFor(known Known) Page {
 	for digest := b.digest; from > unread && digest != known.Digest; digest -= b.posted[from].term() {
 		from--
 	}
-	page, size := Page{Until: b.end, From: b.oldest}, 0
+	page, room := Page{Until: b.end, From: b.oldest}, pageBytes
+	if known.Rest {
+		room = restBytes
+	}
 	for _, p := range b.posted[from:] {
-		if size >= pageBytes {
+		if room <= 0 {
 			page.Until.Next, page.More = p.number, true
 			break
 		}
-		page.Notices, size = append(page.Notices, p.Notice), size+len(p.Record)
+		page.Notices, room = append(page.Notices, p.Notice), room-len(p.Record)
 	}
 	return page
 }

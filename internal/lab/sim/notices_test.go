@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
 // pester asks a group for a header every few milliseconds, and counts the refusals.
@@ -68,4 +70,30 @@ func TestAVoterThatHasLostItsTableIsNoProofOfTheBans(t *testing.T) {
 		s.runFor(settleTime)
 		s.serves(s.follower(usWest), b)
 	})
+}
+
+// askAmidNotices has every relay asked for the winners of many dates, while bids rise and nothing fails. It returns the first refusal.
+func (s story) askAmidNotices(count int) (refusal error) {
+	key := s.open(1)
+	s.runFor(settleTime + time.Second)
+	s.writeNotices(0, count, in(usEast, euNorth, tokyo))
+	for i := range uint64(30) {
+		s.offer(s.newBid(key, 1+i, 1), s.follower(usEast))
+		s.poll(everyone, key, func(r *relay, a host.Answer) {
+			if a.Refusal != nil && refusal == nil {
+				refusal = fmt.Errorf("%v: %w", r, a.Refusal)
+			}
+		})
+		s.runFor(20 * ms)
+	}
+	s.runFor(time.Second)
+	return refusal
+}
+
+func TestABurstOfNoticesStopsNoSale(t *testing.T) {
+	for _, count := range []int{300, 1000, 3000, 8000} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			tellInSlotsOf(t, 6*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(count)) })
+		})
+	}
 }
