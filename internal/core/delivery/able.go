@@ -20,7 +20,7 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 	able := func(job message.Abilities) func(roster.RelayID) bool {
 		return func(id roster.RelayID) bool { return d.Peers.Able(id, job, d.Now) }
 	}
-	stuck := able(message.Stuck)
+	stuck := able(message.StuckIn(slot))
 	votes := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) && !stuck(id) }
 	switch {
 	case slices.ContainsFunc(d.Roster.AllVoters(), stuck) && !d.Roster.IsQuorum(votes):

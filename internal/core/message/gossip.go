@@ -105,7 +105,7 @@ func (s *State) WrittenAfter() time.Duration { return s.Asked.At + s.Held - s.He
 func (s *State) RoundTrip(now time.Duration) time.Duration { return max(now-s.Asked.At-s.Held, 0) }
 
 // Abilities says which jobs a voter can do just now.
-type Abilities uint8
+type Abilities uint16
 
 // The jobs of a voter.
 const (
@@ -117,11 +117,20 @@ const (
 	PromptDisk
 	// SignsEnvelopes is for a voter that has the key of the network's on-chain builder.
 	SignsEnvelopes
-	// Stuck is no job either. The voter cannot write the newest slot to its disk, and so grants no claim in it.
-	Stuck
 	// Full says that the voter has just now had no CPU to spare.
 	Full
+	stuckInEven
+	stuckInOdd
 )
+
+// StuckIn is no job either. The voter cannot write a slot to its disk, and so grants no claim in it.
+// Proposers ask for two slots at most, so parity tells them apart.
+func StuckIn(slot auction.Slot) Abilities {
+	if slot%2 == 0 {
+		return stuckInEven
+	}
+	return stuckInOdd
+}
 
 // Presence lists the abilities of one region's voters, in roster order.
 type Presence struct {

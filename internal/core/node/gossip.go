@@ -24,10 +24,7 @@ func (n gossiped) Abilities() message.Abilities {
 	if has := n.config.HasBuilderKey; has == nil || has() {
 		abilities |= message.SignsEnvelopes
 	}
-	if n.recovery.IsStuck() {
-		abilities |= message.Stuck
-	}
-	return abilities
+	return abilities | n.recovery.Stuck()
 }
 
 func (n gossiped) Describe(to roster.RelayID, pull *message.Pull, state *message.State) {

@@ -139,9 +139,12 @@ func (r *Recovery) MayVote(slot auction.Slot) bool {
 	return r.Floor() <= slot && slot <= r.saved.Slot && r.saved.Witness
 }
 
-// IsStuck reports whether the disk keeps this voter from voting in the newest slot.
-func (r *Recovery) IsStuck() bool {
-	return r.saved.Slot < r.record.Slot && r.host.Now-r.savingSince > savePatience
+// Stuck says in which of the two newest slots the disk keeps this voter from voting.
+func (r *Recovery) Stuck() message.Abilities {
+	if r.saved.Slot == r.record.Slot || r.host.Now-r.savingSince <= savePatience {
+		return 0
+	}
+	return message.StuckIn(r.record.Slot) | message.StuckIn(max(r.saved.Slot+1, r.record.Slot-1))
 }
 
 // Untouched returns a slot from which on this voter has never voted, once it has a floor.

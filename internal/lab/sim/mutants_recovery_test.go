@@ -1,6 +1,7 @@
 package sim
 
 var recoveryMutants = []mutant{
+	{"a stuck disk stops only the slots that it lacks", Sold, "recovery/recovery.go", "max(r.saved.Slot+1, r.record.Slot-1)", "r.record.Slot - 1"},
 	{
 		"every start is a recovery", Fresh, "recovery/recovery.go",
 		"floor: NoFloor,", "floor: 0,",

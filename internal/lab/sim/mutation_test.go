@@ -84,6 +84,7 @@ var stories = map[string]string{
 	"a cut needs a quorum's votes":                             "TestAReplacementThatNoQuorumHearsIsRefused",
 	"a replacement that is given up is refused":                "TestAReplacementThatNoQuorumHearsIsRefused",
 	"a region has more than two holders, if it has the voters": "TestABareQuorumDeliversThoughItHasLostEveryHolderThatItCan",
+	"a stuck disk stops only the slots that it lacks":          "TestASlotIsSoldWhileEveryDiskIsStuckOnTheNext",
 	"only a quorum moves the window":                           "TestTwoVotersThatRunAheadMoveNobodysWindow",
 	"a voter that resumes merges its checkpoint":               "TestAClaimOutlastsACrashOfEveryRelay",
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",

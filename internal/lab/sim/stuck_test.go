@@ -33,6 +33,29 @@ func TestNoHeaderIsSignedWhileTheQuorumNeedsVotersThatCannotWrite(t *testing.T) 
 	})
 }
 
+// A node may announce the next slot as this one begins, and a proposer may ask a second later.
+func TestASlotIsSoldWhileEveryDiskIsStuckOnTheNext(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		r, b := s.follower(usEast), s.save(s.open(1), 9, usEast)
+		s.runUntil(s.slotStart(1))
+		toEach((*world).failDisk)(s.world, everyone, time.Hour)
+		next := s.keyOn(2, b.Key.Parent, s.chain.on[b.Key])
+		s.reorg(next)
+		s.runFor(settleTime + 50*ms)
+		var own, later host.Answer
+		s.query(r, headers.Query{Key: b.Key, ToSign: true}, func(a host.Answer) { own = a })
+		s.query(r, headers.Query{Key: next, ToSign: true}, func(a host.Answer) { later = a })
+		s.runFor(190 * ms)
+		if own.Bid == nil {
+			s.violate(Sold, "%v refused a slot that every voter has recorded: %v", r, own.Refusal)
+		}
+		require.ErrorContains(t, later.Refusal, "too few voters can write")
+		d := s.deliver(s.sign(b), r, true)
+		s.runFor(deliveryLimit)
+		require.True(t, d.broadcast)
+	})
+}
+
 func TestHeadersAreSignedASecondAfterSlowDisksHaveRecovered(t *testing.T) {
 	var breach error
 	tell(t, func(s story) {
