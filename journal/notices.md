@@ -22,4 +22,4 @@ Three cases needed a rule of their own, and each has a mutant in the simulator.
 
 The tables move to a new roster before its first slot. Until then a write also goes to a quorum of the roster that still sells (`Cover` in `relay/notices.go`). The simulator assumes that step, and does not run it.
 
-**Cost.** A notice about a builder stays in memory after a later one has replaced it. A relay with an empty disk needs a round trip for every 250 notices before it is fresh.
+**Cost.** A notice about a builder stays in memory after a later one has replaced it. A relay with an empty disk needs one round trip for the first 250 notices, and one for [each 8,000 more](bugs/n20-burst-of-notices.md), before it is fresh.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
@@ -96,4 +97,20 @@ func TestABurstOfNoticesStopsNoSale(t *testing.T) {
 			tellInSlotsOf(t, 6*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(count)) })
 		})
 	}
+}
+
+func TestNoBurstOfNoticesIsLargeEnoughToStopASale(t *testing.T) {
+	sideBySide(t)
+	sh := shape{slotDuration: 6 * time.Second, linkPercent: 100}
+	for site := range kestrelRoundTrips {
+		sh.regions = append(sh.regions, region{site: site, voters: 1, followers: 1})
+	}
+	s := story{newWorld(sh, newDice(0), Trace{}), t}
+	s.startAll()
+	s.runUntil(0)
+	breach := s.askAmidNotices(60_000)
+	for _, v := range s.violations {
+		require.Equal(t, Available, v.Property)
+	}
+	knownbug.Expect(t, "N20", breach)
 }

@@ -22,6 +22,13 @@ const (
 	proposerPatience = 200 * ms
 )
 
+const (
+	slotsOnSale    = "sales: slots"
+	slotsUnsold    = "sales: slots unsold"
+	headersAsked   = "sales: headers asked for on the majority side"
+	headersRefused = "sales: headers refused"
+)
+
 var sellingScenario = sync.OnceValue(func() *scenario.Scenario {
 	s, err := scenario.Load("selling")
 	if err != nil {
@@ -84,10 +91,10 @@ func (w *world) askToBuy(r *relay, slot auction.Slot, heard func(host.Answer)) {
 		since := askedAt - staleLimit
 		inReach := func(v *relay) bool { return v.runningSince(since) && w.linkedSince(r, v, since) }
 		if inReach(r) && w.isQuorum(inReach) && key == w.chain.head[slot] {
-			w.count("sales: headers asked for on the majority side")
+			w.count(headersAsked)
 			if a.Refusal != nil {
-				w.count("sales: headers refused")
-				w.count(fmt.Sprint("sales: headers refused: ", a.Refusal))
+				w.count(headersRefused)
+				w.count(fmt.Sprint(headersRefused, ": ", a.Refusal))
 				w.logf("%v REFUSED on the majority side: %v", r, a.Refusal)
 			}
 		}
@@ -128,8 +135,8 @@ func (w *world) buy(slot auction.Slot) {
 	}
 	askNext()
 	w.at(w.slotStart(slot)+w.payloadDue(slot), func() {
-		if w.count("sales: slots"); signed == nil || !signed.broadcast {
-			w.count("sales: slots unsold")
+		if w.count(slotsOnSale); signed == nil || !signed.broadcast {
+			w.count(slotsUnsold)
 			w.violate(Sold, "slot %d went unsold; its proposer had a header: %t", slot, signed != nil)
 		}
 	})
