@@ -116,6 +116,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	closers = append(closers, r.stakeBook.Close)
 	r.auctions = terms.New(r.beacon, wishes{r}, r.log)
 	r.auctions.Simulated, r.auctions.BorrowGasLimit = r.simulator != nil, r.borrowGasLimit
+	r.auctions.Chosen = wishes{r}.chosen
 	askGasLimit.Handle(r.calls, r.lendGasLimit)
 	r.beacon.BorrowHeader = r.borrowHeader
 	askHeader.Handle(r.calls, r.lendHeader)

@@ -71,6 +71,12 @@ func (w wishes) Confirm(ctx context.Context, slot auction.Slot, proposer auction
 	return binding, err
 }
 
+// chosen reports whether this relay has a Gloas proposer's preferences for the chain's own branch, which never change.
+func (w wishes) chosen(slot auction.Slot, proposer auction.PublicKey) bool {
+	_, found := w.preferences.WishesOn(slot, w.beacon.DependentRoot(slot), proposer)
+	return found && w.network.InGloas(slot)
+}
+
 // ConfirmRegistrations implements ingest.Backend.
 func (r *Relay) ConfirmRegistrations(ctx context.Context, duties []ingest.Duty) error {
 	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)

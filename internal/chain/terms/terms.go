@@ -66,6 +66,8 @@ type Auctions struct {
 	Simulated bool
 	// BorrowGasLimit, if set before use, asks other relays for their ParentGasLimit.
 	BorrowGasLimit func(context.Context, auction.Key) uint64
+	// Chosen, if set before use, reports whether no read of a quorum could change what Get returns.
+	Chosen func(auction.Slot, auction.PublicKey) bool
 
 	chain    Chain
 	registry Registry
@@ -129,13 +131,33 @@ func (a *Auctions) lookUpRegistration(t *terms) {
 		})
 		t.asked.Store(asked)
 	})
-	binding, confirmed := insist(a, t, func(context.Context) (*eth.Registration, error) { return a.confirm(t) })
+	var binding *eth.Registration
+	confirmed := a.inherit(t)
+	if !confirmed {
+		binding, confirmed = insist(a, t, func(context.Context) (*eth.Registration, error) { return a.confirm(t) })
+	}
 	if fixing.Wait(); confirmed && t.asked.Load() != nil {
 		t.atOpening = binding
 		t.unheardOf.Store(!a.isRegistered(t))
 		close(t.settled)
 		a.awaitRegistration(t)
 	}
+}
+
+// inherit lets a slot's later auction go by an earlier one's look-up, since a late reorg leaves its bids no time for another.
+func (a *Auctions) inherit(t *terms) (confirmed bool) {
+	if a.Chosen == nil || !a.Chosen(t.key.Slot, t.attributes.Proposer) {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, earlier := range a.open {
+		if at := earlier.confirmedAt.Load(); at != nil && earlier.key.Slot == t.key.Slot {
+			t.confirmedAt.Store(at)
+			return true
+		}
+	}
+	return false
 }
 
 // insist asks a quorum for as long as the auction is held.

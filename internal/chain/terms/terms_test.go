@@ -132,6 +132,29 @@ func TestABidIsScreenedOutOnlyWhileItsProposerIsKnownToBeUnregistered(t *testing
 	})
 }
 
+func TestOnlyALaterAuctionOfTheSlotOnChosenPreferencesWaitsForNoQuorum(t *testing.T) {
+	for name, c := range map[string]struct {
+		slot   auction.Slot
+		chosen bool
+		waits  time.Duration
+	}{
+		"a reorg":                   {10, true, 0},
+		"they may yet change":       {10, false, time.Second},
+		"the next slot's first one": {11, true, time.Second},
+	} {
+		w := &world{delay: time.Second}
+		w.here.Store(&registered)
+		inAuction(t, w, func(t *testing.T, a *Auctions) {
+			require.Empty(t, refusalOf(a, traceFor(attributes, registered)))
+			a.Chosen = func(auction.Slot, auction.PublicKey) bool { return c.chosen }
+			later, openedAt := ethtest.Attributes(network, c.slot, auction.Hash{2}, 0), time.Now()
+			a.Open(later.Opening())
+			require.Empty(t, refusalOf(a, traceFor(later, registered)), name)
+			require.Equal(t, c.waits, time.Since(openedAt), name)
+		})
+	}
+}
+
 func TestARegistrationThatChangesBindsFromTheNextAuction(t *testing.T) {
 	w, changed := &world{}, registered
 	changed.FeeRecipient[0]++
