@@ -26,5 +26,16 @@ Any change sends a seed down another path, so differences of a few tenths may be
 **The trial flatters it.** Its reading takes half a millisecond, works at a node that denies its blocks, and says exactly which payload the node builds on. A real node shows that safely only 9 s into a slot,
 so Gloas would still need the rules for events. A simulated relay also has only one node, so the rules for several were not replaced.
 
+**The last row, finished.** It was the only candidate, so it was run again at 183905d4, on the second 1,000 dense seeds. One variant tried to make it safe, and one took away part of the flattery.
+
+| Rules | Refused | Seeds that broke P3 | With a false refusal | That failed `available` |
+|---|---|---|---|---|
+| **Today's** | 5.6% | 0 | 0 | 0 |
+| The last row | 4.9% | 7 | 2 | 0 |
+| That, with today's rules for merging tips | 5.0% | 6 | 2 | 0 |
+| The last row, but a node that denies its blocks cannot be read | 7.9% | 12 | 1 | 30 |
+
+So the breaches come from the reading, and not from how tips are merged. Three were replayed. In two the auction had been announced under a root that no block has, and in the third a Gloas payload came and went round a gap.
+Those are the cases for which `core/feeds` has its rules. The gain is gone once a reading can fail, though that variant borrows no headers from voters, as today's rules do.
+
 **Choice.** Today's rules stay, since no variant both was as safe and refused less. One part was kept: an answer about a payload is dated by the node's last event, and the next event voids it.
-Anyone who tries again should start from the last row.
