@@ -37,13 +37,12 @@ var sellingScenario = sync.OnceValue(func() *scenario.Scenario {
 	return s
 })
 
-func sellingShape(d dice) shape {
+func sellingShape(voters int) shape {
 	plan := sellingScenario()
 	s := shape{
 		slotDuration: plan.Chain.SlotLength.Duration, linkPercent: 100, drift: usualDrift, farLoss: plan.Network.Loss,
 		reorgRate: plan.Chain.ReorgRate, gloasFrom: 1,
 	}
-	voters := pick(d, 1, 3)
 	for site := range kestrelRoundTrips {
 		s.regions = append(s.regions, region{site: site, voters: voters, followers: voters / 3})
 	}
