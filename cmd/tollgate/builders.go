@@ -21,7 +21,7 @@ type buildersCmd struct {
 	Remove    buildersChangeCmd `cmd:"" help:"End a builder's listing at every relay."`
 	Block     buildersBlockCmd  `cmd:"" help:"Refuse a builder's bids at every relay."`
 	Unblock   buildersChangeCmd `cmd:"" help:"Lift every block on a builder."`
-	Reinstate buildersChangeCmd `cmd:"" help:"Lift the suspension that followed a builder's invalid block."`
+	Reinstate buildersChangeCmd `cmd:"" help:"Lift the suspension, and the hold on collateral, that followed a builder's invalid block."`
 }
 
 type buildersChangeCmd struct {
@@ -68,14 +68,15 @@ func (c *buildersBlockCmd) Run(ctx context.Context, group *buildersCmd) error {
 }
 
 type buildersAddCmd struct {
-	Key      config.PublicKey `arg:"" help:"The builder's public key."`
-	Name     string           `help:"What to call the builder."`
-	MaxBid   *config.Ether    `name:"max-bid-eth" placeholder:"ETH" help:"The most that it may bid at a relay with no simulator. The default is 1."`
-	FirmBids bool             `help:"The builder has agreed that no bid of its can be cancelled."`
+	Key        config.PublicKey `arg:"" help:"The builder's public key."`
+	Name       string           `help:"What to call the builder."`
+	MaxBid     *config.Ether    `name:"max-bid-eth" placeholder:"ETH" help:"The most that it may bid at a relay with no simulator. The default is 1."`
+	FirmBids   bool             `help:"The builder has agreed that no bid of its can be cancelled."`
+	Collateral *config.Ether    `name:"collateral-eth" placeholder:"ETH" help:"What the builder has lodged with the co-op. Its bids up to this are served before they are simulated. None by default."`
 }
 
 func (c *buildersAddCmd) Run(ctx context.Context, group *buildersCmd) error {
-	builder := config.Builder{Name: c.Name, Key: c.Key, MaxBid: c.MaxBid, FirmBids: c.FirmBids}
+	builder := config.Builder{Name: c.Name, Key: c.Key, MaxBid: c.MaxBid, FirmBids: c.FirmBids, Collateral: c.Collateral}
 	return group.send(ctx, status.BuilderCommand{Action: "add", Builder: builder})
 }
 

@@ -120,7 +120,11 @@ func (r *Relay) listenerFor(ctx context.Context, offer *ingest.Offer, arrived ti
 		case admission.Validate:
 			go r.validate(ctx, offer, reply, arrived)
 		case host.Answer:
-			offer.Answer(asError(reply.Refusal))
+			if reply.Refusal != nil && reply.Refusal.Code == auction.SimulationFailed {
+				go r.answerInvalid(ctx, offer, reply.Refusal)
+			} else {
+				offer.Answer(asError(reply.Refusal))
+			}
 		}
 	}
 }
@@ -140,7 +144,7 @@ func (r *Relay) newValidation() *validation.Pipeline {
 		return voters
 	})
 	if r.simulator != nil {
-		p.Simulate = r.simulations.Validate
+		p.Simulate, p.Covers = r.simulations.Validate, r.covers
 	}
 	return p
 }
@@ -157,6 +161,9 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 		Validate: job, Offer: offer, Arrived: arrived, Received: func() { reached("received") },
 		Left:   func(bytes int) { r.driver.step(node.Left{Request: job.Request, Bytes: bytes}) },
 		Staged: func(upload replication.Upload) { r.driver.step(node.Staged{Request: job.Request, Upload: upload}) },
+		Pledged: func(upload replication.Upload) {
+			r.driver.step(node.Staged{Request: job.Request, Upload: upload, Pledge: true})
+		},
 	})
 	r.metrics.Validation.Observe(start, &err)
 	if err == nil {

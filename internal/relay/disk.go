@@ -22,13 +22,13 @@ func (r *Relay) persist(job replication.Persist) {
 		return
 	}
 	write := r.store.Put
-	if job.Staged {
+	if job.Unproved() {
 		write = r.store.Stage
 	}
 	_, p, err := r.payloads.Carried(job.Bid.Ref())
 	if err == nil {
 		start, stop := time.Now(), r.diskTimer.Start()
-		err = write(job.Bid, p, r.wallClock())
+		err = write(job.Bid.AsPledged(false), p, r.wallClock())
 		stop()
 		r.metrics.DiskWrite.Observe(start, &err)
 	}

@@ -3,6 +3,7 @@ package relay
 import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/collateral"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -12,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
 )
@@ -48,6 +50,12 @@ func (r *Relay) perform(effect host.Effect) {
 		r.repairer.Joined()
 	case membership.Review:
 		go r.review(e)
+	case collateral.Lien:
+		go r.takeLien(e.Pledge)
+	case collateral.Discharge:
+		go r.recordDecision(trust.Discharge(e.Pledge))
+	case collateral.Forfeit:
+		r.forfeit(e)
 	case delivery.Lookup:
 		go r.lookUp(e)
 	case delivery.Publish:
@@ -85,8 +93,10 @@ func (r *Relay) perform(effect host.Effect) {
 		r.timeVisible(e.Bid)
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
-		r.verdicts.Leading(e.Bid)
-		r.simulations.Leading(e.Bid)
+		if !e.Bid.Pledged { // it beats nothing for good
+			r.verdicts.Leading(e.Bid)
+			r.simulations.Leading(e.Bid)
+		}
 	case headers.Vacant:
 		r.ingest.TopVacated(e.Key)
 	case delivery.Delivered:

@@ -48,6 +48,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			ParentRootOf:    eth.ParentRootOf,
 			Notices:         r.notices.board,
 			TablesWhole:     r.tablesWhole,
+			Covers:          r.covers,
 			Barred:          func(builder auction.PublicKey) bool { return r.started.Load() && r.builders.Standing(builder).Banned() },
 			HasBuilderKey:   func() bool { return r.rosterFile.Load().CheckBuilderKey(r.setup.BuilderKey) == nil },
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,

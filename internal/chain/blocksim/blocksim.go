@@ -40,6 +40,8 @@ type Block struct {
 	Listed, Believed bool
 	// Network is the block of addresses that it came from.
 	Network uint64
+	// MustRun is set if the bid needs a verdict even once it is beaten, since it may have been sold.
+	MustRun bool
 }
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.

@@ -18,13 +18,13 @@ type news struct {
 	mu      sync.Mutex
 	valid   map[auction.Hash]*auction.Bid
 	leading map[auction.Key]*auction.Bid
-	waiting map[*auction.Bid]context.CancelCauseFunc
+	waiting map[*Block]context.CancelCauseFunc
 }
 
 // watch returns a context that ends, with the reason, once a bid needs no run.
-func (n *news) watch(ctx context.Context, bid *auction.Bid) (_ context.Context, stop func()) {
+func (n *news) watch(ctx context.Context, block *Block) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	own := new(*bid)
+	own := new(*block)
 	n.change(func() { n.waiting[own] = cancel })
 	return ctx, func() {
 		n.change(func() { delete(n.waiting, own) })
@@ -36,18 +36,22 @@ func (n *news) change(edit func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	edit()
-	for bid, spare := range n.waiting {
+	for block, spare := range n.waiting {
+		bid := block.Bid
 		// The key and header have what the ID leaves out: the attributes, and who was paid.
 		if same := n.valid[bid.ID]; same != nil && same.Key == bid.Key && bytes.Equal(same.Header, bid.Header) {
 			spare(errPassedElsewhere)
-		} else if top := n.leading[bid.Key]; top != nil && !top.Replaceable() && top.Rank.Beats(&bid.Rank) {
+		} else if top := n.leading[bid.Key]; top != nil && !top.Replaceable() && top.Rank.Beats(&bid.Rank) && !block.MustRun {
 			spare(replication.Outbid)
 		}
 	}
 }
 
-// Valid takes a bid that some relay has found valid.
+// Valid takes a bid that some relay has found valid, or has pledged.
 func (q *Queue) Valid(bid *auction.Bid) {
+	if bid.Pledged {
+		return
+	}
 	if !bid.Replaceable() {
 		q.desk.valid(bid)
 	}

@@ -40,7 +40,7 @@ type Queue struct {
 // NewQueue takes turns at the desk of the first of the region's voters. With a nil simulator it only keeps a desk for others.
 func NewQueue(simulator *Simulator, self roster.RelayID, peers rpc.Peers, voters func(auction.Slot) []roster.RelayID) *Queue {
 	q := &Queue{simulator: simulator, self: self, peers: peers, voters: voters, desk: newDesk(peers), news: news{
-		valid: map[auction.Hash]*auction.Bid{}, leading: map[auction.Key]*auction.Bid{}, waiting: map[*auction.Bid]context.CancelCauseFunc{},
+		valid: map[auction.Hash]*auction.Bid{}, leading: map[auction.Key]*auction.Bid{}, waiting: map[*Block]context.CancelCauseFunc{},
 	}}
 	if simulator != nil {
 		machine, _ := os.Hostname() // without it, machines only share a line that they need not
@@ -65,7 +65,7 @@ func nameOf(address, machine string) auction.Hash {
 // Validate is the simulator's, once it is the bid's turn. A bid that is beaten first is refused as Outbid, unrun.
 func (q *Queue) Validate(ctx context.Context, block Block) error {
 	t := q.newTurn(block)
-	progress, err := t.await(ctx, block.Bid)
+	progress, err := t.await(ctx, &block)
 	switch {
 	case errors.Is(err, errPassedElsewhere) || progress.Verdict.Passed:
 		return nil
@@ -110,10 +110,10 @@ func (q *Queue) newTurn(block Block) *turn {
 }
 
 // await returns when the bid no longer waits, or with the reason why it need not or cannot.
-func (t *turn) await(ctx context.Context, bid *auction.Bid) (turns.Progress, error) {
+func (t *turn) await(ctx context.Context, block *Block) (turns.Progress, error) {
 	ctx, cancel := context.WithTimeout(ctx, turns.WaitLimit)
 	defer cancel()
-	ctx, stop := t.news.watch(ctx, bid)
+	ctx, stop := t.news.watch(ctx, block)
 	defer stop()
 	for ctx.Err() == nil {
 		progress, err := t.tell(ctx, t.at, turns.Progress{})

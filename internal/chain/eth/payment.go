@@ -2,6 +2,7 @@ package eth
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/big"
@@ -39,6 +40,11 @@ func ForwarderCall(timestamp uint64, recipient Address) []byte {
 // A payment can fail and leave its block valid. From Gloas on, the access list shows whether it
 // did, so a block that passes either pays or is invalid. Before Gloas nothing in the block shows it.
 func (n *Network) CheckPayment(fork Fork, p payload.Payload) error {
+	return n.CheckPaymentTo(Address{}, fork, p)
+}
+
+// CheckPaymentTo is CheckPayment for a block that pays a wallet, unless that is zero, in place of the fee recipient.
+func (n *Network) CheckPaymentTo(wallet Address, fork Fork, p payload.Payload) error {
 	b, err := submission.Sort(fork, p)
 	if err != nil {
 		return err
@@ -47,6 +53,7 @@ func (n *Network) CheckPayment(fork Fork, p payload.Payload) error {
 	if err != nil {
 		return err
 	}
+	frame.Trace.FeeRecipient = cmp.Or(wallet, frame.Trace.FeeRecipient)
 	if flaw := n.paymentFlaw(frame, b); flaw != "" {
 		return auction.Refuse(auction.BadPayload, "this relay has no simulator, so the block's last transaction must send %s wei to %s, "+
 			"directly or through the forwarder at %s, but it %s", frame.Trace.Value, frame.Trace.FeeRecipient, Forwarder, flaw)

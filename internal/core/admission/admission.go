@@ -42,6 +42,7 @@ type Replicator interface {
 	Choose(auction.Slot) placement.Placement
 	Striped(placement.Placement) bool
 	Stage(replication.Upload, placement.Placement)
+	Pledge(replication.Upload, placement.Placement)
 	Withdraw(*auction.Bid)
 	Start(host.RequestID, replication.Upload, placement.Placement)
 }
@@ -55,6 +56,8 @@ type Config struct {
 	// Foreign reports whether another roster may serve a slot, and Claimed whether an auction's proposer has signed a block.
 	Foreign func(auction.Slot) bool
 	Claimed func(auction.Key) bool
+	// PledgeFailed answers for a pledged bid that has not passed.
+	PledgeFailed func(host.RequestID, *auction.Bid, *auction.Refusal)
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 }

@@ -47,7 +47,7 @@ type waiting struct {
 	// launched is set while the region's window has its bytes, which go to these holders.
 	launched bool
 	holders  placement.Placement
-	// staged is the bid, if they were sent it before its checks had ended.
+	// staged is the bid, if they were sent it before its checks had ended. It may be pledged.
 	staged *auction.Bid
 	// unproven is set while it counts among its sender's staged bids.
 	unproven bool

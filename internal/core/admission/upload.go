@@ -118,10 +118,18 @@ func (a *Admission) Staged(request host.RequestID, upload replication.Upload) {
 		return
 	}
 	upload.Bid = upload.Bid.Sequenced(w.Sequence)
-	w.staged, w.unproven, w.account.uploading = upload.Bid, true, false
-	w.account.staged++
-	a.free(w, w.account.failures == 0)
-	a.config.Replicator.Stage(upload, w.holders)
+	upload.Bid, upload.Metered = upload.Bid.AsPledged(upload.Bid.Pledged && a.mayWin(w, upload.Bid)), w.staged != nil
+	if w.staged == nil {
+		w.unproven, w.account.uploading = true, false
+		w.account.staged++
+		a.free(w, w.account.failures == 0)
+	}
+	if upload.Bid.Pledged {
+		a.pledge(w, upload)
+	} else if w.staged == nil {
+		w.staged = upload.Bid
+		a.config.Replicator.Stage(upload, w.holders)
+	}
 	a.advanceAll()
 }
 
@@ -133,6 +141,10 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	}
 	defer a.advanceAll()
 	delete(a.uploading, request)
+	if pledged := a.pledgeOf(w, upload, refusal); pledged != nil {
+		a.redeem(w, pledged, upload, refusal, work)
+		return
+	}
 	a.settle(w, refusal, work)
 	offered := w.Key
 	if refusal == nil {

@@ -146,3 +146,5 @@ func inListedName(address string, builder byte) Offer {
 func unlisted(address string, builder byte) Offer {
 	return Offer{Rank: rank(0, builder), Sender: address}
 }
+
+func (*relay) Pledge(replication.Upload, placement.Placement) {}

@@ -91,6 +91,9 @@ type Bid struct {
 	Raises bool
 	// Sequence is zero for a firm bid. Any other stands only until its builder sends a higher one. Like Raises, it is not stored.
 	Sequence uint64
+	// Pledged is set if it has passed every check but the simulator's, and stands on its builder's collateral meanwhile.
+	// Once it has passed, it comes again without.
+	Pledged bool
 }
 
 // MaxSequence is the highest that a bid may have, which leaves room for the cut that ends it.
@@ -102,10 +105,38 @@ func Cut(key Key, builder PublicKey, sequence uint64) *Bid {
 }
 
 // IsCut reports whether Cut made the bid.
-func (b *Bid) IsCut() bool { return b.Sequence != 0 && b.ID == Hash{} }
+func (b *Bid) IsCut() bool { return b.Replaceable() && b.ID == Hash{} }
 
 // Replaceable reports whether a bid, which may be nil, is not firm.
-func (b *Bid) Replaceable() bool { return b != nil && b.Sequence != 0 }
+func (b *Bid) Replaceable() bool { return b != nil && (b.Sequence != 0 || b.Pledged) }
+
+// AsPledged returns the bid with Pledged as given. A pledged cut also ends the pledged bids of its own sequence.
+func (b *Bid) AsPledged(pledged bool) *Bid {
+	if b.Pledged == pledged {
+		return b
+	}
+	b = new(*b)
+	b.Pledged = pledged
+	return b
+}
+
+// CompareInLane is positive if a step takes the place of another of its builder's, whatever their ranks.
+func (b *Bid) CompareInLane(other *Bid) int {
+	return cmp.Or(cmp.Compare(b.Sequence, other.Sequence), b.tier()-other.tier())
+}
+
+// tier orders the steps of one sequence. No withdrawal of a pledge touches a bid that has passed.
+func (b *Bid) tier() int {
+	switch cut := b.IsCut(); {
+	case cut && !b.Pledged:
+		return 0
+	case !cut && b.Pledged:
+		return 1
+	case cut:
+		return 2
+	}
+	return 3
+}
 
 // Sequenced returns a bid, which may be nil, with Sequence as given.
 func (b *Bid) Sequenced(sequence uint64) *Bid {
@@ -118,7 +149,13 @@ func (b *Bid) Sequenced(sequence uint64) *Bid {
 }
 
 // StepID names the bid on its way into a register. One bid may be sent with several sequences, and their votes must not mix.
-func (b *Bid) StepID() Hash { return StepID(b.ID, b.Sequence) }
+func (b *Bid) StepID() Hash {
+	id := StepID(b.ID, b.Sequence)
+	if b.Pledged {
+		return sha256.Sum256(id[:])
+	}
+	return id
+}
 
 // StepID returns that of the bid with an ID and a sequence. A firm bid's is its ID.
 func StepID(id Hash, sequence uint64) Hash {
@@ -149,3 +186,12 @@ type Ref struct {
 	BlockHash Hash
 	ID        Hash
 }
+
+// Pledge names a bid that has stood on its builder's collateral.
+type Pledge struct {
+	Slot Slot
+	Rank Rank
+}
+
+// Pledge returns the bid's name as one.
+func (b *Bid) Pledge() Pledge { return Pledge{Slot: b.Key.Slot, Rank: b.Rank} }

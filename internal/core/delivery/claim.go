@@ -204,7 +204,7 @@ func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 		*v = d.newBallot(b.SignedBlock)
 	}
 	if v.refusal == nil && (v.late || d.mayClaim(b)) && d.Due(v.nextRound) {
-		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late, Sale: b.sale()}
+		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late, Sale: b.sale(), Pledges: d.pledges(b)}
 		d.Canvass(claim, v.votes.Unexpired(d.Now), v.rounds > 1)
 		v.rounds, v.nextRound = v.rounds+1, d.After(claimRetry)
 	}

@@ -40,6 +40,8 @@ type Deliverer struct {
 	window              *window.Window
 	node                Node
 	startedAt, nextLook time.Duration
+	// Covers reports whether a bid may stand on collateral. None does unless it is replaced.
+	Covers func(*auction.Rank) bool
 
 	slots map[auction.Slot]*slotState
 	// recalled outlasts the window, as a recording may.
@@ -69,7 +71,7 @@ type slotState struct {
 // New returns a Deliverer that remembers nothing.
 func New(h *host.Host, w *window.Window, node Node) *Deliverer {
 	return &Deliverer{
-		Host: h, window: w, node: node, startedAt: h.Now,
+		Host: h, window: w, node: node, startedAt: h.Now, Covers: func(*auction.Rank) bool { return false },
 		slots: map[auction.Slot]*slotState{}, recalled: map[blockName]recall{}, answered: map[run]time.Duration{},
 	}
 }

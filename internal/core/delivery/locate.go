@@ -25,7 +25,7 @@ type search struct {
 	rounds    int
 	nextRound time.Duration
 
-	// bids are the wanted ones that are known to be valid, best first, and others those that are not wanted.
+	// bids are the wanted ones that are known to be valid or pledged, best first, and others those that are not wanted.
 	bids, others []*auction.Bid
 	// hints are the copies that gossip has named, and copies those that their holders have confirmed, staged or not.
 	hints, copies []replica
@@ -71,6 +71,8 @@ func (s *search) add(bid *auction.Bid) *auction.Bid {
 	})
 	if !known {
 		s.bids = slices.Insert(s.bids, at, bid)
+	} else if s.bids[at].Pledged && !bid.Pledged {
+		s.bids[at] = bid
 	}
 	return s.bids[at]
 }

@@ -38,7 +38,7 @@ func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHas
 		d.Refuse(request, manyReadBacks)
 		return
 	}
-	r := &readBack{request: request, search: d.newSearch(slot, blockHash, func(bid *auction.Bid) bool { return bid.Rank.Builder == builder })}
+	r := &readBack{request: request, search: d.newSearch(slot, blockHash, func(bid *auction.Bid) bool { return bid.Rank.Builder == builder && !bid.Pledged })}
 	r.search.hints = nil // holders will have answered by the time that a bid is chosen
 	// Read-backs come in numbers, and each holder that is asked sends the whole
 	// payload. On a full link, hedging briskly would only make every one later.

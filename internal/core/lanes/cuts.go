@@ -37,6 +37,8 @@ type round struct {
 	message.Cuts
 	votes           host.Votes
 	started, nextAt time.Duration
+	// waiting are told whether it won.
+	waiting []func(won bool)
 }
 
 // Tick issues the cuts that are due, and asks again for votes that are late.
@@ -64,7 +66,7 @@ func (k *Keeper) review() {
 		}
 		if sequence := max(k.lowered(l), k.overdue(l)); sequence > max(l.cutAt, l.confirmed) {
 			l.cutAt = sequence
-			k.cut(l.key, l.latest.Rank.Builder, sequence)
+			k.cut(auction.Cut(l.key, l.latest.Rank.Builder, sequence))
 		}
 	}
 }
@@ -129,17 +131,24 @@ func (k *Keeper) withdrawBarred() {
 	}
 }
 
-// Withdraw has every relay drop a replaceable bid, and its builder's earlier ones. Later ones stand.
-func (k *Keeper) Withdraw(bid *auction.Bid) {
+// Withdraw has every relay drop a replaceable bid, and its builder's earlier ones. Later ones stand, and so does
+// a pledged bid if it passes after all. Those waiting hear whether a quorum has voted for that.
+func (k *Keeper) Withdraw(bid *auction.Bid, waiting ...func(won bool)) {
 	host.Assert(bid.Replaceable(), "a firm bid is never withdrawn")
-	k.cut(bid.Key.Bare(), bid.Rank.Builder, bid.Sequence+1)
+	cut := auction.Cut(bid.Key, bid.Rank.Builder, bid.Sequence+1)
+	if bid.Pledged {
+		cut.Sequence, cut.Pledged = bid.Sequence, true
+	}
+	r := k.cut(cut)
+	r.waiting = append(r.waiting, waiting...)
 }
 
 // cut adds a cut to the round that is about to start.
-func (k *Keeper) cut(key auction.Key, builder auction.PublicKey, sequence uint64) {
-	cut := message.Cut{Builder: builder, Sequence: sequence, VisibleAt: k.node.CutStamp()}
+func (k *Keeper) cut(step *auction.Bid) *round {
+	key, builder := step.Key, step.Rank.Builder
+	cut := message.Cut{Builder: builder, Sequence: step.Sequence, Pledged: step.Pledged, VisibleAt: k.node.CutStamp()}
 	// It must leave no gap before a later bid that is stored already.
-	if at, found := k.window.Lanes(key).Of(builder).Reaches(&auction.LowestRank, auction.Hash{}, sequence); found {
+	if at, found := k.window.Lanes(key).Of(builder).Reaches(step); found {
 		cut.VisibleAt = max(cut.VisibleAt, at)
 	}
 	at := slices.IndexFunc(k.rounds, func(r *round) bool { return r.Key == key && r.votes == nil })
@@ -148,6 +157,7 @@ func (k *Keeper) cut(key auction.Key, builder auction.PublicKey, sequence uint64
 		at, k.rounds = len(k.rounds), append(k.rounds, &round{Cuts: message.Cuts{Round: k.lastRound, Key: key}, started: k.Now, nextAt: k.After(0)})
 	}
 	k.rounds[at].Cuts.Cuts = append(k.rounds[at].Cuts.Cuts, cut)
+	return k.rounds[at]
 }
 
 func (k *Keeper) supervise(r *round) (finished bool) {
@@ -168,6 +178,9 @@ func (k *Keeper) supervise(r *round) (finished bool) {
 }
 
 func (k *Keeper) end(r *round, won bool) {
+	for _, tell := range r.waiting {
+		tell(won)
+	}
 	for _, cut := range r.Cuts.Cuts {
 		l := k.find(r.Key, &cut.Builder)
 		switch {
@@ -191,7 +204,7 @@ func (k *Keeper) Receive(from host.Route, m message.Message) {
 		k.onLowered(m)
 	case *message.Cuts:
 		for _, cut := range m.Cuts {
-			k.node.MergeCut(auction.Cut(m.Key, cut.Builder, cut.Sequence), cut.VisibleAt)
+			k.node.MergeCut(auction.Cut(m.Key, cut.Builder, cut.Sequence).AsPledged(cut.Pledged), cut.VisibleAt)
 		}
 		if m.Key.Slot >= k.window.Oldest() && k.node.Vote(m.Key.Slot) {
 			k.Send(from, &message.CutVote{Asked: m.Asked, Round: m.Round})

@@ -200,7 +200,12 @@ func (k *Keeper) settle(l *lane, sequence uint64) {
 func (k *Keeper) Forget() {
 	oldest := k.window.Oldest()
 	k.drop(func(l *lane) bool { return l.key.Slot < oldest })
-	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool { return r.Key.Slot < oldest })
+	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool {
+		if r.Key.Slot < oldest {
+			k.end(r, false)
+		}
+		return r.Key.Slot < oldest
+	})
 	k.inFlight = slices.DeleteFunc(k.inFlight, func(f flight) bool { return f.bid.Key.Slot < oldest })
 }
 

@@ -43,7 +43,7 @@ func (k *Keeper) standing(key auction.Key) iter.Seq2[*auction.Bid, bool] {
 		}
 		for _, f := range k.inFlight {
 			top := stored.Of(f.bid.Rank.Builder).Top()
-			if f.bid.Key.Bare() == key.Bare() && (top == nil || top.Sequence < f.bid.Sequence || top.Sequence == f.bid.Sequence && top.IsCut()) && !yield(f.bid, k.Now-f.heardAt < parkLimit) {
+			if f.bid.Key.Bare() == key.Bare() && (top == nil || top.CompareInLane(f.bid) < 0) && !yield(f.bid, k.Now-f.heardAt < parkLimit) {
 				return
 			}
 		}

@@ -99,7 +99,7 @@ func (k *Keeper) isLast(bid *auction.Bid) bool {
 	if a == nil || a.Register.Top() != nil {
 		return false
 	}
-	visibleAt, stored := a.Lanes().Of(bid.Rank.Builder).Reaches(&bid.Rank, bid.ID, bid.Sequence)
+	visibleAt, stored := a.Lanes().Of(bid.Rank.Builder).Reaches(bid)
 	if !stored {
 		visibleAt = host.Forever
 	}

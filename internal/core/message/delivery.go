@@ -131,6 +131,8 @@ type Claim struct {
 	// Probe asks only what the voter has, and reserves nothing.
 	Probe bool
 	Sale  Sale
+	// Pledges are the block's bids that the sender does not know to have passed.
+	Pledges []auction.Pledge
 }
 
 // Sale says which bids a signed block is for.

@@ -21,6 +21,7 @@ type Cuts struct {
 type Cut struct {
 	Builder   auction.PublicKey
 	Sequence  uint64
+	Pledged   bool
 	VisibleAt time.Duration
 }
 

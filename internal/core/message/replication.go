@@ -18,9 +18,10 @@ type Copy struct {
 	// Staged is set while the bid is still being checked.
 	Staged  bool
 	Attempt Attempt
-	// Raises and Sequence are the bid's, which its payload does not show.
+	// Raises, Sequence and Pledged are the bid's, which its payload does not show.
 	Raises   bool
 	Sequence uint64
+	Pledged  bool
 }
 
 // Write names one region's work on one Copy. Here and in a Vote, a bid goes by its step ID.
@@ -46,7 +47,7 @@ type Receipt struct {
 	Attempt Attempt
 }
 
-// Valid says that a bid has passed every check, and asks for a Vote.
+// Valid says that a bid has passed every check, and asks for a Vote. Of a pledged bid it says only that it may be served.
 type Valid struct {
 	Asked Stamp
 	Bid   auction.Bid

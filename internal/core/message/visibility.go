@@ -68,6 +68,12 @@ type Contender struct {
 	ID       auction.Hash
 	Rank     auction.Rank
 	Sequence uint64
+	Pledged  bool
+}
+
+// AsBid returns one that has no header.
+func (c *Contender) AsBid() *auction.Bid {
+	return &auction.Bid{Key: c.Key, ID: c.ID, Rank: c.Rank, Sequence: c.Sequence, Pledged: c.Pledged}
 }
 
 // Overdue is an issuer's news that its stamps will be later than was expected.

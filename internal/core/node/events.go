@@ -53,7 +53,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Left:
 		n.admission.Left(e.Request, e.Bytes)
 	case Staged:
-		n.admission.Staged(e.Request, e.Upload)
+		n.staged(e)
 	case Shipped:
 		n.admission.Shipped(e.Bid, e.Bytes)
 	case Validated:
@@ -69,6 +69,8 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.delivery.Served(e.Bid)
 	case Deliver:
 		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
+	case Liened:
+		n.collateral.Liened(e.Pledge, e.Synced)
 	case Sighted:
 		n.delivery.Sighted(e.Sighting)
 	case Examined:
@@ -145,6 +147,8 @@ type Shipped struct {
 type Staged struct {
 	Request host.RequestID
 	Upload  replication.Upload
+	// Pledge says that only the simulation is left, and that the bid may be served meanwhile if collateral covers it. It may follow a Staged without.
+	Pledge bool
 }
 
 // Validated reports how a Validate went: with an upload, or with a refusal.
@@ -187,6 +191,12 @@ type Deliver struct {
 }
 
 func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Block.Key.Slot }
+
+// Liened reports how a Lien went.
+type Liened struct {
+	Pledge auction.Pledge
+	Synced bool
+}
 
 // Sighted is one beacon node's answer to a Look.
 type Sighted struct{ Sighting delivery.Sighting }

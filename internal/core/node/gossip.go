@@ -66,6 +66,7 @@ func (n *Node) windowMoved() {
 	n.admission.Forget()
 	n.replication.Forget()
 	n.lanes.Forget()
+	n.collateral.Forget()
 	n.delivery.Forget()
 	n.recovery.Save()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/collateral"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
@@ -45,6 +46,8 @@ type Config struct {
 	HasBuilderKey func() bool
 	// Barred, if set, reports whether a builder's bids may not be served.
 	Barred func(auction.PublicKey) bool
+	// Covers, if set, reports whether a bid is within collateral that its builder may use.
+	Covers func(*auction.Rank) bool
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.
@@ -81,6 +84,7 @@ type Node struct {
 	admission   *admission.Admission
 	replication *replication.Replicator
 	lanes       *lanes.Keeper
+	collateral  *collateral.Keeper
 	gossip      *gossip.Gossip
 	headers     *headers.Server
 	delivery    *delivery.Deliverer
@@ -116,8 +120,10 @@ func New(config Config, now Time) *Node {
 	n.headers.MayServe = n.delivery.MayServe
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
+	n.collateral, n.delivery.Covers = collateral.New(h, n.window, forCollateral{n}), n.covers
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Lanes: n.lanes, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
+		PledgeFailed: n.collateral.Failed,
 	})
 	return n
 }
@@ -129,6 +135,7 @@ func (n *Node) tick() {
 	n.handover.Tick()
 	n.admission.Tick()
 	n.replication.Tick()
+	n.collateral.Tick()
 	n.lanes.Tick()
 	n.headers.Update()
 	n.delivery.Tick()
@@ -154,6 +161,8 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.gossip.OnRaised(from, m)
 	case *message.Stored:
 		n.gossip.OnStored(m)
+	case *message.Claim:
+		n.collateral.OnClaim(from, m)
 	case *message.Prepare:
 		n.handover.OnPrepare(from, m)
 	case *message.Promise:
@@ -170,6 +179,9 @@ func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bi
 	switch m := m.(type) {
 	case *message.Copy:
 		bid = bid.Sequenced(m.Sequence)
+		if bid = bid.AsPledged(m.Pledged); bid.Pledged && !n.collateral.Takes(bid) {
+			return
+		}
 		if bid = bid.Marked(m.Raises); !m.Staged {
 			n.delivery.Vouched(bid)
 		}

@@ -82,13 +82,14 @@ func (ls Lanes) NextChange(asOf, now time.Duration) (wait time.Duration, pending
 
 // Replaced reports whether a step that replaces a bid is past its deadline.
 func (ls Lanes) Replaced(bid *auction.Bid, now time.Duration) bool {
-	return slices.ContainsFunc(ls.Of(bid.Rank.Builder).tops, func(s Step) bool { return s.Bid.Sequence > bid.Sequence && s.Deadline <= now })
+	return slices.ContainsFunc(ls.Of(bid.Rank.Builder).tops, func(s Step) bool { return s.Bid.CompareInLane(bid) > 0 && s.Deadline <= now })
 }
 
 // LaneName stands for a lane's top step in a pull. Keys and IDs are folded, as every pull has one for each lane.
 type LaneName struct {
 	Builder, ID [8]byte
 	Sequence    uint64
+	Pledged     bool
 	VisibleAt   time.Duration
 }
 
@@ -102,7 +103,7 @@ func fold(long []byte) (short [8]byte) {
 }
 
 func nameOf(s Step) LaneName {
-	return LaneName{Builder: fold(s.Bid.Rank.Builder[:]), ID: fold(s.Bid.ID[:]), Sequence: s.Bid.Sequence, VisibleAt: s.VisibleAt}
+	return LaneName{Builder: fold(s.Bid.Rank.Builder[:]), ID: fold(s.Bid.ID[:]), Sequence: s.Bid.Sequence, Pledged: s.Bid.Pledged, VisibleAt: s.VisibleAt}
 }
 
 // Summarize describes the lanes to a peer.
@@ -120,6 +121,9 @@ func (ls Lanes) Digest() (digest auction.Hash) {
 	for _, lane := range ls {
 		top := lane.Top()
 		hash.Write(binary.BigEndian.AppendUint64(slices.Concat(top.Rank.Builder[:], top.ID[:]), top.Sequence))
+		if top.Pledged {
+			hash.Write([]byte{1})
+		}
 	}
 	return auction.Hash(hash.Sum(nil))
 }
@@ -142,9 +146,13 @@ func (ls Lanes) MissingFrom(tops []LaneName, depth Depth) (missing []Step) {
 }
 
 func (top LaneName) lacks(step Step) bool {
-	switch {
-	case step.Bid.Sequence != top.Sequence:
-		return step.Bid.Sequence > top.Sequence
+	theirs := auction.Bid{Sequence: top.Sequence, Pledged: top.Pledged}
+	copy(theirs.ID[:], top.ID[:])
+	switch inLane := step.Bid.CompareInLane(&theirs); {
+	case top == LaneName{}:
+		return true
+	case inLane != 0:
+		return inLane > 0
 	case fold(step.Bid.ID[:]) == top.ID:
 		return step.VisibleAt < top.VisibleAt
 	}

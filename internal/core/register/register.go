@@ -45,20 +45,20 @@ func Compare(a, b *auction.Bid) int {
 	if byRank := a.Rank.Compare(&b.Rank); byRank != 0 {
 		return byRank
 	}
-	return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Sequence-1, b.Sequence-1)) // a firm bid's wraps round to the highest
+	return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Sequence-1, b.Sequence-1), a.CompareInLane(b)) // a firm bid's wraps round to the highest
 }
 
 // compare orders the steps of one staircase. Those of firm bids all have the same sequence.
-func compare(a, b Step) int { return compareTo(a, &b.Bid.Rank, b.Bid.ID, b.Bid.Sequence) }
+func compare(a, b Step) int { return compareTo(a, b.Bid) }
 
-func compareTo(s Step, rank *auction.Rank, id auction.Hash, sequence uint64) int {
-	if s.Bid.Sequence != sequence {
-		return cmp.Compare(s.Bid.Sequence, sequence)
+func compareTo(s Step, bid *auction.Bid) int {
+	if inLane := s.Bid.CompareInLane(bid); inLane != 0 {
+		return inLane
 	}
-	if byRank := s.Bid.Rank.Compare(rank); byRank != 0 {
+	if byRank := s.Bid.Rank.Compare(&bid.Rank); byRank != 0 {
 		return byRank
 	}
-	return s.Bid.ID.Compare(id)
+	return s.Bid.ID.Compare(bid.ID)
 }
 
 // Register is a staircase, lowest step first. The zero value is empty.
@@ -101,8 +101,8 @@ func (r *Register) Forget(horizon time.Duration) {
 }
 
 // Reaches returns the time from which the winner is a given bid or a better one.
-func (r *Register) Reaches(rank *auction.Rank, id auction.Hash, sequence uint64) (at time.Duration, found bool) {
-	i := sort.Search(len(r.steps), func(i int) bool { return compareTo(r.steps[i], rank, id, sequence) >= 0 })
+func (r *Register) Reaches(bid *auction.Bid) (at time.Duration, found bool) {
+	i := sort.Search(len(r.steps), func(i int) bool { return compareTo(r.steps[i], bid) >= 0 })
 	if i == len(r.steps) {
 		return 0, false
 	}

@@ -52,6 +52,19 @@ func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
 	r.copyTo(upload, holders, true)
 }
 
+// Pledge has a pledged bid stored and served. Nothing is tried again and nobody votes, since Start follows if the bid passes.
+func (r *Replicator) Pledge(upload Upload, holders placement.Placement) {
+	a, f := r.learn(upload.Bid, r.stamps.Vouch(upload.Bid).Valid)
+	host.Assert(a != nil && upload.Bid.Pledged, "only a pledged bid in the window is served unproved")
+	r.copyTo(upload, holders, false)
+	news := &message.Valid{Asked: r.Stamp(), Bid: *upload.Bid, Attempt: r.stamps.Vouch(upload.Bid), SentTo: holders.Relays()}
+	if r.savedIn != a.Key {
+		news.Opening = a.Opening
+	}
+	r.Broadcast(r.Roster.AllVoters(), news)
+	r.noteInFlight(f)
+}
+
 // Withdraw says that Start will not follow Stage, so that no relay waits for the bid. It may be tried again later.
 func (r *Replicator) Withdraw(bid *auction.Bid) {
 	r.stamps.Withdraw(bid.StepID())
@@ -71,7 +84,11 @@ func (r *Replicator) Start(request host.RequestID, upload Upload, holders placem
 
 func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged bool) {
 	if r.Striped(holders) {
-		r.Emit(host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, staged), Urgency: host.Normal, Metered: upload.Bid})
+		send := host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, staged), Urgency: host.Normal}
+		if !upload.Metered {
+			send.Metered = upload.Bid
+		}
+		r.Emit(send)
 		return
 	}
 	r.stamps.Plan(upload.Bid, holders) // so that each copy names every coordinator
@@ -81,7 +98,7 @@ func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged b
 }
 
 func (r *Replicator) order(upload Upload, holders placement.Placement, staged bool) *message.Copy {
-	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Raises: upload.Bid.Raises, Sequence: upload.Bid.Sequence, Attempt: r.stamps.Plan(upload.Bid, holders)}
+	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Raises: upload.Bid.Raises, Sequence: upload.Bid.Sequence, Pledged: upload.Bid.Pledged, Attempt: r.stamps.Plan(upload.Bid, holders)}
 }
 
 // attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.

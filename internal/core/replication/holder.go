@@ -99,7 +99,7 @@ func (r *Replicator) recruit(w *write, more int) {
 	for _, voter := range r.candidates(r.Self.Region, w.Slot, r.Roster.RegionOf(w.Entry)) {
 		if more > 0 && !slices.Contains(w.asked, voter) {
 			more, w.asked = more-1, append(w.asked, voter)
-			order := &message.Copy{Entry: w.Entry, Holders: placement.Placement{{r.Self.ID, voter}}, NewBytes: w.newBytes, Staged: w.Staged, Raises: w.bid.Raises, Sequence: w.bid.Sequence}
+			order := &message.Copy{Entry: w.Entry, Holders: placement.Placement{{r.Self.ID, voter}}, NewBytes: w.newBytes, Staged: w.Staged, Raises: w.bid.Raises, Sequence: w.bid.Sequence, Pledged: w.bid.Pledged}
 			order.Attempt = r.stamps.Attempt(message.NameAttempt(w.ID, w.Entry))
 			r.SendPayload(host.Direct(voter), w.bid.Ref(), order, host.Normal)
 		}

@@ -54,6 +54,9 @@ type Persist struct {
 	Staged bool
 }
 
+// Unproved reports whether the copy must be kept as a staged one. That of a pledged bid counts toward a receipt all the same.
+func (p Persist) Unproved() bool { return p.Staged || p.Bid.Pledged }
+
 // Placed is an effect: news that relays have a bid's payload, or soon will.
 type Placed struct {
 	Bid *auction.Bid
@@ -67,6 +70,10 @@ type Upload struct {
 	NewBytes, Pieces int
 	// StrangersBytes is what it adds to a disk if its builder is not listed, and otherwise zero.
 	StrangersBytes int
+	// Metered is set if the region's window has counted its bytes already.
+	Metered bool
+	// Secured is set if collateral covers it, and its proposer allows that.
+	Secured bool
 }
 
 // Node is what replication needs of the rest of its node.

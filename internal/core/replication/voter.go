@@ -82,7 +82,9 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 	}
 	r.noteInFlight(f)
 	r.owed = slices.DeleteFunc(r.owed, func(owed owedVote) bool { return owed.to == from && owed.facts == f })
-	r.owed = append(r.owed, owedVote{to: from, asked: m.Asked, facts: f, heardAt: r.Now})
+	if !m.Bid.Pledged {
+		r.owed = append(r.owed, owedVote{to: from, asked: m.Asked, facts: f, heardAt: r.Now})
+	}
 	for _, receipt := range m.Receipts {
 		f.receipts = f.receipts.Add(receipt)
 	}
@@ -153,9 +155,9 @@ func (r *Replicator) storedRank(key auction.Key) *auction.Rank {
 	return &auction.LowestRank
 }
 
-// noteInFlight parks lower bids behind a firm one that is being stored. Trying it again does not renew that.
+// noteInFlight parks lower bids behind a firm one that is being stored, pledged or not. Trying it again does not renew that.
 func (r *Replicator) noteInFlight(f *facts) {
-	if f.bid.Replaceable() {
+	if f.bid.Sequence != 0 {
 		return
 	}
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *facts) bool {

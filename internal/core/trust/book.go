@@ -42,6 +42,8 @@ type Terms struct {
 	MaxBid auction.Value `cbor:"max_bid,omitzero"`
 	// FirmBids is the builder's consent that no bid of its can be cancelled.
 	FirmBids bool `cbor:"firm_bids,omitzero"`
+	// Collateral is the most that a bid may be worth and be served before it has been simulated.
+	Collateral auction.Value `cbor:"collateral,omitzero"`
 }
 
 // Decision is one statement about a builder. Equal decisions are the same decision.
@@ -54,6 +56,8 @@ type Decision struct {
 	Note string `cbor:"note,omitzero"`
 	// FromFile marks a decision that was read from a roster file.
 	FromFile bool `cbor:"from_file,omitzero"`
+	// Evidence is that of a lien or a forfeit.
+	Evidence Evidence `cbor:"evidence,omitzero"`
 }
 
 // Entry is a decision at one version.
@@ -68,6 +72,8 @@ func (e Entry) InForce() bool { return e.Version%2 == 1 }
 // Standing is what the decisions in force add up to.
 type Standing struct {
 	Listed, Blocked, Suspended bool
+	// Encumbered is set while a lien or a forfeit keeps its collateral from backing bids.
+	Encumbered bool
 	// Terms are the strictest of the listings', with MaxBid filled in.
 	Terms
 }
@@ -143,6 +149,8 @@ func standingOf(versions map[Decision]uint32) (s Standing) {
 			s.Blocked = true
 		case d.Kind == Suspension:
 			s.Suspended = true
+		case d.Kind == Lien || d.Kind == Forfeit:
+			s.Encumbered = true
 		case d.Kind == Listing && s.Listed:
 			s.Terms = strictest(s.Terms, d.Terms.filledIn())
 		case d.Kind == Listing:
@@ -161,10 +169,14 @@ func (t Terms) filledIn() Terms {
 }
 
 func strictest(a, b Terms) Terms {
-	if bytes.Compare(b.MaxBid[:], a.MaxBid[:]) < 0 {
-		a.MaxBid = b.MaxBid
+	return Terms{Name: max(a.Name, b.Name), MaxBid: lesser(a.MaxBid, b.MaxBid), FirmBids: a.FirmBids && b.FirmBids, Collateral: lesser(a.Collateral, b.Collateral)}
+}
+
+func lesser(a, b auction.Value) auction.Value {
+	if bytes.Compare(b[:], a[:]) < 0 {
+		return b
 	}
-	return Terms{Name: max(a.Name, b.Name), MaxBid: a.MaxBid, FirmBids: a.FirmBids && b.FirmBids}
+	return a
 }
 
 func (b *Book) versions(builder auction.PublicKey) map[Decision]uint32 {

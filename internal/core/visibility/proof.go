@@ -79,7 +79,7 @@ func (t *Table) Step(name message.BidName) (step register.Step, found bool) {
 func (t *Table) Stamped(name message.AttemptName) (step register.StepName, found bool) {
 	a := t.find(name)
 	if at := t.earliest(a, stamped); a.Bid != nil && at < t.settledFrom(a) {
-		return register.StepName{ID: auction.StepID(a.Bid.ID, a.Bid.Sequence), VisibleAt: at.Time()}, true
+		return register.StepName{ID: a.Bid.AsBid().StepID(), VisibleAt: at.Time()}, true
 	}
 	return step, false
 }

@@ -62,7 +62,7 @@ func (t *Table) Plan(bid *auction.Bid, holders placement.Placement) message.Atte
 // Identify says which bid an attempt is for. One that has none holds up proof, however long its bid has been beaten.
 func (t *Table) Identify(bid *auction.Bid, entry roster.RelayID) {
 	if a := t.find(message.NameAttempt(bid.StepID(), entry)); a.Bid == nil {
-		a.Bid = &message.Contender{Key: bid.Key, ID: bid.ID, Rank: bid.Rank, Sequence: bid.Sequence}
+		a.Bid = &message.Contender{Key: bid.Key, ID: bid.ID, Rank: bid.Rank, Sequence: bid.Sequence, Pledged: bid.Pledged}
 	}
 }
 

@@ -198,7 +198,13 @@ func (t *Table) settledFrom(a *attempt) message.Milli {
 			return never // no register will take it, and a late copy must not hold up the slots on sale
 		}
 		if auction := t.window.Find(a.Bid.Key); auction != nil {
-			if at, found := auction.RegisterOf(a.Bid.Rank.Builder, a.Bid.Sequence).Reaches(&a.Bid.Rank, a.Bid.ID, a.Bid.Sequence); found {
+			bid := a.Bid.AsBid()
+			at, found := auction.RegisterOf(bid).Reaches(bid)
+			if !found && bid.Pledged { // its holders may have taken it only once it had passed
+				bid.Pledged = false
+				at, found = auction.RegisterOf(bid).Reaches(bid)
+			}
+			if found {
 				return message.MilliOf(at)
 			}
 		}

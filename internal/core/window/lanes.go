@@ -56,22 +56,22 @@ func (w *Window) Lanes(key auction.Key) register.Lanes {
 // Lanes returns the replaceable bids on the auction's parent.
 func (a *Auction) Lanes() register.Lanes { return a.parent.Lanes }
 
-// RegisterOf returns the firm register for a sequence of zero, and otherwise the builder's lane.
-func (a *Auction) RegisterOf(builder auction.PublicKey, sequence uint64) *register.Register {
-	if sequence == 0 {
+// RegisterOf returns the firm register for a firm bid, and otherwise its builder's lane.
+func (a *Auction) RegisterOf(bid *auction.Bid) *register.Register {
+	if !bid.Replaceable() {
 		return &a.Register
 	}
-	return a.Lanes().Of(builder)
+	return a.Lanes().Of(bid.Rank.Builder)
 }
 
 // Has reports whether a bid is stored, or one that takes its place for good.
 func (a *Auction) Has(bid *auction.Bid) bool {
-	top := a.RegisterOf(bid.Rank.Builder, bid.Sequence).Top()
-	return top != nil && cmp.Or(cmp.Compare(top.Sequence, bid.Sequence), top.Rank.Compare(&bid.Rank)) >= 0
+	top := a.RegisterOf(bid).Top()
+	return top != nil && cmp.Or(top.CompareInLane(bid), top.Rank.Compare(&bid.Rank)) >= 0
 }
 
 // Passes reports whether a bid can no longer win: a firm one that is stored beats it, or its lane has moved on.
 func (a *Auction) Passes(bid *auction.Bid) bool {
-	top := a.RegisterOf(bid.Rank.Builder, bid.Sequence).Top()
-	return a.Outbids(&bid.Rank) || top != nil && top.Sequence > bid.Sequence
+	top := a.RegisterOf(bid).Top()
+	return a.Outbids(&bid.Rank) || top != nil && top.CompareInLane(bid) > 0
 }

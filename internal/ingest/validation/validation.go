@@ -5,6 +5,8 @@ package validation
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +47,8 @@ type Pipeline struct {
 	Under     func(*eth.SignedTrace, *eth.Attributes) (eth.Registration, error)
 	// Simulate is nil if there is no simulator.
 	Simulate func(context.Context, blocksim.Block) error
+	// Covers, if set, reports whether a bid is within collateral that its builder may use.
+	Covers func(*auction.Rank) bool
 
 	vain   vainWaits
 	coders coders
@@ -61,6 +65,8 @@ type Job struct {
 	Left     func(bytes int)
 	Received func()
 	Staged   func(replication.Upload)
+	// Pledged is called, after Staged or in its place, once only the simulation is left of a bid that may be served meanwhile.
+	Pledged func(replication.Upload)
 }
 
 // Run makes every check of a bid, the cheapest first, and puts its payload in memory.
@@ -131,35 +137,61 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	}
 	// Any other bid is kept only once it is valid, so that refused bytes push nothing out of memory.
 	staged := job.Launched && (len(unproven) > 0 || p.Simulate != nil || rest.pending())
+	upload.Bid = upload.Bid.Marked(eth.InvitesRebids(fork, trace, pieces))
+	upload.Secured = p.isSecured(trace, registration.Terms, fork, pieces)
 	if staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
-		job.Staged(upload)
+		ctx = job.stage(ctx, upload, len(unproven) > 0 || rest.pending())
 	}
 	slow, ctx := errgroup.WithContext(ctx)
-	slow.Go(rest.wait)
+	whole := sync.OnceValue(rest.wait)
+	slow.Go(whole)
 	if p.Simulate != nil {
 		block := blocksim.Block{Fork: fork, Payload: pieces, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: registration.GasLimit, Wallet: trace.Wallet, Listed: listed}
 		block.Bid, block.GasUsed, block.Believed, block.Network = upload.Bid.Sequenced(job.Offer.Sequence), trace.GasUsed, job.Launched, job.Offer.Network
 		block.Upgrade = blocksim.UpgradeFor(p.Network, attributes.Slot)
+		block.MustRun = staged && upload.Secured && fork < eth.Gloas
 		slow.Go(func() error { return p.Simulate(ctx, block) })
 	}
-	slow.Go(func() error {
+	proved := sync.OnceValue(func() error {
 		defer checked()
 		if ahead.checks.Wait(); ahead.gaveUp.Load() {
 			return eth.BlobsUnchecked
 		}
 		return p.Validator.CheckBlobs(trace.Slot, trace.Builder, unproven, p.Blobs.elsewhere(trace.Builder))
 	})
+	slow.Go(proved)
+	job.pledge(ctx, upload, whole, proved)
 	if err = slow.Wait(); err == nil && !staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
-	}
-	if err == nil {
-		upload.Bid = upload.Bid.Marked(eth.InvitesRebids(fork, trace, pieces))
 	}
 	if err == nil && listed {
 		p.Payloads.Use(func(c *courier.Courier) { c.Credit(trace.Builder) })
 	}
 	return upload, work, err
+}
+
+// isSecured reports whether a bid may be served while it is simulated. A block that is seen to pay can cost its proposer only by being invalid.
+func (p *Pipeline) isSecured(trace *eth.SignedTrace, terms *eth.Terms, fork eth.Fork, pieces payload.Payload) bool {
+	return p.Covers != nil && p.Covers(new(trace.Rank())) && terms.AllowsUnsimulated() && p.Network.CheckPaymentTo(trace.Wallet, fork, pieces) == nil
+}
+
+// stage has a bid stored during its slow checks, unless it is about to be pledged. It returns their context.
+func (job Job) stage(ctx context.Context, upload replication.Upload, unfinished bool) context.Context {
+	if !upload.Secured || unfinished {
+		job.Staged(upload)
+	}
+	if upload.Secured { // a builder must not escape the verdict by hanging up
+		return context.WithoutCancel(ctx)
+	}
+	return ctx
+}
+
+// pledge has a bid served on its collateral, if it has any, once it has passed some checks.
+func (job Job) pledge(ctx context.Context, upload replication.Upload, checks ...func() error) {
+	if job.Launched && upload.Secured && !slices.ContainsFunc(checks, func(check func() error) bool { return check() != nil }) && ctx.Err() == nil {
+		job.Pledged(upload)
+	}
 }
 
 // expand returns the payload that an upload is, or stands for.

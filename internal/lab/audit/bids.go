@@ -138,8 +138,8 @@ func (a *auditor) tops() {
 	rule := a.rule("true-top", safety)
 	for _, top := range a.Tops {
 		rule.Judged++
-		vacant := top.Rank == history.Rank{} && first(a.byAuction[top.Key], func(b *history.Bid) bool { return b.Sequence != 0 }) != nil
-		if !vacant && a.source(offerOf(top.Key, top.Rank), top.At) == nil {
+		vacant := top.Rank == history.Rank{} && first(a.byAuction[top.Key], func(b *history.Bid) bool { return b.Sequence != 0 || b.Secured }) != nil
+		if !vacant && !a.servable(offerOf(top.Key, top.Rank), top.At) {
 			a.breach(rule, &history.Call{Relay: top.Relay, Sent: top.At, Answered: top.At}, "showed a top bid that was no whole, valid bid of that auction", top)
 		}
 	}

@@ -57,7 +57,7 @@ func (a *auditor) parents() {
 		rule.Judged++
 		if ask.ServedParent != ask.Parent {
 			a.breach(rule, &ask.Call, "served a header for another parent", ask)
-		} else if a.source(offerOf(ask.Key, ask.Served), ask.Answered) == nil {
+		} else if !a.servable(offerOf(ask.Key, ask.Served), ask.Answered) {
 			a.breach(rule, &ask.Call, "served a header that no whole, valid bid for this slot and parent had", ask)
 		}
 	}

@@ -26,7 +26,7 @@ func (a *auditor) offers() {
 		switch sound.Judged++; {
 		case o.Flaw != "":
 			a.breach(sound, call, o.Flaw, o)
-		case a.source(offerOf(o.Key, o.Served), o.At) == nil:
+		case a.source(offerOf(o.Key, o.Served), o.At) == nil && (o.Gossip != nil || !a.servable(offerOf(o.Key, o.Served), o.At)):
 			a.breach(sound, call, "offered what no whole, valid bid for this slot and parent had", o)
 		case better != nil:
 			a.breach(sound, call, "streamed a stale bid", better, o)

@@ -36,7 +36,7 @@ var promises = []struct {
 	}},
 	{"P3", "only the requested, live parent is served", []rule{
 		{"right_parent", "headers are well formed and on the requested parent", rightParent},
-		{"really_offered", "every header and top bid is a valid bid of that auction", reallyOffered},
+		{"really_offered", "every header and top bid is a bid of that auction, valid or within collateral", reallyOffered},
 		{"sound_offers", "every streamed or gossiped bid is a valid bid of that auction", soundOffers},
 		{"abandoned_refused", "requests on an abandoned parent are refused", abandonedRefused},
 	}},
@@ -71,6 +71,11 @@ var promises = []struct {
 	{"P8", "a proposer's terms are kept", []rule{
 		{"terms_kept", "every relay judges an auction by the same terms, which are its proposer's", termsKept},
 	}},
+	{"P9", "an invalid bid costs no more than its builder's collateral", []rule{
+		{"failed_gone", "no bid is served 400 ms after it has failed, or for 2 s with no verdict", failedGone},
+		{"privilege_ends", "once a served bid has failed, its builder's are simulated first", privilegeEnds},
+		{"one_loss", "a builder's collateral is spent in one slot at most", oneLoss},
+	}},
 }
 
 // Judge checks every promise.
@@ -80,7 +85,8 @@ func Judge(h *history.History) *Verdict { return JudgeIndex(evidence.New(h)) }
 func JudgeIndex(x *evidence.Index) *Verdict {
 	verdict := new(Verdict)
 	for _, p := range promises {
-		if p.name == "P7" && !slices.ContainsFunc(x.Bids, evidence.Replaceable) || p.name == "P8" && !hasTerms(x) {
+		if p.name == "P7" && !slices.ContainsFunc(x.Bids, evidence.Replaceable) || p.name == "P8" && !hasTerms(x) ||
+			p.name == "P9" && !slices.ContainsFunc(x.Bids, func(b *history.Bid) bool { return b.Secured }) {
 			continue
 		}
 		promise := Promise{Name: p.name, Claim: p.claim, Status: Held}

@@ -55,7 +55,7 @@ func reallyOffered(x *evidence.Index, c *Check) {
 		return // The builders were not recorded.
 	}
 	judge := func(shown history.Record, relay string, key history.Key, rank history.Rank, at history.Time) {
-		if offered(x, key, rank, at) {
+		if servable(x, key, rank, at) {
 			c.pass()
 			return
 		}

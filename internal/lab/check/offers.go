@@ -13,7 +13,7 @@ func soundOffers(x *evidence.Index, c *Check) {
 		switch floor := x.Auction(o.Key).Acknowledged.At(o.Since.Add(-evidence.Grace - x.Skew)); {
 		case o.Flaw != "":
 			c.fail(o.Slot, fmt.Sprintf("%s offered a bid that no proposer could take: %s", o.From, o.Flaw), o)
-		case len(x.Bids) > 0 && !offered(x, o.Key, o.Served, o.At):
+		case len(x.Bids) > 0 && !offered(x, o.Key, o.Served, o.At) && (o.Gossip != nil || !servable(x, o.Key, o.Served, o.At)):
 			c.fail(o.Slot, o.From+" offered a bid that matches no valid one sent for that parent by then", o)
 		case floor != nil && o.Served.CompareHeader(&floor.Rank) < 0:
 			c.fail(o.Slot, fmt.Sprintf("%s streamed a bid below one acknowledged %v before the request", o.From, between(floor.Answered, o.Since)), o, floor)

@@ -22,13 +22,8 @@ func replacedGone(x *evidence.Index, c *Check) {
 			c.pass()
 		}
 	}
-	for _, ask := range x.Asks {
-		if ask.Outcome == history.OK {
-			judge(ask, ask.Relay, ask.Key, ask.Served, cmp.Or(ask.Date, ask.Sent), ask.Answered)
-		}
-	}
-	for _, o := range x.Offers {
-		judge(o, o.From, o.Key, o.Served, o.Since, o.At)
+	for _, s := range showings(x) {
+		judge(s.record, s.relay, s.key, s.rank, s.date, s.when)
 	}
 }
 

@@ -35,20 +35,26 @@ func TestBothCheckersKnowThatAReplacedBidIsGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := ht.Healthy()
 			h.Add(replaceable(-5000, history.Stored, 9, 1), withheld(replaceable(-4000, "not_needed", 2, 2)), c.seen)
-			if verdict := check.Judge(h); c.rule == "" {
-				require.Zero(t, verdict.Violations, verdict.String())
-			} else {
-				require.Positive(t, verdict.Check(c.rule).Violations, verdict.String())
-			}
-			verdict, err := audit.Judge(h)
-			require.NoError(t, err)
-			var broken string
-			for _, rule := range verdict.Rules {
-				if len(rule.Breaches) > 0 {
-					broken += rule.Name
-				}
-			}
-			require.Equal(t, c.audited, broken)
+			requireOfBoth(t, h, c.rule, c.audited)
 		})
 	}
+}
+
+// requireOfBoth names the rule that each checker must find broken, if any.
+func requireOfBoth(t *testing.T, h *history.History, name, audited string) {
+	t.Helper()
+	if verdict := check.Judge(h); name == "" {
+		require.Zero(t, verdict.Violations, verdict.String())
+	} else {
+		require.Positive(t, verdict.Check(name).Violations, verdict.String())
+	}
+	verdict, err := audit.Judge(h)
+	require.NoError(t, err)
+	var broken string
+	for _, rule := range verdict.Rules {
+		if len(rule.Breaches) > 0 {
+			broken += rule.Name
+		}
+	}
+	require.Equal(t, audited, broken)
 }

@@ -12,10 +12,10 @@ func debtsOnChain(x *evidence.Index) []*history.Debt {
 	return evidence.Filter(x.Debts, func(d *history.Debt) bool { return !d.Orphaned })
 }
 
-// stakeRepaid excuses only a whole payload that no relay was bound to deliver, or that the script dropped.
+// stakeRepaid excuses only a whole payload that no relay was bound to deliver, or that the script dropped. Collateral repays as a block does.
 func stakeRepaid(x *evidence.Index, c *Check) {
 	for _, debt := range debtsOnChain(x) {
-		if debt.Repaid() || debt.Dropped || fairlyMissed(x, debt.Block) {
+		if debt.Repaid() || spendsCollateral(x, debt.Block) != nil || debt.Dropped || fairlyMissed(x, debt.Block) {
 			c.pass()
 		} else {
 			c.fail(debt.Slot, fmt.Sprintf("the stake owes %s wei for a block that paid it %s, and no fault explains that", debt.Owed, debt.Paid), debt)

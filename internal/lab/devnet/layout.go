@@ -70,6 +70,9 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, options *Opti
 		if s.Traffic.Replays() { // a trace may hold bids above the default cap
 			builder.MaxBid = new(config.MostEther)
 		}
+		if s.Traffic.CollateralEth > 0 {
+			builder.Collateral = new(config.Ether(s.Traffic.Collateral()))
+		}
 		r.Builders = append(r.Builders, builder)
 	}
 	for i, key := range options.Builders {

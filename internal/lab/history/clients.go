@@ -98,6 +98,8 @@ type Bid struct {
 	Rank
 	// Sequence is zero for a firm bid. Any other replaces those of its builder and Key that have a lower one.
 	Sequence uint64 `json:"sequence,omitempty"`
+	// Secured marks a bid that is within its builder's collateral, and so may be served before its block has been run.
+	Secured bool `json:"secured,omitempty"`
 	// Digest identifies the submission's bytes, by any function that ReadBack
 	// uses too. It may be zero if the payload was never sent or is never read back.
 	Digest Hash `json:"digest,omitzero"`
@@ -118,7 +120,7 @@ type Bid struct {
 	// this submission cannot have been stored.
 	Withheld bool `json:"withheld,omitempty"`
 	// Invalid says what was deliberately wrong, such as "bad_signature" or
-	// "corrupt_payload". Such a bid must never be acknowledged or served.
+	// "corrupt_payload". Such a bid must never be acknowledged, nor served unless it is SecuredInvalid.
 	Invalid string `json:"invalid,omitempty"`
 	// Hostile says how a valid bid was sent badly, such as "drip" or "stall".
 	// It may win, but the relay owes it nothing and the figures leave it out.
@@ -127,6 +129,12 @@ type Bid struct {
 
 // Honest reports whether the bid was valid and sent in good faith, and not refused for its proposer's terms.
 func (b *Bid) Honest() bool { return b.Invalid == "" && b.Hostile == "" && !b.Unwanted() }
+
+// InvalidBlock is the flaw that only a simulator can find.
+const InvalidBlock = "invalid_block"
+
+// SecuredInvalid reports whether the bid may be served until its simulation fails.
+func (b *Bid) SecuredInvalid() bool { return b.Secured && b.Invalid == InvalidBlock && !b.Withheld }
 
 // AskKind says why a header was asked for.
 type AskKind string

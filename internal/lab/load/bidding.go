@@ -167,11 +167,12 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 	if b.config.usesGateway(o) {
 		record.WholeBody, record.Client = false, record.Client+" by gateway"
 	}
+	record.Secured = b.config.Traffic.CollateralEth > 0 && auction.Span{Most: b.config.Traffic.Collateral()}.Has(o.Value)
 	switch o.Conduct {
 	case traffic.Corrupt:
 		record.Invalid = "corrupt_payload"
 	case traffic.Invalid:
-		record.Invalid = "invalid_block"
+		record.Invalid = history.InvalidBlock
 	default:
 		record.Hostile = string(o.Conduct)
 	}

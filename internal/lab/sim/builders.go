@@ -45,6 +45,8 @@ type bid struct {
 	cut          payload.Payload
 	// flaw is what validation will find.
 	flaw *auction.Refusal
+	// pledge is nil unless it has been offered on collateral.
+	pledge *pledge
 
 	offeredAt time.Duration
 	entry     *relay
@@ -157,6 +159,7 @@ func (w *world) offer(b *bid, r *relay) {
 	bidder, sequence := &request{what: "bid"}, b.sequence
 	bidder.upload = func(job admission.Validate) { p.upload(job, b) }
 	bidder.answered = func(a host.Answer) {
+		w.noteFailure(b, sequence, a)
 		if w.checkBidAnswer(p, b, a); sequence != 0 {
 			w.noteReplacement(p, b, sequence, a)
 		}
@@ -184,6 +187,9 @@ func (w *world) planBids(slot auction.Slot, opensAt, askAt time.Duration) {
 	}
 	for range pick(w.dice, 0, 3, 12) {
 		w.at(max(opensAt, askAt-w.upTo(300*ms)), func() { w.bidAtRandom(slot) })
+	}
+	if w.pledges && w.chance(0.6) {
+		w.at(max(opensAt, askAt-w.upTo(600*ms)), func() { w.pledgeInvalid(slot) })
 	}
 }
 

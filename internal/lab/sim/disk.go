@@ -189,10 +189,10 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 func (p *process) persist(job replication.Persist) {
 	report := func(synced bool) { p.stepAfter(0, node.Persisted{Persist: job, Synced: synced}) }
 	if b := p.payload(job.Bid.Ref()); b != nil {
-		if b.flaw != nil && !job.Staged {
+		if b.flaw != nil && !job.Unproved() {
 			p.world.violate(Truthful, "%v stored %v as a valid bid", p, b)
 		}
-		p.sync(&write{bid: b, staged: job.Staged}, report)
+		p.sync(&write{bid: b, staged: job.Unproved()}, report)
 	} else {
 		report(false)
 	}

@@ -20,6 +20,16 @@ import (
 
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
+	"a pledged bid outbids nothing":                        "TestAPledgedBidThatFailsOutbidsNothingAndIsWithdrawn",
+	"only collateral lets a bid be served unproved":        "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",
+	"a claim names its block's pledges":                    "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",
+	"a holder with a lien takes no pledge":                 "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",
+	"collateral backs one proposer":                        "TestCollateralBacksOnlyOneOfASlotsProposers",
+	"no lien follows a later pledge":                       "TestALateBlockDoesNotSpendCollateralThatBacksTheNextSlot",
+	"a failure is reported once a quorum has withdrawn it": "TestAFailureThatNoQuorumHearsOfIsNotReported",
+	"a pledge with no verdict is withdrawn":                "TestAPledgeIsWithdrawnThoughItsEntryRelayDies",
+	"a pledge's cut spares the bid that has passed":        "TestAReplaceableBidThatPassesAfterItsPledgeWasWithdrawnStands",
+
 	"a reorg takes a node's own wrong root":                    "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",
 	"bids are repaired before the next move":                   "TestSeatsGoBackOnlyAsFastAsBidsAreRepaired",
 	"a witness gives up the slot that clocks have on sale":     "TestClocksRemindAWholeNetworkOfSnapshotsOfASlot",

@@ -193,6 +193,9 @@ func (w *world) lateAt(slot auction.Slot) time.Duration {
 func (w *world) sign(b *bid) *block {
 	root := hashOf(len(w.ledger.blocks) + 1)
 	signed := &block{Slot: b.Key.Slot, bid: b, firstSentAt: never}
+	if b.flaw != nil && (b.pledge != nil || w.pledges && b.builder == honestBuilders) {
+		signed.invalid, signed.badPayload = true, true
+	}
 	signed.SignedBlock = delivery.SignedBlock{Key: b.Key, Proposer: proposerOf(b.Key), BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
 	if w.inGloas(b.Key.Slot) && numberOf(root)%3 > 0 { // or else a cap hides the value
 		signed.Worth = auction.Span{Least: b.Rank.Value, Most: b.Rank.Value}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/collateral"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -19,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
@@ -38,8 +40,10 @@ type relay struct {
 	feed        feed
 	machine     machine
 	noticeTable noticeTable
-	boards      uint32
-	release     release
+	// book is its list of builders, which a refill would bring back to a new disk.
+	book    trust.Book
+	boards  uint32
+	release release
 	// installed is its roster file, if it has one.
 	installed *membership.File
 	// checkpoint is the latest that its next run would find, and memoryIntact whether the machine has stayed up since.
@@ -244,6 +248,12 @@ func (p *process) perform(effect host.Effect) {
 		p.checkRisen(e)
 	case membership.Joined, membership.Review:
 		p.tellRepair(e)
+	case collateral.Lien:
+		p.takeLien(e)
+	case collateral.Discharge:
+		p.discharge(e)
+	case collateral.Forfeit:
+		p.forfeit(e)
 	case delivery.Lookup:
 		p.lookUp(e)
 	case delivery.Publish:
@@ -272,7 +282,10 @@ func (p *process) perform(effect host.Effect) {
 	case window.Forget:
 		p.carrier.EndSlot(p.clocks().Mono)
 	case window.Learned:
-		if p.Voter {
+		if e.Bid.Pledged {
+			p.world.replacements.steps[e.Bid.StepID()] = p.world.ledger.find(e.Bid)
+		}
+		if p.Voter && !e.Bid.Pledged {
 			p.world.simulators[p.Region].line.Valid(p.world.now, e.Bid.Key, e.Bid.Rank)
 		}
 		p.learnBlobs(p.world.ledger.find(e.Bid))

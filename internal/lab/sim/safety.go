@@ -132,7 +132,9 @@ func (w *world) checkOutbid(p *process, b *bid, refusal *auction.Refusal) {
 		keys = slices.DeleteFunc(w.rivals(b.Key), func(k auction.Key) bool { return w.chain.on[k].named != root })
 	}
 	for _, key := range keys {
-		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool { return rival.sequence == 0 && w.stored(rival) && rival.Rank.Beats(&b.Rank) }) {
+		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool {
+			return rival.sequence == 0 && rival.flaw == nil && w.stored(rival) && rival.Rank.Beats(&b.Rank)
+		}) {
 			return
 		}
 	}
@@ -182,10 +184,14 @@ func (w *world) checkAck(p *process, b *bid) {
 	b.ackedAt = w.now
 	w.ledger.acked = append(w.ledger.acked, b)
 	w.reach(moment{kind: bidAcked, relay: p.relay, bid: b})
-	// The promise is hardest to keep at the instant that it falls due.
+	w.askAllWhenDue(b.Key)
+}
+
+// askAllWhenDue follows a promise, which is hardest to keep at the instant that it falls due.
+func (w *world) askAllWhenDue(key auction.Key) {
 	w.after(staleLimit, func() {
 		for _, r := range w.relays {
-			w.askHeader(r, b.Key, nil, nil)
+			w.askHeader(r, key, nil, nil)
 		}
 	})
 }
@@ -241,6 +247,7 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	}
 	w.checkServed(p, key, w.ledger.find(a.Bid))
 	w.checkReplacements(p, q, w.ledger.find(a.Bid))
+	w.checkWithdrawn(p, q, w.ledger.find(a.Bid))
 	if !w.hearsQuorum(p.relay) {
 		w.violate(CutOff, "%v answered with no word from a quorum in %v", p, staleLimit)
 	}
@@ -251,6 +258,7 @@ func (w *world) noteLeading(p *process, key auction.Key, leader *auction.Bid) {
 	b := w.ledger.find(leader)
 	w.checkServed(p, key.Bare(), b)
 	w.checkReplacements(p, headers.Query{Key: key.Bare()}, b)
+	w.checkWithdrawn(p, headers.Query{}, b)
 	if w.ledger.onLeading != nil {
 		w.ledger.onLeading(p, b)
 	}
@@ -288,7 +296,7 @@ func (w *world) checkServed(p *process, key auction.Key, served *bid) {
 	if served.Key.Bare() != key {
 		w.violate(SameParent, "%v served %v for %s", p, served, describeKey(key))
 	}
-	if served.flaw != nil {
+	if served.flaw != nil && !w.isSecured(served) {
 		w.violate(Truthful, "%v served %v, which is invalid", p, served)
 	}
 	if !w.stored(served) {
@@ -366,6 +374,7 @@ func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
 		w.violate(OneBlock, "%v released block %d of slot %d after block %d", p, numberOf(signed.Root), signed.Slot, numberOf(earlier.Root))
 	}
 	w.ledger.released[signed.turn()] = signed
+	w.checkLoss(p, signed)
 	w.reach(moment{kind: blockReleased, relay: p.relay, slot: signed.Slot})
 	switch {
 	case payload.Key != signed.Key || payload.Seal != signed.Seal || payload.Rank.BlockHash != signed.BlockHash:

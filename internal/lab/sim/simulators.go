@@ -128,6 +128,8 @@ func (p *process) spareBeaten(leader *auction.Bid) {
 	if p.leading == nil {
 		p.leading = map[auction.Key]*auction.Bid{}
 	}
-	p.leading[leader.Key] = leader
+	if !leader.Pledged {
+		p.leading[leader.Key] = leader
+	}
 	p.world.simulators[p.Region].wake()
 }

@@ -167,8 +167,15 @@ func (u *upload) check() {
 		if b.flaw == hangs {
 			simulation = uploadLimit
 		}
-		if u.job.Launched && (u.unproven > 0 || simulation > 0 || b.flaw != nil) {
+		valid.Secured = u.isCovered()
+		pledged := u.job.Launched && valid.Secured
+		if u.job.Launched && (u.unproven > 0 || !pledged && (simulation > 0 || b.flaw != nil)) {
 			u.step(node.Staged{Request: u.job.Request, Upload: valid})
+		}
+		if pledged {
+			if u.proved = func() { u.pledge(valid) }; u.unproven == 0 {
+				u.proved()
+			}
 		}
 		u.simulate(simulation, func() {
 			if u.proved = func() { u.end(valid) }; u.unproven == 0 {

@@ -45,7 +45,7 @@ func (c BuilderCommand) Run(ctx context.Context, list *builders.List, relay stri
 	case "unblock":
 		d.Kind = trust.Block
 	case "reinstate":
-		d.Kind = trust.Suspension
+		d.Kind, choose = trust.Suspension, func(book *trust.Book) []trust.Entry { return book.Reinstate(d.Builder) }
 	}
 	if d.Kind == "" || d.Builder == (auction.PublicKey{}) || len(c.Builder.Name) > maxText || len(c.Reason) > maxText {
 		return row, fmt.Errorf("a command needs a known action and the builder's key, and takes a name and a reason of up to %d bytes", maxText)
@@ -72,6 +72,7 @@ type BuilderRow struct {
 	// Blocks and Suspensions say why the builder is banned.
 	Blocks      []string `json:"blocks,omitempty"`
 	Suspensions []string `json:"suspensions,omitempty"`
+	Account
 }
 
 // ReportBuilders describes every builder, and compares a relay's list with every other's.
@@ -107,6 +108,10 @@ func rowOf(book *trust.Book, key auction.PublicKey) BuilderRow {
 	if s.Listed {
 		row.MaxBid = new(config.Ether(s.MaxBid))
 	}
+	if s.Collateral != (auction.Value{}) {
+		row.Collateral = new(config.Ether(s.Collateral))
+	}
+	row.Account = accountOf(book, key)
 	return row
 }
 
@@ -149,7 +154,12 @@ func WriteBuilders(out io.Writer, rows ...BuilderRow) error {
 		if row.FirmBids {
 			standing = append(standing, "accepts firm bids")
 		}
+		standing = append(standing, row.describeCollateral()...)
 		fmt.Fprintf(w, "%#x\t%s\t%s\n", row.Key[:], row.Name, cmp.Or(strings.Join(standing, "; "), "not listed"))
 	}
-	return w.Flush()
+	err := w.Flush()
+	for _, row := range rows {
+		row.writeEvidence(out)
+	}
+	return err
 }

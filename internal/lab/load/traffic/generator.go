@@ -123,12 +123,18 @@ func hostileBids(s *Settings, rng *rand.Rand, builders *population, prices *mark
 	burstStart, burstEnd := s.BurstSpan()
 	for i, conduct := range conducts {
 		builder := s.Builders + i
+		if conduct == Invalid && s.CollateralEth > 0 { // it opens the bidding on its collateral, which its later bids exceed
+			due := burstStart - s.Steady.Duration()
+			bid := Bid{Due: due, Builder: builder, Relays: builders.homes[builder], Value: auction.Wei(uint64(prices.at(due))), Conduct: conduct}
+			bid.Txs, bid.Blobs = blocks.next(builder, due)
+			bids = append(bids, bid)
+		}
 		for n, due := range arrivals(rng, s.Hostile.Bids, burstStart, burstEnd) {
 			bid := Bid{
 				Due:     due,
 				Builder: builder,
 				Relays:  builders.homes[builder],
-				Value:   auction.Wei(uint64(10*prices.at(due)) + uint64(n)),
+				Value:   auction.Wei(uint64(10*prices.at(due)+s.CollateralEth*1e18) + uint64(n)),
 				Conduct: conduct,
 			}
 			// The streaming client cannot be made to drip.

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // Millis is a duration that a scenario file gives in milliseconds.
@@ -141,12 +143,18 @@ type Settings struct {
 	Trace     string `toml:"trace"`
 	TraceText string `toml:"trace_text"`
 
-	Pool     Pool     `toml:"pool"`
-	Mixed    Mix      `toml:"mixed"`
+	Pool  Pool `toml:"pool"`
+	Mixed Mix  `toml:"mixed"`
+	// CollateralEth is what each builder has lodged.
+	CollateralEth float64 `toml:"collateral_eth"`
+
 	Hostile  Hostile  `toml:"hostile"`
 	Proposer Proposer `toml:"proposer"`
 	Probes   Probes   `toml:"probes"`
 }
+
+// Collateral is CollateralEth in wei.
+func (s *Settings) Collateral() auction.Value { return auction.Wei(uint64(s.CollateralEth * 1e18)) }
 
 // Hostile counts extra builders that offer a huge value and then misbehave.
 type Hostile struct {
@@ -274,6 +282,7 @@ func (s *Settings) Validate() error {
 		s.Proposer.validateForms(),
 		s.validateForms(),
 		s.validateReplacing(),
+		within("collateral_eth", s.CollateralEth, 0, 5),
 		within("hostile.stall", s.Hostile.Stall, 0, 1000),
 		within("hostile.drip", s.Hostile.Drip, 0, 1000),
 		within("hostile.corrupt", s.Hostile.Corrupt, 0, 1000),

@@ -1,0 +1,152 @@
+package e2e
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// secured is a network whose first builder has collateral, and whose simulator gives no verdict while gate is locked.
+type secured struct {
+	*network
+	gate sync.RWMutex
+}
+
+func startSecured(t *testing.T) *secured {
+	t.Helper()
+	n := new(secured)
+	simulator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if isBlock := len(body) > 1000; isBlock {
+			n.gate.RLock()
+			defer n.gate.RUnlock()
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		chain.Simulator{}.ServeHTTP(w, r)
+	}))
+	t.Cleanup(simulator.Close)
+	n.network = startWithSimulator(t, simulator.URL, "chain.slot_length=4s", "chain.client=lighthouse")
+	n.registerAll(t)
+	require.Contains(t, n.builders(t, tokyo, "add %s --name acme --collateral-eth 0.5", firstBuilder.Public()), "0.5 ETH of collateral")
+	return n
+}
+
+// pledgeInvalid bids an invalid block, and calls served once another relay gives out its header with no verdict.
+// A busy machine may miss that second, so it goes on to later slots until served is content.
+func (n *secured) pledgeInvalid(t *testing.T, served func(*chain.Parent, ethtest.Header, func() answer) bool) {
+	t.Helper()
+	for range 8 {
+		parent := n.nextAuction().Final()
+		// A first valid bid earns a sender of whole bodies its credit.
+		if n.insist(t, usEast, bidsPath, sszType, n.submission(parent, 100).SSZ()).status != http.StatusOK {
+			continue
+		}
+		bid := n.newBid(parent, 0.5e18)
+		bid.ExtraData = chain.InvalidExtraData
+		submission, slotStart := bid.Submit(n.body(parent.Attributes.Slot, 0)), n.eth.SlotStart(parent.Attributes.Slot)
+		sleepUntil(slotStart.Add(-700 * time.Millisecond))
+		verdict := n.offerUnjudged(t, submission)
+		for ; time.Since(slotStart) < 500*time.Millisecond; time.Sleep(20 * time.Millisecond) {
+			header, err := ethtest.ParseHeader(n.call(t, euWest, headerPath(parent), sszType, nil).body, true)
+			if err == nil && header.BlockHash() == submission.Trace.BlockHash {
+				if served(parent, header, verdict) {
+					return
+				}
+				break
+			}
+		}
+		if verdict(); len(n.account(t, usEast).Failures) > 0 {
+			n.builders(t, usEast, "reinstate acme")
+		}
+	}
+	require.FailNow(t, "no bid was served on collateral")
+}
+
+// offerUnjudged holds the simulator until the caller asks for the bid's answer.
+func (n *secured) offerUnjudged(t *testing.T, s ethtest.Submission) (verdict func() answer) {
+	n.gate.Lock()
+	answered := make(chan answer, 1)
+	go func() {
+		defer close(answered)
+		if response, err := http.Post(n.Relays()[usEast].URL+bidsPath, sszType, bytes.NewReader(s.SSZ())); err == nil { // its relay may be killed
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			answered <- answer{response.StatusCode, body}
+		}
+	}()
+	verdict = sync.OnceValue(func() answer {
+		n.gate.Unlock()
+		return <-answered
+	})
+	t.Cleanup(func() { verdict() })
+	return verdict
+}
+
+func (n *secured) account(t *testing.T, relay int) status.Account {
+	var report status.BuilderReport
+	_ = status.Fetch(t.Context(), n.Relays()[relay].AdminURL(), "/builders", &report) // callers ask again
+	if at := slices.IndexFunc(report.Builders, func(row status.BuilderRow) bool { return row.Name == "acme" }); at >= 0 {
+		return report.Builders[at].Account
+	}
+	return status.Account{}
+}
+
+func TestABidThatFailsOnCollateralIsWithdrawnAndEndsThePrivilege(t *testing.T) {
+	n := startSecured(t)
+	failsAndIsGone := func(parent *chain.Parent, header ethtest.Header, verdict func() answer) bool {
+		if verdict().status == http.StatusServiceUnavailable {
+			return false
+		}
+		verdict().requireRefusal(t, auction.SimulationFailed)
+		time.Sleep(settleTime)
+		for relay := range n.Relays() {
+			if winner, err := ethtest.ParseHeader(n.call(t, relay, headerPath(parent), sszType, nil).body, true); err == nil {
+				require.Equal(t, n.submission(parent, 100).Trace.BlockHash, winner.BlockHash())
+			}
+		}
+		require.Eventually(t, func() bool {
+			return slices.ContainsFunc(n.account(t, tokyo).Failures, func(f status.Failure) bool { return f.BlockHash == header.BlockHash().String() && f.SignedTrace != "" })
+		}, 20*time.Second, 50*time.Millisecond)
+		return true
+	}
+	n.pledgeInvalid(t, failsAndIsGone)
+	shown := n.builders(t, tokyo, "add %s --name acme --collateral-eth 0.5", firstBuilder.Public())
+	require.Regexp(t, "(?s)ON HOLD.*was bid at 0.5 ETH: simulation failed", shown)
+	require.NotContains(t, shown, "OWES")
+
+	require.NotContains(t, n.builders(t, euNorth, "reinstate acme"), "ON HOLD")
+	n.pledgeInvalid(t, failsAndIsGone)
+}
+
+func TestABuilderOwesForAnInvalidBlockThatWasSoldThoughItsEntryRelayDied(t *testing.T) {
+	n := startSecured(t)
+	var signed []string
+	n.pledgeInvalid(t, func(parent *chain.Parent, header ethtest.Header, _ func() answer) bool {
+		restart := n.breakNow(t, scenario.Kill, "us-east-1")
+		signed = append(signed, header.BlockHash().String())
+		if n.insist(t, euWest, blocksV1, sszType, header.SignBlock(n.eth, parent.Attributes).SSZ()); len(n.account(t, euWest).Debts) > 0 {
+			return true
+		}
+		require.NoError(t, restart())
+		n.awaitReady(t, usEast)
+		return false
+	})
+	var account status.Account
+	require.Eventually(t, func() bool { account = n.account(t, tokyo); return account.Owes != nil }, 30*time.Second, 100*time.Millisecond)
+	require.Equal(t, config.Ether(auction.Wei(0.5e18)), *account.Owes)
+	require.Contains(t, signed, account.Debts[0].BlockHash)
+}

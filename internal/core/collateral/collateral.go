@@ -1,0 +1,105 @@
+// Package collateral lets a bid be served before its simulation ends, and bounds what that can cost.
+//
+// Such a bid is pledged. It is a step in its builder's lane, so it outbids nothing, and a cut withdraws
+// it (withdraw.go). Once it has passed it is stored again as its builder sent it, and only then answered.
+//
+// One block is released for a proposer's turn, and a builder's collateral backs one turn at a time:
+//   - a voter votes to release a pledged block that has not passed only once it has a lien for it on disk (liens.go);
+//   - a voter holds no pledged bid of a builder that has a lien, or has pledged to another proposer of the slot;
+//   - a voter that has held a builder's pledge for a later slot takes no new lien on it.
+//
+// Releasing and storing each need a quorum, and any two quorums share a voter. So after one unproved block
+// has been released, no other is until that has been proved or an operator has reinstated the builder.
+package collateral
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+// Node is what a Keeper needs of the rest of its node.
+type Node interface {
+	// Covers reports whether this relay's list of builders lets a bid stand on collateral.
+	Covers(*auction.Rank) bool
+	// Sold reports whether a signed block is known for a proposer's turn, and whether it has been published.
+	Sold(slot auction.Slot, proposer auction.PublicKey) (claimed, published bool)
+	// Imported reports whether a beacon node has executed and kept a claimed block's payload.
+	Imported(*message.Claim) bool
+	// Claim gives delivery a claim to vote on.
+	Claim(host.Route, *message.Claim)
+	Withdraw(bid *auction.Bid, waiting ...func(won bool))
+}
+
+// Keeper is one relay's share of that work.
+type Keeper struct {
+	*host.Host
+	window *window.Window
+	node   Node
+
+	liens []*lien
+	// toppedAt has when each pledged step was first seen at the top of its lane, or last withdrawn.
+	toppedAt map[*auction.Bid]time.Duration
+}
+
+// New returns a keeper that knows of no pledge.
+func New(h *host.Host, w *window.Window, node Node) *Keeper {
+	return &Keeper{Host: h, window: w, node: node, toppedAt: map[*auction.Bid]time.Duration{}}
+}
+
+// Takes reports whether this relay may pledge a bid, or hold one that is pledged.
+func (k *Keeper) Takes(bid *auction.Bid) bool {
+	unsynced := func(l *lien) bool { return l.Rank.Builder == bid.Rank.Builder && l.stage == syncing }
+	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.lastSlotIsSettled(bid.Key.Slot) && !k.pledgedToAnother(bid)
+}
+
+// lastSlotIsSettled keeps a pledge from costing the slot before its delivery.
+func (k *Keeper) lastSlotIsSettled(slot auction.Slot) bool {
+	if slot == 0 || k.isOver(slot-1) {
+		return true
+	}
+	last := k.window.InSlot(slot - 1)
+	return len(last) > 0 && !slices.ContainsFunc(last, func(a *window.Auction) bool {
+		if !a.IsOpen() {
+			return true
+		}
+		_, published := k.node.Sold(slot-1, a.Opening.Proposer)
+		return !published
+	})
+}
+
+// isOver reports whether no payload is promised for a slot any more.
+func (k *Keeper) isOver(slot auction.Slot) bool {
+	return k.NetworkTime > k.SlotStart(slot)+max(k.Deadlines(slot).Release, k.PayloadDue(slot))
+}
+
+// pledgedToAnother is for a slot that two branches of the chain give to different validators.
+func (k *Keeper) pledgedToAnother(bid *auction.Bid) bool {
+	own := k.window.Find(bid.Key)
+	return slices.ContainsFunc(k.window.InSlot(bid.Key.Slot), func(a *window.Auction) bool {
+		same := a == own || a.IsOpen() && own.IsOpen() && a.Opening.Proposer == own.Opening.Proposer
+		return !same && hasPledge(a, bid.Rank.Builder)
+	})
+}
+
+func hasPledge(a *window.Auction, builder auction.PublicKey) bool {
+	top := a.Lanes().Of(builder).Top() // it is all that a restart is sure to bring back
+	return top != nil && top.Pledged || slices.ContainsFunc(a.Records, func(r *window.Record) bool { return r.Bid.Pledged && r.Bid.Rank.Builder == builder })
+}
+
+// Tick withdraws the pledges that have had no verdict in time, and discharges the liens that are no longer needed.
+func (k *Keeper) Tick() {
+	k.withdrawOverdue()
+	k.dischargeProved()
+}
+
+// Forget drops what concerns the slots that have left the window.
+func (k *Keeper) Forget() {
+	k.liens = slices.DeleteFunc(k.liens, func(l *lien) bool { return l.Slot < k.window.Oldest() && l.stage != syncing })
+	maps.DeleteFunc(k.toppedAt, func(bid *auction.Bid, _ time.Duration) bool { return bid.Key.Slot < k.window.Oldest() })
+}

@@ -1,0 +1,120 @@
+package collateral
+
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+// maxHeld claims wait for one lien. Their senders ask again.
+const maxHeld = 64
+
+// Lien is an effect: the list of builders must record, on disk, that a pledged block is being sold unproved. Liened follows.
+type Lien struct{ auction.Pledge }
+
+// Discharge is an effect: the block has proved good, so any relay's lien for it ends.
+type Discharge struct{ auction.Pledge }
+
+type stage uint8
+
+const (
+	syncing stage = iota
+	synced
+	discharged
+)
+
+type lien struct {
+	auction.Pledge
+	stage stage
+	// claim is the first that needed it, and held are those that wait for the disk.
+	claim *message.Claim
+	held  []heldClaim
+}
+
+type heldClaim struct {
+	from  host.Route
+	claim *message.Claim
+}
+
+// OnClaim lets delivery vote on a claim once each of its pledges has a lien, or has proved good.
+func (k *Keeper) OnClaim(from host.Route, m *message.Claim) {
+	if claimed, _ := k.node.Sold(m.Slot, m.Proposer); m.Probe && !claimed {
+		k.node.Claim(from, m) // the answer is no vote
+		return
+	}
+	for _, pledge := range m.Pledges {
+		l := k.lienFor(pledge, m)
+		if l == nil {
+			return
+		}
+		if l.stage == syncing {
+			l.held = append(l.held[:min(len(l.held), maxHeld-1)], heldClaim{from, m})
+			return
+		}
+	}
+	k.node.Claim(from, m)
+}
+
+// lienFor finds or starts one. It returns nil if the collateral may have gone on to back a later slot.
+func (k *Keeper) lienFor(pledge auction.Pledge, claim *message.Claim) *lien {
+	if at := slices.IndexFunc(k.liens, func(l *lien) bool { return l.Pledge == pledge }); at >= 0 {
+		return k.liens[at]
+	}
+	l := &lien{Pledge: pledge, claim: claim}
+	later := func(a *window.Auction) bool { return a.Key.Slot > pledge.Slot && hasPledge(a, pledge.Rank.Builder) }
+	switch {
+	case k.isProved(l):
+		k.discharge(l)
+	case pledge.Slot < k.window.Oldest() || k.isOver(pledge.Slot) || slices.ContainsFunc(k.window.Auctions(), later):
+		return nil
+	default:
+		k.Emit(Lien{pledge})
+	}
+	k.liens = append(k.liens, l)
+	return l
+}
+
+// Liened takes the outcome of a Lien.
+func (k *Keeper) Liened(pledge auction.Pledge, onDisk bool) {
+	at := slices.IndexFunc(k.liens, func(l *lien) bool { return l.Pledge == pledge && l.stage == syncing })
+	if at < 0 {
+		return
+	}
+	if l := k.liens[at]; onDisk {
+		l.stage = synced
+		k.letGo(l)
+	} else {
+		k.liens = slices.Delete(k.liens, at, at+1)
+	}
+}
+
+func (k *Keeper) letGo(l *lien) {
+	held := l.held
+	l.held = nil
+	for _, h := range held {
+		k.OnClaim(h.from, h.claim)
+	}
+}
+
+func (k *Keeper) dischargeProved() {
+	for _, l := range k.liens {
+		if l.stage != discharged && k.isProved(l) {
+			k.discharge(l)
+			k.letGo(l)
+		}
+	}
+}
+
+func (k *Keeper) discharge(l *lien) {
+	l.stage = discharged
+	k.Emit(Discharge{l.Pledge})
+}
+
+// isProved takes an import for proof only from Gloas on. Until then a block can be valid though its payment failed.
+func (k *Keeper) isProved(l *lien) bool {
+	passed := func(r *window.Record) bool { return !r.Bid.Pledged && r.Bid.Rank == l.Rank }
+	return slices.ContainsFunc(k.window.RecordsOf(l.Slot, l.Rank.BlockHash), passed) || k.PayloadDue(l.Slot) > 0 && k.node.Imported(l.claim)
+}

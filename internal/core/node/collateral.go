@@ -1,0 +1,34 @@
+package node
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// forCollateral implements collateral.Node.
+type forCollateral struct{ n *Node }
+
+func (v forCollateral) Covers(rank *auction.Rank) bool { return v.n.covers(rank) }
+
+func (v forCollateral) Sold(slot auction.Slot, proposer auction.PublicKey) (claimed, published bool) {
+	return v.n.delivery.Sold(slot, proposer)
+}
+
+func (v forCollateral) Imported(m *message.Claim) bool          { return v.n.delivery.Imported(m) }
+func (v forCollateral) Claim(from host.Route, m *message.Claim) { v.n.delivery.Receive(from, m) }
+
+func (v forCollateral) Withdraw(bid *auction.Bid, waiting ...func(won bool)) {
+	v.n.lanes.Withdraw(bid, waiting...)
+}
+
+func (n *Node) covers(rank *auction.Rank) bool {
+	return n.config.Covers != nil && n.config.Covers(rank)
+}
+
+func (n *Node) staged(e Staged) {
+	if e.Pledge && n.collateral.Takes(e.Upload.Bid) {
+		e.Upload.Bid = n.delivery.Mark(e.Upload.Bid).AsPledged(true)
+	}
+	n.admission.Staged(e.Request, e.Upload)
+}

@@ -1,0 +1,77 @@
+package trust
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+// Relays take these decisions by the rules of package collateral. Either makes a builder's bids wait for the simulator.
+const (
+	// Lien says that a pledged block was sold before it had passed. It ends by itself if the block proves good.
+	Lien Kind = "lien"
+	// Forfeit says that a pledged block failed, whether or not it was sold. Its note has the simulator's words.
+	Forfeit Kind = "forfeit"
+)
+
+// Evidence names a pledged bid.
+type Evidence struct {
+	Slot      auction.Slot  `cbor:"slot"`
+	BlockHash auction.Hash  `cbor:"block"`
+	Value     auction.Value `cbor:"value"`
+	// SignedTrace is the builder's own word for the bid, in hex. Only a forfeit has it.
+	SignedTrace string `cbor:"trace,omitzero"`
+}
+
+// Covers reports whether a bid may be served before it has been simulated.
+func (s Standing) Covers(value auction.Value) bool {
+	return s.Collateral != auction.Value{} && !s.Banned() && !s.Encumbered && lesser(value, s.Collateral) == value
+}
+
+func decisionOn(kind Kind, p auction.Pledge) Decision {
+	return Decision{Builder: p.Rank.Builder, Kind: kind, Evidence: Evidence{Slot: p.Slot, BlockHash: p.Rank.BlockHash, Value: p.Rank.Value}}
+}
+
+// LienOn returns the same entry at every relay.
+func LienOn(p auction.Pledge) Entry { return Entry{decisionOn(Lien, p), 1} }
+
+// Discharge ends a lien, even one that comes later.
+func Discharge(p auction.Pledge) Entry { return Entry{decisionOn(Lien, p), 2} }
+
+// ForfeitFor returns the entry for a pledged bid that has failed.
+func ForfeitFor(p auction.Pledge, signedTrace, verdict string) Entry {
+	d := decisionOn(Forfeit, p)
+	d.Note, d.Evidence.SignedTrace = verdict, signedTrace
+	return Entry{d, 1}
+}
+
+// Reinstate ends all that relays have decided against a builder.
+func (b *Book) Reinstate(builder auction.PublicKey) []Entry {
+	return slices.Concat(b.Withdraw(builder, Suspension), b.Withdraw(builder, Forfeit), b.Withdraw(builder, Lien))
+}
+
+// Debt is a pledged block that was sold, and has not proved good.
+type Debt struct {
+	Evidence
+	// Proved is set once a simulator or the chain has found the block invalid.
+	Proved bool
+}
+
+// Debts returns a builder's, oldest first. A slot has one, since its proposer can be owed only once.
+func (b *Book) Debts(builder auction.PublicKey) (debts []Debt) {
+	forfeits := b.InForce(builder, Forfeit)
+	for _, lien := range b.InForce(builder, Lien) {
+		sold := lien.Evidence
+		failed := slices.ContainsFunc(forfeits, func(e Entry) bool {
+			e.Evidence.SignedTrace = ""
+			return e.Evidence == sold
+		})
+		debts = append(debts, Debt{sold, failed || b.versions(builder)[Suspend(builder, sold.Slot).Decision] > 0})
+	}
+	slices.SortFunc(debts, func(x, y Debt) int {
+		return cmp.Or(cmp.Compare(x.Slot, y.Slot), bytes.Compare(y.Value[:], x.Value[:]), x.BlockHash.Compare(y.BlockHash))
+	})
+	return slices.CompactFunc(debts, func(x, y Debt) bool { return x.Slot == y.Slot })
+}

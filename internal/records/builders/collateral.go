@@ -1,0 +1,39 @@
+package builders
+
+import (
+	"context"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
+	"slices"
+)
+
+// Covers reports whether a bid may stand on its builder's collateral. A list that has not caught up may lack a lien.
+func (l *List) Covers(rank *auction.Rank) bool {
+	return l.Ready() == nil && l.Standing(rank.Builder).Covers(rank.Value)
+}
+
+// Record puts a relay's own decision in force, and returns once it is on this relay's disk. A quorum's follow.
+func (l *List) Record(e trust.Entry) error {
+	return l.table.Absorb(encode(l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{e} })))
+}
+
+// Forfeit puts one in force here at once. Run takes it to a quorum.
+func (l *List) Forfeit(e trust.Entry) {
+	l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{e} })
+}
+
+// ConfirmForfeits returns once a quorum has stored those of a builder that this relay has decided.
+func (l *List) ConfirmForfeits(ctx context.Context, builder auction.PublicKey) error {
+	l.mu.RLock()
+	unsaved := slices.DeleteFunc(slices.Clone(l.unsaved), func(e trust.Entry) bool { return e.Kind != trust.Forfeit || e.Builder != builder })
+	l.mu.RUnlock()
+	if len(unsaved) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, commandPatience)
+	defer cancel()
+	if _, err := l.table.Put(ctx, encode(unsaved)); err != nil {
+		return auction.Refuse(auction.Unavailable, "the block is invalid, and a majority of regions did not record that in time")
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/collateral"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
+)
+
+func (r *Relay) covers(rank *auction.Rank) bool { return r.started.Load() && r.builders.Covers(rank) }
+
+func (r *Relay) takeLien(pledge auction.Pledge) {
+	r.driver.step(node.Liened{Pledge: pledge, Synced: r.recordDecision(trust.LienOn(pledge))})
+}
+
+func (r *Relay) forfeit(e collateral.Forfeit) {
+	bid, signed := e.Bid, ""
+	go r.log.Error("a bid that stood on collateral is invalid", "builder", bid.Rank.Builder.String(), "slot", bid.Key.Slot, "block", bid.Rank.BlockHash.String(), "verdict", e.Verdict)
+	if header, err := eth.ParseHeader(bid); err == nil {
+		signed = fmt.Sprintf("%#x", new(header.Trace()).Append(nil))
+	}
+	r.builders.Forfeit(trust.ForfeitFor(bid.Pledge(), signed, fmt.Sprintf("%.200s (at %s)", e.Verdict, r.setup.Self.Name)))
+}
+
+// answerInvalid tells a builder that its block has failed only once any forfeit is sure to outlast this relay.
+func (r *Relay) answerInvalid(ctx context.Context, offer *ingest.Offer, verdict error) {
+	offer.Answer(cmp.Or(r.builders.ConfirmForfeits(ctx, offer.Trace.Builder), verdict))
+}
+
+func (r *Relay) recordDecision(e trust.Entry) (synced bool) {
+	err := r.builders.Record(e)
+	if err != nil {
+		r.log.Warn("could not store a decision about collateral", "kind", e.Kind, "slot", e.Evidence.Slot, "error", err)
+	}
+	return err == nil
+}
