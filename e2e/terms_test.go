@@ -146,3 +146,23 @@ func TestTermsThatKeepChangingAreKeptUnderLoad(t *testing.T) {
 	h, _ := play(t, "--scenario", "default", "--slots", "5", "--seed", "7", "--set", "terms=true", "--set", "traffic.blobs=0")
 	require.True(t, slices.ContainsFunc(h.Bids, (*history.Bid).Unwanted))
 }
+
+func TestAProposerThatWantsSimulationIsServedNoBidOnCollateral(t *testing.T) {
+	n := startSecured(t)
+	for validator := range uint64(validators) {
+		n.persist(t, usWest, builderapi.SignedTermsPath, jsonType, n.signTerms(t, validator, "--disable-optimistic")).require(t, http.StatusOK)
+	}
+	slot := n.Plan.Slot(n.eth.SlotAt(time.Now()) + 3)
+	on := slot.Final()
+	require.Contains(t, n.dutyPreferences(t, tokyo, slot.Number, ""), `"disable_optimistic":true`)
+	sleepUntil(on.Announced.Add(settleTime))
+	n.insist(t, usEast, bidsPath, sszType, n.submission(on, 100).SSZ()) // which earns its sender credit
+	unjudged := n.submission(on, 0.5e18)
+	sleepUntil(slot.Start.Add(-700 * time.Millisecond))
+	n.offerUnjudged(t, unjudged)
+	for ; time.Since(slot.Start) < 500*time.Millisecond; time.Sleep(20 * time.Millisecond) {
+		if header, err := ethtest.ParseHeader(n.call(t, euWest, headerPath(on), sszType, nil).body, true); err == nil {
+			require.NotEqual(t, unjudged.Trace.BlockHash, header.BlockHash())
+		}
+	}
+}
