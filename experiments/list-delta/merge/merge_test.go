@@ -20,6 +20,7 @@ func randomList(rng *rand.Rand) []byte {
 }
 
 func TestAListComesBackExactlyOrIsRefused(t *testing.T) {
+	t.Parallel()
 	rng := rand.New(rand.NewPCG(1, 1))
 	for i := range 30_000 {
 		base, list := randomList(rng), randomList(rng)
@@ -41,6 +42,7 @@ func TestAListComesBackExactlyOrIsRefused(t *testing.T) {
 }
 
 func TestDamagedStepsAndWrongBasesDoNotPanic(t *testing.T) {
+	t.Parallel()
 	rng := rand.New(rand.NewPCG(2, 1))
 	for range 20_000 {
 		base := randomList(rng)
@@ -57,6 +59,7 @@ func TestDamagedStepsAndWrongBasesDoNotPanic(t *testing.T) {
 }
 
 func TestNamesComeBackExactly(t *testing.T) {
+	t.Parallel()
 	rng := rand.New(rand.NewPCG(3, 1))
 	draw := func() (names []Name) {
 		for range rng.IntN(30) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -28,7 +29,12 @@ var (
 )
 
 func serve(t *testing.T, handler http.Handler) string {
-	server := httptest.NewServer(handler)
+	server := httptest.NewUnstartedServer(handler)
+	if bubble.Inside() {
+		require.NoError(t, server.Listener.Close())
+		server.Listener = bubble.Listen()
+	}
+	server.Start()
 	t.Cleanup(server.Close)
 	return server.URL
 }
@@ -49,7 +55,9 @@ func simulatorOf(t *testing.T, nodes ...http.Handler) *Simulator {
 	for _, node := range nodes {
 		urls = append(urls, serve(t, node))
 	}
-	return New(slog.New(slog.DiscardHandler), urls...)
+	s := New(slog.New(slog.DiscardHandler), urls...)
+	s.http.Transport.(*http.Transport).DialContext = bubble.Dial
+	return s
 }
 
 var block = Block{Fork: eth.Fulu, Payload: bid.Payload, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: 30_000_000}
@@ -136,40 +144,48 @@ var faults = map[string]http.Handler{
 }
 
 func TestTheNextNodeTakesOverWithinOneBid(t *testing.T) {
-	for name, fault := range faults {
-		s := simulatorOf(t, fault, chain.Simulator{})
-		require.NoError(t, s.Validate(t.Context(), block), name)
-		require.NoError(t, s.Validate(t.Context(), block), name)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		for name, fault := range faults {
+			s := simulatorOf(t, fault, chain.Simulator{})
+			require.NoError(t, s.Validate(t.Context(), block), name)
+			require.NoError(t, s.Validate(t.Context(), block), name)
+		}
+	})
 }
 
 func TestARefusalStandsOnlyIfNoOtherNodePassesTheBlock(t *testing.T) {
-	wrongState := objecting(-32000, "invalid merkle root (remote: 01 local: 02)")
-	s := simulatorOf(t, wrongState, chain.Simulator{})
-	require.NoError(t, s.Validate(t.Context(), block))
-	require.NoError(t, s.Validate(t.Context(), block))
+	bubble.Test(t, func(t *testing.T) {
+		wrongState := objecting(-32000, "invalid merkle root (remote: 01 local: 02)")
+		s := simulatorOf(t, wrongState, chain.Simulator{})
+		require.NoError(t, s.Validate(t.Context(), block))
+		require.NoError(t, s.Validate(t.Context(), block))
 
-	for _, other := range []http.Handler{wrongState, faults["down"], faults["hung"]} {
-		require.Equal(t, auction.SimulationFailed, codeOf(simulatorOf(t, wrongState, other).Validate(t.Context(), block)))
-	}
-	require.Equal(t, auction.SimulationFailed, codeOf(simulatorOf(t, underpaid, chain.Simulator{}).Validate(t.Context(), block)))
+		for _, other := range []http.Handler{wrongState, faults["down"], faults["hung"]} {
+			require.Equal(t, auction.SimulationFailed, codeOf(simulatorOf(t, wrongState, other).Validate(t.Context(), block)))
+		}
+		require.Equal(t, auction.SimulationFailed, codeOf(simulatorOf(t, underpaid, chain.Simulator{}).Validate(t.Context(), block)))
+	})
 }
 
 func TestALoneNodeIsNotSentABlockThatItIsStillRunning(t *testing.T) {
-	var calls atomic.Int32
-	require.Equal(t, auction.Unavailable, codeOf(simulatorOf(t, counted(&calls, faults["hung"], chain.Simulator{})).Validate(t.Context(), block)))
-	require.EqualValues(t, 1, calls.Load())
+	bubble.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		require.Equal(t, auction.Unavailable, codeOf(simulatorOf(t, counted(&calls, faults["hung"], chain.Simulator{})).Validate(t.Context(), block)))
+		require.EqualValues(t, 1, calls.Load())
+	})
 }
 
 func TestALoneNodeGetsOneRetry(t *testing.T) {
-	for _, name := range []string{"down", "broken"} {
-		require.NoError(t, simulatorOf(t, counted(new(atomic.Int32), faults[name], chain.Simulator{})).Validate(t.Context(), block), name)
-	}
-	for want, node := range map[int32]http.Handler{2: faults["broken"], 1: objecting(-32000, "nonce too low")} {
-		var calls atomic.Int32
-		require.Error(t, simulatorOf(t, counted(&calls, node)).Validate(t.Context(), block))
-		require.Equal(t, want, calls.Load(), "a fault is tried twice, and a verdict once")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		for _, name := range []string{"down", "broken"} {
+			require.NoError(t, simulatorOf(t, counted(new(atomic.Int32), faults[name], chain.Simulator{})).Validate(t.Context(), block), name)
+		}
+		for want, node := range map[int32]http.Handler{2: faults["broken"], 1: objecting(-32000, "nonce too low")} {
+			var calls atomic.Int32
+			require.Error(t, simulatorOf(t, counted(&calls, node)).Validate(t.Context(), block))
+			require.Equal(t, want, calls.Load(), "a fault is tried twice, and a verdict once")
+		}
+	})
 }
 
 func TestRequestIsTheSubmissionPlusTwoMembers(t *testing.T) {

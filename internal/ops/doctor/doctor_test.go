@@ -50,6 +50,7 @@ func nodeCalled(t *testing.T, version string) (check func(*exam), settings confi
 }
 
 func TestCaplinFailsUnlessAllowed(t *testing.T) {
+	t.Parallel()
 	check, settings := nodeCalled(t, "Caplin")
 	require.Regexp(t, `^FAIL .*it is Caplin.*\n.*use another client`, findings(settings, check))
 	settings.UnsafePublishing = true
@@ -57,6 +58,7 @@ func TestCaplinFailsUnlessAllowed(t *testing.T) {
 }
 
 func TestAnUnknownClientFailsUnlessTrusted(t *testing.T) {
+	t.Parallel()
 	check, settings := nodeCalled(t, "Stranger/v1")
 	require.Regexp(t, `^FAIL .*"stranger/v1".*\n.*add this one's name to trusted_clients`, findings(settings, check))
 	settings.TrustedClients = []string{"Stranger"}

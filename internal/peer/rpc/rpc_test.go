@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,29 +101,32 @@ func TestAProcedureMayGainFields(t *testing.T) {
 
 func TestACallGoesRoundALinkThatIsCutEitherWay(t *testing.T) {
 	for _, cut := range [][2]roster.RelayID{{0, 2}, {2, 0}} {
-		n := transporttest.New(t, shaper.Link{}, 0, 0, 1)
-		caller, server := New(n.Relays[0]), New(n.Relays[2])
-		server.Handle("twice", func(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
-			return bytes.Repeat(request, 2), nil
-		})
-		n.Shaper.CutOneWay(cut[:1], cut[1:])
-		for id := range roster.RelayID(3) {
-			n.Start(id)
-		}
-		require.Eventually(t, func() bool {
-			n.Relays[0].Send(1, transport.Calls, nil) // as gossip does, which opens the session
-			return n.Relays[0].Connected() > 0
-		}, 10*time.Second, 10*time.Millisecond)
-		probing, cancel := context.WithTimeout(Directly(t.Context()), time.Second)
-		_, err := caller.Call(probing, 2, "twice", nil)
-		cancel()
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		for _, size := range []int{10, 100_000} {
-			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-			reply, err := caller.Call(ctx, 2, "twice", make([]byte, size))
+		t.Run(fmt.Sprint(cut), func(t *testing.T) {
+			t.Parallel()
+			n := transporttest.New(t, shaper.Link{}, 0, 0, 1)
+			caller, server := New(n.Relays[0]), New(n.Relays[2])
+			server.Handle("twice", func(_ context.Context, _ roster.RelayID, request []byte) ([]byte, error) {
+				return bytes.Repeat(request, 2), nil
+			})
+			n.Shaper.CutOneWay(cut[:1], cut[1:])
+			for id := range roster.RelayID(3) {
+				n.Start(id)
+			}
+			require.Eventually(t, func() bool {
+				n.Relays[0].Send(1, transport.Calls, nil) // as gossip does, which opens the session
+				return n.Relays[0].Connected() > 0
+			}, 10*time.Second, 10*time.Millisecond)
+			probing, cancel := context.WithTimeout(Directly(t.Context()), time.Second)
+			_, err := caller.Call(probing, 2, "twice", nil)
 			cancel()
-			require.NoError(t, err)
-			require.Len(t, reply, 2*size)
-		}
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			for _, size := range []int{10, 100_000} {
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				reply, err := caller.Call(ctx, 2, "twice", make([]byte, size))
+				cancel()
+				require.NoError(t, err)
+				require.Len(t, reply, 2*size)
+			}
+		})
 	}
 }

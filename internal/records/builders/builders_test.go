@@ -90,6 +90,7 @@ func (n *network) awaitAll(t *testing.T, want auction.Code) {
 }
 
 func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	n.SetDown(true, 0, 1, 2, 4, 5)
 	follower := n.relays[replicatedtest.Follower]
@@ -104,6 +105,7 @@ func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
 }
 
 func TestAFollowerSendsWhatItDecidedBeforeItStopped(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	n.SetDown(true, 0, 1, 2, 4, 5)
 	require.Error(t, n.relays[replicatedtest.Follower].Decide(t.Context(), block))
@@ -115,6 +117,7 @@ func TestAFollowerSendsWhatItDecidedBeforeItStopped(t *testing.T) {
 }
 
 func TestARelayWithABrokenDiskStillObeys(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	n.relays[5].diskBroken.Store(true)
 	require.NoError(t, n.relays[0].Decide(t.Context(), block))
@@ -122,6 +125,7 @@ func TestARelayWithABrokenDiskStillObeys(t *testing.T) {
 }
 
 func TestARelayThatMissedABlockTakesNoBidBeforeItHasHeard(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	n.SetDown(true, 5)
 	n.relays[5].stop()
@@ -140,6 +144,7 @@ func TestARelayThatMissedABlockTakesNoBidBeforeItHasHeard(t *testing.T) {
 }
 
 func TestDecisionsOutliveARestartOfEveryRelay(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	require.NoError(t, n.relays[0].Decide(t.Context(), block))
 	n.Settle(t)
@@ -172,6 +177,7 @@ func (n *network) settle(t *testing.T) auction.Code {
 }
 
 func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	n.SetDown(true, 5)
 	require.NoError(t, n.relays[0].Decide(t.Context(), block))
@@ -181,6 +187,7 @@ func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
 }
 
 func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	for id := range replicatedtest.Follower {
 		n.SetDown(true, id)
@@ -191,6 +198,7 @@ func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
 }
 
 func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	require.NoError(t, n.relays[0].Decide(t.Context(), remove))
 	require.NoError(t, n.relays[0].Decide(t.Context(), add("again")))
@@ -207,6 +215,7 @@ func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
 }
 
 func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
+	t.Parallel()
 	var raised trust.File
 	raised.List(acme, trust.Terms{MaxBid: auction.Wei(5e18)})
 	blocking := listing()
@@ -245,6 +254,7 @@ func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
 }
 
 func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	n.SetDown(true, 0, 1, 2)
 	read := func() error {

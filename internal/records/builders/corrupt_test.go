@@ -12,6 +12,7 @@ import (
 )
 
 func TestARelayStartsOnACorruptTableAndRefillsIt(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	r := n.relays[0]
 	// These fill several blocks of the table, so that the damage lies apart from its summaries.

@@ -11,6 +11,7 @@ import (
 )
 
 func TestARevocationReachesEveryRelayAndIsNeverUndone(t *testing.T) {
+	t.Parallel()
 	n, gateway, datedAhead := start(t), auction.PublicKey{2}, time.Now().Add(time.Hour).Unix()
 	require.NoError(t, n.relays[0].Revoke(t.Context(), acme, trust.Revoked{Number: 7}))
 	require.NoError(t, n.relays[1].Revoke(t.Context(), acme, trust.Revoked{Number: 9}))

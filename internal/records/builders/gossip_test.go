@@ -50,6 +50,7 @@ func (g *readGossip) carriesBan() bool {
 }
 
 func TestACommandReturnsOnceAQuorumsGossipHasCarriedItFor400ms(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	n.SetDown(true, 0, 1, 2)
 	began := time.Now()
