@@ -12,7 +12,7 @@ import (
 )
 
 // A lowered bid should go just as a newer one takes its place. No sooner, or the auction may have none. Its builder's relay learns
-// that moment too late to cut for it. So it says at once that the bid is lowered, and each relay makes the same cut when such a bid is stored.
+// that moment too late to cut for it. So it says at once that the bid is lowered, and each relay passes it over from then (register/winner.go).
 // No promise rests on this, so the news is sent once and gets no votes.
 
 const (
@@ -27,11 +27,15 @@ type yielding struct {
 	heardAt time.Duration
 }
 
-// loweredFrom returns the earliest stamp of the news that a bid is lowered, or Forever. No bid makes way for one with an earlier stamp, so no two end each other.
+func (y *yielding) names(bid *auction.Bid) bool {
+	return y.Sequence == bid.Sequence && y.To.Builder == bid.Rank.Builder && y.Key == bid.Key
+}
+
+// loweredFrom returns the earliest stamp of the news that a bid is lowered, or Forever.
 func (k *Keeper) loweredFrom(bid *auction.Bid) time.Duration {
 	from := host.Forever
 	for _, y := range k.yielding {
-		if y.Sequence == bid.Sequence && y.To.Builder == bid.Rank.Builder && y.Key == bid.Key {
+		if y.names(bid) {
 			from = min(from, y.From)
 		}
 	}
@@ -41,7 +45,7 @@ func (k *Keeper) loweredFrom(bid *auction.Bid) time.Duration {
 // announce tells every relay of a bid that a later offer is below, unless one has.
 func (k *Keeper) announce(bid *auction.Bid, to *auction.Rank) {
 	if k.loweredFrom(bid) == host.Forever {
-		news := &message.Lowered{Key: bid.Key, Sequence: bid.Sequence, To: *to, From: k.node.CutStamp()}
+		news := &message.Lowered{Key: bid.Key, Sequence: bid.Sequence, Lowering: register.Lowering{To: *to, From: k.node.CutStamp()}}
 		k.onLowered(news)
 		k.Broadcast(k.Roster.AllVoters(), news)
 	}
@@ -51,46 +55,24 @@ func (k *Keeper) onLowered(m *message.Lowered) {
 	if !slices.ContainsFunc(k.yielding, func(y *yielding) bool { return y.Lowered == *m }) {
 		k.yielding = append(k.yielding[max(len(k.yielding)+1-maxYielding, 0):], &yielding{*m, k.Now})
 		k.node.TellFollowers(m)
-		k.yield(m)
+		k.mark(m)
 	}
 }
 
-// Stored cuts each lowered bid of an auction whose place a new step takes.
-func (k *Keeper) Stored(key auction.Key) {
+// Stored gives a new step the news that came before it.
+func (k *Keeper) Stored(bid *auction.Bid) {
 	for _, y := range k.yielding {
-		if y.Key == key {
-			k.yield(&y.Lowered)
+		if y.names(bid) {
+			k.mark(&y.Lowered)
 		}
 	}
 }
 
-// yield cuts a lowered bid from the first moment at which a newer one stands that beats its builder's lower offer.
-func (k *Keeper) yield(m *message.Lowered) {
-	own := k.window.Lanes(m.Key).Of(m.To.Builder).Steps()
-	i := slices.IndexFunc(own, func(s register.Step) bool { return s.Bid.Sequence == m.Sequence && !s.Bid.IsCut() })
-	if i < 0 || endOf(own, i) <= max(m.From, k.NetworkTime) {
-		return
+func (k *Keeper) mark(m *message.Lowered) {
+	if stored := k.window.Lanes(m.Key); len(stored) > 0 {
+		k.window.Parent(m.Key).Lanes = stored.Lower(m.Sequence, &m.Lowering)
+		k.WakeAt(k.Now + max(m.From-k.NetworkTime, 0))
 	}
-	a, at, loweredFrom := k.window.Find(own[i].Bid.Key), endOf(own, i), k.loweredFrom(own[i].Bid)
-	for _, r := range append(register.Lanes{&a.Register}, a.Lanes()...) {
-		for j, next := range r.Steps() {
-			from := max(next.VisibleAt, m.From)
-			if next.VisibleAt > own[i].VisibleAt && from < min(at, endOf(r.Steps(), j)) &&
-				next.Bid.Key == a.Key && next.Bid.Rank.Beats(&m.To) && k.loweredFrom(next.Bid) > loweredFrom {
-				at = from
-			}
-		}
-	}
-	if at < endOf(own, i) {
-		k.node.MergeCut(auction.Cut(m.Key, m.To.Builder, m.Sequence+1), at)
-	}
-}
-
-func endOf(steps []register.Step, i int) time.Duration {
-	if i+1 == len(steps) {
-		return host.Forever
-	}
-	return steps[i+1].VisibleAt
 }
 
 // isLast reports whether cutting a bid may leave its auction with none. An older bid does not count, as it may be being cut for this one.

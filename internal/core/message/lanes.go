@@ -31,12 +31,11 @@ type CutVote struct {
 	Round uint64
 }
 
-// Lowered says that the builder of the bid with a sequence has since made a lower offer. From is a network time by which every relay should know.
+// Lowered tells of the lowering of the bid with a sequence.
 type Lowered struct {
 	Key      auction.Key
 	Sequence uint64
-	To       auction.Rank
-	From     time.Duration
+	register.Lowering
 }
 
 // KnownLanes is what the sender of a Pull has of the lanes on one slot and parent.

@@ -52,7 +52,7 @@ func (n gossiped) Stored(_ *window.Auction, r *window.Record, raised bool) {
 		n.Emit(replication.Placed{Bid: r.Bid, At: r.Holders}) // a voter has heard this from the entry relay
 	}
 	if raised {
-		n.lanes.Stored(r.Bid.Key)
+		n.lanes.Stored(r.Bid)
 		n.admission.Stored(r.Bid)
 		n.replication.PayVotes()
 		n.headers.Update()

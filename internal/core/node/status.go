@@ -6,9 +6,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
-	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -120,7 +120,7 @@ func (n *Node) Status(now Time) Status {
 		})
 	}
 	for _, a := range n.window.Auctions() {
-		status.Auctions = append(status.Auctions, AuctionStatus{Key: a.Key, Top: a.Lanes().Best(a.Key, a.Register.Top(), (*register.Register).Top), Waiting: n.admission.Waiting(a.Key)})
+		status.Auctions = append(status.Auctions, AuctionStatus{Key: a.Key, Top: a.Lanes().Winner(a.Key, &a.Register, host.Forever, n.Now), Waiting: n.admission.Waiting(a.Key)})
 	}
 	return status
 }

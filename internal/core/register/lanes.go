@@ -59,22 +59,14 @@ func (ls Lanes) Forget(horizon time.Duration) Lanes {
 	return ls
 }
 
-// Best returns the best of an auction's firm winner and the bid that head picks from each lane.
-func (ls Lanes) Best(key auction.Key, firm *auction.Bid, head func(*Register) *auction.Bid) *auction.Bid {
-	best := firm
-	for _, lane := range ls {
-		if bid := head(lane); Compare(bid, best) > 0 && !bid.IsCut() && bid.Key == key {
-			best = bid
-		}
-	}
-	return best
-}
-
-// NextChange returns how long it is until some lane moves on a step, if one will.
+// NextChange returns how long it is until some lane moves on a step or a lowering counts, if either is to come.
 func (ls Lanes) NextChange(asOf, now time.Duration) (wait time.Duration, pending bool) {
 	for _, lane := range ls {
 		if due, moves := lane.NextChange(asOf, now); moves && (!pending || due < wait) {
 			wait, pending = due, true
+		}
+		if lowered := lane.Winner(asOf, now).Lowered; lowered != nil && lowered.From > asOf && (!pending || lowered.From-asOf < wait) {
+			wait, pending = lowered.From-asOf, true
 		}
 	}
 	return wait, pending
@@ -157,10 +149,4 @@ func (top LaneName) lacks(step Step) bool {
 		return step.VisibleAt < top.VisibleAt
 	}
 	return !step.Bid.IsCut()
-}
-
-// Winner returns the best bid of an auction that is visible as of a moment, or is past its deadline.
-func (ls Lanes) Winner(key auction.Key, firm *Register, asOf, now time.Duration) *auction.Bid {
-	head := func(r *Register) *auction.Bid { return r.Winner(asOf, now).Bid }
-	return ls.Best(key, head(firm), head)
 }

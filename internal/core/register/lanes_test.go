@@ -51,3 +51,30 @@ func TestLanesMergeInAnyOrderAndReconcile(t *testing.T) {
 		require.Equal(t, all.Digest(), merge(half, all.MissingFrom(half.Summarize(), register.TopStep)).Digest())
 	}
 }
+
+func TestALoweredBidMakesWayButLeavesNoGap(t *testing.T) {
+	key := auction.Key{Slot: 1, Attributes: auction.Hash{1}}
+	bid := func(builder byte, wei uint64) *auction.Bid {
+		return &auction.Bid{ID: auction.Hash{builder}, Key: key, Rank: auction.Rank{Value: auction.Wei(wei), Builder: auction.PublicKey{builder}}, Sequence: 1}
+	}
+	older, lowered, poor, next := bid(1, 95), bid(2, 100), bid(3, 80), bid(4, 96)
+	var lanes register.Lanes
+	for at, b := range []*auction.Bid{older, lowered, poor, next} {
+		lanes, _ = lanes.Merge(register.Step{Bid: b, VisibleAt: time.Duration(at), Deadline: time.Hour})
+		if b != lowered {
+			lanes, _ = lanes.Merge(register.Step{Bid: auction.Cut(key, b.Rank.Builder, 2), VisibleAt: 5, Deadline: time.Hour})
+		}
+	}
+	winners := func(stamps ...time.Duration) (bids []*auction.Bid) {
+		marked := lanes
+		for _, from := range stamps {
+			marked = marked.Lower(1, &register.Lowering{To: bid(2, 90).Rank, From: from})
+		}
+		for moment := range time.Duration(6) {
+			bids = append(bids, marked.Winner(key, &register.Register{}, moment, 0))
+		}
+		return bids
+	}
+	require.Equal(t, []*auction.Bid{older, lowered, lowered, next, next, lowered}, winners(4, 0, 5))
+	require.Equal(t, []*auction.Bid{older, lowered, lowered, lowered, next, lowered}, winners(4))
+}

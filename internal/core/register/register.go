@@ -25,6 +25,8 @@ type Step struct {
 	// Deadline is local monotonic time. Once it has passed the bid is served
 	// whatever VisibleAt says, so that a wrong clock cannot hide a saved bid.
 	Deadline time.Duration
+	// Lowered is set once that is known of a replaceable bid.
+	Lowered *Lowering
 }
 
 // covers reports whether there is no moment at which other would be served over s.

@@ -96,17 +96,23 @@ func (t *Table) appendWinners(said []agreement.Echo, a *window.Auction, last *au
 	}
 	for from := t.spoken; from < until; {
 		next := until
-		head := func(r *register.Register) *auction.Bid {
-			for _, step := range slices.Backward(r.Steps()) {
-				at := message.MilliOf(step.VisibleAt)
-				if at <= from || at > t.now()+maxLead {
-					return step.Bid
-				}
-				next = min(next, at)
+		reached := func(stamp time.Duration) bool {
+			at := message.MilliOf(stamp)
+			if at <= from || at > t.now()+maxLead {
+				return true
 			}
-			return nil
+			next = min(next, at)
+			return false
 		}
-		if winner := lanes.Best(a.Key, head(&a.Register), head); register.Compare(winner, last) != 0 {
+		head := func(r *register.Register) register.Step {
+			for _, step := range slices.Backward(r.Steps()) {
+				if reached(step.VisibleAt) {
+					return step
+				}
+			}
+			return register.Step{}
+		}
+		if winner := lanes.Best(a.Key, &a.Register, register.Moment{Head: head, Reached: reached}); register.Compare(winner, last) != 0 {
 			said, last = append(said, agreement.Echo{Key: a.Key, Bid: winner, From: from}), winner
 		}
 		from = next

@@ -10,6 +10,6 @@ var lanesMutants = []mutant{
 	{"an echo falls with its lane", Replaced, "visibility/echo.go", "register.Compare(winner, last) != 0", "register.Compare(winner, last) > 0"},
 	{"only a sender that has logged in may replace", Stands, "admission/replaceable.go", "offer.Listed && offer.Authenticated", "offer.Listed"},
 	{"a cut leaves the bid of its own sequence", Stands, "lanes/cuts.go", "l.latest.Rank.Builder, sequence)", "l.latest.Rank.Builder, sequence+1)"},
-	{"a bid that makes way leaves its replacement", Stands, "lanes/yield.go", "m.Sequence+1", "m.Sequence+2"},
+	{"a bid that makes way leaves its replacement", Stands, "lanes/yield.go", "Sequence: bid.Sequence,", "Sequence: bid.Sequence + 1,"},
 	{"a replaceable bid outbids nothing", Truthful, "admission/admission.go", "if !bid.Replaceable() {", "if true {"},
 }

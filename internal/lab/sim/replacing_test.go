@@ -213,12 +213,10 @@ func TestALastBidThatIsLoweredFarIsNotKept(t *testing.T) {
 func TestABidThatMakesWayLeavesItsReplacement(t *testing.T) {
 	tellInSlotsOf(t, 6*time.Second, func(s story) {
 		key := s.open(1)
-		s.replacing = true
-		rival := s.sequence(s.newBid(key, 995, 3))
+		s.save(key, 50, euWest)
 		s.settleOn(key, s.store(key, 1000, 2, s.follower(tokyo)))
-		s.offer(rival, s.follower(usEast))
 		lower := s.store(key, 990, 2, s.follower(tokyo))
-		s.settleOn(key, rival)
+		s.settleOn(key, s.store(key, 995, 3, s.follower(usEast)))
 		s.bar(3)
 		s.settleOn(key, lower)
 	})
