@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -91,71 +92,81 @@ func (n *network) awaitAll(t *testing.T, want auction.Code) {
 
 func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	n.SetDown(true, 0, 1, 2, 4, 5)
-	follower := n.relays[replicatedtest.Follower]
-	follower.Suspend(acme, 7)
-	require.Equal(t, auction.BuilderNotAllowed, follower.answer())
-	require.ErrorContains(t, follower.Decide(t.Context(), block), "no quorum")
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.SetDown(true, 0, 1, 2, 4, 5)
+		follower := n.relays[replicatedtest.Follower]
+		follower.Suspend(acme, 7)
+		require.Equal(t, auction.BuilderNotAllowed, follower.answer())
+		require.ErrorContains(t, follower.Decide(t.Context(), block), "no quorum")
 
-	require.NotEqual(t, n.relays[0].Summary().Digest, follower.Summary().Digest)
+		require.NotEqual(t, n.relays[0].Summary().Digest, follower.Summary().Digest)
 
-	n.SetDown(false, 0, 1, 2, 4, 5)
-	n.awaitAll(t, auction.BuilderNotAllowed)
+		n.SetDown(false, 0, 1, 2, 4, 5)
+		n.awaitAll(t, auction.BuilderNotAllowed)
+	})
 }
 
 func TestAFollowerSendsWhatItDecidedBeforeItStopped(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	n.SetDown(true, 0, 1, 2, 4, 5)
-	require.Error(t, n.relays[replicatedtest.Follower].Decide(t.Context(), block))
-	n.relays[replicatedtest.Follower].stop()
-	n.Settle(t)
-	n.SetDown(false, 0, 1, 2, 4, 5)
-	n.start(t, replicatedtest.Follower, listing())
-	n.awaitAll(t, auction.BuilderNotAllowed)
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.SetDown(true, 0, 1, 2, 4, 5)
+		require.Error(t, n.relays[replicatedtest.Follower].Decide(t.Context(), block))
+		n.relays[replicatedtest.Follower].stop()
+		n.Settle(t)
+		n.SetDown(false, 0, 1, 2, 4, 5)
+		n.start(t, replicatedtest.Follower, listing())
+		n.awaitAll(t, auction.BuilderNotAllowed)
+	})
 }
 
 func TestARelayWithABrokenDiskStillObeys(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	n.relays[5].diskBroken.Store(true)
-	require.NoError(t, n.relays[0].Decide(t.Context(), block))
-	n.awaitAll(t, auction.BuilderNotAllowed)
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.relays[5].diskBroken.Store(true)
+		require.NoError(t, n.relays[0].Decide(t.Context(), block))
+		n.awaitAll(t, auction.BuilderNotAllowed)
+	})
 }
 
 func TestARelayThatMissedABlockTakesNoBidBeforeItHasHeard(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	n.SetDown(true, 5)
-	n.relays[5].stop()
-	require.NoError(t, n.relays[0].Decide(t.Context(), block))
-	n.Settle(t)
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.SetDown(true, 5)
+		n.relays[5].stop()
+		require.NoError(t, n.relays[0].Decide(t.Context(), block))
+		n.Settle(t)
 
-	n.SetDown(true, 0, 1, 2, 4)
-	n.start(t, 5, listing())
-	n.SetDown(false, 5)
-	require.Never(t, func() bool { return n.relays[5].answer() != auction.Unavailable }, 3*retryDelay, time.Millisecond)
-	require.NotEqual(t, n.relays[0].Summary().Digest, n.relays[5].Summary().Digest)
+		n.SetDown(true, 0, 1, 2, 4)
+		n.start(t, 5, listing())
+		n.SetDown(false, 5)
+		require.Never(t, func() bool { return n.relays[5].answer() != auction.Unavailable }, 3*retryDelay, time.Millisecond)
+		require.NotEqual(t, n.relays[0].Summary().Digest, n.relays[5].Summary().Digest)
 
-	n.SetDown(false, 4)
-	require.Eventually(t, func() bool { return n.relays[5].Ready() == nil }, time.Minute, time.Millisecond)
-	require.Equal(t, auction.BuilderNotAllowed, n.relays[5].answer())
+		n.SetDown(false, 4)
+		require.Eventually(t, func() bool { return n.relays[5].Ready() == nil }, time.Minute, time.Millisecond)
+		require.Equal(t, auction.BuilderNotAllowed, n.relays[5].answer())
+	})
 }
 
 func TestDecisionsOutliveARestartOfEveryRelay(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	require.NoError(t, n.relays[0].Decide(t.Context(), block))
-	n.Settle(t)
-	for _, r := range n.relays {
-		r.stop()
-	}
-	n.Network = replicatedtest.New(t, replicatedtest.Members)
-	for id := range n.relays {
-		n.start(t, id, listing())
-	}
-	n.awaitAll(t, auction.BuilderNotAllowed)
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		require.NoError(t, n.relays[0].Decide(t.Context(), block))
+		n.Settle(t)
+		for _, r := range n.relays {
+			r.stop()
+		}
+		n.Network = replicatedtest.New(t, replicatedtest.Members)
+		for id := range n.relays {
+			n.start(t, id, listing())
+		}
+		n.awaitAll(t, auction.BuilderNotAllowed)
+	})
 }
 
 func add(note string) func(*trust.Book) []trust.Entry {
@@ -178,40 +189,46 @@ func (n *network) settle(t *testing.T) auction.Code {
 
 func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	n.SetDown(true, 5)
-	require.NoError(t, n.relays[0].Decide(t.Context(), block))
-	n.SetDown(false, 5)
-	require.NoError(t, n.relays[5].Decide(t.Context(), unblock))
-	require.Empty(t, n.settle(t))
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.SetDown(true, 5)
+		require.NoError(t, n.relays[0].Decide(t.Context(), block))
+		n.SetDown(false, 5)
+		require.NoError(t, n.relays[5].Decide(t.Context(), unblock))
+		require.Empty(t, n.settle(t))
+	})
 }
 
 func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	for id := range replicatedtest.Follower {
-		n.SetDown(true, id)
-		n.relays[id].stop()
-	}
-	require.NoError(t, n.relays[4].Decide(t.Context(), block))
-	require.Eventually(t, func() bool { return n.relays[replicatedtest.Follower].answer() == auction.BuilderNotAllowed }, time.Minute, 5*time.Millisecond)
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		for id := range replicatedtest.Follower {
+			n.SetDown(true, id)
+			n.relays[id].stop()
+		}
+		require.NoError(t, n.relays[4].Decide(t.Context(), block))
+		require.Eventually(t, func() bool { return n.relays[replicatedtest.Follower].answer() == auction.BuilderNotAllowed }, time.Minute, 5*time.Millisecond)
+	})
 }
 
 func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	require.NoError(t, n.relays[0].Decide(t.Context(), remove))
-	require.NoError(t, n.relays[0].Decide(t.Context(), add("again")))
-	n.awaitAll(t, "")
-	n.SetDown(true, 0, 1, 2, 4, 5)
-	cutOff := n.relays[5]
-	require.Eventually(t, func() bool {
-		_, refusal := cutOff.Admit(auction.PublicKey{2}, auction.Wei(1))
-		return refusal.Code == auction.Unavailable
-	}, time.Minute, 5*time.Millisecond, "a stranger may have been listed")
-	n.awaitAll(t, auction.Unavailable)
-	n.SetDown(false, 0, 1, 2, 4, 5)
-	n.awaitAll(t, "")
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		require.NoError(t, n.relays[0].Decide(t.Context(), remove))
+		require.NoError(t, n.relays[0].Decide(t.Context(), add("again")))
+		n.awaitAll(t, "")
+		n.SetDown(true, 0, 1, 2, 4, 5)
+		cutOff := n.relays[5]
+		require.Eventually(t, func() bool {
+			_, refusal := cutOff.Admit(auction.PublicKey{2}, auction.Wei(1))
+			return refusal.Code == auction.Unavailable
+		}, time.Minute, 5*time.Millisecond, "a stranger may have been listed")
+		n.awaitAll(t, auction.Unavailable)
+		n.SetDown(false, 0, 1, 2, 4, 5)
+		n.awaitAll(t, "")
+	})
 }
 
 func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
@@ -231,8 +248,7 @@ func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
 		"added":     {nil, decisions{remove, add("again")}, ""},
 	} {
 		for _, how := range []string{"cut off", "stopped", "restored"} {
-			t.Run(name+" while "+how, func(t *testing.T) {
-				t.Parallel()
+			bubble.Run(t, name+" while "+how, func(t *testing.T) {
 				n := start(t)
 				n.SetDown(true, 5)
 				for _, decision := range c.missed {
@@ -255,13 +271,15 @@ func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
 
 func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	n.SetDown(true, 0, 1, 2)
-	read := func() error {
-		_, err := n.relays[4].readQuorum(t.Context(), time.Second)
-		return err
-	}
-	require.Eventually(t, func() bool { return read() == nil }, time.Minute, 5*time.Millisecond)
-	n.relays[5].config.Group.SetYielding(0)
-	require.Error(t, read())
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.SetDown(true, 0, 1, 2)
+		read := func() error {
+			_, err := n.relays[4].readQuorum(t.Context(), time.Second)
+			return err
+		}
+		require.Eventually(t, func() bool { return read() == nil }, time.Minute, 5*time.Millisecond)
+		n.relays[5].config.Group.SetYielding(0)
+		require.Error(t, read())
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -51,16 +52,18 @@ func (g *readGossip) carriesBan() bool {
 
 func TestACommandReturnsOnceAQuorumsGossipHasCarriedItFor400ms(t *testing.T) {
 	t.Parallel()
-	n := start(t)
-	n.SetDown(true, 0, 1, 2)
-	began := time.Now()
-	require.NoError(t, n.relays[4].Decide(t.Context(), block))
-	require.GreaterOrEqual(t, time.Since(began), 400*time.Millisecond)
-	require.True(t, n.relays[4].gossip.carriesBan())
-	require.True(t, n.relays[5].gossip.carriesBan())
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.SetDown(true, 0, 1, 2)
+		began := time.Now()
+		require.NoError(t, n.relays[4].Decide(t.Context(), block))
+		require.GreaterOrEqual(t, time.Since(began), 400*time.Millisecond)
+		require.True(t, n.relays[4].gossip.carriesBan())
+		require.True(t, n.relays[5].gossip.carriesBan())
 
-	n.SetDown(true, 4, 5)
-	n.relays[5].stop()
-	n.start(t, 5, listing())
-	require.True(t, n.relays[5].gossip.carriesBan(), "after a restart")
+		n.SetDown(true, 4, 5)
+		n.relays[5].stop()
+		n.start(t, 5, listing())
+		require.True(t, n.relays[5].gossip.carriesBan(), "after a restart")
+	})
 }
