@@ -31,6 +31,10 @@ type driver struct {
 
 	offering sync.Mutex
 
+	// inbox has the messages of the batches of packets that are being read.
+	inboxMu sync.Mutex
+	inbox   []node.Received
+
 	mu          sync.Mutex
 	epochs      *membership.Epochs
 	timer       *time.Timer
@@ -72,13 +76,45 @@ func (d *driver) tick() {
 }
 
 // step gives the node one event, and sends the messages that come of it.
-func (d *driver) step(event node.Event) { d.gather(func() { d.apply(event) }) }
+func (d *driver) step(event node.Event) {
+	d.gather(func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.apply(event)
+	})
+}
 
+// apply must be called under the lock.
 func (d *driver) apply(event node.Event) {
-	d.inspect(func(epochs *membership.Epochs, now node.Time) {
+	d.look(func(epochs *membership.Epochs, now node.Time) {
 		d.dispatch(epochs.Step(now, event))
 		d.publish(epochs.Snapshot())
 	})
+}
+
+// post leaves a peer's message for readInbox.
+func (d *driver) post(m node.Received) {
+	d.inboxMu.Lock()
+	defer d.inboxMu.Unlock()
+	d.inbox = append(d.inbox, m)
+}
+
+// readInbox gives the node the posted messages in one turn of the lock. With full cores each turn
+// can take milliseconds to come, so a turn for each message would let them pile up for seconds.
+func (d *driver) readInbox(catchUp func()) {
+	d.inboxMu.Lock()
+	messages := d.inbox
+	d.inbox = nil
+	d.inboxMu.Unlock()
+	if len(messages) == 0 {
+		return
+	}
+	catchUp() // a reply vouches for this relay's view of the chain
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, m := range messages {
+		d.apply(m)
+	}
 }
 
 // inspect runs a function under the lock. The clocks are read there too, so that
@@ -86,6 +122,10 @@ func (d *driver) apply(event node.Event) {
 func (d *driver) inspect(look func(*membership.Epochs, node.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.look(look)
+}
+
+func (d *driver) look(look func(*membership.Epochs, node.Time)) {
 	now := d.now()
 	d.collect()
 	look(d.epochs, now)

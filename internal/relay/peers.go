@@ -18,6 +18,7 @@ func (r *Relay) handleMessages() {
 			r.messages.Receive(from, m)
 		}
 	})
+	r.transport.AfterBatch(func() { r.driver.readInbox(r.beacon.CatchUp) })
 }
 
 func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
@@ -29,8 +30,7 @@ func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
 }
 
 func (r *Relay) receive(from roster.RelayID, m message.Message) {
-	r.beacon.CatchUp()                                    // a reply vouches for this relay's view of the chain
-	r.driver.apply(node.Received{From: from, Message: m}) // the transport sends the replies to a batch together
+	r.driver.post(node.Received{From: from, Message: m})
 }
 
 // arrived takes a message that travelled with a payload, once all of that is here.

@@ -19,9 +19,25 @@ type arrival struct {
 	at    time.Time
 }
 
+// controlBatch is how many control packets are read at once. If there are backlog of them, the reader is behind.
+const controlBatch, backlog = 128, 32
+
+// receiveControlRuns has the replies to a batch share packets. Bulk never holds them back like that.
+func (t *Transport) receiveControlRuns(runs []udp.Run) {
+	if len(runs) >= backlog {
+		t.controlBehind.Lock()
+		defer t.controlBehind.Unlock()
+	}
+	t.Gather(func() { t.receiveRuns(runs) })
+}
+
+// receiveBulkRuns leaves the cores to control packets while those are behind. Payloads
+// that wait slow their senders down, while gossip that waits makes this relay refuse proposers.
 func (t *Transport) receiveBulkRuns(runs []udp.Run) {
 	t.readingBulk.Store(true)
 	defer t.readingBulk.Store(false)
+	t.controlBehind.Lock()
+	t.controlBehind.Unlock() //nolint:staticcheck,gocritic // it only waits
 	t.receiveRuns(runs)
 }
 
@@ -35,6 +51,9 @@ func (t *Transport) receiveRuns(runs []udp.Run) {
 				rejected++
 			}
 		}
+	}
+	if t.afterBatch != nil {
+		t.afterBatch()
 	}
 	t.counters.packetsReceived.Add(received)
 	t.counters.packetsRejected.Add(rejected)

@@ -47,6 +47,9 @@ type Transport struct {
 	counters     counters
 	// readingBulk is set while a batch of bulk packets is being handled.
 	readingBulk atomic.Bool
+	// controlBehind is held while a batch of control packets is handled that has left others waiting.
+	controlBehind sync.Mutex
+	afterBatch    func()
 }
 
 // Listen binds the port. Nothing is sent or received until Run.
@@ -89,17 +92,20 @@ func (t *Transport) Handle(ch Channel, handler func(from roster.RelayID, msg []b
 	t.handlers[ch] = handler
 }
 
-// HandleRestart sets, before Run, a quick function to call when a peer order out to have restarted.
+// AfterBatch sets, before Run, a function to call once the handlers have had all the packets that were read together.
+func (t *Transport) AfterBatch(finish func()) { t.afterBatch = finish }
+
+// HandleRestart sets, before Run, a quick function to call when a peer turns out to have restarted.
 func (t *Transport) HandleRestart(handler func(roster.RelayID)) { t.onRestart = handler }
 
 // Run sends and receives until ctx ends, then closes the port and returns nil.
 func (t *Transport) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	// Replies to a batch of control packets share packets. Bulk never holds them back like that.
-	gathered := func(runs []udp.Run) { t.Gather(func() { t.receiveRuns(runs) }) }
 	group.Go(func() error { return udp.NewReader(t.sockets[bulkClass], 8, udp.MaxRun).Each(t.receiveBulkRuns) })
 	if t.sockets.split() {
-		group.Go(func() error { return udp.NewReader(t.sockets[controlClass], 32, BasePacketSize).Each(gathered) })
+		group.Go(func() error {
+			return udp.NewReader(t.sockets[controlClass], controlBatch, BasePacketSize).Each(t.receiveControlRuns)
+		})
 	}
 	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.greet, t.keepWarm} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -1,0 +1,45 @@
+# Large blocks on forty small machines
+
+## The question
+
+On one machine the relays share 32 cores and a disk, and pay nothing for a network card. The simulator says that small machines behave differently: bids clump, and the window has little effect.
+Is that so, where does a stored bid's time go there, and does [giving way](giving-way.md) gain there what it does not on one machine? Only separate machines can say.
+The smallest cluster that gives each relay its own two cores has 40, and 15 more for the load.
+
+## Runs
+
+Each is four slots of `osprey` on one seed, with debug logs, in this order. The pool was busy: a third of the machines lost over 2% of their CPU to other tenants, and one a quarter. Times are p50 / p99 in ms.
+
+| Build | Everywhere | Middle relay | Headers refused, of 1,764 | Longest control queue, MB |
+|---|---|---|---|---|
+| Before | 268 / 1,619 | 254 / 431 | 7 | |
+| Giving way | 303 / 2,281 | 281 / 575 | 21, which broke P5 | 2.8 or more |
+| Before | 253 / 456 | 238 / 398 | 1 | |
+| **Control first** | 251 / 378 | 240 / 369 | 0 | 0.2 |
+| Before | 239 / 986 | 229 / 376 | 8 | 5.0 |
+| **Control first** | 245 / 391 | 233 / 382 | 0 | 0.3 |
+
+## Why one voter lagged
+
+The laggards were not the starved machines. They were two with slow processors in us-east, whose cores were full in a burst. Sampling their sockets showed
+up to two seconds of control packets waiting, while the bulk socket kept draining. So the two classes had the opposite of the priority that was meant.
+
+The control reader took the driver's lock, and asked the beacon node's socket for news, once for each message. Every bid and sync competes for that lock, and with full cores its holder is often not running.
+The bulk reader needs it once for each payload.
+
+Two changes were timed together. A batch of up to 128 control packets now takes one turn of the lock. And while a batch has 32 or more, the bulk reader waits.
+The relay that was furthest behind the middle one then lagged by 38 and 66 ms at p99, where it had by up to 1,212. That was the starved machine.
+
+## Where the time goes
+
+Medians in ms from the grant, for bids with over 700 KB of new bytes, less the link's own time. The first column is one busy 32-core machine with eight bids a second.
+
+| | One machine | Forty, in a burst | Roofline at 1 Gbit/s |
+|---|---|---|---|
+| Received | 17 | 29 to 34 | 8 |
+| Valid | 23 | 39 to 45 | 8 |
+| At the slowest holder | 41 | 70 | 10 |
+| Synced there | 47 | 79 to 82 | 12 |
+
+"Received" includes the time that the load takes to make the payload. The slow machines' profile is flat: system calls take 20%, the core 17%, and reading bulk 11%.
+Their tunnels take about a third of the busy time besides. With links of 110 to 150 ms, a stored bid is visible after 240 ms at the median and 300 at p90, so no scheduling can reach 290 at p99 on these machines.
