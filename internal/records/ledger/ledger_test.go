@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -257,26 +258,30 @@ func FuzzPeerQueries(f *testing.F) {
 
 // Calling followers too would cost a handshake with each, just as the payload is due.
 func TestTheDeliveringRelayCallsOneVoterARegion(t *testing.T) {
-	n := newNetwork(t)
-	n.links.Settle(t)
-	n.links.Ports[1].Calls.Store(0)
-	require.NoError(t, n.relays[1].Deliver(n.bid(1, 0, 30)))
-	require.Eventually(t, func() bool {
-		held, _ := n.relays[follower].Recent(1)
-		return len(held) == 1
-	}, time.Minute, 5*time.Millisecond)
-	require.LessOrEqual(t, n.links.Ports[1].Calls.Load(), int64(2))
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.links.Settle(t)
+		n.links.Ports[1].Calls.Store(0)
+		require.NoError(t, n.relays[1].Deliver(n.bid(1, 0, 30)))
+		require.Eventually(t, func() bool {
+			held, _ := n.relays[follower].Recent(1)
+			return len(held) == 1
+		}, time.Minute, 5*time.Millisecond)
+		require.LessOrEqual(t, n.links.Ports[1].Calls.Load(), int64(2))
+	})
 }
 
 func TestARowThatNoQuorumTookIsSentAgain(t *testing.T) {
-	n := newNetwork(t)
-	n.links.SetDown(true, 0, 1, 2)
-	require.Error(t, n.relays[follower].Deliver(n.bid(5, 0, 10)))
-	n.links.Settle(t)
-	n.links.SetDown(false, 0, 1, 2)
-	n.relays[follower].saveAgain(t.Context())
-	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
-	require.Empty(t, n.relays[follower].unsaved.records)
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.links.SetDown(true, 0, 1, 2)
+		require.Error(t, n.relays[follower].Deliver(n.bid(5, 0, 10)))
+		n.links.Settle(t)
+		n.links.SetDown(false, 0, 1, 2)
+		n.relays[follower].saveAgain(t.Context())
+		require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
+		require.Empty(t, n.relays[follower].unsaved.records)
+	})
 }
 
 // rebid stores one block at several values.
@@ -301,33 +306,37 @@ func (n *network) rebid(slot auction.Slot, values []uint64, holders ...int) (bid
 }
 
 func TestVotersRecordABlockWhosePublisherDied(t *testing.T) {
-	n := newNetwork(t)
-	bids := n.rebid(5, []uint64{10, 30, 20}, 0, 1)
-	require.NoError(t, n.relays[0].Notice(t.Context(), bids[0]))
-	n.links.Settle(t)
-	n.links.SetDown(true, 0)
-	now := time.Now()
-	seenAt := n.relays[2].settleNotices(t.Context(), nil, now)
-	require.Empty(t, n.find(Delivered, unfiltered), "the publisher may yet report")
-	n.relays[2].settleNotices(t.Context(), seenAt, now.Add(noticePatience))
-	require.Equal(t, []int64{30}, n.find(Delivered, unfiltered), "the proposer may have been served the best")
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		bids := n.rebid(5, []uint64{10, 30, 20}, 0, 1)
+		require.NoError(t, n.relays[0].Notice(t.Context(), bids[0]))
+		n.links.Settle(t)
+		n.links.SetDown(true, 0)
+		now := time.Now()
+		seenAt := n.relays[2].settleNotices(t.Context(), nil, now)
+		require.Empty(t, n.find(Delivered, unfiltered), "the publisher may yet report")
+		n.relays[2].settleNotices(t.Context(), seenAt, now.Add(noticePatience))
+		require.Equal(t, []int64{30}, n.find(Delivered, unfiltered), "the proposer may have been served the best")
 
-	require.NoError(t, n.relays[1].Deliver(bids[2]))
-	require.NoError(t, n.relays[1].Notice(t.Context(), bids[0]))
-	require.Equal(t, []int64{20}, n.find(Delivered, unfiltered))
-	require.Empty(t, n.relays[1].settleNotices(t.Context(), nil, now))
+		require.NoError(t, n.relays[1].Deliver(bids[2]))
+		require.NoError(t, n.relays[1].Notice(t.Context(), bids[0]))
+		require.Equal(t, []int64{20}, n.find(Delivered, unfiltered))
+		require.Empty(t, n.relays[1].settleNotices(t.Context(), nil, now))
+	})
 }
 
 func TestAWipedVoterDoesNotAnswerForDeliveredBlocks(t *testing.T) {
-	n := newNetwork(t)
-	n.links.SetDown(true, 2)
-	require.NoError(t, n.relays[0].Deliver(n.bid(5, 0, 10)))
-	n.links.Settle(t)
-	n.links.SetDown(false, 2)
-	n.links.SetDown(true, 0)
-	n.start(1, t.TempDir())
-	_, err := n.relays[2].Find(t.Context(), All(Delivered))
-	requireRefusal(t, err, auction.Unavailable)
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.links.SetDown(true, 2)
+		require.NoError(t, n.relays[0].Deliver(n.bid(5, 0, 10)))
+		n.links.Settle(t)
+		n.links.SetDown(false, 2)
+		n.links.SetDown(true, 0)
+		n.start(1, t.TempDir())
+		_, err := n.relays[2].Find(t.Context(), All(Delivered))
+		requireRefusal(t, err, auction.Unavailable)
+	})
 }
 
 func TestABidIsListedAsSoonAsItIsStored(t *testing.T) {

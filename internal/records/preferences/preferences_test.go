@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -47,19 +48,21 @@ func TestAProposersFirstPreferencesOnABranchStand(t *testing.T) {
 }
 
 func TestFirstPreferencesStandThoughARelayHearsOnlyTheSecond(t *testing.T) {
-	n, tables := openAll(t)
-	branch := auction.Hash{1}
-	n.SetDown(true, 5)
-	require.NoError(t, tables[0].SetWishes(t.Context(), 5, branch, first))
-	n.Settle(t)
-	n.SetDown(false, 5)
-	require.NoError(t, tables[5].SetWishes(t.Context(), 5, branch, second))
-	n.Settle(t)
-	for _, table := range tables {
-		require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
-		got, _ := table.WishesOn(5, branch, first.Validator)
-		require.Equal(t, first, got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n, tables := openAll(t)
+		branch := auction.Hash{1}
+		n.SetDown(true, 5)
+		require.NoError(t, tables[0].SetWishes(t.Context(), 5, branch, first))
+		n.Settle(t)
+		n.SetDown(false, 5)
+		require.NoError(t, tables[5].SetWishes(t.Context(), 5, branch, second))
+		n.Settle(t)
+		for _, table := range tables {
+			require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
+			got, _ := table.WishesOn(5, branch, first.Validator)
+			require.Equal(t, first, got)
+		}
+	})
 }
 
 func requireCap(t *testing.T, tables []*Table, want eth.Gwei) {
@@ -72,14 +75,16 @@ func requireCap(t *testing.T, tables []*Table, want eth.Gwei) {
 }
 
 func TestTheFirstCapStandsAndLaterOnesAreIgnored(t *testing.T) {
-	n, tables := openAll(t)
-	n.SetDown(true, 5)
-	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 60))
-	n.Settle(t)
-	n.SetDown(false, 5)
-	require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, eth.NoCap))
-	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 0))
-	requireCap(t, tables, 60)
+	bubble.Test(t, func(t *testing.T) {
+		n, tables := openAll(t)
+		n.SetDown(true, 5)
+		require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 60))
+		n.Settle(t)
+		n.SetDown(false, 5)
+		require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, eth.NoCap))
+		require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 0))
+		requireCap(t, tables, 60)
+	})
 }
 
 func TestAFloodOfRivalCapsEndsWithOneThatNeverChanges(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -198,30 +199,34 @@ func TestConfirmFindsWhatOnlyOtherRegionsHold(t *testing.T) {
 }
 
 func TestARelayThatMissedARegistrationRefusesItsRival(t *testing.T) {
-	c, first := newCluster(t), registration(0, 1, 'a')
-	c.SetDown(true, 5)
-	require.NoError(t, c.register(t, 0, first))
-	c.Settle(t)
-	c.SetDown(true, 0, 1, 2, 4)
-	requireRefusal(t, auction.Unavailable, c.register(t, 5, registration(0, 1, 'y')))
-	c.SetDown(false, 0, 1, 2, 4, 5)
-	requireRefusal(t, auction.Malformed, c.register(t, 5, registration(0, 1, 'z')))
-	requireEventuallyHeld(t, first, c.relays...)
+	bubble.Test(t, func(t *testing.T) {
+		c, first := newCluster(t), registration(0, 1, 'a')
+		c.SetDown(true, 5)
+		require.NoError(t, c.register(t, 0, first))
+		c.Settle(t)
+		c.SetDown(true, 0, 1, 2, 4)
+		requireRefusal(t, auction.Unavailable, c.register(t, 5, registration(0, 1, 'y')))
+		c.SetDown(false, 0, 1, 2, 4, 5)
+		requireRefusal(t, auction.Malformed, c.register(t, 5, registration(0, 1, 'z')))
+		requireEventuallyHeld(t, first, c.relays...)
+	})
 }
 
 func TestALookupGivesAQuorumsAnswerOrNone(t *testing.T) {
-	c, want := newCluster(t), registration(0, 1, 'a')
-	c.SetDown(true, 5)
-	require.NoError(t, c.register(t, 0, want))
-	c.Settle(t)
-	got, err := c.relays[5].Lookup(t.Context(), want.Validator)
-	require.NoError(t, err)
-	require.Equal(t, want, got)
-	_, err = c.relays[5].Lookup(t.Context(), stranger.Public())
-	requireRefusal(t, auction.Unregistered, err)
-	c.SetDown(true, 0, 1, 2, 4)
-	_, err = c.relays[5].Lookup(t.Context(), stranger.Public())
-	requireRefusal(t, auction.Unavailable, err)
+	bubble.Test(t, func(t *testing.T) {
+		c, want := newCluster(t), registration(0, 1, 'a')
+		c.SetDown(true, 5)
+		require.NoError(t, c.register(t, 0, want))
+		c.Settle(t)
+		got, err := c.relays[5].Lookup(t.Context(), want.Validator)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+		_, err = c.relays[5].Lookup(t.Context(), stranger.Public())
+		requireRefusal(t, auction.Unregistered, err)
+		c.SetDown(true, 0, 1, 2, 4)
+		_, err = c.relays[5].Lookup(t.Context(), stranger.Public())
+		requireRefusal(t, auction.Unavailable, err)
+	})
 }
 
 func TestTimestampsGoByNetworkTime(t *testing.T) {
@@ -237,58 +242,64 @@ func TestTimestampsGoByNetworkTime(t *testing.T) {
 }
 
 func TestARivalThatFailedNeverReplacesAConfirmedRegistration(t *testing.T) {
-	for _, resend := range []bool{false, true} {
-		c, failed, want := newCluster(t), registration(0, 1, 'z'), registration(0, 1, 'a')
-		c.SetDown(true, 0, 1, 2, 4)
-		require.Error(t, c.register(t, 5, failed))
-		requireEventuallyHeld(t, failed, c.relays[5])
-		c.Settle(t)
-		c.SetDown(false, 0, 1, 2, 4)
-		c.SetDown(true, 5)
-		require.NoError(t, c.register(t, 0, want))
-		c.Settle(t)
-		c.SetDown(false, 5)
-		if resend {
-			require.NoError(t, c.register(t, 5, want))
+	bubble.Test(t, func(t *testing.T) {
+		for _, resend := range []bool{false, true} {
+			c, failed, want := newCluster(t), registration(0, 1, 'z'), registration(0, 1, 'a')
+			c.SetDown(true, 0, 1, 2, 4)
+			require.Error(t, c.register(t, 5, failed))
+			requireEventuallyHeld(t, failed, c.relays[5])
+			c.Settle(t)
+			c.SetDown(false, 0, 1, 2, 4)
+			c.SetDown(true, 5)
+			require.NoError(t, c.register(t, 0, want))
+			c.Settle(t)
+			c.SetDown(false, 5)
+			if resend {
+				require.NoError(t, c.register(t, 5, want))
+			}
+			requireRefusal(t, auction.Malformed, c.register(t, 5, failed))
+			for _, r := range c.relays {
+				require.NoError(t, r.table.Pull(t.Context(), 5))
+				require.NoError(t, r.Confirm(t.Context(), []auction.PublicKey{want.Validator}, 0))
+				require.True(t, holds(r, want), "relay %d", r.config.Self)
+			}
 		}
-		requireRefusal(t, auction.Malformed, c.register(t, 5, failed))
-		for _, r := range c.relays {
-			require.NoError(t, r.table.Pull(t.Context(), 5))
-			require.NoError(t, r.Confirm(t.Context(), []auction.PublicKey{want.Validator}, 0))
-			require.True(t, holds(r, want), "relay %d", r.config.Self)
-		}
-	}
+	})
 }
 
 func TestALaterWriteThatFailedHidesNoTie(t *testing.T) {
-	c, want, rival, later := newCluster(t), registration(0, 1, 'a'), registration(0, 1, 'z'), registration(0, 2, 'm')
-	require.NoError(t, c.register(t, 0, want))
-	c.Settle(t)
-	c.SetDown(true, 0, 1, 2, 4)
-	require.Error(t, c.register(t, 5, later))
-	requireEventuallyHeld(t, later, c.relays[5])
-	c.SetDown(false, 0, 1, 2, 4)
-	require.NoError(t, c.register(t, 5, rival))
-	c.Settle(t)
+	bubble.Test(t, func(t *testing.T) {
+		c, want, rival, later := newCluster(t), registration(0, 1, 'a'), registration(0, 1, 'z'), registration(0, 2, 'm')
+		require.NoError(t, c.register(t, 0, want))
+		c.Settle(t)
+		c.SetDown(true, 0, 1, 2, 4)
+		require.Error(t, c.register(t, 5, later))
+		requireEventuallyHeld(t, later, c.relays[5])
+		c.SetDown(false, 0, 1, 2, 4)
+		require.NoError(t, c.register(t, 5, rival))
+		c.Settle(t)
 
-	c.SetDown(true, 5)
-	require.NoError(t, c.relays[4].Confirm(t.Context(), []auction.PublicKey{want.Validator}, 0))
-	require.True(t, holds(c.relays[4], later))
+		c.SetDown(true, 5)
+		require.NoError(t, c.relays[4].Confirm(t.Context(), []auction.PublicKey{want.Validator}, 0))
+		require.True(t, holds(c.relays[4], later))
+	})
 }
 
 func TestARegistrationOfFormatOneKeepsItsTimestamp(t *testing.T) {
-	c, old := newCluster(t), registration(0, 1, 'm')
-	c.SetDown(true, 5)
-	_, err := c.relays[0].table.Put(t.Context(), [][]byte{old.SSZ()})
-	require.NoError(t, err)
-	c.Settle(t)
-	for _, feeRecipient := range []byte{'a', 'z'} {
-		requireRefusal(t, auction.Malformed, c.register(t, 5, registration(0, 1, feeRecipient)))
-		requireRefusal(t, auction.Malformed, c.register(t, 0, registration(0, 1, feeRecipient)))
-	}
-	require.NoError(t, c.register(t, 0, old))
-	require.NoError(t, c.register(t, 5, old))
-	requireEventuallyHeld(t, old, c.relays...)
+	bubble.Test(t, func(t *testing.T) {
+		c, old := newCluster(t), registration(0, 1, 'm')
+		c.SetDown(true, 5)
+		_, err := c.relays[0].table.Put(t.Context(), [][]byte{old.SSZ()})
+		require.NoError(t, err)
+		c.Settle(t)
+		for _, feeRecipient := range []byte{'a', 'z'} {
+			requireRefusal(t, auction.Malformed, c.register(t, 5, registration(0, 1, feeRecipient)))
+			requireRefusal(t, auction.Malformed, c.register(t, 0, registration(0, 1, feeRecipient)))
+		}
+		require.NoError(t, c.register(t, 0, old))
+		require.NoError(t, c.register(t, 5, old))
+		requireEventuallyHeld(t, old, c.relays...)
+	})
 }
 
 // Package choice tries every order of their writes.

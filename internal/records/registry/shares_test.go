@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -65,10 +66,12 @@ func TestABatchNeedsAQuorumAndNotItsVoters(t *testing.T) {
 }
 
 func TestForgeriesCostNoPeerAnything(t *testing.T) {
-	c := newCluster(t)
-	calls := c.Ports[follower].Calls.Load()
-	for _, junk := range []eth.Registration{{}, registration(0, 1, 'a').Signed(network, stranger)} {
-		require.Error(t, c.register(t, follower, slices.Repeat([]eth.Registration{junk}, leastShare)...))
-	}
-	require.Equal(t, calls, c.Ports[follower].Calls.Load())
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		calls := c.Ports[follower].Calls.Load()
+		for _, junk := range []eth.Registration{{}, registration(0, 1, 'a').Signed(network, stranger)} {
+			require.Error(t, c.register(t, follower, slices.Repeat([]eth.Registration{junk}, leastShare)...))
+		}
+		require.Equal(t, calls, c.Ports[follower].Calls.Load())
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
@@ -105,7 +106,7 @@ func TestACorruptTableGivesErrorsAndThenStartsAfresh(t *testing.T) {
 
 func TestACopyWhoseLogHasLostAWriteIsNotWhole(t *testing.T) {
 	for name, at := range map[string]int{"an early write": 1, "the last write": 2} {
-		t.Run(name, func(t *testing.T) {
+		bubble.Run(t, name, func(t *testing.T) {
 			c := newCluster(t)
 			dir := c.relays[4].config.Dir
 			for key := range uint32(3) {

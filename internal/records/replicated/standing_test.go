@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 	"github.com/tollgate-relay/tollgate/internal/records/standing"
@@ -44,24 +45,27 @@ func TestALookupMeetsEveryWrite(t *testing.T) {
 }
 
 func TestAConfirmedRecordNeedsNoDisk(t *testing.T) {
-	c := newCluster(t)
-	full := c.relays[5]
-	full.config.Writable = func() bool { return false }
-	require.NoError(t, put(t, c.relays[0], record(1, 1)))
-	c.Settle(t)
-	require.NoError(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Hour))
-	require.True(t, holds(full, record(1, 1)))
-	require.NoError(t, put(t, c.relays[0], record(1, 2)))
-	requireEventuallyHeld(t, record(1, 2), full)
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		full := c.relays[5]
+		full.config.Writable = func() bool { return false }
+		require.NoError(t, put(t, c.relays[0], record(1, 1)))
+		c.Settle(t)
+		require.NoError(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Hour))
+		require.True(t, holds(full, record(1, 1)))
+		require.NoError(t, put(t, c.relays[0], record(1, 2)))
+		requireEventuallyHeld(t, record(1, 2), full)
 
-	c.SetDown(true, 0, 1, 2, 4)
-	require.NoError(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Hour))
-	require.Error(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Nanosecond))
+		c.SetDown(true, 0, 1, 2, 4)
+		require.NoError(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Hour))
+		time.Sleep(time.Microsecond)
+		require.Error(t, full.Confirm(t.Context(), list(record(1, 1)[:4]), time.Nanosecond))
+	})
 }
 
 func TestACopyThatMayHaveForgottenCountsOnlyOnceRefilled(t *testing.T) {
 	for name, doubted := range map[string]bool{"wiped": false, "restored": true} {
-		t.Run(name, func(t *testing.T) {
+		bubble.Run(t, name, func(t *testing.T) {
 			c, dir := newCluster(t), t.TempDir()
 			if doubted {
 				c.restart(t, 4, dir, false).Refill(t.Context())

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/shaper"
@@ -80,28 +81,33 @@ func requireEventuallyHeld(t *testing.T, want []byte, tables ...*Table) {
 }
 
 func TestPushReachesEveryRelayAndAResendCostsNoCalls(t *testing.T) {
-	c := newCluster(t)
-	require.NoError(t, put(t, c.relays[5], record(1, 1)))
-	requireEventuallyHeld(t, record(1, 1), c.relays...)
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		require.NoError(t, put(t, c.relays[5], record(1, 1)))
+		requireEventuallyHeld(t, record(1, 1), c.relays...)
 
-	before := c.Ports[5].Calls.Load()
-	require.NoError(t, put(t, c.relays[5], record(1, 1)))
-	require.Equal(t, before, c.Ports[5].Calls.Load())
+		c.Settle(t)
+		before := c.Ports[5].Calls.Load()
+		require.NoError(t, put(t, c.relays[5], record(1, 1)))
+		require.Equal(t, before, c.Ports[5].Calls.Load())
+	})
 }
 
 func TestPutSaysWhatAQuorumHoldsInstead(t *testing.T) {
-	c := newCluster(t)
-	require.NoError(t, put(t, c.relays[5], record(1, 1)))
-	c.Settle(t)
-	c.SetDown(true, 5)
-	require.NoError(t, put(t, c.relays[0], record(1, 3)))
-	for range 2 {
-		instead, err := c.relays[5].Put(t.Context(), list(record(1, 2), record(2, 1)))
-		require.NoError(t, err)
-		require.Equal(t, list(record(1, 3)), instead)
-	}
-	require.True(t, holds(c.relays[5], record(1, 3)))
-	require.False(t, c.relays[5].IsDurable(record(1, 1)), "it has been replaced")
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		require.NoError(t, put(t, c.relays[5], record(1, 1)))
+		c.Settle(t)
+		c.SetDown(true, 5)
+		require.NoError(t, put(t, c.relays[0], record(1, 3)))
+		for range 2 {
+			instead, err := c.relays[5].Put(t.Context(), list(record(1, 2), record(2, 1)))
+			require.NoError(t, err)
+			require.Equal(t, list(record(1, 3)), instead)
+		}
+		require.True(t, holds(c.relays[5], record(1, 3)))
+		require.False(t, c.relays[5].IsDurable(record(1, 1)), "it has been replaced")
+	})
 }
 
 func TestNoSuccessWithoutAMajorityEvenOnARetry(t *testing.T) {
@@ -132,30 +138,35 @@ func TestFullDiskIsNoCopy(t *testing.T) {
 }
 
 func TestStampedeOfOneRecordIsReplicatedOnce(t *testing.T) {
-	c := newCluster(t)
-	var requests errgroup.Group
-	for range 200 {
-		requests.Go(func() error { return put(t, c.relays[follower], record(1, 1)) })
-	}
-	require.NoError(t, requests.Wait())
-	c.Settle(t)
-	require.LessOrEqual(t, c.Ports[follower].Calls.Load(), int64(len(c.Roster.AllVoters())))
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.Settle(t)
+		var requests errgroup.Group
+		for range 200 {
+			requests.Go(func() error { return put(t, c.relays[follower], record(1, 1)) })
+		}
+		require.NoError(t, requests.Wait())
+		c.Settle(t)
+		require.LessOrEqual(t, c.Ports[follower].Calls.Load(), int64(len(c.Roster.AllVoters())))
+	})
 }
 
 func TestPullRefillsAWipedRelayAndThenCostsOneCall(t *testing.T) {
-	c := newCluster(t)
-	var records, refilled [][]byte
-	for key := range uint32(500) {
-		records = append(records, record(key*31, 1))
-	}
-	require.NoError(t, c.relays[0].Absorb(records))
-	require.NoError(t, c.relays[follower].Pull(t.Context(), 0))
-	require.NoError(t, c.relays[follower].Each(func(record []byte) { refilled = append(refilled, record) }))
-	require.ElementsMatch(t, records, refilled)
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		var records, refilled [][]byte
+		for key := range uint32(500) {
+			records = append(records, record(key*31, 1))
+		}
+		require.NoError(t, c.relays[0].Absorb(records))
+		require.NoError(t, c.relays[follower].Pull(t.Context(), 0))
+		require.NoError(t, c.relays[follower].Each(func(record []byte) { refilled = append(refilled, record) }))
+		require.ElementsMatch(t, records, refilled)
 
-	before := c.Ports[follower].Calls.Load()
-	require.NoError(t, c.relays[follower].Pull(t.Context(), 0))
-	require.Equal(t, before+1, c.Ports[follower].Calls.Load())
+		before := c.Ports[follower].Calls.Load()
+		require.NoError(t, c.relays[follower].Pull(t.Context(), 0))
+		require.Equal(t, before+1, c.Ports[follower].Calls.Load())
+	})
 }
 
 func TestAFollowerPullsFromOtherRegionsOnlyWhileItsOwnFailsIt(t *testing.T) {
@@ -190,21 +201,23 @@ func TestAFollowerHandsOnWhatAVoterLacks(t *testing.T) {
 }
 
 func TestConfirmFindsWhatOnlyOtherRegionsHold(t *testing.T) {
-	c := newCluster(t)
-	for _, voter := range c.relays[4:] {
-		require.NoError(t, voter.Absorb(list(record(1, 1), record(2, 1))))
-	}
-	c.relays[follower].reachedAt.Store(new(time.Now().Add(time.Hour)))
-	require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(1, 0)[:4], record(9, 0)[:4]), 0))
-	require.True(t, holds(c.relays[follower], record(1, 1)))
-	require.Eventually(t, func() bool { return c.relays[follower].Count() == 1 }, time.Minute, time.Millisecond)
-	require.LessOrEqual(t, c.Ports[follower].Calls.Load(), int64(2), "a follower goes through its region")
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		for _, voter := range c.relays[4:] {
+			require.NoError(t, voter.Absorb(list(record(1, 1), record(2, 1))))
+		}
+		c.relays[follower].reachedAt.Store(new(time.Now().Add(time.Hour)))
+		require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(1, 0)[:4], record(9, 0)[:4]), 0))
+		require.True(t, holds(c.relays[follower], record(1, 1)))
+		require.Eventually(t, func() bool { return c.relays[follower].Count() == 1 }, time.Minute, time.Millisecond)
+		require.LessOrEqual(t, c.Ports[follower].Calls.Load(), int64(2), "a follower goes through its region")
 
-	for _, voter := range c.Ports[:follower] {
-		voter.Frozen.Store(true)
-	}
-	require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(2, 0)[:4]), 0))
-	require.True(t, holds(c.relays[follower], record(2, 1)))
+		for _, voter := range c.Ports[:follower] {
+			voter.Frozen.Store(true)
+		}
+		require.NoError(t, c.relays[follower].Confirm(t.Context(), list(record(2, 0)[:4]), 0))
+		require.True(t, holds(c.relays[follower], record(2, 1)))
+	})
 }
 
 func TestAFollowerDoesNotWaitForVotersThatHaveBeenSilent(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
@@ -66,8 +67,11 @@ func (n *Network) SetDown(down bool, ids ...int) {
 	}
 }
 
-// Settle waits for the calls that outlive their request.
+// Settle waits for the calls that outlive their request. Only in a bubble can it see those that have yet to begin.
 func (n *Network) Settle(t testing.TB) {
+	if bubble.Inside() {
+		time.Sleep(time.Millisecond) // which also dates the next write after any refill, so that it is made only once
+	}
 	require.Eventually(t, func() bool { return n.underWay.Load() == 0 }, time.Minute, 20*time.Millisecond)
 }
 
