@@ -25,7 +25,6 @@ func cutOffRelay(t *testing.T, network *eth.Network) *relay {
 }
 
 func TestARelayThatIsCutOffDoesNotDecideConsentToFirmBids(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const path = wholebody.Path + "?cancellations=1"
 		network := networkIn(eth.Electra)

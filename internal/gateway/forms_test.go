@@ -152,7 +152,7 @@ func TestWhatIsNotOnOfferIsRefusedByName(t *testing.T) {
 }
 
 func TestZstdIsBounded(t *testing.T) {
-	bubble.Alone(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, f := startFirm(t, gateway.Config{})
 		bid, tcp := commonBid(r.network, 0, 100).SSZ(), f.dialTCP(t, 0)
 		for want, body := range map[string][]byte{

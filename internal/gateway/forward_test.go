@@ -63,7 +63,6 @@ func TestBidsAvoidASilentRelayUntilItIsBack(t *testing.T) {
 }
 
 func TestABidWaitsForItsOnlyRelayToReconnect(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		f := startGateway(t, gateway.Config{}, r)
@@ -131,7 +130,6 @@ func TestABidThatARelayMayHaveSavedGetsNoFinalRefusal(t *testing.T) {
 }
 
 func TestListingMoreRelaysLosesNoBidOnASlowUplink(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const size, oneCopy, uploadLimit = 2 << 20, 1600 * time.Millisecond, 2 * time.Second
 		network := networkIn(eth.Electra)

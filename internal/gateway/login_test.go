@@ -24,7 +24,6 @@ func dated(owner, key *eth.SecretKey, lead time.Duration) stream.Authorization {
 }
 
 func TestARevocationEndsOpenStreams(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r, key := startRelay(t, networkIn(eth.Electra)), eth.GenerateKey()
 		old := gateway.Login{Key: key, Authorization: new(dated(ethtest.Builder(0), key, -time.Hour))}
@@ -105,7 +104,6 @@ func TestMistakesInTheConfigAreNamed(t *testing.T) {
 }
 
 func TestALoginThatGetsUnavailableIsSoonTriedAgain(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		r.unsure.Store(6) // which would take 12 s at the pace of a final refusal

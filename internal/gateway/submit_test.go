@@ -61,7 +61,6 @@ func TestABeatenBidIsAnsweredFromItsFirstBytesAndKeepsItsConnection(t *testing.T
 }
 
 func TestOnlyNewPiecesLeave(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		f, body := startGateway(t, gateway.Config{PrivateBlobs: true}, r), ethtest.NewBody(eth.Electra, 1, 200_000, 2)
@@ -74,7 +73,6 @@ func TestOnlyNewPiecesLeave(t *testing.T) {
 }
 
 func TestABeatenBidsBlobsGoAheadOnce(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		r.refuseWith(outbid)
@@ -89,7 +87,6 @@ func TestABeatenBidsBlobsGoAheadOnce(t *testing.T) {
 }
 
 func TestAFirstBidSkipsTheBlobsThatItsRelayHasFromOthers(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		other, err := builder.Dialer{DialContext: bubble.Dial}.Dial(t.Context(), r.direct.URL, ethtest.Builder(1))
@@ -113,7 +110,6 @@ func TestAFirstBidSkipsTheBlobsThatItsRelayHasFromOthers(t *testing.T) {
 }
 
 func TestAWantedBidsBlobsCrossOnceAndAreSharedOnlyAfterItsAnswer(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		r.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
@@ -131,7 +127,6 @@ func TestAWantedBidsBlobsCrossOnceAndAreSharedOnlyAfterItsAnswer(t *testing.T) {
 }
 
 func TestRefusalsAreTheRelaysOwn(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		f, bid := startGateway(t, gateway.Config{}, r), smallBid(r.network)
@@ -169,7 +164,6 @@ func TestRefusalsAreTheRelaysOwn(t *testing.T) {
 }
 
 func TestConsentToFirmBidsComesFromTheKeyFileTheHeaderOrTheListing(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		sequence, bid := r.noteSequence(), smallBid(r.network).SSZ()
@@ -190,7 +184,6 @@ func TestConsentToFirmBidsComesFromTheKeyFileTheHeaderOrTheListing(t *testing.T)
 }
 
 func TestAForkThatIsScheduledLaterIsFollowed(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		f, fulu := startGateway(t, gateway.Config{}, r), networkIn(eth.Fulu)

@@ -71,7 +71,6 @@ func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
 }
 
 func TestTopBidsGoOnWhileAnyOneRelayGivesThem(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		network := networkIn(eth.Electra)
 		var relays []*relay
@@ -88,7 +87,6 @@ func TestTopBidsGoOnWhileAnyOneRelayGivesThem(t *testing.T) {
 }
 
 func TestTopBidsComeOnAnyKeyThatCanLogIn(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		r, unusable := startRelay(t, networkIn(eth.Electra)), gateway.Login{Key: eth.GenerateKey()}
 		unusable.Authorization = new(builder.Authorize(ethtest.Builder(1), eth.GenerateKey().Public()))

@@ -6,17 +6,33 @@ package bubble
 
 import (
 	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 )
 
 // year is when a test runs: after the genesis of the tests' chains, and before any real clock.
 const year = 2025
 
+// oneAtATime keeps bubbles from sharing what is in a sync.Pool.
+var oneAtATime sync.Mutex
+
 // Test is synctest.Test, with time at the end for closed servers' timers to run out.
+//
+// Don't call it in a parallel test. Pebble and zstd pool channels, and to use one outside its bubble is fatal.
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
+	oneAtATime.Lock()
+	defer oneAtATime.Unlock()
+	defer runtime.GC()
+	defer runtime.GC() // two empty every pool
+	if testbuild.Race() {
+		// Go 1.26's race detector crashes if two threads fire a fake clock's overdue timers at once.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)))
 		t.Cleanup(func() { time.Sleep(time.Minute) })
@@ -24,23 +40,10 @@ func Test(t *testing.T, test func(*testing.T)) {
 	})
 }
 
-// Run is Test as a parallel subtest.
+// Run is Test as a subtest.
 func Run(t *testing.T, name string, test func(*testing.T)) {
 	t.Helper()
-	t.Run(name, func(t *testing.T) {
-		t.Parallel()
-		Test(t, test)
-	})
-}
-
-// Alone is Test for code that pools things with channels in them, such as zstd's decoders. To use those
-// outside their bubble is fatal, so no other test may run meanwhile, and the pools are emptied after.
-func Alone(t *testing.T, test func(*testing.T)) {
-	t.Helper()
-	t.Chdir(".") // which panics in a parallel test
-	defer runtime.GC()
-	defer runtime.GC() // a pool's content outlasts one
-	Test(t, test)
+	t.Run(name, func(t *testing.T) { Test(t, test) })
 }
 
 // Inside reports whether the caller is on synctest's clock.

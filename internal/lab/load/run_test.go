@@ -63,7 +63,6 @@ func requireAllAnswered(t *testing.T, h *history.History) {
 }
 
 func TestSlotFromBidsToReadBack(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		config, plan := smallRun(t, nil)
 		config.Traffic.WholeBodyShare = 0.5
@@ -101,7 +100,6 @@ func TestSlotFromBidsToReadBack(t *testing.T) {
 }
 
 func TestWholeBodiesCanGoThroughGateways(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		config, plan := smallRun(t, nil)
 		config.Traffic.WholeBodyShare, config.Traffic.Gateway = 1, true
@@ -115,7 +113,6 @@ func TestWholeBodiesCanGoThroughGateways(t *testing.T) {
 }
 
 func TestOnlyBidsWithinRetentionAreReadBack(t *testing.T) {
-	t.Parallel()
 	for retention, kept := range map[time.Duration]bool{time.Millisecond: false, time.Hour: true} {
 		bubble.Run(t, retention.String(), func(t *testing.T) {
 			config, plan := smallRun(t, nil)
@@ -129,7 +126,6 @@ func TestOnlyBidsWithinRetentionAreReadBack(t *testing.T) {
 }
 
 func TestProposerGetsPastRelaysThatAreDown(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		config, plan := smallRun(t, map[int]bool{0: true, 1: true})
 		config.Traffic.Proposer.JSONShare, config.Traffic.Proposer.SignTwiceShare = 1, 1
@@ -147,7 +143,6 @@ func TestProposerGetsPastRelaysThatAreDown(t *testing.T) {
 }
 
 func TestAbandonedParentHoldsTheHighestBid(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		config, plan := smallRun(t, nil, chain.Event{Kind: chain.Reorg, Slot: testSlot, At: tomlfile.Duration{Duration: -250 * time.Millisecond}})
 		h := play(t, config, plan)
@@ -165,7 +160,6 @@ func TestAbandonedParentHoldsTheHighestBid(t *testing.T) {
 }
 
 func TestHostileBidsAreMarkedAndNeverSaved(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		config, plan := smallRun(t, nil)
 		config.Traffic.Hostile = traffic.Hostile{Stall: 1, Drip: 1, Corrupt: 1, Bids: 2}
@@ -181,7 +175,6 @@ func TestHostileBidsAreMarkedAndNeverSaved(t *testing.T) {
 }
 
 func TestRegionsAndShardsSendEachBidOnce(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		config, plan := smallRun(t, nil)
 		config.Traffic.Proposer.V2Share = 1

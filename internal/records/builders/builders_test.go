@@ -91,7 +91,6 @@ func (n *network) awaitAll(t *testing.T, want auction.Code) {
 }
 
 func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.SetDown(true, 0, 1, 2, 4, 5)
@@ -108,7 +107,6 @@ func TestAFollowersSuspensionReachesEveryoneOnceItCanBeSent(t *testing.T) {
 }
 
 func TestAFollowerSendsWhatItDecidedBeforeItStopped(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.SetDown(true, 0, 1, 2, 4, 5)
@@ -122,7 +120,6 @@ func TestAFollowerSendsWhatItDecidedBeforeItStopped(t *testing.T) {
 }
 
 func TestARelayWithABrokenDiskStillObeys(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.relays[5].diskBroken.Store(true)
@@ -132,7 +129,6 @@ func TestARelayWithABrokenDiskStillObeys(t *testing.T) {
 }
 
 func TestARelayThatMissedABlockTakesNoBidBeforeItHasHeard(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.SetDown(true, 5)
@@ -153,7 +149,6 @@ func TestARelayThatMissedABlockTakesNoBidBeforeItHasHeard(t *testing.T) {
 }
 
 func TestDecisionsOutliveARestartOfEveryRelay(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		require.NoError(t, n.relays[0].Decide(t.Context(), block))
@@ -188,7 +183,6 @@ func (n *network) settle(t *testing.T) auction.Code {
 }
 
 func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.SetDown(true, 5)
@@ -200,7 +194,6 @@ func TestACommandIsJudgedByAQuorumsList(t *testing.T) {
 }
 
 func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		for id := range replicatedtest.Follower {
@@ -213,7 +206,6 @@ func TestAFollowerWhoseVotersAreDownHearsOfABlock(t *testing.T) {
 }
 
 func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		require.NoError(t, n.relays[0].Decide(t.Context(), remove))
@@ -232,7 +224,6 @@ func TestARelayThatHearsNoQuorumJudgesNoBid(t *testing.T) {
 }
 
 func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
-	t.Parallel()
 	var raised trust.File
 	raised.List(acme, trust.Terms{MaxBid: auction.Wei(5e18)})
 	blocking := listing()
@@ -270,7 +261,6 @@ func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
 }
 
 func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.SetDown(true, 0, 1, 2)

@@ -13,7 +13,6 @@ import (
 )
 
 func TestARelayStartsOnACorruptTableAndRefillsIt(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		r := n.relays[0]

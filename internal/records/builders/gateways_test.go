@@ -12,7 +12,6 @@ import (
 )
 
 func TestARevocationReachesEveryRelayAndIsNeverUndone(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n, gateway, datedAhead := start(t), auction.PublicKey{2}, time.Now().Add(time.Hour).Unix()
 		require.NoError(t, n.relays[0].Revoke(t.Context(), acme, trust.Revoked{Number: 7}))

@@ -51,7 +51,6 @@ func (g *readGossip) carriesBan() bool {
 }
 
 func TestACommandReturnsOnceAQuorumsGossipHasCarriedItFor400ms(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.SetDown(true, 0, 1, 2)
