@@ -69,6 +69,19 @@ func TestNoLowerBidIsServedThanOneThatWasSavedWhileMostNodesWereSilent(t *testin
 	})
 }
 
+// Until the other nodes speak, relays cannot tell this run from the next.
+func TestABidIsSavedOnOneRegionsRightAttributesWhileMostNodesAreSilent(t *testing.T) {
+	tell(t, func(s story) {
+		s.runUntil(s.slotStart(1) - time.Second)
+		key := s.newKey(2)
+		s.announce(key, in(tokyo))
+		s.runFor(50 * ms)
+		b := s.save(key, 9, tokyo)
+		s.runFor(staleLimit)
+		s.allServe(b)
+	})
+}
+
 func TestASlotIsSoldThoughABidWasSavedOnWrongAttributesWhileMostNodesWereSilent(t *testing.T) {
 	var breach error
 	tell(t, func(s story) {

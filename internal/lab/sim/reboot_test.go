@@ -31,6 +31,17 @@ func TestAQuorumThatRebootsSellsTheNextAuction(t *testing.T) {
 	}
 }
 
+func TestAQuorumThatRebootsInAnInstantLosesOnlyTheOpenAuction(t *testing.T) {
+	w := smallCoop(t)
+	w.holdSlots(2)
+	slot := w.slotOnSale(w.now)
+	w.open(slot)
+	w.runFor(50 * ms)
+	stopping(powerLoss).strike(w, (*relay).up, ms)
+	w.runUntil(w.slotStart(slot))
+	w.demandAuction((*relay).up, slot+1)
+}
+
 func TestAQuorumSellsAnAuctionThatOpensBeforeItsFirstReplies(t *testing.T) {
 	w := smallCoop(t)
 	w.rebootQuorum(10*ms, 0)
