@@ -10,7 +10,7 @@
 
 **Tests.** `TestOneWitnessStandsForNoRegionWhoseOtherVotersAreHeard`.
 
-**Failed attempts.** None. The rest of this entry is open, and all of it is refusals: a relay whose own node is on a minority fork refuses the true parent
+**Failed attempts.** None. The rest of this entry is a limit, and all of it is refusals: a relay whose own node is on a minority fork refuses the true parent
 (`TestARelayWhoseNodeHasStrayedServesTheQuorumsParent`, expected to fail), since it cannot tell that from being the first to see a reorg. Refusals under cut links or loss
 were not worked on.
 
@@ -23,5 +23,5 @@ No other wait would do. In one run the relay's node has strayed. In another it h
 [Serving on a quorum of fresh tips](../dirty-nodes.md) failed in the same way, in 1,101 of 2,000 dense seeds.
 
 **One wrong root for two parents.** In seed 1000010014244 at d4389a9, most regions announced a Gloas parent under a root that no block has. One of those nodes then announced another hash for the slot under the same root.
-That is just how a node says that it has left a payload out, so its relay alone refused the first parent. It is **open** for the same reason: the relay cannot tell it from being the first to see that.
+That is just how a node says that it has left a payload out, so its relay alone refused the first parent. It is a limit for the same reason: the relay cannot tell it from being the first to see that.
 `TestAGloasParentIsServedThoughItsNodeGivesItsWrongRootForAnotherHash` is expected to fail, and passes with a second wrong root.

@@ -7,7 +7,7 @@ are announced meanwhile.
 
 **Cause.** The event was dropped after one try at one node. Nodes repeat no event.
 
-**Fix.** The look-up goes to any node, and both it and the store are tried again until the slot begins. The outage is **open**: the Beacon API has no request for a
+**Fix.** The look-up goes to any node, and both it and the store are tried again until the slot begins. The outage is a limit: the Beacon API has no request for a
 parent's attributes, so no relay can learn what none heard. The result is a refusal.
 
 **Tests.** `TestPreferencesOutlastALookupAndAStoreThatFail`. `TestAnAuctionThatIsAnnouncedWhileEveryRelayIsDownTakesBids` is expected to fail.

@@ -29,4 +29,8 @@ Once a bid has its 200 and a quorum announces otherwise, a relay can serve that 
 **What is left is a refusal.** On running relays a tester (a model) had one node of three announce wrong attributes, and the others 3.5 s later. A bid on the wrong ones got 200 after 0.85 s, and every relay then refused the proposer.
 With the others 0.4 s late, the bid got 503 and the slot was sold. `TestASlotIsSoldThoughABidWasSavedOnWrongAttributesWhileMostNodesWereSilent` is expected to fail.
 
+**Why that is a limit.** A build made each voter wait for as long as its connected node had announced nothing for the slot. That test then passed. But the same run with right attributes had its bid refused
+(`TestABidIsSavedOnOneRegionsRightAttributesWhileMostNodesAreSilent`), and that takes one fault where C6 takes two. In 400 dense seeds it changed nothing: both builds refused 4 headers for C6.
+Waiting whatever the node had announced also failed two stories that save a bid on a minority's word.
+
 **Cost.** When nodes move to a new root for one parent hash with no reorg, as they may in Gloas, bids on the new root get 503 until a quorum's nodes have followed.

@@ -1,4 +1,4 @@
-# D13: a payload is late or missing in some faults (open)
+# D13: a payload is late or missing in some faults (a limit)
 
 **Found by** a reader of the project's records (a model).
 

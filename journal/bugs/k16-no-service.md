@@ -1,4 +1,4 @@
-# K16: no service though most regions have a relay (open)
+# K16: no service though most regions have a relay (a limit)
 
 **Found by** the project's own audits and notes.
 
@@ -17,6 +17,11 @@
 
 **How soon it resumes.** In the simulator, every voter or a bare quorum booted at seven moments of a slot. They sold the next auction to go on sale whenever they had 100 ms before it.
 With 10 ms they lost that one too, since their first replies already named it. So they resume within a slot of first hearing each other (`TestAQuorumThatRebootsSellsTheNextAuction`).
+So does a quorum that is down for only an instant (`TestAQuorumThatRebootsInAnInstantLosesOnlyTheOpenAuction`).
+In one run of five real relays, two were killed for good and three restarted with no checkpoint. They sold the next auction.
+
+Judged on paper: a voter could go by the slot that was on sale as its machine booted, since real reboots last several slots. A snapshot that is attached to a standby machine would defeat that.
+It would gain one slot at most, and only if relay and node were both up before that slot was announced.
 
 **Tests.** `TestAQuorumThatRebootsKeepsTheOpenAuction` and `TestARelayInEveryRegionIsEnoughToServe` are expected failures. `TestAPowerLossInAnAuctionLooksLikeSnapshotsThatLackItsBids` plays the first pair, and checks that the disks are equal. The slow start has no test.
 

@@ -16,7 +16,7 @@ Then most clocks and most nodes together could still overrule the count, since t
 
 **Cost.** If most clocks and most nodes were over four slots behind together and are mended, or every relay's monotonic clock has stopped for that long, no auction opens until one relay is restarted.
 
-**Still open, as N1.** Both cases are refusals at a relay that has seen no slot open since it started, and has nothing else to go by.
+**The limit N1.** Both cases are refusals at a relay that has seen no slot open since it started, and has nothing else to go by.
 
 - Most clocks and its own node, if far ahead together, take the network to the far slot. That looks just like a long outage (`TestALeapAsEveryRelayStartsEndsNoAuction`).
 - With most clocks over four slots behind, it opens no auction until they are mended. That looks just like right clocks and nodes that are all far ahead (`TestAnAuctionOpensThoughEveryClockIsFarBehindAtTheStart`).

@@ -1,12 +1,14 @@
 package agreement
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
@@ -156,4 +158,12 @@ func TestAWinnerFallsOnceNoQuorumEchoesIt(t *testing.T) {
 		}
 		assert.Empty(t, w.Unknown(1))
 	}
+}
+
+func TestAQuorumNamesAWinnerThoughItsWordsDiffer(t *testing.T) {
+	var breach error
+	if echoing(3, 5).value(key, 50) == -1 {
+		breach = errors.New("the word that is missing would decide")
+	}
+	knownbug.Expect(t, "R13", breach)
 }

@@ -1,0 +1,12 @@
+# R13: every healthy relay refuses one date after a cut (open)
+
+**Found by** the [count of sales](../selling.md), on running relays.
+
+**How it showed.** One region of five was cut off in a burst. A date 97 ms later was refused by all four others, after 305 ms. The lab's proposer asks again with a new date, so no slot was lost by it. A proposer that asks each relay once would have lost one.
+
+**Cause.** This is inferred from the refusal, since a history has no words. A stamp from the lost region reaches some voters and not others, which learn of the bid by gossip and [echo it later](c11-two-winners-for-a-date.md).
+If they split evenly, the missing word decides. Its voter may have served the higher bid on it, so P5 allows neither answer.
+
+**Test.** `TestAQuorumNamesAWinnerThoughItsWordsDiffer` is expected to fail.
+
+**Not tried.** Voters could hold their words back for longer while an issuer is overdue, so that gossip arrives in time. That would lengthen every header's wait under loss, and only make the tie rarer.
