@@ -1,0 +1,40 @@
+# What users lose under random faults
+
+**Problem.** The checker passes a run whose answers are right, however few there are. The targets are to sell 99.9% of 2,000 slots under faults that leave a quorum, and to refuse under 0.5% of the majority side's header requests.
+
+## On running relays
+
+Each run was `tollgate devnet --scenario experiments/scenarios/selling-light.toml` with a new seed: five relays, about eleven small bids a slot, and up to two regions impaired at once.
+Two networks shared two cores. One run had 50 slots of 6 s, and a few more bids. A slot is left out if no bid was sent on its parent 250 ms before the request.
+
+| Commit | Runs | Slots sold | Of the best value | Headers refused | Runs that broke a rule |
+|---|---|---|---|---|---|
+| 183905d4 | 8 | 744 of 745 | 99.70% | 11 of 18,690 | 4 |
+| 93c7f41f with the fixes | 4 | 399 of 399 | 99.82% | 8 of 10,020 | 0 |
+| ffa53d21 | 3 | 297 of 297 | 99.94% | 0 of 7,476 | 0 |
+| 3a78e074 | 1 | 99 of 100 | 98.95% | 1 of 2,506 | 0 |
+| **All** | 16 | 1,539 of 1,541 | 99.73% | 20 of 38,692 | 4 |
+
+Both unsold slots had a reorg in their last 300 ms. The proposer was truly told "no bid", since the first bids on the new parent took about 400 ms to save.
+
+| Slot | Cause | Outcome |
+|---|---|---|
+| The first | The new auction read a quorum for preferences that could not change. A near region was also losing 14% of its packets | Fixed. Bids in a reorg's first 100 ms took 274 ms at the median, and now take 185, over 20 bids each |
+| The second | One of the three nearest regions had a slow disk, and another was stopping. The times suggest that no [spare](spare-region.md) was sent | Not fixed |
+
+| Refusal | Cause |
+|---|---|
+| `too_late` | A probe came within 200 ms of the last call, and the relay's answer passed it. Short slots make that likelier |
+| A better bid had fallen due, or no quorum | The relay itself was starved, or its own links were 65 to 100 ms longer and lossy |
+| The date was not proved | A region was cut off just before it, and every other relay refused ([R13](bugs/r13-tied-words.md)) |
+
+Every broken rule was P4's second. In three runs one slot's deliveries took up to 1.6 s. Those look like want of CPU, since a relay or the other network was starting.
+In the fourth, a wiped relay whose syncs took 300 ms needed 3.7 s to open, and the checker allows 3.
+
+**What failed.** A first try put two five-relay networks and `selling`'s fifteen relays on the two cores. The large one had not formed after a minute, the others sold 10 of 12 slots, and it was stopped.
+Three light networks then sold 150 of 150 slots, but refused 64 of 4,528 headers, often with no fault in force. All three runs broke rules of speed, and two were void. Fifteen real relays have not been counted.
+
+## In the simulator
+
+`simulate --seeds 2000000001000:2000000001100` draws the same faults, for 5 and 20 relays in turn. At 3a78e074 it sold 2,000 of 2,000 slots, and refused 78 of 195,844 headers, in 9 minutes of one core.
+Its reorgs come at least 600 ms before the slot, so it cannot show the two losses above.
