@@ -30,11 +30,12 @@ Each cell is the share of the burst with no bid, and the p99 for a lowered bid t
 |---|---|---|---|
 | Cut after 150 ms | 1.4%, 269 ms | 2.1%, 275 ms | 68%, 271 ms |
 | Not before it is stored | 0%, 275 ms | 0.05%, 376 ms | 27%, 569 ms |
-| Nor if it is visible 230 ms after it was lowered (chosen) | not run | 0%, 480 ms | 0%, 536 ms |
+| Nor if it is visible 230 ms after it was lowered | not run | 0%, 480 ms | 0%, 536 ms |
 
-A proposer with no bid loses the slot, and so does a builder that still offers nearly as much. So the last rule was chosen, and such slots miss the 320 ms. A larger fall is always cut for after 150 ms.
+A proposer with no bid loses the slot, and so does a builder that still offers nearly as much. So such slots keep their bid, and miss the 320 ms. A larger fall is always cut for after 150 ms.
+The last rule came first. [Making way](making-way.md) has taken its place, and has today's figures.
 
-## Figures
+## Figures before making way
 
 Bid-to-everywhere needs a wider meaning when the top falls, which `lab/leaders` gives. These simulated runs had the first rule above.
 
@@ -43,7 +44,7 @@ Bid-to-everywhere needs a wider meaning when the top falls, which `lab/leaders` 
 | `osprey`, 4 slots | 277, 391 ms | 293, 472 ms | 282 ms | 0% | 354 and 454 |
 | `mixed`, 8 slots | 194, 453 ms | 212, 1,197 ms | 285 ms | 22% | 452 and 713 |
 
-With the chosen rule, slot 8 took 370 and 517 ms, beside 303 and 400 ms with firm bids. So the median is usually within 20 ms of firm bids', and the p99 is not.
+With the last rule, slot 8 took 370 and 517 ms, beside 303 and 400 ms with firm bids. So the median is usually within 20 ms of firm bids', and the p99 is not.
 The runner-up's uploads share the region's window with the leader's, which is the likely cause. Storing the runner-up less often has not been tried.
 
 The simulated figures are from before the scheduler measured its window. These are from after, on five running relays that shared five cores with the load: one run each of five 6 s slots, with seed 1 and a steady phase of 0.7 s.
@@ -54,8 +55,7 @@ The simulated figures are from before the scheduler measured its window. These a
 | `replacing` | 159, 437 ms | 176, 733 ms | 3.0% | 3 of 5 | 0 |
 | `replacing` with random faults | 168, 394 ms | 184, 533 ms | 3.2% | 3 of 5 | 0 |
 
-So those runs miss both the 320 ms and the 0.5%. The cause of their time with no bid has not been traced. A run of `replacing-osprey` there was void, as the load fell 6 s behind, and it broke P1's rules on progress.
-Nothing has been measured on 40 running relays, nor firm traffic before and after lanes.
+So those runs miss both the 320 ms and the 0.5%. A run of `replacing-osprey` there was void, as the load fell 6 s behind, and it broke P1's rules on progress.
 
 About 4,100 fresh seeds with replaceable bids broke P7 in none. Three answers were excused for wrong network time, before old dates stopped counting as proof. Two seeds failed other checks, for [dropped terms](bugs/n-dropped-terms.md) and [a burst of notices](bugs/n20-burst-of-notices.md).
 

@@ -1,0 +1,68 @@
+# A lowered bid makes way
+
+**The problem.** With [lanes](lanes.md), a lowered bid should be gone everywhere in 320 ms at p99, and under 0.5% of a burst should have no bid. On 40 running relays it took 373 ms. With random faults it took 900 ms, and 0.9% had no bid.
+
+The simulator and the code showed three causes.
+
+- With many builders, one builder's next bid is seldom the next to be stored. So its lowered bid hid newer ones until its cut, at 270 ms.
+- A late bid was spared until its own builder's next, even if another's had landed. That took up to 925 ms.
+- The cut that answers need ended every bid over 400 ms old, spared or not. With syncs of 500 ms, a builder that never paused had no bid.
+
+## The design
+
+The builder's relay tells every relay at once that a bid is lowered, and to what. The bid is passed over from the moment that a newer one is visible and beats that offer. If there is no other bid, it is still served.
+The news has no votes and is not repeated, since cuts still keep P7. Only an auction's last bid is spared its cut, for up to 2 s, and only if it fell by at most 2%.
+
+## Options
+
+These are slots of `replacing` with seed 1 on 40 simulated relays, with `--fast` and a steady phase of 1.5 s. Times are p50 and p99, in ms.
+
+| Rule, in slots 1 to 12 | Everywhere | Gone | No bid |
+|---|---|---|---|
+| Cuts alone | 167, 262 | 175, 282 | 0% |
+| Each relay makes a cut when a newer bid is stored | 162, 245 | 165, 257 | 0.13% |
+| The winner is worked out with the lowering (chosen) | 162, 254 | 165, 269 | 0% |
+
+The second rule lost because a cut cannot be taken back. A bid's visible time moves earlier as more receipts come, so two bids could each seem the newer, and end each other. That left 5.5% of six slots with no bid.
+Ordering them by their lowerings too cured most of it, but not when that news was lost. A follower could also get the cut just before the newer bid.
+
+Two more changes were tried on slots 4 to 7 and 11, each by itself. Neither was kept, as each made some slots' p99 better and others' worse.
+
+| Change | Everywhere, p99 in each slot | Cost |
+|---|---|---|
+| Neither | 269, 234, 254, 234, 340 | |
+| Admission counts a lowered bid at its new value at every relay | 243, 194, 259, 244, 340 | 7% more uploads |
+| Cut after 120 ms, not 150 | 231, 204, 239, 238, 343 | A large replacement has less time to land |
+| Firm bids | 182, 190, 187, 195, 358 | |
+
+## On 40 running relays
+
+The relays and the load shared one 32-core machine. Each row is one run with 6 s slots: seven with a steady phase of 0.7 s, or for Osprey three with one of 3 s.
+
+| Traffic | Rule | Everywhere | Gone | No bid | getHeader p99 |
+|---|---|---|---|---|---|
+| `replacing`, seed 71 | Cuts alone | 202, 411 | 195, 373 | 0% | 116 |
+| | Each relay cuts | 182, 332 | 178, 301 | 0% | 113 |
+| | Chosen | 173, 323 | 171, 294 | 0% | 100 |
+| | Firm bids, two runs | 187, 302 and 182, 275 | | | 84 and 85 |
+| With random faults, seed 72 | Cuts alone | 196, 507 | 226, 900 | 0.89% | 125 |
+| | Each relay cuts | 178, 496 | 186, 470 | 0.40% | 155 |
+| | The same, on a busier host | 194, 620 | 198, 625 | 2.02% | 153 |
+| | Chosen | 189, 520 | 192, 479 | 0.09% | 120 |
+| | Firm bids | 185, 654 | | | 111 |
+| `replacing-osprey`, seed 73 | Cuts alone | 220, 294 | 182, 277 | 0% | 94 |
+| | Each relay cuts | 223, 308 | 179, 277 | 0% | 94 |
+| | Chosen | 218, 303 | 179, 287 | 0% | 98 |
+| | Firm bids | 199, 276 | | | 83 |
+| With random faults | Chosen | 245, 389 | 193, 282 | 0% | 100 |
+
+With the chosen rule no promise was broken, every slot was sold, and replacing changed the winner in 7 of 20.
+"Each relay cuts" lost a slot in its first run with faults. In its second, a working relay's best bid got no answer. Neither history was kept, so neither cause is known.
+
+## What is still missed
+
+- **Gone, for `replacing` with faults.** All but one of its slots had every lowered bid gone in 360 ms. That one had ten builders with 18 private blobs each, and its best bids took 339 ms to be everywhere at the median.
+  A bid that is lowered at once cannot then be both served and gone in 320 ms. Only faster storing helps.
+- **Everywhere at p99,** which is 21 to 48 ms above firm bids' with no fault. The median is within 20. Stored bids wait longer for their grants: 149 ms at p99, against 78. The runner-up's share of the window is the likely cause.
+
+Firm traffic pays nothing for lanes in the simulator. Three slots each of `mixed` and `osprey` gave the same times, uploads and message rates at 59d79baf as at its parent. That was not timed on running relays.
