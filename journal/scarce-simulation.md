@@ -32,8 +32,23 @@ Each is one run on one machine, in ms. `executed-burst` played four slots. A blo
 | The same with the line, seeds 1, 1 and 2 | 307, 317, 312 | 379, 412, 403 |
 
 The host was busy, most of all in the first two runs with no simulator, so the gap at p99 is understated. Three runs, one with no simulator, answered under 99% of header requests in 200 ms.
-**A simulator of 90 ms costs 80 to 100 ms, and the target is 45.** The copies already overlap the run. But a bid is served only once a quorum has marked it valid on disk, which takes two hops after the verdict.
-Counting staged receipts would save one of them, and bring back [T11](bugs/t11-recorded-value.md).
+A simulator of 90 ms so cost 80 to 100 ms, against a target of 45.
+
+## Only the verdict follows
+
+The copies already overlapped the run. But a bid was served only once a quorum had marked it valid on disk, which takes two hops after the verdict. That was for [T11](bugs/t11-recorded-value.md).
+A Gloas block states its value, so there staged receipts now count, and one hop is left. If every relay that knew the bid to be valid dies, the rest record the staged copy of that value as an estimate, and try each copy until beacon nodes take one.
+A block's second bid still waits for the marks, as does every bid before Gloas.
+
+| `simulate kestrel --scenario osprey --fast --slots 4`, seed 1, a steady phase of 1.5 s | p50 | p99 | A header's wait, p50 |
+|---|---|---|---|
+| No simulator | 186 | 235 | 20 |
+| 60 to 120 ms, before | 273 | 336 | 51 |
+| Staged receipts count | 221 | 282 | 48 |
+| With [collateral](collateral.md) too | 189 | 246 | 34 |
+
+In the third row the simulators began 594 runs, and 157 were of a bid that another region had begun. Only one of those began late enough for news of the first to have come, so no such news is sent.
+Likewise only 12 began after news of a better bid's run could have come.
 
 ## What did not help
 

@@ -15,7 +15,7 @@ If those who reply are a quorum, and none has answered anybody else since 400 ms
 Seed 300029687 of the simulator had a late recording outlast the window, after which relays had forgotten what they served. They now remember that for two slots more, and give no history once it is gone.
 
 A row also stayed too low if a voter staged a higher bid for the block, could no longer send by the time that it proved valid, served it, and died. The survivors saw just what they would if the bid had failed its simulation.
-Receipts for staged copies now only pace the scheduler. So every bid that is served is on a quorum's disks as valid, and any quorum knows of it.
+Receipts for staged copies now only pace the scheduler. So every bid that is served is on a quorum's disks as valid, and any quorum knows of it. Gloas has since been [excepted](../scarce-simulation.md#only-the-verdict-follows).
 
 Under faults 10 of 109 rows were still too high, because a relay that had just gone silent counted as having served the higher bid. A Gloas block states its value, so its row now takes the bid of that value.
 Before Gloas the entry relay marks a bid that raises a known block's value, and a relay gives out that header only once a quorum has noted that it will (`core/delivery/offers.go`). The mark travels with the bid, so a relay need not have heard of the first value.

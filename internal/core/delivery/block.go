@@ -70,6 +70,8 @@ type block struct {
 	search *search
 	fetch  fetch
 	ballot ballot
+	// passedOver are the unmarked copies that beacon nodes have refused.
+	passedOver []auction.Hash
 	// vetting is of a Gloas block alone, and publication of a block with its payload.
 	vetting, publication publication
 }
@@ -77,7 +79,7 @@ type block struct {
 // canUse reports whether the block may be published with a copy. A bid can be served before its copies
 // are marked, and all who knew it to be valid may then die. Only then does an unmarked copy have to do.
 func (b *block) canUse(held *auction.Bid) bool {
-	return b.unlocks(held) && (len(b.search.bids) == 0 || b.search.isValid(held))
+	return b.unlocks(held) && (len(b.search.bids) == 0 && !slices.Contains(b.passedOver, held.ID) || b.search.isValid(held))
 }
 
 type request struct {
@@ -182,7 +184,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		return refusal
 	}
 	s := b.search
-	if b.fetch.bid != nil && !b.canUse(b.fetch.bid) {
+	if b.passOverRefused(); b.fetch.bid != nil && !b.canUse(b.fetch.bid) {
 		b.fetch, b.publication = fetch{}, publication{}
 	}
 	settled := b.fetch.bid != nil && (len(s.bids) > 0 || d.Roster.IsQuorum(s.replied))

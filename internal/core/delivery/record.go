@@ -25,7 +25,7 @@ const (
 // A relay that is silent or has restarted may have served any that it had announced (offers.go), or that needed no announcing
 // and came before it was gone (absent.go). So a relay that knows less names a higher bid, and of two records the lower is truer.
 // Nobody can see which header a proposer took, so a record that had several values to choose from says that.
-// Only a bid that is known to be valid is ever recorded, so one that could be too low says so.
+// Only a bid that is known to be valid is recorded (but see unmarked.go), so one that could be too low says so.
 type recording struct {
 	search    *search
 	worth     auction.Span
@@ -84,7 +84,12 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 		}
 		r.standIn, r.startedAt = false, d.Now
 	}
-	if bid := d.signedFor(r); bid != nil {
+	if sold := d.unmarkedSale(r); sold != nil {
+		if d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied) {
+			d.Emit(Delivered{Bid: sold, Inferred: d.infers(r, sold), Doubtful: true})
+			return true
+		}
+	} else if bid := d.signedFor(r); bid != nil {
 		d.Emit(Delivered{Bid: bid, Inferred: d.infers(r, bid), Doubtful: d.doubts(r.candidates(), bid)})
 		return true
 	}
@@ -145,6 +150,10 @@ func (s *search) wasServed(bid *auction.Bid) bool {
 	return s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Served, bid.ID) })
 }
 
+func (s *search) wasWithdrawn(bid *auction.Bid) bool {
+	return s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Withdrawn, bid.ID) })
+}
+
 // doubts reports whether the proposer may have signed a better bid. One relay's withdrawal
 // does not rule that out, since the same bid may have entered at another.
 func (d *Deliverer) doubts(s *search, bid *auction.Bid) bool {
@@ -156,7 +165,7 @@ func (d *Deliverer) doubts(s *search, bid *auction.Bid) bool {
 // to be valid. A relay that has not replied may know it to be, and have served it.
 func (s *search) hasBetterStaged() bool {
 	return len(s.bids) > 0 && slices.ContainsFunc(s.copies, func(r replica) bool {
-		return r.bid.Rank.Beats(&s.bids[0].Rank) && !s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Withdrawn, r.bid.ID) })
+		return r.bid.Rank.Beats(&s.bids[0].Rank) && !s.wasWithdrawn(r.bid)
 	})
 }
 

@@ -40,7 +40,7 @@ type Persisted struct {
 	NotBefore Milli
 }
 
-// Receipt says that most of a region's voters have synced a bid. One for a staged copy only frees room in a scheduler's window.
+// Receipt says that most of a region's voters have synced a bid. Before Gloas, one for a staged copy only frees room in a scheduler's window.
 type Receipt struct {
 	Write   Write
 	Receipt register.Receipt

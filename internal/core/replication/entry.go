@@ -49,7 +49,12 @@ type replication struct {
 
 // Stage has a bid stored while its slow checks run. Nothing comes of that unless Start follows.
 func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
-	r.copyTo(upload, holders, true)
+	// A signed block may not tell two of its bids apart, so the second is served only once disks show that it is valid. Its bytes are there already.
+	bid := upload.Bid
+	other := func(known *window.Record) bool { return known.Bid.ID != bid.ID }
+	if r.PayloadDue(bid.Key.Slot) == 0 || !slices.ContainsFunc(r.window.RecordsOf(bid.Key.Slot, bid.Rank.BlockHash), other) {
+		r.copyTo(upload, holders, true)
+	}
 }
 
 // Pledge has a pledged bid stored and served. Nothing is tried again and nobody votes, since Start follows if the bid passes.

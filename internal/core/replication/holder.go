@@ -132,11 +132,11 @@ func (r *Replicator) issueIfHeld(w *write) {
 		return
 	}
 	// A quorum that the stamp did not reach would take this relay for dead, while others served the bid.
-	if !w.Staged && !r.Peers.HasWayToMost() {
+	if r.counts(w.Write) && !r.Peers.HasWayToMost() {
 		return
 	}
 	r.writes = slices.DeleteFunc(r.writes, func(other *write) bool { return other == w })
-	if w.Staged { // only the entry relay's scheduler has a use for it, and it has no stamp
+	if !r.counts(w.Write) { // only the entry relay's scheduler has a use for it, and it has no stamp
 		r.Broadcast(r.Roster.Voters(r.Roster.RegionOf(w.Entry)), &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region}})
 		return
 	}

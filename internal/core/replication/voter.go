@@ -92,9 +92,12 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 	r.PayVotes()
 }
 
+// counts reports whether a write helps its bid to be served. The one relay that knows a staged bid to be valid
+// may sell it and die. Only from Gloas on does the signed block tell the rest which bid that was.
+func (r *Replicator) counts(w message.Write) bool { return !w.Staged || r.PayloadDue(w.Slot) > 0 }
+
 func (r *Replicator) onReceipt(m *message.Receipt) {
-	// Were a bid served on staged copies, the one relay that knew it to be valid could sell it and die, and the rest would record another.
-	if m.Write.Staged {
+	if !r.counts(m.Write) {
 		return
 	}
 	// A coordinator that has restarted cannot say which bid its stamp is for. For a past slot, the slot is enough.
@@ -107,7 +110,9 @@ func (r *Replicator) onReceipt(m *message.Receipt) {
 		r.stamps.Identify(record.Bid, m.Write.Entry)
 	}
 	f := r.factsOf(m.Write.Slot, attempt{m.Write.ID, m.Write.Entry})
-	f.receipts, f.durable = f.receipts.Add(m.Receipt), f.durable.With(m.Receipt.Region)
+	if f.receipts = f.receipts.Add(m.Receipt); !m.Write.Staged {
+		f.durable = f.durable.With(m.Receipt.Region)
+	}
 	r.mergeIfStored(f)
 	r.acknowledgeIfSaved(m.Write.ID)
 }

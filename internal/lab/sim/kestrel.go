@@ -58,6 +58,7 @@ type Figures struct {
 func (t Trial) Run() (Figures, error) {
 	s := shape{slotDuration: 12 * time.Second, linkPercent: 100, drift: usualDrift, farLoss: t.Loss, simulation: t.Simulation, costs: smallMachines}
 	if t.AccessLists {
+		s.gloasFrom = 1
 		s.lists = accessList{bytes: t.Traffic.AccessListBytes, inOrder: t.Traffic.Pool.Exists()}
 	}
 	if t.Fast {
@@ -68,6 +69,9 @@ func (t Trial) Run() (Figures, error) {
 		s.regions = append(s.regions, region{site: site, voters: voters, followers: t.RelaysPerRegion - voters})
 	}
 	w := newWorld(s, newDice(t.Seed), Trace{})
+	for builder := 0; t.Traffic.CollateralEth > 0 && builder < t.Traffic.Builders; builder++ {
+		w.lodge(honestBuilders+hostileBuilders+builder, t.Traffic.Collateral().Big().Uint64())
+	}
 	var entries []traffic.Relay
 	for _, r := range w.relays {
 		entries = append(entries, traffic.Relay{Region: fmt.Sprint(r.Region)})

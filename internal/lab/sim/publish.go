@@ -62,6 +62,8 @@ func (p *process) judge(signed *block, payload *auction.Bid) auction.Verdict {
 		return auction.Unreachable
 	case signed.importedBy != nil && !signed.importedBy(p.relay):
 		return auction.Dropped
+	case w.ledger.find(payload).flaw == badProofs:
+		return auction.Rejected
 	case signed.badPayload:
 		return signed.answerOfBadPayload(p)
 	case signed.invalid && signed.importTime > 0 && w.chance(0.1):

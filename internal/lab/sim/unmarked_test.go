@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// passUnheard has a bid staged, and its relay's messages lost from just before its verdict.
+func (s story) passUnheard(b *bid) {
+	entry := s.voters(usEast)[0]
+	s.simulation = 260 * ms
+	s.offer(b, entry)
+	s.runFor(130 * ms)
+	s.cut(only(entry), only(entry).others, time.Hour)
+}
+
+func TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded(t *testing.T) {
+	tell(t, func(s story) {
+		s.gloasFrom = 1
+		key := s.bidEarly().Key
+		spoilt := s.newBid(key, 3000, honestBuilders)
+		b := s.rebid(spoilt, 3000, honestBuilders)
+		spoilt.flaw = badProofs
+		s.runFor(200 * ms)
+		s.offer(spoilt, s.follower(usEast))
+		s.runFor(staleLimit)
+		s.passUnheard(b)
+		s.runWhile(func() bool { return s.ledger.find(b.entry.process.leading[key]) != b && s.now < s.slotStart(key.Slot) })
+		s.offersProposer(b.entry, b)
+		s.killAll(only(b.entry))
+		s.runUntil(s.slotStart(key.Slot))
+		sale := s.deliver(s.sign(b), s.follower(usWest), false)
+		if s.runFor(time.Second); !sale.broadcast {
+			s.violate(Delivered, "the block was not published in a second")
+		}
+		if s.runFor(1500 * ms); len(s.ledger.recorded) == 0 {
+			s.violate(Recorded, "the block has no record")
+		}
+		s.recordedOnly(b)
+		require.False(t, b.acked())
+	})
+}
+
+func TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged(t *testing.T) {
+	tell(t, func(s story) {
+		s.gloasFrom = 1
+		b := s.newBid(s.bidEarly().Key, 3000, honestBuilders)
+		s.runFor(staleLimit)
+		s.simulation = 400 * ms
+		s.offer(b, s.follower(usEast))
+		s.runFor(190 * ms)
+		for _, r := range s.list(isVoter) {
+			s.failDisk(r, time.Hour)
+		}
+		s.runFor(210 * ms)
+		s.settleOn(b.Key, b)
+		require.False(t, b.acked())
+	})
+}
