@@ -138,8 +138,11 @@ func TestABuilderOwesForAnInvalidBlockThatWasSoldThoughItsEntryRelayDied(t *test
 	n.pledgeInvalid(t, func(parent *chain.Parent, header ethtest.Header, _ func() answer) bool {
 		restart := n.breakNow(t, scenario.Kill, "us-east-1")
 		signed = append(signed, header.BlockHash().String())
-		if n.insist(t, euWest, blocksV1, sszType, header.SignBlock(n.eth, parent.Attributes).SSZ()); len(n.account(t, euWest).Debts) > 0 {
-			return true
+		n.insist(t, euWest, blocksV1, sszType, header.SignBlock(n.eth, parent.Attributes).SSZ())
+		for asked := time.Now(); time.Since(asked) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+			if len(n.account(t, euWest).Debts) > 0 {
+				return true
+			}
 		}
 		require.NoError(t, restart())
 		n.awaitReady(t, usEast)

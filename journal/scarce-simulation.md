@@ -47,7 +47,14 @@ A block's second bid still waits for the marks, as does every bid before Gloas.
 | Staged receipts count | 221 | 282 | 48 |
 | With [collateral](collateral.md) too | 189 | 246 | 34 |
 
-In the third row the simulators began 594 runs, and 157 were of a bid that another region had begun. Only one of those began late enough for news of the first to have come, so no such news is sent.
+| `osprey` on 40 running relays and 32 cores, three slots of 6 s | Seed 1: p50, p99 | Seed 2 |
+|---|---|---|
+| No simulator | 204, 272 (256, 428 on a busy host) | 210, 294 |
+| A mock of 90 ms, before (the same busy host) | 305, 430 | |
+| Staged receipts count | 248, 339 | 245, 317 |
+| With collateral too | 233, 352 | 229, 425 |
+
+In the first table's third row the simulators began 594 runs, and 157 were of a bid that another region had begun. Only one of those began late enough for news of the first to have come, so no such news is sent.
 Likewise only 12 began after news of a better bid's run could have come.
 
 ## What did not help

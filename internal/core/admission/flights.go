@@ -120,7 +120,7 @@ func (fs *flights) proved(valid *auction.Bid) {
 // passed returns the room of the bids that a stored one has reached, so that no lost receipt stalls a region.
 func (fs *flights) passed(stored *auction.Bid) {
 	for _, f := range fs.list {
-		if f.key == stored.Key && !f.rank.Beats(&stored.Rank) && (!stored.Replaceable() || f.rank == stored.Rank) {
+		if f.key == stored.Key && !f.rank.Beats(&stored.Rank) && (stored.Sequence == 0 || f.rank == stored.Rank) {
 			f.land(fs.Now + fs.foreseen())
 		}
 	}

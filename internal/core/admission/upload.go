@@ -180,10 +180,10 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	}
 }
 
-// overtake frees the senders of the staged bids that a valid one beats. Those wait unchecked to be outbid, and hold nobody back.
+// overtake frees the senders of the staged bids that a valid or pledged one beats. Those wait unchecked to be outbid, and hold nobody back.
 func (a *Admission) overtake(valid *auction.Bid) {
 	for _, request := range slices.Sorted(maps.Keys(a.uploading)) {
-		if w := a.uploading[request]; w.unproven && !valid.Replaceable() && w.staged.Key == valid.Key && valid.Rank.Beats(&w.Rank) {
+		if w := a.uploading[request]; w.unproven && valid.Sequence == 0 && w.staged.Key == valid.Key && valid.Rank.Beats(&w.Rank) {
 			w.unproven = false
 			w.account.staged--
 			a.free(w, false)

@@ -32,7 +32,7 @@ func (b *block) passOverRefused() {
 func (d *Deliverer) unmarkedSale(r *recording) *auction.Bid {
 	s := r.search
 	fits := func(bid *auction.Bid) bool { return r.worth == auction.Span{} || r.worth.Has(bid.Rank.Value) }
-	if !d.hasEnvelope(r.search.question.Slot) || len(s.copies) == 0 || slices.ContainsFunc(s.bids, fits) {
+	if !d.hasEnvelope(r.search.question.Slot) || len(s.copies) == 0 || d.everyRelay(s.remembers) || slices.ContainsFunc(s.bids, fits) {
 		return nil
 	}
 	likelihood := func(held replica) (n int) {

@@ -82,7 +82,9 @@ type LaneName struct {
 	Builder, ID [8]byte
 	Sequence    uint64
 	Pledged     bool
-	VisibleAt   time.Duration
+	// Value is set for a pledged step, since many share its sequence.
+	Value     *auction.Value
+	VisibleAt time.Duration
 }
 
 func fold(long []byte) (short [8]byte) {
@@ -95,7 +97,11 @@ func fold(long []byte) (short [8]byte) {
 }
 
 func nameOf(s Step) LaneName {
-	return LaneName{Builder: fold(s.Bid.Rank.Builder[:]), ID: fold(s.Bid.ID[:]), Sequence: s.Bid.Sequence, Pledged: s.Bid.Pledged, VisibleAt: s.VisibleAt}
+	name := LaneName{Builder: fold(s.Bid.Rank.Builder[:]), ID: fold(s.Bid.ID[:]), Sequence: s.Bid.Sequence, Pledged: s.Bid.Pledged, VisibleAt: s.VisibleAt}
+	if name.Pledged {
+		name.Value = &s.Bid.Rank.Value
+	}
+	return name
 }
 
 // Summarize describes the lanes to a peer.
@@ -145,6 +151,8 @@ func (top LaneName) lacks(step Step) bool {
 		return true
 	case inLane != 0:
 		return inLane > 0
+	case top.Value != nil && bytes.Compare(step.Bid.Rank.Value[:], top.Value[:]) < 0:
+		return false
 	case fold(step.Bid.ID[:]) == top.ID:
 		return step.VisibleAt < top.VisibleAt
 	}

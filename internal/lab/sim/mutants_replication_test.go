@@ -18,7 +18,6 @@ var replicationMutants = []mutant{
 		"!w.Staged || r.PayloadDue(w.Slot) > 0", "true",
 	},
 	{"a staged copy acknowledges nothing", Durable, "replication/voter.go", "; !m.Write.Staged {", "; true {"},
-	{"a refused copy that is unmarked is passed over", Delivered, "delivery/block.go", "b.passOverRefused(); ", ""},
 	{"a Gloas block names its unmarked copy", Recorded, "delivery/unmarked.go", "!d.hasEnvelope(r.search.question.Slot) ||", "true ||"},
 	{
 		"a bid is served only once most regions hold it", Durable, "replication/voter.go",

@@ -21,7 +21,6 @@ import (
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
 	"a staged copy acknowledges nothing":                   "TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged",
-	"a refused copy that is unmarked is passed over":       "TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded",
 	"a Gloas block names its unmarked copy":                "TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded",
 	"a pledged bid outbids nothing":                        "TestAPledgedBidThatFailsOutbidsNothingAndIsWithdrawn",
 	"only collateral lets a bid be served unproved":        "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",

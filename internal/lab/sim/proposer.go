@@ -174,7 +174,7 @@ func (w *world) signStray(rival *block) {
 		if bids := w.ledger.byKey[key]; turnOf(key) != rival.turn() && len(bids) > 0 {
 			w.count("another validator signs too")
 			stray := w.sign(pick(w.dice, bids...))
-			stray.stray, stray.unserved, stray.invalid = true, true, w.chance(0.5)
+			stray.stray, stray.unserved, stray.invalid = true, true, w.chance(0.5) || stray.invalid
 			w.deliver(stray, pick(w.dice, w.relays...), false)
 			return
 		}
@@ -195,6 +195,8 @@ func (w *world) sign(b *bid) *block {
 	signed := &block{Slot: b.Key.Slot, bid: b, firstSentAt: never}
 	if b.flaw != nil && (b.pledge != nil || w.pledges && b.builder == honestBuilders) {
 		signed.invalid, signed.badPayload = true, true
+	} else if b.flaw != nil && w.inGloas(b.Key.Slot) {
+		signed.invalid = true // no relay has signed its bid
 	}
 	signed.SignedBlock = delivery.SignedBlock{Key: b.Key, Proposer: proposerOf(b.Key), BlockHash: b.Rank.BlockHash, Seal: b.Seal, Root: root}
 	if w.inGloas(b.Key.Slot) && numberOf(root)%3 > 0 { // or else a cap hides the value
