@@ -14,3 +14,10 @@ Two mutants with stories had come to survive. A spare region's holders are asked
 A later audit mended the other's harm, so its story now demands the copies as soon as the leaver is given up. My first try there had both holders leave, which the roster's rules refuse.
 
 On 32 cores the end-to-end tests take 328 s, and 437 s under the race detector. The targets of 12 minutes for CI and 15 on two cores are not met.
+
+## The next long poles
+
+Tests that only waited now use a [fake clock](steady-tests.md), or run side by side. Packages that only compute run in CI's first phase, so the last phase finds them in the cache.
+
+The simulator's tests take 626 s of CPU, and their profile is flat. The longest story ran its two cases in turn, and one other test held up all the parallel ones. Both are now parallel.
+The end-to-end tests take 19 minutes on four cores. To meet the targets, both would have to do less, which I did not accept.
