@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -54,6 +55,8 @@ type network struct {
 	eth *eth.Network
 	// transport is nil for the default.
 	transport http.RoundTripper
+	// laterFork is named in requests, once the chain has left its first.
+	laterFork string
 }
 
 // startNetwork starts five relays on a quiet chain. Overrides are as for --set.
@@ -225,7 +228,7 @@ func (n *network) call(t testing.TB, relay int, path, contentType string, body [
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set("Accept", contentType)
-	request.Header.Set("Eth-Consensus-Version", n.Scenario.Chain.Fork)
+	request.Header.Set("Eth-Consensus-Version", cmp.Or(n.laterFork, n.Scenario.Chain.Fork))
 	response, err := (&http.Client{Timeout: 10 * time.Second, Transport: n.transport}).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()

@@ -39,3 +39,12 @@ It is refused for two epochs. After that a node that missed the fork has no pare
 
 Only `HEZE_FORK_EPOCH` and the fork schedule were read. Now any `*_FORK_EPOCH` with a version of its own counts, and gives the fork its name.
 One with no version is ignored, unless it is Izar's, since a client's name for a past feature would otherwise stop a relay from starting.
+
+## Checks against the sources
+
+| What | Against | Result |
+|---|---|---|
+| Delegated auth | The vector that Commit-Boost 6db38a3d and helix d5c465dd share | It verifies under Hoodi's version, and not under mainnet's |
+| The bid stream's handshake and frames, and the common submission | helix d5c465dd, by reading | They match |
+| Heze's containers, and the domains of bids, envelopes, preferences and auth | consensus-specs 96c24f0bf and builder-specs 441cb56, by reading | They match |
+| Roots and signatures | The specs' own vectors, or the executable spec | Not run. Neither the vectors nor the spec's Python packages could be had |

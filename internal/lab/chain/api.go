@@ -91,7 +91,7 @@ func (s *Server) getGenesis(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
-	n := s.plan.network
+	n, forks := s.plan.network, s.plan.foretoldForks()
 	var blobSchedule []object
 	for _, limit := range n.BlobSchedule {
 		blobSchedule = append(blobSchedule, object{"EPOCH": text(limit.Epoch), "MAX_BLOBS_PER_BLOCK": text(limit.MaxBlobs)})
@@ -102,7 +102,7 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 		"SECONDS_PER_SLOT":            text(n.SlotDuration.Seconds()),
 		"SLOTS_PER_EPOCH":             text(n.SlotsPerEpoch),
 		"GENESIS_FORK_VERSION":        versionText(n.GenesisVersion),
-		"IZAR_FORK_EPOCH":             text(cmp.Or(s.plan.script.UnknownForkEpoch, eth.Never)),
+		"IZAR_FORK_EPOCH":             text(cmp.Or(forks.UnsupportedEpoch, s.plan.script.UnknownForkEpoch, eth.Never)),
 		"MAX_BLOBS_PER_BLOCK_ELECTRA": text(n.MaxBlobsElectra),
 		"BLOB_SCHEDULE":               blobSchedule,
 		"DOMAIN_BEACON_PROPOSER":      "0x00000000",
@@ -110,7 +110,7 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 	}
 	for fork := range eth.Forks() {
 		name := strings.ToUpper(fork.String())
-		spec[name+"_FORK_VERSION"], spec[name+"_FORK_EPOCH"] = versionText(n.Forks[fork].Version), text(n.Start(fork))
+		spec[name+"_FORK_VERSION"], spec[name+"_FORK_EPOCH"] = versionText(forks.Forks[fork].Version), text(forks.Start(fork))
 	}
 	if s.plan.script.Mainnet && !s.plan.script.HasGloas() { // as a node that has never heard of later forks
 		maps.DeleteFunc(spec, func(key string, _ any) bool {
@@ -133,7 +133,7 @@ func (s *Server) getForkSchedule(w http.ResponseWriter, _ *http.Request) {
 		fork(early.version, early.epoch)
 	}
 	for f := range eth.Forks() {
-		if at, scheduled := n.Forks[f]; scheduled {
+		if at, scheduled := s.plan.foretoldForks().Forks[f]; scheduled {
 			fork(at.Version, at.Epoch)
 		}
 	}

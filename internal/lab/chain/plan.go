@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -33,7 +35,13 @@ type Plan struct {
 	// execution is nil unless an engine runs the payloads.
 	execution *execution
 	gasLimit  uint64
+	foretold  atomic.Pointer[eth.Schedule]
 }
+
+// Foretell has the nodes give fork dates that the chain will not keep, or with nil its own again.
+func (p *Plan) Foretell(forks *eth.Schedule) { p.foretold.Store(forks) }
+
+func (p *Plan) foretoldForks() *eth.Schedule { return cmp.Or(p.foretold.Load(), &p.network.Schedule) }
 
 // Slot is what happens in the auction for one slot, as a feed without lag or
 // faults tells it. It is never modified once made.
