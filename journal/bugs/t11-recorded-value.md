@@ -43,10 +43,14 @@ In both slots most regions had restarted, in one after the block was published. 
 | So does the sale of a published block, which now has the value that a Gloas block states | The best received bid was recorded when every recorder had restarted | `TestTheRecordIsMadeThoughEveryRelayCrashesOnceTheBlockIsOut` |
 | A bid is marked if its block ends by paying the proposer another amount, which needs no news | The second way, unless the higher bid is just what the block pays, or the block pays by its coinbase | `TestTheRecordIsTheSignedValueThoughTwoValuesEnteredAtOnce` |
 | A bid whose replacement was served does not count | A block that is lowered. If a stranger got the replacement after the proposer got the original, the row is now the lower one | `TestTheRecordIsTheSignedValueThoughAHigherWasServedAndReplaced` |
-| A relay announces a bid only once it has proved it the winner | A relay that announced its guess, served a lower bid and died | |
+| A note names the run that asked for it | A relay that restarted earlier in the slot is believed on what it did not serve | |
 | A row has `value_inferred` unless the block fits only one value | No row claims what nobody can know. The simulator checks that under every fault | `TestNoRelayIsSureOfTheValueIfAStrangerWasServedAnother` |
 
-The first request for a marked bid now waits for proof and then for the note, where the two overlapped. A builder whose block pays just what it bids, as rbuilder's do, never has a mark.
+We also had a relay announce a bid only once it was proved the winner, so that no guess is noted. The two waits in a row outlasted P2's room, and a healthy relay refused (seed 3100075), so they overlap again.
+Marking every simulated bid then showed an older fault: a request with no date followed each new winner, and never had its note in time. It now keeps its bid while P2 and P7 allow.
+A dated request can still be refused if a better bid falls due during the note's round trip. That happened in 1 of 290 seeds with every bid marked.
+
+A builder whose block pays just what it bids, as rbuilder's do, never has a mark.
 The row's new mark is 1 in the field for marks, so the format is the same. An earlier release lists such a row as it does any other.
 
 One value for each block would end the question, and delete all of this. But the manual has always let a block pay more than it bids, and P2 has an acknowledged raise served.

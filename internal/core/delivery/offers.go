@@ -61,9 +61,9 @@ func (d *Deliverer) mergeOffer(news message.Offer) {
 
 func joinOffers(a, b message.Offer) message.Offer {
 	a.Marked, a.Unmarked, a.Sequence = a.Marked || b.Marked, a.Unmarked || b.Unmarked, max(a.Sequence, b.Sequence)
-	for _, id := range b.Servers {
-		if !slices.Contains(a.Servers, id) {
-			a.Servers = append(slices.Clip(a.Servers), id)
+	for _, server := range b.Servers {
+		if !slices.Contains(a.Servers, server) {
+			a.Servers = append(slices.Clip(a.Servers), server)
 		}
 	}
 	return a
@@ -106,7 +106,7 @@ func (d *Deliverer) onServing(from host.Route, m *message.Serving) {
 		return
 	}
 	if !d.Claimed(m.Key) {
-		d.mergeOffer(message.Offer{Ref: m.Ref, Servers: []roster.RelayID{from.Peer}})
+		d.mergeOffer(message.Offer{Ref: m.Ref, Servers: []message.Server{{Relay: from.Peer, Boot: m.Asked.Boot}}})
 	}
 	d.Send(from, &message.Noted{Asked: m.Asked, Ref: m.Ref})
 }
@@ -134,7 +134,10 @@ func (s *search) offer(bid *auction.Bid) (all message.Offer) {
 
 // lastOffered returns the best bid that some relay may have served, and whose replacement none has. It may be nil.
 func (d *Deliverer) lastOffered(s *search) *auction.Bid {
-	absent := func(id roster.RelayID) bool { return !s.remembers(id) }
+	absent := func(run message.Server) bool {
+		reply := s.replies[run.Relay]
+		return reply == nil || !reply.Remembers && (reply.History == nil || reply.History.Boot != run.Boot)
+	}
 	offers, given, latest := map[*auction.Bid]message.Offer{}, map[*auction.Bid]bool{}, map[auction.PublicKey]uint64{}
 	for _, bid := range s.bids {
 		o := s.offer(bid)

@@ -62,6 +62,8 @@ type request struct {
 	// crowded is set if there is no room for it to wait.
 	crowded bool
 	askedAt time.Duration
+	// chosen is the latest winner that it has been given, if it is not bound.
+	chosen *auction.Bid
 }
 
 // hasWaited reports whether a request's time is up, and otherwise arranges a tick for then.

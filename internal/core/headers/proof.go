@@ -72,6 +72,12 @@ func (v view) latest(q Query) *auction.Bid {
 	return v.lanes.Winner(v.key, v.register, v.networkTime, v.now)
 }
 
+// mayKeep reports whether a query that has no date may still get the bid, if any, whose note it has waited for.
+// Were it to follow the winner, a block that is raised fast enough would never be served.
+func (v view) mayKeep(bid *auction.Bid) bool {
+	return bid != nil && bid.Key == v.key && v.isFresh(bid) && (!bid.Replaceable() || v.stands(bid, v.networkTime))
+}
+
 // stands reports whether no replacement of a bid can have been answered 400 ms before a date. This relay's freshness may show that.
 // So do the words, if every quorum has a voter that echoes the bid: none does for long after it has voted for a replacement.
 // They do not for a date that was old when it came, since it may be network time that is wrong.
@@ -113,9 +119,12 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 		bid, refusal = v.winner(*r.Moment)
 	}
 	if refusal != nil && !r.bound {
-		bid, refusal = v.latest(r.Query), nil
+		if !v.mayKeep(r.chosen) {
+			r.chosen = v.latest(r.Query)
+		}
+		bid, refusal = r.chosen, nil
 	}
-	if refusal == nil && r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) {
+	if r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) && refusal == nil {
 		if refusal = unnoted; !s.hasWaited(r, proofPatience) {
 			return false
 		}

@@ -71,7 +71,13 @@ type Offer struct {
 	// Sequence is the highest that it was sent with, and a firm bid's is the highest of all. Zero is unknown.
 	Sequence uint64
 	// Servers sent a Serving before the slot was claimed.
-	Servers []roster.RelayID
+	Servers []Server
+}
+
+// Server is one run of a relay.
+type Server struct {
+	Relay roster.RelayID
+	Boot  uint64
 }
 
 // Serving tells a voter that the sender will give out the header of a marked bid.

@@ -165,6 +165,17 @@ func TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown(t *testing.T) {
 	})
 }
 
+func TestAProposerIsServedWhileOneBlockIsRaisedFasterThanNotesComeBack(t *testing.T) {
+	tell(t, func(s story) {
+		first := s.bidEarly()
+		for i := range 40 {
+			s.after(time.Duration(i)*25*ms, func() { s.offer(s.rebid(first, uint64(2000+i), first.builder), s.follower(usEast)) })
+		}
+		s.runFor(300 * ms)
+		require.NotNil(t, s.headerToSign(s.follower(tokyo), first.Key).Bid)
+	})
+}
+
 // restartsOfAll are ways in which no relay's run outlasts an auction.
 var restartsOfAll = map[string]func(story){
 	"a crash of all": func(s story) {
