@@ -220,7 +220,11 @@ func (b *bulkSender) fill(next *burst, x *transfer, now time.Time) {
 	rate := q.path.rate(now, b.ceiling)
 	limit := max(min(int(rate*burstTime.Seconds()), udp.MaxRun)/packetSizes[x.class], 1)
 	q.path.lossPrior = next.peer.inboundLoss()
-	next.shards = x.take(b.shards[:0], limit, losses{q.path.loss(), q.path.runLoss()}, now)
+	lost := losses{q.path.loss(), q.path.runLoss()}
+	if x.channel == probeChannel { // if it is too large, so is its parity
+		lost, q.path.doubtful = losses{}, q.path.doubtful+1
+	}
+	next.shards = x.take(b.shards[:0], limit, lost, now)
 	// A queue on this machine drops a run whole. Inside a region a repair is quick, and elsewhere parity must make it good.
 	if next.run = len(next.shards); next.peer.far {
 		next.run = min(farRun, x.parity)

@@ -66,6 +66,7 @@ func (b *bulkSender) settleSizes(p *peer, arrived func(*transfer) bool) {
 		case x.channel != probeChannel && lost:
 			m.confirmed, again = 0, append(again, x)
 		case x.channel == probeChannel && arrived(x):
+			p.bulk.path.doubtful = max(p.bulk.path.doubtful-1, 0)
 			if p.unfragmented(x.class) {
 				m.confirmed = max(m.confirmed, x.class)
 			}

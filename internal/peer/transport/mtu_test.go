@@ -38,3 +38,23 @@ func TestBulkFollowsThePathsLargestPacket(t *testing.T) {
 		require.Greater(t, shardSize(1472), base)
 	})
 }
+
+func TestProbesThatAreTooLargeCostLittleAndRaiseNoParity(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says what it sends in one piece")
+	}
+	onWire(t, 20*time.Millisecond, func(t *testing.T, w *wire) {
+		sender, msg := w.ends[0], make([]byte, 64<<10)
+		sender.peer(1).addr.Store(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}) // for its route only
+		w.largest = 1472
+		for range 3 {
+			sender.SendBulk(1, Payloads, [][]byte{msg}, Normal)
+			settle()
+			require.Equal(t, msg, <-w.got)
+		}
+		path := sender.bulk.pathTo(sender.peer(1))
+		require.Positive(t, path.scattered.total)
+		require.Zero(t, path.scattered.lost+path.inRuns.lost)
+		require.Less(t, int(sender.Stats().BytesSent), 5*len(msg))
+	})
+}

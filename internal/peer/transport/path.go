@@ -37,6 +37,7 @@ type path struct {
 	scattered lossCount     // recent packets, congestion and bursts aside
 	inRuns    lossCount     // those of them that were lost a run at a time
 	lossPrior float64       // what the way back loses
+	doubtful  float64       // probes of a size that have not been confirmed, whose loss says nothing of the link
 	last      tally         // where the next sample starts
 	tallied   bool
 	delivery  float64 // bytes a second, when packets last kept coming
@@ -99,7 +100,9 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 		p.delivery = float64(t.Bytes-p.last.Bytes) / float64(busy) * 1e6
 	}
 	lost, inBursts, inRuns := max(sent-received, 0), float64(t.InBursts-p.last.InBursts), float64(t.InRuns-p.last.InRuns)
-	p.last = t
+	tooLarge := min(lost, p.doubtful)
+	p.last, p.doubtful, lost = t, p.doubtful-tooLarge, lost-tooLarge
+	inRuns = min(inRuns, lost)
 	// While the rate climbs past what a link has shown it can carry, new loss is put down to the climb.
 	climbing := now.Sub(p.cutAt) > recoveryTime/3 && p.rate(now, ceiling) < ceiling
 	if p.congested(lost, sent, roundTrip-p.baseTrip, climbing) {

@@ -130,3 +130,17 @@ func TestABurstOfLossRaisesNoParity(t *testing.T) {
 	}
 	require.Zero(t, p.loss())
 }
+
+func TestAQuietPeerIsTakenToLoseWhatItsRegionDoes(t *testing.T) {
+	onWire(t, 20*time.Millisecond, func(t *testing.T, w *wire) {
+		busy := w.ends[0].peer(1).Peer
+		w.ends[0].SetPeers([]Peer{busy, {ID: 2, Region: busy.Region}, {ID: 3, Region: busy.Region + 1}})
+		for range 3 * lossPriorWeight {
+			w.ends[1].Send(0, Calls, []byte{1})
+			time.Sleep(10 * time.Millisecond)
+		}
+		settle()
+		require.InDelta(t, farLossPrior/4, w.ends[0].peer(2).inboundLoss(), 0.001)
+		require.InDelta(t, farLossPrior, w.ends[0].peer(3).inboundLoss(), 0.001)
+	})
+}

@@ -20,7 +20,8 @@ const (
 // peer is all that is kept about another relay. An idle one has no goroutine and no timer.
 type peer struct {
 	Peer
-	far bool // in another region
+	far        bool // in another region
+	fromRegion *regionLoss
 	// epoch tells the peer that our counters have started again, when it differs from the last one.
 	epoch      uint64
 	counters   [classCount]atomic.Uint64 // run on across sessions
@@ -46,8 +47,8 @@ type peer struct {
 	bulk    bulkQueue    // guarded by bulkSender.mu
 }
 
-func newPeer(config Peer, far bool) *peer {
-	p := &peer{Peer: config, far: far, epoch: rand.Uint64()} //nolint:gosec // only needs to differ
+func newPeer(config Peer, far bool, fromRegion *regionLoss) *peer {
+	p := &peer{Peer: config, far: far, fromRegion: fromRegion, epoch: rand.Uint64()} //nolint:gosec // only needs to differ
 	p.bulk.path = newPath(far)
 	return p
 }
@@ -73,9 +74,27 @@ func (p *peer) inboundLoss() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.far {
-		return p.inbound.share(farLossPrior)
+		return p.inbound.share(p.fromRegion.share())
 	}
 	return p.inbound.share(0)
+}
+
+// regionLoss counts the control packets from all of one region. They cross the same link, and most of its relays send too few to judge by.
+type regionLoss struct {
+	mu    sync.Mutex
+	count lossCount
+}
+
+func (r *regionLoss) add(lost, sent float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.count.add(lost, sent, lossMemory)
+}
+
+func (r *regionLoss) share() float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.count.share(farLossPrior)
 }
 
 // current returns the session to send on, or nil.

@@ -121,6 +121,7 @@ func (p *peer) admit(a *arrival) (fresh, confirmed, restarted bool) {
 	}
 	if a.class == controlClass && ahead <= longGap {
 		p.inbound.add(float64(ahead-1), float64(ahead), lossMemory)
+		p.fromRegion.add(float64(ahead-1), float64(ahead))
 	}
 	p.heard = a.at
 	return true, confirmed, restarted

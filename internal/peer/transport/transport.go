@@ -37,6 +37,7 @@ type Transport struct {
 	peersMu      sync.Mutex // serialises changes to peers
 	peers        atomic.Pointer[map[roster.RelayID]*peer]
 	peersChanged wait.Signal
+	fromRegions  map[roster.Region]*regionLoss // guarded by peersMu
 	closed       chan struct{}
 	closing      sync.Once
 
@@ -63,6 +64,7 @@ func Listen(config Config) (*Transport, error) {
 		region:       config.Region,
 		log:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		peersChanged: wait.NewSignal(),
+		fromRegions:  map[roster.Region]*regionLoss{},
 		born:         time.Now(),
 		assemblers:   [classCount]*assembler{newAssembler(controlClass), newAssembler(bulkClass)},
 		first:        newLane(),
@@ -136,7 +138,10 @@ func (t *Transport) SetPeers(peers []Peer) {
 		}
 		p := t.peer(config.ID)
 		if p == nil || p.Key != config.Key || p.Address != config.Address || p.Region != config.Region {
-			p = newPeer(config, config.Region != t.region)
+			if t.fromRegions[config.Region] == nil {
+				t.fromRegions[config.Region] = new(regionLoss)
+			}
+			p = newPeer(config, config.Region != t.region, t.fromRegions[config.Region])
 		}
 		p.Warm = config.Warm
 		p.first.Store(config.First)
