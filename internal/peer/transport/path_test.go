@@ -134,6 +134,7 @@ func TestABurstOfLossRaisesNoParity(t *testing.T) {
 func TestAQuietPeerIsTakenToLoseWhatItsRegionDoes(t *testing.T) {
 	onWire(t, 20*time.Millisecond, func(t *testing.T, w *wire) {
 		busy := w.ends[0].peer(1).Peer
+		w.ends[0].region = busy.Region + 2 // so that new peers are far
 		w.ends[0].SetPeers([]Peer{busy, {ID: 2, Region: busy.Region}, {ID: 3, Region: busy.Region + 1}})
 		for range 3 * lossPriorWeight {
 			w.ends[1].Send(0, Calls, []byte{1})
