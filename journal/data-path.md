@@ -59,5 +59,7 @@ One slot of `osprey-pool` on 40 relays, with 413 launches and 612 MB in all:
 So shorter manifests could save 3%, and were not built. The target of 150 MB is out of reach at this rate of launches: lists alone pass it, and control messages alone meet it.
 
 Parity was far more than 0.5% of loss calls for, for two reasons. Most paths carry so little that they were still near the prior of 3%.
-And each probed for 8,444-byte packets with parity, in four rounds. Those came to most of 200 MB more, and were counted as lost runs, which add at least four packets to every chunk.
+And each probed for 8,444-byte packets with parity, in four rounds. Those were counted as lost runs, which add at least four packets to every chunk.
 A path now starts from its region's loss. A probe has no parity, and its loss is not counted.
+On 15 relays under light traffic, a chunk of 44 packets had 9.5, 10.7 and 9.6 of parity before, and 5.0, 5.7 and 5.0 after. All bytes between regions fell from 103 to 109 MB, to 79 to 83.
+One more run of each build ran out of its three cores, sent over 90 MB to lone relays, and took 1.6 s (before) and 1.1 s (after) to deliver. This has not been timed on 40 relays.
