@@ -37,7 +37,7 @@ func (t *Transport) receiveBulkRuns(runs []udp.Run) {
 	t.readingBulk.Store(true)
 	defer t.readingBulk.Store(false)
 	t.controlBehind.Lock()
-	t.controlBehind.Unlock() //nolint:staticcheck,gocritic // it only waits
+	t.controlBehind.Unlock() //nolint:staticcheck // it only waits
 	t.receiveRuns(runs)
 }
 
