@@ -36,6 +36,8 @@ builder in Tokyo who is far ahead of the rest would wait up to 850 ms. They only
 
 - **The collector.** A relay's cycles take 50 to 130 ms of CPU, about one falls in each burst, and a bid waits for all of twelve holders. But turning it off changed nothing.
 - **Queues.** With only eu-west sending, a stored bid still took 65 ms more than its links, against 70 with all five. [Most of that is one bid's own path](forty-machines.md#where-the-time-goes), so that is where to work.
+- **Hashing during the upload.** The checks take 7 ms after the last byte, and over half of that can be done earlier. But the upload then takes longer, as it needs the same two cores.
+  Four runs each gave a p99 of 253 to 280 with it, and 269 to 314 without, at the same median. It was not kept.
 
 ## Not built
 

@@ -20,6 +20,8 @@ Their spares go to each other, and add nothing to us-east's load. A best bid fro
 Even that seemed to cost small machines 80 ms on `osprey`, in every slot, to save 180 in a rare one. **So the last row was kept, but a region whose bids queue sends no spare.**
 The limit is a mean delay of 9 ms, and 25 more for each MB. That lies between [small and fast machines](measured-window.md#the-design). A flat 24 ms left spares on for `kestrel` on 20 small machines, where they cost 15 to 25 ms.
 
+At first a slow disk's delays counted as queueing even for bids of 10 KB, so random faults turned spares off just when they were needed. A bid now counts for at most 200 ms a MB.
+
 A stripe goes to the farthest region first, which at first was the spare. It now goes there last.
 
 ## As built

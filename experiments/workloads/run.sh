@@ -15,7 +15,7 @@ for workload in "$@"; do
 		def n: if . == null then "-" else round end;
 		def spread: "\(.p50 | n)/\(.p99 | n)";
 		def mb: if . == null then "-" else . / 1e6 | round end;
-		"\($name) seed \(.seed): everywhere \(.bid_to_everywhere_ms | "p50 \(.p50 | n) p90 \(.p90 | n) p99 \(.p99 | n) roofline \(.roofline.p99 | n)");" +
+		"\($name) seed \(.seed): everywhere \(.bid_to_everywhere_ms | "p50 \(.p50 | n) p90 \(.p90 | n) p99 \(.p99 | n) final \(.final_winners.p50 | n) roofline \(.roofline.p99 | n)");" +
 		" steps \([.steps_ms[]? | "\(.name) \(.p50 | n)/\(.p99 | n)"] | join(" "));" +
 		" answer \(.bid_answer_ms.p99 | n) header \(.get_header_ms.p99 | n) publish \(.publish_ms.p99 | n) sold \(.sales.sold | n)/\(.sales.offered | n) refused \(.refusals.refused)/\(.refusals.asks);" +
 		" MB/slot \(.cross_region_bytes_per_slot | mb) launches \(.launches_per_slot | n) cpu \(.voters.cpu_ms_per_slot | n) memory \(.peak_relay_memory_bytes | mb)" +

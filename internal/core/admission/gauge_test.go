@@ -165,5 +165,6 @@ func TestGrantsTellOfLargeBidsAndOfQueuesForAMinute(t *testing.T) {
 	assert.Equal(t, message.Ample, told(100_000, 10*ms, lostAfter))
 	assert.Equal(t, message.Scarce, told(largeBid, 10*ms, lostAfter))
 	assert.Equal(t, message.NoRoom, told(100_000, 50*ms, lostAfter))
+	assert.Equal(t, message.Ample, told(10_000, 200*ms, lostAfter), "only a fault delays such small bids")
 	assert.Equal(t, message.Ample, told(largeBid, 50*ms, delayMemory))
 }

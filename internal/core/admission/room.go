@@ -13,7 +13,9 @@ const queueingDelay, byteDelay = 9 * time.Millisecond, 25 * time.Nanosecond
 type room struct{ meanDelay, scarceUntil, noneUntil time.Duration }
 
 func (r *room) note(now, delay time.Duration, bytes int, large bool) {
-	if r.meanDelay += (min(delay-time.Duration(bytes)*byteDelay, 3*queueingDelay) - r.meanDelay) / 16; r.meanDelay > queueingDelay {
+	// A small bid that is very late has met a fault, which is what spares are for.
+	usual := time.Duration(bytes) * byteDelay
+	if r.meanDelay += (min(delay-usual, 3*queueingDelay, 8*usual) - r.meanDelay) / 16; r.meanDelay > queueingDelay {
 		r.noneUntil = now + delayMemory
 	}
 	if large {
