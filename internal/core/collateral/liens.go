@@ -115,6 +115,6 @@ func (k *Keeper) discharge(l *lien) {
 
 // isProved takes an import for proof only from Gloas on. Until then a block can be valid though its payment failed.
 func (k *Keeper) isProved(l *lien) bool {
-	passed := func(r *window.Record) bool { return !r.Bid.Pledged && r.Bid.Rank == l.Rank }
+	passed := func(r *window.Record) bool { return !r.Bid.Pledged && !l.Rank.Beats(&r.Bid.Rank) }
 	return slices.ContainsFunc(k.window.RecordsOf(l.Slot, l.Rank.BlockHash), passed) || k.PayloadDue(l.Slot) > 0 && k.node.Imported(l.claim)
 }

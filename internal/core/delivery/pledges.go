@@ -7,26 +7,33 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
-// pledges returns each builder's best bid for a block, if that may have been sold on collateral and is not known to have passed.
+// pledges returns the bids at which a block may have been sold on collateral, unless it is known to have passed.
+// If the block does not state its value, they are each builder's highest and lowest.
 func (d *Deliverer) pledges(b *block) (unproved []auction.Pledge) {
-	var seen []auction.PublicKey
-	for _, bid := range b.search.bids {
-		if slices.Contains(seen, bid.Rank.Builder) {
-			continue
-		}
-		if seen = append(seen, bid.Rank.Builder); bid.Pledged {
-			unproved = append(unproved, bid.Pledge())
-		}
-	}
-	if len(b.search.bids) > 0 {
-		return unproved
-	}
+	bids := slices.Clone(b.search.bids)
 	for _, held := range b.search.copies { // a disk does not show whether a staged copy was pledged
-		if d.Covers(&held.bid.Rank) && !slices.Contains(unproved, held.bid.Pledge()) {
-			unproved = append(unproved, held.bid.Pledge())
+		if len(b.search.bids) == 0 && d.Covers(&held.bid.Rank) {
+			bids = append(bids, held.bid.AsPledged(true))
 		}
 	}
-	return unproved
+	if stated := slices.DeleteFunc(slices.Clone(bids), func(bid *auction.Bid) bool { return !b.Worth.Has(bid.Rank.Value) }); len(stated) > 0 && b.Worth != (auction.Span{}) {
+		bids = stated
+	}
+	slices.SortStableFunc(bids, func(x, y *auction.Bid) int { return y.Rank.Compare(&x.Rank) })
+	for len(bids) > 0 {
+		highest, lowest := bids[0], bids[0]
+		bids = slices.DeleteFunc(bids, func(bid *auction.Bid) bool {
+			same := bid.Rank.Builder == highest.Rank.Builder
+			if same {
+				lowest = bid
+			}
+			return same
+		})
+		if highest.Pledged {
+			unproved = append(unproved, highest.Pledge(), lowest.Pledge())
+		}
+	}
+	return slices.Compact(unproved)
 }
 
 // Sold reports whether a signed block is known for a proposer's turn, and whether it has been published.

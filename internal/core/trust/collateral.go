@@ -55,23 +55,26 @@ func (b *Book) Reinstate(builder auction.PublicKey) []Entry {
 // Debt is a pledged block that was sold, and has not proved good.
 type Debt struct {
 	Evidence
+	// Most is above Value if the block was bid at several, and does not say which was signed.
+	Most auction.Value
 	// Proved is set once a simulator or the chain has found the block invalid.
 	Proved bool
 }
 
 // Debts returns a builder's, oldest first. A slot has one, since its proposer can be owed only once.
 func (b *Book) Debts(builder auction.PublicKey) (debts []Debt) {
-	forfeits := b.InForce(builder, Forfeit)
-	for _, lien := range b.InForce(builder, Lien) {
-		sold := lien.Evidence
-		failed := slices.ContainsFunc(forfeits, func(e Entry) bool {
-			e.Evidence.SignedTrace = ""
-			return e.Evidence == sold
-		})
-		debts = append(debts, Debt{sold, failed || b.versions(builder)[Suspend(builder, sold.Slot).Decision] > 0})
-	}
-	slices.SortFunc(debts, func(x, y Debt) int {
-		return cmp.Or(cmp.Compare(x.Slot, y.Slot), bytes.Compare(y.Value[:], x.Value[:]), x.BlockHash.Compare(y.BlockHash))
+	forfeits, liens := b.InForce(builder, Forfeit), b.InForce(builder, Lien)
+	slices.SortFunc(liens, func(a, b Entry) int {
+		x, y := a.Evidence, b.Evidence
+		return cmp.Or(cmp.Compare(x.Slot, y.Slot), bytes.Compare(x.Value[:], y.Value[:]), x.BlockHash.Compare(y.BlockHash))
 	})
-	return slices.CompactFunc(debts, func(x, y Debt) bool { return x.Slot == y.Slot })
+	for _, lien := range liens {
+		sold := lien.Evidence
+		if len(debts) == 0 || debts[len(debts)-1].Slot != sold.Slot {
+			failed := slices.ContainsFunc(forfeits, func(e Entry) bool { return e.Evidence.BlockHash == sold.BlockHash })
+			debts = append(debts, Debt{Evidence: sold, Proved: failed || b.versions(builder)[Suspend(builder, sold.Slot).Decision] > 0})
+		}
+		debts[len(debts)-1].Most = sold.Value
+	}
+	return debts
 }

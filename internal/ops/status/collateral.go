@@ -30,6 +30,8 @@ type PledgedBid struct {
 // Debt is a bid that was sold before it had passed.
 type Debt struct {
 	PledgedBid
+	// UpTo is set if the block was also bid at higher values, and does not say which was signed.
+	UpTo *config.Ether `json:"up_to_eth,omitempty"`
 	// Proved is set once a simulator or the chain has found its block invalid.
 	Proved bool `json:"proved"`
 }
@@ -48,7 +50,11 @@ func pledgedBid(e trust.Evidence) PledgedBid {
 func accountOf(book *trust.Book, key auction.PublicKey) (a Account) {
 	owes := new(big.Int)
 	for _, debt := range book.Debts(key) {
-		if a.Debts = append(a.Debts, Debt{pledgedBid(debt.Evidence), debt.Proved}); debt.Proved {
+		row := Debt{PledgedBid: pledgedBid(debt.Evidence), Proved: debt.Proved}
+		if debt.Most != debt.Value {
+			row.UpTo = new(config.Ether(debt.Most))
+		}
+		if a.Debts = append(a.Debts, row); debt.Proved {
 			a.Owes = new(config.Ether)
 			owes.Add(owes, debt.Value.Big())
 		}
@@ -73,7 +79,9 @@ func (row *BuilderRow) describeCollateral() (standing []string) {
 	} else if row.Collateral != nil {
 		standing = append(standing, fmt.Sprintf("%s ETH of collateral, ON HOLD", row.Collateral))
 	}
-	if row.Owes != nil {
+	if row.Owes != nil && slices.ContainsFunc(row.Debts, func(d Debt) bool { return d.UpTo != nil }) {
+		standing = append(standing, fmt.Sprintf("OWES %s ETH or more", row.Owes))
+	} else if row.Owes != nil {
 		standing = append(standing, fmt.Sprintf("OWES %s ETH", row.Owes))
 	}
 	return standing
@@ -88,6 +96,9 @@ func (row *BuilderRow) writeEvidence(out io.Writer) {
 		outcome := "has no verdict yet"
 		if d.Proved {
 			outcome = "is invalid"
+		}
+		if d.UpTo != nil {
+			outcome += fmt.Sprintf("; its proposer may hold a header for up to %s ETH", d.UpTo)
 		}
 		fmt.Fprintf(out, "  slot %d: block %s was sold for %s ETH, and %s\n", d.Slot, d.BlockHash, &d.Value, outcome)
 	}

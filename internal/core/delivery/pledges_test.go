@@ -1,0 +1,28 @@
+package delivery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
+)
+
+func TestADebtIsTheValueThatItsBlockStatesOrElseARange(t *testing.T) {
+	for _, c := range []struct {
+		worth       auction.Span
+		least, most uint64
+	}{{auction.Span{Least: auction.Wei(6), Most: auction.Wei(6)}, 6, 6}, {auction.Span{}, 4, 9}} {
+		b := &block{SignedBlock: SignedBlock{Worth: c.worth}, search: &search{}}
+		for _, wei := range []uint64{9, 6, 4} {
+			b.search.bids = append(b.search.bids, &auction.Bid{Rank: auction.Rank{Value: auction.Wei(wei)}, Pledged: true})
+		}
+		var book trust.Book
+		for _, pledge := range new(Deliverer).pledges(b) {
+			book.Merge(trust.LienOn(pledge))
+		}
+		want := trust.Debt{Evidence: trust.Evidence{Value: auction.Wei(c.least)}, Most: auction.Wei(c.most)}
+		require.Equal(t, []trust.Debt{want}, book.Debts(auction.PublicKey{}))
+	}
+}
