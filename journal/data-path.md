@@ -63,3 +63,15 @@ And each probed for 8,444-byte packets with parity, in four rounds. Those were c
 A path now starts from its region's loss. A probe has no parity, and its loss is not counted.
 On 15 relays under light traffic, a chunk of 44 packets had 9.5, 10.7 and 9.6 of parity before, and 5.0, 5.7 and 5.0 after. All bytes between regions fell from 103 to 109 MB, to 79 to 83.
 One more run of each build ran out of its three cores, sent over 90 MB to lone relays, and took 1.6 s (before) and 1.1 s (after) to deliver. This has not been timed on 40 relays.
+
+## Far copies first
+
+A far holder has a bid about 12 ms later than its link explains, and syncs it 4 ms after that. Each forwarder sends about 2 MB of a 1 MB bid, a third of it to neighbours that have time to spare.
+[Holding those copies back](../experiments/bid-path) by 10 ms changed nothing on the simulator's fast machines, and took its small ones from 306 / 448 to 289 / 422, in one run.
+
+| `osprey` on 40 relays, three 6 s slots a run | Valid to stored in a far region, less the link, p50 | Everywhere p99 | Seconds that the cores waited for the host |
+|---|---|---|---|
+| As it is | 22, 24, 22 | 395, 365, 379 | 111, 197, 165 |
+| Held back | 16, 23, 16 | 347, 377, 423 | 85, 196, 91 |
+
+The two better runs had a quieter host, and their uploads were as much faster. So it was left out, and deserves a trial on separate machines.
