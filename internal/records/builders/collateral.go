@@ -2,9 +2,10 @@ package builders
 
 import (
 	"context"
+	"slices"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
-	"slices"
 )
 
 // Covers reports whether a bid may stand on its builder's collateral. A list that has not caught up may lack a lien.
