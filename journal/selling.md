@@ -12,8 +12,9 @@ Two networks shared two cores. One run had 50 slots of 6 s, and a few more bids.
 | 183905d4 | 8 | 744 of 745 | 99.70% | 11 of 18,690 | 4 |
 | 93c7f41f with the fixes | 4 | 399 of 399 | 99.82% | 8 of 10,020 | 0 |
 | ffa53d21 | 3 | 297 of 297 | 99.94% | 0 of 7,476 | 0 |
-| 3a78e074 | 1 | 99 of 100 | 98.95% | 1 of 2,506 | 0 |
-| **All** | 16 | 1,539 of 1,541 | 99.73% | 20 of 38,692 | 4 |
+| 3a78e074 | 5 | 494 of 495 | 99.71% | 6 of 12,674 | 1 |
+| 96b94ac1 | 1 | 74 of 74 | 99.93% | 0 of 1,945 | 1 |
+| **All** | 21 | 2,008 of 2,010 | 99.77% | 25 of 50,805 | 6 |
 
 Both unsold slots had a reorg in their last 300 ms. The proposer was truly told "no bid", since the first bids on the new parent took about 400 ms to save.
 
@@ -28,8 +29,10 @@ Both unsold slots had a reorg in their last 300 ms. The proposer was truly told 
 | A better bid had fallen due, or no quorum | The relay itself was starved, or its own links were 65 to 100 ms longer and lossy |
 | The date was not proved | A region was cut off just before it, and every other relay refused ([R13](bugs/r13-tied-words.md)) |
 
-Every broken rule was P4's second. In three runs one slot's deliveries took up to 1.6 s. Those look like want of CPU, since a relay or the other network was starting.
-In the fourth, a wiped relay whose syncs took 300 ms needed 3.7 s to open, and the checker allows 3.
+The lab's proposer asks again when it is refused. In 2 of 3,056 rounds of probes no relay answered the date, so one that asks only once would lose about that share of slots more.
+
+Every broken rule was P4's second. In five runs one slot's deliveries took 1.0 to 1.6 s. A relay or the other network had just started each time, so want of CPU is likely, but not proved.
+In the sixth, a wiped relay whose syncs took 300 ms needed 3.7 s to open, and the checker allows 3.
 
 **What failed.** A first try put two five-relay networks and `selling`'s fifteen relays on the two cores. The large one had not formed after a minute, the others sold 10 of 12 slots, and it was stopped.
 Three light networks then sold 150 of 150 slots, but refused 64 of 4,528 headers, often with no fault in force. All three runs broke rules of speed, and two were void. Fifteen real relays have not been counted.

@@ -2,7 +2,7 @@
 
 **Found by** the [count of sales](../selling.md), on running relays.
 
-**How it showed.** One region of five was cut off in a burst. A date 97 ms later was refused by all four others, after 305 ms. The lab's proposer asks again with a new date, so no slot was lost by it. A proposer that asks each relay once would have lost one.
+**How it showed.** One region of five was cut off in a burst. A date 73 or 97 ms later was refused by all four others, after 305 ms. That happened in 2 of 3,056 rounds. The lab's proposer asks again with a new date, so no slot was lost by it. A proposer that asks each relay once would have lost one.
 
 **Cause.** This is inferred from the refusal, since a history has no words. A stamp from the lost region reaches some voters and not others, which learn of the bid by gossip and [echo it later](c11-two-winners-for-a-date.md).
 If they split evenly, the missing word decides. Its voter may have served the higher bid on it, so P5 allows neither answer.
