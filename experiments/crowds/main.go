@@ -56,8 +56,13 @@ func main() {
 	play()
 	mu.Lock()
 	defer mu.Unlock()
-	for _, what := range slices.Sorted(maps.Keys(times)) {
-		t := slices.Sorted(slices.Values(times[what]))
+	alike := map[string][]time.Duration{}
+	for what, t := range times {
+		what = numbers.ReplaceAllString(strings.TrimSpace(what[:min(len(what), 110)]), "N")
+		alike[what] = append(alike[what], t...)
+	}
+	for _, what := range slices.Sorted(maps.Keys(alike)) {
+		t := slices.Sorted(slices.Values(alike[what]))
 		fmt.Printf("%s: n=%d p50=%d p99=%d max=%d ms  %s\n", flag.Arg(0), len(t), t[len(t)/2].Milliseconds(), t[len(t)*99/100].Milliseconds(), t[len(t)-1].Milliseconds(), what)
 	}
 }
@@ -70,9 +75,6 @@ func must[T any](v T, err error) T {
 }
 
 func note(what string, took time.Duration) {
-	if len(what) > 20 {
-		what = numbers.ReplaceAllString(strings.TrimSpace(what[:min(len(what), 170)]), "N")
-	}
 	mu.Lock()
 	defer mu.Unlock()
 	times[what] = append(times[what], took)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -54,15 +55,19 @@ func (w *witness) eachSlot(ask func(question)) {
 	}
 }
 
-func (q question) request(relay string, date int64) *http.Request {
+const anyDate = "DATE"
+
+func (q question) request(relay string) (_ *http.Request, text []byte) {
 	r := must(http.NewRequestWithContext(ctx, http.MethodGet, relay+"/eth/v1/builder/header/"+q.path, nil))
 	if q.auth != nil {
 		r = must(http.NewRequestWithContext(ctx, http.MethodPost, relay+"/eth/v1/builder/execution_payload_bid/"+q.path, bytes.NewReader(q.auth)))
 		r.Header.Set("Content-Type", "application/octet-stream")
 		r.Header.Set("Eth-Consensus-Version", "gloas")
 	}
-	r.Header.Set("Date-Milliseconds", fmt.Sprint(date))
-	return r
+	r.Header.Set("Date-Milliseconds", anyDate)
+	var written bytes.Buffer
+	must(0, r.Write(&written))
+	return r, written.Bytes()
 }
 
 // sidecar has a bare connection, since 2,000 of net/http's clients would cost more than the relay.
@@ -72,7 +77,7 @@ type sidecar struct {
 }
 
 // ask returns the bid, unless the request left too late for its date to bind the relay.
-func (s *sidecar) ask(i int, request *http.Request, date time.Time) (bid []byte, err error) {
+func (s *sidecar) ask(i int, request *http.Request, text []byte, date time.Time) (bid []byte, err error) {
 	label := ""
 	if s.conn == nil {
 		label = "new connection: "
@@ -81,9 +86,7 @@ func (s *sidecar) ask(i int, request *http.Request, date time.Time) (bid []byte,
 		}
 		s.reader = bufio.NewReader(s.conn)
 	}
-	var text bytes.Buffer
-	_ = request.Write(&text) // a buffer takes everything
-	if _, err := text.WriteTo(s.conn); err != nil {
+	if _, err := s.conn.Write(bytes.Replace(text, []byte(anyDate), strconv.AppendInt(nil, date.UnixMilli(), 10), 1)); err != nil {
 		return nil, err
 	}
 	left := time.Since(date)
@@ -104,6 +107,7 @@ func poll() {
 	var answers sync.Map
 	newWitness().eachSlot(func(q question) {
 		each(*n, *n, func(i int) {
+			request, text := q.request(relays[i%len(relays)])
 			for at := q.begins.Add(rand.N(gap) - before); at.Before(q.begins.Add(after)); at = at.Add(gap) {
 				if time.Since(q.begins) > after {
 					note("too late to send", time.Since(at))
@@ -111,7 +115,7 @@ func poll() {
 				}
 				time.Sleep(time.Until(at))
 				date := time.Now()
-				if bid, err := sidecars[i].ask(i, q.request(relays[i%len(relays)], date.UnixMilli()), date); err != nil {
+				if bid, err := sidecars[i].ask(i, request, text, date); err != nil {
 					noteError(err, time.Since(date))
 					sidecars[i].conn = nil
 				} else if bid != nil {

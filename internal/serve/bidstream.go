@@ -21,7 +21,8 @@ const (
 	streamMargin = 100 * time.Millisecond
 	// These two keep a stream within the 1,024 messages that Lighthouse reads.
 	streamStep, longestStream = 10 * time.Millisecond, 10 * time.Second
-	streamsPerProposer        = 16
+	// A proposer may have streamsPerSender from each address. All but its first keptPerProposer can be evicted.
+	streamsPerSender, keptPerProposer, maxStreams = 16, 16, 1024
 	// streamOvertime is how long after its last moment a stream may wait, for proof of the winner or for a slow reader.
 	streamOvertime = time.Second
 	// bidMessage is a message's first byte.
@@ -34,6 +35,7 @@ type bidStream struct {
 	*API
 	bidRequest
 	last time.Time
+	line *line
 	// sent is the bid that the proposer holds.
 	sent *eth.SignedBuilderBid
 }
@@ -52,15 +54,14 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 			return cmp.Or(seen.err, error(auction.Refuse(auction.Unavailable, "this relay knows of no auction that %s proposes", s.proposer)))
 		}
 	}
-	place, err := a.streams.Take(s.proposer.String(), 1, nil)
+	leave, err := s.enter(r, cancel)
 	if err != nil {
 		return err
 	}
-	defer place.Release()
-	web.Keep(r)
-	first := s.lookAgain(ctx)
+	defer leave()
+	first := s.lookAgain(ctx, nil)
 	for s.mayPass(first.err) && !first.isLast && s.pause(ctx) {
-		first = s.lookAgain(ctx)
+		first = s.lookAgain(ctx, &first)
 	}
 	if first.err != nil {
 		return first.err
@@ -74,6 +75,26 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	status, reason := s.run(socket.CloseRead(ctx), socket, first)
 	_ = socket.Close(status, string(reason))
 	return nil
+}
+
+// enter claims a stream's room, and its place in a line.
+func (s *bidStream) enter(r *http.Request, evict func()) (leave func(), _ error) {
+	place, err := s.streams.Take(s.proposer.String()+web.ClientOf(r).Sender(), 1, func(error) { evict() })
+	if err != nil {
+		return nil, err
+	}
+	line, leaveLine, err := s.lines.join(question{s.key, *s.parentRoot, s.proposer})
+	if err != nil {
+		place.Release()
+		return nil, err
+	}
+	s.line = line
+	kept, err := s.keptStreams.Take(s.proposer.String(), 1, nil)
+	if err == nil {
+		place.Keep()
+		web.Keep(r)
+	}
+	return func() { kept.Release(); leaveLine(); place.Release() }, nil
 }
 
 func (a *API) readStreamRequest(r *http.Request) (*bidStream, error) {
@@ -103,6 +124,8 @@ type sight struct {
 	isLast bool
 }
 
+func (s sight) state() state { return state{s.bid, s.err != nil} }
+
 // look names a date only for the last moment, since relays must agree on a date's winner, which can take time.
 func (s *bidStream) look(ctx context.Context, isLast bool) sight {
 	var asOf time.Time
@@ -113,15 +136,26 @@ func (s *bidStream) look(ctx context.Context, isLast bool) sight {
 	return sight{bid, err, isLast}
 }
 
-// lookAgain gives up on an earlier moment when the last one comes, or that would be late too.
-func (s *bidStream) lookAgain(ctx context.Context) sight {
+// lookAgain waits for a sight other than the one before, if there was one.
+// It gives up on an earlier moment when the last one comes, or that would be late too.
+func (s *bidStream) lookAgain(ctx context.Context, before *sight) (seen sight) {
 	left := s.left()
 	if left <= 0 {
 		return s.look(ctx, true)
 	}
 	early, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
-	return s.look(early, false)
+	if before == nil {
+		return s.look(early, false)
+	}
+	look := func() (isNews bool) {
+		seen = s.look(early, false)
+		return seen.state() != before.state() || seen.err != nil && !s.mayPass(seen.err)
+	}
+	if s.line.await(early, before.state(), look, func() bool { return s.pause(early) && s.left() > 0 }) {
+		return seen
+	}
+	return s.look(ctx, true)
 }
 
 func (s *bidStream) left() time.Duration { return s.last.Sub(s.backend.Now()) }
@@ -134,7 +168,7 @@ func (s *bidStream) mayPass(err error) bool {
 
 // run sends each new winner. It ends normally only if the proposer holds the winner as of the last moment.
 func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight) (websocket.StatusCode, auction.Code) {
-	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx) {
+	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx, &seen) {
 		switch {
 		case seen.err != nil && !s.mayPass(seen.err):
 			return websocket.StatusPolicyViolation, s.mux.RefusalOf(seen.err).Code

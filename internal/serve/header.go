@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
@@ -84,6 +85,8 @@ func (a *API) serveBid(w http.ResponseWriter, r *http.Request, request bidReques
 	bid, err := a.backend.Header(r.Context(), request.key, request.parentRoot, request.proposer, asOf)
 	if err == nil {
 		a.answer(w, r, request, bid)
+	} else if headers.CameLate(err) { // or one long wait would slow the pace, and make all the next as long
+		a.mux.Refund(r)
 	}
 	return err
 }

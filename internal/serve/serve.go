@@ -65,7 +65,8 @@ type API struct {
 	parsed  *lru.Cache[authText, eth.RequestAuth]
 	replies payloadReplies
 
-	streams *web.Limiter
+	streams, keptStreams *web.Limiter
+	lines                lines
 	// lifetime ends the streams, which the HTTP server has let go of.
 	lifetime context.Context //nolint:containedctx // It is the API's own.
 	end      context.CancelFunc
@@ -76,7 +77,10 @@ func New(mux *web.Mux, backend Backend) *API {
 	a := &API{backend: backend, mux: mux, signs: newSigns()}
 	a.signed, a.parsed = lru.NewCache[signedAuth, struct{}](recentAuths), lru.NewCache[authText, eth.RequestAuth](recentAuths)
 	a.memory = mux.Report("proposer_memory", &web.Limiter{What: "bytes of proposers' requests", Total: bodyMemory})
-	a.streams = mux.Report("streams", &web.Limiter{What: "bid streams", PerKey: streamsPerProposer, Total: recentProposers * streamsPerProposer})
+	a.streams = mux.Report("streams", &web.Limiter{What: "bid streams", PerKey: streamsPerSender, Total: maxStreams})
+	a.keptStreams = &web.Limiter{PerKey: keptPerProposer, Total: recentProposers * keptPerProposer}
+	a.lines.places = mux.Report("streams", &web.Limiter{What: "auctions with bid streams", PerKey: keptPerProposer, Total: recentProposers * keptPerProposer})
+	a.lines.open = map[question]*line{}
 	a.lifetime, a.end = context.WithCancel(context.Background())
 	mux.Route(http.MethodGet, "/eth/v1/builder/status", a.status)
 	mux.Route(http.MethodPost, "/eth/v1/builder/validators", a.registerValidators)

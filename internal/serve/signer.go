@@ -3,6 +3,7 @@ package serve
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -20,6 +21,7 @@ type SignerConfig struct {
 // Signer checks and signs each bid's header once, which takes about 2 ms. It is safe for concurrent use.
 type Signer struct {
 	config SignerConfig
+	last   atomic.Pointer[bidsProposer]
 
 	mu     sync.Mutex
 	signed map[signing]signOnce
@@ -46,7 +48,7 @@ func (s *Signer) Sign(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 	key.fork, _ = c.Network.ForkAt(bid.Key.Slot) // which may be moved
 	sign := func() (*eth.SignedBuilderBid, error) { return eth.SignBid(c.Network, c.Key, bid) }
 	if c.Network.InGloas(bid.Key.Slot) {
-		header, err := eth.ParseHeader(bid)
+		proposer, err := s.proposerOf(bid)
 		if err != nil {
 			return nil, err
 		}
@@ -54,7 +56,7 @@ func (s *Signer) Sign(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 			return nil, err
 		}
 		key.paymentCap = eth.NoCap
-		if paymentCap, sent := c.PaymentCap(bid.Key.Slot, header.Trace().Proposer); sent {
+		if paymentCap, sent := c.PaymentCap(bid.Key.Slot, proposer); sent {
 			key.paymentCap = paymentCap
 		}
 		sign = func() (*eth.SignedBuilderBid, error) { return key.builder.SignBid(c.Network, bid, key.paymentCap) }
@@ -67,6 +69,25 @@ func (s *Signer) Sign(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 	}
 	s.mu.Unlock()
 	return once()
+}
+
+type bidsProposer struct {
+	bid      *auction.Bid
+	proposer auction.PublicKey
+}
+
+// proposerOf remembers its last answer, since a crowd asks for one bid.
+func (s *Signer) proposerOf(bid *auction.Bid) (auction.PublicKey, error) {
+	if last := s.last.Load(); last != nil && last.bid == bid {
+		return last.proposer, nil
+	}
+	header, err := eth.ParseHeader(bid)
+	if err != nil {
+		return auction.PublicKey{}, err
+	}
+	proposer := header.Trace().Proposer
+	s.last.Store(&bidsProposer{bid, proposer})
+	return proposer, nil
 }
 
 // Forget drops the headers of earlier slots.

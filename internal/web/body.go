@@ -65,11 +65,10 @@ func NewBody(w http.ResponseWriter, r *http.Request, memory *Limiter) *Body {
 		defer b.reads.Add(1)
 		return r.Body.Read(p)
 	})}
-	open := context.Background()
+	b.ctx, b.cancel = context.WithCancelCause(context.Background())
 	if conn := connOf(r); conn != nil {
-		open = conn.ctx
+		conn.endWith(b.cancel)
 	}
-	b.ctx, b.cancel = context.WithCancelCause(open)
 	b.memory = memory.Claim(b.Client.Sender(), b.interrupt)
 	return b
 }

@@ -50,7 +50,9 @@ type conn struct {
 	file, claim *Claim          // of the sockets, and of the memory
 	ctx         context.Context //nolint:containedctx // Read takes none.
 	cancel      context.CancelFunc
-	far         bool
+	// endBody ends the latest body. A child of ctx for each would stay in memory until the connection closed.
+	endBody atomic.Pointer[context.CancelCauseFunc]
+	far     bool
 	// least is claimed on top of every amount.
 	least int
 	// prepaid is set until the first request.
@@ -73,6 +75,20 @@ type conn struct {
 
 func (c *conn) client() Client {
 	return Client{c.mux.standingOf(c.from.Tag()), c.from.remote, c.arrival.Load()}
+}
+
+// end stops all that waits on the connection's behalf.
+func (c *conn) end() {
+	c.cancel()
+	if endBody := c.endBody.Load(); endBody != nil {
+		(*endBody)(nil)
+	}
+}
+
+func (c *conn) endWith(endBody context.CancelCauseFunc) {
+	if c.endBody.Store(&endBody); c.ctx.Err() != nil {
+		endBody(nil)
+	}
 }
 
 func (c *conn) renew(bytes int) error { return c.claim.Renew(c.client().Standing, c.least+bytes) }
@@ -132,7 +148,7 @@ func (c *conn) Close() error {
 
 func (c *conn) release() {
 	if !c.released.Swap(true) {
-		c.cancel()
+		c.end()
 		c.file.Release()
 		c.claim.Release()
 		c.from.countSockets(-1)
@@ -196,14 +212,18 @@ func Keep(r *http.Request) {
 	}
 }
 
-// Welcome is for a request that is given a header. Its address counts as Served, and the pace counts only a
-// part of its cost. Sidecars all ask within a second, and one that is kept waiting past its date must be refused.
+// Welcome is Refund for a request that is given a header. Its address then counts as Served.
 func (m *Mux) Welcome(r *http.Request) {
-	client := ClientOf(r)
+	m.Refund(r)
+	m.Know(ClientOf(r).Tag(), Served)
+}
+
+// Refund has the pace count only a part of a request's cost. Sidecars all ask
+// within a second, and one that is kept waiting past its date must be refused.
+func (m *Mux) Refund(r *http.Request) {
 	if c := connOf(r); c != nil {
-		m.pace(client).refund(c.paid * (welcomeFactor - 1) / welcomeFactor)
+		m.pace(c.client()).refund(c.paid * (welcomeFactor - 1) / welcomeFactor)
 	}
-	m.Know(client.Tag(), Served)
 }
 
 // Hold claims memory until a request's handler returns, for a reply that its client may be slow to read.

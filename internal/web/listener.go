@@ -127,7 +127,7 @@ func (l *listener) enqueue(socket, stream net.Conn) {
 	pace := l.mux.pace(client)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.claim = l.mux.connections.Claim(client.Sender(), func(error) {
-		c.cancel()
+		c.end()
 		go socket.Close() // which waits for its reader
 	})
 	entry := &job{client: client, cost: c.paid, start: func() { go l.admit(c) }}

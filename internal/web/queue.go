@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -62,6 +63,7 @@ type Queue struct {
 	running  int
 	paidAt   time.Time     // when the pace will have caught up with the charges
 	strode   time.Duration // of the pace, since the last rest
+	refunded time.Duration // of the pace, and not yet set against a stride
 	resting  bool
 	root     account
 	accounts map[accountKey]*account
@@ -134,7 +136,8 @@ func (q *Queue) Charge(client Client, cost time.Duration) { q.settle(client, cos
 func (q *Queue) refund(cost time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.paidAt = q.paidAt.Add(-time.Duration(float64(cost) / q.Cores))
+	step := time.Duration(float64(cost) / q.Cores)
+	q.paidAt, q.refunded = q.paidAt.Add(-step), min(q.refunded+step, burst)
 }
 
 func (q *Queue) settle(client Client, cost time.Duration, width int) {
@@ -255,10 +258,13 @@ func (q *Queue) grant() {
 // resume goes behind all that is ready to run. So however slow the cores are, and whatever work really costs, a flood waits
 // here and not in Go's queues. Those are first come, first served, and hold up the listener and the auction too.
 // If that took long it rests as long again, since Go seldom looks at the network until it has nothing else to run.
+// Work that earns refunds is wanted, so that waits only for the look.
 func (q *Queue) resume() {
 	start := time.Now()
 	runtime.Gosched()
-	if waited := time.Since(start); waited > crowded {
+	if waited := time.Since(start); q.hasEarnedStride() {
+		cores.AwaitNetwork()
+	} else if waited > crowded {
 		time.Sleep(min(waited, maxRest))
 	}
 	q.mu.Lock()
@@ -266,6 +272,17 @@ func (q *Queue) resume() {
 	q.strode, q.resting = 0, false
 	q.spend(0, 0) // it may have been charged meanwhile
 	q.grant()
+}
+
+// hasEarnedStride reports whether refunds cover half of the last stride, and if so uses them up.
+func (q *Queue) hasEarnedStride() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	earned := q.refunded > q.strode/2
+	if earned {
+		q.refunded -= q.strode / 2
+	}
+	return earned
 }
 
 func (q *Queue) accountOf(client Client) *account {

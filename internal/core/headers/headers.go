@@ -82,13 +82,13 @@ func (s *Server) Ask(id host.RequestID, q Query) {
 		q.Age += s.host.Now - q.AgeAt
 	}
 	r := &request{id: id, Query: q, bound: s.binds(q), askedAt: s.host.Now, crowded: len(s.waiting) >= maxWaiting}
-	if s.gossip.Visibility.Speak(); !s.answer(r) {
+	if s.gossip.Visibility.Speak(); !s.answer(r, s.gossip.Choose(q.Key)) {
 		s.waiting = append(s.waiting, r)
 	}
 }
 
-func (s *Server) answer(r *request) (answered bool) {
-	h, choice := s.host, s.gossip.Choose(r.Key)
+func (s *Server) answer(r *request, choice gossip.Choice) (answered bool) {
+	h := s.host
 	refusal := s.whyNotServe(r.Key.Slot, choice)
 	if refusal == auction.ParentGone {
 		refusal = s.gossip.WhyGone(r.Key.Slot)
@@ -157,7 +157,14 @@ func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.R
 func (s *Server) Update() {
 	if len(s.waiting) > 0 {
 		s.gossip.Visibility.Speak() // once for all, as many wait just when it is most work
-		s.waiting = slices.DeleteFunc(s.waiting, s.answer)
+		key := s.waiting[0].Key
+		choice := s.gossip.Choose(key)
+		s.waiting = slices.DeleteFunc(s.waiting, func(r *request) bool {
+			if r.Key != key {
+				key, choice = r.Key, s.gossip.Choose(r.Key)
+			}
+			return s.answer(r, choice)
+		})
 	}
 	s.gossip.AnswerProved()
 	for _, a := range s.window.Auctions() {

@@ -1,6 +1,7 @@
 package headers
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
@@ -24,6 +25,9 @@ var (
 	withdrawn = auction.Refuse(auction.Unavailable, "the winner at the request's date may have been replaced")
 	unnoted   = auction.Refuse(auction.Unavailable, "too few regions answered to note at which value this block is offered")
 )
+
+// CameLate reports whether a query was refused only because its date had grown too old.
+func CameLate(err error) bool { return errors.Is(err, forgotten) || errors.Is(err, passed) }
 
 // Waited is an effect: news that an answer was put off for proof, which came in time or did not.
 type Waited struct {

@@ -25,6 +25,8 @@ type confirmation struct {
 	record []byte
 	// askedAt is when the latest look-up that succeeded began.
 	askedAt time.Time
+	// includes is the summary that the key's bucket had when the disk's record was last merged in, if ever.
+	includes *summary
 }
 
 // Confirm makes Get include every write to the keys that was confirmed before the call, less maxAge.
@@ -86,11 +88,27 @@ func (t *Table) Get(key []byte) ([]byte, error) {
 	t.confirmed.mu.RLock()
 	one, inUse := t.confirmed.byKey[string(key)]
 	t.confirmed.mu.RUnlock()
-	record, err := t.stored(key)
-	if inUse {
-		return t.joinTwo(one.record, record), nil
+	if !inUse {
+		return t.stored(key)
 	}
-	return record, err
+	if now := t.summaries.get(bucketOf(key)); one.includes == nil || *one.includes != now {
+		if stored, err := t.stored(key); err == nil {
+			t.include(key, stored, now)
+			return t.joinTwo(one.record, stored), nil
+		}
+	}
+	return one.record, nil
+}
+
+// include spares each request for a header its reads of the disk.
+func (t *Table) include(key, stored []byte, bucket summary) {
+	c := &t.confirmed
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if one, inUse := c.byKey[string(key)]; inUse {
+		one.record, one.includes = t.joinTwo(one.record, stored), &bucket
+		c.byKey[string(key)] = one
+	}
 }
 
 // joinTwo merges records that may be nil.
