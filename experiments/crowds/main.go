@@ -1,6 +1,7 @@
 // Crowds plays crowds of honest clients against a devnet on this machine, and prints what they got.
 //
 //	crowds -beacon URL -relays URL,URL -n 1000 tops | builders | poll | streams | resign
+//	crowds -n 1000000 table DIR
 //
 // play.sh starts a devnet and runs it. journal/crowds.md has the results.
 package main
@@ -34,6 +35,7 @@ var (
 	span      = flag.Duration("for", 20*time.Second, "how long a crowd stays")
 	rate      = flag.Float64("rate", 2, "polls a second for each sidecar, or registrations a second in all")
 	batch     = flag.Int("batch", 500, "registrations in a request")
+	filled    = flag.Bool("filled", false, "the relays began with a table, so validators sign only the second time")
 	cache     = flag.String("cache", "", "a folder that keeps signed registrations between runs")
 
 	ctx     = context.Background()
@@ -47,6 +49,10 @@ var (
 
 func main() {
 	flag.Parse()
+	if flag.Arg(0) == "table" {
+		writeTable(flag.Arg(1))
+		return
+	}
 	play := map[string]func(){"tops": subscribe, "builders": followAsBuilders, "poll": poll, "streams": streamBids, "resign": signAgain}[flag.Arg(0)]
 	if play == nil {
 		log.Fatal("name a crowd: tops, builders, poll, streams or resign")

@@ -1,11 +1,21 @@
 #!/bin/bash
 # Usage: play.sh TOLLGATE CROWDS RELAYS 'DEVNET FLAGS' 'CROWD FLAGS AND NAME'...
 # Plays crowds together at a devnet's first relays. With PROFILE=FILE it saves 10 s of the first relay's CPU profile.
+# With TABLE=DIR each relay begins with the registrations that 'crowds table' wrote there.
 set -u
 tollgate=$1 crowds=$2 count=$3 settings=$4
 shift 4
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
+if [ -n "${TABLE:-}" ]; then
+	cat >"$work/relay" <<-END
+		#!/bin/bash
+		[ "\$1" = relay ] && mkdir -p "\${3%/*}/data" && cp -rT "$(realpath "$TABLE")" "\${3%/*}/data/registrations"
+		exec "$(realpath "$tollgate")" "\$@"
+	END
+	chmod +x "$work/relay"
+	settings+=" --relay $work/relay"
+fi
 TMPDIR=$work "$tollgate" devnet --scenario "$(dirname "$0")/crowds.toml" --endpoints "$work/relays" $settings >"$work/log" 2>&1 &
 devnet=$!
 until grep -qs '^us-east-1 ' "$work/log" && [ -s "$work/relays" ]; do

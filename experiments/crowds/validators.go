@@ -15,11 +15,16 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 )
 
+const firstTimestamp = 1_700_000_000
+
 // signAgain registers every validator twice, the second time with a later timestamp. Each batch goes to every relay, as a sidecar's does.
 func signAgain() {
-	const timestamp = 1_700_000_000
-	for pass, all := range [][]byte{signed(timestamp), signed(timestamp + 384)} {
-		label, start := []string{"first ", "again "}[pass], time.Now()
+	for pass, label := range []string{"first ", "again "} {
+		if pass == 0 && *filled {
+			continue
+		}
+		all := signed(firstTimestamp + int64(pass)*384)
+		start := time.Now()
 		var sending sync.WaitGroup
 		for i, body := range slices.Collect(slices.Chunk(all, *batch*eth.RegistrationSize)) {
 			time.Sleep(time.Until(start.Add(time.Duration(float64(i**batch) / *rate * float64(time.Second)))))

@@ -154,6 +154,8 @@ func (s *bidStream) lookAgain(ctx context.Context, before *sight) (seen sight) {
 	}
 	if s.line.await(early, before.state(), look, func() bool { return s.pause(early) && s.left() > 0 }) {
 		return seen
+	} else if ctx.Err() != nil {
+		return sight{err: ctx.Err()}
 	}
 	return s.look(ctx, true)
 }

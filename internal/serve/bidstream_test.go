@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,7 +52,9 @@ func (r *gloasRelay) RoundTrip(request *http.Request) (*http.Response, error) {
 	w := piped{httptest.NewRecorder(), make(chan *http.Response)}
 	go func() {
 		defer close(w.upgraded)
-		r.mux.ServeHTTP(w, request.Clone(context.Background()))
+		served := request.Clone(context.Background())
+		served.RemoteAddr = cmp.Or(r.from, "192.0.2.1:1") // as in httptest's requests
+		r.mux.ServeHTTP(w, served)
 	}()
 	if response := <-w.upgraded; response != nil {
 		return response, nil
@@ -57,10 +62,14 @@ func (r *gloasRelay) RoundTrip(request *http.Request) (*http.Response, error) {
 	return nil, errors.New(w.Body.String())
 }
 
+var delegatedAuth = sync.OnceValue(func() *builderapi.SignedRequestAuth {
+	return ethtest.DelegatedAuth(gloas, gloasSlot.Slot, 0, "relay.test")
+})
+
 // open does as Lighthouse does, a second before the slot.
 func (r *gloasRelay) open(t *testing.T) *websocket.Conn {
 	t.Helper()
-	request := handshake(gloasSlot, ethtest.DelegatedAuth(gloas, gloasSlot.Slot, 0, "relay.test"), -1000, 1000)
+	request := handshake(gloasSlot, delegatedAuth(), -1000, 1000)
 	options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: r}, HTTPHeader: request.Header}
 	socket, _, err := websocket.Dial(t.Context(), ethtest.URL+request.URL.Path, options) //nolint:bodyclose // It is the socket.
 	require.NoError(t, err)
@@ -156,6 +165,68 @@ func TestBidStreamsAreBoundedInNumberAndTime(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
 		require.Equal(t, []string{"1 at 1000", "close 1000 at 1000"}, readAll(t, r.open(t)))
+	})
+}
+
+// openCrowd opens streams from addresses of their own, and reads each to its end.
+func (r *gloasRelay) openCrowd(t *testing.T, count int, read func(int, *websocket.Conn)) *sync.WaitGroup {
+	t.Helper()
+	var reading sync.WaitGroup
+	for i := range count {
+		r.from = fmt.Sprintf("10.%d.%d.1:1", i/256, i%256)
+		socket := r.open(t)
+		reading.Go(func() { read(i, socket) })
+	}
+	return &reading
+}
+
+func TestACrowdOfBidStreamsLooksOnlyWhenThereIsNews(t *testing.T) {
+	one, two, cutOff := gloasBid(t, 1), gloasBid(t, 2), auction.Refuse(auction.Unavailable, "cut off")
+	inSlot(t, -1000, func(t *testing.T) {
+		var looks atomic.Int64
+		r := newGloasRelay(func(ms int) (*eth.SignedBuilderBid, error) {
+			switch looks.Add(1); {
+			case ms < -800:
+				return one, nil
+			case ms < -500:
+				return nil, cutOff
+			}
+			return two, nil
+		})
+		got := make([][]string, 1000)
+		r.openCrowd(t, len(got), func(i int, socket *websocket.Conn) { got[i] = readAll(t, socket) }).Wait()
+		for _, events := range got {
+			require.Equal(t, []string{"1 at -1000", "2 at -500", "close 1000 at -100"}, events)
+		}
+		require.Less(t, int(looks.Load()), 5*len(got), "each needs a first look, a last, and one for each change")
+	})
+}
+
+func TestAStreamThatAloneSawAReplacedBidIsPutRight(t *testing.T) {
+	one, two := gloasBid(t, 1), gloasBid(t, 2)
+	inSlot(t, -1000, func(t *testing.T) {
+		r := newGloasRelay(func(ms int) (*eth.SignedBuilderBid, error) {
+			if ms == -895 { // between two of the first stream's looks
+				return two, nil
+			}
+			return one, nil
+		})
+		defer r.openCrowd(t, 1, func(_ int, socket *websocket.Conn) { readAll(t, socket) }).Wait()
+		time.Sleep(105 * time.Millisecond)
+		require.Equal(t, []string{"2 at -895", "1 at -880", "close 1000 at -100"}, readAll(t, r.open(t)))
+	})
+}
+
+func TestTooManyBidStreamsEvictNoneOfAProposersFirst(t *testing.T) {
+	inSlot(t, -1000, func(t *testing.T) {
+		ends := make([]websocket.StatusCode, 1024+6)
+		newGloasRelay(noBid).openCrowd(t, len(ends), func(i int, socket *websocket.Conn) {
+			_, _, err := socket.Read(t.Context())
+			ends[i] = websocket.CloseStatus(err)
+		}).Wait()
+		evicted := func(end websocket.StatusCode) bool { return end != websocket.StatusNormalClosure }
+		require.GreaterOrEqual(t, slices.IndexFunc(ends, evicted), 16)
+		require.Len(t, slices.DeleteFunc(ends, evicted), 1024)
 	})
 }
 

@@ -32,6 +32,8 @@ type gloasRelay struct {
 	fakeBackend
 	mux *web.Mux
 	api *serve.API
+	// from is the address of the next stream.
+	from string
 }
 
 func (*gloasRelay) Network() *eth.Network { return gloas }

@@ -31,6 +31,8 @@ var (
 
 // check sets the refusal of each bad entry, a few at a time in the client's turns.
 func (r *Registry) check(ctx context.Context, client web.Client, entries []*entry, signatures *tally) error {
+	r.checking.Add(int64(len(entries)))
+	defer r.checking.Add(-int64(len(entries)))
 	var checking errgroup.Group
 	checking.SetLimit(r.verifiers.Width)
 	for few := range slices.Chunk(entries, verifySize) {

@@ -52,14 +52,16 @@ type Registry struct {
 	config    Config
 	table     *replicated.Table
 	verifiers *web.Queue
+	// checking counts the entries that are being checked, or wait to be.
+	checking atomic.Int64
 	// Until yieldUntil, each check holds alone.
 	yieldUntil atomic.Pointer[time.Time]
 	alone      sync.Mutex
 
-	// sharers is for the shares that this relay hands over, and the other two for those that it takes.
-	sharers *web.Queue
-	taken   *web.Limiter
-	taking  singleflight.Group
+	// sharers is for the shares that this relay hands over, and the others for those that it takes.
+	sharers       *web.Queue
+	taken, askers *web.Limiter
+	taking        singleflight.Group
 }
 
 // New opens the registry and sets its handlers on config.Peers.
@@ -68,7 +70,8 @@ func New(config Config) (*Registry, error) {
 	if config.Now == nil {
 		config.Now, config.Ready = time.Now, func() error { return nil }
 	}
-	options := &pebble.Options{CacheSize: 8 << 20, MemTableSize: 4 << 20}
+	// Two memtables come out of the cache. The rest must hold the filters and indexes of a million keys, or each look-up reads them again.
+	options := &pebble.Options{CacheSize: 32 << 20, MemTableSize: 4 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Keys and signatures do not compress.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
@@ -84,6 +87,7 @@ func New(config Config) (*Registry, error) {
 	r := &Registry{
 		config: config, table: table, verifiers: &web.Queue{What: "registrations", Width: width},
 		sharers: &web.Queue{What: "registrations", Width: sharesPerRelay}, taken: &web.Limiter{What: "registrations from peers", Total: width * sharesPerCore * shareSize},
+		askers: &web.Limiter{What: "calls with registrations", Total: maxSharers},
 	}
 	saveShare.Handle(config.Peers, r.takeShare)
 	config.Peers.SetUrgency(rpc.Method(saveShare), transport.Normal) // bids go first

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
@@ -26,15 +27,22 @@ const (
 	// A share is a third of a second's work for a core. Fewer than leastShare entries are not worth a call.
 	shareSize, leastShare = 512, 16
 	// Bounds on the shares under way: for a request, for a relay's clients, and at a voter for each core that checks.
-	sharesPerRequest, sharesPerRelay, sharesPerCore = 8, 64, 8
-	// After sharePatience a second voter is asked, and after shareLimit the relay does the work.
-	sharePatience, shareLimit = 2500 * time.Millisecond, 5 * time.Second
+	sharesPerRequest, sharesPerRelay, sharesPerCore = 8, 64, 32
+	// maxSharers leaves a voter room for calls of other kinds.
+	maxSharers = 256
+	// After sharePatience a second voter is asked, and after as long again the relay itself. After shareLimit it does the work however busy it is.
+	sharePatience, shareLimit = 2500 * time.Millisecond, 25 * time.Second
+	sparePoll                 = 50 * time.Millisecond
 )
 
 const saveShare rpc.Procedure[share, saved] = "registrations.share"
 
 // share has registrations in SSZ, back to back.
-type share struct{ Entries []byte }
+type share struct {
+	Entries []byte
+	// Spare says that another relay was asked first. If that is merely busy, doing its work twice would make every relay busier.
+	Spare bool
+}
 
 // saved says of each whether a quorum holds it as chosen.
 type saved struct{ Each []bool }
@@ -72,18 +80,25 @@ func (r *Registry) seemsHonest(ctx context.Context, client web.Client, entries [
 func (r *Registry) votersFor(first *eth.Registration) []roster.RelayID {
 	voters := r.table.Roster().AllVoters()
 	at := int(binary.BigEndian.Uint16(first.Validator[len(first.Validator)-2:]))
-	return []roster.RelayID{voters[at%len(voters)], voters[(at+len(voters)/2)%len(voters)]}
+	// A dead voter's shares are spread over the others, but for its neighbours, which may have died with it.
+	near := max(len(voters)/5, 1)
+	second := at + near + at/len(voters)%max(len(voters)-2*near+1, 1)
+	return []roster.RelayID{voters[at%len(voters)], voters[second%len(voters)]}
 }
 
 func (r *Registry) handOver(ctx context.Context, batch Batch, voters []roster.RelayID, entries []*entry, outcomes *tally) error {
-	request := share{make([]byte, 0, len(entries)*eth.RegistrationSize)}
+	request := share{Entries: make([]byte, 0, len(entries)*eth.RegistrationSize)}
 	for _, e := range entries {
 		held, known := r.Get(e.Validator)
 		e.isNew, request.Entries = !known || e.Timestamp > held.Timestamp, e.Append(request.Entries)
 	}
 	ctx, cancel := context.WithTimeout(ctx, shareLimit)
 	defer cancel()
+	if !slices.Contains(voters, r.config.Self) {
+		voters = append(voters, r.config.Self)
+	}
 	reply, err := hedge.First(ctx, voters, sharePatience, func(ctx context.Context, voter roster.RelayID) (saved, error) {
+		request := share{request.Entries, voter != voters[0]}
 		if voter == r.config.Self {
 			return r.takeShare(ctx, voter, request)
 		}
@@ -113,6 +128,16 @@ func (r *Registry) handOver(ctx context.Context, batch Batch, voters []roster.Re
 
 // takeShare does the work once for all who ask together.
 func (r *Registry) takeShare(ctx context.Context, _ roster.RelayID, request share) (reply saved, err error) {
+	place, err := r.askers.Take("", 1, nil)
+	if err != nil {
+		return reply, err
+	}
+	defer place.Release()
+	for request.Spare && r.checking.Load() > int64(shareSize*r.verifiers.Width) {
+		if !wait.For(ctx, sparePoll) {
+			return reply, ctx.Err()
+		}
+	}
 	list, err := eth.ParseRegistrations(request.Entries, true)
 	if err != nil {
 		return reply, err

@@ -65,6 +65,28 @@ func TestABatchNeedsAQuorumAndNotItsVoters(t *testing.T) {
 	requireEventuallyHeld(t, list[0], c.relays...)
 }
 
+func TestRelaysThatAreAllBehindDoNotRepeatEachOthersWork(t *testing.T) {
+	list := signMany(0, 2*leastShare)
+	c := newCluster(t)
+	request := share{Spare: true}
+	for _, e := range list {
+		request.Entries = e.Append(request.Entries)
+	}
+	r, backlog := c.relays[0], int64(2*shareSize*c.relays[0].verifiers.Width)
+	_, _ = r.taken.Take("", r.taken.Total, nil) // so a share that is begun fails at once
+	r.checking.Add(backlog)
+	soon, cancel := context.WithTimeout(t.Context(), 2*sparePoll)
+	defer cancel()
+	_, err := r.takeShare(soon, follower, request)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	_, err = r.takeShare(t.Context(), follower, share{Entries: request.Entries})
+	requireRefusal(t, auction.Overloaded, err)
+
+	reply, err := c.relays[1].takeShare(t.Context(), follower, request)
+	require.NoError(t, err)
+	require.Equal(t, slices.Repeat([]bool{true}, len(list)), reply.Each)
+}
+
 func TestForgeriesCostNoPeerAnything(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t)
