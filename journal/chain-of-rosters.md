@@ -20,5 +20,9 @@ The third left [N32](bugs/n-corrected-during-vote.md) open.
 
 **What is left.** A folder of an earlier release can begin a partial chain. That is one flag, which a peer's chain or an operator clears. A relay that left under an earlier release gets a new id if it is added again, and must be restarted for it.
 
+**The file still approves.** Removing that path was weighed again, and it stays. The cases for K2, K9, K11 and K12 change the roster by writing `roster.toml` and nothing else.
+Without the path no change would begin, and they would test nothing. Nor would operators gain safety, since whoever can write the file can run the command.
+What made a standing proposal dangerous is gone by other means: a file names its predecessor, and lapses once the chain has passed that.
+
 **Builders.** An edit of the file used to count as a command. To tell an edit from a stale copy, each relay kept its last file with a checksum, a random draft number, blocks under its own name, and rules for edits made while it was away.
 All that is gone. A file now adds only what has never been decided, which is the same entry at every relay and so needs no memory. Refusing builders in the file outright would leave a new network without a simulator unable to take bids until each was added by hand.

@@ -1,6 +1,6 @@
 // Crowds plays crowds of honest clients against a devnet on this machine, and prints what they got.
 //
-//	crowds -beacon URL -relays URL,URL -n 1000 tops | builders | poll | streams | resign
+//	crowds -beacon URL -relays URL,URL -n 1000 tops | builders | poll | streams | resign | sign
 //	crowds -n 1000000 table DIR
 //
 // play.sh starts a devnet and runs it. journal/crowds.md has the results.
@@ -53,9 +53,9 @@ func main() {
 		writeTable(flag.Arg(1))
 		return
 	}
-	play := map[string]func(){"tops": subscribe, "builders": followAsBuilders, "poll": poll, "streams": streamBids, "resign": signAgain}[flag.Arg(0)]
+	play := map[string]func(){"tops": subscribe, "builders": followAsBuilders, "poll": poll, "streams": streamBids, "resign": signAgain, "sign": signAhead}[flag.Arg(0)]
 	if play == nil {
-		log.Fatal("name a crowd: tops, builders, poll, streams or resign")
+		log.Fatal("name a crowd: tops, builders, poll, streams, resign or sign")
 	}
 	relays = strings.Split(*relayList, ",")
 	network = must(beacon.Connect(ctx, []string{*beaconURL}, slog.New(slog.DiscardHandler))).Network()

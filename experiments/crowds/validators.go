@@ -15,7 +15,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 )
 
-const firstTimestamp = 1_700_000_000
+const firstTimestamp, epochSeconds = 1_700_000_000, 384
+
+// signAhead fills the cache for a later run with -filled.
+func signAhead() { signed(firstTimestamp + epochSeconds) }
 
 // signAgain registers every validator twice, the second time with a later timestamp. Each batch goes to every relay, as a sidecar's does.
 func signAgain() {
@@ -23,7 +26,7 @@ func signAgain() {
 		if pass == 0 && *filled {
 			continue
 		}
-		all := signed(firstTimestamp + int64(pass)*384)
+		all := signed(firstTimestamp + int64(pass)*epochSeconds)
 		start := time.Now()
 		var sending sync.WaitGroup
 		for i, body := range slices.Collect(slices.Chunk(all, *batch*eth.RegistrationSize)) {

@@ -222,3 +222,19 @@ func TestRequestsThatGetAHeaderGoAtFiveTimesThePace(t *testing.T) {
 	}
 	require.InEpsilon(t, 5, paceTaken("other")/paceTaken("header"), 0.01)
 }
+
+func TestAConnectionKeepsOnlyItsLatestBody(t *testing.T) {
+	mux, bodies := plainMux(), make(chan *Body, 2)
+	mux.Route(http.MethodGet, "/body", func(w http.ResponseWriter, r *http.Request) error {
+		body := NewBody(w, r, new(Limiter))
+		body.Release()
+		bodies <- body
+		return nil
+	})
+	socket := send(t, serve(t, mux), strings.Repeat(strings.Replace(plainRequest, "now", "body", 1), 2))
+	earlier, latest := <-bodies, <-bodies
+	require.NoError(t, socket.Close())
+	<-latest.Context().Done()
+	require.Eventually(t, func() bool { return mux.connections.holds() == 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, earlier.Context().Err(), "the connection could still reach it")
+}

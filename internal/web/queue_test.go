@@ -233,3 +233,11 @@ func TestAPauseDuringAJobIsNotWaitedOutAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestOnlyRefundsSpareAStrideItsRest(t *testing.T) {
+	q := &Queue{Cores: 1, strode: stride}
+	require.False(t, q.hasEarnedStride())
+	q.refund(stride * (welcomeFactor - 1) / welcomeFactor)
+	require.True(t, q.hasEarnedStride())
+	require.False(t, q.hasEarnedStride(), "a flood follows the sidecars")
+}

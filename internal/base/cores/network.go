@@ -1,6 +1,7 @@
 package cores
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"syscall"
@@ -26,8 +27,8 @@ func AwaitNetwork() {
 	sent := false
 	_ = from.Read(func(fd uintptr) (done bool) {
 		if sent {
-			_, _ = syscall.Read(int(fd), word[:])
-			return true
+			_, err := syscall.Read(int(fd), word[:])
+			return !errors.Is(err, syscall.EAGAIN)
 		}
 		sent = true
 		_, err := to.Write(word[:])
