@@ -21,7 +21,7 @@ const (
 	streamMargin = 100 * time.Millisecond
 	// These two keep a stream within the 1,024 messages that Lighthouse reads.
 	streamStep, longestStream = 10 * time.Millisecond, 10 * time.Second
-	// A proposer may have streamsPerSender from each address. All but its first keptPerProposer can be evicted.
+	// A proposer may have streamsPerSender from each address. All but its first keptPerProposer can be evicted, and share a line.
 	streamsPerSender, keptPerProposer, maxStreams = 16, 16, 1024
 	// streamOvertime is how long after its last moment a stream may wait, for proof of the winner or for a slow reader.
 	streamOvertime = time.Second
@@ -60,7 +60,7 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer leave()
 	first := s.lookAgain(ctx, nil)
-	for s.mayPass(first.err) && !first.isLast && s.pause(ctx) {
+	for first.mayPass() && !first.isLast && s.pause(ctx) {
 		first = s.lookAgain(ctx, &first)
 	}
 	if first.err != nil {
@@ -83,18 +83,18 @@ func (s *bidStream) enter(r *http.Request, evict func()) (leave func(), _ error)
 	if err != nil {
 		return nil, err
 	}
-	line, leaveLine, err := s.lines.join(question{s.key, *s.parentRoot, s.proposer})
-	if err != nil {
+	if kept, err := s.keptStreams.Take(s.proposer.String(), 1, nil); err == nil {
+		place.Keep()
+		web.Keep(r)
+		s.line = new(line)
+		return func() { kept.Release(); place.Release() }, nil
+	}
+	var leaveLine func()
+	if s.line, leaveLine, err = s.lines.join(question{s.key, *s.parentRoot, s.proposer}); err != nil {
 		place.Release()
 		return nil, err
 	}
-	s.line = line
-	kept, err := s.keptStreams.Take(s.proposer.String(), 1, nil)
-	if err == nil {
-		place.Keep()
-		web.Keep(r)
-	}
-	return func() { kept.Release(); leaveLine(); place.Release() }, nil
+	return func() { leaveLine(); place.Release() }, nil
 }
 
 func (a *API) readStreamRequest(r *http.Request) (*bidStream, error) {
@@ -121,10 +121,13 @@ func (a *API) readStreamRequest(r *http.Request) (*bidStream, error) {
 type sight struct {
 	bid    *eth.SignedBuilderBid
 	err    error
+	code   auction.Code // of err
 	isLast bool
 }
 
-func (s sight) state() state { return state{s.bid, s.err != nil} }
+func (s sight) isNewsAfter(before sight) bool { return s.bid != before.bid || s.code != before.code }
+
+func (s sight) mayPass() bool { return s.code == auction.Unavailable }
 
 // look names a date only for the last moment, since relays must agree on a date's winner, which can take time.
 func (s *bidStream) look(ctx context.Context, isLast bool) sight {
@@ -133,12 +136,16 @@ func (s *bidStream) look(ctx context.Context, isLast bool) sight {
 		asOf = s.last
 	}
 	bid, err := s.backend.NextHeader(ctx, s.key, s.parentRoot, s.proposer, asOf, s.sent, isLast)
-	return sight{bid, err, isLast}
+	seen := sight{bid: bid, err: err, isLast: isLast}
+	if err != nil {
+		seen.code = s.mux.RefusalOf(err).Code
+	}
+	return seen
 }
 
 // lookAgain waits for a sight other than the one before, if there was one.
 // It gives up on an earlier moment when the last one comes, or that would be late too.
-func (s *bidStream) lookAgain(ctx context.Context, before *sight) (seen sight) {
+func (s *bidStream) lookAgain(ctx context.Context, before *sight) sight {
 	left := s.left()
 	if left <= 0 {
 		return s.look(ctx, true)
@@ -148,14 +155,11 @@ func (s *bidStream) lookAgain(ctx context.Context, before *sight) (seen sight) {
 	if before == nil {
 		return s.look(early, false)
 	}
-	look := func() (isNews bool) {
-		seen = s.look(early, false)
-		return seen.state() != before.state() || seen.err != nil && !s.mayPass(seen.err)
-	}
-	if s.line.await(early, before.state(), look, func() bool { return s.pause(early) && s.left() > 0 }) {
-		return seen
+	look, pause := func() sight { return s.look(early, false) }, func() bool { return s.pause(early) && s.left() > 0 }
+	if news := s.line.await(early, *before, look, pause); news != nil {
+		return *news
 	} else if ctx.Err() != nil {
-		return sight{err: ctx.Err()}
+		return sight{err: ctx.Err(), code: auction.Unavailable}
 	}
 	return s.look(ctx, true)
 }
@@ -164,16 +168,12 @@ func (s *bidStream) left() time.Duration { return s.last.Sub(s.backend.Now()) }
 
 func (s *bidStream) pause(ctx context.Context) bool { return wait.For(ctx, min(streamStep, s.left())) }
 
-func (s *bidStream) mayPass(err error) bool {
-	return err != nil && s.mux.RefusalOf(err).Code == auction.Unavailable
-}
-
 // run sends each new winner. It ends normally only if the proposer holds the winner as of the last moment.
 func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight) (websocket.StatusCode, auction.Code) {
 	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx, &seen) {
 		switch {
-		case seen.err != nil && !s.mayPass(seen.err):
-			return websocket.StatusPolicyViolation, s.mux.RefusalOf(seen.err).Code
+		case seen.err != nil && !seen.mayPass():
+			return websocket.StatusPolicyViolation, seen.code
 		case seen.err == nil && seen.isLast && seen.bid == nil && s.sent != nil:
 			return websocket.StatusTryAgainLater, auction.Replaced // no message takes a bid back
 		case seen.err == nil && seen.isLast:

@@ -198,7 +198,7 @@ func TestACrowdOfBidStreamsLooksOnlyWhenThereIsNews(t *testing.T) {
 		for _, events := range got {
 			require.Equal(t, []string{"1 at -1000", "2 at -500", "close 1000 at -100"}, events)
 		}
-		require.Less(t, int(looks.Load()), 5*len(got), "each needs a first look, a last, and one for each change")
+		require.Less(t, int(looks.Load()), 4*len(got), "each needs a first look and a last, and the first 16 look every 10 ms")
 	})
 }
 
@@ -206,12 +206,12 @@ func TestAStreamThatAloneSawAReplacedBidIsPutRight(t *testing.T) {
 	one, two := gloasBid(t, 1), gloasBid(t, 2)
 	inSlot(t, -1000, func(t *testing.T) {
 		r := newGloasRelay(func(ms int) (*eth.SignedBuilderBid, error) {
-			if ms == -895 { // between two of the first stream's looks
+			if ms == -895 { // between two of the looks of the line's head
 				return two, nil
 			}
 			return one, nil
 		})
-		defer r.openCrowd(t, 1, func(_ int, socket *websocket.Conn) { readAll(t, socket) }).Wait()
+		defer r.openCrowd(t, 16+1, func(_ int, socket *websocket.Conn) { readAll(t, socket) }).Wait()
 		time.Sleep(105 * time.Millisecond)
 		require.Equal(t, []string{"2 at -895", "1 at -880", "close 1000 at -100"}, readAll(t, r.open(t)))
 	})

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 
@@ -66,7 +67,7 @@ func NewMux(log *slog.Logger) *Mux {
 	unproved := min(unprovedMemory, (m.sockets.Total/2-m.StrangersStreams())*openBytes)
 	m.connections = m.Report("connections", &Limiter{What: "bytes for connections", Total: connectionMemory, Unproved: unproved})
 	m.streams = m.Report("streams", &Limiter{What: "bytes for streams", Total: connectionMemory * 7 / 8})
-	m.unprovedPace, m.provedPace = &Queue{What: "requests", Cores: quarter}, &Queue{What: "requests", Cores: 2 * quarter}
+	m.unprovedPace, m.provedPace = &Queue{What: "requests", Cores: quarter, Overdue: 50 * time.Millisecond}, &Queue{What: "requests", Cores: 2 * quarter}
 	m.Checks = m.ReportQueue("cores", &Queue{What: "signatures", Width: half, Cores: float64(half)})
 	m.smallBodies = m.ReportQueue("cores", &Queue{What: "bodies", Width: half, Cores: quarter})
 	m.largeBodies = m.ReportQueue("cores", &Queue{What: "large bodies", Width: half, Cores: quarter, Longest: 4 * longestJob})

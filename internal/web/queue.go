@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"container/heap"
+	"container/list"
 	"context"
 	"maps"
 	"runtime"
@@ -38,6 +39,8 @@ const (
 	// One turn in oldestEvery goes to the oldest newcomer, or the newest could keep it waiting for ever.
 	// That turn is the regulars' if any wait, so that it adds nothing to a newcomer's wait.
 	oldestEvery = 64
+	// One turn in fairEvery is kept from overdue jobs, so that a flood of them holds nobody else up for long.
+	fairEvery = 4
 )
 
 // Queue shares out time. Each client is charged for what its work took, whatever came of it, and the
@@ -56,6 +59,9 @@ type Queue struct {
 	// Patience, if set, bounds a wait. Where each waiter holds memory that can be evicted, that bounds the backlog instead,
 	// and a relay that is merely slow refuses nobody.
 	Patience time.Duration
+	// Overdue, if set, is the wait after which Served clients' jobs go in order of arrival. A crowd of sidecars
+	// then waits evenly. By use alone some wait four times as long as most, and must be refused.
+	Overdue time.Duration
 
 	refused atomic.Uint64
 
@@ -68,6 +74,9 @@ type Queue struct {
 	root     account
 	accounts map[accountKey]*account
 	pruneAt  int
+	// served has the waiting jobs of Served clients, oldest first, and servedTurns counts that standing's turns.
+	served      list.List
+	servedTurns int
 	// due has the jobs that have yet to join the queue, by their millisecond since epoch.
 	due   map[time.Duration][]*job
 	epoch time.Time
@@ -101,6 +110,9 @@ type job struct {
 	start     func()
 	started   bool
 	withdrawn bool
+	// These two are set while it is among the served.
+	entry *list.Element
+	since time.Time
 }
 
 type accountKey struct {
@@ -186,6 +198,9 @@ func (q *Queue) submit(j *job) (started bool) {
 		j.place = account{parent: q.accountOf(j.client), job: j}
 		j.client.arrival = cmp.Or(j.client.arrival, arrivals.Add(1))
 		j.place.enter(j.client)
+		if q.Overdue > 0 && j.client.Standing == Served {
+			j.entry, j.since = q.served.PushBack(j), time.Now()
+		}
 		q.grant()
 	}
 	return j.started
@@ -220,9 +235,15 @@ func (q *Queue) withdraw(j *job) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if j.withdrawn = true; j.place.parent != nil && j.place.isWaiting() {
-		j.place.leave()
+		q.remove(j)
 	}
 	return !j.started
+}
+
+func (q *Queue) remove(j *job) {
+	if j.place.leave(); j.entry != nil {
+		q.served.Remove(j.entry)
+	}
 }
 
 func (q *Queue) begin(j *job) {
@@ -248,11 +269,29 @@ func (q *Queue) spend(cost time.Duration, width int) {
 // grant starts the jobs for which there is room.
 func (q *Queue) grant() {
 	for q.root.hasWaiting() && q.hasRoom() {
-		j := q.root.next()
-		j.place.leave()
+		j := q.next()
+		q.remove(j)
 		j.place.charge(j.cost)
 		q.begin(j)
 	}
+}
+
+// next returns the job whose turn it is.
+func (q *Queue) next() *job {
+	a := q.root.next()
+	if oldest := q.served.Front(); oldest != nil && a == q.accounts[accountKey{&q.root, uint64(Served)}] {
+		j, _ := oldest.Value.(*job)
+		if q.servedTurns++; q.servedTurns%fairEvery != 0 && time.Since(j.since) >= q.Overdue {
+			for group := j.place.parent; group != a; group = group.parent {
+				group.free = 0 // or it would come back as the newest, and bury a true newcomer
+			}
+			return j
+		}
+	}
+	for a.job == nil {
+		a = a.next()
+	}
+	return a.job
 }
 
 // resume goes behind all that is ready to run. So however slow the cores are, and whatever work really costs, a flood waits
@@ -320,28 +359,25 @@ func (a *account) enter(client Client) {
 	}
 }
 
-// next returns the job whose turn it is, and moves the clocks on.
-func (a *account) next() *job {
-	if a.job != nil {
-		return a.job
-	}
+// next returns the member of a group whose turn it is, and moves the group's clock on.
+func (a *account) next() *account {
 	a.free = max(a.free-1, 0)
 	a.sinceOldest++
 	if len(a.regulars) > 0 {
 		if a.passed++; len(a.newcomers) > 0 && a.passed < regularsEvery {
-			return a.newcomers[0].next()
+			return a.newcomers[0]
 		}
 		a.passed = 0
 	}
 	switch {
 	case len(a.newcomers) > 0 && a.newcomers[0].job == nil && a.sinceOldest >= oldestEvery: // one connection's jobs keep their order
 		a.sinceOldest = 0
-		return slices.MinFunc(a.newcomers, func(x, y *account) int { return cmp.Compare(x.since, y.since) }).next()
+		return slices.MinFunc(a.newcomers, func(x, y *account) int { return cmp.Compare(x.since, y.since) })
 	case len(a.regulars) == 0:
-		return a.newcomers[0].next()
+		return a.newcomers[0]
 	}
 	a.clock = max(a.clock, a.regulars[0].used)
-	return a.regulars[0].next()
+	return a.regulars[0]
 }
 
 func (a *account) leave() {

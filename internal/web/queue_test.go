@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -240,4 +241,43 @@ func TestOnlyRefundsSpareAStrideItsRest(t *testing.T) {
 	q.refund(stride * (welcomeFactor - 1) / welcomeFactor)
 	require.True(t, q.hasEarnedStride())
 	require.False(t, q.hasEarnedStride(), "a flood follows the sidecars")
+}
+
+func asServed(client Client) Client {
+	client.Standing = Served
+	return client
+}
+
+func TestACrowdOfServedClientsWaitsEvenly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 500
+		q := &Queue{Overdue: 50 * check}
+		var polling sync.WaitGroup
+		longest := make([]time.Duration, crowd)
+		for i := range crowd {
+			polling.Go(func() {
+				for range 8 {
+					start := time.Now()
+					assert.NoError(t, runCheck(t.Context(), q, asServed(scattered(i)), check))
+					longest[i] = max(longest[i], time.Since(start))
+				}
+			})
+		}
+		polling.Wait()
+		require.LessOrEqual(t, slices.Max(longest), crowd*check*3/2)
+		require.Zero(t, q.served.Len())
+	})
+}
+
+func TestAFloodOfOverdueJobsHoldsNobodyUpForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Queue{Overdue: 50 * check}
+		flood(t, q, 1000, check, func(w, _ int) Client { return asServed(scattered(w)) })
+		time.Sleep(2500 * check)
+		for _, honest := range []Client{at("222.0.0.1:1"), asServed(at("223.0.0.1:1"))} {
+			start := time.Now()
+			require.NoError(t, runCheck(t.Context(), q, honest, check))
+			require.LessOrEqual(t, time.Since(start), (2*fairEvery+2)*check)
+		}
+	})
 }
