@@ -29,6 +29,8 @@ Three voters and three followers ran on three shared cores. Of 3,000,000 bids in
     go run ./experiments/age -dir DIR -regions 3 -header 64 seed
     go run ./experiments/age -dir DIR -regions 3 -relay ./tollgate restart
 
+A second run, beside other work that filled the cores, gave 193 s for the first audit, 1.4 to 2.0 s for a restart, and 62.2 s for the seat against 62.1 s on empty disks. The history takes 15 GB.
+
 That history was all in finished ranges. A busy relay also lists the range in progress, of up to 32 slots. Fast audits alone did not free the seat: a voter that restarts while
 another is dead finds most bids short, and was silent on moves until it had copied them. So the disk keeps a mark of having caught up under the roster.
 
@@ -52,6 +54,7 @@ Three voters played the `gloas` scenario with 12 s slots, on three shared cores,
 | Intact, two runs | 150 | | 0 | 85 / 126 and 86 / 125 |
 | 750 KB bids, a tenth new, two runs | 150 | 2 | 69 to 83 | 96 / 187 and 90 / 170 |
 | The same, two runs | 150 | 4, as now | 55 to 111 | 107 / 323 and 89 / 129 |
+| The same, on a busy machine, where intact gave 92 / 115 | 150 | 4 | 69 to 83 | 95 / 152 |
 | The same, with the cores nearly full | 500 | 2 | 181 | 106 / 362 |
 | 3,000,000 bids of 850 bytes | 100 | 2 | 18, or 5,000 bids a second in all | 117 / 538 |
 

@@ -21,7 +21,18 @@ With no crowd, a best bid reached every relay in 163 to 173 ms at p99.
 
 At 3 polls a second in Gloas, one run refused none of 17,976 requests. There the relay had two cores of its own. Sharing three with the whole devnet, it refused 2 to 6% at 2 a second.
 On those three cores 2,604 registrations a second do not fit either. At 1,500, with a voter dead, 17 batches of 160 got 503.
-A table of a million was not played, so its reads and compactions are not in these figures.
+
+Later changes were timed on nine cores of a busy machine, with one run each. The goals of no refusals and of streams within 50 ms are not met.
+
+| Crowd | Before | After | Best bid everywhere after, p99 |
+|---|---|---|---|
+| 2,000 sidecars in Gloas at 5 a second: refused | 11% | 2.3% | 176 ms |
+| The same in Fulu at 10 a second | | 2.8% | 171 ms |
+| 1,000 bid streams | 984 refused | None refused. Lag of 42 ms at the median, and 133 ms at p99 | 192 ms |
+| A million validators sign again, each batch to all five relays | | 381 s. All 10,000 requests got 200, in 4.6 s at p99 | 250 ms |
+
+The first three rows are from before waits were evened and looks were shared. With even waits, one Gloas run on a busier machine refused 8.9%, and its sidecars sent 3% of their requests late.
+Three more pairs of runs were on a host that withheld two thirds of the CPU time. Most sidecars' runs there refused a quarter or more, and in one run 78% of the batches of registrations got 503.
 
 ## Top bids
 
@@ -45,7 +56,24 @@ In Gloas each request also had its auth checked, which allowed under 1,000 a sec
 
 Two changes to how the queue rests gained nothing that showed on busy cores, and were dropped: longer strides after headers, and shorter rests.
 A longer memory would not help, since P2 rules out an old winner. Nor may the relay choose the answer first and pace the reply, which would serve a stale header.
-The price is that a flood of valid header requests gets five times the CPU that it did. The queue still rests while the cores are full, and a registered proposer has another queue.
+The price is that a flood of valid header requests gets five times the CPU that it did. A registered proposer has another queue.
+
+A poll costs about 130 µs, so 10,000 a second take most of two cores. Half of that is `net/http` and the kernel, and no other part is a tenth. These came later, and were timed only together:
+
+| Change | Why |
+|---|---|
+| A request that is refused for its age gets the refund too | One long wait cut the pace to 5,000 a second, at which 2,000 sidecars wait 400 ms for good |
+| After headers the queue rests only until Go has looked at the network | It slept for as long as it had worked |
+| After 50 ms, served clients get three turns of four in order of arrival | The median wait was 112 ms and the longest 659 ms. In a model with 500 clients and jobs of 1 ms, the longest fell from 2.6 s to under 0.75 s |
+| Preferences in use are not read from the disk again, and the winner's header is parsed once | They were 9% and 2 to 8% of a request |
+| Requests that wait for proof share one choice of auction | That was half of each pass over them, under the auction's lock |
+
+The first version of even waits let overdue clients keep their free turns. A flood of them then buried a true newcomer for 1.25 s, which a test caught.
+
+## Bid streams
+
+Only a slot's proposer can open one, so a crowd is many copies of its auth. The limit was 16 for a proposer, which also let whoever had seen the auth shut the proposer out. It is now 16 for each address.
+Each stream looked every 10 ms, which for 1,000 is more than two cores. Having each look in turn after a change gave the lag above. Now one look serves 33, and a proposer's first 16 streams never wait in that line.
 
 ## Registrations
 
@@ -63,6 +91,9 @@ Now the relays hand each share of a batch to one voter, so the network pays once
 | Summing signatures by Pippenger's method, and keeping keys unpacked | About a fifth less, on paper, where the waste was fivefold or more |
 | Waiting at random for another relay's result | It delays every batch, and does nothing for one relay that gets them all |
 | Passing refusals back from the voter | More on the wire, and a second place where a batch is judged |
+
+A table of a million showed two more faults. The memtables took the whole cache of 8 MiB, so each look-up read filters and indexes again.
+And a voter that was 2.5 s behind had its work repeated by a second, and after 5 s by every relay. On three cores at 1,000 a second, 39% of requests got 200, and with both fixed all did.
 
 Comparing copies was the other waste. While writes are under way many buckets differ, and a relay fetched each whole and looked up every record: 44 KB and 244 reads for one change, at a million.
 It now sends 8 bytes for each record that it has, and gets only those that it lacks.
