@@ -32,6 +32,7 @@ Later changes were timed on nine cores of a busy machine, with one run each. The
 | A million validators sign again, each batch to all five relays | | 381 s. All 10,000 requests got 200, in 4.6 s at p99 | 250 ms |
 
 The first three rows are from before waits were evened and looks were shared. With even waits, one Gloas run on a busier machine refused 8.9%, and its sidecars sent 3% of their requests late.
+In a pair with two cores for the relay and one for all else, even waits took refusals from 2.0% to 0.3%, all on new connections. Shared looks showed no gain there.
 Three more pairs of runs were on a host that withheld two thirds of the CPU time. Most sidecars' runs there refused a quarter or more, and in one run 78% of the batches of registrations got 503.
 
 ## Top bids
