@@ -396,3 +396,38 @@ The scenario `flapping` seldom judges P5's settled winner, because those rounds 
 
 Another second reader (a model) read the three new stories of `rare_test.go`, the added cases in the proof and record stories, and the ledger's test that now deletes `slots/`. It ran nothing, and found each as strict.
 N20's expected failure had gone from 1,000 notices to 3,000, so 1,000 is back as a case that must pass.
+
+## The changes since 183905d4
+
+A second reader (a model) read the changed tests, checkers, scenarios and promises up to 919ea3f3. The findings describe that commit.
+
+### A breach of P9
+
+A relay that knows a block only as a staged copy names it as a pledge only if its list of builders covers the bid. A list that has yet to catch up covers nothing, and a signed block does not wait for it.
+So a holder that has just restarted claims the slot with no pledge, and no voter takes a lien. In a story that emptied that relay's list for 130 ms, two invalid blocks were released on one collateral.
+No seed can find this, since the simulator's lists are always ready and outlast a wipe.
+
+Claiming only once a quorum has replied mends that story, but not one in which every relay crashes. Both pass if the relay can see the recorded collateral meanwhile. Neither was run on real relays.
+
+### Weaker
+
+| Change | Finding |
+|---|---|
+| `checkRecord` lets a row be a lower replacement of the signed bid | That is needed only if the replacement was served or announced. With that condition added, the simulator's tests pass |
+| `Honest()` leaves out a bid that was refused for its proposer's terms | `terms_kept` proves each such refusal. The audit has no such rule, and so excuses them unchecked. Neither checker judges a proposer's wish for simulated bids |
+| An invalid bid may be served within its collateral, and `stake_repaid` excuses its sale | Collateral requires it. P9's rules bound it, and gossip and `outbid` get no excuse. The highest invalid bids of `executed` still exceed the collateral |
+| T11 is a limit | Its reason holds where a stranger was served another value. The silent relay is a trade-off, since a note of every header would cost up to 180 ms |
+| N20 and R10 are limits | Some burst is always too large, but 8,000 is the size of our page, and 16,000 passed. R10 is a trade-off against reboots, as its row says |
+
+### As strict
+
+| Change | Finding |
+|---|---|
+| Tests on a fake clock | Their assertions and sizes are the same. In memory they skip the listener's limits on connections, and their time limits no longer count work |
+| `…TwoValuesEnteredAtOnce` | It now covers only a block that pays more than it bids. The old case, with a dated request, is still expected to fail as `…NothingMarksTheHigher` |
+| `checkOutbid`, and a row that is not inferred | Stricter |
+| Replays at a gateway | The deleted cases had no sequence. Such a bid is now refused, and a test says so |
+| Bursts of notices | 3,000 and 8,000 must now pass, and 60,000 is expected to fail |
+| C6, C7, C13, C15, D13, K16 and N1 are limits | Each reason agrees with its entry |
+
+Reading found no way for a pledged bid to outbid a firm one, for a staged copy to get a bid acknowledged, or for a pooled buffer to be used after its return.
