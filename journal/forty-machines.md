@@ -43,3 +43,10 @@ Medians in ms from the grant, for bids with over 700 KB of new bytes, less the l
 
 "Received" includes the time that the load takes to make the payload. The slow machines' profile is flat: system calls take 20%, the core 17%, and reading bulk 11%.
 Their tunnels take about a third of the busy time besides. With links of 110 to 150 ms, a stored bid is visible after 240 ms at the median and 300 at p90, so no scheduling can reach 290 at p99 on these machines.
+
+## The next questions
+
+- Does `osprey`'s burst take over 10% longer with 1,000 relays than with 40, and what happens when a region dies while a tenth of the followers restart? One machine [cannot get 1,000 relays ready](cold-start.md#at-1000-relays) beside a load.
+- Do the promises hold through real partitions and power losses?
+
+The smallest cluster for both has a 2-core machine for each of 35 voters, 20 of 8 cores for the followers, and the load's 15.
