@@ -15,6 +15,11 @@ import (
 
 func (r *Relay) covers(rank *auction.Rank) bool { return r.started.Load() && r.builders.Covers(rank) }
 
+func (r *Relay) lodged(rank *auction.Rank) (within, known bool) {
+	known = r.started.Load() && r.builders.Ready() == nil
+	return known && r.builders.Standing(rank.Builder).Lodged(rank.Value), known
+}
+
 func (r *Relay) takeLien(pledge auction.Pledge) {
 	r.driver.step(node.Liened{Pledge: pledge, Synced: r.recordDecision(trust.LienOn(pledge))})
 }

@@ -49,6 +49,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			Notices:         r.notices.board,
 			TablesWhole:     r.tablesWhole,
 			Covers:          r.covers,
+			Lodged:          r.lodged,
 			Barred:          func(builder auction.PublicKey) bool { return r.started.Load() && r.builders.Standing(builder).Banned() },
 			HasBuilderKey:   func() bool { return r.rosterFile.Load().CheckBuilderKey(r.setup.BuilderKey) == nil },
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,

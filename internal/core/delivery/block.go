@@ -208,6 +208,8 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		return unknownBid
 	case s.isEmpty():
 		return nil // claiming now would let a block that another relay won close this auction
+	case !d.knowsPledges(s):
+		return nil
 	}
 	claimed, refusal := d.claimSlot(b)
 	if claimed && settled && d.Due(d.Now+d.untilStart(b.Key.Slot)) {

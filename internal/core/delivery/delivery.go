@@ -40,8 +40,8 @@ type Deliverer struct {
 	window              *window.Window
 	node                Node
 	startedAt, nextLook time.Duration
-	// Covers reports whether a bid may stand on collateral. None does unless it is replaced.
-	Covers func(*auction.Rank) bool
+	// Lodged, if set, reports whether a bid is within its builder's collateral, spent or not, and whether this relay can tell.
+	Lodged func(*auction.Rank) (within, known bool)
 
 	slots map[auction.Slot]*slotState
 	// recalled outlasts the window, as a recording may.
@@ -71,7 +71,7 @@ type slotState struct {
 // New returns a Deliverer that remembers nothing.
 func New(h *host.Host, w *window.Window, node Node) *Deliverer {
 	return &Deliverer{
-		Host: h, window: w, node: node, startedAt: h.Now, Covers: func(*auction.Rank) bool { return false },
+		Host: h, window: w, node: node, startedAt: h.Now,
 		slots: map[auction.Slot]*slotState{}, recalled: map[blockName]recall{}, answered: map[run]time.Duration{},
 	}
 }

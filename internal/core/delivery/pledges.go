@@ -2,17 +2,21 @@ package delivery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
+
+// listPoll is how often a block looks whether the list of builders has caught up.
+const listPoll = 10 * time.Millisecond
 
 // pledges returns the bids at which a block may have been sold on collateral, unless it is known to have passed.
 // If the block does not state its value, they are each builder's highest and lowest.
 func (d *Deliverer) pledges(b *block) (unproved []auction.Pledge) {
 	bids := slices.Clone(b.search.bids)
 	for _, held := range b.search.copies { // a disk does not show whether a staged copy was pledged
-		if len(b.search.bids) == 0 && d.Covers(&held.bid.Rank) {
+		if within, _ := d.lodged(held.bid); within && len(b.search.bids) == 0 {
 			bids = append(bids, held.bid.AsPledged(true))
 		}
 	}
@@ -34,6 +38,25 @@ func (d *Deliverer) pledges(b *block) (unproved []auction.Pledge) {
 		}
 	}
 	return slices.Compact(unproved)
+}
+
+func (d *Deliverer) lodged(bid *auction.Bid) (within, known bool) {
+	if d.Lodged == nil {
+		return false, true
+	}
+	return d.Lodged(&bid.Rank)
+}
+
+// knowsPledges reports whether a claim can name them. With only staged copies to go by, that takes
+// the list of builders, and for a builder with collateral a quorum's word that none knows the bid to have passed.
+func (d *Deliverer) knowsPledges(s *search) bool {
+	for _, held := range s.copies {
+		if within, known := d.lodged(held.bid); len(s.bids) == 0 && (!known || within && !d.Roster.IsQuorum(s.replied)) {
+			d.WakeAt(d.Now + listPoll)
+			return false
+		}
+	}
+	return true
 }
 
 // Sold reports whether a signed block is known for a proposer's turn, and whether it has been published.

@@ -48,6 +48,8 @@ type Config struct {
 	Barred func(auction.PublicKey) bool
 	// Covers, if set, reports whether a bid is within collateral that its builder may use.
 	Covers func(*auction.Rank) bool
+	// Lodged must be set with it: see delivery.Deliverer.
+	Lodged func(*auction.Rank) (within, known bool)
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.
@@ -120,7 +122,7 @@ func New(config Config, now Time) *Node {
 	n.headers.MayServe = n.delivery.MayServe
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
-	n.collateral, n.delivery.Covers = collateral.New(h, n.window, forCollateral{n}), n.covers
+	n.collateral, n.delivery.Lodged = collateral.New(h, n.window, forCollateral{n}), n.config.Lodged
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Lanes: n.lanes, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
 		PledgeFailed: n.collateral.Failed,

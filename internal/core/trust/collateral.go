@@ -27,7 +27,12 @@ type Evidence struct {
 
 // Covers reports whether a bid may be served before it has been simulated.
 func (s Standing) Covers(value auction.Value) bool {
-	return s.Collateral != auction.Value{} && !s.Banned() && !s.Encumbered && lesser(value, s.Collateral) == value
+	return s.Lodged(value) && !s.Banned() && !s.Encumbered
+}
+
+// Lodged reports whether a value is within the builder's collateral, spent or not.
+func (s Standing) Lodged(value auction.Value) bool {
+	return s.Collateral != auction.Value{} && lesser(value, s.Collateral) == value
 }
 
 func decisionOn(kind Kind, p auction.Pledge) Decision {

@@ -32,6 +32,8 @@ type pledging struct {
 	lodged map[auction.PublicKey]auction.Value
 	// lost has each builder's invalid block that was served and then released.
 	lost map[auction.PublicKey]*block
+	// listsReadyAt is when restarted relays' lists of builders have caught up.
+	listsReadyAt time.Duration
 }
 
 // pledge is what has become of a bid that was offered on collateral.
@@ -67,6 +69,11 @@ func (w *world) pledgeInvalid(slot auction.Slot) {
 
 func (r *relay) covers(rank *auction.Rank) bool {
 	return r.book.Standing(rank.Builder).Covers(rank.Value)
+}
+
+func (p *process) lodged(rank *auction.Rank) (within, known bool) {
+	known = p.world.now >= p.world.pledging.listsReadyAt
+	return known && p.book.Standing(rank.Builder).Lodged(rank.Value), known
 }
 
 // isCovered leaves out a block that pays less than it is bid at, which validation can see.

@@ -193,6 +193,35 @@ func TestALienEndsOnceItsBlockHasPassed(t *testing.T) {
 	})
 }
 
+func TestABlockKnownOnlyByItsStagedCopyTakesALienAfterEveryRelayRestarts(t *testing.T) {
+	tellOfCollateral(t, func(s story) {
+		for slot := auction.Slot(1); slot <= 2; slot++ {
+			key := s.open(slot)
+			s.runUntil(s.slotStart(slot) - 900*ms)
+			b := s.pledge(key, 100, hangs, s.follower(usEast))
+			s.runFor(350 * ms)
+			served := s.header(b.entry, key).Bid
+			if s.ledger.find(served) != b {
+				require.EqualValues(t, 2, slot)
+				break
+			}
+			s.noteServed(b.entry.process, served)
+			signed := s.sign(b)
+			signed.badPayload = false
+			s.stop(b.entry, crash, 10*ms)
+			s.runUntil(s.slotStart(slot) + 700*ms)
+			for _, r := range s.relays {
+				s.stop(r, crash, 10*ms)
+			}
+			s.pledging.listsReadyAt = s.now + 430*ms
+			s.runFor(30 * ms)
+			s.deliver(signed, b.syncedAt[0], false)
+			s.runFor(2900 * ms)
+		}
+		require.Positive(t, s.counts["collateral: an invalid block is released"])
+	})
+}
+
 func TestSeedsWithCollateral(t *testing.T) {
 	sideBySide(t)
 	counts := map[string]int{}

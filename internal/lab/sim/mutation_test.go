@@ -23,6 +23,7 @@ var stories = map[string]string{
 	"a staged copy acknowledges nothing":                   "TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged",
 	"a Gloas block names its unmarked copy":                "TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded",
 	"a pledged bid outbids nothing":                        "TestAPledgedBidThatFailsOutbidsNothingAndIsWithdrawn",
+	"a claim waits for the list of builders":               "TestABlockKnownOnlyByItsStagedCopyTakesALienAfterEveryRelayRestarts",
 	"only collateral lets a bid be served unproved":        "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",
 	"a claim names its block's pledges":                    "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",
 	"a holder with a lien takes no pledge":                 "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",

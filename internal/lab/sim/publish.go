@@ -148,7 +148,7 @@ func (w *world) checkRecord(p *process, row delivery.Delivered) {
 	intact := func(r *relay) bool { return side(r) && r.disk.damaged.absentSince(signed.bid.offeredAt) }
 	present := func(r *relay) bool { return side(r) && r.runningSince(w.slotStart(signed.Slot-1)-clockError) }
 	// A later offer of one block is lower only if it replaces the earlier.
-	replaces := recorded.builder == signed.bid.builder && signed.bid.sequence != 0 && recorded.sequence > signed.bid.sequence
+	replaces := recorded.builder == signed.bid.builder && signed.bid.sequence != 0 && recorded.sequence > signed.bid.sequence && (recorded.served || recorded.announced)
 	switch {
 	case !signed.broadcast && !signed.swallowed || recorded.Rank.BlockHash != signed.BlockHash:
 		w.violate(Recorded, "%v recorded %v, which was not published", p, recorded)
