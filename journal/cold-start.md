@@ -35,4 +35,4 @@ With the first four, the same starved voter sent 7,285 sealed packets and reject
 | After (70b5b0e) | 34; 6; 6 | Not in 53, with 73 of the 100; 35; 29 | 0 |
 
 The first run of the new code lost the most CPU to its host. The followers fill their 24 cores, which may be most of their time. In both quick runs the voters went stale once or twice as the last followers joined, for a reason not found.
-A devnet of 1,000 relays, with its shaper, did not become ready on a machine that other work was filling. [Performance](../docs/performance.md#larger-networks) has a run on separate machines.
+A devnet of 1,000 relays, with its shaper, did not become ready on a machine that other work was filling. [Another entry](forty-machines.md) has runs on separate machines.

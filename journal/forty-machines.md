@@ -50,3 +50,20 @@ Their tunnels take about a third of the busy time besides. With links of 110 to 
 - Do the promises hold through real partitions and power losses?
 
 The smallest cluster for both has a 2-core machine for each of 35 voters, 20 of 8 cores for the followers, and the load's 15.
+
+**Partitions and power losses.** In eight slots of `osprey` on 40 relays, us-east was cut off in one burst, us-west's voters lost power in the next, and both European regions were cut off in the third.
+Then the other 28 voters lost power together, early in an auction. All eight slots were sold, no promise was broken, and none of 3,164 majority-side headers was refused. 333 of the 1,411 acknowledged bids were read back.
+
+**A thousand relays.** Each slot's bid-to-everywhere, as p50 / p99 in ms. The same seed on 40 relays gave 248 / 409.
+
+| | First slot | Second | Third | Fourth | Fifth |
+|---|---|---|---|---|---|
+| No fault | 526 / 5,546 | 272 / 489 | 287 / 454 | 276 / 406 | |
+| us-east dies for 15 s in the fourth, as a tenth of the followers restart | 1,217 / 8,575 | 247 / 716 | 318 / 500 | 272 / 631 | 429 / 1,639 |
+
+Both runs refused 2% of headers, and broke P1's and P5's rules on service in the first slot. Three deliveries took over 1 s. Neither run had a wrong answer.
+
+I blamed the agreement on proposers' terms. A follower's profile showed handshakes instead: a relay that is unsure of a slot asks every other, and after a start all are unsure together.
+That is a million calls, and a missed slot would do the same. With over 64 relays only voters now ask. **That has not been run at this size.**
+
+The second run's fourth slot went unsold, since its proposer tried only ten relays, all of them in us-east. **Not explained:** its fifth slot was slow, and reads of saved bids failed for want of a holder. One bid had failed five times in 17 s when the run ended, so it was never read back. Repair of the dead region's copies may have filled the queue that reads share.

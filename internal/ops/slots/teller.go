@@ -69,6 +69,9 @@ func (t *Teller) name(story *Story, bid Bid) {
 	}
 }
 
+// mostReviewers is the largest network in which followers too ask every relay about a slot. All would ask at once.
+const mostReviewers = 64
+
 // Review judges a slot that is over. It asks the other relays only if this one's record looks bad,
 // since another may have served or published the block. So a quiet network sends nothing.
 func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Story {
@@ -77,6 +80,10 @@ func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Sto
 	_, unsure := first(story.blocks(), func(q Request) bool { return q.Refusal.Code != auction.UnknownBid })
 	unsure = story.Outcome == Unsold && unsure || story.Outcome == Delivered && story.isHearsay()
 	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || unsure || story.disputed {
+		relays := t.relays()
+		if len(relays) > mostReviewers && !slices.ContainsFunc(relays, func(m config.Member) bool { return m.Name == self && m.Voter }) {
+			return Story{Slot: slot, Outcome: Unknown}
+		}
 		return t.Tell(ctx, span)[0]
 	}
 	return story

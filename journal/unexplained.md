@@ -1,0 +1,24 @@
+# Seen once, and not explained
+
+None of these has a test yet. Most were on cores that other work had filled, which may be their whole cause.
+
+| Where | What |
+|---|---|
+| Five relays under random faults | In 6 of 21 runs a delivery took 1.0 to 3.7 s, just after a relay had started ([selling](selling.md)) |
+| `chaos`, seed 7103, two runs on three cores | One delivery took 1,031 ms |
+| Relays, nodes and load on three cores | A block of 10,000 transactions took 1.1 to 1.6 s. A slow publication sends the payload to every region, which adds to the load |
+| 40 relays on eight busy cores, with eight all-new bids a second | The second slot took no bid. For 15 s payloads kept arriving, and the links dropped two million packets at full queues |
+| `replacing` with random faults, seed 72, at 18be5e53 | One unsold slot, and one best bid with no answer ([making way](making-way.md)) |
+| The refill's experiment, and its control | Each left one of four slots unsold ([age](age.md)) |
+| 1,000 relays, after a region's death | [Reads of saved bids failed](forty-machines.md#the-next-questions) for 17 s or more |
+
+The simulator's seed 5005267 broke `available`. That is the refusal that [T11](bugs/t11-recorded-value.md) now causes before Gloas, and the simulator has no excuse for it.
+
+## Small faults that a tester found with the manual alone
+
+- After a relay has left the roster and the rest have restarted, a verdict from before gets 503 for minutes, where it should get 410.
+- `tollgate slot` times a bid on collateral as visible only once it has passed.
+- A removed voter's `status` calls it a follower.
+- If the archive is missing or damaged, a read-back's 503 blames unreachable relays.
+- A comment or code fence in a JSON list is reported only as "not a key" or "not an address".
+- The composed and decomposed forms of an accented network name give different fingerprints.
