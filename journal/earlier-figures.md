@@ -133,3 +133,28 @@ Whole-body bids stayed at 100 a burst as the rate rose. One machine cannot gener
 `--scenario experiments/scenarios/soak.toml` runs 40 relays under the full burst, with 3% reorgs. No promise was broken. From slot 100 on, a relay's
 mean memory stayed between 140 and 146 MB, with at most 260 goroutines and 123 open files. [Storage](../docs/dev/storage.md#growth) has the disk's growth, and the
 [journal](soak.md) the rest.
+
+# Figures from partway through the sixth release
+
+The runs at 919ea3f in [Performance](../docs/performance.md) replaced these. Times are in ms, and misses are in bold.
+
+All 40 relays and the load ran on one 32-core AMD EPYC VM, by `experiments/workloads/run.sh BINARY 2 SCENARIO`. Each cell has three runs of two slots, on new seeds.
+They alternated with the fifth release's, whose figures are in brackets. Its first `osprey` and `osprey-full` runs shared a busy host. `osprey-outages` so had one region killed and one frozen.
+
+| p99 | Target | Bid to everywhere | Bid answered | getHeader in the burst (target 80) |
+|---|---|---|---|---|
+| `osprey` | 220 | **281, 275, 312** (356, 269, 273) | 231, 218, 234 (376, 356, 345) | **86, 105, 92** (55, 35, 31) |
+| `osprey-full` | 280 | **356, 328, 340** (537, 354, 329) | 302, 286, 284 (446, 367, 364) | **100, 90, 90** (45, 36, 46) |
+| `osprey-pool` | 180 | **253, 257, 250** (245, 257, 271) | 214, 208, 212 (365, 358, 348) | 80, **108, 95** (46, 38, 45) |
+| `osprey-outages` | 280 | **304, 316, 314** (654, 529, 676) | 257, 271, 273 (580, 483, 600) | **136, 125, 133** (162, 143, 128) |
+| `kestrel` | 170 | **217, 207, 260** (222, 219, 197) | 184, 179, 198 (329, 324, 328) | **91, 111, 123** (41, 34, 29) |
+
+| The middle run | MB between regions a slot | A voter's CPU a slot, ms | Peak memory, MB |
+|---|---|---|---|
+| `osprey` | 752 (710) | 2,900 (2,901) | 417 (440) |
+| `osprey-full` | 1,213 (1,259) | 3,654 (3,814) | 437 (444) |
+| `osprey-pool` | 558 (635) | 2,866 (2,765) | 420 (426) |
+| `kestrel` | 368 (248) | 2,086 (1,770) | 225 (215) |
+
+With no fault, bid-to-everywhere has not measurably improved. getHeader is slower because it waits for [proof of one winner](bugs/c11-two-winners-for-a-date.md).
+The bytes that [deltas](deltas.md) save go to a [fourth region's copy](spare-region.md), which is what halves the time in an outage. None of these 15 runs broke a promise, refused a header or lost a slot.
