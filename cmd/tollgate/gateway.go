@@ -104,7 +104,7 @@ func readSecretKey(owner, variable string) (*builder.SecretKey, error) {
 
 type gatewayAuthorizeCmd struct {
 	KeyFile  string  `default:"gateway-key.toml" placeholder:"FILE" help:"The file to make, by default ${default}."`
-	FirmBids bool    `help:"Consent that no bid can be cancelled. rbuilder always asks for cancellations, and is refused without this."`
+	FirmBids bool    `help:"Make every bid firm, even if it asks for cancellations. Otherwise such a bid needs x-sequence, and replaces the last."`
 	After    *uint32 `placeholder:"NUMBER" help:"The number that revoke last printed, unless it was run in this folder."`
 }
 

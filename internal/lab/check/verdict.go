@@ -3,6 +3,7 @@ package check
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,7 +31,7 @@ const (
 type Verdict struct {
 	// Violations counts every violation found.
 	Violations int `json:"violations"`
-	// Promises holds P1 to P6 in order, P7 if any bid was replaceable, and P8 if any had terms to meet.
+	// Promises holds P1 to P6 in order, and then P7, P8 and P9 if any bid was replaceable, had terms to meet or had collateral.
 	Promises []Promise `json:"promises"`
 }
 
@@ -117,21 +118,25 @@ func (p *Promise) heading() string {
 	return "the run broke the rule " + strings.Join(claims, ", and the rule ")
 }
 
-// Summary gives the verdict in a line.
+// Summary says in a line what the run showed of every promise.
 func (v *Verdict) Summary() string {
 	byStatus := make(map[Status][]string)
-	for _, promise := range v.Promises {
-		byStatus[promise.Status] = append(byStatus[promise.Status], promise.Name)
-	}
-	if len(byStatus[Held]) == len(v.Promises) {
-		return fmt.Sprintf("PASS: promises P1 to %s held.", v.Promises[len(v.Promises)-1].Name)
+	for _, p := range promises {
+		status := NoEvidence
+		if at := slices.IndexFunc(v.Promises, func(judged Promise) bool { return judged.Name == p.name }); at >= 0 {
+			status = v.Promises[at].Status
+		}
+		byStatus[status] = append(byStatus[status], p.name)
 	}
 	text := "PASS: no promise was violated."
 	if v.Violations > 0 {
 		text = fmt.Sprintf("FAIL: the run violated %s.", strings.Join(byStatus[Violated], ", "))
 	}
+	if held := byStatus[Held]; len(held) > 0 {
+		text += fmt.Sprintf(" %s held.", strings.Join(held, ", "))
+	}
 	if untested := byStatus[NoEvidence]; len(untested) > 0 {
-		text += fmt.Sprintf(" It did not test %s.", strings.Join(untested, ", "))
+		text += fmt.Sprintf(" The run did not test %s.", strings.Join(untested, ", "))
 	}
 	return text
 }
