@@ -11,7 +11,7 @@
 //
 // Bytes in an array or a slice stand for themselves.
 //
-// A field may be added at the end of any struct, however deeply nested. An older relay
+// A field may be added behind a level at the end of any struct, however deeply nested. An older relay
 // skips it, and a newer one reads zero where it is absent, so zero must mean "as before".
 // No field that has been released may be moved, retyped or removed: see docs/upgrades.md.
 package codec

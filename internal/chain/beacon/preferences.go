@@ -41,14 +41,21 @@ type Preferred func(ctx context.Context, slot auction.Slot, dependentRoot auctio
 
 // FollowPreferences listens from two epochs before Gloas, until ctx ends.
 func (c *Client) FollowPreferences(ctx context.Context, to Preferred) {
+	c.keepListening(ctx, func(f *feed) {
+		if c.network.InGloas(c.SlotNow() + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch)) {
+			c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, to))
+		}
+	})
+}
+
+// keepListening calls listen for every node at once, and again whenever it returns, until ctx ends.
+func (c *Client) keepListening(ctx context.Context, listen func(*feed)) {
 	var listeners sync.WaitGroup
 	defer listeners.Wait()
 	for _, f := range c.feeds {
 		listeners.Go(func() {
 			for ok := true; ok; ok = wait.For(ctx, retryDelay) {
-				if c.network.InGloas(c.SlotNow() + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch)) {
-					c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, to))
-				}
+				listen(f)
 			}
 		})
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -134,17 +133,11 @@ func (t *tally) noteSize(id committeeID, members int) {
 
 // FollowVotes listens to each node's votes from Gloas on, until ctx ends.
 func (c *Client) FollowVotes(ctx context.Context) {
-	var listeners sync.WaitGroup
-	defer listeners.Wait()
-	for _, f := range c.feeds {
-		listeners.Go(func() {
-			for ok := true; ok; ok = wait.For(ctx, retryDelay) {
-				if c.network.InGloas(c.network.SlotAt(time.Now()) + 1) {
-					_ = c.listenToVotes(ctx, f.node) // the pool remains, and a look reports that failing
-				}
-			}
-		})
-	}
+	c.keepListening(ctx, func(f *feed) {
+		if c.network.InGloas(c.network.SlotAt(time.Now()) + 1) {
+			_ = c.listenToVotes(ctx, f.node) // the pool remains, and a look reports that failing
+		}
+	})
 }
 
 func (c *Client) listenToVotes(ctx context.Context, n *node) error {

@@ -3,9 +3,7 @@
 package terms
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"math"
@@ -16,7 +14,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -120,93 +117,6 @@ func (a *Auctions) Open(opening auction.Opening) {
 	go a.lookUpRegistration(t)
 }
 
-// lookUpRegistration settles an auction, unless that is dropped first.
-func (a *Auctions) lookUpRegistration(t *terms) {
-	var fixing sync.WaitGroup
-	fixing.Go(func() {
-		asked, _ := insist(a, t, func(ctx context.Context) (*eth.Terms, error) {
-			ctx, cancel := context.WithTimeout(ctx, lookupLimit)
-			defer cancel()
-			return a.registry.Terms(ctx, t.key.Slot, t.attributes.Proposer)
-		})
-		t.asked.Store(asked)
-	})
-	var binding *eth.Registration
-	confirmed := a.inherit(t)
-	if !confirmed {
-		binding, confirmed = insist(a, t, func(context.Context) (*eth.Registration, error) { return a.confirm(t) })
-	}
-	if fixing.Wait(); confirmed && t.asked.Load() != nil {
-		t.atOpening = binding
-		t.unheardOf.Store(!a.isRegistered(t))
-		close(t.settled)
-		a.awaitRegistration(t)
-	}
-}
-
-// inherit lets a slot's later auction go by an earlier one's look-up, since a late reorg leaves its bids no time for another.
-func (a *Auctions) inherit(t *terms) (confirmed bool) {
-	if a.Chosen == nil || !a.Chosen(t.key.Slot, t.attributes.Proposer) {
-		return false
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, earlier := range a.open {
-		if at := earlier.confirmedAt.Load(); at != nil && earlier.key.Slot == t.key.Slot {
-			t.confirmedAt.Store(at)
-			return true
-		}
-	}
-	return false
-}
-
-// insist asks a quorum for as long as the auction is held.
-func insist[T any](a *Auctions, t *terms, ask func(context.Context) (*T, error)) (_ *T, answered bool) {
-	for pause := lookupRetry; a.holds(t); pause = min(2*pause, 5*lookupRetry) {
-		// A look-up that one voter refuses, as while a roster changes, may go on to wait out another that is dead.
-		answer, err := hedge.First(context.Background(), []int{1, 2, 3, 4}, lookupOverdue, func(ctx context.Context, _ int) (*T, error) { return ask(ctx) })
-		if err == nil {
-			return answer, true
-		}
-		a.logger.Debug("could not read what the proposer asks from a quorum", "slot", t.attributes.Slot, "error", err)
-		time.Sleep(pause)
-	}
-	return nil, false
-}
-
-func (a *Auctions) confirm(t *terms) (*eth.Registration, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupLimit)
-	defer cancel()
-	start := time.Now()
-	binding, err := a.registry.Confirm(ctx, t.key.Slot, t.attributes.Proposer)
-	if err == nil {
-		t.confirmedAt.Store(&start)
-	}
-	return binding, err
-}
-
-// confirmAgain reports whether a quorum has been read within refusalAge, or can be now.
-func (a *Auctions) confirmAgain(t *terms) bool {
-	if time.Since(*t.confirmedAt.Load()) < refusalAge {
-		return true
-	}
-	_, err, _ := t.lookups.Do("", func() (any, error) { return a.confirm(t) })
-	return err == nil
-}
-
-// awaitRegistration keeps asking about a proposer that has none, since Screen cannot.
-func (a *Auctions) awaitRegistration(t *terms) {
-	for a.holds(t) && !a.isRegistered(t) && a.Newest() == t.key.Slot {
-		time.Sleep(refusalAge / 4)
-		a.confirmAgain(t)
-	}
-}
-
-func (a *Auctions) isRegistered(t *terms) bool {
-	_, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
-	return registered
-}
-
 func (a *Auctions) holds(t *terms) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -217,135 +127,6 @@ func (a *Auctions) holds(t *terms) bool {
 func (a *Auctions) Close() error {
 	a.Forget(math.MaxUint64)
 	return nil
-}
-
-// Screen refuses a bid whose proposer is known to have no registration, or to take no bid from its builder. It never waits.
-// No such bid can be saved, so they might not be outbid, and would all queue for their refusals.
-func (a *Auctions) Screen(trace *eth.SignedTrace) *auction.Refusal {
-	if !a.openedUnregistered(trace) {
-		return a.unwanted(trace)
-	}
-	if _, registered := a.registry.Get(trace.Slot, trace.Proposer); registered {
-		return nil
-	}
-	return a.unregistered(trace.Slot)
-}
-
-func (a *Auctions) unwanted(trace *eth.SignedTrace) *auction.Refusal {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, t := range a.open {
-		if t.key.Slot == trace.Slot && t.attributes.Proposer == trace.Proposer && t.asked.Load() != nil {
-			return t.asked.Load().Admit(trace.Builder, a.Simulated)
-		}
-	}
-	return nil
-}
-
-func (a *Auctions) openedUnregistered(trace *eth.SignedTrace) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, t := range a.open {
-		if t.unheardOf.Load() && time.Since(*t.confirmedAt.Load()) < 3*refusalAge && t.key.Bare() == trace.Key().Bare() && t.attributes.Proposer == trace.Proposer {
-			return true
-		}
-	}
-	return false
-}
-
-func (a *Auctions) unregistered(slot auction.Slot) *auction.Refusal {
-	if a.chain.Network().InGloas(slot) {
-		return auction.Refuse(auction.Unregistered, "no relay has heard the preferences of slot %d's proposer", slot)
-	}
-	return auction.Refuse(auction.Unregistered, "the proposer of slot %d has not registered", slot)
-}
-
-// SuitedTo returns the attributes, and the proposer's registration under each, that a trace
-// could have been built on. Only its payload can tell them apart.
-func (a *Auctions) SuitedTo(trace *eth.SignedTrace) (attributes []*eth.Attributes, registrations []eth.Registration, err error) {
-	for _, t := range a.on(trace.Key()) {
-		registration, unsuited := a.suit(t, trace)
-		if unsuited == nil {
-			attributes, registrations = append(attributes, t.attributes), append(registrations, registration)
-		} else if err == nil || t.attributes.Proposer == trace.Proposer && !errors.Is(err, unconfirmed) {
-			err = unsuited
-		}
-	}
-	if len(attributes) > 0 {
-		return attributes, registrations, nil
-	}
-	return nil, nil, cmp.Or[error](err, unannounced)
-}
-
-// Under is SuitedTo for the one auction that has some attributes.
-func (a *Auctions) Under(trace *eth.SignedTrace, attributes *eth.Attributes) (eth.Registration, error) {
-	for _, t := range a.on(trace.Key()) {
-		if t.attributes == attributes {
-			return a.suit(t, trace)
-		}
-	}
-	return eth.Registration{}, unannounced
-}
-
-func (a *Auctions) suit(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
-	registration, err := a.registrationFor(t, trace)
-	if err != nil {
-		return registration, err
-	}
-	registration.Terms = t.asked.Load()
-	if refusal := registration.Terms.Admit(trace.Builder, a.Simulated); refusal != nil {
-		return registration, refusal
-	}
-	return registration, a.registry.Payable(trace, t.attributes, registration)
-}
-
-// registrationFor returns the registration that a bid honours. One that changes
-// during an auction is binding from the next, so either is accepted until then.
-func (a *Auctions) registrationFor(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
-	<-t.parentAwaited
-	select {
-	case <-t.settled:
-	case <-time.After(lookupLimit):
-		return eth.Registration{}, unconfirmed
-	}
-	registration, err := a.judge(t, trace)
-	switch {
-	case err == nil || errors.Is(err, unknownGasLimit) || trace.Proposer != t.attributes.Proposer:
-		return registration, err
-	case !a.confirmAgain(t):
-		return registration, unconfirmed
-	}
-	return a.judge(t, trace)
-}
-
-func (a *Auctions) judge(t *terms, trace *eth.SignedTrace) (eth.Registration, error) {
-	newest, registered := a.registry.Get(t.key.Slot, t.attributes.Proposer)
-	switch {
-	case registered && (t.suitsEitherGasLimit(trace, newest) || !a.Simulated && t.missesTarget(trace, newest)) && !t.awaitParent():
-		return newest, unknownGasLimit
-	case registered && t.check(trace, newest) == nil:
-		return newest, nil
-	case t.atOpening != nil && t.check(trace, *t.atOpening) == nil:
-		return *t.atOpening, nil
-	case !registered && trace.Proposer == t.attributes.Proposer:
-		return newest, a.unregistered(trace.Slot)
-	}
-	return newest, t.check(trace, newest)
-}
-
-func (t *terms) check(trace *eth.SignedTrace, registration eth.Registration) error {
-	return cmp.Or(trace.Suits(t.attributes, registration), trace.CheckGasLimit(t.parentGasLimit.Load(), registration))
-}
-
-// CheckGasLimit says why a saved bid's gas limit does not suit a registration, if its parent's is known.
-func (a *Auctions) CheckGasLimit(key auction.Key, trace *eth.SignedTrace, registration eth.Registration) error {
-	a.mu.Lock()
-	t := a.open[key]
-	a.mu.Unlock()
-	if t == nil {
-		return nil
-	}
-	return trace.CheckGasLimit(t.parentGasLimit.Load(), registration)
 }
 
 // Attributes returns those of every auction for a key's slot and parent.

@@ -92,7 +92,7 @@ func (l *Ledger) hasAllBids() bool {
 	return true
 }
 
-// sweepStore carries on an endless pass over the store, in case an earlier release has run on it meanwhile.
+// sweepStore carries on an endless pass over the store, which restores any row that is missing although its bid is marked as listed.
 func (l *Ledger) sweepStore(closed auction.Slot) error {
 	floor, err := l.indexBids(0, min(l.indexFrom, closed), sweepBids)
 	if err != nil {
