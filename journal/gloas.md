@@ -31,7 +31,7 @@ builder that is registered on chain can sign a bid or reveal a payload. The netw
 
 ## Access lists
 
-The aim was a headline within 10% of Fulu's at equal size. Medians of three runs, as [the docs](../docs/dev/gloas.md#speed) give them:
+The aim was a headline within 10% of Fulu's at equal size. These are medians of three runs of `kestrel`, with 40 relays on an idle 32-core machine, 8 s slots and 500 Mbit/s interfaces:
 
 | Access list | Fulu p50 / p99, ms | Gloas | Change |
 |---|---|---|---|

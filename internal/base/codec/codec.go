@@ -13,7 +13,7 @@
 //
 // A field may be added behind a level at the end of any struct, however deeply nested. An older relay
 // skips it, and a newer one reads zero where it is absent, so zero must mean "as before".
-// No field that has been released may be moved, retyped or removed: see docs/upgrades.md.
+// No field that has been released may be moved, retyped or removed: see docs/dev/membership.md.
 package codec
 
 import (

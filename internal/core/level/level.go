@@ -1,7 +1,7 @@
 // Package level numbers what relays may say to each other and write to disk.
 //
 // Each roster has one level, so each slot has. It rises by a change of roster, once every voter
-// offers the next. docs/upgrades.md says how to add a message, a field or a format behind one.
+// offers the next. docs/dev/membership.md says how to add a message, a field or a format behind one.
 package level
 
 import "fmt"

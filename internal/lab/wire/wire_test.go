@@ -34,7 +34,7 @@ func TestNoReleasedLevelChanges(t *testing.T) {
 		if text := strings.Join(lines, "\n") + "\n"; unreleased {
 			require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
 		} else {
-			require.Equal(t, string(pinned), text, "put the change behind a new level: see docs/upgrades.md")
+			require.Equal(t, string(pinned), text, "put the change behind a new level: see docs/dev/membership.md")
 		}
 	}
 }

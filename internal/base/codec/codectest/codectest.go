@@ -68,5 +68,5 @@ func (s Samples) Pin(t *testing.T) {
 	}
 	pinned, err := os.ReadFile(file)
 	require.NoError(t, err)
-	require.Equal(t, string(pinned), text, "if docs/upgrades.md allows the change, run with -rewrite")
+	require.Equal(t, string(pinned), text, "if docs/dev/membership.md allows the change, run with -rewrite")
 }
