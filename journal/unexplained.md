@@ -13,8 +13,6 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | The refill's experiment, and its control | Each left one of four slots unsold ([age](age.md)) |
 | 1,000 relays, after a region's death | [Reads of saved bids failed](forty-machines.md#the-next-questions) for 17 s or more |
 
-The simulator's seed 5005267 broke `available`. That is the refusal that [T11](bugs/t11-recorded-value.md) now causes before Gloas, and the simulator has no excuse for it.
-
 ## Small faults that a tester found with the manual alone
 
 - After a relay has left the roster and the rest have restarted, a verdict from before gets 503 for minutes, where it should get 410.

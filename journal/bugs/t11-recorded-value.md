@@ -48,7 +48,13 @@ In both slots most regions had restarted, in one after the block was published. 
 
 We also had a relay announce a bid only once it was proved the winner, so that no guess is noted. The two waits in a row outlasted P2's room, and a healthy relay refused (seed 3100075), so they overlap again.
 Marking every simulated bid then showed an older fault: a request with no date followed each new winner, and never had its note in time. It now keeps its bid while P2 and P7 allow.
-A dated request can still be refused if a better bid falls due during the note's round trip. That happened in 1 of 290 seeds with every bid marked.
+Seed 5005267, at acadba19, was the two waits in a row as well.
+
+A request could still be refused if a better bid landed during the note's round trip. That happened in 1 of 290 seeds with every bid marked, and to 22 of 480 requests when two regions were left, 180 ms apart.
+P2 had room, but the relay could not show it. A step's deadline counts from when its relay was last fresh, which is over 200 ms earlier on that link.
+Each answer to a note now says for how long its voter has had a better bid. None can have been acknowledged before some member of a quorum had it, and that needs only monotonic clocks.
+That alone left 16 refusals, as the relay gave up at the deadline, just before the answers came. It now waits for them, and refuses none (`TestAWinnerIsServedThoughABetterBidLandsDuringItsNote`).
+Serving at the deadline with no note was not built, since the row could then be too low.
 
 A builder whose block pays just what it bids, as rbuilder's do, never has a mark.
 The row's new mark is 1 in the field for marks, so the format is the same. An earlier release lists such a row as it does any other.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -17,6 +18,9 @@ import (
 // So a bid whose block shows or is known to have another value is marked where it enters, and no relay gives out its header until
 // a quorum has noted that it will. A note is a vote, and outlasts restarts as other votes do. So any quorum that may vote in the slot
 // knows of every relay that may have served the bid. Other bids wait for nothing.
+//
+// A better bid may land during the round trip, and its deadline assumes that it was acknowledged as early as this relay cannot rule out.
+// So each voter also says since when it has had one. No bid is acknowledged before some member of every quorum has it.
 
 const (
 	announceRetry = 100 * time.Millisecond
@@ -26,7 +30,9 @@ const (
 
 // announcement gathers the votes that let this relay serve a marked bid.
 type announcement struct {
-	votes     host.Votes
+	votes host.Votes
+	// unbeaten has the instant before which each voter had voted for no better bid.
+	unbeaten  map[roster.RelayID]time.Duration
 	won       bool
 	rounds    int
 	nextRound time.Duration
@@ -91,14 +97,32 @@ func (d *Deliverer) MergeOffers(offers []message.Offer) {
 func (d *Deliverer) MayServe(bid *auction.Bid) bool {
 	all := d.slot(bid.Key.Slot).announcements
 	if all[bid.ID] == nil {
-		all[bid.ID] = &announcement{votes: host.Votes{}, nextRound: d.Now}
+		all[bid.ID] = &announcement{votes: host.Votes{}, unbeaten: map[roster.RelayID]time.Duration{}, nextRound: d.Now}
 	}
 	a := all[bid.ID]
 	if !a.won && d.Due(a.nextRound) {
-		d.Canvass(&message.Serving{Asked: d.Stamp(), Key: bid.Key, Ref: bid.Ref()}, a.votes.Unexpired(d.Now), a.rounds > 0)
+		d.Canvass(&message.Serving{Asked: d.Stamp(), Key: bid.Key, Ref: bid.Ref(), Rank: bid.Rank}, a.votes.Unexpired(d.Now), a.rounds > 0)
 		a.rounds, a.nextRound = a.rounds+1, d.After(announceRetry)
 	}
 	return a.won
+}
+
+// NotedFresh reports whether the answers to a bid's note show that serving it now keeps P2.
+func (d *Deliverer) NotedFresh(bid *auction.Bid) bool {
+	a := d.slot(bid.Key.Slot).announcements[bid.ID]
+	return a != nil && d.Roster.IsQuorum(func(voter roster.RelayID) bool {
+		at, answered := a.unbeaten[voter]
+		return answered && d.Now-at < freshness.Limit
+	})
+}
+
+func (d *Deliverer) beatenFor(key auction.Key, rank *auction.Rank) time.Duration {
+	if a := d.window.Find(key); a != nil {
+		if step, found := a.Register.FirstToBeat(rank); found {
+			return min(d.Now-step.NewAt, freshness.Limit)
+		}
+	}
+	return 0
 }
 
 func (d *Deliverer) onServing(from host.Route, m *message.Serving) {
@@ -108,13 +132,16 @@ func (d *Deliverer) onServing(from host.Route, m *message.Serving) {
 	if !d.Claimed(m.Key) {
 		d.mergeOffer(message.Offer{Ref: m.Ref, Servers: []message.Server{{Relay: from.Peer, Boot: m.Asked.Boot}}})
 	}
-	d.Send(from, &message.Noted{Asked: m.Asked, Ref: m.Ref})
+	d.Send(from, &message.Noted{Asked: m.Asked, Ref: m.Ref, BeatenFor: d.beatenFor(m.Key, &m.Rank)})
 }
 
 func (d *Deliverer) onNoted(from roster.RelayID, m *message.Noted) {
-	if a := d.slot(m.Ref.Slot).announcements[m.Ref.ID]; a != nil && !a.won && m.Asked.Boot == d.Boot {
+	if a := d.slot(m.Ref.Slot).announcements[m.Ref.ID]; a != nil && m.Asked.Boot == d.Boot {
 		a.votes.Add(from, m.Asked)
-		if a.won = d.Roster.IsQuorum(a.votes.Unexpired(d.Now)); a.won {
+		if at, answered := a.unbeaten[from]; !answered || m.Asked.At-m.BeatenFor > at {
+			a.unbeaten[from] = m.Asked.At - m.BeatenFor
+		}
+		if a.won = a.won || d.Roster.IsQuorum(a.votes.Unexpired(d.Now)); a.won {
 			d.WakeAt(d.Now) // a proposer may be waiting
 		}
 	}

@@ -37,6 +37,14 @@ type Leading struct{ Bid *auction.Bid }
 // Vacant is an effect: news that an auction's leader has been cut, and that a query would now get no bid.
 type Vacant struct{ Key auction.Key }
 
+// Notes is how a quorum learns that a bid which Raises will be served.
+type Notes interface {
+	// MayServe sees to that, and reports whether it is done.
+	MayServe(*auction.Bid) bool
+	// NotedFresh reports whether the quorum's answers show that serving the bid now keeps P2.
+	NotedFresh(*auction.Bid) bool
+}
+
 // Server answers queries from the window, as far as gossip vouches for it.
 type Server struct {
 	host   *host.Host
@@ -46,8 +54,8 @@ type Server struct {
 	foreign func(auction.Slot) bool
 	// whyNotDeliver says why a header that was signed now would get no payload.
 	whyNotDeliver func(auction.Slot) *auction.Refusal
-	// MayServe must be set if any bid Raises. It has a quorum note that one will be served, and reports whether it has.
-	MayServe func(*auction.Bid) bool
+	// Notes must be set if any bid Raises.
+	Notes Notes
 
 	waiting []*request
 	// leaders has, for each slot and parent, the bid last announced as Leading.

@@ -46,6 +46,7 @@ type view struct {
 	waited time.Duration
 	// freshAsOf, if set, reports whether the register's winner as of a moment keeps P2, whatever deadlines have passed.
 	freshAsOf func(auction.Slot, time.Duration) bool
+	notes     Notes
 }
 
 // winner returns the bid that every relay names for a date, or why this one cannot and what it expects.
@@ -60,7 +61,7 @@ func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 		return v.lanes.Winner(v.key, v.register, date, v.now), unproved
 	}
 	if !v.isFresh(bid) {
-		return nil, passed
+		return bid, passed
 	}
 	if bid.Replaceable() && !v.stands(bid, date) {
 		return nil, withdrawn
@@ -94,7 +95,7 @@ func (v view) stands(bid *auction.Bid, date time.Duration) bool {
 
 // isFresh reports whether serving a bid keeps P2: no step that beats it can have been acknowledged long enough ago.
 func (v view) isFresh(bid *auction.Bid) bool {
-	if !v.register.Outdated(bid, v.now) {
+	if !v.register.Outdated(bid, v.now) || bid != nil && v.notes != nil && v.notes.NotedFresh(bid) {
 		return true
 	}
 	beaten, known := v.register.BeatenFrom(bid)
@@ -114,21 +115,27 @@ func (s *Server) binds(q Query) bool {
 	return q.Exact || near(h.NetworkTime) || near(h.Wall) // lopsided queues can put network time out
 }
 
+// awaitsNote reports whether a request cannot have a bid until a quorum has noted that, and sees to it.
+func (s *Server) awaitsNote(r *request, bid *auction.Bid) bool {
+	return r.ToSign && bid != nil && bid.Raises && !s.Notes.MayServe(bid)
+}
+
 // nameWinner answers a query that the relay is fresh for, unless it must wait for proof.
 func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register, freshUntil time.Duration) (answered bool) {
 	h := s.host
 	bid, refusal := (*auction.Bid)(nil), unproved
-	v := view{key, held, s.window.Lanes(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf}
+	v := view{key, held, s.window.Lanes(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes}
 	if r.Moment != nil {
 		bid, refusal = v.winner(*r.Moment)
 	}
 	if refusal != nil && !r.bound {
-		if !v.mayKeep(r.chosen) {
+		if !v.mayKeep(r.chosen) && !s.awaitsNote(r, r.chosen) {
 			r.chosen = v.latest(r.Query)
 		}
 		bid, refusal = r.chosen, nil
 	}
-	if r.ToSign && bid != nil && bid.Raises && !s.MayServe(bid) && refusal == nil {
+	// A likely winner is noted while its proof comes. The answers may show that one which seems passed is not.
+	if s.awaitsNote(r, bid) && refusal != unproved {
 		if refusal = unnoted; !s.hasWaited(r, proofPatience) {
 			return false
 		}

@@ -85,12 +85,15 @@ type Serving struct {
 	Asked Stamp
 	Key   auction.Key
 	Ref   auction.Ref
+	Rank  auction.Rank
 }
 
 // Noted answers a Serving.
 type Noted struct {
 	Asked Stamp
 	Ref   auction.Ref
+	// BeatenFor is the longest ago that the sender can have voted for a better firm bid.
+	BeatenFor time.Duration
 }
 
 // History is what one run of a relay can say of when others could have served a block's bids.

@@ -119,7 +119,7 @@ func New(config Config, now Time) *Node {
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
 	n.delivery = delivery.New(h, n.window, forDelivery{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign, n.delivery.WhyNotDeliver)
-	n.headers.MayServe = n.delivery.MayServe
+	n.headers.Notes = n.delivery
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
 	n.collateral, n.delivery.Lodged = collateral.New(h, n.window, forCollateral{n}), n.config.Lodged

@@ -25,6 +25,8 @@ type Step struct {
 	// Deadline is local monotonic time. Once it has passed the bid is served
 	// whatever VisibleAt says, so that a wrong clock cannot hide a saved bid.
 	Deadline time.Duration
+	// NewAt is the monotonic time before which this relay cannot have voted for the bid, in any run.
+	NewAt time.Duration
 	// Lowered is set once that is known of a replaceable bid.
 	Lowered *Lowering
 }
@@ -144,6 +146,14 @@ func (r *Register) Winner(asOf, now time.Duration) Step {
 func (r *Register) Outdated(bid *auction.Bid, now time.Duration) bool {
 	i := firstAbove(r.tops, bid)
 	return i < len(r.tops) && r.tops[i].Deadline <= now
+}
+
+// FirstToBeat returns the first step that came with a better rank than the given one.
+func (r *Register) FirstToBeat(rank *auction.Rank) (step Step, found bool) {
+	if i := sort.Search(len(r.tops), func(i int) bool { return r.tops[i].Bid.Rank.Beats(rank) }); i < len(r.tops) {
+		return r.tops[i], true
+	}
+	return Step{}, false
 }
 
 // BeatenFrom returns the time from which the winner beats a bid, unless it never does or that may have been forgotten.

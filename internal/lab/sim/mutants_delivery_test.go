@@ -110,6 +110,10 @@ var deliveryMutants = []mutant{
 		"&announcement{votes:", "&announcement{won: true, votes:",
 	},
 	{
+		"a note says how long its bid has been beaten", Fresh, "delivery/offers.go",
+		"min(d.Now-step.NewAt, freshness.Limit)", "min(d.Now-step.NewAt, 0)",
+	},
+	{
 		"a silent relay may have served its raise", Recorded, "delivery/offers.go",
 		"slices.ContainsFunc(o.Servers, absent)", "slices.ContainsFunc(o.Servers[:0], absent)",
 	},

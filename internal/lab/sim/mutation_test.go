@@ -55,6 +55,7 @@ var stories = map[string]string{
 	"a bid on a minority's attributes is not undercut":         "TestNoLowerBidIsServedThanOneThatWasSavedWhileMostNodesWereSilent",
 	"a copy says that its bid is a raise":                      "TestTheRecordIsTheRaiseThatADeadHolderLearnedFromItsCopy",
 	"a quorum notes a raise before it is served":               "TestTheRecordIsTheRaiseThatADeadRelayServed",
+	"a note says how long its bid has been beaten":             "TestALateNoteLetsNoBeatenBidBeServed",
 	"a silent relay may have served its raise":                 "TestTheRecordIsTheRaiseThatADeadRelayServed",
 	"a checkpoint has the notes":                               "TestTheRecordIsTheSignedValueThoughEveryRelayHasRestarted",
 	"a voter that recovers learns the notes":                   "TestTheRecordIsTheSignedValueThoughEveryRelayHasRestarted",
