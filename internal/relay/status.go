@@ -131,6 +131,7 @@ func (r *Relay) counters(counts node.Counts) map[string]uint64 {
 		"packets_rejected":        links.PacketsRejected,
 		"bulk_repairs":            links.BulkRepairs,
 		"piece_asks":              transfers.Refetches,
+		"piece_bytes_resent":      transfers.ResentBytes,
 	}
 }
 

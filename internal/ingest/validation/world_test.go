@@ -125,7 +125,7 @@ type links struct{ *world }
 
 func (links) Handle(transport.Channel, func(roster.RelayID, []byte)) {}
 
-func (l links) SendBulk(_ roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency) {
+func (l links) SendBulkThen(_ roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency, _ func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, part := range parts {

@@ -21,6 +21,8 @@ type link struct {
 	Link
 	mu   sync.Mutex
 	free time.Time // when the cap's queue will be empty
+	// latest is the latest time at which a packet was offered.
+	latest time.Time
 }
 
 // transmit returns when bytes offered at a time have passed the cap, unless the queue is full.
@@ -41,7 +43,11 @@ func (l *link) enqueue(size int, at time.Time, patience time.Duration) (passed t
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wait := max(l.free.Sub(at), 0)
-	if wait > patience {
+	if at.After(l.latest) {
+		l.latest = at
+	}
+	// A port that is short of CPU brings its packets after others' later ones. That wait is no queue.
+	if wait > patience && (l.free.Sub(l.latest) > patience || time.Until(l.free) > patience) {
 		return at, false
 	}
 	l.free = at.Add(wait + time.Duration(int64(size)*8*int64(time.Second)/l.BitsPerSecond))

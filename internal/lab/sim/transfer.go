@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
@@ -17,6 +18,9 @@ import (
 
 // headerBytes is about the size of a bid without its payload.
 const headerBytes = 1500
+
+// bulkPatience is shorter than the transport's, which would have repaired a message that is here lost for good.
+const bulkPatience = 300 * ms
 
 // carrier does for a process's courier what package transfer does.
 type carrier struct {
@@ -37,7 +41,7 @@ func newCarrier(p *process) *carrier {
 	return c
 }
 
-func (c *carrier) Transmit(to roster.RelayID, m *courier.Message) {
+func (c *carrier) Transmit(to roster.RelayID, m *courier.Message, over func(time.Duration)) {
 	p, w := c.process, c.process.world
 	var bytes int
 	var note message.Message
@@ -47,8 +51,10 @@ func (c *carrier) Transmit(to roster.RelayID, m *courier.Message) {
 		bytes += headerBytes + len(m.Chunk.Manifest.Pieces)*len(courier.Key{})
 		note = w.noteOf(m.Chunk.Manifest)
 	}
+	endAfter := c.ending(over)
 	p.carryBulk(to, note, bytes, func(peer *process) {
 		peer.run(func() {
+			endAfter(w.oneWay(peer.Region, p.Region))
 			if m.Chunk != nil {
 				peer.machine.work(w, time.Duration(len(m.Chunk.Pieces))*w.costs.piece+perMegabyte(w.costs.heldMegabyte, m.Chunk.Pieces.Size()))
 			}
@@ -56,6 +62,18 @@ func (c *carrier) Transmit(to roster.RelayID, m *courier.Message) {
 			peer.carrier.setTimer()
 		})
 	})
+}
+
+// ending has over run once: when the function that it returns says, or else when the transport would give up.
+func (c *carrier) ending(over func(time.Duration)) (endAfter func(time.Duration)) {
+	p := c.process
+	if over == nil {
+		return func(time.Duration) {}
+	}
+	end := sync.OnceFunc(func() { over(p.clocks().Mono) })
+	endAfter = func(wait time.Duration) { p.world.after(wait, func() { p.run(end) }) }
+	endAfter(bulkPatience)
+	return endAfter
 }
 
 func (c *carrier) setTimer() {

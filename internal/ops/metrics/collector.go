@@ -69,6 +69,7 @@ var counterHelp = map[string]string{
 	"packets_rejected":        "Packets received that were malformed, replayed or not authentic.",
 	"bulk_repairs":            "Times that part of a large message was sent again, after packets were lost.",
 	"piece_asks":              "Times that this relay asked a peer for the missing pieces of a payload.",
+	"piece_bytes_resent":      "Bytes of payload that this relay sent to peers which had asked for missing pieces.",
 }
 
 type sink chan<- prometheus.Metric

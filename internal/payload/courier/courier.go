@@ -25,8 +25,9 @@ const leastLife = 3 * time.Second
 
 // Outside is what a Courier needs done. None of its methods may block, or call the Courier.
 type Outside interface {
-	// Transmit sends a message, and makes good the loss of its packets.
-	Transmit(to roster.RelayID, m *Message)
+	// Transmit sends a message, and makes good the loss of its packets. Unless over is nil, it is run later, as
+	// a use of the Courier, when the peer has confirmed the message or it has been given up.
+	Transmit(to roster.RelayID, m *Message, over func(now time.Duration))
 	// Arrived hears of a payload that is now whole and in the table, and how much of it no earlier bid had.
 	Arrived(m *Manifest, newBytes int)
 	// Load puts a payload that is on disk in the table, and then uses the Courier.
@@ -38,6 +39,8 @@ type Counts struct {
 	Sent, Arrived uint64
 	// Refetches counts requests for missing pieces, each of which costs a round trip.
 	Refetches uint64
+	// ResentBytes is what was sent in answer to peers' requests.
+	ResentBytes uint64
 	// Dropped counts work given up: a queue was full, a payload was missing or wrong, or its origin never answered.
 	Dropped uint64
 }
@@ -59,6 +62,8 @@ type Courier struct {
 	assemblies []*assembly
 	// gathering is scratch space for one of them.
 	gathering payload.Payload
+	// Peers' requests are waiting for room, oldest first, or have an answer on its way.
+	waiting, answered []*request
 }
 
 // New returns a courier whose table keeps about so many bytes at most.

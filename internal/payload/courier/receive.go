@@ -41,7 +41,7 @@ type assembly struct {
 func (c *Courier) Receive(now time.Duration, from roster.RelayID, m *Message) {
 	defer c.trim()
 	if m.Refetch != nil {
-		c.answer(from, m)
+		c.onRefetch(now, from, m)
 		return
 	}
 	head := Message{Slot: m.Slot, Urgency: m.Urgency}
@@ -154,7 +154,7 @@ func (c *Courier) ask(now time.Duration, a *assembly) {
 		if r.here() {
 			continue
 		}
-		if r.asked != nil && (r.asked.urgency != transport.Background || a.head.Urgency == transport.Background) {
+		if r.asked != nil && r.asked.urgency <= a.head.Urgency {
 			wait := Grace // another relay may be dead, or slower
 			if r.asked.of == a.origin {
 				wait = patience
@@ -170,6 +170,6 @@ func (c *Courier) ask(now time.Duration, a *assembly) {
 		m := a.head
 		m.Refetch, a.asked = refetch, true
 		c.Counts.Refetches++
-		c.outside.Transmit(a.origin, &m)
+		c.outside.Transmit(a.origin, &m, nil)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,8 +17,8 @@ import (
 // deaf is a world in which nothing answers.
 type deaf struct{ Outside }
 
-func (deaf) Transmit(roster.RelayID, *Message) {}
-func (deaf) Arrived(*Manifest, int)            {}
+func (deaf) Transmit(roster.RelayID, *Message, func(time.Duration)) {}
+func (deaf) Arrived(*Manifest, int)                                 {}
 
 func numbered(count int) (p payload.Payload) {
 	for n := range uint64(count) {

@@ -152,7 +152,7 @@ func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placem
 		if len(lacking) > 0 || chunk.Manifest != nil {
 			m := head
 			m.Chunk = &Chunk{Route: branch, Reaches: chunk.Reaches, Manifest: chunk.Manifest, Pieces: lacking}
-			c.outside.Transmit(branch.Head(), &m)
+			c.outside.Transmit(branch.Head(), &m, nil)
 		}
 	}
 	for _, r := range records {
@@ -168,24 +168,4 @@ func (c *Courier) lacking(head Message, relays []roster.RelayID, pieces payload.
 		}
 	}
 	return lacking
-}
-
-// answer sends a peer the pieces that it has asked for, whatever it was believed to have.
-func (c *Courier) answer(to roster.RelayID, m *Message) {
-	var pieces payload.Payload
-	for _, key := range m.Refetch.Pieces {
-		if r := c.find(m.Slot, key); r.here() {
-			pieces = append(pieces, r.Piece)
-		}
-	}
-	if ref := m.Refetch.Ref; ref != nil && len(pieces) < len(m.Refetch.Pieces) {
-		again := Message{Slot: m.Slot, Urgency: m.Urgency, Refetch: &Refetch{Pieces: m.Refetch.Pieces}}
-		c.outside.Load(*ref, m.Urgency, func(c *Courier) { c.answer(to, &again) })
-		return
-	}
-	for len(pieces) > 0 {
-		chunk := &Chunk{Route: placement.At(to), Reaches: []roster.RelayID{c.self}, Pieces: firstChunk(pieces)}
-		c.outside.Transmit(to, &Message{Slot: m.Slot, Urgency: m.Urgency, Chunk: chunk})
-		pieces = pieces[len(chunk.Pieces):]
-	}
 }

@@ -22,7 +22,7 @@ func (w *shortCircuit) Handle(_ transport.Channel, handler func(roster.RelayID, 
 	w.receive = handler
 }
 
-func (w *shortCircuit) SendBulk(_ roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency) {
+func (w *shortCircuit) SendBulkThen(_ roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency, _ func()) {
 	msg := bytes.Join(parts, nil)
 	w.bytes += len(msg)
 	w.receive(neighbour, msg)

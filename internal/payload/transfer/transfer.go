@@ -26,7 +26,7 @@ const (
 // Network is the part of a transport that an endpoint uses.
 type Network interface {
 	Handle(transport.Channel, func(from roster.RelayID, msg []byte))
-	SendBulk(to roster.RelayID, ch transport.Channel, parts [][]byte, urgency transport.Urgency)
+	SendBulkThen(to roster.RelayID, ch transport.Channel, parts [][]byte, urgency transport.Urgency, over func())
 }
 
 // Disk is the part of a store that an endpoint uses.
@@ -190,8 +190,12 @@ func (e *Endpoint) Close() {
 // outside implements courier.Outside. Its methods run under the endpoint's lock.
 type outside struct{ *Endpoint }
 
-func (o outside) Transmit(to roster.RelayID, m *courier.Message) {
-	o.network.SendBulk(to, transport.Payloads, encode(m), m.Urgency)
+func (o outside) Transmit(to roster.RelayID, m *courier.Message, over func(time.Duration)) {
+	var then func()
+	if over != nil {
+		then = func() { o.Use(func(*courier.Courier) { over(o.now()) }) }
+	}
+	o.network.SendBulkThen(to, transport.Payloads, encode(m), m.Urgency, then)
 }
 
 func (o outside) Arrived(m *courier.Manifest, newBytes int) {

@@ -104,7 +104,7 @@ func (r wire) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) 
 	r.world.handlers[r.id] = handler
 }
 
-func (r wire) SendBulk(to roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency) {
+func (r wire) SendBulkThen(to roster.RelayID, _ transport.Channel, parts [][]byte, _ transport.Urgency, over func()) {
 	w, msg := r.world, bytes.Join(parts, nil)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -116,6 +116,9 @@ func (r wire) SendBulk(to roster.RelayID, _ transport.Channel, parts [][]byte, _
 	}
 	if handler := w.handlers[to]; !lost && handler != nil {
 		time.AfterFunc(delay, func() { handler(r.id, msg) })
+	}
+	if over != nil {
+		time.AfterFunc(delay+oneWay, over)
 	}
 }
 

@@ -52,7 +52,7 @@ func TestAFullAssemblerMakesSendersWaitUntilAbandonedMessagesExpire(t *testing.T
 func TestAFullQueueShedsTheLeastUrgentMessageThatHasNotBegun(t *testing.T) {
 	var q bulkQueue
 	for i, urgency := range []Urgency{Urgent, Background, Background, Background} {
-		x := &transfer{source: newSource(Payloads, nil, 0), urgency: urgency, order: uint64(i)}
+		x := &transfer{source: newSource(Payloads, nil, 0), errand: errand{urgency: urgency}, order: uint64(i)}
 		x.restart()
 		q.add(x)
 	}

@@ -64,18 +64,18 @@ func newBulkSender(t *Transport, bitsPerSecond int64) *bulkSender {
 	}
 }
 
-func (b *bulkSender) enqueue(ctx context.Context, p *peer, src *source, urgency Urgency) {
+func (b *bulkSender) enqueue(p *peer, src *source, e errand) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if src.size >= worthSizing {
 		b.probeSizes(p, time.Now())
 		src.cutFor(p.bulk.path.mtu.confirmed)
 	}
-	b.add(ctx, p, src, urgency)
+	b.add(p, src, e)
 }
 
-func (b *bulkSender) add(ctx context.Context, p *peer, src *source, urgency Urgency) {
-	x := &transfer{wantedBy: ctx, source: src, urgency: urgency, advanced: time.Now()}
+func (b *bulkSender) add(p *peer, src *source, e errand) {
+	x := &transfer{source: src, errand: e, advanced: time.Now()}
 	x.restart()
 	b.order++
 	x.order, x.id = b.order, p.messageIDs[bulkClass].Add(1)

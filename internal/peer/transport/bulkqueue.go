@@ -37,6 +37,7 @@ func (q *bulkQueue) remove(match func(*transfer) bool) uint64 {
 			return false
 		}
 		q.bytes -= x.size
+		x.end()
 		return true
 	})
 	return uint64(before - len(q.transfers))

@@ -51,7 +51,7 @@ func (b *bulkSender) probeSizes(p *peer, now time.Time) {
 		m.confirmed = 0
 	}
 	for c := m.confirmed + 1; int(c) < len(packetSizes) && p.unfragmented(c); c++ {
-		b.add(context.Background(), p, newSource(probeChannel, [][]byte{make([]byte, c.maxShard())}, c), Background)
+		b.add(p, newSource(probeChannel, [][]byte{make([]byte, c.maxShard())}, c), errand{wantedBy: context.Background(), urgency: Background})
 	}
 }
 
@@ -59,12 +59,13 @@ func (b *bulkSender) probeSizes(p *peer, now time.Time) {
 // packets do not arrive go again in those that fit anywhere, and probes are let go.
 func (b *bulkSender) settleSizes(p *peer, arrived func(*transfer) bool) {
 	m := &p.bulk.path.mtu
-	var again []*transfer
+	var again []transfer
 	p.bulk.remove(func(x *transfer) bool {
 		lost := !arrived(x) && x.class > 0 && x.barrenRounds >= blackHoleRounds
 		switch {
 		case x.channel != probeChannel && lost:
-			m.confirmed, again = 0, append(again, x)
+			m.confirmed, again = 0, append(again, *x)
+			x.over = nil
 		case x.channel == probeChannel && arrived(x):
 			p.bulk.path.doubtful = max(p.bulk.path.doubtful-1, 0)
 			if p.unfragmented(x.class) {
@@ -75,6 +76,6 @@ func (b *bulkSender) settleSizes(p *peer, arrived func(*transfer) bool) {
 		return lost
 	})
 	for _, x := range again {
-		b.add(x.wantedBy, p, newSource(x.channel, x.parts, 0), x.urgency)
+		b.add(p, newSource(x.channel, x.parts, 0), x.errand)
 	}
 }

@@ -200,3 +200,18 @@ func TestABusyReceiverIsSentNothingTwice(t *testing.T) {
 		require.Zero(t, w.ends[0].Stats().BulkRepairs)
 	})
 }
+
+func TestASenderHearsWhenItsMessageIsConfirmedOrGivenUp(t *testing.T) {
+	onWire(t, farDelay, func(t *testing.T, w *wire) {
+		w.lose = func(from, nth int) bool { return from == 0 && nth > 1 }
+		await := func(to roster.RelayID) time.Duration {
+			start, over := time.Now(), make(chan struct{})
+			w.ends[0].SendBulkThen(to, Repair, [][]byte{{1}}, Urgent, func() { close(over) })
+			<-over
+			return time.Since(start)
+		}
+		require.Equal(t, 2*farDelay+reportDelay, await(1))
+		require.InDelta(t, bulkPatience, await(1), float64(expiryInterval))
+		require.Zero(t, await(9))
+	})
+}

@@ -26,12 +26,24 @@ func (l losses) parityFor(shards int) int {
 	return min(erasure.ParityFor(shards, l.packets, risk)+farRun*erasure.ParityFor(ceilDiv(shards, farRun), l.runs, risk), erasure.MaxShards)
 }
 
+// errand is what a bulk message's sender asked for.
+type errand struct {
+	wantedBy context.Context
+	urgency  Urgency
+	over     func()
+}
+
+func (e errand) end() {
+	if e.over != nil {
+		go e.over()
+	}
+}
+
 // transfer is one bulk message on its way. It goes in rounds: the first has every data shard,
 // and later ones what a report asked for. It is probed if no report confirms it in time.
 type transfer struct {
 	*source
-	wantedBy   context.Context
-	urgency    Urgency
+	errand
 	order      uint64
 	round      int
 	wanted     []gap     // blocks of this round that are not yet in shards

@@ -188,15 +188,25 @@ func (t *Transport) SendBulk(to roster.RelayID, ch Channel, parts [][]byte, urge
 
 // SendBulkContext is SendBulk for a message of which no more is sent once ctx ends.
 func (t *Transport) SendBulkContext(ctx context.Context, to roster.RelayID, ch Channel, parts [][]byte, urgency Urgency) {
-	if hop, header := t.detour(to, ch, manner(urgency)); header != nil {
+	t.sendBulk(to, ch, parts, errand{wantedBy: ctx, urgency: urgency})
+}
+
+// SendBulkThen is SendBulk, and unless over is nil runs it on a new goroutine once the message is confirmed or given up.
+func (t *Transport) SendBulkThen(to roster.RelayID, ch Channel, parts [][]byte, urgency Urgency, over func()) {
+	t.sendBulk(to, ch, parts, errand{wantedBy: context.Background(), urgency: urgency, over: over})
+}
+
+func (t *Transport) sendBulk(to roster.RelayID, ch Channel, parts [][]byte, e errand) {
+	if hop, header := t.detour(to, ch, manner(e.urgency)); header != nil {
 		to, ch, parts = hop, forwardChannel, append([][]byte{header}, parts...)
 	}
 	p, src := t.peer(to), newSource(ch, parts, 0)
 	if p == nil || src.size > MaxMessageSize {
 		t.counters.bulkDropped.Add(1)
+		e.end()
 		return
 	}
-	t.bulk.enqueue(ctx, p, src, urgency)
+	t.bulk.enqueue(p, src, e)
 }
 
 // RoundTrip returns the time to a peer and back, which is a cautious guess until bulk has gone there.
