@@ -15,13 +15,16 @@ import (
 
 func (r *Relay) covers(rank *auction.Rank) bool { return r.started.Load() && r.builders.Covers(rank) }
 
-func (r *Relay) lodged(rank *auction.Rank) (within, known bool) {
-	known = r.started.Load() && r.builders.Ready() == nil
-	return known && r.builders.Standing(rank.Builder).Lodged(rank.Value), known
+func (r *Relay) lodged(rank *auction.Rank) trust.Lodging {
+	if !r.started.Load() {
+		return trust.Unknown
+	}
+	return r.builders.Lodged(rank)
 }
 
-func (r *Relay) takeLien(pledge auction.Pledge) {
-	r.driver.step(node.Liened{Pledge: pledge, Synced: r.recordDecision(trust.LienOn(pledge))})
+func (r *Relay) takeLien(job collateral.Lien) {
+	synced := r.recordDecision(trust.LienOn(job.Pledge), job.ToQuorum)
+	r.driver.step(node.Liened{Lien: job, Synced: synced, SinceRefill: r.builders.SinceRefill()})
 }
 
 func (r *Relay) forfeit(e collateral.Forfeit) {
@@ -38,8 +41,8 @@ func (r *Relay) answerInvalid(ctx context.Context, offer *ingest.Offer, verdict 
 	offer.Answer(cmp.Or(r.builders.ConfirmForfeits(ctx, offer.Trace.Builder), verdict))
 }
 
-func (r *Relay) recordDecision(e trust.Entry) (synced bool) {
-	err := r.builders.Record(e)
+func (r *Relay) recordDecision(e trust.Entry, toQuorum bool) (synced bool) {
+	err := r.builders.Record(e, toQuorum)
 	if err != nil {
 		r.log.Warn("could not store a decision about collateral", "kind", e.Kind, "slot", e.Evidence.Slot, "error", err)
 	}

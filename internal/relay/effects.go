@@ -51,9 +51,9 @@ func (r *Relay) perform(effect host.Effect) {
 	case membership.Review:
 		go r.review(e)
 	case collateral.Lien:
-		go r.takeLien(e.Pledge)
+		go r.takeLien(e)
 	case collateral.Discharge:
-		go r.recordDecision(trust.Discharge(e.Pledge))
+		go r.recordDecision(trust.Discharge(e.Pledge), false)
 	case collateral.Forfeit:
 		r.forfeit(e)
 	case delivery.Lookup:

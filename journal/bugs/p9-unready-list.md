@@ -8,4 +8,4 @@ The answer was no while the list of builders had yet to catch up after a restart
 **Fix.** The question is now whether the value is within the builder's collateral, spent or not, and the claim waits until the relay can tell. It also waits for a quorum's replies, in case one knows that the bid passed.
 Waiting for those alone was tried first, and failed when every relay restarted.
 
-**Left.** No test shows P9 across a roster change, and the simulator's lists outlast a wiped disk. Collateral that an operator lowers in those same seconds is judged at its new amount.
+A review of this fix found [seven more breaches](p9-second-loss.md).

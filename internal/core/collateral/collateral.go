@@ -10,6 +10,7 @@
 //
 // Releasing and storing each need a quorum, and any two quorums share a voter. So after one unproved block
 // has been released, no other is until that has been proved or an operator has reinstated the builder.
+// A voter that is new or has lost its disk has its list refilled first, and a lien that the refill may have missed goes to a quorum.
 package collateral
 
 import (
@@ -27,6 +28,12 @@ import (
 type Node interface {
 	// Covers reports whether this relay's list of builders lets a bid stand on collateral.
 	Covers(*auction.Rank) bool
+	// Whole reports whether that list has every lien that this voter must answer for.
+	Whole() bool
+	// MakesWay reports whether a successor to the roster has been accepted.
+	MakesWay() bool
+	// RanSinceOpening reports whether this run began before a slot's bidding.
+	RanSinceOpening(auction.Slot) bool
 	// Sold reports whether a signed block is known for a proposer's turn, and whether it has been published.
 	Sold(slot auction.Slot, proposer auction.PublicKey) (claimed, published bool)
 	// Imported reports whether a beacon node has executed and kept a claimed block's payload.
@@ -54,8 +61,14 @@ func New(h *host.Host, w *window.Window, node Node) *Keeper {
 
 // Takes reports whether this relay may pledge a bid, or hold one that is pledged.
 func (k *Keeper) Takes(bid *auction.Bid) bool {
-	unsynced := func(l *lien) bool { return l.Rank.Builder == bid.Rank.Builder && l.stage == syncing }
-	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.lastSlotIsSettled(bid.Key.Slot) && !k.pledgedToAnother(bid)
+	unsynced := func(l *lien) bool { return l.Rank.Builder == bid.Rank.Builder && l.stage <= syncing }
+	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.mayBack(bid.Key.Slot) && !k.pledgedToAnother(bid)
+}
+
+// mayBack is false for a voter that may have forgotten a lien or a pledge, and in a roster whose liens would need its successor.
+func (k *Keeper) mayBack(slot auction.Slot) bool {
+	remembers := !k.Self.Voter || k.node.Whole() && k.node.RanSinceOpening(slot)
+	return remembers && !k.node.MakesWay() && k.lastSlotIsSettled(slot)
 }
 
 // lastSlotIsSettled keeps a pledge from costing the slot before its delivery.

@@ -2,6 +2,7 @@ package collateral
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -13,7 +14,11 @@ import (
 const maxHeld = 64
 
 // Lien is an effect: the list of builders must record, on disk, that a pledged block is being sold unproved. Liened follows.
-type Lien struct{ auction.Pledge }
+type Lien struct {
+	auction.Pledge
+	// ToQuorum asks for a confirmed write, which the newest roster's voters take. Otherwise this relay's disk will do.
+	ToQuorum bool
+}
 
 // Discharge is an effect: the block has proved good, so any relay's lien for it ends.
 type Discharge struct{ auction.Pledge }
@@ -21,8 +26,10 @@ type Discharge struct{ auction.Pledge }
 type stage uint8
 
 const (
-	syncing stage = iota
+	unwritten stage = iota
+	syncing
 	synced
+	confirmed
 	discharged
 )
 
@@ -50,6 +57,9 @@ func (k *Keeper) OnClaim(from host.Route, m *message.Claim) {
 		if l == nil {
 			return
 		}
+		if l.stage == unwritten || l.stage == synced && k.node.MakesWay() {
+			k.write(l, k.node.MakesWay())
+		}
 		if l.stage == syncing {
 			l.held = append(l.held[:min(len(l.held), maxHeld-1)], heldClaim{from, m})
 			return
@@ -70,25 +80,34 @@ func (k *Keeper) lienFor(pledge auction.Pledge, claim *message.Claim) *lien {
 		k.discharge(l)
 	case pledge.Slot < k.window.Oldest() || k.isOver(pledge.Slot) || slices.ContainsFunc(k.window.Auctions(), later):
 		return nil
-	default:
-		k.Emit(Lien{pledge})
 	}
 	k.liens = append(k.liens, l)
 	return l
 }
 
-// Liened takes the outcome of a Lien.
-func (k *Keeper) Liened(pledge auction.Pledge, onDisk bool) {
-	at := slices.IndexFunc(k.liens, func(l *lien) bool { return l.Pledge == pledge && l.stage == syncing })
+func (k *Keeper) write(l *lien, toQuorum bool) {
+	l.stage = syncing
+	k.Emit(Lien{Pledge: l.Pledge, ToQuorum: toQuorum})
+}
+
+// Liened takes the outcome of a Lien, and how long ago a voter's list was last refilled from this relay's.
+func (k *Keeper) Liened(job Lien, onDisk bool, sinceRefill time.Duration) {
+	at := slices.IndexFunc(k.liens, func(l *lien) bool { return l.Pledge == job.Pledge && l.stage == syncing })
 	if at < 0 {
 		return
 	}
-	if l := k.liens[at]; onDisk {
+	l := k.liens[at]
+	switch {
+	case !onDisk:
+		l.stage, l.held = unwritten, nil // it is kept, since the list obeys it until it is discharged
+	case job.ToQuorum:
+		l.stage = confirmed
+	case sinceRefill < host.VoteExpiry: // that voter may have lost a lien whose vote still counts
+		k.write(l, true)
+	default:
 		l.stage = synced
-		k.letGo(l)
-	} else {
-		k.liens = slices.Delete(k.liens, at, at+1)
 	}
+	k.letGo(l)
 }
 
 func (k *Keeper) letGo(l *lien) {

@@ -75,8 +75,8 @@ func (d *Deliverer) forgetHistory() {
 	}
 }
 
-// ranSinceOpening reports whether this run began before a slot's bidding, which starts during the slot before.
-func (d *Deliverer) ranSinceOpening(slot auction.Slot) bool {
+// RanSinceOpening reports whether this run began before a slot's bidding, which starts during the slot before.
+func (d *Deliverer) RanSinceOpening(slot auction.Slot) bool {
 	return d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)
 }
 
@@ -85,7 +85,7 @@ func (d *Deliverer) history(block blockName) *message.History {
 	if !d.recalls(block.slot) {
 		return nil
 	}
-	h := &message.History{Boot: d.Boot, Uptime: d.Now - d.startedAt, SinceOpening: d.ranSinceOpening(block.slot)}
+	h := &message.History{Boot: d.Boot, Uptime: d.Now - d.startedAt, SinceOpening: d.RanSinceOpening(block.slot)}
 	byRun := func(a, b run) int { return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.boot, b.boot)) }
 	for _, r := range slices.SortedFunc(maps.Keys(d.answered), byRun) {
 		h.Answered = append(h.Answered, message.Answered{Relay: r.relay, Boot: r.boot, Age: d.Now - d.answered[r]})

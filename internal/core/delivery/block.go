@@ -187,7 +187,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 	if b.passOverRefused(); b.fetch.bid != nil && !b.canUse(b.fetch.bid) {
 		b.fetch, b.publication = fetch{}, publication{}
 	}
-	settled := b.fetch.bid != nil && (len(s.bids) > 0 || d.Roster.IsQuorum(s.replied))
+	settled := b.fetch.bid != nil && d.knowsEnough(s)
 	if !settled {
 		d.askVoters(s, s.denies)
 	}

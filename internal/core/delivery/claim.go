@@ -173,7 +173,7 @@ func (d *Deliverer) onClaim(from host.Route, m *message.Claim) {
 	if d.claimOf(t).has(m.Root) {
 		d.addSales(d.editClaim(t), m.Sale)
 	}
-	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t)})
+	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t), Pledges: m.Pledges})
 }
 
 // ballot gathers a quorum's votes for one block.
@@ -181,6 +181,7 @@ type ballot struct {
 	// late is set while it is not known whether the block reached any relay in
 	// time. The votes are then those of voters that have no block for the slot.
 	late      bool
+	pledges   []auction.Pledge
 	votes     host.Votes
 	rounds    int
 	nextRound time.Duration
@@ -197,6 +198,9 @@ func (d *Deliverer) newBallot(b SignedBlock) ballot {
 // claimSlot asks for votes until the block has won the slot or lost it.
 func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 	v := &b.ballot
+	if b.publication.rounds == 0 {
+		v.name(d.pledges(b), d.Now)
+	}
 	if v.won = v.won || d.claimOf(b.turn()).isPublished(b.Root); v.won {
 		return true, nil
 	}
@@ -204,7 +208,7 @@ func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 		*v = d.newBallot(b.SignedBlock)
 	}
 	if v.refusal == nil && (v.late || d.mayClaim(b)) && d.Due(v.nextRound) {
-		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late, Sale: b.sale(), Pledges: d.pledges(b)}
+		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late, Sale: b.sale(), Pledges: v.pledges}
 		d.Canvass(claim, v.votes.Unexpired(d.Now), v.rounds > 1)
 		v.rounds, v.nextRound = v.rounds+1, d.After(claimRetry)
 	}
@@ -244,7 +248,9 @@ func (d *Deliverer) countVote(b *block, from roster.RelayID, vote *message.Claim
 			// Some relay had this block in time, so the claim may go ahead.
 			v.late, v.votes, v.nextRound, b.vetting.done = false, host.Votes{}, d.Now, true
 		}
-		v.votes.Add(from, vote.Asked)
+		if includes(vote.Pledges, v.pledges) {
+			v.votes.Add(from, vote.Asked)
+		}
 		v.won = d.Roster.IsQuorum(v.votes.Unexpired(d.Now))
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
@@ -40,8 +41,8 @@ type Deliverer struct {
 	window              *window.Window
 	node                Node
 	startedAt, nextLook time.Duration
-	// Lodged, if set, reports whether a bid is within its builder's collateral, spent or not, and whether this relay can tell.
-	Lodged func(*auction.Rank) (within, known bool)
+	// Lodged, if set, says whether a bid can have stood on collateral.
+	Lodged func(*auction.Rank) trust.Lodging
 
 	slots map[auction.Slot]*slotState
 	// recalled outlasts the window, as a recording may.

@@ -160,7 +160,7 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 	reply := &message.Located{Locate: lookup.Locate, Delivered: delivered, Sure: d.node.Witnessed(slot), Partial: lookup.Partial}
 	reply.Direct = lookup.asker.Hop == lookup.asker.Peer
 	block := blockName{slot, lookup.BlockHash}
-	reply.Remembers, reply.Served = slot >= d.window.Oldest() && d.ranSinceOpening(slot), d.recalled[block].served
+	reply.Remembers, reply.Served = slot >= d.window.Oldest() && d.RanSinceOpening(slot), d.recalled[block].served
 	reply.Offers, reply.KeepsNotes = slices.Clone(d.recalled[block].offers), reply.Remembers || d.node.Vouches(slot)
 	if s := d.slots[slot]; s != nil {
 		reply.Withdrawn = s.withdrawn[lookup.BlockHash]

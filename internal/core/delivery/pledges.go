@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // listPoll is how often a block looks whether the list of builders has caught up.
@@ -15,8 +17,8 @@ const listPoll = 10 * time.Millisecond
 // If the block does not state its value, they are each builder's highest and lowest.
 func (d *Deliverer) pledges(b *block) (unproved []auction.Pledge) {
 	bids := slices.Clone(b.search.bids)
-	for _, held := range b.search.copies { // a disk does not show whether a staged copy was pledged
-		if within, _ := d.lodged(held.bid); within && len(b.search.bids) == 0 {
+	for _, held := range b.search.copies {
+		if d.mayBePledged(b.search, held) && d.lodged(held.bid) == trust.Within {
 			bids = append(bids, held.bid.AsPledged(true))
 		}
 	}
@@ -40,23 +42,55 @@ func (d *Deliverer) pledges(b *block) (unproved []auction.Pledge) {
 	return slices.Compact(unproved)
 }
 
-func (d *Deliverer) lodged(bid *auction.Bid) (within, known bool) {
+func (d *Deliverer) lodged(bid *auction.Bid) trust.Lodging {
 	if d.Lodged == nil {
-		return false, true
+		return trust.NobodyHas
 	}
 	return d.Lodged(&bid.Rank)
+}
+
+// mayBePledged reports whether only the list of builders can tell. A disk does not show whether a staged copy was pledged.
+func (d *Deliverer) mayBePledged(s *search, held replica) bool {
+	accountsFor := func(bid *auction.Bid) bool {
+		return bid.ID == held.bid.ID || !bid.Pledged && (d.hasEnvelope(bid.Key.Slot) || !held.bid.Rank.Beats(&bid.Rank))
+	}
+	return len(s.bids) == 0 || !s.remembers(held.holder.Peer) && !slices.ContainsFunc(s.bids, accountsFor)
 }
 
 // knowsPledges reports whether a claim can name them. With only staged copies to go by, that takes
 // the list of builders, and for a builder with collateral a quorum's word that none knows the bid to have passed.
 func (d *Deliverer) knowsPledges(s *search) bool {
 	for _, held := range s.copies {
-		if within, known := d.lodged(held.bid); len(s.bids) == 0 && (!known || within && !d.Roster.IsQuorum(s.replied)) {
+		if !d.mayBePledged(s, held) {
+			continue
+		}
+		if lodged := d.lodged(held.bid); lodged == trust.Unknown || lodged == trust.Within && !d.Roster.IsQuorum(s.replied) {
 			d.WakeAt(d.Now + listPoll)
 			return false
 		}
 	}
 	return true
+}
+
+// knowsEnough reports whether a block may be released with no more replies. Another key may have pledged
+// it for more, unless it has passed. Before Gloas even that does not show that a higher payment would.
+func (d *Deliverer) knowsEnough(s *search) bool {
+	suffices := func(bid *auction.Bid) bool {
+		return !bid.Pledged && (d.hasEnvelope(bid.Key.Slot) || d.lodged(bid) == trust.NobodyHas)
+	}
+	return slices.ContainsFunc(s.bids, suffices) || d.Roster.IsQuorum(s.replied)
+}
+
+// name sets the pledges that a vote must have liens for. The votes so far have none for a new one.
+func (v *ballot) name(pledges []auction.Pledge, now time.Duration) {
+	if !includes(v.pledges, pledges) {
+		v.votes, v.won, v.nextRound = host.Votes{}, false, now
+	}
+	v.pledges = pledges
+}
+
+func includes(all, some []auction.Pledge) bool {
+	return !slices.ContainsFunc(some, func(p auction.Pledge) bool { return !slices.Contains(all, p) })
 }
 
 // Sold reports whether a signed block is known for a proposer's turn, and whether it has been published.

@@ -61,6 +61,9 @@ func (g *Gossip) checkWhole() {
 	}
 }
 
+// IsWhole reports whether this voter has every notice that it has ever stored, and those of the rosters before.
+func (g *Gossip) IsWhole() bool { return g.whole }
+
 // reckonInformed follows each change of freshness.
 func (g *Gossip) reckonInformed() {
 	h := g.host

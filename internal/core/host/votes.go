@@ -11,6 +11,9 @@ import (
 // that restarts waits that long, and so can never be counted for what it has forgotten.
 const VoteLifetime = time.Second
 
+// VoteExpiry adds a margin for the rates of two clocks.
+const VoteExpiry = VoteLifetime + VoteLifetime/20
+
 // Votes holds, for each voter that said yes, when it was asked.
 type Votes map[roster.RelayID]time.Duration
 

@@ -187,6 +187,8 @@ func (s Suspect) Compare(other Suspect) int {
 type ClaimVote struct {
 	Asked   Stamp
 	Claimed Claimed
+	// Pledges are those of the claim that it answers.
+	Pledges []auction.Pledge
 }
 
 // PublishFor asks a peer to publish a block through its own beacon nodes. For a claimed

@@ -4,12 +4,20 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 )
 
 // forCollateral implements collateral.Node.
 type forCollateral struct{ n *Node }
 
 func (v forCollateral) Covers(rank *auction.Rank) bool { return v.n.covers(rank) }
+
+func (v forCollateral) Whole() bool    { return v.n.gossip.IsWhole() }
+func (v forCollateral) MakesWay() bool { return v.n.handover.Fenced(recovery.NoFloor - 1) }
+
+func (v forCollateral) RanSinceOpening(slot auction.Slot) bool {
+	return v.n.delivery.RanSinceOpening(slot)
+}
 
 func (v forCollateral) Sold(slot auction.Slot, proposer auction.PublicKey) (claimed, published bool) {
 	return v.n.delivery.Sold(slot, proposer)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/collateral"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -70,7 +71,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Deliver:
 		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
 	case Liened:
-		n.collateral.Liened(e.Pledge, e.Synced)
+		n.collateral.Liened(e.Lien, e.Synced, e.SinceRefill)
 	case Sighted:
 		n.delivery.Sighted(e.Sighting)
 	case Examined:
@@ -194,8 +195,10 @@ func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Blo
 
 // Liened reports how a Lien went.
 type Liened struct {
-	Pledge auction.Pledge
+	Lien   collateral.Lien
 	Synced bool
+	// SinceRefill is how long ago, as the write ended, a voter's list may last have been refilled from this relay's.
+	SinceRefill time.Duration
 }
 
 // Sighted is one beacon node's answer to a Look.

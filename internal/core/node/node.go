@@ -27,6 +27,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
@@ -49,7 +50,7 @@ type Config struct {
 	// Covers, if set, reports whether a bid is within collateral that its builder may use.
 	Covers func(*auction.Rank) bool
 	// Lodged must be set with it: see delivery.Deliverer.
-	Lodged func(*auction.Rank) (within, known bool)
+	Lodged func(*auction.Rank) trust.Lodging
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.

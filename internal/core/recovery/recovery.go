@@ -33,9 +33,6 @@ import (
 const NoFloor = auction.Slot(math.MaxUint64)
 
 const (
-	// voteExpiry is how long a voter's votes from before a restart may still be
-	// counted, with a margin for the rates of two clocks.
-	voteExpiry    = host.VoteLifetime + host.VoteLifetime/20
 	probeInterval = 250 * time.Millisecond
 	// savePatience is how long a disk may take over a record before peers are told.
 	savePatience = 500 * time.Millisecond
@@ -174,14 +171,14 @@ func (r *Recovery) Tick() {
 		return
 	}
 	wait := probeInterval
-	if left := r.startedAt + voteExpiry - r.host.Now; left > 0 {
+	if left := r.startedAt + host.VoteExpiry - r.host.Now; left > 0 {
 		wait = min(wait, left)
 	}
 	r.nextProbe = r.host.After(wait)
 	r.host.Canvass(r.node.NewProbe(), func(voter roster.RelayID) bool {
 		floor, heard := r.vouched[voter]
 		return voter == r.host.Self.ID || heard && floor != NoFloor // gossip tells if it falls further
-	}, r.host.Now > r.startedAt+voteExpiry+probeInterval/2)
+	}, r.host.Now > r.startedAt+host.VoteExpiry+probeInterval/2)
 }
 
 // Report returns this relay's part of a State for a peer.
@@ -218,7 +215,7 @@ func (r *Recovery) Heard(peer roster.RelayID, state *message.State) {
 	r.NotInForceAt(instantOf(report.NotInForce, state.Asked))
 	r.waiveAt(instantOf(report.Waived, state.Asked), report.Gone)
 	r.noteReply(peer, report)
-	if r.catchingUp() && state.Asked.At >= r.startedAt+voteExpiry {
+	if r.catchingUp() && state.Asked.At >= r.startedAt+host.VoteExpiry {
 		r.noteVouched(peer, state.VouchesFrom)
 	}
 	r.Save()

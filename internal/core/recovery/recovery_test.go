@@ -103,7 +103,7 @@ func TestAQuorumVouchesForACopyOnceItsVotesHaveExpired(t *testing.T) {
 	v := start(copied)
 	v.hear(nil, 1, 2, 3)
 	require.False(t, v.MayVote(onSale))
-	v.wait(voteExpiry)
+	v.wait(host.VoteExpiry)
 	v.hear(nil, 1, 2)
 	require.False(t, v.MayVote(onSale), "it is no part of that quorum")
 	v.hear(nil, 3)
@@ -124,7 +124,7 @@ func TestOnlyAWitnessResumesItsCheckpoint(t *testing.T) {
 
 func TestAVoterThatLostOnlyItsBidsNeedsAQuorumWithoutIt(t *testing.T) {
 	v := start(Record{Slot: onSale, LostBids: true})
-	v.wait(voteExpiry)
+	v.wait(host.VoteExpiry)
 	v.hear(recovering, 1, 2, 3, 4)
 	require.Equal(t, NoFloor, v.Floor())
 	v.hear(nil, 1, 2, 3)

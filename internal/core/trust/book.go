@@ -111,7 +111,10 @@ func (s Standing) Admit(value auction.Value, simulated bool) *auction.Refusal {
 // Book is one relay's copy of every decision. The zero value is empty.
 //
 // Its methods that return entries change nothing: the caller merges what they return.
-type Book struct{ pages map[auction.PublicKey]*page }
+type Book struct {
+	pages      map[auction.PublicKey]*page
+	mostLodged map[auction.PublicKey]auction.Value
+}
 
 type page struct {
 	versions map[Decision]uint32
@@ -125,8 +128,9 @@ func (b *Book) Merge(entries ...Entry) (news []Entry) {
 			continue
 		}
 		if b.pages == nil {
-			b.pages = map[auction.PublicKey]*page{}
+			b.pages, b.mostLodged = map[auction.PublicKey]*page{}, map[auction.PublicKey]auction.Value{}
 		}
+		b.noteLodged(e.Decision)
 		if b.pages[e.Builder] == nil {
 			b.pages[e.Builder] = &page{versions: map[Decision]uint32{}}
 		}

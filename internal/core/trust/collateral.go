@@ -27,12 +27,39 @@ type Evidence struct {
 
 // Covers reports whether a bid may be served before it has been simulated.
 func (s Standing) Covers(value auction.Value) bool {
-	return s.Lodged(value) && !s.Banned() && !s.Encumbered
+	return isWithin(value, s.Collateral) && !s.Banned() && !s.Encumbered
 }
 
-// Lodged reports whether a value is within the builder's collateral, spent or not.
-func (s Standing) Lodged(value auction.Value) bool {
-	return s.Collateral != auction.Value{} && lesser(value, s.Collateral) == value
+func isWithin(value, collateral auction.Value) bool {
+	return collateral != auction.Value{} && lesser(value, collateral) == value
+}
+
+// Lodging says whether a bid can have stood on collateral, even on some that has since been spent or lowered.
+type Lodging uint8
+
+// The answers. A list that has yet to catch up gives Unknown in place of the first two.
+const (
+	NobodyHas Lodging = iota
+	Beyond
+	Within
+	Unknown
+)
+
+// Lodged goes by every listing that there has been.
+func (b *Book) Lodged(rank *auction.Rank) Lodging {
+	switch {
+	case len(b.mostLodged) == 0:
+		return NobodyHas
+	case isWithin(rank.Value, b.mostLodged[rank.Builder]):
+		return Within
+	}
+	return Beyond
+}
+
+func (b *Book) noteLodged(d Decision) {
+	if amount := d.Terms.Collateral; lesser(amount, b.mostLodged[d.Builder]) != amount {
+		b.mostLodged[d.Builder] = amount
+	}
 }
 
 func decisionOn(kind Kind, p auction.Pledge) Decision {

@@ -25,15 +25,26 @@ const (
 	pledgingFrom = replacingFrom / 2
 	// withdrawnBy is how long a steady network may serve a pledge that has no verdict.
 	withdrawnBy = collateral.Patience + time.Second
+	// tableWrite is how long a quorum takes to confirm a write, on links of full length.
+	tableWrite = 200 * ms
 )
 
 // pledging is the truth about collateral.
 type pledging struct {
+	// lodged is the most that each builder has had.
 	lodged map[auction.PublicKey]auction.Value
 	// lost has each builder's invalid block that was served and then released.
 	lost map[auction.PublicKey]*block
 	// listsReadyAt is when restarted relays' lists of builders have caught up.
 	listsReadyAt time.Duration
+	// stored has each lien that a relay has synced, and refilledAt is when a list was last compared with its peers.
+	stored     []storedLien
+	refilledAt time.Duration
+}
+
+type storedLien struct {
+	auction.Pledge
+	at *relay
 }
 
 // pledge is what has become of a bid that was offered on collateral.
@@ -45,7 +56,7 @@ type pledge struct {
 }
 
 func (w *world) lodge(builder int, wei uint64) {
-	w.pledging.lodged[builderKey(builder)] = auction.Wei(wei)
+	w.pledging.lodged[builderKey(builder)] = auction.Wei(max(wei, w.pledging.lodged[builderKey(builder)].Big().Uint64()))
 	for _, r := range w.relays {
 		r.book.Merge(r.book.Enact(trust.Decision{Builder: builderKey(builder), Kind: trust.Listing, Terms: trust.Terms{Collateral: auction.Wei(wei)}})...)
 	}
@@ -71,15 +82,17 @@ func (r *relay) covers(rank *auction.Rank) bool {
 	return r.book.Standing(rank.Builder).Covers(rank.Value)
 }
 
-func (p *process) lodged(rank *auction.Rank) (within, known bool) {
-	known = p.world.now >= p.world.pledging.listsReadyAt
-	return known && p.book.Standing(rank.Builder).Lodged(rank.Value), known
+func (p *process) lodged(rank *auction.Rank) trust.Lodging {
+	if ready := p.world.pledging.listsReadyAt; ready > 0 && p.world.now < ready {
+		return trust.Unknown
+	}
+	return p.book.Lodged(rank)
 }
 
 // isCovered leaves out a block that pays less than it is bid at, which validation can see.
 func (u *upload) isCovered() bool {
 	b := u.bid
-	invalid := (b.flaw == reverts || b.flaw == hangs) && len(u.world.ledger.byBlock[b.Rank.BlockHash]) == 1
+	invalid := (b.flaw == reverts || b.flaw == hangs) && !slices.ContainsFunc(u.world.ledger.byBlock[b.Rank.BlockHash], func(same *bid) bool { return same.flaw != b.flaw })
 	return u.covers(&b.Rank) && (b.flaw == nil || invalid)
 }
 
@@ -91,18 +104,59 @@ func (u *upload) pledge(upload replication.Upload) {
 	u.step(node.Staged{Request: u.job.Request, Upload: upload, Pledge: true})
 }
 
-// takeLien writes to this relay's book alone, since the bound on the loss must not rest on how lists spread.
+// takeLien writes to no more books than it must, since the bound on the loss must not rest on how lists spread.
 func (p *process) takeLien(e collateral.Lien) {
-	p.world.count("collateral: lien")
-	p.world.after(p.diskTime(ms), func() {
+	w, began, takes := p.world, p.world.now, p.diskTime(ms)
+	if w.count("collateral: lien"); e.ToQuorum {
+		w.count("collateral: lien taken to a quorum")
+		takes += tableWrite * time.Duration(w.linkPercent) / 100
+	}
+	w.after(takes, func() {
 		p.run(func() {
 			synced := !p.disk.failing.active()
 			if synced {
-				p.book.Merge(trust.LienOn(e.Pledge))
+				p.storeLien(e.Pledge)
 			}
-			p.step(node.Liened{Pledge: e.Pledge, Synced: synced})
+			if synced && e.ToQuorum {
+				synced = p.confirmLien(e.Pledge, began)
+			}
+			p.step(node.Liened{Lien: e, Synced: synced, SinceRefill: w.now - w.pledging.refilledAt})
 		})
 	})
+}
+
+// confirmLien is a write to a table, which only the newest roster's voters take, and none that has accepted a successor.
+func (p *process) confirmLien(pledge auction.Pledge, began time.Duration) (confirmed bool) {
+	w := p.world
+	newest, side := w.latestRoster(), w.side(p.relay, began)
+	takes := func(r *relay) bool {
+		return side(r) && newest.Members.Votes(r.ID) && r.recordOf(newest.File).Paxos.Accepted.To == 0
+	}
+	for _, r := range w.list(takes) {
+		r.storeLien(pledge)
+	}
+	return w.inMostRegionsOf(newest.Members, takes, most)
+}
+
+func (r *relay) storeLien(pledge auction.Pledge) {
+	r.book.Merge(trust.LienOn(pledge))
+	r.world.pledging.stored = append(r.world.pledging.stored, storedLien{pledge, r})
+}
+
+func (r *relay) loseLiens() {
+	kept := slices.DeleteFunc(r.book.Entries(), func(e trust.Entry) bool { return e.Kind != trust.Listing && e.InForce() })
+	r.book = trust.Book{}
+	r.book.Merge(kept...)
+}
+
+// refillLiens brings only those that other relays have synced by now.
+func (r *relay) refillLiens() {
+	r.world.pledging.refilledAt = r.world.now
+	for _, lien := range r.world.pledging.stored {
+		if lien.at != r {
+			r.book.Merge(trust.LienOn(lien.Pledge))
+		}
+	}
 }
 
 func (p *process) discharge(e collateral.Discharge) {

@@ -7,8 +7,8 @@ var recoveryMutants = []mutant{
 		"floor: NoFloor,", "floor: 0,",
 	},
 	{
-		"recovery waits out old votes", Fresh, "recovery/recovery.go",
-		"= host.VoteLifetime + host.VoteLifetime/20", "= 0",
+		"recovery waits out old votes", Fresh, "host/votes.go",
+		"= VoteLifetime + VoteLifetime/20", "= 0",
 	},
 	{
 		"a voter that is no witness hears every voter", Fresh, "recovery/probe.go",

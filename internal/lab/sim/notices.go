@@ -88,10 +88,16 @@ func (r *relay) mayLoseNotices(surely bool) {
 	} else if surely {
 		r.noticeTable = noticeTable{lost: true}
 	}
+	if r.noticeTable.lost {
+		r.loseLiens()
+	}
 }
 
 func (p *process) loadNotices() *notices.Board {
 	p.boards++
+	if p.Voter {
+		p.world.pledging.refilledAt = p.world.now
+	}
 	p.board, p.obeys = notices.NewBoard(p.boards), map[string]bool{}
 	for _, n := range p.noticeTable.stored {
 		p.obeys[string(n.Record)] = true
@@ -108,6 +114,7 @@ func (p *process) tablesWhole(members *roster.Roster) bool {
 		return false
 	}
 	if table.lost || epoch > 0 {
+		p.refillLiens()
 		for _, n := range w.noticed.confirmed {
 			p.storeNotice(n.Notice)
 		}

@@ -51,6 +51,12 @@ func tellInSlotsOf(t *testing.T, length time.Duration, script func(story)) {
 
 func tellOn(t *testing.T, shape shape, script func(story)) {
 	t.Helper()
+	tellAfter(t, shape, func(*world) {}, script)
+}
+
+// tellAfter prepares each world before its relays start.
+func tellAfter(t *testing.T, shape shape, prepare func(*world), script func(story)) {
+	t.Helper()
 	sideBySide(t)
 	for seed := range uint64(2) {
 		var trace strings.Builder
@@ -60,6 +66,7 @@ func tellOn(t *testing.T, shape shape, script func(story)) {
 				t.Log(trace.String())
 			}
 		})
+		prepare(w)
 		w.startAll()
 		w.runUntil(0)
 		script(story{w, t})

@@ -3,6 +3,7 @@ package builders
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -13,10 +14,29 @@ func (l *List) Covers(rank *auction.Rank) bool {
 	return l.Ready() == nil && l.Standing(rank.Builder).Covers(rank.Value)
 }
 
-// Record puts a relay's own decision in force, and returns once it is on this relay's disk. A quorum's follow.
-func (l *List) Record(e trust.Entry) error {
-	return l.table.Absorb(encode(l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{e} })))
+// Lodged says whether a bid can have stood on collateral.
+func (l *List) Lodged(rank *auction.Rank) (lodged trust.Lodging) {
+	behind := l.Ready() != nil
+	if l.Read(func(book *trust.Book) { lodged = book.Lodged(rank) }); behind && lodged != trust.Within {
+		return trust.Unknown
+	}
+	return lodged
 }
+
+// Record puts a relay's own decision in force, and returns once it is on this relay's disk. A quorum's follow, unless it is to wait for those too.
+func (l *List) Record(e trust.Entry, toQuorum bool) error {
+	records := encode(l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{e} }))
+	if !toQuorum {
+		return l.table.Absorb(records)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), commandPatience)
+	defer cancel()
+	_, err := l.table.Put(ctx, records)
+	return err
+}
+
+// SinceRefill returns how long ago another voter's list may last have been refilled from this one.
+func (l *List) SinceRefill() time.Duration { return l.table.SinceRefill() }
 
 // Forfeit puts one in force here at once. Run takes it to a quorum.
 func (l *List) Forfeit(e trust.Entry) {

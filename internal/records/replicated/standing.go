@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/standing"
@@ -49,6 +50,11 @@ func (t *Table) isWhole() bool             { return t.lasting().Whole }
 
 // IsSure reports whether this relay's roster can be relied on to be the newest that it has taken part in.
 func (t *Table) IsSure() bool { return ask(t, (*standing.Copy).IsSure) }
+
+// SinceRefill returns how long ago another voter's copy may last have been refilled from this one.
+func (t *Table) SinceRefill() time.Duration {
+	return ask(t, func(c *standing.Copy) time.Duration { return c.Calm(standing.Holder) })
+}
 
 // Roster returns the relays with which the table is shared.
 func (t *Table) Roster() *roster.Roster { return t.View().Roster }
