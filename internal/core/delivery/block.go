@@ -82,6 +82,15 @@ func (b *block) canUse(held *auction.Bid) bool {
 	return b.unlocks(held) && (len(b.search.bids) == 0 && !slices.Contains(b.passedOver, held.ID) || b.search.isValid(held))
 }
 
+// isEveryones reports whether this relay only saw the block on the chain. The other voters will have
+// seen it too, so whatever this one sends for being late, all are sending.
+func (b *block) isEveryones() bool { return b.onChain && len(b.requests) == 0 }
+
+// under returns the block as a message. Twins do not travel, so it goes under its bid's own key.
+func (b *block) under(key auction.Key) *message.SignedBlock {
+	return &message.SignedBlock{Key: key, Proposer: b.Proposer, BlockHash: b.BlockHash, Seal: b.Seal, Root: b.Root, Bytes: b.Bytes, Worth: b.Worth}
+}
+
 type request struct {
 	id     host.RequestID
 	reveal bool
@@ -192,6 +201,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		d.askVoters(s, s.denies)
 	}
 	if b.fetch.bid == nil {
+		b.fetch.holders.BackOff = b.isEveryones()
 		if holder, asked := d.fetchPayload(&b.fetch, s, b.canUse); asked {
 			d.forward(b, holder)
 		}
@@ -233,7 +243,6 @@ func (d *Deliverer) whyUndelivered(b *block) *auction.Refusal {
 // It need not wait for the payload to cross, and is often nearer to a quorum.
 func (d *Deliverer) forward(b *block, holder host.Route) {
 	if b.fetch.holders.Tries() == 1 && len(b.requests) > 0 && d.Roster.RegionOf(holder.Peer) != d.Self.Region {
-		// Twins do not travel, so the block goes under its bid's own key.
-		d.Send(holder, &message.SignedBlock{Key: b.search.any().Key, Proposer: b.Proposer, BlockHash: b.BlockHash, Seal: b.Seal, Root: b.Root, Bytes: b.Bytes, Worth: b.Worth})
+		d.Send(holder, b.under(b.search.any().Key))
 	}
 }

@@ -58,6 +58,8 @@ func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, wants f
 			}
 		}
 	}
+	// Every voter may want one payload at once, and must not ask the same holder.
+	d.Random.Shuffle(len(s.hints), func(i, j int) { s.hints[i], s.hints[j] = s.hints[j], s.hints[i] })
 	return s
 }
 

@@ -35,8 +35,9 @@ type publication struct {
 	// gravest is the worst that a peer's nodes have said of the block, and reason gives some node's words.
 	gravest auction.Verdict
 	reason  string
-	// awaited lists the relays that have yet to answer.
-	awaited []roster.RelayID
+	// awaited lists the relays that have yet to answer, and answered is set once any has.
+	awaited  []roster.RelayID
+	answered bool
 
 	done   bool
 	doneAt time.Duration
@@ -125,14 +126,14 @@ func (d *Deliverer) startRound(b *block, p *publication) {
 	needsPeers := p.alone || p.rounds > 1 || !d.node.FeedConnected() || own != nil && own.rejected
 	if needsPeers && !d.claimOf(b.turn()).published {
 		for _, region := range d.Peers.Nearest(d.Now) {
-			d.askRegion(p, job, region)
+			d.askRegion(b, p, job, region)
 		}
 	}
 }
 
 // askRegion asks the next of a region's voters. Once a peer has rejected the block it asks enough to
 // make a majority. If the payload is in doubt it asks all, since not every client names the fault.
-func (d *Deliverer) askRegion(p *publication, job Publish, region roster.Region) {
+func (d *Deliverer) askRegion(b *block, p *publication, job Publish, region roster.Region) {
 	voters := d.Roster.Voters(region)
 	able := slices.DeleteFunc(slices.Clone(voters), func(id roster.RelayID) bool {
 		return id == d.Self.ID || p.rejects(id) || !d.Peers.Able(id, message.Publishes, d.Now)
@@ -148,6 +149,11 @@ func (d *Deliverer) askRegion(p *publication, job Publish, region roster.Region)
 		publisher := host.Direct(able[(p.rounds+i)%len(able)])
 		if p.rounds > 3 && p.rounds%2 == 0 {
 			publisher = d.Detour(publisher.Peer)
+		}
+		// If nodes are only slow, a payload from each voter would slow them more. The peer fetches one, unless it has already.
+		if !p.alone && b.isEveryones() && !p.answered && d.node.FeedConnected() {
+			d.Send(publisher, b.under(job.Bid.Key))
+			continue
 		}
 		p.awaited = append(p.awaited, publisher.Peer)
 		if p.alone {
@@ -182,6 +188,7 @@ func (d *Deliverer) onPublished(from roster.RelayID, m *message.Published) {
 
 func (d *Deliverer) takeVerdict(p *publication, from roster.RelayID, m *message.Published) {
 	p.awaited = slices.DeleteFunc(p.awaited, func(id roster.RelayID) bool { return id == from })
+	p.answered = true
 	if m.Verdict != auction.Unreachable && !p.blames(from) {
 		p.verdicts[from] = m.Verdict
 	}

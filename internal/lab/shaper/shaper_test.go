@@ -182,3 +182,16 @@ func TestUploadsCrossTheSameInterface(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(start), 100*time.Millisecond)
 	require.GreaterOrEqual(t, s.ports[0].in.await(0, start).Sub(start), 100*time.Millisecond, "packets would have queued behind it")
 }
+
+func TestALatePortsPacketsAreDroppedOnlyIfTheQueueIsFull(t *testing.T) {
+	const millisecondOfBytes = 125
+	l, now := &link{Link: Link{BitsPerSecond: 1_000_000}}, time.Now().Add(-time.Hour)
+	l.transmit(0, now)
+	passed := 0
+	for range 100 {
+		if _, ok := l.transmit(millisecondOfBytes, now.Add(-2*queueDepth)); ok {
+			passed++
+		}
+	}
+	require.EqualValues(t, queueDepth.Milliseconds()+1, passed)
+}

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/rand"
 	"log/slog"
+	"time"
 
 	"golang.org/x/crypto/curve25519"
 
@@ -41,6 +42,8 @@ const (
 	MaxMessageSize = 22 << 20
 	// DefaultBulkBitsPerSecond is the pace of bulk messages unless Config sets one.
 	DefaultBulkBitsPerSecond = 2_000_000_000
+	// BidLife is how long a bid's payload is tried. Its entry relay has then given up, and it would only delay newer bids.
+	BidLife = 3 * time.Second
 )
 
 // Peer is another relay, as the roster names it.

@@ -77,7 +77,7 @@ func (t *Transport) receiveForwarded(hop roster.RelayID, msg []byte) {
 		t.handle(from, l.channel, msg[labelSize:])
 	case l.from != hop:
 	case l.manner < plainControl:
-		t.SendBulkContext(context.Background(), l.to, forwardChannel, [][]byte{msg}, Urgency(l.manner))
+		t.sendBulk(l.to, forwardChannel, [][]byte{msg}, newErrand(context.Background(), l.channel, Urgency(l.manner), nil))
 	default:
 		t.send(l.to, forwardChannel, msg, l.manner == urgentControl)
 	}

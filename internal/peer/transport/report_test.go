@@ -215,3 +215,21 @@ func TestASenderHearsWhenItsMessageIsConfirmedOrGivenUp(t *testing.T) {
 		require.Zero(t, await(9))
 	})
 }
+
+func TestABacklogOfBidsEndsWhenTheyAreStale(t *testing.T) {
+	onWire(t, farDelay, func(t *testing.T, w *wire) {
+		const chunk = 16 << 10
+		w.ends[0].bulk.mu.Lock()
+		w.ends[0].bulk.ceiling = 10 * chunk
+		w.ends[0].bulk.mu.Unlock()
+		for range 100 {
+			w.ends[0].SendBulk(1, Payloads, [][]byte{make([]byte, chunk)}, Normal)
+		}
+		time.Sleep(BidLife + farDelay)
+		synctest.Wait()
+		require.Greater(t, len(w.got), 10)
+		for range len(w.got) { // onWire checks that no more come
+			<-w.got
+		}
+	})
+}

@@ -31,6 +31,16 @@ type errand struct {
 	wantedBy context.Context
 	urgency  Urgency
 	over     func()
+	// staleAt is zero for a message that is worth having however late.
+	staleAt time.Time
+}
+
+func newErrand(ctx context.Context, ch Channel, urgency Urgency, over func()) errand {
+	e := errand{wantedBy: ctx, urgency: urgency, over: over}
+	if ch == Payloads && urgency == Normal {
+		e.staleAt = time.Now().Add(BidLife)
+	}
+	return e
 }
 
 func (e errand) end() {
@@ -83,7 +93,7 @@ func (x *transfer) before(other *transfer) bool {
 }
 
 func (x *transfer) hopeless(now time.Time) bool {
-	return now.Sub(x.advanced) > bulkPatience || x.round > maxRounds
+	return now.Sub(x.advanced) > bulkPatience || x.round > maxRounds || !x.staleAt.IsZero() && now.After(x.staleAt)
 }
 
 // take appends the next shards to dst, until that has limit.

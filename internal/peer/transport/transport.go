@@ -188,12 +188,12 @@ func (t *Transport) SendBulk(to roster.RelayID, ch Channel, parts [][]byte, urge
 
 // SendBulkContext is SendBulk for a message of which no more is sent once ctx ends.
 func (t *Transport) SendBulkContext(ctx context.Context, to roster.RelayID, ch Channel, parts [][]byte, urgency Urgency) {
-	t.sendBulk(to, ch, parts, errand{wantedBy: ctx, urgency: urgency})
+	t.sendBulk(to, ch, parts, newErrand(ctx, ch, urgency, nil))
 }
 
 // SendBulkThen is SendBulk, and unless over is nil runs it on a new goroutine once the message is confirmed or given up.
 func (t *Transport) SendBulkThen(to roster.RelayID, ch Channel, parts [][]byte, urgency Urgency, over func()) {
-	t.sendBulk(to, ch, parts, errand{wantedBy: context.Background(), urgency: urgency, over: over})
+	t.sendBulk(to, ch, parts, newErrand(context.Background(), ch, urgency, over))
 }
 
 func (t *Transport) sendBulk(to roster.RelayID, ch Channel, parts [][]byte, e errand) {

@@ -119,19 +119,31 @@ func (t *Table) lookUpForFollower(ctx context.Context, keys [][]byte) ([][]byte,
 	if !t.Roster().Votes(t.config.Self) {
 		return nil, errNoVoter
 	}
+	return t.readAmong(ctx, &t.serving, keys)
+}
+
+// gather shares its reads. Every relay asks as an auction opens, and on a slow network each asks every voter.
+func (t *Table) gather(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	return t.readAmong(ctx, &t.gathering, keys)
+}
+
+// readAmong adds keys to a batch, and returns the records for those alone.
+func (t *Table) readAmong(ctx context.Context, reads *batcher, keys [][]byte) ([][]byte, error) {
 	wanted := map[string]bool{}
 	for _, key := range keys {
 		wanted[string(key)] = true
 	}
-	records, err := t.serving.do(ctx, keys)
+	records, err := reads.do(ctx, keys)
 	return slices.DeleteFunc(slices.Clone(records), func(record []byte) bool {
 		key, _ := t.config.Key(record)
 		return !wanted[string(key)]
 	}), err
 }
 
-// gather reads most of this region's voters, as coordinate writes to them, and sends each record once.
-func (t *Table) gather(ctx context.Context, keys [][]byte) ([][]byte, error) {
+// readRegion reads most of this region's voters, as coordinate writes to them, and sends each record once.
+func (t *Table) readRegion(keys [][]byte) ([][]byte, error) {
+	ctx, cancel := context.WithCancel(t.life)
+	defer cancel()
 	records, err := t.callMostVoters(ctx, methodLookup, keys)
 	slices.SortFunc(records, bytes.Compare)
 	return slices.CompactFunc(records, bytes.Equal), err

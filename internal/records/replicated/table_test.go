@@ -293,3 +293,32 @@ func FuzzPeerRequests(f *testing.F) {
 		}
 	})
 }
+
+func TestLookUpsThatComeTogetherShareARegionsReads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const askers = 40
+		c := newCluster(t)
+		require.NoError(t, put(t, c.relays[5], record(0, 1), record(1, 1)))
+		c.Settle(t)
+		c.Cross = func(context.Context, roster.RelayID, roster.RelayID) error {
+			time.Sleep(10 * time.Millisecond)
+			return nil
+		}
+		calls := func() int64 { return c.Ports[0].Calls.Load() + c.Ports[1].Calls.Load() + c.Ports[2].Calls.Load() }
+		before := calls()
+		var found [askers][][]byte
+		var lookUps errgroup.Group
+		for i := range uint32(askers) {
+			lookUps.Go(func() (err error) {
+				found[i], err = c.relays[5].callRegion(t.Context(), c.relays[5].View(), 0, methodGather, list(record(i%2, 0)[:4]))
+				return err
+			})
+		}
+		require.NoError(t, lookUps.Wait())
+		c.Settle(t)
+		require.LessOrEqual(t, calls()-before, int64(2*2), "two batches, each to two neighbours")
+		for i := range uint32(askers) {
+			require.Equal(t, list(record(i%2, 1)), found[i])
+		}
+	})
+}
