@@ -81,7 +81,7 @@ func (k *Keeper) lowered(l *lane) (sequence uint64) {
 		if at < 0 {
 			continue
 		}
-		if k.announce(bid, &l.owed[at].Rank); k.Now-l.owed[at].arrived >= patience && !k.spares(l, bid) {
+		if k.announce(bid, l.owed[at:]); k.Now-l.owed[at].arrived >= patience && !k.spares(l, bid) {
 			sequence = bid.Sequence + 1
 		}
 	}

@@ -32,6 +32,13 @@ func (k *Keeper) Valid(bid *auction.Bid) {
 	}
 }
 
+// landed forgets the flights that a stored bid has reached, since every offer is weighed against those that are left.
+func (k *Keeper) landed(bid *auction.Bid) {
+	k.inFlight = slices.DeleteFunc(k.inFlight, func(f flight) bool {
+		return f.bid.Rank.Builder == bid.Rank.Builder && f.bid.Key == bid.Key && bid.Replaceable() && f.bid.CompareInLane(bid) <= 0
+	})
+}
+
 // standing yields the replaceable bids on a parent that no stored step replaces, and whether each can be counted on.
 func (k *Keeper) standing(key auction.Key) iter.Seq2[*auction.Bid, bool] {
 	return func(yield func(*auction.Bid, bool) bool) {
@@ -65,6 +72,9 @@ func (k *Keeper) Field(key auction.Key) (field Field) {
 			continue
 		}
 		e := entry{&bid.Rank, bid.Sequence}
+		if news := k.lowering(bid); news != nil {
+			e.rank = &news.To
+		}
 		if at := field.index(&bid.Rank.Builder); at < 0 {
 			field = append(field, e)
 		} else if e.sequence > field[at].sequence {

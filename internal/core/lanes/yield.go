@@ -31,21 +31,29 @@ func (y *yielding) names(bid *auction.Bid) bool {
 	return y.Sequence == bid.Sequence && y.To.Builder == bid.Rank.Builder && y.Key == bid.Key
 }
 
-// loweredFrom returns the earliest stamp of the news that a bid is lowered, or Forever.
-func (k *Keeper) loweredFrom(bid *auction.Bid) time.Duration {
-	from := host.Forever
+// lowering returns the earliest news that a bid is lowered, or nil.
+func (k *Keeper) lowering(bid *auction.Bid) (earliest *register.Lowering) {
 	for _, y := range k.yielding {
-		if y.names(bid) {
-			from = min(from, y.From)
+		if y.names(bid) && (earliest == nil || y.From < earliest.From) {
+			earliest = &y.Lowering
 		}
 	}
-	return from
+	return earliest
 }
 
-// announce tells every relay of a bid that a later offer is below, unless one has.
-func (k *Keeper) announce(bid *auction.Bid, to *auction.Rank) {
-	if k.loweredFrom(bid) == host.Forever {
-		news := &message.Lowered{Key: bid.Key, Sequence: bid.Sequence, Lowering: register.Lowering{To: *to, From: k.node.CutStamp()}}
+// loweredFrom returns its stamp, or Forever.
+func (k *Keeper) loweredFrom(bid *auction.Bid) time.Duration {
+	if news := k.lowering(bid); news != nil {
+		return news.From
+	}
+	return host.Forever
+}
+
+// announce tells every relay of the lowest of the offers that have followed a bid, unless one has told of any.
+func (k *Keeper) announce(bid *auction.Bid, later []*replacement) {
+	if k.lowering(bid) == nil {
+		lowest := slices.MinFunc(later, func(a, b *replacement) int { return a.Rank.Compare(&b.Rank) })
+		news := &message.Lowered{Key: bid.Key, Sequence: bid.Sequence, Lowering: register.Lowering{To: lowest.Rank, From: k.node.CutStamp()}}
 		k.onLowered(news)
 		k.Broadcast(k.Roster.AllVoters(), news)
 	}
@@ -61,6 +69,7 @@ func (k *Keeper) onLowered(m *message.Lowered) {
 
 // Stored gives a new step the news that came before it.
 func (k *Keeper) Stored(bid *auction.Bid) {
+	k.landed(bid)
 	for _, y := range k.yielding {
 		if y.names(bid) {
 			k.mark(&y.Lowered)

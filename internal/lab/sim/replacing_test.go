@@ -237,3 +237,32 @@ func TestABuilderThatNeverPausesHasABidThoughStoringIsSlow(t *testing.T) {
 		require.Greater(t, len(ledFrom), 3)
 	})
 }
+
+func TestABidThatWaitsUnreadIsFetchedOnTheNewsThatLeadersAreLowered(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, ledFrom := s.open(1), s.watchLeaders()
+		first, second := s.store(key, 1000, 1, s.follower(usWest)), s.store(key, 999, 2, s.follower(usWest))
+		third := s.sequence(s.newBid(key, 995, 3))
+		s.offer(third, s.follower(usEast))
+		s.runFor(200 * ms)
+		loweredAt := s.now
+		s.lowerSlowly(first, 990, s.follower(usWest))
+		s.lowerSlowly(second, 990, s.follower(usWest))
+		s.settleOn(key, third)
+		require.Less(t, ledFrom[third], loweredAt+280*ms, "after a cut it would take longer")
+	})
+}
+
+func TestABidMakesWayByTheLowestOfItsReplacements(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, ledFrom := s.open(1), s.watchLeaders()
+		last := s.store(key, 1000, 2, s.follower(tokyo))
+		s.lowerSlowly(last, 998, s.follower(tokyo))
+		s.lowerSlowly(last, 990, s.follower(tokyo))
+		s.runFor(300 * ms)
+		next := s.store(key, 995, 3, s.follower(usEast))
+		answeredAt := s.now
+		s.settleOn(key, next)
+		require.Less(t, ledFrom[next], answeredAt+80*ms, "a cut from Tokyo would take longer")
+	})
+}
