@@ -10,7 +10,7 @@ The simulator and the code showed three causes.
 
 ## The design
 
-The builder's relay tells every relay at once that a bid is lowered, and to what. The bid is passed over from the moment that a newer one is visible and beats that offer. If there is no other bid, it is still served.
+The builder's relay tells every relay at once that a bid is lowered, and the lowest offer that has followed it. The bid is passed over from the moment that a newer one is visible and beats that offer. Admission counts it at that value. If there is no other bid, it is still served.
 The news has no votes and is not repeated, since cuts still keep P7. Only an auction's last bid is spared its cut, for up to 2 s, and only if it fell by at most 2%.
 
 ## Options
@@ -26,7 +26,7 @@ These are slots of `replacing` with seed 1 on 40 simulated relays, with `--fast`
 The second rule lost because a cut cannot be taken back. A bid's visible time moves earlier as more receipts come, so two bids could each seem the newer, and end each other. That left 5.5% of six slots with no bid.
 Ordering them by their lowerings too cured most of it, but not when that news was lost. A follower could also get the cut just before the newer bid.
 
-Two more changes were tried on slots 4 to 7 and 11, each by itself. Neither was kept, as each made some slots' p99 better and others' worse.
+Two more changes were tried on slots 4 to 7 and 11, each by itself. Neither was kept then, as each made some slots' p99 better and others' worse.
 
 | Change | Everywhere, p99 in each slot | Cost |
 |---|---|---|
@@ -34,6 +34,32 @@ Two more changes were tried on slots 4 to 7 and 11, each by itself. Neither was 
 | Admission counts a lowered bid at its new value at every relay | 243, 194, 259, 244, 340 | 7% more uploads |
 | Cut after 120 ms, not 150 | 231, 204, 239, 238, 343 | A large replacement has less time to land |
 | Firm bids | 182, 190, 187, 195, 358 | |
+
+## Where the tail was
+
+We blamed the runner-up's share of the window. That was wrong: storing it less often made the tail longer.
+The slow bids were those that became the best because others fell. Bids that stood at their old values first kept them unread, and then hid them once they were stored. Curing only one of the two gains nothing.
+
+These are on 15 simulated relays, with each slot played from a cold start. Times are p50, p90 and p99.
+
+| Slots 4 to 7 of seed 1 | Everywhere | Gone, p99 | Uploads a slot |
+|---|---|---|---|
+| Before | 164, 202, 259 | 273 | 310 |
+| A grant that comes back unused does not delay the next | 163, 200, 260 | 275 | 315 |
+| That, and a runner-up is stored only if there is none | 165, 224, 311 | 289 | 252 |
+| The first, and admission counts a lowered bid at its new value | 161, 194, 258 | 259 | 364 |
+| And that value is the lowest later offer, not the first | 160, 187, 231 | 248 | 366 |
+| Firm bids | 142, 168, 195 | | 134 |
+
+| Everywhere, p99 | Slots 1 to 8 of seed 2 | Four slots of Osprey, 40 relays |
+|---|---|---|
+| Before | 225 | 245 |
+| The last two changes (chosen) | 207 | 249 |
+| With the unused grant too | 192 | 264 |
+| Firm bids | 184 | 246 |
+
+The unused grant's rule was dropped, since it cost Osprey as much as it gained elsewhere.
+A profile also showed that weighing offers took 13% of the simulator's time, mostly for bids that had long been stored. Those are now forgotten as they land.
 
 ## On 40 running relays
 

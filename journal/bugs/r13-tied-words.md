@@ -10,3 +10,6 @@ If they split evenly, the missing word decides. Its voter may have served the hi
 **Test.** `TestAQuorumNamesAWinnerThoughItsWordsDiffer` is expected to fail.
 
 **Not tried.** Voters could hold their words back for longer while an issuer is overdue, so that gossip arrives in time. That would lengthen every header's wait under loss, and only make the tie rarer.
+
+No rule for breaking the tie is safe by itself. The lost region may still hear the others, and has then served whichever bid its own word favours. They see the same in both cases.
+So a relay would have to wait until a quorum had its region's word before it answered, which is a round trip for every header near a change of winner.
