@@ -10,10 +10,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
-// What the table charges itself for a piece's record, and for each mention of a piece or a builder.
+// What the table charges itself for a piece's record, for each builder that may name it, and for each payload that has it.
 const (
 	recordBytes  = 256
-	mentionBytes = 56
+	builderBytes = 56
+	pointerBytes = 8
 )
 
 const maxPinned = 4
@@ -33,6 +34,9 @@ type slotKey struct {
 // record is all that a relay knows of one piece. Its Data is nil while the piece is only elsewhere.
 type record struct {
 	payload.Piece
+	key slotKey
+	// used is the generation in which it last was.
+	used *generation
 	// at are the relays that are believed to have it. Records share these lists, so they are never modified.
 	at []roster.RelayID
 	// eventuallyAt are those that it was sent in the background. It may be long in coming, so nothing more urgent counts on it.
@@ -72,63 +76,45 @@ func (r *record) noteAt(relays []roster.RelayID, urgency transport.Urgency) {
 	}
 }
 
-func (r *record) bytes() int { return recordBytes + len(r.Data) + len(r.builders)*mentionBytes }
+func (r *record) bytes() int { return recordBytes + len(r.Data) + len(r.builders)*builderBytes }
 
 type whole struct {
-	bid     *auction.Bid
-	payload payload.Payload
+	bid    *auction.Bid
+	pieces []*payload.Piece
+	// added is the generation that it is charged to.
+	added *generation
 }
 
-type generation struct {
-	records  map[slotKey]*record
-	payloads map[auction.Ref]whole
-	// public lists the records that became so in this generation.
-	public []slotKey
-	bytes  int
-}
+func (w whole) bytes() int { return recordBytes + len(w.bid.Header) + len(w.pieces)*pointerBytes }
 
-// Table is the one place where a relay keeps pieces and payloads in memory. Whatever is used moves to the
-// young generation. When that has half the limit, or a slot ends, it becomes the old one, which is dropped.
+// Table is the one place where a relay keeps pieces and payloads in memory. When it is full,
+// it drops those that have gone unused for longest.
 type Table struct {
-	limit      int
-	young, old generation
-	watches    watches
+	limit, bytes int
+	records      map[slotKey]*record
+	payloads     map[auction.Ref]whole
+	// public lists the records that are so.
+	public []*record
+	// generations are oldest first. young is the last, and aged is the one that the latest Age began.
+	generations []*generation
+	young, aged *generation
+	watches     watches
 	// pinned are the payloads of the latest signed blocks, newest last. They stay whatever else is dropped.
 	pinned []whole
 }
 
 // NewTable returns a table of about so many bytes at most. It copies no piece, so none may be part of a larger buffer.
 func NewTable(limit int) *Table {
-	t := &Table{limit: limit, watches: watches{}}
+	t := &Table{limit: limit, records: map[slotKey]*record{}, payloads: map[auction.Ref]whole{}, watches: watches{}}
 	t.Age()
 	return t
 }
 
-// Age drops whatever has not been used since the last time.
-func (t *Table) Age() {
-	t.old, t.young = t.young, generation{records: map[slotKey]*record{}, payloads: map[auction.Ref]whole{}}
-}
-
-// trim follows each operation that adds to the table, so that none loses what it has just found.
-func (t *Table) trim() {
-	if t.young.bytes > t.limit/2 {
-		t.Age()
-	}
-}
-
-// Bytes returns how much the table holds.
-func (t *Table) Bytes() int { return t.young.bytes + t.old.bytes }
-
 // find returns a piece's record, or nil.
 func (t *Table) find(slot auction.Slot, key Key) *record {
-	name := slotKey{slot, key}
-	if r := t.young.records[name]; r != nil {
-		return r
-	}
-	r := t.old.records[name]
+	r := t.records[slotKey{slot, key}]
 	if r != nil {
-		delete(t.old.records, name)
-		t.young.records[name], t.young.bytes, t.old.bytes = r, t.young.bytes+r.bytes(), t.old.bytes-r.bytes()
+		r.used = t.young
 	}
 	return r
 }
@@ -144,20 +130,27 @@ func (t *Table) named(slot auction.Slot, name auction.Hash) *record {
 func (t *Table) ensure(slot auction.Slot, key Key) *record {
 	r := t.find(slot, key)
 	if r == nil {
-		r = &record{}
-		t.young.records[slotKey{slot, key}], t.young.bytes = r, t.young.bytes+r.bytes()
+		r = t.insert(slotKey{slot, key})
 	}
+	return r
+}
+
+func (t *Table) insert(key slotKey) *record {
+	r := &record{key: key, used: t.young}
+	t.records[key], t.young.records = r, append(t.young.records, r)
+	t.charge(r.bytes())
 	return r
 }
 
 func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
 	r := t.ensure(slot, KeyOf(piece.Name))
 	if r.here() && r.Name != piece.Name {
-		*r = record{} // another piece with this key
+		r = t.insert(r.key) // another piece with this key
 	}
 	if !r.here() {
-		r.Piece, t.young.bytes = piece, t.young.bytes+len(piece.Data)
-		t.watches.came(slotKey{slot, KeyOf(piece.Name)})
+		r.Piece = piece
+		t.charge(len(piece.Data))
+		t.watches.came(r.key)
 	}
 	return r
 }
@@ -168,34 +161,46 @@ func (t *Table) Add(bid *auction.Bid, p payload.Payload) (newBytes int) { return
 
 func (t *Table) add(bid *auction.Bid, p payload.Payload, received bool) (newBytes int) {
 	defer t.trim()
-	kept := make(payload.Payload, len(p))
+	kept := whole{bid, make([]*payload.Piece, len(p)), t.young}
 	for i := range p {
 		r := t.keep(bid.Key.Slot, p[i])
-		if kept[i] = r.Piece; !r.counted {
+		if kept.pieces[i] = &r.Piece; !r.counted {
 			r.counted, newBytes = received, newBytes+len(r.Data)
 		}
 	}
-	t.young.payloads[bid.Ref()] = whole{bid, kept}
-	t.young.bytes += recordBytes + len(bid.Header) + len(p)*mentionBytes
+	if earlier, found := t.payloads[bid.Ref()]; found {
+		t.bytes -= earlier.bytes()
+	}
+	t.payloads[bid.Ref()], t.young.payloads = kept, append(t.young.payloads, bid.Ref())
+	t.charge(kept.bytes())
 	return newBytes
 }
 
-// Payload returns a bid and its payload, which must not be modified, or nils.
-func (t *Table) Payload(ref auction.Ref) (*auction.Bid, payload.Payload) {
-	found, young := t.young.payloads[ref]
-	if !young {
-		found = t.old.payloads[ref]
-	}
+func (t *Table) whole(ref auction.Ref) whole {
+	found := t.payloads[ref]
 	if at := slices.IndexFunc(t.pinned, func(w whole) bool { return w.bid.Ref() == ref }); found.bid == nil && at >= 0 {
-		found = t.pinned[at]
+		return t.pinned[at]
 	}
-	return found.bid, found.payload
+	return found
+}
+
+// Payload returns a bid and its payload, whose bytes must not be modified, or nils.
+func (t *Table) Payload(ref auction.Ref) (*auction.Bid, payload.Payload) {
+	found := t.whole(ref)
+	if found.bid == nil {
+		return nil, nil
+	}
+	p := make(payload.Payload, len(found.pieces))
+	for i, piece := range found.pieces {
+		p[i] = *piece
+	}
+	return found.bid, p
 }
 
 // Pin keeps a payload that is here until several others have been pinned.
 func (t *Table) Pin(ref auction.Ref) {
-	if bid, p := t.Payload(ref); bid != nil {
-		t.pinned = append(slices.DeleteFunc(t.pinned, func(w whole) bool { return w.bid.Ref() == ref }), whole{bid, p})
+	if found := t.whole(ref); found.bid != nil {
+		t.pinned = append(slices.DeleteFunc(t.pinned, func(w whole) bool { return w.bid.Ref() == ref }), found)
 		t.pinned = slices.Delete(t.pinned, 0, max(len(t.pinned)-maxPinned, 0))
 	}
 }
@@ -212,10 +217,8 @@ func (t *Table) Placed(slot auction.Slot, relays []roster.RelayID, names ...auct
 
 // Restarted forgets what a peer was believed to have, which saves it from having to ask.
 func (t *Table) Restarted(peer roster.RelayID) {
-	for _, g := range []*generation{&t.young, &t.old} {
-		for _, r := range g.records {
-			r.at, r.eventuallyAt = without(r.at, peer), without(r.eventuallyAt, peer)
-		}
+	for _, r := range t.records {
+		r.at, r.eventuallyAt = without(r.at, peer), without(r.eventuallyAt, peer)
 	}
 }
 
@@ -224,77 +227,4 @@ func without(relays []roster.RelayID, peer roster.RelayID) []roster.RelayID {
 		return slices.Concat(relays[:at], relays[at+1:])
 	}
 	return relays
-}
-
-// Complete keeps the pieces that a builder has uploaded, and fills in those that it has only named. It returns
-// the positions of those that it could not. A builder may name only what is public or it has sent itself: anything
-// else would let it borrow, or test for, another's transactions.
-func (t *Table) Complete(slot auction.Slot, builder auction.PublicKey, pieces payload.Payload) (missing []int) {
-	defer t.trim()
-	for i, piece := range pieces {
-		if piece.Data != nil {
-			r := t.keep(slot, piece)
-			t.allow(r, builder)
-			pieces[i] = r.Piece
-		} else if r := t.named(slot, piece.Name); r != nil && (r.public || slices.Contains(r.builders, builder)) {
-			t.allow(r, builder)
-			pieces[i] = r.Piece
-		} else {
-			missing = append(missing, i)
-		}
-	}
-	return missing
-}
-
-func (t *Table) allow(r *record, builder auction.PublicKey) {
-	if !slices.Contains(r.builders, builder) {
-		r.builders, t.young.bytes = append(r.builders, builder), t.young.bytes+mentionBytes
-	}
-}
-
-// Publish keeps a blob that a builder has sent ahead of its bids, and so has chosen to share.
-func (t *Table) Publish(slot auction.Slot, blob payload.Piece) {
-	t.keep(slot, blob)
-	t.Share(slot, blob.Name)
-}
-
-// Share makes a blob public, whether it is here already or comes later.
-func (t *Table) Share(slot auction.Slot, name auction.Hash) {
-	defer t.trim()
-	if r := t.ensure(slot, KeyOf(name)); !r.public {
-		r.public, t.young.public, t.young.bytes = true, append(t.young.public, slotKey{slot, KeyOf(name)}), t.young.bytes+mentionBytes
-	}
-}
-
-// Lendable returns the public blobs that are here, and that a builder has not yet named.
-func (t *Table) Lendable(slot auction.Slot, builder auction.PublicKey) (names []auction.Hash) {
-	for _, blob := range slices.Concat(t.old.public, t.young.public) {
-		if blob.slot != slot {
-			continue
-		}
-		if r := t.find(slot, blob.key); r.here() && r.public && !slices.Contains(r.builders, builder) {
-			names = append(names, r.Name)
-		}
-	}
-	return names
-}
-
-// Pieces returns those of some pieces that are here.
-func (t *Table) Pieces(slot auction.Slot, names []auction.Hash) (pieces []payload.Piece) {
-	for _, name := range names {
-		if r := t.named(slot, name); r != nil {
-			pieces = append(pieces, r.Piece)
-		}
-	}
-	return pieces
-}
-
-// Lend counts a public blob as sent by a builder, and reports whether there is one.
-func (t *Table) Lend(slot auction.Slot, builder auction.PublicKey, name auction.Hash) bool {
-	r := t.named(slot, name)
-	if r == nil || !r.public {
-		return false
-	}
-	t.allow(r, builder)
-	return true
 }

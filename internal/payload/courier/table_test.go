@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -60,4 +61,18 @@ func TestWhatIsUsedOutlivesWhatIsNot(t *testing.T) {
 	table.Age()
 	table.Age()
 	assert.Zero(t, table.Bytes())
+}
+
+func TestAnAuctionThatFitsLosesNoPieceHoweverFullTheTableWas(t *testing.T) {
+	const each, room = 1000 + recordBytes + builderBytes, 200
+	for earlier := range byte(room) {
+		table := NewTable(room * each)
+		for fill := range earlier {
+			table.Complete(6, alice, payload.Payload{pieceOf(fill)})
+		}
+		for fill := range byte(room * 9 / 10) {
+			table.Complete(7, alice, payload.Payload{pieceOf(fill)})
+		}
+		require.True(t, table.skips(7, alice, 0), "after %d pieces of the slot before", earlier)
+	}
 }

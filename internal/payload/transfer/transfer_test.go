@@ -170,8 +170,8 @@ func TestTheTableKeepsTheNewestWithinItsLimit(t *testing.T) {
 			blocks = append(blocks, b)
 		}
 		for age, b := range slices.Backward(blocks) {
-			if bid, _ := r.Cached(b.Ref()); age < 12 || age >= 17 {
-				assert.Equal(t, age >= 17, bid != nil, "bid %d", age)
+			if bid, _ := r.Cached(b.Ref()); age < 9 || age >= 11 {
+				assert.Equal(t, age >= 11, bid != nil, "bid %d", age)
 			}
 		}
 	})
