@@ -67,3 +67,11 @@ I blamed the agreement on proposers' terms. A follower's profile showed handshak
 That is a million calls, and a missed slot would do the same. With over 64 relays only voters now ask. **That has not been run at this size.**
 
 The second run's fourth slot went unsold, since its proposer tried only ten relays, all of them in us-east. **Not explained:** its fifth slot was slow, and reads of saved bids failed for want of a holder. One bid had failed five times in 17 s when the run ended, so it was never read back. Repair of the dead region's copies may have filled the queue that reads share.
+
+## A second look
+
+Three questions again need separate machines, and the same cluster.
+
+- At 1,000 relays, is the first slot now as fast as the rest, and can every saved bid be read while a dead region's copies are repaired?
+- What do full blocks and a finite pool cost on small machines, now that a slow network no longer feeds itself?
+- Does the final code keep the promises through real partitions and power losses?

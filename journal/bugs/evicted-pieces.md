@@ -16,3 +16,16 @@ second the younger began part full, so the auction's own first seconds were drop
 | After | 6, 11, 21 | 529, 1,206, 433 | 298, 321, 193 |
 
 The host was so busy that the times say little. Neither build had the limit on answers, and both had the shaper that dropped packets when it ran late. The largest live heap rose from about 200 MB to 230, and peak memory from 447 to 450.
+
+## Patient holders
+
+My first guess led to [a patch](../../experiments/bid-path) by which holders ask less. The test was `osprey-full-pool` with 15 relays on five cores, and 200 bids a second in the burst.
+
+| | Sold | Everywhere p99, ms | MB between regions a slot |
+|---|---|---|---|
+| Neither | 1 of 2 | collapsed | 1,496 |
+| Patient holders | 2 of 2 | 931 | 701 |
+| The origin's limit on answers, with the other fixes of that time | 8 of 8 | 1,030, 634, 819, 742 | 323 to 420 |
+| Both | 8 of 8 | 504, 565, 853, 869 | 317 to 380 |
+
+The last two rows did not alternate, and differ by less than their noise. The origin's limit is a hard bound, so it alone was kept. At this overload six of the nine runs that sold every slot still broke some rule.
