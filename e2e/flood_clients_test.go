@@ -177,7 +177,7 @@ func (s *siege) askOften(junk [][]byte) {
 		s.start(flood{"header polls", 200 / s.share, oneAddress(1), always(get(headerPath(s.parent))), false, every})
 		return
 	}
-	const version = "Eth-Consensus-Version: gloas" // or else a forgery costs no signature check
+	const version = "Eth-Consensus-Version: gloas"
 	forged := ethtest.RequestAuth(s.eth, a.Slot, validators, ethtest.URL)
 	preferences := &builderapi.BuilderPreferencesRequest{Preferences: new(builderapi.BuilderPreferences), Auth: forged}
 	s.start(

@@ -79,9 +79,6 @@ func (a *API) readBlock(r *http.Request, body *web.Body, parse blockParser) (blo
 	if err != nil {
 		return nil, err
 	}
-	if err := web.RequireVersion(r); err != nil && block.Fork >= eth.Gloas {
-		return nil, err
-	}
 	return block, web.CheckVersion(r, block.Fork)
 }
 

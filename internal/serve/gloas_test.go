@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
@@ -111,17 +112,20 @@ func inSlot(t *testing.T, ms int, test func(*testing.T)) {
 	})
 }
 
-func TestAGloasBodyNamesAKnownFork(t *testing.T) {
+func TestAGloasBodyNamesAKnownForkOrNone(t *testing.T) {
 	bid, err := ethtest.ParsePayloadBid(gloasBid(t, 1).SSZ(), true)
 	require.NoError(t, err)
 	block := bid.SignBlock(gloas, gloasSlot).SSZ()
 	inSlot(t, 0, func(t *testing.T) {
 		r, auth := newGloasRelay(noBid), authFor("relay.test")
-		for _, version := range []string{"", "zeta"} {
-			r.ask(t, "", version, auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
-			r.prefer(t, version, auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
-			r.post(t, "/eth/v1/builder/beacon_blocks", version, block).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
-		}
+		r.unblind = func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error) { return nil, nil }
+		const blocks = "/eth/v1/builder/beacon_blocks"
+		r.ask(t, "", "zeta", auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
+		r.prefer(t, "zeta", auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
+		r.post(t, blocks, "zeta", block).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
+		require.Equal(t, http.StatusNoContent, r.ask(t, "", "", auth).Status)
+		require.Equal(t, http.StatusAccepted, r.prefer(t, "", auth).Status)
+		require.Equal(t, http.StatusAccepted, r.post(t, blocks, "", block).Status)
 		require.Equal(t, http.StatusAccepted, r.prefer(t, "fulu", auth).Status, "they may be sent before the fork")
 	})
 }

@@ -27,7 +27,7 @@ func (a *API) authenticate(w http.ResponseWriter, r *http.Request, proposer auct
 		body.Client.Standing = web.Unlikely
 	}
 	// Any known fork will do. Auth has one form, and Prysm and Commit-Boost call that Gloas whatever the slot's fork is.
-	err := web.RequireVersion(r)
+	err := web.CheckKnownVersion(r)
 	if err == nil {
 		err = body.Open(maxAuthBytes, maxAuthBytes)
 	}
