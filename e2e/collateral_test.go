@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +19,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/slots"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -105,6 +108,23 @@ func (n *secured) account(t *testing.T, relay int) status.Account {
 	return status.Account{}
 }
 
+// timedAsVisible reports whether `tollgate slot` says when a bid's entry relay served it. One that was stalled may never have.
+func (n *secured) timedAsVisible(t *testing.T, slot auction.Slot, block auction.Hash) bool {
+	var story slots.Story
+	out, _ := n.ask(t, usEast, fmt.Sprintf("slot %d --json", slot))
+	if json.Unmarshal([]byte(out), &story) == nil {
+		for _, witness := range story.Witnesses {
+			for _, entry := range witness.Entries {
+				if auction.Hash(entry.Block) == block && slices.ContainsFunc(entry.Steps, func(s slots.Step) bool { return s.Name == "visible" }) {
+					return true
+				}
+			}
+		}
+	}
+	t.Log("the bid is not timed as visible:", out)
+	return false
+}
+
 func TestABidThatFailsOnCollateralIsWithdrawnAndEndsThePrivilege(t *testing.T) {
 	n := startSecured(t)
 	failsAndIsGone := func(parent *chain.Parent, header ethtest.Header, verdict func() answer) bool {
@@ -121,7 +141,7 @@ func TestABidThatFailsOnCollateralIsWithdrawnAndEndsThePrivilege(t *testing.T) {
 		require.Eventually(t, func() bool {
 			return slices.ContainsFunc(n.account(t, tokyo).Failures, func(f status.Failure) bool { return f.BlockHash == header.BlockHash().String() && f.SignedTrace != "" })
 		}, 20*time.Second, 50*time.Millisecond)
-		return true
+		return n.timedAsVisible(t, parent.Attributes.Slot, header.BlockHash())
 	}
 	n.pledgeInvalid(t, failsAndIsGone)
 	shown := n.builders(t, tokyo, "add %s --name acme --collateral-eth 0.5", firstBuilder.Public())

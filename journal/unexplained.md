@@ -16,7 +16,6 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 ## Small faults that a tester found with the manual alone
 
 - After a relay has left the roster and the rest have restarted, a verdict from before gets 503 for minutes, where it should get 410.
-- `tollgate slot` times a bid on collateral as visible only once it has passed.
 - A removed voter's `status` calls it a follower.
 - If the archive is missing or damaged, a read-back's 503 blames unreachable relays.
 - A comment or code fence in a JSON list is reported only as "not a key" or "not an address".

@@ -156,12 +156,21 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 		r.reached(step, offer.Trace.Key(), offer.Trace.Rank(), arrived)
 		r.logStep(step, offer.Trace.BlockHash)
 	}
+	// A pledged bid is visible before it has passed, and is timed only then.
+	timed := false
+	mayBeServed := func(bid *auction.Bid) {
+		if !timed {
+			timed = true
+			r.driver.inspect(func(*membership.Epochs, node.Time) { r.arrivals[bid.Ref()] = arrived })
+		}
+	}
 	reached("granted")
 	upload, work, err := r.validation.Run(ctx, validation.Job{
 		Validate: job, Offer: offer, Arrived: arrived, Received: func() { reached("received") },
 		Left:   func(bytes int) { r.driver.step(node.Left{Request: job.Request, Bytes: bytes}) },
 		Staged: func(upload replication.Upload) { r.driver.step(node.Staged{Request: job.Request, Upload: upload}) },
 		Pledged: func(upload replication.Upload) {
+			mayBeServed(upload.Bid)
 			r.driver.step(node.Staged{Request: job.Request, Upload: upload, Pledge: true})
 		},
 	})
@@ -169,7 +178,7 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 	if err == nil {
 		reached("valid")
 		r.logStep("sized", offer.Trace.BlockHash, "new_bytes", upload.NewBytes, "streamed", offer.Authenticated, "waited", start.Sub(arrived).Seconds()*1000)
-		r.driver.inspect(func(*membership.Epochs, node.Time) { r.arrivals[upload.Bid.Ref()] = arrived })
+		mayBeServed(upload.Bid)
 	}
 	r.driver.step(node.Validated{Request: job.Request, Upload: upload, Refusal: asRefusal(err), Work: work})
 }

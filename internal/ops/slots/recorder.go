@@ -143,8 +143,12 @@ func (r *Recorder) Observe(view auction.FeedView) {
 // Leading records that a bid has become the one served.
 func (r *Recorder) Leading(bid *auction.Bid) {
 	r.update(bid.Key.Slot, func(record *Record, now status.Millis) {
-		// A relay that has restarted is told again of the bids that led before.
-		if record.restored && slices.ContainsFunc(record.Leaders, func(l Leader) bool { return l.Bid == bidOf(bid.Key, bid.Rank) }) {
+		// A pledged bid leads again as it passes, and a relay that has restarted is told again of all that led before.
+		repeats := record.Leaders
+		if !record.restored {
+			repeats = repeats[max(len(repeats)-1, 0):]
+		}
+		if slices.ContainsFunc(repeats, func(l Leader) bool { return l.Bid == bidOf(bid.Key, bid.Rank) }) {
 			return
 		}
 		record.Leaders = append(record.Leaders[:min(len(record.Leaders), maxLeaders-1)], Leader{bidOf(bid.Key, bid.Rank), now})

@@ -81,6 +81,14 @@ func tell(t *testing.T, relays ...*relay) Story {
 	return relays[0].story(slot, relays[0].sale, replies)
 }
 
+func TestAPledgedBidLeadsFromBeforeItPassed(t *testing.T) {
+	r := newRelay()
+	r.Leading(ours.AsPledged(true))
+	r.now = r.now.Add(time.Second)
+	r.Leading(ours)
+	require.Equal(t, []Leader{{Bid: bidOf(key, ours.Rank)}}, r.Details(Span{slot, 1})[0].Leaders)
+}
+
 func TestWhatBecameOfASlot(t *testing.T) {
 	block, foreign := ours.Rank.BlockHash, auction.Hash{9}
 	for name, c := range map[string]struct {
