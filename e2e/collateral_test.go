@@ -121,7 +121,7 @@ func (n *secured) timedAsVisible(t *testing.T, slot auction.Slot, block auction.
 			}
 		}
 	}
-	t.Log("the bid is not timed as visible:", out)
+	t.Log("the bid is not timed as visible")
 	return false
 }
 

@@ -175,6 +175,7 @@ func (s *Story) bidItems() (items []item) {
 			}
 		}
 		if led := slices.DeleteFunc(slices.Clone(leaders), func(l seen[Leader]) bool { return l.item.Bid != bid.Bid }); len(led) > 0 {
+			led = slices.CompactFunc(led, func(a, b seen[Leader]) bool { return a.relay == b.relay }) // it leads again if a better one is withdrawn
 			course.add("became the best %s", spread(s, led, func(l Leader) status.Millis { return l.Visible }))
 		}
 		items = append(items, course)

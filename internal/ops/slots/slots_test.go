@@ -87,6 +87,10 @@ func TestAPledgedBidLeadsFromBeforeItPassed(t *testing.T) {
 	r.now = r.now.Add(time.Second)
 	r.Leading(ours)
 	require.Equal(t, []Leader{{Bid: bidOf(key, ours.Rank)}}, r.Details(Span{slot, 1})[0].Leaders)
+
+	r.Leading(bidFor(8).AsPledged(true))
+	r.Leading(ours)
+	require.Contains(t, fmt.Sprint(new(tell(t, r)).bidItems()[1]), "became the best at "+moment(0)+" at a")
 }
 
 func TestWhatBecameOfASlot(t *testing.T) {
