@@ -36,6 +36,7 @@ type flight struct {
 	weighsUntil, lostAt time.Duration
 	// A replaceable bid parks no other. It is proven once it is valid, which the bar does not show.
 	replaceable, proven bool
+	refused             bool
 }
 
 // landed reports whether most regions hold a bid, or a better one is stored, or it has been refused.
@@ -87,6 +88,7 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 		fs.weigh(f.bytes)
 	}
 	if f.uploading = f.uploading && !m.Done && !m.Returned; m.Returned {
+		f.refused = true
 		f.land(0)
 	}
 }
@@ -152,6 +154,14 @@ func (f *flight) believedUntil() time.Duration {
 func (fs *flights) outranked(key auction.Key, rank *auction.Rank) bool {
 	return slices.ContainsFunc(fs.list, func(f *flight) bool {
 		return fs.Now < f.believedUntil() && f.key == key && !rank.Beats(&f.rank) && (!f.replaceable || *rank == f.rank)
+	})
+}
+
+// onTrial reports whether a better firm bid has left whole, and may be about to pass its slow checks.
+// It has no longer for those than it could have taken over its upload.
+func (fs *flights) onTrial(key auction.Key, rank *auction.Rank) bool {
+	return slices.ContainsFunc(fs.list, func(f *flight) bool {
+		return !f.uploading && !f.refused && !f.replaceable && fs.Now < f.overdueAt && f.key == key && f.rank.Beats(rank)
 	})
 }
 

@@ -121,14 +121,19 @@ func (s *scheduler) grant() {
 	s.grant() // for the timer
 }
 
-// best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload, but never for a worse one's.
+// best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload and verdict, but never for a worse one's.
 func (s *scheduler) best() (best want, found bool) {
 	for _, w := range s.wants {
-		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(w.Key, &w.Rank) {
+		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(w.Key, &w.Rank) && !s.awaitsVerdict(&w) {
 			best, found = w, true
 		}
 	}
 	return best, found
+}
+
+// awaitsVerdict keeps the window from a bid that is about to be outbid. Its own wait has a limit too, or blocks that hang could hold it in turn.
+func (s *scheduler) awaitsVerdict(w *want) bool {
+	return s.Now < w.since+uploadHold && s.onTrial(w.Key, &w.Rank)
 }
 
 func oneIf(condition bool) int {

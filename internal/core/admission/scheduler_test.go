@@ -134,6 +134,30 @@ func TestAnUploadHoldsBackWorseBidsUntilItStallsAndBetterOnesOnlyByItsWeight(t *
 	assert.Equal(t, stall, waits(1, 4*windowBytes), "it is taken to be of the usual size")
 }
 
+func TestABidWaitsForTheVerdictOnABetterOneButNotForLong(t *testing.T) {
+	type script map[time.Duration]message.Sent
+	grantedAt := func(news script) time.Duration {
+		for r := newRelay(); ; r.wait(ms) {
+			if m, due := news[r.Now-start]; due {
+				m.Key, m.Done = onSale, true
+				r.hear(1, &m)
+			}
+			if r.Now >= start+50*ms {
+				r.want(2, 5)
+			}
+			if r.granted() != nil {
+				return r.Now - start
+			}
+		}
+	}
+	better := rank(9, 9)
+	assert.Equal(t, 90*ms, grantedAt(script{0: {Rank: better}, 90 * ms: {Rank: better, Returned: true}}), "it fails")
+	assert.Equal(t, uploadHold, grantedAt(script{0: {Rank: better}}), "its relay dies")
+	assert.Equal(t, 50*ms+uploadHold, grantedAt(script{0: {Rank: better}, 150 * ms: {Rank: rank(10, 9)}}), "another follows it")
+	assert.Equal(t, 50*ms, grantedAt(script{0: {Rank: better, Replaceable: true}}), "it may be lowered")
+	assert.Equal(t, 50*ms, grantedAt(script{0: {Rank: rank(5, 5)}}), "it is the same bid at another relay")
+}
+
 func TestAThirdUploadWaitsForOneOfTwo(t *testing.T) {
 	r := newRelay()
 	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1)})
