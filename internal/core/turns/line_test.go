@@ -75,6 +75,21 @@ func TestTheBestOfSixtyRisingBidsASecondWaitsForOneOtherAtMost(t *testing.T) {
 	}
 }
 
+func TestABidBehindBetterOnesThatFailRunsBeforeItsWaitIsUpHoweverSlowTheSimulator(t *testing.T) {
+	l, honest := Line{capacity: capacity{usual: WaitLimit / 2}}, worth(1)
+	for now, wei := time.Duration(0), uint64(2); ; now, wei = now+Refresh, wei+1 {
+		failing, next := worth(wei), worth(wei+1)
+		failing.Rank.Builder[0], next.Rank.Builder[0] = byte(wei), byte(wei+1)
+		l.Report(now, failing, Progress{})
+		l.Report(now, next, Progress{})
+		l.Report(now, failing, Progress{Ended, Verdict{Objection: "invalid"}})
+		if l.Report(now, honest, Progress{}).Stage == Running {
+			return
+		}
+		require.Less(t, now, WaitLimit)
+	}
+}
+
 func TestALateReportDoesNotReviveATicket(t *testing.T) {
 	var l Line
 	l.Report(0, worth(2), Progress{Stage: Ended})

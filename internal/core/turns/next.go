@@ -44,9 +44,9 @@ func (l *Line) hasWaitedAlone(e *entry) bool {
 
 func (e *entry) hasPlace() bool { return e.Stage == Running && !e.hung }
 
-// passedOver reports whether a believed bid has waited so long that a better one should have been valid by now.
+// passedOver reports whether a believed bid has waited so long that a better one should have been valid by now, or that it may soon be refused.
 func (l *Line) passedOver(e *entry) bool {
-	return e.Lane == Believed && l.now-e.cameAt > max(lonePatience, overdue*l.capacity.usual)
+	return e.Lane == Believed && l.now-e.cameAt > min(max(lonePatience, overdue*l.capacity.usual), WaitLimit/2)
 }
 
 // overtakes reports whether a ticket goes before an earlier one of its lane.
