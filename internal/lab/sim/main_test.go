@@ -1,12 +1,18 @@
 package sim
 
 import (
+	"flag"
+	"fmt"
 	"runtime/debug"
 	"sync"
 	"testing"
 )
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		fmt.Println("-short skips the simulator")
+		return
+	}
 	debug.SetGCPercent(400) // runs make much garbage, and keep little
 	m.Run()
 }

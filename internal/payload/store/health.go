@@ -12,7 +12,7 @@ import (
 const day = 24 * time.Hour
 
 // PlannedBytesPerDay is what to allow for a voter's disk until its own rate is known.
-const PlannedBytesPerDay = 250_000_000_000
+const PlannedBytesPerDay = 600_000_000_000
 
 // Space says how full the disk is.
 type Space struct {

@@ -1,0 +1,40 @@
+# The README's tests on two cores
+
+The aim was 15 minutes for the whole test command on two cores, and 3 for `-short`. These times are from 9bd3c77, on two cores of a 32-core VM whose other cores were full. Libraries were compiled already.
+
+| Command | Time | Result |
+|---|---|---|
+| `tollgate devnet` | 67 s | Sold 9 of 9 |
+| `go test -short -count=1 ./...`, which then left out only `e2e` | 643 s, of which about 200 were shared with other work | Passed |
+| `go test ./e2e` | 1,505 s | `TestFaults` failed |
+
+## Where the time goes
+
+In `e2e`, 26 tests have load or blobs and run alone, for 781 s. The other 122 run three at a time, and wait for slots of real time. The cores were 30 to 75% busy.
+The simulator's tests take about 12 minutes of CPU. In a profile of four of them, 77% of that was the protocol's own steps and snapshots, and the collector had 4%.
+
+| Option | Gain | Outcome |
+|---|---|---|
+| Fewer seeds, slots or cases | Any | Not done, since the tests would be weaker |
+| Two loaded networks at once | Up to 6 minutes, by estimate | Not tried. One already fills both cores in a burst |
+| Let four tests' cases run beside other tests | Under a minute, by estimate | Not tried |
+| Leave the simulator out of `-short` | About 6 minutes of `-short` | Done |
+
+So the whole command stays far from 15 minutes.
+
+## `TestFaults` fails on those cores
+
+It kills all 15 relays at once, and each must serve again within 3 s. The scenario broke that or other rules of service in nine runs of ten, and the tenth had no settled round to judge. Four of the ten were being profiled or had other settings.
+No run gave a wrong answer. The fifth release, 694644c, failed in the same way on the first failing seed, 790177923.
+
+The relays have all started 1.3 s after the restart. Both cores then stay full for 3.5 s or more, with no wait for the disk.
+The profile is flat: 22% is system calls, 6% the protocol's steps, and about a quarter the calls by which tables and repair catch up.
+
+| Guess | Finding |
+|---|---|
+| The binary now links the EVM, and starts slowly | No. `tollgate version` takes 34 ms, against 31 |
+| Opening six databases waits for the disk | No. The cores were never idle |
+| Too many threads | No. The scenario gives each relay one. With two, 100 to 154 headers were refused in place of 2 to 8, on three seeds |
+| The collector | `GOGC=400` still failed |
+
+Not tried: a call is repeated once its answer is 50 ms late, which may add to the load of relays that are short of CPU. The test is unchanged.
