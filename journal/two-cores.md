@@ -25,7 +25,7 @@ So the whole command stays far from 15 minutes.
 ## `TestFaults` fails on those cores
 
 It kills all 15 relays at once, and each must serve again within 3 s. The scenario broke that or other rules of service in nine runs of ten, and the tenth had no settled round to judge. Four of the ten were being profiled or had other settings.
-No run gave a wrong answer. The fifth release, 694644c, failed in the same way on the first failing seed, 790177923.
+In the four failures whose rules were read, all were refusals or delays. The fifth release, 694644c, failed in the same way on the first failing seed, 790177923.
 
 The relays have all started 1.3 s after the restart. Both cores then stay full for 3.5 s or more, with no wait for the disk.
 The profile is flat: 22% is system calls, 6% the protocol's steps, and about a quarter the calls by which tables and repair catch up.
