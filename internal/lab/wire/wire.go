@@ -4,6 +4,8 @@ package wire
 import (
 	"fmt"
 	"go/ast"
+	"go/parser"
+	"go/token"
 	"go/types"
 	"reflect"
 	"slices"
@@ -19,10 +21,17 @@ import (
 const internal = "github.com/tollgate-relay/tollgate/internal/"
 
 // Layouts returns a line for each message, each procedure and each other value that some packages give to package codec.
-// It leaves out what a later level adds. The overlay has files to read in place of those on disk.
+// It leaves out what a later level adds. The overlay has files to read in place of those on disk, with the same imports.
 func Layouts(at level.Level, overlay map[string][]byte, patterns ...string) (lines []string, err error) {
 	mode := packages.NeedName | packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
-	loaded, err := packages.Load(&packages.Config{Mode: mode, Overlay: overlay}, patterns...)
+	// Config.Overlay would have every dependency checked again from its source.
+	parse := func(files *token.FileSet, name string, source []byte) (*ast.File, error) {
+		if edited, ok := overlay[name]; ok {
+			source = edited
+		}
+		return parser.ParseFile(files, name, source, 0)
+	}
+	loaded, err := packages.Load(&packages.Config{Mode: mode, ParseFile: parse}, patterns...)
 	for _, p := range loaded {
 		if len(p.Errors) > 0 {
 			return nil, p.Errors[0]
