@@ -11,7 +11,7 @@ so at 20 such bids a second every block slowed every other, and the best bid got
 | Send the block to one relay, which calls its own simulator | Not built. It leaves other relays' simulators idle, and applies another operator's blacklist |
 | **Ask a desk for a turn, and call the simulator directly** | Chosen. It costs a round trip inside the region |
 | Raise the limit until blocks slow by some share | Not built, as any share is wrong for some machine. The line minimises the best bid's wait plus its run, which needs no threshold |
-| One run for the whole network | Not built. Agreeing on a region takes 40 to 180 ms, and a run 100. A bid that enters three regions at once runs in each. A later copy runs in none |
+| One run for the whole network | [It costs 30 ms at p99](simulating-once.md). A bid that enters three regions at once runs in each. A later copy runs in none |
 | Cancel a running block that is beaten | No. A node goes on with it, so the place would only seem free |
 
 ## Figures
