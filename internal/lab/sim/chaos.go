@@ -162,6 +162,9 @@ func (w *world) runChaos() {
 	for slot := auction.Slot(1); slot <= last; slot++ {
 		w.planSlot(slot)
 	}
+	if w.pledges { // a slow verdict may outlast the slot, and a relay rightly doubts its clock if the chain has stopped
+		w.at(w.slotStart(last+1)-staleLimit, func() { w.open(last + 1) })
+	}
 	end := w.slotStart(last) + 1200*ms
 	for at := time.Duration(0); at < end; at += w.upTo(40 * ms) {
 		w.at(at, func() { w.probe(pick(w.dice, w.relays...)) })
