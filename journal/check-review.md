@@ -431,3 +431,29 @@ Claiming only once a quorum has replied mends that story, but not one in which e
 | C6, C7, C13, C15, D13, K16 and N1 are limits | Each reason agrees with its entry |
 
 Reading found no way for a pledged bid to outbid a firm one, for a staged copy to get a bid acknowledged, or for a pooled buffer to be used after its return.
+
+## The changes since 919ea3f3
+
+Another second reader (a model) read the last fix to P9, and found [seven more breaches](bugs/p9-second-loss.md).
+
+### The collateral seeds
+
+Their simulations had been shortened after 3 of 1,200 failed. The first version was not kept, so we rebuilt it from the journal, with 100, 300 or 700 ms. Then 7 of 1,200 failed, and none by a wrong answer.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 2 | A verdict came after the last slot, when the script had stopped the chain. The relay rightly doubted its clock | The script was wrong. The chain now goes on, the slow simulations are back, and no excuse was added |
+| 3 floods | The honest bid's own run, slowed by the others, used up most of the 1.2 s. In one, 11 blocks ran on a simulator that carries 4 | Floods keep simulations of up to 100 ms, so `fair` is not shown for slower ones |
+| 1 flood | A believed bid waited 1.7 s behind higher invalid ones, since it is passed over only after three blocks' time | The same |
+| 1 | A late proof of a date's winner | [Not explained](unexplained.md) |
+
+### As strict
+
+| Change | Finding |
+|---|---|
+| `TestBidStreamsAreBoundedInNumberAndTime` | Its body has never changed. Its streams now share an address with the refused request, so it tests the limit for one address, and another test has the total |
+| `eth/usual.go`, `eth/jsonhex.go` | Each is fuzzed against the general path. No field that the lifter leaves alone can validly hold 16 KiB of hex |
+| The excuse for a stale sequence | It needs a later bid in the history |
+| The excuse for a replaced bid under wrong clocks | It covers only dated requests, as P7 says |
+| The excuse for a higher bid on other attributes | It covers a refusal only when every header would break P2. That is C6 |
+| The conditions of P5, P7 and P9 | P5 has lost one. The others are new promises |

@@ -19,7 +19,7 @@ Before Gloas a payment can fail in a valid block, so a beaten pledge is still ru
 - A lien named a block's highest bid, so a builder that had lowered it was said to owe too much. It now names the value that a Gloas block states, and before Gloas both ends of the range.
 - A builder could have ended its own simulation by hanging up.
 - A follower with no links repeated its cut for ever, in 1 of the first 1,200 seeds.
-- Those seeds had simulations of up to 700 ms in slots of 1.2 s. In two, a bid was still in line after its slot had ended, and got `unavailable`. In one flood an honest bid missed its 1.2 s. Simulations now take at most a quarter of a slot, and floods keep their own.
+- Those seeds had simulations of up to 700 ms in slots of 1.2 s. In two, a bid was still in line after its slot had ended, and got `unavailable`. In one flood an honest bid missed its 1.2 s. We shortened the simulations, and a [second reader](check-review.md#the-collateral-seeds) had them put back.
 
 ## Limits
 

@@ -13,6 +13,8 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | The refill's experiment, and its control | Each left one of four slots unsold ([age](age.md)) |
 | 1,000 relays, after a region's death | [Reads of saved bids failed](forty-machines.md#the-next-questions) for 17 s or more |
 
+One of 1,400 collateral seeds broke `available`: 250000000415, at 8233595f with the [slow simulators](check-review.md#the-collateral-seeds). A far voter had its proof 59 ms after the rest, when the first bid had fallen due, and refused a date whose winner was no bid.
+
 ## Small faults that a tester found with the manual alone
 
 - After a relay has left the roster and the rest have restarted, a verdict from before gets 503 for minutes, where it should get 410.
