@@ -69,7 +69,7 @@ func (j *job) key() jobKey { return jobKey{j.From, j.Refs[0]} }
 
 func newFetcher(r *Repairer, bytesPerSecond int64) *fetcher {
 	f := &fetcher{
-		r: r, queued: wait.NewSignal(), memory: semaphore.NewWeighted(parcelMemory), pace: rate.NewLimiter(rate.Limit(bytesPerSecond), 2*partSize),
+		r: r, queued: wait.NewSignal(), memory: semaphore.NewWeighted(parcelMemory), pace: newPace(bytesPerSecond),
 		jobs: map[jobKey]*job{}, awaited: map[parcelKey]chan *part{}, heardAt: map[roster.RelayID]time.Time{},
 	}
 	f.lastSize.Store(fullParcel)
@@ -200,7 +200,7 @@ func (f *fetcher) fetch(ctx context.Context, j *job) (held int, err error) {
 
 // download has claimed the memory of what it returns, even with an error.
 func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []auction.Ref) (data []byte, err error) {
-	key, parts := parcelKey{holder, rand.Uint64()}, make(chan *part, maxAsked)
+	key, parts := parcelKey{holder, rand.Uint64()}, make(chan *part, 2*maxAsked) // with room for late notes of Soon
 	f.mu.Lock()
 	f.awaited[key] = parts
 	f.mu.Unlock()
@@ -215,7 +215,7 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 			if asked == 0 {
 				size = min(int(f.lastSize.Load()), partSize)
 			}
-			if err := f.awaitLink(ctx, size); err != nil {
+			if err := f.r.awaitLink(ctx, f.pace, size); err != nil {
 				return data, err
 			}
 			f.r.send(holder, message{Ask: &ask{Parcel: key.id, Part: uint32(asked), Refs: refs}})
@@ -225,6 +225,8 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 		p, err := f.awaitPart(ctx, holder, parts)
 		if err != nil {
 			return data, err
+		} else if p.Soon {
+			continue
 		}
 		if data == nil {
 			if err := f.memory.Acquire(ctx, int64(p.Size)); err != nil {
@@ -239,22 +241,13 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 	return data, nil
 }
 
-// awaitLink takes its place in the pace again after a burst, or all who had waited would ask at once.
-func (f *fetcher) awaitLink(ctx context.Context, bytes int) error {
-	for {
-		if err := f.pace.WaitN(ctx, bytes); err != nil || !f.r.AwaitTurn(ctx) {
-			return err
-		}
-	}
-}
-
 func (f *fetcher) awaitPart(ctx context.Context, holder roster.RelayID, parts <-chan *part) (*part, error) {
 	for start, left := time.Now(), partPatience; left > 0 && time.Since(start) < parcelLife; {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case p := <-parts:
-			if p.Size == 0 || p.Size > maxParcel {
+			if p.Size == 0 && !p.Soon || p.Size > maxParcel {
 				return nil, errors.New("the holder can give none of them")
 			}
 			return p, nil

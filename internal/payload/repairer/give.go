@@ -2,12 +2,12 @@ package repairer
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -16,118 +16,139 @@ import (
 )
 
 const (
-	maxQueuedParcels = 256
+	maxOffers = 512
 	// parcelMemory bounds the parcels that a relay has on offer, and again those that it is fetching.
 	parcelMemory = 128 << 20
-	// parcelLife is the longest wait for a parcel's next ask or part. It outlasts a burst of bids, or a queue at a slow link.
+	// parcelLife is the longest wait for a parcel's next ask or part. It outlasts a burst of bids.
 	parcelLife = 15 * time.Second
 	wrappers   = 2
 )
 
-// giver gives parcels to the voters that ask for them.
+// giver gives parcels to the voters that ask for them. Any number may ask at once, so it keeps
+// them all within its own link. The excess would wait in the transport, ahead of builders' read-backs.
 type giver struct {
 	r      *Repairer
-	wanted chan wanted
+	wanted chan *offered
 	memory *semaphore.Weighted
+	pace   *rate.Limiter
+	// moved is set when a part is sent.
+	moved atomic.Bool
 
-	mu      sync.Mutex
-	offered map[parcelKey]*offered
-	waiting map[roster.RelayID]int
+	mu     sync.Mutex
+	offers map[parcelKey]*offered
 }
 
-type wanted struct {
+// offered is a parcel, from its first ask until its last part.
+type offered struct {
 	parcelKey
 	refs []auction.Ref
-	at   time.Time
+	asks chan uint32
+	// life ends when expiry fires.
+	life   context.Context
+	end    func()
+	expiry *time.Timer
+	begun  atomic.Bool
 }
 
-type offered struct {
-	data    []byte
-	unasked int
-	expiry  *time.Timer
-}
-
-func newGiver(r *Repairer) *giver {
-	return &giver{r: r, wanted: make(chan wanted, maxQueuedParcels), memory: semaphore.NewWeighted(parcelMemory), offered: map[parcelKey]*offered{}, waiting: map[roster.RelayID]int{}}
+func newGiver(r *Repairer, bytesPerSecond int64) *giver {
+	return &giver{
+		r: r, wanted: make(chan *offered, maxOffers), memory: semaphore.NewWeighted(parcelMemory), pace: newPace(bytesPerSecond), offers: map[parcelKey]*offered{},
+	}
 }
 
 func (g *giver) take(from roster.RelayID, a *ask) {
-	if key := (parcelKey{from, a.Parcel}); a.Part > 0 {
-		g.give(key, a.Part)
-	} else if len(a.Refs) <= repair.MaxOrdered && offer(g.wanted, wanted{key, a.Refs, time.Now()}) {
-		g.countWaiting(from, 1)
-	}
-}
-
-func (g *giver) countWaiting(peer roster.RelayID, change int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.waiting[peer] += change; g.waiting[peer] == 0 {
-		delete(g.waiting, peer)
+	key := parcelKey{from, a.Parcel}
+	if g.offers[key] == nil && a.Part == 0 && len(a.Refs) <= repair.MaxOrdered && len(g.offers) < maxOffers {
+		o := &offered{parcelKey: key, refs: a.Refs, asks: make(chan uint32, maxAsked)}
+		o.life, o.end = context.WithCancel(context.Background())
+		o.expiry, g.offers[key] = time.AfterFunc(parcelLife, o.end), o
+		g.wanted <- o
+	}
+	if o := g.offers[key]; o != nil {
+		offer(o.asks, a.Part)
 	}
 }
 
-// run sends an empty part now and then to each voter that waits its turn, lest it take this relay for dead.
 func (g *giver) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range wrappers {
-		workers.Go(func() { serve(ctx, g.wanted, func(w wanted) { g.wrap(ctx, w) }) })
+		workers.Go(func() {
+			serve(ctx, g.wanted, func(o *offered) {
+				unlink := context.AfterFunc(ctx, o.end)
+				data, ok := g.wrap(o)
+				workers.Go(func() {
+					defer unlink()
+					defer g.drop(o)
+					if ok {
+						g.give(o, data)
+					}
+				})
+			})
+		})
 	}
 	for range wait.Every(ctx, partPatience/3) {
-		g.mu.Lock()
-		peers := slices.Collect(maps.Keys(g.waiting))
-		g.mu.Unlock()
-		for _, peer := range peers {
-			g.r.send(peer, message{Part: &part{}})
+		g.reassure()
+	}
+}
+
+// reassure sends an empty part to each voter that waits, lest it take this relay for dead.
+// A parcel keeps its place only while others move, so that a hung disk holds up no repair.
+func (g *giver) reassure() {
+	moved, notes := g.moved.Swap(false), map[parcelKey]*part{}
+	g.mu.Lock()
+	for key, o := range g.offers {
+		if moved && !o.begun.Load() && o.life.Err() == nil {
+			o.expiry.Reset(parcelLife)
+			notes[key] = &part{Parcel: key.id, Soon: true}
+		} else {
+			notes[parcelKey{peer: key.peer}] = &part{}
+		}
+	}
+	g.mu.Unlock()
+	for key, note := range notes {
+		g.r.send(key.peer, message{Part: note})
+	}
+}
+
+// wrap has claimed the memory of what it returns.
+func (g *giver) wrap(o *offered) (data []byte, ok bool) {
+	g.r.step(func(m *repair.Machine, _ time.Duration) { ok = m.Serves(o.peer) })
+	if g.r.AwaitTurn(o.life); !ok || o.life.Err() != nil {
+		return nil, false
+	}
+	data = wrap(g.r.config.Store.Export(o.refs))
+	if g.memory.Acquire(o.life, int64(len(data))) != nil {
+		return nil, false
+	}
+	return data, true
+}
+
+// give waits for the link with one part at a time, so that parcels take turns.
+func (g *giver) give(o *offered, data []byte) {
+	defer g.memory.Release(int64(len(data)))
+	for range max(partsIn(len(data)), 1) {
+		select {
+		case <-o.life.Done():
+			return
+		case n := <-o.asks:
+			if g.r.awaitLink(o.life, g.pace, len(partOf(data, n))) != nil {
+				return
+			}
+			o.expiry.Reset(parcelLife)
+			o.begun.Store(true)
+			g.moved.Store(true)
+			g.r.send(o.peer, message{Part: &part{Parcel: o.id, Part: n, Size: uint32(len(data)), Data: partOf(data, n)}})
 		}
 	}
 }
 
-func (g *giver) wrap(ctx context.Context, w wanted) {
-	ctx, cancel := context.WithDeadline(ctx, w.at.Add(parcelLife))
-	defer cancel()
-	defer g.countWaiting(w.peer, -1)
-	var allowed bool
-	g.r.step(func(m *repair.Machine, _ time.Duration) { allowed = m.Serves(w.peer) })
-	if g.r.AwaitTurn(ctx); !allowed || ctx.Err() != nil {
-		return
-	}
-	data := wrap(g.r.config.Store.Export(w.refs))
-	if g.memory.Acquire(ctx, int64(len(data))) != nil {
-		return
-	}
+func (g *giver) drop(o *offered) {
 	g.mu.Lock()
-	g.drop(w.parcelKey)
-	g.offered[w.parcelKey] = &offered{data, partsIn(len(data)), time.AfterFunc(parcelLife, func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.drop(w.parcelKey)
-	})}
-	g.mu.Unlock()
-	g.give(w.parcelKey, 0)
-}
-
-func (g *giver) give(key parcelKey, n uint32) {
-	g.mu.Lock()
-	p := g.offered[key]
-	if p != nil {
-		p.expiry.Reset(parcelLife)
-		if p.unasked--; p.unasked <= 0 {
-			g.drop(key)
-		}
-	}
-	g.mu.Unlock()
-	if p != nil {
-		g.r.send(key.peer, message{Part: &part{Parcel: key.id, Part: n, Size: uint32(len(p.data)), Data: partOf(p.data, n)}})
-	}
-}
-
-// drop is called under the lock.
-func (g *giver) drop(key parcelKey) {
-	if p := g.offered[key]; p != nil {
-		p.expiry.Stop()
-		g.memory.Release(int64(len(p.data)))
-		delete(g.offered, key)
-	}
+	defer g.mu.Unlock()
+	o.end()
+	o.expiry.Stop()
+	delete(g.offers, o.parcelKey)
 }

@@ -1,7 +1,10 @@
 package repairer
 
 import (
+	"context"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -45,6 +48,8 @@ type part struct {
 	Parcel     uint64
 	Part, Size uint32
 	Data       []byte
+	// Soon says only that the parcel still has its place in a queue that moves.
+	Soon bool
 }
 
 func partsIn(size int) int { return (size + partSize - 1) / partSize }
@@ -79,5 +84,18 @@ func (r *Repairer) send(to roster.RelayID, msg message) {
 		r.config.Network.Send(to, transport.Repair, encoded)
 	} else {
 		r.config.Network.SendBulk(to, transport.Repair, [][]byte{encoded}, transport.Background)
+	}
+}
+
+func newPace(bytesPerSecond int64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), 2*partSize)
+}
+
+// awaitLink takes its place in a pace again after a burst, or all who had waited would go at once.
+func (r *Repairer) awaitLink(ctx context.Context, pace *rate.Limiter, bytes int) error {
+	for {
+		if err := pace.WaitN(ctx, bytes); err != nil || !r.AwaitTurn(ctx) {
+			return err
+		}
 	}
 }

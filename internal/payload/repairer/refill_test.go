@@ -49,7 +49,7 @@ func TestARefillGoesNewestFirstAtItsLinksPaceAndSaysWhatIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := refilling(t), time.Now()
 		time.Sleep(time.Second)
-		for c.relays[1].Pending(); time.Since(start) < 5*time.Second; c.relays[1].Pending() {
+		for c.relays[1].Pending(); time.Since(start) < 9*time.Second; c.relays[1].Pending() {
 			time.Sleep(time.Second)
 		}
 		assert.True(t, c.isRestored(c.blocks[79]))
@@ -57,10 +57,35 @@ func TestARefillGoesNewestFirstAtItsLinksPaceAndSaysWhatIsLeft(t *testing.T) {
 		left, _ := c.relays[1].Outlook()
 		c.settle()
 		c.requireTwoCopies()
-		// Each of the two voters that lack the bids takes half.
-		assert.InDelta(t, 16, time.Since(start).Seconds(), 4)
-		assert.InEpsilon(t, time.Since(start).Seconds()-5, left.Seconds(), 0.5)
+		// The one holder's share of its link carries them in 25 s.
+		assert.InDelta(t, 27, time.Since(start).Seconds(), 2)
+		assert.InEpsilon(t, time.Since(start).Seconds()-9, left.Seconds(), 0.5)
 		assert.Less(t, c.sent.Load(), int64(21_000_000), "a blob was sent twice")
+	})
+}
+
+// A builder's read-back waits in the same queue, and is refused after 3 s.
+func TestAHolderThatTwoVotersFetchFromKeepsItsLinksQueueShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := refilling(t)
+		c.settle()
+		c.requireTwoCopies()
+		holder := c.relays[0]
+		holder.link.Lock()
+		defer holder.link.Unlock()
+		assert.Less(t, holder.longestQueue, 300*time.Millisecond)
+	})
+}
+
+func TestAParcelKeepsItsPlaceForAsLongAsItsHolderIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := (&cluster{t: t, linkBits: 1_000_000}).fill(0)
+		c.save(16, 500_000, 0, 1)
+		require.True(t, c.relays[0].giver.memory.TryAcquire(parcelMemory-1_100_000), "leaving room for two")
+		c.start(1, vfs.NewMem())
+		time.Sleep(85 * time.Second) // the link needs 80
+		c.requireTwoCopies()
+		assert.Less(t, c.sent.Load(), int64(8_400_000), "a parcel was given up, or sent twice")
 	})
 }
 

@@ -80,7 +80,8 @@ func New(config Config) *Repairer {
 		lists:  make(chan repair.List, maxQueuedLists),
 		wake:   wait.NewSignal(),
 	}
-	r.giver, r.fetcher = newGiver(r), newFetcher(r, cmp.Or(config.LinkBitsPerSecond, transport.DefaultBulkBitsPerSecond)/8*linkPercent/100)
+	share := cmp.Or(config.LinkBitsPerSecond, transport.DefaultBulkBitsPerSecond) / 8 * linkPercent / 100
+	r.giver, r.fetcher = newGiver(r, share), newFetcher(r, share)
 	r.mark = config.Store.Bookmark(store.CaughtUp)
 	r.machine = repair.New(time.Since(r.start), repair.Config{
 		Self: config.Self, Term: config.Term, Incarnation: rand.Uint64(), Closed: config.Closed(), WholeFrom: config.Store.WholeFrom(), Mark: r.mark,

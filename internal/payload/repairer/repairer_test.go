@@ -33,7 +33,7 @@ type cluster struct {
 	blocks   []storetest.Block
 	// later is added to the last closed slot.
 	later auction.Slot
-	// linkBits is the speed that relays are told as they start, and sent the bytes between them.
+	// linkBits is the speed at which each relay can send, and sent the bytes between them.
 	linkBits int64
 	sent     atomic.Int64
 }
@@ -47,6 +47,11 @@ type relay struct {
 	stop    func()
 
 	mayBePutBack atomic.Bool
+
+	// freeAt is when its link will have sent all that is queued, and longestQueue the longest that this was ever away.
+	link         sync.Mutex
+	freeAt       time.Time
+	longestQueue time.Duration
 }
 
 func (r *relay) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) {
@@ -63,7 +68,16 @@ func (r *relay) Send(to roster.RelayID, _ transport.Channel, msg []byte) {
 }
 
 func (r *relay) SendBulk(to roster.RelayID, ch transport.Channel, parts [][]byte, _ transport.Urgency) {
-	r.Send(to, ch, bytes.Join(parts, nil))
+	msg := bytes.Join(parts, nil)
+	if r.cluster.linkBits == 0 {
+		r.Send(to, ch, msg)
+		return
+	}
+	r.link.Lock()
+	defer r.link.Unlock()
+	queue := max(time.Until(r.freeAt), 0) + time.Duration(int64(len(msg))*8*int64(time.Second)/r.cluster.linkBits)
+	r.freeAt, r.longestQueue = time.Now().Add(queue), max(r.longestQueue, queue)
+	time.AfterFunc(queue, func() { r.Send(to, ch, msg) })
 }
 
 func lastClosed() auction.Slot { return 100 }
