@@ -71,7 +71,7 @@ func play(ctx context.Context, mode string) (err error) {
 	if err != nil {
 		return err
 	}
-	begins := plan.Network().SlotAt(time.Now().Add(5*time.Second)) + 1
+	begins := plan.Network().SlotAt(time.Now().Add(2*time.Second)) + 1
 	root, err := os.MkdirTemp(*dir, "run-")
 	if err != nil {
 		return err
@@ -101,7 +101,24 @@ func play(ctx context.Context, mode string) (err error) {
 	}
 	figures := report.Build(d.Recorder.History())
 	fmt.Print(figures)
+	printReads(d.Recorder.History())
 	return figures.Err()
+}
+
+// printReads shows what the refill costs builders who read their bids back.
+func printReads(h *history.History) {
+	var took []time.Duration
+	failed := 0
+	for _, read := range h.ReadBacks {
+		if read.Outcome == history.OK {
+			took = append(took, read.Answered.Sub(read.Sent).Round(time.Millisecond))
+		} else if !read.Stranger {
+			failed++
+		}
+	}
+	if slices.Sort(took); len(took) > 0 {
+		fmt.Printf("reads: %d failed; %d took %v at the median and %v at most\n", failed, len(took), took[len(took)/2], took[len(took)-1])
+	}
 }
 
 func (n network) install(voter int) error {

@@ -238,8 +238,16 @@ func (d *Devnet) startupTime() time.Duration {
 	return 3*time.Second + perRelay*time.Duration(len(d.relays))
 }
 
+// firstScripted is the first slot that can be sold. On a chain with a past, new voters sit out the slot that is on sale as they start.
+func (d *Devnet) firstScripted() auction.Slot {
+	if d.BeginsIn == 0 {
+		return 1
+	}
+	return d.BeginsIn + 2
+}
+
 func (d *Devnet) recordRun(began history.Time) {
-	d.first = d.BeginsIn + 1
+	d.first = d.firstScripted()
 	if d.Plan == nil {
 		d.first = d.network.SlotAt(time.Now().Add(d.startupTime()+prepareTime)) + 2
 	}

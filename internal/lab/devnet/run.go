@@ -24,7 +24,7 @@ const forever = 100_000_000
 // Play starts the network, calls ready, and runs the scenario's load and faults
 // to their end. The recorder then holds the run's history.
 func (d *Devnet) Play(ready func() error) error {
-	s := &saboteur{devnet: d, first: d.BeginsIn + 1}
+	s := &saboteur{devnet: d, first: d.firstScripted()}
 	start := sync.OnceValue(func() error {
 		fmt.Fprintln(d.Out, "Waiting for the relays to be ready.")
 		if err := d.Start(); err != nil {
