@@ -141,6 +141,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A header was served, and the slot has no block: see `tollgate slot`" }
 
+      - alert: TollgateRosterChangeStuck
+        expr: tollgate_roster_approved > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} approves a roster that has not been agreed: finish the change, or run `tollgate roster withdraw`" }
+
       - alert: TollgateSlowHeaders
         expr: histogram_quantile(0.99, sum without (outcome) (rate(tollgate_header_seconds_bucket[15m]))) > 0.2
         for: 15m

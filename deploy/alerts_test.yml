@@ -22,6 +22,7 @@ tests:
       - {series: 'tollgate_problems{instance="a",check="roster_not_reloaded"}', values: '0x100 1x200'}
       - {series: 'tollgate_slots_total{instance="a",outcome="empty"}', values: '0x162 1x200'}
       - {series: 'tollgate_repair_pending{instance="a"}', values: '0x100 1x200'}
+      - {series: 'tollgate_roster_approved{instance="a"}', values: '0x100 2x200'}
       - {series: 'up{job="tollgate",instance="a"}', values: '1x100 0x200'}
       - {series: 'tollgate_ready{instance="a"}', values: '1x100 0x200'}
       - {series: 'tollgate_header_seconds_bucket{instance="a",outcome="ok",le="0.2"}', values: '0+100x100 10000+90x200'}
@@ -35,7 +36,7 @@ tests:
       - {series: 'tollgate_builders_digest{instance="b"}', values: '7x100 9x200'}
     promql_expr_test:
       - {expr: 'count(ALERTS)', eval_time: 99m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 22}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 23}]}
       - {expr: 'ALERTS{alertstate="pending"}', eval_time: 165m, exp_samples: []}
 
   # A restart, and a new builder on its way to every relay, raise nothing.

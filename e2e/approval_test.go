@@ -20,14 +20,26 @@ func TestAChangeIsApprovedAndWithdrawnByCommand(t *testing.T) {
 	sh.write("next.toml", sh.run("roster next --from head.toml --remove tokyo-1"))
 
 	sh.run("roster approve distant.toml" + at)
-	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Roster.Planned != "" })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Roster.Planned != "" && s.Roster.Approves == 0 })
 	sh.run("roster withdraw" + at)
-	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Roster.Planned == "" && s.Roster.Note == "" })
+	settled := func(s status.Status) bool {
+		return s.Roster.Planned == "" && s.Roster.Note == "" && s.Roster.Approves == 0
+	}
+	n.awaitStatus(t, usEast, settled)
+
+	// A tool installs a file that skips a version. It would take over as soon as next.toml had.
+	sh.write("roster.toml", sh.run("roster next --from next.toml"))
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Roster.Approves == 3 })
+	sh.run("roster withdraw" + at)
+	n.awaitStatus(t, usEast, settled)
 
 	sh.run("roster approve next.toml" + at)
 	n.awaitRoster(t, 2, usEast, usWest, euWest, euNorth)
 	assert.NotContains(t, sh.run("roster show"+at), "tokyo-1")
 	n.bid(t, usEast, n.nextAuction().Final(), 100)
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Started && !s.Voter })
+	leaver, _ := sh.command("status", "--config", "tokyo-1/relay.toml").CombinedOutput() // it fails, as the relay serves nothing
+	assert.Contains(t, string(leaver), "tokyo-1 (outside the roster, in tokyo")
 
 	for want, args := range map[string][]string{"cannot follow version 2": {"roster", "approve", "distant.toml"}, "approves no change": {"roster", "withdraw"}} {
 		output, err := sh.command(append(args, "--config", "us-east-1/relay.toml")...).CombinedOutput()

@@ -108,7 +108,7 @@ func TestABuilderReadsItsBidBackFromABucketThatHasHung(t *testing.T) {
 	require.NoError(t, server.Process.Signal(syscall.SIGSTOP))
 	second := n.save(t)
 	_, err := builder.Dialer{}.SavedBid(t.Context(), n.Relays()[tokyo].URL, ethtest.Builder(0), first.Trace.Slot, auction.Hash{1})
-	require.ErrorContains(t, err, "could be reached")
+	require.ErrorContains(t, err, "is only in the archive, which is down or damaged")
 	var holder int
 	require.Eventually(t, func() bool {
 		var s status.Status

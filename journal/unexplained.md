@@ -10,15 +10,10 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | Relays, nodes and load on three cores | A block of 10,000 transactions took 1.1 to 1.6 s. A slow publication sends the payload to every region, which adds to the load |
 | 40 relays on eight busy cores, with eight all-new bids a second | The second slot took no bid. For 15 s payloads kept arriving, and the links dropped two million packets at full queues |
 | `replacing` with random faults, seed 72, at 18be5e53 | One unsold slot, and one best bid with no answer ([making way](making-way.md)) |
-| The refill's experiment, and its control | Each left one of four slots unsold ([age](age.md)) |
 | 1,000 relays, after a region's death | [Reads of saved bids failed](forty-machines.md#the-next-questions) for 17 s or more |
 
 One of 1,400 collateral seeds broke `available`: 250000000415, at 8233595f with the [slow simulators](check-review.md#the-collateral-seeds). A far voter had its proof 59 ms after the rest, when the first bid had fallen due, and refused a date whose winner was no bid.
 
 ## Small faults that a tester found with the manual alone
 
-- After a relay has left the roster and the rest have restarted, a verdict from before gets 503 for minutes, where it should get 410.
-- A removed voter's `status` calls it a follower.
-- If the archive is missing or damaged, a read-back's 503 blames unreachable relays.
-- A comment or code fence in a JSON list is reported only as "not a key" or "not an address".
-- The composed and decomposed forms of an accented network name give different fingerprints.
+- A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.

@@ -78,7 +78,7 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if file := next.File(); file.Network != head.Network {
-		return fmt.Errorf("%s is a roster of %q, and this relay is in %q", c.Proposal, file.Network, head.Network)
+		return fmt.Errorf("%s is a roster of %+q, and this relay is in %+q", c.Proposal, file.Network, head.Network)
 	} else if err := file.CanReplace(head); err != nil && file.Fingerprint != head.Listing().Fingerprint {
 		return fmt.Errorf("%s cannot follow version %d, as %w\nMake it again from what `tollgate roster show` prints", c.Proposal, head.Version, err)
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -51,10 +50,10 @@ func (c *rosterAssembleCmd) Run() (err error) {
 			return err
 		}
 	}
-	if c.Name != "" && c.Name != r.Name {
-		r.Found(time.Now().Add(config.FoundWithin))
+	if c.Name != "" {
+		r.SetName(c.Name, time.Now().Add(config.FoundWithin))
 	}
-	if r.Name = cmp.Or(c.Name, r.Name); r.Name == "" {
+	if r.Name == "" {
 		return errors.New("name a new network with --name, or an existing roster with --from")
 	}
 	for _, path := range c.Halves {
@@ -133,6 +132,9 @@ func (c *rosterValidateCmd) Run() error {
 	fmt.Printf("%s is valid. Network %q needs %d of its %d regions. Builders listed: %d.\n",
 		c.Roster, r.Name, members.Majority(), len(r.Regions), len(r.Builders))
 	fmt.Printf("It is version %d, with fingerprint %v.\n", r.Version, r.Fingerprint())
+	if composed := r.Composed(); composed.Name != r.Name {
+		fmt.Printf("Its name has accents apart from their letters. If other members have fingerprint %v, write: name = %+q\n", composed.Fingerprint(), composed.Name)
+	}
 	for i, name := range r.Regions {
 		region := roster.Region(i)
 		fmt.Printf("  %-16s %d voting, %d following\n", name, len(members.Voters(region)), len(members.Followers(region)))

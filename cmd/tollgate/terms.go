@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -103,7 +105,7 @@ func parseList[T any, P parsable[T]](name, text string) (list []T, _ error) {
 		for word := range strings.FieldsFuncSeq(line, isGap) {
 			var value T
 			if err := P(&value).UnmarshalText([]byte(word)); err != nil {
-				return nil, fmt.Errorf("%s, line %d: %w", name, i+1, err)
+				return nil, fmt.Errorf("%s, line %d: %.12q: %w", name, i+1, word, cmp.Or(strayText(word), err))
 			}
 			list = append(list, value)
 		}
@@ -112,4 +114,15 @@ func parseList[T any, P parsable[T]](name, text string) (list []T, _ error) {
 		return nil, fmt.Errorf("%s lists nothing", name)
 	}
 	return list, nil
+}
+
+// strayText explains a word that was pasted along with a list, and was never meant as a value.
+func strayText(word string) error {
+	switch {
+	case strings.HasPrefix(word, "```"):
+		return errors.New("delete this code fence")
+	case strings.HasPrefix(word, "//"), strings.HasPrefix(word, "/*"):
+		return errors.New("begin a comment with #")
+	}
+	return nil
 }

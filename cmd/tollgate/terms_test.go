@@ -17,7 +17,15 @@ func TestAListIsReadHoweverItWasSaved(t *testing.T) {
 		require.Equal(t, want, list)
 	}
 	_, err := parseList[config.Address]("list", want[0].String()+"\n0x12\n")
-	require.ErrorContains(t, err, "list, line 2: not an address")
+	require.ErrorContains(t, err, `list, line 2: "0x12": not an address`)
+	for form, want := range map[string]string{
+		"[\n// ours\n%q]":    `line 2: "//": begin a comment with #`,
+		"[%q /*ours*/]":      `line 1: "/*ours*/": begin a comment with #`,
+		"```json\n[%q]\n```": "line 1: \"```json\": delete this code fence",
+	} {
+		_, err = parseList[config.Address]("list", fmt.Sprintf(form, config.Address{1}))
+		require.ErrorContains(t, err, want)
+	}
 	_, err = parseList[config.Address]("list", "[]")
 	require.ErrorContains(t, err, "lists nothing")
 }

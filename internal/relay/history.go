@@ -56,10 +56,14 @@ func (r savedBids) find(slot auction.Slot, blockHash auction.Hash) (valid, stage
 	return valid, staged, err
 }
 
-// unlessExpired keeps a relay from saying that a bid was never saved, when it may have been deleted.
+// unlessExpired keeps a relay from saying that a bid was never saved, or blaming its peers alone, when the disks have deleted its slot.
 func (r *Relay) unlessExpired(slot auction.Slot, err error) error {
-	if refusal, ok := errors.AsType[*auction.Refusal](err); ok && refusal.Code == auction.UnknownBid && slot < r.store.ExpiredBelow() {
+	switch refusal, ok := errors.AsType[*auction.Refusal](err); {
+	case !ok || slot >= r.store.ExpiredBelow():
+	case refusal.Code == auction.UnknownBid:
 		return auction.Refuse(auction.Expired, "slot %d is past the retention period, and no archive has such a bid", slot)
+	case refusal.Code == auction.Unavailable && r.isArchived(slot):
+		return auction.Refuse(auction.Unavailable, "slot %d is only in the archive, which is down or damaged, unless the voters that read it are out of reach", slot)
 	}
 	return err
 }

@@ -27,7 +27,7 @@ func watchFiles(ctx context.Context, reload func(), paths ...string) {
 func (r *Relay) reloadRoster() {
 	next, err := config.LoadRoster(r.setup.Relay.Roster)
 	if err == nil && next.Network() != r.setup.Roster.Network() && !r.redrafts(next) {
-		err = fmt.Errorf("%s is the roster of %q, but this relay is in %q", r.setup.Relay.Roster, next.Network(), r.setup.Roster.Network())
+		err = fmt.Errorf("%s is the roster of %+q, but this relay is in %+q", r.setup.Relay.Roster, next.Network(), r.setup.Roster.Network())
 	}
 	if err != nil {
 		r.rosterProblem.Store(new(err.Error()))

@@ -35,8 +35,8 @@ func (r *Relay) status() status.Status {
 		s.RepairPending = 1 // it has audited nothing
 		return s.Judged(cmp.Or(r.whyNotOpen(), error(opening)))
 	}
-	member, _ := r.home().Members().Member(self.ID)
-	s.Voter, s.Roster = member.Voter, r.rosterProgress()
+	member, listed := r.home().Members().Member(self.ID)
+	s.Voter, s.Unlisted, s.Roster = member.Voter, !listed, r.rosterProgress()
 	protocol := r.protocolStatus()
 	s.Slot, s.Staleness, s.Regions = protocol.Newest, age(protocol.Staleness), r.regionsOf(protocol)
 	if protocol.Undeliverable != nil {

@@ -18,6 +18,7 @@ const (
 
 var (
 	notLocated    = auction.Refuse(auction.Unavailable, "no relay that holds this block's payload could be reached")
+	notSent       = auction.Refuse(auction.Unavailable, "relays hold this block's payload, but none sent it in time: their links or disks may be busy")
 	manyReadBacks = auction.Refuse(auction.Overloaded, "too many payloads are being fetched")
 )
 
@@ -31,6 +32,13 @@ type readBack struct {
 }
 
 func (r *readBack) isChosen(bid *auction.Bid) bool { return r.chosen != nil && isSame(bid, r.chosen) }
+
+func (r *readBack) whyLate() *auction.Refusal {
+	if r.chosen == nil {
+		return notLocated
+	}
+	return notSent
+}
 
 // ReadBack fetches a builder's own bid, from any slot.
 func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) {
@@ -56,7 +64,7 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 		// their word. A proposer must not: it would give up its slot.
 		d.Refuse(r.request, unknownBid)
 	case d.Due(s.question.Asked.At + readBackLimit):
-		d.Refuse(r.request, notLocated)
+		d.Refuse(r.request, r.whyLate())
 	default:
 		d.askVoters(s, s.denies)
 		if r.chosen == nil {

@@ -179,7 +179,7 @@ func (l *Epochs) read(document []byte, seating roster.Seating) (*File, error) {
 		return nil, err
 	}
 	if file.Network != l.installed.Network {
-		return nil, fmt.Errorf("it has a roster of the network %q, and the installed roster is of %q", file.Network, l.installed.Network)
+		return nil, fmt.Errorf("it has a roster of the network %+q, and the installed roster is of %+q", file.Network, l.installed.Network)
 	}
 	return file.asEdited(l.installed).Reseated(seating)
 }

@@ -28,6 +28,8 @@ type Progress struct {
 	Note string `json:"note,omitempty"`
 	// Planned describes a change whose first slot is distant. It is apart from Note, since seats may move meanwhile.
 	Planned string `json:"planned,omitempty"`
+	// Approves is the version that this relay would vote for now, and that has yet to be agreed.
+	Approves uint32 `json:"approves,omitempty"`
 	// Moves counts the times that seats have moved since the file took over, and Voters has those who then vote.
 	Moves  uint32   `json:"moves,omitempty"`
 	Voters []string `json:"voters,omitempty"`
@@ -46,6 +48,9 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	}
 	if t := l.latest(); t != nil {
 		progress.Version, progress.Fingerprint, progress.From = t.Version, t.Listing().Fingerprint, t.From
+		if l.installed.Version > t.Version && !l.planned() {
+			progress.Approves = l.installed.Version
+		}
 		if progress.Moves = t.Seating.Turn - t.Seating.Rises; progress.Moves > 0 {
 			progress.Voters, progress.Seats = t.names(t.Members.AllVoters()), describeSeats(t.File)
 		}

@@ -141,6 +141,22 @@ func TestFingerprintCoversOnlyWhatQuorumsDependOn(t *testing.T) {
 	assert.NotEqual(t, before, r.Fingerprint())
 }
 
+func TestANameIsOneNetworkHoweverItsAccentsAreTyped(t *testing.T) {
+	const composed, decomposed = "caf\u00e9", "cafe\u0301"
+	r := firstRoster(t)
+	r.SetName(decomposed, time.Now())
+	require.Equal(t, composed, r.Name)
+	for _, stored := range []string{composed, decomposed} { // earlier releases kept either
+		r.Name = stored
+		before := r.Fingerprint()
+		for _, typed := range []string{composed, decomposed} {
+			r.SetName(typed, time.Now())
+			assert.Equal(t, before, r.Fingerprint())
+		}
+	}
+	assert.Equal(t, composed, r.Composed().Name)
+}
+
 func TestSuccessionKeysMustAgree(t *testing.T) {
 	r := firstRoster(t)
 	r.Version = 0

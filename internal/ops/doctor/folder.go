@@ -20,7 +20,7 @@ func (e *exam) checkFolder(chain *eth.Network) {
 	}
 	for _, record := range datadir.ReadRosters(dir) {
 		if held, err := config.ParseRoster("rosters.json", record.Document); err == nil && held.Network() != e.setup.Roster.Network() {
-			e.fail("folder", fmt.Sprintf("rosters.json in %s is of the network %q, and the installed roster is of %q", dir, held.Network(), e.setup.Roster.Network()),
+			e.fail("folder", fmt.Sprintf("rosters.json in %s is of the network %+q, and the installed roster is of %+q", dir, held.Network(), e.setup.Roster.Network()),
 				"install the current roster, and delete rosters.json if the network was founded again")
 			return
 		}

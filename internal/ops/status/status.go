@@ -30,7 +30,9 @@ type Status struct {
 	Network string `json:"network"`
 	Region  string `json:"region"`
 	Voter   bool   `json:"voter"`
-	Version string `json:"version"`
+	// Unlisted is set if the roster in force does not list this relay.
+	Unlisted bool   `json:"unlisted,omitempty"`
+	Version  string `json:"version"`
 	// Time is the relay's own clock.
 	Time time.Time `json:"time"`
 	// Started is false until a beacon node has answered. Until then the fields

@@ -10,7 +10,11 @@ import (
 
 // Write prints the status for a person.
 func (s *Status) Write(out io.Writer) error {
-	fmt.Fprintf(out, "%s (%s in %s, network %s) is %s\n", s.Name, role(s.Voter), s.Region, s.Network, s.Problems.Verdict())
+	part := role(s.Voter)
+	if s.Unlisted {
+		part = "outside the roster,"
+	}
+	fmt.Fprintf(out, "%s (%s in %s, network %s) is %s\n", s.Name, part, s.Region, s.Network, s.Problems.Verdict())
 	writeProblems(out, s.Problems, func(int) []string { return nil })
 	if !s.Started {
 		return nil

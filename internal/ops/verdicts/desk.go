@@ -54,7 +54,11 @@ func NewDesk(c Config) *Desk {
 // LookUp asks every relay on behalf of a builder, whom the caller has authenticated at an address.
 func (d *Desk) LookUp(ctx context.Context, bid Ref, asker string) (*stream.Verdicts, error) {
 	replies := d.survey.Ask(ctx, survey.Patience, d.config.Relays(), question{bid, asker})
-	r := join(survey.WithSilent(replies, d.config.Leavers(bid.Slot)))
+	all := survey.WithSilent(replies, d.config.Leavers(bid.Slot))
+	for i := len(replies); i < len(all); i++ {
+		all[i].Answer = &stream.Verdicts{Gaps: []stream.Gap{{Reason: left}}}
+	}
+	r := join(all)
 	if len(r.Bids)+len(r.Unattributed) == 0 {
 		return nil, whyNone(r.Gaps)
 	}

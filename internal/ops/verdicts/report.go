@@ -10,6 +10,7 @@ import (
 // The reasons for a stream.Gap.
 const (
 	noAnswer  = "no_answer"
+	left      = "left"
 	restarted = "restarted"
 	agedOut   = "aged_out"
 	inFlight  = "in_flight"
@@ -20,6 +21,7 @@ const (
 
 var wordsFor = map[string]string{
 	noAnswer:  "no answer came",
+	left:      "the relay has left the roster",
 	restarted: "the record began too late, as after a restart",
 	agedOut:   "verdicts of that slot have aged out",
 	inFlight:  "the bid may still await its answer",
