@@ -215,7 +215,7 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 			if asked == 0 {
 				size = min(int(f.lastSize.Load()), partSize)
 			}
-			if err := f.r.awaitLink(ctx, f.pace, size); err != nil {
+			if err := f.awaitLink(ctx, size); err != nil {
 				return data, err
 			}
 			f.r.send(holder, message{Ask: &ask{Parcel: key.id, Part: uint32(asked), Refs: refs}})
@@ -239,6 +239,15 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 		got++
 	}
 	return data, nil
+}
+
+// awaitLink takes its place in the pace again after a burst, or all who had waited would ask at once.
+func (f *fetcher) awaitLink(ctx context.Context, bytes int) error {
+	for {
+		if err := f.pace.WaitN(ctx, bytes); err != nil || !f.r.AwaitTurn(ctx) {
+			return err
+		}
+	}
 }
 
 func (f *fetcher) awaitPart(ctx context.Context, holder roster.RelayID, parts <-chan *part) (*part, error) {

@@ -3,7 +3,6 @@ package repairer
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -29,30 +28,35 @@ const (
 type giver struct {
 	r      *Repairer
 	wanted chan *offered
+	ready  wait.Signal
 	memory *semaphore.Weighted
 	pace   *rate.Limiter
-	// moved is set when a part is sent.
-	moved atomic.Bool
 
 	mu     sync.Mutex
 	offers map[parcelKey]*offered
+	// moved is set when a part is sent.
+	moved bool
 }
 
 // offered is a parcel, from its first ask until its last part.
 type offered struct {
 	parcelKey
 	refs []auction.Ref
-	asks chan uint32
-	// life ends when expiry fires.
+	// life ends when it is dropped.
 	life   context.Context
 	end    func()
 	expiry *time.Timer
-	begun  atomic.Bool
+
+	asked []uint32
+	// data and unsent, which counts parts, are set once it is wrapped.
+	data   []byte
+	unsent int
 }
 
 func newGiver(r *Repairer, bytesPerSecond int64) *giver {
 	return &giver{
-		r: r, wanted: make(chan *offered, maxOffers), memory: semaphore.NewWeighted(parcelMemory), pace: newPace(bytesPerSecond), offers: map[parcelKey]*offered{},
+		r: r, wanted: make(chan *offered, maxOffers), ready: wait.NewSignal(), memory: semaphore.NewWeighted(parcelMemory),
+		pace: newPace(bytesPerSecond), offers: map[parcelKey]*offered{},
 	}
 }
 
@@ -60,14 +64,21 @@ func (g *giver) take(from roster.RelayID, a *ask) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	key := parcelKey{from, a.Parcel}
-	if g.offers[key] == nil && a.Part == 0 && len(a.Refs) <= repair.MaxOrdered && len(g.offers) < maxOffers {
-		o := &offered{parcelKey: key, refs: a.Refs, asks: make(chan uint32, maxAsked)}
+	if g.offers[key] == nil && a.Part == 0 && len(a.Refs) > 0 && len(a.Refs) <= repair.MaxOrdered && len(g.offers) < maxOffers {
+		o := &offered{parcelKey: key, refs: a.Refs}
 		o.life, o.end = context.WithCancel(context.Background())
-		o.expiry, g.offers[key] = time.AfterFunc(parcelLife, o.end), o
-		g.wanted <- o
+		o.expiry = time.AfterFunc(parcelLife, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.drop(o)
+		})
+		if g.offers[key] = o; !offer(g.wanted, o) {
+			g.drop(o)
+		}
 	}
-	if o := g.offers[key]; o != nil {
-		offer(o.asks, a.Part)
+	if o := g.offers[key]; o != nil && len(o.asked) < maxAsked {
+		o.asked = append(o.asked, a.Part)
+		g.ready.Raise()
 	}
 }
 
@@ -75,80 +86,96 @@ func (g *giver) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range wrappers {
-		workers.Go(func() {
-			serve(ctx, g.wanted, func(o *offered) {
-				unlink := context.AfterFunc(ctx, o.end)
-				data, ok := g.wrap(o)
-				workers.Go(func() {
-					defer unlink()
-					defer g.drop(o)
-					if ok {
-						g.give(o, data)
-					}
-				})
-			})
-		})
+		workers.Go(func() { serve(ctx, g.wanted, func(o *offered) { g.wrap(ctx, o) }) })
 	}
-	for range wait.Every(ctx, partPatience/3) {
-		g.reassure()
+	workers.Go(func() {
+		for range wait.Every(ctx, partPatience/3) {
+			g.reassure()
+		}
+	})
+	for ctx.Err() == nil {
+		if to, p := g.nextPart(); p != nil {
+			_ = g.pace.WaitN(ctx, len(p.Data)) // fails only as ctx ends
+			g.r.AwaitTurn(ctx)
+			g.r.send(to, message{Part: p})
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-g.ready:
+		}
 	}
+}
+
+func (g *giver) wrap(ctx context.Context, o *offered) {
+	defer context.AfterFunc(ctx, o.end)()
+	var ok bool
+	var data []byte
+	g.r.step(func(m *repair.Machine, _ time.Duration) { ok = m.Serves(o.peer) })
+	g.r.AwaitTurn(o.life)
+	if ok = ok && o.life.Err() == nil; ok {
+		data = wrap(g.r.config.Store.Export(o.refs))
+		ok = g.memory.Acquire(o.life, int64(len(data))) == nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if ok {
+		o.data, o.unsent = data, max(partsIn(len(data)), 1)
+		g.ready.Raise()
+	}
+	if !ok || o.life.Err() != nil {
+		g.drop(o)
+	}
+}
+
+// nextPart returns a part that has been asked for, of the newest slot, or nil.
+func (g *giver) nextPart() (to roster.RelayID, p *part) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var first *offered
+	for _, o := range g.offers {
+		if o.unsent > 0 && len(o.asked) > 0 && (first == nil || o.refs[0].Slot > first.refs[0].Slot) {
+			first = o
+		}
+	}
+	if first == nil {
+		return 0, nil
+	}
+	n := first.asked[0]
+	p = &part{Parcel: first.id, Part: n, Size: uint32(len(first.data)), Data: partOf(first.data, n)}
+	first.asked, first.unsent, g.moved = first.asked[1:], first.unsent-1, true
+	if first.expiry.Reset(parcelLife); first.unsent == 0 {
+		g.drop(first)
+	}
+	return first.peer, p
 }
 
 // reassure sends an empty part to each voter that waits, lest it take this relay for dead.
 // A parcel keeps its place only while others move, so that a hung disk holds up no repair.
 func (g *giver) reassure() {
-	moved, notes := g.moved.Swap(false), map[parcelKey]*part{}
+	notes := map[parcelKey]*part{}
 	g.mu.Lock()
 	for key, o := range g.offers {
-		if moved && !o.begun.Load() && o.life.Err() == nil {
+		if g.moved && len(o.asked) > 0 {
 			o.expiry.Reset(parcelLife)
 			notes[key] = &part{Parcel: key.id, Soon: true}
 		} else {
 			notes[parcelKey{peer: key.peer}] = &part{}
 		}
 	}
+	g.moved = false
 	g.mu.Unlock()
 	for key, note := range notes {
 		g.r.send(key.peer, message{Part: note})
 	}
 }
 
-// wrap has claimed the memory of what it returns.
-func (g *giver) wrap(o *offered) (data []byte, ok bool) {
-	g.r.step(func(m *repair.Machine, _ time.Duration) { ok = m.Serves(o.peer) })
-	if g.r.AwaitTurn(o.life); !ok || o.life.Err() != nil {
-		return nil, false
-	}
-	data = wrap(g.r.config.Store.Export(o.refs))
-	if g.memory.Acquire(o.life, int64(len(data))) != nil {
-		return nil, false
-	}
-	return data, true
-}
-
-// give waits for the link with one part at a time, so that parcels take turns.
-func (g *giver) give(o *offered, data []byte) {
-	defer g.memory.Release(int64(len(data)))
-	for range max(partsIn(len(data)), 1) {
-		select {
-		case <-o.life.Done():
-			return
-		case n := <-o.asks:
-			if g.r.awaitLink(o.life, g.pace, len(partOf(data, n))) != nil {
-				return
-			}
-			o.expiry.Reset(parcelLife)
-			o.begun.Store(true)
-			g.moved.Store(true)
-			g.r.send(o.peer, message{Part: &part{Parcel: o.id, Part: n, Size: uint32(len(data)), Data: partOf(data, n)}})
-		}
-	}
-}
-
+// drop is called under the lock, and perhaps twice.
 func (g *giver) drop(o *offered) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	o.end()
 	o.expiry.Stop()
-	delete(g.offers, o.parcelKey)
+	g.memory.Release(int64(len(o.data)))
+	if o.data = nil; g.offers[o.parcelKey] == o {
+		delete(g.offers, o.parcelKey)
+	}
 }

@@ -1,7 +1,6 @@
 package repairer
 
 import (
-	"context"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -89,13 +88,4 @@ func (r *Repairer) send(to roster.RelayID, msg message) {
 
 func newPace(bytesPerSecond int64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), 2*partSize)
-}
-
-// awaitLink takes its place in a pace again after a burst, or all who had waited would go at once.
-func (r *Repairer) awaitLink(ctx context.Context, pace *rate.Limiter, bytes int) error {
-	for {
-		if err := pace.WaitN(ctx, bytes); err != nil || !r.AwaitTurn(ctx) {
-			return err
-		}
-	}
 }

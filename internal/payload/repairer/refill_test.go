@@ -49,7 +49,7 @@ func TestARefillGoesNewestFirstAtItsLinksPaceAndSaysWhatIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := refilling(t), time.Now()
 		time.Sleep(time.Second)
-		for c.relays[1].Pending(); time.Since(start) < 9*time.Second; c.relays[1].Pending() {
+		for c.relays[1].Pending(); time.Since(start) < 5*time.Second; c.relays[1].Pending() {
 			time.Sleep(time.Second)
 		}
 		assert.True(t, c.isRestored(c.blocks[79]))
@@ -59,7 +59,7 @@ func TestARefillGoesNewestFirstAtItsLinksPaceAndSaysWhatIsLeft(t *testing.T) {
 		c.requireTwoCopies()
 		// The one holder's share of its link carries them in 25 s.
 		assert.InDelta(t, 27, time.Since(start).Seconds(), 2)
-		assert.InEpsilon(t, time.Since(start).Seconds()-9, left.Seconds(), 0.5)
+		assert.InEpsilon(t, time.Since(start).Seconds()-5, left.Seconds(), 0.5)
 		assert.Less(t, c.sent.Load(), int64(21_000_000), "a blob was sent twice")
 	})
 }
