@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -122,6 +123,25 @@ func TestABuilderReadsItsBidBackFromABucketThatHasHung(t *testing.T) {
 	n.awaitStatus(t, holder, func(s status.Status) bool { return !has(s, "archive_failing") })
 	n.restartAll(t, func(string) {})
 	n.requireReadBack(t, second)
+}
+
+// The longer retention keeps the new disks from deleting anything, so none has a record of the old ones' deletions.
+func TestAnArchivedBidOutlivesAWipeOfEachVoterInTurn(t *testing.T) {
+	shelf := filepath.Join(t.TempDir(), "archive")
+	require.NoError(t, os.Mkdir(shelf, 0o700))
+	n := startRegistered(t, "chain.slot_length=2s", "relay.retention=2s", "relay.archive="+shelf)
+	s := n.save(t)
+	n.awaitExpiry(t, s)
+	for i, relay := range n.Relays() {
+		path := filepath.Join(n.Dir, relay.Name, "relay.toml")
+		settings, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Contains(t, string(settings), "retention = '2s'")
+		require.NoError(t, os.WriteFile(path, bytes.Replace(settings, []byte("retention = '2s'"), []byte("retention = '1h'"), 1), 0o600))
+		require.NoError(t, n.breakNow(t, scenario.Wipe, relay.Name)())
+		n.awaitStatus(t, i, func(s status.Status) bool { return s.Started && s.RepairPending == 0 })
+	}
+	n.requireReadBack(t, s)
 }
 
 // restartAll kills every relay, and changes each one's folder before it starts them.

@@ -77,6 +77,10 @@ func cutOff(l *membership.Epochs, now node.Time) *auction.Refusal {
 // holdHopeless keeps out of the queue a bid that its trace rules out. It may read the disk, so it runs outside the driver's lock.
 func (r *Relay) holdHopeless(ctx context.Context, offer *ingest.Offer, arrived time.Time) (held bool) {
 	trace := &offer.Trace
+	if r.rosters.Load().Excludes(trace.Slot) { // so its tables may be out of date
+		offer.Answer(membership.NotAMember)
+		return true
+	}
 	var wrongType *auction.Refusal
 	if offer.Trustless {
 		wrongType = r.treasury.NameWallet(trace)

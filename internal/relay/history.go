@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -31,8 +32,18 @@ func (r *Relay) openArchive() {
 
 func (r *Relay) linkBits() int64 { return int64(r.setup.Relay.BulkMbit) * 1_000_000 }
 
+// expiredBelow returns how far retention may have deleted bids. A new disk's own deletions lag behind that.
+func (r *Relay) expiredBelow() auction.Slot {
+	return max(r.store.ExpiredBelow(), r.timetable.KeepFrom(r.newestSlot()))
+}
+
+func (r *Relay) newestSlot() auction.Slot {
+	return max(r.auctions.Newest(), r.network.SlotAt(r.networkTime())+1)
+}
+
+// isArchived reports whether the archive may have the only copies of a slot's bids. A refilled disk cannot know what the one before it deleted.
 func (r *Relay) isArchived(slot auction.Slot) bool {
-	return r.archive.reader != nil && slot < r.store.ExpiredBelow()
+	return r.archive.reader != nil && (slot < r.expiredBelow() || slot < r.store.WholeFrom() && !timetable.IsLive(slot, r.newestSlot()))
 }
 
 // savedBids is the store, with the archive behind it.
@@ -59,10 +70,10 @@ func (r savedBids) find(slot auction.Slot, blockHash auction.Hash) (valid, stage
 // unlessExpired keeps a relay from saying that a bid was never saved, or blaming its peers alone, when the disks have deleted its slot.
 func (r *Relay) unlessExpired(slot auction.Slot, err error) error {
 	switch refusal, ok := errors.AsType[*auction.Refusal](err); {
-	case !ok || slot >= r.store.ExpiredBelow():
+	case !ok || slot >= r.expiredBelow():
 	case refusal.Code == auction.UnknownBid:
 		return auction.Refuse(auction.Expired, "slot %d is past the retention period, and no archive has such a bid", slot)
-	case refusal.Code == auction.Unavailable && r.isArchived(slot):
+	case refusal.Code == auction.Unavailable && r.archive.reader != nil:
 		return auction.Refuse(auction.Unavailable, "slot %d is only in the archive, which is down or damaged, unless the voters that read it are out of reach", slot)
 	}
 	return err

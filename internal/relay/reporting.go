@@ -58,7 +58,7 @@ func (r *Relay) openReporting() (err error) {
 	r.storyKeeper = &slots.Keeper{Recorder: r.slots, Dir: filepath.Join(r.setup.Relay.DataDir, "slots"), AwaitLull: r.awaitLull, Logger: r.log}
 	r.storyKeeper.Load()
 	relays := func() []config.Member { return r.home().Relays }
-	r.openVerdicts(relays)
+	r.openVerdicts()
 	r.linkTimer = &monitor.LinkTimer{Region: r.setup.Self.Region, Relays: relays, Probe: r.probeLinks, AwaitLull: r.awaitLull}
 	r.rollCall = monitor.NewRollCall(r.calls, self, relays)
 	r.stories = slots.NewTeller(r.slots, r.ledger, r.calls, self, relays, r.builderName)

@@ -60,6 +60,11 @@ func (r *Relay) status() status.Status {
 		s.SkewedClocks = append(s.SkewedClocks, status.Skew{Relay: r.nameOf(skew.Peer), Ahead: status.InMillis(skew.Ahead)})
 	}
 	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending()+r.tables.Pending(), r.registry.Count()
+	r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
+		if l.LacksWitness() {
+			s.RepairPending++
+		}
+	})
 	left, fetched := r.repairer.Outlook()
 	s.Refill = status.Refill{SecondsLeft: left.Seconds(), FetchedBytes: fetched}
 	s.Archive = r.archiveStatus()

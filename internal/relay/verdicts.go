@@ -11,7 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/verdicts"
 )
 
-func (r *Relay) openVerdicts(relays func() []config.Member) {
+func (r *Relay) openVerdicts() {
+	relays := func(slot auction.Slot) []config.Member { return r.rosters.Load().RelaysIn(slot) }
 	r.verdicts = verdicts.NewBook(r.network, r.networkTime)
 	r.verdictDesk = verdicts.NewDesk(verdicts.Config{
 		Book: r.verdicts, Self: r.setup.Self.ID, Peers: r.calls, Relays: relays, Leavers: r.slots.Leavers, Delivered: r.ledger.DeliveredIn,

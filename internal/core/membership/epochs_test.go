@@ -54,8 +54,8 @@ func TestARequestGoesToTheRosterOfItsSlot(t *testing.T) {
 		answer, _ := find[host.Answer](l.Step(node.Time{}, node.Header{Query: headers.Query{Key: auction.Key{Slot: slot}}}))
 		return answer.Refusal
 	}
-	assert.NotEqual(t, notAMember, refusalOf(9))
-	assert.Equal(t, notAMember, refusalOf(10))
+	assert.NotEqual(t, NotAMember, refusalOf(9))
+	assert.Equal(t, NotAMember, refusalOf(10))
 
 	l = start(t, Config{Installed: fileOf(2)})
 	assert.Equal(t, notYet, refusalOf(10), "a candidate serves nothing")
@@ -65,8 +65,8 @@ func TestARequestGoesToTheRosterOfItsSlot(t *testing.T) {
 func TestANewMemberIsNotReadyWhileBlocksAreDueThatItCannotDeliver(t *testing.T) {
 	l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{2}, From: 10}}})
 	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 2, Inner: &message.Stored{Bid: auction.Bid{Key: auction.Key{Slot: 10}}}}})
-	assert.Equal(t, notAMember, l.Ready(node.Time{Wall: 9300 * time.Millisecond}))
-	assert.NotEqual(t, notAMember, l.Ready(node.Time{Wall: 9400 * time.Millisecond}))
+	assert.Equal(t, NotAMember, l.Ready(node.Time{Wall: 9300 * time.Millisecond}))
+	assert.NotEqual(t, NotAMember, l.Ready(node.Time{Wall: 9400 * time.Millisecond}))
 }
 
 // Payloads in memory age at each Forget, and were once dropped a slot early during a change.

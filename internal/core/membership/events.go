@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	notYet     = auction.Refuse(auction.Unavailable, "this relay does not know yet which roster serves this slot")
-	notAMember = auction.Refuse(auction.Unavailable, "this relay is not in the roster that serves this slot")
+	notYet = auction.Refuse(auction.Unavailable, "this relay does not know yet which roster serves this slot")
+	// NotAMember is the answer for a slot of a roster without this relay.
+	NotAMember = auction.Refuse(auction.Unavailable, "this relay is not in the roster that serves this slot")
 )
 
 // Installed is an event: the operator's roster file, which may have changed.
@@ -81,7 +82,7 @@ func (l *Epochs) request(request node.Request) {
 	case !t.decided():
 		l.effects = append(l.effects, host.Answer{Request: id, Refusal: notYet})
 	case t.node == nil:
-		l.effects = append(l.effects, host.Answer{Request: id, Refusal: notAMember})
+		l.effects = append(l.effects, host.Answer{Request: id, Refusal: NotAMember})
 	default:
 		l.stepNode(t, request)
 	}
@@ -155,11 +156,11 @@ func (l *Epochs) Ready(now node.Time) *auction.Refusal {
 	slot := l.newest()
 	switch t := l.serving(slot); {
 	case t.node == nil:
-		return notAMember
+		return NotAMember
 	case slot < t.From || slot >= t.Paxos.Fence():
 		return notYet
 	case slot > 0 && l.missesBlock(now, slot-1):
-		return notAMember
+		return NotAMember
 	default:
 		return t.node.Ready(now)
 	}

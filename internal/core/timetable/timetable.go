@@ -32,6 +32,9 @@ func (t Timetable) KeepFrom(newest auction.Slot) auction.Slot {
 	return newest - min(newest, t.slotAt(t.Retention)+liveSlots)
 }
 
+// IsLive reports whether a slot is too recent for any retention to delete.
+func IsLive(slot, newest auction.Slot) bool { return slot >= newest-min(newest, liveSlots) }
+
 // SlotsBeyond returns by how many slots a period outlasts retention.
 func (t Timetable) SlotsBeyond(period time.Duration) auction.Slot {
 	return t.slotAt(period - t.Retention)

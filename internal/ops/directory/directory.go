@@ -26,6 +26,14 @@ type Directory struct {
 
 	rosters map[roster.Fingerprint]*config.Roster
 	peers   map[roster.RelayID]transport.Peer
+	// terms are the rosters that are agreed, oldest first.
+	terms []term
+}
+
+type term struct {
+	*config.Roster
+	from      auction.Slot
+	listsSelf bool
 }
 
 // New makes one relay's directory from its epochs, oldest first, and its installed file.
@@ -35,6 +43,9 @@ func New(self config.Member, epochs []membership.Epoch, installed *config.Roster
 		file := seated(epoch.File)
 		d.rosters[epoch.Fingerprint] = file
 		d.addPeers(self, file, epoch)
+		if epoch.From != membership.Undecided {
+			d.terms = append(d.terms, term{file, epoch.From, epoch.Keys[self.ID] == self.PeerKey})
+		}
 	}
 	for _, epoch := range epochs {
 		for _, former := range epoch.Former {
@@ -103,6 +114,35 @@ func (d *Directory) addPeers(self config.Member, file *config.Roster, epoch memb
 // Roster returns a roster in hand, or nil.
 func (d *Directory) Roster(fingerprint roster.Fingerprint) *config.Roster {
 	return d.rosters[fingerprint]
+}
+
+// serving returns the roster that serves a slot, unless that is not in hand.
+func (d *Directory) serving(slot auction.Slot) (t term, found bool) {
+	for _, t := range slices.Backward(d.terms) {
+		if t.from <= slot {
+			return t, true
+		}
+	}
+	return t, false
+}
+
+// Excludes reports whether a slot is known to belong to a roster without this relay.
+func (d *Directory) Excludes(slot auction.Slot) bool {
+	t, found := d.serving(slot)
+	return found && !t.listsSelf
+}
+
+// RelaysIn returns those who may have taken bids for a slot: Home's relays, and those of the roster that serves it.
+func (d *Directory) RelaysIn(slot auction.Slot) []config.Member {
+	relays := slices.Clip(d.Home.Relays)
+	if t, found := d.serving(slot); found && t.Roster != d.Home {
+		for _, m := range t.Relays {
+			if _, listed := d.Home.Members().Member(m.ID); !listed {
+				relays = append(relays, m)
+			}
+		}
+	}
+	return relays
 }
 
 // Peers returns everyone in any of the rosters.

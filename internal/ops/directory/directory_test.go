@@ -44,6 +44,19 @@ func TestHomeIsTheOldestRosterThatListsThisRelay(t *testing.T) {
 	assert.Equal(t, Distant, d.peers[1].Region)
 }
 
+func TestAJoinerCountsAndALeaverIsExcludedFromTheNewRostersFirstSlot(t *testing.T) {
+	epochs := []membership.Epoch{epochOf(t, member(1, 1), member(2, 2), member(3, 3)), epochOf(t, member(1, 1), member(2, 2), member(6, 6))}
+	epochs[1].From = 10
+	stays, leaves := New(member(1, 1), epochs, outdated), New(member(3, 3), epochs, outdated)
+	assert.Len(t, stays.RelaysIn(9), 3)
+	assert.Equal(t, []config.Member{member(1, 1), member(2, 2), member(3, 3), member(6, 6)}, stays.RelaysIn(10))
+	assert.False(t, stays.Excludes(10) || leaves.Excludes(9))
+	assert.True(t, leaves.Excludes(10))
+
+	epochs[1].From = membership.Undecided
+	assert.False(t, New(member(3, 3), epochs, outdated).Excludes(membership.Undecided))
+}
+
 func TestAFileThatIsNotInForceCannotTakeAnID(t *testing.T) {
 	rekeyed := epochOf(t, member(1, 1), member(2, 2), member(3, 33))
 	rekeyed.From = membership.Undecided

@@ -23,7 +23,7 @@ type Config struct {
 	Book   *Book
 	Self   roster.RelayID
 	Peers  rpc.Peers
-	Relays func() []config.Member
+	Relays func(auction.Slot) []config.Member
 	// Leavers names the relays that may have taken bids for a slot, and have since left the roster.
 	Leavers func(auction.Slot) []string
 	// Public reports whether anybody can learn an auction's best bids.
@@ -53,7 +53,7 @@ func NewDesk(c Config) *Desk {
 
 // LookUp asks every relay on behalf of a builder, whom the caller has authenticated at an address.
 func (d *Desk) LookUp(ctx context.Context, bid Ref, asker string) (*stream.Verdicts, error) {
-	replies := d.survey.Ask(ctx, survey.Patience, d.config.Relays(), question{bid, asker})
+	replies := d.survey.Ask(ctx, survey.Patience, d.config.Relays(bid.Slot), question{bid, asker})
 	all := survey.WithSilent(replies, d.config.Leavers(bid.Slot))
 	for i := len(replies); i < len(all); i++ {
 		all[i].Answer = &stream.Verdicts{Gaps: []stream.Gap{{Reason: left}}}

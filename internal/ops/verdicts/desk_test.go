@@ -20,7 +20,7 @@ func (alone) SetUrgency(rpc.Method, transport.Urgency) {}
 func TestABuilderIsNotToldToWaitForARelayThatHasLeft(t *testing.T) {
 	lookUpAfter := func(leaver string) error {
 		_, err := NewDesk(Config{
-			Book: newRelay().Book, Peers: alone{}, Relays: func() []config.Member { return []config.Member{{Name: "a"}} },
+			Book: newRelay().Book, Peers: alone{}, Relays: func(auction.Slot) []config.Member { return []config.Member{{Name: "a"}} },
 			Leavers: func(auction.Slot) []string { return []string{leaver} },
 		}).LookUp(t.Context(), refOf(trace(ours, 1)), home)
 		return err
