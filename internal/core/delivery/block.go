@@ -218,7 +218,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		return unknownBid
 	case s.isEmpty():
 		return nil // claiming now would let a block that another relay won close this auction
-	case !d.knowsPledges(s):
+	case !d.knowsPledges(b):
 		return nil
 	}
 	claimed, refusal := d.claimSlot(b)

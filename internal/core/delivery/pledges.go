@@ -59,7 +59,14 @@ func (d *Deliverer) mayBePledged(s *search, held replica) bool {
 
 // knowsPledges reports whether a claim can name them. With only staged copies to go by, that takes
 // the list of builders, and for a builder with collateral a quorum's word that none knows the bid to have passed.
-func (d *Deliverer) knowsPledges(s *search) bool {
+func (d *Deliverer) knowsPledges(b *block) bool {
+	s := b.search
+	mayBeSold := func(bid *auction.Bid) bool {
+		return !bid.Pledged || b.Worth == auction.Span{} || b.Worth.Has(bid.Rank.Value)
+	}
+	if len(s.bids) > 0 && !slices.ContainsFunc(s.bids, mayBeSold) && !d.Roster.IsQuorum(s.replied) {
+		return false // a lien at another value would blur the debt
+	}
 	for _, held := range s.copies {
 		if !d.mayBePledged(s, held) {
 			continue

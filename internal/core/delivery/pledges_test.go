@@ -26,3 +26,12 @@ func TestADebtIsTheValueThatItsBlockStatesOrElseARange(t *testing.T) {
 		require.Equal(t, []trust.Debt{want}, book.Debts(auction.PublicKey{}))
 	}
 }
+
+func TestNoLienIsTakenAtAValueThatTheBlockDoesNotStateUntilAQuorumKnowsNoOther(t *testing.T) {
+	d := newBench().Deliverer
+	b := &block{SignedBlock: SignedBlock{Worth: auction.Span{Least: auction.Wei(6), Most: auction.Wei(6)}}, search: &search{}}
+	for wei, known := range map[uint64]bool{4: false, 6: true} {
+		b.search.bids = []*auction.Bid{{Rank: auction.Rank{Value: auction.Wei(wei)}, Pledged: true}}
+		require.Equal(t, known, d.knowsPledges(b))
+	}
+}

@@ -4,7 +4,7 @@ var collateralMutants = []mutant{
 	{"a pledged bid outbids nothing", Truthful, "admission/admission.go", "if !bid.Replaceable() {", "if bid.Sequence == 0 {"},
 	{"only collateral lets a bid be served unproved", Secured, "collateral/collateral.go", "k.node.Covers(&bid.Rank) && ", ""},
 	{"a claim names its block's pledges", Secured, "delivery/claim.go", "v.name(d.pledges(b), d.Now)", ""},
-	{"a claim waits for the list of builders", Secured, "delivery/block.go", "case !d.knowsPledges(s):", "case false:"},
+	{"a claim waits for the list of builders", Secured, "delivery/block.go", "case !d.knowsPledges(b):", "case false:"},
 	{"a lien reaches a roster's successor", Secured, "collateral/liens.go", "l.stage == unwritten || l.stage == synced && k.node.MakesWay() {\n\t\t\tk.write(l, k.node.MakesWay())", "l.stage == unwritten {\nk.write(l, false)"},
 	{"a lien that a refill missed goes to a quorum", Secured, "collateral/liens.go", "sinceRefill < host.VoteExpiry", "false"},
 	{"a roster that makes way takes no pledge", Delivered, "collateral/collateral.go", " && !k.node.MakesWay()", ""},
