@@ -251,3 +251,21 @@ func TestAnAnswerToAnotherClaimIsNoVoteForAPledgedBlock(t *testing.T) {
 		s.spendAgain(4, s.relays[4])
 	})
 }
+
+func TestABlockThatLostItsSlotToARivalHoldsNoCollateral(t *testing.T) {
+	var breach error
+	tellOfThree(t, func(s story) {
+		key, at := s.open(1), s.relays[0]
+		first := s.save(key, 1, at.Region)
+		second := s.signPledge(key, at)
+		s.runUntil(s.slotStart(1))
+		s.delivers(at, first, deliveryLimit)
+		d := s.deliver(second, at, false)
+		s.passSlots(2)
+		require.Equal(t, auction.Equivocation, d.answer.Refusal.Code)
+		if !at.covers(&second.bid.Rank) {
+			breach = fmt.Errorf("%v never left, and its collateral is on hold", second.bid)
+		}
+	})
+	knownbug.Expect(t, "K21", breach)
+}
