@@ -11,16 +11,17 @@ The aim was 15 minutes for the whole test command on two cores, and 3 for `-shor
 ## Where the time goes
 
 In `e2e`, 26 tests have load or blobs and run alone, for 781 s. The other 122 run three at a time, and wait for slots of real time. The cores were 30 to 75% busy.
-The simulator's tests take about 12 minutes of CPU. In a profile of four of them, 77% of that was the protocol's own steps and snapshots, and the collector had 4%.
+The simulator's tests take 297 s, and nearly 10 minutes of CPU. In a profile of four of them, 77% of that was the protocol's own steps and snapshots, and the collector had 4%.
 
 | Option | Gain | Outcome |
 |---|---|---|
 | Fewer seeds, slots or cases | Any | Not done, since the tests would be weaker |
 | Two loaded networks at once | Up to 6 minutes, by estimate | Not tried. One already fills both cores in a burst |
 | Let four tests' cases run beside other tests | Under a minute, by estimate | Not tried |
-| Leave the simulator out of `-short` | About 6 minutes of `-short` | Done |
+| Leave the simulator out of `-short` | 297 s of `-short` | Done |
+| Give the wire's test its edited samples through the parser. An overlay had every dependency checked again | 24 s became 3 | Done |
 
-So the whole command stays far from 15 minutes.
+With those, `-short` takes 198 s at e5dec9a, once everything is compiled. The whole command's parts add up to about 35 minutes. Both aims are missed.
 
 ## `TestFaults` fails on those cores
 
