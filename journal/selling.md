@@ -37,6 +37,17 @@ In the sixth, a wiped relay whose syncs took 300 ms needed 3.7 s to open, and th
 **What failed.** A first try put two five-relay networks and `selling`'s fifteen relays on the two cores. The large one had not formed after a minute, the others sold 10 of 12 slots, and it was stopped.
 Three light networks then sold 150 of 150 slots, but refused 64 of 4,528 headers, often with no fault in force. All three runs broke rules of speed, and two were void. Fifteen real relays have not been counted.
 
+## Late deliveries
+
+At 89681edb, seeds 874906503 and 914801994 played 75 slots each, with only kills, wipes, corruptions and restarts: 215 faults in all.
+
+| Cores | Deliveries | Slowest | Rules broken |
+|---|---|---|---|
+| Three for each network | 255 | 494 ms | None |
+| One for both | 283 | 165 took over a second, or failed | P1's, P4's and P5's rules of speed |
+
+So a restart alone made no delivery late, and want of CPU does. A relay has used 260 ms of CPU by the time that it is ready, and 8% of a core when idle. The start on a slow disk was not tried again.
+
 ## In the simulator
 
 `simulate --seeds 2000000001000:2000000001100` draws the same faults, for 5 and 20 relays in turn. At 3a78e074 it sold 2,000 of 2,000 slots, and refused 78 of 195,844 headers, in 9 minutes of one core.

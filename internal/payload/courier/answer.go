@@ -13,7 +13,7 @@ import (
 
 // A holder cannot tell a lost piece from one in a queue. So when the network is slow, all the holders of
 // a bid ask its origin for it, again and again. Answers therefore leave only as fast as earlier
-// ones arrive. See journal/bugs/refetch-collapse.md.
+// ones arrive. See journal/bugs/s10-collapse.md.
 
 const (
 	// answerWindow is how many bytes of answers may be on their way before the next must wait.
