@@ -81,3 +81,16 @@ handler. Signing ahead removes the first part but not the second, which is proba
 receiving packets 23%, the scheduler and its monitor 15%, the courier 13%, packs 10%, checking transactions 10%, sending
 payloads 8%. Relays that are meant to have 80 cores share one machine with the load and the shaper. The stalls of
 seconds were [the disk after all](slow-disks.md).
+
+## Why `kestrel` costs more than in the fifth release
+
+On 40 relays a voter's CPU rose from 1,610 to 2,124 ms a slot. With 15 relays on six cores the rise did not show, so this explains only a part. Each cell is one run, and most were void for a late load.
+
+| A voter's CPU a slot, ms | A burst of 1,500 a second, two seeds | Of 150 |
+|---|---|---|
+| 694644c | 3,091; 3,088 | 2,681 |
+| 89681edb | 2,673; 2,550 | 2,447 |
+| With no spare region | 2,666; 2,483 | 2,422 |
+| With no pushed words | 2,444; 2,503 | 2,225 |
+
+Pushed words took 2 to 9%, and spares under 3%. Both were kept.
