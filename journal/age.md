@@ -63,6 +63,26 @@ Three voters played the `gloas` scenario with 12 s slots, on three shared cores,
 
 Each run has under 100 bids, so its p99 is its slowest. Tiny bids stay far below the link. The likely cause is that a page is listed twice with nothing in flight, and overlapping pages has not been tried.
 
+Those runs left their first slot unsold. Mainnet has a past, so new voters rightly sit out the slot that is on sale as they start. The experiment now begins a slot later, and sold all 36 slots of the runs below.
+
+### On a quiet machine
+
+These have [paced holders](bugs/reads-behind-repair.md). Each cell has three runs of three slots, with about 145 bids each. The two networks ran side by side on 32 cores and one disk, with `relay.cores=2 traffic.steady_ms=8000`.
+
+| | Three voters, `bulk_mbit=150` | Five, with `bulk_mbit` and `interface_mbit` at 300 |
+|---|---|---|
+| Mbit/s into the wiped voter | 97, 97, 97 | 102, 97, 97 |
+| Into all voters | 198, 198, 202 | 331, 322, 317 |
+| Everywhere p50 in ms, intact | 91, 88, 83 | 144, 147, 144 |
+| With the refill | 97, 104, 92 | 153, 154, 153 |
+| p99, intact | 116, 115, 117 | 168, 170, 169 |
+| With the refill | 117, 130, 118 | **238, 227, 261** |
+| p99 in the burst, intact | 116, 115, 112 | 165, 167, 163 |
+| With the refill | 114, 115, 111 | 165, 168, 173 |
+
+Copies are restored faster than one link could carry them, since other voters take a share. The burst pays little or nothing. **Between bursts, the five voters miss the goal of 10 ms.**
+I have not found why. Two holders may send to one interface at once, or the shared disk may be slow. Only two of the four holders were sources, since an order names the lowest.
+
 ## The archive
 
 The archive is each voter's cold tier, behind its disk. The search for a bid and its rules are unchanged, and work whether or not operators share a bucket.

@@ -66,7 +66,11 @@ Both runs refused 2% of headers, and broke P1's and P5's rules on service in the
 I blamed the agreement on proposers' terms. A follower's profile showed handshakes instead: a relay that is unsure of a slot asks every other, and after a start all are unsure together.
 That is a million calls, and a missed slot would do the same. With over 64 relays only voters now ask. **That has not been run at this size.**
 
-The second run's fourth slot went unsold, since its proposer tried only ten relays, all of them in us-east. **Not explained:** its fifth slot was slow, and reads of saved bids failed for want of a holder. One bid had failed five times in 17 s when the run ended, so it was never read back. Repair of the dead region's copies may have filled the queue that reads share.
+The second run's fourth slot went unsold, since its proposer tried only ten relays, all of them in us-east. **Not explained:** its fifth slot was slow, and reads of saved bids failed for want of a holder. One bid had failed five times in 17 s when the run ended, so it was never read back.
+
+I blamed repair, but a dead voter's history is copied only after 60 s. The logs show a wider fault. The region came back at 14:01:25, and within 3 s all 35 voters had lost their majority.
+That was also when the relays were due to ask one another about the unsold slot, as they had in the slow first slot. Reads that succeeded took up to 3.9 s.
+So the million calls are the likely cause, but the record cannot tell them from the 200 restarts, and neither has been reproduced. Repair [can delay reads too](bugs/reads-behind-repair.md).
 
 ## A second look
 

@@ -9,7 +9,7 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | `chaos`, seed 7103, two runs on three cores | One delivery took 1,031 ms |
 | Relays, nodes and load on three cores | A block of 10,000 transactions took 1.1 to 1.6 s. A slow publication sends the payload to every region, which adds to the load. [Now](bugs/s10-collapse.md) relays that only saw the block on the chain do not, but the run was not repeated |
 | `replacing` with random faults, seed 72, at 18be5e53 | One unsold slot, and one best bid with no answer ([making way](making-way.md)) |
-| 1,000 relays, after a region's death | [Reads of saved bids failed](forty-machines.md#the-next-questions) for 17 s or more |
+| 1,000 relays, as a dead region came back | Every voter lost its majority, and [one saved bid could not be read](forty-machines.md#the-next-questions) for 17 s or more |
 
 One of 1,400 collateral seeds broke `available`: 250000000415, at 8233595f with the [slow simulators](check-review.md#the-collateral-seeds). A far voter had its proof 59 ms after the rest, when the first bid had fallen due, and refused a date whose winner was no bid.
 
