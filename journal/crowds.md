@@ -98,3 +98,15 @@ And a voter that was 2.5 s behind had its work repeated by a second, and after 5
 
 Comparing copies was the other waste. While writes are under way many buckets differ, and a relay fetched each whole and looked up every record: 44 KB and 244 reads for one change, at a million.
 It now sends 8 bytes for each record that it has, and gets only those that it lacks.
+
+## On a quiet machine
+
+With eight cores for each devnet, 2,000 sidecars got no refusal in six runs of each fork (9bd3c77 and c4aff94). Subscribers lagged 26, 27 and 27 ms at p99. Two goals were missed.
+
+| Tried | p99 before | After |
+|---|---|---|
+| 1,000 streams: at the last moment, send the bid that is still going round | 89, 82, 67 | 117, 100, 110 |
+| Send the expected winner while the last moment's proof comes (35b9fed) | 92, 98, 110 | 103, 89, 59. Bid to everywhere went from 194, 198, 195 to 207, 218, 268 |
+| `one-site` getHeader: pull words from every near region, and answer once the word is given | 24, 28, 33 | 30, 32, 29, though 9 became 4 in the simulator |
+
+The last is in `experiments/one-site/near-words.patch`, with a push of words that was not timed.
