@@ -48,10 +48,11 @@ func (t *Table) Lookup(ctx context.Context, keys [][]byte) (map[string][]byte, e
 
 // lookUpAsFollower reads the quorum itself too once its region's voter is late. If that is quicker, it relies on them again only after a pull.
 func (t *Table) lookUpAsFollower(ctx context.Context, view View, region roster.Region, keys [][]byte) ([][]byte, error) {
-	return hedge.First(ctx, []string{methodQuorum, methodGather}, patience, func(ctx context.Context, method string) ([][]byte, error) {
+	turn, _ := t.turn(view.Roster)
+	return hedge.First(ctx, []string{methodQuorum, methodGather}, patience+turn, func(ctx context.Context, method string) ([][]byte, error) {
 		if method == methodQuorum {
 			// It outlives the look-up, so that the next one starts with a voter that answers.
-			nearby, cancel := context.WithTimeout(t.life, regionPatience)
+			nearby, cancel := context.WithTimeout(t.life, regionPatience+turn)
 			defer cancel()
 			return t.callRegion(nearby, view, region, method, keys)
 		}
