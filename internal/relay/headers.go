@@ -28,11 +28,6 @@ func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction
 	return r.header(ctx, headers.Query{Key: key, Moment: r.moment(asOf), Proposer: proposer, ParentRoot: parentRoot})
 }
 
-// expectedHeader waits for nothing.
-func (r *Relay) expectedHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
-	return r.header(ctx, headers.Query{Key: key, Moment: r.moment(asOf), Expected: true, Proposer: proposer, ParentRoot: parentRoot})
-}
-
 // firmHeader is for the gossip network, from which no bid can be withdrawn.
 func (r *Relay) firmHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {
 	return r.header(ctx, headers.Query{Key: key, Firm: true, Proposer: proposer, ParentRoot: parentRoot})
@@ -100,8 +95,6 @@ func (r *Relay) query(ctx context.Context, q headers.Query) (*auction.Bid, error
 	likely, answered := snapshot.Winner(q, sinceBoot())
 	if answered {
 		return likely, nil
-	} else if q.Expected {
-		return nil, nil
 	}
 	if likely != nil && q.ToSign {
 		go r.headers.Sign(likely) //nolint:errcheck // it is signed while the proof comes, and the request gets the same error

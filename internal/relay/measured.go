@@ -64,11 +64,8 @@ func (m measured) Header(ctx context.Context, key auction.Key, parentRoot *aucti
 }
 
 func (m measured) NextHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time, held *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error) {
-	start, served, ask := time.Now(), auction.Rank{}, m.Relay.Header
-	if !isLast && !asOf.IsZero() {
-		ask = m.expectedHeader
-	}
-	header, err := ask(ctx, key, parentRoot, proposer, asOf)
+	start, served := time.Now(), auction.Rank{}
+	header, err := m.Relay.Header(ctx, key, parentRoot, proposer, asOf)
 	if header != nil {
 		served = header.Trace.Rank()
 	}

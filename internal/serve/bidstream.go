@@ -38,8 +38,6 @@ type bidStream struct {
 	line *line
 	// sent is the bid that the proposer holds.
 	sent *eth.SignedBuilderBid
-	// proved brings the last sight, once that has been asked for.
-	proved chan sight
 }
 
 // streamBids upgrades only once it has an answer. A client that is refused asks over HTTP, and one whose stream stays empty does not.
@@ -150,7 +148,7 @@ func (s *bidStream) look(ctx context.Context, isLast bool) sight {
 func (s *bidStream) lookAgain(ctx context.Context, before *sight) sight {
 	left := s.left()
 	if left <= 0 {
-		return s.lookLast(ctx, before)
+		return s.look(ctx, true)
 	}
 	early, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
@@ -163,29 +161,7 @@ func (s *bidStream) lookAgain(ctx context.Context, before *sight) sight {
 	} else if ctx.Err() != nil {
 		return sight{err: ctx.Err(), code: auction.Unavailable}
 	}
-	return s.lookLast(ctx, before)
-}
-
-// lookLast waits for the last sight. Its proof can take 100 ms, so a new winner that the relay expects is returned meanwhile.
-func (s *bidStream) lookLast(ctx context.Context, before *sight) sight {
-	if before == nil || before.err != nil {
-		return s.look(ctx, true)
-	}
-	for {
-		pause := max(streamStep, -s.left()/2)
-		if s.proved == nil {
-			s.proved, pause = make(chan sight, 1), time.Millisecond
-			go func(s bidStream) { s.proved <- s.look(ctx, true) }(*s)
-		}
-		select {
-		case last := <-s.proved:
-			return last
-		case <-time.After(pause):
-		}
-		if bid, _ := s.backend.NextHeader(ctx, s.key, s.parentRoot, s.proposer, s.last, s.sent, false); bid != nil && bid != before.bid {
-			return sight{bid: bid}
-		}
-	}
+	return s.look(ctx, true)
 }
 
 func (s *bidStream) left() time.Duration { return s.last.Sub(s.backend.Now()) }

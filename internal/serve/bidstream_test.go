@@ -202,25 +202,6 @@ func TestACrowdOfBidStreamsLooksOnlyWhenThereIsNews(t *testing.T) {
 	})
 }
 
-func TestABidStreamSendsTheExpectedWinnerWhileItsProofComes(t *testing.T) {
-	one, two, three := gloasBid(t, 1), gloasBid(t, 2), gloasBid(t, 3)
-	for learned, want := range map[int]string{-104: "2 at -99", -95: "2 at -89"} {
-		inSlot(t, -1000, func(t *testing.T) {
-			r := newGloasRelay(func(ms int) (*eth.SignedBuilderBid, error) {
-				switch {
-				case ms > -100:
-					return three, nil
-				case ms < -104 || time.Now().Before(intoSlot(learned)):
-					return one, nil
-				}
-				return two, nil
-			})
-			r.proofTakes = 90 * time.Millisecond
-			require.Equal(t, []string{"1 at -1000", want, "close 1000 at -10"}, readAll(t, r.open(t)))
-		})
-	}
-}
-
 func TestAStreamThatAloneSawAReplacedBidIsPutRight(t *testing.T) {
 	one, two := gloasBid(t, 1), gloasBid(t, 2)
 	inSlot(t, -1000, func(t *testing.T) {

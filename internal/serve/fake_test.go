@@ -28,8 +28,6 @@ type fakeBackend struct {
 	header   func(auction.Key, auction.PublicKey, time.Time) (*eth.SignedBuilderBid, error)
 	unblind  func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error)
 	register func([]eth.Registration) error
-	// proofTakes delays a stream's last answer.
-	proofTakes time.Duration
 }
 
 func (*fakeBackend) Network() *eth.Network { return network }
@@ -65,9 +63,6 @@ func smallBid(builder int, value uint64) ethtest.Submission {
 	return ethtest.NewBid(network, attributes, ethtest.Builder(builder), auction.Wei(value)).Submit(ethtest.NewBody(eth.Electra, 1, 8<<10, 0))
 }
 
-func (b *fakeBackend) NextHeader(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, asOf time.Time, _ *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error) {
-	if isLast {
-		time.Sleep(b.proofTakes)
-	}
+func (b *fakeBackend) NextHeader(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, asOf time.Time, _ *eth.SignedBuilderBid, _ bool) (*eth.SignedBuilderBid, error) {
 	return b.Header(ctx, key, root, proposer, asOf)
 }

@@ -32,7 +32,6 @@ type Backend interface {
 	// zero. It returns nil and no error if there is no bid. parentRoot is nil before Gloas.
 	Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
 	// NextHeader is Header for a stream, which has sent held. Only a new bid, or the last answer, counts as a request.
-	// With a date, only the last answer waits for proof. Any other is the winner that the relay expects, or nil.
 	NextHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time, held *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error)
 	// Unblind publishes a signed block, or from Gloas on its envelope. With reveal it also returns the payload,
 	// which will need transit to reach the proposer. It checks the signature through throttle.

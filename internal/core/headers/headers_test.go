@@ -97,23 +97,6 @@ func TestASnapshotMovesUpByItselfAndThenExpires(t *testing.T) {
 	}
 }
 
-func TestAnExpectedWinnerNeedsNoProofButMustBeFresh(t *testing.T) {
-	r := newRelay().at(start).refresh()
-	low, _ := r.store(1, start), r.store(2, start+50*ms)
-	snapshot, q := r.Snapshot(), Query{Key: key.Bare(), Moment: new(start + 40*ms)}
-	_, answered := snapshot.Winner(q, start+60*ms)
-	require.False(t, answered)
-
-	q.Expected = true
-	bid, answered := snapshot.Winner(q, start+60*ms)
-	require.True(t, answered)
-	require.Equal(t, low, bid)
-	_, answered = snapshot.Winner(q, start+gossip.MaxStaleness)
-	require.False(t, answered)
-	bid, _ = r.at(start+400*ms).refresh().Snapshot().Winner(q, start+400*ms)
-	require.NotEqual(t, low, bid, "the better bid has fallen due")
-}
-
 func TestAProposerIsLeftATwelfthOfTheSlotToSign(t *testing.T) {
 	const lastCall = start + 2*time.Second
 	r := newRelay().at(lastCall).hear(lastCall + ms)

@@ -14,8 +14,6 @@ type Query struct {
 	Moment *time.Duration
 	// Exact is set if the moment is by a relay's clock, and so binds however late the query comes.
 	Exact bool
-	// Expected, with a Moment, asks a Snapshot for the winner that it expects, if that may be served with no date.
-	Expected bool
 	// Age is how long ago the request reached the relay's machine. AgeAt, if set, is the monotonic time at which that was read.
 	Age, AgeAt time.Duration
 	// ToSign is set for a proposer, who is not given a header that it has no time left to sign.

@@ -70,8 +70,8 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 			var refusal *auction.Refusal
 			if v := (view{a.key, &a.register, a.lanes, s.words, now, networkTime, a.freshUntil, 0, nil, nil}); q.Moment == nil {
 				bid = v.latest(q)
-			} else if bid, refusal = v.winner(*q.Moment); q.Expected && refusal == unproved && v.mayKeep(bid) {
-				refusal = nil
+			} else {
+				bid, refusal = v.winner(*q.Moment)
 			}
 			return bid, refusal == nil && (bid == nil || !bid.Raises || !q.ToSign)
 		}
