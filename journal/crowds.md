@@ -106,7 +106,7 @@ With eight cores for each devnet, 2,000 sidecars got no refusal in six runs of e
 | Tried | p99 before | After |
 |---|---|---|
 | 1,000 streams: at the last moment, send the bid that is still going round | 89, 82, 67 | 117, 100, 110 |
-| Send the expected winner while the last moment's proof comes (35b9fed) | 92, 98, 110 | 103, 89, 59. Bid to everywhere went from 194, 198, 195 to 207, 218, 268 |
+| [Send the expected winner](../experiments/crowds/expected-winner.patch) while the last moment's proof comes. It was taken out again | 92, 98, 110 | 103, 89, 59. Bid to everywhere went from 194, 198, 195 to 207, 218, 268 |
 | `one-site` getHeader: pull words from every near region, and answer once the word is given | 24, 28, 33 | 30, 32, 29, though 9 became 4 in the simulator |
 
 The last is in `experiments/one-site/near-words.patch`, with a push of words that was not timed.
