@@ -101,7 +101,7 @@ func (t *Table) callRegion(ctx context.Context, view View, region roster.Region,
 		first = int(t.answering[region].Load()) % len(voters)
 	}
 	return hedge.First(ctx, slices.Concat(voters[first:], voters[:first]), patience, func(ctx context.Context, voter roster.RelayID) ([][]byte, error) {
-		if t.givesWay(view.Roster) {
+		if t.givesWay(view) {
 			return nil, errGivesWay
 		}
 		reply, err := t.call(ctx, view, voter, method, request)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // All followers want the voters at the same moments. If the voters are slow, a crowd that asks more
@@ -20,20 +19,21 @@ const (
 var errGivesWay = errors.New("this relay has lately lost touch with the voters, and is giving them time to recover")
 
 // turn returns how much later than the first this relay may add to the voters' work.
-func (t *Table) turn(members *roster.Roster) (_ time.Duration, inCrowd bool) {
-	followers := 0
+func (t *Table) turn(view View) (_ time.Duration, inCrowd bool) {
+	members, followers := view.Roster, 0
 	for region := range members.Regions() {
 		followers += len(members.Followers(region))
 	}
-	if followers <= mostUnrationed || members.Votes(t.config.Self) {
+	// A voter of the roster before may still be selling its slots.
+	if followers <= mostUnrationed || members.Votes(t.config.Self) || view.Previous != nil && view.Previous.Votes(t.config.Self) {
 		return 0, false
 	}
 	return time.Duration(t.config.Self%turns) * turnGap, true
 }
 
-func (t *Table) givesWay(members *roster.Roster) bool {
+func (t *Table) givesWay(view View) bool {
 	g := t.config.Group
-	turn, inCrowd := t.turn(members)
+	turn, inCrowd := t.turn(view)
 	if !inCrowd || g.Gossip == nil {
 		return false
 	}

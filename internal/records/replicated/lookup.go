@@ -48,7 +48,7 @@ func (t *Table) Lookup(ctx context.Context, keys [][]byte) (map[string][]byte, e
 
 // lookUpAsFollower reads the quorum itself too once its region's voter is late. If that is quicker, it relies on them again only after a pull.
 func (t *Table) lookUpAsFollower(ctx context.Context, view View, region roster.Region, keys [][]byte) ([][]byte, error) {
-	turn, _ := t.turn(view.Roster)
+	turn, _ := t.turn(view)
 	return hedge.First(ctx, []string{methodQuorum, methodGather}, patience+turn, func(ctx context.Context, method string) ([][]byte, error) {
 		if method == methodQuorum {
 			// It outlives the look-up, so that the next one starts with a voter that answers.
