@@ -154,6 +154,8 @@ func (g *Gossip) WhyAbandoned(key auction.Key) *auction.Refusal {
 		return Unvouched
 	case g.tips.Dissents(key):
 		return dissenting
+	case g.mayBeBack(key) && g.FreshFor(key.Slot):
+		return Unvouched
 	case g.mayBeBack(key):
 		return g.WhyStale()
 	}
@@ -196,7 +198,9 @@ func (g *Gossip) newSince(a *window.Auction) time.Duration {
 // mayBeBack reports whether only the voters' tips abandon a parent, and no quorum vouches for its slot now. A reorg
 // back may have come since, unheard by this relay, or by voters that have kept a tip but lost the root to ask about.
 func (g *Gossip) mayBeBack(key auction.Key) bool {
-	return !g.tips.Abandons(key) && !g.FreshFor(key.Slot)
+	// If every relay has just restarted, even fresh tips are from before the outage.
+	unheard := g.resumed && g.listeningSince == host.Forever && g.host.Now < g.startedAt+2*feedLag
+	return !g.tips.Abandons(key) && (!g.FreshFor(key.Slot) || unheard)
 }
 
 // rivals returns the keys for a slot and parent, whether or not the window has opened them yet.

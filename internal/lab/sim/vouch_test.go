@@ -217,3 +217,23 @@ func TestALateHeadsParentIsServedThoughEveryRelayHasRestarted(t *testing.T) {
 		s.allServe(b)
 	})
 }
+
+func TestAParentThatCameBackDuringAnOutageIsNotCalledAbandonedBeforeANodeIsHeard(t *testing.T) {
+	tell(t, func(s story) {
+		first := s.open(1)
+		s.reorg(s.newKey(1))
+		s.runFor(staleLimit)
+		stopping(crash).strike(s.world, everyone, 120*ms)
+		for _, r := range s.relays {
+			s.breakStream(r, 900*ms)
+		}
+		s.reorg(first)
+		s.runFor(500 * ms)
+		b := s.newBid(first, 1, 1)
+		s.offer(b, s.voters(usEast)[0])
+		s.runFor(50 * ms)
+		require.NotNil(t, b.refusal)
+		require.Equal(t, auction.Unavailable, b.refusal.Code)
+		s.refuses(s.voters(usEast)[0], first, auction.Unavailable)
+	})
+}
