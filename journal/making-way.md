@@ -85,10 +85,28 @@ The relays and the load shared one 32-core machine. Each row is one run with 6 s
 With the chosen rule no promise was broken, every slot was sold, and replacing changed the winner in 7 of 20.
 "Each relay cuts" lost a slot in its first run with faults. In its second, a working relay's best bid got no answer. Neither history was kept, so neither cause is known.
 
+## After the change to admission
+
+No quiet machine was to be had, so these single runs do not show the change's gain. The 40 relays' host kept 2 to 9 of their 32 cores waiting, on average. The five relays shared three busy cores with a lighter load.
+
+| Relays | Traffic | Slots sold | Everywhere | Gone | No bid | Violations |
+|---|---|---|---|---|---|---|
+| 40 | `replacing`, seed 71, before the change | 9 of 10 | 254, 738 | 232, 500 | 0.49% | 0 |
+| | After it, when the host was busiest | 10 of 10 | Void | | 6.1% | 37 |
+| | Firm bids | 10 of 10 | 286, 647 | | | 0 |
+| | With random faults, seed 72 | 7 of 7 | 206, 714 | 211, 597 | 2.66% | 0 |
+| | `replacing-osprey`, seed 73 | 5 of 5 | 270, 586 | 207, 329 | 0% | 0 |
+| | Firm bids | 5 of 5 | 262, 611 | | | 0 |
+| 5 | `replacing`, seed 71 | 20 of 20 | 224, 598 | 206, 432 | 0% | 0 |
+| | Firm bids | 20 of 20 | 197, 678 | | | 0 |
+| | With random faults, seed 72 | 20 of 20 | 270, 1,287 | 234, 633 | 1.51% | 3 |
+
+The runs with violations are among the [unexplained](unexplained.md). On 15 simulated relays, seed 71's ten slots have a p99 of 294 ms before the change, 288 after it and 266 with firm bids. A lowered bid is gone in 307 and 270.
+
 ## What is still missed
 
-- **Gone, for `replacing` with faults.** All but one of its slots had every lowered bid gone in 360 ms. That one had ten builders with 18 private blobs each, and its best bids took 339 ms to be everywhere at the median.
+- **Gone and no bid, for `replacing` with faults.** In the quiet run all but one slot had every lowered bid gone in 360 ms. That one had ten builders with 18 private blobs each, and its best bids took 339 ms to be everywhere at the median.
   A bid that is lowered at once cannot then be both served and gone in 320 ms. Only faster storing helps.
-- **Everywhere at p99,** which is 21 to 48 ms above firm bids' with no fault. The median is within 20. Stored bids wait longer for their grants: 149 ms at p99, against 78. The runner-up's share of the window is the likely cause.
+- **Everywhere at p99,** which was 21 to 48 ms above firm bids' in the quiet runs. In the simulator it is now 3 above for Osprey, and 22 and 23 above for two seeds of `replacing`.
 
 Firm traffic pays nothing for lanes in the simulator. Three slots each of `mixed` and `osprey` gave the same times, uploads and message rates at 59d79baf as at its parent. That was not timed on running relays.

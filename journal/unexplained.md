@@ -9,6 +9,8 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | `chaos`, seed 7103, two runs on three cores | One delivery took 1,031 ms |
 | Relays, nodes and load on three cores | A block of 10,000 transactions took 1.1 to 1.6 s. A slow publication sends the payload to every region, which adds to the load. [Now](bugs/s10-collapse.md) relays that only saw the block on the chain do not, but the run was not repeated |
 | `replacing` with random faults, seed 72, at 18be5e53 | One unsold slot, and one best bid with no answer ([making way](making-way.md)) |
+| The same seed, on five relays and three busy cores | A wiped relay started on a failing disk, and still refused connections 450 ms after that was mended, where 400 are allowed. It tries its disk every 250 ms, and must then finish starting. That may be the row above's bid with no answer too. Also 17 of 946 headers were refused or took over 200 ms |
+| `replacing`, seed 71, on 40 relays and a busy host | At 89681edb one slot of ten was unsold. At fcfb7b60 the run was void, with 11 deliveries over 1 s and 298 of 4,057 headers refused |
 | 1,000 relays, as a dead region came back | Every voter lost its majority, and [one saved bid could not be read](forty-machines.md#the-next-questions) for 17 s or more |
 
 One of 1,400 collateral seeds broke `available`: 250000000415, at 8233595f with the [slow simulators](check-review.md#the-collateral-seeds). A far voter had its proof 59 ms after the rest, when the first bid had fallen due, and refused a date whose winner was no bid.
