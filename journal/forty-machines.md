@@ -79,3 +79,20 @@ Three questions again need separate machines, and the same cluster.
 - At 1,000 relays, is the first slot now as fast as the rest, and can every saved bid be read while a dead region's copies are repaired?
 - What do full blocks and a finite pool cost on small machines, now that a slow network no longer feeds itself?
 - Does the final code keep the promises through real partitions and power losses?
+
+**A thousand relays** [collapsed, and were fixed](bugs/crowd-of-followers.md). After that, the run with a dead region read back all 29 bids that it tried, and no slot's p99 was over 645 ms. That collapse is the likely cause of the failed reads above.
+
+**Workloads**, in the order that they ran. The first is from before that fix, and the rest are at 8bb43119. [The manual](../docs/performance.md#on-separate-machines) has their figures.
+
+| Scenario | Seed | Middle relay, p50 / p99 in ms |
+|---|---|---|
+| `osprey` | 9401 | 247 / 424 |
+| `osprey` | 9410 | 227 / 330 |
+| `osprey-full` | 9411 | 316 / 516 |
+| `osprey-pool` | 9412 | 220 / 305 |
+| `osprey-full-pool` | 9413 | 269 / 399 |
+| `osprey` | 9414 | 241 / 377 |
+| `osprey-full` | 9415 | 331 / 527 |
+
+**Partitions and power losses**, as before, at 72712701 on seed 9420. All eight slots were sold with no violation, 13 of 3,193 majority-side headers were refused, and 285 of 1,454 acknowledged bids were read back.
+481 of its 2,703 best bids are counted as never having reached every relay. I did not find out how many of those only missed relays that were down or cut off.
