@@ -16,6 +16,7 @@ second the younger began part full, so the auction's own first seconds were drop
 | After | 6, 11, 21 | 529, 1,206, 433 | 298, 321, 193 |
 
 The host was so busy that the times say little. Neither build had the limit on answers, and both had the shaper that dropped packets when it ran late. The largest live heap rose from about 200 MB to 230, and peak memory from 447 to 450.
+On a quiet host, with that day's other changes, the p99 was then 281, 308 and 259 ms.
 
 ## Patient holders
 
