@@ -49,7 +49,14 @@ func (n *network) requireReadBack(t *testing.T, s ethtest.Submission) {
 	}
 }
 
+// isOnDisk looks in open packs first, since one that is being sealed gets its new name before it loses the old.
 func (n *network) isOnDisk(s ethtest.Submission) bool {
+	open, _ := filepath.Glob(filepath.Join(n.Dir, "*", "data", "bids", "open", "*"))
+	for _, path := range open {
+		if pack, _ := os.ReadFile(path); bytes.Contains(pack, s.Trace.BlockHash[:]) {
+			return true
+		}
+	}
 	packs, _ := filepath.Glob(filepath.Join(n.Dir, "*", "data", "bids", "packs", "*", fmt.Sprint(s.Trace.Slot, "-*")))
 	return len(packs) > 0
 }
@@ -78,6 +85,7 @@ func (n *network) requireListed(t *testing.T, s ethtest.Submission) {
 func TestATraceOutlivesItsBidAndThenItsSlotSaysThatItHasExpired(t *testing.T) {
 	n := startRegistered(t, "chain.slot_length=2s", "relay.retention=4s", "relay.trace_retention=24s")
 	s := n.save(t)
+	require.True(t, n.isOnDisk(s))
 	n.awaitExpiry(t, s)
 	n.requireListed(t, s)
 	_, err := n.readBack(t, tokyo, s)
