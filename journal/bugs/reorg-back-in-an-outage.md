@@ -7,4 +7,4 @@ Just after the restart one bid on that parent got 400. Others got 503, and bids 
 
 **Fix.** For two seconds after it resumes from a checkpoint, a relay with no beacon node gives 503 for such a parent. A story in `vouch_test.go` failed before that.
 
-**Left.** If no relay's node connects within those two seconds, the refusal is final again, and may be false. A rule with no time limit would need each tip to say whether its node has been heard in this run.
+**Left.** If no relay's node connects within those two seconds, the refusal is final again, and may be false. A second reader (a model) thinks that it can also be false sooner, at a relay with no checkpoint or one whose node has just connected. No test shows either. A rule with no time limit would need each tip to say whether its node has been heard in this run.
