@@ -14,13 +14,11 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 
 One of 1,400 collateral seeds broke `available`: 250000000415, at 8233595f with the [slow simulators](check-review.md#the-collateral-seeds). A far voter had its proof 59 ms after the rest, when the first bid had fallen due, and refused a date whose winner was no bid.
 
-Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three failed. Later commits play them differently, so their passing there shows nothing.
+Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three failed, and two of those are [explained](bugs/t-spoilt-twin.md). Later commits play them differently, so their passing there shows nothing.
 
 | Seed | Commit | What |
 |---|---|---|
 | 250007116497 | 9bd3c775 | `P9-secured`: collateral was spent again after a roster change and a partition. It looks like the first of [seven breaches](bugs/p9-second-loss.md) that have since been fixed, but was not traced to it |
-| 750007111176 | 9bd3c775 | `true-record`, not fixed. A block was staged twice with one signed trace, once with a wrong blob proof. Seconds after its delivery, relays that knew only staged copies recorded the spoiled one. Its block, builder and value were right |
-| 750007308165 | 8ec93e80 | `progress`. The script turned the network off while a header request was still waiting, so this is the script's fault |
 
 ## Small faults that a tester found with the manual alone
 

@@ -45,7 +45,7 @@ func (r *Relay) lookUp(lookup delivery.Lookup) {
 		r.log.Warn("could not search the disk", "slot", lookup.Slot, "error", err)
 		return
 	}
-	delivered, _ := r.ledger.DeliveredID(lookup.Slot, lookup.BlockHash) // if this record fails, other voters have it
+	delivered, _ := r.ledger.DeliveredID(lookup.Slot, lookup.BlockHash, valid...) // if this record fails, other voters have it
 	r.driver.step(node.LookedUp{Lookup: lookup, OnDisk: valid, Staged: staged, Delivered: delivered})
 }
 

@@ -107,9 +107,12 @@ func (r *Relay) awaitLull(ctx context.Context) {
 // published, so that the record outlives either relay.
 func (r *Relay) recordDelivery(e delivery.Delivered) {
 	bid, record := e.Bid, r.ledger.Deliver
-	if e.Doubtful {
+	switch {
+	case e.TraceOnly:
+		record = r.ledger.EstimateTrace
+	case e.Doubtful:
 		record = r.ledger.Estimate
-	} else if e.Inferred {
+	case e.Inferred:
 		record = r.ledger.Infer
 	}
 	if err := record(bid); err != nil {

@@ -30,6 +30,8 @@ type recall struct {
 	served []auction.Hash
 	copied []copied
 	offers []message.Offer
+	// accepted is the one that its beacon nodes broadcast.
+	accepted auction.Hash
 }
 
 // run is one start of a relay. The zero value stands for any.

@@ -70,6 +70,8 @@ type Delivered struct {
 	Inferred bool
 	// Doubtful is set if a relay that is out of reach may have served a better bid, which it alone knows to be valid.
 	Doubtful bool
+	// TraceOnly is set, with Doubtful, if Bid is a staged copy whose payload may be spoilt. The row must not name its ID.
+	TraceOnly bool
 }
 
 // InvalidPayload is news that a quorum's beacon nodes were given a bid's payload, and that none imported it within its slot.

@@ -84,9 +84,9 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 		}
 		r.standIn, r.startedAt = false, d.Now
 	}
-	if sold := d.unmarkedSale(r); sold != nil {
-		if d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied) {
-			d.Emit(Delivered{Bid: sold, Inferred: d.infers(r, sold), Doubtful: true})
+	if copies := d.unmarkedSales(r); copies != nil {
+		if sold := d.traceOf(copies); sold != nil && d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied) {
+			d.Emit(Delivered{Bid: sold, Inferred: d.infers(r, sold), Doubtful: true, TraceOnly: true})
 			return true
 		}
 	} else if bid := d.signedFor(r); bid != nil {

@@ -113,6 +113,9 @@ func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail strin
 		verdict = auction.Unreachable
 		d.fetchAgain(job.Root)
 	}
+	if verdict.IsPublic() && !job.alone() {
+		d.noteAccepted(job.Bid)
+	}
 	c := d.claimOf(job.turn())
 	news, known := job.news(verdict, detail), !job.alone() && c.isPublished(job.Root)
 	// Nodes that say less than is known are importing it, or lagging.

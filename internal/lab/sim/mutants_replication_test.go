@@ -18,6 +18,8 @@ var replicationMutants = []mutant{
 		"!w.Staged || r.PayloadDue(w.Slot) > 0", "true",
 	},
 	{"a staged copy acknowledges nothing", Durable, "replication/voter.go", "; !m.Write.Staged {", "; true {"},
+	{"a row from staged copies names no payload", Recorded, "delivery/record.go", ", TraceOnly: true", ""},
+	{"a row from staged copies guesses no builder", Recorded, "delivery/unmarked.go", "held.bid.Rank != first.Rank", "false"},
 	{"a Gloas block names its unmarked copy", Recorded, "delivery/unmarked.go", "!d.hasEnvelope(r.search.question.Slot) ||", "true ||"},
 	{
 		"a bid is served only once most regions hold it", Durable, "replication/voter.go",

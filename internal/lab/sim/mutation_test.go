@@ -23,6 +23,8 @@ var stories = map[string]string{
 	"a parent that may be abandoned is not served":         "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",
 	"a restart takes no announcement back":                 "TestRestartsLeaveAWrongNodeInTheMinority",
 	"a staged copy acknowledges nothing":                   "TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged",
+	"a row from staged copies names no payload":            "TestASpoiltTwinThatNobodyWithdrewIsNotRecorded",
+	"a row from staged copies guesses no builder":          "TestASpoiltTwinThatNobodyWithdrewIsNotRecorded",
 	"a Gloas block names its unmarked copy":                "TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded",
 	"a pledged bid outbids nothing":                        "TestAPledgedBidThatFailsOutbidsNothingAndIsWithdrawn",
 	"a claim waits for the list of builders":               "TestABlockKnownOnlyByItsStagedCopyTakesALienAfterEveryRelayRestarts",

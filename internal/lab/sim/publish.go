@@ -129,9 +129,19 @@ func (w *world) noteServed(p *process, served *auction.Bid) {
 	}
 }
 
+// recordedAs returns the bid that a row names. One with no ID states only a trace, which is true if a valid bid has it.
+func (l *ledger) recordedAs(row delivery.Delivered) *bid {
+	named := l.find(row.Bid)
+	if !row.TraceOnly {
+		return named
+	}
+	twins := slices.DeleteFunc(slices.Clone(l.byBlock[named.Rank.BlockHash]), func(b *bid) bool { return b.Key != named.Key || b.Rank != named.Rank })
+	return twins[max(slices.IndexFunc(twins, func(b *bid) bool { return b.flaw == nil }), 0)]
+}
+
 // checkRecord judges the bid that a relay records for a published block.
 func (w *world) checkRecord(p *process, row delivery.Delivered) {
-	signed, recorded := w.ledger.released[turnOf(row.Bid.Key)], w.ledger.find(row.Bid)
+	signed, recorded := w.ledger.released[turnOf(row.Bid.Key)], w.ledger.recordedAs(row)
 	w.logf("%v records %v", p, recorded)
 	w.ledger.recorded = append(w.ledger.recorded, recorded)
 	if recorded.recorder == nil {

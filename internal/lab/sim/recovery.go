@@ -120,7 +120,9 @@ func (w *world) demandAuction(core group, slot auction.Slot) {
 		return
 	}
 	w.runUntil(max(best.ackedAt+staleLimit, w.slotStart(slot)))
+	var answered []*relay
 	w.poll(core, key, func(r *relay, a host.Answer) {
+		answered = append(answered, r)
 		if a.Refusal != nil {
 			w.violate(Progress, "%v, in a healed quorum, refused a header: %v", r, a.Refusal)
 		}
@@ -135,6 +137,10 @@ func (w *world) demandAuction(core group, slot auction.Slot) {
 		}
 		w.runUntil(d.sentAt + deliveryLimit)
 	}
+	// What follows may break the quorum that these answers are owed by.
+	w.runWhile(func() bool {
+		return slices.ContainsFunc(relays, func(r *relay) bool { return r.up() && !slices.Contains(answered, r) })
+	})
 	w.count("checked: a bare quorum holds an auction")
 }
 

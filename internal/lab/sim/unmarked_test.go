@@ -16,6 +16,25 @@ func (s story) passUnheard(b *bid) {
 	s.cut(only(entry), only(entry).others, time.Hour)
 }
 
+// sellUnheard has that relay serve the bid and die. The rest must publish and record it.
+func (s story) sellUnheard(b *bid) {
+	key := b.Key
+	s.passUnheard(b)
+	s.runWhile(func() bool { return s.ledger.find(b.entry.process.leading[key]) != b && s.now < s.slotStart(key.Slot) })
+	s.offersProposer(b.entry, b)
+	s.killAll(only(b.entry))
+	s.runUntil(s.slotStart(key.Slot))
+	sale := s.deliver(s.sign(b), s.follower(usWest), false)
+	if s.runFor(time.Second); !sale.broadcast {
+		s.violate(Delivered, "the block was not published in a second")
+	}
+	if s.runFor(1500 * ms); len(s.ledger.recorded) == 0 {
+		s.violate(Recorded, "the block has no record")
+	}
+	s.recordedOnly(b)
+	require.False(s.t, b.acked())
+}
+
 func TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded(t *testing.T) {
 	tell(t, func(s story) {
 		s.gloasFrom = 1
@@ -26,21 +45,29 @@ func TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded(t *testi
 		s.runFor(200 * ms)
 		s.offer(spoilt, s.follower(usEast))
 		s.runFor(staleLimit)
-		s.passUnheard(b)
-		s.runWhile(func() bool { return s.ledger.find(b.entry.process.leading[key]) != b && s.now < s.slotStart(key.Slot) })
-		s.offersProposer(b.entry, b)
-		s.killAll(only(b.entry))
-		s.runUntil(s.slotStart(key.Slot))
-		sale := s.deliver(s.sign(b), s.follower(usWest), false)
-		if s.runFor(time.Second); !sale.broadcast {
-			s.violate(Delivered, "the block was not published in a second")
-		}
-		if s.runFor(1500 * ms); len(s.ledger.recorded) == 0 {
-			s.violate(Recorded, "the block has no record")
-		}
-		s.recordedOnly(b)
-		require.False(t, b.acked())
+		s.sellUnheard(b)
 	})
+}
+
+func TestASpoiltTwinThatNobodyWithdrewIsNotRecorded(t *testing.T) {
+	for name, builder := range map[string]int{"of the same trace": honestBuilders, "of a builder that wins ties": honestBuilders - 1} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s story) {
+				s.gloasFrom = 1
+				spoilt := s.newBid(s.bidEarly().Key, 3000, builder)
+				b := s.rebid(spoilt, 3000, honestBuilders)
+				spoilt.flaw = badProofs
+				s.runFor(200 * ms)
+				s.simulation = 260 * ms
+				s.offer(spoilt, s.follower(usEast))
+				s.runFor(130 * ms)
+				s.killAll(only(spoilt.entry))
+				s.runFor(staleLimit)
+				require.True(t, s.stored(spoilt))
+				s.sellUnheard(b)
+			})
+		})
+	}
 }
 
 func TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged(t *testing.T) {

@@ -29,6 +29,16 @@ func (l *Ledger) Estimate(bid *auction.Bid) error {
 	return l.record(context.Background(), bid, estimateMark)
 }
 
+// EstimateTrace is Estimate for a copy that may be a spoilt twin of the one delivered. Its row has no ID.
+func (l *Ledger) EstimateTrace(bid *auction.Bid) error {
+	row, err := rowOf(bid)
+	if err != nil {
+		return err
+	}
+	row.ID, row.ReceivedMs = auction.Hash{}, estimateMark
+	return l.save(context.Background(), &row)
+}
+
 func (l *Ledger) record(ctx context.Context, bid *auction.Bid, mark int64) error {
 	row, err := rowOf(bid)
 	if err != nil {
@@ -39,7 +49,8 @@ func (l *Ledger) record(ctx context.Context, bid *auction.Bid, mark int64) error
 }
 
 // DeliveredID names the bid under which this relay knows a block to be delivered. It is zero if there is none.
-func (l *Ledger) DeliveredID(slot auction.Slot, blockHash auction.Hash) (auction.Hash, error) {
+// A row that was made from staged copies names none, and stands for whichever of the valid bids has its rank.
+func (l *Ledger) DeliveredID(slot auction.Slot, blockHash auction.Hash, valid ...*auction.Bid) (auction.Hash, error) {
 	record, err := l.delivered.Get(blockKey(slot, blockHash))
 	if record == nil {
 		return auction.Hash{}, err
@@ -47,6 +58,11 @@ func (l *Ledger) DeliveredID(slot auction.Slot, blockHash auction.Hash) (auction
 	row, err := decodeRow(record)
 	if row.isNotice() {
 		return auction.Hash{}, err
+	}
+	for _, bid := range valid {
+		if row.ID == (auction.Hash{}) && bid.Rank == row.Rank {
+			return bid.ID, err
+		}
 	}
 	return row.ID, err
 }

@@ -204,6 +204,19 @@ func TestABlockIsDeliveredOnceAtTheLowestValueReported(t *testing.T) {
 	require.Equal(t, rows[1].ID, id)
 }
 
+func TestARowWithNoIDStandsForTheValidBidOfItsRank(t *testing.T) {
+	n := newNetwork(t)
+	r, spoilt := n.relays[0], n.bid(5, 0, 10, 0)
+	sold, dearer := *spoilt, *spoilt
+	sold.ID = auction.Hash{2}
+	dearer.ID, dearer.Rank.Value = auction.Hash{1}, auction.Wei(11)
+	require.NoError(t, r.EstimateTrace(spoilt))
+	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
+	id, err := r.DeliveredID(5, sold.Rank.BlockHash, &dearer, &sold)
+	require.NoError(t, err)
+	require.Equal(t, sold.ID, id)
+}
+
 func TestAnEarlierReleasesRowsReachAWipedRelay(t *testing.T) {
 	n := newNetwork(t)
 	var written, want []Row
