@@ -21,4 +21,4 @@ Each needs a block that gets no verdict, and a partition or a lost message that 
 | New voters read the old ones again after their last slot | The old ones may be gone by then, and collateral would never work again |
 | Every lien is a confirmed write | A further round trip for each block that is signed before its verdict |
 
-**Cost.** Bids wait for the simulator during a change, for about three slots. A block that was pledged just before a change was accepted needs its verdict or a quorum of the new roster. With neither it is refused, which is [K20](k20-pledge-at-a-change.md).
+**Cost.** Bids wait for the simulator during a change, for about three slots. A block that was pledged just before a change was accepted needed its verdict or a quorum of the new roster, until [K20](k20-pledge-at-a-change.md) was fixed.

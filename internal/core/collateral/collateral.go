@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
@@ -28,10 +29,13 @@ import (
 type Node interface {
 	// Covers reports whether this relay's list of builders lets a bid stand on collateral.
 	Covers(*auction.Rank) bool
+	Lodged(*auction.Rank) trust.Lodging
 	// Whole reports whether that list has every lien that this voter must answer for.
 	Whole() bool
 	// MakesWay reports whether a successor to the roster has been accepted.
 	MakesWay() bool
+	// Changing reports whether one may have been, or soon may be.
+	Changing() bool
 	// RanSinceOpening reports whether this run began before a slot's bidding.
 	RanSinceOpening(auction.Slot) bool
 	// Sold reports whether a signed block is known for a proposer's turn, and whether it has been published.
@@ -50,6 +54,8 @@ type Keeper struct {
 	node   Node
 
 	liens []*lien
+	// untaken is the slot from which on this run has taken no pledge.
+	untaken auction.Slot
 	// toppedAt has when each pledged step was first seen at the top of its lane, or last withdrawn.
 	toppedAt map[*auction.Bid]time.Duration
 }
@@ -59,16 +65,40 @@ func New(h *host.Host, w *window.Window, node Node) *Keeper {
 	return &Keeper{Host: h, window: w, node: node, toppedAt: map[*auction.Bid]time.Duration{}}
 }
 
-// Takes reports whether this relay may pledge a bid, or hold one that is pledged.
+// Takes reports whether this relay may pledge a bid, or hold one that is pledged, and if so notes that it has.
 func (k *Keeper) Takes(bid *auction.Bid) bool {
 	unsynced := func(l *lien) bool { return l.Rank.Builder == bid.Rank.Builder && l.stage <= syncing }
-	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.mayBack(bid.Key.Slot) && !k.pledgedToAnother(bid)
+	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.mayBack(bid.Key.Slot) && !k.pledgedToAnother(bid) && k.take(bid)
 }
 
-// mayBack is false for a voter that may have forgotten a lien or a pledge, and in a roster whose liens would need its successor.
+// Stages does the same for a staged copy, which needs a lien too if nobody is left who knows that it was no pledge.
+func (k *Keeper) Stages(bid *auction.Bid) bool {
+	lodged := k.node.Lodged(&bid.Rank)
+	return lodged == trust.NobodyHas || lodged == trust.Beyond || k.take(bid)
+}
+
+// take fails in a roster whose liens might need its successor.
+func (k *Keeper) take(bid *auction.Bid) bool {
+	if k.node.Changing() {
+		return false
+	}
+	k.untaken = max(k.untaken, bid.Key.Slot+1)
+	return true
+}
+
+// Outstanding reports whether a pledge that this relay took, in this run or an earlier one, may still need a lien.
+func (k *Keeper) Outstanding() bool {
+	first := auction.Slot(max(k.NetworkTime, 0) / k.SlotDuration) //nolint:gosec // not negative
+	if k.isOver(first) {
+		first++
+	}
+	return k.untaken > max(first, k.window.Oldest()) || !k.node.RanSinceOpening(first) && k.node.Lodged(&auction.LowestRank) != trust.NobodyHas
+}
+
+// mayBack is false for a voter that may have forgotten a lien or a pledge.
 func (k *Keeper) mayBack(slot auction.Slot) bool {
 	remembers := !k.Self.Voter || k.node.Whole() && k.node.RanSinceOpening(slot)
-	return remembers && !k.node.MakesWay() && k.lastSlotIsSettled(slot)
+	return remembers && k.lastSlotIsSettled(slot)
 }
 
 // lastSlotIsSettled keeps a pledge from costing the slot before its delivery.

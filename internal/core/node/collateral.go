@@ -4,7 +4,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // forCollateral implements collateral.Node.
@@ -13,7 +13,15 @@ type forCollateral struct{ n *Node }
 func (v forCollateral) Covers(rank *auction.Rank) bool { return v.n.covers(rank) }
 
 func (v forCollateral) Whole() bool    { return v.n.gossip.IsWhole() }
-func (v forCollateral) MakesWay() bool { return v.n.handover.Fenced(recovery.NoFloor - 1) }
+func (v forCollateral) MakesWay() bool { return v.n.handover.Accepted() }
+func (v forCollateral) Changing() bool { return v.n.handover.UnderWay() }
+
+func (v forCollateral) Lodged(rank *auction.Rank) trust.Lodging {
+	if v.n.config.Lodged == nil {
+		return trust.NobodyHas
+	}
+	return v.n.config.Lodged(rank)
+}
 
 func (v forCollateral) RanSinceOpening(slot auction.Slot) bool {
 	return v.n.delivery.RanSinceOpening(slot)

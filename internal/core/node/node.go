@@ -115,15 +115,16 @@ func New(config Config, now Time) *Node {
 	}
 	n.recovery = recovery.New(h, recovering{n}, config.Saved.Recovery, config.Marks, config.ChainSlot)
 	n.recovery.LaterInstalled, n.recovery.FoundBy = config.LaterInstalled, config.FoundBy
-	n.handover = handover.New(h, n.recovery, config.Saved.Paxos)
 	n.window = window.New(h, n.windowMoved)
+	n.collateral = collateral.New(h, n.window, forCollateral{n})
+	n.handover = handover.New(h, n.recovery, n.collateral, config.Saved.Paxos)
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
 	n.delivery = delivery.New(h, n.window, forDelivery{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign, n.delivery.WhyNotDeliver)
 	n.headers.Notes = n.delivery
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
-	n.collateral, n.delivery.Lodged = collateral.New(h, n.window, forCollateral{n}), n.config.Lodged
+	n.delivery.Lodged = n.config.Lodged
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Lanes: n.lanes, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
 		PledgeFailed: n.collateral.Failed,
@@ -182,7 +183,7 @@ func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bi
 	switch m := m.(type) {
 	case *message.Copy:
 		bid = bid.Sequenced(m.Sequence)
-		if bid = bid.AsPledged(m.Pledged); bid.Pledged && !n.collateral.Takes(bid) {
+		if bid = bid.AsPledged(m.Pledged); bid.Pledged && !n.collateral.Takes(bid) || m.Staged && !n.collateral.Stages(bid) {
 			return
 		}
 		if bid = bid.Marked(m.Raises); !m.Staged {

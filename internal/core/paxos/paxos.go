@@ -74,6 +74,9 @@ func (s State) Merge(other State) State {
 	return s
 }
 
+// Begun reports whether any ballot has.
+func (s State) Begun() bool { return s.Promised.Number > 0 }
+
 // Accepts reports whether the state counts toward its handover. It does not once a
 // later ballot has begun, whose leader may have found none accepted and proposed another.
 func (s State) Accepts() bool { return s.Accepted.To != 0 && s.AcceptedIn == s.Promised }

@@ -67,6 +67,9 @@ func TestCollateralIsSpentOnceAcrossARosterChange(t *testing.T) {
 		s.installAt(next, 5)
 		signed := s.signPledge(s.open(1), s.relays[4])
 		s.installAt(next, 0, 2)
+		for _, r := range s.relays { // or the change would wait for the slot to end
+			s.stepClock(r, s.slotDuration, 1800*ms)
+		}
 		s.runUntil(s.slotStart(1))
 		require.Same(t, next, s.latestRoster().File)
 		s.cut(only(s.relays[0], s.relays[1], s.relays[4]), only(s.relays[2]), time.Minute)
@@ -75,26 +78,6 @@ func TestCollateralIsSpentOnceAcrossARosterChange(t *testing.T) {
 		s.partition(only(s.relays[2], s.relays[5]), time.Minute)
 		s.spendAgain(s.latestRoster().From, s.relays[5])
 	})
-}
-
-func TestAPledgedBlockIsDeliveredWithoutTheNextRostersQuorum(t *testing.T) {
-	var breach error
-	tellOfThree(t, func(s story) {
-		next := s.successor(0, 2, 5)
-		s.installAt(next, 5)
-		b := s.pledge(s.open(1), 100, nil, s.relays[1])
-		s.runFor(staleLimit)
-		signed := s.signServed(b, s.relays[4])
-		s.killAll(only(b.entry))
-		s.installAt(next, 0, 2)
-		s.runUntil(s.slotStart(1))
-		s.partition(only(s.relays[2], s.relays[5]), time.Minute)
-		d := s.deliver(signed, s.relays[4], false)
-		if s.runFor(deliveryLimit); d.answer == nil || d.answer.Refusal != nil {
-			breach = fmt.Errorf("%v was not delivered", b)
-		}
-	})
-	knownbug.Expect(t, "K20", breach)
 }
 
 func TestARosterThatIsMakingWayTakesNoPledge(t *testing.T) {

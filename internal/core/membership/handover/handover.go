@@ -40,8 +40,9 @@ type Save struct{ State paxos.State }
 
 // Handover is one relay's part in the agreement. Only voters propose and accept.
 type Handover struct {
-	host   *host.Host
-	memory Memory
+	host    *host.Host
+	memory  Memory
+	pledges Pledges
 
 	// state is what this relay knows, and saved what its disk does.
 	state, saved paxos.State
@@ -53,14 +54,17 @@ type Handover struct {
 	// backs is the successor that this relay wants, and viable whether a quorum of it is running.
 	backs  paxos.Handover
 	viable bool
+	// backedAt is when a promise may last have named one. Lapsed is set once nothing can come of that.
+	backedAt time.Duration
+	lapsed   bool
 
 	promises                map[roster.RelayID]*message.Promise
 	nextPrepare, nextBallot time.Duration
 }
 
 // New resumes the agreement from what the disk holds.
-func New(h *host.Host, memory Memory, saved paxos.State) *Handover {
-	return &Handover{host: h, memory: memory, state: saved, saved: saved, promises: map[roster.RelayID]*message.Promise{}}
+func New(h *host.Host, memory Memory, pledges Pledges, saved paxos.State) *Handover {
+	return &Handover{host: h, memory: memory, pledges: pledges, state: saved, saved: saved, backedAt: h.Now, promises: map[roster.RelayID]*message.Promise{}}
 }
 
 // State returns what this relay knows. It travels with freshness, so a relay that is
@@ -107,7 +111,7 @@ func (h *Handover) Voted(slot auction.Slot) { h.lastVoted = max(h.lastVoted, slo
 
 // Tick asks the voters for their promises, while a handover is wanted or under way.
 func (h *Handover) Tick() {
-	wanted := h.backs.To != 0 || h.state.Accepted.To != 0
+	wanted := h.backs.To != 0 || h.UnderWay()
 	if !wanted || !h.host.Self.Voter || h.state.Chosen.To != 0 || !h.host.Due(h.nextPrepare) {
 		return
 	}
@@ -122,7 +126,7 @@ func (h *Handover) Tick() {
 func (h *Handover) OnPrepare(from host.Route, prepare *message.Prepare) {
 	h.Merge(prepare.Paxos)
 	if untouched, known := h.memory.Untouched(); known {
-		h.host.Send(from, &message.Promise{Asked: prepare.Asked, Paxos: h.saved, Backs: h.backs.To, Untouched: untouched})
+		h.host.Send(from, &message.Promise{Asked: prepare.Asked, Paxos: h.saved, Backs: h.backing(), Untouched: untouched})
 	}
 }
 
@@ -135,6 +139,7 @@ func (h *Handover) OnPromise(from host.Route, promise *message.Promise) {
 	h.promises[from.Peer] = promise
 	maps.DeleteFunc(h.promises, func(_ roster.RelayID, p *message.Promise) bool { return now-p.Asked.At >= host.VoteLifetime })
 	h.Merge(promise.Paxos)
+	h.noteLapse()
 
 	switch {
 	case h.state.Chosen.To != 0:
@@ -168,7 +173,9 @@ func (h *Handover) proposal() paxos.Handover {
 		return h.state.Accepted
 	}
 	untouched, known := h.memory.Untouched()
-	if !known || !h.viable || !h.quorum(func(p *message.Promise) bool { return p.Backs == h.backs.To }) {
+	// A voter that knew of no ballot may have taken a pledge since.
+	backs := func(p *message.Promise) bool { return p.Backs == h.backs.To && p.Paxos.Begun() == h.state.Begun() }
+	if !known || !h.viable || !h.quorum(backs) {
 		return paxos.Handover{}
 	}
 	// The slots before this roster's first are its predecessor's, whose voters have promised nothing about them.

@@ -21,8 +21,12 @@ type untouchedFrom auction.Slot
 
 func (u untouchedFrom) Untouched() (auction.Slot, bool) { return auction.Slot(u), u > 0 }
 
+type noPledges struct{}
+
+func (noPledges) Outstanding() bool { return false }
+
 func start(id roster.RelayID, memory Memory, saved paxos.State, seed uint64, now time.Duration) *Handover {
-	return New(host.New(rostertest.Voters(1, 1, 1), id, time.Second, seed, now), memory, saved)
+	return New(host.New(rostertest.Voters(1, 1, 1), id, time.Second, seed, now), memory, noPledges{}, saved)
 }
 
 func (h *Handover) handle(from host.Route, m message.Message) {
