@@ -14,7 +14,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - Gloas header requests that came over a third of a slot early took 200 to 450 ms, and some were then refused.
 - In Gloas, relays called an ancestor of the head `abandoned_parent`, once. The slot had opened on it, a late child withheld its payload, and a rival child replaced that one. `dropsRival` is the suspect.
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.
-- A relay whose only node died between a reorg and its undoing gave bids a final `abandoned_parent`, in one slot.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
 - With one voter on a much shorter `retention`, a query of received bids that took 3.3 s across a cut got 200 without an acknowledged bid. 240 aimed queries were right.
   The code allows it: `ledger.gather` reads its own rows first and the others' up to 3 s later. A bid that repair copies to a voter already read, and that retention then deletes at one not yet read, is in no reply.

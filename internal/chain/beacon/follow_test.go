@@ -180,10 +180,10 @@ func TestALateListenerLearnsWhatReorgsItMissed(t *testing.T) {
 				want := []auction.Word{{Key: auction.Key{Slot: 4, Parent: auction.Hash{1}}, Elsewhere: true}}
 				client.Watch(want[0].Key, auction.Hash{2}) // yet to reach the node
 				for _, parent := range slot.Parents {
-					word := auction.Word{Key: parent.Attributes.Opening().Key, Stance: auction.Orphaned}
+					word := auction.Word{Key: parent.Attributes.Opening().Key, Stance: auction.Orphaned, Elsewhere: true}
 					client.Watch(word.Key, parent.Attributes.ParentRoot)
 					if parent == slot.Final() {
-						word.Stance = auction.OnChain
+						word.Stance, word.Elsewhere = auction.OnChain, false
 					}
 					want = append(want, word)
 				}

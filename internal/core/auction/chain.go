@@ -39,7 +39,7 @@ type Word struct {
 	// Announced is set if they gave these very attributes.
 	Announced bool
 	Stance    Stance
-	// Elsewhere is set if they never had the parent, and have another block in its place.
+	// Elsewhere is set while a connected one has something else in the parent's place. Unlike a stance, it never outlasts its node.
 	Elsewhere bool
 	// Survived is set in a tip if the node's last word had the parent on its chain, after it had dropped another root for the same hash.
 	Survived bool

@@ -203,11 +203,10 @@ func (f *forkChoice) judgeEvent() {
 func (f *forkChoice) judge() {
 	chain, next := f.chain(), f.drops+1
 	for root, b := range f.blocks {
-		rulesOut := func(link auction.Hash) bool { return f.blocks[link].cannotDescendFrom(root, b) }
 		switch {
 		case slices.Contains(chain, root):
 			b.standing, b.wasSeen, b.threatened, b.seenToGo = onChain, true, false, false
-		case b.standing == onChain && slices.ContainsFunc(chain, rulesOut):
+		case b.standing == onChain && f.rulesOut(chain, root):
 			b.standing, b.droppedAt, f.drops = orphaned, next, next
 			b.timesDropped++
 		}
@@ -215,6 +214,12 @@ func (f *forkChoice) judge() {
 	for _, root := range chain {
 		f.blocks[root].placedAt = f.drops
 	}
+}
+
+// rulesOut reports whether what is known of a chain proves that a block is not on it.
+func (f *forkChoice) rulesOut(chain []auction.Hash, root auction.Hash) bool {
+	b := f.find(root)
+	return !slices.Contains(chain, root) && slices.ContainsFunc(chain, func(link auction.Hash) bool { return f.blocks[link].cannotDescendFrom(root, &b) })
 }
 
 func (b *block) cannotDescendFrom(root auction.Hash, other *block) bool {

@@ -9,6 +9,7 @@ import (
 // word is what the nodes say of an auction, whoever announced it.
 func (s *Set) word(key auction.Key, root auction.Hash) auction.Word {
 	w := auction.Word{Key: key, Stance: s.stance(key, root)}
+	w.Elsewhere = w.Stance.IsAbandoned() && slices.ContainsFunc(s.feeds, func(f *Feed) bool { return f.isStillWithout(key, root) })
 	if w.Stance != auction.Doubtful {
 		return w
 	}

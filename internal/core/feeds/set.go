@@ -117,7 +117,7 @@ func (s *Set) addAnnounced(view *auction.FeedView, f *Feed, latest auction.Slot)
 		word := s.word(key, a.Root)
 		hasLiveRival := slices.ContainsFunc(view.Words, func(w auction.Word) bool { return w.Key.Bare() == key.Bare() && !w.Stance.IsAbandoned() })
 		if word.Stance.IsAbandoned() || !hasLiveRival && (f.isCurrent(i) || word.Stance.IsOnChain()) {
-			word.Announced, word.Elsewhere = true, word.Stance == auction.Unknown && s.isOutranked(f, key, a.Root)
+			word.Announced, word.Elsewhere = true, word.Elsewhere || word.Stance == auction.Unknown && s.isOutranked(f, key, a.Root)
 			view.Openings, view.Words = append(view.Openings, a.Opening), append(view.Words, word)
 		}
 	}
@@ -130,7 +130,7 @@ func (s *Set) addWatched(view *auction.FeedView, f *Feed) {
 			view.Unplaced = append(view.Unplaced, key.Bare())
 		}
 		word := s.word(key, root)
-		word.Elsewhere = word.Stance == auction.Unknown && f.isElsewhere(key.Slot, root)
+		word.Elsewhere = word.Elsewhere || word.Stance == auction.Unknown && f.isElsewhere(key.Slot, root)
 		mayChange := asking && (f.stream == 0 || key.Slot <= f.joined) && (root != f.forks.head || f.awaitsHead) && !word.Stance.IsAbandoned() && !word.Shaken
 		if !mayChange && !auction.WordOn(view.Words, key).Announced {
 			view.Words = append(view.Words, word)

@@ -109,6 +109,15 @@ func (f *Feed) isElsewhere(slot auction.Slot, root auction.Hash) bool {
 	return f.Connected && !missing && f.HeadSlot()+1 >= max(slot, 2) && !slices.Contains(f.forks.chain(), root)
 }
 
+// isStillWithout reports whether the node has shown, since the last gap in its stream, that it builds without a parent.
+func (f *Feed) isStillWithout(key auction.Key, root auction.Hash) bool {
+	if !f.knowsHead() || f.Hung {
+		return false
+	}
+	last, announced := f.lastOn(key, root)
+	return f.forks.rulesOut(f.forks.chain(), root) || announced && last.key().Parent != key.Parent && last.stream == f.stream
+}
+
 // mayCarry reports whether a hash may be that of a block's own payload. One that was a parent for the block's slot is older.
 func (f *Feed) mayCarry(b block, hash auction.Hash) bool {
 	if b.resolved {
@@ -159,12 +168,18 @@ func (f *Feed) mayLeaveOutOfAny(key auction.Key) bool {
 
 // buildsAround reports whether the node now builds a slot on the same beacon block, but another execution block.
 func (f *Feed) buildsAround(key auction.Key, root auction.Hash) bool {
+	last, announced := f.lastOn(key, root)
+	return announced && last.key().Parent != key.Parent
+}
+
+// lastOn returns the node's last announcement for an auction's slot that has its parent hash or its root.
+func (f *Feed) lastOn(key auction.Key, root auction.Hash) (_ announcement, announced bool) {
 	for _, a := range slices.Backward(f.announced) {
 		if a.key().Bare() == key.Bare() || a.key().Slot == key.Slot && a.Root == root {
-			return a.key().Parent != key.Parent
+			return a, true
 		}
 	}
-	return false
+	return announcement{}, false
 }
 
 func (f *Feed) hasRival(key auction.Key, watched roots, meets func(block) bool) bool {

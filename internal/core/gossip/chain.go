@@ -195,12 +195,10 @@ func (g *Gossip) newSince(a *window.Auction) time.Duration {
 	return a.OpenedAt
 }
 
-// mayBeBack reports whether only the voters' tips abandon a parent, and no quorum vouches for its slot now. A reorg
-// back may have come since, unheard by this relay, or by voters that have kept a tip but lost the root to ask about.
+// mayBeBack reports whether an abandoned parent may have returned unheard, since no node that is being heard says that it is gone.
 func (g *Gossip) mayBeBack(key auction.Key) bool {
-	// If every relay has just restarted, even fresh tips are from before the outage.
-	unheard := g.resumed && g.listeningSince == host.Forever && g.host.Now < g.startedAt+2*feedLag
-	return !g.tips.Abandons(key) && (!g.FreshFor(key.Slot) || unheard)
+	until := host.Forever
+	return !g.tips.IsStillGone(key, g.fresh(key.Slot, &until))
 }
 
 // rivals returns the keys for a slot and parent, whether or not the window has opened them yet.

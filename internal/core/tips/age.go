@@ -74,3 +74,20 @@ func (t *Table) VouchedAt(key auction.Key) time.Duration {
 	}
 	return at
 }
+
+// IsStillGone reports whether connected nodes, this relay's or a quorum's, are known to be without a parent that has gone.
+// A word from before a gap or a restart stops the parent from being served, but cannot show that it has not come back.
+func (t *Table) IsStillGone(key auction.Key, fresh Fresh) bool {
+	if t.own.witnesses(key) {
+		return true
+	}
+	isHeard := func(tip *Tip) bool { return fresh.Since(t.HeardAt(tip.Voter)) }
+	// Only an event tells of a withheld payload, so the voters that missed it go by those that did not.
+	withheld := t.any(func(tip *Tip) bool {
+		return tip.on(key).Stance == auction.Withheld && tip.witnesses(key) && isHeard(tip)
+	}) &&
+		!t.any(func(tip *Tip) bool { return tip.vouches(key) })
+	return t.quorum(func(tip *Tip) bool {
+		return (tip.witnesses(key) || withheld && tip.mayHaveMissed(key, true)) && isHeard(tip)
+	})
+}

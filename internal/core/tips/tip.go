@@ -54,6 +54,14 @@ func (t *Tip) abandons(key auction.Key) bool {
 	return t.on(key).Stance.IsAbandoned() || t.dropsRival(key) && !t.onParent(key, isLive)
 }
 
+// witnesses adds that a connected node bears that out.
+func (t *Tip) witnesses(key auction.Key) bool {
+	if w := t.on(key); w.Stance.IsAbandoned() {
+		return w.Elsewhere
+	}
+	return t.abandons(key) && t.onParent(key, func(w auction.Word) bool { return w.Elsewhere })
+}
+
 // doubtsPayload reports whether a node may have dropped a parent that it built on, although the block is on its chain.
 func doubtsPayload(w auction.Word) bool {
 	return w.Stance == auction.Withheld || w.Stance == auction.Doubtful && (w.Announced || w.Shaken && !w.OnlyShaken)

@@ -304,7 +304,7 @@ func (t *Table) Choose(rivals []auction.Key, fresh Fresh) (auction.Key, Standing
 	}
 	live := slices.DeleteFunc(slices.Clone(rivals), func(key auction.Key) bool { return t.Judge(key, fresh) == Abandoned })
 	if len(live) == 0 {
-		return t.likeliestBack(rivals), Abandoned
+		return t.likeliestBack(rivals, fresh), Abandoned
 	}
 	favoured := t.favoured(rivals)
 	if len(favoured) == 0 {
@@ -317,9 +317,9 @@ func (t *Table) Choose(rivals []auction.Key, fresh Fresh) (auction.Key, Standing
 }
 
 // likeliestBack returns the abandoned auction for which a refusal is least sure. An unread bid may be meant for any of them.
-func (t *Table) likeliestBack(rivals []auction.Key) auction.Key {
-	onHearsay := func(key auction.Key) bool { return !t.Abandons(key) }
-	for _, mayBeBack := range []func(auction.Key) bool{t.QuorumAnnounces, t.Revived, onHearsay} {
+func (t *Table) likeliestBack(rivals []auction.Key, fresh Fresh) auction.Key {
+	unwitnessed := func(key auction.Key) bool { return !t.IsStillGone(key, fresh) }
+	for _, mayBeBack := range []func(auction.Key) bool{t.QuorumAnnounces, t.Revived, unwitnessed} {
 		if at := slices.IndexFunc(rivals, mayBeBack); at >= 0 {
 			return rivals[at]
 		}

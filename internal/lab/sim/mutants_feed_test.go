@@ -46,6 +46,22 @@ var feedMutants = []mutant{
 		"if t.own.vouches(key) {", "if true {",
 	},
 	{
+		"only a connected node calls a parent abandoned", Truthful, "feeds/stance.go",
+		"if !f.knowsHead() || f.Hung {", "if false {",
+	},
+	{
+		"a word from before a restart calls no parent abandoned", Truthful, "tips/tip.go",
+		"return w.Elsewhere\n", "return true\n",
+	},
+	{
+		"an event from before a gap calls no payload abandoned", Truthful, "feeds/stance.go",
+		" && last.stream == f.stream", "",
+	},
+	{
+		"a silent voter calls no parent abandoned", Truthful, "tips/age.go",
+		"return fresh.Since(t.HeardAt(tip.Voter))", "return true",
+	},
+	{
 		"a silent voter vouches for nothing", Abandoned, "tips/age.go",
 		"at = max(at, t.asOf[i])", "at = always",
 	},

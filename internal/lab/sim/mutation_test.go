@@ -51,6 +51,11 @@ var stories = map[string]string{
 	"a pledge with no verdict is withdrawn":                "TestAPledgeIsWithdrawnThoughItsEntryRelayDies",
 	"a pledge's cut spares the bid that has passed":        "TestAReplaceableBidThatPassesAfterItsPledgeWasWithdrawnStands",
 
+	"only a connected node calls a parent abandoned":         "TestAParentThatCameBackUnheardIsNotCalledAbandonedHoweverLongTheNodesAreAway",
+	"a word from before a restart calls no parent abandoned": "TestAParentThatCameBackUnheardIsNotCalledAbandonedHoweverLongTheNodesAreAway",
+	"an event from before a gap calls no payload abandoned":  "TestAPayloadThatCameBackInAGapIsNotCalledAbandoned",
+	"a silent voter calls no parent abandoned":               "TestARelayThatHearsNobodyCallsNoParentAbandoned",
+
 	"a reorg takes a node's own wrong root":                    "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",
 	"bids are repaired before the next move":                   "TestSeatsGoBackOnlyAsFastAsBidsAreRepaired",
 	"a witness gives up the slot that clocks have on sale":     "TestClocksRemindAWholeNetworkOfSnapshotsOfASlot",

@@ -220,9 +220,7 @@ func TestALateHeadsParentIsServedThoughEveryRelayHasRestarted(t *testing.T) {
 
 func TestAParentThatCameBackDuringAnOutageIsNotCalledAbandonedBeforeANodeIsHeard(t *testing.T) {
 	tell(t, func(s story) {
-		first := s.open(1)
-		s.reorg(s.newKey(1))
-		s.runFor(staleLimit)
+		first := s.leave()
 		stopping(crash).strike(s.world, everyone, 120*ms)
 		for _, r := range s.relays {
 			s.breakStream(r, 900*ms)
@@ -235,5 +233,83 @@ func TestAParentThatCameBackDuringAnOutageIsNotCalledAbandonedBeforeANodeIsHeard
 		require.NotNil(t, b.refusal)
 		require.Equal(t, auction.Unavailable, b.refusal.Code)
 		s.refuses(s.voters(usEast)[0], first, auction.Unavailable)
+	})
+}
+
+// noneCallsAbandoned requires that some relays send both bids and proposers elsewhere.
+func (s story) noneCallsAbandoned(key auction.Key, among group) {
+	for _, r := range s.list(among) {
+		b := s.newBid(key, 1, 1)
+		s.offer(b, r)
+		header := s.header(r, key)
+		s.runFor(50 * ms)
+		for _, refusal := range []*auction.Refusal{b.refusal, header.Refusal} {
+			require.NotNil(s.t, refusal, "%v", r)
+			if refusal.Code != auction.Unavailable {
+				s.violate(Truthful, "%v answered %s for a parent that is back on the chain", r, refusal.Code)
+			}
+		}
+	}
+}
+
+// leave opens a slot, and has every relay see its parent go.
+func (s story) leave() (first auction.Key) {
+	first = s.open(1)
+	s.reorg(s.newKey(1))
+	s.runFor(staleLimit)
+	return first
+}
+
+func TestAParentThatCameBackUnheardIsNotCalledAbandonedHoweverLongTheNodesAreAway(t *testing.T) {
+	for name, restarted := range map[string]group{"all restart": everyone, "most restart": in(usEast, usWest, euWest), "none restarts": only()} {
+		t.Run(name, func(t *testing.T) {
+			tellInSlotsOf(t, 6*time.Second, func(s story) {
+				first := s.leave()
+				stopping(crash).strike(s.world, restarted, 120*ms)
+				toEach((*world).breakStream)(s.world, everyone, time.Minute)
+				s.reorg(first)
+				s.runFor(2500 * ms)
+				s.noneCallsAbandoned(first, only(s.voters(usEast)[0], s.voters(tokyo)[0], s.follower(usEast)))
+			})
+		})
+	}
+}
+
+func TestAPayloadThatCameBackInAGapIsNotCalledAbandoned(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		s.reorg(full)
+		s.runFor(staleLimit)
+		s.reorg(empty)
+		s.runFor(staleLimit)
+		s.refuses(s.voters(usEast)[0], full, auction.AbandonedParent)
+		toEach((*world).breakStream)(s.world, everyone, 100*ms)
+		s.reorg(full)
+		s.runFor(2 * staleLimit)
+		s.noneCallsAbandoned(full, in(usEast))
+	})
+}
+
+func TestARelayThatHearsNobodyCallsNoParentAbandoned(t *testing.T) {
+	tell(t, func(s story) {
+		alone := s.voters(tokyo)[0]
+		s.breakStream(alone, time.Minute)
+		first := s.leave()
+		s.refuses(alone, first, auction.AbandonedParent)
+		s.killAll(only(alone).others)
+		s.reorg(first)
+		s.runFor(2 * staleLimit)
+		s.noneCallsAbandoned(first, only(alone))
+	})
+}
+
+func TestAParentThatStaysAwayIsCalledAbandonedOnceTheNodesAreHeardAgain(t *testing.T) {
+	tell(t, func(s story) {
+		first, deaf := s.leave(), s.follower(usEast)
+		stopping(crash).strike(s.world, everyone, 120*ms)
+		s.breakStream(deaf, time.Minute)
+		s.runFor(time.Second)
+		s.refuses(s.voters(tokyo)[0], first, auction.AbandonedParent)
+		s.refuses(deaf, first, auction.AbandonedParent)
 	})
 }
