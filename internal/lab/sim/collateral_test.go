@@ -228,13 +228,17 @@ func TestABlockKnownOnlyByItsStagedCopyTakesALienAfterEveryRelayRestarts(t *test
 func TestSeedsWithCollateral(t *testing.T) {
 	sideBySide(t)
 	counts := map[string]int{}
-	for _, first := range []uint64{pledgingFrom, replacingFrom + pledgingFrom} {
-		Sweep(t.Context(), first, first+10, 1, 2, func(r Result) {
-			assert.Empty(t, r.Violations, "seed %d", r.Seed)
-			for what, count := range r.Counts {
-				counts[what] += count
-			}
-		})
+	const released = "collateral: an invalid block is released"
+	// Any change to the core changes which seeds get that far.
+	for from := uint64(0); from < 100 && counts[released] == 0; from += 10 {
+		for _, first := range []uint64{pledgingFrom + from, replacingFrom + pledgingFrom + from} {
+			Sweep(t.Context(), first, first+10, 1, 2, func(r Result) {
+				assert.Empty(t, r.Violations, "seed %d", r.Seed)
+				for what, count := range r.Counts {
+					counts[what] += count
+				}
+			})
+		}
 	}
-	require.Positive(t, counts["collateral: an invalid block is released"])
+	require.Positive(t, counts[released])
 }
