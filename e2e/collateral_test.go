@@ -48,9 +48,9 @@ func startSecured(t *testing.T) *secured {
 	return n
 }
 
-// pledgeInvalid bids an invalid block, and calls served once another relay gives out its header with no verdict.
+// pledge bids a block, and calls served once another relay gives out its header with no verdict.
 // A busy machine may miss that second, so it goes on to later slots until served is content.
-func (n *secured) pledgeInvalid(t *testing.T, served func(*chain.Parent, ethtest.Header, func() answer) bool) {
+func (n *secured) pledge(t *testing.T, extraData string, served func(*chain.Parent, ethtest.Header, func() answer) bool) {
 	t.Helper()
 	for range 8 {
 		parent := n.nextAuction().Final()
@@ -59,7 +59,7 @@ func (n *secured) pledgeInvalid(t *testing.T, served func(*chain.Parent, ethtest
 			continue
 		}
 		bid := n.newBid(parent, 0.5e18)
-		bid.ExtraData = chain.InvalidExtraData
+		bid.ExtraData = extraData
 		submission, slotStart := bid.Submit(n.body(parent.Attributes.Slot, 0)), n.eth.SlotStart(parent.Attributes.Slot)
 		sleepUntil(slotStart.Add(-700 * time.Millisecond))
 		verdict := n.offerUnjudged(t, submission)
@@ -143,31 +143,56 @@ func TestABidThatFailsOnCollateralIsWithdrawnAndEndsThePrivilege(t *testing.T) {
 		}, 20*time.Second, 50*time.Millisecond)
 		return n.timedAsVisible(t, parent.Attributes.Slot, header.BlockHash())
 	}
-	n.pledgeInvalid(t, failsAndIsGone)
+	n.pledge(t, chain.InvalidExtraData, failsAndIsGone)
 	shown := n.builders(t, tokyo, "add %s --name acme --collateral-eth 0.5", firstBuilder.Public())
 	require.Regexp(t, "(?s)ON HOLD.*was bid at 0.5 ETH: simulation failed", shown)
 	require.NotContains(t, shown, "OWES")
 
 	require.NotContains(t, n.builders(t, euNorth, "reinstate acme"), "ON HOLD")
-	n.pledgeInvalid(t, failsAndIsGone)
+	n.pledge(t, chain.InvalidExtraData, failsAndIsGone)
+}
+
+// sellAndLoseVerdict kills a pledged block's entry relay, and sells it. The simulator is held until sold calls resume.
+func (n *secured) sellAndLoseVerdict(t *testing.T, extraData string, sold func(resume func() answer) bool) (signed []string) {
+	t.Helper()
+	n.pledge(t, extraData, func(parent *chain.Parent, header ethtest.Header, verdict func() answer) bool {
+		restart := n.breakNow(t, scenario.Kill, "us-east-1")
+		signed = append(signed, header.BlockHash().String())
+		n.insist(t, euWest, blocksV1, sszType, header.SignBlock(n.eth, parent.Attributes).SSZ())
+		if n.comesToHaveDebts(t, true) && sold(verdict) {
+			return true
+		}
+		require.NoError(t, restart())
+		n.awaitReady(t, usEast)
+		n.builders(t, euWest, "reinstate acme")
+		return false
+	})
+	return signed
+}
+
+func (n *secured) comesToHaveDebts(t *testing.T, some bool) bool {
+	for asked := time.Now(); time.Since(asked) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		var report status.BuilderReport
+		err := status.Fetch(t.Context(), n.Relays()[euWest].AdminURL(), "/builders", &report)
+		if err == nil && slices.ContainsFunc(report.Builders, func(row status.BuilderRow) bool { return len(row.Debts) > 0 }) == some {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAValidBlockThatWasSoldEndsItsHoldThoughItsEntryRelayDied(t *testing.T) {
+	n := startSecured(t)
+	n.sellAndLoseVerdict(t, "valid", func(resume func() answer) bool {
+		resume()
+		return n.comesToHaveDebts(t, false)
+	})
+	require.Empty(t, n.account(t, euWest).Failures)
 }
 
 func TestABuilderOwesForAnInvalidBlockThatWasSoldThoughItsEntryRelayDied(t *testing.T) {
 	n := startSecured(t)
-	var signed []string
-	n.pledgeInvalid(t, func(parent *chain.Parent, header ethtest.Header, _ func() answer) bool {
-		restart := n.breakNow(t, scenario.Kill, "us-east-1")
-		signed = append(signed, header.BlockHash().String())
-		n.insist(t, euWest, blocksV1, sszType, header.SignBlock(n.eth, parent.Attributes).SSZ())
-		for asked := time.Now(); time.Since(asked) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
-			if len(n.account(t, euWest).Debts) > 0 {
-				return true
-			}
-		}
-		require.NoError(t, restart())
-		n.awaitReady(t, usEast)
-		return false
-	})
+	signed := n.sellAndLoseVerdict(t, chain.InvalidExtraData, func(func() answer) bool { return true })
 	var account status.Account
 	require.Eventually(t, func() bool { account = n.account(t, tokyo); return account.Owes != nil }, 30*time.Second, 100*time.Millisecond)
 	require.Equal(t, config.Ether(auction.Wei(0.5e18)), *account.Owes)

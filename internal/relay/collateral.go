@@ -27,6 +27,24 @@ func (r *Relay) takeLien(job collateral.Lien) {
 	r.driver.step(node.Liened{Lien: job, Synced: synced, SinceRefill: r.builders.SinceRefill()})
 }
 
+func (r *Relay) rerun(job collateral.Rerun) {
+	if r.simulator == nil || !r.builders.AwaitsVerdict(job.Bid.Pledge()) {
+		return
+	}
+	bid, pieces, err := r.store.Get(job.Bid.Ref())
+	if err == nil {
+		err = r.validation.Rerun(context.Background(), bid, pieces, eth.ParentRootOf(job.Opening))
+	}
+	switch refusal := asRefusal(err); {
+	case err == nil:
+		r.recordDecision(trust.Discharge(job.Bid.Pledge()), false)
+	case refusal.Code != auction.SimulationFailed:
+		r.log.Warn("a block that was sold on collateral still has no verdict", "slot", job.Bid.Key.Slot, "error", err)
+	case r.builders.AwaitsVerdict(job.Bid.Pledge()): // its builder may have been reinstated meanwhile
+		r.forfeit(collateral.Forfeit{Bid: bid, Verdict: refusal.Detail})
+	}
+}
+
 func (r *Relay) forfeit(e collateral.Forfeit) {
 	bid, signed := e.Bid, ""
 	go r.log.Error("a bid that stood on collateral is invalid", "builder", bid.Rank.Builder.String(), "slot", bid.Key.Slot, "block", bid.Rank.BlockHash.String(), "verdict", e.Verdict)

@@ -54,6 +54,8 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.takeLien(e)
 	case collateral.Discharge:
 		go r.recordDecision(trust.Discharge(e.Pledge), false)
+	case collateral.Rerun:
+		go r.rerun(e)
 	case collateral.Forfeit:
 		r.forfeit(e)
 	case delivery.Lookup:

@@ -9,7 +9,7 @@
 //   - a voter that has held a builder's pledge for a later slot takes no new lien on it.
 //
 // Releasing and storing each need a quorum, and any two quorums share a voter. So after one unproved block
-// has been released, no other is until that has been proved or an operator has reinstated the builder.
+// has been released, no other is until that has been proved (settle.go) or an operator has reinstated the builder.
 // A voter that is new or has lost its disk has its list refilled first, and a lien that the refill may have missed goes to a quorum.
 package collateral
 
@@ -42,6 +42,8 @@ type Node interface {
 	Sold(slot auction.Slot, proposer auction.PublicKey) (claimed, published bool)
 	// Imported reports whether a beacon node has executed and kept a claimed block's payload.
 	Imported(*message.Claim) bool
+	// Rival reports whether a claim's turn has another signed block, and what that sold if it is known to have been released.
+	Rival(*message.Claim) (signed bool, released *message.Sale)
 	// Claim gives delivery a claim to vote on.
 	Claim(host.Route, *message.Claim)
 	Withdraw(bid *auction.Bid, waiting ...func(won bool))
@@ -135,10 +137,10 @@ func hasPledge(a *window.Auction, builder auction.PublicKey) bool {
 	return top != nil && top.Pledged || slices.ContainsFunc(a.Records, func(r *window.Record) bool { return r.Bid.Pledged && r.Bid.Rank.Builder == builder })
 }
 
-// Tick withdraws the pledges that have had no verdict in time, and discharges the liens that are no longer needed.
+// Tick withdraws the pledges that have had no verdict in time, and settles liens.
 func (k *Keeper) Tick() {
 	k.withdrawOverdue()
-	k.dischargeProved()
+	k.settleLiens()
 }
 
 // Forget drops what concerns the slots that have left the window.

@@ -20,9 +20,6 @@ type Lien struct {
 	ToQuorum bool
 }
 
-// Discharge is an effect: the block has proved good, so any relay's lien for it ends.
-type Discharge struct{ auction.Pledge }
-
 type stage uint8
 
 const (
@@ -39,6 +36,8 @@ type lien struct {
 	// claim is the first that needed it, and held are those that wait for the disk.
 	claim *message.Claim
 	held  []heldClaim
+
+	rerunAt, askAt time.Duration
 }
 
 type heldClaim struct {
@@ -46,7 +45,7 @@ type heldClaim struct {
 	claim *message.Claim
 }
 
-// OnClaim lets delivery vote on a claim once each of its pledges has a lien, or has proved good.
+// OnClaim lets delivery vote on a claim once each of its pledges has a lien, or needs none.
 func (k *Keeper) OnClaim(from host.Route, m *message.Claim) {
 	if claimed, _ := k.node.Sold(m.Slot, m.Proposer); m.Probe && !claimed {
 		k.node.Claim(from, m) // the answer is no vote
@@ -73,10 +72,10 @@ func (k *Keeper) lienFor(pledge auction.Pledge, claim *message.Claim) *lien {
 	if at := slices.IndexFunc(k.liens, func(l *lien) bool { return l.Pledge == pledge }); at >= 0 {
 		return k.liens[at]
 	}
-	l := &lien{Pledge: pledge, claim: claim}
+	l := &lien{Pledge: pledge, claim: claim, rerunAt: k.Now + rerunAfter}
 	later := func(a *window.Auction) bool { return a.Key.Slot > pledge.Slot && hasPledge(a, pledge.Rank.Builder) }
 	switch {
-	case k.isProved(l):
+	case k.isNeedless(l):
 		k.discharge(l)
 	case pledge.Slot < k.window.Oldest() || k.isOver(pledge.Slot) || slices.ContainsFunc(k.window.Auctions(), later):
 		return nil
@@ -116,24 +115,4 @@ func (k *Keeper) letGo(l *lien) {
 	for _, h := range held {
 		k.OnClaim(h.from, h.claim)
 	}
-}
-
-func (k *Keeper) dischargeProved() {
-	for _, l := range k.liens {
-		if l.stage != discharged && k.isProved(l) {
-			k.discharge(l)
-			k.letGo(l)
-		}
-	}
-}
-
-func (k *Keeper) discharge(l *lien) {
-	l.stage = discharged
-	k.Emit(Discharge{l.Pledge})
-}
-
-// isProved takes an import for proof only from Gloas on. Until then a block can be valid though its payment failed.
-func (k *Keeper) isProved(l *lien) bool {
-	passed := func(r *window.Record) bool { return !r.Bid.Pledged && !l.Rank.Beats(&r.Bid.Rank) }
-	return slices.ContainsFunc(k.window.RecordsOf(l.Slot, l.Rank.BlockHash), passed) || k.PayloadDue(l.Slot) > 0 && k.node.Imported(l.claim)
 }

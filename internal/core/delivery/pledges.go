@@ -110,3 +110,14 @@ func (d *Deliverer) Sold(slot auction.Slot, proposer auction.PublicKey) (claimed
 func (d *Deliverer) Imported(m *message.Claim) bool {
 	return d.claimOf(turn{m.Slot, m.Proposer}).isImported(m.Root)
 }
+
+// Rival reports whether a claim's turn has another signed block, and what that sold if it is known to have been released.
+func (d *Deliverer) Rival(m *message.Claim) (signed bool, released *message.Sale) {
+	c := d.claimOf(turn{m.Slot, m.Proposer})
+	for _, s := range c.sales {
+		if s.Root != m.Root && (s.given || c.isPublished(s.Root)) {
+			return true, &s.Sale
+		}
+	}
+	return slices.ContainsFunc(c.roots, func(root auction.Hash) bool { return root != m.Root }), nil
+}

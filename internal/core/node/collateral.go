@@ -48,3 +48,5 @@ func (n *Node) staged(e Staged) {
 	}
 	n.admission.Staged(e.Request, e.Upload)
 }
+
+func (v forCollateral) Rival(m *message.Claim) (bool, *message.Sale) { return v.n.delivery.Rival(m) }

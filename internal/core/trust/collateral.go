@@ -10,7 +10,7 @@ import (
 
 // Relays take these decisions by the rules of package collateral. Either makes a builder's bids wait for the simulator.
 const (
-	// Lien says that a pledged block was sold before it had passed. It ends by itself if the block proves good.
+	// Lien says that a pledged block was sold before it had passed. It ends by itself if the block proves good, or loses its slot.
 	Lien Kind = "lien"
 	// Forfeit says that a pledged block failed, whether or not it was sold. Its note has the simulator's words.
 	Forfeit Kind = "forfeit"
@@ -95,7 +95,7 @@ type Debt struct {
 
 // Debts returns a builder's, oldest first. A slot has one, since its proposer can be owed only once.
 func (b *Book) Debts(builder auction.PublicKey) (debts []Debt) {
-	forfeits, liens := b.InForce(builder, Forfeit), b.InForce(builder, Lien)
+	liens := b.InForce(builder, Lien)
 	slices.SortFunc(liens, func(a, b Entry) int {
 		x, y := a.Evidence, b.Evidence
 		return cmp.Or(cmp.Compare(x.Slot, y.Slot), bytes.Compare(x.Value[:], y.Value[:]), x.BlockHash.Compare(y.BlockHash))
@@ -103,10 +103,20 @@ func (b *Book) Debts(builder auction.PublicKey) (debts []Debt) {
 	for _, lien := range liens {
 		sold := lien.Evidence
 		if len(debts) == 0 || debts[len(debts)-1].Slot != sold.Slot {
-			failed := slices.ContainsFunc(forfeits, func(e Entry) bool { return e.Evidence.BlockHash == sold.BlockHash })
+			failed := b.hasFailed(builder, sold.BlockHash)
 			debts = append(debts, Debt{Evidence: sold, Proved: failed || b.versions(builder)[Suspend(builder, sold.Slot).Decision] > 0})
 		}
 		debts[len(debts)-1].Most = sold.Value
 	}
 	return debts
+}
+
+func (b *Book) hasFailed(builder auction.PublicKey, block auction.Hash) bool {
+	return slices.ContainsFunc(b.InForce(builder, Forfeit), func(e Entry) bool { return e.Evidence.BlockHash == block })
+}
+
+// AwaitsVerdict reports whether a pledge has a lien, and its block is not known to have failed.
+func (b *Book) AwaitsVerdict(p auction.Pledge) bool {
+	lien := decisionOn(Lien, p)
+	return Entry{lien, b.versions(lien.Builder)[lien]}.InForce() && !b.hasFailed(lien.Builder, p.Rank.BlockHash)
 }

@@ -171,6 +171,19 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	return upload, work, err
 }
 
+// Rerun simulates a stored bid that was sold with no verdict. Its proposer has signed its gas limit, whatever it has registered since.
+func (p *Pipeline) Rerun(ctx context.Context, bid *auction.Bid, pieces payload.Payload, parentRoot auction.Hash) error {
+	header, err := eth.ParseHeader(bid)
+	if err != nil {
+		return err
+	}
+	trace := header.Trace()
+	return p.Simulate(ctx, blocksim.Block{
+		Bid: bid, GasUsed: trace.GasUsed, Fork: header.Fork, Upgrade: blocksim.UpgradeFor(p.Network, trace.Slot), Payload: pieces,
+		ParentRoot: parentRoot, RegisteredGasLimit: trace.GasLimit, Wallet: trace.Wallet, Listed: true, MustRun: true,
+	})
+}
+
 // isSecured reports whether a bid may be served while it is simulated. A block that is seen to pay can cost its proposer only by being invalid.
 func (p *Pipeline) isSecured(trace *eth.SignedTrace, terms *eth.Terms, fork eth.Fork, pieces payload.Payload) bool {
 	return p.Covers != nil && p.Covers(new(trace.Rank())) && terms.AllowsUnsimulated() && p.Network.CheckPaymentTo(trace.Wallet, fork, pieces) == nil

@@ -161,12 +161,34 @@ func (r *relay) refillLiens() {
 
 func (p *process) discharge(e collateral.Discharge) {
 	w := p.world
-	if slices.ContainsFunc(w.ledger.byBlock[e.Rank.BlockHash], func(b *bid) bool { return b.flaw != nil && b.pledge != nil }) {
+	mayCost := func(b *bid) bool {
+		released := w.ledger.released[turn{e.Slot, proposerOf(b.Key)}]
+		return b.flaw != nil && b.pledge != nil && (released == nil || released.BlockHash == b.Rank.BlockHash)
+	}
+	if slices.ContainsFunc(w.ledger.byBlock[e.Rank.BlockHash], mayCost) {
 		w.violate(Secured, "%v discharged the lien for an invalid block of slot %d", p, e.Slot)
 	}
 	for _, r := range w.relays {
 		r.book.Merge(trust.Discharge(e.Pledge))
 	}
+}
+
+func (p *process) rerun(e collateral.Rerun) {
+	w, b := p.world, p.world.ledger.find(e.Bid)
+	if !p.disk.has(b) || !p.book.AwaitsVerdict(e.Bid.Pledge()) {
+		return
+	}
+	w.count("collateral: a sold block is run again")
+	w.after(100*ms, func() {
+		p.run(func() {
+			switch b.flaw {
+			case nil:
+				p.discharge(collateral.Discharge{Pledge: e.Bid.Pledge()})
+			case reverts:
+				p.forfeit(collateral.Forfeit{Bid: e.Bid, Verdict: reverts.Detail})
+			}
+		})
+	})
 }
 
 func (p *process) forfeit(e collateral.Forfeit) {

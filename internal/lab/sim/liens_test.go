@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"reflect"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -233,22 +231,4 @@ func TestAnAnswerToAnotherClaimIsNoVoteForAPledgedBlock(t *testing.T) {
 		s.partition(rest, time.Minute)
 		s.spendAgain(4, s.relays[4])
 	})
-}
-
-func TestABlockThatLostItsSlotToARivalHoldsNoCollateral(t *testing.T) {
-	var breach error
-	tellOfThree(t, func(s story) {
-		key, at := s.open(1), s.relays[0]
-		first := s.save(key, 1, at.Region)
-		second := s.signPledge(key, at)
-		s.runUntil(s.slotStart(1))
-		s.delivers(at, first, deliveryLimit)
-		d := s.deliver(second, at, false)
-		s.passSlots(2)
-		require.Equal(t, auction.Equivocation, d.answer.Refusal.Code)
-		if !at.covers(&second.bid.Rank) {
-			breach = fmt.Errorf("%v never left, and its collateral is on hold", second.bid)
-		}
-	})
-	knownbug.Expect(t, "K21", breach)
 }

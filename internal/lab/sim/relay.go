@@ -252,6 +252,8 @@ func (p *process) perform(effect host.Effect) {
 		p.takeLien(e)
 	case collateral.Discharge:
 		p.discharge(e)
+	case collateral.Rerun:
+		p.rerun(e)
 	case collateral.Forfeit:
 		p.forfeit(e)
 	case delivery.Lookup:

@@ -58,3 +58,9 @@ func (l *List) ConfirmForfeits(ctx context.Context, builder auction.PublicKey) e
 	}
 	return nil
 }
+
+// AwaitsVerdict reports whether a pledge has a lien, and its block is not known to have failed.
+func (l *List) AwaitsVerdict(p auction.Pledge) (awaits bool) {
+	l.Read(func(book *trust.Book) { awaits = book.AwaitsVerdict(p) })
+	return awaits
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func (s story) expectNoHold(b *bid) {
+	require.Positive(s.t, s.counts["collateral: lien"])
+	if holding := s.list(func(r *relay) bool { return !r.covers(&b.Rank) }); len(holding) > 0 {
+		s.violate(Blameless, "%v cost nobody anything, and %v have its collateral on hold", b, holding)
+	}
+}
+
+func (s story) signAndLoseVerdict(flaw *auction.Refusal) *block {
+	b := s.pledge(s.open(1), 100, flaw, s.relays[1])
+	s.runFor(staleLimit)
+	signed := s.signServed(b, s.relays[4])
+	s.killAll(only(b.entry))
+	return signed
+}
+
+func TestABlockThatLostItsSlotToARivalHoldsNoCollateral(t *testing.T) {
+	for name, rejected := range map[string]bool{"published": false, "rejected": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfThree(t, func(s story) {
+				key, at := s.open(1), s.relays[0]
+				first := s.save(key, 1, at.Region)
+				second := s.signPledge(key, at)
+				s.runUntil(s.slotStart(1) - 500*ms)
+				winner := s.sign(first)
+				winner.invalid = rejected
+				s.deliver(winner, at, false)
+				s.runFor(300 * ms)
+				d := s.deliver(second, at, false)
+				s.passSlots(2)
+				require.Positive(t, winner.publications)
+				require.Equal(t, auction.Equivocation, d.answer.Refusal.Code)
+				s.expectNoHold(second.bid)
+			})
+		})
+	}
+}
+
+func TestAVoterThatMissedTheWinnersClaimEndsTheLosersLien(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		for slot := range auction.Slot(3) { // a voter that has just started is told everything
+			s.open(slot + 1)
+			s.runUntil(s.slotStart(slot+1) + 3*time.Second)
+		}
+		s.runFor(1100 * ms)
+		key, away, claimer, at := s.open(4), s.relays[0], s.relays[1], s.relays[2]
+		first := s.save(key, 1, claimer.Region)
+		second := s.signPledge(key, claimer)
+		s.runUntil(s.slotStart(4))
+		s.partition(only(away, claimer), 900*ms)
+		s.deliver(second, claimer, false)
+		s.runFor(100 * ms)
+		s.killAll(only(claimer))
+		s.delivers(at, first, deliveryLimit)
+		s.runUntil(s.slotStart(4) + 8*time.Second)
+		s.expectNoHold(second.bid)
+	})
+}
+
+func TestALienStandsIfTheRivalBlockHasTheSamePayload(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		away := s.relays[4]
+		first := s.signAndLoseVerdict(nil)
+		s.runUntil(s.slotStart(1) - 900*ms)
+		s.partition(only(away), 200*ms)
+		s.deliver(s.sign(first.bid), away, false)
+		s.deliver(first, s.relays[0], false)
+		s.runUntil(s.slotStart(1) + 500*ms)
+		require.True(t, first.broadcast)
+		if away.covers(&first.bid.Rank) {
+			s.violate(Secured, "%v was released with no verdict, and its collateral is free", first.bid)
+		}
+	})
+}
+
+// The valid block is imported, which before Gloas does not show that it paid.
+func TestASoldBlockIsRunAgainIfItsVerdictDiesWithItsRelay(t *testing.T) {
+	for name, flaw := range map[string]*auction.Refusal{"valid": nil, "invalid": reverts} {
+		t.Run(name, func(t *testing.T) {
+			tellOfThree(t, func(s story) {
+				signed := s.signAndLoseVerdict(flaw)
+				b := signed.bid
+				s.runUntil(s.slotStart(1))
+				s.deliver(signed, s.relays[4], false)
+				s.runFor(3 * time.Second)
+				require.Equal(t, flaw == nil, signed.broadcast)
+				if flaw == nil {
+					s.expectNoHold(b)
+				} else {
+					require.True(t, b.syncedAt[0].book.Debts(b.Rank.Builder)[0].Proved)
+				}
+			})
+		})
+	}
+}
