@@ -142,10 +142,10 @@ groups:
         annotations: { summary: "A header was served, and the slot has no block: see `tollgate slot`" }
 
       - alert: TollgateRosterChangeStuck
-        expr: tollgate_roster_approved > 0
+        expr: tollgate_roster_waiting > 0
         for: 1h
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} approves a roster that has not been agreed: finish the change, or run `tollgate roster withdraw`" }
+        annotations: { summary: "{{ $labels.instance }} has a roster that is not agreed: run `tollgate roster approve` or `withdraw`" }
 
       - alert: TollgateSlowHeaders
         expr: histogram_quantile(0.99, sum without (outcome) (rate(tollgate_header_seconds_bucket[15m]))) > 0.2

@@ -22,7 +22,7 @@ tests:
       - {series: 'tollgate_problems{instance="a",check="roster_not_reloaded"}', values: '0x100 1x200'}
       - {series: 'tollgate_slots_total{instance="a",outcome="empty"}', values: '0x162 1x200'}
       - {series: 'tollgate_repair_pending{instance="a"}', values: '0x100 1x200'}
-      - {series: 'tollgate_roster_approved{instance="a"}', values: '0x100 2x200'}
+      - {series: 'tollgate_roster_waiting{instance="a"}', values: '0x100 2x200'}
       - {series: 'up{job="tollgate",instance="a"}', values: '1x100 0x200'}
       - {series: 'tollgate_ready{instance="a"}', values: '1x100 0x200'}
       - {series: 'tollgate_header_seconds_bucket{instance="a",outcome="ok",le="0.2"}', values: '0+100x100 10000+90x200'}

@@ -25,7 +25,7 @@ func TestNoRosterChangeEndsATablesWaitForSilentVoters(t *testing.T) {
 	n.awaitStatus(t, usEast, waits)
 
 	sh := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
-	sh.write("roster.toml", sh.run("roster next --remove eu-north-1 --remove tokyo-1"))
+	n.approve(sh, sh.run("roster next --remove eu-north-1 --remove tokyo-1"), usEast, usWest, euWest)
 	for range 4 {
 		n.nextAuction()
 	}

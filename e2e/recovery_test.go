@@ -169,7 +169,7 @@ func TestFoldersRestoredAfterARosterChangeDoNotReviveTheOldRoster(t *testing.T) 
 	require.NoError(t, err)
 	restore := n.breakNow(t, scenario.Rollback, "us-east-1", "us-west-1")
 	startTokyo := n.breakNow(t, scenario.Kill, "tokyo-1")
-	sh.write("roster.toml", sh.run("roster next --remove tokyo-1"))
+	n.approve(sh, sh.run("roster next --remove tokyo-1"), usEast, usWest, euWest, euNorth)
 	n.awaitRoster(t, 2, usEast, usWest, euWest, euNorth)
 
 	heal := n.breakNow(t, scenario.Cut, "us-east", "us-west", "tokyo")

@@ -28,7 +28,7 @@ func TestRosterChangesUnderLoadMissNoSlot(t *testing.T) {
 	require.NoError(t, err)
 
 	// Remove a relay.
-	sh.write("roster.toml", sh.run("roster next --remove tokyo-1 --first-slot 7"))
+	n.approve(sh, sh.run("roster next --remove tokyo-1 --first-slot 7"), usEast, usWest, euWest, euNorth, tokyo)
 	leaving := n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Roster.Version == 2 })
 	assert.Contains(t, leaving.Roster.Note, "not in version 2")
 	assert.GreaterOrEqual(t, leaving.Roster.From, auction.Slot(7))
@@ -38,7 +38,7 @@ func TestRosterChangesUnderLoadMissNoSlot(t *testing.T) {
 	// Add a relay, and rotate another's key.
 	n.rekey(t, sh, tokyo)
 	n.rekey(t, sh, usWest)
-	sh.write("roster.toml", sh.run("roster next tokyo-1.toml us-west-1.toml"))
+	n.approve(sh, sh.run("roster next tokyo-1.toml us-west-1.toml"), usEast, usWest, euWest, euNorth)
 	back := n.excuse("tokyo-1")
 	require.NoError(t, startTokyo())
 	joining := n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Roster.Version == 3 })

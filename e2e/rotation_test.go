@@ -16,7 +16,7 @@ func TestARelayRestartsWhileItsNewKeyWaits(t *testing.T) {
 	n.nextAuction()
 	sh, m := &shell{t: t, dir: n.Dir, temp: t.TempDir()}, n.Roster.Relays[tokyo]
 	sh.write("half.toml", newKeys(sh, m))
-	sh.write("roster.toml", sh.run("roster next half.toml --first-slot 1000"))
+	n.approve(sh, sh.run("roster next half.toml --first-slot 1000"), usEast, usWest, euWest, euNorth, tokyo)
 	require.NoError(t, n.breakNow(t, scenario.Kill, m.Name)())
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Ready && s.Roster.Version == 1 && s.Roster.Planned != "" })
 
@@ -32,11 +32,11 @@ func TestANewcomerThatRunsFollowsACorrectedPlan(t *testing.T) {
 	sh.write("eu-north-1.toml", newKeys(sh, n.Roster.Relays[euNorth]))
 	n.rekey(t, sh, tokyo)
 	corrected := sh.run("roster next tokyo-1.toml")
-	sh.write("roster.toml", sh.run("roster next eu-north-1.toml tokyo-1.toml --first-slot 1000"))
+	n.approve(sh, sh.run("roster next eu-north-1.toml tokyo-1.toml --first-slot 1000"), usEast, usWest, euWest, euNorth, tokyo)
 	require.NoError(t, n.breakNow(t, scenario.Kill, "tokyo-1")())
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Roster.Planned != "" })
 
-	sh.write("roster.toml", corrected)
+	n.approve(sh, corrected, usEast, usWest, euWest, euNorth)
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Ready && s.Roster.Version == 2 && s.Roster.Note == "" })
 	n.breakNow(t, scenario.Kill, "us-west-1", "eu-north-1") // so that a quorum needs its vote
 	n.bid(t, tokyo, n.nextAuction().Final(), 100)
@@ -48,10 +48,10 @@ func TestALeaverThatRunsComesBackWhenItIsAddedAgain(t *testing.T) {
 	n.nextAuction()
 	sh, m := &shell{t: t, dir: n.Dir, temp: t.TempDir()}, n.Roster.Relays[tokyo]
 	sh.write("half.toml", sh.run(fmt.Sprintf("keys --name %s --region %s --address %s --key-file %[1]s/keys.toml", m.Name, m.Region, m.Address)))
-	sh.write("roster.toml", sh.run("roster next --remove tokyo-1"))
+	n.approve(sh, sh.run("roster next --remove tokyo-1"), usEast, usWest, euWest, euNorth, tokyo)
 	n.awaitRoster(t, 2, usEast, usWest, euWest, euNorth)
 
-	sh.write("roster.toml", sh.run("roster next half.toml"))
+	n.approve(sh, sh.run("roster next half.toml"), usEast, usWest, euWest, euNorth)
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Ready && s.Roster.Version == 3 && s.Roster.Note == "" })
 	n.breakNow(t, scenario.Kill, "us-west-1", "eu-north-1") // so that a quorum needs its vote
 	n.bid(t, tokyo, n.nextAuction().Final(), 100)
@@ -65,10 +65,10 @@ func TestTwoLeaversComeBackTogether(t *testing.T) {
 	for _, m := range []config.Member{n.Roster.Relays[euNorth], n.Roster.Relays[tokyo]} {
 		sh.write(m.Name+".toml", sh.run(fmt.Sprintf("keys --name %s --region %s --address %s --key-file %[1]s/keys.toml", m.Name, m.Region, m.Address)))
 	}
-	sh.write("roster.toml", sh.run("roster next --remove eu-north-1 --remove tokyo-1"))
+	n.approve(sh, sh.run("roster next --remove eu-north-1 --remove tokyo-1"), usEast, usWest, euWest, euNorth, tokyo)
 	n.awaitRoster(t, 2, usEast, usWest, euWest)
 
-	sh.write("roster.toml", sh.run("roster next eu-north-1.toml tokyo-1.toml"))
+	n.approve(sh, sh.run("roster next eu-north-1.toml tokyo-1.toml"), usEast, usWest, euWest)
 	n.awaitRoster(t, 3, euNorth, tokyo)
 }
 

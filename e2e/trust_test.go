@@ -70,7 +70,7 @@ func TestABlockReachesEveryRelayAndOutlivesAStaleRoster(t *testing.T) {
 	}, 10*time.Second, 100*time.Millisecond)
 	require.Contains(t, n.builders(t, usEast, "show"), "NO ANSWER from: tokyo-1")
 
-	require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "roster.toml"), []byte(stale), 0o600))
+	n.approve(sh, stale, usEast, usWest, euWest, euNorth)
 	require.NoError(t, startTokyo())
 	n.awaitRoster(t, 2, usEast, tokyo)
 	n.awaitReady(t, tokyo)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
+
+// maxApproval lets members in every time zone answer over a weekend.
+const maxApproval = 72 * time.Hour
 
 // memberFlags name the relay at which a member acts on the chain of rosters.
 type memberFlags struct {
@@ -35,6 +39,14 @@ func (f *memberFlags) head(ctx context.Context) (head *membership.File, path str
 		head, err = head.Reseated(link.Seating)
 	}
 	return head, settings.Roster, err
+}
+
+// choose installs a roster, and gives the relay the operator's word for it in place of any other.
+func (f *memberFlags) choose(ctx context.Context, path string, text []byte, word membership.Approved) (now membership.Progress, err error) {
+	if err = installRoster(path, text); err == nil {
+		err = status.Change(ctx, f.Config, "/roster", word, &now)
+	}
+	return now, err
 }
 
 func installRoster(path string, text []byte) error {
@@ -65,10 +77,14 @@ func (c *rosterShowCmd) Run(ctx context.Context) error {
 
 type rosterApproveCmd struct {
 	memberFlags
-	Proposal string `arg:"" help:"What 'tollgate roster next' printed."`
+	Proposal string        `arg:"" help:"What 'tollgate roster next' printed."`
+	For      time.Duration `default:"1h" help:"How long the approval stands, from now or from the file's first slot. At most 72h."`
 }
 
 func (c *rosterApproveCmd) Run(ctx context.Context) error {
+	if c.For <= 0 || c.For > maxApproval {
+		return fmt.Errorf("--for is %v, but must be above 0 and at most %v", c.For, maxApproval)
+	}
 	next, err := config.LoadRoster(c.Proposal)
 	if err != nil {
 		return err
@@ -83,11 +99,14 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s cannot follow version %d, as %w\nMake it again from what `tollgate roster show` prints", c.Proposal, head.Version, err)
 	}
 	text, err := next.Marshal()
-	if err == nil {
-		err = installRoster(path, text)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		fmt.Printf("This relay approves version %d (%v). Watch `tollgate status`.\n", next.Version, next.Fingerprint())
+	now, err := c.choose(ctx, path, text, membership.Approved{Roster: next.Fingerprint(), For: c.For})
+	if err == nil && now.Approves == 0 {
+		fmt.Printf("The file is installed, and the network has already agreed on version %d (%v).\n", now.Version, now.Fingerprint)
+	} else if err == nil {
+		fmt.Printf("This relay approves version %d (%v) until slot %d. Watch `tollgate status`.\n", next.Version, next.Fingerprint(), now.ApprovesUntil)
 	}
 	return err
 }
@@ -102,7 +121,7 @@ func (c *rosterWithdrawCmd) Run(ctx context.Context) error {
 	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint {
 		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another")
 	}
-	if err = installRoster(path, head.Document); err == nil {
+	if _, err = c.choose(ctx, path, head.Document, membership.Approved{Roster: head.Listing().Fingerprint}); err == nil {
 		fmt.Printf("This relay stays with version %d, unless the vote on its successor has begun. Watch `tollgate status`.\n", head.Version)
 	}
 	return err

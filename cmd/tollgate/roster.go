@@ -16,7 +16,7 @@ type rosterCmd struct {
 	Assemble rosterAssembleCmd `cmd:"" help:"Print a roster made from members' public halves."`
 	Next     rosterNextCmd     `cmd:"" help:"Print the roster that takes over from a running network's."`
 	Show     rosterShowCmd     `cmd:"" help:"Print the newest roster that a running network has agreed."`
-	Approve  rosterApproveCmd  `cmd:"" help:"Check a roster against the newest, and have this relay vote for it."`
+	Approve  rosterApproveCmd  `cmd:"" help:"Check a roster against the newest, and have this relay vote for it for a while."`
 	Withdraw rosterWithdrawCmd `cmd:"" help:"Take this relay's approval back."`
 	Refound  rosterRefoundCmd  `cmd:"" help:"Print the first roster of a network that takes the place of one that cannot go on."`
 	Validate rosterValidateCmd `cmd:"" help:"Check a roster and sum it up."`
@@ -98,7 +98,7 @@ func (e *rosterEdits) print(derive func(*config.Roster, config.Change) (*config.
 
 type rosterNextCmd struct {
 	Edits     rosterEdits  `embed:""`
-	FirstSlot auction.Slot `placeholder:"SLOT" help:"Take over no sooner than this slot. The default is as soon as a quorum has installed it."`
+	FirstSlot auction.Slot `placeholder:"SLOT" help:"Take over no sooner than this slot. The default is as soon as a quorum has approved it."`
 	Voting    []string     `placeholder:"NAME" help:"The relays that vote now, if 'tollgate status' says that seats have moved."`
 }
 

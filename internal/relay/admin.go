@@ -44,6 +44,7 @@ func (r *Relay) adminHandler() http.Handler {
 	}))
 	mux.Handle("GET /roster", r.onceStarted(r.serveHead))
 	secret := func() string { return r.dataDir.Run() }
+	mux.Handle("POST /roster", r.onceStarted(status.ChangeHandler(secret, r.approve)))
 	mux.Handle("POST /recover", r.onceStarted(status.ChangeHandler(secret, r.waive)))
 	mux.Handle("POST /found", r.onceStarted(status.ChangeHandler(secret, r.found)))
 	mux.Handle("POST /snapshot", r.onceStarted(status.ChangeHandler(secret, r.snapshot)))

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,7 @@ type Relay struct {
 	network *eth.Network
 	// rosterFile is the one last loaded. Its relays are in force only once they are among rosters.
 	rosterFile atomic.Pointer[config.Roster]
+	reloading  sync.Mutex
 	rosters    atomic.Pointer[directory.Directory]
 	// rosterProblem says why the roster file was not reloaded, if it was not.
 	rosterProblem atomic.Pointer[string]

@@ -25,6 +25,8 @@ func watchFiles(ctx context.Context, reload func(), paths ...string) {
 // reloadRoster puts the roster file's lists of builders in force and offers its
 // relays to the protocol, unless the file is bad.
 func (r *Relay) reloadRoster() {
+	r.reloading.Lock()
+	defer r.reloading.Unlock()
 	next, err := config.LoadRoster(r.setup.Relay.Roster)
 	if err == nil && next.Network() != r.setup.Roster.Network() && !r.redrafts(next) {
 		err = fmt.Errorf("%s is the roster of %+q, but this relay is in %+q", r.setup.Relay.Roster, next.Network(), r.setup.Roster.Network())

@@ -2,10 +2,12 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/filewatch"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -112,6 +114,23 @@ func (r *Relay) installRoster() {
 	r.builders.SetFile(r.rosterFile.Load().Seeds())
 	file := r.rosterFile.Load().File()
 	r.driver.step(membership.Installed{File: file})
+}
+
+// approve serves `tollgate roster approve` and `withdraw`, which have just written the roster file.
+func (r *Relay) approve(ctx context.Context, word membership.Approved) (progress membership.Progress, err error) {
+	r.reloadRoster()
+	if found := r.rosterFile.Load().Fingerprint(); found != word.Roster {
+		return progress, fmt.Errorf("the relay has roster %v from %s, and not %v", found, r.setup.Relay.Roster, word.Roster)
+	}
+	r.driver.step(word)
+	r.log.Info("an operator chooses a roster", "fingerprint", word.Roster, "for", word.For)
+	for synced := false; !synced; {
+		if !wait.For(ctx, 10*time.Millisecond) {
+			return progress, errors.New("the disk has not stored this, so a restart may undo it: run the command again")
+		}
+		r.driver.inspect(func(l *membership.Epochs, _ node.Time) { synced = l.Synced() })
+	}
+	return r.rosterProgress(), nil
 }
 
 func (r *Relay) saveRosters(records []membership.Record) {

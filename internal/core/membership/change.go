@@ -15,6 +15,7 @@ const agreeAhead = 8
 
 func (l *Epochs) install(file *File) {
 	l.installed = file
+	l.setApproval(l.approval)
 	for _, t := range l.list {
 		if edited, err := t.asEdited(file).Reseated(t.Seating); err == nil {
 			t.File = edited
@@ -72,7 +73,7 @@ func (l *Epochs) back() {
 	// The next roster would not wait for a silent voter that has the last copies of those records.
 	forgot := c != nil && l.config.Forgot != nil && l.config.Forgot()
 	for _, t := range l.list {
-		if c == nil || forgot || !c.stored && c.Seating.Turn == 0 || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair(c) || l.distant(c.File) {
+		if c == nil || forgot || c.Seating.Turn == 0 && (!c.stored || !l.approves(c.File)) || wanted == nil || c.Fingerprint != wanted.Fingerprint || c.CanReplace(t.File) != nil || t.awaitsRepair(c) || l.distant(c.File) {
 			l.stepNode(t, node.Backed{})
 			continue
 		}

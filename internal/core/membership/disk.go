@@ -29,6 +29,8 @@ type Record struct {
 	Level  level.Level        `json:",omitzero"`
 	// Untraced says that Former may lack some. It is absent from the records of the first releases.
 	Untraced *bool `json:",omitempty"`
+	// Approval is the relay's, and the same in each record.
+	Approval Approval `json:",omitzero"`
 	// Recovery changes every slot, and so is kept apart from rosters.json.
 	Recovery recovery.Record `json:"-"`
 	// Network is kept apart too, to outlast that file.
@@ -41,6 +43,7 @@ func (l *Epochs) load(record Record) error {
 	if err != nil {
 		return err
 	}
+	l.approval = record.Approval
 	held := Epoch{File: own.head(), From: record.From, Level: record.Level}
 	saved := node.Durable{Paxos: record.Paxos, Recovery: record.Recovery}
 	if record.From == Undecided {
@@ -76,7 +79,7 @@ func (l *Epochs) save() {
 		former, untraced := l.pastOf(t)
 		save.Records = append(save.Records, Record{
 			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: writeLinks(former), After: t.after, Untraced: &untraced,
-			Recovery: l.config.Node.Marks.Onto(t.Members, t.Recovery), Level: t.savedLevel(), Network: t.Network,
+			Recovery: l.config.Node.Marks.Onto(t.Members, t.Recovery), Level: t.savedLevel(), Network: t.Network, Approval: l.approval,
 		})
 	}
 	l.effects, l.levelSaving = append(l.effects, save), LevelOn(save.Records)
@@ -97,6 +100,9 @@ func (l *Epochs) saved(synced bool) {
 		l.unsaved, l.retrySave = true, l.now.Mono+saveRetry
 	}
 }
+
+// Synced reports whether the disk has all that this relay wants there.
+func (l *Epochs) Synced() bool { return !l.unsaved && l.saving == nil }
 
 func (l *Epochs) checkpoint() Checkpoint {
 	c := &message.Checkpoint{}

@@ -108,6 +108,7 @@ type Epochs struct {
 	// aside has the proposals that this relay ran before, oldest first. They have no nodes.
 	aside     []*epoch
 	installed *File
+	approval  Approval
 	// oldest is the first slot that any work is still done for.
 	oldest auction.Slot
 
@@ -165,6 +166,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 			return nil, err
 		}
 	}
+	l.setApproval(l.approval)
 	l.takeUpWanted()
 	l.config.Checkpoint = nil // a roster that is set aside and taken up again has moved on from it
 	l.followChain()

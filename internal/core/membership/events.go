@@ -32,6 +32,8 @@ func (l *Epochs) Step(now node.Time, event node.Event) []host.Effect {
 	switch e := event.(type) {
 	case Installed:
 		l.install(e.File)
+	case Approved:
+		l.approve(e)
 	case Saved:
 		l.saved(e.Synced)
 	case untraceable:

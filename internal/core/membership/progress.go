@@ -28,8 +28,11 @@ type Progress struct {
 	Note string `json:"note,omitempty"`
 	// Planned describes a change whose first slot is distant. It is apart from Note, since seats may move meanwhile.
 	Planned string `json:"planned,omitempty"`
-	// Approves is the version that this relay would vote for now, and that has yet to be agreed.
-	Approves uint32 `json:"approves,omitempty"`
+	// Waiting is the version that is installed here, and is due but not agreed.
+	Waiting uint32 `json:"waiting,omitempty"`
+	// Approves is the version that this relay's operator backs, until it is agreed or the slot ApprovesUntil is over.
+	Approves      uint32       `json:"approves,omitempty"`
+	ApprovesUntil auction.Slot `json:"approves_until_slot,omitempty"`
 	// Moves counts the times that seats have moved since the file took over, and Voters has those who then vote.
 	Moves  uint32   `json:"moves,omitempty"`
 	Voters []string `json:"voters,omitempty"`
@@ -49,7 +52,10 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 	if t := l.latest(); t != nil {
 		progress.Version, progress.Fingerprint, progress.From = t.Version, t.Listing().Fingerprint, t.From
 		if l.installed.Version > t.Version && !l.planned() {
-			progress.Approves = l.installed.Version
+			progress.Waiting = l.installed.Version
+		}
+		if l.installed.Version > t.Version && l.approves(l.installed) {
+			progress.Approves, progress.ApprovesUntil = l.installed.Version, l.approval.Until
 		}
 		if progress.Moves = t.Seating.Turn - t.Seating.Rises; progress.Moves > 0 {
 			progress.Voters, progress.Seats = t.names(t.Members.AllVoters()), describeSeats(t.File)
@@ -184,7 +190,7 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	if c.node != nil && c.node.Ready(now) != nil {
 		return fmt.Sprintf("version %d (%v) waits for a quorum of its own voters to run it", c.Version, c.Fingerprint)
 	}
-	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to install it", c.Version, c.Fingerprint)
+	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to run `tollgate roster approve`", c.Version, c.Fingerprint)
 }
 
 // waiting returns the newest roster in force under which this voter waits for others or an operator, if any.

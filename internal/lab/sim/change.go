@@ -57,16 +57,26 @@ func (w *world) drawSuccessorOf(before *membership.File) *membership.File {
 	}
 }
 
-// install gives a relay a roster file. A relay starts only with a file that lists it.
+// install gives a relay a roster file, which its operator approves as soon as the relay runs. A relay starts only with a file that lists it.
 func (w *world) install(c *membership.File, r *relay) {
 	w.logf("INSTALL roster %d at %v", c.Fingerprint, r)
 	if memberOf(c)(r) {
 		r.installed = c
 	}
 	if p := r.process; r.up() {
-		p.step(membership.Installed{File: c})
+		p.run(func() {
+			p.step(membership.Installed{File: c})
+			p.approve(c)
+		})
 	} else {
 		r.start()
+	}
+}
+
+// approve is an operator's command. Operators repeat it after each start, which may have lost it with the disk.
+func (p *process) approve(c *membership.File) {
+	if !p.world.rosters.unattended {
+		p.step(membership.Approved{Roster: c.Fingerprint, For: time.Hour})
 	}
 }
 

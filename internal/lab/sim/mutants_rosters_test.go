@@ -6,6 +6,26 @@ var rostersMutants = []mutant{
 		"r.firstUnsold() > r.FoundBy || ", "",
 	},
 	{
+		"only a command approves a file", OneRoster, "membership/change.go",
+		" || !l.approves(c.File)", "",
+	},
+	{
+		"an approval lapses", OneRoster, "membership/approval.go",
+		" && l.present() <= l.approval.Until", "",
+	},
+	{
+		"another file ends an approval", OneRoster, "membership/change.go",
+		"l.setApproval(l.approval)", "",
+	},
+	{
+		"an approval outlasts a restart", Progress, "membership/disk.go",
+		"l.approval = record.Approval", "",
+	},
+	{
+		"an approval counts from the file's first slot", Progress, "membership/approval.go",
+		"max(l.present(), l.installed.NotBefore)", "l.present()",
+	},
+	{
 		"a chain travels whole", Kept, "membership/inquiry.go",
 		"writeLinks(l.chain.links)", "writeLinks(l.chain.links[max(len(l.chain.links)-len(held), 0):])",
 	},

@@ -148,6 +148,7 @@ func (r *relay) start() {
 	p.follow()
 	p.checkWritable()
 	p.startRepair()
+	p.approve(r.installed)
 	w.expectReady(p)
 }
 

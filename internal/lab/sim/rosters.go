@@ -34,6 +34,8 @@ type rosters struct {
 	changing bool
 	// calm is set if nothing fails meanwhile. Every delivery is then still owed in time.
 	calm bool
+	// unattended is set if files are installed with no command.
+	unattended bool
 	// reviewTime is how old repair's word is when the protocol hears it.
 	reviewTime time.Duration
 }

@@ -34,7 +34,7 @@ func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("clock_ahead_seconds", "This relay's clock less the voters' median.", seconds(&s.ClockAhead), nil)
 	out.gauge("skewed_clocks", "Peers whose clocks are out.", float64(len(s.SkewedClocks)), nil)
 	out.gauge("repair_pending", "Copies and audits that await repair.", float64(s.RepairPending), nil)
-	out.gauge("roster_approved", "The version of a roster that this relay approves, and that is due but not agreed, or 0.", float64(s.Roster.Approves), nil)
+	out.gauge("roster_waiting", "The version of a roster that is installed here, and is due but not agreed, or 0.", float64(s.Roster.Waiting), nil)
 	out.gauge("validators", "Registered validators.", float64(s.Validators), nil)
 	out.gauge("builders_suspended", "Builders that are suspended for an invalid block.", float64(s.Builders.Suspended), nil)
 	out.gauge("builders_digest", "The same at relays that know the same decisions about builders.", float64(s.Builders.Digest), nil)

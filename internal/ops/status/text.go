@@ -50,6 +50,11 @@ func (s *Status) Write(out io.Writer) error {
 	if r := s.Roster; r.Seats != "" {
 		fmt.Fprintf(w, "Seats\t%s\nVoting\t%s\n", r.Seats, strings.Join(r.Voters, ","))
 	}
+	if r := s.Roster; r.Approves > 0 {
+		fmt.Fprintf(w, "Roster\tthis relay approves version %d until slot %d\n", r.Approves, r.ApprovesUntil)
+	} else if r.Waiting > 0 || r.Planned != "" {
+		fmt.Fprintln(w, "Roster\tthis relay has not approved the installed file, or its approval has lapsed")
+	}
 	if s.Roster.Planned != "" {
 		fmt.Fprintf(w, "Roster\tPlanned: %s\n", s.Roster.Planned)
 	}
