@@ -66,7 +66,8 @@ func TestBuildersAreBlockedWithoutARestart(t *testing.T) {
 	}
 
 	n.rewriteRoster(t, func(r *config.Roster) { r.Blocked = []config.PublicKey{config.PublicKey(firstBuilder.Public())} })
-	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 1 })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 0 && len(s.Builders.Differences) == 1 })
+	n.builders(t, usEast, "block %s", firstBuilder.Public())
 	requireAnswer(auction.BuilderNotAllowed)
 
 	require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "roster.toml"), []byte("name = 'devnet'\nblocked = ["), 0o600))

@@ -21,7 +21,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
-	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -60,11 +59,10 @@ func TestABlockReachesEveryRelayAndOutlivesAStaleRoster(t *testing.T) {
 		return n.insist(t, relay, bidsPath, sszType, n.submission(n.nextAuction().Final(), 100).SSZ())
 	}
 
-	// One relay is away while the others' files block the builder.
+	// One relay is away while the builder is blocked.
 	startTokyo := n.breakNow(t, scenario.Kill, "tokyo-1")
-	n.rewriteRoster(t, func(r *config.Roster) { r.Blocked = []config.PublicKey{config.PublicKey(firstBuilder.Public())} })
-	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Builders.Blocked == 1 })
-	require.Eventually(t, func() bool { // each relay reloads its file in its own time
+	n.builders(t, usEast, "block %s", firstBuilder.Public())
+	require.Eventually(t, func() bool { // the command waits only for a quorum
 		var report status.BuilderReport
 		return status.Fetch(t.Context(), n.Relays()[usEast].AdminURL(), "/builders", &report) == nil && len(report.Differing) == 0
 	}, 10*time.Second, 100*time.Millisecond)
@@ -75,7 +73,7 @@ func TestABlockReachesEveryRelayAndOutlivesAStaleRoster(t *testing.T) {
 	n.awaitRoster(t, 2, usEast, tokyo)
 	n.awaitReady(t, tokyo)
 	offerAt(tokyo).requireRefusal(t, auction.BuilderNotAllowed)
-	require.Contains(t, n.builders(t, tokyo, "show"), "has a block in force that this relay's roster file lacks")
+	require.Contains(t, n.builders(t, tokyo, "show"), "BLOCKED")
 
 	command := fmt.Sprintf(`{"action":"unblock","builder":{"key":"%s"}}`, firstBuilder.Public())
 	response, err := http.Post(n.Relays()[usWest].AdminURL()+"/builders", jsonType, strings.NewReader(command))

@@ -10,10 +10,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
 
-func (r *Relay) openBuilders() (err error) {
+func (r *Relay) openBuilders(founds bool) (err error) {
 	r.builders, err = builders.Open(builders.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "builders"), Self: r.setup.Self.ID, Roster: r.home().Members(), Peers: r.calls,
-		Group: &r.tables, Simulated: r.simulator != nil, Writable: r.store.Writable, Logger: r.log,
+		Group: &r.tables, Founds: founds, Simulated: r.simulator != nil, Writable: r.store.Writable, Logger: r.log,
 	})
 	return err
 }

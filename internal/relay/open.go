@@ -121,7 +121,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.beacon.BorrowHeader = r.borrowHeader
 	askHeader.Handle(r.calls, r.lendHeader)
 	closers = append(closers, r.auctions.Close)
-	if err := patiently(r.openBuilders); err != nil {
+	if err := patiently(func() error { return r.openBuilders(epochs.IsDraft()) }); err != nil {
 		return closeAll, err
 	}
 	closers = append(closers, r.builders.Close)

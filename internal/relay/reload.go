@@ -22,8 +22,7 @@ func watchFiles(ctx context.Context, reload func(), paths ...string) {
 	filewatch.Watch(ctx, hangups, reload, paths...)
 }
 
-// reloadRoster puts the roster file's lists of builders in force and offers its
-// relays to the protocol, unless the file is bad.
+// reloadRoster offers the roster file to the protocol, unless it is bad.
 func (r *Relay) reloadRoster() {
 	r.reloading.Lock()
 	defer r.reloading.Unlock()
@@ -41,7 +40,7 @@ func (r *Relay) reloadRoster() {
 	if r.started.Load() {
 		r.installRoster()
 	}
-	r.log.Info("roster reloaded", "listed", len(next.Builders), "blocked", len(next.Blocked))
+	r.log.Info("roster reloaded", "version", next.Version)
 }
 
 // redrafts reports whether a file is the first roster, assembled again before the network has run.

@@ -45,9 +45,9 @@ func (b *Book) Differences(f File) (differences []string) {
 		mentioned[topic{d.Builder, d.Kind}] = true
 		switch s := b.Standing(d.Builder); {
 		case d.Kind == Block && !s.Blocked:
-			note(d.Builder, "has been unblocked, but this relay's roster file blocks it")
+			note(d.Builder, "is not blocked, though this relay's roster file blocks it")
 		case d.Kind == Listing && !s.Listed:
-			note(d.Builder, "has been removed, but this relay's roster file lists it")
+			note(d.Builder, "is not listed, though this relay's roster file lists it")
 		case d.Kind == Listing && s.Terms != d.Terms.filledIn():
 			note(d.Builder, "is listed on other terms than this relay's roster file gives")
 		}

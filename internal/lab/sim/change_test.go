@@ -31,7 +31,7 @@ func coopOf(t *testing.T, voters []roster.RelayID, followers ...roster.RelayID) 
 	w.found(append(w.votersOnly(voters...), w.followersOnly(followers...)...))
 	w.startAll()
 	w.runUntil(0)
-	t.Cleanup(func() { assert.Empty(t, w.violations) })
+	t.Cleanup(func() { w.reportViolations(t) })
 	return w
 }
 

@@ -25,12 +25,15 @@ func movingCoop(t *testing.T, seed uint64, regions, voters, followers int) *worl
 	w.startWithMovingSeats()
 	w.runUntil(0)
 	w.holdSlots(2)
-	t.Cleanup(func() {
-		for _, v := range w.violations {
-			t.Errorf("VIOLATION of %v", v)
-		}
-	})
+	t.Cleanup(func() { w.reportViolations(t) })
 	return w
+}
+
+func (w *world) reportViolations(t *testing.T) {
+	t.Helper()
+	for _, v := range w.violations {
+		t.Errorf("VIOLATION of %v", v)
+	}
 }
 
 func (w *world) moves() int { return int(w.latestRoster().Seating.Turn) }

@@ -52,7 +52,5 @@ func TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt(t *testing.T) {
 	w.rebuild(wiped, ms)
 	w.passSlots(3)
 	w.demandInForce(next)
-	for _, v := range w.violations {
-		t.Errorf("VIOLATION of %v", v)
-	}
+	w.reportViolations(t)
 }

@@ -128,11 +128,11 @@ func (e *exam) checkFork(network *eth.Network) {
 func (e *exam) checkSimulator(ctx context.Context, network *eth.Network) {
 	addresses, listed := e.setup.Relay.Simulators, len(e.setup.Roster.Builders)
 	if e.running != nil && e.running.Started {
-		listed = e.running.Builders.Listed // commands and other relays' files list builders too
+		listed = e.running.Builders.Listed // the file has only the first
 	}
 	switch {
 	case len(addresses) == 0 && listed == 0:
-		e.fail("simulator", "there is none and the roster lists no builders, so nobody may bid", "set simulators, or add [[builders]] to the roster")
+		e.fail("simulator", "there is none and no builder is listed, so nobody may bid", "set simulators, or run `tollgate builders add` once the relay runs")
 	case len(addresses) == 0:
 		e.warn("simulator", fmt.Sprintf("there is none, so only the listed builders (%d) may bid, and their blocks are taken on trust", listed), "set simulators")
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Peers  rpc.Peers
 	// Group must have its Gossip if the list is to run.
 	Group *replicated.Group
+	// Founds is set if this relay starts on a first roster, and has no record of its having run.
+	Founds bool
 	// Simulated is set if this relay has a block simulator.
 	Simulated bool
 	Writable  func() bool

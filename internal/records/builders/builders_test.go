@@ -36,6 +36,7 @@ type relay struct {
 	gossip     *readGossip
 	diskBroken atomic.Bool
 	restored   bool
+	founded    bool
 	stop       func()
 }
 
@@ -59,7 +60,7 @@ func (n *network) start(t *testing.T, id int, file trust.File) {
 	r.gossip = new(readGossip)
 	group := &replicated.Group{Gossip: r.gossip, Doubted: r.restored}
 	list, err := Open(Config{
-		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: group,
+		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: group, Founds: !r.founded,
 		Writable: func() bool { return !r.diskBroken.Load() }, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
@@ -247,7 +248,6 @@ func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
 				}
 				if r := n.relays[5]; how == "cut off" {
 					r.SetFile(c.file)
-					_ = r.seed(t.Context()) // Run may not get to it before the cut heals
 				} else {
 					r.stop()
 					r.restored = how == "restored"
@@ -258,6 +258,20 @@ func TestAFileUndoesNoDecisionThatItsRelayHasMissed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFileOnlyFoundsTheList(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, blocking := start(t), listing()
+		blocking.Block(acme)
+		n.relays[0].SetFile(blocking)
+		n.relays[5].stop()
+		n.relays[5].founded = true
+		n.start(t, 5, blocking)
+		time.Sleep(lease)
+		require.Empty(t, n.settle(t))
+		require.Contains(t, n.relays[0].Summary().Differences[0], "is not blocked")
+	})
 }
 
 func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {

@@ -2,7 +2,6 @@ package builders
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -15,7 +14,7 @@ const (
 	turnPerFollower = 10 * time.Millisecond
 )
 
-// Run keeps the list in step with the peers' and with the roster file, until ctx ends.
+// Run keeps the list in step with the peers', until ctx ends.
 func (l *List) Run(ctx context.Context) {
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
@@ -26,11 +25,11 @@ func (l *List) Run(ctx context.Context) {
 		}
 	}
 	l.config.Group.AwaitRefill(ctx)
+	l.decide(l.seed)
+	close(l.caughtUp)
 	for turn := l.turn(); ; turn = 0 {
-		err := l.seed(ctx)
 		wait.For(ctx, turn) // in a new network every relay has the whole file to save
-		err = errors.Join(err, l.save(ctx))
-		if err != nil && ctx.Err() == nil {
+		if err := l.save(ctx); err != nil && ctx.Err() == nil {
 			l.config.Logger.Warn("could not save a decision about a builder, and will try again", "error", err)
 			time.AfterFunc(10*retryDelay+l.turn(), l.work.Raise)
 		}
