@@ -47,6 +47,8 @@ func TestAChangeIsApprovedAndWithdrawnByCommand(t *testing.T) {
 	// Every relay has the file, and three of five have approved it, but never at one time.
 	sh.run("roster approve next.toml --for 1s" + at)
 	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Roster.Waiting == 2 && s.Roster.Approves == 0 })
+	n.nextAuction()
+	n.nextAuction() // by when us-east-1 has stopped telling its peers of the approval
 	n.approve(sh, next, usWest, euWest)
 	require.NoError(t, n.breakNow(t, scenario.Kill, "eu-west-1")())
 	n.awaitStatus(t, euWest, func(s status.Status) bool { return s.Ready && s.Roster.Approves == 2 })

@@ -103,7 +103,7 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	now, err := c.choose(ctx, path, text, membership.Approved{Roster: next.Fingerprint(), For: c.For})
-	if err == nil && now.Approves == 0 {
+	if err == nil && now.Version >= next.Version {
 		fmt.Printf("The file is installed, and the network has already agreed on version %d (%v).\n", now.Version, now.Fingerprint)
 	} else if err == nil {
 		fmt.Printf("This relay approves version %d (%v) until slot %d. Watch `tollgate status`.\n", next.Version, next.Fingerprint(), now.ApprovesUntil)

@@ -35,8 +35,8 @@ func (l *Epochs) approve(e Approved) {
 	if head := l.Head(); head != nil && head.Version >= l.installed.Version {
 		return
 	}
-	until := max(l.present(), l.installed.NotBefore) + auction.Slot(max(e.For, 0)/l.config.Node.SlotDuration) //nolint:gosec // not negative
-	l.setApproval(Approval{e.Roster, until})
+	slots := 1 + auction.Slot(max(e.For-1, 0)/l.config.Node.SlotDuration) //nolint:gosec // not negative
+	l.setApproval(Approval{e.Roster, max(l.present(), l.installed.NotBefore) + slots})
 }
 
 func (l *Epochs) setApproval(a Approval) {
