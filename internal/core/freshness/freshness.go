@@ -70,8 +70,12 @@ func (t *Table) Advance(region roster.Region, mark Mark) {
 	t.marks[region] = append(slices.DeleteFunc(t.marks[region], func(old Mark) bool {
 		return max(old.From, t.oldest) >= mark.From && old.At <= mark.At
 	}), mark)
+	t.remember(region, mark)
+}
+
+func (t *Table) remember(region roster.Region, mark Mark) {
 	t.earlier[region] = append(slices.DeleteFunc(t.earlier[region], func(old Mark) bool {
-		return old.At < mark.At-Limit || old.From >= mark.From && old.VisibleBy >= mark.VisibleBy
+		return old.At < mark.At-Limit || old.At <= mark.At && old.From >= mark.From && old.VisibleBy >= mark.VisibleBy
 	}), mark)
 }
 
@@ -109,10 +113,17 @@ func (t *Table) Poll(region roster.Region, replies []Mark) {
 
 // Adopt takes over a peer's freshness once its whole reply has been merged. The
 // reply was written after it was asked for, so counting from then is safe.
-func (t *Table) Adopt(reports []Report, askedAt time.Duration) {
+func (t *Table) Adopt(reports []Report, askedAt time.Duration) { t.each(reports, askedAt, t.Advance) }
+
+// AdoptForBids is for a reply of which only the bids were whole. It counts in ServesAsOf, and makes no relay fresh.
+func (t *Table) AdoptForBids(reports []Report, askedAt time.Duration) {
+	t.each(reports, askedAt, t.remember)
+}
+
+func (t *Table) each(reports []Report, askedAt time.Duration, take func(roster.Region, Mark)) {
 	for _, report := range reports {
 		if report.Region < t.roster.Regions() && report.Age >= 0 {
-			t.Advance(report.Region, Mark{From: report.From, At: askedAt - report.Age, VisibleBy: report.VisibleBy})
+			take(report.Region, Mark{From: report.From, At: askedAt - report.Age, VisibleBy: report.VisibleBy})
 		}
 	}
 }

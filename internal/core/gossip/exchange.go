@@ -187,6 +187,8 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 		g.tips.AdoptAges(state.TipAges, state.WrittenAfter())
 		g.freshness.Adopt(state.Freshness, state.WrittenAfter())
 		g.freshness.Replied(from.Peer, freshness.Mark{From: max(state.VouchesFrom, state.Notices.From), At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})
+	} else {
+		g.freshness.AdoptForBids(state.Freshness, state.WrittenAfter())
 	}
 	g.reckonInformed()
 	h.Peers.Heard(from.Peer, state, h.Now)

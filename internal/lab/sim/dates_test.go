@@ -131,3 +131,21 @@ func (w *world) askAll(key auction.Key, struck group, t *tally) {
 	}
 	w.after(time.Second, func() { t.rounds, t.split = t.rounds+1, t.split+min(max(len(winners)-1, 0), 1) })
 }
+
+// The notices need a second page, so for a round trip no reply makes the far voter fresh. Bids that it merges meanwhile fall due early.
+func TestAFloodOfNoticesCostsAFarVoterNoDate(t *testing.T) {
+	far := shape{slotDuration: 12 * time.Second, linkPercent: 100, simulation: 200 * ms, regions: []region{{site: int(euWest), voters: 3}, {site: int(euNorth), voters: 3}, {site: int(tokyo), voters: 1}}}
+	tellOn(t, far, func(s story) {
+		key := s.open(1)
+		s.runFor(2 * settleTime)
+		s.after(200*ms, func() { s.writeNotices(0, 500, in(0, 1)) })
+		for wei := range uint64(60) {
+			if wei%4 == 0 {
+				s.offer(s.newBid(key, 1+wei, 1+int(wei%3)), s.relays[wei%6])
+			}
+			s.poll(in(2), key, func(*relay, host.Answer) {})
+			s.runFor(10 * ms)
+		}
+		s.runFor(time.Second)
+	})
+}
